@@ -1,0 +1,172 @@
+// Package wire encodes the messages that nodes exchange and the records that
+// they log.
+//
+// A message lists its fields once, in a Wire method that serves for both
+// directions, so its encoder and decoder cannot disagree:
+//
+//	func (p *Point) Wire(c *wire.Codec) {
+//		wire.Int(c, &p.X)
+//		c.String(&p.Label)
+//	}
+//
+// Decoded byte slices alias the input. Malformed input is an error, never a
+// panic or an allocation out of proportion to its length.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports input that no Wire method could have written.
+var ErrMalformed = errors.New("wire: malformed message")
+
+// A Message visits each of its fields, always in the same order.
+type Message interface {
+	Wire(*Codec)
+}
+
+// Pointer constrains P to be *T and a Message.
+type Pointer[T any] interface {
+	*T
+	Message
+}
+
+// A Codec carries one message to or from bytes.
+type Codec struct {
+	buf      []byte // the output so far, or the input that is left
+	decoding bool
+	failed   bool
+}
+
+// Marshal returns the encoding of m.
+func Marshal(m Message) []byte { return Append(make([]byte, 0, 128), m) }
+
+// Append appends the encoding of m to dst.
+func Append(dst []byte, m Message) []byte {
+	c := Codec{buf: dst}
+	m.Wire(&c)
+	return c.buf
+}
+
+// Unmarshal fills m, which must be empty, from all of data.
+func Unmarshal(data []byte, m Message) error {
+	c := Codec{buf: data, decoding: true}
+	m.Wire(&c)
+	if c.failed || len(c.buf) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Decoding reports whether fields are being filled rather than written.
+func (c *Codec) Decoding() bool { return c.decoding }
+
+// Fail marks the input as malformed. All later fields decode as zero.
+func (c *Codec) Fail() { c.failed, c.buf = true, nil }
+
+// Uint visits an unsigned integer.
+func Uint[T ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || uint64(T(x)) != x {
+		c.Fail()
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// Int visits a signed integer.
+func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Codec, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendVarint(c.buf, int64(*v))
+		return
+	}
+	x, n := binary.Varint(c.buf)
+	if n <= 0 || int64(T(x)) != x {
+		c.Fail()
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// Bool visits a boolean.
+func (c *Codec) Bool(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	Uint(c, &b)
+	if c.decoding {
+		*v = b != 0
+	}
+}
+
+// Bytes visits a byte slice. An empty one decodes as nil.
+func (c *Codec) Bytes(v *[]byte) {
+	n := c.length(len(*v))
+	switch {
+	case !c.decoding:
+		c.buf = append(c.buf, *v...)
+	case n > 0:
+		*v, c.buf = c.buf[:n:n], c.buf[n:]
+	}
+}
+
+// String visits a string.
+func (c *Codec) String(v *string) {
+	n := c.length(len(*v))
+	if c.decoding {
+		*v, c.buf = string(c.buf[:n]), c.buf[n:]
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// Slice visits a slice with the given visitor, which must write at least one
+// byte for each element.
+func Slice[T any](c *Codec, v *[]T, visit func(*Codec, *T)) {
+	if n := c.length(len(*v)); c.decoding && n > 0 {
+		*v = make([]T, n)
+	}
+	for i := range *v {
+		visit(c, &(*v)[i])
+	}
+}
+
+// Messages visits a slice of messages.
+func Messages[T any, P Pointer[T]](c *Codec, v *[]T) {
+	Slice(c, v, func(c *Codec, m *T) { P(m).Wire(c) })
+}
+
+// Optional visits a message that may be nil.
+func Optional[T any, P Pointer[T]](c *Codec, v **T) {
+	present := *v != nil
+	if c.Bool(&present); !present {
+		return
+	}
+	if c.decoding {
+		*v = new(T)
+	}
+	P(*v).Wire(c)
+}
+
+// length visits a count of things that each take at least a byte.
+func (c *Codec) length(n int) int {
+	u := uint(n)
+	Uint(c, &u)
+	if c.decoding && (c.failed || u > uint(len(c.buf))) {
+		c.Fail()
+		return 0
+	}
+	return int(u)
+}
+
+// Empty is the message with no fields.
+type Empty struct{}
+
+// Wire implements Message.
+func (*Empty) Wire(*Codec) {}
