@@ -1,9 +1,5 @@
 //go:build !faults
 
-// Package fault lets a test stop a real process at a chosen line, or switch
-// off one safeguard to show that something notices. It does so only in a
-// binary built with the tag "faults"; in any other, its calls compile to
-// nothing.
 package fault
 
 import "net/http"
