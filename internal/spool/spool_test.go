@@ -1,0 +1,54 @@
+package spool
+
+import (
+	"bytes"
+	"os"
+	"testing"
+)
+
+func put(t *testing.T, s *Spool, data []byte) Block {
+	t.Helper()
+	block, err := s.Put(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return block
+}
+
+func TestSpoolsShareOneBudget(t *testing.T) {
+	dir := t.TempDir()
+	space := NewSpace(dir, 100)
+	first, second := space.New(), space.New()
+	defer second.Close()
+	data := bytes.Repeat([]byte("x"), 60)
+
+	if put(t, first, data).onDisk {
+		t.Error("a block within the budget went to disk")
+	}
+	spilled := put(t, second, data)
+	if !spilled.onDisk {
+		t.Error("a block over the budget stayed in memory")
+	}
+	if got, err := second.Get(spilled, new([]byte)); err != nil || !bytes.Equal(got, data) {
+		t.Errorf("Get = %q, %v", got, err)
+	}
+	if names, _ := os.ReadDir(dir); len(names) > 0 {
+		t.Errorf("a crash would leave %v behind", names)
+	}
+	first.Close()
+	if put(t, second, data).onDisk {
+		t.Error("closing a spool did not return its memory")
+	}
+}
+
+func TestCorruptBlockIsRefused(t *testing.T) {
+	s := NewSpace(t.TempDir(), 0).New()
+	defer s.Close()
+	block := put(t, s, []byte("precious"))
+	if _, err := s.file.WriteAt([]byte("X"), 3); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := s.Get(block, new([]byte)); err == nil {
+		t.Errorf("Get returned %q", got)
+	}
+}
