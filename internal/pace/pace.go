@@ -1,0 +1,164 @@
+// Package pace gives background work the CPU that a node's foreground leaves.
+//
+// The operating system's priorities do not protect a tail latency, so the pace
+// comes from feedback. While nothing runs in the background, a Governor learns
+// the 99th percentile of four signals: reads, writes, the log's fsync and the
+// wait for a core. While something does, it raises or cuts the background's
+// share of the cores to hold each signal near what it learnt. Latency shows
+// harm whatever its cause, so nodes that share a machine need not know of each
+// other.
+//
+// Invariants:
+//
+//   - Background work runs in slices of about a millisecond, and gives up its
+//     core after each.
+//   - All workers together stay within the share, however many there are.
+//   - The share has a floor, so work ends under any load.
+package pace
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// slice is how long a worker may keep a core.
+	slice = time.Millisecond
+	// maxCharge bounds what one slice is charged. A longer one was blocked on
+	// the disk or the network, not running.
+	maxCharge = 2 * slice
+	// maxCredit bounds the unused time that workers may catch up on. It makes
+	// up for timers that fire late.
+	maxCredit = 2 * slice
+)
+
+var (
+	shareGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_pace_share_cores", Help: "Cores that background work may use now."})
+	workedSeconds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_pace_worked_seconds_total", Help: "Time that background work has run."})
+)
+
+// A Governor shares out one process's background time.
+type Governor struct {
+	mu    sync.Mutex
+	share float64       // in cores
+	next  time.Time     // when the next slice may start
+	used  time.Duration // by slices since the last tick
+}
+
+// NewGovernor returns a governor that follows the foreground until ctx ends.
+// A process needs one.
+func NewGovernor(ctx context.Context) *Governor {
+	g := &Governor{share: float64(runtime.GOMAXPROCS(0))}
+	go g.follow(ctx)
+	return g
+}
+
+func (g *Governor) follow(ctx context.Context) {
+	control := controller{cores: float64(runtime.GOMAXPROCS(0))}
+	var scheduler schedulerWatch
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		r := reading{latencies: [signals]histogram{Reads.drain(), Writes.drain(), Syncs.drain(), scheduler.drain()}}
+		g.mu.Lock()
+		r.used, g.used = float64(g.used)/float64(tick), 0
+		g.share = control.step(&r)
+		shareGauge.Set(min(g.share, control.cores))
+		g.mu.Unlock()
+		workedSeconds.Add(r.used * tick.Seconds())
+	}
+}
+
+// charge accounts for a slice that has just ended, and returns how long its
+// worker must wait for the next. All workers queue on one timeline, on which a
+// slice takes up its length divided by the share.
+func (g *Governor) charge(now time.Time, ran time.Duration, paced bool) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.used += ran
+	if !paced {
+		return 0
+	}
+	if earliest := now.Add(-ran - maxCredit); g.next.Before(earliest) {
+		g.next = earliest
+	}
+	g.next = g.next.Add(time.Duration(float64(ran) / g.share))
+	return g.next.Sub(now)
+}
+
+// A Throttle is an operator's say over one job. It is safe for concurrent use.
+type Throttle struct {
+	governor *Governor
+
+	mu      sync.Mutex
+	full    bool
+	resumed chan struct{} // nil unless paused
+}
+
+// NewThrottle returns a throttle that leaves the pace to g.
+func (g *Governor) NewThrottle() *Throttle { return &Throttle{governor: g} }
+
+// Set pauses or resumes the job, and says whether it ignores the foreground.
+func (t *Throttle) Set(paused, full bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.full = full
+	switch {
+	case paused && t.resumed == nil:
+		t.resumed = make(chan struct{})
+	case !paused && t.resumed != nil:
+		close(t.resumed)
+		t.resumed = nil
+	}
+}
+
+// A Worker paces one goroutine.
+type Worker struct {
+	ctx      context.Context
+	throttle *Throttle
+	began    time.Time // the current slice
+}
+
+// NewWorker returns a worker whose first slice begins now.
+func (t *Throttle) NewWorker(ctx context.Context) *Worker {
+	return &Worker{ctx: ctx, throttle: t, began: time.Now()}
+}
+
+// Yield waits for the worker's next slice if this one is used up, and for as
+// long as the job is paused. Call it every few hundred microseconds of work.
+// It fails once the worker's context has ended.
+func (w *Worker) Yield() error {
+	ran := time.Since(w.began)
+	if ran < slice {
+		return nil
+	}
+	t := w.throttle
+	t.mu.Lock()
+	full, resumed := t.full, t.resumed
+	t.mu.Unlock()
+	if resumed != nil {
+		select {
+		case <-resumed:
+		case <-w.ctx.Done():
+		}
+	}
+	if wait := t.governor.charge(time.Now(), min(ran, maxCharge), !full); wait > 0 {
+		time.Sleep(wait)
+	} else {
+		runtime.Gosched()
+	}
+	w.began = time.Now()
+	return context.Cause(w.ctx)
+}

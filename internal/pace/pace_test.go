@@ -1,0 +1,119 @@
+package pace
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBucketsRoundTrip(t *testing.T) {
+	for bucket := range buckets {
+		if start := bucketStart(bucket); bucketOf(start) != bucket || bucket > 0 && bucketOf(start-1) != bucket-1 {
+			t.Errorf("bucket %d starts at %v, which falls in %d", bucket, start, bucketOf(start))
+		}
+	}
+}
+
+// settle runs a controller for 8 cores against a foreground that takes 2 ms,
+// except that slow(share) of a signal's samples take 30 ms. It returns the
+// share's mean once it has settled.
+func settle(signal int, slow func(share float64) float64) float64 {
+	c := controller{cores: 8}
+	const quiet, settling, measured = 100, 200, 200
+	var share, sum float64
+	for i := range quiet + settling + measured {
+		var r reading
+		for s := range r.latencies {
+			r.latencies[s][bucketOf(2*time.Millisecond)] = 1000
+		}
+		if i >= quiet {
+			r.used = share
+			r.latencies[signal][bucketOf(30*time.Millisecond)] = 1000 * slow(share)
+		}
+		if share = c.step(&r); i >= quiet+settling {
+			sum += share
+		}
+	}
+	return sum / measured
+}
+
+func TestShareSettlesWhereHarmBegins(t *testing.T) {
+	for signal := range signals {
+		for _, spare := range []float64{1, 5} {
+			got := settle(signal, func(share float64) float64 { return max(0, share-spare) / 10 })
+			if math.Abs(got-spare) > 0.25 {
+				t.Errorf("signal %d with %v spare cores: share %.2f", signal, spare, got)
+			}
+		}
+	}
+}
+
+func TestShareHasAFloorAndACeiling(t *testing.T) {
+	if got := settle(readSignal, func(float64) float64 { return 1 }); got != 8.0/floorDivisor {
+		t.Errorf("under hopeless load the share is %v", got)
+	}
+	if got := settle(readSignal, func(float64) float64 { return 0 }); got != 8 {
+		t.Errorf("without harm the share is %v", got)
+	}
+}
+
+func TestNoForegroundMeansNoLimit(t *testing.T) {
+	c := controller{cores: 8}
+	r := reading{used: 8}
+	r.latencies[syncSignal][buckets-1] = 5
+	for range idleTicks {
+		c.step(&r)
+	}
+	if got := c.step(&r); !math.IsInf(got, 1) {
+		t.Errorf("share %v", got)
+	}
+}
+
+// spin runs eight workers for a second of a synctest bubble's time, and
+// returns the cores that they used.
+func spin(t *testing.T, throttle *Throttle) float64 {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var slices atomic.Int64
+	var workers sync.WaitGroup
+	for range 8 {
+		workers.Go(func() {
+			var err error
+			for w := throttle.NewWorker(ctx); err == nil; err = w.Yield() {
+				time.Sleep(slice)
+				slices.Add(1)
+			}
+			if !errors.Is(err, context.DeadlineExceeded) {
+				t.Error(err)
+			}
+		})
+	}
+	workers.Wait()
+	return float64(slices.Load()) * slice.Seconds()
+}
+
+func TestWorkersObeyShareAndThrottle(t *testing.T) {
+	for _, c := range []struct {
+		share, want  float64
+		paused, full bool
+	}{
+		{share: 0.25, want: 0.25},
+		{share: 3, want: 3},
+		{share: 0.25, full: true, want: 8},
+		{share: 3, paused: true, want: 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			throttle := (&Governor{share: c.share}).NewThrottle()
+			throttle.Set(true, false)
+			throttle.Set(c.paused, c.full)
+			if got := spin(t, throttle); math.Abs(got-c.want) > 0.05 {
+				t.Errorf("%+v: used %v cores", c, got)
+			}
+		})
+	}
+}

@@ -1,0 +1,101 @@
+package pace
+
+import (
+	"math"
+	"math/bits"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+// The foreground of this process, as the packages that serve it report it.
+var (
+	Reads  Watch // statements that wrote nothing
+	Writes Watch // statements that wrote, or committed
+	Syncs  Watch // fsyncs of the Raft log
+)
+
+// A Watch counts latencies. It is safe for concurrent use.
+type Watch struct {
+	counts [buckets]atomic.Uint32
+}
+
+// Observe records one latency, for the price of an atomic addition.
+func (w *Watch) Observe(d time.Duration) { w.counts[bucketOf(d)].Add(1) }
+
+// drain returns what was observed since it was last called.
+func (w *Watch) drain() (h histogram) {
+	for i := range h {
+		h[i] = float64(w.counts[i].Swap(0))
+	}
+	return h
+}
+
+// A schedulerWatch reads how long goroutines have waited for a core. It
+// notices harm on a node that serves other nodes but has no clients itself.
+type schedulerWatch struct {
+	sample [1]metrics.Sample
+	total  histogram
+}
+
+func (w *schedulerWatch) drain() (h histogram) {
+	w.sample[0].Name = "/sched/latencies:seconds"
+	metrics.Read(w.sample[:])
+	waits := w.sample[0].Value.Float64Histogram()
+	for i, count := range waits.Counts {
+		h[bucketOf(time.Duration(max(0, waits.Buckets[i])*float64(time.Second)))] += float64(count)
+	}
+	for i := range h {
+		h[i], w.total[i] = h[i]-w.total[i], h[i]
+	}
+	return h
+}
+
+const (
+	// grain is the width of the narrowest buckets.
+	grain = 32 * time.Microsecond
+	// buckets, eight to each doubling, reach two seconds.
+	buckets = 112
+)
+
+// A histogram holds a weight for each bucket of latencies.
+type histogram [buckets]float64
+
+func bucketOf(d time.Duration) int {
+	grains := uint64(max(0, d) / grain)
+	doublings := max(0, bits.Len64(grains)-4)
+	return min(8*doublings+int(grains>>doublings), buckets-1)
+}
+
+// bucketStart returns the least latency in a bucket.
+func bucketStart(bucket int) time.Duration {
+	doublings := max(0, bucket/8-1)
+	return time.Duration(bucket-8*doublings) << doublings * grain
+}
+
+// from returns the weight of the given bucket and of all above it.
+func (h *histogram) from(bucket int) (weight float64) {
+	for _, w := range h[bucket:] {
+		weight += w
+	}
+	return weight
+}
+
+// tail returns a latency that at most the given fraction of h exceeds.
+func (h *histogram) tail(fraction float64) time.Duration {
+	allowed := fraction * h.from(0)
+	for bucket := buckets - 1; bucket >= 0; bucket-- {
+		if allowed -= h[bucket]; allowed < 0 {
+			return bucketStart(bucket + 1)
+		}
+	}
+	return 0
+}
+
+// absorb adds the latest tick to h, in which older ones fade.
+func (h *histogram) absorb(latest *histogram) {
+	fade := math.Exp2(-float64(tick) / float64(baselineHalfLife))
+	for i := range h {
+		h[i] = h[i]*fade + latest[i]
+	}
+}
