@@ -106,6 +106,9 @@ func steerPoint(w http.ResponseWriter, r *http.Request) {
 		close(p.release)
 		p.action, p.release, p.state.Held = Pass, make(chan struct{}), 0
 	case Hold, HoldNext, Pause, Kill:
+		// Answer first. Once the lock is free, the process may stop or die.
+		w.Header().Set("Content-Length", "0")
+		_ = http.NewResponseController(w).Flush()
 		p.action = action
 	default:
 		http.Error(w, "unknown action", http.StatusBadRequest)

@@ -1,0 +1,205 @@
+package supervisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// stopGrace is how long a node has to shut down before it is killed.
+const stopGrace = 15 * time.Second
+
+// probe asks nodes about themselves. A paused node accepts a connection and
+// says nothing, hence the timeout.
+var probe = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// A Description says how to reach a node, and how to bring it back.
+type Description struct {
+	ID   int      `json:"id"`
+	Dir  string   `json:"dir"`
+	HTTP string   `json:"http"`
+	DSN  string   `json:"dsn"`
+	Argv []string `json:"argv"`
+}
+
+// A Node is one member of a Cluster, through all the processes that run it.
+type Node struct {
+	Description
+	LogPath string
+	env     []string
+
+	mu      sync.Mutex
+	child   *os.Process   // nil unless it is running
+	exited  chan struct{} // closed when the latest child has ended
+	paused  bool
+	started time.Time
+	pid     int  // of the latest process, ours or not
+	foreign bool // that process is running, and someone else started it
+}
+
+// Start starts the node's process, without waiting for it to be ready.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.child != nil {
+		return fmt.Errorf("node %d is running already", n.ID)
+	}
+	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+
+	forked := make(chan error)
+	go func() {
+		// The kernel kills the child when the thread that forked it ends, so
+		// that thread is kept for as long as the child lives.
+		runtime.LockOSThread()
+		child, err := os.StartProcess(n.Argv[0], n.Argv, &os.ProcAttr{
+			Env: n.env, Files: []*os.File{nil, log, log}, Sys: dieWithParent(),
+		})
+		if err == nil {
+			n.child, n.pid, n.foreign = child, child.Pid, false
+			n.exited, n.started = make(chan struct{}), time.Now()
+			defer n.watch(child)
+		}
+		forked <- err
+	}()
+	return <-forked
+}
+
+// watch follows child until it ends. Unlike Process.Wait, it sees pauses too.
+func (n *Node) watch(child *os.Process) {
+	for running := true; running; {
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(child.Pid, &status, syscall.WUNTRACED, nil)
+		if errors.Is(err, syscall.EINTR) {
+			continue
+		}
+		running = err == nil && status.Stopped()
+		n.mu.Lock()
+		n.paused = running
+		if !running {
+			_ = child.Release()
+			n.child = nil
+			close(n.exited)
+		}
+		n.mu.Unlock()
+	}
+}
+
+// Signal signals the node's process, if it is running, and returns a channel
+// that is closed once it is not.
+func (n *Node) Signal(signal syscall.Signal) (exited <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.child == nil {
+		gone := make(chan struct{})
+		close(gone)
+		return gone
+	}
+	if signal == syscall.SIGCONT {
+		n.paused = false
+	}
+	_ = n.child.Signal(signal) // It fails only if the process has just ended.
+	return n.exited
+}
+
+// Kill ends the node's process at once, as a crash would.
+func (n *Node) Kill() { <-n.Signal(syscall.SIGKILL) }
+
+// Stop asks the node's process to shut down, and kills it if it does not.
+func (n *Node) Stop() {
+	n.Signal(syscall.SIGTERM)
+	select {
+	case <-n.Signal(syscall.SIGCONT):
+	case <-time.After(stopGrace):
+		n.Kill()
+	}
+}
+
+// Running reports whether the process last started is alive, paused or not.
+func (n *Node) Running() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.child != nil
+}
+
+// Paused reports whether the node's process is stopped by a signal.
+func (n *Node) Paused() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.paused
+}
+
+// PID returns the id of the node's latest process.
+func (n *Node) PID() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.pid
+}
+
+func (n *Node) sinceStart() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return time.Since(n.started)
+}
+
+// Ready reports whether the node holds a lease, and so serves SQL.
+func (n *Node) Ready() bool {
+	response, err := probe.Get(n.HTTP + "/ready")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// status also finds a process that someone else started from the node's Argv.
+func (n *Node) status() NodeStatus {
+	if !n.Running() {
+		pid, err := n.askPID()
+		n.mu.Lock()
+		if err == nil {
+			n.pid, n.foreign = pid, true
+		} else if !os.IsTimeout(err) {
+			n.foreign = false
+		}
+		n.mu.Unlock()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return NodeStatus{Description: n.Description, PID: n.pid, Running: n.child != nil || n.foreign}
+}
+
+func (n *Node) askPID() (pid int, err error) {
+	response, err := probe.Get(n.HTTP + "/pid")
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&pid)
+	return pid, err
+}
+
+// Log returns all that the node's processes have printed.
+func (n *Node) Log() string {
+	text, err := os.ReadFile(n.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	return string(text)
+}
+
+// LogTail returns the last lines of Log.
+func (n *Node) LogTail(count int) string {
+	lines := strings.Split(strings.TrimSpace(n.Log()), "\n")
+	return strings.Join(lines[max(0, len(lines)-count):], "\n")
+}

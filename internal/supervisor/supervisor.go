@@ -1,0 +1,212 @@
+// Package supervisor runs a cluster on one machine, each node a process of
+// its own on loopback. The commands dev and demo and the tests all start their
+// clusters through it, so what is tested is what a user runs.
+//
+// A cluster's directory holds:
+//
+//	layout.json   the shape and the ports, fixed when the cluster is made
+//	cluster.json  how to reach and restart each node, while Supervise runs
+//	n1, n1.log    the first node's disk and its output, and so on
+//
+// On Linux no node outlives the process that started it, however that ends.
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// pollInterval is how often a node is asked whether it is ready, and how
+	// late a death is noticed.
+	pollInterval = 25 * time.Millisecond
+
+	// restartInterval is the least time between two starts of a node, so that
+	// one which dies at once does not spin.
+	restartInterval = time.Second
+)
+
+// Options describe a cluster. Nodes, Shards and Port may be left zero for
+// what the directory held before, or else for a default.
+type Options struct {
+	Binary string // the ledgerline executable
+	Dir    string
+	Nodes  int
+	Shards int
+	Port   int      // node i, from 0, serves SQL on Port+i; by default, on any free port
+	Flags  []string // added to each node's command line
+	Env    []string // added to each node's environment
+}
+
+// A Cluster is a set of nodes, and a claim on their directory and ports.
+type Cluster struct {
+	Dir    string
+	Shards int
+	Nodes  []*Node
+
+	claims []io.Closer
+}
+
+// Open claims a directory and lays a cluster out in it, or finds the one that
+// is there. It starts no node.
+func Open(options Options) (_ *Cluster, err error) {
+	dir, err := filepath.Abs(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: dir}
+	defer func() {
+		if err != nil {
+			c.release()
+		}
+	}()
+	if err := c.lock(); err != nil {
+		return nil, err
+	}
+	layout, err := c.settleLayout(options)
+	if err != nil {
+		return nil, err
+	}
+	c.Shards = layout.Shards
+	for i := range layout.Blocks {
+		c.Nodes = append(c.Nodes, layout.node(i, dir, options))
+	}
+	// Scripts take this file as the sign that the cluster is up.
+	return c, os.RemoveAll(c.ManifestPath())
+}
+
+func (c *Cluster) lock() error {
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+		return err
+	}
+	dir, err := os.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	c.claims = append(c.claims, dir)
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("directory %s is in use by a running cluster", c.Dir)
+	}
+	return nil
+}
+
+// Start starts every node, and waits until all of them serve SQL.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, n := range c.Nodes {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	for slices.ContainsFunc(c.Nodes, func(n *Node) bool { return !n.Ready() }) {
+		for _, n := range c.Nodes {
+			if !n.Running() {
+				return fmt.Errorf("node %d exited; the end of %s:\n%s", n.ID, n.LogPath, n.LogTail(5))
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}
+
+// DSNs returns each node's connection string.
+func (c *Cluster) DSNs() []string {
+	var dsns []string
+	for _, n := range c.Nodes {
+		dsns = append(dsns, n.DSN)
+	}
+	return dsns
+}
+
+// ManifestPath returns the path of cluster.json.
+func (c *Cluster) ManifestPath() string { return filepath.Join(c.Dir, "cluster.json") }
+
+// A Manifest is the content of cluster.json.
+type Manifest struct {
+	Nodes []NodeStatus `json:"nodes"`
+}
+
+// A NodeStatus is one node's entry in a Manifest.
+type NodeStatus struct {
+	Description
+	PID     int  `json:"pid"` // of the latest process, be it dead
+	Running bool `json:"running"`
+}
+
+// Supervise keeps cluster.json current until ctx ends, and if asked to, starts
+// again any node that dies.
+func (c *Cluster) Supervise(ctx context.Context, restart bool) error {
+	var written []NodeStatus
+	for {
+		var manifest Manifest
+		for _, n := range c.Nodes {
+			status := n.status()
+			if restart && !status.Running && n.sinceStart() > restartInterval && ctx.Err() == nil {
+				slog.Warn("restarting a node that died", "node", n.ID, "log", n.LogPath)
+				if err := n.Start(); err != nil {
+					return err
+				}
+				status = n.status()
+			}
+			manifest.Nodes = append(manifest.Nodes, status)
+		}
+		same := func(a, b NodeStatus) bool { return a.PID == b.PID && a.Running == b.Running }
+		if !slices.EqualFunc(written, manifest.Nodes, same) {
+			if err := replaceFile(c.ManifestPath(), manifest); err != nil {
+				return err
+			}
+			written = manifest.Nodes
+		}
+		select {
+		case <-ctx.Done():
+			return os.RemoveAll(c.ManifestPath())
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// Close stops the nodes, and gives up the directory and the ports.
+func (c *Cluster) Close() {
+	var stopping sync.WaitGroup
+	for _, n := range c.Nodes {
+		stopping.Go(n.Stop)
+	}
+	stopping.Wait()
+	c.release()
+}
+
+func (c *Cluster) release() {
+	for _, claim := range c.claims {
+		_ = claim.Close()
+	}
+}
+
+// replaceFile writes value as JSON, such that a reader never sees half of it.
+func replaceFile(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, '\n'))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

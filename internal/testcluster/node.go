@@ -1,0 +1,139 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/scrape"
+	"ledgerline/internal/supervisor"
+)
+
+// A Node is one node of a Cluster. Kill, Stop, Running, Paused, Ready, PID
+// and Log are those of the supervisor's node.
+type Node struct {
+	*supervisor.Node
+	t testing.TB
+}
+
+// Start starts a dead node, without waiting for it to be ready.
+func (n *Node) Start() {
+	n.t.Helper()
+	check(n.t, n.Node.Start())
+}
+
+// Restart kills the node if it is running, starts it, and waits until it is ready.
+func (n *Node) Restart() {
+	n.t.Helper()
+	n.Kill()
+	n.Start()
+	n.AwaitReady()
+}
+
+// Pause stops the node's process, and returns once it has stopped.
+func (n *Node) Pause() {
+	n.t.Helper()
+	n.Signal(syscall.SIGSTOP)
+	n.AwaitPaused()
+}
+
+// Resume lets a paused node go on.
+func (n *Node) Resume() { n.Signal(syscall.SIGCONT) }
+
+// AwaitReady waits until the node serves SQL.
+func (n *Node) AwaitReady() {
+	n.t.Helper()
+	n.awaitAlive("be ready", n.Ready)
+}
+
+// AwaitPaused waits until the node's process has stopped.
+func (n *Node) AwaitPaused() {
+	n.t.Helper()
+	n.awaitAlive("pause", n.Paused)
+}
+
+// AwaitExit waits until the node's process has ended.
+func (n *Node) AwaitExit() {
+	n.t.Helper()
+	n.await("exit", func() bool { return !n.Running() })
+}
+
+func (n *Node) await(what string, done func() bool) {
+	n.t.Helper()
+	Eventually(n.t, fmt.Sprintf("node %d to %s", n.ID, what), func() error {
+		if !done() {
+			return errors.New("it never did")
+		}
+		return nil
+	})
+}
+
+// awaitAlive is await for what a dead node will never do.
+func (n *Node) awaitAlive(what string, done func() bool) {
+	n.t.Helper()
+	n.await(what, func() bool { return !n.Running() || done() })
+	if !n.Running() {
+		n.t.Fatalf("node %d was to %s, but it has exited", n.ID, what)
+	}
+}
+
+// Metric returns a metric's value, summed over its labels.
+func (n *Node) Metric(name string) float64 {
+	n.t.Helper()
+	metrics, err := scrape.Metrics(n.t.Context(), n.HTTP)
+	check(n.t, err)
+	return metrics[name]
+}
+
+var client = &http.Client{Timeout: Patience, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (n *Node) request(method, path string) []byte {
+	n.t.Helper()
+	request, err := http.NewRequest(method, n.HTTP+path, nil)
+	check(n.t, err)
+	response, err := client.Do(request)
+	check(n.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	check(n.t, err)
+	if response.StatusCode != http.StatusOK {
+		n.t.Fatalf("%s %s on node %d: %s: %s", method, path, n.ID, response.Status, body)
+	}
+	return body
+}
+
+// A Disk is a copy of a node's directory.
+type Disk struct{ dir string }
+
+// CopyDisk copies the node's directory as a crash at this moment would leave
+// it. A running node is paused meanwhile.
+func (n *Node) CopyDisk() Disk {
+	n.t.Helper()
+	if n.Running() && !n.Paused() {
+		n.Pause()
+		defer n.Resume()
+	}
+	disk := Disk{dir: n.t.TempDir()}
+	check(n.t, os.CopyFS(disk.dir, os.DirFS(n.Dir)))
+	return disk
+}
+
+// WipeDisk leaves a dead node with no directory.
+func (n *Node) WipeDisk() {
+	n.t.Helper()
+	if n.Running() {
+		n.t.Fatalf("node %d must be dead before its disk is changed", n.ID)
+	}
+	check(n.t, os.RemoveAll(n.Dir))
+}
+
+// RestoreDisk replaces a dead node's directory with a copy.
+func (n *Node) RestoreDisk(disk Disk) {
+	n.t.Helper()
+	n.WipeDisk()
+	check(n.t, os.CopyFS(n.Dir, os.DirFS(disk.dir)))
+}
