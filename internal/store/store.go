@@ -1,0 +1,125 @@
+// Package store keeps the state of all of a node's shard replicas in one
+// Pebble database: many versions of each index key, and plain records.
+//
+// The database has no write-ahead log, because the Raft log is one. After a
+// crash it holds a prefix of the batches that were committed to it, and every
+// file whose ingest had returned.
+package store
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	minMemtableBytes = 1 << 20
+	maxMemtableBytes = 64 << 20
+
+	// syncBytes bounds the unsynced part of a file being written. The Raft
+	// log's next fsync may have to wait for that much.
+	syncBytes = 512 << 10
+
+	bloomBitsPerKey = 10
+)
+
+// A Store is a node's state database.
+type Store struct {
+	*pebble.DB
+	options *pebble.Options
+}
+
+// Open opens or creates the store in dir. Its block cache and memtables
+// together take about memoryBytes.
+func Open(dir string, memoryBytes int64) (*Store, error) {
+	return OpenOn(vfs.Default, dir, memoryBytes)
+}
+
+// OpenOn is Open on a chosen file system.
+func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
+	options := &pebble.Options{
+		FS:                 fs,
+		Comparer:           comparer,
+		Logger:             logger{},
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		DisableWAL:         true,
+		BytesPerSync:       syncBytes,
+		CacheSize:          memoryBytes,
+		MemTableSize:       uint64(min(max(memoryBytes/8, minMemtableBytes), maxMemtableBytes)),
+
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       2,
+		// A stalled write stops every shard on the node. Slow reads are the
+		// lesser harm, and slow the writers down by themselves.
+		L0StopWritesThreshold:      200,
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+	}
+	options.TargetFileSizes[0] = 4 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].IndexBlockSize = 64 << 10
+	// Pebble would queue an ingest that overlaps the memtable, trusting its
+	// WAL to remember the file. We have none, so a crash would lose it.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	return &Store{DB: db, options: options}, nil
+}
+
+// NewTableWriter starts a file for ingestion. Closing the writer syncs it.
+func (s *Store) NewTableWriter(path string) (*sstable.Writer, error) {
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.TableFormat())), nil
+}
+
+// IngestGently adds files to the store, durably and all at once.
+//
+// Every write on the node waits while an ingest flushes the memtable that it
+// overlaps. Flushing beforehand, which holds up nobody, leaves it almost
+// nothing to flush; the second flush takes what arrived during the first.
+func (s *Store) IngestGently(ctx context.Context, paths []string) error {
+	for range 2 {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
+	return s.Ingest(ctx, paths)
+}
+
+// IsEmpty reports whether no key lies in [lo, hi).
+func (s *Store) IsEmpty(lo, hi []byte) (bool, error) {
+	iter, err := s.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		return false, err
+	}
+	empty := !iter.First()
+	return empty, iter.Close()
+}
+
+// logger passes Pebble's messages to slog.
+type logger struct{}
+
+func (logger) Infof(format string, args ...any) {
+	slog.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (logger) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (logger) Fatalf(format string, args ...any) {
+	panic("pebble: " + fmt.Sprintf(format, args...))
+}

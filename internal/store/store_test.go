@@ -1,0 +1,138 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"ledgerline/internal/clock"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func TestComparer(t *testing.T) {
+	prefixes := [][]byte{RecordKey(1, 'm', nil), appendBare(nil, 1, 2, []byte{0}), appendBare(nil, 1, 2, []byte{0, 0}), appendBare(nil, 1, 2, []byte{255})}
+	suffixes := [][]byte{appendSuffix(nil, 1, liveMarker), appendSuffix(nil, 2, deletedMarker), appendSuffix(nil, Newest, liveMarker)}
+	if err := pebble.CheckComparer(comparer, prefixes, suffixes); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// history is the naive twin of an index: each key's value by time, "" if deleted.
+type history map[string]map[clock.Timestamp]string
+
+func (h history) scan(start, end string, at clock.Timestamp) (rows []string) {
+	for _, key := range slices.Sorted(maps.Keys(h)) {
+		for time := at; time > 0 && key >= start && key < end; time-- {
+			if value, ok := h[key][time]; ok {
+				if value != "" {
+					rows = append(rows, fmt.Sprint(key, "=", value, "@", time))
+				}
+				break
+			}
+		}
+	}
+	return rows
+}
+
+func describe(v Version) string { return fmt.Sprint(string(v.Key), "=", string(v.Value), "@", v.Time) }
+
+func TestReadsAgreeWithAMapBeforeAndAfterCollection(t *testing.T) {
+	const last = 40
+	keys := rapid.SampledFrom([]string{"a\x00", "a\x01", "b\x00", "b\xff", "c\x00"})
+	bounds := rapid.SampledFrom([]string{"a", "a\x00", "a\x00\x00", "b", "b\xff", "b\xff\x00", "d"})
+	rapid.Check(t, func(t *rapid.T) {
+		s := must(OpenOn(vfs.NewMem(), "", 1<<20))
+		defer s.Close()
+		want := history{}
+		for time := clock.Timestamp(1); time <= last; time++ {
+			key, value := keys.Draw(t, "key"), rapid.SampledFrom([]string{"", "x", "y"}).Draw(t, "value")
+			if want[key] == nil {
+				want[key] = map[clock.Timestamp]string{}
+			}
+			want[key][time] = value
+			encode := VersionKey
+			if value == "" {
+				encode = TombstoneKey
+			}
+			check(s.Set(encode(nil, 1, 5, []byte(key), time), []byte(value), pebble.NoSync))
+			check(s.Set(VersionKey(nil, 1, 6, []byte(key), time), []byte("another index"), pebble.NoSync))
+			if time == last/2 {
+				check(s.Flush())
+			}
+		}
+		horizon := clock.Timestamp(rapid.IntRange(0, last).Draw(t, "horizon"))
+		r, batch := must(s.NewReader(1)), s.NewBatch()
+		for key := range want {
+			check(r.Collect(batch, 5, []byte(key), horizon))
+		}
+		check(r.Close())
+		check(batch.Commit(pebble.NoSync))
+
+		r = must(s.NewReader(1))
+		defer r.Close()
+		for at := horizon; at <= last; at++ {
+			start, end, reverse := bounds.Draw(t, "start"), bounds.Draw(t, "end"), rapid.Bool().Draw(t, "reverse")
+			var got []string
+			for c := r.Scan(5, []byte(start), []byte(end), at, reverse); c.Next(); {
+				got = append(got, describe(c.Version))
+			}
+			if reverse {
+				slices.Reverse(got)
+			}
+			if rows := want.scan(start, end, at); !slices.Equal(got, rows) {
+				t.Fatalf("scan [%q, %q) at %d: got %q, want %q", start, end, at, got, rows)
+			}
+			key := keys.Draw(t, "get")
+			got = nil
+			if v := must(r.Get(5, []byte(key), at)); v.Live {
+				got = []string{describe(v)}
+			}
+			if rows := want.scan(key, key+"\x00", at); !slices.Equal(got, rows) {
+				t.Fatalf("get %q at %d: got %q, want %q", key, at, got, rows)
+			}
+		}
+		for c := r.Scan(5, nil, nil, horizon, false); c.Step(); {
+			if c.Time != 0 && !c.Live {
+				t.Fatalf("a tombstone outlived the horizon: %s", describe(c.Version))
+			}
+		}
+	})
+}
+
+// The trap: with no WAL, an ingest that overlaps the memtable is lost in a crash.
+func TestTrapIngestOverMemtableSurvivesCrash(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := must(OpenOn(fs, "", 1<<20))
+	defer s.Close()
+	check(s.Set(VersionKey(nil, 1, 5, []byte("k"), 9), []byte("later"), pebble.NoSync))
+	w := must(s.NewTableWriter("piece.sst"))
+	for _, key := range []string{"a", "k", "z"} {
+		check(w.Set(VersionKey(nil, 1, 5, []byte(key), 3), []byte("ingested")))
+	}
+	check(w.Close())
+	check(s.Ingest(context.Background(), []string{"piece.sst"}))
+
+	after := must(OpenOn(fs.CrashClone(vfs.CrashCloneCfg{}), "", 1<<20))
+	defer after.Close()
+	r := must(after.NewReader(1))
+	defer r.Close()
+	if v := must(r.Get(5, []byte("k"), 3)); string(v.Value) != "ingested" {
+		t.Fatalf("after the crash: %+v", v)
+	}
+}
