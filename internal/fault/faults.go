@@ -114,3 +114,6 @@ func steerPoint(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "unknown action", http.StatusBadRequest)
 	}
 }
+
+// Enabled lets a caller skip work, such as building a name, that only a fault needs.
+const Enabled = true

@@ -12,3 +12,6 @@ func On(name string) bool { return false }
 
 // Register adds the endpoints that steer faults.
 func Register(*http.ServeMux) {}
+
+// Enabled lets a caller skip work, such as building a name, that only a fault needs.
+const Enabled = false

@@ -1,0 +1,147 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/wire"
+)
+
+// maxCallsInProgress bounds the handlers that one peer may have running.
+const maxCallsInProgress = 1 << 14
+
+var (
+	errNoHandler    = errors.New("the peer does not serve that method yet")
+	errTooManyCalls = errors.New("the peer has too many calls in progress")
+)
+
+// An inbound is a connection on which a peer sends calls and one-way messages.
+type inbound struct {
+	t      *Transport
+	link   *link
+	outbox *outbox
+	spoke  atomic.Bool // something was queued since the last tick
+
+	mu    sync.Mutex
+	calls map[uint64]context.CancelFunc
+}
+
+// A request is a call that has arrived and not been answered.
+type request struct {
+	ctx     context.Context
+	in      *inbound
+	number  uint64
+	handler *handler
+	message []byte
+}
+
+func (t *Transport) serveInbound(l *link) error {
+	in := &inbound{t: t, link: l, outbox: newOutbox(l.ctx), calls: map[uint64]context.CancelFunc{}}
+	t.mu.Lock()
+	t.inbound[in] = struct{}{}
+	t.mu.Unlock()
+	t.running.Go(func() {
+		defer l.Close()
+		t.writeBatches(in.outbox, l)
+	})
+
+	err := t.readFrames(l, in.deliver)
+
+	// Closed first, so that the caller never takes the error of a cancelled
+	// handler for its answer.
+	l.Close()
+	t.mu.Lock()
+	delete(t.inbound, in)
+	t.mu.Unlock()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, cancel := range in.calls {
+		cancel()
+	}
+	return err
+}
+
+func (in *inbound) deliver(h header, message []byte) error {
+	switch handler := in.t.handlers[h.method].Load(); h.kind {
+	case kindCall:
+		if refusal := in.begin(h.number, handler, message); refusal != nil {
+			_, err := in.outbox.offer(header{kind: kindRefusal, number: h.number}, newFailure(refusal))
+			return err
+		}
+	case kindOneWay:
+		if handler != nil && handler.oneWay != nil {
+			return handler.oneWay(in.link.peer, message)
+		}
+	case kindCancel:
+		in.end(h.number)
+	case kindPing:
+		in.pong()
+	default:
+		return fmt.Errorf("unexpected frame of kind %d", h.kind)
+	}
+	return nil
+}
+
+// begin hands a call to a worker, or says why not.
+func (in *inbound) begin(number uint64, handler *handler, message []byte) error {
+	if handler == nil || handler.call == nil {
+		return errNoHandler
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.calls) >= maxCallsInProgress || in.calls[number] != nil {
+		return errTooManyCalls
+	}
+	r := &request{in: in, number: number, handler: handler, message: message}
+	r.ctx, in.calls[number] = context.WithCancel(context.Background())
+	in.t.workers.start(r)
+	return nil
+}
+
+// end cancels a call's context and forgets the call.
+func (in *inbound) end(number uint64) {
+	in.mu.Lock()
+	cancel := in.calls[number]
+	delete(in.calls, number)
+	in.mu.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+func (r *request) serve() {
+	defer r.in.end(r.number)
+	reply, err := r.handler.call(r.ctx, r.in.link.peer, r.message)
+	if err == nil {
+		err = r.answer(kindReply, reply)
+	}
+	if err != nil {
+		r.answer(kindFailure, newFailure(err))
+	}
+}
+
+func (r *request) answer(k kind, m wire.Message) error {
+	if r.ctx.Err() != nil {
+		return nil // nobody is listening
+	}
+	r.in.spoke.Store(true)
+	_, err := r.in.outbox.put(r.ctx, header{kind: k, number: r.number}, m)
+	return err
+}
+
+func (in *inbound) pong() {
+	in.spoke.Store(true)
+	in.outbox.offer(header{kind: kindPong}, nil)
+}
+
+// tick tells a peer that its bytes are arriving. Its pings cannot draw that
+// answer while they are stuck behind a large frame.
+func (in *inbound) tick() {
+	if in.link.heard.Swap(false) && !in.spoke.Load() {
+		in.pong()
+	}
+	in.spoke.Store(false)
+}

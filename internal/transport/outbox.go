@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"ledgerline/internal/wire"
+)
+
+const (
+	// maxQueuedBytes bounds what waits behind a connection's current write,
+	// give or take one message. Past it calls and replies wait, and one-way
+	// messages are dropped.
+	maxQueuedBytes = 32 << 20
+	// maxKeptBytes bounds a write buffer that is kept for reuse.
+	maxKeptBytes = 1 << 20
+)
+
+var errQueueFull = errors.New("the queue to the peer is full")
+
+// An outbox collects a connection's outgoing frames for its one writer.
+type outbox struct {
+	ctx  context.Context // the connection's
+	wake chan struct{}
+
+	mu      sync.Mutex
+	queued  []byte        // room for a stamp, then frames; or empty
+	drained chan struct{} // closed when queued is taken; nil unless someone waits
+	taken   uint64        // how many batches the writer has taken
+}
+
+func newOutbox(ctx context.Context) *outbox {
+	return &outbox{ctx: ctx, wake: make(chan struct{}, 1)}
+}
+
+// offer queues a frame if there is room, and returns the number of its batch.
+func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// Frames without a message are few, and a cancellation must not be lost.
+	if m != nil && len(b.queued) > maxQueuedBytes {
+		return 0, errQueueFull
+	}
+	if len(b.queued) == 0 {
+		b.queued = append(b.queued, make([]byte, headerBytes)...)
+		select {
+		case b.wake <- struct{}{}:
+		default:
+		}
+	}
+	b.queued, err = appendFrame(b.queued, h, m)
+	return b.taken + 1, err
+}
+
+// put is offer, but waits for room.
+func (b *outbox) put(ctx context.Context, h header, m wire.Message) (batch uint64, err error) {
+	for {
+		if batch, err = b.offer(h, m); err != errQueueFull {
+			return batch, err
+		}
+		select {
+		case <-b.whenDrained():
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		case <-b.ctx.Done():
+			return 0, notSent(context.Cause(b.ctx))
+		}
+	}
+}
+
+func (b *outbox) whenDrained() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.queued) == 0 {
+		already := make(chan struct{})
+		close(already)
+		return already
+	}
+	if b.drained == nil {
+		b.drained = make(chan struct{})
+	}
+	return b.drained
+}
+
+// mayHaveLeft reports whether the writer took a batch. Once the connection's
+// context has ended the answer is final.
+func (b *outbox) mayHaveLeft(batch uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return batch <= b.taken
+}
+
+// take exchanges an empty buffer for the queued frames.
+func (b *outbox) take(spare []byte) ([]byte, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ctx.Err() != nil {
+		b.queued = nil
+		return nil, context.Cause(b.ctx)
+	}
+	frames := b.queued
+	b.queued = spare
+	b.taken++
+	if b.drained != nil {
+		close(b.drained)
+		b.drained = nil
+	}
+	return frames, nil
+}
+
+// writeBatches empties b into l until the connection ends.
+func (t *Transport) writeBatches(b *outbox, l *link) error {
+	var spare []byte
+	for {
+		select {
+		case <-b.wake:
+		case <-b.ctx.Done():
+		}
+		frames, err := b.take(spare)
+		if err != nil {
+			return err
+		}
+		stamp := header{kind: kindStamp}
+		if c := t.clock.Load(); c != nil {
+			stamp.number = uint64((*c).Stamp())
+		}
+		stamp.put(frames, 0)
+		if _, err := l.Write(frames); err != nil {
+			return err
+		}
+		if spare = frames[:0]; cap(spare) > maxKeptBytes {
+			spare = nil
+		}
+	}
+}

@@ -1,0 +1,142 @@
+// Package transport carries messages between nodes: calls, one-way messages
+// and bulk streams.
+//
+// A node dials a peer when it first has something to say. That connection
+// carries all of its calls and one-way messages to the peer, and the replies.
+// Whatever is queued while one write is under way leaves with the next. Each
+// stream has a connection to itself, so bulk bytes never delay a call.
+//
+// Invariants:
+//
+//  1. Nothing is resent. A request reaches a handler at most once, and
+//     ErrNotSent means that it reached none.
+//  2. A call needs no timeout. It ends soon after its peer falls silent,
+//     however long a live peer's handler may take.
+//  3. A handler's context ends when its caller gives up or its connection dies.
+//  4. Only the node that was meant, of the same cluster, is ever spoken to.
+//
+// Connections come from the listener given to Serve and from Transport.dial,
+// and are used only as net.Conns: those are the two places to add TLS.
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A NodeID names a node for as long as its cluster lasts. IDs start at 1.
+type NodeID uint32
+
+var (
+	// ErrNotSent reports a request that certainly reached no handler.
+	ErrNotSent = errors.New("request not sent")
+	// ErrLost reports a request that may have been handled.
+	ErrLost = errors.New("contact lost")
+
+	errClosed = errors.New("transport closed")
+)
+
+// Config says who a node is and how it finds the others.
+type Config struct {
+	Self    NodeID
+	Cluster uint64
+	// Resolve returns a node's address. It is called for each dial.
+	Resolve func(context.Context, NodeID) (address string, err error)
+	// Cut, which only tests set, reports that bytes from one node do not reach
+	// the other for now.
+	Cut func(from, to NodeID) bool
+}
+
+// A Clock lets the nodes check their times against each other.
+type Clock interface {
+	// Stamp returns a time that has certainly passed, or 0. It leads each write.
+	Stamp() int64
+	// Witness is shown each stamp received, and reports whether it could be
+	// true. If not, the connection is dropped with what followed the stamp.
+	Witness(stamp int64) bool
+}
+
+// A Transport is one node's end of all its connections.
+type Transport struct {
+	cfg      Config
+	clock    atomic.Pointer[Clock]
+	handlers [256]atomic.Pointer[handler]
+	workers  workers
+
+	ctx     context.Context // ends on Close
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu       sync.RWMutex
+	outbound map[NodeID]*outbound // the latest to each peer, perhaps dead
+	inbound  map[*inbound]struct{}
+}
+
+// New returns a transport that can call out. Serve lets others call in.
+func New(cfg Config) *Transport {
+	t := &Transport{cfg: cfg, outbound: map[NodeID]*outbound{}, inbound: map[*inbound]struct{}{}}
+	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.workers = workers{ctx: t.ctx, running: &t.running, tasks: make(chan *request)}
+	t.running.Go(t.watchConnections)
+	return t
+}
+
+// Self returns this node's ID.
+func (t *Transport) Self() NodeID { return t.cfg.Self }
+
+// SetClock has all traffic stamped and checked by c from now on.
+func (t *Transport) SetClock(c Clock) { t.clock.Store(&c) }
+
+// Serve accepts peers from l in the background, and closes l on Close. A
+// caller of a method that has no handler yet gets ErrNotSent.
+func (t *Transport) Serve(l net.Listener) {
+	context.AfterFunc(t.ctx, func() { l.Close() })
+	t.running.Go(func() {
+		for {
+			socket, err := l.Accept()
+			if err != nil {
+				return
+			}
+			t.running.Go(func() {
+				if err := t.accept(socket); err != nil && t.ctx.Err() == nil {
+					slog.Debug("connection from a peer ended", "address", socket.RemoteAddr(), "error", err)
+				}
+			})
+		}
+	})
+}
+
+// Close drops every connection, cancels the handlers that peers called, and
+// waits for them.
+func (t *Transport) Close() {
+	t.mu.Lock() // so that no dial starts after the wait has begun
+	t.cancel(errClosed)
+	t.mu.Unlock()
+	t.running.Wait()
+}
+
+// watchConnections is the one timer that all connections share.
+func (t *Transport) watchConnections() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		t.mu.RLock()
+		for _, o := range t.outbound {
+			o.tick()
+		}
+		for in := range t.inbound {
+			in.tick()
+		}
+		t.mu.RUnlock()
+	}
+}
