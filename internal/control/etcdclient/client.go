@@ -1,0 +1,126 @@
+// Package etcdclient is a connection to etcd that does not hang.
+//
+// etcd's own client spreads calls over all members, a paused one included, and
+// a write that was forwarded to a leader who then died waits out a timeout of
+// many seconds. This one speaks to a single member for as long as that member
+// answers and knows the same leader. When either stops being true it ends
+// every call and stream at once, and takes the first member that is well.
+package etcdclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"ledgerline/internal/pgerr"
+)
+
+const (
+	// callTimeout bounds a call, retries included. It outlasts a few elections.
+	callTimeout = 5 * time.Second
+	// retryInterval spaces out the attempts of a call, and the searches for a
+	// member.
+	retryInterval = 50 * time.Millisecond
+)
+
+// A Client implements grpc.ClientConnInterface, for etcd's generated stubs.
+type Client struct {
+	members []string // addresses, the preferred one first
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	session *session      // the latest, perhaps ended; nil before the first
+	renewed chan struct{} // closed when session is replaced
+}
+
+// New returns a client of the members at the given addresses. It prefers the
+// one at index preferred.
+func New(members []string, preferred int) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &Client{members: slices.Concat(members[preferred:], members[:preferred]), cancel: cancel, renewed: make(chan struct{})}
+	c.running.Go(func() { c.keepSession(ctx) })
+	return c
+}
+
+// Close ends the client's calls and streams.
+func (c *Client) Close() {
+	c.cancel()
+	c.running.Wait()
+}
+
+// Invoke makes a call. It repeats one only if that cannot apply a write twice,
+// so the outcome of a write that fails is unknown.
+func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	bounded, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
+	defer cancel()
+	for {
+		s, err := c.await(bounded)
+		if err == nil {
+			err = s.invoke(bounded, method, request, reply, options)
+		}
+		switch {
+		case err == nil || !isTransient(err):
+			return err
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case bounded.Err() != nil || !isRead(request) && !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader):
+			return pgerr.New(pgerr.CannotConnectNow, "the cluster's control plane is unavailable").WithDetail("etcd: %v", err)
+		}
+		time.Sleep(retryInterval)
+	}
+}
+
+// NewStream opens a stream, which breaks when the client changes member.
+func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	s, err := c.await(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.conn.NewStream(ctx, desc, method, options...)
+}
+
+// await returns a session that has not ended.
+func (c *Client) await(ctx context.Context) (*session, error) {
+	for {
+		c.mu.Lock()
+		s, renewed := c.session, c.renewed
+		c.mu.Unlock()
+		if s != nil && !s.ended.Load() {
+			return s, nil
+		}
+		select {
+		case <-renewed:
+		case <-ctx.Done():
+			return nil, status.Error(codes.Unavailable, "no member that has a leader can be reached")
+		}
+	}
+}
+
+func isTransient(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable, codes.Canceled, codes.DeadlineExceeded, codes.Internal, codes.Unknown:
+		return true
+	}
+	return false
+}
+
+func isRead(request any) bool {
+	switch r := request.(type) {
+	case *pb.RangeRequest:
+		return true
+	case *pb.TxnRequest:
+		writes := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil }
+		return !slices.ContainsFunc(r.Success, writes) && !slices.ContainsFunc(r.Failure, writes)
+	}
+	return false
+}

@@ -1,0 +1,173 @@
+package etcdclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"ledgerline/internal/fault"
+)
+
+const (
+	// A member is checked every checkInterval while calls wait on it, and
+	// every idleChecks of those otherwise, for the sake of streams.
+	checkInterval = 200 * time.Millisecond
+	idleChecks    = 5
+	// checkTimeout is the silence after which a member counts as paused.
+	checkTimeout = time.Second
+	// headStart is how much sooner each member is tried than the next.
+	headStart = 20 * time.Millisecond
+)
+
+// A session is one TCP connection to one member, within one Raft term.
+type session struct {
+	conn          *grpc.ClientConn
+	cluster, term uint64
+	calls         atomic.Int32 // in progress
+	doubt         chan struct{}
+	ended         atomic.Bool
+}
+
+func (c *Client) keepSession(ctx context.Context) {
+	// A client stays with the etcd cluster that it first met. Another one at
+	// the same addresses would be blank, and elect leaders of its own.
+	var cluster uint64
+	for {
+		s := c.findMember(ctx, cluster)
+		if s == nil {
+			return
+		}
+		cluster = s.cluster
+		c.mu.Lock()
+		c.session = s
+		close(c.renewed)
+		c.renewed = make(chan struct{})
+		c.mu.Unlock()
+
+		err := s.monitor(ctx)
+		slog.Debug("leaving an etcd member", "address", s.conn.Target(), "reason", err)
+		s.ended.Store(true)
+		s.conn.Close()
+	}
+}
+
+// findMember returns a session with the first member that proves well, or nil
+// if ctx ends first. They are tried side by side, so that waiting for a paused
+// one does not delay noticing that another has found a leader.
+func (c *Client) findMember(ctx context.Context, cluster uint64) *session {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var winner atomic.Pointer[session]
+	var attempts sync.WaitGroup
+	for i, address := range c.members {
+		attempts.Go(func() {
+			for pause := time.Duration(i) * headStart; ; pause = time.Duration(len(c.members)) * retryInterval {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(pause):
+				}
+				if s, err := connect(ctx, address); err != nil {
+					continue
+				} else if (cluster == 0 || cluster == s.cluster) && winner.CompareAndSwap(nil, s) {
+					cancel()
+				} else {
+					s.conn.Close()
+				}
+			}
+		})
+	}
+	attempts.Wait()
+	return winner.Load()
+}
+
+func connect(ctx context.Context, address string) (*session, error) {
+	// gRPC would reconnect by itself, to a process that nobody has checked.
+	var dialed atomic.Bool
+	dialOnce := func(ctx context.Context, _ string) (net.Conn, error) {
+		if dialed.Swap(true) {
+			return nil, errors.New("the connection to the member broke")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	conn, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithContextDialer(dialOnce),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err != nil {
+		return nil, err
+	}
+	s := &session{conn: conn, doubt: make(chan struct{}, 1)}
+	header, err := s.check(ctx)
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	s.cluster, s.term = header.GetClusterId(), header.GetRaftTerm()
+	return s, nil
+}
+
+// check fails unless the member answers and has a leader. Listing the members
+// needs neither the leader's help nor the disk.
+func (s *session) check(ctx context.Context) (*pb.ResponseHeader, error) {
+	if fault.On("cut-etcd") {
+		return nil, errors.New("cut off by a test")
+	}
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), checkTimeout)
+	defer cancel()
+	reply, err := pb.NewClusterClient(s.conn).MemberList(ctx, &pb.MemberListRequest{})
+	return reply.GetHeader(), err
+}
+
+// monitor returns when the session should end, with the reason.
+func (s *session) monitor(ctx context.Context) error {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for tick := 1; ; tick++ {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.doubt:
+		case <-ticker.C:
+			if s.calls.Load() == 0 && tick%idleChecks != 0 {
+				continue
+			}
+		}
+		header, err := s.check(ctx)
+		if err != nil {
+			return err
+		}
+		if header.GetRaftTerm() != s.term {
+			return fmt.Errorf("term %d is over", s.term)
+		}
+	}
+}
+
+func (s *session) invoke(ctx context.Context, method string, request, reply any, options []grpc.CallOption) error {
+	s.calls.Add(1)
+	defer s.calls.Add(-1)
+	err := status.Error(codes.Unavailable, "cut off by a test")
+	if !fault.On("cut-etcd") {
+		err = s.conn.Invoke(ctx, method, request, reply, options...)
+	}
+	if status.Code(err) == codes.Unavailable {
+		select {
+		case s.doubt <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}

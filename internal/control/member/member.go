@@ -1,0 +1,172 @@
+// Package member runs one member of the etcd that is embedded in a cluster's
+// first nodes.
+//
+// Raft assumes that a member never forgets. Ours may come back with an old
+// disk or an empty one, and cannot tell. So a member asks the others before
+// its server starts, and never votes unless forgetting is harmless:
+//
+//  1. If there is a leader, the member has it commit an entry and hand over to
+//     another. The first shows that a majority of the others holds every entry.
+//     The second clears the leader's record of what this member acknowledged.
+//     Its disk is then of no importance, and it starts with an empty one.
+//  2. If there is none, it waits until it has heard from enough members that
+//     one of them holds each entry that it may have forgotten. Then a bare
+//     majority starts: those running already, and the best logs of the rest.
+//     An election needs the votes of them all, so the winner lacks nothing.
+//     The remaining members follow by rule 1.
+//  3. A cluster is founded only by the first member, and only when every
+//     member has reported an empty disk.
+//
+// The set of members never changes, so a crash at any point leaves nothing to
+// repair.
+package member
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// pollInterval spaces out a stopped member's rounds of questions.
+	pollInterval = 50 * time.Millisecond
+	// complaintInterval spaces out the log lines that say why it waits.
+	complaintInterval = 5 * time.Second
+)
+
+// Among returns the founders that embed etcd: the first one, three or five.
+func Among(founders []string) []string {
+	n := min(len(founders), 5)
+	return founders[:n-1+n%2]
+}
+
+// Config describes a member.
+type Config struct {
+	Dir     string
+	Members []string // their addresses, in the same order everywhere
+	Self    int      // an index into Members
+	// TrustDisk is the operator's word that no disk is an old copy. It lets
+	// a bare majority start when the other members are gone for good.
+	TrustDisk bool
+	// Mux serves HTTP at the member's address.
+	Mux *http.ServeMux
+	// Listen returns the gRPC connections to that address.
+	Listen func() net.Listener
+}
+
+type member struct {
+	Config
+
+	mu     sync.Mutex
+	state  report
+	server *server // nil until it has started
+}
+
+// Run runs a member until ctx ends or it cannot go on.
+func Run(ctx context.Context, cfg Config) error {
+	m := &member{Config: cfg}
+	m.readDisk()
+	m.serveHTTP()
+	s, err := m.startWhenSafe(ctx)
+	if s == nil {
+		return err
+	}
+	m.mu.Lock()
+	m.server = s
+	m.mu.Unlock()
+	return s.serve(ctx, cfg.Listen())
+}
+
+// readDisk sets the state of a stopped member. A log that cannot be read counts
+// as none: the rules allow for a member that has forgotten everything.
+func (m *member) readDisk() {
+	state := report{Members: m.Members, Self: m.Self}
+	var err error
+	if state.Cluster, state.Log, err = readLog(m.Dir); err != nil {
+		slog.Warn("the embedded etcd's log cannot be read", "dir", m.Dir, "error", err)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = state
+}
+
+func (m *member) report() report {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.state
+	if m.server != nil {
+		r.Cluster, r.Leader = uint64(m.server.etcd.Cluster().ID()), m.server.isLeader()
+	}
+	return r
+}
+
+// startWhenSafe returns the started server. It returns neither that nor an
+// error if ctx ends first.
+func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
+	complaints := time.NewTicker(complaintInterval)
+	defer complaints.Stop()
+	for {
+		self, others := m.report(), m.gather(ctx)
+		var s *server
+		var err error
+		switch decide(self, others, m.TrustDisk) {
+		case stranger:
+			return nil, fmt.Errorf("directory %s belongs to another cluster than the one at %v", m.Dir, m.Members)
+		case found:
+			return m.startServer(true)
+		case start:
+			if self.Cluster != 0 {
+				return m.startServer(false)
+			}
+			s, err = m.startAfresh()
+		case rejoin:
+			if err = askLeaderToMakeWay(ctx, self, others); err == nil {
+				s, err = m.startAfresh()
+			}
+		}
+		if s != nil {
+			return s, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, nil
+		case <-complaints.C:
+			slog.Warn("the embedded etcd waits for its other members; if they are gone for good, see --trust-disk",
+				"silent", m.silent(others), "error", err)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// startAfresh joins the running members with an empty disk. It fails, and may
+// be tried again, if none of them answers.
+func (m *member) startAfresh() (*server, error) {
+	// Renamed first, so that a crash cannot leave half a directory in use.
+	discarded := m.Dir + ".discarded"
+	os.RemoveAll(discarded)
+	if err := os.Rename(m.Dir, discarded); err != nil && !os.IsNotExist(err) {
+		return nil, err
+	}
+	os.RemoveAll(discarded)
+	s, err := m.startServer(false)
+	if err != nil {
+		m.readDisk()
+	}
+	return s, err
+}
+
+func (m *member) startServer(founding bool) (*server, error) {
+	m.mu.Lock()
+	m.state.Running = true
+	m.mu.Unlock()
+	s, err := newServer(m.Config, founding)
+	if err != nil {
+		return nil, fmt.Errorf("starting the embedded etcd in %s: %w", m.Dir, err)
+	}
+	return s, nil
+}

@@ -1,0 +1,194 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// A dead leader is replaced after 10 to 20 ticks: within a second.
+	tickMilliseconds = 50
+	electionTicks    = 10
+	// loneTickMilliseconds has a lone member elect itself without delay.
+	loneTickMilliseconds = 10
+
+	// The Raft log in memory and on disk is kept to a few thousand entries.
+	snapshotEvery  = 2000
+	entriesKept    = 500
+	filesKept      = 2
+	walSegmentSize = 4 << 20
+	// historyKept is how far behind a watcher may fall before it must reread.
+	historyKept = time.Minute
+
+	// maxRequestBytes and maxTxnOps bound one change to the catalog.
+	maxRequestBytes = 8 << 20
+	maxTxnOps       = 4096
+
+	// handoverTimeout bounds the courtesy of a leader that shuts down.
+	handoverTimeout = 300 * time.Millisecond
+	// barrierKey is outside the cluster's keys. Only its commit matters.
+	barrierKey = "barrier"
+)
+
+func init() { wal.SegmentSizeBytes = walSegmentSize }
+
+// A server is etcd without its listeners, which the node's port replaces.
+type server struct {
+	etcd  *etcdserver.EtcdServer
+	peers http.Handler
+}
+
+func name(index int) string { return fmt.Sprint("n", index+1) }
+
+func newServer(cfg Config, founding bool) (*server, error) {
+	etcd, err := etcdserver.NewServer(serverConfig(cfg, founding))
+	if err != nil {
+		return nil, err
+	}
+	etcd.Start()
+	return &server{etcd: etcd, peers: etcdhttp.NewPeerHandler(etcd.Logger(), etcd)}, nil
+}
+
+func serverConfig(cfg Config, founding bool) config.ServerConfig {
+	urls := types.URLsMap{}
+	for i, address := range cfg.Members {
+		urls[name(i)] = types.URLs{url.URL{Scheme: "http", Host: address}}
+	}
+	tick := uint(tickMilliseconds)
+	if len(cfg.Members) == 1 {
+		tick = loneTickMilliseconds
+	}
+	logger := newLogger()
+	return config.ServerConfig{
+		Name:               name(cfg.Self),
+		DataDir:            cfg.Dir,
+		PeerURLs:           urls[name(cfg.Self)],
+		ClientURLs:         urls[name(cfg.Self)],
+		InitialPeerURLsMap: urls,
+		NewCluster:         founding,
+		// The cluster's ID comes from this, so no two foundings share one.
+		InitialClusterToken: rand.Text(),
+
+		TickMs:                     tick,
+		ElectionTicks:              electionTicks,
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+
+		SnapshotCount:           snapshotEvery,
+		SnapshotCatchUpEntries:  entriesKept,
+		MaxSnapFiles:            filesKept,
+		MaxWALFiles:             filesKept,
+		AutoCompactionMode:      "periodic",
+		AutoCompactionRetention: historyKept,
+		MaxRequestBytes:         maxRequestBytes,
+		MaxTxnOps:               maxTxnOps,
+
+		// The rest are etcd's own defaults, which only its launcher applies.
+		BackendFreelistType:         bolt.FreelistMapType,
+		MaxConcurrentStreams:        math.MaxUint32,
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+		DowngradeCheckTime:          5 * time.Second,
+		AuthToken:                   "simple",
+		V2Deprecation:               config.V2DeprDefault,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(name(cfg.Self), logger),
+		Logger:                      logger,
+	}
+}
+
+// newLogger passes on only what etcd says before it stops the process. It
+// calls every dead peer an error, many times a second.
+func newLogger() *zap.Logger {
+	cfg := zap.NewProductionConfig()
+	cfg.Level = zap.NewAtomicLevelAt(zapcore.DPanicLevel)
+	cfg.Encoding = "console"
+	return zap.Must(cfg.Build())
+}
+
+// serve answers clients until ctx ends or etcd stops.
+func (s *server) serve(ctx context.Context, l net.Listener) error {
+	clients := v3rpc.Server(s.etcd, nil, nil, grpc.WaitForHandlers(true))
+	go clients.Serve(l)
+	defer s.etcd.HardStop()
+	defer clients.Stop()
+	select {
+	case <-s.etcd.StoppingNotify():
+		return errors.New("the embedded etcd has stopped")
+	case <-ctx.Done():
+	}
+	handedOver := make(chan error, 1)
+	go func() { handedOver <- s.etcd.TryTransferLeadershipOnShutdown() }()
+	select {
+	case <-handedOver:
+	case <-time.After(handoverTimeout):
+	}
+	return nil
+}
+
+func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
+// makeWay commits an entry and hands leadership to the named member.
+func (s *server) makeWay(ctx context.Context, successor string) error {
+	term := s.etcd.Term()
+	if _, err := s.etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)}); err != nil {
+		return err
+	}
+	if !s.isLeader() || s.etcd.Term() != term {
+		return errors.New("this member does not lead")
+	}
+	for _, m := range s.etcd.Cluster().Members() {
+		if m.Name == successor {
+			return s.etcd.MoveLeader(ctx, s.etcd.Lead(), uint64(m.ID))
+		}
+	}
+	return fmt.Errorf("no member is named %q", successor)
+}
+
+// readLog returns the cluster that a directory's log is of, and where it ends.
+func readLog(dir string) (cluster uint64, last position, err error) {
+	walDir := (&config.ServerConfig{DataDir: dir}).WALDir()
+	if !wal.Exist(walDir) {
+		return 0, position{}, nil
+	}
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
+	if err != nil || len(snapshots) == 0 {
+		return 0, position{}, errors.Join(errors.New("no snapshot record to start from"), err)
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), walDir, snapshot)
+	if err != nil {
+		return 0, position{}, err
+	}
+	defer log.Close()
+	encoded, _, entries, err := log.ReadAll()
+	var metadata pb.Metadata
+	if err := errors.Join(err, proto.Unmarshal(encoded, &metadata)); err != nil {
+		return 0, position{}, err
+	}
+	last = position{snapshot.GetTerm(), snapshot.GetIndex()}
+	if n := len(entries); n > 0 {
+		last = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+	}
+	return metadata.GetClusterID(), last, nil
+}

@@ -1,0 +1,152 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/transport"
+)
+
+const (
+	nodesPrefix     = "nodes/"
+	addressesPrefix = "addresses/"
+	nextNodeKey     = "next-node"
+)
+
+// A Node is an entry of the registry.
+type Node struct {
+	ID      transport.NodeID
+	Address string
+	Zone    string
+	// Live lags by several seconds. Nothing's safety may rest on it.
+	Live bool `json:"-"`
+}
+
+// nodeKey pads the ID, so that keys sort as IDs do.
+func nodeKey(prefix string, id transport.NodeID) string { return fmt.Sprintf("%s%010d", prefix, id) }
+
+// register finds the node's ID and writes its entry.
+func (p *Plane) register(ctx context.Context, cfg Config, disk identity) (err error) {
+	if disk.isLoneFounder() && p.cluster.Founders[0] != cfg.Address {
+		if err := p.moveLoneFounder(ctx, cfg); err != nil {
+			return err
+		}
+	}
+	id := transport.NodeID(slices.Index(p.cluster.Founders, cfg.Address) + 1)
+	for id == 0 {
+		if id, err = p.claimID(ctx, cfg.Address); err != nil {
+			return err
+		}
+	}
+	if disk.Node != 0 && disk.Node != id {
+		return fmt.Errorf("directory %s belongs to node %d, but %s is the address of node %d", cfg.Dir, disk.Node, cfg.Address, id)
+	}
+	p.self = Node{ID: id, Address: cfg.Address, Zone: cfg.Zone}
+	key := nodeKey(nodesPrefix, id)
+	reply, err := p.Txn(ctx).Then(putJSON(key, p.self), clientv3.OpGet(nodesPrefix, clientv3.WithRange(key), clientv3.WithCountOnly())).Commit()
+	if err != nil {
+		return err
+	}
+	p.rank = int(reply.Responses[1].GetResponseRange().Count)
+	return nil
+}
+
+// moveLoneFounder gives a cluster of one node a new address. Any other node
+// would be left looking for etcd at the old one.
+func (p *Plane) moveLoneFounder(ctx context.Context, cfg Config) error {
+	moved := p.cluster
+	moved.Founders = []string{cfg.Address}
+	alone := clientv3.Compare(clientv3.CreateRevision(nextNodeKey), "=", 0)
+	reply, err := p.Txn(ctx).If(alone).Then(putJSON(clusterKey, moved)).Commit()
+	if err != nil {
+		return err
+	}
+	if !reply.Succeeded {
+		return fmt.Errorf("directory %s belongs to node 1 at %s, where other nodes expect it, not to the node at %s", cfg.Dir, p.cluster.Founders[0], cfg.Address)
+	}
+	p.cluster = moved
+	return nil
+}
+
+// claimID returns the ID of a node that is not a founder, and gives it the next
+// one if it has none. It returns 0 if another node took that one first.
+func (p *Plane) claimID(ctx context.Context, address string) (id transport.NodeID, err error) {
+	key := addressesPrefix + address
+	if found, err := p.getJSON(ctx, key, &id); found || err != nil {
+		return id, err
+	}
+	id = transport.NodeID(len(p.cluster.Founders) + 1)
+	untaken := clientv3.Compare(clientv3.CreateRevision(nextNodeKey), "=", 0)
+	if found, err := p.getJSON(ctx, nextNodeKey, &id); err != nil {
+		return 0, err
+	} else if found {
+		untaken = clientv3.Compare(clientv3.Value(nextNodeKey), "=", encode(id))
+	}
+	unclaimed := clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+	reply, err := p.Txn(ctx).If(untaken, unclaimed).Then(putJSON(key, id), putJSON(nextNodeKey, id+1)).Commit()
+	if err != nil || !reply.Succeeded {
+		return 0, err
+	}
+	return id, nil
+}
+
+// Nodes returns every node that has registered, in order of ID. Its cost grows
+// with their number, so it is not for every node to poll.
+func (p *Plane) Nodes(ctx context.Context) ([]Node, error) {
+	reply, err := p.Txn(ctx).Then(
+		clientv3.OpGet(nodesPrefix, clientv3.WithPrefix()),
+		clientv3.OpGet(livePrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()),
+	).Commit()
+	if err != nil {
+		return nil, err
+	}
+	live := map[string]bool{}
+	for _, kv := range reply.Responses[1].GetResponseRange().Kvs {
+		live[strings.TrimPrefix(string(kv.Key), livePrefix)] = true
+	}
+	entries := reply.Responses[0].GetResponseRange().Kvs
+	nodes := make([]Node, len(entries))
+	for i, kv := range entries {
+		if err := json.Unmarshal(kv.Value, &nodes[i]); err != nil {
+			return nil, fmt.Errorf("%s: %w", kv.Key, err)
+		}
+		nodes[i].Live = live[strings.TrimPrefix(string(kv.Key), nodesPrefix)]
+	}
+	return nodes, nil
+}
+
+// Founders waits until all the founders have registered, and returns them.
+func (p *Plane) Founders(ctx context.Context) ([]Node, error) {
+	n := len(p.cluster.Founders)
+	for {
+		if nodes, _ := p.Nodes(ctx); len(nodes) >= n && int(nodes[n-1].ID) == n {
+			return nodes[:n], nil
+		}
+		if !Sleep(ctx, retryInterval) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// Address returns a node's address. It asks etcd at most once for each node.
+func (p *Plane) Address(ctx context.Context, id transport.NodeID) (string, error) {
+	if id > 0 && int(id) <= len(p.cluster.Founders) {
+		return p.cluster.Founders[id-1], nil
+	}
+	if address, ok := p.addresses.Load(id); ok {
+		return address.(string), nil
+	}
+	var node Node
+	if found, err := p.getJSON(ctx, nodeKey(nodesPrefix, id), &node); err != nil {
+		return "", err
+	} else if !found {
+		return "", fmt.Errorf("there is no node %d", id)
+	}
+	p.addresses.Store(id, node.Address)
+	return node.Address, nil
+}
