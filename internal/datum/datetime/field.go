@@ -1,0 +1,181 @@
+package datetime
+
+import (
+	"strings"
+	"time"
+)
+
+// A Field is a unit of time or a part of a date, as named in extract,
+// date_trunc and intervals.
+type Field uint8
+
+// The fields. Those up to Millennium are units, in rising order.
+const (
+	NoField Field = iota
+	Microseconds
+	Milliseconds
+	Seconds
+	Minutes
+	Hours
+	Days
+	Week
+	Month
+	Quarter
+	Year
+	Decade
+	Century
+	Millennium
+	DayOfWeek
+	ISODayOfWeek
+	DayOfYear
+	ISOYear
+	Epoch
+	ZoneSeconds
+	ZoneHour
+	ZoneMinute
+)
+
+var fieldTable = [...]struct {
+	names string
+	unit  Interval
+}{
+	Microseconds: {"microsecond microseconds us usec usecs", Interval{Micros: 1}},
+	Milliseconds: {"millisecond milliseconds ms msec msecs", Interval{Micros: 1000}},
+	Seconds:      {"second seconds s sec secs", Interval{Micros: Second}},
+	Minutes:      {"minute minutes m min mins", Interval{Micros: Minute}},
+	Hours:        {"hour hours h hr hrs", Interval{Micros: Hour}},
+	Days:         {"day days d", Interval{Days: 1}},
+	Week:         {"week weeks w", Interval{Days: 7}},
+	Month:        {"month months mon mons", Interval{Months: 1}},
+	Quarter:      {names: "quarter qtr"},
+	Year:         {"year years y yr yrs", Interval{Months: 12}},
+	Decade:       {"decade decades dec decs", Interval{Months: 120}},
+	Century:      {"century centuries c cent", Interval{Months: 1200}},
+	Millennium:   {"millennium millennia mil mils", Interval{Months: 12000}},
+	DayOfWeek:    {names: "dow"},
+	ISODayOfWeek: {names: "isodow"},
+	DayOfYear:    {names: "doy"},
+	ISOYear:      {names: "isoyear"},
+	Epoch:        {names: "epoch"},
+	ZoneSeconds:  {names: "timezone"},
+	ZoneHour:     {names: "timezone_hour"},
+	ZoneMinute:   {names: "timezone_minute"},
+}
+
+var fieldsByName = func() map[string]Field {
+	byName := map[string]Field{}
+	for field, entry := range fieldTable {
+		for name := range strings.FieldsSeq(entry.names) {
+			byName[name] = Field(field)
+		}
+	}
+	return byName
+}()
+
+// ParseField returns the field with the given name, or NoField.
+func ParseField(name string) Field { return fieldsByName[strings.ToLower(name)] }
+
+func (f Field) unit() Interval { return fieldTable[f].unit }
+
+// OfDate returns a field of a finite date, and whether dates have that field.
+func (f Field) OfDate(date int64) (int64, bool) {
+	t := DateToTime(date)
+	isoYear, isoWeek := t.ISOWeek()
+	var n int
+	switch f {
+	case Days:
+		n = t.Day()
+	case Week:
+		n = isoWeek
+	case Month:
+		n = int(t.Month())
+	case Quarter:
+		n = int(t.Month()+2) / 3
+	case Year:
+		n = ordinal(t.Year(), 1)
+	case Decade:
+		n = floorTo(t.Year(), 10) / 10
+	case Century:
+		n = ordinal(t.Year(), 100)
+	case Millennium:
+		n = ordinal(t.Year(), 1000)
+	case DayOfWeek:
+		n = int(t.Weekday())
+	case ISODayOfWeek:
+		n = daysSinceMonday(t) + 1
+	case DayOfYear:
+		n = t.YearDay()
+	case ISOYear:
+		n = ordinal(isoYear, 1)
+	default:
+		return 0, false
+	}
+	return int64(n), true
+}
+
+// OfTime returns a field of a time, and whether times have that field. Seconds
+// and their parts come as microseconds, with the digits that follow the point.
+func (f Field) OfTime(micros int64) (n int64, scale int, ok bool) {
+	switch f {
+	case Microseconds, Milliseconds, Seconds:
+		return micros % Minute, 3 * int(f-Microseconds), true
+	case Minutes:
+		return micros / Minute % 60, 0, true
+	case Hours:
+		return micros / Hour, 0, true
+	}
+	return 0, 0, false
+}
+
+// OfInterval returns a field of v above the hours, and whether it has one.
+func (f Field) OfInterval(v Interval) (int64, bool) {
+	switch f {
+	case Days:
+		return int64(v.Days), true
+	case Month:
+		return int64(v.Months % 12), true
+	case Quarter:
+		return int64(v.Months%12/3 + 1), true
+	case Year, Decade, Century, Millennium:
+		return int64(v.Months / f.unit().Months), true
+	}
+	return 0, false
+}
+
+// Truncate returns the start of the unit f that holds a finite timestamp, on
+// the calendar of the zone. The field must be a unit.
+func (f Field) Truncate(timestamp int64, zone *time.Location) (int64, error) {
+	offset := Offset(timestamp, zone)
+	date, timeOfDay := Split(timestamp + offset)
+	if f < Days {
+		return Check(timestamp - timeOfDay%f.unit().Micros)
+	}
+	t := DateToTime(date)
+	switch f {
+	case Week:
+		date -= int64(daysSinceMonday(t))
+	case Month:
+		date -= int64(t.Day() - 1)
+	case Quarter:
+		date, _ = MakeDate(t.Year(), floorTo(int(t.Month())-1, 3)+1, 1)
+	case Decade:
+		date, _ = MakeDate(floorTo(t.Year(), 10), 1, 1)
+	case Year, Century, Millennium:
+		date, _ = MakeDate(floorTo(t.Year()-1, int(f.unit().Months/12))+1, 1, 1)
+	}
+	return FromLocal(date*Day, zone)
+}
+
+func daysSinceMonday(t time.Time) int { return int(t.Weekday()+6) % 7 }
+
+// floorTo rounds n down to a multiple of step.
+func floorTo(n, step int) int { return n - (n%step+step)%step }
+
+// ordinal numbers the spans of the given length from year 1. There is no span 0.
+func ordinal(year, length int) int {
+	n := floorTo(year-1, length) / length
+	if n >= 0 {
+		n++
+	}
+	return n
+}
