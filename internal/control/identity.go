@@ -12,7 +12,10 @@ import (
 )
 
 const (
-	identityFile = "identity.json"
+	// IdentityFile and EtcdDir are what this package keeps in a node's directory.
+	IdentityFile = "identity.json"
+	EtcdDir      = "etcd"
+
 	// format is the version of everything in a node's directory.
 	format = 1
 )
@@ -30,7 +33,7 @@ type identity struct {
 
 func readIdentity(dir string) (identity, error) {
 	var id identity
-	path := filepath.Join(dir, identityFile)
+	path := filepath.Join(dir, IdentityFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return id, nil
@@ -53,7 +56,7 @@ func (id identity) write(dir string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, identityFile)
+	path := filepath.Join(dir, IdentityFile)
 	draft := path + ".new"
 	if err := os.WriteFile(draft, data, 0o600); err != nil {
 		return err

@@ -122,7 +122,7 @@ func connect(cfg Config, founders []string, abort func(error)) *Plane {
 	if own >= 0 {
 		preferred = own
 		p.stopMember = Spawn(func(ctx context.Context) {
-			err := member.Run(ctx, member.Config{Dir: filepath.Join(cfg.Dir, "etcd"), Members: members, Self: own,
+			err := member.Run(ctx, member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Members: members, Self: own,
 				TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen})
 			if err != nil {
 				abort(err)

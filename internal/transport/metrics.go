@@ -7,7 +7,7 @@ import (
 
 var (
 	messagesSent = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "ledgerline_transport_messages_total",
+		Name: "ledgerline_transport_sent_messages_total",
 		Help: "Calls, one-way messages and streams sent to other nodes. Replies are not counted.",
 	}, []string{"method"})
 

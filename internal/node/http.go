@@ -1,0 +1,51 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/port"
+)
+
+const (
+	// headerTimeout and idleTimeout bound what a silent client holds. Bodies have
+	// no timeout, as etcd's members stream to each other in them.
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+)
+
+// serveHTTP starts first and stops last: etcd's members speak through it, and
+// an operator needs it most when the node is stuck.
+func (n *node) serveHTTP() {
+	n.mux = http.NewServeMux()
+	n.mux.HandleFunc("GET /ready", n.reportReadiness)
+	n.mux.Handle("GET /metrics", promhttp.Handler())
+	n.mux.HandleFunc("/debug/pprof/", pprof.Index)
+	n.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	n.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	n.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	fault.Register(n.mux)
+
+	server := &http.Server{
+		Handler:           n.mux,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+	}
+	go server.Serve(n.port.Listener(port.HTTP))
+	n.onStop(func() { server.Close() })
+}
+
+func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
+	if err := n.readiness(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"net"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline/internal/pgerr"
+)
+
+// refusalTimeout bounds the conversation with a client that is turned away.
+const refusalTimeout = 5 * time.Second
+
+var errStarting = pgerr.New(pgerr.CannotConnectNow, "the database system is starting up")
+
+// refuseClients tells SQL clients that the node is starting, as PostgreSQL
+// does, until the listener is closed.
+func refuseClients(l net.Listener) {
+	for {
+		conn, err := l.Accept()
+		if err != nil {
+			return
+		}
+		go refuseClient(conn)
+	}
+}
+
+func refuseClient(conn net.Conn) {
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(refusalTimeout))
+	client := pgproto3.NewBackend(conn, conn)
+	for {
+		switch message, _ := client.ReceiveStartupMessage(); message.(type) {
+		case *pgproto3.SSLRequest, *pgproto3.GSSEncRequest:
+			conn.Write([]byte{'N'})
+		default:
+			client.Send(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: string(errStarting.Code), Message: errStarting.Message})
+			client.Flush()
+			return
+		}
+	}
+}
