@@ -1,0 +1,106 @@
+package raftlog
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"strings"
+)
+
+// Space is reclaimed in three steps: choose a Cut, have every group Vacate what
+// lies before it, and DeleteBefore the earliest position that one still needs.
+
+// maxSpares bounds the files of deleted segments that are kept for reuse.
+const maxSpares = 5
+
+// Size returns the bytes in the log.
+func (l *Log) Size() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return int64(l.End() - l.segments[0].start)
+}
+
+// Cut returns the start of the oldest segment that leaves at most keepBytes in
+// the log, or else of the newest.
+func (l *Log) Cut(keepBytes int64) (cut Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if cut = s.start; int64(l.End()-cut) <= keepBytes {
+			break
+		}
+	}
+	return cut
+}
+
+// Vacate forgets the group's entries that lie before the cut, but none after
+// the given index. If that leaves some there, and the group is small, it is
+// written again at the end of the log: so a stalled group does not pin old
+// segments. Vacate returns the position before which the group needs nothing.
+func (g *Group) Vacate(cut Position, through uint64) (Position, error) {
+	n := 0
+	for n < len(g.slots) && g.slots[n].at <= cut && g.base.index+uint64(n) < through {
+		n++
+	}
+	if n > 0 {
+		g.Release(g.base.index + uint64(n))
+		g.base = entryID{g.base.index + uint64(n), g.slots[n-1].term}
+		g.slots, g.evicted = slices.Clone(g.slots[n:]), g.evicted-n
+	}
+	if len(g.slots) == 0 || g.slots[0].at > cut {
+		return cut, nil
+	}
+	if g.BytesAfter(0) > g.log.config.SegmentBytes/2 {
+		// An empty entry's position is the end of its record, hence the 1.
+		return g.slots[0].at - 1, nil
+	}
+	entries, err := g.Entries(g.base.index+1, g.last()+1, math.MaxUint64)
+	if err != nil {
+		return 0, err
+	}
+	g.Append(g.state, entries)
+	return cut, nil
+}
+
+// DeleteBefore deletes the segments that end at or before a position. Only one
+// goroutine may call it.
+func (l *Log) DeleteBefore(p Position) error {
+	// What Vacate has moved must be safe in its new place first.
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	for {
+		l.mu.Lock()
+		if len(l.segments) < 2 || l.segments[1].start > p {
+			l.mu.Unlock()
+			return nil
+		}
+		oldest := l.segments[0]
+		reuse := len(l.spares) < maxSpares && int64(l.segments[1].start-oldest.start) < 2*l.config.SegmentBytes
+		l.segments = l.segments[1:]
+		l.mu.Unlock()
+		if err := l.retire(oldest, reuse); err != nil {
+			return err
+		}
+	}
+}
+
+// retire takes a segment off the disk before the next one goes, so that a
+// crash leaves no gap among them.
+func (l *Log) retire(s *segment, reuse bool) error {
+	fs, path := l.config.FS, l.segmentPath(s.start)
+	if !reuse {
+		return errors.Join(s.file.Close(), fs.Remove(path), l.syncDir(l.config.Dir))
+	}
+	spare := strings.TrimSuffix(path, segmentSuffix) + spareSuffix
+	if err := errors.Join(s.file.Close(), fs.Rename(path, spare), l.syncDir(l.config.Dir)); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spares = append(l.spares, spare)
+	return nil
+}
