@@ -27,6 +27,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ledgerline/internal/pace"
 )
 
 // maxKeptBuffer is the largest batch buffer that is kept for reuse.
@@ -69,12 +71,11 @@ type Config struct {
 
 // A Log is safe for concurrent use. Its Groups are not.
 type Log struct {
-	config    Config
-	durable   atomic.Int64 // the Position up to which all is on disk
-	end       atomic.Int64 // the Position after the last append
-	cached    atomic.Int64 // bytes of entries in memory
-	syncNanos atomic.Int64 // the time that the last batch took
-	stopped   chan struct{}
+	config  Config
+	durable atomic.Int64 // the Position up to which all is on disk
+	end     atomic.Int64 // the Position after the last append
+	cached  atomic.Int64 // bytes of entries in memory
+	stopped chan struct{}
 
 	mu          sync.Mutex
 	work        sync.Cond // the writer waits for a batch
@@ -167,9 +168,6 @@ func (l *Log) Durable() Position { return Position(l.durable.Load()) }
 // End returns the position after the last append.
 func (l *Log) End() Position { return Position(l.end.Load()) }
 
-// SyncTime returns how long the last batch took to reach the disk.
-func (l *Log) SyncTime() time.Duration { return time.Duration(l.syncNanos.Load()) }
-
 // openBatch makes sure that there is a batch to add to. The caller holds mu.
 func (l *Log) openBatch() {
 	b := &l.open
@@ -229,7 +227,7 @@ func (l *Log) writeBatches() {
 		err := l.writeBatch(&b)
 		took := time.Since(began)
 		syncSeconds.Observe(took.Seconds())
-		l.syncNanos.Store(int64(took))
+		pace.Syncs.Observe(took)
 
 		l.mu.Lock()
 		if l.err = err; err == nil {

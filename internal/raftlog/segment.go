@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -94,10 +95,7 @@ func (l *Log) takeSpare() (path string) {
 // openSegments opens the files of an earlier run.
 func (l *Log) openSegments() error {
 	fs, dir := l.config.FS, l.config.Dir
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	if err := errors.Join(l.syncDir(fs.PathDir(dir)), l.syncDir(dir)); err != nil {
+	if err := errors.Join(l.makeDir(dir), l.syncDir(dir)); err != nil {
 		return err
 	}
 	names, err := fs.List(dir)
@@ -121,6 +119,15 @@ func (l *Log) openSegments() error {
 		l.segments = append(l.segments, &segment{Position(start), file})
 	}
 	return nil
+}
+
+// makeDir durably makes a directory, and any of its parents that are missing.
+func (l *Log) makeDir(dir string) error {
+	fs := l.config.FS
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return errors.Join(l.makeDir(fs.PathDir(dir)), fs.MkdirAll(dir, 0o700), l.syncDir(fs.PathDir(dir)))
 }
 
 func (l *Log) closeSegments() (err error) {

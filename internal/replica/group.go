@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ledgerline/internal/raftlog"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+const (
+	// maxBacklogBytes bounds a group's entries that are not applied yet, and
+	// the part of the whole log that is not on disk yet. One more command, of
+	// any size, is taken below the bound.
+	maxBacklogBytes = 128 << 20
+
+	maxMessageBytes     = 1 << 20 // of entries in one append, unless it has only one
+	maxInflightBytes    = 8 << 20 // sent to one follower, and not acknowledged
+	maxInflightMessages = 4096
+	maxApplyBytes       = 4 << 20 // of entries in one call of Apply
+)
+
+// The errors of Propose. In both cases nothing was proposed.
+var (
+	ErrNotLeader  = errors.New("this replica does not lead in that term")
+	ErrOverloaded = errors.New("too many writes are waiting for this shard")
+)
+
+// A phase is a stage in the life of a replica. Raft runs in only one of them.
+type phase int
+
+const (
+	dormant    phase = iota // this node has no replica of the shard
+	inquiring               // waiting for peers to say what it may have forgotten
+	running                 // taking part in Raft
+	rebuilding              // its data is being replaced or erased
+	stopped                 // broken, or the host has closed
+)
+
+// A Group is this node's replica of one shard.
+type Group struct {
+	host   *Host
+	shard  store.ShardID
+	hosted atomic.Bool   // the phase is not dormant
+	leader atomic.Uint32 // a transport.NodeID
+	wake   chan struct{} // tells the apply goroutine to look for work
+
+	mu       sync.Mutex
+	phase    phase
+	node     *raft.RawNode // nil unless running
+	role     raft.StateType
+	log      *raftlog.Group
+	state    raftlog.State // as in the log, but for a later Commit
+	applied  appliedState
+	held     []heldMessage
+	lastAck  ack
+	recovery *recovery // nil if the disk was known to be current
+	steering steering
+
+	snapshotsTo sync.Map // the nodes that one is on its way to
+
+	// Work for the apply goroutine.
+	committed []*raftpb.Entry
+	rebuild   *rebuild
+	interrupt context.CancelFunc // ends the current Machine's Apply
+	machine   Machine            // written by the apply goroutine only
+	ledTerm   uint64             // likewise: the term of the Lead that is in force
+	yielding  sync.WaitGroup     // calls of Yield, which Close must follow
+}
+
+// A heldMessage may be sent once the log is durable up to a position.
+type heldMessage struct {
+	until raftlog.Position
+	*raftpb.Message
+}
+
+// An ack tells the leader of a term that a follower has its log up to an index.
+type ack struct{ term, index uint64 }
+
+// ID returns the shard.
+func (g *Group) ID() store.ShardID { return g.shard }
+
+// Leader returns the node that this replica takes for the leader, or 0.
+func (g *Group) Leader() transport.NodeID { return transport.NodeID(g.leader.Load()) }
+
+// Members returns the voters and then the learners, as applied here.
+func (g *Group) Members() []transport.NodeID {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.applied.members()
+}
+
+// Voters returns the members that count toward a majority, as applied here.
+func (g *Group) Voters() []transport.NodeID {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.Clone(g.applied.voters)
+}
+
+// Propose appends a command, which must not be empty, to the log of a replica
+// that leads in the given term. It waits for no write and for no Machine.
+func (g *Group) Propose(term uint64, command []byte) error {
+	defer g.host.flush()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.role != raft.StateLeader || g.state.Term != term {
+		return ErrNotLeader
+	}
+	if log := g.host.log; g.log.BytesAfter(g.applied.index) > maxBacklogBytes || log.End()-log.Durable() > maxBacklogBytes {
+		return ErrOverloaded
+	}
+	if g.node.Propose(command) != nil {
+		return ErrNotLeader // it is handing over
+	}
+	g.advance()
+	return nil
+}
+
+// The methods below need g.mu.
+
+// start runs Raft on what the log and the store hold.
+func (g *Group) start() {
+	g.enterPhase(running)
+	signal(g.wake)
+	// NewRawNode panics on a bad configuration, and returns no error.
+	g.node, _ = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(g.host.self),
+		Storage:                   storage{g.log, g},
+		Applied:                   g.applied.index,
+		HeartbeatTick:             1,
+		ElectionTick:              electionTicks,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger{g.shard},
+	})
+	if g.host.config.Placement.Replicas(g.shard)[0] == g.host.self || len(g.applied.voters) == 1 {
+		g.campaign()
+	}
+	g.advance()
+}
+
+// halt takes the replica out of Raft.
+func (g *Group) halt(next phase) {
+	g.enterPhase(next)
+	g.node, g.committed, g.held = nil, nil, nil
+	g.noteRole(&raft.SoftState{RaftState: raft.StateFollower})
+	if g.interrupt != nil {
+		g.interrupt()
+	}
+	signal(g.wake)
+}
+
+func (g *Group) enterPhase(next phase) {
+	g.phase = next
+	g.hosted.Store(next != dormant)
+}
+
+// campaign starts with a pre-vote, which does not disturb a live leader. Raft
+// ignores it on a replica that is no voter.
+func (g *Group) campaign() { _ = g.node.Campaign() }
+
+// step gives Raft a message. Its errors are all about messages from outside
+// the group, which are best dropped.
+func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
+
+func (g *Group) tick(now int64) {
+	g.tickRecovery(now)
+	if g.phase != running {
+		return
+	}
+	g.node.Tick()
+	if g.role == raft.StatePreCandidate {
+		// Its peers may have been still starting, or still loyal to the old
+		// leader. Raft would wait a whole timeout before it asked again.
+		g.campaign()
+	}
+	g.advance()
+	g.steer(now)
+	g.log.Release(g.applied.index)
+}
+
+// deliver takes a message from a peer.
+func (g *Group) deliver(from transport.NodeID, m *message) {
+	if g.phase == dormant && m.isFromLeader() {
+		g.recover(true)
+	}
+	if g.phase != running || !g.admits(from, m) {
+		return
+	}
+	switch {
+	case m.kind == raftpb.MsgApp:
+		// The leader sends it again once this replica has applied some more.
+		if g.unappliedBytes() > maxBacklogBytes {
+			return
+		}
+	case m.kind == raftpb.MsgHeartbeatResp && g.role == raft.StateLeader:
+		g.steering.hear(from, m.able, g.host.ticks.Load())
+	}
+	g.step(m.forRaft(from, g.host.self))
+	g.advance()
+}
+
+// unappliedBytes measures the entries that are committed but not applied.
+func (g *Group) unappliedBytes() int64 {
+	return g.log.BytesAfter(g.applied.index) - g.log.BytesAfter(g.state.Commit)
+}
+
+// advance does all that Raft asks for. The caller flushes the outboxes later.
+func (g *Group) advance() {
+	for g.phase == running {
+		if g.release(); !g.node.HasReady() {
+			return
+		}
+		ready := g.node.Ready()
+		if ready.SoftState != nil {
+			g.noteRole(ready.SoftState)
+		}
+		for _, m := range ready.Messages {
+			switch kind := m.GetType(); {
+			case m.GetTo() == standIn:
+			case kind == raftpb.MsgStorageAppend:
+				g.persist(m)
+			case kind == raftpb.MsgStorageApply:
+				g.committed = append(g.committed, m.GetEntries()...)
+				signal(g.wake)
+			case kind == raftpb.MsgSnap:
+				g.startSnapshot(transport.NodeID(m.GetTo()), m.GetTerm())
+			default:
+				g.send(m)
+			}
+		}
+	}
+}
+
+func (g *Group) noteRole(s *raft.SoftState) {
+	g.leader.Store(uint32(s.Lead))
+	if (g.role == raft.StateLeader) != (s.RaftState == raft.StateLeader) {
+		slog.Debug("leadership changed", "shard", g.shard, "leading", s.RaftState == raft.StateLeader)
+		leadershipChanges.Inc()
+		g.steering = newSteering()
+		signal(g.wake)
+	}
+	g.role = s.RaftState
+}
+
+// persist hands a write to the log, and holds the replies that depend on it.
+func (g *Group) persist(m *raftpb.Message) {
+	before := g.state
+	if m.Term != nil {
+		g.state.Term, g.state.Vote, g.state.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
+	}
+	// A new commit index alone is not worth a sync. The next write carries it.
+	if len(m.Entries) > 0 || g.state.Term != before.Term || g.state.Vote != before.Vote {
+		g.log.Append(g.state, m.Entries)
+	}
+	for _, reply := range m.Responses {
+		if reply.GetType() == raftpb.MsgStorageAppendResp {
+			// Raft may read the entries from the log now, and apply them once
+			// any majority has them, even if this node's disk is the slowest.
+			g.step(reply)
+		} else {
+			g.held = append(g.held, heldMessage{g.log.End(), reply})
+		}
+	}
+}
+
+// release sends the held messages whose writes have become durable.
+func (g *Group) release() {
+	n := 0
+	for durable := g.host.log.Durable(); n < len(g.held) && g.held[n].until <= durable; {
+		n++
+	}
+	for i, m := range g.held[:n] {
+		switch {
+		case i+1 < n && supersedes(g.held[i+1].Message, m.Message):
+		case m.GetTo() == uint64(g.host.self):
+			g.step(m.Message)
+		default:
+			g.send(m.Message)
+		}
+	}
+	g.held = slices.Delete(g.held, 0, n)
+}
+
+func isAck(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+
+// supersedes reports whether one acknowledgement says all that another does.
+func supersedes(later, m *raftpb.Message) bool {
+	return isAck(later) && isAck(m) && later.GetTo() == m.GetTo() &&
+		later.GetTerm() == m.GetTerm() && later.GetIndex() >= m.GetIndex()
+}
+
+// send queues a message for a peer. One that no client waits for does not get
+// a frame of its own: it goes with the next, within a tick. That leaves a write
+// two frames for each follower, where Raft would send four.
+func (g *Group) send(raw *raftpb.Message) {
+	m, urgent := newMessage(g.shard, raw), true
+	switch {
+	case m.isVoteRequest() && g.recovery.outranks(m.logEnd()):
+		return
+	case m.kind == raftpb.MsgHeartbeatResp:
+		m.able, urgent = g.ableToLead(), false
+	case m.kind == raftpb.MsgApp:
+		urgent = len(m.entries) > 0 || m.index < g.logEnd().index
+	case isAck(raw):
+		urgent = m.term != g.lastAck.term || m.index != g.lastAck.index
+		g.lastAck = ack{m.term, m.index}
+	}
+	g.host.peer(transport.NodeID(raw.GetTo())).queue(m, urgent)
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"ledgerline/internal/raftlog"
+)
+
+const (
+	// A leader lets the log grow for a follower that is behind, since entries
+	// are cheaper than a snapshot: to half the size of the store, but within
+	// these multiples of Config.MaxLogBytes.
+	minPatience = 3
+	maxPatience = 16
+
+	// reclaimRetry is how soon a log that could not be cut back is tried
+	// again, if little is written meanwhile.
+	reclaimRetry = 5 * time.Second
+)
+
+// keepReclaiming cuts the log back whenever it is over its bound.
+func (h *Host) keepReclaiming() {
+	var lastEnd raftlog.Position
+	var lastTime time.Time
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.logFull:
+		}
+		if int64(h.log.End()-lastEnd) < h.config.MaxLogBytes/2 && time.Since(lastTime) < reclaimRetry {
+			continue
+		}
+		lastEnd, lastTime = h.log.End(), time.Now()
+		if err := h.reclaim(); err != nil {
+			h.fail(fmt.Errorf("truncate the Raft log: %w", err))
+			return
+		}
+	}
+}
+
+func (h *Host) reclaim() (err error) {
+	// What was applied before the flush began is on disk when it ends.
+	flushed := map[*Group]uint64{}
+	h.eachGroup(func(g *Group) { flushed[g] = g.applied.index })
+	if err := h.config.Store.Flush(); err != nil {
+		return err
+	}
+	bound := h.config.MaxLogBytes
+	patience := min(max(int64(h.config.Store.Metrics().Total().TablesSize)/2, minPatience*bound), maxPatience*bound)
+	hardCut, cut := h.log.Cut(patience), h.log.Cut(bound/2)
+	needed := cut
+	h.eachGroup(func(g *Group) {
+		_, hardErr := g.log.Vacate(hardCut, flushed[g])
+		from, softErr := g.log.Vacate(cut, min(flushed[g], g.followersHave()))
+		needed, err = min(needed, from), errors.Join(err, hardErr, softErr)
+	})
+	if err != nil {
+		return err
+	}
+	return h.log.DeleteBefore(needed)
+}
+
+// followersHave returns the last entry that no follower needs from this log.
+// It needs g.mu.
+func (g *Group) followersHave() uint64 {
+	have := g.applied.index
+	if g.role != raft.StateLeader {
+		return have
+	}
+	first, _ := g.log.FirstIndex()
+	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
+		has := p.Next - 1
+		if p.State == tracker.StateReplicate {
+			has = p.Match
+		}
+		if has+1 >= first { // otherwise it needs a snapshot anyway
+			have = min(have, has)
+		}
+	})
+	return have
+}

@@ -1,0 +1,164 @@
+package replica_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/replica/replicatest"
+	"ledgerline/internal/transport"
+)
+
+// forgetAWrite has nodes 1 and 2 acknowledge writes that node 3 misses, cuts
+// node 1 off, and brings node 2 back with a disk that lacks them. Plain Raft
+// would now let 2 and 3 elect a leader without the writes.
+func forgetAWrite(t *testing.T, prepare func(h *harness) (swapDisk func())) *harness {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	swapDisk := prepare(h)
+	h.Isolate(3)
+	h.write(0, 5, 8)
+	h.Isolate(1)
+	h.Stop(2)
+	swapDisk()
+	h.Start(2)
+	h.Heal(3)
+	h.neverWritable(0)
+	return h
+}
+
+// A disk copied after the last reported stamp passes for current. Its vote
+// must not elect a leader that lacks an acknowledged write.
+func TestTrapDiskCopiedAfterTheLastStamp(t *testing.T) {
+	h := forgetAWrite(t, func(h *harness) func() {
+		h.LoseStamps(2)
+		disk := h.CopyDisk(2)
+		return func() { h.Restore(2, disk) }
+	})
+	h.Heal(1)
+	h.converge(0)
+}
+
+// A node with an empty disk must not take itself for a founder.
+func TestTrapEmptyDiskIsNoFounder(t *testing.T) {
+	h := forgetAWrite(t, func(h *harness) func() { return func() { h.Wipe(2) } })
+	h.Heal(1)
+	h.converge(0)
+}
+
+// A copy of a disk that was once sealed is not the disk that was sealed last.
+func TestTrapOldSealedDisk(t *testing.T) {
+	h := forgetAWrite(t, func(h *harness) func() {
+		h.Shutdown(2)
+		disk := h.CopyDisk(2)
+		h.Start(2)
+		return func() { h.Restore(2, disk) }
+	})
+	h.Heal(1)
+	h.converge(0)
+}
+
+// Having heard from both peers, a replica that has not caught up must still not
+// vote for a log that lacks what it has forgotten.
+func TestTrapNoVoteBelowTheFloor(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Isolate(3)
+	h.write(0, 5, 8)
+	h.Stop(1)
+	h.Stop(2)
+	h.Wipe(2)
+	h.Start(1)
+	h.Start(2)
+	time.Sleep(time.Second) // for node 1, itself waiting for node 3, to report to node 2
+	h.Isolate(1)
+	h.Heal(3)
+	h.neverWritable(0)
+	h.Heal(1)
+	h.converge(0)
+}
+
+func TestALeaderForgetsWhatAWipedFollowerHad(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	for _, node := range []transport.NodeID{2, 3} {
+		h.Stop(node)
+		h.Wipe(node)
+		h.Start(node)
+		h.settle()
+	}
+}
+
+func TestTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Isolate(3)
+	h.write(0, 5, 8)
+	for _, node := range []transport.NodeID{1, 2} {
+		h.Stop(node)
+		h.Wipe(node)
+	}
+	h.Start(1)
+	h.Start(2)
+	h.Heal(3)
+	h.neverWritable(0)
+}
+
+// rotLog spoils the start of a running node's log.
+func (h *harness) rotLog(node transport.NodeID) {
+	n := h.Node(node)
+	file, err := n.FS.OpenReadWrite(n.FS.PathJoin(n.Dir, "raft", "log", strings.Repeat("0", 16)+".log"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	if _, err := file.WriteAt([]byte("rot"), 30); errors.Join(err, file.Sync(), file.Close()) != nil {
+		h.t.Fatal("the log could not be written to")
+	}
+}
+
+func TestACorruptLogCountsAsLost(t *testing.T) {
+	h := forgetAWrite(t, func(h *harness) func() {
+		h.rotLog(2)
+		return func() {}
+	})
+	h.Heal(1)
+	h.converge(0)
+}
+
+func TestALoneNodeRefusesADiskThatLostWrites(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	old := h.CopyDisk(1)
+	h.rotLog(1)
+	h.Shutdown(1)
+	for _, next := range []func(){func() { h.Restore(1, old) }, func() { h.Wipe(1) }, func() {}} {
+		if err := h.TryStart(1); err == nil || !strings.Contains(err.Error(), "no other node has shard 0") {
+			t.Fatalf("got %v, want a refusal", err)
+		}
+		next()
+	}
+}
+
+func TestACleanRestartNeedsOnlyAMajority(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Stop(3)
+	h.Shutdown(2)
+	h.Start(2)
+	h.write(0, 1, 8)
+}
+
+func TestRemovingADeadNodeEndsTheWaitForIt(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	h.Stop(3)
+	h.Stop(2)
+	h.Start(2)
+	h.neverWritable(0)
+	h.Remove(3)
+	h.Move(0, 1, 2, 4)
+	h.converge(0)
+}

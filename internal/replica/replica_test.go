@@ -1,0 +1,289 @@
+package replica_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/internal/replica"
+	"ledgerline/internal/replica/replicatest"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+const smallLog = 128 << 10
+
+func TestASingleNodeSurvivesCrashes(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 2, MaxLogBytes: smallLog})
+	for range 5 {
+		h.write(0, 100, 1000)
+		h.write(1, 1, 8)
+		h.Stop(1)
+		h.Start(1)
+	}
+	h.settle()
+}
+
+func TestTheLeadFailsOverAndReturns(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 3})
+	h.settle()
+	h.Stop(1)
+	h.write(0, 10, 8)
+	h.Start(1)
+	h.settle()
+}
+
+func TestAWriteWaitsForAMajorityOfDisks(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Node(1).Syncs.Lock()
+	defer h.Node(1).Syncs.Unlock()
+	h.Node(2).Syncs.Lock()
+	release := sync.OnceFunc(h.Node(2).Syncs.Unlock)
+	defer release()
+	done, err := h.propose(0, 8)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// This outlasts an election timeout: heartbeats must not wait for disks.
+	select {
+	case applied := <-done:
+		t.Fatalf("with one disk of three, the write ended; applied = %t", applied)
+	case <-time.After(2500 * time.Millisecond):
+	}
+	// The leader's own disk need not be among them.
+	if release(); !<-done {
+		t.Fatal("the leader was deposed")
+	}
+}
+
+// A deposed leader must not pass a proposal on: it would land below reads that
+// its successor has served.
+func TestTrapDeposedLeaderDoesNotForward(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	old := h.ledger(1, 0)
+	old.stall.Lock() // so that it does not hear that it follows
+	unstall := sync.OnceFunc(old.stall.Unlock)
+	defer unstall()
+	if _, err := old.propose(8); err != nil {
+		t.Fatal(err)
+	}
+	h.Move(0, 2, 1, 3)
+	h.awaitLeader(0, 2)
+	if _, err := old.propose(8); !errors.Is(err, replica.ErrNotLeader) {
+		t.Fatalf("got %v, want ErrNotLeader", err)
+	}
+	unstall()
+	h.Move(0, 1, 2, 3)
+	h.settle()
+	if err := h.Group(1, 0).Propose(2, []byte("of an old term")); !errors.Is(err, replica.ErrNotLeader) {
+		t.Fatalf("got %v, want ErrNotLeader", err)
+	}
+}
+
+func TestProposalsAreBounded(t *testing.T) {
+	h := startHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	l := h.ledger(1, 0)
+	l.stall.Lock()
+	var err error
+	for sent := 0; err == nil && sent < 20; sent++ {
+		_, err = l.propose(8 << 20)
+	}
+	l.stall.Unlock()
+	if !errors.Is(err, replica.ErrOverloaded) {
+		t.Fatalf("got %v, want ErrOverloaded", err)
+	}
+	h.converge(0)
+}
+
+func TestAnUnfitNodeHandsOver(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Node(2).Unfit.Store(true)
+	h.Node(1).Unfit.Store(true)
+	h.awaitLeader(0, 3)
+	h.converge(0)
+	h.Node(1).Unfit.Store(false)
+	h.settle()
+}
+
+func (h *harness) logBytes(node transport.NodeID) (total int64) {
+	n := h.Node(node)
+	dir := n.FS.PathJoin(n.Dir, "raft", "log")
+	names, err := n.FS.List(dir)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	for _, name := range names {
+		if info, err := n.FS.Stat(n.FS.PathJoin(dir, name)); err == nil { // else it was just deleted
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+// leaveBehind writes to shard 0 until the log no longer has what node 3 lacks.
+// That node ends up isolated, with some of the shard in its memtable.
+func (h *harness) leaveBehind() {
+	h.write(0, 3, 8)
+	h.converge(0)
+	h.Shutdown(3)
+	h.write(0, 600, 4000)
+	h.Await("the log to shrink", func() bool { return h.logBytes(1) < 4*smallLog })
+	h.Isolate(3)
+	h.Start(3)
+	h.Await("a replay", func() bool { return h.ledger(3, 0) != nil && h.ledger(3, 0).count.Load() > 0 })
+}
+
+func TestTheLogIsCutBackAndAStragglerGetsASnapshot(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 2, MaxLogBytes: smallLog})
+	h.settle()
+	h.leaveBehind()
+	machines := h.machines.Load()
+	stop := h.writeMeanwhile(100, time.Millisecond)
+	h.Heal(3)
+	h.converge(0)
+	stop()
+	if h.machines.Load() == machines {
+		t.Fatal("no snapshot was installed")
+	}
+}
+
+// With no write-ahead log, Pebble would lose an ingest that overlaps the
+// memtable in a crash, after the Raft log had been reset to rely on it.
+func TestTrapSnapshotOverMemtableSurvivesACrash(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1, MaxLogBytes: smallLog})
+	h.settle()
+	h.leaveBehind()
+	h.Heal(3)
+	h.converge(0)
+	disk := h.CopyDisk(3)
+	h.Shutdown(1)
+	h.Shutdown(2)
+	h.Stop(3)
+	h.Restore(3, disk)
+	h.Remove(1) // so that it starts with nobody to help it
+	h.Remove(2)
+	h.Start(3)
+	h.Await("the snapshot's data", func() bool { return h.ledger(3, 0) != nil && h.ledger(3, 0).count.Load() > 600 })
+}
+
+func (h *harness) awaitMembership(shard store.ShardID, nodes int) {
+	h.t.Helper()
+	wanted := slices.Sorted(slices.Values(h.Replicas(shard)))
+	for node := range transport.NodeID(nodes) {
+		h.Await(fmt.Sprintf("node %d to take its part in shard %d on %v", node+1, shard, wanted), func() bool {
+			g := h.Group(node+1, shard)
+			if !slices.Contains(wanted, node+1) {
+				return g == nil
+			}
+			return g != nil && slices.Equal(slices.Sorted(slices.Values(g.Voters())), wanted) && len(g.Members()) == len(wanted)
+		})
+	}
+}
+
+func TestMembershipFollowsThePlacement(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 5, Shards: 1})
+	defer h.writeMeanwhile(100, 5*time.Millisecond)()
+	for _, nodes := range [][]transport.NodeID{{4}, {5, 1, 4}} {
+		h.Move(0, nodes...)
+		h.awaitMembership(0, 5)
+		h.settle()
+	}
+	if empty, err := h.Node(2).Store.IsEmpty(store.ShardSpan(0)); err != nil || !empty {
+		t.Fatalf("node 2 kept its data; %v", err)
+	}
+}
+
+// Nodes crash, lose power, come back with old disks or none, are cut off, and
+// trade shards, all under load. The ledgers check every command as they go.
+func TestRandomFaults(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			h := newHarness(t, replicatest.Options{Nodes: nodes, Shards: 4, MaxLogBytes: smallLog})
+			seed := rand.Uint64()
+			t.Log("seed", seed)
+			random := rand.New(rand.NewPCG(seed, 0))
+			stop := sync.OnceFunc(h.writeMeanwhile(300, 4*time.Millisecond))
+			defer stop()
+			for end := time.Now().Add(*faultTime); time.Now().Before(end); {
+				h.injectFault(random, nodes)
+			}
+			stop()
+			for shard := range store.ShardID(h.Shards()) {
+				h.converge(shard)
+			}
+		})
+	}
+}
+
+var faultTime = flag.Duration("fault-time", 5*time.Second, "how long TestRandomFaults injects faults")
+
+func (h *harness) injectFault(random *rand.Rand, nodes int) {
+	pause := func(most int) { time.Sleep(time.Duration(random.IntN(most)) * time.Millisecond) }
+	order := make([]transport.NodeID, nodes)
+	for i, n := range random.Perm(nodes) {
+		order[i] = transport.NodeID(n + 1)
+	}
+	victim, kind := order[0], random.IntN(6)
+	h.t.Log("fault", kind, "on", order)
+	switch kind {
+	case 0:
+		crashed := order[:1+random.IntN(nodes)]
+		for _, node := range crashed {
+			h.Stop(node)
+		}
+		for _, node := range crashed {
+			pause(200)
+			h.Start(node)
+		}
+	case 1:
+		h.Isolate(victim)
+		pause(2500)
+		h.Heal(victim)
+	case 2:
+		h.Move(store.ShardID(random.IntN(h.Shards())), order[:3]...)
+	case 3:
+		h.Shutdown(victim)
+		pause(1500)
+		h.Start(victim)
+	default:
+		// No system survives the loss of two disks in three.
+		for _, node := range order {
+			h.Await("recovery", h.Node(node).Host.Recovered)
+		}
+		old := h.CopyDisk(victim)
+		pause(500)
+		h.Stop(victim)
+		if h.Restore(victim, old); kind == 4 {
+			h.Wipe(victim)
+		}
+		h.Start(victim)
+	}
+	pause(700)
+}
+
+// BenchmarkCommit times a write of 128 bytes to three replicas on real disks.
+func BenchmarkCommit(b *testing.B) {
+	for _, writers := range []int{1, 64} {
+		b.Run(fmt.Sprint("writers=", writers), func(b *testing.B) {
+			h := startHarness(b, replicatest.Options{Nodes: 3, Shards: 6})
+			h.settle()
+			b.ReportAllocs()
+			b.ResetTimer()
+			var all sync.WaitGroup
+			for w := range writers {
+				all.Go(func() { h.write(store.ShardID(w%h.Shards()), b.N/writers, 128) })
+			}
+			all.Wait()
+			b.StopTimer()
+		})
+	}
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"ledgerline/internal/wire"
+)
+
+// A span crosses a stream as chunks of keys and values, and then an empty one.
+// A chunk is its length(4), a hash(8) and an encoded message.
+const (
+	chunkHeaderLen = 12
+	chunkBytes     = 256 << 10 // a chunk ends with the first pair that passes this
+	maxChunkBytes  = 128 << 20 // more than any one value that a command can write
+	tableBytes     = 32 << 20  // a table file ends with the first chunk that passes this
+)
+
+type pair struct{ key, value []byte }
+
+type pairs []pair
+
+// Wire implements wire.Message.
+func (p *pairs) Wire(c *wire.Codec) {
+	wire.Slice(c, (*[]pair)(p), func(c *wire.Codec, p *pair) {
+		c.Bytes(&p.key)
+		c.Bytes(&p.value)
+	})
+}
+
+func writeChunk(w io.Writer, m wire.Message) error {
+	chunk := wire.Append(make([]byte, chunkHeaderLen), m)
+	binary.LittleEndian.PutUint32(chunk, uint32(len(chunk)-chunkHeaderLen))
+	binary.LittleEndian.PutUint64(chunk[4:], xxhash.Sum64(chunk[chunkHeaderLen:]))
+	_, err := w.Write(chunk)
+	return err
+}
+
+func readChunk(r io.Reader, m wire.Message) error {
+	header := make([]byte, chunkHeaderLen)
+	if _, err := io.ReadFull(r, header); err != nil {
+		return err
+	}
+	length := binary.LittleEndian.Uint32(header)
+	if length > maxChunkBytes {
+		return wire.ErrMalformed
+	}
+	body := make([]byte, length)
+	if _, err := io.ReadFull(r, body); err != nil {
+		return err
+	}
+	if xxhash.Sum64(body) != binary.LittleEndian.Uint64(header[4:]) {
+		return wire.ErrMalformed
+	}
+	return wire.Unmarshal(body, m)
+}
+
+// writeSpan sends all that an iterator sees.
+func writeSpan(w io.Writer, iter *pebble.Iterator) error {
+	var chunk pairs
+	var buffer []byte
+	for valid := iter.First(); ; {
+		for chunk, buffer = chunk[:0], buffer[:0]; valid && len(buffer) < chunkBytes; valid = iter.Next() {
+			value, err := iter.ValueAndErr()
+			if err != nil {
+				return err
+			}
+			start, split := len(buffer), len(buffer)+len(iter.Key())
+			buffer = append(append(buffer, iter.Key()...), value...)
+			chunk = append(chunk, pair{buffer[start:split], buffer[split:]})
+		}
+		if err := iter.Error(); err != nil {
+			return err
+		}
+		if err := writeChunk(w, &chunk); err != nil || len(chunk) == 0 {
+			return err
+		}
+	}
+}
+
+// readSpan writes what writeSpan sent into table files in dir.
+func (h *Host) readSpan(r io.Reader, dir string) (paths []string, err error) {
+	var chunk pairs
+	if err := errors.Join(h.config.FS.MkdirAll(dir, 0o700), readChunk(r, &chunk)); err != nil {
+		return nil, err
+	}
+	for len(chunk) > 0 {
+		path := h.config.FS.PathJoin(dir, fmt.Sprintf("%d.sst", len(paths)))
+		table, err := h.config.Store.NewTableWriter(path)
+		if err != nil {
+			return nil, err
+		}
+		chunk, err = fillTable(table, chunk, r)
+		if err := errors.Join(err, table.Close()); err != nil {
+			return nil, err
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}
+
+// fillTable writes a chunk and those after it, and returns the first that does
+// not fit.
+func fillTable(table *sstable.Writer, chunk pairs, r io.Reader) (pairs, error) {
+	for len(chunk) > 0 && table.Raw().EstimatedSize() < tableBytes {
+		for _, p := range chunk {
+			if err := table.Set(p.key, p.value); err != nil {
+				return nil, err
+			}
+		}
+		chunk = nil
+		if err := readChunk(r, &chunk); err != nil {
+			return nil, err
+		}
+	}
+	return chunk, nil
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ledgerline/internal/raftlog"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+// An entryID names a log entry.
+type entryID struct{ index, term uint64 }
+
+// before reports whether a log that ends at e is less up to date, in Raft's
+// sense, than one that ends at other.
+func (e entryID) before(other entryID) bool {
+	return e.term < other.term || e.term == other.term && e.index < other.index
+}
+
+// Wire implements wire.Message.
+func (e *entryID) Wire(c *wire.Codec) {
+	wire.Uint(c, &e.index)
+	wire.Uint(c, &e.term)
+}
+
+// appliedState is the last entry that a shard's data reflects, and the members
+// as of that entry. It is stored with the data. A replica without it is blank,
+// and waits for a snapshot.
+type appliedState struct {
+	entryID
+	voters, learners []transport.NodeID // never changed in place
+}
+
+// foundingState is where every shard begins. Its entry is in no log, so a
+// blank replica always needs a snapshot, which brings it the members too.
+func foundingState(founders []transport.NodeID) appliedState {
+	return appliedState{entryID: entryID{1, 1}, voters: founders}
+}
+
+// Wire implements wire.Message.
+func (a *appliedState) Wire(c *wire.Codec) {
+	a.entryID.Wire(c)
+	wire.Slice(c, &a.voters, wire.Uint)
+	wire.Slice(c, &a.learners, wire.Uint)
+}
+
+func (a *appliedState) blank() bool { return a.index == 0 }
+
+func (a *appliedState) members() []transport.NodeID { return slices.Concat(a.voters, a.learners) }
+
+func (a *appliedState) has(node transport.NodeID) bool {
+	return slices.Contains(a.voters, node) || slices.Contains(a.learners, node)
+}
+
+func (a *appliedState) confState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, node := range a.voters {
+		state.Voters = append(state.Voters, uint64(node))
+	}
+	for _, node := range a.learners {
+		state.Learners = append(state.Learners, uint64(node))
+	}
+	return raftpb.EnsureConfState(state)
+}
+
+// change makes a change of membership.
+func (a *appliedState) change(c *raftpb.ConfChange) {
+	node := transport.NodeID(c.GetNodeId())
+	a.voters, a.learners = without(a.voters, node), without(a.learners, node)
+	switch c.GetType() {
+	case raftpb.ConfChangeAddNode:
+		a.voters = append(a.voters, node)
+	case raftpb.ConfChangeAddLearnerNode:
+		a.learners = append(a.learners, node)
+	}
+}
+
+// without returns a copy of nodes that lacks one of them.
+func without(nodes []transport.NodeID, node transport.NodeID) []transport.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n transport.NodeID) bool { return n == node })
+}
+
+func appliedKey(shard store.ShardID) []byte { return store.RecordKey(shard, 'A', nil) }
+
+// loadApplied reads a shard's applied state, which is blank if there is none.
+func loadApplied(from pebble.Reader, shard store.ShardID) (applied appliedState, err error) {
+	value, closer, err := from.Get(appliedKey(shard))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return applied, nil
+	}
+	if err == nil {
+		err = errors.Join(wire.Unmarshal(value, &applied), closer.Close())
+	}
+	if err != nil {
+		return applied, fmt.Errorf("read the applied index of shard %d: %w", shard, err)
+	}
+	return applied, nil
+}
+
+// logEnd returns the log's last entry. It needs g.mu.
+func (g *Group) logEnd() entryID {
+	index, term := g.log.Last()
+	return entryID{index, term}
+}
+
+// alignLog makes the log go on from what the store holds. The store is ahead
+// after a snapshot, or when a crash caught this node's log behind the majority
+// that had committed the entries. It needs g.mu.
+func (g *Group) alignLog() {
+	if g.state.Term < g.applied.term {
+		g.state.Term, g.state.Vote = g.applied.term, 0
+	}
+	if g.applied.blank() || !g.log.Holds(g.applied.index, g.applied.term) {
+		g.state.Commit = g.applied.index
+		g.log.Reset(g.state, g.applied.index, g.applied.term)
+	}
+	g.state.Commit = max(g.state.Commit, g.applied.index)
+}
+
+// storage shows Raft a group's log and applied state. Raft calls it with the
+// group's lock held.
+type storage struct {
+	*raftlog.Group
+	group *Group
+}
+
+// InitialState implements raft.Storage.
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := s.group.state
+	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.group.applied.confState(), nil
+}
+
+// Snapshot implements raft.Storage. The result only tells Raft where to resume:
+// what is sent is the store as it is when the sending begins.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	applied := s.group.applied
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &applied.index, Term: &applied.term}}, nil
+}
