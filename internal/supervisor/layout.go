@@ -22,116 +22,129 @@ const (
 	maxNodes             = 200
 )
 
-// Each node has a block of ports. The blocks lie below the range from which
-// the kernel numbers outgoing connections, or else one of those could take a
-// dead node's port before the node came back.
+// Free ports are sought below the range from which the kernel numbers outgoing
+// connections, or else one of those could take a dead node's port before the
+// node came back.
 const (
-	firstBlock = 10000
-	blockCount = 1000
-	blockSize  = 10
-
-	peerOffset  = 0 // the node's etcd member takes the ports after this one
-	httpOffset  = 3
-	sqlOffset   = 4
-	guardOffset = 9 // held by the supervisor, so that no other one picks the block
+	lowestFreePort  = 10_000
+	highestFreePort = 20_000
+	portAttempts    = 1000
 )
 
 // A layout is what must stay the same for a directory's cluster to come back.
 type layout struct {
-	Shards int   `json:"shards"`
-	Port   int   `json:"port"`
-	Blocks []int `json:"blocks"` // the first port of each node's block
+	Nodes  int `json:"nodes"`
+	Shards int `json:"shards"`
+	Port   int `json:"port"`
 }
 
-// settleLayout reads the directory's layout or makes one, and claims its ports.
+func (c *Cluster) layoutPath() string { return filepath.Join(c.Dir, "layout.json") }
+
+// settleLayout returns the directory's layout, or a new one if it has none.
 func (c *Cluster) settleLayout(options Options) (layout, error) {
-	var l layout
-	path := filepath.Join(c.Dir, "layout.json")
-	if text, err := os.ReadFile(path); err == nil {
-		if err := json.Unmarshal(text, &l); err != nil {
-			return l, fmt.Errorf("%s: %w", path, err)
+	var old layout
+	if text, err := os.ReadFile(c.layoutPath()); err == nil {
+		if err := json.Unmarshal(text, &old); err != nil {
+			return old, fmt.Errorf("%s: %w", c.layoutPath(), err)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return l, err
+		return old, err
 	}
 
-	nodes := cmp.Or(options.Nodes, len(l.Blocks), defaultNodes)
-	shards := cmp.Or(options.Shards, l.Shards, defaultShardsPerNode*nodes)
-	port := cmp.Or(options.Port, l.Port)
+	l := layout{Nodes: cmp.Or(options.Nodes, old.Nodes, defaultNodes), Port: cmp.Or(options.Port, old.Port, options.DefaultPort)}
+	l.Shards = cmp.Or(options.Shards, old.Shards, defaultShardsPerNode*l.Nodes)
 	switch {
-	case nodes < 1 || nodes > maxNodes:
+	case l.Nodes < 1 || l.Nodes > maxNodes:
 		return l, fmt.Errorf("the number of nodes must be from 1 to %d", maxNodes)
-	case shards < 1:
+	case l.Shards < 1:
 		return l, errors.New("there must be at least one shard")
-	case port < 0 || port+nodes-1 > math.MaxUint16:
-		return l, fmt.Errorf("%d to %d are not all valid ports", port, port+nodes-1)
-	case len(l.Blocks) > 0 && (nodes != len(l.Blocks) || shards != l.Shards):
-		return l, fmt.Errorf("%s holds a cluster of %d nodes and %d shards", c.Dir, len(l.Blocks), l.Shards)
+	case l.Port < 0 || l.Port+l.Nodes-1 > math.MaxUint16:
+		return l, fmt.Errorf("%d to %d are not all valid ports", l.Port, l.Port+l.Nodes-1)
+	case old != layout{} && l != old:
+		return l, fmt.Errorf("%s holds a cluster with --nodes %d --shards %d --port %d, and those cannot change",
+			c.Dir, old.Nodes, old.Shards, old.Port)
+	case l.Port == 0:
+		ports, err := ReservePorts(l.Nodes)
+		if err != nil {
+			return l, err
+		}
+		l.Port, c.claims = ports.First, append(c.claims, ports)
 	}
-	l.Shards, l.Port = shards, port
-
-	for _, block := range l.Blocks {
-		if !c.guard(block) {
-			return l, fmt.Errorf("ports %d to %d, which this cluster needs, are in use", block, block+blockSize-1)
+	for port := l.Port; port < l.Port+l.Nodes; port++ {
+		if inUse(port) {
+			return l, fmt.Errorf("port %d is in use", port)
 		}
 	}
-	for _, i := range rand.Perm(blockCount) {
-		if len(l.Blocks) == nodes {
-			return l, replaceFile(path, l)
-		}
-		block := firstBlock + i*blockSize
-		clearOfSQL := block+blockSize <= port || block >= port+nodes
-		if clearOfSQL && c.guard(block) && isFree(block) {
-			l.Blocks = append(l.Blocks, block)
-		}
-	}
-	return l, errors.New("too few free ports")
+	return l, replaceFile(c.layoutPath(), l)
 }
 
-func (c *Cluster) guard(block int) bool {
-	listener, err := net.Listen("tcp", loopback(block+guardOffset))
-	if err != nil {
-		return false
-	}
-	c.claims = append(c.claims, listener)
-	return true
+// Ports are consecutive ports that ReservePorts gives to no one else, in any
+// process, until they are closed.
+type Ports struct {
+	First  int
+	guards []net.PacketConn
 }
 
-// isFree tries to connect rather than to listen: a child that is being forked
+// ReservePorts finds count free TCP ports. It marks them as taken by holding
+// the UDP ports of the same numbers, which leaves them free to listen on.
+func ReservePorts(count int) (*Ports, error) {
+	for range portAttempts {
+		ports := &Ports{First: lowestFreePort + rand.IntN(highestFreePort-lowestFreePort-count)}
+		for port := ports.First; port < ports.First+count && !inUse(port); port++ {
+			if guard, err := net.ListenPacket("udp", loopback(port)); err == nil {
+				ports.guards = append(ports.guards, guard)
+			}
+		}
+		if len(ports.guards) == count {
+			return ports, nil
+		}
+		_ = ports.Close()
+	}
+	return nil, fmt.Errorf("found no %d free ports in a row", count)
+}
+
+// Close gives the ports up.
+func (p *Ports) Close() (err error) {
+	for _, guard := range p.guards {
+		err = errors.Join(err, guard.Close())
+	}
+	return err
+}
+
+// inUse tries to connect rather than to listen: a child that is being forked
 // would hold a copy of the listener for a moment after it was closed.
-func isFree(block int) bool {
-	for port := block; port < block+guardOffset; port++ {
-		if conn, err := net.Dial("tcp", loopback(port)); err == nil {
-			_ = conn.Close()
-			return false
-		}
+func inUse(port int) bool {
+	conn, err := net.DialTimeout("tcp", loopback(port), probe.Timeout)
+	if err == nil {
+		_ = conn.Close()
 	}
-	return true
+	return err == nil
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
+// DSN returns the connection string of the node at address.
+func DSN(address string) string {
+	return "postgres://ledgerline@" + address + "/ledgerline?sslmode=disable"
+}
+
 // node returns the i'th node, from 0.
 func (l layout) node(i int, clusterDir string, options Options) *Node {
 	var founders []string
-	for _, block := range l.Blocks {
-		founders = append(founders, loopback(block+peerOffset))
+	for founder := range l.Nodes {
+		founders = append(founders, loopback(l.Port+founder))
 	}
 	dir := filepath.Join(clusterDir, fmt.Sprintf("n%d", i+1))
-	http, sql := loopback(l.Blocks[i]+httpOffset), loopback(l.Blocks[i]+sqlOffset)
-	if l.Port != 0 {
-		sql = loopback(l.Port + i)
-	}
 	argv := []string{
-		options.Binary, "start", "--dir", dir, "--listen", founders[i], "--sql", sql, "--http", http,
+		options.Binary, "start", "--dir", dir, "--listen", founders[i],
 		"--join", strings.Join(founders, ","), "--shards", strconv.Itoa(l.Shards),
 	}
 	return &Node{
 		Description: Description{
 			ID:   i + 1,
 			Dir:  dir,
-			HTTP: "http://" + http,
-			DSN:  "postgres://ledgerline@" + sql + "/ledgerline?sslmode=disable",
+			HTTP: "http://" + founders[i],
+			DSN:  DSN(founders[i]),
 			Argv: slices.Concat(argv, options.Flags),
 		},
 		LogPath: dir + ".log",

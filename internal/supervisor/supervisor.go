@@ -43,9 +43,11 @@ type Options struct {
 	Dir    string
 	Nodes  int
 	Shards int
-	Port   int      // node i, from 0, serves SQL on Port+i; by default, on any free port
+	Port   int      // node i, from 0, listens on Port+i
 	Flags  []string // added to each node's command line
 	Env    []string // added to each node's environment
+
+	DefaultPort int // if this is zero too, any free ports are taken
 }
 
 // A Cluster is a set of nodes, and a claim on their directory and ports.
@@ -78,7 +80,7 @@ func Open(options Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c.Shards = layout.Shards
-	for i := range layout.Blocks {
+	for i := range layout.Nodes {
 		c.Nodes = append(c.Nodes, layout.node(i, dir, options))
 	}
 	// Scripts take this file as the sign that the cluster is up.

@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/progress"
+)
+
+// watchInterval is how often a progress bar moves.
+const watchInterval = 500 * time.Millisecond
+
+// A Job is a row of ledgerline.jobs.
+type Job struct {
+	ID          int64      `json:"id"`
+	Statement   string     `json:"statement"`
+	IndexName   string     `json:"index_name"`
+	Status      string     `json:"status"`
+	IndexState  string     `json:"index_state"`
+	RowsDone    int64      `json:"rows_done"`
+	RowsTotal   int64      `json:"rows_total"`
+	SecondsLeft *float64   `json:"seconds_left"`
+	WaitingFor  string     `json:"waiting_for"`
+	Error       string     `json:"error"`
+	StartedAt   time.Time  `json:"started_at"`
+	FinishedAt  *time.Time `json:"finished_at"`
+}
+
+const jobsQuery = `
+	SELECT id, statement, coalesce(index_name, ''), status, coalesce(index_state, ''),
+		coalesce(rows_done, 0), coalesce(rows_total, 0), seconds_left,
+		coalesce(waiting_for, ''), coalesce(error, ''), started_at, finished_at
+	FROM ledgerline.jobs ORDER BY id`
+
+// Active reports whether the job has yet to end.
+func (j Job) Active() bool { return j.Status == "running" || j.Status == "paused" }
+
+// Jobs returns the cluster's jobs, the oldest first.
+func Jobs(ctx context.Context, dsns []string) (jobs []Job, err error) {
+	err = ask(ctx, dsns, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		jobs, err = query[Job](ctx, conn, jobsQuery)
+		return err
+	})
+	return jobs, err
+}
+
+// PrintJobs prints a table of jobs.
+func PrintJobs(w io.Writer, jobs []Job) {
+	if len(jobs) == 0 {
+		fmt.Fprintln(w, "There are no jobs.")
+		return
+	}
+	printTable(w, "JOB\tSTATUS\tSTARTED\tSTATEMENT\tPROGRESS", jobs, func(j Job) []any {
+		return []any{j.ID, j.Status, j.StartedAt.Local().Format(time.DateTime), j.Statement, j.describe()}
+	})
+}
+
+func (j Job) describe() string {
+	switch {
+	case j.Error != "":
+		return j.Error
+	case j.FinishedAt != nil:
+		return "took " + j.FinishedAt.Sub(j.StartedAt).Round(10*time.Millisecond).String()
+	}
+	text := j.IndexState
+	if j.RowsTotal > 0 {
+		text += fmt.Sprintf(", %s of %s rows", humanize.Comma(j.RowsDone), humanize.Comma(j.RowsTotal))
+	}
+	if j.Status == "paused" {
+		text += ", paused"
+	} else if j.SecondsLeft != nil {
+		text += fmt.Sprintf(", %.0f s left", *j.SecondsLeft)
+	}
+	if j.WaitingFor != "" {
+		text += ", waiting for " + j.WaitingFor
+	}
+	return text
+}
+
+// Until says when Watch returns.
+type Until bool
+
+// Watch returns once no job is active, or only when its context ends.
+const (
+	Idle    Until = true
+	Forever Until = false
+)
+
+// Watch shows a progress bar for each active job.
+func Watch(ctx context.Context, dsns []string, out io.Writer, until Until) error {
+	board := progress.NewBoard(out)
+	defer board.Close()
+	for {
+		jobs, err := Jobs(ctx, dsns)
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+		idle := true
+		for _, job := range jobs {
+			name := fmt.Sprintf("job %d, %s", job.ID, job.IndexName)
+			if job.Active() {
+				idle = false
+				board.Show(name, job.RowsDone, job.RowsTotal, job.describe())
+			} else {
+				board.Remove(name)
+			}
+		}
+		if idle && until == Idle {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(watchInterval):
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pgx/v5"
+)
+
+// A Status is the state of a cluster, as one of its nodes sees it.
+type Status struct {
+	Nodes  []Node  `json:"nodes"`
+	Shards []Shard `json:"shards"`
+	Jobs   []Job   `json:"active_jobs"`
+}
+
+// A Node is a row of ledgerline.nodes.
+type Node struct {
+	ID            int64  `json:"id"`
+	Address       string `json:"address"`
+	Zone          string `json:"zone"`
+	Live          bool   `json:"live"`
+	SchemaVersion int64  `json:"schema_version"` // zero if it has no lease
+}
+
+// A Shard is a row of ledgerline.shards.
+type Shard struct {
+	ID       int64   `json:"id"`
+	Leader   int64   `json:"leader"` // zero if it has none
+	Replicas []int64 `json:"replicas"`
+	Bytes    int64   `json:"bytes"`
+}
+
+// ReadStatus asks the first node that answers.
+func ReadStatus(ctx context.Context, dsns []string) (s Status, err error) {
+	err = ask(ctx, dsns, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		const nodes = "SELECT id, address, coalesce(zone, ''), live, coalesce(schema_version, 0) FROM ledgerline.nodes ORDER BY id"
+		if s.Nodes, err = query[Node](ctx, conn, nodes); err != nil {
+			return err
+		}
+		const shards = "SELECT id, coalesce(leader, 0), replicas, coalesce(bytes, 0) FROM ledgerline.shards ORDER BY id"
+		if s.Shards, err = query[Shard](ctx, conn, shards); err != nil {
+			return err
+		}
+		s.Jobs, err = query[Job](ctx, conn, jobsQuery)
+		return err
+	})
+	s.Jobs = slices.DeleteFunc(s.Jobs, func(j Job) bool { return !j.Active() })
+	return s, err
+}
+
+// Print writes the status for people to read.
+func (s Status) Print(w io.Writer) {
+	leads, hosts, bytes := map[int64]int{}, map[int64]int{}, map[int64]int64{}
+	var total int64
+	for _, shard := range s.Shards {
+		leads[shard.Leader]++
+		total += shard.Bytes
+		for _, id := range shard.Replicas {
+			hosts[id]++
+			bytes[id] += shard.Bytes
+		}
+	}
+	live := 0
+	printTable(w, "NODE\tADDRESS\tZONE\tSTATE\tSCHEMA\tREPLICAS\tLEADS\tDATA", s.Nodes, func(n Node) []any {
+		state := "down"
+		if n.Live {
+			state = "live"
+			live++
+		}
+		return []any{n.ID, n.Address, n.Zone, state, n.SchemaVersion, hosts[n.ID], leads[n.ID], humanize.Bytes(uint64(bytes[n.ID]))}
+	})
+	fmt.Fprintf(w, "\n%d of %d nodes are live. %d of %d shards have a leader. They hold %s.\n",
+		live, len(s.Nodes), len(s.Shards)-leads[0], len(s.Shards), humanize.Bytes(uint64(total)))
+	if len(s.Jobs) > 0 {
+		fmt.Fprintln(w)
+		PrintJobs(w, s.Jobs)
+	}
+}

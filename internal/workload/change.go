@@ -1,0 +1,127 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ledgerline/internal/admin"
+	"ledgerline/internal/pgerr"
+)
+
+// A change whose node has died is followed through the others, as long as one
+// of them answers within followAttempts.
+const (
+	followInterval = 100 * time.Millisecond
+	followAttempts = 600
+)
+
+func (c *coordinator) build(ctx context.Context) (err error) {
+	index := variants[c.Variant]
+	c.result.Statement = index.create("CONCURRENTLY ")
+	if c.Variant == Duplicates {
+		c.result.BuildSeconds, c.result.BuildError, err = c.mustFail(ctx)
+		return err
+	}
+	c.result.BuildSeconds, err = c.change(ctx, index, c.result.Statement)
+	c.byBuyer = index.covers != nil
+	return err
+}
+
+func (c *coordinator) drop(ctx context.Context) (err error) {
+	c.result.DropSeconds, err = c.change(ctx, promoIndex, "DROP INDEX CONCURRENTLY "+promoIndex.name)
+	return err
+}
+
+func (c *coordinator) fail(ctx context.Context) error {
+	_, _, err := c.mustFail(ctx)
+	return err
+}
+
+// mustFail builds a unique index over a duplicate, and returns how it failed.
+func (c *coordinator) mustFail(ctx context.Context) (seconds float64, failure string, err error) {
+	index := variants[Duplicates]
+	seconds, err = c.change(ctx, index, index.create("CONCURRENTLY "))
+	refusal, refused := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case err == nil:
+		c.result.Errors = append(c.result.Errors, "a unique index was built over a duplicate")
+	case refused && sqlState(err) == pgerr.UniqueViolation:
+		failure = refusal.Message
+		fmt.Fprintf(c.out, "  It failed after %.2f s, as it should: %s\n  %s\n", seconds, refusal.Message, refusal.Detail)
+	default:
+		return 0, "", err
+	}
+	if c.server.nodes == nil {
+		// PostgreSQL leaves an invalid index behind.
+		return seconds, failure, execute(ctx, c.DSNs, index.drop())
+	}
+	// If nothing is left of the index, its name is free.
+	if err := execute(ctx, c.DSNs, "DROP INDEX "+index.name); sqlState(err) != pgerr.UndefinedObject {
+		c.result.Errors = append(c.result.Errors, fmt.Sprintf("dropping the failed index gave %v", err))
+	}
+	return seconds, failure, nil
+}
+
+// change runs a statement that changes an index, showing its progress, and
+// returns how long it took.
+func (c *coordinator) change(ctx context.Context, index index, statement string) (seconds float64, err error) {
+	conn, err := connect(ctx, c.DSNs, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	fmt.Fprintf(c.out, "%s;\n", statement)
+
+	var watcher sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	if c.server.nodes != nil {
+		// The bar is only for show, so its errors are of no interest.
+		watcher.Go(func() { _ = admin.Watch(watching, c.DSNs, c.out, admin.Forever) })
+	}
+	began := time.Now()
+	_, err = conn.Exec(ctx, statement)
+	if err != nil && conn.IsClosed() && c.server.nodes != nil {
+		err = c.follow(ctx, index)
+	}
+	seconds = time.Since(began).Seconds()
+	stopWatching()
+	watcher.Wait()
+	if err != nil {
+		return seconds, fmt.Errorf("%s: %w", statement, err)
+	}
+	fmt.Fprintf(c.out, "  Done in %.2f s.\n", seconds)
+	return seconds, nil
+}
+
+// follow waits for the latest job on an index, which outlives the connection
+// that started it.
+func (c *coordinator) follow(ctx context.Context, index index) (err error) {
+	for attempt := 0; attempt < followAttempts && sleep(ctx, followInterval) == nil; attempt++ {
+		var jobs []admin.Job
+		if jobs, err = admin.Jobs(ctx, c.DSNs); err != nil {
+			continue
+		}
+		var latest admin.Job
+		for _, job := range jobs {
+			if job.IndexName == index.name {
+				latest = job
+			}
+		}
+		switch {
+		case latest.Active():
+			attempt = 0
+		case latest.Status == "done":
+			return nil
+		case latest.Status == "failed" && index.unique:
+			return &pgconn.PgError{Code: string(pgerr.UniqueViolation), Message: latest.Error}
+		default:
+			return fmt.Errorf("the connection was lost, and the job is %q: %s", latest.Status, latest.Error)
+		}
+	}
+	return errors.Join(err, context.Cause(ctx))
+}

@@ -1,0 +1,139 @@
+// Package report turns what the benchmark's clients saw into a verdict, a
+// table for people, JSON for scripts and a plot. It measures nothing itself.
+package report
+
+import (
+	"fmt"
+	"time"
+)
+
+// The phases of a run, in order. All count for right answers; those from Before
+// to Drop count for latency too. The two peaks run flat out.
+const (
+	Peak      = "peak"
+	WarmUp    = "warm-up"
+	Before    = "before"
+	During    = "during"
+	After     = "after"
+	Drop      = "drop"
+	Failing   = "failing" // a unique build that must fail, if one was asked for
+	PeakAfter = "peak after"
+)
+
+// What "unharmed" means. A change may raise p99 by the factor or by the
+// margin, whichever is more.
+const (
+	harmFactor       = 1.25
+	harmMarginMillis = 2.0
+	heldShare        = 0.98 // of the offered rate; the rest is a phase's ragged edge
+
+	// DefaultCeiling bounds p99 in every phase, on one machine.
+	DefaultCeiling = 20 * time.Millisecond
+)
+
+// A Run is the result of one run of the benchmark.
+type Run struct {
+	Server        string  `json:"server"`
+	Variant       string  `json:"variant"`
+	Rows          int64   `json:"rows"`
+	Seed          int64   `json:"seed"`
+	Processes     int     `json:"processes"`
+	Connections   int     `json:"connections"`
+	Rate          float64 `json:"offered_rate"`
+	CeilingMillis float64 `json:"p99_ceiling_ms"`
+
+	Statement    string  `json:"statement"`
+	BuildSeconds float64 `json:"build_seconds"`
+	BuildError   string  `json:"build_error,omitempty"` // the expected end of a build on duplicates
+	DropSeconds  float64 `json:"drop_seconds"`
+	BuildCost    *Usage  `json:"build_cost,omitempty"` // beyond what the traffic alone used before
+	Phases       []Phase `json:"phases"`
+
+	Audited  []string `json:"audited"`
+	Errors   []string `json:"errors"` // what makes the run wrong, not just slow
+	Harms    []string `json:"harms"`
+	Correct  bool     `json:"correct"`
+	Unharmed bool     `json:"unharmed"`
+}
+
+// A Phase is a stretch of a run.
+type Phase struct {
+	Name     string   `json:"name"`
+	Seconds  float64  `json:"seconds"`
+	Rate     float64  `json:"rate"` // of right answers
+	Reads    Latency  `json:"reads"`
+	Writes   Latency  `json:"writes"`
+	Unsent   int64    `json:"unsent"`
+	Failed   int64    `json:"failed"`
+	Wrong    int64    `json:"wrong"`
+	Examples []string `json:"examples,omitempty"`
+	Usage    *Usage   `json:"usage,omitempty"` // nil unless every node reported it
+}
+
+// Usage is what all the nodes together have spent.
+type Usage struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	Bytes      float64 `json:"bytes_between_nodes"`
+	Messages   float64 `json:"messages_between_nodes"`
+}
+
+// Less returns u less scale times other, or nil if either is unknown.
+func (u *Usage) Less(scale float64, other *Usage) *Usage {
+	if u == nil || other == nil {
+		return nil
+	}
+	return &Usage{u.CPUSeconds - scale*other.CPUSeconds, u.Bytes - scale*other.Bytes, u.Messages - scale*other.Messages}
+}
+
+// Phase returns the named phase, or nil if the run had none.
+func (r *Run) Phase(name string) *Phase {
+	for i := range r.Phases {
+		if r.Phases[i].Name == name {
+			return &r.Phases[i]
+		}
+	}
+	return nil
+}
+
+func (p *Phase) judged() bool {
+	return p.Name == Before || p.Name == During || p.Name == After || p.Name == Drop
+}
+
+// Judge gives the verdict on a run that has been through all its phases.
+func (r *Run) Judge() {
+	before, during := r.Phase(Before), r.Phase(During)
+	r.BuildCost = during.Usage.Less(during.Seconds/before.Seconds, before.Usage)
+	for _, p := range r.Phases {
+		if p.Wrong > 0 {
+			r.Errors = append(r.Errors, fmt.Sprintf("%s: %d wrong answers", p.Name, p.Wrong))
+		}
+		if !p.judged() {
+			continue
+		}
+		if p.Failed > 0 {
+			r.harm("%s: %d requests failed", p.Name, p.Failed)
+		}
+		// Each process's edge may cost it one request.
+		if p.Unsent > 0 || p.Rate+float64(r.Processes)/p.Seconds < heldShare*r.Rate {
+			r.harm("%s: %.0f requests a second were answered, of %.0f offered", p.Name, p.Rate, r.Rate)
+		}
+		r.judgeLatency(p.Name, "reads", p.Reads.P99, before.Reads.P99)
+		r.judgeLatency(p.Name, "writes", p.Writes.P99, before.Writes.P99)
+	}
+	r.Correct = len(r.Errors) == 0
+	r.Unharmed = r.Correct && len(r.Harms) == 0
+}
+
+func (r *Run) judgeLatency(phase, kind string, p99, before float64) {
+	limit := r.CeilingMillis
+	if phase == During || phase == Drop {
+		limit = min(limit, max(before*harmFactor, before+harmMarginMillis))
+	}
+	if p99 > limit {
+		r.harm("%s: p99 of %s was %.1f ms, above the limit of %.1f ms", phase, kind, p99, limit)
+	}
+}
+
+func (r *Run) harm(format string, args ...any) {
+	r.Harms = append(r.Harms, fmt.Sprintf(format, args...))
+}

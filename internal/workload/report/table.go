@@ -1,0 +1,84 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+)
+
+func count[N int64 | float64](n N) string { return humanize.Comma(int64(math.Round(float64(n)))) }
+
+// Print writes the run for people to read.
+func (r *Run) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s: %s rows, %s requests a second, %d connections\n\n", r.Server, count(r.Rows), count(r.Rate), r.Connections)
+	r.printPhases(w)
+
+	fmt.Fprintf(w, "\n%s\n", r.Statement)
+	if r.BuildError == "" {
+		fmt.Fprintf(w, "  build     %.2f s until it was readable\n", r.BuildSeconds)
+	} else {
+		fmt.Fprintf(w, "  build     %.2f s until it failed: %s\n", r.BuildSeconds, r.BuildError)
+	}
+	if cost := r.BuildCost; cost != nil {
+		fmt.Fprintf(w, "  cost      %.1f CPU seconds, %s and %s messages between nodes, beyond the traffic's\n",
+			max(0, cost.CPUSeconds), humanize.Bytes(uint64(max(0, cost.Bytes))), count(max(0, cost.Messages)))
+	}
+	fmt.Fprintf(w, "  drop      %.2f s for the stale index\n", r.DropSeconds)
+	if peak := r.Phase(PeakAfter); peak != nil {
+		fmt.Fprintf(w, "  peak      %s requests a second afterwards", count(peak.Rate))
+		if peak.Usage != nil {
+			fmt.Fprintf(w, ", %s for each busy server core", count(peak.Rate*peak.Seconds/peak.Usage.CPUSeconds))
+		}
+		fmt.Fprintln(w)
+	}
+	for _, audited := range r.Audited {
+		fmt.Fprintf(w, "  audit     %s\n", audited)
+	}
+	r.printVerdict(w)
+}
+
+func (r *Run) printPhases(w io.Writer) {
+	const row = "%-11s%7s%9s%7s  %-7s%7s%7s%7s%8s%9s\n"
+	fmt.Fprintf(w, row, "phase", "seconds", "rate", "failed", "ms", "p50", "p99", "p99.9", "max", "worst s")
+	for _, p := range r.Phases {
+		line := func(name, seconds, rate, failed, kind string, l Latency) {
+			fmt.Fprintf(w, row, name, seconds, rate, failed, kind,
+				millis(l.P50), millis(l.P99), millis(l.P999), millis(l.Max), millis(l.WorstSecond))
+		}
+		line(p.Name, fmt.Sprintf("%.1f", p.Seconds), count(p.Rate), count(p.Failed+p.Unsent), "reads", p.Reads)
+		line("", "", "", "", "writes", p.Writes)
+	}
+}
+
+func millis(value float64) string {
+	if value < 10 {
+		return fmt.Sprintf("%.2f", value)
+	}
+	return fmt.Sprintf("%.0f", value)
+}
+
+func (r *Run) verdict() string {
+	switch {
+	case r.Unharmed:
+		return "Unharmed: the rate was held, no request failed, every answer was right, and p99 stayed in bounds."
+	case r.Correct:
+		return "Every answer was right, but the traffic was not unharmed."
+	}
+	return "WRONG: the database broke a promise."
+}
+
+func (r *Run) printVerdict(w io.Writer) {
+	fmt.Fprintf(w, "\n%s\n", r.verdict())
+	reasons := append(append([]string(nil), r.Errors...), r.Harms...)
+	for _, p := range r.Phases {
+		for _, example := range p.Examples {
+			reasons = append(reasons, p.Name+", for example: "+example)
+		}
+	}
+	if len(reasons) > 0 {
+		fmt.Fprintf(w, "  %s\n", strings.Join(reasons, "\n  "))
+	}
+}

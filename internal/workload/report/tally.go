@@ -1,0 +1,129 @@
+package report
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Latencies are kept in microseconds, to two digits, up to a minute.
+const (
+	longestLatency    = time.Minute
+	significantDigits = 2
+)
+
+// A Histogram counts latencies.
+type Histogram struct{ counts *hdrhistogram.Histogram }
+
+func newHistogram() Histogram {
+	return Histogram{hdrhistogram.New(1, longestLatency.Microseconds(), significantDigits)}
+}
+
+// GobEncode lets a histogram pass between processes.
+func (h Histogram) GobEncode() ([]byte, error) {
+	return h.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+// GobDecode is the inverse of GobEncode.
+func (h *Histogram) GobDecode(data []byte) (err error) {
+	h.counts, err = hdrhistogram.Decode(data)
+	return err
+}
+
+func (h Histogram) milliseconds(percentile float64) float64 {
+	return float64(h.counts.ValueAtPercentile(percentile)) / 1000
+}
+
+// A Second holds the latencies of the requests that were due in one second.
+type Second struct{ Reads, Writes Histogram }
+
+// A Tally is what clients saw in one phase. Those of many processes merge
+// with no loss of accuracy.
+type Tally struct {
+	Seconds  []Second // of the requests that were answered rightly
+	Unsent   int64    // requests that waited too long for a connection
+	Failed   int64
+	Wrong    int64
+	Examples []string // the first failures and wrong answers
+}
+
+// maxExamples keeps a report readable when everything fails.
+const maxExamples = 3
+
+func (t *Tally) second(i int) Second {
+	for len(t.Seconds) <= i {
+		t.Seconds = append(t.Seconds, Second{newHistogram(), newHistogram()})
+	}
+	return t.Seconds[i]
+}
+
+// Record counts a right answer to a request that was due this long into the phase.
+func (t *Tally) Record(due, latency time.Duration, write bool) {
+	second := t.second(int(due / time.Second))
+	histogram := second.Reads
+	if write {
+		histogram = second.Writes
+	}
+	_ = histogram.counts.RecordValue(min(latency, longestLatency).Microseconds()) // It is in range.
+}
+
+// RecordError counts a request that failed, or was answered wrongly.
+func (t *Tally) RecordError(err error, wrong bool) {
+	count := &t.Failed
+	if wrong {
+		count = &t.Wrong
+	}
+	if *count++; *count <= maxExamples {
+		t.Examples = append(t.Examples, err.Error())
+	}
+}
+
+// Merge adds other to t.
+func (t *Tally) Merge(other *Tally) {
+	for i, second := range other.Seconds {
+		t.second(i).Reads.counts.Merge(second.Reads.counts)
+		t.second(i).Writes.counts.Merge(second.Writes.counts)
+	}
+	t.Unsent += other.Unsent
+	t.Failed += other.Failed
+	t.Wrong += other.Wrong
+	if len(t.Examples) < maxExamples {
+		t.Examples = append(t.Examples, other.Examples...)
+	}
+}
+
+// Latency sums up the reads, or the writes, of a phase. Times are in
+// milliseconds, from when each request was due.
+type Latency struct {
+	Count       int64     `json:"count"`
+	P50         float64   `json:"p50_ms"`
+	P99         float64   `json:"p99_ms"`
+	P999        float64   `json:"p99_9_ms"`
+	Max         float64   `json:"max_ms"`
+	WorstSecond float64   `json:"worst_second_p99_ms"`
+	P50BySecond []float64 `json:"p50_ms_by_second"`
+	P99BySecond []float64 `json:"p99_ms_by_second"`
+}
+
+func (t *Tally) latency(of func(Second) Histogram) Latency {
+	var l Latency
+	all := newHistogram()
+	for _, second := range t.Seconds {
+		h := of(second)
+		all.counts.Merge(h.counts)
+		l.P50BySecond = append(l.P50BySecond, h.milliseconds(50))
+		l.P99BySecond = append(l.P99BySecond, h.milliseconds(99))
+		l.WorstSecond = max(l.WorstSecond, h.milliseconds(99))
+	}
+	l.Count = all.counts.TotalCount()
+	l.P50, l.P99, l.P999, l.Max = all.milliseconds(50), all.milliseconds(99), all.milliseconds(99.9), all.milliseconds(100)
+	return l
+}
+
+// Summarize fills in what the tally says about a phase.
+func (t *Tally) Summarize(phase *Phase) {
+	phase.Reads = t.latency(func(s Second) Histogram { return s.Reads })
+	phase.Writes = t.latency(func(s Second) Histogram { return s.Writes })
+	phase.Rate = float64(phase.Reads.Count+phase.Writes.Count) / phase.Seconds
+	phase.Unsent, phase.Failed, phase.Wrong, phase.Examples = t.Unsent, t.Failed, t.Wrong, t.Examples
+}
