@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -25,6 +26,7 @@ const (
 func (n *node) serveHTTP() {
 	n.mux = http.NewServeMux()
 	n.mux.HandleFunc("GET /ready", n.reportReadiness)
+	n.mux.HandleFunc("GET /pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, os.Getpid()) })
 	n.mux.Handle("GET /metrics", promhttp.Handler())
 	n.mux.HandleFunc("/debug/pprof/", pprof.Index)
 	n.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -5,7 +5,7 @@
 // A cluster's directory holds:
 //
 //	layout.json   the shape and the ports, fixed when the cluster is made
-//	cluster.json  how to reach and restart each node, while Supervise runs
+//	cluster.json  how to reach and restart each node, while the cluster is up
 //	n1, n1.log    the first node's disk and its output, and so on
 //
 // On Linux no node outlives the process that started it, however that ends.
@@ -56,7 +56,8 @@ type Cluster struct {
 	Shards int
 	Nodes  []*Node
 
-	claims []io.Closer
+	claims    []io.Closer
+	published Manifest
 }
 
 // Open claims a directory and lays a cluster out in it, or finds the one that
@@ -102,7 +103,8 @@ func (c *Cluster) lock() error {
 	return nil
 }
 
-// Start starts every node, and waits until all of them serve SQL.
+// Start starts every node, waits until all of them serve SQL, and writes
+// cluster.json.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, n := range c.Nodes {
 		if err := n.Start(); err != nil {
@@ -121,7 +123,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 		case <-time.After(pollInterval):
 		}
 	}
-	return nil
+	return c.publish()
 }
 
 // DSNs returns each node's connection string.
@@ -148,40 +150,46 @@ type NodeStatus struct {
 	Running bool `json:"running"`
 }
 
+// publish brings cluster.json up to date.
+func (c *Cluster) publish() error {
+	var manifest Manifest
+	for _, n := range c.Nodes {
+		manifest.Nodes = append(manifest.Nodes, n.status())
+	}
+	same := func(a, b NodeStatus) bool { return a.PID == b.PID && a.Running == b.Running }
+	if slices.EqualFunc(c.published.Nodes, manifest.Nodes, same) {
+		return nil
+	}
+	c.published = manifest
+	return replaceFile(c.ManifestPath(), manifest)
+}
+
 // Supervise keeps cluster.json current until ctx ends, and if asked to, starts
 // again any node that dies.
 func (c *Cluster) Supervise(ctx context.Context, restart bool) error {
-	var written []NodeStatus
 	for {
-		var manifest Manifest
-		for _, n := range c.Nodes {
-			status := n.status()
-			if restart && !status.Running && n.sinceStart() > restartInterval && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pollInterval):
+		}
+		if err := c.publish(); err != nil {
+			return err
+		}
+		for i, n := range c.Nodes {
+			if restart && !c.published.Nodes[i].Running && n.sinceStart() > restartInterval && ctx.Err() == nil {
 				slog.Warn("restarting a node that died", "node", n.ID, "log", n.LogPath)
 				if err := n.Start(); err != nil {
 					return err
 				}
-				status = n.status()
 			}
-			manifest.Nodes = append(manifest.Nodes, status)
-		}
-		same := func(a, b NodeStatus) bool { return a.PID == b.PID && a.Running == b.Running }
-		if !slices.EqualFunc(written, manifest.Nodes, same) {
-			if err := replaceFile(c.ManifestPath(), manifest); err != nil {
-				return err
-			}
-			written = manifest.Nodes
-		}
-		select {
-		case <-ctx.Done():
-			return os.RemoveAll(c.ManifestPath())
-		case <-time.After(pollInterval):
 		}
 	}
 }
 
 // Close stops the nodes, and gives up the directory and the ports.
 func (c *Cluster) Close() {
+	_ = os.Remove(c.ManifestPath()) // Its process ids would soon be someone else's.
 	var stopping sync.WaitGroup
 	for _, n := range c.Nodes {
 		stopping.Go(n.Stop)

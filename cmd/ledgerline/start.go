@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"ledgerline/internal/node"
+)
+
+func startCommand() *cobra.Command {
+	var config node.Config
+	command := &cobra.Command{
+		Use:   "start --dir DIR",
+		Short: "Run one node",
+		Long: `Run one node. Alone, it is a whole database on loopback.
+
+To found a cluster, give every node the same --join list, which names them all.
+A node that is not in its own list joins the cluster of those that are.
+SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
+		Example: `  ledgerline start --dir data
+  ledgerline start --dir data --listen a:5433 --join a:5433,b:5433,c:5433 --insecure`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), config) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Dir, "dir", "", "the node's data `directory`")
+	flags.StringVar(&config.Listen, "listen", node.DefaultListen, "the `address` to listen on")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which other nodes reach this one (default: that of --listen)")
+	flags.StringSliceVar(&config.Join, "join", nil, "the `addresses` of the cluster's founders, or of any of its nodes")
+	flags.StringVar(&config.Zone, "zone", "", "the failure domain; a shard's replicas go to different ones")
+	flags.IntVar(&config.Shards, "shards", 0, "the number of shards, fixed when the cluster is founded")
+	flags.StringSliceVar(&config.Etcd, "etcd", nil, "`endpoints` of your own etcd, in place of the embedded one")
+	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback, although nothing is encrypted and no password is asked")
+	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "start this node's etcd member without checking its disk against the others, which are gone for good")
+	addTuningFlags(flags, &config)
+	_ = command.MarkFlagRequired("dir")
+	return command
+}
+
+// addTuningFlags adds the flags that dev passes on to its nodes.
+func addTuningFlags(flags *pflag.FlagSet, config *node.Config) {
+	flags.Var((*size)(&config.Memory), "memory", "how much memory a node may use, such as 512MB or 8GB")
+	flags.DurationVar(&config.LeasePeriod, "lease", 0, "how long a schema lease lasts, fixed when the cluster is founded (default 10s)")
+	flags.DurationVar(&config.Retention, "retention", 0, "how long old versions of rows stay readable, fixed when the cluster is founded")
+}
+
+// A size is a flag's number of bytes. As in PostgreSQL, a MB is 2^20 of them.
+type size int64
+
+func (s *size) Type() string { return "size" }
+
+func (s *size) String() string { return strconv.FormatInt(int64(*s), 10) }
+
+func (s *size) Set(text string) error {
+	text = strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(text), "b"), "i")
+	if strings.TrimRight(text, "kmgt") != text {
+		text += "i"
+	}
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || bytes == 0 || bytes > math.MaxInt64 {
+		return errors.New("give a size such as 512MB or 8GB")
+	}
+	*s = size(bytes)
+	return nil
+}
