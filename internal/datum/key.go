@@ -49,6 +49,12 @@ var errCorruptKey = pgerr.New(pgerr.DataCorrupted, "malformed key")
 // Order is ASC NULLS LAST.
 type Order struct{ Desc, NullsFirst bool }
 
+// String returns the words that follow a column in SQL, each after a space. It
+// leaves out what is the default.
+func (o Order) String() string {
+	return map[Order]string{{false, true}: " NULLS FIRST", {true, true}: " DESC", {true, false}: " DESC NULLS LAST"}[o]
+}
+
 // Wire implements wire.Message.
 func (o *Order) Wire(c *wire.Codec) {
 	c.Bool(&o.Desc)

@@ -141,7 +141,7 @@ func parseFloat(k Kind, text string) (Datum, error) {
 
 func parseBytea(text string) (Datum, error) {
 	if digits, isHex := strings.CutPrefix(text, `\x`); isHex {
-		return ParseHex(digits)
+		return parseHex(digits)
 	}
 	data := make([]byte, 0, len(text))
 	for rest := text; rest != ""; {
@@ -161,9 +161,9 @@ func parseBytea(text string) (Datum, error) {
 	return NewText(asString(data)), nil
 }
 
-// ParseHex reads a bytea from pairs of hexadecimal digits, with or without
+// parseHex reads a bytea from pairs of hexadecimal digits, with or without
 // spaces between the pairs.
-func ParseHex(digits string) (Datum, error) {
+func parseHex(digits string) (Datum, error) {
 	var data []byte
 	for run := range strings.FieldsSeq(digits) {
 		var err error

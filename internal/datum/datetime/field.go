@@ -3,6 +3,8 @@ package datetime
 import (
 	"strings"
 	"time"
+
+	"ledgerline/internal/datum/decimal"
 )
 
 // A Field is a unit of time or a part of a date, as named in extract,
@@ -77,8 +79,29 @@ func ParseField(name string) Field { return fieldsByName[strings.ToLower(name)] 
 
 func (f Field) unit() Interval { return fieldTable[f].unit }
 
-// OfDate returns a field of a finite date, and whether dates have that field.
-func (f Field) OfDate(date int64) (int64, bool) {
+// The Of methods extract a field, and report whether the type has it. Of an
+// infinity, a field that grows with time is infinite and any other is NaN.
+
+// OfDate returns a field of a date.
+func (f Field) OfDate(date int64) (decimal.Decimal, bool) {
+	n, ok := f.ofFiniteDate(date)
+	if !FiniteDate(date) {
+		return f.ofInfinity(date), ok
+	}
+	return decimal.FromInt(n), ok
+}
+
+func (f Field) ofInfinity(sign int64) decimal.Decimal {
+	switch {
+	case (f < Year || f > Millennium) && f != ISOYear && f != Epoch:
+		return decimal.NaN
+	case sign < 0:
+		return decimal.NegativeInfinity
+	}
+	return decimal.Infinity
+}
+
+func (f Field) ofFiniteDate(date int64) (int64, bool) {
 	t := DateToTime(date)
 	isoYear, isoWeek := t.ISOWeek()
 	var n int
@@ -107,39 +130,79 @@ func (f Field) OfDate(date int64) (int64, bool) {
 		n = t.YearDay()
 	case ISOYear:
 		n = ordinal(isoYear, 1)
+	case Epoch:
+		return t.Unix(), true
 	default:
 		return 0, false
 	}
 	return int64(n), true
 }
 
-// OfTime returns a field of a time, and whether times have that field. Seconds
-// and their parts come as microseconds, with the digits that follow the point.
-func (f Field) OfTime(micros int64) (n int64, scale int, ok bool) {
+// OfTime returns a field of a time.
+func (f Field) OfTime(micros int64) (decimal.Decimal, bool) {
 	switch f {
 	case Microseconds, Milliseconds, Seconds:
-		return micros % Minute, 3 * int(f-Microseconds), true
+		return decimal.FromParts(micros%Minute, "", 3*int32(f-Microseconds)), true
 	case Minutes:
-		return micros / Minute % 60, 0, true
+		return decimal.FromInt(micros / Minute % 60), true
 	case Hours:
-		return micros / Hour, 0, true
+		return decimal.FromInt(micros / Hour), true
 	}
-	return 0, 0, false
+	return totalSeconds(0, micros), f == Epoch
 }
 
-// OfInterval returns a field of v above the hours, and whether it has one.
-func (f Field) OfInterval(v Interval) (int64, bool) {
+// OfTimestamp returns a field of a timestamp without time zone.
+func (f Field) OfTimestamp(timestamp int64) (decimal.Decimal, bool) {
+	date, timeOfDay := Split(timestamp)
+	switch {
+	case !Finite(timestamp):
+		return f.ofInfinity(timestamp), f != NoField
+	case f == Epoch:
+		return totalSeconds(-UnixEpoch/Second, timestamp), true
+	case f < Days:
+		return f.OfTime(timeOfDay)
+	}
+	return f.OfDate(date)
+}
+
+// OfInstant returns a field of a timestamp with time zone, as it is in a zone.
+func (f Field) OfInstant(instant int64, zone *time.Location) (decimal.Decimal, bool) {
+	switch offset := Offset(instant, zone); {
+	case f == Epoch || !Finite(instant):
+		return f.OfTimestamp(instant)
+	case f == ZoneSeconds:
+		return decimal.FromInt(offset / Second), true
+	case f == ZoneHour:
+		return Hours.OfTime(offset)
+	case f == ZoneMinute:
+		return Minutes.OfTime(offset)
+	default:
+		return f.OfTimestamp(instant + offset)
+	}
+}
+
+// OfInterval returns a field of an interval. Its epoch counts 365.25 days a year.
+func (f Field) OfInterval(v Interval) (decimal.Decimal, bool) {
+	months := int64(v.Months)
 	switch f {
 	case Days:
-		return int64(v.Days), true
+		return decimal.FromInt(int64(v.Days)), true
 	case Month:
-		return int64(v.Months % 12), true
+		return decimal.FromInt(months % 12), true
 	case Quarter:
-		return int64(v.Months%12/3 + 1), true
+		return decimal.FromInt(months%12/3 + 1), true
 	case Year, Decade, Century, Millennium:
-		return int64(v.Months / f.unit().Months), true
+		return decimal.FromInt(months / int64(f.unit().Months)), true
+	case Epoch:
+		quarterDays := 1461*(months/12) + 4*(daysPerMonth*(months%12)+int64(v.Days))
+		return totalSeconds(quarterDays*(secondsPerDay/4), v.Micros), true
 	}
-	return 0, false
+	return f.OfTime(v.Micros)
+}
+
+func totalSeconds(seconds, micros int64) decimal.Decimal {
+	sum, _ := decimal.Add(decimal.FromInt(seconds+micros/Second), decimal.FromParts(micros%Second, "", 6)) // far from overflow
+	return sum
 }
 
 // Truncate returns the start of the unit f that holds a finite timestamp, on

@@ -23,13 +23,14 @@ const (
 
 // Errors that the floating-point functions share.
 var (
-	ErrNegativeRoot   = pgerr.New(pgerr.InvalidArgumentForPower, "cannot take square root of a negative number")
-	ErrZeroPower      = pgerr.New(pgerr.InvalidArgumentForPower, "zero raised to a negative power is undefined")
-	ErrComplexPower   = pgerr.New(pgerr.InvalidArgumentForPower, "a negative number raised to a non-integer power yields a complex result")
-	ErrLogOfZero      = pgerr.New(pgerr.InvalidArgumentForLogarithm, "cannot take logarithm of zero")
-	ErrLogOfNegative  = pgerr.New(pgerr.InvalidArgumentForLogarithm, "cannot take logarithm of a negative number")
-	one, nearOneRange = FromInt(1), Decimal{small: 1, scale: 1}
+	ErrNegativeRoot  = pgerr.New(pgerr.InvalidArgumentForPower, "cannot take square root of a negative number")
+	ErrZeroPower     = pgerr.New(pgerr.InvalidArgumentForPower, "zero raised to a negative power is undefined")
+	ErrComplexPower  = pgerr.New(pgerr.InvalidArgumentForPower, "a negative number raised to a non-integer power yields a complex result")
+	ErrLogOfZero     = pgerr.New(pgerr.InvalidArgumentForLogarithm, "cannot take logarithm of zero")
+	ErrLogOfNegative = pgerr.New(pgerr.InvalidArgumentForLogarithm, "cannot take logarithm of a negative number")
 )
+
+var one, tenth = FromInt(1), Decimal{small: 1, scale: 1}
 
 // Sqrt returns the square root of d.
 func Sqrt(d Decimal) (Decimal, error) {
@@ -40,13 +41,9 @@ func Sqrt(d Decimal) (Decimal, error) {
 		return d, nil
 	}
 	weight, _ := d.leadingGroup()
-	return SqrtAt(d, int(resultScale((weight+1)*groupDigits/2-1, d, d))), nil
-}
-
-// SqrtAt returns the square root of a finite d >= 0 at the given scale.
-func SqrtAt(d Decimal, scale int) Decimal {
-	working := max(int32(scale)+1, d.scale)
-	return fromBig(new(big.Int).Sqrt(d.coefficient(2*working)), working).rescale(int32(scale), HalfAwayFromZero)
+	scale := resultScale((weight+1)*groupDigits/2-1, d, d)
+	working := max(scale+1, d.scale)
+	return fromBig(new(big.Int).Sqrt(d.coefficient(2*working)), working).rescale(scale, HalfAwayFromZero), nil
 }
 
 // Exp returns e to the power of d.
@@ -157,7 +154,7 @@ func (d Decimal) lnMagnitude() int {
 	switch {
 	case excess.Sign() == 0:
 		return 0
-	case Compare(excess.Abs(), nearOneRange) <= 0:
+	case Compare(excess.Abs(), tenth) <= 0:
 		return excess.exponent() - 1
 	}
 	return int(math.Log10(math.Abs(d.ln())))

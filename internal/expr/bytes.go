@@ -1,0 +1,105 @@
+package expr
+
+import (
+	"crypto/md5"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/pgerr"
+)
+
+var bytesFunctions = []builtin{
+	{"||(bytea, bytea) bytea", partial2(concatenate)},
+	{"length octet_length(bytea) int4", total1(octets)},
+	{"substr substring(bytea, int4, ?int4) bytea", substring(func(s string, n int64) int { return int(min(max(n, 0), octets(s))) })},
+	{"position(bytea, bytea) int4", total2(func(s, part string) int64 { return int64(strings.Index(s, part) + 1) })},
+	{"md5(text) text", total1(hexMD5)},
+	{"md5(bytea) text", total1(hexMD5)},
+	{"sha256(bytea) bytea", total1(func(s string) string { return fmt.Sprintf("%s", sha256.Sum256([]byte(s))) })},
+	{"sha512(bytea) bytea", total1(func(s string) string { return fmt.Sprintf("%s", sha512.Sum512([]byte(s))) })},
+	{"encode(bytea, text) text", partial2(encode)},
+	{"decode(text, text) bytea", partial2(decode)},
+	{"convert_to(text, name) bytea stable", recode},
+	{"convert_from(bytea, name) text stable", recode},
+	{"gen_random_uuid() uuid volatile", total0(randomUUID)},
+}
+
+func hexMD5(s string) string {
+	sum := md5.Sum([]byte(s))
+	return hex.EncodeToString(sum[:])
+}
+
+// base64LineLength is where PostgreSQL breaks its output.
+const base64LineLength = 76
+
+func encode(data, encoding string) (string, error) {
+	if 4*len(data) > maxStringBytes {
+		return "", errStringTooLong
+	}
+	var out []byte
+	switch strings.ToLower(encoding) {
+	case "hex":
+		out = hex.AppendEncode(nil, []byte(data))
+	case "base64":
+		for line := range slices.Chunk([]byte(data), base64LineLength/4*3) {
+			if out = base64.StdEncoding.AppendEncode(out, line); len(line) == base64LineLength/4*3 {
+				out = append(out, '\n')
+			}
+		}
+	case "escape":
+		for _, b := range []byte(strings.ReplaceAll(data, `\`, `\\`)) {
+			if b == 0 || b >= 0x80 {
+				out = fmt.Appendf(out, `\%03o`, b)
+			} else {
+				out = append(out, b)
+			}
+		}
+	default:
+		return "", unknownEncoding(encoding)
+	}
+	return string(out), nil
+}
+
+func decode(text, encoding string) (string, error) {
+	switch strings.ToLower(encoding) {
+	case "hex":
+		text = `\x` + text
+	case "base64":
+		data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), ""))
+		if err != nil {
+			return "", pgerr.New(pgerr.InvalidParameterValue, "invalid base64 sequence")
+		}
+		return string(data), nil
+	case "escape":
+	default:
+		return "", unknownEncoding(encoding)
+	}
+	d, err := datum.ParseText(datum.Bytea.Type(), text, nil)
+	return d.Text(), err
+}
+
+func unknownEncoding(name string) error {
+	return pgerr.New(pgerr.InvalidParameterValue, `unrecognized encoding: "%s"`, name)
+}
+
+// recode only checks the bytes, since UTF-8 is the one encoding here.
+func recode(_ *Env, a Args) (datum.Datum, error) {
+	if name := a.At(1).Text(); !strings.EqualFold(strings.ReplaceAll(name, "-", ""), "UTF8") {
+		return datum.Null, pgerr.Unsupported("the encoding %s", name)
+	}
+	return datum.ParseText(datum.Text.Type(), a.At(0).Text(), nil)
+}
+
+func randomUUID() string {
+	var id [16]byte
+	rand.Read(id[:])
+	id[6], id[8] = id[6]&0x0F|0x40, id[8]&0x3F|0x80 // version 4 of RFC 4122
+	return string(id[:])
+}

@@ -1,0 +1,224 @@
+package expr
+
+import (
+	"slices"
+	"strings"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/datum/datetime"
+	"ledgerline/internal/datum/decimal"
+)
+
+// The pseudo-types that a Func may declare. In one call, all that are declared
+// AnyElement have one type, and all that are AnyArray are arrays of it.
+var (
+	AnyElement = datum.Unknown.Type()
+	AnyArray   = datum.Unknown.ArrayType()
+	AnyType    = datum.Void.ArrayType()
+)
+
+// Subscript names the function behind array[index].
+const Subscript = "[]"
+
+// A Func is one overload of a function, an operator or an aggregate. Those that
+// need a session are defined by the package that has one.
+type Func struct {
+	Name       string
+	Args       []datum.Type
+	Variadic   bool // the last argument may be repeated
+	Result     datum.Type
+	Volatility Volatility
+	TakesNulls bool // otherwise a NULL argument gives NULL, without a call
+	Eval       func(env *Env, args Args) (datum.Datum, error)
+
+	signature string // set if it is built in
+}
+
+// Takes reports whether f can be called with that many arguments.
+func (f *Func) Takes(count int) bool {
+	return count == len(f.Args) || f.Variadic && count > len(f.Args)
+}
+
+// IsOperator reports whether f is named by a symbol.
+func (f *Func) IsOperator() bool { return strings.ContainsAny(f.Name[:1], "+-*/%^<>~!@#&|") }
+
+// Args holds the arguments of one call. It is passed by value so that the usual
+// call, with few of them, allocates nothing.
+type Args struct {
+	call  *Expr
+	first [3]datum.Datum
+	rest  []datum.Datum
+}
+
+// Len returns the number of arguments.
+func (a *Args) Len() int { return len(a.call.Args) }
+
+// At returns an argument, counting from 0.
+func (a *Args) At(i int) datum.Datum {
+	if i < len(a.first) {
+		return a.first[i]
+	}
+	return a.rest[i-len(a.first)]
+}
+
+// Type returns the type of an argument.
+func (a *Args) Type(i int) datum.Type { return a.call.Args[i].Type }
+
+// or returns an optional argument, or its default.
+func (a *Args) or(i int, absent datum.Datum) datum.Datum {
+	if i < a.Len() {
+		return a.At(i)
+	}
+	return absent
+}
+
+// Builtins returns the overloads of a built-in function or operator.
+func Builtins(name string) []*Func { return builtins.byName[name] }
+
+var builtins = index(arithmeticFunctions(), mathFunctions, stringFunctions, bytesFunctions,
+	patternFunctions, timeOperators, timeFunctions, genericFunctions)
+
+type evalFunc = func(*Env, Args) (datum.Datum, error)
+
+// A builtin defines a family of overloads by a declaration such as
+//
+//	lpad(text, int4, ?text) text
+//	ceil ceiling(float8) float8
+//	concat(any...) text stable nulls
+//
+// It has one or more names; the arguments, optional after a question mark; the
+// result; and the properties of a function that is not immutable and strict.
+type builtin struct {
+	declaration string
+	eval        evalFunc
+}
+
+type library struct {
+	byName      map[string][]*Func
+	bySignature map[string]*Func
+}
+
+func index(tables ...[]builtin) library {
+	l := library{map[string][]*Func{}, map[string]*Func{}}
+	for _, b := range slices.Concat(tables...) {
+		names, rest, _ := strings.Cut(b.declaration, "(")
+		args, rest, _ := strings.Cut(rest, ") ")
+		resultName, properties, _ := strings.Cut(rest, " ")
+		f := Func{Result: declaredType(resultName), Eval: b.eval, TakesNulls: strings.Contains(properties, "nulls")}
+		if strings.Contains(properties, "stable") {
+			f.Volatility = Stable
+		} else if strings.Contains(properties, "volatile") {
+			f.Volatility = Volatile
+		}
+		args, f.Variadic = strings.CutSuffix(args, "...")
+		var declared []string
+		for arg := range strings.FieldsSeq(strings.ReplaceAll(args, ",", "")) {
+			arg, optional := strings.CutPrefix(arg, "?")
+			if optional {
+				l.add(f, names, declared)
+			}
+			f.Args, declared = append(f.Args, declaredType(arg)), append(declared, arg)
+		}
+		l.add(f, names, declared)
+	}
+	return l
+}
+
+func (l library) add(template Func, names string, args []string) {
+	for name := range strings.FieldsSeq(names) {
+		f := template
+		f.Name, f.signature = name, name+"("+strings.Join(args, ",")+")"
+		l.byName[name], l.bySignature[f.signature] = append(l.byName[name], &f), &f
+	}
+}
+
+func declaredType(name string) datum.Type {
+	if t, ok := map[string]datum.Type{"anyelement": AnyElement, "anyarray": AnyArray, "any": AnyType}[name]; ok {
+		return t
+	}
+	scalar, isArray := strings.CutSuffix(name, "[]")
+	kind, ok := datum.KindNamed(scalar)
+	if !ok {
+		panic("expr: a builtin is declared with the unknown type " + name)
+	}
+	return datum.Type{Kind: kind, Array: isArray}
+}
+
+// A native is a Go type that stands for some SQL types. The adapters below turn
+// an ordinary Go function on natives into an evalFunc: totalN one of N
+// arguments that cannot fail, and partialN one that can.
+type native interface {
+	bool | int64 | float64 | string | decimal.Decimal | datetime.Interval
+}
+
+func unwrap[T native](d datum.Datum) (value T) {
+	switch p := any(&value).(type) {
+	case *bool:
+		*p = d.Bool()
+	case *int64:
+		*p = d.Int()
+	case *float64:
+		*p = d.Float()
+	case *string:
+		*p = d.Text()
+	case *decimal.Decimal:
+		*p = d.Numeric()
+	case *datetime.Interval:
+		*p = d.Interval()
+	}
+	return value
+}
+
+func result[T native](value T, err error) (d datum.Datum, _ error) {
+	switch p := any(&value).(type) {
+	case *bool:
+		d = datum.NewBool(*p)
+	case *int64:
+		d = datum.NewInt(*p)
+	case *float64:
+		d = datum.NewFloat(*p)
+	case *string:
+		d = datum.NewText(*p)
+	case *decimal.Decimal:
+		d = datum.NewNumeric(*p)
+	case *datetime.Interval:
+		d = datum.NewInterval(*p)
+	}
+	return d, err
+}
+
+func total0[R native](f func() R) evalFunc {
+	return func(*Env, Args) (datum.Datum, error) { return result(f(), nil) }
+}
+
+func total1[A, R native](f func(A) R) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) { return result(f(unwrap[A](a.first[0])), nil) }
+}
+
+func total2[A, B, R native](f func(A, B) R) evalFunc {
+	return partial2(func(a A, b B) (R, error) { return f(a, b), nil })
+}
+
+func partial1[A, R native](f func(A) (R, error)) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) { return result(f(unwrap[A](a.first[0]))) }
+}
+
+func partial2[A, B, R native](f func(A, B) (R, error)) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) {
+		return result(f(unwrap[A](a.first[0]), unwrap[B](a.first[1])))
+	}
+}
+
+func partial3[A, B, C, R native](f func(A, B, C) (R, error)) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) {
+		return result(f(unwrap[A](a.first[0]), unwrap[B](a.first[1]), unwrap[C](a.first[2])))
+	}
+}
+
+// swapped returns f with its two arguments the other way round.
+func swapped(f evalFunc) evalFunc {
+	return func(env *Env, a Args) (datum.Datum, error) {
+		a.first[0], a.first[1] = a.first[1], a.first[0]
+		return f(env, a)
+	}
+}

@@ -1,0 +1,315 @@
+package expr
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/pgerr"
+)
+
+// maxStringBytes bounds what one call can build. Nothing longer could be stored.
+const maxStringBytes = 64 << 20
+
+var errStringTooLong = pgerr.New(pgerr.ProgramLimitExceeded, "requested length too large")
+
+var stringFunctions = []builtin{
+	{"||(text, text) text", partial2(concatenate)},
+	{"length char_length character_length(text) int4", total1(characters)},
+	{"length char_length character_length(bpchar) int4", total1(func(s string) int64 { return characters(strings.TrimRight(s, " ")) })},
+	{"octet_length(text) int4", total1(octets)},
+	{"octet_length(bpchar) int4", total1(octets)},
+	{"bit_length(text) int4", total1(func(s string) int64 { return 8 * octets(s) })},
+	{"lower(text) text", total1(strings.ToLower)},
+	{"upper(text) text", total1(strings.ToUpper)},
+	{"initcap(text) text", total1(initcap)},
+	{"btrim(text, ?text) text", trimming(strings.Trim)},
+	{"ltrim(text, ?text) text", trimming(strings.TrimLeft)},
+	{"rtrim(text, ?text) text", trimming(strings.TrimRight)},
+	{"lpad(text, int4, ?text) text", padding(func(s, fill string) string { return fill + s })},
+	{"rpad(text, int4, ?text) text", padding(func(s, fill string) string { return s + fill })},
+	{"left(text, int4) text", total2(func(s string, n int64) string {
+		if n < 0 {
+			n += characters(s)
+		}
+		return s[:skipCharacters(s, n)]
+	})},
+	{"right(text, int4) text", total2(func(s string, n int64) string {
+		if n < 0 {
+			n += characters(s)
+		}
+		return s[skipCharacters(s, characters(s)-n):]
+	})},
+	{"substr substring(text, int4, ?int4) text", substring(skipCharacters)},
+	{"overlay(text, text, int4, ?int4) text", overlay},
+	{"strpos position(text, text) int4", total2(func(s, part string) int64 {
+		if i := strings.Index(s, part); i >= 0 {
+			return characters(s[:i]) + 1
+		}
+		return 0
+	})},
+	{"^@ starts_with(text, text) bool", total2(strings.HasPrefix)},
+	{"replace(text, text, text) text", partial3(replace)},
+	{"translate(text, text, text) text", partial3(translate)},
+	{"split_part(text, text, int4) text", partial3(splitPart)},
+	{"repeat(text, int4) text", partial2(repeat)},
+	{"reverse(text) text", total1(func(s string) string {
+		runes := []rune(s)
+		slices.Reverse(runes)
+		return string(runes)
+	})},
+	{"ascii(text) int4", total1(func(s string) int64 {
+		first, size := utf8.DecodeRuneInString(s)
+		return int64(first) * int64(min(size, 1))
+	})},
+	{"chr(int4) text", partial1(chr)},
+	{"to_hex(int4) text", total1(func(n int64) string { return strconv.FormatUint(uint64(uint32(n)), 16) })},
+	{"to_hex(int8) text", total1(func(n int64) string { return strconv.FormatUint(uint64(n), 16) })},
+	{"quote_ident(text) text", total1(QuoteIdentifier)},
+	{"quote_literal(text) text", total1(quoteLiteral)},
+	{"concat(any...) text stable nulls", func(env *Env, a Args) (datum.Datum, error) { return result(join(env, &a, 0, "")) }},
+	{"concat_ws(text, any...) text stable nulls", func(env *Env, a Args) (datum.Datum, error) {
+		if a.At(0).IsNull() {
+			return datum.Null, nil
+		}
+		return result(join(env, &a, 1, a.At(0).Text()))
+	}},
+	{"format(text) text stable nulls", format},
+	{"format(text, any...) text stable nulls", format},
+}
+
+func characters(s string) int64 { return int64(utf8.RuneCountInString(s)) }
+func octets(s string) int64     { return int64(len(s)) }
+
+// skipCharacters returns the offset in s after its first n characters.
+func skipCharacters(s string, n int64) int {
+	for offset := range s {
+		if n <= 0 {
+			return offset
+		}
+		n--
+	}
+	return len(s)
+}
+
+func concatenate(a, b string) (string, error) {
+	if len(a)+len(b) > maxStringBytes {
+		return "", errStringTooLong
+	}
+	return a + b, nil
+}
+
+func repeat(s string, count int64) (string, error) {
+	if octets(s)*count > maxStringBytes {
+		return "", errStringTooLong
+	}
+	return strings.Repeat(s, int(max(count, 0))), nil
+}
+
+func initcap(s string) string {
+	inWord := false
+	return strings.Map(func(r rune) rune {
+		first := !inWord
+		if inWord = unicode.IsLetter(r) || unicode.IsDigit(r); first {
+			return unicode.ToUpper(r)
+		}
+		return unicode.ToLower(r)
+	}, s)
+}
+
+var space = datum.NewText(" ")
+
+func trimming(trim func(s, set string) string) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) {
+		return datum.NewText(trim(a.At(0).Text(), a.or(1, space).Text())), nil
+	}
+}
+
+func padding(attach func(s, fill string) string) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) {
+		s, width, unit := a.At(0).Text(), a.At(1).Int(), a.or(2, space).Text()
+		missing := width - characters(s)
+		if missing <= 0 || unit == "" {
+			return datum.NewText(s[:skipCharacters(s, width)]), nil
+		}
+		fill, err := repeat(unit, missing/characters(unit)+1)
+		return result(attach(s, fill[:skipCharacters(fill, missing)]), err)
+	}
+}
+
+var errNegativeLength = pgerr.New(pgerr.SubstringError, "negative substring length not allowed")
+
+// substring counts from 1, in the units that skip does. The part asked for may
+// begin before the string, and so be shorter.
+func substring(skip func(s string, n int64) int) evalFunc {
+	return func(_ *Env, a Args) (datum.Datum, error) {
+		s, before, length := a.At(0).Text(), a.At(1).Int()-1, a.or(2, datum.NewInt(math.MaxInt64/2)).Int()
+		if length < 0 {
+			return datum.Null, errNegativeLength
+		}
+		return datum.NewText(s[skip(s, before):skip(s, before+length)]), nil
+	}
+}
+
+func overlay(_ *Env, a Args) (datum.Datum, error) {
+	s, patch, before := a.At(0).Text(), a.At(1).Text(), a.At(2).Int()-1
+	if before < 0 {
+		return datum.Null, errNegativeLength
+	}
+	length := a.or(3, datum.NewInt(characters(patch))).Int()
+	return result(concatenate(s[:skipCharacters(s, before)]+patch, s[skipCharacters(s, before+length):]))
+}
+
+func replace(s, from, to string) (string, error) {
+	if from == "" {
+		return s, nil
+	}
+	if len(s)+strings.Count(s, from)*(len(to)-len(from)) > maxStringBytes {
+		return "", errStringTooLong
+	}
+	return strings.ReplaceAll(s, from, to), nil
+}
+
+func translate(s, from, to string) (string, error) {
+	targets, mapping := []rune(to), map[rune]rune{}
+	for i, r := range slices.Backward([]rune(from)) {
+		if mapping[r] = -1; i < len(targets) {
+			mapping[r] = targets[i]
+		}
+	}
+	return strings.Map(func(r rune) rune { return cmp.Or(mapping[r], r) }, s), nil
+}
+
+// split is strings.Split, except that an empty separator separates nothing.
+func split(s, separator string) iter.Seq[string] {
+	if separator == "" {
+		return slices.Values([]string{s})
+	}
+	return strings.SplitSeq(s, separator)
+}
+
+func splitPart(s, separator string, n int64) (string, error) {
+	if n == 0 {
+		return "", pgerr.New(pgerr.InvalidParameterValue, "field position must not be zero")
+	}
+	if n < 0 {
+		for range split(s, separator) {
+			n++
+		}
+		n++
+	}
+	for part := range split(s, separator) {
+		if n--; n == 0 {
+			return part, nil
+		}
+	}
+	return "", nil
+}
+
+func chr(n int64) (string, error) {
+	switch {
+	case n < 0:
+		return "", pgerr.New(pgerr.InvalidParameterValue, "character number must be positive")
+	case n == 0 || !utf8.ValidRune(rune(n)):
+		return "", pgerr.New(pgerr.ProgramLimitExceeded, "requested character not valid for encoding: %d", n)
+	}
+	return string(rune(n)), nil
+}
+
+var literalEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`)
+
+func quoteLiteral(s string) string {
+	quoted := "'" + literalEscaper.Replace(s) + "'"
+	if strings.Contains(s, `\`) {
+		return "E" + quoted
+	}
+	return quoted
+}
+
+// A joiner writes values in their text format, with a separator between them.
+type joiner struct {
+	text      []byte
+	separator string
+	started   bool
+}
+
+// add leaves out a NULL.
+func (j *joiner) add(env *Env, t datum.Type, d datum.Datum) error {
+	if d.IsNull() {
+		return nil
+	}
+	if j.started {
+		j.text = append(j.text, j.separator...)
+	}
+	if j.text, j.started = datum.AppendText(j.text, t, d, env.Zone), true; len(j.text) > maxStringBytes {
+		return errStringTooLong
+	}
+	return nil
+}
+
+func join(env *Env, a *Args, first int, separator string) (string, error) {
+	j := joiner{separator: separator}
+	for i := first; i < a.Len(); i++ {
+		if err := j.add(env, a.Type(i), a.At(i)); err != nil {
+			return "", err
+		}
+	}
+	return string(j.text), nil
+}
+
+// format knows %s, %I, %L and %%.
+func format(env *Env, a Args) (datum.Datum, error) {
+	if a.At(0).IsNull() {
+		return datum.Null, nil
+	}
+	var out []byte
+	for rest, next := a.At(0).Text(), 1; len(out) <= maxStringBytes; rest = rest[1:] {
+		var plain string
+		var more bool
+		plain, rest, more = strings.Cut(rest, "%")
+		switch out = append(out, plain...); {
+		case !more:
+			return datum.NewBytes(out), nil
+		case strings.HasPrefix(rest, "%"):
+			out = append(out, '%')
+			continue
+		case strings.IndexAny(rest, "-*0123456789") == 0:
+			return datum.Null, pgerr.Unsupported("a position or width in format()")
+		case strings.IndexAny(rest, "sIL") != 0:
+			return datum.Null, pgerr.New(pgerr.InvalidParameterValue, "unrecognized format() type specifier")
+		case next == a.Len():
+			return datum.Null, pgerr.New(pgerr.InvalidParameterValue, "too few arguments for format()")
+		}
+		text, err := formatArgument(env, rest[0], a.Type(next), a.At(next))
+		if err != nil {
+			return datum.Null, err
+		}
+		out, next = append(out, text...), next+1
+	}
+	return datum.Null, errStringTooLong
+}
+
+func formatArgument(env *Env, verb byte, t datum.Type, d datum.Datum) (string, error) {
+	switch {
+	case d.IsNull() && verb == 'I':
+		return "", pgerr.New(pgerr.NullValueNotAllowed, "null values cannot be formatted as an SQL identifier")
+	case d.IsNull() && verb == 'L':
+		return "NULL", nil
+	case d.IsNull():
+		return "", nil
+	}
+	text := string(datum.AppendText(nil, t, d, env.Zone))
+	switch verb {
+	case 'I':
+		return QuoteIdentifier(text), nil
+	case 'L':
+		return quoteLiteral(text), nil
+	}
+	return text, nil
+}
