@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"ledgerline/internal/pgerr"
+)
+
+// Routed reports whether the index's routing has been chosen.
+func (ix *Index) Routed() bool { return ix.Local || len(ix.Routing) > 0 }
+
+// RouteByDefault routes the index by its first key, unless a choice has been made.
+func (ix *Index) RouteByDefault() {
+	if !ix.Routed() {
+		ix.Routing = []int{0}
+	}
+}
+
+// RouteBy sets the routing from the option route_by: a list of the index's own
+// keys, or the routing columns of its table, which makes it local.
+func (ix *Index) RouteBy(t *Table, list string) error {
+	names := splitList(list)
+	var routing []int
+	for _, name := range names {
+		i := slices.IndexFunc(ix.Keys, func(k Key) bool { return k.goesBy(t, name) })
+		if i < 0 {
+			return ix.routeLikeTable(t, names, name)
+		}
+		if slices.Contains(routing, i) {
+			return pgerr.New(pgerr.InvalidParameterValue, "route_by names %q twice", name)
+		}
+		routing = append(routing, i)
+	}
+	ix.Routing = routing
+	return nil
+}
+
+// routeLikeTable handles a list in which stranger is not a key of the index.
+func (ix *Index) routeLikeTable(t *Table, names []string, stranger string) error {
+	if ix.Unique {
+		// Equal values must meet on one shard to be found equal.
+		return pgerr.New(pgerr.InvalidParameterValue, "a unique index must be routed by its own key columns, and %q is not one", stranger)
+	}
+	primary := t.Primary()
+	if slices.EqualFunc(names, primary.Routing, func(name string, i int) bool { return primary.Keys[i].goesBy(t, name) }) {
+		ix.Local = true
+		return nil
+	}
+	if _, ok := t.Column(stranger); !ok {
+		return pgerr.New(pgerr.UndefinedColumn, "column %q named in route_by does not exist", stranger)
+	}
+	return pgerr.New(pgerr.InvalidParameterValue, "cannot route the index by %q", stranger).
+		WithHint("Name key columns of the index, or name %s to keep each entry on the shard of its row.", primary.routedBy(t))
+}
+
+// routedBy is the inverse of RouteBy.
+func (ix *Index) routedBy(t *Table) string {
+	if ix.Local {
+		return t.Primary().routedBy(t)
+	}
+	names := make([]string, len(ix.Routing))
+	for i, position := range ix.Routing {
+		names[i] = ix.Keys[position].Expr.SQL(t.ColumnName)
+	}
+	return strings.Join(names, ", ")
+}
+
+// goesBy reports whether name, from a route_by list, means this key.
+func (k Key) goesBy(t *Table, name string) bool {
+	text := k.Expr.SQL(t.ColumnName)
+	if name == text || strings.ToLower(name) == text {
+		return true
+	}
+	position, ok := k.Column()
+	return ok && strings.Trim(name, `"`) == t.ColumnName(position)
+}
+
+// splitList splits at the commas that are outside quotes and parentheses.
+func splitList(list string) []string {
+	var items []string
+	depth, start, quoted := 0, 0, false
+	for i, c := range list {
+		switch {
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '(':
+			depth++
+		case c == ')':
+			depth--
+		case c == ',' && depth == 0:
+			items, start = append(items, strings.TrimSpace(list[start:i])), i+1
+		}
+	}
+	return append(items, strings.TrimSpace(list[start:]))
+}

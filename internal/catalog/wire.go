@@ -1,0 +1,52 @@
+package catalog
+
+import "ledgerline/internal/wire"
+
+// Wire implements wire.Message.
+func (t *Table) Wire(c *wire.Codec) {
+	wire.Uint(c, &t.ID)
+	c.String(&t.Name)
+	wire.Messages(c, &t.Columns)
+	wire.Slice(c, &t.Indexes, wire.Optional[Index])
+	wire.Slice(c, &t.Checks, func(c *wire.Codec, check *Check) {
+		c.String(&check.Name)
+		wire.Optional(c, &check.Expr)
+	})
+	c.Bool(&t.Offline)
+}
+
+// Wire implements wire.Message.
+func (column *Column) Wire(c *wire.Codec) {
+	c.String(&column.Name)
+	column.Type.Wire(c)
+	c.Bool(&column.NotNull)
+	wire.Optional(c, &column.Default)
+	wire.Optional(c, &column.Sequence)
+	wire.Uint(c, &column.Identity)
+	c.Bool(&column.Hidden)
+}
+
+// Wire implements wire.Message.
+func (s *Sequence) Wire(c *wire.Codec) {
+	wire.Uint(c, &s.ID)
+	wire.Int(c, &s.Start)
+	wire.Int(c, &s.Increment)
+}
+
+// Wire implements wire.Message.
+func (ix *Index) Wire(c *wire.Codec) {
+	wire.Uint(c, &ix.ID)
+	c.String(&ix.Name)
+	wire.Slice(c, &ix.Keys, func(c *wire.Codec, key *Key) {
+		wire.Optional(c, &key.Expr)
+		key.Order.Wire(c)
+	})
+	wire.Slice(c, &ix.Include, wire.Int[int])
+	wire.Optional(c, &ix.Predicate)
+	wire.Slice(c, &ix.Routing, wire.Int[int])
+	for _, flag := range []*bool{&ix.Unique, &ix.Primary, &ix.Constraint, &ix.Local, &ix.Invisible, &ix.Published} {
+		c.Bool(flag)
+	}
+	wire.Uint(c, &ix.State)
+	wire.Int(c, &ix.ReadableAt)
+}
