@@ -1,0 +1,269 @@
+package lease
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/catalog"
+	"ledgerline/internal/clock"
+	"ledgerline/internal/control"
+	"ledgerline/internal/control/controltest"
+	"ledgerline/internal/pgerr"
+)
+
+var crowd = flag.Int("holders", 100, "how many holders TestManyHolders starts")
+
+const (
+	forever = time.Hour // a period in which no lease expires
+	brief   = 400 * time.Millisecond
+)
+
+type cluster struct {
+	*testing.T
+	etcd   *controltest.Etcd
+	clock  *clock.Clock
+	period time.Duration
+	plane  *control.Plane
+	schema *catalog.Schema
+}
+
+func newCluster(t *testing.T, period time.Duration) *cluster {
+	t.Parallel()
+	c := &cluster{T: t, etcd: controltest.Start(t), clock: clock.Local(), period: period, schema: catalog.Empty()}
+	c.plane = c.join()
+	return c
+}
+
+func (c *cluster) join() *control.Plane { return c.etcd.Join(control.Config{LeasePeriod: c.period}) }
+
+// start returns a holder that has a lease.
+func (c *cluster) start(config Config) *Holder {
+	if config.Clock = c.clock; config.Plane == nil {
+		config.Plane = c.join()
+	}
+	h := Start(config)
+	c.Cleanup(h.Close)
+	c.eventually("a first lease", func() bool { return h.Check() == nil })
+	return h
+}
+
+func (c *cluster) publish() uint64 {
+	edit := c.schema.Edit()
+	if err := catalog.Commit(c.Context(), c.plane, edit); err != nil {
+		c.Fatal(err)
+	}
+	c.schema = edit.Schema()
+	return c.schema.Version
+}
+
+// hold keeps trying, since a brief lease may lapse on a busy machine.
+func (c *cluster) hold(h *Holder) (hold Hold) {
+	c.eventually("a hold", func() bool {
+		var err error
+		hold, err = h.Hold(c.Context())
+		return err == nil
+	})
+	return hold
+}
+
+// settle waits for version in the background. It reports the last stragglers seen.
+func (c *cluster) settle(h *Holder, version uint64) (done <-chan error, stragglers *atomic.Pointer[[]Record]) {
+	census := h.Census(c.Context())
+	c.Cleanup(census.Wait)
+	result, stragglers := make(chan error, 1), new(atomic.Pointer[[]Record])
+	go func() { result <- census.AwaitSettled(c.Context(), version, func(r []Record) { stragglers.Store(&r) }) }()
+	return result, stragglers
+}
+
+func (c *cluster) await(done <-chan error) {
+	c.Helper()
+	select {
+	case err := <-done:
+		if err != nil {
+			c.Fatal(err)
+		}
+	case <-time.After(time.Minute):
+		c.Fatal("the cluster never settled")
+	}
+}
+
+func (c *cluster) eventually(what string, condition func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (c *cluster) earliest() clock.Timestamp {
+	now, _ := c.clock.Now()
+	return now.Earliest
+}
+
+// A cable is a node's way to etcd, but for watches, which can be cut.
+type cable struct {
+	clientv3.KV
+	cut atomic.Bool
+}
+
+func (c *cable) Txn(ctx context.Context) clientv3.Txn {
+	if c.cut.Load() {
+		dead, cancel := context.WithCancelCause(ctx)
+		cancel(errors.New("cut off"))
+		ctx = dead
+	}
+	return c.KV.Txn(ctx)
+}
+
+// A reader's lease is not released until it has let go and time has passed its
+// timestamp. Meanwhile the node serves under the new version.
+func TestTrapHoldKeepsTheOldLease(t *testing.T) {
+	c := newCluster(t, forever)
+	idle, reader := c.start(Config{}), c.start(Config{})
+	old := c.hold(reader)
+	version := c.publish()
+	done, stragglers := c.settle(idle, version)
+	if err := reader.AwaitBetter(t.Context(), old); err != nil {
+		t.Fatal(err)
+	}
+	c.eventually("the new version", func() bool {
+		hold := c.hold(reader)
+		defer hold.Release()
+		return hold.Schema.Version == version
+	})
+	c.eventually("the reader alone to be waited for", func() bool {
+		r := stragglers.Load()
+		return r != nil && len(*r) == 1 && (*r)[0].Node == reader.plane.Self()
+	})
+	late := c.earliest().Add(brief) // as if its clock's interval had been wide
+	raise(&old.grant.lastRead, int64(late))
+	old.Release()
+	if c.await(done); c.earliest() <= late {
+		t.Error("the lease was released before time had passed a read made under it")
+	}
+}
+
+func TestOnlyTheCurrentVersionIsGranted(t *testing.T) {
+	c := newCluster(t, forever)
+	h := c.start(Config{})
+	old := c.publish() - 1
+	if granted, err := h.record(t.Context(), Record{Version: old, End: c.earliest().Add(forever)}); granted || err != nil {
+		t.Errorf("a lease on an old version: granted %v, %v", granted, err)
+	}
+}
+
+func TestStragglerIsWaitedOutAndComesBack(t *testing.T) {
+	c := newCluster(t, brief)
+	plane := c.join()
+	cable := &cable{KV: plane.KV}
+	plane.KV = cable
+	owner, straggler := c.start(Config{}), c.start(Config{Plane: plane})
+	cable.cut.Store(true)
+	c.eventually("a renewal to fail", straggler.failing.Load)
+	end := straggler.current.Load().endsAt()
+
+	done, _ := c.settle(owner, c.publish())
+	if c.await(done); c.earliest() <= end {
+		t.Error("the cluster settled while the straggler had a lease")
+	}
+	if _, err := straggler.Hold(t.Context()); !pgerr.Is(err, pgerr.CannotConnectNow) {
+		t.Errorf("a hold without a lease gave %v", err)
+	}
+	done, stragglers := c.settle(owner, c.schema.Version)
+	if c.await(done); stragglers.Load() != nil {
+		t.Error("the straggler was waited for twice")
+	}
+
+	cable.cut.Store(false)
+	hold := c.hold(straggler)
+	defer hold.Release()
+	if hold.Schema.Version != c.schema.Version {
+		t.Errorf("it came back on version %d", hold.Schema.Version)
+	}
+}
+
+// A node's earlier process may be paused and not dead.
+func TestRestartLeavesEarlierLeasesAlone(t *testing.T) {
+	c := newCluster(t, forever)
+	earlier := c.start(Config{})
+	earlier.stop()
+	earlier.keeping.Wait()
+	later := c.start(Config{Plane: earlier.plane})
+	done, stragglers := c.settle(later, c.publish())
+	c.eventually("the earlier lease alone to be waited for", func() bool {
+		r := stragglers.Load()
+		return r != nil && len(*r) == 1 && (*r)[0].End == earlier.current.Load().endsAt()
+	})
+	earlier.Close()
+	c.await(done)
+}
+
+func TestOldestSnapshotIsTheClustersOldest(t *testing.T) {
+	c := newCluster(t, forever)
+	idle := c.start(Config{})
+	hold := c.hold(idle)
+	hold.Release()
+	if oldest, err := idle.OldestSnapshot(t.Context()); err != nil || oldest == 0 || oldest > hold.Now {
+		t.Errorf("with none open: %d, %v; a later one is at %d", oldest, err, hold.Now)
+	}
+	c.start(Config{OldestSnapshot: func() clock.Timestamp { return 42 }})
+	if oldest, err := idle.OldestSnapshot(t.Context()); oldest != 42 || err != nil {
+		t.Errorf("got %d, %v", oldest, err)
+	}
+}
+
+// Holds race the moves to new versions. No lease can expire, so every version
+// is reached on acknowledgements alone, and never past a hold.
+func TestManyHolders(t *testing.T) {
+	c := newCluster(t, forever)
+	holders := make([]*Holder, *crowd)
+	for i := range holders {
+		holders[i] = c.start(Config{Plane: c.plane})
+	}
+	var settled atomic.Uint64
+	ctx, stop := context.WithCancel(t.Context())
+	var holding sync.WaitGroup
+	holding.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			hold, err := holders[i%3].Hold(t.Context())
+			if err != nil {
+				t.Errorf("a change of version failed a statement: %v", err)
+				return
+			}
+			if hold.Schema.Version < settled.Load() {
+				t.Errorf("a hold on version %d after the cluster settled on a later one", hold.Schema.Version)
+			}
+			hold.Release()
+		}
+	})
+	for range 5 {
+		began := time.Now()
+		done, _ := c.settle(holders[0], c.publish())
+		c.await(done)
+		settled.Store(c.schema.Version)
+		t.Logf("%d holders settled in %v", len(holders), time.Since(began))
+	}
+	stop()
+	holding.Wait()
+}
+
+func BenchmarkHold(b *testing.B) {
+	h := Start(Config{Plane: controltest.Start(b).Join(control.Config{}), Clock: clock.Local()})
+	defer h.Close()
+	b.ReportAllocs()
+	for b.Loop() {
+		hold, err := h.Hold(b.Context())
+		if err != nil {
+			b.Fatal(err)
+		}
+		hold.Release()
+	}
+}

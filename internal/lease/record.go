@@ -1,0 +1,58 @@
+package lease
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/catalog"
+	"ledgerline/internal/clock"
+)
+
+// A lease is the key leases/VERSION/NODE/PROCESS/END.
+//
+// The version comes first, so that the leases on old versions are one range.
+// The end is in the key, so that a renewal which etcd applies late adds a lease
+// and cannot shorten a newer one. And a process has keys of its own: it cannot
+// know that its predecessor is dead and not just paused, so it leaves that
+// one's leases to expire.
+const (
+	prefix    = "leases/"
+	keyFormat = prefix + "%016x/%d/%016x/%016x"
+)
+
+func versionPrefix(version uint64) string { return fmt.Sprintf("%s%016x/", prefix, version) }
+
+func (h *Holder) key(version uint64, end clock.Timestamp) string {
+	return fmt.Sprintf(keyFormat, version, h.plane.Self(), h.process, int64(end))
+}
+
+// record writes a lease, in place of this process's shorter ones on that
+// version. It reports false if the version is no longer current.
+func (h *Holder) record(ctx context.Context, r Record) (bool, error) {
+	key := h.key(r.Version, r.End)
+	reply, err := h.plane.Txn(ctx).If(catalog.IsCurrent(r.Version)).Then(
+		clientv3.OpDelete(h.key(r.Version, 0), clientv3.WithRange(key)),
+		clientv3.OpPut(key, strconv.FormatInt(int64(r.OldestSnapshot), 10)),
+	).Commit()
+	return err == nil && reply.Succeeded, err
+}
+
+// erase removes this process's leases on a version.
+func (h *Holder) erase(ctx context.Context, version uint64) error {
+	_, err := h.plane.Delete(ctx, h.key(version, 0), clientv3.WithRange(h.key(version, 1<<63-1)))
+	return err
+}
+
+func parseRecord(key, value []byte) (r Record, err error) {
+	var process uint64
+	if _, err = fmt.Sscanf(string(key), keyFormat, &r.Version, &r.Node, &process, &r.End); err == nil {
+		_, err = fmt.Sscan(string(value), &r.OldestSnapshot)
+	}
+	if err != nil {
+		return r, fmt.Errorf("decoding %s: %w", key, err)
+	}
+	return r, nil
+}
