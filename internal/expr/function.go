@@ -39,8 +39,8 @@ func (f *Func) Takes(count int) bool {
 	return count == len(f.Args) || f.Variadic && count > len(f.Args)
 }
 
-// IsOperator reports whether f is named by a symbol.
-func (f *Func) IsOperator() bool { return strings.ContainsAny(f.Name[:1], "+-*/%^<>~!@#&|") }
+// IsOperator reports whether a name is a symbol.
+func IsOperator(name string) bool { return strings.IndexAny(name, "+-*/%^<=>~!@#&|?`") == 0 }
 
 // Args holds the arguments of one call. It is passed by value so that the usual
 // call, with few of them, allocates nothing.

@@ -14,7 +14,10 @@ var symbols = [...]string{
 	Equal: "=", NotEqual: "<>", Less: "<", LessEqual: "<=", Greater: ">", GreaterEqual: ">=",
 }
 
-// ComparisonNamed returns the comparison that SQL writes with a symbol.
+// Symbol returns how SQL writes a comparison.
+func (op Op) Symbol() string { return symbols[op] }
+
+// ComparisonNamed is the inverse of Symbol.
 func ComparisonNamed(symbol string) (Op, bool) {
 	op := Op(slices.Index(symbols[:], symbol))
 	return op, op.IsComparison()
@@ -93,9 +96,9 @@ func (p printer) call(e *Expr) string {
 	switch name := e.Func.Name; {
 	case name == Subscript:
 		return fmt.Sprintf("(%s)[%s]", p.expr(e.Args[0]), p.expr(e.Args[1]))
-	case e.Func.IsOperator() && len(e.Args) == 1:
+	case IsOperator(name) && len(e.Args) == 1:
 		return "(" + name + " " + p.expr(e.Args[0]) + ")"
-	case e.Func.IsOperator():
+	case IsOperator(name):
 		return "(" + p.list(e.Args, " "+name+" ") + ")"
 	case name == "nullif" || name == "greatest" || name == "least":
 		return strings.ToUpper(name) + "(" + p.list(e.Args, ", ") + ")"

@@ -120,6 +120,10 @@ var timeFunctions = []builtin{
 	{"timezone(text, timestamptz) timestamp", atTimeZone(datetime.ToLocal)},
 	{"timezone(text, timestamp) timestamptz", atTimeZone(datetime.FromLocal)},
 	{"age(timestamp, timestamp) interval", partial2(datetime.Age)},
+	{"age(timestamptz, timestamptz) interval stable", func(env *Env, a Args) (datum.Datum, error) {
+		later, earlier := a.At(0).Int(), a.At(1).Int()
+		return result(datetime.Age(later+datetime.Offset(later, env.Zone), earlier+datetime.Offset(earlier, env.Zone)))
+	}},
 	{"isfinite(date) bool", total1(datetime.FiniteDate)},
 	{"isfinite(timestamp) bool", total1(datetime.Finite)},
 	{"isfinite(timestamptz) bool", total1(datetime.Finite)},

@@ -1,0 +1,195 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/expr"
+	"ledgerline/internal/pgerr"
+)
+
+// comparedAs returns the types to which the sides of a comparison convert. They
+// differ only where PostgreSQL has an operator for the mixed pair.
+func comparedAs(left, right datum.Type) (l, r datum.Type, ok bool) {
+	left, right = cmp.Or(left, right, textType).Base(), cmp.Or(right, left, textType).Base()
+	isFloat := func(t datum.Type) bool { return t.Is(datum.Float4) || t.Is(datum.Float8) }
+	either := func(k datum.Kind) bool { return left.Is(k) || right.Is(k) }
+	switch {
+	case left.IsString() && right.IsString():
+		if either(datum.Char) && !either(datum.Text) && !either(datum.Name) {
+			return datum.Char.Type(), datum.Char.Type(), true
+		}
+		return textType, textType, true
+	case left == right, left.IsInteger() && right.IsInteger(), isFloat(left) && isFloat(right):
+		return left, right, !either(datum.Void)
+	case left.Array || right.Array:
+		return left, right, false
+	case isFloat(left):
+		return left, datum.Float8.Type(), implicit(right, left)
+	case isFloat(right):
+		return datum.Float8.Type(), right, implicit(left, right)
+	case implicit(left, right):
+		return right, right, true
+	}
+	return left, left, implicit(right, left)
+}
+
+// comparable converts two values so that they can be compared.
+func (b *Binder) comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr, err error) {
+	left, right = b.refresh(left), b.refresh(right)
+	l, r, ok := comparedAs(left.Type, right.Type)
+	if !ok {
+		return nil, nil, unresolved(op.Symbol(), []datum.Type{left.Type, right.Type}, false)
+	}
+	if left, err = b.operand(left, l); err == nil {
+		right, err = b.operand(right, r)
+	}
+	return left, right, err
+}
+
+// A tuple is a side of a comparison: one value, or the fields of a row.
+type tuple []*expr.Expr
+
+func (s site) tuple(n *pg.Node) (tuple, error) {
+	if row := n.GetRowExpr(); len(row.GetArgs()) > 0 {
+		return s.bindAll(row.Args)
+	}
+	e, err := s.bind(n)
+	return tuple{e}, err
+}
+
+// compare binds the right side of a comparison or a Distinct.
+func (s site) compare(op expr.Op, left tuple, rightNode *pg.Node) (*expr.Expr, error) {
+	right, err := s.tuple(rightNode)
+	if err != nil {
+		return nil, err
+	}
+	return s.compareTuples(op, left, right)
+}
+
+func (b *Binder) compareTuples(op expr.Op, left, right tuple) (*expr.Expr, error) {
+	width := len(left)
+	if len(right) != width {
+		return nil, pgerr.New(pgerr.SyntaxError, "unequal number of entries in row expressions")
+	}
+	fields, pairs := slices.Concat(left, right), make([]*expr.Expr, width)
+	for i := range pairs {
+		var err error
+		if fields[i], fields[width+i], err = b.comparable(op, left[i], right[i]); err != nil {
+			return nil, err
+		}
+		pairs[i] = expr.NewCompare(op, fields[i], fields[width+i])
+	}
+	switch {
+	case width == 1:
+		return pairs[0], nil
+	case op == expr.Equal:
+		return expr.NewAnd(pairs...), nil
+	case op == expr.NotEqual || op == expr.Distinct:
+		return expr.NewOr(pairs...), nil
+	}
+	return &expr.Expr{Op: expr.RowCompare, Compare: op, Type: boolType, Args: fields}, nil
+}
+
+// between compares with each bound. SYMMETRIC also tries them swapped.
+func (s site) between(value tuple, bounds []*pg.Node, negated, symmetric bool) (*expr.Expr, error) {
+	low, err := s.tuple(bounds[0])
+	if err != nil {
+		return nil, err
+	}
+	high, err := s.tuple(bounds[1])
+	if err != nil {
+		return nil, err
+	}
+	lowOp, highOp, both, either := expr.GreaterEqual, expr.LessEqual, expr.NewAnd, expr.NewOr
+	if negated {
+		lowOp, highOp, both, either = expr.Less, expr.Greater, expr.NewOr, expr.NewAnd
+	}
+	within := func(low, high tuple) (*expr.Expr, error) {
+		first, err := s.compareTuples(lowOp, value, low)
+		if err != nil {
+			return nil, err
+		}
+		second, err := s.compareTuples(highOp, value, high)
+		return both(first, second), cmp.Or(err, s.repeat(value))
+	}
+	e, err := within(low, high)
+	if err != nil || !symmetric {
+		return e, err
+	}
+	swapped, err := within(high, low)
+	return either(e, swapped), cmp.Or(err, s.repeat(slices.Concat(low, high)))
+}
+
+// in makes one list of the items that read no column, if they and the value
+// have a common type. Each of the others is compared on its own.
+func (s site) in(value tuple, items []*pg.Node) (*expr.Expr, error) {
+	var list []*expr.Expr
+	var others []tuple
+	for _, n := range items {
+		item, err := s.tuple(n)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(value) == 1 && len(item) == 1 && len(item[0].Columns()) == 0:
+			list = append(list, item[0])
+		default:
+			others = append(others, item)
+		}
+	}
+	in, err := s.inList(s.refresh(value[0]), list)
+	if in == nil {
+		for _, item := range list {
+			others = append(others, tuple{item})
+		}
+	}
+	alternatives := []*expr.Expr{in}
+	for i := 0; i < len(others) && err == nil; i++ {
+		in, err = s.compareTuples(expr.Equal, value, others[i])
+		alternatives, err = append(alternatives, in), cmp.Or(err, s.repeat(value))
+	}
+	return expr.NewOr(alternatives...), err
+}
+
+// inList returns nil if the list is too short, or has no common type.
+func (b *Binder) inList(value *expr.Expr, list []*expr.Expr) (*expr.Expr, error) {
+	types := append([]datum.Type{value.Type}, typesOf(list)...)
+	common, _, ok := commonType(types)
+	if !ok || len(list) < 2 || slices.ContainsFunc(types, func(t datum.Type) bool { return !implicit(t, common) }) {
+		return nil, nil
+	}
+	err := b.coerceAll(list, common.Base(), expr.Implicit)
+	left := value
+	for i := 0; i < len(list) && err == nil; i++ {
+		left, list[i], err = b.comparable(expr.Equal, value, list[i])
+	}
+	return &expr.Expr{Op: expr.In, Type: boolType, Args: append([]*expr.Expr{left}, list...)}, err
+}
+
+// quantified binds value op ANY (array), or ALL.
+func (s site) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, error) {
+	symbol := builtinName(n.Name)
+	op, ok := expr.ComparisonNamed(symbol)
+	if !ok {
+		return nil, pgerr.Unsupported("the operator %s with ANY or ALL", symbol)
+	}
+	args, err := s.bindAll([]*pg.Node{n.Lexpr, n.Rexpr})
+	if err != nil {
+		return nil, err
+	}
+	value, array := s.refresh(args[0]), args[1]
+	if !array.Type.Array && !array.Type.Is(datum.Unknown) {
+		return nil, pgerr.New(pgerr.WrongObjectType, "op ANY/ALL (array) requires array on right side")
+	}
+	l, r, ok := comparedAs(value.Type, array.Type.Elem())
+	if !ok || r.Array {
+		return nil, unresolved(symbol, []datum.Type{value.Type, array.Type.Elem()}, false)
+	}
+	if args[0], err = s.operand(value, l); err == nil {
+		args[1], err = s.operand(array, r.Kind.ArrayType())
+	}
+	return &expr.Expr{Op: quantifier, Compare: op, Type: boolType, Args: args}, err
+}

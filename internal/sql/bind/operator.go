@@ -1,0 +1,96 @@
+package bind
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/expr"
+)
+
+// operator binds all that the parser treats as an operator, IN and BETWEEN too.
+func (s site) operator(n *pg.A_Expr) (*expr.Expr, error) {
+	symbol := builtinName(n.Name)
+	op, isComparison := expr.ComparisonNamed(symbol)
+	switch n.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP_ANY:
+		return s.quantified(expr.Any, n)
+	case pg.A_Expr_Kind_AEXPR_OP_ALL:
+		return s.quantified(expr.All, n)
+	case pg.A_Expr_Kind_AEXPR_NULLIF:
+		return s.nullIf(n)
+	case pg.A_Expr_Kind_AEXPR_OP, pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE, pg.A_Expr_Kind_AEXPR_SIMILAR:
+		if !isComparison || n.Lexpr == nil {
+			return s.operatorCall(symbol, n)
+		}
+	}
+	left, err := s.tuple(n.Lexpr)
+	if err != nil {
+		return nil, err
+	}
+	switch n.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP:
+		return s.compare(op, left, n.Rexpr)
+	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		e, err := s.compare(expr.Distinct, left, n.Rexpr)
+		return negateIf(n.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT, e), err
+	case pg.A_Expr_Kind_AEXPR_IN:
+		e, err := s.in(left, n.Rexpr.GetList().Items)
+		return negateIf(op == expr.NotEqual, e), err
+	}
+	return s.between(left, n.Rexpr.GetList().Items, strings.HasPrefix(symbol, "NOT"), strings.HasSuffix(symbol, "SYMMETRIC"))
+}
+
+func negateIf(negate bool, e *expr.Expr) *expr.Expr {
+	if negate {
+		return expr.NewNot(e)
+	}
+	return e
+}
+
+func (s site) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, error) {
+	nodes := []*pg.Node{n.Lexpr, n.Rexpr}
+	if n.Lexpr == nil {
+		nodes = nodes[1:]
+	}
+	args, err := s.bindAll(nodes)
+	if err == nil && symbol == "||" && len(args) == 2 {
+		err = s.prepareConcatenation(args)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.apply(symbol, expr.Builtins(symbol), args)
+}
+
+// prepareConcatenation lets a scalar of any type join a string, as its text. A
+// literal beside an array or a bytea is another such.
+func (b *Binder) prepareConcatenation(args []*expr.Expr) (err error) {
+	for i := 0; i < len(args) && err == nil; i++ {
+		switch this, other := args[i].Type, args[1-i].Type; {
+		case this.Is(datum.Unknown) && (other.Array || other.Is(datum.Bytea)):
+			args[i], err = b.coerce(args[i], other.Base(), expr.Implicit)
+		case this.Array || this.IsString() || this.Is(datum.Unknown):
+		case other.IsString() || other.Is(datum.Unknown) && !this.Is(datum.Bytea):
+			args[i], err = b.coerce(args[i], textType, expr.Explicit)
+		}
+	}
+	return err
+}
+
+// nullIf has the type that its first argument is compared as.
+func (s site) nullIf(n *pg.A_Expr) (*expr.Expr, error) {
+	args, err := s.bindAll([]*pg.Node{n.Lexpr, n.Rexpr})
+	if err != nil {
+		return nil, err
+	}
+	t, _, _ := comparedAs(args[0].Type, args[1].Type)
+	if args[0].Type.Base() == t {
+		t = args[0].Type
+	}
+	args[0], args[1], err = s.comparable(expr.Equal, args[0], args[1])
+	e := expr.NewCall(expr.Builtins("nullif")[0], args...)
+	e.Type = t
+	return e, err
+}

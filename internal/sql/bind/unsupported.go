@@ -1,0 +1,53 @@
+package bind
+
+import (
+	"regexp"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/pgerr"
+)
+
+// These match what PostgreSQL has and Ledgerline lacks, so that a user is told
+// that it is unsupported, not that it is misspelt.
+var (
+	absentTypes = anyOf(`
+		jsonb? jsonpath xml money inet cidr macaddr8? bit varbit timetz char tid xid8? cid pg_lsn record
+		tsvector tsquery point line lseg box path polygon circle oidvector int2vector
+		reg(class|type|proc|procedure|oper|operator|role|namespace|config|dictionary|collation)
+		(int4|int8|num|ts|tstz|date)(multi)?range`)
+	absentFunctions = anyOf(`
+		.*json.* .*xml.* xpath.* pg_.* txid_.* lo_.* has_.*_privilege .*_description ts_.* .*ts(vector|query)
+		generate_series generate_subscripts unnest string_to_table regexp_.* array_.* trim_array
+		stddev.* var_pop var_samp variance corr covar_.* regr_.* bit_(and|or|xor|count) percentile_.* mode
+		row_number rank dense_rank lag lead ntile first_value last_value nth_value
+		nextval currval setval lastval setseed current_time timetz timeofday overlaps
+		to_(date|number|ascii|reg.*) make_(interval|time|timestamptz) justify_.* date_bin
+		gcd lcm factorial width_bucket min_scale cotd? a?(sin|cos|tan)[dh] atan2d
+		normalize is_normalized unistr quote_nullable parse_ident convert sha(224|384) [gs]et_(bit|byte)
+		format_type inet_.* (int4|int8|num|ts|tstz|date)range`)
+)
+
+func anyOf(patterns string) *regexp.Regexp {
+	return regexp.MustCompile("^(" + strings.Join(strings.Fields(patterns), "|") + ")$")
+}
+
+func unsupportedNode(n *pg.Node) error {
+	switch n.GetNode().(type) {
+	case *pg.Node_SubLink:
+		return pgerr.Unsupported("a subquery")
+	case *pg.Node_RowExpr:
+		return pgerr.Unsupported("a row outside a comparison")
+	case *pg.Node_NamedArgExpr:
+		return pgerr.Unsupported("a named argument")
+	case *pg.Node_GroupingFunc, *pg.Node_GroupingSet:
+		return pgerr.Unsupported("a grouping set")
+	case *pg.Node_CurrentOfExpr:
+		return pgerr.Unsupported("WHERE CURRENT OF")
+	case *pg.Node_MultiAssignRef:
+		return pgerr.Unsupported("assigning to several columns at once")
+	}
+	return pgerr.Unsupported("an expression of the kind %s", proto.MessageName(contents(n)).Name())
+}
