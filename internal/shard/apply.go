@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
+	"ledgerline/internal/wire"
+)
+
+// A prepare is a logged attempt whose outcome is not logged yet.
+type prepare struct {
+	*Attempt
+	time    clock.Timestamp
+	written atomic.Bool // the leader has stored its versions ahead of the log
+}
+
+// Apply implements replica.Machine. It works on a copy of the state, and
+// publishes that only once the store has caught up with it.
+func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Batch) error {
+	a := applier{machine: m, writer: writer{batch: batch, shard: m.id}, next: m.state}
+	var term uint64
+	var count int // of the commands of that term; terms only rise
+	for _, data := range commands {
+		var cmd command
+		if err := wire.Unmarshal(data, &cmd); err != nil {
+			return fmt.Errorf("shard %d: log entry: %w", m.id, err)
+		}
+		if err := a.apply(ctx, &cmd); err != nil {
+			return err
+		}
+		if cmd.Term != term {
+			term, count = cmd.Term, 0
+		}
+		count++
+	}
+	if a.next.marks != m.state.marks {
+		a.setRecord(store.RecordKey(m.id, marksKind, nil), &a.next.marks)
+	}
+	if err := a.commit(); err != nil {
+		return err
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = a.next
+	if a.notable {
+		m.resolvedBefore = a.resolvedBefore()
+		m.changed.broadcast()
+	}
+	if m.leader != nil && m.leader.term == term {
+		m.leader.applied(count)
+	}
+	return nil
+}
+
+// An applier turns commands into one batch.
+type applier struct {
+	*machine
+	writer
+	next    state
+	notable bool // something was applied that others wait for
+}
+
+func (a *applier) apply(ctx context.Context, cmd *command) error {
+	for _, outcome := range cmd.Outcomes {
+		a.resolve(outcome)
+	}
+	if cmd.Record != nil {
+		a.record(cmd.Record)
+	}
+	if cmd.Renewal != nil {
+		a.renew(cmd.Renewal)
+	}
+	a.next.Fence = max(a.next.Fence, cmd.Fence)
+	if step := cmd.Index; step != nil && a.next.advanceIndex(step.Index, step.To) {
+		a.setRecord(indexKey(a.id, step.Index), &step.To)
+		a.notable = true
+	}
+	if p := cmd.Piece; p != nil && a.next.isPinned(p.Index, p.Snapshot) {
+		return a.obtain(ctx, *p)
+	}
+	return nil
+}
+
+func (a *applier) record(r *record) {
+	attempt := r.Attempt
+	a.next.Fence = fenceAfter(a.next.Fence, attempt.Lease.Version)
+	if r.Status == Prepared {
+		a.prepares[attempt.ID] = &prepare{Attempt: attempt, time: r.Time}
+		a.setRecord(attemptKey(a.id, attempt.ID), r)
+		return
+	}
+	if r.Status == Committed {
+		a.setVersions(attempt, r.Time)
+	}
+	a.conclude(attempt.ID, r.Vote)
+}
+
+func (a *applier) resolve(outcome Outcome) {
+	p := a.prepares[outcome.ID]
+	if p == nil {
+		return
+	}
+	delete(a.prepares, outcome.ID)
+	if outcome.Status == Committed && !p.written.Load() {
+		a.setVersions(p.Attempt, outcome.Time)
+	}
+	a.conclude(outcome.ID, outcome.Vote)
+}
+
+func (a *applier) conclude(id ID, vote Vote) {
+	a.next.Ceiling = max(a.next.Ceiling, vote.Time)
+	a.setRecord(attemptKey(a.id, id), &record{Vote: vote})
+}
+
+func (a *applier) renew(r *renewal) {
+	horizon := r.Horizon
+	for _, index := range a.next.indexes {
+		if index.Phase == pinned && !fault.On("shard.no-pin") {
+			horizon = min(horizon, index.Snapshot)
+		}
+	}
+	for _, p := range a.prepares {
+		horizon = min(horizon, p.time-1)
+	}
+	a.next.Ceiling = r.Ceiling
+	a.next.Horizon = max(a.next.Horizon, horizon)
+	a.next.Floor = max(a.next.Floor, r.Floor)
+	a.next.Forgotten = max(a.next.Forgotten, r.Resolved)
+	a.notable = true
+}
+
+// resolvedBefore returns a time such that every attempt made before it is
+// resolved here or will never be accepted. That stays true for good.
+func (a *applier) resolvedBefore() clock.Timestamp {
+	before := a.next.Floor
+	for id := range a.prepares {
+		before = min(before, id.Time)
+	}
+	return before
+}
+
+// A writer fills a batch with one shard's versions and records.
+type writer struct {
+	batch   *pebble.Batch
+	shard   store.ShardID
+	scratch []byte
+	err     error
+}
+
+func (w *writer) set(key, value []byte) {
+	if w.err == nil {
+		w.err = w.batch.Set(key, value, nil)
+	}
+}
+
+func (w *writer) setRecord(key []byte, m wire.Message) {
+	w.scratch = wire.Append(w.scratch[:0], m)
+	w.set(key, w.scratch)
+}
+
+// setVersions stores what a committed attempt wrote. Doing so twice is harmless.
+func (w *writer) setVersions(attempt *Attempt, at clock.Timestamp) {
+	var overwritten garbage
+	for i := range attempt.Writes {
+		write := &attempt.Writes[i]
+		switch write.Op {
+		case Put:
+			w.scratch = store.VersionKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
+			w.set(w.scratch, write.Value)
+		case Delete:
+			w.scratch = store.TombstoneKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
+			w.set(w.scratch, nil)
+		}
+		if write.leavesGarbage() {
+			overwritten = append(overwritten, Under(write.Index, write.Bytes))
+		}
+	}
+	if len(overwritten) > 0 {
+		w.setRecord(garbageKey(w.shard, at, attempt.ID), &overwritten)
+	}
+}
+
+func (w *writer) commit() error {
+	if w.err != nil {
+		return w.err
+	}
+	return w.batch.Commit(pebble.NoSync)
+}

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
+)
+
+const (
+	// maxClaims bounds the attempts in flight on a shard. Reads and writes
+	// each look at all of them.
+	maxClaims = 2048
+
+	// juniorPatience is how long an attempt on several shards waits for an
+	// older one. That may be waiting for it on another shard, so it gives
+	// way; but first it allows for an outcome that is already on the wire.
+	juniorPatience = 5 * time.Millisecond
+)
+
+// A claim is an attempt in flight at the leader: from before it is checked
+// until its versions are stored or it is refused.
+type claim struct {
+	*Attempt
+	changes spanList // the keys that it puts or deletes
+	guards  spanList // the keys that must stay as they were when checked
+
+	time    clock.Timestamp // the least that it can commit at; 0 until proposed
+	prepare *prepare        // set once it is logged as prepared
+	since   time.Time
+	moved   signal // it was proposed, prepared or ended
+	ended   bool
+}
+
+func newClaim(a *Attempt) *claim {
+	c := &claim{Attempt: a, since: time.Now(), changes: make(spanList, 0, len(a.Writes))}
+	for i := range a.Writes {
+		w := &a.Writes[i]
+		if w.Op != Check {
+			c.changes = append(c.changes, Under(w.Index, w.Bytes))
+		}
+		if span, ok := w.guard(); ok && !(w.claimsValue() && fault.On("shard.no-unique-lock")) {
+			c.guards = append(c.guards, span)
+		}
+	}
+	return c
+}
+
+// disturbs reports whether c changes something that other relies on.
+func (c *claim) disturbs(other *claim) bool {
+	return c.changes.intersects(other.guards) || c.changes.overlapsAny(other.Reads)
+}
+
+// settled reports whether c will commit unless the leader falls, at its time
+// and ahead of whatever is proposed next.
+func (c *claim) settled() bool { return c.alone() && c.time != 0 }
+
+// mustWaitFor reports whether c cannot be checked while earlier is in flight.
+func (c *claim) mustWaitFor(earlier *claim) bool {
+	return c.ID == earlier.ID || earlier.disturbs(c) || !earlier.settled() && c.disturbs(earlier)
+}
+
+// patienceWith returns how long c waits for other. Of two attempts that could
+// each be waiting for the other, the junior gives way.
+func (c *claim) patienceWith(other *claim) time.Duration {
+	if !c.alone() && !other.alone() && c.Txn.Compare(other.Txn) > 0 {
+		return juniorPatience
+	}
+	return maxWait
+}
+
+// stake adds c to the claims, once blocks is false of every other. It gives
+// up with a Refusal.
+func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) bool) error {
+	for {
+		if len(l.claims) >= maxClaims {
+			return errOverload
+		}
+		if refusal := l.lockedOut(c.Attempt); refusal != nil {
+			return refusal
+		}
+		i := slices.IndexFunc(l.claims, blocks)
+		if i < 0 {
+			l.claims = append(l.claims, c)
+			return nil
+		}
+		other := l.claims[i]
+		if err := l.await(ctx, other.moved.next(), c.patienceWith(other)); err == errImpatient {
+			return &Refusal{Reason: Busy}
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// end removes c from the claims.
+func (l *leader) end(c *claim) {
+	if i := slices.Index(l.claims, c); i >= 0 {
+		l.claims = slices.Delete(l.claims, i, i+1)
+	}
+	c.ended = true
+	c.moved.broadcast()
+}
+
+// claimOf returns the claim of an attempt, or nil.
+func (l *leader) claimOf(id ID) *claim {
+	if i := slices.IndexFunc(l.claims, func(c *claim) bool { return c.ID == id }); i >= 0 {
+		return l.claims[i]
+	}
+	return nil
+}
+
+// outwait returns once the claims that match now have all ended.
+func (l *leader) outwait(ctx context.Context, match func(*claim) bool) error {
+	var matched []*claim
+	for _, c := range l.claims {
+		if match(c) {
+			matched = append(matched, c)
+		}
+	}
+	for _, c := range matched {
+		for !c.ended {
+			if err := l.await(ctx, c.moved.next(), maxWait); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// couldCommitBy reports whether c may yet commit at or below at. One that is
+// not proposed cannot, provided that the leader's high has reached at.
+func (c *claim) couldCommitBy(at clock.Timestamp) bool { return c.time != 0 && c.time <= at }

@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"bytes"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/store"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// maxKeysPerCollection bounds one batch of the collector to about a millisecond.
+	maxKeysPerCollection = 256
+	// collectionPause separates the batches, so that the garbage of several
+	// seconds is not collected in one burst that the traffic would feel.
+	collectionPause = time.Millisecond
+	// maxKeysRemembered bounds the set that spares a hot row from being
+	// collected once for each of its versions.
+	maxKeysRemembered = 16 << 10
+)
+
+// garbage lists the keys that one commit overwrote or deleted. Such records
+// form a queue in order of time, so collection costs in proportion to the
+// writes and not to the size of the table.
+type garbage []Span
+
+func (g *garbage) Wire(c *wire.Codec) { wire.Messages(c, (*[]Span)(g)) }
+
+func garbageKey(shard store.ShardID, at clock.Timestamp, attempt ID) []byte {
+	var name [40]byte
+	return store.RecordKey(shard, garbageKind, attempt.appendTo(ID{Time: at}.appendTo(name[:0])[:8]))
+}
+
+// A collector deletes what the replicated state says is no longer needed.
+// Each replica does so for itself, and nobody can tell how far it has got.
+type collector struct {
+	*machine
+	done  marks // the horizon and forgotten mark that it has caught up with
+	swept map[store.IndexID]bool
+}
+
+func (m *machine) collectLoop() {
+	c := collector{machine: m, swept: map[store.IndexID]bool{}}
+	for {
+		m.aheadOfLog.Lock()
+		m.mu.Lock()
+		s, changed := m.state, m.changed.next()
+		m.mu.Unlock()
+		m.aheadOfLog.Unlock()
+		if err := c.catchUp(s); err != nil && m.ctx.Err() == nil {
+			slog.Error("cannot collect old versions", "shard", m.id, "error", err)
+		}
+		select {
+		case <-changed:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *collector) catchUp(s state) error {
+	for index, status := range s.indexes {
+		if status.Phase == removed && !c.swept[index] {
+			if err := c.sweep(index); err != nil {
+				return err
+			}
+			c.swept[index] = true
+		}
+	}
+	if s.Forgotten > c.done.Forgotten {
+		if _, err := c.clear(attemptKey(c.id, ID{Time: c.done.Forgotten}), attemptKey(c.id, ID{Time: s.Forgotten})); err != nil {
+			return err
+		}
+		c.done.Forgotten = s.Forgotten
+	}
+	if s.Horizon > c.done.Horizon {
+		if err := c.collectVersions(s.Horizon); err != nil {
+			return err
+		}
+		c.done.Horizon = s.Horizon
+	}
+	return nil
+}
+
+// sweep deletes a removed index, and gives its disk space back at once.
+func (c *collector) sweep(index store.IndexID) error {
+	lo, hi := store.IndexSpan(c.id, index)
+	c.upkeep.Lock()
+	cleared, err := c.clear(lo, hi)
+	if err == nil {
+		_, err = c.clear(pieceSpan(c.id, index))
+	}
+	c.upkeep.Unlock()
+	if err != nil || !cleared {
+		return err
+	}
+	return c.host.store.Compact(c.ctx, lo, hi, false)
+}
+
+// clear deletes a span, and reports whether anything was in it. It leaves an
+// empty one alone, so that an idle shard does not pile up range tombstones.
+func (c *collector) clear(lo, hi []byte) (bool, error) {
+	if empty, err := c.host.store.IsEmpty(lo, hi); err != nil || empty {
+		return false, err
+	}
+	return true, c.host.store.DeleteRange(lo, hi, pebble.NoSync)
+}
+
+// collectVersions works the garbage queue off, up to the horizon.
+func (c *collector) collectVersions(horizon clock.Timestamp) error {
+	start, end := garbageKey(c.id, c.done.Horizon, ID{}), garbageKey(c.id, horizon+1, ID{})
+	collected := map[lockKey]bool{}
+	for next := start; next != nil; {
+		var keys garbage
+		var err error
+		if keys, next, err = c.dequeue(next, end); err != nil {
+			return err
+		}
+		for len(keys) > 0 {
+			n := min(len(keys), maxKeysPerCollection)
+			if err := c.collectKeys(keys[:n], horizon, collected); err != nil {
+				return err
+			}
+			keys = keys[n:]
+			select {
+			case <-time.After(collectionPause):
+			case <-c.ctx.Done():
+				return c.ctx.Err()
+			}
+		}
+	}
+	_, err := c.clear(start, end)
+	return err
+}
+
+// dequeue returns a batch's worth of the garbage in [start, end), and where
+// the rest starts, if there is any.
+func (c *collector) dequeue(start, end []byte) (keys garbage, rest []byte, err error) {
+	err = scanRecords(c.host.store, start, end, func(key, value []byte) (bool, error) {
+		if len(keys) >= maxKeysPerCollection {
+			rest = bytes.Clone(key)
+			return false, nil
+		}
+		var more garbage
+		err := wire.Unmarshal(bytes.Clone(value), &more)
+		keys = append(keys, more...)
+		return true, err
+	})
+	return keys, rest, err
+}
+
+func (c *collector) collectKeys(keys garbage, horizon clock.Timestamp, collected map[lockKey]bool) error {
+	c.upkeep.Lock()
+	defer c.upkeep.Unlock()
+	reader, err := c.host.store.NewReader(c.id)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	batch := c.host.store.NewBatch()
+	defer batch.Close()
+	if len(collected) > maxKeysRemembered {
+		clear(collected)
+	}
+	for _, key := range keys {
+		if name := (lockKey{key.Index, string(key.Start)}); !collected[name] {
+			collected[name] = true
+			if err := reader.Collect(batch, key.Index, key.Start, horizon); err != nil {
+				return err
+			}
+		}
+	}
+	versionsCollected.Add(float64(batch.Count()))
+	return batch.Commit(pebble.NoSync)
+}

@@ -1,0 +1,230 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/store"
+)
+
+// vote checks an attempt and logs it: as committed if this is its only shard,
+// else as prepared. An error, a Refusal included, means that it was not
+// proposed and never will be.
+func (l *leader) vote(ctx context.Context, a *Attempt) (Vote, error) {
+	var c *claim
+	_ = l.unlocked(func() error { c = newClaim(a); return nil })
+	// A deposed leader could not commit, but it could refuse on stale grounds.
+	if err := l.awaitLease(ctx, a.ID.Time); err != nil {
+		return Vote{}, err
+	}
+	if err := l.stake(ctx, c, c.mustWaitFor); err != nil {
+		return Vote{}, err
+	}
+	if err := l.unlocked(func() error { return l.check(a) }); err != nil {
+		l.end(c)
+		return Vote{}, err
+	}
+	return l.logVote(ctx, c, nil)
+}
+
+// admit applies the guards that need no data, to an attempt that is about to
+// be proposed. They see the marks as the attempt will find them in the log.
+func (l *leader) admit(a *Attempt, vote Vote) error {
+	switch {
+	case a.ID.Time < l.floor:
+		return &Refusal{Reason: Busy}
+	case vote.Time > a.Lease.End && !fault.On("shard.no-deadline"):
+		return &Refusal{Reason: StaleLease}
+	case a.Lease.Version < l.fence && !fault.On("shard.no-fence"):
+		return &Refusal{Reason: StaleLease}
+	}
+	return nil
+}
+
+// logVote gives a checked claim its timestamp, proposes it, and waits for it
+// to apply. If the leader falls first, the vote is Unknown.
+func (l *leader) logVote(ctx context.Context, c *claim, result []byte) (Vote, error) {
+	// The attempt's own time lies above every commit acknowledged before it
+	// began. Ours keeps one that was long delayed from slipping into the past,
+	// under a deadline that has gone by.
+	now, _ := l.host.clock.Now() // zero if we have no time, which is still safe
+	vote := Vote{Status: Prepared, Time: max(c.ID.Time, l.high+1, now.Earliest), Result: result}
+	if c.alone() {
+		vote.Status = Committed
+	}
+	done := make(chan struct{})
+	err := l.admit(c.Attempt, vote)
+	if err == nil {
+		err = l.propose(&command{Record: &record{Vote: vote, Attempt: c.Attempt}}, func() {
+			if c.alone() {
+				l.end(c)
+			} else {
+				c.prepare = l.prepares[c.ID]
+				c.moved.broadcast()
+			}
+			close(done)
+		})
+	}
+	if err != nil {
+		l.end(c)
+		return Vote{}, err
+	}
+	c.time, l.high = vote.Time, vote.Time
+	l.fence = fenceAfter(l.fence, c.Lease.Version)
+	c.moved.broadcast()
+	if c.alone() {
+		l.locks.release(c.Txn) // from here on the claim guards the rows
+	}
+	if l.await(ctx, done, 0) != nil {
+		return Vote{Status: Unknown}, nil
+	}
+	return vote, nil
+}
+
+// check compares an attempt with the stored versions. Its claim keeps the
+// answer true until it ends.
+func (m *machine) check(a *Attempt) error {
+	if err := m.checkNotRefused(a.ID); err != nil {
+		return err
+	}
+	reader, err := m.host.store.NewReader(m.id)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if len(a.Reads) > 0 {
+		if err := m.checkReadable(a.Snapshot, nil); err != nil {
+			return err
+		}
+	}
+	for _, span := range a.Reads {
+		if err := checkUnchanged(reader, span, a); err != nil {
+			return err
+		}
+	}
+	// Duplicates come last: a gateway may ask to have one waived, which is in
+	// vain if the attempt fails anyway.
+	for _, rule := range [...]func(*store.Reader, []Write, int) (*Refusal, error){checkExpectation, checkUnique} {
+		for i := range a.Writes {
+			if refusal, err := rule(reader, a.Writes, i); err != nil {
+				return err
+			} else if refusal != nil {
+				refusal.Key = Key{m.id, a.Writes[i].Index, a.Writes[i].Bytes}
+				return refusal
+			}
+		}
+	}
+	return nil
+}
+
+// checkNotRefused stops an attempt that an inquiry has overtaken.
+func (m *machine) checkNotRefused(id ID) error {
+	found, err := getRecord(m.host.store, attemptKey(m.id, id), new(record))
+	if found {
+		return &Refusal{Reason: Busy}
+	}
+	return err
+}
+
+func checkUnchanged(reader *store.Reader, span Span, a *Attempt) error {
+	cursor := reader.Scan(span.Index, span.Start, span.limit(), store.Newest, false)
+	for cursor.Step() {
+		if cursor.Time > a.Snapshot {
+			return &Refusal{Reason: ReadChanged, Seen: cursor.Time}
+		}
+	}
+	return cursor.Err()
+}
+
+func checkExpectation(reader *store.Reader, writes []Write, i int) (*Refusal, error) {
+	w := &writes[i]
+	if w.Expect == 0 {
+		return nil, nil
+	}
+	newest, err := reader.Get(w.Index, w.Bytes, store.Newest)
+	switch {
+	case err != nil:
+		return nil, err
+	case w.Expect == Absent && newest.Live:
+		return &Refusal{Reason: Exists, Seen: newest.Time}, nil
+	case w.Expect != Absent && (!newest.Live || newest.Time != w.Expect):
+		return &Refusal{Reason: Changed, Seen: newest.Time}, nil
+	}
+	return nil, nil
+}
+
+// checkUnique looks for a second key with the value of writes[i], among the
+// keys as the attempt would leave them.
+func checkUnique(reader *store.Reader, writes []Write, i int) (*Refusal, error) {
+	w := &writes[i]
+	if !w.claimsValue() || w.Waived {
+		return nil, nil
+	}
+	value := Under(w.Index, w.Bytes[:w.UniqueLen])
+	for j := i + 1; j < len(writes) && !value.precedes(Under(writes[j].Index, writes[j].Bytes)); j++ {
+		if writes[j].Op == Put {
+			return &Refusal{Reason: Duplicate, Other: writes[j].Bytes}, nil
+		}
+	}
+	cursor := reader.Scan(w.Index, value.Start, value.limit(), store.Newest, false)
+	for cursor.Next() {
+		j, written := slices.BinarySearchFunc(writes, Write{Key: Key{Index: w.Index, Bytes: cursor.Key}}, CompareWrites)
+		if !written || writes[j].Op == Check {
+			return &Refusal{Reason: Duplicate, Other: bytes.Clone(cursor.Key), Seen: cursor.Time}, nil
+		}
+	}
+	return nil, cursor.Err()
+}
+
+// CompareWrites is the order of an Attempt's writes.
+func CompareWrites(a, b Write) int {
+	if a.Index != b.Index {
+		return cmp.Compare(a.Index, b.Index)
+	}
+	return bytes.Compare(a.Bytes, b.Bytes)
+}
+
+// inquire returns the shard's vote on an attempt. If there is none, it logs a
+// refusal, so that the answer stays true however late the attempt arrives.
+func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
+	for c := l.claimOf(id); c != nil; c = l.claimOf(id) {
+		if c.prepare != nil {
+			return Vote{Status: Prepared, Time: c.time}, nil
+		}
+		if err := l.await(ctx, c.moved.next(), maxWait); err != nil {
+			return Vote{}, err
+		}
+	}
+	var stored record
+	found, err := getRecord(l.host.store, attemptKey(l.id, id), &stored)
+	if err != nil || found {
+		return stored.Vote, err
+	}
+	if id.Time < l.state.Forgotten {
+		return Vote{Status: Unknown}, nil
+	}
+	fault.Reach("shard.refused-unseen")
+	c, refusal := newClaim(&Attempt{ID: id}), Vote{Status: Aborted}
+	if err := l.propose(&command{Record: &record{Vote: refusal, Attempt: c.Attempt}}, func() { l.end(c) }); err != nil {
+		return Vote{}, err
+	}
+	l.claims = append(l.claims, c)
+	return refusal, l.outwait(ctx, func(other *claim) bool { return other == c })
+}
+
+// asReply turns the result of vote or logVote into a reply.
+func asReply(vote Vote, err error) (*VoteReply, error) {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		refusals.WithLabelValues(refusal.Reason.String()).Inc()
+		return &VoteReply{Vote: Vote{Status: Aborted}, Refusal: refusal}, nil
+	}
+	if failure, ok := errors.AsType[*pgerr.Error](err); ok {
+		return &VoteReply{Vote: Vote{Status: Aborted}, Error: failure}, nil
+	}
+	return &VoteReply{Vote: vote}, err
+}

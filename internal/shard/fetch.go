@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// fetchPageBytes keeps a page small enough to share a connection with requests.
+	fetchPageBytes = 128 << 10
+	// fetchFileBytes is the size at which a fetch starts another file.
+	fetchFileBytes = 64 << 20
+	// fetchRetryPause separates rounds of asking every peer for a piece.
+	fetchRetryPause = 200 * time.Millisecond
+)
+
+var fetchMethod = transport.NewMethod[fetchRequest, fetchReply](39, "shard.fetch")
+
+type fetchRequest struct {
+	Shard store.ShardID
+	Piece piece
+	From  []byte
+}
+
+func (r *fetchRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.Piece.Wire(c)
+	c.Bytes(&r.From)
+}
+
+type fetchReply struct {
+	Removed bool
+	Pieces  []uint32 // that the peer held throughout this page
+	Page
+}
+
+func (r *fetchReply) Wire(c *wire.Codec) {
+	c.Bool(&r.Removed)
+	wire.Slice(c, &r.Pieces, wire.Uint)
+	r.Page.Wire(c)
+}
+
+// obtain returns once this replica holds a piece that the log says is in. It
+// never gives up: a majority had the piece, and going on without it would
+// serve a short index.
+func (m *machine) obtain(ctx context.Context, p piece) error {
+	for {
+		if held, err := m.holds(p); err != nil || held {
+			return err
+		}
+		fault.Reach("shard.fetch-piece")
+		for _, peer := range m.group.Members() {
+			if peer == m.host.transport.Self() {
+				continue
+			}
+			err := m.fetch(ctx, peer, p)
+			if err == nil {
+				return nil
+			}
+			slog.Debug("cannot fetch backfilled entries", "shard", m.id, "peer", peer, "error", err)
+		}
+		select {
+		case <-time.After(fetchRetryPause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// fetch copies all of a build's entries that a peer holds. The peer may have
+// collected some, but only under later versions that our log will bring too.
+func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) error {
+	files := fetchedFiles{machine: m}
+	defer files.discard()
+	var pieces []piece
+	for req := (fetchRequest{Shard: m.id, Piece: p}); ; {
+		reply, err := fetchMethod.Call(ctx, m.host.transport, peer, &req)
+		if err != nil || reply.Removed { // our log will remove it as well
+			return err
+		}
+		if req.From == nil {
+			for _, number := range reply.Pieces {
+				pieces = append(pieces, piece{p.Index, p.Snapshot, number})
+			}
+		}
+		pieces = slices.DeleteFunc(pieces, func(q piece) bool { return !slices.Contains(reply.Pieces, q.Number) })
+		if !slices.Contains(pieces, p) {
+			return errors.New("the peer lacks the piece")
+		}
+		if err := files.add(p, reply.Entries); err != nil {
+			return err
+		}
+		if req.From = reply.Resume; req.From == nil {
+			break
+		}
+	}
+	if err := files.finish(); err != nil {
+		return err
+	}
+	return m.ingest(ctx, files.paths, pieces)
+}
+
+func (h *Host) serveFetch(_ context.Context, _ transport.NodeID, req *fetchRequest) (*fetchReply, error) {
+	m := h.enter(req.Shard)
+	if m == nil {
+		return nil, ErrNoReplica
+	}
+	defer m.workers.Done()
+	p := req.Piece
+	pieces, err := m.pieces(p.Index, p.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := h.store.NewReader(m.id)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	reply := &fetchReply{Pieces: pieces, Removed: m.current().indexes[p.Index].Phase == removed}
+	cursor := reader.Scan(p.Index, req.From, nil, p.Snapshot, false)
+	for size := 0; cursor.Step(); size += len(cursor.Key) + len(cursor.Value) {
+		if size > fetchPageBytes {
+			reply.Resume = bytes.Clone(cursor.Key)
+			break
+		}
+		if cursor.Live && cursor.Time == p.Snapshot {
+			reply.Entries = append(reply.Entries, Entry{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value)})
+		}
+	}
+	return reply, cursor.Err()
+}
+
+// fetchedFiles writes fetched entries to files of bounded size.
+type fetchedFiles struct {
+	*machine
+	paths []string
+	open  *sstable.Writer
+	size  int
+	key   []byte
+}
+
+func (f *fetchedFiles) add(p piece, entries []Entry) (err error) {
+	for _, e := range entries {
+		if f.open == nil {
+			path := f.host.scratchPath()
+			if f.open, err = f.host.store.NewTableWriter(path); err != nil {
+				return err
+			}
+			f.paths, f.size = append(f.paths, path), 0
+		}
+		f.key = store.VersionKey(f.key[:0], f.id, p.Index, e.Key, p.Snapshot)
+		if err := f.open.Set(f.key, e.Value); err != nil {
+			return err
+		}
+		f.size += len(f.key) + len(e.Value)
+	}
+	if f.size > fetchFileBytes {
+		return f.finish()
+	}
+	return nil
+}
+
+func (f *fetchedFiles) finish() (err error) {
+	if f.open != nil {
+		err, f.open = f.open.Close(), nil
+	}
+	return err
+}
+
+func (f *fetchedFiles) discard() {
+	_ = f.finish() // the file is about to go
+	for _, path := range f.paths {
+		os.Remove(path)
+	}
+}

@@ -1,0 +1,220 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/store"
+)
+
+// lockPatience is how long a request waits for a lock before it returns to
+// its gateway with the holder's name, to look for a deadlock or a dead holder.
+const lockPatience = 200 * time.Millisecond
+
+type lockKey struct {
+	index store.IndexID
+	key   string
+}
+
+type lock struct {
+	holder  ID
+	waiters []*waiter // in turn
+}
+
+type waiter struct {
+	txn     ID
+	since   clock.Timestamp
+	granted chan struct{}
+}
+
+type holding struct {
+	keys  []lockKey
+	since time.Time
+}
+
+// A lockTable holds a leader's exclusive locks, on rows and on unique values.
+type lockTable struct {
+	byKey    map[lockKey]*lock
+	byHolder map[ID]*holding
+}
+
+func newLockTable() lockTable {
+	return lockTable{byKey: map[lockKey]*lock{}, byHolder: map[ID]*holding{}}
+}
+
+func (t lockTable) grant(key lockKey, held *lock, txn ID) {
+	held.holder = txn
+	h := t.byHolder[txn]
+	if h == nil {
+		h = &holding{since: time.Now()}
+		t.byHolder[txn] = h
+	}
+	h.keys = append(h.keys, key)
+}
+
+// release passes each of a transaction's locks to whoever is next in turn.
+func (t lockTable) release(txn ID) {
+	h := t.byHolder[txn]
+	if h == nil {
+		return
+	}
+	delete(t.byHolder, txn)
+	for _, key := range h.keys {
+		held := t.byKey[key]
+		if len(held.waiters) == 0 {
+			delete(t.byKey, key)
+			continue
+		}
+		next := held.waiters[0]
+		held.waiters = held.waiters[1:]
+		t.grant(key, held, next.txn)
+		close(next.granted)
+	}
+}
+
+// lockedOut refuses an attempt that would take a key or a unique value from
+// under another transaction's lock.
+func (l *leader) lockedOut(a *Attempt) *Refusal {
+	if len(l.locks.byKey) == 0 {
+		return nil
+	}
+	for i := range a.Writes {
+		w := &a.Writes[i]
+		span, guarded := w.guard()
+		if held := l.locks.byKey[lockKey{span.Index, string(span.Start)}]; guarded && held != nil && held.holder != a.Txn {
+			refusal := &Refusal{Reason: Locked, Key: Key{l.id, w.Index, w.Bytes}}
+			if w.claimsValue() {
+				refusal.Other = span.Start
+			}
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (t lockTable) holdersSince(before time.Time) (holders []ID) {
+	for txn, h := range t.byHolder {
+		if h.since.Before(before) {
+			holders = append(holders, txn)
+		}
+	}
+	return holders
+}
+
+// acquire takes one lock, or returns the transaction that has it. A waiter's
+// turn goes by since, so it keeps its place when it comes back to wait again.
+func (l *leader) acquire(ctx context.Context, span Span, txn ID, since clock.Timestamp, wait bool) (holder ID, err error) {
+	key := lockKey{span.Index, string(span.Start)}
+	held := l.locks.byKey[key]
+	if held == nil {
+		held = new(lock)
+		l.locks.byKey[key] = held
+		l.locks.grant(key, held, txn)
+	}
+	if held.holder == txn || !wait {
+		return held.holder, nil
+	}
+	w := &waiter{txn: txn, since: since, granted: make(chan struct{})}
+	turn := len(held.waiters)
+	for turn > 0 && held.waiters[turn-1].since > since {
+		turn--
+	}
+	held.waiters = slices.Insert(held.waiters, turn, w)
+	if err = l.await(ctx, w.granted, lockPatience); err != nil {
+		held.waiters = slices.DeleteFunc(held.waiters, func(other *waiter) bool { return other == w })
+	}
+	if err == errImpatient {
+		err = nil
+	}
+	return held.holder, err
+}
+
+// lock takes a request's locks in order, as far as it can.
+func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error) {
+	if err := l.awaitLease(ctx, req.At); err != nil {
+		return nil, err
+	}
+	l.high = max(l.high, req.At)
+	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
+	size := 0
+	for _, target := range req.Locks {
+		entry, holder, err := l.lockOne(ctx, req, target)
+		if err != nil {
+			return nil, err
+		}
+		if entry.Skipped && req.Wait != SkipLocked {
+			reply.Holder = holder
+			break
+		}
+		reply.Locked = append(reply.Locked, entry)
+		if size += len(entry.Key) + len(entry.Value); size > maxReplyBytes {
+			break
+		}
+	}
+	return reply, nil
+}
+
+// lockOne returns the entry under a lock once it has the lock, or else its holder.
+func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock) (entry LockedEntry, holder ID, err error) {
+	if target.Existing {
+		if entry, err = l.readSettled(ctx, target); err != nil || entry.Time == 0 {
+			return entry, ID{}, err
+		}
+	}
+	holder, err = l.acquire(ctx, Under(target.Index, target.Bytes), req.Txn, req.Since, req.Wait == Block)
+	if err != nil || holder != req.Txn {
+		return LockedEntry{Skipped: true}, holder, err
+	}
+	entry, err = l.readSettled(ctx, target)
+	return entry, holder, err
+}
+
+// readSettled returns the newest entry under a lock, after the writes in flight.
+func (l *leader) readSettled(ctx context.Context, target Lock) (entry LockedEntry, err error) {
+	span := Under(target.Index, target.Bytes)
+	if err := l.outwait(ctx, func(c *claim) bool { return c.changes.overlaps(span) }); err != nil {
+		return entry, err
+	}
+	err = l.unlocked(func() error {
+		newest, err := l.newest(target)
+		if entry.Changed = newest.Time; newest.Live {
+			entry.Entry = Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
+		}
+		return err
+	})
+	return entry, err
+}
+
+// newest returns a copy of the newest stored version under a lock.
+func (m *machine) newest(target Lock) (store.Version, error) {
+	reader, err := m.host.store.NewReader(m.id)
+	if err != nil {
+		return store.Version{}, err
+	}
+	defer reader.Close()
+	if err := m.checkReadable(store.Newest, []Span{{Index: target.Index}}); err != nil {
+		return store.Version{}, err
+	}
+	version, err := newestUnder(reader, target)
+	version.Key, version.Value = bytes.Clone(version.Key), bytes.Clone(version.Value)
+	return version, err
+}
+
+// newestUnder returns the live version under a lock, or else the last deletion.
+func newestUnder(reader *store.Reader, target Lock) (store.Version, error) {
+	if !target.Prefix {
+		return reader.Get(target.Index, target.Bytes, store.Newest)
+	}
+	var deletion store.Version
+	cursor := reader.Scan(target.Index, target.Bytes, Under(target.Index, target.Bytes).limit(), store.Newest, false)
+	for cursor.Step() {
+		if cursor.Live {
+			return cursor.Version, nil
+		}
+		deletion.Time = max(deletion.Time, cursor.Time)
+	}
+	return deletion, cursor.Err()
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/replica"
+	"ledgerline/internal/store"
+	"ledgerline/internal/wire"
+)
+
+// A machine is one replica of one shard. It implements replica.Machine.
+type machine struct {
+	host  *Host
+	group *replica.Group
+	id    store.ShardID
+
+	// Only the apply goroutine touches prepares, or changes state.
+	prepares map[ID]*prepare
+
+	mu             sync.Mutex
+	state          state // as stored
+	resolvedBefore clock.Timestamp
+	changed        signal  // by a renewal, an index step, or the end of leading
+	leader         *leader // nil while following
+	closed         bool
+	reads          map[store.IndexID]*IndexReport
+
+	// outcomes queues what gateways have decided, for resolveLoop.
+	outcomes chan Outcome
+	// aheadOfLog is held while versions are stored before their outcome is
+	// logged, and by the collector while it learns what it may delete.
+	aheadOfLog sync.Mutex
+	// upkeep is held to collect and to ingest, so that no tombstone goes while
+	// an entry that it must bury is on its way in.
+	upkeep sync.Mutex
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// load reads the machine's state from the store.
+func (m *machine) load() error {
+	s := m.host.store
+	if _, err := getRecord(s, store.RecordKey(m.id, marksKind, nil), &m.state.marks); err != nil {
+		return err
+	}
+	m.state.indexes = map[store.IndexID]indexState{}
+	lo, hi := store.RecordSpan(m.id, indexKind)
+	err := scanRecords(s, lo, hi, func(key, value []byte) (bool, error) {
+		var index indexState
+		err := wire.Unmarshal(value, &index)
+		m.state.indexes[store.IndexID(binary.BigEndian.Uint32(store.RecordName(key)))] = index
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	_, hi = store.RecordSpan(m.id, attemptKind)
+	return scanRecords(s, attemptKey(m.id, ID{Time: m.state.Forgotten}), hi, func(_, value []byte) (bool, error) {
+		var r record
+		err := wire.Unmarshal(append([]byte(nil), value...), &r)
+		if err == nil && r.Status == Prepared {
+			m.prepares[r.Attempt.ID] = &prepare{Attempt: r.Attempt, time: r.Time}
+		}
+		return true, err
+	})
+}
+
+// Close implements replica.Machine. When it returns, the machine has stopped
+// writing to the store.
+func (m *machine) Close() {
+	m.host.machines.CompareAndDelete(m.id, m)
+	m.Follow()
+	m.mu.Lock()
+	m.closed = true
+	m.changed.broadcast()
+	m.mu.Unlock()
+	m.cancel()
+	m.workers.Wait()
+}
+
+// enter admits a request to use the store, which stays open until the request
+// calls m.workers.Done.
+func (m *machine) enter() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.closed {
+		m.workers.Add(1)
+	}
+	return !m.closed
+}
+
+// current returns the state as stored.
+func (m *machine) current() state {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state
+}
+
+// A signal wakes everyone who waits for a change. Its owner's mutex guards it.
+type signal struct{ waiting chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.waiting == nil {
+		s.waiting = make(chan struct{})
+	}
+	return s.waiting
+}
+
+func (s *signal) broadcast() {
+	if s.waiting != nil {
+		close(s.waiting)
+		s.waiting = nil
+	}
+}
+
+// getRecord fills m from the record under key, and reports whether there is one.
+func getRecord(s *store.Store, key []byte, m wire.Message) (bool, error) {
+	value, closer, err := s.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	if err := wire.Unmarshal(append([]byte(nil), value...), m); err != nil {
+		return false, fmt.Errorf("record %x: %w", key, err)
+	}
+	return true, nil
+}
+
+// scanRecords visits the records in [lo, hi) for as long as visit asks for
+// more. Its arguments are valid during the call only.
+func scanRecords(s *store.Store, lo, hi []byte, visit func(key, value []byte) (more bool, err error)) error {
+	iter, err := s.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		return err
+	}
+	for more := iter.First(); more && err == nil; more = more && iter.Next() {
+		more, err = visit(iter.Key(), iter.Value())
+	}
+	return errors.Join(err, iter.Close())
+}

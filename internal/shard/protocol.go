@@ -1,0 +1,313 @@
+package shard
+
+import (
+	"ledgerline/internal/clock"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+// What gateways send to shards' leaders.
+var (
+	ReadMethod     = transport.NewMethod[ReadRequest, ReadReply](30, "shard.read")
+	LockMethod     = transport.NewMethod[LockRequest, LockReply](31, "shard.lock")
+	PrepareMethod  = transport.NewMethod[PrepareRequest, VoteReply](32, "shard.prepare")
+	RewriteMethod  = transport.NewMethod[RewriteRequest, VoteReply](33, "shard.rewrite")
+	InquireMethod  = transport.NewMethod[Reference, VoteReply](34, "shard.inquire")
+	StepMethod     = transport.NewMethod[StepRequest, StepReply](35, "shard.step")
+	ReportMethod   = transport.NewMethod[ReportRequest, Report](36, "shard.report")
+	ResolveMessage = transport.NewOneWay[Resolution](37, "shard.resolve")
+	ReleaseMessage = transport.NewOneWay[Reference](38, "shard.release")
+)
+
+// A Redirect is part of every reply. If it is Needed, the request had no
+// effect that matters, the rest of the reply is empty, and the gateway should
+// ask again: at Leader, unless that is 0.
+type Redirect struct {
+	Needed bool
+	Leader transport.NodeID
+}
+
+// Redirection returns the Redirect of the reply that embeds it.
+func (r *Redirect) Redirection() *Redirect { return r }
+
+// Wire implements wire.Message.
+func (r *Redirect) Wire(c *wire.Codec) {
+	c.Bool(&r.Needed)
+	wire.Uint(c, &r.Leader)
+}
+
+// An Entry is a live version of a key, or with Time 0 the lack of one.
+type Entry struct {
+	Key, Value []byte
+	Time       clock.Timestamp
+}
+
+// entryOverhead is the memory that an Entry takes beside its bytes.
+const entryOverhead = 56
+
+// Wire implements wire.Message.
+func (e *Entry) Wire(c *wire.Codec) {
+	c.Bytes(&e.Key)
+	c.Bytes(&e.Value)
+	wire.Int(c, &e.Time)
+}
+
+// A Page is a part of a scan. It may be empty without being the last.
+type Page struct {
+	Entries []Entry
+	Resume  []byte // the Start of what is left, or in reverse its End; nil after the last page
+}
+
+// Wire implements wire.Message.
+func (p *Page) Wire(c *wire.Codec) {
+	wire.Messages(c, &p.Entries)
+	c.Bytes(&p.Resume)
+}
+
+// A ReadRequest reads at one time from several shards that one node leads.
+type ReadRequest struct {
+	At    clock.Timestamp
+	Parts []ReadPart
+}
+
+// Wire implements wire.Message.
+func (r *ReadRequest) Wire(c *wire.Codec) {
+	wire.Int(c, &r.At)
+	wire.Messages(c, &r.Parts)
+}
+
+// A ReadPart asks for single keys, or with Paging for a page of one span. Of
+// single keys, a long list may be answered only in part.
+type ReadPart struct {
+	Shard  store.ShardID
+	Spans  []Span
+	Paging *Paging
+}
+
+// Wire implements wire.Message.
+func (p *ReadPart) Wire(c *wire.Codec) {
+	wire.Uint(c, &p.Shard)
+	wire.Messages(c, &p.Spans)
+	wire.Optional(c, &p.Paging)
+	if len(p.Spans) == 0 {
+		c.Fail()
+	}
+}
+
+// Paging shapes a page. Its limits count what is returned, and 0 leaves one to the shard.
+type Paging struct {
+	Reverse              bool
+	MaxEntries, MaxBytes int
+	Program              []byte
+}
+
+// Wire implements wire.Message.
+func (p *Paging) Wire(c *wire.Codec) {
+	c.Bool(&p.Reverse)
+	wire.Int(c, &p.MaxEntries)
+	wire.Int(c, &p.MaxBytes)
+	c.Bytes(&p.Program)
+}
+
+// A ReadReply answers each part of its request.
+type ReadReply struct{ Parts []ReadPartReply }
+
+// Wire implements wire.Message.
+func (r *ReadReply) Wire(c *wire.Codec) { wire.Messages(c, &r.Parts) }
+
+// A ReadPartReply answers a ReadPart.
+type ReadPartReply struct {
+	Redirect
+	Page
+	// Seen is the time of the newest version that shaped the answer. The
+	// client may see the answer only once that time has passed everywhere.
+	Seen clock.Timestamp
+}
+
+// Wire implements wire.Message.
+func (r *ReadPartReply) Wire(c *wire.Codec) {
+	r.Redirect.Wire(c)
+	r.Page.Wire(c)
+	wire.Int(c, &r.Seen)
+}
+
+// A Lock names a row, or with Prefix a unique value.
+type Lock struct {
+	Key
+	Prefix bool
+	// Existing asks for the lock only if something is committed under it. An
+	// UPDATE neither waits for an INSERT that it cannot see, nor holds one up.
+	Existing bool
+}
+
+// Wire implements wire.Message.
+func (l *Lock) Wire(c *wire.Codec) {
+	wire.Uint(c, &l.Index)
+	c.Bytes(&l.Bytes)
+	c.Bool(&l.Prefix)
+	c.Bool(&l.Existing)
+}
+
+// Wait says what to do about a lock that another transaction holds.
+type Wait uint8
+
+const (
+	Block Wait = iota
+	NoWait
+	SkipLocked
+)
+
+// A LockRequest takes locks on one shard, in order.
+type LockRequest struct {
+	Shard store.ShardID
+	Txn   ID
+	At    clock.Timestamp // now: the versions returned are no older than a read at this time
+	Since clock.Timestamp // when the transaction first asked, which decides its turn
+	Wait  Wait
+	Locks []Lock
+}
+
+// Wire implements wire.Message.
+func (r *LockRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.Txn.Wire(c)
+	wire.Int(c, &r.At)
+	wire.Int(c, &r.Since)
+	wire.Uint(c, &r.Wait)
+	wire.Messages(c, &r.Locks)
+}
+
+// A LockReply answers the first so many locks of its request.
+type LockReply struct {
+	Redirect
+	Locked []LockedEntry
+	Holder ID // of the next lock, if that is why the reply stops short
+}
+
+// Wire implements wire.Message.
+func (r *LockReply) Wire(c *wire.Codec) {
+	r.Redirect.Wire(c)
+	wire.Messages(c, &r.Locked)
+	r.Holder.Wire(c)
+}
+
+// A LockedEntry is the newest committed entry under a lock.
+type LockedEntry struct {
+	Entry
+	Changed clock.Timestamp // when it was put or, if there is none, last deleted
+	Skipped bool
+}
+
+// Wire implements wire.Message.
+func (e *LockedEntry) Wire(c *wire.Codec) {
+	e.Entry.Wire(c)
+	wire.Int(c, &e.Changed)
+	c.Bool(&e.Skipped)
+}
+
+// A PrepareRequest asks a shard to vote on an attempt.
+type PrepareRequest struct {
+	Shard store.ShardID
+	Attempt
+}
+
+// Wire implements wire.Message.
+func (r *PrepareRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.Attempt.Wire(c)
+}
+
+// A RewriteRequest is an attempt whose one write the shard computes itself.
+type RewriteRequest struct {
+	ID      ID
+	Lease   Lease
+	Key     Key
+	Program []byte
+}
+
+// Wire implements wire.Message.
+func (r *RewriteRequest) Wire(c *wire.Codec) {
+	r.ID.Wire(c)
+	r.Lease.Wire(c)
+	wire.Uint(c, &r.Key.Shard)
+	wire.Uint(c, &r.Key.Index)
+	c.Bytes(&r.Key.Bytes)
+	c.Bytes(&r.Program)
+}
+
+// A VoteReply carries a shard's vote. A rewrite that left its row alone is
+// Aborted with no Refusal or Error, and has its Result and the Time of the row.
+type VoteReply struct {
+	Redirect
+	Vote
+	Refusal *Refusal
+	Error   *pgerr.Error // unlike the error of a call, this says that the vote is Aborted
+}
+
+// Wire implements wire.Message.
+func (r *VoteReply) Wire(c *wire.Codec) {
+	r.Redirect.Wire(c)
+	r.Vote.Wire(c)
+	wire.Optional(c, &r.Refusal)
+	wire.Optional(c, &r.Error)
+}
+
+// A Reference names an attempt to inquire about, or a transaction whose locks to release.
+type Reference struct {
+	Shard store.ShardID
+	ID    ID
+}
+
+// Wire implements wire.Message.
+func (r *Reference) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.ID.Wire(c)
+}
+
+// A Resolution tells a participant an attempt's outcome.
+type Resolution struct {
+	Shard store.ShardID
+	Outcome
+}
+
+// Wire implements wire.Message.
+func (r *Resolution) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.Outcome.Wire(c)
+}
+
+// A StepRequest carries a Step, and those of the other fields that it needs.
+type StepRequest struct {
+	Shard    store.ShardID
+	Step     Step
+	Version  uint64
+	Index    store.IndexID
+	Snapshot clock.Timestamp
+	Piece    uint32
+}
+
+// Wire implements wire.Message.
+func (r *StepRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	wire.Uint(c, &r.Step)
+	wire.Uint(c, &r.Version)
+	wire.Uint(c, &r.Index)
+	wire.Int(c, &r.Snapshot)
+	wire.Uint(c, &r.Piece)
+}
+
+// A StepReply answers a StepRequest.
+type StepReply struct {
+	Redirect
+	Refused bool            // the pin has ended or moved on, or the leader lacks the piece
+	High    clock.Timestamp // no commit so far is later
+}
+
+// Wire implements wire.Message.
+func (r *StepReply) Wire(c *wire.Codec) {
+	r.Redirect.Wire(c)
+	c.Bool(&r.Refused)
+	wire.Int(c, &r.High)
+}

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+var (
+	refusals = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerline_shard_refusals_total", Help: "Attempts to commit that shards led by this node refused.",
+	}, []string{"reason"})
+	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
+	})
+)
+
+// A ReportRequest asks a shard's leader about itself and some of its indexes.
+type ReportRequest struct {
+	Shard   store.ShardID
+	Indexes []store.IndexID
+}
+
+// Wire implements wire.Message.
+func (r *ReportRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	wire.Slice(c, &r.Indexes, wire.Uint)
+}
+
+// A Report describes a shard. Sizes are those of the leader's files, which
+// lack the most recent writes.
+type Report struct {
+	Redirect
+	Node     transport.NodeID // the leader
+	Replicas []transport.NodeID
+	Bytes    uint64
+	Indexes  []IndexReport // as asked for
+	Pins     []store.IndexID
+	Locks    int
+	Attempts int // in flight
+	Horizon  clock.Timestamp
+
+	// ResolvedBefore is the shard's part of Limits.Resolved.
+	ResolvedBefore clock.Timestamp
+}
+
+// Wire implements wire.Message.
+func (r *Report) Wire(c *wire.Codec) {
+	r.Redirect.Wire(c)
+	wire.Uint(c, &r.Node)
+	wire.Slice(c, &r.Replicas, wire.Uint)
+	wire.Uint(c, &r.Bytes)
+	wire.Messages(c, &r.Indexes)
+	wire.Slice(c, &r.Pins, wire.Uint)
+	wire.Int(c, &r.Locks)
+	wire.Int(c, &r.Attempts)
+	wire.Int(c, &r.Horizon)
+	wire.Int(c, &r.ResolvedBefore)
+}
+
+// An IndexReport describes one shard's part of an index.
+type IndexReport struct {
+	Bytes    uint64
+	Reads    uint64 // requests that the present leader has served since it started
+	LastRead clock.Timestamp
+	Pieces   []uint32 // that the leader holds, while the index is pinned
+}
+
+// Wire implements wire.Message.
+func (r *IndexReport) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Bytes)
+	wire.Uint(c, &r.Reads)
+	wire.Int(c, &r.LastRead)
+	wire.Slice(c, &r.Pieces, wire.Uint)
+}
+
+func (l *leader) countRead(index store.IndexID, at clock.Timestamp) {
+	use := l.reads[index]
+	if use == nil {
+		use = new(IndexReport)
+		l.reads[index] = use
+	}
+	use.Reads++
+	use.LastRead = max(use.LastRead, at)
+}
+
+func (l *leader) report(_ context.Context, req *ReportRequest) (*Report, error) {
+	s := l.state
+	r := &Report{
+		Node: l.host.transport.Self(), Indexes: make([]IndexReport, len(req.Indexes)),
+		Locks: len(l.locks.byKey), Attempts: len(l.claims), Horizon: s.Horizon, ResolvedBefore: l.resolvedBefore,
+	}
+	for index, status := range s.indexes {
+		if status.Phase == pinned {
+			r.Pins = append(r.Pins, index)
+		}
+	}
+	for i, index := range req.Indexes {
+		if use := l.reads[index]; use != nil {
+			r.Indexes[i] = *use
+		}
+	}
+	return r, l.unlocked(func() (err error) {
+		r.Replicas = l.group.Members()
+		for i, index := range req.Indexes {
+			if r.Indexes[i].Bytes, err = l.host.store.EstimateDiskUsage(store.IndexSpan(l.id, index)); err != nil {
+				return err
+			}
+			if r.Indexes[i].Pieces, err = l.pieces(index, s.indexes[index].Snapshot); err != nil {
+				return err
+			}
+		}
+		r.Bytes, err = l.host.store.EstimateDiskUsage(store.ShardSpan(l.id))
+		return err
+	})
+}

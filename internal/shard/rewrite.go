@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/store"
+)
+
+// rewrite reads a row, runs a program on it and commits the result, in one
+// call and one round. It builds on the row's writes that are still in flight,
+// so a hot row is limited by the time to run the program, not to replicate.
+func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*VoteReply, error) {
+	if err := l.awaitLease(ctx, req.ID.Time); err != nil {
+		return nil, err
+	}
+	row := Under(req.Key.Index, req.Key.Bytes)
+	defer l.locks.release(req.ID)
+	if holder, err := l.acquire(ctx, row, req.ID, req.ID.Time, true); err != nil {
+		return nil, err
+	} else if holder != req.ID {
+		return asReply(Vote{}, &Refusal{Reason: Locked, Key: req.Key})
+	}
+	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: []Write{{Key: req.Key, Expect: Absent}}})
+	err := l.stake(ctx, c, func(other *claim) bool {
+		return other.ID == c.ID || !other.settled() && c.mustWaitFor(other)
+	})
+	if err != nil {
+		return asReply(Vote{}, err)
+	}
+
+	old, base := l.inFlight(row)
+	var rewritten Rewritten
+	err = l.unlocked(func() (err error) {
+		if base == nil {
+			old, err = l.newest(Lock{Key: req.Key})
+		}
+		if err == nil {
+			err = l.checkNotRefused(req.ID)
+		}
+		if err == nil {
+			rewritten, err = l.host.programs.Rewrite(req.Program, req.Key.Bytes, old.Value, old.Live)
+		}
+		return err
+	})
+	if err == nil && rewritten.Op != Check {
+		c.Writes[0] = Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Replaces: true}
+		return asReply(l.logVote(ctx, c, rewritten.Result))
+	}
+
+	// Nothing is written, so this was a read, and may tell only of what is durable.
+	l.end(c)
+	l.locks.release(req.ID)
+	l.high = max(l.high, req.ID.Time)
+	if err := l.outwait(ctx, func(other *claim) bool { return other == base }); err != nil {
+		return nil, err
+	}
+	if err != nil {
+		return asReply(Vote{}, err)
+	}
+	return &VoteReply{Vote: Vote{Status: Aborted, Time: old.Time, Result: rewritten.Result}}, nil
+}
+
+// inFlight returns the last version of a row that is proposed but not yet
+// stored, with its claim, or nil if there is none.
+func (l *leader) inFlight(row Span) (store.Version, *claim) {
+	for _, c := range slices.Backward(l.claims) {
+		if c.settled() && c.changes.overlaps(row) {
+			i, _ := slices.BinarySearchFunc(c.Writes, Write{Key: Key{Index: row.Index, Bytes: row.Start}}, CompareWrites)
+			return store.Version{Value: c.Writes[i].Value, Time: c.time, Live: c.Writes[i].Op == Put}, c
+		}
+	}
+	return store.Version{}, nil
+}

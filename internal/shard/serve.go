@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+// smallPage is the most entries that a page can ask for and still be quicker
+// to read in turn than to hand to another goroutine.
+const smallPage = 64
+
+func (h *Host) handleRequests() {
+	t := h.transport
+	ReadMethod.Handle(t, h.serveRead)
+	fetchMethod.Handle(t, h.serveFetch)
+	LockMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
+		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
+	})
+	PrepareMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *PrepareRequest) (*VoteReply, error) {
+		fault.Reach("shard.before-vote")
+		defer fault.Reach("shard.after-vote")
+		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) { return asReply(l.vote(ctx, &req.Attempt)) })
+	})
+	RewriteMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *RewriteRequest) (*VoteReply, error) {
+		defer fault.Reach("shard.after-vote")
+		return atLeader(h, req.Key.Shard, func(l *leader) (*VoteReply, error) { return l.rewrite(ctx, req) })
+	})
+	InquireMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *Reference) (*VoteReply, error) {
+		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) {
+			vote, err := l.inquire(ctx, req.ID)
+			return &VoteReply{Vote: vote}, err
+		})
+	})
+	StepMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *StepRequest) (*StepReply, error) {
+		return atLeader(h, req.Shard, func(l *leader) (*StepReply, error) { return l.step(ctx, req) })
+	})
+	ReportMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *ReportRequest) (*Report, error) {
+		return atLeader(h, req.Shard, func(l *leader) (*Report, error) { return l.report(ctx, req) })
+	})
+	ResolveMessage.Handle(t, func(_ transport.NodeID, msg *Resolution) {
+		if m := h.machine(msg.Shard); m != nil {
+			m.enqueue(msg.Outcome)
+		}
+	})
+	ReleaseMessage.Handle(t, func(_ transport.NodeID, msg *Reference) {
+		if m := h.machine(msg.Shard); m != nil {
+			m.ifLeader(func(l *leader) { l.locks.release(msg.ID) })
+		}
+	})
+}
+
+// A Reply is a pointer to a reply that embeds a Redirect.
+type Reply[R any] interface {
+	*R
+	Redirection() *Redirect
+}
+
+// atLeader calls serve with the shard's mutex held, if this node leads it, and
+// otherwise redirects the request.
+func atLeader[R any, P Reply[R]](h *Host, shard store.ShardID, serve func(*leader) (*R, error)) (reply *R, err error) {
+	err = errNotLeader
+	m := h.enter(shard)
+	if m != nil {
+		defer m.workers.Done()
+		m.ifLeader(func(l *leader) { reply, err = serve(l) })
+	}
+	if redirect := m.redirectFor(err); redirect.Needed {
+		reply = new(R)
+		*P(reply).Redirection() = redirect
+		return reply, nil
+	}
+	return reply, err
+}
+
+// redirectFor returns the Redirect that an error calls for. m may be nil.
+func (m *machine) redirectFor(err error) Redirect {
+	switch {
+	case err != errNotLeader && err != errImpatient:
+		return Redirect{}
+	case m == nil:
+		return Redirect{Needed: true}
+	}
+	return Redirect{Needed: true, Leader: m.group.Leader()}
+}
+
+func (h *Host) serveRead(ctx context.Context, _ transport.NodeID, req *ReadRequest) (*ReadReply, error) {
+	reply := &ReadReply{Parts: make([]ReadPartReply, len(req.Parts))}
+	if len(req.Parts) == 1 {
+		return reply, h.readPart(ctx, req, reply, 0)
+	}
+	var parts errgroup.Group
+	for i, part := range req.Parts {
+		if p := part.Paging; p != nil && (p.MaxEntries == 0 || p.MaxEntries > smallPage) {
+			parts.Go(func() error { return h.readPart(ctx, req, reply, i) })
+		} else if err := h.readPart(ctx, req, reply, i); err != nil {
+			_ = parts.Wait() // one error is enough
+			return nil, err
+		}
+	}
+	return reply, parts.Wait()
+}
+
+func (h *Host) readPart(ctx context.Context, req *ReadRequest, reply *ReadReply, i int) error {
+	err := errNotLeader
+	m := h.enter(req.Parts[i].Shard)
+	if m != nil {
+		defer m.workers.Done()
+		err = m.read(ctx, req.At, &req.Parts[i], &reply.Parts[i])
+	}
+	if reply.Parts[i].Redirect = m.redirectFor(err); reply.Parts[i].Needed {
+		return nil
+	}
+	return err
+}
