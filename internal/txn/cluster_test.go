@@ -1,0 +1,227 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/replica"
+	"ledgerline/internal/replica/replicatest"
+	"ledgerline/internal/shard"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+// These tests run packages txn and shard together, on three nodes with real
+// sockets, logs and stores. Shard s prefers node s+1 as its leader.
+
+const (
+	nodes, shards = 3, 3
+
+	rows    store.IndexID = 1
+	entries store.IndexID = 2
+
+	patience = time.Minute
+)
+
+var forever = Lease{Version: 1, End: math.MaxInt64}
+
+type cluster struct {
+	*replicatest.Cluster
+	t     *testing.T
+	ctx   context.Context
+	clock *clock.Clock
+
+	mu  sync.Mutex
+	dbs map[transport.NodeID]*DB
+}
+
+// staticMap places every shard on all three nodes.
+type staticMap struct{}
+
+func (staticMap) Shards() int                       { return shards }
+func (staticMap) ShardOf(hash uint64) store.ShardID { return store.ShardID(hash % shards) }
+func (staticMap) Replicas(id store.ShardID) []transport.NodeID {
+	first := transport.NodeID(id)
+	return []transport.NodeID{first%nodes + 1, (first+1)%nodes + 1, (first+2)%nodes + 1}
+}
+
+// adder is a program that adds its number to a row's, and returns the sum.
+type adder struct{ shard.Programs }
+
+func (adder) Rewrite(program, _, old []byte, exists bool) (shard.Rewritten, error) {
+	if !exists {
+		return shard.Rewritten{Op: Check}, nil
+	}
+	sum := number(toInt(old) + toInt(program))
+	return shard.Rewritten{Op: Put, Value: sum, Result: sum}, nil
+}
+
+func start(t *testing.T) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
+	c.Cluster = replicatest.New(t, replicatest.Options{Nodes: nodes, Shards: shards, Boot: c.boot})
+	return c
+}
+
+func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
+	host := must(shard.NewHost(shard.Config{
+		Store: n.Store, Transport: n.Transport, Clock: c.clock, Programs: adder{}, ScratchDir: filepath.Join(n.Dir, "scratch"),
+	}))
+	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: staticMap{}, Host: host})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dbs[n.ID] = db
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { host.Run(ctx) })
+	running.Go(func() { db.Recover(ctx) })
+	return host.NewMachine, func() { cancel(); running.Wait() }
+}
+
+func (c *cluster) db(id transport.NodeID) *DB {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.dbs[id]
+}
+
+// other returns a node that is not the given one.
+func other(id transport.NodeID) transport.NodeID { return id%nodes + 1 }
+
+func (c *cluster) now() clock.Timestamp { return must(c.clock.Now()).Latest }
+
+// begin starts a transaction with a fresh snapshot.
+func (c *cluster) begin(node transport.NodeID, isolation Isolation) *Txn {
+	t := c.db(node).Begin(isolation)
+	t.SetSnapshot(c.now())
+	return t
+}
+
+func (c *cluster) commit(node transport.NodeID, writes ...Write) (clock.Timestamp, error) {
+	t := c.db(node).Begin(ReadCommitted)
+	defer t.Rollback()
+	return t.Commit(c.ctx, Batch{Lease: forever, Writes: writes})
+}
+
+func (c *cluster) readAt(node transport.NodeID, at clock.Timestamp, k Key) (string, error) {
+	t := c.db(node).Begin(RepeatableRead)
+	defer t.Rollback()
+	t.SetSnapshot(at)
+	found, err := t.Get(c.ctx, []Key{k})
+	if err != nil {
+		return "", err
+	}
+	return string(found[0].Value), nil
+}
+
+func (c *cluster) wantValue(node transport.NodeID, k Key, want string) {
+	c.t.Helper()
+	if got := must(c.readAt(node, c.now(), k)); got != want {
+		c.t.Fatalf("%q is %q, want %q", k.Bytes, got, want)
+	}
+}
+
+// handMade is an attempt whose messages a test sends one by one, as a gateway
+// that is slow or about to die would. Until it is abandoned, its gateway
+// vouches for it, and recovery leaves it alone.
+type handMade struct {
+	*cluster
+	gateway *DB
+	shard.Attempt
+}
+
+func (c *cluster) attempt(node transport.NodeID, participants ...store.ShardID) *handMade {
+	id := must(c.db(node).newID())
+	return &handMade{c, c.db(node), shard.Attempt{ID: id, Txn: id, Lease: forever, Participants: participants}}
+}
+
+func (h *handMade) prepare(id store.ShardID, writes ...Write) *shard.VoteReply {
+	req := &shard.PrepareRequest{Shard: id, Attempt: h.Attempt}
+	req.Writes = writes
+	return must(askOnce(h.ctx, h.gateway, id, shard.PrepareMethod, req))
+}
+
+func (h *handMade) mustPrepare(id store.ShardID, writes ...Write) {
+	h.t.Helper()
+	if reply := h.prepare(id, writes...); reply.Status != shard.Prepared {
+		h.t.Fatalf("shard %d voted %+v", id, reply)
+	}
+}
+
+func (h *handMade) abandon() { h.gateway.retire(h.ID) }
+
+func (c *cluster) setLimits(limits shard.Limits) {
+	for id := range transport.NodeID(nodes) {
+		c.db(id + 1).host.SetLimits(limits)
+	}
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// blocked starts do, and fails the test if it returns at once. The function
+// that it returns waits for the result.
+func (c *cluster) blocked(what string, do func() error) func() error {
+	c.t.Helper()
+	done := make(chan error, 1)
+	go func() { done <- do() }()
+	select {
+	case err := <-done:
+		c.t.Fatalf("%s did not wait: %v", what, err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	return func() error { return <-done }
+}
+
+func wantRefusal(t *testing.T, err error, reason shard.Reason) {
+	t.Helper()
+	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Reason != reason {
+		t.Fatalf("got %v, want a refusal as %v", err, reason)
+	}
+}
+
+func key(id store.ShardID, name string) Key {
+	return Key{Shard: id, Index: rows, Bytes: []byte(name + ".")}
+}
+
+func put(k Key, value string) Write { return Write{Key: k, Op: Put, Value: []byte(value)} }
+
+func insert(k Key, value string) Write {
+	return Write{Key: k, Op: Put, Value: []byte(value), Expect: Absent}
+}
+
+func update(k Key, old Entry, value []byte) Write {
+	return Write{Key: k, Op: Put, Value: value, Expect: old.Time}
+}
+
+// uniqueEntry puts (value, row) in a unique index on shard 0.
+func uniqueEntry(value, row string) Write {
+	return Write{Key: Key{Index: entries, Bytes: []byte(value + "/" + row + ".")}, Op: Put, UniqueLen: len(value) + 1}
+}
+
+func number(n int) []byte { return strconv.AppendInt(nil, int64(n), 10) }
+func toInt(b []byte) int  { return must(strconv.Atoi(string(b))) }
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("unexpected error: %v", err))
+	}
+}

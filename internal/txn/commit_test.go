@@ -1,0 +1,340 @@
+package txn
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/shard"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+func TestCommitIsVisibleFromItsTimeOnEveryShard(t *testing.T) {
+	c := start(t)
+	a, b := key(0, "a"), key(1, "b")
+	at := must(c.commit(3, insert(a, "1"), insert(b, "2")))
+	for k, want := range map[*Key]string{&a: "1", &b: "2"} {
+		if before, after := must(c.readAt(1, at-1, *k)), must(c.readAt(2, at, *k)); before != "" || after != want {
+			t.Errorf("%q went from %q to %q", k.Bytes, before, after)
+		}
+	}
+	_, err := c.commit(1, insert(key(2, "new"), "3"), insert(b, "again"))
+	wantRefusal(t, err, Exists)
+	c.wantValue(1, key(2, "new"), "")
+}
+
+func TestNothingCommitsAtOrBelowAServedTime(t *testing.T) {
+	c := start(t)
+	h := c.attempt(1)
+	served := c.now()
+	must(c.readAt(1, served, key(0, "a")))
+	if vote := h.prepare(0, insert(key(0, "a"), "late")); vote.Time <= served {
+		t.Fatalf("committed at %d after a read at %d", vote.Time, served)
+	}
+}
+
+// The trap: a deposed leader's proposal, or its successor's, lands below a
+// time that was served.
+func TestTrapLeaderChangeCommitsNothingBelowAServedTime(t *testing.T) {
+	c := start(t)
+	k := key(0, "a")
+	must(c.commit(1, insert(key(0, "warm"), "")))
+	old := c.Leader(0)
+	viaOld, viaNew := c.attempt(old), c.attempt(other(old))
+	served := c.now()
+	must(c.readAt(old, served, k))
+	c.Isolate(old)
+
+	stale := make(chan *shard.VoteReply)
+	go func() {
+		req := &shard.PrepareRequest{Attempt: viaOld.Attempt}
+		req.Writes = []Write{put(k, "deposed")}
+		stale <- must(shard.PrepareMethod.Call(c.ctx, viaOld.gateway.transport, old, req))
+	}()
+	c.eventually("a successor leads", func() bool { return c.Node(other(old)).Host.Group(0).Leader() != old })
+	c.eventually("it is known", func() bool { _, err := viaNew.gateway.Status(c.ctx, 0); return err == nil })
+	vote := viaNew.prepare(0, put(k, "successor"))
+	if vote.Status != shard.Committed || vote.Time <= served {
+		t.Fatalf("the successor voted %+v after a read at %d", vote, served)
+	}
+	c.Heal(old)
+	if reply := <-stale; reply.Status == shard.Committed {
+		t.Fatalf("the deposed leader committed at %d", reply.Time)
+	}
+	check(c.clock.WaitPast(c.ctx, vote.Time))
+	c.wantValue(old, k, "successor")
+	if got := must(c.readAt(old, served, k)); got != "" {
+		t.Fatalf("the past changed to %q", got)
+	}
+}
+
+// The trap: a leader change loses a lock, and a stale row is written back.
+func TestTrapLostLockCannotLoseAnUpdate(t *testing.T) {
+	c := start(t)
+	k := key(0, "a")
+	must(c.commit(1, insert(k, "1")))
+	old := c.Leader(0)
+	first, second := c.begin(other(old), ReadCommitted), c.begin(other(old), ReadCommitted)
+	stale := must(first.Lock(c.ctx, []Lock{{Key: k}}, Block))[0]
+	c.Stop(old)
+
+	fresh := must(second.Lock(c.ctx, []Lock{{Key: k}}, NoWait))[0]
+	must(second.Commit(c.ctx, Batch{forever, []Write{update(k, fresh.Entry, number(2))}}))
+	_, err := first.Commit(c.ctx, Batch{forever, []Write{update(k, stale.Entry, number(3)), put(key(1, "entry"), "of the stale row")}})
+	wantRefusal(t, err, Changed)
+	c.wantValue(other(old), k, "2")
+	c.wantValue(other(old), key(1, "entry"), "")
+}
+
+// The trap: a write that is derived again commits by halves.
+func TestTrapDerivingAgainCommitsOnlyTheLastAttempt(t *testing.T) {
+	c := start(t)
+	must(c.db(1).Fence(c.ctx, 1, 2))
+	txn := c.begin(1, ReadCommitted)
+	_, err := txn.Commit(c.ctx, Batch{forever, []Write{put(key(0, "old"), "1"), put(key(1, "row"), "1")}})
+	wantRefusal(t, err, StaleLease)
+	must(txn.Commit(c.ctx, Batch{Lease{Version: 2, End: forever.End}, []Write{put(key(1, "row"), "2"), put(key(2, "new"), "2")}}))
+	c.wantValue(2, key(0, "old"), "")
+	c.wantValue(2, key(1, "row"), "2")
+	c.wantValue(2, key(2, "new"), "2")
+}
+
+func TestDeadlineAndFenceRefuseOldSchemas(t *testing.T) {
+	c := start(t)
+	try := func(lease Lease) error {
+		_, err := c.db(1).Begin(ReadCommitted).Commit(c.ctx, Batch{lease, []Write{put(key(0, "a"), "")}})
+		return err
+	}
+	wantRefusal(t, try(Lease{Version: 5, End: c.now()}), StaleLease)
+	check(try(Lease{Version: 7, End: forever.End}))
+	check(try(Lease{Version: 6, End: forever.End}))
+	wantRefusal(t, try(Lease{Version: 5, End: forever.End}), StaleLease)
+}
+
+func TestAbandonedAttemptCommitsIfAllPrepared(t *testing.T) {
+	c := start(t)
+	h := c.attempt(3, 0, 1)
+	h.mustPrepare(0, insert(key(0, "a"), "1"))
+	h.mustPrepare(1, insert(key(1, "b"), "2"))
+	// Deadline and fence are for prepares: neither may undo a decided commit.
+	fenced := c.blocked("the fence", func() error { _, err := c.db(1).Fence(c.ctx, 0, 9); return err })
+	c.Stop(3)
+	check(fenced())
+	c.wantValue(1, key(0, "a"), "1")
+	c.wantValue(1, key(1, "b"), "2")
+}
+
+func TestPreparesSurviveTheLossOfEveryNode(t *testing.T) {
+	c := start(t)
+	h := c.attempt(3, 0, 1)
+	h.mustPrepare(0, insert(key(0, "a"), "1"))
+	h.mustPrepare(1, insert(key(1, "b"), "2"))
+	for id := range transport.NodeID(nodes) {
+		c.Stop(id + 1)
+	}
+	for id := range transport.NodeID(nodes) {
+		c.Start(id + 1)
+	}
+	c.wantValue(1, key(0, "a"), "1")
+	c.wantValue(1, key(1, "b"), "2")
+}
+
+func TestLatePrepareIsRefusedOnceRecoveryHasAsked(t *testing.T) {
+	c := start(t)
+	h := c.attempt(3, 0, 1)
+	h.mustPrepare(0, insert(key(0, "a"), "1"))
+	h.abandon()
+	c.wantValue(1, key(0, "a"), "")
+	if reply := h.prepare(1, insert(key(1, "b"), "2")); reply.Status != shard.Aborted {
+		t.Fatalf("the late prepare got %+v", reply)
+	}
+}
+
+func TestOldestUnresolvedPrepareHoldsBackForgetting(t *testing.T) {
+	c := start(t)
+	h := c.attempt(1, 0, 1)
+	h.ID.Time = h.ID.Time.Add(-29 * time.Second) // the floor will pass it in a second
+	h.gateway.setWaiting(h.ID, shard.ID{})
+	c.eventually("the floor passes it on another shard", func() bool {
+		if must(c.db(1).Status(c.ctx, 0)).Attempts == 0 {
+			if h.prepare(0, put(key(0, "a"), "")).Status != shard.Prepared {
+				h.ID.Time = h.ID.Time.Add(time.Second)
+				h.gateway.setWaiting(h.ID, shard.ID{})
+			}
+			return false
+		}
+		return must(c.db(1).Status(c.ctx, 2)).ResolvedBefore > h.ID.Time.Add(time.Second)
+	})
+	if before := must(c.db(1).Status(c.ctx, 0)).ResolvedBefore; before > h.ID.Time {
+		t.Fatalf("shard 0 calls everything before %d resolved, and holds %d", before, h.ID.Time)
+	}
+	if reply := h.prepare(1, put(key(1, "b"), "")); reply.Status != shard.Aborted {
+		t.Fatalf("an attempt below the floor got %+v", reply)
+	}
+}
+
+func TestWriteSkewIsRefusedOnlyUnderSerializable(t *testing.T) {
+	c := start(t)
+	for _, isolation := range []Isolation{RepeatableRead, Serializable} {
+		a, b := key(0, fmt.Sprint("a", isolation)), key(1, fmt.Sprint("b", isolation))
+		first, second := c.begin(1, isolation), c.begin(2, isolation)
+		must(first.Scan(c.ctx, []Scan{{Shard: 1, Index: rows}}))
+		must(second.Get(c.ctx, []Key{a}))
+		must(second.Commit(c.ctx, Batch{forever, []Write{insert(b, "")}}))
+		_, err := first.Commit(c.ctx, Batch{forever, []Write{insert(a, "")}})
+		if refused := pgerr.Is(err, pgerr.SerializationFailure); refused != (isolation == Serializable) {
+			t.Errorf("isolation %d: %v", isolation, err)
+		}
+	}
+}
+
+// The trap: recovery commits what SERIALIZABLE rejected.
+func TestTrapRecoveryRespectsReadValidation(t *testing.T) {
+	c := start(t)
+	read := key(1, "read")
+	txn := c.begin(3, Serializable)
+	must(txn.Get(c.ctx, []Key{read}))
+	must(c.commit(1, insert(read, "changed")))
+
+	requests := must(txn.split(Batch{forever, []Write{insert(key(0, "a"), "1")}}))
+	id := must(c.db(3).newID())
+	for _, req := range requests {
+		req.ID, req.Txn = id, id
+		must(askOnce(c.ctx, c.db(3), req.Shard, shard.PrepareMethod, &req))
+	}
+	c.db(3).retire(id)
+	c.wantValue(1, key(0, "a"), "")
+}
+
+func TestValidatedReadsAreHeldUntilTheOutcome(t *testing.T) {
+	c := start(t)
+	h := c.attempt(3, 0, 1)
+	h.mustPrepare(0, insert(key(0, "a"), "1"))
+	h.Reads, h.Snapshot = []shard.Span{{Index: rows}}, c.now()
+	h.mustPrepare(1)
+	written := c.blocked("a write into the span", func() error { _, err := c.commit(1, insert(key(1, "phantom"), "")); return err })
+	h.abandon()
+	check(written())
+	found := must(c.begin(1, RepeatableRead).Get(c.ctx, []Key{key(0, "a"), key(1, "phantom")}))
+	if found[0].Time == 0 || found[1].Time <= found[0].Time {
+		t.Fatalf("the reader committed at %d and the phantom at %d", found[0].Time, found[1].Time)
+	}
+}
+
+// The trap: (v, pk1) and (v, pk2) take different locks, and both commit.
+func TestTrapUniqueValueIsGuardedWithoutItsRow(t *testing.T) {
+	c := start(t)
+	h := c.attempt(3, 0, 1)
+	h.mustPrepare(0, uniqueEntry("v", "1"))
+	second := c.blocked("the second row", func() error { _, err := c.commit(1, uniqueEntry("v", "2")); return err })
+	h.mustPrepare(1, insert(key(1, "1"), "v"))
+	h.abandon()
+	wantRefusal(t, second(), Duplicate)
+
+	_, err := c.commit(1, uniqueEntry("w", "3"), uniqueEntry("w", "4"))
+	wantRefusal(t, err, Duplicate)
+	must(c.commit(1, uniqueEntry("v", "0"), Write{Key: uniqueEntry("v", "1").Key, Op: Delete}))
+	waived := uniqueEntry("v", "5")
+	waived.Waived = true
+	must(c.commit(1, waived))
+}
+
+func TestRewritesOfAHotRowAllCount(t *testing.T) {
+	c := start(t)
+	k := key(0, "hot")
+	if _, at, err := c.db(1).Begin(ReadCommitted).Rewrite(c.ctx, forever, k, number(1)); at != 0 || err != nil {
+		t.Fatalf("a missing row was rewritten at %d: %v", at, err)
+	}
+	must(c.commit(1, insert(k, "0")))
+	const writers, each = 16, 50
+	var sums sync.Map
+	var running sync.WaitGroup
+	for w := range transport.NodeID(writers) {
+		running.Go(func() {
+			for done := 0; done < each; {
+				sum, _, err := c.db(w%nodes+1).Begin(ReadCommitted).Rewrite(c.ctx, forever, k, number(1))
+				if refusal, ok := err.(*Refusal); ok && refusal.Reason == LockHeld {
+					continue
+				}
+				check(err)
+				if _, again := sums.LoadOrStore(string(sum), true); again {
+					t.Errorf("two rewrites returned %s", sum)
+				}
+				done++
+			}
+		})
+	}
+	running.Wait()
+	c.wantValue(2, k, fmt.Sprint(writers*each))
+}
+
+func TestTransfersKeepTheirTotalThroughFaults(t *testing.T) {
+	c := start(t)
+	const accounts, opening = 9, 100
+	var keys []Key
+	for i := range accounts {
+		keys = append(keys, key(store.ShardID(i%shards), fmt.Sprint(i)))
+		must(c.commit(1, insert(keys[i], fmt.Sprint(opening))))
+	}
+	var transfers, audits atomic.Int64
+	var stop atomic.Bool
+	var running sync.WaitGroup
+	for w := range transport.NodeID(6) {
+		running.Go(func() {
+			for !stop.Load() {
+				txn := c.begin(w%nodes+1, RepeatableRead)
+				if found, err := txn.Get(c.ctx, keys); err == nil {
+					total := 0
+					for _, account := range found {
+						total += toInt(account.Value)
+					}
+					if audits.Add(1); total != accounts*opening {
+						t.Errorf("the total at %d is %d", txn.snapshot, total)
+					}
+				}
+				order := rand.Perm(accounts)
+				from, to := keys[order[0]], keys[order[1]]
+				if old, err := txn.Lock(c.ctx, []Lock{{Key: from}, {Key: to}}, Block); err == nil {
+					writes := []Write{update(from, old[0].Entry, number(toInt(old[0].Value)-1)), update(to, old[1].Entry, number(toInt(old[1].Value)+1))}
+					if _, err := txn.Commit(c.ctx, Batch{forever, writes}); err == nil {
+						transfers.Add(1)
+					}
+				}
+				txn.Rollback()
+			}
+		})
+	}
+	progress := func() {
+		goal, audited := transfers.Load()+30, audits.Load()+30
+		c.eventually("transfers go on", func() bool { return transfers.Load() > goal && audits.Load() > audited })
+	}
+	for id := transport.NodeID(1); id <= nodes; id++ {
+		progress()
+		c.Isolate(id)
+		c.eventually("the others carry on", func() bool {
+			_, err := c.commit(other(id), put(key(store.ShardID(id-1), "probe"), ""))
+			return err == nil
+		})
+		c.Heal(id)
+		progress()
+		c.Stop(id)
+		c.Start(id)
+		// Until then it may not vote, and the next fault would be a second one.
+		c.eventually("it has heard from its peers", c.Node(id).Host.Recovered)
+	}
+	progress()
+	stop.Store(true)
+	running.Wait()
+	c.eventually("nothing is left in flight", func() bool {
+		left := 0
+		for _, report := range c.db(1).Statuses(c.ctx) {
+			left += report.Attempts + report.Locks
+		}
+		return left == 0
+	})
+}

@@ -1,0 +1,183 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/shard"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+func entry(name string) Key { return Key{Index: entries, Bytes: []byte(name + ".")} }
+
+// ingest gives one replica of shard 0 the named entries, as piece 0.
+func (c *cluster) ingest(node transport.NodeID, snapshot clock.Timestamp, names ...string) error {
+	path := filepath.Join(c.t.TempDir(), "piece.sst")
+	w := must(c.Node(node).Store.NewTableWriter(path))
+	for _, name := range names {
+		check(w.Set(store.VersionKey(nil, 0, entries, entry(name).Bytes, snapshot), []byte("backfilled")))
+	}
+	check(w.Close())
+	return c.db(node).host.Ingest(c.ctx, 0, entries, snapshot, 0, []string{path})
+}
+
+// stored counts the versions of an index that one replica of shard 0 holds.
+func (c *cluster) stored(node transport.NodeID, index store.IndexID) (n int) {
+	lo, hi := store.IndexSpan(0, index)
+	iter := must(c.Node(node).Store.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi}))
+	defer iter.Close()
+	for iter.First(); iter.Valid(); iter.Next() {
+		n++
+	}
+	return n
+}
+
+// collectUpTo raises the horizon, and waits until a shard without pins has it.
+func (c *cluster) collectUpTo(horizon clock.Timestamp) {
+	c.setLimits(shard.Limits{Horizon: horizon})
+	c.eventually("the horizon moves", func() bool { return must(c.db(1).Status(c.ctx, 1)).Horizon == horizon })
+}
+
+func TestOldVersionsAreCollectedOnEveryReplica(t *testing.T) {
+	c := start(t)
+	kept, gone := key(0, "kept"), key(0, "gone")
+	first := must(c.commit(1, insert(kept, "0"), insert(gone, "0")))
+	for range 20 {
+		_, _, err := c.db(1).Begin(ReadCommitted).Rewrite(c.ctx, forever, kept, number(1))
+		check(err)
+	}
+	must(c.commit(1, Write{Key: gone, Op: Delete}, put(key(1, "elsewhere"), "")))
+	c.collectUpTo(c.now())
+	c.eventually("one version is left", func() bool { return c.stored(1, rows) == 1 && c.stored(2, rows) == 1 && c.stored(3, rows) == 1 })
+	c.wantValue(1, kept, "20")
+	if _, err := c.readAt(1, first, kept); !pgerr.Is(err, pgerr.SnapshotTooOld) {
+		t.Errorf("a read behind the horizon: %v", err)
+	}
+	if err := c.db(1).Pin(c.ctx, 0, entries, first); !pgerr.Is(err, pgerr.SnapshotTooOld) {
+		t.Errorf("a pin behind the horizon: %v", err)
+	}
+}
+
+func TestScanPagesTileTheSpan(t *testing.T) {
+	c := start(t)
+	var want []string
+	for i := range 10 {
+		want = append(want, fmt.Sprint(i))
+		must(c.commit(1, insert(key(0, want[i]), want[i])))
+	}
+	txn := c.begin(2, RepeatableRead)
+	for _, reverse := range []bool{false, true} {
+		var got []string
+		for scan := (Scan{Index: rows, Reverse: reverse, MaxEntries: 3}); ; {
+			page := must(txn.Scan(c.ctx, []Scan{scan}))[0]
+			for _, e := range page.Entries {
+				got = append(got, string(e.Value))
+			}
+			if page.Resume == nil {
+				break
+			} else if reverse {
+				scan.End = page.Resume
+			} else {
+				scan.Start = page.Resume
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("reverse %v: got %v", reverse, got)
+		}
+		slices.Reverse(want)
+	}
+}
+
+// The trap: a follower scans a row that was deleted below the snapshot.
+func TestTrapFollowerScansOnlyAfterEarlierPreparesAreResolved(t *testing.T) {
+	c := start(t)
+	k := key(0, "a")
+	must(c.commit(1, insert(k, "1")))
+	h := c.attempt(1, 0, 1)
+	h.mustPrepare(0, Write{Key: k, Op: Delete})
+	h.mustPrepare(1, put(key(1, "b"), ""))
+	snapshot := c.now().Add(1e6)
+
+	pinned := c.blocked("the pin", func() error { return c.db(1).Pin(c.ctx, 0, entries, snapshot) })
+	scanned := c.blocked("the scan", func() error {
+		return c.db(other(c.Leader(0))).host.ReadPinned(c.ctx, 0, entries, snapshot, func(s *store.Store) error {
+			reader := must(s.NewReader(0))
+			defer reader.Close()
+			if must(reader.Get(rows, k.Bytes, snapshot)).Live {
+				return errors.New("the follower sees the deleted row")
+			}
+			return nil
+		})
+	})
+	h.abandon()
+	check(errors.Join(pinned(), scanned()))
+}
+
+// The traps: a tombstone is collected before the entry that it must bury
+// arrives, and a slow machine ingests after the job has ended.
+func TestTrapIngestNeverResurrects(t *testing.T) {
+	c := start(t)
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	must(c.commit(1, Write{Key: entry("deleted"), Op: Delete}))
+	c.collectUpTo(c.now())
+	c.eventually("the horizon meets the pin", func() bool { return must(c.db(1).Status(c.ctx, 0)).Horizon >= snapshot })
+
+	leader := c.Leader(0)
+	check(c.ingest(leader, snapshot, "deleted", "kept"))
+	c.wantValue(1, entry("deleted"), "")
+	c.wantValue(1, entry("kept"), "backfilled")
+
+	check(c.db(1).Unpin(c.ctx, 0, entries))
+	slow := other(leader)
+	c.eventually("the tombstone is collected", func() bool { return c.stored(slow, entries) == 0 })
+	if err := c.ingest(slow, snapshot, "deleted", "kept"); !errors.Is(err, shard.ErrNotPinned) {
+		t.Errorf("a late ingest: %v", err)
+	}
+	if err := c.db(1).Pin(c.ctx, 0, entries, c.now()); !errors.Is(err, ErrPinRefused) {
+		t.Errorf("a late pin: %v", err)
+	}
+}
+
+// The trap: a replica without the file skips the entry.
+func TestTrapReplicaThatMissedAPieceFetchesIt(t *testing.T) {
+	c := start(t)
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	if err := c.db(1).MarkIngested(c.ctx, 0, entries, 0); !errors.Is(err, ErrPinRefused) {
+		t.Fatalf("marking a piece that nobody has: %v", err)
+	}
+	absent := other(c.Leader(0))
+	c.Stop(absent)
+	var names []string
+	for i := range 20000 {
+		names = append(names, fmt.Sprintf("%06d", i))
+	}
+	check(c.ingest(other(absent), snapshot, names...))
+	check(c.ingest(other(other(absent)), snapshot, names...))
+	check(c.db(other(absent)).MarkIngested(c.ctx, 0, entries, 0))
+	check(c.db(other(absent)).Unpin(c.ctx, 0, entries))
+	c.Start(absent)
+	c.eventually("it has every entry", func() bool { return c.stored(absent, entries) == len(names) })
+}
+
+// The trap: a range deletion cuts a scan short.
+func TestTrapReadOfARemovedIndexIsAnError(t *testing.T) {
+	c := start(t)
+	must(c.commit(1, put(entry("a"), "1"), put(entry("b"), "2")))
+	txn := c.begin(1, RepeatableRead)
+	page := must(txn.Scan(c.ctx, []Scan{{Index: entries, MaxEntries: 1}}))[0]
+	check(c.db(1).Remove(c.ctx, 0, entries))
+	c.eventually("the keys are gone", func() bool { return c.stored(1, entries)+c.stored(2, entries)+c.stored(3, entries) == 0 })
+	if _, err := txn.Scan(c.ctx, []Scan{{Index: entries, Start: page.Resume}}); !pgerr.Is(err, pgerr.SnapshotTooOld) {
+		t.Fatalf("the rest of the scan: %v", err)
+	}
+}

@@ -1,0 +1,139 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/shard"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+const (
+	// leaderPatience is how long a request looks for a leader that will serve
+	// it. It allows for several elections in a row.
+	leaderPatience = 10 * time.Second
+
+	// A request follows its first few redirects at once. After that an
+	// election must be going on, and it pauses for longer and longer.
+	freeTries          = 3
+	minPause, maxPause = time.Millisecond, 50 * time.Millisecond
+
+	// maxFanOut bounds the calls that one request has outstanding.
+	maxFanOut = 128
+)
+
+// leaderOf returns the best guess at a shard's leader.
+func (db *DB) leaderOf(id store.ShardID) transport.NodeID {
+	if node := db.leaders[id].Load(); node != 0 {
+		return transport.NodeID(node)
+	}
+	return db.Replicas(id)[0]
+}
+
+// missed improves the guess, after a node has failed to serve a shard.
+func (db *DB) missed(id store.ShardID, tried, hint transport.NodeID) {
+	if hint == 0 {
+		replicas := db.Replicas(id)
+		hint = replicas[(slices.Index(replicas, tried)+1)%len(replicas)]
+	}
+	if db.leaderOf(id) == tried { // else another request has found out more
+		db.leaders[id].Store(uint32(hint))
+	}
+}
+
+// A search paces and bounds the tries of one request.
+type search struct {
+	tries int
+	began time.Time
+}
+
+// pause comes between two tries. It returns 57P03 when patience runs out.
+func (s *search) pause(ctx context.Context, id store.ShardID) error {
+	if s.tries++; s.tries == 1 {
+		s.began = time.Now()
+	}
+	if s.tries <= freeTries {
+		return context.Cause(ctx)
+	}
+	if time.Since(s.began) > leaderPatience {
+		return pgerr.New(pgerr.CannotConnectNow, "shard %d has no leader that can serve the request", id).
+			WithHint("Try again, or try another node.")
+	}
+	select {
+	case <-time.After(min(minPause<<min(s.tries-freeTries, 10), maxPause)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func unreachable(err error) bool {
+	return errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrLost)
+}
+
+// A method is a call that a shard's leader answers.
+type method[Req, Rep any] interface {
+	Call(context.Context, *transport.Transport, transport.NodeID, *Req) (*Rep, error)
+}
+
+// errUnsure wraps the error of a call that may have had its effect.
+var errUnsure = errors.New("the outcome of the call is not known")
+
+// ask calls a shard's leader, wherever it is, as often as it takes.
+func ask[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
+	return route[Req, Rep, P](ctx, db, id, m, req, unreachable)
+}
+
+// askOnce is ask for a request that must not take effect twice. Unless its
+// error is errUnsure, the request has had no effect and never will.
+func askOnce[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
+	return route[Req, Rep, P](ctx, db, id, m, req, nil)
+}
+
+func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req, repeatable func(error) bool) (*Rep, error) {
+	for s := (search{}); ; {
+		node := db.leaderOf(id)
+		reply, err := m.Call(ctx, db.transport, node, req)
+		switch {
+		case err == nil && !P(reply).Redirection().Needed:
+			return reply, nil
+		case err == nil:
+			db.missed(id, node, P(reply).Redirection().Leader)
+		case errors.Is(err, transport.ErrNotSent), repeatable != nil && repeatable(err):
+			db.missed(id, node, 0)
+		case repeatable == nil:
+			return nil, errors.Join(errUnsure, err)
+		default:
+			return nil, err
+		}
+		if err := s.pause(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// inParallel calls do for 0 to n-1, and returns when all have. The caller's
+// goroutine does its share, so a single call costs no hand-off.
+func inParallel(n int, do func(i int)) {
+	if n == 1 {
+		do(0)
+		return
+	}
+	width := min(n, maxFanOut)
+	share := func(first int) {
+		for i := first; i < n; i += width {
+			do(i)
+		}
+	}
+	var others sync.WaitGroup
+	for first := 1; first < width; first++ {
+		others.Go(func() { share(first) })
+	}
+	share(0)
+	others.Wait()
+}
