@@ -1,0 +1,152 @@
+package table
+
+import (
+	"bytes"
+	"context"
+
+	"ledgerline/internal/catalog"
+	"ledgerline/internal/datum"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/txn"
+)
+
+// Conflict serves INSERT ... ON CONFLICT. It locks the values' keys in the
+// arbiters, which are unique indexes, and returns the row that has one of them,
+// locked and in its newest version. If there is none, the values may be
+// inserted. own reports that this very statement wrote the row.
+func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, values []datum.Datum) (row *Row, own bool, err error) {
+	claims, err := s.reserve(ctx, table, arbiters, [][]datum.Datum{values})
+	if err != nil {
+		return nil, false, err
+	}
+	for _, c := range claims {
+		holder, own, err := s.holder(ctx, c)
+		if err != nil {
+			return nil, false, err
+		}
+		if !absent(holder) {
+			row = &Row{Values: make([]datum.Datum, len(table.Columns)), Ref: Ref{holder}}
+			return row, own, c.table.Decode(holder.Value, row.Values)
+		}
+	}
+	return nil, false, nil
+}
+
+// Reserve takes, in one batch, the locks that Conflict will need for the rows.
+func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) error {
+	if len(s.probes)+len(rows)*len(arbiters) > maxClaims {
+		clear(s.probes)
+	}
+	_, err := s.reserve(ctx, table, arbiters, rows)
+	return err
+}
+
+// reserve locks the rows' claims, and remembers who holds them.
+func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) ([]claim, error) {
+	if s.txn.autocommit {
+		s.txn.upsertSchema = s.schema
+	}
+	table := s.txn.db.compile(definition)
+	claims := make([]claim, 0, len(rows)*len(arbiters))
+	for _, values := range rows {
+		for _, arbiter := range arbiters {
+			c, ok, err := s.txn.db.claimOf(table, table.Index(arbiter.ID), values)
+			if err != nil {
+				return nil, err
+			}
+			if ok {
+				claims = append(claims, c)
+			}
+		}
+	}
+	found, err := s.lockClaims(ctx, claims)
+	if err != nil {
+		return nil, err
+	}
+	if s.probes == nil || len(s.probes) > maxClaims {
+		s.probes = map[probe]txn.Entry{}
+	}
+	for i, c := range claims {
+		s.probes[c.probe()] = found[i]
+	}
+	return claims, nil
+}
+
+// claimOf returns a row's claim in a unique index, unless it cannot clash there.
+func (db *DB) claimOf(table *codec.Table, index *codec.Index, values []datum.Datum) (claim, bool, error) {
+	if inside, err := index.Predicate.Holds(nil, values); !inside {
+		return claim{}, false, err
+	}
+	value, hasNull, err := index.AppendKey(nil, values)
+	if hasNull || err != nil {
+		return claim{}, false, err
+	}
+	c, err := db.newClaim(table, index, value)
+	return c, err == nil, err
+}
+
+// holder returns the row that has a reserved claim, which may be absent, and
+// whether the statement wrote it.
+func (s *Statement) holder(ctx context.Context, c claim) (row txn.Entry, own bool, err error) {
+	b := &s.txn.buffer
+	if position, err := b.ownHolder(c); err != nil {
+		return row, false, err
+	} else if position != none {
+		return b.writes[position].entry(), position >= s.start, nil
+	}
+	if row = s.probes[c.probe()]; absent(row) {
+		return row, false, nil
+	}
+	if counts, err := s.outlivesBuffer(c, row); !counts || err != nil {
+		return txn.Entry{}, false, err
+	}
+	if !c.index.Primary {
+		if row, err = s.lockRowOf(ctx, c, row); err != nil {
+			return row, false, err
+		}
+		if absent(row) {
+			s.probes[c.probe()] = row // nobody can take the value while it is locked
+			return row, false, nil
+		}
+	}
+	if s.txn.isolation != txn.ReadCommitted && row.Time > s.snapshot {
+		return row, false, errConcurrentUpdate
+	}
+	return row, false, b.addLockedRead(c.table, row)
+}
+
+// ownHolder returns the position of the buffered row that has a claim, or none.
+func (b *buffer) ownHolder(c claim) (int, error) {
+	t, key := b.find(c.table), c.lock.Bytes
+	if t != nil && !c.index.Primary {
+		holders, err := b.holders(t, c.index, key)
+		if len(holders) == 0 {
+			return none, err
+		}
+		if _, key, _, err = c.index.Split(holders[0].Key); err != nil {
+			return none, err
+		}
+	}
+	if position := b.last(t, key); position != none && b.writes[position].row != nil {
+		return position, nil
+	}
+	return none, nil
+}
+
+// lockRowOf locks the row of a secondary entry. The result is absent if the row
+// has given up the value by the time the lock is granted.
+func (s *Statement) lockRowOf(ctx context.Context, c claim, entry txn.Entry) (txn.Entry, error) {
+	key, err := s.txn.db.locateRow(c.table, c.index, entry.Key)
+	if err != nil {
+		return txn.Entry{}, err
+	}
+	rows, err := s.newLocker(c.table, Locking{Wait: txn.Block}, true).acquire(ctx, []txn.Key{key})
+	if err != nil || absent(rows[0]) {
+		return txn.Entry{}, err
+	}
+	e, ok, err := c.index.NewDeriver().Derive(rows[0].Key, rows[0].Value)
+	if !ok || !bytes.HasPrefix(e.Key, c.lock.Bytes) {
+		return txn.Entry{}, err
+	}
+	return rows[0], nil
+}

@@ -1,0 +1,244 @@
+package table
+
+import (
+	"bytes"
+	"container/heap"
+	"context"
+	"slices"
+
+	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
+	"ledgerline/internal/txn"
+)
+
+const (
+	// roundBytes is what one round of requests may bring back, from however
+	// many shards. A scan holds at most two rounds, each page of which may run
+	// over its share by one row.
+	roundBytes = 4 << 20
+
+	// maxPageBytes keeps one reply from holding up others on its connection.
+	maxPageBytes = 512 << 10
+
+	// maxPageEntries bounds a page of tiny entries, whose headers outweigh them.
+	maxPageEntries = 8192
+
+	// maxStreams bounds the streams of a wave, except that one span always
+	// fits, on however many shards it lies.
+	maxStreams = 256
+
+	// firstFanOut is how many shards an unordered scan with a limit asks first.
+	firstFanOut = 4
+
+	// growth is the factor by which pages, batches and fan-out grow when a scan
+	// turns out longer than was hoped.
+	growth = 4
+)
+
+// A mergeSource streams an index's stored entries from the shards.
+//
+// It takes the spans in waves, in key order. Each span of a wave makes one
+// stream for each of its shards. A round asks several streams for a page each,
+// with one call to each node. In an ordered scan the streams are merged.
+type mergeSource struct {
+	statement *Statement
+	request   txn.Scan // what the requests have in common
+	ordered   bool
+	spans     []span // not yet in a wave, in the order of the scan
+
+	streams []*stream // of this wave, unfinished; a heap if ordered and primed
+	primed  bool      // every stream has an entry waiting
+	limit   int       // the number of entries hoped for from the next round
+	fanOut  int       // streams in the next round of an unordered scan
+	widest  int       // what fanOut grows to
+
+	out []txn.Entry
+}
+
+// A stream is one span on one shard.
+type stream struct {
+	shard      store.ShardID
+	start, end []byte // what is left to ask for
+	done       bool   // nothing is
+	entries    []txn.Entry
+	lowWater   int // with no more entries than this, it joins the next round
+}
+
+func (s *Statement) newMergeSource(p path, spans []span, program []byte) *mergeSource {
+	m := &mergeSource{
+		statement: s, request: txn.Scan{Index: p.index.ID, Reverse: p.Reverse, Program: program},
+		ordered: p.Ordered || p.Reverse, spans: spans, limit: maxRoundEntries, fanOut: maxFanOut, widest: maxFanOut,
+	}
+	if p.Reverse {
+		m.spans = slices.Clone(spans)
+		slices.Reverse(m.spans)
+	}
+	if p.Limit > 0 {
+		m.limit, m.fanOut = int(min(p.Limit, maxRoundEntries)), firstFanOut
+	}
+	return m
+}
+
+// Upper bounds for the limit and the fan-out, which grow from round to round.
+const (
+	maxRoundEntries = 32 << 10
+	maxFanOut       = 1024
+)
+
+func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
+	m.out = m.out[:0]
+	for {
+		if m.ordered {
+			m.takeInOrder(limit)
+		} else {
+			m.takeAny(limit)
+		}
+		if len(m.out) > 0 {
+			return m.out, nil
+		}
+		if len(m.streams) == 0 && !m.startWave() {
+			return nil, nil
+		}
+		if err := m.round(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// startWave makes streams of the next spans, and reports whether there are any.
+func (m *mergeSource) startWave() bool {
+	for len(m.spans) > 0 && len(m.streams) < maxStreams {
+		span := take(&m.spans, 1)[0]
+		for _, shard := range span.shards {
+			m.streams = append(m.streams, &stream{shard: shard, start: span.start, end: span.end})
+		}
+		if span.shards == nil {
+			for shard := range store.ShardID(m.statement.txn.db.Shards()) {
+				m.streams = append(m.streams, &stream{shard: shard, start: span.start, end: span.end})
+			}
+		}
+	}
+	return len(m.streams) > 0
+}
+
+// takeAny moves waiting entries to out, stream by stream.
+func (m *mergeSource) takeAny(limit int) {
+	for _, s := range m.streams {
+		if len(m.out) == limit {
+			break
+		}
+		m.out = append(m.out, s.take(limit-len(m.out))...)
+	}
+	m.streams = slices.DeleteFunc(m.streams, (*stream).finished)
+}
+
+// takeInOrder moves entries to out until a stream runs dry, whose next entry
+// might be the smallest.
+func (m *mergeSource) takeInOrder(limit int) {
+	for m.primed && len(m.streams) > 0 && len(m.out) < limit {
+		s := m.streams[0]
+		m.out = append(m.out, s.take(1)...)
+		switch {
+		case s.finished():
+			heap.Pop((*streamHeap)(m))
+		case len(s.entries) == 0:
+			m.primed = false
+		default:
+			heap.Fix((*streamHeap)(m), 0)
+		}
+	}
+}
+
+func (s *stream) finished() bool { return s.done && len(s.entries) == 0 }
+
+func (s *stream) take(limit int) []txn.Entry {
+	taken := take(&s.entries, limit)
+	if len(s.entries) == 0 {
+		s.entries = nil // let go of the page
+	}
+	return taken
+}
+
+// round fetches a page for each stream that is running low. Hashing spreads
+// keys evenly, so streams run low together, and one round trip serves most.
+func (m *mergeSource) round(ctx context.Context) error {
+	var asked []*stream
+	for _, s := range m.streams {
+		if !s.done && len(s.entries) <= s.lowWater && (m.ordered || len(asked) < m.fanOut) {
+			asked = append(asked, s)
+		}
+	}
+	sharing := len(asked)
+	if m.ordered {
+		sharing = len(m.streams)
+	}
+	request := m.request
+	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, sharing), max(1, min(roundBytes/sharing, maxPageBytes))
+	requests := make([]txn.Scan, len(asked))
+	for i, s := range asked {
+		request.Shard, request.Start, request.End = s.shard, s.start, s.end
+		requests[i] = request
+	}
+	fault.Reach("table.scan")
+	t := m.statement.txn
+	pages, err := t.readAt(m.statement.snapshot).Scan(ctx, requests)
+	if err != nil {
+		return err
+	}
+	if err := t.db.requireLease(ctx); err != nil {
+		return err
+	}
+	for i, s := range asked {
+		s.receive(pages[i], request.Reverse)
+	}
+	m.limit, m.fanOut = min(growth*m.limit, maxRoundEntries), min(growth*m.fanOut, m.widest)
+	m.streams = slices.DeleteFunc(m.streams, (*stream).finished)
+	m.primed = m.ordered && !slices.ContainsFunc(m.streams, func(s *stream) bool { return len(s.entries) == 0 })
+	if m.primed {
+		heap.Init((*streamHeap)(m))
+	}
+	return nil
+}
+
+// pageEntries returns how many entries to ask of each of several streams to
+// get the given number in all. A stream's share varies by chance, and another
+// round costs more than a few spare entries.
+func pageEntries(limit, streams int) int {
+	const spare = 8
+	share := limit / streams
+	return min(limit, share+share/2+spare, maxPageEntries)
+}
+
+func (s *stream) receive(page txn.Page, reverse bool) {
+	if len(s.entries) == 0 {
+		s.entries = page.Entries
+	} else {
+		s.entries = slices.Concat(s.entries, page.Entries)
+	}
+	s.lowWater = len(page.Entries) / 2
+	switch {
+	case page.Resume == nil:
+		s.done = true
+	case reverse:
+		s.end = bytes.Clone(page.Resume) // or it would keep the page alive
+	default:
+		s.start = bytes.Clone(page.Resume)
+	}
+}
+
+// A streamHeap orders a mergeSource's streams by their next entries.
+type streamHeap mergeSource
+
+func (h *streamHeap) Len() int      { return len(h.streams) }
+func (h *streamHeap) Swap(i, j int) { h.streams[i], h.streams[j] = h.streams[j], h.streams[i] }
+func (h *streamHeap) Push(s any)    { h.streams = append(h.streams, s.(*stream)) }
+
+func (h *streamHeap) Less(i, j int) bool {
+	return precedes(h.streams[i].entries[0].Key, h.streams[j].entries[0].Key, h.request.Reverse)
+}
+
+func (h *streamHeap) Pop() any {
+	last := h.streams[len(h.streams)-1]
+	h.streams = h.streams[:len(h.streams)-1]
+	return last
+}

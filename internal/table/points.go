@@ -1,0 +1,118 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"ledgerline/internal/txn"
+)
+
+// A pointSource reads, or locks, rows by their primary keys.
+type pointSource struct {
+	statement *Statement
+	path      path
+	keys      []txn.Key // in the order of the scan
+	sizer     batchSizer
+
+	// Room for a single short key.
+	firstKey   [1]txn.Key
+	firstBytes [32]byte
+}
+
+func (p *pointSource) init(s *Statement, path path) error {
+	p.statement, p.path, p.keys = s, path, p.firstKey[:0]
+	encoded := p.firstBytes[:0]
+	for _, r := range path.Ranges {
+		encoded = appendFields(encoded[len(encoded):], path.index, 0, r.Equal)
+		key, err := s.txn.db.locate(path.index, slices.Clip(encoded))
+		if err != nil {
+			return err
+		}
+		p.keys = append(p.keys, key)
+	}
+	slices.SortFunc(p.keys, func(a, b txn.Key) int { return bytes.Compare(a.Bytes, b.Bytes) })
+	p.keys = slices.CompactFunc(p.keys, func(a, b txn.Key) bool { return bytes.Equal(a.Bytes, b.Bytes) })
+	if path.Reverse {
+		slices.Reverse(p.keys)
+	}
+	return nil
+}
+
+func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, err error) {
+	for len(rows) == 0 && len(p.keys) > 0 && err == nil {
+		keys := take(&p.keys, p.sizer.size(limit))
+		if p.path.Lock == nil {
+			rows, err = p.statement.get(ctx, p.path.own, keys)
+		} else {
+			rows, err = p.statement.newLocker(p.path.table, *p.path.Lock, p.path.Ordered).lockKeys(ctx, keys, p.path.Filter)
+		}
+		rows = slices.DeleteFunc(rows, absent)
+		p.sizer.observe(rows)
+	}
+	return rows, err
+}
+
+func absent(e txn.Entry) bool { return e.Time == 0 }
+
+// get returns the rows with the given primary keys as the statement sees them,
+// absent ones too.
+func (s *Statement) get(ctx context.Context, own *bufferedTable, keys []txn.Key) ([]txn.Entry, error) {
+	if own == nil {
+		return s.getStored(ctx, keys)
+	}
+	return s.overlayRows(own, keys, func(keys []txn.Key) ([]txn.Entry, error) { return s.getStored(ctx, keys) })
+}
+
+func (s *Statement) getStored(ctx context.Context, keys []txn.Key) ([]txn.Entry, error) {
+	rows, err := s.txn.readAt(s.snapshot).Get(ctx, keys)
+	if err == nil {
+		err = s.txn.db.requireLease(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
+}
+
+// overlayRows returns a row for each key: from the buffer if it is there, and
+// otherwise from one call of fetch.
+func (s *Statement) overlayRows(own *bufferedTable, keys []txn.Key, fetch func([]txn.Key) ([]txn.Entry, error)) (_ []txn.Entry, err error) {
+	isOwn := func(key txn.Key) bool { return s.ownWrite(own, key.Bytes) != nil }
+	if !slices.ContainsFunc(keys, isOwn) {
+		return fetch(keys)
+	}
+	var stored []txn.Entry
+	if others := slices.DeleteFunc(slices.Clone(keys), isOwn); len(others) > 0 {
+		if stored, err = fetch(others); err != nil {
+			return nil, err
+		}
+	}
+	rows := make([]txn.Entry, len(keys))
+	for i, key := range keys {
+		if w := s.ownWrite(own, key.Bytes); w != nil {
+			rows[i] = w.entry()
+		} else {
+			rows[i] = take(&stored, 1)[0]
+		}
+	}
+	return rows, nil
+}
+
+// A batchSizer keeps a batch of rows that are asked for by key near
+// roundBytes, by learning how large they are.
+type batchSizer struct{ rows int }
+
+// firstBatch is how many rows are asked for before any has been seen.
+const firstBatch = 32
+
+func (b *batchSizer) size(limit int) int { return min(limit, cmp.Or(b.rows, firstBatch)) }
+
+func (b *batchSizer) observe(rows []txn.Entry) {
+	largest := 1
+	for _, row := range rows {
+		largest = max(largest, len(row.Value))
+	}
+	b.rows = max(1, min(roundBytes/largest, 2*growth*b.size(maxBatch)))
+}
