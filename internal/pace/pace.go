@@ -98,67 +98,27 @@ func (g *Governor) charge(now time.Time, ran time.Duration, paced bool) time.Dur
 	return g.next.Sub(now)
 }
 
-// A Throttle is an operator's say over one job. It is safe for concurrent use.
-type Throttle struct {
-	governor *Governor
-
-	mu      sync.Mutex
-	full    bool
-	resumed chan struct{} // nil unless paused
-}
-
-// NewThrottle returns a throttle that leaves the pace to g.
-func (g *Governor) NewThrottle() *Throttle { return &Throttle{governor: g} }
-
-// Set pauses or resumes the job, and says whether it ignores the foreground.
-func (t *Throttle) Set(paused, full bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.full = full
-	switch {
-	case paused && t.resumed == nil:
-		t.resumed = make(chan struct{})
-	case !paused && t.resumed != nil:
-		close(t.resumed)
-		t.resumed = nil
-	}
-}
-
 // A Worker paces one goroutine.
 type Worker struct {
-	ctx      context.Context
-	throttle *Throttle
+	governor *Governor
 	began    time.Time // the current slice
 }
 
 // NewWorker returns a worker whose first slice begins now.
-func (t *Throttle) NewWorker(ctx context.Context) *Worker {
-	return &Worker{ctx: ctx, throttle: t, began: time.Now()}
-}
+func (g *Governor) NewWorker() *Worker { return &Worker{governor: g, began: time.Now()} }
 
-// Yield waits for the worker's next slice if this one is used up, and for as
-// long as the job is paused. Call it every few hundred microseconds of work.
-// It fails once the worker's context has ended.
-func (w *Worker) Yield() error {
+// Yield waits for the worker's next slice, if this one is used up. Call it
+// every few hundred microseconds of work. At full pace the worker ignores the
+// share, but still lets other goroutines go first.
+func (w *Worker) Yield(full bool) {
 	ran := time.Since(w.began)
 	if ran < slice {
-		return nil
+		return
 	}
-	t := w.throttle
-	t.mu.Lock()
-	full, resumed := t.full, t.resumed
-	t.mu.Unlock()
-	if resumed != nil {
-		select {
-		case <-resumed:
-		case <-w.ctx.Done():
-		}
-	}
-	if wait := t.governor.charge(time.Now(), min(ran, maxCharge), !full); wait > 0 {
+	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), !full); wait > 0 {
 		time.Sleep(wait)
 	} else {
 		runtime.Gosched()
 	}
 	w.began = time.Now()
-	return context.Cause(w.ctx)
 }

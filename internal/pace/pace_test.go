@@ -1,8 +1,6 @@
 package pace
 
 import (
-	"context"
-	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -76,20 +74,15 @@ func TestNoForegroundMeansNoLimit(t *testing.T) {
 
 // spin runs eight workers for a second of a synctest bubble's time, and
 // returns the cores that they used.
-func spin(t *testing.T, throttle *Throttle) float64 {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
+func spin(g *Governor, full bool) float64 {
+	end := time.Now().Add(time.Second)
 	var slices atomic.Int64
 	var workers sync.WaitGroup
 	for range 8 {
 		workers.Go(func() {
-			var err error
-			for w := throttle.NewWorker(ctx); err == nil; err = w.Yield() {
+			for w := g.NewWorker(); time.Now().Before(end); w.Yield(full) {
 				time.Sleep(slice)
 				slices.Add(1)
-			}
-			if !errors.Is(err, context.DeadlineExceeded) {
-				t.Error(err)
 			}
 		})
 	}
@@ -97,21 +90,18 @@ func spin(t *testing.T, throttle *Throttle) float64 {
 	return float64(slices.Load()) * slice.Seconds()
 }
 
-func TestWorkersObeyShareAndThrottle(t *testing.T) {
+func TestWorkersTogetherKeepToTheShare(t *testing.T) {
 	for _, c := range []struct {
-		share, want  float64
-		paused, full bool
+		share, want float64
+		full        bool
 	}{
 		{share: 0.25, want: 0.25},
 		{share: 3, want: 3},
+		{share: math.Inf(1), want: 8},
 		{share: 0.25, full: true, want: 8},
-		{share: 3, paused: true, want: 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			throttle := (&Governor{share: c.share}).NewThrottle()
-			throttle.Set(true, false)
-			throttle.Set(c.paused, c.full)
-			if got := spin(t, throttle); math.Abs(got-c.want) > 0.05 {
+			if got := spin(&Governor{share: c.share}, c.full); math.Abs(got-c.want) > 0.05 {
 				t.Errorf("%+v: used %v cores", c, got)
 			}
 		})

@@ -1,0 +1,155 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// pieceNumber is that of every piece: a shard's entries go in as one.
+	pieceNumber = 0
+	// maxDeliveries is how often a load offers its files to the replicas
+	// before it fails, and has to make them again.
+	maxDeliveries = 20
+	// Once enough replicas have the files, the rest get as long again, or
+	// leastCopyGrace if that is more. One that misses them must fetch the
+	// entries later, and applies nothing meanwhile.
+	leastCopyGrace = 3 * time.Second
+)
+
+// A piece is one build's entries for one shard.
+type piece struct {
+	Shard    store.ShardID
+	Index    store.IndexID
+	Snapshot clock.Timestamp
+}
+
+func (p *piece) Wire(c *wire.Codec) {
+	wire.Uint(c, &p.Shard)
+	wire.Uint(c, &p.Index)
+	wire.Int(c, &p.Snapshot)
+}
+
+// holders records which replicas of a shard have a piece.
+type holders struct {
+	self, leader transport.NodeID
+	replicas     []transport.NodeID
+	have         map[transport.NodeID]bool
+}
+
+// enough reports whether the piece may be logged. A majority keeps it through
+// any failure that the log survives; the leader would stall the shard if it had
+// to fetch it; and this node is about to verify it.
+func (h *holders) enough() bool {
+	count := 0
+	for _, node := range h.replicas {
+		if h.have[node] {
+			count++
+		}
+	}
+	return count > len(h.replicas)/2 && h.have[h.leader] && h.have[h.self]
+}
+
+// survey asks the shard who its replicas are now.
+func (w *worker) survey(have map[transport.NodeID]bool) (*holders, error) {
+	status, err := w.Txns.Status(w.job.ctx, w.shard)
+	if err != nil {
+		return nil, err
+	}
+	return &holders{self: w.Transport.Self(), leader: status.Node, replicas: status.Replicas, have: have}, nil
+}
+
+// adopt logs a piece that an earlier load has delivered, if there is one.
+func (w *worker) adopt(p piece) (done bool, err error) {
+	if held, err := w.Shards.HasPiece(p.Shard, p.Index, p.Snapshot, pieceNumber); !held {
+		return false, err
+	}
+	h, err := w.survey(make(map[transport.NodeID]bool))
+	if err != nil {
+		return false, err
+	}
+	for _, node := range h.replicas {
+		reply, err := holdsMethod.Call(w.job.ctx, w.Transport, node, &p)
+		h.have[node] = err == nil && reply.Held
+	}
+	if !h.enough() {
+		return false, nil
+	}
+	return true, w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber)
+}
+
+type holdsReply struct{ Held bool }
+
+func (r *holdsReply) Wire(c *wire.Codec) { c.Bool(&r.Held) }
+
+func (s *Service) handleHolds(_ context.Context, _ transport.NodeID, p *piece) (*holdsReply, error) {
+	held, err := s.config.Shards.HasPiece(p.Shard, p.Index, p.Snapshot, pieceNumber)
+	return &holdsReply{Held: held}, err
+}
+
+// distribute has the replicas ingest a piece's files, and then logs it.
+func (w *worker) distribute(p piece, files []string) (err error) {
+	ctx := w.job.ctx
+	have := make(map[transport.NodeID]bool)
+	for range maxDeliveries {
+		var h *holders
+		if h, err = w.survey(have); err != nil {
+			return err
+		}
+		if err = w.deliver(h, p, files); err == nil {
+			fault.Reach("backfill.ingested")
+			err = w.Txns.MarkIngested(ctx, p.Shard, p.Index, pieceNumber)
+		}
+		if err == nil || isFinal(err) || ctx.Err() != nil {
+			break
+		}
+		sleep(ctx, retryPause)
+	}
+	return err
+}
+
+// deliver copies the files to all the replicas that lack them, side by side.
+// It returns nil if enough have them afterwards.
+func (w *worker) deliver(h *holders, p piece, files []string) error {
+	ctx, cancel := context.WithCancel(w.job.ctx)
+	defer cancel()
+	began := time.Now()
+	var lacking []transport.NodeID
+	for _, node := range h.replicas {
+		if !h.have[node] {
+			lacking = append(lacking, node)
+		}
+	}
+	var copies sync.WaitGroup
+	var mu sync.Mutex
+	failure := errors.New("too few replicas have the entries")
+	for _, node := range lacking {
+		copies.Go(func() {
+			err := w.copyTo(ctx, node, p, files)
+			mu.Lock()
+			defer mu.Unlock()
+			if h.have[node] = err == nil; err != nil && !isFinal(failure) {
+				failure = fmt.Errorf("copying entries to node %d: %w", node, err)
+			}
+			if isFinal(err) {
+				cancel()
+			} else if h.enough() {
+				time.AfterFunc(max(time.Since(began), leastCopyGrace), cancel)
+			}
+		})
+	}
+	copies.Wait()
+	if h.enough() && !isFinal(failure) {
+		return nil
+	}
+	return failure
+}

@@ -1,0 +1,119 @@
+package backfill
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"ledgerline/internal/catalog"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+const (
+	// sampledShards is how many shards speak for the table.
+	sampledShards = 8
+	// entryOverhead is about what an entry takes on disk besides its bytes.
+	entryOverhead = 4
+	// roomFactor allows, for each replica, the index and as much again: for
+	// entries in transit, and then for the compaction that rewrites the files.
+	roomFactor = 2
+	// reserveBytes of disk stay free for the log, however large the index.
+	reserveBytes = 64 << 20
+
+	// A routing value is skewed if it has skewShares times a shard's share of
+	// the entries. The bounds keep that possible with few shards, and with
+	// many keep a merely popular value from making every read ask all of them.
+	skewShares        = 2
+	leastSkewFraction = 0.05
+	mostSkewFraction  = 0.75
+	// Fewer than leastSkewEntries say nothing of what a table will become.
+	leastSkewEntries = 1000
+)
+
+// An Estimate is what a sample of a table says about an index on it.
+type Estimate struct {
+	Rows   int64 // of the table
+	Bytes  int64 // of one copy of the index
+	Skewed bool  // one routing value would far exceed a shard's share
+}
+
+// Estimate samples a table for an index that need not exist yet. It fails with
+// 53100 if a node that can be reached has no room to build it.
+func (s *Service) Estimate(ctx context.Context, table *catalog.Table, index *catalog.Index) (Estimate, error) {
+	shards := s.config.Placement.Shards()
+	sampled := make([]store.ShardID, min(shards, sampledShards))
+	for i := range sampled {
+		sampled[i] = store.ShardID(i * shards / len(sampled))
+	}
+	o := s.ownQuery(table, index, sampled, store.Newest)
+	defer o.finish()
+	outcomes, err := o.runPhase(ctx, sampleStep, scans{})
+	if err != nil {
+		return Estimate{}, err
+	}
+	estimate := extrapolate(outcomes, shards)
+	if estimate.Bytes == 0 {
+		return estimate, nil
+	}
+	return estimate, s.checkRoom(ctx, estimate.Bytes)
+}
+
+// extrapolate weighs each shard's sample by the rows that it stands for.
+func extrapolate(samples []outcome, shards int) Estimate {
+	scale := float64(shards) / float64(len(samples))
+	var rows, entries, size, commonest float64
+	byHash := make(map[uint64]float64)
+	for _, s := range samples {
+		weight := scale * float64(s.Rows) / float64(max(1, s.Sample.Rows))
+		rows += scale * float64(s.Rows)
+		entries += weight * float64(len(s.Sample.Hashes))
+		size += weight * float64(s.Sample.Bytes+entryOverhead*int64(len(s.Sample.Hashes)))
+		for _, hash := range s.Sample.Hashes {
+			byHash[hash] += weight
+			commonest = max(commonest, byHash[hash])
+		}
+	}
+	limit := min(max(skewShares/float64(shards), leastSkewFraction), mostSkewFraction)
+	return Estimate{
+		Rows:   int64(rows),
+		Bytes:  int64(size),
+		Skewed: shards > 1 && entries >= leastSkewEntries && commonest > limit*entries,
+	}
+}
+
+func (s *Service) checkRoom(ctx context.Context, indexBytes int64) (refusal error) {
+	placement := s.config.Placement
+	var calls sync.WaitGroup
+	var first sync.Once
+	for node, replicas := range hosts(placement, allShards(placement)) {
+		calls.Go(func() {
+			request := roomRequest{Bytes: roomFactor * indexBytes * int64(replicas) / int64(placement.Shards())}
+			if _, err := roomMethod.Call(ctx, s.config.Transport, node, &request); pgerr.Is(err, pgerr.DiskFull) {
+				first.Do(func() { refusal = err })
+			}
+		})
+	}
+	calls.Wait()
+	return refusal
+}
+
+func (s *Service) handleRoom(_ context.Context, _ transport.NodeID, request *roomRequest) (*wire.Empty, error) {
+	usage, err := vfs.Default.GetDiskUsage(s.config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if fault.On("backfill.small-disk") {
+		usage.AvailBytes = reserveBytes
+	}
+	if need := uint64(request.Bytes + reserveBytes); usage.AvailBytes < need {
+		return nil, pgerr.New(pgerr.DiskFull, "not enough disk space to build the index").
+			WithDetail("Node %d needs about %s, and has %s free.", s.config.Transport.Self(), humanize.IBytes(need), humanize.IBytes(usage.AvailBytes))
+	}
+	return &wire.Empty{}, nil
+}

@@ -1,0 +1,238 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ledgerline/internal/spool"
+	"ledgerline/internal/store"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+// orphanPatience is how long a node keeps a job that no owner asks about. It
+// outlasts the election of a new owner, who can then use what is done.
+const orphanPatience = 30 * time.Second
+
+var (
+	errNoJob = errors.New("the job is not running on this node")
+
+	jobsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_backfill_jobs", Help: "Builds and checks that this node holds work for."})
+	scannedRows = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_backfill_scanned_rows_total", Help: "Table rows read by finished scans."})
+	loadedEntries = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_backfill_loaded_entries_total", Help: "Index entries that this node wrote into files."})
+)
+
+// A job is one node's share of a build or a query. Its tasks outlive the calls
+// that started them, and their results are kept until the job ends.
+type job struct {
+	service *Service
+	id      jobID
+	primary store.IndexID
+	index   *codec.Index
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	orphan  *time.Timer
+	cleaned chan struct{} // closed once the job has ended and holds nothing
+
+	scanned, handled atomic.Int64 // see tally
+	fullPace         atomic.Bool
+	resumed          atomic.Pointer[chan struct{}] // nil unless paused
+
+	mu    sync.Mutex
+	tasks map[taskID]*task
+}
+
+type taskID struct {
+	step  step
+	shard store.ShardID
+}
+
+// A task is running, or has succeeded. One that fails is forgotten, so that it
+// can be asked for again.
+type task struct {
+	done    chan struct{}
+	result  result
+	entries *partition // what a scan made
+	err     error
+}
+
+// join returns the job that an order names, and starts it if need be.
+func (s *Service) join(o *order) (*job, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j := s.jobs[o.ID]; j != nil && j.ctx.Err() == nil {
+		j.orphan.Reset(orphanPatience)
+		return j, nil
+	}
+	if s.ctx.Err() != nil {
+		return nil, errNoJob
+	}
+	j := &job{
+		service: s,
+		id:      o.ID,
+		primary: o.Table.Primary().ID,
+		index:   codec.NewTable(o.Table).Index(o.ID.Index),
+		cleaned: make(chan struct{}),
+		tasks:   make(map[taskID]*task),
+	}
+	j.ctx, j.cancel = context.WithCancelCause(s.ctx)
+	j.orphan = time.AfterFunc(orphanPatience, func() { j.cancel(errNoJob) })
+	j.steer(o.Steering)
+	s.jobs[o.ID] = j
+	jobsGauge.Inc()
+	s.background.Go(j.cleanUp)
+	return j, nil
+}
+
+// cleanUp waits for the job to end, and frees what it holds.
+func (j *job) cleanUp() {
+	<-j.ctx.Done()
+	j.orphan.Stop()
+	j.mu.Lock()
+	tasks := slices.Collect(maps.Values(j.tasks)) // no more will start
+	j.mu.Unlock()
+	for _, t := range tasks {
+		if <-t.done; t.entries != nil {
+			t.entries.close()
+		}
+	}
+	j.service.forget(j)
+	jobsGauge.Dec()
+	close(j.cleaned)
+}
+
+func (s *Service) forget(j *job) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.jobs[j.id] == j {
+		delete(s.jobs, j.id)
+	}
+}
+
+func (s *Service) find(id jobID) *job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.jobs[id]
+}
+
+func (j *job) steer(steering Steering) {
+	j.fullPace.Store(steering.FullPace)
+	if steering.Paused {
+		j.resumed.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if resumed := j.resumed.Swap(nil); resumed != nil {
+		close(*resumed)
+	}
+}
+
+// start returns a task, which it starts unless it is running or done.
+func (j *job) start(id taskID, scans scans) (*task, error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.ctx.Err() != nil {
+		return nil, errNoJob
+	}
+	if t := j.tasks[id]; t != nil {
+		return t, nil
+	}
+	t := &task{done: make(chan struct{})}
+	j.tasks[id] = t
+	go func() {
+		defer close(t.done)
+		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil {
+			return
+		}
+		if j.ctx.Err() == nil {
+			slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
+		}
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		delete(j.tasks, id)
+	}()
+	return t, nil
+}
+
+func (j *job) perform(id taskID, scans scans, t *task) (err error) {
+	w := &worker{Config: &j.service.config, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
+	switch id.step {
+	case scanStep:
+		t.entries, err = w.scan(&t.result)
+	case loadStep:
+		t.result.Digest, err = w.load(scans)
+	case compareStep:
+		err = w.compare(scans, &t.result)
+	case duplicatesStep:
+		t.result.Clashes, err = w.findClashes()
+	case sampleStep:
+		err = w.sample(&t.result)
+	default:
+		err = fmt.Errorf("unknown step %d", id.step)
+	}
+	return err
+}
+
+func (t *task) wait(ctx context.Context) error {
+	select {
+	case <-t.done:
+		return t.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (s *Service) handleTask(ctx context.Context, _ transport.NodeID, request *taskRequest) (*result, error) {
+	j, err := s.join(&request.Order)
+	if err != nil {
+		return nil, err
+	}
+	t, err := j.start(taskID{request.Step, request.Shard}, request.Scans)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.wait(ctx); err != nil {
+		return nil, err
+	}
+	return &t.result, nil
+}
+
+func (s *Service) handleSteer(_ context.Context, _ transport.NodeID, o *order) (*tally, error) {
+	j, err := s.join(o)
+	if err != nil {
+		return nil, err
+	}
+	j.steer(o.Steering)
+	return &tally{Scanned: j.scanned.Load(), Handled: j.handled.Load()}, nil
+}
+
+func (s *Service) handleDiscard(ctx context.Context, _ transport.NodeID, request *discardRequest) (*wire.Empty, error) {
+	var ended []*job
+	s.mu.Lock()
+	for id, j := range s.jobs {
+		if id.Index == request.Index && id.Query == request.Query {
+			j.cancel(errNoJob)
+			ended = append(ended, j)
+		}
+	}
+	s.mu.Unlock()
+	for _, j := range ended {
+		select {
+		case <-j.cleaned:
+		case <-ctx.Done():
+		}
+	}
+	return &wire.Empty{}, nil
+}

@@ -1,0 +1,114 @@
+package backfill
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/store"
+)
+
+const (
+	// A sample reads probeRows rows at each of probes places. The first rows
+	// alone would mislead: the oldest orders are all delivered.
+	probes    = 64
+	probeRows = 8
+	// maxCounted bounds the keys that are counted one by one.
+	maxCounted = 20_000
+)
+
+// A sample describes the entries derived from a few of a shard's rows.
+type sample struct {
+	Rows   int64
+	Bytes  int64
+	Hashes []uint64 // of each entry's routing value
+}
+
+// sample reads this node's replica as it is: an estimate needs no snapshot.
+func (w *worker) sample(r *result) (err error) {
+	reader, err := w.Store.NewReader(w.shard)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	if r.Rows, err = w.estimateRows(reader); err != nil || r.Rows == 0 {
+		return err
+	}
+	var ends [2][]byte
+	for i := range ends {
+		if cursor := reader.Scan(w.job.primary, nil, nil, store.Newest, i == 1); cursor.Step() {
+			ends[i] = bytes.Clone(cursor.Key)
+		}
+	}
+	deriver := w.job.index.NewDeriver()
+	for probe := range probes {
+		start, end := between(ends[0], ends[1], probe), between(ends[0], ends[1], probe+1)
+		cursor := reader.Scan(w.job.primary, start, end, store.Newest, false)
+		for n := 0; n < probeRows && cursor.Step(); n++ {
+			if !cursor.Live {
+				continue
+			}
+			r.Sample.Rows++
+			// A row that fails here may be gone by the time of the build.
+			if entry, indexed, err := deriver.Derive(cursor.Key, cursor.Value); err == nil && indexed {
+				r.Sample.Bytes += int64(len(entry.Key) + len(entry.Value))
+				r.Sample.Hashes = append(r.Sample.Hashes, entry.Hash)
+			}
+		}
+		if err := cursor.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// estimateRows counts a small shard's rows. For a large one it takes the
+// number of versions in the files, prorated where a file holds other keys too.
+func (w *worker) estimateRows(reader *store.Reader) (int64, error) {
+	var counted int64
+	cursor := reader.Scan(w.job.primary, nil, nil, store.Newest, false)
+	for keys := 0; keys < maxCounted; keys++ {
+		if !cursor.Step() {
+			return counted, cursor.Err()
+		}
+		if cursor.Live {
+			counted++
+		}
+		if err := w.count(&w.job.scanned); err != nil {
+			return 0, err
+		}
+	}
+	levels, err := w.Store.SSTables(pebble.WithKeyRangeFilter(store.IndexSpan(w.shard, w.job.primary)),
+		pebble.WithProperties(), pebble.WithApproximateSpanBytes())
+	var versions float64
+	for _, files := range levels {
+		for _, f := range files {
+			versions += float64(f.Properties.NumEntries-f.Properties.NumDeletions) * float64(f.ApproximateSpanBytes) / float64(f.Size)
+		}
+	}
+	return max(counted, int64(versions)), err
+}
+
+// between returns the key that lies step/probes of the way from first to last,
+// going by the eight bytes after their common prefix. The last step is open.
+func between(first, last []byte, step int) []byte {
+	switch step {
+	case 0:
+		return first
+	case probes:
+		return nil
+	}
+	common := 0
+	for common < min(len(first), len(last)) && first[common] == last[common] {
+		common++
+	}
+	number := func(key []byte) uint64 {
+		var padded [8]byte
+		copy(padded[:], key[common:])
+		return binary.BigEndian.Uint64(padded[:])
+	}
+	low, high := number(first), number(last)
+	return binary.BigEndian.AppendUint64(bytes.Clone(first[:common]), low+(high-low)/probes*uint64(step))
+}
