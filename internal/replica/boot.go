@@ -24,6 +24,8 @@ const (
 	sealTimeout = 500 * time.Millisecond
 
 	segmentsPerLog = 8
+
+	trustHint = "--trust-disk goes on without what was lost"
 )
 
 // A Stamp is a number that a node raises on its disk, and then reports. A disk
@@ -101,8 +103,8 @@ func (h *Host) openLog() (err error) {
 		return err
 	}
 	for shard := range store.ShardID(len(h.groups)) {
-		if h.alone(shard) {
-			return fmt.Errorf("%w, and no other node has shard %d", err, shard)
+		if h.alone(shard) && !h.config.TrustDisk {
+			return fmt.Errorf("%w, and no other node has shard %d; %s", err, shard, trustHint)
 		}
 	}
 	aside := config.Dir + ".corrupt"
@@ -147,7 +149,12 @@ func (h *Host) load(shard store.ShardID, first, old bool) (*Group, error) {
 	firstIndex, _ := log.FirstIndex()
 	state.Amnesic = state.Amnesic || old || applied.blank() || !logged && !first || applied.index+1 < firstIndex
 	if state.Amnesic && h.alone(shard) {
-		return nil, fmt.Errorf("%s is empty or an old copy, and no other node has shard %d", h.config.Dir, shard)
+		if applied.blank() {
+			return nil, fmt.Errorf("the disk has been emptied, and no other node has shard %d", shard)
+		}
+		if !h.config.TrustDisk {
+			return nil, fmt.Errorf("the disk is an old copy, and no other node has shard %d; %s", shard, trustHint)
+		}
 	}
 	g := h.group(shard)
 	g.mu.Lock()

@@ -51,6 +51,9 @@ type Config struct {
 	// Fit reports, without blocking, whether this node can serve. While it
 	// cannot, it hands the shards that it leads to peers that can.
 	Fit func() bool
+	// TrustDisk is the operator's word that whatever this disk lacks may be
+	// lost. Replicas then wait for their peers only briefly.
+	TrustDisk bool
 	// MaxLogBytes is the size at which the log is cut back; 0 for the default.
 	MaxLogBytes int64
 }

@@ -36,6 +36,8 @@ const (
 	// leaveTicks is how often a replica that the placement no longer wants
 	// asks whether it has been removed. The leader would not tell it.
 	leaveTicks = 10
+	// startTicks is how long after the start peers that are up take to report.
+	startTicks = 30
 	// complainTicks is how often a replica logs that it is still waiting.
 	complainTicks = 100
 )
@@ -91,6 +93,15 @@ func (h *Host) Recovered() bool {
 	return recovered
 }
 
+// Starting reports whether replicas here still wait for peers that may well be
+// up. Stopping another node now could leave their shards without a majority.
+func (h *Host) Starting() (waiting bool) {
+	if h.ticks.Load() < startTicks {
+		h.eachGroup(func(g *Group) { waiting = waiting || g.phase == inquiring })
+	}
+	return waiting
+}
+
 // The methods below need g.mu.
 
 func (g *Group) recovered() bool {
@@ -103,7 +114,7 @@ func (g *Group) recover(amnesic bool) {
 	g.recovery = &recovery{nonce: rand.Uint64() | 1, reports: map[transport.NodeID]report{}}
 	g.enterPhase(inquiring)
 	g.inquire(g.recovery.nonce)
-	g.conclude()
+	g.conclude(false)
 }
 
 // newestMembers returns the latest applied state that is known of.
@@ -194,7 +205,7 @@ func (g *Group) learn(from transport.NodeID, r report) {
 	}
 	g.recovery.reports[from] = r
 	if g.phase == inquiring {
-		g.conclude()
+		g.conclude(false)
 	} else if _, floor := g.highestReported(); floor.before(g.recovery.floor) {
 		g.recovery.floor = floor
 	}
@@ -230,9 +241,9 @@ func (g *Group) awaited() (silent []transport.NodeID) {
 	return silent
 }
 
-// conclude starts Raft, if enough peers have reported.
-func (g *Group) conclude() {
-	if len(g.awaited()) > 0 {
+// conclude starts Raft, if enough peers have reported or it is forced to.
+func (g *Group) conclude(force bool) {
+	if len(g.awaited()) > 0 && !force {
 		return
 	}
 	term, floor := g.highestReported()
@@ -274,7 +285,7 @@ func (g *Group) tickRecovery(now int64) {
 				"shard", g.shard, "nodes", g.awaited())
 		}
 		g.inquire(g.recovery.nonce)
-		g.conclude()
+		g.conclude(g.host.config.TrustDisk && now == startTicks)
 	case g.phase != running:
 	case !g.wanted() && now%leaveTicks == 0:
 		g.inquire(0)

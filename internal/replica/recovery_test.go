@@ -95,7 +95,7 @@ func TestALeaderForgetsWhatAWipedFollowerHad(t *testing.T) {
 func TestTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
 	h.settle()
-	h.Isolate(3)
+	h.Shutdown(3)
 	h.write(0, 5, 8)
 	for _, node := range []transport.NodeID{1, 2} {
 		h.Stop(node)
@@ -103,8 +103,17 @@ func TestTwoEmptyDisksDoNotVouchForEachOther(t *testing.T) {
 	}
 	h.Start(1)
 	h.Start(2)
-	h.Heal(3)
+	h.Start(3)
 	h.neverWritable(0)
+
+	// The operator accepts the loss, and the shard goes on from node 3's copy.
+	h.Stop(1)
+	h.mu.Lock()
+	clear(h.history)
+	h.mu.Unlock()
+	h.TrustDisks = true
+	h.Start(1)
+	h.converge(0)
 }
 
 // rotLog spoils the start of a running node's log.

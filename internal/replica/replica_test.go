@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -278,12 +279,22 @@ func BenchmarkCommit(b *testing.B) {
 			h.settle()
 			b.ReportAllocs()
 			b.ResetTimer()
+			began := cpuTime(b)
 			var all sync.WaitGroup
 			for w := range writers {
 				all.Go(func() { h.write(store.ShardID(w%h.Shards()), b.N/writers, 128) })
 			}
 			all.Wait()
 			b.StopTimer()
+			b.ReportMetric(float64(cpuTime(b)-began)/float64(b.N), "cpu-ns/op")
 		})
 	}
+}
+
+func cpuTime(b *testing.B) int64 {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return usage.Utime.Nano() + usage.Stime.Nano()
 }

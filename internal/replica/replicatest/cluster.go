@@ -59,6 +59,8 @@ type Node struct {
 // A Cluster's methods that start and stop nodes are for the test's goroutine.
 type Cluster struct {
 	*Placement
+	TrustDisks bool // is given to the nodes that start from now on
+
 	t       testing.TB
 	options Options
 	network *transporttest.Network
@@ -115,7 +117,7 @@ func (c *Cluster) TryStart(id transport.NodeID) (err error) {
 	config := replica.Config{
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, Stamps: &s.stamps,
-		Fit: func() bool { return !n.Unfit.Load() }, MaxLogBytes: c.options.MaxLogBytes,
+		Fit: func() bool { return !n.Unfit.Load() }, MaxLogBytes: c.options.MaxLogBytes, TrustDisk: c.TrustDisks,
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.stamps.unreachable.Store(false)
