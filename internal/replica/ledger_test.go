@@ -29,10 +29,10 @@ func TestMain(m *testing.M) {
 // as two replicas, in any of their lives, apply different commands in one place.
 type harness struct {
 	*replicatest.Cluster
-	t        testing.TB
-	nextID   atomic.Uint64
-	ledgers  sync.Map // place to the open *ledger
-	machines atomic.Int64
+	t       testing.TB
+	nextID  atomic.Uint64
+	ledgers sync.Map               // place to the open *ledger
+	opened  atomic.Pointer[func()] // is called when a ledger opens
 
 	mu      sync.Mutex
 	history map[store.ShardID][]uint64 // the id of each command ever applied
@@ -75,6 +75,9 @@ type ledger struct {
 
 func (h *harness) openLedger(n *replicatest.Node, g *replica.Group) (*ledger, error) {
 	l := &ledger{h: h, at: place{n.ID, g.ID()}, group: g, waiting: map[uint64]chan bool{}}
+	if opened := h.opened.Load(); opened != nil {
+		(*opened)()
+	}
 	lo, hi := store.RecordSpan(g.ID(), 'c')
 	iter, err := n.Store.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
@@ -83,7 +86,6 @@ func (h *harness) openLedger(n *replicatest.Node, g *replica.Group) (*ledger, er
 	for iter.First(); iter.Valid(); iter.Next() {
 		l.record(iter.Value())
 	}
-	h.machines.Add(1)
 	h.ledgers.Store(l.at, l)
 	return l, iter.Close()
 }

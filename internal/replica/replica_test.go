@@ -19,11 +19,13 @@ import (
 
 const smallLog = 128 << 10
 
+// The log must be cut back only behind what the store has flushed.
 func TestASingleNodeSurvivesCrashes(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 2, MaxLogBytes: smallLog})
 	for range 5 {
-		h.write(0, 100, 1000)
 		h.write(1, 1, 8)
+		h.write(0, 400, 1000)
+		h.Await("the log to shrink", func() bool { return h.logBytes(1) < 2*smallLog })
 		h.Stop(1)
 		h.Start(1)
 	}
@@ -147,12 +149,12 @@ func TestTheLogIsCutBackAndAStragglerGetsASnapshot(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 2, MaxLogBytes: smallLog})
 	h.settle()
 	h.leaveBehind()
-	machines := h.machines.Load()
+	before := h.ledger(3, 0)
 	stop := h.writeMeanwhile(100, time.Millisecond)
 	h.Heal(3)
 	h.converge(0)
 	stop()
-	if h.machines.Load() == machines {
+	if h.ledger(3, 0) == before {
 		t.Fatal("no snapshot was installed")
 	}
 }
@@ -163,9 +165,11 @@ func TestTrapSnapshotOverMemtableSurvivesACrash(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1, MaxLogBytes: smallLog})
 	h.settle()
 	h.leaveBehind()
+	// A new machine is the first to learn that the ingest has returned.
+	disks := make(chan replicatest.Disk, 1)
+	h.opened.Store(new(sync.OnceFunc(func() { disks <- h.CopyDisk(3) })))
 	h.Heal(3)
-	h.converge(0)
-	disk := h.CopyDisk(3)
+	disk := <-disks
 	h.Shutdown(1)
 	h.Shutdown(2)
 	h.Stop(3)
