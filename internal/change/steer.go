@@ -1,0 +1,125 @@
+package change
+
+import (
+	"context"
+	"time"
+
+	"ledgerline/internal/control"
+	"ledgerline/internal/pgerr"
+)
+
+// rereadInterval is the fallback for a change that a watch fails to report.
+const rereadInterval = time.Second
+
+// Wait returns nil once the job is done on every node, or its error once it has
+// been rolled back. If ctx ends first, the job goes on.
+func (js *Jobs) Wait(ctx context.Context, id JobID) error {
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan struct{}, 1)
+	go js.Plane.Watch(watching, id.key(endedPrefix), func(update control.Update) {
+		if len(update.Changes) > 0 {
+			nudge(ended)
+		}
+	})
+	for heard := time.Now(); ; {
+		switch j, err := js.load(ctx, id); {
+		case err == nil && j.ended() && j.Error != nil:
+			return j.Error
+		case err == nil && j.ended():
+			return nil
+		case err == nil:
+			heard = time.Now()
+		case pgerr.Is(err, pgerr.UndefinedObject):
+			return err
+		case time.Since(heard) > outagePatience:
+			return fateUnknown(id)
+		}
+		select {
+		case <-ended:
+		case <-time.After(rereadInterval):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Cancel has a job rolled back. It does not wait for that.
+func (js *Jobs) Cancel(ctx context.Context, id JobID) error {
+	return js.amend(ctx, id, func(j *job) error {
+		switch {
+		case j.cancelled(), j.Error != nil && !j.ended():
+			return nil
+		case j.ended():
+			return errEnded(id)
+		case !j.undoable():
+			return pgerr.New(pgerr.NotInPrerequisiteState, "job %d has gone too far to be cancelled", id)
+		}
+		j.Error = pgerr.New(pgerr.QueryCanceled, "job %d was cancelled", id)
+		return nil
+	})
+}
+
+func (j *job) cancelled() bool { return j.Error != nil && j.Error.Code == pgerr.QueryCanceled }
+
+// Pause stops an index job where it is. A rollback goes on regardless.
+func (js *Jobs) Pause(ctx context.Context, id JobID) error {
+	return js.steer(ctx, id, func(j *job) { j.Paused = true })
+}
+
+// Resume undoes Pause.
+func (js *Jobs) Resume(ctx context.Context, id JobID) error {
+	return js.steer(ctx, id, func(j *job) { j.Paused = false })
+}
+
+// SetPace says whether a build yields to the traffic ("auto") or not ("full").
+func (js *Jobs) SetPace(ctx context.Context, id JobID, pace string) error {
+	if pace != "auto" && pace != "full" {
+		return pgerr.New(pgerr.InvalidParameterValue, "unknown pace %q", pace).WithHint("Use 'auto' or 'full'.")
+	}
+	return js.steer(ctx, id, func(j *job) { j.FullPace = pace == "full" })
+}
+
+func (js *Jobs) steer(ctx context.Context, id JobID, change func(*job)) error {
+	return js.amend(ctx, id, func(j *job) error {
+		switch {
+		case j.ended():
+			return errEnded(id)
+		case !j.concernsIndex(): // paused, it could leave a table offline
+			return pgerr.New(pgerr.NotInPrerequisiteState, "job %d is not an index change", id)
+		}
+		change(j)
+		return nil
+	})
+}
+
+func errEnded(id JobID) error {
+	return pgerr.New(pgerr.NotInPrerequisiteState, "job %d has already ended", id)
+}
+
+// amend changes a job's record by compare-and-swap. It goes round again only
+// when somebody else has changed the record.
+func (js *Jobs) amend(ctx context.Context, id JobID, change func(*job) error) error {
+	for {
+		before, err := js.load(ctx, id)
+		if err != nil {
+			return err
+		}
+		after := before
+		if err := change(&after); err != nil || after == before {
+			return err
+		}
+		reply, err := js.Plane.Txn(ctx).If(before.unchanged()).Then(after.put()).Commit()
+		if err != nil || reply.Succeeded {
+			return err
+		}
+	}
+}
+
+// nudge wakes the one receiver of a channel with room for one, now or later.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
