@@ -89,6 +89,9 @@ func New(cfg Config) *Transport {
 // Self returns this node's ID.
 func (t *Transport) Self() NodeID { return t.cfg.Self }
 
+// Closed reports whether Close was called, after which no retry can succeed.
+func (t *Transport) Closed() bool { return t.ctx.Err() != nil }
+
 // SetClock has all traffic stamped and checked by c from now on.
 func (t *Transport) SetClock(c Clock) { t.clock.Store(&c) }
 

@@ -169,7 +169,7 @@ func (db *DB) persist(ctx context.Context, attempt func(context.Context, shard.I
 		case reply.Refusal.Reason != shard.Busy:
 			return shard.Vote{}, cmp.Or(db.reveal(ctx, reply.Refusal.Seen), error(reply.Refusal))
 		}
-		if err := s.pause(ctx, 0); err != nil {
+		if err := db.pause(ctx, &s, 0); err != nil {
 			return shard.Vote{}, cmp.Or(context.Cause(ctx), error(errContention))
 		}
 	}

@@ -141,7 +141,7 @@ func (db *DB) read(ctx context.Context, at clock.Timestamp, parts []shard.ReadPa
 		if len(left) == 0 {
 			return replies, db.reveal(ctx, seen)
 		}
-		if err := s.pause(ctx, parts[left[0]].Shard); err != nil {
+		if err := db.pause(ctx, &s, parts[left[0]].Shard); err != nil {
 			return nil, err
 		}
 	}

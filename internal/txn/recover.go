@@ -100,7 +100,7 @@ func (db *DB) inquire(ctx context.Context, id store.ShardID, attempt shard.ID) *
 			}
 			return reply
 		}
-		if s.pause(ctx, id) != nil {
+		if db.pause(ctx, &s, id) != nil {
 			return &shard.VoteReply{}
 		}
 	}

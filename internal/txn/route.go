@@ -53,7 +53,10 @@ type search struct {
 }
 
 // pause comes between two tries. It returns 57P03 when patience runs out.
-func (s *search) pause(ctx context.Context, id store.ShardID) error {
+func (db *DB) pause(ctx context.Context, s *search, id store.ShardID) error {
+	if db.transport.Closed() {
+		return pgerr.New(pgerr.CannotConnectNow, "the node is shutting down")
+	}
 	if s.tries++; s.tries == 1 {
 		s.began = time.Now()
 	}
@@ -111,7 +114,7 @@ func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id sto
 		default:
 			return nil, err
 		}
-		if err := s.pause(ctx, id); err != nil {
+		if err := db.pause(ctx, &s, id); err != nil {
 			return nil, err
 		}
 	}
