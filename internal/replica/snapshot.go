@@ -81,6 +81,7 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64) error {
 	case <-h.ctx.Done():
 		return h.ctx.Err()
 	}
+	fault.Reach("replica.send-snapshot")
 	// An iterator sees one moment of the store, whatever is ingested meanwhile.
 	bounds := span(g.shard)
 	iter, err := h.config.Store.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End})
@@ -197,7 +198,7 @@ func (g *Group) acknowledge(from transport.NodeID, o offer) {
 func (g *Group) install(from transport.NodeID, o offer, tables []string) <-chan error {
 	return g.startRebuild(func() error {
 		_, err := g.host.config.Store.IngestAndExcise(g.host.ctx, tables, nil, nil, span(g.shard))
-		fault.Reach("snapshot-ingested")
+		fault.Reach("replica.snapshot-ingested")
 		return err
 	}, func() {
 		g.alignLog()
