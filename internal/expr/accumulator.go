@@ -107,8 +107,11 @@ func (s *Accumulator) combine(count int64, value datum.Datum) (err error) {
 		s.value = value.Clone()
 	case name == "sum" || name == "avg":
 		s.value, err = add(s.aggregate.Type.Kind, s.value, value)
-	case (name == "max" || name == "bool_or") == (datum.Compare(value, s.value) > 0):
-		s.value = value.Clone()
+	case value != s.value:
+		// Of two that are equal, such as 1.0 and 1.00, PostgreSQL keeps the later.
+		if order := datum.Compare(value, s.value); order == 0 || (order > 0) == (name == "max" || name == "bool_or") {
+			s.value = value.Clone()
+		}
 	}
 	return err
 }
@@ -157,7 +160,7 @@ func (s *Accumulator) Result() (datum.Datum, error) {
 	case a.Type.Is(datum.Interval):
 		return result(divideInterval(s.value.Interval(), float64(s.count)))
 	}
-	return datum.NewFloat(s.value.Float() / float64(s.count)), nil
+	return datum.NewFloat((0 + s.value.Float()) / float64(s.count)), nil // PostgreSQL's starts from 0, so is never -0
 }
 
 func (s *Accumulator) collectedResult() (datum.Datum, error) {

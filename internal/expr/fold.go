@@ -34,6 +34,8 @@ func (e *Expr) Fold(env *Env) (*Expr, error) {
 	}
 	volatility := e.ownVolatility()
 	switch {
+	case e.isNullByArgument():
+		return NewConst(datum.Null, e.Type), nil
 	case volatility == Volatile || volatility == Stable && env == nil:
 		return e, nil
 	case allConstant(e.Args):
@@ -47,6 +49,12 @@ func (e *Expr) Fold(env *Env) (*Expr, error) {
 		return e.foldMembership(), nil
 	}
 	return e, nil
+}
+
+// isNullByArgument reports whether a constant NULL makes e NULL for every row.
+func (e *Expr) isNullByArgument() bool {
+	return (e.Op.IsComparison() || e.Op == Call && !e.Func.TakesNulls) &&
+		slices.ContainsFunc(e.Args, func(arg *Expr) bool { return arg.Op == Const && arg.Value.IsNull() })
 }
 
 func allConstant(list []*Expr) bool {

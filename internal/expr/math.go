@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"math/big"
 	"math/rand/v2"
 
 	"ledgerline/internal/datum"
@@ -107,7 +108,29 @@ func power(base, exponent float64) (float64, error) {
 		return 0, decimal.ErrComplexPower
 	}
 	infinite := isInfinite(base) || isInfinite(exponent)
-	return checkFloat(datum.Float8, math.Pow(base, exponent), infinite, infinite || base == 0)
+	return checkFloat(datum.Float8, pow(base, exponent), infinite, infinite || base == 0)
+}
+
+// pow rounds a whole power once. math.Pow rounds at each multiplication, and so
+// gives 1.0000000000000001e60 for the tenth power of a million.
+func pow(base, exponent float64) float64 {
+	const precision, maxExponent = 128, 1 << 11
+	rough := math.Pow(base, exponent)
+	if !(math.Abs(exponent) <= maxExponent) || exponent != math.Floor(exponent) || exponent == 2 || rough == 0 || isInfinite(rough) || math.IsNaN(base) {
+		return rough
+	}
+	product, square := big.NewFloat(1).SetPrec(precision), big.NewFloat(base).SetPrec(precision)
+	for n := int(math.Abs(exponent)); n > 0; n >>= 1 {
+		if n&1 == 1 {
+			product.Mul(product, square)
+		}
+		square.Mul(square, square)
+	}
+	if exponent < 0 {
+		product.Quo(big.NewFloat(1), product)
+	}
+	exact, _ := product.Float64()
+	return exact
 }
 
 func trigonometric(function func(float64) float64) evalFunc {

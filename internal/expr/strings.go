@@ -73,6 +73,9 @@ var stringFunctions = []builtin{
 	{"to_hex(int8) text", total1(func(n int64) string { return strconv.FormatUint(uint64(n), 16) })},
 	{"quote_ident(text) text", total1(QuoteIdentifier)},
 	{"quote_literal(text) text", total1(quoteLiteral)},
+	{"quote_literal(anyelement) text stable", func(env *Env, a Args) (datum.Datum, error) {
+		return datum.NewText(quoteLiteral(asText(a.At(0), a.Type(0), env.Zone))), nil
+	}},
 	{"concat(any...) text stable nulls", func(env *Env, a Args) (datum.Datum, error) { return result(join(env, &a, 0, "")) }},
 	{"concat_ws(text, any...) text stable nulls", func(env *Env, a Args) (datum.Datum, error) {
 		if a.At(0).IsNull() {

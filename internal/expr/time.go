@@ -111,11 +111,17 @@ var timeFunctions = []builtin{
 	{"date_trunc(text, timestamp) timestamp", func(_ *Env, a Args) (datum.Datum, error) { return truncate(&a, nil) }},
 	{"date_trunc(text, timestamptz) timestamptz stable", func(env *Env, a Args) (datum.Datum, error) { return truncate(&a, env.Zone) }},
 	{"date_trunc(text, timestamptz, text) timestamptz", func(_ *Env, a Args) (datum.Datum, error) {
-		zone, err := datum.LoadZone(a.At(2).Text())
+		zone, err := datetime.ParseZone(a.At(2).Text())
 		if err != nil {
 			return datum.Null, err
 		}
 		return truncate(&a, zone)
+	}},
+	{"date_trunc(text, interval) interval", func(_ *Env, a Args) (datum.Datum, error) {
+		if v, ok := datetime.ParseField(a.At(0).Text()).TruncateInterval(a.At(1).Interval()); ok {
+			return datum.NewInterval(v), nil
+		}
+		return datum.Null, unitError(&a)
 	}},
 	{"timezone(text, timestamptz) timestamp", atTimeZone(datetime.ToLocal)},
 	{"timezone(text, timestamp) timestamptz", atTimeZone(datetime.FromLocal)},
@@ -127,6 +133,7 @@ var timeFunctions = []builtin{
 	{"isfinite(date) bool", total1(datetime.FiniteDate)},
 	{"isfinite(timestamp) bool", total1(datetime.Finite)},
 	{"isfinite(timestamptz) bool", total1(datetime.Finite)},
+	{"isfinite(interval) bool", total0(func() bool { return true })},
 	{"make_date(int4, int4, int4) date", partial3(makeDate)},
 	{"make_timestamp(int4, int4, int4, int4, int4, float8) timestamp", makeTimestamp},
 	{"to_timestamp(float8) timestamptz", partial1(fromUnixSeconds)},
@@ -140,7 +147,7 @@ func transactionTime(env *Env, a Args) (datum.Datum, error) {
 
 func atTimeZone(shift func(int64, *time.Location) (int64, error)) evalFunc {
 	return partial2(func(name string, timestamp int64) (int64, error) {
-		zone, err := datum.LoadZone(name)
+		zone, err := datetime.ParseZone(name)
 		if err != nil {
 			return 0, err
 		}

@@ -229,6 +229,24 @@ func (f Field) Truncate(timestamp int64, zone *time.Location) (int64, error) {
 	return FromLocal(date*Day, zone)
 }
 
+// TruncateInterval drops what is below the unit f, and reports whether an
+// interval has such a unit.
+func (f Field) TruncateInterval(v Interval) (Interval, bool) {
+	switch unit := f.unit(); {
+	case unit.Micros > 0:
+		v.Micros -= v.Micros % unit.Micros
+	case f == Days:
+		v.Micros = 0
+	case f == Quarter:
+		v = Interval{Months: v.Months - v.Months%3}
+	case unit.Months > 0:
+		v = Interval{Months: v.Months - v.Months%unit.Months}
+	default:
+		return v, false
+	}
+	return v, true
+}
+
 func daysSinceMonday(t time.Time) int { return int(t.Weekday()+6) % 7 }
 
 // floorTo rounds n down to a multiple of step.

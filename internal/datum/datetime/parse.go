@@ -262,11 +262,7 @@ func (m *moment) setZone(name string) (err error) {
 	if m.hasOffset {
 		return errSyntax
 	}
-	if hours, ok := abbreviations[strings.ToLower(name)]; ok {
-		m.offset, m.hasOffset = int64(hours)*Hour, true
-		return nil
-	}
-	if m.zone, err = LoadZone(name); err != nil && !strings.Contains(name, "/") {
+	if m.zone, err = ParseZone(name); err != nil && !strings.Contains(name, "/") {
 		return errSyntax
 	}
 	return err

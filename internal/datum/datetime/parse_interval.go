@@ -59,6 +59,9 @@ func (sum *intervalSum) readTerm(s *scanner) error {
 		return sum.readClock(s, sign, whole)
 	case s.accept("-"):
 		months := number(s.take(isDigit))
+		if strings.HasPrefix(string(*s), "-") {
+			return errSyntax // it is a date
+		}
 		if months > 11 {
 			return errIntervalField
 		}

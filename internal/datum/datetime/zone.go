@@ -29,7 +29,7 @@ var (
 	zoneWord  = regexp.MustCompile(`[a-z]+`)
 )
 
-// LoadZone finds a zone by its name in the tz database, by an abbreviation, by
+// LoadZone finds a zone as SET TimeZone does: by its name in the tz database, by
 // a number of hours east of UTC ("-8"), or in the POSIX form, which counts
 // westward ("GMT+08:00"). Loading the result's name gives the same zone.
 func LoadZone(name string) (*time.Location, error) {
@@ -38,6 +38,22 @@ func LoadZone(name string) (*time.Location, error) {
 	}
 	if hours, err := strconv.ParseFloat(name, 64); err == nil && max(hours, -hours) <= maxOffsetHours {
 		return time.FixedZone(name, int(hours*3600)), nil
+	}
+	return findZone(name)
+}
+
+// ParseZone finds a zone as a timestamp's text and AT TIME ZONE do. They know
+// abbreviations, and take even a bare number to be in the POSIX form.
+func ParseZone(name string) (*time.Location, error) {
+	if hours, ok := abbreviations[strings.ToLower(name)]; ok {
+		return time.FixedZone(name, hours*3600), nil
+	}
+	return findZone(name)
+}
+
+func findZone(name string) (*time.Location, error) {
+	if zone, ok := namedZones.Load(name); ok {
+		return zone.(*time.Location), nil
 	}
 	if m := posixZone.FindStringSubmatch(name); m != nil {
 		hours, _ := strconv.Atoi(m[2])
@@ -48,15 +64,11 @@ func LoadZone(name string) (*time.Location, error) {
 		}
 		return time.FixedZone(name, -west), nil
 	}
-	lower := strings.ToLower(name)
-	titled := zoneWord.ReplaceAllStringFunc(lower, func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
+	titled := zoneWord.ReplaceAllStringFunc(strings.ToLower(name), func(word string) string { return strings.ToUpper(word[:1]) + word[1:] })
 	for _, spelling := range [...]string{name, titled, strings.ToUpper(name)} {
 		if zone := loadNamedZone(spelling); zone != nil {
 			return zone, nil
 		}
-	}
-	if hours, ok := abbreviations[lower]; ok {
-		return time.FixedZone(name, hours*3600), nil
 	}
 	return nil, pgerr.New(pgerr.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }

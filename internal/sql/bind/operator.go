@@ -85,12 +85,16 @@ func (s site) nullIf(n *pg.A_Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, _, _ := comparedAs(args[0].Type, args[1].Type)
-	if args[0].Type.Base() == t {
-		t = args[0].Type
-	}
-	args[0], args[1], err = s.comparable(expr.Equal, args[0], args[1])
+	first := args[0].Type
 	e := expr.NewCall(expr.Builtins("nullif")[0], args...)
-	e.Type = t
-	return e, err
+	if e.Type, _, _ = comparedAs(first, args[1].Type); e.Type == first.Base() {
+		e.Type = first
+	}
+	if args[0], args[1], err = s.comparable(expr.Equal, args[0], args[1]); err != nil {
+		return nil, err
+	}
+	if first.Is(datum.Date) || first.Is(datum.Timestamp) {
+		return s.coerce(e, first, expr.Assignment) // PostgreSQL compares these without converting them
+	}
+	return e, nil
 }
