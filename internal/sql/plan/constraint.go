@@ -1,0 +1,226 @@
+package plan
+
+import (
+	"ledgerline/internal/datum"
+	"ledgerline/internal/expr"
+)
+
+// A constraint is a condition seen as the set of values that it allows one key.
+// The set is known only at execution; its shape is known to the planner.
+type constraint struct {
+	values func(*expr.Env) (valueSet, error)
+	shape  shape
+	exact  bool       // the condition holds for every value of the set
+	equal  *expr.Expr // if the condition is key = equal, and no more
+}
+
+// A shape is what the planner knows of a set, narrowest first.
+type shape uint8
+
+const (
+	onePoint shape = iota
+	points
+	bounded
+	from // has a lower bound
+	upTo // has an upper bound
+	wide // lacks a value or two
+)
+
+var (
+	trueConst  = expr.NewConst(datum.NewBool(true), datum.Bool.Type())
+	falseConst = expr.NewConst(datum.NewBool(false), datum.Bool.Type())
+)
+
+// constrain returns what condition demands of key, or nil if it cannot tell.
+func constrain(key, condition *expr.Expr) *constraint {
+	args := condition.Args
+	switch op := condition.Op; {
+	case condition.Equal(key):
+		return comparison(key, key, expr.Equal, trueConst)
+	case op == expr.And:
+		return allOf(constrainEach(key, args))
+	case op == expr.Or:
+		return anyOf(constrainEach(key, args))
+	case op == expr.Not:
+		return negation(key, args[0])
+	case op == expr.IsNull && args[0].Equal(key):
+		return fixed(valueSet{null: true}, onePoint)
+	case op.IsComparison():
+		if c := comparison(key, args[0], op, args[1]); c != nil {
+			return c
+		}
+		return comparison(key, args[1], op.Flip(), args[0])
+	case op == expr.In:
+		options := make([]*constraint, len(args)-1)
+		for i, value := range args[1:] {
+			if options[i] = comparison(key, args[0], expr.Equal, value); options[i] == nil {
+				return nil
+			}
+		}
+		return anyOf(options)
+	case op == expr.Any && condition.Compare == expr.Equal:
+		return membership(key, args[0], args[1])
+	case op == expr.RowCompare:
+		return inexact(comparison(key, args[0], orEqual(condition.Compare), args[len(args)/2]))
+	case isLike(condition):
+		return like(key, condition)
+	}
+	return nil
+}
+
+func constrainEach(key *expr.Expr, conditions []*expr.Expr) []*constraint {
+	each := make([]*constraint, len(conditions))
+	for i, condition := range conditions {
+		each[i] = constrain(key, condition)
+	}
+	return each
+}
+
+func fixed(set valueSet, shape shape) *constraint {
+	return &constraint{values: func(*expr.Env) (valueSet, error) { return set, nil }, shape: shape, exact: true}
+}
+
+func inexact(c *constraint) *constraint {
+	if c != nil {
+		c.exact, c.equal = false, nil
+	}
+	return c
+}
+
+func orEqual(op expr.Op) expr.Op {
+	switch op {
+	case expr.Less:
+		return expr.LessEqual
+	case expr.Greater:
+		return expr.GreaterEqual
+	}
+	return op
+}
+
+func negation(key, negated *expr.Expr) *constraint {
+	switch {
+	case negated.Equal(key):
+		return comparison(key, key, expr.Equal, falseConst)
+	case negated.Op == expr.IsNull && negated.Args[0].Equal(key):
+		return fixed(notNull, wide)
+	}
+	return nil
+}
+
+var comparisonShapes = map[expr.Op]shape{
+	expr.Equal: onePoint, expr.NotEqual: wide,
+	expr.Less: upTo, expr.LessEqual: upTo, expr.Greater: from, expr.GreaterEqual: from,
+}
+
+// comparison is the constraint of "subject op value".
+func comparison(key, subject *expr.Expr, op expr.Op, value *expr.Expr) *constraint {
+	via, ok := conversionOf(key, subject)
+	if !ok || !invariant(value) {
+		return nil
+	}
+	c := &constraint{shape: max(comparisonShapes[op], via.narrowest), exact: via.exact}
+	if op == expr.Equal && subject.Equal(key) {
+		c.equal = value
+	}
+	c.values = func(env *expr.Env) (valueSet, error) {
+		v, err := value.Eval(env, nil)
+		if err != nil {
+			return valueSet{}, err
+		}
+		return via.preimage(compared(op, v)), nil
+	}
+	return c
+}
+
+// membership is the constraint of "subject = ANY(array)".
+func membership(key, subject, array *expr.Expr) *constraint {
+	via, ok := conversionOf(key, subject)
+	if !ok || !invariant(array) {
+		return nil
+	}
+	values := func(env *expr.Env) (set valueSet, err error) {
+		v, err := array.Eval(env, nil)
+		if err != nil || v.IsNull() {
+			return set, err
+		}
+		for _, element := range v.Elements() {
+			set.include(compared(expr.Equal, element))
+		}
+		set.normalize()
+		return via.preimage(set), nil
+	}
+	return &constraint{values: values, shape: max(points, via.narrowest), exact: via.exact}
+}
+
+func isLike(e *expr.Expr) bool { return e.Op == expr.Call && e.Func.Name == "~~" }
+
+// like constrains a key to the fixed start of a pattern. The pattern must be
+// a constant: an index is worse than the table for one that starts with %.
+func like(key, condition *expr.Expr) *constraint {
+	subject, prefix, ok := condition.LikePrefix()
+	if !ok || prefix == "" || !subject.Equal(key) {
+		return nil
+	}
+	return inexact(fixed(prefixed(prefix), bounded))
+}
+
+// allOf is the constraint of a conjunction. A nil part only makes it inexact.
+func allOf(parts []*constraint) *constraint {
+	var all *constraint
+	exact := true
+	for _, part := range parts {
+		exact = exact && part != nil && part.exact
+		switch {
+		case all == nil:
+			all = part
+		case part != nil:
+			all = both(all, part)
+		}
+	}
+	if all == nil || all.exact == exact {
+		return all
+	}
+	return &constraint{values: all.values, shape: all.shape}
+}
+
+func both(a, b *constraint) *constraint {
+	c := &constraint{shape: min(a.shape, b.shape), exact: a.exact && b.exact}
+	if c.shape == from && max(a.shape, b.shape) == upTo {
+		c.shape = bounded
+	}
+	c.values = func(env *expr.Env) (valueSet, error) {
+		first, err := a.values(env)
+		if err != nil {
+			return first, err
+		}
+		second, err := b.values(env)
+		return first.intersect(second), err
+	}
+	return c
+}
+
+// anyOf is the constraint of a disjunction.
+func anyOf(options []*constraint) *constraint {
+	if len(options) == 1 {
+		return options[0]
+	}
+	c := &constraint{shape: points, exact: true}
+	for _, option := range options {
+		if option == nil {
+			return nil
+		}
+		c.shape, c.exact = max(c.shape, option.shape), c.exact && option.exact
+	}
+	c.values = func(env *expr.Env) (set valueSet, err error) {
+		for _, option := range options {
+			values, err := option.values(env)
+			if err != nil {
+				return set, err
+			}
+			set.include(values)
+		}
+		set.normalize()
+		return set, nil
+	}
+	return c
+}

@@ -1,0 +1,100 @@
+package plan
+
+import (
+	"slices"
+
+	"ledgerline/internal/expr"
+)
+
+// implies reports whether goal is true of every row of which all the facts are.
+// It may miss a proof, but never makes a wrong one. A nil goal is true.
+func implies(facts []*expr.Expr, goal *expr.Expr) bool {
+	// Trying every arm of every OR on both sides takes exponential time.
+	const maxSteps = 2000
+	p := prover{steps: maxSteps}
+	return goal == nil || p.prove(facts, goal)
+}
+
+type prover struct{ steps int }
+
+func (p *prover) prove(facts []*expr.Expr, goal *expr.Expr) bool {
+	if p.steps--; p.steps < 0 {
+		return false
+	}
+	proven := func(part *expr.Expr) bool { return p.prove(facts, part) }
+	switch {
+	case slices.ContainsFunc(facts, goal.Equal), provedByValues(facts, goal):
+		return true
+	case goal.Op == expr.And:
+		return every(goal.Args, proven)
+	case goal.Op == expr.Or && slices.ContainsFunc(goal.Args, proven):
+		return true
+	}
+	return slices.ContainsFunc(facts, func(fact *expr.Expr) bool {
+		return fact.Op == expr.Or && every(fact.Args, func(arm *expr.Expr) bool { return p.prove(arm.Conjuncts(), goal) })
+	})
+}
+
+func every[T any](items []T, holds func(T) bool) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !holds(item) })
+}
+
+// provedByValues proves a goal about one subject, such as a > 0, by comparing
+// the values that it allows with those that the facts allow.
+func provedByValues(facts []*expr.Expr, goal *expr.Expr) bool {
+	subject := subjectOf(goal)
+	allowed := constrain(subject, goal)
+	if allowed == nil || !allowed.exact || goal.Volatility() != expr.Immutable {
+		return false
+	}
+	possible := valueSet{intervals: notNull.intervals, null: true}
+	for _, fact := range facts {
+		if rejectsNull(fact, subject) {
+			possible.null = false
+		}
+		if c := constrain(subject, fact); c != nil && fact.Volatility() == expr.Immutable {
+			if values, err := c.values(nil); err == nil {
+				possible = possible.intersect(values)
+			}
+		}
+	}
+	values, err := allowed.values(nil)
+	return err == nil && possible.within(values)
+}
+
+// subjectOf guesses what a condition is about.
+func subjectOf(condition *expr.Expr) *expr.Expr {
+	switch op := condition.Op; {
+	case op == expr.And, op == expr.Or, op == expr.Not:
+		return subjectOf(condition.Args[0])
+	case op.IsComparison() && invariant(condition.Args[0]):
+		return condition.Args[1]
+	case op.IsComparison(), op == expr.In, op == expr.Any, op == expr.IsNull:
+		return condition.Args[0]
+	}
+	return condition
+}
+
+// rejectsNull reports whether a condition cannot be true while subject is NULL,
+// whatever its parameters are.
+func rejectsNull(condition, subject *expr.Expr) bool {
+	isSubject := func(e *expr.Expr) bool {
+		return e.Equal(subject) || e.Op == expr.Cast && e.Args[0].Equal(subject)
+	}
+	switch op := condition.Op; {
+	case op.IsComparison(), isLike(condition):
+		return slices.ContainsFunc(condition.Args, isSubject)
+	case op == expr.In, op == expr.Any, op == expr.RowCompare:
+		return isSubject(condition.Args[0])
+	}
+	return false
+}
+
+// simplify computes the parts of e that are constant, so that two spellings of
+// one expression compare equal. If that fails, it is left to fail at execution.
+func simplify(e *expr.Expr) *expr.Expr {
+	if folded, err := e.Fold(nil); err == nil {
+		return folded
+	}
+	return e
+}
