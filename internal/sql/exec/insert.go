@@ -1,0 +1,124 @@
+package exec
+
+import (
+	"slices"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/sql/plan"
+)
+
+// ON CONFLICT locks its rows in batches, of at most this many rows or bytes.
+const (
+	conflictBatchRows  = 256
+	conflictBatchBytes = allowance
+)
+
+// An inserter is the operator of an INSERT or a COPY FROM.
+type inserter struct {
+	x       *Execution
+	node    *plan.Insert
+	input   operator
+	row     []datum.Datum
+	batch   [][]datum.Datum // proposed rows whose locks are held
+	drained bool
+}
+
+func (x *Execution) insert(node *plan.Insert) (operator, error) {
+	input, err := x.open(node.Input, 0)
+	return &inserter{x: x, node: node, input: input, row: make([]datum.Datum, len(node.Row))}, err
+}
+
+func (in *inserter) next() ([]datum.Datum, error) {
+	for {
+		row, err := in.nextProposed()
+		switch {
+		case err != nil:
+			return nil, err
+		case row == nil:
+			return nil, in.x.finishWrites()
+		}
+		if row, err = in.write(row); row != nil || err != nil {
+			return row, err
+		}
+	}
+}
+
+// propose makes a whole, valid row from the next row of the input.
+func (in *inserter) propose() ([]datum.Datum, error) {
+	if in.drained {
+		return nil, nil
+	}
+	given, err := in.input.next()
+	if in.drained = given == nil; in.drained || err != nil {
+		return nil, err
+	}
+	if err := in.x.evalAll(in.row, in.node.Row, given); err != nil {
+		return nil, err
+	}
+	return in.row, in.x.checkRow(in.node.Table, in.row)
+}
+
+func (in *inserter) nextProposed() (row []datum.Datum, err error) {
+	if in.node.Conflict == nil {
+		return in.propose()
+	}
+	if len(in.batch) == 0 {
+		if err := in.fillBatch(); err != nil || len(in.batch) == 0 {
+			return nil, err
+		}
+	}
+	row, in.batch = in.batch[0], in.batch[1:]
+	return row, nil
+}
+
+func (in *inserter) fillBatch() error {
+	for bytes := 0; len(in.batch) < conflictBatchRows && bytes < conflictBatchBytes; {
+		row, err := in.propose()
+		if err != nil {
+			return err
+		}
+		if row == nil {
+			break
+		}
+		kept := make([]datum.Datum, len(row))
+		for i, value := range row {
+			kept[i] = value.Clone()
+			bytes += value.Size()
+		}
+		in.batch = append(in.batch, kept)
+	}
+	if len(in.batch) < 2 {
+		return nil
+	}
+	ctx, cancel := in.x.locking()
+	defer cancel()
+	return in.x.Statement.Reserve(ctx, in.node.Table, in.node.Conflict.Arbiters, in.batch)
+}
+
+// write returns the row that RETURNING reads, or nil if nothing was written.
+func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
+	ctx, cancel := in.x.locking()
+	defer cancel()
+	t, conflict := in.node.Table, in.node.Conflict
+	if conflict == nil {
+		return row, in.x.Statement.Insert(ctx, t, row)
+	}
+	old, own, err := in.x.Statement.Conflict(ctx, t, conflict.Arbiters, row)
+	switch {
+	case err != nil:
+		return nil, err
+	case old == nil:
+		return row, in.x.Statement.Insert(ctx, t, row)
+	case len(conflict.Set) == 0:
+		return nil, nil
+	case own:
+		return nil, pgerr.New(pgerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	}
+	both := slices.Concat(old.Values, row)
+	if ok, err := conflict.Where.Holds(&in.x.Env, both); !ok || err != nil {
+		return nil, err
+	}
+	return in.x.update(t, old, conflict.Set, both, in.row)
+}

@@ -1,0 +1,168 @@
+package exec
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/extsort"
+	"ledgerline/internal/sql/plan"
+)
+
+func (x *Execution) sort(node *plan.Sort, limit int64) (operator, error) {
+	var (
+		sorter     = x.newSorter(limit)
+		key, value []byte
+		width      int
+	)
+	err := x.each(node.Input, func(row []datum.Datum) error {
+		key = key[:0]
+		for _, by := range node.Keys {
+			part, err := by.Expr.Eval(&x.Env, row)
+			if err != nil {
+				return err
+			}
+			key = datum.AppendKey(key, part, by.Order)
+		}
+		if sorter.isBeyondLimit(key) {
+			return nil
+		}
+		width, value = len(row), datum.AppendValues(value[:0], row)
+		return sorter.add(key, value)
+	})
+	if err != nil {
+		return nil, err
+	}
+	row := make([]datum.Datum, width)
+	return operatorFunc(func() ([]datum.Datum, error) {
+		r, ok, err := sorter.next()
+		if !ok {
+			return nil, err
+		}
+		_, err = datum.DecodeValues(r.value, row)
+		return row, err
+	}), sorter.finish()
+}
+
+const (
+	// smallSort is how much a sorter keeps by itself. Most sorts are smaller,
+	// and must not each set aside the memory of an external one.
+	smallSort = 1 << 20
+	// leastSortMemory is what an external sort cannot do without.
+	leastSortMemory = 512 << 10
+	recordBytes     = 48 // of a record's two slice headers
+)
+
+type record struct{ key, value []byte }
+
+func (r record) size() int { return len(r.key) + len(r.value) + recordBytes }
+
+// A sorter sorts records by key, stably. If only the first few are wanted, it
+// keeps few more than that.
+type sorter struct {
+	x        *Execution
+	limit    int    // 0 = all
+	cutoff   []byte // the key of the last record wanted so far, once known
+	records  []record
+	held     int // bytes charged to the execution
+	external *extsort.Sorter
+	sorted   *extsort.Iterator
+}
+
+func (x *Execution) newSorter(limit int64) *sorter {
+	s := &sorter{x: x, limit: int(limit)}
+	x.sorters = append(x.sorters, s)
+	return s
+}
+
+func (s *sorter) isBeyondLimit(key []byte) bool {
+	return s.cutoff != nil && bytes.Compare(key, s.cutoff) >= 0
+}
+
+func (s *sorter) add(key, value []byte) error {
+	if size := (record{key, value}).size(); s.external == nil && s.held+size <= smallSort && s.x.memory.tryGrow(size) {
+		both := slices.Concat(key, value)
+		s.records, s.held = append(s.records, record{both[:len(key)], both[len(key):]}), s.held+size
+		if s.limit > 0 && len(s.records) > 2*s.limit {
+			s.prune()
+		}
+		return nil
+	}
+	if err := s.goExternal(); err != nil {
+		return err
+	}
+	return s.external.Add(key, value)
+}
+
+func (s *sorter) sortRecords() {
+	slices.SortStableFunc(s.records, func(a, b record) int { return bytes.Compare(a.key, b.key) })
+}
+
+func (s *sorter) prune() {
+	s.sortRecords()
+	for _, r := range s.records[s.limit:] {
+		s.held -= r.size()
+		s.x.memory.shrink(r.size())
+	}
+	s.records = slices.Delete(s.records, s.limit, len(s.records))
+	s.cutoff = s.records[s.limit-1].key
+}
+
+// goExternal hands the records to an external sorter, with what memory there is.
+func (s *sorter) goExternal() error {
+	if s.external != nil {
+		return nil
+	}
+	s.x.memory.shrink(s.held)
+	for s.held = max(s.x.Workspace.share(), leastSortMemory); !s.x.memory.tryGrow(s.held); s.held /= 2 {
+		if s.held/2 < leastSortMemory {
+			s.held = 0
+			return s.x.memory.exhausted("a sort")
+		}
+	}
+	s.external = extsort.New(extsort.Config{
+		Memory: s.held,
+		Space:  s.x.Workspace.disk,
+		Yield:  func() error { return context.Cause(s.x.Env.Context) },
+	})
+	for _, r := range s.records {
+		if err := s.external.Add(r.key, r.value); err != nil {
+			return err
+		}
+	}
+	s.records = nil
+	return nil
+}
+
+// finish comes between the last add and the first next.
+func (s *sorter) finish() (err error) {
+	if s.external == nil {
+		s.sortRecords()
+		return nil
+	}
+	s.sorted, err = s.external.Sort()
+	return err
+}
+
+// next returns a record that is good until the next call.
+func (s *sorter) next() (r record, ok bool, err error) {
+	switch {
+	case len(s.records) > 0:
+		r, s.records = s.records[0], s.records[1:]
+	case s.sorted == nil:
+		return r, false, nil
+	case s.sorted.Next():
+		r = record{s.sorted.Key(), s.sorted.Value()}
+	default:
+		return r, false, s.sorted.Err()
+	}
+	err = s.x.tick()
+	return r, err == nil, err
+}
+
+func (s *sorter) close() {
+	if s.external != nil {
+		s.external.Close()
+	}
+}
