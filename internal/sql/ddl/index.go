@@ -1,0 +1,93 @@
+package ddl
+
+import (
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/catalog"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/plan"
+)
+
+var errNullsNotDistinct = pgerr.Unsupported("NULLS NOT DISTINCT")
+
+// Index returns the index on t that s defines.
+func Index(s *pg.IndexStmt, t *catalog.Table, zone *time.Location) (_ *catalog.Index, err error) {
+	switch {
+	case s.AccessMethod != "btree":
+		return nil, pgerr.Unsupported("the index access method %q", s.AccessMethod)
+	case s.NullsNotDistinct:
+		return nil, errNullsNotDistinct
+	case s.TableSpace != "":
+		return nil, pgerr.Unsupported("a tablespace")
+	}
+	binder, scope := newBinder(zone), bind.Scope{plan.TableRelation(t)}
+	index := &catalog.Index{Name: s.Idxname, Unique: s.Unique}
+	for _, element := range s.IndexParams {
+		key, err := plan.IndexKey(binder, element.GetIndexElem(), scope)
+		if err != nil {
+			return nil, err
+		}
+		index.Keys = append(index.Keys, key)
+	}
+	var included []string
+	for _, element := range s.IndexIncludingParams {
+		column := element.GetIndexElem()
+		if column.Expr != nil || len(column.Collation)+len(column.Opclass) > 0 ||
+			column.Ordering != pg.SortByDir_SORTBY_DEFAULT || column.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_DEFAULT {
+			return nil, pgerr.Unsupported("anything but a column's name in INCLUDE")
+		}
+		included = append(included, column.Name)
+	}
+	if index.Include, err = slotsOf(t, included); err != nil {
+		return nil, err
+	}
+	if index.Predicate, err = binder.Condition(s.WhereClause, scope, bind.Clause{Name: "index predicates"}); err != nil {
+		return nil, err
+	}
+	return index, setOptions(t, index, s.Options)
+}
+
+func setOptions(t *catalog.Table, index *catalog.Index, options []*pg.Node) error {
+	for _, item := range options {
+		var err error
+		switch option := item.GetDefElem(); {
+		case option.Defname == "route_by":
+			err = index.RouteBy(t, plan.TextOption(option))
+		case option.Defname == "visible" && !index.Primary:
+			var visible bool
+			visible, err = plan.BoolOption(option)
+			index.Invisible = !visible
+		case !isStorageAdvice(option.Defname):
+			err = pgerr.New(pgerr.InvalidParameterValue, "unrecognized parameter %q", option.Defname)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Visibility returns what an ALTER INDEX sets visible to, which is all that one can do.
+func Visibility(s *pg.AlterTableStmt) (visible bool, err error) {
+	for _, item := range s.Cmds {
+		command := item.GetAlterTableCmd()
+		reset := command.Subtype == pg.AlterTableType_AT_ResetRelOptions
+		if !reset && command.Subtype != pg.AlterTableType_AT_SetRelOptions {
+			return false, pgerr.Unsupported("this form of ALTER INDEX")
+		}
+		for _, item := range command.Def.GetList().Items {
+			option := item.GetDefElem()
+			if option.Defname != "visible" {
+				return false, pgerr.Unsupported("changing the option %s of an index", option.Defname)
+			}
+			if visible, err = plan.BoolOption(option); err != nil {
+				return false, err
+			}
+			visible = visible || reset
+		}
+	}
+	return visible, nil
+}

@@ -1,0 +1,216 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"ledgerline/internal/datum"
+)
+
+// ServerVersion is the PostgreSQL that clients should take us for: they choose their SQL by it.
+const ServerVersion = "15.0"
+
+var known = []setting{
+	{name: "server_version", initial: ServerVersion, reported: true},
+	{name: "server_version_num", initial: "150000"},
+	{name: "server_encoding", initial: "UTF8", reported: true},
+	{name: "integer_datetimes", initial: "on", reported: true},
+	{name: "is_superuser", initial: "on", reported: true},
+	{name: "in_hot_standby", initial: "off", reported: true},
+	{name: "session_authorization", reported: true},
+	{name: "max_identifier_length", initial: "63"},
+	{name: "lc_collate", initial: "C"},
+	{name: "lc_ctype", initial: "C"},
+
+	{name: "application_name", apply: anything, reported: true},
+	{name: "TimeZone", initial: "UTC", apply: timeZone, reported: true},
+	{name: "search_path", initial: `"$user", public`, apply: searchPath},
+	{name: "client_min_messages", initial: "notice", apply: minMessages},
+	{name: "statement_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
+	{name: "lock_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.LockTimeout })},
+	{name: "idle_in_transaction_session_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.IdleInBlock })},
+	{name: "idle_session_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.IdleOutOfBlock })},
+	{name: "default_transaction_isolation", initial: ReadCommitted, apply: isolation},
+	{name: "default_transaction_read_only", initial: "off", apply: flag(func(v *Values, on bool) { v.ReadOnly = on }), reported: true},
+	{name: "enable_seqscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoSeqScan = !on })},
+	{name: "enable_indexscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoIndexScan = !on })},
+	{name: "enable_indexonlyscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoIndexOnlyScan = !on })},
+	{name: "ledgerline.detach", initial: "off", apply: flag(func(v *Values, on bool) { v.Detach = on })},
+	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
+
+	// These have one behaviour, which clients like to ask for by name.
+	{name: "client_encoding", initial: "UTF8", apply: clientEncoding, reported: true},
+	{name: "DateStyle", initial: "ISO, MDY", apply: dateStyle, reported: true},
+	{name: "IntervalStyle", initial: "postgres", apply: only("postgres"), reported: true},
+	{name: "standard_conforming_strings", initial: "on", apply: only("on", "true"), reported: true},
+	{name: "extra_float_digits", initial: "1", apply: only("1", "2", "3")},
+	{name: "bytea_output", initial: "hex", apply: only("hex")},
+	{name: "transaction_timeout", initial: "0", apply: only("0")},
+	{name: "default_transaction_deferrable", initial: "off", apply: only("off", "false")},
+	{name: "default_tablespace", apply: only("")},
+	{name: "default_table_access_method", initial: "heap", apply: only("heap")},
+	{name: "role", initial: "none", apply: only("none")},
+
+	// Advice.
+	{name: "enable_bitmapscan", initial: "on", apply: advisoryFlag},
+	{name: "enable_sort", initial: "on", apply: advisoryFlag},
+	{name: "enable_incremental_sort", initial: "on", apply: advisoryFlag},
+	{name: "enable_hashagg", initial: "on", apply: advisoryFlag},
+	{name: "enable_tidscan", initial: "on", apply: advisoryFlag},
+	{name: "jit", initial: "off", apply: advisoryFlag},
+	{name: "check_function_bodies", initial: "on", apply: advisoryFlag},
+	{name: "escape_string_warning", initial: "on", apply: advisoryFlag},
+	{name: "row_security", initial: "on", apply: advisoryFlag},
+	{name: "synchronous_commit", initial: "on", apply: anything}, // no value asks for more than every commit gets
+	{name: "plan_cache_mode", initial: "auto", apply: anything},
+	{name: "random_page_cost", initial: "4", apply: anything},
+	{name: "deadlock_timeout", initial: "1s", apply: anything},
+	{name: "work_mem", initial: "4MB", apply: anything},
+	{name: "maintenance_work_mem", initial: "64MB", apply: anything},
+	{name: "max_parallel_workers_per_gather", initial: "0", apply: anything},
+	{name: "max_parallel_maintenance_workers", initial: "0", apply: anything},
+	{name: "xmloption", initial: "content", apply: anything},
+}
+
+// With turns these into errors that name the setting.
+var (
+	errInvalid     = errors.New("invalid value")
+	errUnsupported = errors.New("unsupported value")
+)
+
+type applier = func(v *Values, value string) (string, error)
+
+func anything(_ *Values, value string) (string, error) { return value, nil }
+
+func only(allowed ...string) applier {
+	return func(_ *Values, value string) (string, error) {
+		if value = strings.ToLower(value); !slices.Contains(allowed, value) {
+			return "", errUnsupported
+		}
+		return strings.Replace(strings.Replace(value, "true", "on", 1), "false", "off", 1), nil
+	}
+}
+
+// OnOff prints a Boolean as SHOW does.
+func OnOff(on bool) string {
+	if on {
+		return "on"
+	}
+	return "off"
+}
+
+func flag(set func(v *Values, on bool)) applier {
+	return func(v *Values, value string) (string, error) {
+		on, err := datum.ParseText(datum.Bool.Type(), value, nil)
+		if err != nil {
+			return "", errInvalid
+		}
+		set(v, on.Bool())
+		return OnOff(on.Bool()), nil
+	}
+}
+
+var advisoryFlag = flag(func(*Values, bool) {})
+
+type unit struct {
+	name string
+	size time.Duration
+}
+
+var units = []unit{
+	{"d", 24 * time.Hour}, {"h", time.Hour}, {"min", time.Minute}, {"s", time.Second},
+	{"ms", time.Millisecond}, {"us", time.Microsecond}, {"", time.Millisecond},
+}
+
+func duration(field func(*Values) *time.Duration) applier {
+	return func(v *Values, value string) (string, error) {
+		value = strings.TrimSpace(value)
+		digits := strings.TrimRightFunc(value, unicode.IsLetter)
+		amount, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+		given := slices.IndexFunc(units, func(u unit) bool { return u.name == value[len(digits):] })
+		if err != nil || given < 0 {
+			return "", errInvalid
+		}
+		milliseconds := math.Round(amount * float64(units[given].size) / float64(time.Millisecond))
+		if milliseconds < 0 || milliseconds > math.MaxInt32 {
+			return "", errInvalid
+		}
+		d := time.Duration(milliseconds) * time.Millisecond
+		if *field(v) = d; d == 0 {
+			return "0", nil
+		}
+		shown := units[slices.IndexFunc(units, func(u unit) bool { return d%u.size == 0 })]
+		return fmt.Sprintf("%d%s", int64(d/shown.size), shown.name), nil
+	}
+}
+
+func isolation(v *Values, value string) (string, error) {
+	v.Isolation = strings.ToLower(value)
+	if !slices.Contains([]string{ReadUncommitted, ReadCommitted, RepeatableRead, Serializable}, v.Isolation) {
+		return "", errInvalid
+	}
+	return v.Isolation, nil
+}
+
+func copyBatchRows(v *Values, value string) (_ string, err error) {
+	if v.CopyBatchRows, err = strconv.ParseInt(strings.TrimSpace(value), 10, 64); err != nil || v.CopyBatchRows < 0 {
+		return "", errInvalid
+	}
+	return strconv.FormatInt(v.CopyBatchRows, 10), nil
+}
+
+func timeZone(v *Values, value string) (_ string, err error) {
+	v.Planner.Zone, err = datum.LoadZone(value)
+	return value, err
+}
+
+func minMessages(v *Values, value string) (string, error) {
+	value = strings.ToLower(value)
+	levels := []string{"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error"}
+	if !slices.Contains(levels, value) {
+		return "", errInvalid
+	}
+	v.NoNotices, v.NoWarnings = value == "warning" || value == "error", value == "error"
+	return value, nil
+}
+
+func listItems(value string) []string {
+	return strings.FieldsFunc(strings.ToLower(value), func(r rune) bool { return r == ',' || r == '"' || unicode.IsSpace(r) })
+}
+
+func searchPath(v *Values, value string) (string, error) {
+	v.Planner.NoPublic = !slices.Contains(listItems(value), "public")
+	return value, nil
+}
+
+// dateStyle allows any order of day and month, since dates are read as ISO 8601 only.
+func dateStyle(_ *Values, value string) (string, error) {
+	order := "MDY"
+	for _, item := range listItems(value) {
+		switch item {
+		case "iso":
+		case "mdy", "dmy", "ymd":
+			order = strings.ToUpper(item)
+		default:
+			return "", errUnsupported
+		}
+	}
+	return "ISO, " + order, nil
+}
+
+// clientEncoding allows what needs no conversion.
+func clientEncoding(_ *Values, value string) (string, error) {
+	switch strings.ToUpper(strings.NewReplacer("-", "", "_", "", "'", "").Replace(value)) {
+	case "UTF8", "UNICODE":
+		return "UTF8", nil
+	case "SQLASCII":
+		return "SQL_ASCII", nil
+	}
+	return "", errUnsupported
+}
