@@ -1,0 +1,85 @@
+package system
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/expr"
+	"ledgerline/internal/lease"
+	"ledgerline/internal/shard"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+func (c Cluster) nodesView() *plan.Source {
+	return &plan.Source{
+		Name:    "ledgerline.nodes",
+		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz"),
+		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
+			nodes, err := c.Plane.Nodes(env.Context)
+			if err != nil {
+				return nil, err
+			}
+			records, err := c.Leases.Records(env.Context)
+			if err != nil {
+				return nil, err
+			}
+			newest := map[transport.NodeID]lease.Record{}
+			for _, record := range records { // in order of version
+				newest[record.Node] = record
+			}
+			onWall, err := c.wallClock(env)
+			if err != nil {
+				return nil, err
+			}
+			for _, node := range nodes {
+				version, expires := datum.Null, datum.Null
+				if record, ok := newest[node.ID]; ok {
+					version, expires = integer(record.Version), onWall(record.End)
+				}
+				rows = append(rows, row{integer(node.ID), text(node.Address), text(node.Zone), datum.NewBool(node.Live), version, expires})
+			}
+			return rows, nil
+		},
+	}
+}
+
+// reportPatience is how long a view waits for a shard's leader. People look at
+// these views when something is down, so a silent shard must not hide the others.
+const reportPatience = 3 * time.Second
+
+// reports returns each shard's report, or nil for one that gave none.
+func (c Cluster) reports(ctx context.Context, indexes ...store.IndexID) ([]*shard.Report, error) {
+	limited, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	return c.Txns.Statuses(limited, indexes...), context.Cause(ctx)
+}
+
+func (c Cluster) shardsView() *plan.Source {
+	return &plan.Source{
+		Name:    "ledgerline.shards",
+		Columns: columns("id int, leader int, replicas int[], bytes bigint"),
+		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
+			reports, err := c.reports(env.Context)
+			for id, report := range reports {
+				if report == nil {
+					rows = append(rows, row{integer(id), datum.Null, nodeList(c.Placement.Replicas(store.ShardID(id))), datum.Null})
+				} else {
+					rows = append(rows, row{integer(id), integer(report.Node), nodeList(report.Replicas), integer(report.Bytes)})
+				}
+			}
+			return rows, err
+		},
+	}
+}
+
+func nodeList(nodes []transport.NodeID) datum.Datum {
+	var ids []datum.Datum
+	for _, node := range slices.Sorted(slices.Values(nodes)) {
+		ids = append(ids, integer(node))
+	}
+	return datum.NewArray(ids)
+}

@@ -1,0 +1,103 @@
+package system
+
+import (
+	"context"
+
+	"ledgerline/internal/change"
+	"ledgerline/internal/datum"
+	"ledgerline/internal/expr"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/sql/plan"
+)
+
+func (c Cluster) jobsView() *plan.Source {
+	return &plan.Source{
+		Name: "ledgerline.jobs",
+		Columns: columns(`id bigint, statement text, index_name text, status text, index_state text, rows_done bigint,
+			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz`),
+		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
+			jobs, err := c.Jobs.List(env.Context)
+			for _, job := range jobs {
+				secondsLeft := datum.Null
+				if job.SecondsLeft >= 0 {
+					secondsLeft = datum.NewFloat(job.SecondsLeft)
+				}
+				rows = append(rows, row{
+					integer(job.ID), text(job.Statement), orNull(job.IndexName, text), text(job.Status), orNull(job.IndexState, text),
+					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, errorText),
+					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp),
+				})
+			}
+			return rows, err
+		},
+	}
+}
+
+func errorText(err *pgerr.Error) datum.Datum {
+	message := err.Message + " (SQLSTATE " + string(err.Code) + ")"
+	if err.Detail != "" {
+		message += ": " + err.Detail
+	}
+	return text(message)
+}
+
+// progressView has PostgreSQL's columns. A job belongs to no process, and waits for no lockers.
+func (c Cluster) progressView() *plan.Source {
+	return &plan.Source{
+		Name: "pg_stat_progress_create_index",
+		Columns: columns(`pid int, datid oid, datname name, relid oid, index_relid oid, command text, phase text,
+			lockers_total bigint, lockers_done bigint, current_locker_pid bigint, blocks_total bigint, blocks_done bigint,
+			tuples_total bigint, tuples_done bigint, partitions_total bigint, partitions_done bigint`),
+		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
+			jobs, err := c.Jobs.List(env.Context)
+			zero := integer(0)
+			for _, job := range jobs {
+				if job.Building {
+					rows = append(rows, row{
+						integer(job.ID), integer(1), text(plan.Database), integer(job.Table), integer(job.Index),
+						text("CREATE INDEX CONCURRENTLY"), text(job.Phase), zero, zero, zero, zero, zero,
+						integer(job.RowsTotal), integer(job.RowsDone), zero, zero,
+					})
+				}
+			}
+			return rows, err
+		},
+	}
+}
+
+func jobID(arg datum.Datum) change.JobID { return change.JobID(arg.Int()) }
+
+// steering returns the functions that act on a job. Each fails if it cannot;
+// wait_job fails as the job's statement would have, had it not been detached.
+func (c Cluster) steering() []*expr.Func {
+	onJob := func(name string, do func(context.Context, change.JobID) error) *expr.Func {
+		return action("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return datum.NewBool(true), do(env.Context, jobID(args.At(0)))
+		}, datum.Int8)
+	}
+	return []*expr.Func{
+		onJob("pause_job", c.Jobs.Pause),
+		onJob("resume_job", c.Jobs.Resume),
+		onJob("cancel_job", c.Jobs.Cancel),
+		action("ledgerline.wait_job", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return text("done"), c.Jobs.Wait(env.Context, jobID(args.At(0)))
+		}, datum.Int8),
+		action("ledgerline.set_pace", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return datum.NewBool(true), c.Jobs.SetPace(env.Context, jobID(args.At(0)), args.At(1).Text())
+		}, datum.Int8, datum.Text),
+	}
+}
+
+func (c Cluster) duplicates() *plan.Source {
+	return &plan.Source{
+		Name: "ledgerline.duplicates", Args: []datum.Type{datum.Int8.Type()},
+		Columns: columns("value text, primary_key text"),
+		Rows: func(env *expr.Env, args row) (rows []row, err error) {
+			duplicates, err := c.Jobs.Duplicates(env.Context, jobID(args[0]))
+			for _, duplicate := range duplicates {
+				rows = append(rows, row{text(duplicate.Value), text(duplicate.PrimaryKey)})
+			}
+			return rows, err
+		},
+	}
+}
