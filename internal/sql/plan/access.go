@@ -145,23 +145,23 @@ func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d demand) 
 }
 
 // armsOf returns the ranges of an index that hold all the rows wanted: those of
-// the conditions as they stand, or else those of each arm of an OR among them.
+// each arm of an OR, if that narrows them, or else those of the conditions as they stand.
 func armsOf(keys []catalog.Key, conditions []*expr.Expr) (arms []bounds, used, consumed []*expr.Expr) {
-	plain := boundsOf(keys, conditions)
+	const maxTries = 8 // each goes through all the conditions for each arm
+	plain, tries := boundsOf(keys, conditions), 0
 	for i, condition := range conditions {
-		if condition.Op != expr.Or || slices.Contains(plain.consumed, condition) {
+		if condition.Op != expr.Or || slices.Contains(plain.consumed, condition) || tries == maxTries {
 			continue
 		}
+		tries++
 		others := slices.Delete(slices.Clone(conditions), i, i+1)
+		without := boundsOf(keys, others)
 		arms = make([]bounds, len(condition.Args))
 		for i, arm := range condition.Args {
 			arms[i] = boundsOf(keys, slices.Concat(arm.Conjuncts(), others))
 		}
-		if every(arms, func(arm bounds) bool { return len(arm.keys) > len(plain.keys) }) {
-			if !slices.Contains(plain.used, condition) {
-				plain.used = append(plain.used, condition)
-			}
-			return arms, plain.used, nil
+		if every(arms, func(arm bounds) bool { return len(arm.keys) > len(without.keys) }) {
+			return arms, append(without.used, condition), nil
 		}
 	}
 	if len(plain.keys) == 0 {
