@@ -71,3 +71,10 @@ transactions never fail.
 The least of every shard's floor and oldest prepare is a time before which nobody can
 need an outcome. An elected node gathers that, off the path of any transaction. While
 one shard is unreachable nothing is forgotten anywhere.
+
+## Checking it
+
+`internal/txn/model_test.go` tries every interleaving of two attempts on two shards,
+with delayed and lost messages, a dying gateway, falling leaders and forgetting:
+1.8 million states, none bad. It runs the shipped `Tally`; the shard around it is a
+model. Without any one of four guards it finds a counter-example of 6 to 10 events.
