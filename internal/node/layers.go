@@ -3,11 +3,21 @@ package node
 import (
 	"context"
 	"net"
+	"path/filepath"
 
+	"ledgerline/internal/backfill"
+	"ledgerline/internal/change"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/control"
+	"ledgerline/internal/lease"
+	"ledgerline/internal/placement"
 	"ledgerline/internal/port"
+	"ledgerline/internal/replica"
+	"ledgerline/internal/shard"
+	"ledgerline/internal/store"
+	"ledgerline/internal/table"
 	"ledgerline/internal/transport"
+	"ledgerline/internal/txn"
 )
 
 // layers holds what the later layers need of the earlier ones.
@@ -15,15 +25,28 @@ type layers struct {
 	plane     *control.Plane
 	transport *transport.Transport
 	clock     *clock.Clock
+	store     *store.Store
+	placement *placement.Map
+	shards    *shard.Host
+	txns      *txn.DB
+	leases    *lease.Holder
+	replicas  *replica.Host
+	backfill  *backfill.Service
+	jobs      *change.Jobs
 }
 
 func (n *node) start(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{n.open, n.joinCluster} {
+	for _, step := range []func(context.Context) error{n.open, n.joinCluster, n.hostShards, n.runJobs} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	n.ready.Store(new(func() error { _, err := n.clock.Now(); return err }))
+	n.ready.Store(new(func() error {
+		if n.replicas.Starting() {
+			return errStarting
+		}
+		return n.leases.Check()
+	}))
 	return nil
 }
 
@@ -45,5 +68,59 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	n.clock = clock.New(n.plane, n.transport)
 	n.transport.Serve(n.port.Listener(port.Peer))
 	n.spawn(n.clock.Run)
+	return nil
+}
+
+// hostShards starts the node's replicas, and its transactions on all shards.
+func (n *node) hostShards(ctx context.Context) (err error) {
+	if n.store, err = store.Open(filepath.Join(n.Dir, storeDir), n.budget.store); err != nil {
+		return err
+	}
+	n.onStop(func() { n.store.Close() })
+	// Peers' calls use the store, so they must have ended before it closes.
+	n.onStop(n.transport.Close)
+	if n.placement, err = placement.Open(ctx, n.plane); err != nil {
+		return err
+	}
+	n.spawn(n.placement.Run)
+
+	n.shards, err = shard.NewHost(shard.Config{
+		Store: n.store, Transport: n.transport, Clock: n.clock, Programs: table.Programs{}, ScratchDir: filepath.Join(n.Dir, ingestDir),
+	})
+	if err != nil {
+		return err
+	}
+	n.spawn(n.shards.Run)
+	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards})
+	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
+	n.onStop(n.leases.Close)
+
+	n.replicas, err = replica.Open(ctx, replica.Config{
+		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
+		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
+		NewMachine: n.shards.NewMachine, Fit: func() bool { return n.leases.Check() == nil },
+	})
+	if err != nil {
+		return err
+	}
+	n.onStop(func() { n.replicas.Close() })
+	n.stopOn(n.replicas.Failed())
+	n.spawn(n.txns.Recover)
+	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })
+	return nil
+}
+
+// runJobs has the node take its part in changes to the schema.
+func (n *node) runJobs(context.Context) (err error) {
+	n.backfill, err = backfill.Open(backfill.Config{
+		Dir: filepath.Join(n.Dir, backfillDir), Memory: n.budget.backfill,
+		Transport: n.transport, Placement: n.placement, Store: n.store, Shards: n.shards, Txns: n.txns,
+	})
+	if err != nil {
+		return err
+	}
+	n.onStop(n.backfill.Close)
+	n.jobs = change.New(change.Config{Plane: n.plane, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill})
+	n.spawn(n.jobs.Run)
 	return nil
 }
