@@ -47,6 +47,13 @@ func (c Cluster) nodesView() *plan.Source {
 	}
 }
 
+// removeNode is the function that declares a dead node gone for good.
+func (c Cluster) removeNode() *expr.Func {
+	return action("ledgerline.remove_node", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		return datum.NewBool(true), c.Placement.Remove(env.Context, transport.NodeID(args.At(0).Int()))
+	}, datum.Int4)
+}
+
 // reportPatience is how long a view waits for a shard's leader. People look at
 // these views when something is down, so a silent shard must not hide the others.
 const reportPatience = 3 * time.Second
