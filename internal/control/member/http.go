@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/version"
+
 	"ledgerline/internal/control/inquiry"
 )
 
@@ -26,7 +28,7 @@ const (
 )
 
 // peerPaths are where etcd's members expect to find each other.
-var peerPaths = []string{"/raft", "/raft/", "/members", "/version", "/leases", "/leases/", "/downgrade/"}
+var peerPaths = []string{"/raft", "/raft/", "/members", "/leases", "/leases/", "/downgrade/"}
 
 func (m *member) serveHTTP() {
 	m.Mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) {
@@ -37,6 +39,7 @@ func (m *member) serveHTTP() {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
+	m.Mux.HandleFunc("GET /version", m.reportVersions)
 	for _, path := range peerPaths {
 		m.Mux.Handle(path, m.ifRunning(func(s *server, w http.ResponseWriter, r *http.Request) {
 			s.peers.ServeHTTP(w, r)
@@ -44,13 +47,29 @@ func (m *member) serveHTTP() {
 	}
 }
 
+// reportVersions stands in for etcd's own handler. An empty member joins only
+// if another names the cluster's version, which etcd does not do before it has
+// had a leader; and that may take the empty member's vote.
+func (m *member) reportVersions(w http.ResponseWriter, _ *http.Request) {
+	versions := version.Versions{Server: version.Version, Cluster: version.MinClusterVersion}
+	if s := m.started(); s != nil && s.etcd.ClusterVersion() != nil {
+		versions.Cluster = s.etcd.ClusterVersion().String()
+	}
+	json.NewEncoder(w).Encode(versions)
+}
+
+// started returns the member's server, or nil.
+func (m *member) started() *server {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.server
+}
+
 // ifRunning makes a stopped member look to the others like a closed port. Any
 // status code would be taken for an answer from etcd.
 func (m *member) ifRunning(serve func(*server, http.ResponseWriter, *http.Request)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		m.mu.Lock()
-		s := m.server
-		m.mu.Unlock()
+		s := m.started()
 		if s == nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -33,8 +33,10 @@ import (
 )
 
 const (
-	// pollInterval spaces out a stopped member's rounds of questions.
-	pollInterval = 50 * time.Millisecond
+	// A stopped member asks the others again after a tenth of the time that it
+	// has waited so far, within these bounds.
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
 	// complaintInterval spaces out the log lines that say why it waits.
 	complaintInterval = 5 * time.Second
 )
@@ -110,7 +112,7 @@ func (m *member) report() report {
 func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
 	complaints := time.NewTicker(complaintInterval)
 	defer complaints.Stop()
-	for {
+	for began := time.Now(); ; {
 		self, others := m.report(), m.gather(ctx)
 		var s *server
 		var err error
@@ -138,7 +140,7 @@ func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
 		case <-complaints.C:
 			slog.Warn("the embedded etcd waits for its other members; if they are gone for good, see --trust-disk",
 				"silent", m.silent(others), "error", err)
-		case <-time.After(pollInterval):
+		case <-time.After(min(max(time.Since(began)/10, minPollInterval), maxPollInterval)):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -51,12 +52,16 @@ const (
 	barrierKey = "barrier"
 )
 
+var errNotLeader = errors.New("this member does not lead")
+
 func init() { wal.SegmentSizeBytes = walSegmentSize }
 
 // A server is etcd without its listeners, which the node's port replaces.
 type server struct {
 	etcd  *etcdserver.EtcdServer
 	peers http.Handler
+
+	makingWay sync.Mutex // a second handover would abort the first
 }
 
 func name(index int) string { return fmt.Sprint("n", index+1) }
@@ -150,12 +155,22 @@ func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
 // makeWay commits an entry and hands leadership to the named member.
 func (s *server) makeWay(ctx context.Context, successor string) error {
+	s.makingWay.Lock()
+	defer s.makingWay.Unlock()
+	if !s.isLeader() {
+		return errNotLeader
+	}
+	// etcd serves nobody until its first leader has logged the cluster's
+	// version. A handover would lose that entry, and cost many seconds.
+	if s.etcd.ClusterVersion() == nil {
+		return errors.New("the cluster is still being founded")
+	}
 	term := s.etcd.Term()
 	if _, err := s.etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)}); err != nil {
 		return err
 	}
 	if !s.isLeader() || s.etcd.Term() != term {
-		return errors.New("this member does not lead")
+		return errNotLeader
 	}
 	for _, m := range s.etcd.Cluster().Members() {
 		if m.Name == successor {
