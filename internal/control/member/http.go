@@ -28,7 +28,7 @@ const (
 )
 
 // peerPaths are where etcd's members expect to find each other.
-var peerPaths = []string{"/raft", "/raft/", "/members", "/leases", "/leases/", "/downgrade/"}
+var peerPaths = []string{"/raft", "/raft/", "/members", "/leases", "/leases/"}
 
 func (m *member) serveHTTP() {
 	m.Mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) {
@@ -40,6 +40,8 @@ func (m *member) serveHTTP() {
 		}
 	}))
 	m.Mux.HandleFunc("GET /version", m.reportVersions)
+	// etcd's own handler waits for a leader, and a joining member waits for it.
+	m.Mux.HandleFunc("GET /downgrade/enabled", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, false) })
 	for _, path := range peerPaths {
 		m.Mux.Handle(path, m.ifRunning(func(s *server, w http.ResponseWriter, r *http.Request) {
 			s.peers.ServeHTTP(w, r)
