@@ -23,9 +23,9 @@ import (
 // layers holds what the later layers need of the earlier ones.
 type layers struct {
 	plane     *control.Plane
+	store     *store.Store
 	transport *transport.Transport
 	clock     *clock.Clock
-	store     *store.Store
 	placement *placement.Map
 	shards    *shard.Host
 	txns      *txn.DB
@@ -36,21 +36,23 @@ type layers struct {
 }
 
 func (n *node) start(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{n.open, n.joinCluster, n.hostShards, n.runJobs} {
+	for _, step := range []func(context.Context) error{
+		n.open,
+		n.joinCluster,
+		n.openStore, // before the transport, so that it outlasts every handler
+		n.connectToPeers,
+		n.serveShards,
+		n.runJobs,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	n.ready.Store(new(func() error {
-		if n.replicas.Starting() {
-			return errStarting
-		}
-		return n.leases.Check()
-	}))
+	n.started.Store(true)
 	return nil
 }
 
-// joinCluster gives the node its ID, its peers and the time.
+// joinCluster gives the node its ID, and proves that the directory is its own.
 func (n *node) joinCluster(ctx context.Context) (err error) {
 	n.plane, err = control.Join(ctx, control.Config{
 		Dir: n.Dir, Address: n.Advertise, Zone: n.Zone, Join: n.Join, Etcd: n.Etcd,
@@ -62,7 +64,19 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	}
 	n.onStop(n.plane.Close)
 	n.stopOn(n.plane.Failed())
+	return nil
+}
 
+func (n *node) openStore(context.Context) (err error) {
+	if n.store, err = store.Open(filepath.Join(n.Dir, storeDir), n.budget.store); err != nil {
+		return err
+	}
+	n.closeOnStop("the store", n.store.Close)
+	return nil
+}
+
+// connectToPeers gives the node its peers and the time.
+func (n *node) connectToPeers(context.Context) error {
 	n.transport = transport.New(transport.Config{Self: n.plane.Self(), Cluster: n.plane.Cluster().ID, Resolve: n.plane.Address})
 	n.onStop(n.transport.Close)
 	n.clock = clock.New(n.plane, n.transport)
@@ -71,26 +85,19 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	return nil
 }
 
-// hostShards starts the node's replicas, and its transactions on all shards.
-func (n *node) hostShards(ctx context.Context) (err error) {
-	if n.store, err = store.Open(filepath.Join(n.Dir, storeDir), n.budget.store); err != nil {
-		return err
-	}
-	n.onStop(func() { n.store.Close() })
-	// Peers' calls use the store, so they must have ended before it closes.
-	n.onStop(n.transport.Close)
+// serveShards starts this node's replicas, and its way in to all the others.
+func (n *node) serveShards(ctx context.Context) (err error) {
 	if n.placement, err = placement.Open(ctx, n.plane); err != nil {
 		return err
 	}
 	n.spawn(n.placement.Run)
-
 	n.shards, err = shard.NewHost(shard.Config{
-		Store: n.store, Transport: n.transport, Clock: n.clock, Programs: table.Programs{}, ScratchDir: filepath.Join(n.Dir, ingestDir),
+		Store: n.store, Transport: n.transport, Clock: n.clock,
+		Programs: table.Programs{}, ScratchDir: filepath.Join(n.Dir, ingestDir),
 	})
 	if err != nil {
 		return err
 	}
-	n.spawn(n.shards.Run)
 	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
@@ -98,19 +105,21 @@ func (n *node) hostShards(ctx context.Context) (err error) {
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
-		NewMachine: n.shards.NewMachine, Fit: func() bool { return n.leases.Check() == nil },
+		NewMachine: n.shards.NewMachine,
+		Fit:        func() bool { return n.leases.Check() == nil },
 	})
 	if err != nil {
 		return err
 	}
-	n.onStop(func() { n.replicas.Close() })
+	n.closeOnStop("the replicas", n.replicas.Close)
 	n.stopOn(n.replicas.Failed())
+	n.spawn(n.shards.Run)
 	n.spawn(n.txns.Recover)
 	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })
 	return nil
 }
 
-// runJobs has the node take its part in changes to the schema.
+// runJobs has the node take its part in schema changes.
 func (n *node) runJobs(context.Context) (err error) {
 	n.backfill, err = backfill.Open(backfill.Config{
 		Dir: filepath.Join(n.Dir, backfillDir), Memory: n.budget.backfill,

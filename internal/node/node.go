@@ -32,9 +32,9 @@ type node struct {
 	port   *port.Port
 	mux    *http.ServeMux
 
-	ready atomic.Pointer[func() error] // nil until every layer has started
-	fail  context.CancelCauseFunc      // stops the node
-	stops []func()
+	started atomic.Bool             // set once every layer has
+	fail    context.CancelCauseFunc // stops the node
+	stops   []func()
 }
 
 // Run runs a node. It returns nil after ctx has ended, or else the reason that
@@ -78,14 +78,24 @@ func (n *node) open(context.Context) error {
 
 // readiness returns why the node cannot serve, or nil.
 func (n *node) readiness() error {
-	if ready := n.ready.Load(); ready != nil {
-		return (*ready)()
+	if !n.started.Load() || n.replicas.Starting() {
+		return errStarting
 	}
-	return errStarting
+	return n.leases.Check()
 }
 
 // onStop has stop called before the stops of everything that started earlier.
 func (n *node) onStop(stop func()) { n.stops = append(n.stops, stop) }
+
+// closeOnStop is onStop for a layer whose closing can fail. That loses nothing,
+// as the next start recovers as from a crash.
+func (n *node) closeOnStop(what string, closeIt func() error) {
+	n.onStop(func() {
+		if err := closeIt(); err != nil {
+			slog.Warn("could not close "+what+" cleanly", "error", err)
+		}
+	})
+}
 
 // spawn runs a layer's background work until it is that layer's turn to stop.
 func (n *node) spawn(work func(context.Context)) { n.onStop(control.Spawn(work)) }
