@@ -73,7 +73,7 @@ The exit status is 1 if an answer or the audit was wrong; harm to latency is onl
 	flags.Float64Var(&options.Rate, "rate", 0, "requests a second (default: measure the peak, and offer a share of it)")
 	flags.Float64Var(&options.PeakShare, "peak-share", 0.5, "that share")
 	flags.IntVar(&options.Connections, "connections", 64, "how many connections, in all")
-	flags.IntVar(&options.Processes, "processes", 1, "how many client processes")
+	flags.IntVar(&options.Processes, "processes", 2, "how many client processes")
 	flags.StringVar(&options.Listen, "listen", "", "wait at this `address` for the client processes, instead of starting them")
 	flags.DurationVar(&options.Peak, "peak", 10*time.Second, "how long to measure the peak")
 	flags.DurationVar(&options.WarmUp, "warm-up", 5*time.Second, "how long to warm up")

@@ -63,7 +63,7 @@ func (n *Node) Start() error {
 		// that thread is kept for as long as the child lives.
 		runtime.LockOSThread()
 		child, err := os.StartProcess(n.Argv[0], n.Argv, &os.ProcAttr{
-			Env: n.env, Files: []*os.File{nil, log, log}, Sys: dieWithParent(),
+			Env: n.env, Files: []*os.File{nil, log, log}, Sys: DieWithParent(),
 		})
 		if err == nil {
 			n.child, n.pid, n.foreign = child, child.Pid, false

@@ -2,6 +2,7 @@ package supervisor
 
 import "syscall"
 
-func dieWithParent() *syscall.SysProcAttr {
+// DieWithParent returns the attributes of a process that must not outlive this one.
+func DieWithParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 }

@@ -4,6 +4,6 @@ package supervisor
 
 import "syscall"
 
-// Only Linux can tie a process to its parent. Elsewhere the nodes share the
-// parent's process group, and so at least its interrupts.
-func dieWithParent() *syscall.SysProcAttr { return nil }
+// DieWithParent returns nothing: only Linux can tie a process to its parent.
+// Elsewhere a child shares its process group, and so at least its interrupts.
+func DieWithParent() *syscall.SysProcAttr { return nil }

@@ -7,11 +7,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/rpc"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"ledgerline/internal/workload/orders"
 	"ledgerline/internal/workload/report"
@@ -24,13 +23,18 @@ const (
 
 	// longestNap bounds how late the end of a phase is noticed.
 	longestNap = 2 * time.Millisecond
+
+	// clientThreads is few, because idle threads spin in search of work, which
+	// costs more than the work. For more traffic, run more processes.
+	clientThreads = 2
 )
 
 // A Client sends one share of the traffic. Its exported methods are what the
 // coordinator calls, one at a time, by package rpc.
 type Client struct {
-	ctx  context.Context
-	dsns []string
+	ctx   context.Context
+	dsns  []string
+	alarm *alarm
 
 	model   *orders.Model
 	senders int
@@ -70,13 +74,19 @@ type request struct {
 	due   time.Duration
 }
 
-// ServeClient is a client of the given nodes, for the coordinator at the other
-// end of conn, until that hangs up.
+// ServeClient makes this process a client of the given nodes, for the
+// coordinator at the other end of conn, until that hangs up.
 func ServeClient(ctx context.Context, conn io.ReadWriteCloser, dsns []string) error {
+	runtime.GOMAXPROCS(min(clientThreads, runtime.GOMAXPROCS(0)))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	c := &Client{ctx: ctx, dsns: dsns, backlog: make(chan request, maxBacklog), phases: make(map[string]*phase)}
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
+	c := &Client{ctx: ctx, dsns: dsns, alarm: alarm, backlog: make(chan request, maxBacklog), phases: make(map[string]*phase)}
 	server := rpc.NewServer()
 	if err := server.Register(c); err != nil {
 		return err
@@ -188,16 +198,9 @@ func (c *Client) dispatch(p *phase) {
 		case p.ended.Load():
 			return
 		default:
-			nap(min(wait, longestNap))
+			c.alarm.sleep(min(wait, longestNap))
 		}
 	}
-}
-
-// nap sleeps in the kernel. An idle Go process rounds a timer up to a
-// millisecond, which would be charged to the server as latency.
-func nap(duration time.Duration) {
-	timeout := unix.NsecToTimeval(duration.Nanoseconds())
-	_, _ = unix.Select(0, nil, nil, nil, &timeout) // Waking early does no harm.
 }
 
 func (c *Client) enqueue(r request) {

@@ -10,8 +10,8 @@ import (
 	"ledgerline/internal/workload/orders"
 )
 
-// Values cross the wire in binary, and are converted here by hand: pgx's
-// general conversions would cost the client more than a read costs the server.
+// Values cross the wire in binary and are converted here, with no allocation,
+// so that the client takes little of a machine that it shares with the server.
 var allBinary = []int16{1}
 
 const orderColumns = 8
