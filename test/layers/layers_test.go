@@ -1,4 +1,3 @@
-// Package layers holds the code to its import order.
 package layers
 
 import (
@@ -19,7 +18,7 @@ var (
 		"pgerr",
 	}
 	database = []string{
-		"rawtime pace spool datum",
+		"rawtime pace spool datum explore",
 		"extsort raftlog transport expr",
 		"port control",
 		"clock",

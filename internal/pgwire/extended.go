@@ -1,0 +1,209 @@
+package pgwire
+
+import (
+	"context"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline/internal/datum"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/sql"
+)
+
+// formats says which values are binary. It has an entry for each, one for
+// all, or none if all are text.
+type formats []int16
+
+func (f formats) of(i int) int16 {
+	switch len(f) {
+	case 0:
+		return pgproto3.TextFormat
+	case 1:
+		return f[0]
+	}
+	return f[i]
+}
+
+func (f formats) check(what string, count int) error {
+	if len(f) > 1 && len(f) != count {
+		return violation("bind message has %d formats but there are %d %s", len(f), count, what)
+	}
+	for _, code := range f {
+		if code != pgproto3.TextFormat && code != pgproto3.BinaryFormat {
+			return pgerr.New(pgerr.InvalidParameterValue, "unsupported format code: %d", code)
+		}
+	}
+	return nil
+}
+
+// extended handles a message of the extended protocol. Whoever found an
+// error, the transaction has failed when it returns one.
+func (c *conn) extended(ctx context.Context, f frame) (err error) {
+	switch f.kind {
+	case typeParse:
+		err = c.parse(ctx, f)
+	case typeBind:
+		err = c.bind(f)
+	case typeDescribe:
+		err = c.describe(f)
+	case typeExecute:
+		err = c.execute(ctx, f)
+	case typeClose:
+		err = c.close(f)
+	}
+	if err != nil {
+		return c.reject(err)
+	}
+	return c.flushIfFull()
+}
+
+func (c *conn) parse(ctx context.Context, f frame) error {
+	var parse pgproto3.Parse
+	if err := f.check(parse.Decode(f.body)); err != nil {
+		return err
+	}
+	if !utf8.ValidString(parse.Query) {
+		return errNotUTF8
+	}
+	if err := c.session.Prepare(ctx, parse.Name, parse.Query, parse.ParameterOIDs); err != nil {
+		return err
+	}
+	c.send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (c *conn) bind(f frame) error {
+	var bind pgproto3.Bind
+	if err := f.check(bind.Decode(f.body)); err != nil {
+		return err
+	}
+	statement, err := c.session.Statement(bind.PreparedStatement)
+	if err != nil {
+		return err
+	}
+	if statement.Columns != nil {
+		if err := formats(bind.ResultFormatCodes).check("result columns", len(statement.Columns)); err != nil {
+			return err
+		}
+	}
+	// The values may be large, and the session has its own copy.
+	defer func() { clear(c.arguments) }()
+	if err := c.decodeArguments(&bind, statement.Parameters); err != nil {
+		return err
+	}
+	if err := c.session.Bind(bind.DestinationPortal, statement, c.arguments, bind.ResultFormatCodes); err != nil {
+		return err
+	}
+	c.send(&pgproto3.BindComplete{})
+	return nil
+}
+
+func (c *conn) decodeArguments(bind *pgproto3.Bind, types []datum.Type) (err error) {
+	if len(bind.Parameters) != len(types) {
+		return violation("bind message supplies %d parameters, but prepared statement %q requires %d",
+			len(bind.Parameters), bind.PreparedStatement, len(types))
+	}
+	formats := formats(bind.ParameterFormatCodes)
+	if err := formats.check("parameters", len(types)); err != nil {
+		return err
+	}
+	c.arguments = c.arguments[:0]
+	for i, data := range bind.Parameters {
+		var value datum.Datum
+		switch {
+		case data == nil:
+		case formats.of(i) == pgproto3.BinaryFormat:
+			value, err = datum.ParseBinary(types[i], data)
+		default:
+			value, err = datum.ParseText(types[i], string(data), c.session.Location())
+		}
+		if err != nil {
+			failure := *pgerr.From(err)
+			failure.Where = fmt.Sprintf("parameter $%d", i+1)
+			return &failure
+		}
+		c.arguments = append(c.arguments, value)
+	}
+	return nil
+}
+
+func (c *conn) describe(f frame) error {
+	var describe pgproto3.Describe
+	if err := f.check(describe.Decode(f.body)); err != nil {
+		return err
+	}
+	switch describe.ObjectType {
+	case 'S':
+		statement, err := c.session.Statement(describe.Name)
+		if err != nil {
+			return err
+		}
+		var parameters pgproto3.ParameterDescription
+		for _, parameter := range statement.Parameters {
+			parameters.ParameterOIDs = append(parameters.ParameterOIDs, parameter.OID())
+		}
+		c.send(&parameters)
+		c.describeResult(statement, nil)
+	case 'P':
+		portal, err := c.session.Portal(describe.Name)
+		if err != nil {
+			return err
+		}
+		c.describeResult(portal.Statement, portal.Formats)
+	default:
+		return violation("invalid DESCRIBE message subtype %d", describe.ObjectType)
+	}
+	return nil
+}
+
+func (c *conn) describeResult(statement *sql.Statement, formats formats) {
+	if statement.Columns == nil {
+		c.send(&pgproto3.NoData{})
+		return
+	}
+	c.sendRowDescription(statement.Columns, formats)
+}
+
+func (c *conn) execute(ctx context.Context, f frame) error {
+	var execute pgproto3.Execute
+	if err := f.check(execute.Decode(f.body)); err != nil {
+		return err
+	}
+	portal, err := c.session.Portal(execute.Portal)
+	if err != nil {
+		return err
+	}
+	// A statement known to be the last before Sync can commit as it runs,
+	// and be retried. A client gets no answer until it has sent Sync or
+	// Flush, so looking ahead never waits for one that waits for us.
+	next, err := c.in.Peek(1)
+	if err != nil {
+		return c.readFailed(err)
+	}
+	c.columns, c.formats = portal.Statement.Columns, portal.Formats
+	maxRows := max(0, int64(int32(execute.MaxRows)))
+	suspended, err := c.session.Execute(ctx, portal, maxRows, next[0] == typeSync)
+	if err == nil && suspended {
+		c.send(&pgproto3.PortalSuspended{})
+	}
+	return err
+}
+
+func (c *conn) close(f frame) error {
+	var request pgproto3.Close
+	if err := f.check(request.Decode(f.body)); err != nil {
+		return err
+	}
+	switch request.ObjectType {
+	case 'S':
+		c.session.CloseStatement(request.Name)
+	case 'P':
+		c.session.ClosePortal(request.Name)
+	default:
+		return violation("invalid CLOSE message subtype %d", request.ObjectType)
+	}
+	c.send(&pgproto3.CloseComplete{})
+	return nil
+}

@@ -1,0 +1,130 @@
+package pgwire
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"ledgerline/internal/pgerr"
+)
+
+const (
+	// MaxMessageBytes bounds a statement's text, its parameters, or a piece
+	// of a COPY. No transaction could hold more.
+	MaxMessageBytes = 64 << 20
+
+	// These are PostgreSQL's limits. A length beyond them is taken for garbage.
+	maxShortFrame = 10_000
+	maxLongFrame  = 1 << 30
+
+	readBufferBytes = 16 << 10
+)
+
+// The types of the messages that a client may send.
+const (
+	typeBind         = 'B'
+	typeClose        = 'C'
+	typeCopyData     = 'd'
+	typeCopyDone     = 'c'
+	typeCopyFail     = 'f'
+	typeDescribe     = 'D'
+	typeExecute      = 'E'
+	typeFlush        = 'H'
+	typeFunctionCall = 'F'
+	typeParse        = 'P'
+	typeQuery        = 'Q'
+	typeSync         = 'S'
+	typeTerminate    = 'X'
+)
+
+// A frame is one message, not yet decoded. Its body is valid until the next read.
+type frame struct {
+	kind     byte
+	body     []byte
+	oversize bool // the body was beyond MaxMessageBytes, and has been skipped
+}
+
+// A frameReader stands in for pgproto3.Backend, which allocates whatever
+// length a client claims and cannot look ahead. Bytes that are not a frame
+// give a *pgerr.Error; any other error is the socket's.
+type frameReader struct{ *bufio.Reader }
+
+func (r frameReader) next() (frame, error) {
+	kind, err := r.ReadByte()
+	if err != nil {
+		return frame{}, err
+	}
+	var limit int
+	switch kind {
+	case typeBind, typeCopyData, typeFunctionCall, typeParse, typeQuery:
+		limit = maxLongFrame
+	case typeClose, typeCopyDone, typeCopyFail, typeDescribe, typeExecute, typeFlush, typeSync, typeTerminate:
+		limit = maxShortFrame
+	default:
+		return frame{}, violation("invalid frontend message type %d", kind)
+	}
+	length, err := r.length(limit)
+	if err != nil {
+		return frame{}, err
+	}
+	if length > MaxMessageBytes {
+		_, err := r.Discard(length)
+		return frame{kind: kind, oversize: true}, err
+	}
+	body, err := r.body(length)
+	return frame{kind: kind, body: body}, err
+}
+
+// nextStartup reads a message of the kind that has no type byte.
+func (r frameReader) nextStartup() ([]byte, error) {
+	length, err := r.length(maxShortFrame)
+	if err != nil {
+		return nil, err
+	}
+	if length < 4 {
+		return nil, violation("invalid length of startup packet")
+	}
+	return r.body(length)
+}
+
+func (r frameReader) length(limit int) (int, error) {
+	word, err := r.body(4)
+	if err != nil {
+		return 0, err
+	}
+	length := int(int32(binary.BigEndian.Uint32(word))) - len(word)
+	if length < 0 || length > limit {
+		return 0, violation("invalid message length")
+	}
+	return length, nil
+}
+
+func (r frameReader) body(length int) ([]byte, error) {
+	if length > r.Size() {
+		var body bytes.Buffer
+		_, err := io.CopyN(&body, r.Reader, int64(length))
+		return body.Bytes(), err
+	}
+	body, err := r.Peek(length)
+	if err == nil {
+		_, err = r.Discard(length)
+	}
+	return body, err
+}
+
+// check returns the error for a frame that was skipped, or whose decoding
+// ended in decodeErr.
+func (f frame) check(decodeErr error) error {
+	switch {
+	case f.oversize:
+		return pgerr.New(pgerr.ProgramLimitExceeded, "message is larger than %d MB", MaxMessageBytes>>20)
+	case decodeErr != nil:
+		return violation("invalid format of message %q", f.kind)
+	}
+	return nil
+}
+
+func violation(format string, args ...any) *pgerr.Error {
+	return pgerr.New(pgerr.ProtocolViolation, format, args...)
+}

@@ -1,0 +1,126 @@
+package pgwire
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"ledgerline/internal/pgerr"
+)
+
+// farewellTimeout bounds the writes of a connection that is being ended.
+const farewellTimeout = time.Second
+
+var errConnectionLost = pgerr.New(pgerr.ConnectionFailure, "connection to client lost")
+
+// work is the part of a connection that other goroutines touch: the context
+// of the message being handled. One context serves message after message,
+// until it is cancelled.
+type work struct {
+	mu     sync.Mutex
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	busy   bool
+	seen   bool         // the patrol has come by during this message
+	fatal  *pgerr.Error // once set, the connection is to end
+}
+
+func (w *work) begin() context.Context {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx == nil || w.ctx.Err() != nil {
+		w.ctx, w.cancel = context.WithCancelCause(context.Background())
+	}
+	if w.fatal != nil {
+		w.cancel(w.fatal)
+	}
+	w.busy, w.seen = true, false
+	return w.ctx
+}
+
+func (w *work) end() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.busy = false
+}
+
+// doom returns the reason why the connection must end, if there is one.
+func (w *work) doom() *pgerr.Error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.fatal
+}
+
+// interrupt cancels the message being handled. Between messages it does
+// nothing, so that a late request cannot cancel the next statement.
+func (w *work) interrupt(cause *pgerr.Error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.busy {
+		w.cancel(cause)
+	}
+}
+
+// lingers reports whether the message being handled already was at the last call.
+func (w *work) lingers() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lingers := w.busy && w.seen
+	w.seen = true
+	return lingers
+}
+
+// terminate makes the connection end, from any goroutine, and wakes it from
+// whatever it waits for. It returns the first cause that it was given.
+func (c *conn) terminate(cause *pgerr.Error) *pgerr.Error {
+	w := &c.work
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.fatal == nil {
+		w.fatal = cause
+		if w.busy {
+			w.cancel(cause)
+		}
+		_ = c.socket.SetReadDeadline(time.Now())
+		_ = c.socket.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	}
+	return w.fatal
+}
+
+// limitWait bounds the connection's reads from now on; zero lifts the bound.
+// It never undoes the deadline by which terminate wakes the connection.
+func (c *conn) limitWait(limit time.Duration) {
+	if limit == 0 && !c.waitLimited {
+		return
+	}
+	var deadline time.Time
+	if c.waitLimited = limit != 0; c.waitLimited {
+		deadline = time.Now().Add(limit)
+	}
+	c.work.mu.Lock()
+	defer c.work.mu.Unlock()
+	if c.work.fatal == nil {
+		_ = c.socket.SetReadDeadline(deadline)
+	}
+}
+
+// hungUp reports whether the peer has closed the socket, without taking any
+// bytes from it or waiting for some.
+func hungUp(socket net.Conn) (gone bool) {
+	system, ok := socket.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := system.SyscallConn()
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(fd uintptr) {
+		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		gone = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT)
+	})
+	return gone
+}

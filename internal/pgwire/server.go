@@ -1,0 +1,190 @@
+// Package pgwire speaks version 3.0 of PostgreSQL's protocol. It frames and
+// decodes messages, converts values to and from their text and binary forms,
+// and leaves all meaning to a sql.Session.
+//
+// A connection is one goroutine, which reads, executes and writes in turn: a
+// request costs one read, one write and no hand-off. What a second goroutine
+// would be for, cancel requests and noticing that a client has gone, is done
+// from outside by cancelling the connection's context.
+//
+// Invariants:
+//
+//   - However a connection ends, its session is closed, which rolls back its
+//     transaction.
+//   - Memory grows with the bytes that a client has sent, never with the
+//     lengths that it claims.
+//   - A message that cannot be decoded is an error like any other. Only one
+//     that cannot be framed ends the connection.
+package pgwire
+
+import (
+	"crypto/subtle"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/sql"
+)
+
+const (
+	// MaxSessions bounds the clients of one node.
+	MaxSessions = 2000
+
+	// maxSockets leaves room beyond the sessions, so that a full node can
+	// still say that it is full, and take cancel requests.
+	maxSockets = 2 * MaxSessions
+
+	// patrolInterval is how long a statement may go on after its client has gone.
+	patrolInterval = 500 * time.Millisecond
+
+	// acceptPause is the wait after a failed accept, as when no descriptor is free.
+	acceptPause = 100 * time.Millisecond
+)
+
+var openSessions = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "ledgerline_sql_connections", Help: "Client connections that are open.",
+})
+
+// A Server serves SQL clients.
+type Server struct {
+	engine   *sql.Engine
+	listener net.Listener
+	room     chan struct{} // holds a token for each socket
+	closing  chan struct{}
+	running  sync.WaitGroup
+
+	mu       sync.Mutex
+	conns    map[uint32]*conn // by the id in their BackendKeyData
+	lastID   uint32
+	sessions int
+}
+
+// Serve serves the listener's clients until Close.
+func Serve(listener net.Listener, engine *sql.Engine) *Server {
+	s := &Server{
+		engine:   engine,
+		listener: listener,
+		room:     make(chan struct{}, maxSockets),
+		closing:  make(chan struct{}),
+		conns:    make(map[uint32]*conn),
+	}
+	s.running.Go(s.accept)
+	s.running.Go(s.patrol)
+	return s
+}
+
+// Close ends every connection with an error that says why, and returns once
+// their transactions are rolled back.
+func (s *Server) Close() {
+	_ = s.listener.Close()
+	s.mu.Lock()
+	close(s.closing)
+	for _, c := range s.conns {
+		c.terminate(pgerr.New(pgerr.AdminShutdown, "terminating connection due to administrator command"))
+	}
+	s.mu.Unlock()
+	s.running.Wait()
+}
+
+func (s *Server) accept() {
+	for {
+		s.room <- struct{}{}
+		socket, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accepting a SQL client", "error", err)
+			<-s.room
+			time.Sleep(acceptPause)
+			continue
+		}
+		s.running.Go(func() {
+			defer func() { <-s.room }()
+			defer socket.Close()
+			if c := newConn(s, socket); s.register(c) {
+				defer s.unregister(c)
+				c.serve()
+			}
+		})
+	}
+}
+
+func (s *Server) register(c *conn) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	select {
+	case <-s.closing:
+		return false
+	default:
+	}
+	// Clients keep the id in a signed integer, and take zero for none.
+	for c.id == 0 || s.conns[c.id] != nil {
+		s.lastID = (s.lastID + 1) % (1 << 31)
+		c.id = s.lastID
+	}
+	s.conns[c.id] = c
+	return true
+}
+
+func (s *Server) unregister(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.conns, c.id)
+}
+
+// admit counts a new session, if there is room for it. Call leave when it ends.
+func (s *Server) admit() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sessions == MaxSessions {
+		return pgerr.New(pgerr.TooManyConnections, "sorry, too many clients already").
+			WithDetail("A node serves at most %d connections.", MaxSessions)
+	}
+	s.sessions++
+	openSessions.Inc()
+	return nil
+}
+
+func (s *Server) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sessions--
+	openSessions.Dec()
+}
+
+// cancel serves a cancel request. As in PostgreSQL, a wrong one gets no answer.
+func (s *Server) cancel(id uint32, secret []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.conns[id]; c != nil && subtle.ConstantTimeCompare(secret, c.secret[:]) == 1 {
+		c.work.interrupt(pgerr.New(pgerr.QueryCanceled, "canceling statement due to user request"))
+	}
+}
+
+// patrol ends the statements whose clients have gone. One that waits for a
+// lock neither reads nor writes, and would hold its own locks meanwhile.
+func (s *Server) patrol() {
+	ticker := time.NewTicker(patrolInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-ticker.C:
+		}
+		s.mu.Lock()
+		for _, c := range s.conns {
+			if c.work.lingers() && hungUp(c.socket) {
+				c.terminate(errConnectionLost)
+			}
+		}
+		s.mu.Unlock()
+	}
+}

@@ -1,0 +1,2 @@
+// Package layers holds the code to its import order.
+package layers
