@@ -62,6 +62,7 @@ const (
 	raftDir     = "raft"
 	ingestDir   = "ingest"
 	backfillDir = "backfill"
+	spillDir    = "spill"
 )
 
-var subdirectories = []string{control.EtcdDir, storeDir, raftDir, ingestDir, backfillDir}
+var subdirectories = []string{control.EtcdDir, storeDir, raftDir, ingestDir, backfillDir, spillDir}

@@ -3,17 +3,22 @@ package node
 import (
 	"context"
 	"net"
+	"os"
 	"path/filepath"
 
 	"ledgerline/internal/backfill"
+	"ledgerline/internal/catalog"
 	"ledgerline/internal/change"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/control"
 	"ledgerline/internal/lease"
+	"ledgerline/internal/pgwire"
 	"ledgerline/internal/placement"
 	"ledgerline/internal/port"
 	"ledgerline/internal/replica"
 	"ledgerline/internal/shard"
+	"ledgerline/internal/sql"
+	"ledgerline/internal/sql/system"
 	"ledgerline/internal/store"
 	"ledgerline/internal/table"
 	"ledgerline/internal/transport"
@@ -43,6 +48,7 @@ func (n *node) start(ctx context.Context) error {
 		n.connectToPeers,
 		n.serveShards,
 		n.runJobs,
+		n.serveSQL,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -131,5 +137,25 @@ func (n *node) runJobs(context.Context) (err error) {
 	n.onStop(n.backfill.Close)
 	n.jobs = change.New(change.Config{Plane: n.plane, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill})
 	n.spawn(n.jobs.Run)
+	return nil
+}
+
+func (n *node) serveSQL(context.Context) error {
+	spill := filepath.Join(n.Dir, spillDir)
+	if err := os.MkdirAll(spill, 0o700); err != nil {
+		return err
+	}
+	engine := sql.New(sql.Config{
+		Cluster: system.Cluster{
+			Plane: n.plane, Placement: n.placement, Leases: n.leases, Txns: n.txns, Jobs: n.jobs, Backfill: n.backfill,
+		},
+		Tables: table.New(table.Config{
+			Txns: n.txns, Clock: n.clock, Leases: n.leases, Referee: n.jobs, BufferBytes: n.budget.writes,
+		}),
+		Sequences: catalog.NewSequences(n.plane),
+		WorkBytes: n.budget.queries,
+		SpillDir:  spill,
+	})
+	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine).Close)
 	return nil
 }
