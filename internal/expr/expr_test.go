@@ -38,13 +38,11 @@ func TestFoldLeavesWhatAPlannerCanUse(t *testing.T) {
 	list := datum.NewArray([]datum.Datum{datum.NewInt(9), datum.Null, datum.NewInt(7)})
 	env := &Env{Params: []datum.Datum{datum.NewInt(2), list}}
 	first, second := NewParam(0, datum.Int8.Type()), NewParam(1, datum.Int8.ArrayType())
-	placed := &Expr{Op: Cast, Type: datum.TimestampTZ.Type(), Args: []*Expr{NewColumn(2, datum.Timestamp.Type())}}
 	for want, e := range map[string]*Expr{
 		"(column1 = '4'::bigint)":                               NewCompare(Equal, quantity, call("+(int8,int8)", first, first)),
 		"(column1 IN ('7'::bigint, '9'::bigint, NULL::bigint))": {Op: Any, Compare: Equal, Args: []*Expr{quantity, second}},
 		"(column0 IS NULL)":                                     NewOr(NewIsNull(first), NewIsNull(name)),
 		"(random() IS NULL)":                                    NewIsNull(call("random()")),
-		"column2":                                               placed,
 	} {
 		before := e.String()
 		if folded, err := e.Fold(env); err != nil || folded.String() != want {

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -174,18 +175,8 @@ func compareConstants(a, b *Expr) int { return datum.Compare(a.Value, b.Value) }
 // withZone fixes the zone of a stable operator whose arguments vary by row.
 // Those that are built in depend on nothing else in the environment.
 func (e Expr) withZone(zone *time.Location) *Expr {
-	if zone == nil {
-		zone = time.UTC
-	}
-	// In UTC a timestamp is its own instant. Dropping the cast lets an index on
-	// such a column serve `column > now()`.
-	if arg := *e.Args[0]; e.Op == Cast && zone == time.UTC && arg.Op == Column &&
-		arg.Type.Is(datum.Timestamp) && e.Type == datum.TimestampTZ.Type() {
-		arg.Type = e.Type
-		return &arg
-	}
 	if e.Op == Cast || e.Func.signature != "" {
-		e.zoned = &Env{Zone: zone}
+		e.zoned = &Env{Zone: cmp.Or(zone, time.UTC)}
 	}
 	return &e
 }
