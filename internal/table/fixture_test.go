@@ -106,7 +106,7 @@ func (f *fixture) table(name string) *catalog.Table { return must(f.leases.Newes
 func (f *fixture) insert(t *Txn, table string, rows ...[]datum.Datum) error {
 	s := must(t.Statement(f.ctx))
 	for _, row := range rows {
-		if err := s.Insert(f.ctx, s.Schema().Table(table), row); err != nil {
+		if err := s.Insert(s.Schema().Table(table), row); err != nil {
 			return err
 		}
 	}

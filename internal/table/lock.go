@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/expr"
@@ -21,30 +20,6 @@ import (
 type Locking struct {
 	Wait    txn.Wait
 	Recheck *expr.Expr
-}
-
-// Lock locks rows that were read Whole, in the order given, and replaces each
-// by its newest version. A row that is gone, was skipped or fails the recheck
-// is left with no Values.
-func (s *Statement) Lock(ctx context.Context, table *catalog.Table, rows []Row, how Locking) error {
-	l := s.newLocker(s.txn.db.compile(table), how, true)
-	entries := make([]txn.Entry, len(rows))
-	for i := range rows {
-		entries[i] = rows[i].Ref.entry
-	}
-	if err := l.lockRows(ctx, entries); err != nil {
-		return err
-	}
-	for i, e := range entries {
-		if rows[i] = (Row{}); absent(e) {
-			continue
-		}
-		rows[i] = Row{Values: make([]datum.Datum, len(table.Columns)), Ref: Ref{e}}
-		if err := l.table.Decode(e.Value, rows[i].Values); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // A lockSource locks the rows of a scan.

@@ -135,7 +135,7 @@ func (m *model) insert(t *rapid.T) {
 	rows := rapid.SliceOfN(rapid.Custom(drawRow), 1, 4).Draw(t, "rows")
 	m.write(t, slices.AppendSeq(slices.Clone(rows), maps.Values(m.rows)), func(s *Statement, table *catalog.Table) (err error) {
 		for i := 0; i < len(rows) && err == nil; i++ {
-			err = s.Insert(m.ctx, table, rows[i])
+			err = s.Insert(table, rows[i])
 		}
 		return err
 	})
@@ -157,7 +157,7 @@ func (m *model) upsert(t *rapid.T) {
 		for _, row := range rows {
 			other, own, err := s.Conflict(m.ctx, table, table.Indexes[:2], row)
 			if check(err); other == nil {
-				check(s.Insert(m.ctx, table, row))
+				check(s.Insert(table, row))
 			} else if !clashes(row, other.Values) || own != (m.rows[keyOf(other.Values)] == nil) {
 				t.Fatalf("%v conflicts with %v; own: %v", row, other.Values, own)
 			}
@@ -202,7 +202,7 @@ func (m *model) change(t *rapid.T, to func([]datum.Datum) []datum.Datum) {
 	m.write(t, slices.AppendSeq(changed, maps.Values(after)), func(s *Statement, table *catalog.Table) error {
 		rows := must(s.Scan(scan))
 		for row := must(rows.Next(m.ctx)); row != nil; row = must(rows.Next(m.ctx)) {
-			if values := to(row.Values); values == nil && !must(s.Delete(table, row.Ref)) || values != nil && !must(s.Update(m.ctx, table, row.Ref, values)) {
+			if values := to(row.Values); values == nil && !must(s.Delete(table, row.Ref)) || values != nil && !must(s.Update(table, row.Ref, values)) {
 				t.Fatalf("met %v twice", row.Values)
 			}
 		}

@@ -4,7 +4,7 @@
 //	t := db.Begin(txn.ReadCommitted, false)
 //	s, _ := t.Statement(ctx)         // a schema and a timestamp
 //	rows, _ := s.Scan(&table.Scan{...})
-//	s.Insert(ctx, orders, values)
+//	s.Insert(orders, values)
 //	s.Finish(ctx)
 //	t.Commit(ctx)
 //

@@ -11,7 +11,7 @@ import (
 
 // Insert adds a row. The caller has applied defaults, NOT NULL and CHECK.
 // Clashes with committed rows are reported by Finish or by Commit.
-func (s *Statement) Insert(_ context.Context, table *catalog.Table, values []datum.Datum) error {
+func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) error {
 	b := &s.txn.buffer
 	t := b.open(s.txn.db.compile(table))
 	key, row, err := b.encode(t.Table, values)
@@ -23,7 +23,7 @@ func (s *Statement) Insert(_ context.Context, table *catalog.Table, values []dat
 
 // Update replaces a locked row. It reports false, and does nothing, if the
 // statement has written that row before.
-func (s *Statement) Update(_ context.Context, table *catalog.Table, old Ref, values []datum.Datum) (bool, error) {
+func (s *Statement) Update(table *catalog.Table, old Ref, values []datum.Datum) (bool, error) {
 	b := &s.txn.buffer
 	t := b.open(s.txn.db.compile(table))
 	key, row, err := b.encode(t.Table, values)

@@ -98,18 +98,18 @@ func (in *inserter) fillBatch() error {
 
 // write returns the row that RETURNING reads, or nil if nothing was written.
 func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
-	ctx, cancel := in.x.locking()
-	defer cancel()
 	t, conflict := in.node.Table, in.node.Conflict
 	if conflict == nil {
-		return row, in.x.Statement.Insert(ctx, t, row)
+		return row, in.x.Statement.Insert(t, row)
 	}
+	ctx, cancel := in.x.locking()
+	defer cancel()
 	old, own, err := in.x.Statement.Conflict(ctx, t, conflict.Arbiters, row)
 	switch {
 	case err != nil:
 		return nil, err
 	case old == nil:
-		return row, in.x.Statement.Insert(ctx, t, row)
+		return row, in.x.Statement.Insert(t, row)
 	case len(conflict.Set) == 0:
 		return nil, nil
 	case own:

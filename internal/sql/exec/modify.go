@@ -113,9 +113,7 @@ func (x *Execution) update(t *catalog.Table, old *table.Row, set []plan.Assignme
 	if err := x.checkRow(t, dst); err != nil {
 		return nil, err
 	}
-	ctx, cancel := x.locking()
-	defer cancel()
-	if ok, err := x.Statement.Update(ctx, t, old.Ref, dst); !ok || err != nil {
+	if ok, err := x.Statement.Update(t, old.Ref, dst); !ok || err != nil {
 		return nil, err
 	}
 	return dst, nil
