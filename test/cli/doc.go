@@ -1,0 +1,2 @@
+// Package cli tests the commands as a user or a script runs them.
+package cli

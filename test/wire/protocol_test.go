@@ -1,0 +1,173 @@
+package wire
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline/internal/pgwire"
+	"ledgerline/internal/testcluster"
+)
+
+const created = "CREATE_TABLE Ready(I)"
+
+func TestStartup(t *testing.T) {
+	node := startNode(t)
+	const welcome = "AuthenticationOk BackendKeyData Ready(I)"
+
+	c := dial(t, node)
+	for _, request := range []message{&pgproto3.GSSEncRequest{}, &pgproto3.SSLRequest{}} {
+		c.send(request)
+		answer := make([]byte, 1)
+		if _, err := io.ReadFull(c.socket, answer); err != nil || answer[0] != 'N' {
+			t.Fatalf("%T: got %q, %v", request, answer, err)
+		}
+	}
+	c.exchange(welcome, startup(pgproto3.ProtocolVersion30))
+	c.exchange("Closed", &pgproto3.Terminate{})
+
+	dial(t, node).exchange("NegotiateProtocolVersion "+welcome, startup(pgproto3.ProtocolVersion32))
+	dial(t, node).exchange("NegotiateProtocolVersion "+welcome, startup(pgproto3.ProtocolVersion30, "_pq_.future", "on"))
+	dial(t, node).exchange("FATAL(0A000) Closed", startup(2<<16))
+	dial(t, node).exchange("FATAL(28000) Closed", startup(pgproto3.ProtocolVersion30, "user", ""))
+	dial(t, node).exchange("AuthenticationOk FATAL(3D000) Closed", startup(pgproto3.ProtocolVersion30, "database", "other"))
+}
+
+func TestSimpleQueries(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.exchange("EmptyQueryResponse Ready(I)", query("-- ping"))
+	c.exchange(created, query("CREATE TABLE t (k int PRIMARY KEY, v text)"))
+	c.exchange("NOTICE DROP_TABLE Ready(I)", query("DROP TABLE IF EXISTS absent"))
+	c.exchange(`INSERT_0_1 RowDescription Row["1","a"] SELECT_1 Ready(I)`, query("INSERT INTO t VALUES (1, 'a'); SELECT * FROM t"))
+
+	// The statements of one query are one transaction.
+	c.exchange("INSERT_0_1 ERROR(42703) Ready(I)", query("INSERT INTO t VALUES (2, 'b'); SELECT absent FROM t; SELECT 1"))
+	c.exchange(`RowDescription Row["1"] SELECT_1 Ready(I)`, query("SELECT count(*) FROM t"))
+
+	c.exchange("BEGIN Ready(T)", query("BEGIN"))
+	c.exchange("ERROR(42601) Ready(E)", query("SELEC"))
+	c.exchange("ERROR(25P02) Ready(E)", query("SELECT 1"))
+	c.exchange("ROLLBACK Ready(I)", query("COMMIT"))
+}
+
+func TestExtendedQueries(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.exchange(created, query("CREATE TABLE t (k int PRIMARY KEY, v text)"))
+	describe := func(kind byte, name string) message { return &pgproto3.Describe{ObjectType: kind, Name: name} }
+
+	c.exchange("ParseComplete Parameters[23,25] NoData", parse("put", "INSERT INTO t VALUES ($1, $2)"), describe('S', "put"), flush)
+	c.exchange("BindComplete INSERT_0_1 BindComplete INSERT_0_1 BindComplete INSERT_0_1 Ready(I)",
+		bind("", "put", "1", "a"), execute("", 0), bind("", "put", "2", "b"), execute("", 0), bind("", "put", "3", "c"), execute("", 0), sync)
+
+	// An error undoes the pipeline up to it, and voids the rest up to Sync.
+	c.exchange("BindComplete INSERT_0_1 ERROR(22P02) Ready(I) BindComplete INSERT_0_1 Ready(I)",
+		bind("", "put", "4", "d"), execute("", 0), bind("", "put", "x", "e"), execute("", 0), query("SELECT 1"), sync,
+		bind("", "put", "4", "d"), execute("", 0), sync)
+	c.exchange("ERROR(26000)", bind("", "absent"), flush)
+	c.exchange("Ready(I)", sync)
+
+	mixed := bind("", "", "\x00\x00\x00\x02")
+	mixed.ParameterFormatCodes, mixed.ResultFormatCodes = []int16{1}, []int16{1, 0}
+	c.exchange(`ParseComplete BindComplete RowDescription Row["\x00\x00\x00\x02","2"] SELECT_1 Ready(I)`,
+		parse("", "SELECT k, k FROM t WHERE k = $1"), mixed, describe('P', ""), execute("", 0), sync)
+
+	// Two portals take turns, and outlive a Sync inside a transaction.
+	c.exchange("BEGIN Ready(T)", query("BEGIN"))
+	c.exchange(`ParseComplete BindComplete BindComplete Row["1"] Row["2"] Row["3"] PortalSuspended Row["1"] PortalSuspended Ready(T)`,
+		parse("all", "SELECT k FROM t ORDER BY k"), bind("p", "all"), bind("q", "all"), execute("p", 3), execute("q", 1), sync)
+	c.exchange(`Row["4"] SELECT_1 CloseComplete ERROR(34000) Ready(E)`,
+		execute("p", 3), &pgproto3.Close{ObjectType: 'P', Name: "q"}, execute("q", 1), sync)
+	c.exchange("ROLLBACK Ready(I)", query("ROLLBACK"))
+
+	c.exchange("ParseComplete BindComplete NoData EmptyQueryResponse Ready(I)", parse("", ""), bind("", ""), describe('P', ""), execute("", 0), sync)
+	c.exchange("ERROR(42P05) Ready(I)", parse("put", "SELECT 1"), sync)
+	c.exchange("CloseComplete ParseComplete Ready(I)", &pgproto3.Close{ObjectType: 'S', Name: "put"}, parse("put", "SELECT 1"), sync)
+}
+
+// cancelUntilAnswered repeats a cancel request, since one that arrives before
+// its statement is rightly ignored.
+func cancelUntilAnswered(t *testing.T, node *testcluster.Node, c *rawClient) (answer string) {
+	answered := make(chan string, 1)
+	key := c.key
+	go func() { answered <- c.receive() }()
+	testcluster.Eventually(t, "the statement to be cancelled", func() error {
+		select {
+		case answer = <-answered:
+			return nil
+		default:
+			dial(t, node).exchange("Closed", &key)
+			return errors.New("it goes on")
+		}
+	})
+	return answer
+}
+
+func TestCancel(t *testing.T) {
+	node := startNode(t)
+	holder, waiter := connect(t, node), connect(t, node)
+	holder.exchange(created, query("CREATE TABLE t (k int PRIMARY KEY, v int)"))
+	holder.exchange("INSERT_0_1 Ready(I)", query("INSERT INTO t VALUES (1, 0)"))
+	holder.exchange("BEGIN UPDATE_1 Ready(T)", query("BEGIN; UPDATE t SET v = 1"))
+
+	waiter.send(query("UPDATE t SET v = 2"))
+	if answer := cancelUntilAnswered(t, node, waiter); answer != "ERROR(57014)" {
+		t.Fatalf("got %s", answer)
+	}
+	waiter.exchange("Ready(I)")
+
+	// Neither a request to an idle connection nor one with the wrong secret does anything.
+	dial(t, node).exchange("Closed", &waiter.key)
+	waiter.exchange("BEGIN Ready(T)", query("BEGIN"))
+	waiter.send(query("UPDATE t SET v = v + 10 RETURNING v"))
+	for range 20 {
+		dial(t, node).exchange("Closed", &pgproto3.CancelRequest{ProcessID: waiter.key.ProcessID, SecretKey: []byte("oops")})
+	}
+	holder.exchange("COMMIT Ready(I)", query("COMMIT"))
+	waiter.exchange(`RowDescription Row["11"] UPDATE_1 Ready(T)`)
+}
+
+func TestAConnectionThatEndsRollsBack(t *testing.T) {
+	node := startNode(t)
+	check := node.Connect()
+	check.Do("CREATE TABLE t (k int PRIMARY KEY, v int)")
+	check.Do("INSERT INTO t VALUES (1, 0), (2, 0)")
+	holder := connect(t, node)
+	holder.exchange("BEGIN UPDATE_1 Ready(T)", query("BEGIN; UPDATE t SET v = 1 WHERE k = 2"))
+
+	for name, end := range map[string]func(*rawClient){
+		"dropped while idle":    func(c *rawClient) { c.socket.Close() },
+		"dropped while waiting": func(c *rawClient) { c.send(query("UPDATE t SET v = 100 WHERE k = 2")); c.socket.Close() },
+		"dropped inside a COPY": func(c *rawClient) {
+			c.exchange("CopyInResponse", query("COPY t FROM STDIN"), &pgproto3.CopyData{Data: []byte("3\t100\n")})
+			c.socket.Close()
+		},
+		"terminated": func(c *rawClient) { c.exchange("Closed", &pgproto3.Terminate{}) },
+		"idle too long": func(c *rawClient) {
+			c.exchange("SET Ready(T) FATAL(25P03) Closed", query("SET idle_in_transaction_session_timeout = 50"))
+		},
+	} {
+		c := connect(t, node)
+		c.exchange("BEGIN UPDATE_1 Ready(T)", query("BEGIN; UPDATE t SET v = 100 WHERE k = 1"))
+		end(c)
+		check.Do("UPDATE t SET v = v WHERE k = 1") // waits for the lock
+		if sum := check.Int("SELECT sum(v) FROM t"); sum != 0 {
+			t.Errorf("%s: the sum is %d", name, sum)
+		}
+	}
+
+	node.Stop()
+	holder.exchange("FATAL(57P01) Closed")
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	node := startNode(t)
+	var last *rawClient
+	for range pgwire.MaxSessions {
+		last = connect(t, node)
+	}
+	dial(t, node).exchange("FATAL(53300) Closed", startup(pgproto3.ProtocolVersion30))
+	last.exchange("Closed", &pgproto3.Terminate{})
+	connect(t, node)
+}
