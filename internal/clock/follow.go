@@ -4,9 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"ledgerline/internal/rawtime"
 	"ledgerline/internal/transport"
 	"ledgerline/internal/wire"
@@ -28,15 +25,6 @@ const (
 var (
 	probeMethod  = transport.NewMethod[wire.Empty, reading](1, "clock.probe")
 	surveyMethod = transport.NewMethod[survey, reading](2, "clock.survey")
-
-	width = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "ledgerline_clock_width_seconds",
-		Help: "Width of the interval of cluster time after the last probe.",
-	})
-	contradictions = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ledgerline_clock_contradictions_total",
-		Help: "Messages that showed a clock to be broken.",
-	})
 )
 
 // follow probes the timekeeper until ctx ends. It asks etcd who that is only

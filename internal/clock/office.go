@@ -63,6 +63,8 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	o := &office{keeper: k, term: term, resign: resign}
 	c.setOffice(o)
 	defer c.setOffice(nil)
+	inOffice.Inc()
+	defer inOffice.Dec()
 
 	for pause := time.Duration(0); control.Sleep(ctx, pause); {
 		stored = max(stored, k.nextCeiling(rawtime.Now()))

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"net"
-	"os"
 	"path/filepath"
 
 	"ledgerline/internal/backfill"
@@ -141,10 +140,6 @@ func (n *node) runJobs(context.Context) (err error) {
 }
 
 func (n *node) serveSQL(context.Context) error {
-	spill := filepath.Join(n.Dir, spillDir)
-	if err := os.MkdirAll(spill, 0o700); err != nil {
-		return err
-	}
 	engine := sql.New(sql.Config{
 		Cluster: system.Cluster{
 			Plane: n.plane, Placement: n.placement, Leases: n.leases, Txns: n.txns, Jobs: n.jobs, Backfill: n.backfill,
@@ -154,7 +149,7 @@ func (n *node) serveSQL(context.Context) error {
 		}),
 		Sequences: catalog.NewSequences(n.plane),
 		WorkBytes: n.budget.queries,
-		SpillDir:  spill,
+		SpillDir:  filepath.Join(n.Dir, spillDir),
 	})
 	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine).Close)
 	return nil
