@@ -1,0 +1,117 @@
+package txn
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+)
+
+const megabyte = 1 << 20
+
+func TestWhatIsOversizedIsRefusedWhole(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--memory", "1GB"}}).Nodes[0].Connect()
+	conn.Do("create table blobs (id int primary key, name text unique, body text)")
+	conn.Do("insert into blobs values (1, 'large', repeat('x', $1))", 4*megabyte)
+
+	conn.Fails(pgerr.ProgramLimitExceeded, "insert into blobs values (2, 'fine', ''), (3, 'row', repeat('x', $1))", 9*megabyte)
+	conn.Fails(pgerr.ProgramLimitExceeded, "update blobs set body = body || body || body where id = 1")
+	conn.Fails(pgerr.ProgramLimitExceeded, "insert into blobs values (2, 'fine', ''), (3, repeat('k', 5000), '')")
+	conn.Fails(pgerr.ProgramLimitExceeded, "insert into blobs select n, null, repeat('x', $1) from generate_series(2, 70) n", megabyte)
+	conn.Do("begin")
+	conn.Fails(pgerr.ProgramLimitExceeded, "insert into blobs values (2, repeat('k', 5000), '')")
+	conn.Do("rollback")
+
+	if got := conn.Text("select count(*), sum(length(body)) from blobs"); got != fmt.Sprint("1|", 4*megabyte) {
+		t.Errorf("rows and bytes: %s", got)
+	}
+	// What was refused has given its memory back.
+	conn.Do("insert into blobs select n, null, repeat('x', $1) from generate_series(2, 20) n", megabyte)
+}
+
+func TestAnIdleNodeIsSmall(t *testing.T) {
+	t.Parallel()
+	skipUnlessMemoryIsMeasurable(t)
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 12})
+	cluster.Nodes[0].Connect().Do("create table items (id int primary key); insert into items values (1)")
+	for _, node := range cluster.Nodes {
+		if resident := memoryOf(t, node, "VmRSS"); resident > 100*megabyte {
+			t.Errorf("node %d takes %d MB", node.ID, resident/megabyte)
+		}
+	}
+}
+
+func TestAScanLargerThanMemoryStaysInsideIt(t *testing.T) {
+	t.Parallel()
+	skipUnlessMemoryIsMeasurable(t)
+	const memory, rows, rowBytes, rowsPerCopy = 192 * megabyte, 64_000, 4096, 1000
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 16, Flags: []string{"--memory", "192MiB"}}).Nodes[0]
+	conn := node.Connect()
+	conn.Do("create table wide (id int primary key, turn int, body text)")
+	conn.Do("create index on wide (turn)")
+	body := strings.Repeat("x", rowBytes)
+	for first := 0; first < rows; first += rowsPerCopy {
+		source := pgx.CopyFromSlice(rowsPerCopy, func(i int) ([]any, error) { return []any{first + i, rows - 1 - first - i, body}, nil })
+		if _, err := conn.CopyFrom(t.Context(), pgx.Identifier{"wide"}, []string{"id", "turn", "body"}, source); err != nil {
+			t.Fatal(err)
+		}
+	}
+	node.Stop() // so that the peak is that of the scans
+	node.Restart()
+	conn = node.Connect()
+	conn.Do("set enable_seqscan = off")
+	for query, ordered := range map[string]bool{
+		"select id, body from wide":                                 false,
+		"select id, body from wide order by id":                     true,
+		"select turn, body from wide where turn >= 0 order by turn": true,
+	} {
+		result, _ := conn.Query(t.Context(), query)
+		var position, count int
+		var text []byte
+		_, err := pgx.ForEachRow(result, []any{&position, &text}, func() error {
+			if count++; len(text) != rowBytes || ordered && position != count-1 {
+				return fmt.Errorf("row %d is at %d, with %d bytes", count, position, len(text))
+			}
+			return nil
+		})
+		if err != nil || count != rows {
+			t.Errorf("%s: %d rows, %v", query, count, err)
+		}
+	}
+	peak := memoryOf(t, node, "VmHWM")
+	if t.Logf("peak: %d MB", peak/megabyte); peak > memory {
+		t.Errorf("scans of %d MB took the node past its %d MB", rows*rowBytes/megabyte, memory/megabyte)
+	}
+}
+
+func skipUnlessMemoryIsMeasurable(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector multiplies memory")
+	}
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc")
+	}
+}
+
+// memoryOf returns one of the kernel's figures for a node's process, in bytes.
+func memoryOf(t *testing.T, node *testcluster.Node, figure string) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var kilobytes int
+	_, rest, _ := strings.Cut(string(status), figure+":")
+	if _, err := fmt.Sscan(rest, &kilobytes); err != nil {
+		t.Fatal(err)
+	}
+	return kilobytes << 10
+}

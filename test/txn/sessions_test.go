@@ -1,0 +1,218 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+)
+
+func connectAll(cluster *testcluster.Cluster) (conns []*testcluster.Conn) {
+	for _, node := range cluster.Nodes {
+		conns = append(conns, node.Connect())
+	}
+	return conns
+}
+
+func TestAnAcknowledgedWriteIsSeenAtOnceOnEveryNode(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	conns[0].Do("create table counters (id int primary key, plain bigint, indexed bigint unique)")
+	conns[0].Do("insert into counters values (0, 0, null), (1, 0, null), (2, 0, null), (3, 0, null), (4, 0, null)")
+	for n := range int64(300) {
+		writer, reader, id := conns[n%3], conns[(n+1+n/3%2)%3], n%5
+		writer.Do("update counters set plain = $1 where id = $2", n, id) // one shard
+		if got := reader.Int("select plain from counters where id = $1", id); got != n {
+			t.Fatalf("read %d after %d was acknowledged", got, n)
+		}
+		writer.Do("update counters set indexed = $1 where id = $2", n, id) // several
+		if got := reader.Rows("select id from counters where indexed = $1", n); len(got) != 1 {
+			t.Fatalf("the index gave %v for %d after it was acknowledged", got, n)
+		}
+		if committed, read := writer.Int("select ledgerline.last_commit()"), reader.Int("select ledgerline.snapshot()"); read < committed {
+			t.Fatalf("a snapshot at %d was taken after a commit at %d", read, committed)
+		}
+	}
+}
+
+// Autocommit statements never see a conflict, whichever path they take.
+func TestNoIncrementOfAHotRowIsLost(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table hot (id int primary key, name text unique, n int, indexed int)")
+	conn.Do("create index on hot (indexed)")
+	conn.Do("insert into hot values (1, 'one', 0, 0)")
+	statements := []string{
+		"update hot set n = n + 1 where id = 1",
+		"update hot set n = n + 1, indexed = n + 1 where id = 1",
+		"update hot set n = n + 1 where name = 'one'",
+		"insert into hot values (1, 'one', 0, 0) on conflict (id) do update set n = hot.n + 1",
+		"insert into hot values (2, 'one', 0, 0) on conflict (name) do update set n = hot.n + 1",
+		"begin; select * from hot for update; update hot set n = n + 1; commit",
+	}
+	const rounds = 40
+	var clients sync.WaitGroup
+	for i, statement := range slices.Concat(statements, statements) {
+		client := cluster.Nodes[i%3].Connect()
+		clients.Go(func() {
+			for range rounds {
+				if err := client.Try(statement); err != nil {
+					t.Errorf("%s: %v", statement, err)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	if got, want := conn.Int("select n from hot"), int64(2*len(statements)*rounds); got != want {
+		t.Errorf("%d increments came to %d", want, got)
+	}
+}
+
+func TestADeadlockCostsExactlyOneTransaction(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	conns[0].Do("create table ring (id int primary key, n int)")
+	conns[0].Do("insert into ring values (0, 0), (1, 0), (2, 0)")
+	for i, conn := range conns {
+		conn.Do("begin")
+		conn.Do("update ring set n = n + 1 where id = $1", i)
+	}
+	outcomes := make(chan pgerr.Code)
+	for i, conn := range conns {
+		go func() {
+			err := conn.Try("update ring set n = n + 1 where id = $1", (i+1)%len(conns))
+			outcomes <- testcluster.Code(errors.Join(err, conn.Try("commit")))
+		}()
+	}
+	got := []pgerr.Code{<-outcomes, <-outcomes, <-outcomes}
+	if slices.Sort(got); !slices.Equal(got, []pgerr.Code{"", "", pgerr.DeadlockDetected}) {
+		t.Errorf("the three transactions ended in %q", got)
+	}
+	if total := conns[0].Int("select sum(n) from ring"); total != 4 {
+		t.Errorf("two transactions of two increments each came to %d", total)
+	}
+}
+
+// The trap: a transaction misses its own rows through an index, because their
+// entries are derived only at commit. Here the index is younger than the rows.
+func TestTrapOwnRowsAreSeenThroughAnIndex(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	writer, other := conns[0], conns[1]
+	other.Do("create table items (id int primary key, code int, note text)")
+	other.Do("insert into items values (1, 10, 'kept'), (2, 20, 'moved'), (3, 30, 'deleted')")
+	writer.Do("begin")
+	writer.Do("insert into items values (4, 15, 'added')")
+	writer.Do("update items set code = 5 where id = 2")
+	writer.Do("delete from items where id = 3")
+	other.Do("create unique index items_code on items (code)")
+
+	const query = "select code, note from items where code > 0 order by code"
+	check := func(conn *testcluster.Conn, want string) {
+		t.Helper()
+		conn.Do("set enable_seqscan = off")
+		if plan := strings.Join(conn.Rows("explain "+query), "\n"); !strings.Contains(plan, "using items_code") {
+			t.Fatalf("the index is not used:\n%s", plan)
+		}
+		if got := fmt.Sprint(conn.Rows(query)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	check(writer, "[5|moved 10|kept 15|added]")
+	check(other, "[10|kept 20|moved 30|deleted]")
+	writer.Do("savepoint s")
+	if err := writer.Fails(pgerr.UniqueViolation, "insert into items values (5, 15, 'twin')"); err.Detail != "Key (code)=(15) already exists." {
+		t.Errorf("detail: %s", err.Detail)
+	}
+	writer.Do("rollback to s")
+	writer.Do("commit")
+	check(other, "[5|moved 10|kept 15|added]")
+}
+
+// The trap: a change of leader loses a lock, another transaction changes the
+// row, and the first commits entries that it derived from the stale one.
+func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, code int unique)")
+	conn.Do("insert into items values (1, 10), (2, 20)")
+	leader := cluster.Node(int(conn.Int("select leader from ledgerline.shards")))
+	survivor := cluster.Nodes[leader.ID%3]
+	writer, reader, rival := survivor.Connect(), survivor.Connect(), survivor.Connect()
+	writer.Do("begin; update items set code = 11 where id = 1")
+	reader.Do("begin; select * from items where id = 2 for update; insert into items values (3, 30)")
+	leader.Kill()
+	testcluster.Eventually(t, "a new leader", func() error { return rival.Try("update items set code = id * 100") })
+	writer.Fails(pgerr.SerializationFailure, "commit")
+	reader.Fails(pgerr.SerializationFailure, "commit")
+	rival.Do("set enable_seqscan = off")
+	if got := fmt.Sprint(rival.Rows("select code, id from items where code > 0 order by code")); got != "[100|1 200|2]" {
+		t.Errorf("the index holds %s", got)
+	}
+}
+
+func TestSnapshotsTravelBetweenNodesUntilTheyAreCollected(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}}))
+	exporter, importer, writer := conns[0], conns[1], conns[2]
+	writer.Do("create table items (id int primary key, n int)")
+	writer.Do("insert into items values (1, 1), (2, 1), (3, 1)")
+	expired := exporter.Text("select pg_export_snapshot()")
+	exporter.Do("begin isolation level repeatable read")
+	held := exporter.Text("select pg_export_snapshot()")
+	writer.Do("update items set n = n + 1")
+
+	readAt := func(snapshot string) error {
+		defer importer.Do("rollback")
+		err := importer.Try(fmt.Sprintf("begin isolation level repeatable read; set transaction snapshot '%s'", snapshot))
+		var total int64
+		if err == nil {
+			err = importer.QueryRow(t.Context(), "select sum(n) from items").Scan(&total)
+		}
+		if err == nil && total != 3 {
+			t.Fatalf("the sum at %s is %d", snapshot, total)
+		}
+		return err
+	}
+	awaitCollection := func(snapshot string) {
+		testcluster.Eventually(t, "the snapshot is too old", func() error {
+			writer.Do("update items set n = n + 1")
+			if err := readAt(snapshot); testcluster.Code(err) != pgerr.SnapshotTooOld {
+				return fmt.Errorf("the read ended in %v", err)
+			}
+			return nil
+		})
+	}
+	awaitCollection(expired)
+	if err := readAt(held); err != nil {
+		t.Errorf("a snapshot that is still open: %v", err)
+	}
+	exporter.Do("commit")
+	awaitCollection(held)
+	if err := readAt("9000000000000000000"); testcluster.Code(err) != pgerr.InvalidParameterValue {
+		t.Errorf("a snapshot in the future: %v", err)
+	}
+}
+
+func TestATableThatGoesAwayFailsItsWritersClearly(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	conns[0].Do("create table items (id int primary key)")
+	conns[0].Do("begin; insert into items values (1)")
+	conns[1].Do("truncate items")
+	conns[0].Fails(pgerr.SerializationFailure, "commit")
+	if n := conns[2].Int("select count(*) from items"); n != 0 {
+		t.Errorf("%d rows after TRUNCATE", n)
+	}
+	conns[0].Do("begin; insert into items values (1)")
+	conns[1].Do("drop table items")
+	conns[0].Fails(pgerr.UndefinedTable, "commit")
+}
