@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/spool"
 	"ledgerline/internal/store"
 	"ledgerline/internal/table/codec"
@@ -133,6 +134,7 @@ func (s *Service) find(id jobID) *job {
 func (j *job) steer(steering Steering) {
 	j.fullPace.Store(steering.FullPace)
 	if steering.Paused {
+		defer fault.Reach("backfill.paused")
 		j.resumed.CompareAndSwap(nil, new(make(chan struct{})))
 	} else if resumed := j.resumed.Swap(nil); resumed != nil {
 		close(*resumed)

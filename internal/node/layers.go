@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/change"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/control"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/lease"
 	"ledgerline/internal/pgwire"
 	"ledgerline/internal/placement"
@@ -111,7 +112,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
 		NewMachine: n.shards.NewMachine,
-		Fit:        func() bool { return n.leases.Check() == nil },
+		Fit:        func() bool { return n.leases.Check() == nil && !fault.On("node.unfit") },
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ type prepare struct {
 // Apply implements replica.Machine. It works on a copy of the state, and
 // publishes that only once the store has caught up with it.
 func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Batch) error {
+	fault.Reach("shard.apply")
 	a := applier{machine: m, writer: writer{batch: batch, shard: m.id}, next: m.state}
 	var term uint64
 	var count int // of the commands of that term; terms only rise

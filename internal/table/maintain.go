@@ -32,7 +32,7 @@ import (
 // An entry that stays the same is not written, even if it is not there yet. It
 // is then the entry of the row in the backfill's snapshot, and will come.
 func maintain(state catalog.State, before, after *codec.Entry) (remove, add *codec.Entry) {
-	if !state.Deletes() || state == catalog.DeleteOnly && fault.On("table.skip-delete-only") {
+	if !state.Deletes() || fault.On("table.skip-indexes") || state == catalog.DeleteOnly && fault.On("table.skip-delete-only") {
 		return nil, nil
 	}
 	if !state.Inserts() {

@@ -1,0 +1,109 @@
+package backfill_test
+
+import (
+	"testing"
+
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+// A machine is lost at each stage of a build, and stays away until it is done.
+// The others redo its share and keep their own. Then it comes back, and leads.
+func TestMachineLostDuringBuild(t *testing.T) {
+	const shards = 6
+	kill, pause := (*testcluster.Node).Kill, (*testcluster.Node).Pause
+	wipe := func(n *testcluster.Node) { n.Kill(); n.WipeDisk() }
+	for name, loss := range map[string]struct {
+		point string
+		lose  func(*testcluster.Node)
+	}{
+		"killed while scanning":       {"backfill.scanned", kill},
+		"paused while shuffling":      {"backfill.shuffle", pause},
+		"owner killed after scanning": {"backfill.between-phases", kill},
+		"killed before ingesting":     {"backfill.ingest", kill},
+		"wiped before logging":        {"backfill.ingested", wipe},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, conn := start(t, shards, "spool.spill")
+			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true})
+			c.hold(loss.point)
+			job := detach(conn)
+			victim := c.awaitHeld(loss.point)
+			scansKept := c.hits("backfill.scanned") - victim.Point("backfill.scanned").Hits()
+			loss.lose(victim)
+			c.release(loss.point)
+
+			conn = c.other(victim).Connect()
+			c.awaitJob(conn, job, "done")
+			if scans := c.hits("backfill.scanned"); scansKept > 0 && scans-scansKept >= shards {
+				t.Errorf("%d scans were done, and then %d more: the build started over", scansKept, scans-scansKept)
+			}
+			if victim.Running() {
+				victim.Resume()
+				victim.Point(loss.point).Release()
+			} else {
+				victim.Start()
+			}
+			clients.AwaitWrites(50)
+			clients.Stop(conn)
+			c.checkReplica(victim)
+			if loss.point != "backfill.shuffle" { // a sleeper keeps its part until it counts as orphaned
+				c.auditLeaks()
+			}
+		})
+	}
+}
+
+// A machine answers every call, but its tasks never get anywhere.
+func TestSlowMachineIsOvertaken(t *testing.T) {
+	c, conn := start(t, 6)
+	slow := c.Nodes[1]
+	slow.Point("backfill.scan").Hold()
+	slow.Point("backfill.load").Hold()
+	conn.Do(createIndex)
+	if slow.Point("backfill.scan").Held() == 0 {
+		t.Error("the slow machine was given nothing")
+	}
+	slow.Point("backfill.scan").Release()
+	slow.Point("backfill.load").Release()
+	c.checkReplica(slow)
+	c.auditLeaks()
+}
+
+// The owner dies when every shard has its entries. Its successor verifies them,
+// and writes none again.
+func TestSuccessorKeepsIngestedPieces(t *testing.T) {
+	c, conn := start(t, 3)
+	c.hold("change.built")
+	job := detach(conn)
+	owner := c.awaitHeld("change.built")
+	owner.Kill()
+	loaded := c.metric("ledgerline_backfill_loaded_entries_total")
+	c.release("change.built")
+	conn = c.other(owner).Connect()
+	c.awaitJob(conn, job, "done")
+	if again := c.metric("ledgerline_backfill_loaded_entries_total") - loaded; again > 0 {
+		t.Errorf("%d entries were written again", again)
+	}
+	traffic.CheckIndex(t, conn, "by_buyer", byBuyer)
+	c.auditLeaks()
+}
+
+// An ingest writes no log of its own, so the files must be durable by themselves.
+func TestIndexSurvivesACrashOfEveryNode(t *testing.T) {
+	c, conn := start(t, 3)
+	clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true})
+	conn.Do(createIndex)
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	clients.AwaitWrites(50)
+	c.Nodes[0].AwaitReady()
+	clients.Stop(c.Nodes[0].Connect())
+	for _, n := range c.Nodes {
+		c.checkReplica(n)
+	}
+}

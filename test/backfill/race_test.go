@@ -1,0 +1,172 @@
+package backfill_test
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+// The race: rows are inserted, deleted, reinserted and changed between the
+// snapshot and the scan, and between the scan and the ingest, and each time
+// grow old enough to be collected.
+func TestTheRace(t *testing.T) {
+	c, conn := start(t, 4)
+	clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes})
+	c.eventually("versions to be collected", func() bool { return c.metric("ledgerline_shard_versions_collected_total") > 0 })
+
+	stops := []string{"backfill.scan", "backfill.written", "backfill.verify"}
+	for _, point := range stops {
+		c.hold(point)
+	}
+	job := detach(conn)
+	for _, point := range stops {
+		c.awaitHeld(point)
+		clients.AwaitWrites(200)
+		c.awaitHorizon(conn)
+		c.release(point)
+	}
+	c.awaitJob(conn, job, "done")
+	c.awaitHorizon(conn) // the tombstones of the build go now
+
+	keeper := c.Nodes[1].Connect()
+	keeper.Do("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	snapshots := []int64{keeper.Int("SELECT ledgerline.snapshot()")}
+	for range 20 {
+		clients.AwaitWrites(10)
+		snapshots = append(snapshots, conn.Int("SELECT ledgerline.snapshot()"))
+	}
+	for _, snapshot := range snapshots {
+		traffic.Compare(t, conn, "by_buyer", byBuyer, snapshot)
+	}
+	keeper.Do("COMMIT")
+	clients.Stop(conn)
+	for _, n := range c.Nodes {
+		c.checkReplica(n)
+	}
+	c.auditLeaks()
+}
+
+// Rows are deleted after they were scanned, and their entries arrive once the
+// tombstones are old. Only the pin keeps those tombstones: without it, the rows
+// come back to life in the index, and the hash at the snapshot sees nothing.
+func TestPinKeepsTombstones(t *testing.T) {
+	for name, want := range map[string]struct {
+		faults []string
+		extra  int64
+	}{
+		"pinned":   {},
+		"unpinned": {[]string{"shard.no-pin"}, rows / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, conn := start(t, 2, want.faults...)
+			c.hold("backfill.between-phases")
+			job := detach(conn)
+			c.awaitHeld("backfill.between-phases")
+			conn.Do("DELETE FROM orders WHERE id % 2 = 0")
+			c.awaitHorizon(conn)
+			if want.extra > 0 { // a row's version and tombstone, and its entry's tombstone, on each replica
+				c.eventually("the tombstones to go", func() bool {
+					return c.metric("ledgerline_shard_versions_collected_total") >= 3*len(c.Nodes)*int(want.extra)
+				})
+			}
+			c.release("backfill.between-phases")
+			c.awaitJob(conn, job, "done")
+			if extra := conn.Int("SELECT extra FROM ledgerline.check_index('by_buyer')"); extra != want.extra {
+				t.Errorf("%d extra entries, want %d", extra, want.extra)
+			}
+		})
+	}
+}
+
+// Trap: a lagging follower scans a row that was deleted below the snapshot, and
+// the hash agrees with it. The follower here is the first choice for a scan,
+// and has applied neither the deletion nor the pin.
+func TestTrapLaggingFollowerScans(t *testing.T) {
+	c, conn := start(t, 3)
+	laggard := c.Nodes[2]
+	laggard.SetFault("node.unfit", true)
+	c.awaitLeaders(conn, fmt.Sprint("leader <> ", laggard.ID))
+	laggard.Point("shard.apply").Hold()
+	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
+
+	c.hold("backfill.between-phases")
+	job := detach(conn)
+	c.awaitHeld("backfill.between-phases")
+	if asked, scanned := laggard.Point("backfill.scan").Hits(), laggard.Point("backfill.scanned").Hits(); asked == 0 || scanned > 0 {
+		t.Errorf("the laggard was asked for %d scans, and made %d", asked, scanned)
+	}
+	laggard.Point("shard.apply").Release()
+	c.release("backfill.between-phases")
+	c.awaitJob(conn, job, "done")
+	c.checkReplica(laggard)
+}
+
+// Trap: a slow machine ingests after the job has ended and the tombstones are
+// gone. Its files hold entries for rows that no longer exist.
+func TestTrapLateIngest(t *testing.T) {
+	c, conn := start(t, 1)
+	slow := c.Nodes[2] // never the preferred leader of the only shard
+	slow.SetFault("node.unfit", true)
+	c.awaitLeaders(conn, fmt.Sprint("leader <> ", slow.ID))
+	ingest := slow.Point("shard.before-ingest") // past the first look at the pin
+	ingest.Hold()
+	conn.Do(createIndex)
+	ingest.AwaitHeld()
+
+	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
+	c.eventually("the slow node to collect both versions of each row and entry", func() bool {
+		return slow.Metric("ledgerline_shard_versions_collected_total") >= 4*rows/2
+	})
+	ingest.Release()
+	c.auditLeaks() // which waits for the ingest to end
+	c.checkReplica(slow)
+}
+
+// Trap: a half-built index on 100/qty, or a key that is too long, fails a
+// user's write. It must fail the job, whether the build or the write finds it.
+func TestTrapBadRowFailsTheJob(t *testing.T) {
+	c, conn := start(t, 4)
+	for _, bad := range []struct {
+		index, row string
+		code       pgerr.Code
+	}{
+		{"CREATE INDEX bad ON orders ((100 / code))", "(0, 1, 0, 'x')", pgerr.DivisionByZero},
+		{"CREATE INDEX bad ON orders (note, code) WITH (route_by = 'code')", "(0, 1, 1, repeat('x', 10000))", pgerr.ProgramLimitExceeded},
+	} {
+		c.hold("backfill.between-phases")
+		built := c.Nodes[1].Connect().Go(bad.index)
+		c.awaitHeld("backfill.between-phases")
+		conn.Do("INSERT INTO orders VALUES " + bad.row)
+		c.release("backfill.between-phases")
+		if err := <-built; testcluster.Code(err) != bad.code {
+			t.Errorf("%s, with a bad row written meanwhile: %v", bad.index, err)
+		}
+		conn.Fails(bad.code, bad.index)
+		conn.Do("DELETE FROM orders WHERE id = 0")
+	}
+	c.auditLeaks()
+}
+
+func TestCheckIndexCountsExactly(t *testing.T) {
+	c, conn := start(t, 4, "spool.spill")
+	conn.Do(createIndex)
+	conn.Do("CREATE INDEX few ON orders (code) WHERE id <= 100")
+	c.setFault("table.skip-indexes", true)
+	conn.Do("DELETE FROM orders WHERE id <= 7")
+	conn.Do("INSERT INTO orders VALUES (-1, NULL, 1, ''), (-2, 9999, 2, ''), (-3, -5, 3, '')")
+	conn.Do("UPDATE orders SET buyer = buyer + 1 WHERE id BETWEEN 201 AND 220")
+	conn.Do("UPDATE orders SET note = 'covered' WHERE id BETWEEN 301 AND 400")
+	for index, want := range map[string]string{
+		"by_buyer":    fmt.Sprintf("%d|%d|%d", rows-7+3, 3+20+100, 7+20+100),
+		"few":         fmt.Sprintf("%d|3|7", 100-7+3),
+		"orders_pkey": fmt.Sprintf("%d|0|0", rows-7+3),
+	} {
+		if got := conn.Text("SELECT * FROM ledgerline.check_index($1)", index); got != want {
+			t.Errorf("%s: rows|missing|extra = %s, want %s", index, got, want)
+		}
+	}
+	c.auditLeaks()
+}
