@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"net/http"
 	"path/filepath"
 
 	"ledgerline/internal/backfill"
@@ -78,6 +80,7 @@ func (n *node) openStore(context.Context) (err error) {
 		return err
 	}
 	n.closeOnStop("the store", n.store.Close)
+	n.mux.HandleFunc("GET /debug/store", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, n.store.Metrics()) })
 	return nil
 }
 

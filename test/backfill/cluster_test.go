@@ -1,6 +1,4 @@
-// Package backfill_test builds indexes on real processes, while writes race the
-// build and machines fail under it.
-package backfill_test
+package backfill
 
 import (
 	"fmt"

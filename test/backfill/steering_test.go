@@ -1,4 +1,4 @@
-package backfill_test
+package backfill
 
 import (
 	"fmt"
