@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/control"
 	"ledgerline/internal/pgerr"
 )
 
@@ -107,10 +108,10 @@ func (s *Sequence) nth(n int64) *big.Int {
 func (s *Sequences) reserve(ctx context.Context, id SequenceID, size int64) (int64, error) {
 	var count, revision int64
 	for {
-		reply, err := s.etcd.Txn(ctx).
+		reply, err := control.Insist(s.etcd.Txn(ctx).
 			If(clientv3.Compare(clientv3.ModRevision(id.key()), "=", revision)).
 			Then(clientv3.OpPut(id.key(), fmt.Sprint(count+size))).
-			Else(clientv3.OpGet(id.key())).Commit()
+			Else(clientv3.OpGet(id.key())).Commit)
 		if err != nil || reply.Succeeded {
 			return count, err
 		}

@@ -147,11 +147,11 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 		return 0, err
 	}
 	// etcd counts the writes of a key, which gives ids without contention.
-	reply, err := js.Plane.Txn(ctx).Then(
+	reply, err := control.Insist(js.Plane.Txn(ctx).Then(
 		clientv3.OpPut(counterKey, ""),
 		clientv3.OpGet(counterKey),
 		clientv3.OpGet(activePrefix, clientv3.WithPrefix(), clientv3.WithCountOnly()),
-	).Commit()
+	).Commit)
 	if err != nil {
 		return 0, err
 	}
