@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -108,6 +107,6 @@ func serve(ctx context.Context, cluster *supervisor.Cluster, restart bool, out i
   Nodes:    %s
 
 Press Ctrl-C to stop.
-`, first.DSN, strings.Join(cluster.DSNs(), ","), first.HTTP, cluster.ManifestPath())
+`, first.DSN, first.DSN, first.HTTP, cluster.ManifestPath())
 	return cluster.Supervise(ctx, restart)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -12,8 +13,10 @@ import (
 	"ledgerline/internal/progress"
 )
 
-// watchInterval is how often a progress bar moves.
-const watchInterval = 500 * time.Millisecond
+const (
+	watchInterval  = 250 * time.Millisecond // how often a progress bar moves
+	statementWidth = 72
+)
 
 // A Job is a row of ledgerline.jobs.
 type Job struct {
@@ -56,12 +59,23 @@ func PrintJobs(w io.Writer, jobs []Job) {
 		return
 	}
 	printTable(w, "JOB\tSTATUS\tSTARTED\tSTATEMENT\tPROGRESS", jobs, func(j Job) []any {
-		return []any{j.ID, j.Status, j.StartedAt.Local().Format(time.DateTime), j.Statement, j.describe()}
+		return []any{j.ID, j.Status, j.StartedAt.Local().Format(time.DateTime), abridge(j.Statement), j.describe()}
 	})
+}
+
+// abridge fits a statement into a table's cell.
+func abridge(statement string) string {
+	text := []rune(strings.Join(strings.Fields(statement), " "))
+	if len(text) > statementWidth {
+		return string(text[:statementWidth-3]) + "..."
+	}
+	return string(text)
 }
 
 func (j Job) describe() string {
 	switch {
+	case j.Error != "" && j.Active():
+		return "rolling back"
 	case j.Error != "":
 		return j.Error
 	case j.FinishedAt != nil:
@@ -96,13 +110,19 @@ func Watch(ctx context.Context, dsns []string, out io.Writer, until Until) error
 	board := progress.NewBoard(out)
 	defer board.Close()
 	for {
+		// A job that is over in a moment is not worth a bar.
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(watchInterval):
+		}
 		jobs, err := Jobs(ctx, dsns)
 		if err != nil && ctx.Err() == nil {
 			return err
 		}
 		idle := true
 		for _, job := range jobs {
-			name := fmt.Sprintf("job %d, %s", job.ID, job.IndexName)
+			name := strings.TrimSpace(fmt.Sprintf("job %d %s", job.ID, job.IndexName))
 			if job.Active() {
 				idle = false
 				board.Show(name, job.RowsDone, job.RowsTotal, job.describe())
@@ -112,11 +132,6 @@ func Watch(ctx context.Context, dsns []string, out io.Writer, until Until) error
 		}
 		if idle && until == Idle {
 			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(watchInterval):
 		}
 	}
 }

@@ -77,6 +77,12 @@ func (c *coordinator) change(ctx context.Context, index index, statement string)
 	defer conn.Close(ctx)
 	fmt.Fprintf(c.out, "%s;\n", statement)
 
+	var earlier int64
+	if c.server.nodes != nil {
+		if err := conn.QueryRow(ctx, "SELECT coalesce(max(id), 0) FROM ledgerline.jobs").Scan(&earlier); err != nil {
+			return 0, err
+		}
+	}
 	var watcher sync.WaitGroup
 	watching, stopWatching := context.WithCancel(ctx)
 	if c.server.nodes != nil {
@@ -86,7 +92,7 @@ func (c *coordinator) change(ctx context.Context, index index, statement string)
 	began := time.Now()
 	_, err = conn.Exec(ctx, statement)
 	if err != nil && conn.IsClosed() && c.server.nodes != nil {
-		err = c.follow(ctx, index)
+		err = c.follow(ctx, index, earlier)
 	}
 	seconds = time.Since(began).Seconds()
 	stopWatching()
@@ -98,9 +104,9 @@ func (c *coordinator) change(ctx context.Context, index index, statement string)
 	return seconds, nil
 }
 
-// follow waits for the latest job on an index, which outlives the connection
-// that started it.
-func (c *coordinator) follow(ctx context.Context, index index) (err error) {
+// follow waits for a job on an index, which outlives the connection that
+// started it. Jobs up to the id earlier are not the one.
+func (c *coordinator) follow(ctx context.Context, index index, earlier int64) (err error) {
 	for attempt := 0; attempt < followAttempts && sleep(ctx, followInterval) == nil; attempt++ {
 		var jobs []admin.Job
 		if jobs, err = admin.Jobs(ctx, c.DSNs); err != nil {
@@ -108,11 +114,13 @@ func (c *coordinator) follow(ctx context.Context, index index) (err error) {
 		}
 		var latest admin.Job
 		for _, job := range jobs {
-			if job.IndexName == index.name {
+			if job.ID > earlier && job.IndexName == index.name {
 				latest = job
 			}
 		}
 		switch {
+		case latest.ID == 0:
+			return errors.New("the connection was lost before the job began")
 		case latest.Active():
 			attempt = 0
 		case latest.Status == "done":
