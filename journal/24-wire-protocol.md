@@ -21,6 +21,10 @@ We took the third. Waking a thread is dear on our test machine: in note 25 the s
 used over twice the CPU when it had idle threads to wake. One context serves a connection's
 messages until something cancels it.
 
+Measured afterwards, by profile, with pgbench reading by key on a busy machine: this package
+took about 23 µs of a request, 14 of them in the one write and 5 in the read. It made about
+two allocations, in pgproto3's decoding of Bind and Execute.
+
 ## Why not pgproto3's Backend
 
 We use its message types, but frame the bytes ourselves. Reading its source showed three things:
@@ -41,4 +45,5 @@ or the binary trailer: the client may still abort in between.
 
 - A cancel request must reach the node that holds the connection. Behind a load balancer it may not.
 - The patrol sees a closed socket only if no unread bytes lie before the close.
+- Messages are bounded one by one (64 MB), not together, and do not count against `--memory`.
 - Line ends are `\n` or `\r\n`. PostgreSQL also takes a bare `\r`.
