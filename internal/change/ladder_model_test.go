@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/explore"
 	"ledgerline/internal/lease"
 	"ledgerline/internal/pgerr"
 )
@@ -78,7 +79,7 @@ func (w ladderWorld) tick() ladderWorld {
 	return w
 }
 
-func (ladderModel) broken(w ladderWorld) string {
+func (ladderModel) Broken(w ladderWorld) string {
 	switch {
 	case w.readUntil != past && w.entries != w.row:
 		return wrongRead
@@ -90,7 +91,7 @@ func (ladderModel) broken(w ladderWorld) string {
 	return ""
 }
 
-func (m ladderModel) next(w ladderWorld, visit func(string, ladderWorld)) {
+func (m ladderModel) Next(w ladderWorld, visit func(string, ladderWorld)) {
 	visit("time passes", w.tick())
 	m.owner(w, visit)
 	for node := range int8(len(w.nodes)) {
@@ -228,13 +229,13 @@ func (m ladderModel) owner(w ladderWorld, visit func(string, ladderWorld)) {
 	}
 }
 
-func exploreLadder(m ladderModel) exploration {
-	return explore(m, ladderWorld{version: 1, row: 1, readUntil: past})
+func exploreLadder(m ladderModel) explore.Result {
+	return explore.All(m, ladderWorld{version: 1, row: 1, readUntil: past})
 }
 
 func TestLadderIsSafeInEveryInterleaving(t *testing.T) {
 	t.Parallel()
-	exploreLadder(ladderModel{}).expectSafe(t, "a node reads through the index", "the shard refuses a write",
+	exploreLadder(ladderModel{}).ExpectSafe(t, "a node reads through the index", "the shard refuses a write",
 		"the delayed write arrives", "the job is cancelled", "the build is done, and a drop begins", "the owner fences and removes the keys")
 }
 
@@ -250,6 +251,6 @@ func TestLadderNeedsEachGuard(t *testing.T) {
 		"delete-only": {ladderModel{withoutDeleteOnly: true}, wrongRead},
 		"read wait":   {ladderModel{withoutReadWait: true}, wrongRead},
 	} {
-		t.Run(name, func(t *testing.T) { exploreLadder(c.model).expectBroken(t, c.breaks) })
+		t.Run(name, func(t *testing.T) { exploreLadder(c.model).ExpectBroken(t, c.breaks) })
 	}
 }

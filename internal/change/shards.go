@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/clock"
-	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 )
 
@@ -61,9 +60,6 @@ func onShards(ctx context.Context, shards []store.ShardID, w *wait, what string,
 // on which the cluster must have settled. It returns a timestamp at or above
 // every write that they had accepted until then.
 func (o *owner) fence(ctx context.Context, shards []store.ShardID, version uint64, w *wait) (clock.Timestamp, error) {
-	if fault.On("change.no-fence-guard") {
-		version = 0
-	}
 	highs := make([]clock.Timestamp, o.Txns.Shards())
 	err := onShards(ctx, shards, w, "finish its earlier commits", func(ctx context.Context, shard store.ShardID) (err error) {
 		highs[shard], err = o.Txns.Fence(ctx, shard, version)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/catalog"
@@ -25,6 +27,9 @@ const (
 	// maxSweptAtOnce keeps a transaction within etcd's 128 operations.
 	maxSweptAtOnce = 50
 )
+
+var removedIndexes = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "ledgerline_change_removed_indexes_total", Help: "Dropped indexes whose keys and pins this node has had removed from every shard."})
 
 // debris is what a version dropped from the catalog and left on the shards. It
 // is recorded with that version, and outlives its job.
@@ -112,6 +117,7 @@ func (o *owner) remove(ctx context.Context, d debris) error {
 			return err
 		}
 	}
+	removedIndexes.Add(float64(len(d.Indexes)))
 	for _, sequence := range d.Sequences {
 		if _, err := o.write(ctx, nil, sequence.Forget()); err != nil {
 			return err

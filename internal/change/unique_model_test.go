@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/explore"
 	"ledgerline/internal/store"
 )
 
@@ -86,7 +87,7 @@ func (w *uniqueWorld) clashesFrom(at int8) bool {
 	return false
 }
 
-func (uniqueModel) broken(w uniqueWorld) string {
+func (uniqueModel) Broken(w uniqueWorld) string {
 	switch {
 	case w.refusals && !w.published:
 		return refusedInVain
@@ -98,7 +99,7 @@ func (uniqueModel) broken(w uniqueWorld) string {
 	return ""
 }
 
-func (m uniqueModel) next(w uniqueWorld, visit func(string, uniqueWorld)) {
+func (m uniqueModel) Next(w uniqueWorld, visit func(string, uniqueWorld)) {
 	if s := w; w.now < uniqueTicks {
 		s.now++
 		visit("time passes", s)
@@ -306,14 +307,14 @@ func (r *replay) publish(_ context.Context, revision int64) (bool, error) {
 	return a.ok, err
 }
 
-func exploreUnique(m uniqueModel) exploration {
+func exploreUnique(m uniqueModel) explore.Result {
 	m.owner = newReplay()
-	return explore(m, uniqueWorld{now: 1})
+	return explore.All(m, uniqueWorld{now: 1})
 }
 
 func TestWaiversKeepTheirPromisesInEveryInterleaving(t *testing.T) {
 	t.Parallel()
-	exploreUnique(uniqueModel{}).expectSafe(t, "the owner publishes", "the owner finds a new waiver", "the scan finds a duplicate",
+	exploreUnique(uniqueModel{}).ExpectSafe(t, "the owner publishes", "the owner finds a new waiver", "the scan finds a duplicate",
 		"insert A is refused", "insert A is past its waiver", "insert B uses a cached waiver", "insert B commits late")
 }
 
@@ -336,6 +337,6 @@ func TestTrapWaiversNeedEachGuard(t *testing.T) {
 		"lock on the value":             {uniqueModel{withoutLock: true}, publishedDouble},
 		"lock held by waived writes":    {uniqueModel{waivedWithoutLock: true}, publishedDouble},
 	} {
-		t.Run(name, func(t *testing.T) { exploreUnique(c.model).expectBroken(t, c.breaks) })
+		t.Run(name, func(t *testing.T) { exploreUnique(c.model).ExpectBroken(t, c.breaks) })
 	}
 }

@@ -1,0 +1,164 @@
+// Package change tests schema changes on real processes, under traffic.
+package change
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+const (
+	loadedRows = 3000
+	// shortLease is for tests that wait for leases to run out. It still outlasts
+	// an election in etcd.
+	shortLease = 4 * time.Second
+	// free is an id, and a code, that neither the load nor the traffic uses.
+	free = int64(traffic.FirstFree)
+
+	createBuyer = "CREATE INDEX by_buyer ON orders (buyer)"
+	createCode  = "CREATE UNIQUE INDEX by_code ON orders (code)"
+	insert      = "INSERT INTO orders VALUES ($1, 0, $2, 'test')"
+)
+
+var withShortLease = []string{"--lease", shortLease.String()}
+
+// A fixture is a cluster of three nodes with the table orders loaded.
+type fixture struct {
+	*testing.T
+	*testcluster.Cluster
+	// The nodes by role. Only a test that disturbs the owner sees it change.
+	owner, bystander, victim *testcluster.Node
+	admin                    *testcluster.Conn // to the bystander
+}
+
+func start(t *testing.T, options testcluster.Options) *fixture {
+	t.Parallel()
+	f := &fixture{T: t, Cluster: testcluster.Start(t, options)}
+	f.findRoles()
+	traffic.Load(f.admin, loadedRows)
+	return f
+}
+
+func (f *fixture) findRoles() {
+	f.eventually("one owner", func() bool {
+		others := slices.DeleteFunc(slices.Clone(f.Nodes), func(n *testcluster.Node) bool {
+			owns := n.Metric("ledgerline_change_owner") == 1
+			if owns {
+				f.owner = n
+			}
+			return owns
+		})
+		if len(others) != len(f.Nodes)-1 {
+			return false
+		}
+		f.bystander, f.victim = others[0], others[1]
+		return true
+	})
+	f.admin = f.bystander.Connect()
+}
+
+// calmTraffic fails the test on any error at all.
+func (f *fixture) calmTraffic() *traffic.Traffic {
+	return traffic.Start(f, traffic.Options{Rows: loadedRows, Nodes: f.Nodes})
+}
+
+// roughTraffic puts up with nodes that are down or have no lease.
+func (f *fixture) roughTraffic(nodes ...*testcluster.Node) *traffic.Traffic {
+	return traffic.Start(f, traffic.Options{Rows: loadedRows, Nodes: nodes, Faults: true})
+}
+
+func (f *fixture) eventually(what string, condition func() bool) {
+	f.Helper()
+	testcluster.Eventually(f, what, func() error {
+		if !condition() {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+}
+
+// detach begins a job through a node, and returns its id.
+func (f *fixture) detach(through *testcluster.Node, statement string) int64 {
+	f.Helper()
+	c := through.Connect()
+	c.Do("SET ledgerline.detach = on")
+	return c.Int(statement)
+}
+
+// job returns a column of ledgerline.jobs. It asks until the bystander answers,
+// which it may not while etcd chooses a leader.
+func (f *fixture) job(id int64, column string) (value string) {
+	f.Helper()
+	query := fmt.Sprintf("SELECT coalesce(%s::text, '') FROM ledgerline.jobs WHERE id = %d", column, id)
+	testcluster.Eventually(f, query, func() error { return f.admin.QueryRow(f.Context(), query).Scan(&value) })
+	return value
+}
+
+// awaitEnd waits for a job to end, and wants it to end in the given way.
+func (f *fixture) awaitEnd(id int64, want string) {
+	f.Helper()
+	f.eventually("the job to end", func() bool { return f.job(id, "finished_at") != "" })
+	if got := f.job(id, "status"); got != want {
+		f.Fatalf("%s: %s, want %s: %s", f.job(id, "statement"), got, want, f.job(id, "error"))
+	}
+}
+
+// hold stops the next job that reaches a point in the owner.
+func (f *fixture) hold(point string) *testcluster.Point {
+	p := f.owner.Point(point)
+	p.Hold()
+	return p
+}
+
+// awaitServing waits until every node, and every shard, answers again.
+func (f *fixture) awaitServing() {
+	f.Helper()
+	for _, n := range f.Nodes {
+		c := n.Connect()
+		testcluster.Eventually(f, "service", func() error { return c.Try("SELECT count(*) FROM orders") })
+	}
+}
+
+// version returns the schema version that a node is serving under.
+func version(n *testcluster.Node) int { return int(n.Metric("ledgerline_lease_version")) }
+
+// awaitVersion waits until a node has caught up with a job that is held.
+func (f *fixture) awaitVersion(n *testcluster.Node, want int) {
+	f.Helper()
+	f.eventually("a new version", func() bool { return version(n) >= want })
+}
+
+// removals counts the indexes whose keys the owner has had removed.
+func (f *fixture) removals() int {
+	return int(f.owner.Metric("ledgerline_change_removed_indexes_total"))
+}
+
+// wantNoTrace checks that nothing is left of an index.
+func (f *fixture) wantNoTrace(index string) {
+	f.Helper()
+	for _, n := range f.Nodes {
+		c := n.Connect()
+		f.want("in pg_indexes", c.Int("SELECT count(*) FROM pg_indexes WHERE indexname = $1", index), int64(0))
+		f.want("in ledgerline.indexes", c.Int("SELECT count(*) FROM ledgerline.indexes WHERE name = $1", index), int64(0))
+		f.eventually("the node to drop its work", func() bool { return n.Metric("ledgerline_backfill_jobs") == 0 })
+	}
+}
+
+func (f *fixture) want(what string, got, want any) {
+	f.Helper()
+	if got != want {
+		f.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func (f *fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}

@@ -1,0 +1,152 @@
+package change
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+// longText is too long for a key, even compressed.
+func longText() string {
+	text := make([]byte, 20_000)
+	for i := range text {
+		text[i] = byte('a' + rand.N(26))
+	}
+	return string(text)
+}
+
+func TestBadInput(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	f.admin.Do("INSERT INTO orders VALUES ($1, 0, $1, $2)", free, longText())
+	for statement, code := range map[string]pgerr.Code{
+		"CREATE INDEX bad ON orders (seller)":                             pgerr.UndefinedColumn,
+		"CREATE INDEX bad ON nothing (buyer)":                             pgerr.UndefinedTable,
+		"CREATE INDEX orders ON orders (buyer)":                           pgerr.DuplicateTable,
+		"CREATE INDEX orders_pkey ON orders (buyer)":                      pgerr.DuplicateTable,
+		"CREATE INDEX bad ON orders (note)":                               pgerr.ProgramLimitExceeded,
+		"CREATE INDEX bad ON orders ((100 / buyer))":                      pgerr.DivisionByZero,
+		"CREATE INDEX bad ON orders (code) WHERE 100 / buyer > 1":         pgerr.DivisionByZero,
+		"CREATE INDEX bad ON orders (random())":                           pgerr.InvalidObjectDefinition,
+		"CREATE UNIQUE INDEX bad ON orders (code) WITH (route_by = 'id')": pgerr.InvalidParameterValue,
+		"DROP INDEX bad":         pgerr.UndefinedObject,
+		"DROP INDEX orders":      pgerr.WrongObjectType,
+		"DROP INDEX orders_pkey": pgerr.DependentObjectsStillExist,
+		"DROP TABLE orders_pkey": pgerr.WrongObjectType,
+	} {
+		f.admin.Fails(code, statement)
+	}
+	f.victim.SetFault("backfill.small-disk", true)
+	f.admin.Fails(pgerr.DiskFull, "CREATE INDEX bad ON orders (buyer)")
+	f.victim.SetFault("backfill.small-disk", false)
+	f.wantNoTrace("bad")
+	load.Stop(f.admin)
+}
+
+// The trap: a half-built index fails a user's write. It must fail the job instead.
+func TestTrapUnderivableEntryFailsTheJobAndNotTheWrite(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load, writer := f.calmTraffic(), f.victim.Connect()
+	for _, c := range []struct {
+		key, note string
+		code      pgerr.Code
+	}{
+		{"(100 / length(note))", "", pgerr.DivisionByZero},
+		{"note", longText(), pgerr.ProgramLimitExceeded},
+	} {
+		create := "CREATE INDEX fragile ON orders (" + c.key + ")"
+		for _, point := range []string{"fenced", "built", "publishing"} {
+			p := f.hold("change." + point)
+			id := f.detach(f.bystander, create)
+			p.AwaitHeld()
+			writer.Do("INSERT INTO orders VALUES ($1, 0, $1, $2)", free, c.note)
+			p.Release()
+			f.admin.Fails(c.code, "SELECT ledgerline.wait_job($1)", id)
+			f.wantNoTrace("fragile")
+			f.want("rows deleted", writer.Do("DELETE FROM orders WHERE id = $1", free).RowsAffected(), int64(1))
+		}
+		f.admin.Do(create)
+		writer.Fails(c.code, "INSERT INTO orders VALUES ($1, 0, $1, $2)", free, c.note)
+		f.admin.Do("DROP INDEX fragile")
+	}
+	load.Stop(f.admin)
+}
+
+func TestOtherChangesDuringABuild(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	pinned := f.hold("change.pinned")
+	id := f.detach(f.victim, createBuyer)
+	pinned.AwaitHeld()
+	for _, statement := range []string{"DROP TABLE orders", "TRUNCATE orders", "DROP INDEX by_buyer", "ALTER INDEX by_buyer SET (visible = false)"} {
+		f.admin.Fails(pgerr.ObjectInUse, statement)
+	}
+	f.admin.Fails(pgerr.DuplicateTable, "CREATE TABLE by_buyer (a int)")
+	pinned.Release()
+	f.awaitEnd(id, "done")
+
+	f.admin.Do("ALTER INDEX by_buyer SET (visible = false)")
+	reader := f.victim.Connect()
+	reader.Do("SET enable_seqscan = off")
+	if plan := strings.Join(reader.Rows("EXPLAIN "+traffic.ByBuyer), "\n"); strings.Contains(plan, "by_buyer") {
+		t.Errorf("an invisible index was chosen:\n%s", plan)
+	}
+	load.AwaitWrites(50)
+	f.admin.Do("ALTER INDEX by_buyer SET (visible = true)")
+	traffic.CheckIndex(t, reader, "by_buyer", traffic.ByBuyer)
+	load.Stop(f.admin)
+}
+
+// While a table is offline, statements and other changes wait. None of them
+// sees the old rows afterwards, and none is lost with them.
+func TestTruncateMakesOthersWait(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	f.admin.Do(createCode)
+	before, offline := version(f.victim), f.hold("change.table")
+	truncated := f.owner.Connect().Go("TRUNCATE orders")
+	offline.AwaitHeld()
+	f.awaitVersion(f.victim, before+1)
+	written, built := f.victim.Connect().Go(insert, 1, 1), f.detach(f.victim, createBuyer)
+	f.eventually("the build to wait", func() bool { return strings.Contains(f.job(built, "waiting_for"), "table orders") })
+	f.want("statements that have not waited", len(written), 0)
+	offline.Release()
+	f.must(<-written)
+	f.must(<-truncated)
+	f.awaitEnd(built, "done")
+	f.want("rows", f.admin.Text("SELECT id, note FROM orders"), "1|test")
+	traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
+	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
+}
+
+// Any two changes may race. Either may be refused, but with a reason, and what
+// is left must be whole.
+func TestEveryPairOfChanges(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	changes := []string{
+		"CREATE UNIQUE INDEX new ON t (b)", "DROP INDEX old", "ALTER INDEX old SET (visible = false)",
+		"TRUNCATE t", "DROP TABLE t", "CREATE TABLE new (a int)",
+	}
+	reasons := map[pgerr.Code]bool{pgerr.DuplicateTable: true, pgerr.UndefinedTable: true, pgerr.UndefinedObject: true, pgerr.ObjectInUse: true}
+	left, right := f.victim.Connect(), f.owner.Connect()
+	for i, first := range changes {
+		for _, second := range changes[i:] {
+			f.admin.Do("CREATE TABLE t (a serial PRIMARY KEY, b int)")
+			f.admin.Do("INSERT INTO t (b) VALUES (1), (2), (3)")
+			f.admin.Do("CREATE INDEX old ON t (b)")
+			for _, result := range []<-chan error{left.Go(first), right.Go(second)} {
+				if err := <-result; err != nil && !reasons[testcluster.Code(err)] {
+					t.Errorf("%s, against %s: %v", first, second, err)
+				}
+			}
+			for _, index := range f.admin.Rows("SELECT name FROM ledgerline.indexes WHERE name IN ('old', 'new')") {
+				f.want(index+" after "+first+" against "+second, f.admin.Text("SELECT missing, extra FROM ledgerline.check_index($1)", index), "0|0")
+			}
+			f.admin.Do("DROP TABLE IF EXISTS t")
+			f.admin.Do("DROP TABLE IF EXISTS new")
+		}
+	}
+}

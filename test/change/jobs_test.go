@@ -1,0 +1,216 @@
+package change
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+// The points that a build passes while it can still be undone, and those of a drop.
+var (
+	buildPoints = []string{"queued", "up.delete-only", "up.write-only", "fenced", "pinned", "built", "up.backfilled", "publishing"}
+	dropPoints  = []string{"down.write-only", "down.delete-only", "down.absent"}
+)
+
+// killOwnerAt begins a job through the owner, and kills it at a point, so that
+// the job loses its client too. It returns once the node is back.
+func (f *fixture) killOwnerAt(point, statement, wantStatus string) {
+	f.Helper()
+	f.Logf("killing node %d at %s", f.owner.ID, point)
+	p := f.hold("change." + point)
+	f.owner.Connect().Go(statement)
+	p.AwaitHeld()
+	id := f.admin.Int("SELECT max(id) FROM ledgerline.jobs")
+	f.owner.Kill()
+	f.awaitEnd(id, wantStatus)
+	f.owner.Restart()
+	f.awaitServing()
+	f.findRoles()
+}
+
+func TestOwnerKilledInEveryState(t *testing.T) {
+	t.Parallel()
+	for name, points := range map[string][]string{"early": buildPoints[:4], "late": append(buildPoints[4:], "up.readable")} {
+		t.Run("build/"+name, func(t *testing.T) {
+			f := start(t, testcluster.Options{Flags: withShortLease})
+			load := f.roughTraffic(f.Nodes...)
+			for _, point := range points {
+				f.killOwnerAt(point, createCode, "done")
+				traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
+				f.admin.Do("DROP INDEX by_code")
+			}
+			load.Stop(f.admin)
+		})
+	}
+	t.Run("drop, rollback and truncate", func(t *testing.T) {
+		f := start(t, testcluster.Options{Flags: withShortLease})
+		load := f.roughTraffic(f.Nodes...)
+		for _, point := range dropPoints {
+			f.admin.Do(createBuyer)
+			f.killOwnerAt(point, "DROP INDEX by_buyer", "done")
+			f.wantNoTrace("by_buyer")
+		}
+		f.killOwnerAt("down.backfilled", "CREATE UNIQUE INDEX by_buyer ON orders (buyer)", "failed")
+		f.wantNoTrace("by_buyer")
+		load.Stop(f.admin)
+		f.killOwnerAt("table", "TRUNCATE orders", "done")
+		f.want("rows", f.admin.Int("SELECT count(*) FROM orders"), int64(0))
+	})
+}
+
+// An owner wakes in the middle of a job that its successor has finished, and
+// whose name has been used again. It must change nothing.
+func TestDeposedOwner(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	load := f.roughTraffic(f.Nodes...)
+	for _, point := range []string{"fenced", "pinned", "publishing"} {
+		p := f.hold("change." + point)
+		id := f.detach(f.bystander, createCode)
+		p.AwaitHeld()
+		f.owner.Pause()
+		f.awaitEnd(id, "done")
+		f.owner.Resume()
+		f.awaitServing()
+		f.admin.Do("DROP INDEX by_code")
+		f.admin.Do(createCode)
+		p.Release()
+		f.findRoles()
+		f.awaitEnd(id, "done")
+		traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
+		f.admin.Do("DROP INDEX by_code")
+	}
+	load.Stop(f.admin)
+}
+
+func TestCancelledInEveryState(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	const cancel = "SELECT ledgerline.cancel_job($1)"
+	for i, point := range buildPoints {
+		t.Log("cancelling at", point)
+		p := f.hold("change." + point)
+		id := f.detach(f.victim, createCode)
+		p.AwaitHeld()
+		load.AwaitWrites(10)
+		f.admin.Do(cancel, id)
+		f.admin.Do(cancel, id)
+		p.Release()
+		f.admin.Fails(pgerr.QueryCanceled, "SELECT ledgerline.wait_job($1)", id)
+		f.awaitEnd(id, "cancelled")
+		f.admin.Do(cancel, id)
+		f.wantNoTrace("by_code")
+		f.eventually("its keys to go", func() bool { return f.removals() == i })
+	}
+	for _, point := range dropPoints {
+		for _, step := range [][2]string{{"up.readable", createCode}, {point, "DROP INDEX by_code"}} {
+			p := f.hold("change." + step[0])
+			id := f.detach(f.victim, step[1])
+			p.AwaitHeld()
+			f.admin.Fails(pgerr.NotInPrerequisiteState, cancel, id)
+			p.Release()
+			f.awaitEnd(id, "done")
+		}
+	}
+	f.admin.Fails(pgerr.UndefinedObject, cancel, 1000)
+	load.Stop(f.admin)
+}
+
+// Two jobs ask for one name before either has it. Cancelling or failing the
+// loser must not touch the winner's index.
+func TestLoserOfANameLeavesTheWinnerAlone(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	queued := f.owner.Point("change.queued")
+	queued.HoldNext()
+	cancelled := f.detach(f.victim, createBuyer)
+	queued.AwaitHeld()
+	queued.HoldNext()
+	failed := f.detach(f.victim, createBuyer)
+	f.eventually("both to be held", func() bool { return queued.Held() == 2 })
+	f.admin.Do(createBuyer)
+	f.admin.Do("SELECT ledgerline.cancel_job($1)", cancelled)
+	queued.Release()
+	f.awaitEnd(cancelled, "cancelled")
+	f.admin.Fails(pgerr.DuplicateTable, "SELECT ledgerline.wait_job($1)", failed)
+	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
+}
+
+func TestCancelRequestRollsBackButLostConnectionDoesNot(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	pinned, client := f.hold("change.pinned"), f.victim.Connect()
+	built := client.Go(createBuyer)
+	pinned.AwaitHeld()
+	id := f.admin.Int("SELECT max(id) FROM ledgerline.jobs")
+	f.must(client.PgConn().CancelRequest(t.Context()))
+	f.eventually("the cancellation", func() bool { return f.job(id, "error") != "" })
+	pinned.Release()
+	f.want("the statement's error", testcluster.Code(<-built), pgerr.QueryCanceled)
+	f.wantNoTrace("by_buyer")
+
+	pinned.Hold()
+	// By hand, since pgx sends a cancel request when it loses a connection.
+	client.PgConn().Frontend().Send(&pgproto3.Query{String: createBuyer})
+	f.must(client.PgConn().Frontend().Flush())
+	pinned.AwaitHeld()
+	f.must(client.PgConn().Conn().Close())
+	time.Sleep(time.Second) // for the node to notice
+	pinned.Release()
+	f.awaitEnd(id+1, "done")
+}
+
+// A paused job stays where it is, and is in nobody's way.
+func TestPauseAndResume(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	for point, state := range map[string]string{"up.delete-only": "delete-only", "pinned": "write-only", "publishing": "backfilled"} {
+		p := f.hold("change." + point)
+		id := f.detach(f.victim, createCode)
+		p.AwaitHeld()
+		f.admin.Do("SELECT ledgerline.pause_job($1)", id)
+		f.admin.Do("SELECT ledgerline.set_pace($1, 'full')", id)
+		f.admin.Fails(pgerr.InvalidParameterValue, "SELECT ledgerline.set_pace($1, 'fast')", id)
+		p.Release()
+		f.admin.Do(createBuyer)
+		f.admin.Do("DROP INDEX by_buyer")
+		f.want("the paused job", f.job(id, "status")+" in "+f.job(id, "index_state"), "paused in "+state)
+		f.want("builds in progress", f.admin.Int("SELECT count(*) FROM pg_stat_progress_create_index"), int64(1))
+		f.want("in pg_indexes", f.admin.Int("SELECT count(*) FROM pg_indexes WHERE indexname = 'by_code'"), int64(0))
+
+		f.admin.Do("SELECT ledgerline.resume_job($1)", id)
+		f.awaitEnd(id, "done")
+		f.want("rows done", f.job(id, "rows_done"), f.job(id, "rows_total"))
+		traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
+		f.admin.Do("DROP INDEX by_code")
+	}
+	load.Stop(f.admin)
+}
+
+// Jobs that are ready together share a version.
+func TestManyJobsAtOnce(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	const jobs, versionsPerBuild = 12, 4
+	before, queued := version(f.owner), f.hold("change.queued")
+	var results []<-chan error
+	for i := range jobs {
+		results = append(results, f.Nodes[i%3].Connect().Go(fmt.Sprintf("CREATE %s INDEX by_code_%02d ON orders (code)", strings.Repeat("UNIQUE", i%2), i)))
+	}
+	f.eventually("all to be queued", func() bool { return queued.Held() == jobs })
+	queued.Release()
+	for _, result := range results {
+		f.must(<-result)
+	}
+	if used := version(f.owner) - before; used >= jobs*versionsPerBuild {
+		t.Errorf("%d jobs took %d versions", jobs, used)
+	}
+	for i := range jobs {
+		f.want("missing and extra", f.admin.Text("SELECT missing, extra FROM ledgerline.check_index($1)", fmt.Sprintf("by_code_%02d", i)), "0|0")
+	}
+	load.Stop(f.admin)
+}
