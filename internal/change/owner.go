@@ -162,6 +162,9 @@ func (o *owner) settle(ctx context.Context, version uint64, w *wait) error {
 	defer w.set(nil)
 	return o.census.AwaitSettled(ctx, version, func(stragglers []lease.Record) {
 		w.say(name(stragglers, func(r lease.Record) string {
+			if r.Version == lease.Knocking {
+				return fmt.Sprintf("node %d: it is trying to get a lease", r.Node)
+			}
 			return fmt.Sprintf("node %d: its lease on schema version %d runs until %s", r.Node, r.Version, r.End.Time().UTC().Format("15:04:05.0 MST"))
 		}))
 	})

@@ -20,7 +20,7 @@ const recountInterval = 500 * time.Millisecond
 // Records returns the cluster's unexpired leases, by version.
 func (h *Holder) Records(ctx context.Context) ([]Record, error) {
 	records, now, err := h.read(ctx, clientv3.GetPrefixRangeEnd(prefix))
-	return slices.DeleteFunc(records, func(r Record) bool { return r.Expired(now) }), err
+	return slices.DeleteFunc(records, func(r Record) bool { return r.Expired(now) || r.Version == Knocking }), err
 }
 
 // OldestSnapshot returns a timestamp at or below every snapshot that a node

@@ -23,6 +23,8 @@ const (
 	renewalsPerPeriod = 4
 	// retryDelay follows a failed call to etcd.
 	retryDelay = 50 * time.Millisecond
+	// maxLostRaces is how many versions may pass a node by before it knocks.
+	maxLostRaces = 3
 	// farewellTimeout bounds the release of leases at shutdown.
 	farewellTimeout = time.Second
 )
@@ -56,6 +58,9 @@ type Holder struct {
 	failing  atomic.Bool // the last attempt to reach etcd failed
 	renewed  bell
 	renewNow chan struct{}
+	// lostRaces counts the requests in a row that came too late for their
+	// version. It belongs to keep.
+	lostRaces int
 
 	stop    context.CancelFunc
 	keeping sync.WaitGroup
@@ -110,21 +115,26 @@ func (h *Holder) keep(ctx context.Context) {
 		}
 	}
 	defer abandon()
+	defer h.stopKnocking()
 	for ctx.Err() == nil {
 		if schema := h.catalog.Schema(); schema != wanted.schema && !fault.On("lease.never-adopt") {
 			abandon()
 			wanted = newGrant(schema)
 		}
 		granted, err := h.renew(ctx, wanted)
-		if err != nil {
+		switch {
+		case err != nil:
 			failedRenewals.Inc()
 			if !h.failing.Swap(true) && ctx.Err() == nil && h.current.Load().endsAt() != 0 {
 				slog.Warn("cannot renew the schema lease", "error", err)
 			}
 			control.Sleep(ctx, retryDelay)
-		} else if granted {
+		case granted:
 			h.adopt(wanted)
+			h.stopKnocking()
 			h.rest(ctx)
+		default:
+			h.knock(ctx)
 		}
 	}
 }
@@ -151,6 +161,25 @@ func (h *Holder) renew(ctx context.Context, g *grant) (granted bool, err error) 
 		_, err = h.catalog.Refresh(ctx)
 	}
 	return granted, err
+}
+
+// knock keeps a slow node from being shut out by changes that follow each other
+// closely. Versions wait only for nodes that have a lease, so one without could
+// come too late for every one of them. It therefore leaves a record that gives
+// it no right to serve, but holds the next version up as a lease would.
+func (h *Holder) knock(ctx context.Context) {
+	h.lostRaces++
+	if now, err := h.clock.Now(); err == nil && h.lostRaces >= maxLostRaces {
+		// If this fails, the next lost race tries again.
+		_, _ = h.plane.Put(ctx, h.key(Knocking, now.Earliest.Add(h.period)), "0")
+	}
+}
+
+func (h *Holder) stopKnocking() {
+	if h.lostRaces >= maxLostRaces {
+		h.retire(newGrant(&catalog.Schema{Version: Knocking}))
+	}
+	h.lostRaces = 0
 }
 
 func (h *Holder) adopt(g *grant) {

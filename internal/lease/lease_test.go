@@ -108,13 +108,17 @@ func (c *cluster) earliest() clock.Timestamp {
 	return now.Earliest
 }
 
-// A cable is a node's way to etcd, but for watches, which can be cut.
+// A cable is a node's way to etcd, but for watches, which can be cut or slowed.
 type cable struct {
 	clientv3.KV
-	cut atomic.Bool
+	cut    atomic.Bool
+	before func() // each transaction
 }
 
 func (c *cable) Txn(ctx context.Context) clientv3.Txn {
+	if c.before != nil {
+		c.before()
+	}
 	if c.cut.Load() {
 		dead, cancel := context.WithCancelCause(ctx)
 		cancel(errors.New("cut off"))
@@ -188,6 +192,26 @@ func TestStragglerIsWaitedOutAndComesBack(t *testing.T) {
 	if hold.Schema.Version != c.schema.Version {
 		t.Errorf("it came back on version %d", hold.Schema.Version)
 	}
+}
+
+// Each time that a new node calls etcd, a version slips in ahead of it, if the
+// grant rule allows.
+func TestSlowNodeIsNotShutOutByConstantChanges(t *testing.T) {
+	c := newCluster(t, forever)
+	plane := c.join()
+	plane.KV = &cable{KV: plane.KV, before: func() {
+		old, err := c.plane.Get(t.Context(), prefix, clientv3.WithRange(versionPrefix(c.schema.Version)))
+		if err == nil && old.Count == 0 {
+			if edit := c.schema.Edit(); catalog.Commit(t.Context(), c.plane, edit) == nil {
+				c.schema = edit.Schema()
+			}
+		}
+	}}
+	c.start(Config{Plane: plane})
+	c.eventually("it to stop holding versions up", func() bool {
+		knocks, err := c.plane.Get(t.Context(), versionPrefix(Knocking), clientv3.WithPrefix())
+		return err == nil && knocks.Count == 0
+	})
 }
 
 // A node's earlier process may be paused and not dead.

@@ -23,6 +23,10 @@ const (
 	keyFormat = prefix + "%016x/%d/%016x/%016x"
 )
 
+// Knocking is the version in the record of a node that is trying to get a lease.
+// It is below every real one.
+const Knocking = 0
+
 func versionPrefix(version uint64) string { return fmt.Sprintf("%s%016x/", prefix, version) }
 
 func (h *Holder) key(version uint64, end clock.Timestamp) string {
