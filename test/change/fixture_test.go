@@ -1,4 +1,3 @@
-// Package change tests schema changes on real processes, under traffic.
 package change
 
 import (
@@ -8,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/pgerr"
 	"ledgerline/internal/testcluster"
 	"ledgerline/internal/testcluster/traffic"
 )
@@ -97,6 +97,18 @@ func (f *fixture) job(id int64, column string) (value string) {
 	query := fmt.Sprintf("SELECT coalesce(%s::text, '') FROM ledgerline.jobs WHERE id = %d", column, id)
 	testcluster.Eventually(f, query, func() error { return f.admin.QueryRow(f.Context(), query).Scan(&value) })
 	return value
+}
+
+// doOnceServing runs a statement just after a node was lost, when the answer may
+// at first be 57P03.
+func (f *fixture) doOnceServing(statement string) {
+	f.Helper()
+	var err error
+	f.eventually("service", func() bool {
+		err = f.admin.Try(statement)
+		return testcluster.Code(err) != pgerr.CannotConnectNow
+	})
+	f.must(err)
 }
 
 // awaitEnd waits for a job to end, and wants it to end in the given way.

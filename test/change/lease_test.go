@@ -27,7 +27,7 @@ func TestSleeperWriter(t *testing.T) {
 	f.victim.AwaitPaused()
 	wake := time.After(sleepersPause)
 
-	testcluster.Eventually(t, "the build", func() error { return f.admin.Try("CREATE INDEX IF NOT EXISTS by_buyer ON orders (buyer)") })
+	f.doOnceServing(createBuyer)
 	<-wake
 	f.victim.Resume()
 	err := <-written
@@ -84,7 +84,7 @@ func TestSleeperReader(t *testing.T) {
 	result := count(t, sleeper, countMarked)
 	f.victim.AwaitPaused()
 
-	testcluster.Eventually(t, "the drop", func() error { return f.admin.Try("DROP INDEX IF EXISTS by_buyer") })
+	f.doOnceServing("DROP INDEX by_buyer")
 	f.eventually("the keys to go", func() bool {
 		return f.removals()+int(f.bystander.Metric("ledgerline_change_removed_indexes_total")) > 0
 	})
@@ -206,4 +206,21 @@ func TestLongOpenTransaction(t *testing.T) {
 	f.want("rows committed", f.admin.Int("SELECT count(*) FROM orders WHERE id >= $1", free), int64(9))
 	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
 	load.Stop(f.admin)
+}
+
+// A transaction is prepared everywhere, and so committed, but its gateway dies
+// before any shard has been told. The backfill must find its rows.
+func TestBuildWaitsForAbandonedPrepares(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	writer := f.victim.Connect()
+	writer.Do("BEGIN")
+	for i := range int64(markedRows) {
+		writer.Do(insert, free+i, free+i)
+	}
+	f.victim.Point("txn.after-prepare").KillNode()
+	writer.Go("COMMIT")
+	f.victim.AwaitExit()
+	f.doOnceServing(createBuyer)
+	f.want("rows", f.admin.Int("SELECT count(*) FROM orders WHERE id >= $1", free), int64(markedRows))
+	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
 }

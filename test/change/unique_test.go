@@ -199,3 +199,15 @@ func TestTrapPreparedDuplicateOutlastsTheIngest(t *testing.T) {
 		}
 	}
 }
+
+// A duplicate that waits in an open transaction has not been committed, so the
+// build succeeds. The transaction then meets the index when it commits.
+func TestUncommittedDuplicateMeetsTheIndexAtCommit(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	writer := f.victim.Connect()
+	writer.Do("BEGIN")
+	writer.Do(insert, free, 1)
+	f.admin.Do(createCode)
+	writer.Fails(pgerr.UniqueViolation, "COMMIT")
+	traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
+}

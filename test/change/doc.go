@@ -1,0 +1,2 @@
+// Package change tests schema changes on real processes, under traffic.
+package change
