@@ -5,8 +5,9 @@
 //   - A tree is immutable once built, so plans share it between goroutines.
 //   - It is well typed. Each operand has the representation that its operator
 //     expects, so evaluation checks no types.
-//   - An immutable tree depends on its row alone. An index may be built on it,
-//     and every node computes the same entry, now and later.
+//   - An immutable tree depends on its row alone, so an index may be built on
+//     it. As in PostgreSQL, that takes for granted that the nodes agree on time
+//     zone rules, on Unicode's cases and on the last bit of exp, ln and the like.
 //   - After Fold, a Portable tree needs nothing from the session.
 package expr
 

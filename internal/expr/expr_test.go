@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"ledgerline/internal/datum"
+	"ledgerline/internal/pgerr"
 	"ledgerline/internal/wire"
 )
 
@@ -125,6 +126,20 @@ func TestLikeAgreesWithRegexpAndItsPrefix(t *testing.T) {
 	}
 	if _, prefix, ok := call("~~(text,text)", name, text(`a\%b_c`)).LikePrefix(); !ok || prefix != "a%b" {
 		t.Errorf("got the prefix %q, %t", prefix, ok)
+	}
+}
+
+func TestOneCallCannotExhaustANode(t *testing.T) {
+	long := strings.Repeat("a", 2<<20)
+	for _, e := range []*Expr{
+		call("repeat(text,int4)", text(long), bigint(1<<20)),
+		call("lpad(text,int4)", text(""), bigint(1<<30)),
+		call("replace(text,text,text)", text(long), text("a"), text(long)),
+		call("regexp_replace(text,text,text,text)", text(long[:100]), text("a"), text(long), text("g")),
+	} {
+		if _, err := e.Eval(nil, nil); !pgerr.Is(err, pgerr.ProgramLimitExceeded) {
+			t.Errorf("%s gave %v", e.Func.Name, err)
+		}
 	}
 }
 

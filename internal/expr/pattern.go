@@ -49,13 +49,21 @@ func matchOperators(subject datum.Kind) (table []builtin) {
 	return forKinds(table, subject)
 }
 
+// A call cannot be cancelled, so these bound its time and its memory.
+const (
+	maxLikeSteps    = 4 * maxStringBytes
+	maxReplacements = 1 << 20
+)
+
 // like matches from the left. On a mismatch it lets the latest % take one more
 // character. Earlier ones need never be revisited, so time is at worst quadratic.
 func like(s, pattern string) (bool, error) {
 	var retryText, retryPattern string
-	for canRetry := false; s != ""; {
+	for canRetry, steps := false, 0; s != ""; steps++ {
 		literal := strings.TrimPrefix(pattern, `\`)
 		switch {
+		case steps > maxLikeSteps:
+			return false, pgerr.New(pgerr.ProgramLimitExceeded, "LIKE pattern is too costly for a text of this length")
 		case pattern == `\`:
 			return false, pgerr.New(pgerr.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
 		case pattern == "%":
@@ -222,7 +230,7 @@ func regexpMatch(_ *Env, a Args) (datum.Datum, error) {
 func regexpReplace(_ *Env, a Args) (datum.Datum, error) {
 	s, flags, count := a.At(0).Text(), a.or(3, datum.Null).Text(), 1
 	if strings.Contains(flags, "g") {
-		flags, count = strings.ReplaceAll(flags, "g", ""), -1
+		flags, count = strings.ReplaceAll(flags, "g", ""), maxReplacements+1
 	}
 	compiled, err := compileRegexp(a.At(1).Text(), flags)
 	if err != nil {
@@ -231,8 +239,8 @@ func regexpReplace(_ *Env, a Args) (datum.Datum, error) {
 	template, _ := rewritePattern(a.At(2).Text(), `\`, templateCharacter)
 	var out []byte
 	copied := 0
-	for _, bounds := range compiled.FindAllStringSubmatchIndex(s, count) {
-		if len(out)+strings.Count(template, "$")*(bounds[1]-bounds[0]) > maxStringBytes {
+	for i, bounds := range compiled.FindAllStringSubmatchIndex(s, count) {
+		if i == maxReplacements || len(out)+strings.Count(template, "$")*(bounds[1]-bounds[0]) > maxStringBytes {
 			return datum.Null, errStringTooLong
 		}
 		out, copied = compiled.ExpandString(append(out, s[copied:bounds[0]]...), template, s, bounds), bounds[1]

@@ -66,34 +66,43 @@ func (v Interval) Scale(scale func(float64) float64) (Interval, error) {
 	return MakeInterval(int64(months), int64(days+spiltDays+carry), int64(micros))
 }
 
-// AddInterval returns timestamp + v. Months and days are counted on the
-// calendar of the zone, and the last of a month stays within the new month.
-func AddInterval(timestamp int64, v Interval, zone *time.Location) (int64, error) {
+// AddInterval returns timestamp + v. It adds the months, the days and the time
+// in turn, and each step lands on a time that exists in the zone.
+func AddInterval(timestamp int64, v Interval, zone *time.Location) (_ int64, err error) {
 	if !Finite(timestamp) {
 		return timestamp, nil
 	}
-	if v.Months != 0 || v.Days != 0 {
-		date, timeOfDay := Split(timestamp + Offset(timestamp, zone))
-		year, month, day := DateToTime(date).Date()
-		first, _ := MakeDate(year, int(month)+int(v.Months), 1)
-		next, _ := MakeDate(year, int(month)+int(v.Months)+1, 1)
-		date, err := CheckDate(min(first+int64(day), next) - 1 + int64(v.Days))
-		if err != nil {
-			return 0, ErrTimestampRange
-		}
-		local, err := Join(date, timeOfDay)
-		if err != nil {
-			return 0, err
-		}
-		if timestamp, err = FromLocal(local, zone); err != nil {
-			return 0, err
-		}
+	if timestamp, err = moveDate(timestamp, int(v.Months), 0, zone); err != nil {
+		return 0, err
+	}
+	if timestamp, err = moveDate(timestamp, 0, int64(v.Days), zone); err != nil {
+		return 0, err
 	}
 	sum, ok := addChecked(timestamp, v.Micros)
 	if !ok {
 		return 0, ErrTimestampRange
 	}
 	return Check(sum)
+}
+
+// moveDate keeps the time on the clock. The end of a long month becomes the end
+// of a shorter one.
+func moveDate(timestamp int64, months int, days int64, zone *time.Location) (int64, error) {
+	if months == 0 && days == 0 {
+		return timestamp, nil
+	}
+	date, timeOfDay := Split(timestamp + Offset(timestamp, zone))
+	year, month, day := DateToTime(date).Date()
+	first, _ := MakeDate(year, int(month)+months, 1)
+	next, _ := MakeDate(year, int(month)+months+1, 1)
+	if date = min(first+int64(day), next) - 1 + days; !FiniteDate(date) {
+		return 0, ErrTimestampRange
+	}
+	local, err := Join(date, timeOfDay)
+	if err != nil {
+		return 0, err
+	}
+	return FromLocal(local, zone)
 }
 
 // Difference returns a - b in days and time.

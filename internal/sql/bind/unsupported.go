@@ -25,7 +25,7 @@ var (
 		row_number rank dense_rank lag lead ntile first_value last_value nth_value
 		nextval currval setval lastval setseed current_time timetz timeofday overlaps
 		to_(date|number|ascii|reg.*) make_(interval|time|timestamptz) justify_.* date_bin
-		gcd lcm factorial width_bucket min_scale cotd? a?(sin|cos|tan)[dh] atan2d
+		hash.* gcd lcm factorial width_bucket min_scale cotd? a?(sin|cos|tan)[dh] atan2d
 		normalize is_normalized unistr quote_nullable parse_ident convert sha(224|384) [gs]et_(bit|byte)
 		format_type inet_.* (int4|int8|num|ts|tstz|date)range`)
 )
