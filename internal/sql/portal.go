@@ -108,6 +108,15 @@ func (s *Session) closePortals(since uint64) {
 	}
 }
 
+func (s *Session) hasSuspendedPortal() bool {
+	for _, portal := range s.portals {
+		if portal.state == suspended {
+			return true
+		}
+	}
+	return s.unnamed.state == suspended
+}
+
 // Execute runs a portal until it ends, or is suspended after maxRows rows (0 for
 // no limit). beforeSync says that Sync comes next, so that a statement which is
 // alone in its transaction can commit as it runs, and be run again after a conflict.

@@ -53,6 +53,9 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 			return false, err
 		}
 	}
+	if s.block.txn != nil && !s.hasSuspendedPortal() {
+		s.block.txn.Rest()
+	}
 	return false, s.client.Complete(tag)
 }
 

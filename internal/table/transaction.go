@@ -78,6 +78,15 @@ func (t *Txn) readAt(snapshot clock.Timestamp) *txn.Txn {
 	return t.kv
 }
 
+// Rest says that no statement so far will read again. Under READ COMMITTED the
+// transaction then keeps no old versions from being collected, however long it
+// stays open.
+func (t *Txn) Rest() {
+	if t.isolation == txn.ReadCommitted && !t.imported {
+		t.readAt(0)
+	}
+}
+
 // A Savepoint is a position in a transaction's writes.
 type Savepoint struct{ writes, reads int }
 

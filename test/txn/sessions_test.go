@@ -161,10 +161,12 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 
 func TestSnapshotsTravelBetweenNodesUntilTheyAreCollected(t *testing.T) {
 	t.Parallel()
-	conns := connectAll(testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}}))
-	exporter, importer, writer := conns[0], conns[1], conns[2]
+	cluster := testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}})
+	conns := connectAll(cluster)
+	exporter, importer, writer, idler := conns[0], conns[1], conns[2], cluster.Nodes[0].Connect()
 	writer.Do("create table items (id int primary key, n int)")
 	writer.Do("insert into items values (1, 1), (2, 1), (3, 1)")
+	idler.Do("begin; select * from items; insert into items values (4, 0)") // between statements it holds no snapshot
 	expired := exporter.Text("select pg_export_snapshot()")
 	exporter.Do("begin isolation level repeatable read")
 	held := exporter.Text("select pg_export_snapshot()")
@@ -197,6 +199,7 @@ func TestSnapshotsTravelBetweenNodesUntilTheyAreCollected(t *testing.T) {
 	}
 	exporter.Do("commit")
 	awaitCollection(held)
+	idler.Do("commit")
 	if err := readAt("9000000000000000000"); testcluster.Code(err) != pgerr.InvalidParameterValue {
 		t.Errorf("a snapshot in the future: %v", err)
 	}
