@@ -10,7 +10,7 @@ import (
 )
 
 // An Env is what an expression may need besides its row. A nil one will do for
-// an expression that is immutable, or folded and portable.
+// an expression that is immutable, or stable and folded.
 type Env struct {
 	Context         context.Context
 	Params          []datum.Datum

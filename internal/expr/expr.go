@@ -8,7 +8,8 @@
 //   - An immutable tree depends on its row alone, so an index may be built on
 //     it. As in PostgreSQL, that takes for granted that the nodes agree on time
 //     zone rules, on Unicode's cases and on the last bit of exp, ln and the like.
-//   - After Fold, a Portable tree needs nothing from the session.
+//   - After Fold, a tree that is not volatile needs nothing from the session, and
+//     may be encoded and sent to a shard.
 package expr
 
 import (
@@ -202,16 +203,6 @@ func (e *Expr) Columns() []int {
 	return slices.Compact(slots)
 }
 
-// MapColumns returns e with its columns moved to other slots.
-func (e *Expr) MapColumns(f func(slot int) int) *Expr {
-	return e.Rewrite(func(node *Expr) *Expr {
-		if node.Op == Column {
-			return NewColumn(f(node.Index), node.Type)
-		}
-		return nil
-	})
-}
-
 // Conjuncts returns the conditions that must all hold for e to. The caller may
 // append to the result, but not change it.
 func (e *Expr) Conjuncts() []*Expr {
@@ -251,15 +242,4 @@ func (e *Expr) ownVolatility() Volatility {
 		return Stable
 	}
 	return Immutable
-}
-
-// Portable reports whether e calls only built-in functions, which every node
-// has. Only such an expression can be encoded.
-func (e *Expr) Portable() bool {
-	portable := true
-	e.Walk(func(node *Expr) bool {
-		portable = portable && (node.Op != Call || node.Func.signature != "")
-		return portable
-	})
-	return portable
 }

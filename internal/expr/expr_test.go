@@ -63,7 +63,7 @@ func TestOnlyImmutablePartsFoldWithoutAnEnvironment(t *testing.T) {
 	}
 }
 
-func TestVolatilityAndPortability(t *testing.T) {
+func TestVolatility(t *testing.T) {
 	cast := func(from, to datum.Kind) *Expr {
 		return &Expr{Op: Cast, Type: to.Type(), Args: []*Expr{NewColumn(0, from.Type())}}
 	}
@@ -72,14 +72,19 @@ func TestVolatilityAndPortability(t *testing.T) {
 		predicate: Immutable, cast(datum.Timestamp, datum.Date): Immutable, cast(datum.TimestampTZ, datum.Date): Stable,
 		session: Stable, NewIsNull(call("gen_random_uuid()")): Volatile,
 	} {
-		if e.Volatility() != want || e.Portable() == (e == session) {
-			t.Errorf("%s has volatility %d, and Portable is %t", e, e.Volatility(), e.Portable())
+		if e.Volatility() != want {
+			t.Errorf("%s has volatility %d, want %d", e, e.Volatility(), want)
 		}
 	}
 }
 
-func TestMapColumns(t *testing.T) {
-	moved := predicate.MapColumns(func(slot int) int { return 5 - slot })
+func TestRewriteLeavesTheOriginal(t *testing.T) {
+	moved := predicate.Rewrite(func(e *Expr) *Expr {
+		if e.Op == Column {
+			return NewColumn(5-e.Index, e.Type)
+		}
+		return nil
+	})
 	if !slices.Equal(moved.Columns(), []int{4, 5}) || !slices.Equal(predicate.Columns(), []int{0, 1}) || moved.Equal(predicate) {
 		t.Errorf("%s was moved to %s", predicate, moved)
 	}

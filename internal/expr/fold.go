@@ -173,11 +173,9 @@ func newIn(value *Expr, list []*Expr) *Expr {
 func compareConstants(a, b *Expr) int { return datum.Compare(a.Value, b.Value) }
 
 // withZone fixes the zone of a stable operator whose arguments vary by row.
-// Those that are built in depend on nothing else in the environment.
+// None of those depends on anything else in the environment.
 func (e Expr) withZone(zone *time.Location) *Expr {
-	if e.Op == Cast || e.Func.signature != "" {
-		e.zoned = &Env{Zone: cmp.Or(zone, time.UTC)}
-	}
+	e.zoned = &Env{Zone: cmp.Or(zone, time.UTC)}
 	return &e
 }
 

@@ -21,7 +21,8 @@ var (
 const Subscript = "[]"
 
 // A Func is one overload of a function, an operator or an aggregate. Those that
-// need a session are defined by the package that has one.
+// need a session are defined by the package that has one, and cannot be encoded.
+// So they must be volatile, or take no arguments so that Fold removes them.
 type Func struct {
 	Name       string
 	Args       []datum.Type
