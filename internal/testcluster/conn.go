@@ -3,7 +3,6 @@ package testcluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -26,16 +25,22 @@ func (n *Node) Dial(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect
 // Connect returns a connection that is closed when the test ends.
 func (n *Node) Connect() *Conn {
 	n.t.Helper()
-	c := &Conn{t: n.t}
-	Eventually(n.t, fmt.Sprintf("a connection to node %d", n.ID), func() (err error) {
+	return Connect(n.t, n.DSN)
+}
+
+// Connect is Node.Connect for any server, such as a PostgreSQL to compare with.
+func Connect(t testing.TB, dsn string) *Conn {
+	t.Helper()
+	c := &Conn{t: t}
+	Eventually(t, "a connection to "+dsn, func() (err error) {
 		ctx, cancel := c.context()
 		defer cancel()
-		c.Conn, err = n.Dial(ctx)
+		c.Conn, err = pgx.Connect(ctx, dsn)
 		return err
 	})
 	// Closing the socket is safe even while a statement from Go is running.
 	socket := c.PgConn().Conn()
-	n.t.Cleanup(func() { _ = socket.Close() })
+	t.Cleanup(func() { _ = socket.Close() })
 	return c
 }
 

@@ -1,0 +1,238 @@
+package sql
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+)
+
+func wantRows(t *testing.T, got []string, want ...string) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+// TestSessions has the tests that need more than a script. They share a cluster, in turn.
+func TestSessions(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	for _, test := range []struct {
+		name string
+		run  func(*testing.T, *testcluster.Cluster)
+	}{
+		{"ReadCommittedRechecksTheNewestRow", readCommittedRechecksTheNewestRow},
+		{"AutocommitNeverSeesAConflict", autocommitNeverSeesAConflict},
+		{"ABatchIsOneTransaction", aBatchIsOneTransaction},
+		{"SnapshotsTravelBetweenNodes", snapshotsTravelBetweenNodes},
+		{"LookAlikesShareAPlan", lookAlikesShareAPlan},
+		{"PreparedStatementsFollowIndexChanges", preparedStatementsFollowIndexChanges},
+		{"ADetachedBuildIsSteeredByItsID", aDetachedBuildIsSteeredByItsID},
+		{"OnlyACancelRollsABuildBack", onlyACancelRollsABuildBack},
+		{"DeepNestingIsRefused", deepNestingIsRefused},
+	} {
+		c.Nodes[0].Connect().Do(`DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, v int);
+			INSERT INTO t SELECT g, 0 FROM generate_series(1, 10) g`)
+		if t.Log(test.name); !t.Failed() {
+			test.run(t, c)
+		}
+	}
+}
+
+func readCommittedRechecksTheNewestRow(t *testing.T, c *testcluster.Cluster) {
+	first, second := c.Nodes[0].Connect(), c.Nodes[1].Connect()
+	first.Do("BEGIN; UPDATE t SET v = -1 WHERE id = 1; UPDATE t SET v = 10 WHERE id = 2; DELETE FROM t WHERE id = 3")
+	second.Do("BEGIN")
+	snapshotTaken := c.Nodes[1].Point("table.statement")
+	before := snapshotTaken.Hits()
+	waiting := second.Go("UPDATE t SET v = v + 1 WHERE v >= 0 AND id <= 4")
+	snapshotTaken.AwaitHits(before + 1)
+	first.Do("COMMIT")
+	if err := <-waiting; err != nil {
+		t.Fatal(err)
+	}
+	second.Do("COMMIT")
+	wantRows(t, first.Rows("SELECT * FROM t WHERE id <= 4 ORDER BY id"), "1|-1", "2|11", "4|1")
+}
+
+func autocommitNeverSeesAConflict(t *testing.T, c *testcluster.Cluster) {
+	const rounds = 20
+	statements := []string{
+		"UPDATE t SET v = v + 1 WHERE id = 1",
+		"UPDATE t SET v = v + 1 WHERE id <= 3",
+		"UPDATE t SET v = v + 1 WHERE id IN (3, 2, 1) RETURNING v",
+		"INSERT INTO t VALUES (3), (2), (1) ON CONFLICT (id) DO UPDATE SET v = t.v + 1",
+		"INSERT INTO t VALUES (1), (2), (3) ON CONFLICT (id) DO UPDATE SET v = t.v + 1",
+		"SET default_transaction_isolation = serializable",
+	}
+	last := len(statements) - 1
+	var group errgroup.Group
+	for i, statement := range statements {
+		conn := c.Nodes[i%len(c.Nodes)].Connect()
+		if i == last {
+			conn.Do(statement)
+			statement = statements[1]
+		}
+		group.Go(func() (err error) {
+			for round := 0; round < rounds && err == nil; round++ {
+				err = conn.Try(statement)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	wantRows(t, c.Nodes[0].Connect().Rows("SELECT v FROM t WHERE id <= 2 ORDER BY id"), fmt.Sprint(rounds*len(statements)), fmt.Sprint(rounds*last))
+}
+
+func aBatchIsOneTransaction(t *testing.T, c *testcluster.Cluster) {
+	conn := c.Nodes[0].Connect()
+	send := func(lastID int) error {
+		batch := &pgx.Batch{}
+		batch.Queue("UPDATE t SET v = v + 1 WHERE id = $1", 1)
+		batch.Queue("INSERT INTO t VALUES ($1, 5)", lastID)
+		return conn.SendBatch(t.Context(), batch).Close()
+	}
+	if err := send(2); testcluster.Code(err) != pgerr.UniqueViolation {
+		t.Fatalf("a batch with a duplicate: %v", err)
+	}
+	if err := send(11); err != nil {
+		t.Fatal(err)
+	}
+	wantRows(t, conn.Rows("SELECT * FROM t WHERE v > 0 ORDER BY id"), "1|1", "11|5")
+}
+
+func snapshotsTravelBetweenNodes(t *testing.T, c *testcluster.Cluster) {
+	writer, reader := c.Nodes[0].Connect(), c.Nodes[1].Connect()
+	exported := writer.Text("SELECT pg_export_snapshot()")
+	writer.Do("UPDATE t SET v = 1")
+	committed := writer.Int("SELECT ledgerline.last_commit()")
+	writer.Do("UPDATE t SET v = 2")
+	for snapshot, sum := range map[string]string{exported: "0", fmt.Sprint(committed - 1): "0", fmt.Sprint(committed): "10"} {
+		reader.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '" + snapshot + "'")
+		wantRows(t, reader.Rows("SELECT sum(v), ledgerline.snapshot() FROM t"), sum+"|"+snapshot)
+		reader.Do("COMMIT")
+	}
+	for snapshot, code := range map[string]pgerr.Code{"soon": pgerr.InvalidParameterValue, fmt.Sprint(2 * committed): pgerr.InvalidParameterValue} {
+		reader.Fails(code, "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+snapshot+"'")
+		reader.Do("ROLLBACK")
+	}
+}
+
+func lookAlikesShareAPlan(t *testing.T, c *testcluster.Cluster) {
+	node := c.Nodes[0]
+	work := func() float64 { return node.Metric("ledgerline_sql_parses_total") + node.Metric("ledgerline_sql_plans_total") }
+	conns, before := []*testcluster.Conn{node.Connect(), node.Connect()}, work()
+	for id := 1; id <= 10; id++ {
+		sql := fmt.Sprintf("SELECT id, 'row %d' FROM t WHERE id = %[1]d", id)
+		wantRows(t, conns[id%2].Rows(sql, pgx.QueryExecModeSimpleProtocol), fmt.Sprintf("%d|row %[1]d", id))
+	}
+	if done := work() - before; done != 2 {
+		t.Errorf("%v parses and plans, want one of each", done)
+	}
+}
+
+func preparedStatementsFollowIndexChanges(t *testing.T, c *testcluster.Cluster) {
+	conn, admin := c.Nodes[0].Connect(), c.Nodes[1].Connect()
+	conn.Do("PREPARE q AS SELECT count(*) FROM t WHERE v = $1")
+	check := func(value int, scan, count string) {
+		t.Helper()
+		execute := fmt.Sprintf("EXECUTE q (%d)", value)
+		if plan := strings.Join(conn.Rows("EXPLAIN "+execute), "\n"); !strings.Contains(plan, scan) {
+			t.Errorf("want a %s, got\n%s", scan, plan)
+		}
+		wantRows(t, conn.Rows(execute), count)
+	}
+	check(0, "Seq Scan", "10")
+	admin.Do("CREATE INDEX few ON t (v) WHERE v > 0; UPDATE t SET v = 1 WHERE id = 1")
+	check(1, "Scan using few", "1")
+	check(0, "Seq Scan", "9")
+	admin.Do("DROP INDEX few; UPDATE t SET v = 1 WHERE id = 2")
+	check(1, "Seq Scan", "2")
+}
+
+func aDetachedBuildIsSteeredByItsID(t *testing.T, c *testcluster.Cluster) {
+	conn, other := c.Nodes[0].Connect(), c.Nodes[1].Connect()
+	release := holdBuilds(c)
+	conn.Do("SET ledgerline.detach = on")
+	id := conn.Int("CREATE UNIQUE INDEX once ON t (v)")
+	other.Do("SELECT ledgerline.pause_job($1), ledgerline.set_pace($1, 'full')", id)
+	wantRows(t, other.Rows("SELECT index_name, status FROM ledgerline.jobs WHERE id = $1", id), "once|paused")
+	wantRows(t, other.Rows("SELECT count(*) FROM pg_stat_progress_create_index"), "1")
+	other.Do("SELECT ledgerline.resume_job($1)", id)
+	release()
+	other.Fails(pgerr.UniqueViolation, "SELECT ledgerline.wait_job($1)", id)
+	wantRows(t, other.Rows("SELECT value, count(*) FROM ledgerline.duplicates($1) GROUP BY 1", id), "0|10")
+	wantRows(t, other.Rows("SELECT ledgerline.wait_job($1)", conn.Int("CREATE INDEX once ON t (v)")), "done")
+}
+
+// holdBuilds keeps index builds from ending.
+func holdBuilds(c *testcluster.Cluster) (release func()) {
+	for _, node := range c.Nodes {
+		node.Point("backfill.scan").Hold()
+	}
+	return func() {
+		for _, node := range c.Nodes {
+			node.Point("backfill.scan").Release()
+		}
+	}
+}
+
+func onlyACancelRollsABuildBack(t *testing.T, c *testcluster.Cluster) {
+	watcher := c.Nodes[1].Connect()
+	awaitStatus := func(index, want string) {
+		t.Helper()
+		testcluster.Eventually(t, index+" is "+want, func() error {
+			if got := watcher.Rows("SELECT status FROM ledgerline.jobs WHERE index_name = $1", index); !slices.Equal(got, []string{want}) {
+				return fmt.Errorf("it is %v", got)
+			}
+			return nil
+		})
+	}
+	release := holdBuilds(c)
+	cancelled, lost := c.Nodes[0].Connect(), c.Nodes[0].Connect()
+	cancelledResult := cancelled.Go("CREATE INDEX cancelled ON t (v)")
+	// Not through pgx, which sends a cancel request when it loses a connection.
+	lost.PgConn().Exec(t.Context(), "CREATE INDEX lost ON t (v)")
+	awaitStatus("cancelled", "running")
+	awaitStatus("lost", "running")
+	lost.PgConn().Conn().Close()
+	if err := cancelled.PgConn().CancelRequest(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-cancelledResult; testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Fatalf("the cancelled build: %v", err)
+	}
+	wantRows(t, watcher.Rows("SELECT name FROM ledgerline.indexes ORDER BY name"), "lost", "t_pkey")
+	release()
+	awaitStatus("lost", "done")
+}
+
+func deepNestingIsRefused(t *testing.T, c *testcluster.Cluster) {
+	conn := c.Nodes[0].Connect()
+	conn.Fails(pgerr.StatementTooComplex, "SELECT 1"+strings.Repeat("+1", 200000))
+	wantRows(t, conn.Rows("SELECT count(*) FROM t WHERE v"+strings.Repeat("+1", 900)+" = 900"), "10")
+}
+
+// TestLargeSortsAndGroupsSpill asks a node with the least memory for more than it may keep.
+func TestLargeSortsAndGroupsSpill(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "128MB"}}).Nodes[0].Connect()
+	const wide = "(SELECT lpad((g * 7919 % 50000)::text, 200, '0') AS k, g FROM generate_series(0::bigint, 99999) g) wide"
+	wantRows(t, conn.Rows("SELECT k::int FROM "+wide+" ORDER BY k DESC OFFSET 99995"), "2", "1", "1", "0", "0")
+	wantRows(t, conn.Rows("SELECT k::int FROM "+wide+" ORDER BY k LIMIT 3 OFFSET 20000"), "10000", "10000", "10001")
+	wantRows(t, conn.Rows("SELECT count(*), min(n), max(n), sum(s) FROM (SELECT count(*) n, sum(g) s FROM "+wide+" GROUP BY k) groups"),
+		"50000|2|2|4999950000")
+	for range 3 { // were memory not given back, the sort would fail too
+		conn.Fails(pgerr.OutOfMemory, "SELECT count(DISTINCT k) FROM "+wide)
+		conn.Do("SELECT k FROM " + wide + " ORDER BY k OFFSET 99999")
+	}
+}
