@@ -129,7 +129,9 @@ func snapshotsTravelBetweenNodes(t *testing.T, c *testcluster.Cluster) {
 
 func lookAlikesShareAPlan(t *testing.T, c *testcluster.Cluster) {
 	node := c.Nodes[0]
-	work := func() float64 { return node.Metric("ledgerline_sql_parses_total") + node.Metric("ledgerline_sql_plans_total") }
+	work := func() float64 {
+		return node.Metric("ledgerline_sql_parses_total") + node.Metric("ledgerline_sql_plans_total")
+	}
 	conns, before := []*testcluster.Conn{node.Connect(), node.Connect()}, work()
 	for id := 1; id <= 10; id++ {
 		sql := fmt.Sprintf("SELECT id, 'row %d' FROM t WHERE id = %[1]d", id)
