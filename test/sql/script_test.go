@@ -1,4 +1,3 @@
-// Package sql tests SQL against real node processes.
 package sql
 
 import (

@@ -1,0 +1,2 @@
+// Package sql tests SQL against real node processes.
+package sql
