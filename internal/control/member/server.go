@@ -31,8 +31,8 @@ const (
 	// A dead leader is replaced after 10 to 20 ticks: within a second.
 	tickMilliseconds = 50
 	electionTicks    = 10
-	// loneTickMilliseconds has a lone member elect itself without delay.
-	loneTickMilliseconds = 10
+	// loneElectionTicks has a lone member elect itself without delay.
+	loneElectionTicks = 2
 
 	// The Raft log in memory and on disk is kept to a few thousand entries.
 	snapshotEvery  = 2000
@@ -80,9 +80,9 @@ func serverConfig(cfg Config, founding bool) config.ServerConfig {
 	for i, address := range cfg.Members {
 		urls[name(i)] = types.URLs{url.URL{Scheme: "http", Host: address}}
 	}
-	tick := uint(tickMilliseconds)
+	ticks := electionTicks
 	if len(cfg.Members) == 1 {
-		tick = loneTickMilliseconds
+		ticks = loneElectionTicks
 	}
 	logger := newLogger()
 	return config.ServerConfig{
@@ -95,8 +95,8 @@ func serverConfig(cfg Config, founding bool) config.ServerConfig {
 		// The cluster's ID comes from this, so no two foundings share one.
 		InitialClusterToken: rand.Text(),
 
-		TickMs:                     tick,
-		ElectionTicks:              electionTicks,
+		TickMs:                     tickMilliseconds,
+		ElectionTicks:              ticks,
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
 

@@ -1,0 +1,111 @@
+package etcdclient_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"ledgerline/internal/control/controltest"
+	"ledgerline/internal/control/etcdclient"
+	"ledgerline/internal/pgerr"
+)
+
+// A relay is an address in front of an etcd member. It can be paused, as a
+// process can, and pointed at another member.
+type relay struct {
+	address string
+	target  atomic.Pointer[string]
+	paused  atomic.Bool
+	conns   sync.Map
+}
+
+func newRelay(t *testing.T, target string) *relay {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &relay{address: l.Addr().String()}
+	r.redirect(target)
+	t.Cleanup(func() { l.Close(); r.redirect("") })
+	go func() {
+		for {
+			client, err := l.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			r.conns.Store(client, nil)
+			if member, err := net.Dial("tcp", *r.target.Load()); err == nil {
+				go r.copy(member, client)
+				go r.copy(client, member)
+			}
+		}
+	}()
+	return r
+}
+
+func (r *relay) copy(to, from net.Conn) {
+	defer to.Close()
+	for buffer := make([]byte, 4096); ; {
+		n, err := from.Read(buffer)
+		if err != nil {
+			return
+		}
+		if r.paused.Load() {
+			io.Copy(io.Discard, from)
+			return
+		}
+		to.Write(buffer[:n])
+	}
+}
+
+func (r *relay) redirect(target string) {
+	r.target.Store(&target)
+	for conn := range r.conns.Range {
+		conn.(net.Conn).Close()
+	}
+}
+
+// connect returns a client whose first member has answered it.
+func connect(t *testing.T, members ...string) pb.KVClient {
+	client := etcdclient.New(members, 0)
+	t.Cleanup(client.Close)
+	kv := pb.NewKVClient(client)
+	for {
+		if _, err := kv.Range(t.Context(), read); err == nil {
+			return kv
+		}
+	}
+}
+
+var read = &pb.RangeRequest{Key: []byte("k")}
+
+func TestPausedMemberFailsAWriteAndIsLeft(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	first, second := newRelay(t, etcd.Address), newRelay(t, etcd.Address)
+	second.paused.Store(true)
+	kv := connect(t, first.address, second.address)
+	first.paused.Store(true)
+	second.paused.Store(false)
+	if _, err := kv.Put(t.Context(), &pb.PutRequest{Key: read.Key}); !pgerr.Is(err, pgerr.CannotConnectNow) {
+		t.Errorf("a write that may have been applied was sent again: %v", err)
+	}
+	if _, err := kv.Range(t.Context(), read); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnotherEtcdAtTheSameAddressIsNotUsed(t *testing.T) {
+	t.Parallel()
+	member := newRelay(t, controltest.Start(t).Address)
+	kv := connect(t, member.address)
+	member.redirect(controltest.Start(t).Address)
+	if _, err := kv.Range(t.Context(), read); !pgerr.Is(err, pgerr.CannotConnectNow) {
+		t.Errorf("got %v", err)
+	}
+}
