@@ -46,13 +46,10 @@ const (
 	maxRequestBytes = 8 << 20
 	maxTxnOps       = 4096
 
-	// handoverTimeout bounds the courtesy of a leader that shuts down.
-	handoverTimeout = 300 * time.Millisecond
-	// barrierKey is outside the cluster's keys. Only its commit matters.
-	barrierKey = "barrier"
+	// handoverTimeout bounds the wait for a successor. Raft itself gives up on
+	// one after an election timeout.
+	handoverTimeout = 2 * electionTicks * tickMilliseconds * time.Millisecond
 )
-
-var errNotLeader = errors.New("this member does not lead")
 
 func init() { wal.SegmentSizeBytes = walSegmentSize }
 
@@ -152,33 +149,6 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 }
 
 func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
-
-// makeWay commits an entry and hands leadership to the named member.
-func (s *server) makeWay(ctx context.Context, successor string) error {
-	s.makingWay.Lock()
-	defer s.makingWay.Unlock()
-	if !s.isLeader() {
-		return errNotLeader
-	}
-	// etcd serves nobody until its first leader has logged the cluster's
-	// version. A handover would lose that entry, and cost many seconds.
-	if s.etcd.ClusterVersion() == nil {
-		return errors.New("the cluster is still being founded")
-	}
-	term := s.etcd.Term()
-	if _, err := s.etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)}); err != nil {
-		return err
-	}
-	if !s.isLeader() || s.etcd.Term() != term {
-		return errNotLeader
-	}
-	for _, m := range s.etcd.Cluster().Members() {
-		if m.Name == successor {
-			return s.etcd.MoveLeader(ctx, s.etcd.Lead(), uint64(m.ID))
-		}
-	}
-	return fmt.Errorf("no member is named %q", successor)
-}
 
 // readLog returns the cluster that a directory's log is of, and where it ends.
 func readLog(dir string) (cluster uint64, last position, err error) {
