@@ -137,7 +137,7 @@ func connect(cfg Config, founders []string, abort func(error)) *Plane {
 
 // enter learns the cluster's settings and this node's ID, and registers it.
 func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders []string) error {
-	for {
+	for began := time.Now(); ; {
 		err := p.loadCluster(ctx, cfg, disk, founders)
 		if err == nil {
 			err = p.register(ctx, cfg, disk)
@@ -148,7 +148,9 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		if !pgerr.Is(err, pgerr.CannotConnectNow) {
 			return err
 		}
-		slog.Warn("waiting to join the cluster", "reason", err, "detail", pgerr.From(err).Detail)
+		if time.Since(began) >= complaintInterval {
+			slog.Warn("waiting to join the cluster", "reason", err, "detail", pgerr.From(err).Detail)
+		}
 		Sleep(ctx, retryInterval)
 	}
 }
