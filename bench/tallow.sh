@@ -8,6 +8,7 @@
 # Ledgerline as three nodes, PostgreSQL as a primary and two quorum standbys.
 # Needs Linux, Go, taskset, and for PostgreSQL its server (Debian: postgresql-15).
 set -euo pipefail
+export LC_NUMERIC=C
 cd "$(dirname "$0")/.."
 
 # Every setting may be given in the environment.
@@ -102,10 +103,10 @@ go build -o "$work/ledgerline" ./cmd/ledgerline
 echo "Servers on cores $SERVER_CORES, clients on $CLIENT_CORES. Results go to $RESULTS."
 
 status=0
-summary=$(printf '%-14s %9s %10s %9s' run 'build s' 'offered/s' unharmed)
+summary=$(printf '%-14s %9s %10s %9s %12s' run 'build s' 'offered/s' unharmed 'peak/s/core')
+core_count=$(taskset -c "$SERVER_CORES" nproc)
 for run in $(seq "$RUNS"); do
-	seed=$RANDOM$RANDOM
-	seed=$((10#$seed))
+	seed=$((RANDOM << 15 | RANDOM))
 	for system in "${systems[@]}"; do
 		name=$system-$run
 		printf '\n=== %s\n' "$name"
@@ -121,8 +122,9 @@ for run in $(seq "$RUNS"); do
 
 		json=$RESULTS/$name.json
 		if [[ -e $json ]]; then
-			summary+=$(printf '\n%-14s %9.2f %10.0f %9s' "$name" \
-				"$(field "$json" build_seconds)" "$(field "$json" offered_rate)" "$(field "$json" unharmed)")
+			peak=$(field "$json" peak_rate_after)
+			summary+=$(printf '\n%-14s %9.2f %10.0f %9s %12d' "$name" "$(field "$json" build_seconds)" \
+				"$(field "$json" offered_rate)" "$(field "$json" unharmed)" $((${peak%.*} / core_count)))
 		else
 			summary+=$(printf '\n%-14s did not finish' "$name")
 		fi

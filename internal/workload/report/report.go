@@ -47,6 +47,7 @@ type Run struct {
 	BuildError   string  `json:"build_error,omitempty"` // the expected end of a build on duplicates
 	DropSeconds  float64 `json:"drop_seconds"`
 	BuildCost    *Usage  `json:"build_cost,omitempty"` // beyond what the traffic alone used before
+	PeakAfter    float64 `json:"peak_rate_after"`      // with the new index in use; zero if it was not measured
 	Phases       []Phase `json:"phases"`
 
 	Audited  []string `json:"audited"`
@@ -103,6 +104,9 @@ func (p *Phase) judged() bool {
 func (r *Run) Judge() {
 	before, during := r.Phase(Before), r.Phase(During)
 	r.BuildCost = during.Usage.Less(during.Seconds/before.Seconds, before.Usage)
+	if peak := r.Phase(PeakAfter); peak != nil {
+		r.PeakAfter = peak.Rate
+	}
 	for _, p := range r.Phases {
 		if p.Wrong > 0 {
 			r.Errors = append(r.Errors, fmt.Sprintf("%s: %d wrong answers", p.Name, p.Wrong))
