@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"ledgerline/internal/store"
 )
 
@@ -64,31 +62,24 @@ func (w *worker) sample(r *result) (err error) {
 	return nil
 }
 
-// estimateRows counts a small shard's rows. For a large one it takes the
-// number of versions in the files, prorated where a file holds other keys too.
+// estimateRows counts a small shard's rows. For a large one it divides the
+// uncompressed size of the table's files by the size of the rows that it saw.
 func (w *worker) estimateRows(reader *store.Reader) (int64, error) {
-	var counted int64
+	var rows, rowBytes int64
 	cursor := reader.Scan(w.job.primary, nil, nil, store.Newest, false)
-	for keys := 0; keys < maxCounted; keys++ {
+	for range maxCounted {
 		if !cursor.Step() {
-			return counted, cursor.Err()
+			return rows, cursor.Err()
 		}
 		if cursor.Live {
-			counted++
+			rows, rowBytes = rows+1, rowBytes+int64(len(cursor.Key)+len(cursor.Value)+store.VersionOverhead)
 		}
 		if err := w.count(&w.job.scanned); err != nil {
 			return 0, err
 		}
 	}
-	levels, err := w.Store.SSTables(pebble.WithKeyRangeFilter(store.IndexSpan(w.shard, w.job.primary)),
-		pebble.WithProperties(), pebble.WithApproximateSpanBytes())
-	var versions float64
-	for _, files := range levels {
-		for _, f := range files {
-			versions += float64(f.Properties.NumEntries-f.Properties.NumDeletions) * float64(f.ApproximateSpanBytes) / float64(f.Size)
-		}
-	}
-	return max(counted, int64(versions)), err
+	tableBytes, err := w.Store.RawBytes(w.shard, w.job.primary)
+	return max(rows, int64(float64(rows)*float64(tableBytes)/float64(max(1, rowBytes)))), err
 }
 
 // between returns the key that lies step/probes of the way from first to last,

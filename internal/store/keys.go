@@ -33,6 +33,10 @@ const (
 	recordHeaderLen  = 4 + 1
 	versionHeaderLen = recordHeaderLen + 4
 	suffixLen        = 8 + 1
+
+	// VersionOverhead is what storing a version adds to its key, with the
+	// eight bytes of Pebble's own.
+	VersionOverhead = versionHeaderLen + 1 + suffixLen + 8
 )
 
 // ShardSpan returns the bounds of all the keys of a shard.

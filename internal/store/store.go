@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -34,6 +35,7 @@ const (
 type Store struct {
 	*pebble.DB
 	options *pebble.Options
+	borders *borders
 }
 
 // Open opens or creates the store in dir. Its block cache and memtables
@@ -67,12 +69,18 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 	// Pebble would queue an ingest that overlaps the memtable, trusting its
 	// WAL to remember the file. We have none, so a crash would lose it.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A backfill reads everything once. Pebble would take that as a reason to
+	// rewrite it.
+	options.Experimental.ReadSamplingMultiplier = -1
+	borders := new(borders)
+	options.Experimental.SpanPolicyFunc = borders.after
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
-	return &Store{DB: db, options: options}, nil
+	borders.follow(db)
+	return &Store{DB: db, options: options, borders: borders}, nil
 }
 
 // NewTableWriter starts a file for ingestion. Closing the writer syncs it.
@@ -96,7 +104,19 @@ func (s *Store) IngestGently(ctx context.Context, paths []string) error {
 			return err
 		}
 	}
+	defer s.borders.follow(s.DB)
 	return s.Ingest(ctx, paths)
+}
+
+// RawBytes estimates the uncompressed size of a shard's part of an index: of
+// each version's key and value, and VersionOverhead. It counts only files.
+func (s *Store) RawBytes(shard ShardID, index IndexID) (int64, error) {
+	levels, err := s.SSTables(pebble.WithKeyRangeFilter(IndexSpan(shard, index)), pebble.WithProperties(), pebble.WithApproximateSpanBytes())
+	var total float64
+	for _, file := range slices.Concat(levels...) {
+		total += float64(file.Properties.RawKeySize+file.Properties.RawValueSize) * float64(file.ApproximateSpanBytes) / float64(file.Size)
+	}
+	return int64(total), err
 }
 
 // IsEmpty reports whether no key lies in [lo, hi).
