@@ -121,6 +121,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		return err
 	}
 	n.closeOnStop("the replicas", n.replicas.Close)
+	n.onStop(n.replicas.Resign)
 	n.stopOn(n.replicas.Failed())
 	n.spawn(n.shards.Run)
 	n.spawn(n.txns.Recover)

@@ -151,16 +151,6 @@ func (h *Host) Group(shard store.ShardID) *Group {
 	return nil
 }
 
-// Groups returns this node's replicas, in order of shard.
-func (h *Host) Groups() (groups []*Group) {
-	for shard := range h.groups {
-		if g := h.Group(store.ShardID(shard)); g != nil {
-			groups = append(groups, g)
-		}
-	}
-	return groups
-}
-
 // group returns a shard's group, making a dormant one if need be. It returns
 // nil if there is no such shard, or the host is closing.
 func (h *Host) group(shard store.ShardID) *Group {

@@ -90,6 +90,7 @@ func TestTrapDeposedLeaderDoesNotForward(t *testing.T) {
 	}
 }
 
+// This test keeps a core busy, and so runs alone.
 func TestProposalsAreBounded(t *testing.T) {
 	h := startHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
 	h.settle()
@@ -115,6 +116,16 @@ func TestAnUnfitNodeHandsOver(t *testing.T) {
 	h.converge(0)
 	h.Node(1).Unfit.Store(false)
 	h.settle()
+}
+
+func TestResigningMovesTheLead(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Await("another leader", func() bool {
+		h.Node(1).Host.Resign()
+		return h.Group(2, 0).Leader() > 1
+	})
+	h.converge(0)
 }
 
 func (h *harness) logBytes(node transport.NodeID) (total int64) {

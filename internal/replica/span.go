@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +22,10 @@ const (
 	chunkBytes     = 256 << 10 // a chunk ends with the first pair that passes this
 	maxChunkBytes  = 128 << 20 // more than any one value that a command can write
 	tableBytes     = 32 << 20  // a table file ends with the first chunk that passes this
+
+	// chunkTimeout keeps a paused sender from holding one of a node's few
+	// turns to receive.
+	chunkTimeout = 20 * time.Second
 )
 
 type pair struct{ key, value []byte }
@@ -42,7 +48,10 @@ func writeChunk(w io.Writer, m wire.Message) error {
 	return err
 }
 
-func readChunk(r io.Reader, m wire.Message) error {
+func readChunk(r net.Conn, m wire.Message) error {
+	if err := r.SetReadDeadline(time.Now().Add(chunkTimeout)); err != nil {
+		return err
+	}
 	header := make([]byte, chunkHeaderLen)
 	if _, err := io.ReadFull(r, header); err != nil {
 		return err
@@ -85,7 +94,7 @@ func writeSpan(w io.Writer, iter *pebble.Iterator) error {
 }
 
 // readSpan writes what writeSpan sent into table files in dir.
-func (h *Host) readSpan(r io.Reader, dir string) (paths []string, err error) {
+func (h *Host) readSpan(r net.Conn, dir string) (paths []string, err error) {
 	var chunk pairs
 	if err := errors.Join(h.config.FS.MkdirAll(dir, 0o700), readChunk(r, &chunk)); err != nil {
 		return nil, err
@@ -107,7 +116,7 @@ func (h *Host) readSpan(r io.Reader, dir string) (paths []string, err error) {
 
 // fillTable writes a chunk and those after it, and returns the first that does
 // not fit.
-func fillTable(table *sstable.Writer, chunk pairs, r io.Reader) (pairs, error) {
+func fillTable(table *sstable.Writer, chunk pairs, r net.Conn) (pairs, error) {
 	for len(chunk) > 0 && table.Raw().EstimatedSize() < tableBytes {
 		for _, p := range chunk {
 			if err := table.Set(p.key, p.value); err != nil {

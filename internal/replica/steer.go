@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -19,6 +20,11 @@ const (
 	steadyTicks = 10
 	// handoverTicks is the least gap between attempts to hand over the lead.
 	handoverTicks = 3 * electionTicks
+
+	// resignTimeout bounds a stopping node's wait for its successors, which
+	// may be stopping too.
+	resignTimeout = 500 * time.Millisecond
+	resignPoll    = 5 * time.Millisecond
 )
 
 // steering is what a leader knows, in one term, for moving its group toward
@@ -64,12 +70,23 @@ func (s *steering) present(node transport.NodeID, now int64) bool {
 	return ok && now-c.heard <= silentTicks
 }
 
-// Transfer asks a leader to hand over to another voter. It may not succeed.
-func (g *Group) Transfer(to transport.NodeID) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.leading() && to != g.host.self {
-		g.handOver(to, g.host.ticks.Load())
+// Resign hands over every lead that a peer can take, so that stopping this node
+// costs no election. It returns once they have moved, or soon in any case.
+func (h *Host) Resign() {
+	var moving []*Group
+	now := h.ticks.Load()
+	h.eachGroup(func(g *Group) {
+		if !g.leading() {
+			return
+		}
+		if to := g.firstAble(g.applied.voters, now); to != 0 {
+			g.handOver(to, now)
+			moving = append(moving, g)
+		}
+	})
+	unsettled := func(g *Group) bool { return g.Leader() == h.self || g.Leader() == 0 }
+	for end := time.Now().Add(resignTimeout); slices.ContainsFunc(moving, unsettled) && time.Now().Before(end); {
+		time.Sleep(resignPoll)
 	}
 }
 
@@ -156,7 +173,12 @@ func (g *Group) successor(wanted []transport.NodeID, now int64) transport.NodeID
 	if fit := now-g.host.lastFit.Load() < steadyTicks; fit && slices.Contains(wanted, g.host.self) {
 		wanted = wanted[:1]
 	}
-	for _, node := range wanted {
+	return g.firstAble(wanted, now)
+}
+
+// firstAble returns the first of some nodes that could take the lead, or 0.
+func (g *Group) firstAble(nodes []transport.NodeID, now int64) transport.NodeID {
+	for _, node := range nodes {
 		if slices.Contains(g.applied.voters, node) && g.keepsUp(node, now) {
 			return node
 		}
