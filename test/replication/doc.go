@@ -1,0 +1,3 @@
+// Package replication tests, on real processes, that shards outlive their nodes
+// and their disks.
+package replication
