@@ -12,7 +12,7 @@ import (
 	"ledgerline/internal/sql/syntax"
 )
 
-// A tree and its plan take about a hundred times the bytes of their text.
+// The cache is bounded by text, of which trees and plans are a large multiple.
 const (
 	maxCachedText  = 256 << 10 // of all queries together
 	maxCachedQuery = 32 << 10

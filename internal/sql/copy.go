@@ -142,7 +142,8 @@ func (f *feed) next(row []datum.Datum) (ok bool, err error) {
 // explain adds the line to an error about one row, and says what has been committed.
 func (f *feed) explain(err error, committed int64) error {
 	explained := *pgerr.From(err)
-	if f.onLine {
+	// In a transaction block, duplicates are looked for many rows at a time.
+	if f.onLine && (f.keep || explained.Code != pgerr.UniqueViolation) {
 		explained.Where = fmt.Sprintf("COPY %s, line %d", f.copy.Table, f.reader.Line())
 	}
 	if committed > 0 {

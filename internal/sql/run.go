@@ -115,7 +115,7 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 			break
 		}
 	}
-	if planned.Copy == nil {
+	if planned.UsesTables && planned.Copy == nil { // watching a build must not slow it
 		observe(writes, time.Since(began))
 	}
 	return tag, err

@@ -71,7 +71,7 @@ func (s *Session) runUnprepared(ctx context.Context, u *unprepared, last bool) e
 		return pgerr.New(pgerr.UndefinedParameter, "there is no parameter $%d", len(statement.Parameters))
 	}
 	s.unnamed.bind(statement, args, nil)
-	s.unnamed.announce = true
+	statement.adHoc, s.unnamed.announce = true, true
 	_, err = s.execute(ctx, &s.unnamed, 0, last)
 	return err
 }

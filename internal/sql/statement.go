@@ -25,6 +25,7 @@ type Statement struct {
 
 	query *query
 	plan  *generic // nil for a utility statement
+	adHoc bool     // it was not prepared, so nothing has been promised
 }
 
 // Prepare makes a statement. A parameter whose OID is 0, or is not given, gets the type that its place implies.
@@ -158,7 +159,10 @@ func (s *Session) replan(statement *Statement, schema *catalog.Schema) error {
 		withoutPosition.Position = 0
 		return &withoutPosition
 	}
-	if old := statement.plan; !slices.Equal(fresh.Columns, old.Columns) || old.Copy != nil && !slices.Equal(fresh.Copy.Columns, old.Copy.Columns) {
+	if statement.adHoc {
+		statement.Columns = fresh.Columns
+	}
+	if old := statement.plan; !slices.Equal(fresh.Columns, statement.Columns) || old.Copy != nil && !slices.Equal(fresh.Copy.Columns, old.Copy.Columns) {
 		return errResultChanged
 	}
 	statement.plan = fresh

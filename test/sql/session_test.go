@@ -60,6 +60,16 @@ func readCommittedRechecksTheNewestRow(t *testing.T, c *testcluster.Cluster) {
 	}
 	second.Do("COMMIT")
 	wantRows(t, first.Rows("SELECT * FROM t WHERE id <= 4 ORDER BY id"), "1|-1", "2|11", "4|1")
+
+	// A queue: the row that a sort put first is taken by another before it is locked.
+	first.Do("BEGIN; UPDATE t SET v = 0 WHERE id = 2")
+	waiting = second.Go("INSERT INTO t SELECT id + 100, 0 FROM t WHERE v > 0 ORDER BY v DESC LIMIT 1 FOR UPDATE")
+	snapshotTaken.AwaitHits(before + 2)
+	first.Do("COMMIT")
+	if err := <-waiting; err != nil {
+		t.Fatal(err)
+	}
+	wantRows(t, first.Rows("SELECT id FROM t WHERE id > 100"), "104")
 }
 
 func autocommitNeverSeesAConflict(t *testing.T, c *testcluster.Cluster) {

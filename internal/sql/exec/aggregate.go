@@ -38,13 +38,17 @@ type grouper struct {
 	byKey  map[string]*group
 	groups []*group // in the order of arrival
 	held   int      // bytes charged to the execution
+	share  int      // how many of those it takes before it spills
 	spill  *sorter
 	key    []byte
 	row    []datum.Datum
 }
 
 func (x *Execution) aggregate(node *plan.Aggregate) (operator, error) {
-	g := &grouper{x: x, node: node, byKey: map[string]*group{}, row: make([]datum.Datum, len(node.Keys)+len(node.Aggregates))}
+	g := &grouper{
+		x: x, node: node, byKey: map[string]*group{}, share: max(x.Workspace.share(), allowance),
+		row: make([]datum.Datum, len(node.Keys)+len(node.Aggregates)),
+	}
 	if len(node.Keys) == 0 { // there is one group even if there are no rows
 		g.find(nil)
 	}
@@ -138,7 +142,7 @@ func (g *grouper) find(values []datum.Datum) (_ *group, charged int) {
 }
 
 func (g *grouper) charge(bytes int) error {
-	if g.node.Mergeable && g.held+bytes > g.x.Workspace.share() || !g.x.memory.tryGrow(bytes) {
+	if g.node.Mergeable && g.held+bytes > g.share || !g.x.memory.tryGrow(bytes) {
 		if !g.node.Mergeable {
 			return g.x.memory.exhausted("grouping")
 		}

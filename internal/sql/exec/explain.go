@@ -2,7 +2,6 @@ package exec
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +16,7 @@ type step struct {
 	title   string // "" for a node that is not shown, such as a projection
 	details []string
 	slots   []string // how to print a reference to each slot of its rows
-	input   *step
+	inputs  []*step
 }
 
 func (x *Execution) explain(node *plan.Explain) (operator, error) {
@@ -33,31 +32,25 @@ func (x *Execution) explain(node *plan.Explain) (operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	var rows [][]datum.Datum
-	line := func(text string) { rows = append(rows, []datum.Datum{datum.NewText(text)}) }
-	for s, indent, arrow := top, "", ""; s != nil; s = s.input {
-		if s.title == "" {
-			continue
-		}
-		line(indent + arrow + s.title)
-		indent, arrow = indent+strings.Repeat(" ", len(arrow)+2), "->  "
-		for _, detail := range s.details {
-			line(indent + detail)
-		}
-	}
+	lines := top.appendLines(nil, "", "")
 	if node.Analyze {
-		line(fmt.Sprintf("Execution Time: %.3f ms", took.Seconds()*1000))
+		lines = append(lines, fmt.Sprintf("Execution Time: %.3f ms", took.Seconds()*1000))
+	}
+	rows := make([][]datum.Datum, len(lines))
+	for i, line := range lines {
+		rows[i] = []datum.Datum{datum.NewText(line)}
 	}
 	return listed(rows), nil
 }
 
 func (x *Execution) describe(node plan.Node) (s *step, err error) {
 	s = &step{}
-	if input := inputOf(node); input != nil {
-		if s.input, err = x.describe(input); err != nil {
+	for _, node := range plan.Inputs(node) {
+		input, err := x.describe(node)
+		if err != nil {
 			return nil, err
 		}
-		s.slots = s.input.slots
+		s.inputs, s.slots = append(s.inputs, input), append(s.slots, input.slots...)
 	}
 	switch node := node.(type) {
 	case *plan.Scan:
@@ -108,28 +101,19 @@ func (x *Execution) describe(node plan.Node) (s *step, err error) {
 	return s, err
 }
 
-func inputOf(node plan.Node) plan.Node {
-	switch node := node.(type) {
-	case *plan.Filter:
-		return node.Input
-	case *plan.Project:
-		return node.Input
-	case *plan.Aggregate:
-		return node.Input
-	case *plan.Distinct:
-		return node.Input
-	case *plan.Sort:
-		return node.Input
-	case *plan.Lock:
-		return node.Input
-	case *plan.Limit:
-		return node.Input
-	case *plan.Insert:
-		return node.Input
-	case *plan.Modify:
-		return node.Scan
+// appendLines prints s and its inputs. arrow is empty for the topmost step that is shown.
+func (s *step) appendLines(lines []string, indent, arrow string) []string {
+	if s.title != "" {
+		lines = append(lines, indent+arrow+s.title)
+		indent, arrow = indent+strings.Repeat(" ", len(arrow)+2), "->  "
+		for _, detail := range s.details {
+			lines = append(lines, indent+detail)
+		}
 	}
-	return nil
+	for _, input := range s.inputs {
+		lines = input.appendLines(lines, indent, arrow)
+	}
+	return lines
 }
 
 func (s *step) detail(label string, items ...string) {
@@ -237,7 +221,7 @@ func withSlots(slots []string, print func(name func(slot int) string) string) st
 	var pairs []string
 	text := print(func(slot int) string {
 		marker := fmt.Sprint("\x00", slot)
-		pairs = slices.Concat(pairs, []string{expr.QuoteIdentifier(marker), slots[slot]})
+		pairs = append(pairs, expr.QuoteIdentifier(marker), slots[slot])
 		return marker
 	})
 	return strings.NewReplacer(pairs...).Replace(text)

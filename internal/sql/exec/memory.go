@@ -24,8 +24,12 @@ func NewWorkspace(memoryBytes int64, dir string) *Workspace {
 	return &Workspace{limit: memoryBytes, disk: spool.NewSpace(dir, 0)}
 }
 
-// share is how much an operator that can spill takes before it does.
-func (w *Workspace) share() int { return int(min(w.limit/4, 64<<20)) }
+// share is how much an operator that can spill takes before it does. It is a
+// part of what is free, so each of many at once still gets some.
+func (w *Workspace) share() int {
+	const most = 64 << 20
+	return int(min((w.limit-w.used.Load())/4, most))
+}
 
 // An account is one execution's part of a workspace.
 type account struct {

@@ -96,7 +96,10 @@ func (x *Execution) lock(node *plan.Lock) (operator, error) {
 			for _, part := range primary.Keys {
 				key.Equal = append(key.Equal, row[part.Expr.Index])
 			}
-			s := &scanner{x: x, request: table.Scan{Table: node.Scan.Table, Index: primary, Ranges: []table.Range{key}, Lock: locking}}
+			s := &scanner{x: x, request: table.Scan{
+				Table: node.Scan.Table, Index: primary, Ranges: []table.Range{key},
+				Filter: locking.Recheck, Lock: locking, // a row locked by key is not read first, so only filtered
+			}}
 			if s.rows, err = x.Statement.Scan(&s.request); err != nil {
 				return nil, err
 			}

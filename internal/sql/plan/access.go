@@ -5,19 +5,22 @@ import (
 	"slices"
 
 	"ledgerline/internal/catalog"
+	"ledgerline/internal/datum"
 	"ledgerline/internal/expr"
 )
 
 // Guesses, in place of statistics. Only their ratios matter. They lean towards
 // an index that fits the conditions: on a large table that errs on the cheap side.
 const (
-	tableRows   = 1e6
-	limitRows   = 20   // what a LIMIT lets through
-	partialRows = 0.1  // of a table, that a partial index holds
-	lookupCost  = 4.0  // of fetching a row by key; reading one in a scan costs 1
-	entryCost   = 0.9  // of reading an entry of a secondary index
-	sortCost    = 2.0  // for each row
-	disableCost = 1e10 // of what the session has turned off
+	tableRows    = 1e6
+	limitRows    = 20   // what a LIMIT lets through
+	partialRows  = 0.1  // of a table, that a partial index holds
+	booleanRows  = 0.1  // that have one value of a boolean
+	localPenalty = 10   // an index is made local when it has few values, and asks every shard
+	lookupCost   = 4.0  // of fetching a row by key; reading one in a scan costs 1
+	entryCost    = 0.9  // of reading an entry of a secondary index
+	sortCost     = 2.0  // for each row
+	disableCost  = 1e10 // of what the session has turned off
 )
 
 var selectivity = [...]float64{onePoint: 1e-4, points: 5e-4, bounded: 2e-3, from: 0.1, upTo: 0.1, wide: 0.95}
@@ -182,8 +185,15 @@ func estimate(index *catalog.Index, arms []bounds) float64 {
 	total := 0.0
 	for _, arm := range arms {
 		share := 1.0
-		for _, key := range arm.keys {
-			share *= selectivity[key.shape]
+		for i, key := range arm.keys {
+			if i < len(index.Keys) && index.Keys[i].Expr.Type.Is(datum.Bool) {
+				share *= max(selectivity[key.shape], booleanRows)
+			} else {
+				share *= selectivity[key.shape]
+			}
+		}
+		if index.Local && arm.keys[0].shape <= points {
+			share *= localPenalty
 		}
 		switch last := arm.keys[len(arm.keys)-1]; {
 		case index.Unique && len(arm.equal) >= len(index.Keys):

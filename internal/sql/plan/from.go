@@ -106,7 +106,7 @@ func (p *planner) tableSource(name *pg.RangeVar) (source, error) {
 	if err != nil {
 		return source{}, err
 	}
-	p.plan.Offline = p.plan.Offline || t.Offline
+	p.plan.UsesTables, p.plan.Offline = true, p.plan.Offline || t.Offline
 	scope, err := aliased(TableRelation(t), name.Alias)
 	return source{scope: scope, table: t}, err
 }

@@ -8,7 +8,10 @@ import (
 )
 
 // A Node yields rows. Its expressions read the slots of its input's rows.
-type Node interface{ node() }
+type Node interface{ inputs() []Node }
+
+// Inputs returns the nodes that n reads from.
+func Inputs(n Node) []Node { return n.inputs() }
 
 // Scan reads a table through one index. Its rows have a slot for each column.
 type Scan struct {
@@ -138,21 +141,21 @@ type Explain struct {
 	Analyze bool
 }
 
-func (*Scan) node()      {}
-func (*Values) node()    {}
-func (*Series) node()    {}
-func (*Call) node()      {}
-func (*Feed) node()      {}
-func (*Filter) node()    {}
-func (*Project) node()   {}
-func (*Aggregate) node() {}
-func (*Distinct) node()  {}
-func (*Sort) node()      {}
-func (*Lock) node()      {}
-func (*Limit) node()     {}
-func (*Insert) node()    {}
-func (*Modify) node()    {}
-func (*Explain) node()   {}
+func (*Scan) inputs() []Node        { return nil }
+func (*Values) inputs() []Node      { return nil }
+func (*Series) inputs() []Node      { return nil }
+func (*Call) inputs() []Node        { return nil }
+func (*Feed) inputs() []Node        { return nil }
+func (n *Filter) inputs() []Node    { return []Node{n.Input} }
+func (n *Project) inputs() []Node   { return []Node{n.Input} }
+func (n *Aggregate) inputs() []Node { return []Node{n.Input} }
+func (n *Distinct) inputs() []Node  { return []Node{n.Input} }
+func (n *Sort) inputs() []Node      { return []Node{n.Input} }
+func (n *Lock) inputs() []Node      { return []Node{n.Input} }
+func (n *Limit) inputs() []Node     { return []Node{n.Input} }
+func (n *Insert) inputs() []Node    { return []Node{n.Input} }
+func (n *Modify) inputs() []Node    { return []Node{n.Scan} }
+func (n *Explain) inputs() []Node   { return []Node{n.Input} }
 
 func filtered(input Node, condition *expr.Expr) Node {
 	if condition == nil {

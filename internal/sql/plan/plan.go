@@ -42,6 +42,8 @@ type Plan struct {
 
 	// Indexes are the secondary indexes that Root reads.
 	Indexes []*catalog.Index
+	// UsesTables is set unless all that it reads is system views, functions and values.
+	UsesTables bool
 	// Offline is set if a table is being truncated or dropped. The plan must not run.
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.

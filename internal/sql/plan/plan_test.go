@@ -149,25 +149,32 @@ func describeRange(keys []catalog.Key, r table.Range) string {
 	return strings.Join(parts, "/")
 }
 
-// FuzzFrontEnd takes any text as far as it goes without a cluster: through the
-// lexer, the parser, the planner and the making of ranges. Nothing may panic or
-// be an internal error, and a statement's shape must have the statement's columns.
-func FuzzFrontEnd(f *testing.F) {
+var fuzzSchema = []string{
+	"CREATE TABLE t (id serial PRIMARY KEY, a int, b text, c numeric, d timestamp)",
+	"CREATE UNIQUE INDEX ab ON t (a DESC, lower(b)) WHERE c > 0",
+	"CREATE INDEX d ON t (d, b)",
+}
+
+func schemaOf(t testing.TB, statements ...string) *catalog.Schema {
 	schema := catalog.Empty()
-	for _, text := range []string{
-		"CREATE TABLE t (id serial PRIMARY KEY, a int, b text, c numeric, d timestamp)",
-		"CREATE UNIQUE INDEX ab ON t (a DESC, lower(b)) WHERE c > 0",
-		"CREATE INDEX d ON t (d, b)",
-	} {
-		f.Add(text)
+	for _, text := range statements {
 		tree, err := syntax.Parse(text)
 		if err == nil {
 			schema, err = define(schema, tree)
 		}
 		if err != nil {
-			f.Fatal(err)
+			t.Fatal(err)
 		}
 	}
+	return schema
+}
+
+// FuzzFrontEnd takes any text as far as it goes without a cluster: through the
+// lexer, the parser, the planner and the making of ranges. Nothing may panic or
+// be an internal error, and a statement's shape must have the statement's columns.
+func FuzzFrontEnd(f *testing.F) {
+	schema := schemaOf(f, fuzzSchema...)
+	f.Add(strings.Join(fuzzSchema, ";"))
 	for _, seed := range []string{
 		"SELECT DISTINCT a + 1, count(*) FROM t WHERE c > 1.5 AND (a IN (1, 2) OR a IS NULL) GROUP BY 1 HAVING sum(c) < 9 ORDER BY 2 LIMIT 3",
 		"SELECT * FROM t x WHERE (d, b) > ('2020-01-01', 'x') AND b LIKE 'a%' ORDER BY d FOR UPDATE OF x NOWAIT",
@@ -214,4 +221,17 @@ func frontEnd(schema *catalog.Schema, text string, types []datum.Type) (*plan.Pl
 		summary(p)
 	}
 	return p, err
+}
+
+// BenchmarkBuild measures what a sensitive plan costs each execution.
+func BenchmarkBuild(b *testing.B) {
+	schema := schemaOf(b, fuzzSchema...)
+	tree, err := syntax.Parse("SELECT id, b FROM t WHERE a = $1 AND c > $2 ORDER BY d LIMIT 10")
+	in := plan.Input{System: &plan.System{}, Schema: schema, Values: []datum.Datum{datum.NewInt(1), datum.NumericFromInt(2)}}
+	for err == nil && b.Loop() {
+		_, err = plan.Build(tree, in)
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
 }

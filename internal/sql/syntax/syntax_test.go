@@ -74,7 +74,7 @@ func FuzzLexer(f *testing.F) {
 }
 
 // TestDepth grows each shape of tree until Split refuses it. The largest that
-// passes must not crash the parser, which a few times more would.
+// passes must not crash the parser, as a sum of 32,000 terms does.
 func TestDepth(t *testing.T) {
 	for _, shape := range [][2]string{
 		{"(", ")"}, {"", "+1"}, {"", "::int"}, {"NOT ", ""}, {"- ", ""}, {"f(1,", ")"}, {"ARRAY[", "]"},
