@@ -17,8 +17,9 @@ We use all three. The last needs an autocommit statement that can change no inde
 the new row breaks a constraint, or the row is locked for long, or the schema has moved, it declines and the second path
 runs. So each error is made in one place.
 
-The second path first locked the key whether or not it had a row. An UPDATE would then wait for an INSERT that it cannot
-see, and hold up a later one, which PostgreSQL never does. Now a lock can be asked for "only if the row exists".
+As first specified, the second path locked the key whether or not it had a row. An UPDATE would then wait for an INSERT that it cannot
+see, and hold up a later one, which PostgreSQL never does.
+So a lock can be asked for "only if the row exists".
 
 ## An INSERT
 
@@ -52,8 +53,8 @@ could run them. Both give every one.
 
 ## Found on real processes
 
-**A scan took a node past its memory.** With `--memory 192MiB`, three scans of 250 MB peaked at 284 MiB. The scan's own
-buffers were the first suspect, but Go's heap stayed near 42 MiB. The growth was in malloc, where Pebble's cache lives.
+**A scan took a node past its memory.** With `--memory 192MiB`, three scans of 250 MB peaked at 284 MiB. Go's heap
+held only about 42 MiB after each. The growth was in malloc, where Pebble's cache lives.
 glibc keeps an arena for each thread, and each arena kept its own freed blocks. With one arena the peak is 169 MiB. The
 cost in contention for that arena was not measured.
 

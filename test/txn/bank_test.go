@@ -239,6 +239,25 @@ func TestServiceResumesWhicheverNodeIsKilled(t *testing.T) {
 	b.close()
 }
 
+// A paused node wakes in the middle of its commits, believing that it still
+// leads its shards and holds its locks.
+func TestAPausedNodeCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 8})
+	b := openBank(t, cluster, true)
+	for i, point := range []string{"table.commit", "txn.between-prepares", "txn.after-prepare"} {
+		node := cluster.Nodes[i]
+		b.awaitProgress(100)
+		node.Point(point).PauseNode()
+		node.AwaitPaused()
+		b.awaitProgress(100)
+		node.Resume()
+		node.AwaitReady()
+	}
+	b.awaitProgress(100)
+	b.close()
+}
+
 // awaitFullReplication waits until a node that has returned leads a shard again.
 func awaitFullReplication(t *testing.T, node *testcluster.Node) {
 	conn := node.Connect()
