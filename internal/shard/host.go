@@ -74,7 +74,12 @@ func (h *Host) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			h.eachLeader((*leader).renew)
+			pins := 0
+			h.eachLeader(func(l *leader) {
+				l.renew()
+				pins += len(l.pins())
+			})
+			pinsHeld.Set(float64(pins))
 		case <-ctx.Done():
 			return
 		}

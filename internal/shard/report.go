@@ -16,6 +16,9 @@ var (
 	refusals = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ledgerline_shard_refusals_total", Help: "Attempts to commit that shards led by this node refused.",
 	}, []string{"reason"})
+	pinsHeld = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_shard_pins", Help: "Snapshots that index builds have pinned on shards led by this node.",
+	})
 	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
 	})
@@ -90,16 +93,20 @@ func (l *leader) countRead(index store.IndexID, at clock.Timestamp) {
 	use.LastRead = max(use.LastRead, at)
 }
 
+func (l *leader) pins() (indexes []store.IndexID) {
+	for index, status := range l.state.indexes {
+		if status.Phase == pinned {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 func (l *leader) report(_ context.Context, req *ReportRequest) (*Report, error) {
 	s := l.state
 	r := &Report{
-		Node: l.host.transport.Self(), Indexes: make([]IndexReport, len(req.Indexes)),
+		Node: l.host.transport.Self(), Indexes: make([]IndexReport, len(req.Indexes)), Pins: l.pins(),
 		Locks: len(l.locks.byKey), Attempts: len(l.claims), Horizon: s.Horizon, ResolvedBefore: l.resolvedBefore,
-	}
-	for index, status := range s.indexes {
-		if status.Phase == pinned {
-			r.Pins = append(r.Pins, index)
-		}
 	}
 	for i, index := range req.Indexes {
 		if use := l.reads[index]; use != nil {

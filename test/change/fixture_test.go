@@ -157,8 +157,22 @@ func (f *fixture) wantNoTrace(index string) {
 		c := n.Connect()
 		f.want("in pg_indexes", c.Int("SELECT count(*) FROM pg_indexes WHERE indexname = $1", index), int64(0))
 		f.want("in ledgerline.indexes", c.Int("SELECT count(*) FROM ledgerline.indexes WHERE name = $1", index), int64(0))
-		f.eventually("the node to drop its work", func() bool { return n.Metric("ledgerline_backfill_jobs") == 0 })
 	}
+}
+
+// wantNoLeak checks that the jobs, which have all ended, have left no work and
+// no pin on any node.
+func (f *fixture) wantNoLeak() {
+	f.Helper()
+	f.eventually("work and pins to go", func() bool { return f.total("ledgerline_backfill_jobs")+f.total("ledgerline_shard_pins") == 0 })
+}
+
+// total sums a metric over the nodes.
+func (f *fixture) total(metric string) (sum int) {
+	for _, n := range f.Nodes {
+		sum += int(n.Metric(metric))
+	}
+	return sum
 }
 
 func (f *fixture) want(what string, got, want any) {

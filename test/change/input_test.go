@@ -44,6 +44,7 @@ func TestBadInput(t *testing.T) {
 	f.admin.Fails(pgerr.DiskFull, "CREATE INDEX bad ON orders (buyer)")
 	f.victim.SetFault("backfill.small-disk", false)
 	f.wantNoTrace("bad")
+	f.wantNoLeak()
 	load.Stop(f.admin)
 }
 

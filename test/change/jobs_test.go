@@ -44,6 +44,7 @@ func TestOwnerKilledInEveryState(t *testing.T) {
 			for _, point := range points {
 				f.killOwnerAt(point, createCode, "done")
 				traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
+				f.wantNoLeak()
 				f.admin.Do("DROP INDEX by_code")
 			}
 			load.Stop(f.admin)
@@ -59,6 +60,7 @@ func TestOwnerKilledInEveryState(t *testing.T) {
 		}
 		f.killOwnerAt("down.backfilled", "CREATE UNIQUE INDEX by_buyer ON orders (buyer)", "failed")
 		f.wantNoTrace("by_buyer")
+		f.wantNoLeak()
 		load.Stop(f.admin)
 		f.killOwnerAt("table", "TRUNCATE orders", "done")
 		f.want("rows", f.admin.Int("SELECT count(*) FROM orders"), int64(0))
@@ -83,6 +85,7 @@ func TestDeposedOwner(t *testing.T) {
 		p.Release()
 		f.findRoles()
 		f.awaitEnd(id, "done")
+		f.wantNoLeak()
 		traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
 		f.admin.Do("DROP INDEX by_code")
 	}
@@ -99,6 +102,9 @@ func TestCancelledInEveryState(t *testing.T) {
 		id := f.detach(f.victim, createCode)
 		p.AwaitHeld()
 		load.AwaitWrites(10)
+		if point == "built" {
+			f.eventually("the pins to show", func() bool { return f.total("ledgerline_shard_pins") > 0 })
+		}
 		f.admin.Do(cancel, id)
 		f.admin.Do(cancel, id)
 		p.Release()
@@ -119,6 +125,7 @@ func TestCancelledInEveryState(t *testing.T) {
 		}
 	}
 	f.admin.Fails(pgerr.UndefinedObject, cancel, 1000)
+	f.wantNoLeak()
 	load.Stop(f.admin)
 }
 

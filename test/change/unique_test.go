@@ -35,6 +35,7 @@ func TestFarDuplicate(t *testing.T) {
 		f.admin.Do(insert, other+100, free) // nothing objects to a third
 		f.admin.Do("DELETE FROM orders WHERE id > $1", free)
 	}
+	f.wantNoLeak()
 	f.admin.Do(createCode)
 	traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
 	load.Stop(f.admin)
