@@ -14,6 +14,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/control"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -71,7 +72,7 @@ func (js *Jobs) Waive(ctx context.Context, index store.IndexID, shard store.Shar
 	end := fmt.Sprintf("%020d", w.end)
 	extend := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", end)}, nil, []clientv3.Op{clientv3.OpPut(key, end)})
 	open := clientv3.Compare(clientv3.Value(gateKey(index)), "!=", gatePublished) // false if there is no gate
-	reply, err := js.Plane.Txn(ctx).If(open).Then(extend).Else(clientv3.OpGet(gateKey(index))).Commit()
+	reply, err := control.Insist(js.Plane.Txn(ctx).If(open).Then(extend).Else(clientv3.OpGet(gateKey(index))).Commit)
 	if err != nil {
 		return 0, false, err
 	}
@@ -80,7 +81,6 @@ func (js *Jobs) Waive(ctx context.Context, index store.IndexID, shard store.Shar
 	}
 	grantedWaivers.Inc()
 	js.waivers.keep(key, w, now.Latest)
-	fault.Reach("change.waived")
 	return w.end, false, nil
 }
 

@@ -97,8 +97,8 @@ func errEnded(id JobID) error {
 	return pgerr.New(pgerr.NotInPrerequisiteState, "job %d has already ended", id)
 }
 
-// amend changes a job's record by compare-and-swap. It goes round again only
-// when somebody else has changed the record.
+// amend changes a job's record by compare-and-swap. It goes round again if the
+// record has changed meanwhile, which may be by its own unconfirmed write.
 func (js *Jobs) amend(ctx context.Context, id JobID, change func(*job) error) error {
 	for {
 		before, err := js.load(ctx, id)
@@ -109,7 +109,7 @@ func (js *Jobs) amend(ctx context.Context, id JobID, change func(*job) error) er
 		if err := change(&after); err != nil || after == before {
 			return err
 		}
-		reply, err := js.Plane.Txn(ctx).If(before.unchanged()).Then(after.put()).Commit()
+		reply, err := control.Insist(js.Plane.Txn(ctx).If(before.unchanged()).Then(after.put()).Commit)
 		if err != nil || reply.Succeeded {
 			return err
 		}
