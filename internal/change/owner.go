@@ -23,6 +23,8 @@ const (
 	role = "jobs"
 	// reportInterval is how often progress is written to etcd, if there is any.
 	reportInterval = 200 * time.Millisecond
+	// resignAfter is how long an owner goes without a lease before it gives up.
+	resignAfter = 3 * time.Second
 	// maxNamed is how many nodes or shards waiting_for names.
 	maxNamed = 3
 )
@@ -49,14 +51,28 @@ func (js *Jobs) Run(ctx context.Context) {
 		slog.Info("driving schema changes", "term", term.Number)
 		owning.Inc()
 		defer owning.Dec()
+		ctx, resign := context.WithCancel(ctx)
 		o := &owner{Jobs: js, term: term, census: js.Leases.Census(ctx), sweepNow: make(chan struct{}, 1), runs: map[JobID]*run{}}
 		o.publisher = newPublisher(o)
 		for _, work := range []func(context.Context){o.watch, o.reread, o.report, o.sweep, o.publisher.run} {
 			o.working.Go(func() { work(ctx) })
 		}
+		o.serveWhileFit(ctx)
+		resign()
 		o.working.Wait()
 		o.census.Wait()
 	})
+}
+
+// serveWhileFit returns when the term ends, or the node has lost its lease. A
+// node that reaches etcd and nothing else has no time and so no lease, yet it
+// could stay the owner for ever, with every job stalled.
+func (o *owner) serveWhileFit(ctx context.Context) {
+	for fit := time.Now(); time.Since(fit) < resignAfter && control.Sleep(ctx, reportInterval); {
+		if o.Leases.Check() == nil {
+			fit = time.Now()
+		}
+	}
 }
 
 func (o *owner) watch(ctx context.Context) {

@@ -92,6 +92,16 @@ func TestDeposedOwner(t *testing.T) {
 	load.Stop(f.admin)
 }
 
+func TestOwnerWithoutALeaseResigns(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	f.owner.SetFault("lease.never-adopt", true)
+	f.admin.Do(createBuyer)
+	f.eventually("another owner", func() bool {
+		return f.bystander.Metric("ledgerline_change_owner")+f.victim.Metric("ledgerline_change_owner") == 1
+	})
+	f.admin.Do("DROP INDEX by_buyer")
+}
+
 func TestCancelledInEveryState(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	load := f.calmTraffic()
