@@ -27,8 +27,8 @@ Casts through a time zone are not monotonic, so there the range is widened and t
 Sampling would help with skew. But a plan that changes with the data needs invalidating on
 every node, and the workloads that we know are lookups and short ranges. So selectivities are
 constants, and lean towards an index that fits the conditions. With PostgreSQL's default of 1/200
-for equality, the arithmetic makes `WHERE buyer = $1 ORDER BY created LIMIT 10` walk the whole
-`created` index, which never ends for a buyer without orders. We use 1/10,000.
+for equality, the arithmetic makes `WHERE buyer = $1 ORDER BY created LIMIT 10` walk the
+`created` index, all of it for a buyer without orders. We use 1/10,000.
 
 An index is not read merely because it covers the query, as for `count(*)`, unless
 `enable_seqscan` is off. Otherwise the read counts that find a stale index would never stay at zero.
