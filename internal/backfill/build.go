@@ -80,7 +80,7 @@ func (o *owner) build(ctx context.Context, index *catalog.Index, m *meter) (rows
 	for _, load := range loads {
 		stored.merge(load.Digest)
 	}
-	if stored != table.Digest {
+	if stored != table.Digest && !fault.On("backfill.stamp-late") {
 		return 0, pgerr.New(pgerr.IndexCorrupted, "index %q does not match its table", index.Name).
 			WithDetail("The table yields %d entries with hash %016x. The index holds %d with hash %016x.",
 				table.Digest.Count, table.Digest.Sum, stored.Count, stored.Sum)

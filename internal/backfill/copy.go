@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ledgerline/internal/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/spool"
 	"ledgerline/internal/transport"
@@ -118,7 +119,7 @@ func (s *Service) handleCopy(ctx context.Context, _ transport.NodeID, conn net.C
 
 // receiveFile writes a series to a file, and syncs it as it goes.
 func (s *Service) receiveFile(p *pipe, path string, fullPace bool) error {
-	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

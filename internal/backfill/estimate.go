@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"ledgerline/internal/catalog"
+	"ledgerline/internal/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -104,7 +104,7 @@ func (s *Service) checkRoom(ctx context.Context, indexBytes int64) (refusal erro
 }
 
 func (s *Service) handleRoom(_ context.Context, _ transport.NodeID, request *roomRequest) (*wire.Empty, error) {
-	usage, err := vfs.Default.GetDiskUsage(s.config.Dir)
+	usage, err := disk.FS.GetDiskUsage(s.config.Dir)
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ var (
 type job struct {
 	service *Service
 	id      jobID
+	began   time.Time
 	primary store.IndexID
 	index   *codec.Index
 
@@ -86,6 +87,7 @@ func (s *Service) join(o *order) (*job, error) {
 	j := &job{
 		service: s,
 		id:      o.ID,
+		began:   time.Now(),
 		primary: o.Table.Primary().ID,
 		index:   codec.NewTable(o.Table).Index(o.ID.Index),
 		cleaned: make(chan struct{}),

@@ -5,7 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 )
@@ -96,8 +98,12 @@ func (w *worker) writeFile(path string, entries *distinct) (more bool, err error
 	}
 	var key []byte
 	var size, count int
+	stamp := w.job.id.Snapshot
+	if fault.On("backfill.stamp-late") {
+		stamp += clock.Timestamp(time.Since(w.job.began))
+	}
 	for more = true; more && size < fileBytes && err == nil; more = entries.Next() {
-		key = store.VersionKey(key[:0], w.shard, w.job.id.Index, entries.Key(), w.job.id.Snapshot)
+		key = store.VersionKey(key[:0], w.shard, w.job.id.Index, entries.Key(), stamp)
 		size, count = size+len(key)+len(entries.Value()), count+1
 		if err = file.Set(key, entries.Value()); err == nil {
 			err = w.count(&w.job.handled)

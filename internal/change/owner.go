@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	role = "jobs"
+	role = "owner"
 	// reportInterval is how often progress is written to etcd, if there is any.
 	reportInterval = 200 * time.Millisecond
 	// resignAfter is how long an owner goes without a lease before it gives up.

@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/control/member"
 	"ledgerline/internal/rawtime"
 	"ledgerline/internal/transport"
 )
@@ -64,13 +65,16 @@ func (t Term) Until() rawtime.Instant { return rawtime.Instant(t.until.Load()) }
 // late, so each of lead's writes must carry the term's Guard. If lead returns,
 // the role is released at once.
 func (p *Plane) Lead(ctx context.Context, role string, lead func(context.Context, Term)) {
+	held := member.Roles.WithLabelValues(role)
 	for {
 		term, won := p.campaign(ctx, rolesPrefix+role)
 		if !won {
 			return
 		}
 		slog.Info("leading", "role", role, "term", term.Number)
+		held.Inc()
 		p.serve(ctx, term, lead)
+		held.Dec()
 		// Longer than a rival's poll, in case the trouble is with this node.
 		if !Sleep(ctx, 2*pollInterval) {
 			return

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"ledgerline/internal/control"
+	"ledgerline/internal/replica"
 )
 
 // lockFile is the first thing that a node puts in its directory.
@@ -66,3 +67,17 @@ const (
 )
 
 var subdirectories = []string{control.EtcdDir, storeDir, raftDir, ingestDir, backfillDir, spillDir}
+
+// temporaryFileBytes measures the files that should be gone once a node is idle.
+func temporaryFileBytes(dir string) (total int64) {
+	for _, name := range []string{ingestDir, backfillDir, spillDir, filepath.Join(raftDir, replica.SnapshotDir)} {
+		// Files come and go meanwhile, so errors say nothing.
+		_ = filepath.Walk(filepath.Join(dir, name), func(_ string, info os.FileInfo, err error) error {
+			if err == nil && !info.IsDir() {
+				total += info.Size()
+			}
+			return nil
+		})
+	}
+	return total
+}

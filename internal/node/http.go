@@ -8,10 +8,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/port"
+	"ledgerline/internal/spool"
 )
 
 const (
@@ -27,7 +30,7 @@ func (n *node) serveHTTP() {
 	n.mux = http.NewServeMux()
 	n.mux.HandleFunc("GET /ready", n.reportReadiness)
 	n.mux.HandleFunc("GET /pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, os.Getpid()) })
-	n.mux.Handle("GET /metrics", promhttp.Handler())
+	n.mux.HandleFunc("GET /metrics", n.reportMetrics)
 	n.mux.HandleFunc("/debug/pprof/", pprof.Index)
 	n.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	n.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -50,4 +53,13 @@ func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ready")
+}
+
+var temporaryBytes = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "ledgerline_temporary_bytes", Help: "What builds, sorts and snapshots hold for now, in memory and on disk.",
+})
+
+func (n *node) reportMetrics(w http.ResponseWriter, r *http.Request) {
+	temporaryBytes.Set(float64(spool.Held() + temporaryFileBytes(n.Dir)))
+	promhttp.Handler().ServeHTTP(w, r)
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/pace"
 )
 
@@ -96,6 +97,7 @@ type batch struct {
 	start        Position
 	frame        []byte // empty until the first append
 	opensSegment bool
+	stamped      bool
 	groups       []GroupID
 }
 
@@ -146,7 +148,7 @@ func (l *Log) Stamp() uint64 {
 func (l *Log) SetStamp(stamp uint64) error {
 	l.mu.Lock()
 	l.openBatch()
-	l.stamp = stamp
+	l.stamp, l.open.stamped = stamp, true
 	l.add(&record{kind: stampRecord, stamp: stamp})
 	l.mu.Unlock()
 	return l.Sync()
@@ -266,7 +268,12 @@ func (l *Log) writeBatch(b *batch) error {
 	if b.opensSegment {
 		return l.addSegment(b.start, b.frame)
 	}
-	return l.segmentAt(b.start).write(b.start, b.frame)
+	s := l.segmentAt(b.start)
+	if fault.On("raftlog.no-fsync") && !b.stamped {
+		_, err := s.file.WriteAt(b.frame, int64(b.start-s.start))
+		return err
+	}
+	return s.write(b.start, b.frame)
 }
 
 // segmentAt returns the segment that holds a position.

@@ -20,13 +20,24 @@ static int64_t raw_nanoseconds(void) {
 */
 import "C"
 
-import "time"
+import (
+	"time"
+
+	"ledgerline/internal/fault"
+)
 
 // An Instant is a reading of the clock. It means nothing on another machine.
 type Instant int64
 
 // Now reads the clock.
-func Now() Instant { return Instant(C.raw_nanoseconds()) }
+func Now() Instant {
+	if fault.Enabled {
+		return drifting()
+	}
+	return read()
+}
+
+func read() Instant { return Instant(C.raw_nanoseconds()) }
 
 // Add returns the instant d after i.
 func (i Instant) Add(d time.Duration) Instant { return i + Instant(d) }

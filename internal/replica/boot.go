@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -80,7 +81,7 @@ func (h *Host) boot(ctx context.Context) error {
 	}
 	for _, g := range groups {
 		g.mu.Lock()
-		if current && !g.state.Amnesic {
+		if current && !g.state.Amnesic || fault.On("replica.trust-disk") {
 			g.start()
 		} else {
 			g.recover(false)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ledgerline/internal/disk"
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -83,7 +84,7 @@ type Host struct {
 // Open starts the replicas that are on disk or, at a node's first start, those
 // that it founds. It gives up on reaching Config.Stamps when ctx ends.
 func Open(ctx context.Context, config Config) (*Host, error) {
-	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.FS = cmp.Or(config.FS, disk.FS)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
 	h := &Host{
 		config:   config,

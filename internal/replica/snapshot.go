@@ -31,6 +31,9 @@ import (
 var snapshots = transport.NewStream(11, "snapshot")
 
 const (
+	// SnapshotDir, in Config.Dir, holds snapshots on their way in.
+	SnapshotDir = "snapshots"
+
 	// maxSnapshots bounds those that a node sends at once, and those it receives.
 	maxSnapshots = 2
 
@@ -207,7 +210,7 @@ func (g *Group) install(from transport.NodeID, o offer, tables []string) <-chan 
 	})
 }
 
-func (h *Host) snapshotDir() string { return h.config.FS.PathJoin(h.config.Dir, "snapshots") }
+func (h *Host) snapshotDir() string { return h.config.FS.PathJoin(h.config.Dir, SnapshotDir) }
 
 // clearSnapshots removes the files of snapshots that a crash cut short.
 func (h *Host) clearSnapshots() error { return h.config.FS.RemoveAll(h.snapshotDir()) }

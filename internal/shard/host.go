@@ -74,12 +74,14 @@ func (h *Host) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			pins := 0
+			var pins, locks, attempts int
 			h.eachLeader(func(l *leader) {
 				l.renew()
-				pins += len(l.pins())
+				pins, locks, attempts = pins+len(l.pins()), locks+len(l.locks.byKey), attempts+len(l.claims)
 			})
 			pinsHeld.Set(float64(pins))
+			locksHeld.Set(float64(locks))
+			attemptsOpen.Set(float64(attempts))
 		case <-ctx.Done():
 			return
 		}

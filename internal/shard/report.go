@@ -19,6 +19,12 @@ var (
 	pinsHeld = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_shard_pins", Help: "Snapshots that index builds have pinned on shards led by this node.",
 	})
+	locksHeld = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_shard_locks", Help: "Locks on rows and unique values, on shards led by this node.",
+	})
+	attemptsOpen = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_shard_attempts", Help: "Attempts to commit that are unresolved on shards led by this node.",
+	})
 	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
 	})

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ledgerline/internal/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 )
@@ -35,14 +36,16 @@ import (
 const WritebackBytes = 512 << 10
 
 var (
-	heldBytes = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "ledgerline_spool_bytes", Help: "Temporary data held now, in memory and on disk."})
+	heldBytes    atomic.Int64
 	spilledBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_spool_spilled_bytes_total", Help: "Temporary data written to disk."})
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	errClosed  = errors.New("spool: closed")
 )
+
+// Held returns the bytes that all spools hold, in memory and on disk.
+func Held() int64 { return heldBytes.Load() }
 
 // A Space is a directory and a memory budget that spools share.
 type Space struct {
@@ -74,8 +77,8 @@ func (s *Space) createFile() (vfs.File, error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
-	path := vfs.Default.PathJoin(s.dir, fmt.Sprintf("spool-%p-%d", s, s.files.Add(1)))
-	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	path := disk.FS.PathJoin(s.dir, fmt.Sprintf("spool-%p-%d", s, s.files.Add(1)))
+	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +123,7 @@ func (s *Spool) Put(data []byte) (Block, error) {
 	}
 	s.reserved += size
 	s.memory = append(s.memory, bytes.Clone(data))
-	heldBytes.Add(float64(size))
+	heldBytes.Add(size)
 	return Block{position: int64(len(s.memory) - 1)}, nil
 }
 
@@ -136,7 +139,7 @@ func (s *Spool) spill(data []byte) (_ Block, err error) {
 	block := Block{position: s.fileBytes, length: uint32(len(data)), checksum: Checksum(data), onDisk: true}
 	n, err := s.file.Write(data)
 	s.fileBytes += int64(n)
-	heldBytes.Add(float64(n))
+	heldBytes.Add(int64(n))
 	spilledBytes.Add(float64(n))
 	return block, err
 }
@@ -171,7 +174,7 @@ func (s *Spool) Close() {
 	}
 	s.closed, s.memory = true, nil
 	s.space.free.Add(s.reserved)
-	heldBytes.Sub(float64(s.reserved + s.fileBytes))
+	heldBytes.Add(-s.reserved - s.fileBytes)
 	if s.file != nil {
 		_ = s.file.Close() // nothing in it is wanted any more
 	}

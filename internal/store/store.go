@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/disk"
 )
 
 const (
@@ -41,7 +43,7 @@ type Store struct {
 // Open opens or creates the store in dir. Its block cache and memtables
 // together take about memoryBytes.
 func Open(dir string, memoryBytes int64) (*Store, error) {
-	return OpenOn(vfs.Default, dir, memoryBytes)
+	return OpenOn(disk.FS, dir, memoryBytes)
 }
 
 // OpenOn is Open on a chosen file system.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -10,8 +11,13 @@ import (
 	"ledgerline/internal/fault"
 )
 
-// cutPollInterval is how soon traffic resumes after a test heals a partition.
-const cutPollInterval = 5 * time.Millisecond
+const (
+	// cutPollInterval is how soon traffic resumes after a test heals a partition.
+	cutPollInterval = 5 * time.Millisecond
+	// maxDelay is the most that a test holds up one write. A frame may wait for
+	// the write before its own too.
+	maxDelay = 25 * time.Millisecond
+)
 
 // A link is a socket to a peer that counts its bytes and can be cut by a test.
 // It closes when its context ends.
@@ -44,6 +50,9 @@ func (l *link) Read(p []byte) (int, error) {
 func (l *link) Write(p []byte) (int, error) {
 	if err := l.stallWhileCut(l.t.cfg.Self, l.peer); err != nil {
 		return 0, err
+	}
+	if fault.On("net.delay") {
+		time.Sleep(rand.N(maxDelay))
 	}
 	n, err := l.Conn.Write(p)
 	writes.Inc()

@@ -140,7 +140,7 @@ func (c *cluster) checkReplica(leader *testcluster.Node) {
 func (c *cluster) auditLeaks() {
 	c.t.Helper()
 	testcluster.Eventually(c.t, "temporary data to go", func() error {
-		for _, name := range []string{"ledgerline_backfill_jobs", "ledgerline_spool_bytes"} {
+		for _, name := range []string{"ledgerline_backfill_jobs", "ledgerline_temporary_bytes"} {
 			if held := c.metric(name); held != 0 {
 				return fmt.Errorf("%s = %d", name, held)
 			}

@@ -18,6 +18,7 @@ var (
 		"pgerr",
 	}
 	database = []string{
+		"disk",
 		"rawtime pace spool datum explore",
 		"extsort raftlog transport expr",
 		"port control",

@@ -30,6 +30,9 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 const (
@@ -40,6 +43,11 @@ const (
 	// complaintInterval spaces out the log lines that say why it waits.
 	complaintInterval = 5 * time.Second
 )
+
+// Roles shows which roles this node holds: etcd's lead, and those won through etcd.
+var Roles = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "ledgerline_role", Help: "1 while this node holds the role.",
+}, []string{"role"})
 
 // Among returns the founders that embed etcd: the first one, three or five.
 func Among(founders []string) []string {
@@ -81,6 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	m.mu.Lock()
 	m.server = s
 	m.mu.Unlock()
+	go s.showLeadership(Roles.WithLabelValues("etcd-leader"))
 	return s.serve(ctx, cfg.Listen())
 }
 

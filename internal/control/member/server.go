@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -149,6 +150,25 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 }
 
 func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
+// showLeadership keeps a gauge current until etcd stops.
+func (s *server) showLeadership(leading prometheus.Gauge) {
+	defer leading.Set(0)
+	for {
+		changed := s.etcd.LeaderChangedNotify()
+		if s.isLeader() {
+			leading.Set(1)
+		} else {
+			leading.Set(0)
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Second): // etcd does not tell of a leader that has no successor
+		case <-s.etcd.StoppingNotify():
+			return
+		}
+	}
+}
 
 // readLog returns the cluster that a directory's log is of, and where it ends.
 func readLog(dir string) (cluster uint64, last position, err error) {
