@@ -78,6 +78,7 @@ func (a *applier) apply(ctx context.Context, cmd *command) error {
 	if cmd.Renewal != nil {
 		a.renew(cmd.Renewal)
 	}
+	a.next.RefusedBefore = max(a.next.RefusedBefore, cmd.RefuseBefore)
 	a.next.Fence = max(a.next.Fence, cmd.Fence)
 	if step := cmd.Index; step != nil && a.next.advanceIndex(step.Index, step.To) {
 		a.setRecord(indexKey(a.id, step.Index), &step.To)
@@ -97,9 +98,7 @@ func (a *applier) record(r *record) {
 		a.setRecord(attemptKey(a.id, attempt.ID), r)
 		return
 	}
-	if r.Status == Committed {
-		a.setVersions(attempt, r.Time)
-	}
+	a.setVersions(attempt, r.Time)
 	a.conclude(attempt.ID, r.Vote)
 }
 

@@ -59,7 +59,7 @@ func (c *claim) settled() bool { return c.alone() && c.time != 0 }
 
 // mustWaitFor reports whether c cannot be checked while earlier is in flight.
 func (c *claim) mustWaitFor(earlier *claim) bool {
-	return c.ID == earlier.ID || earlier.disturbs(c) || !earlier.settled() && c.disturbs(earlier)
+	return earlier.disturbs(c) || !earlier.settled() && c.disturbs(earlier)
 }
 
 // patienceWith returns how long c waits for other. Of two attempts that could
@@ -99,6 +99,9 @@ func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) 
 func (l *leader) end(c *claim) {
 	if i := slices.Index(l.claims, c); i >= 0 {
 		l.claims = slices.Delete(l.claims, i, i+1)
+	}
+	for _, key := range c.changes {
+		l.cache.forget(key)
 	}
 	c.ended = true
 	c.moved.broadcast()

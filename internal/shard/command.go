@@ -15,11 +15,12 @@ type command struct {
 	// outcome that is lost with its leader can be worked out again.
 	Outcomes []Outcome
 
-	Record  *record // a prepare, a commit in one round, or a refusal
-	Renewal *renewal
-	Fence   uint64
-	Index   *indexStep
-	Piece   *piece // that a majority has ingested
+	Record       *record // a prepare, or a commit in one round
+	Renewal      *renewal
+	RefuseBefore clock.Timestamp
+	Fence        uint64
+	Index        *indexStep
+	Piece        *piece // that a majority has ingested
 }
 
 func (m *command) Wire(c *wire.Codec) {
@@ -27,6 +28,7 @@ func (m *command) Wire(c *wire.Codec) {
 	wire.Messages(c, &m.Outcomes)
 	wire.Optional(c, &m.Record)
 	wire.Optional(c, &m.Renewal)
+	wire.Int(c, &m.RefuseBefore)
 	wire.Uint(c, &m.Fence)
 	wire.Optional(c, &m.Index)
 	wire.Optional(c, &m.Piece)

@@ -36,7 +36,7 @@ func (l *leader) vote(ctx context.Context, a *Attempt) (Vote, error) {
 // be proposed. They see the marks as the attempt will find them in the log.
 func (l *leader) admit(a *Attempt, vote Vote) error {
 	switch {
-	case a.ID.Time < l.floor:
+	case a.ID.Time < max(l.floor, l.refusedBefore):
 		return &Refusal{Reason: Busy}
 	case vote.Time > a.Lease.End && !fault.On("shard.no-deadline"):
 		return &Refusal{Reason: StaleLease}
@@ -89,8 +89,8 @@ func (l *leader) logVote(ctx context.Context, c *claim, result []byte) (Vote, er
 // check compares an attempt with the stored versions. Its claim keeps the
 // answer true until it ends.
 func (m *machine) check(a *Attempt) error {
-	if err := m.checkNotRefused(a.ID); err != nil {
-		return err
+	if len(a.Reads) == 0 && !slices.ContainsFunc(a.Writes, func(w Write) bool { return w.Expect != 0 || w.claimsValue() }) {
+		return nil
 	}
 	reader, err := m.host.store.NewReader(m.id)
 	if err != nil {
@@ -98,7 +98,7 @@ func (m *machine) check(a *Attempt) error {
 	}
 	defer reader.Close()
 	if len(a.Reads) > 0 {
-		if err := m.checkReadable(a.Snapshot, nil); err != nil {
+		if err := m.current().checkReadable(a.Snapshot, nil); err != nil {
 			return err
 		}
 	}
@@ -120,15 +120,6 @@ func (m *machine) check(a *Attempt) error {
 		}
 	}
 	return nil
-}
-
-// checkNotRefused stops an attempt that an inquiry has overtaken.
-func (m *machine) checkNotRefused(id ID) error {
-	found, err := getRecord(m.host.store, attemptKey(m.id, id), new(record))
-	if found {
-		return &Refusal{Reason: Busy}
-	}
-	return err
 }
 
 func checkUnchanged(reader *store.Reader, span Span, a *Attempt) error {
@@ -189,8 +180,9 @@ func CompareWrites(a, b Write) int {
 	return bytes.Compare(a.Bytes, b.Bytes)
 }
 
-// inquire returns the shard's vote on an attempt. If there is none, it logs a
-// refusal, so that the answer stays true however late the attempt arrives.
+// inquire returns the shard's vote on an attempt. If there is none, it logs that
+// it accepts no more attempts as old as that one, so that the answer stays true
+// however late the attempt arrives. Others that this catches just try again.
 func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 	for c := l.claimOf(id); c != nil; c = l.claimOf(id) {
 		if c.prepare != nil {
@@ -209,12 +201,8 @@ func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 		return Vote{Status: Unknown}, nil
 	}
 	fault.Reach("shard.refused-unseen")
-	c, refusal := newClaim(&Attempt{ID: id}), Vote{Status: Aborted}
-	if err := l.propose(&command{Record: &record{Vote: refusal, Attempt: c.Attempt}}, func() { l.end(c) }); err != nil {
-		return Vote{}, err
-	}
-	l.claims = append(l.claims, c)
-	return refusal, l.outwait(ctx, func(other *claim) bool { return other == c })
+	l.refusedBefore = max(l.refusedBefore, id.Time+1)
+	return Vote{Status: Aborted}, l.log(ctx, &command{RefuseBefore: id.Time + 1})
 }
 
 // asReply turns the result of vote or logVote into a reply.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ type Config struct {
 	Transport  *transport.Transport
 	Clock      *clock.Clock
 	Programs   Programs
+	CacheBytes int64  // for rows that were read lately
 	ScratchDir string // on the store's file system; emptied at start
 }
 
@@ -33,6 +35,8 @@ type Host struct {
 
 	machines     sync.Map // store.ShardID to *machine
 	latestLimits atomic.Pointer[Limits]
+	cacheBytes   int64
+	leading      atomic.Int64 // how many shards
 	scratchDir   string
 	scratchFiles atomic.Uint64
 }
@@ -43,7 +47,10 @@ func NewHost(cfg Config) (*Host, error) {
 	if err := errors.Join(os.RemoveAll(cfg.ScratchDir), os.MkdirAll(cfg.ScratchDir, 0o700)); err != nil {
 		return nil, err
 	}
-	h := &Host{store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs, scratchDir: cfg.ScratchDir}
+	h := &Host{
+		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs,
+		cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir,
+	}
 	h.SetLimits(Limits{})
 	h.handleRequests()
 	return h, nil
@@ -90,6 +97,11 @@ func (h *Host) Run(ctx context.Context) {
 
 // SetLimits tells the shards what they may collect and forget.
 func (h *Host) SetLimits(limits Limits) { h.latestLimits.Store(&limits) }
+
+// cacheShare returns the size of one leader's cache, which its locations can address.
+func (h *Host) cacheShare() int {
+	return int(min(h.cacheBytes/max(1, h.leading.Load()), math.MaxInt32))
+}
 
 func (h *Host) limits() Limits { return *h.latestLimits.Load() }
 

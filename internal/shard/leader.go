@@ -49,15 +49,16 @@ type leader struct {
 	// yielded is when it last gave its lease up, for a transfer.
 	yielded time.Time
 
-	// The fence and floor as they will be once every proposal has applied.
-	fence uint64
-	floor clock.Timestamp
+	// These marks, as they will be once every proposal has applied.
+	fence                uint64
+	floor, refusedBefore clock.Timestamp
 
 	proposals []func() // what to do as each applies, in log order
 	renewing  bool
 	unlogged  []Outcome
 	claims    []*claim // in the order made
 	locks     lockTable
+	cache     rowCache
 }
 
 // Lead implements replica.Machine.
@@ -67,7 +68,8 @@ func (m *machine) Lead(term uint64) {
 	defer m.mu.Unlock()
 	l := &leader{
 		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(),
-		high: max(m.state.Ceiling, m.state.Horizon), fence: m.state.Fence, floor: m.state.Floor,
+		high:  max(m.state.Ceiling, m.state.Horizon),
+		fence: m.state.Fence, floor: m.state.Floor, refusedBefore: m.state.RefusedBefore,
 	}
 	if fault.On("shard.no-leader-lease") {
 		l.high = 0
@@ -78,6 +80,7 @@ func (m *machine) Lead(term uint64) {
 		l.claims = append(l.claims, c)
 	}
 	m.leader = l
+	m.host.leading.Add(1)
 	l.renew()
 }
 
@@ -88,6 +91,7 @@ func (m *machine) Follow() {
 	if m.leader != nil {
 		close(m.leader.deposed)
 		m.leader = nil
+		m.host.leading.Add(-1)
 	}
 }
 

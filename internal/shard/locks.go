@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -178,43 +179,31 @@ func (l *leader) readSettled(ctx context.Context, target Lock) (entry LockedEntr
 	if err := l.outwait(ctx, func(c *claim) bool { return c.changes.overlaps(span) }); err != nil {
 		return entry, err
 	}
-	err = l.unlocked(func() error {
-		newest, err := l.newest(target)
-		if entry.Changed = newest.Time; newest.Live {
-			entry.Entry = Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
-		}
-		return err
-	})
+	var newest store.Version
+	if target.Prefix {
+		err = l.unlocked(func() (err error) { newest, err = l.newestUnder(span); return err })
+	} else {
+		newest, err = l.newest(span)
+	}
+	if entry.Changed = newest.Time; newest.Live {
+		entry.Entry = Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
+	}
 	return entry, err
 }
 
-// newest returns a copy of the newest stored version under a lock.
-func (m *machine) newest(target Lock) (store.Version, error) {
+// newestUnder returns a copy of the first live version in a span, or else the
+// time of the last deletion there.
+func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 	reader, err := m.host.store.NewReader(m.id)
 	if err != nil {
-		return store.Version{}, err
+		return newest, err
 	}
 	defer reader.Close()
-	if err := m.checkReadable(store.Newest, []Span{{Index: target.Index}}); err != nil {
-		return store.Version{}, err
-	}
-	version, err := newestUnder(reader, target)
-	version.Key, version.Value = bytes.Clone(version.Key), bytes.Clone(version.Value)
-	return version, err
-}
-
-// newestUnder returns the live version under a lock, or else the last deletion.
-func newestUnder(reader *store.Reader, target Lock) (store.Version, error) {
-	if !target.Prefix {
-		return reader.Get(target.Index, target.Bytes, store.Newest)
-	}
-	var deletion store.Version
-	cursor := reader.Scan(target.Index, target.Bytes, Under(target.Index, target.Bytes).limit(), store.Newest, false)
-	for cursor.Step() {
-		if cursor.Live {
-			return cursor.Version, nil
+	cursor := reader.Scan(span.Index, span.Start, span.limit(), store.Newest, false)
+	for !newest.Live && cursor.Step() {
+		if newest.Time = max(newest.Time, cursor.Time); cursor.Live {
+			newest = store.Version{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value), Time: cursor.Time, Live: true}
 		}
-		deletion.Time = max(deletion.Time, cursor.Time)
 	}
-	return deletion, cursor.Err()
+	return newest, cmp.Or(cursor.Err(), m.current().checkReadable(store.Newest, []Span{span}))
 }

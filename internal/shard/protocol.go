@@ -17,8 +17,8 @@ var (
 	InquireMethod  = transport.NewMethod[Reference, VoteReply](34, "shard.inquire")
 	StepMethod     = transport.NewMethod[StepRequest, StepReply](35, "shard.step")
 	ReportMethod   = transport.NewMethod[ReportRequest, Report](36, "shard.report")
-	ResolveMessage = transport.NewOneWay[Resolution](37, "shard.resolve")
-	ReleaseMessage = transport.NewOneWay[Reference](38, "shard.release")
+	resolveMessage = transport.NewOneWay[resolution](37, "shard.resolve")
+	releaseMessage = transport.NewOneWay[Reference](38, "shard.release")
 )
 
 // A Redirect is part of every reply. If it is Needed, the request had no
@@ -266,14 +266,14 @@ func (r *Reference) Wire(c *wire.Codec) {
 	r.ID.Wire(c)
 }
 
-// A Resolution tells a participant an attempt's outcome.
-type Resolution struct {
+// A resolution tells a participant an attempt's outcome.
+type resolution struct {
 	Shard store.ShardID
 	Outcome
 }
 
 // Wire implements wire.Message.
-func (r *Resolution) Wire(c *wire.Codec) {
+func (r *resolution) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Shard)
 	r.Outcome.Wire(c)
 }

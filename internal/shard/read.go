@@ -20,27 +20,32 @@ const (
 )
 
 // read answers one shard's part of a ReadRequest.
-func (m *machine) read(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
-	m.mu.Lock()
-	err := errNotLeader
-	if m.leader != nil {
-		err = m.leader.admitRead(ctx, at, part.Spans)
-	}
-	m.mu.Unlock()
-	if err != nil {
+func (l *leader) read(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
+	if err := l.admitRead(ctx, at, part.Spans); err != nil {
 		return err
 	}
+	if part.Paging != nil {
+		return l.unlocked(func() error { return l.scan(at, part, reply) })
+	}
+	var few [4]lookup
+	found, err := l.get(part.Spans, at, few[:0])
+	reply.Entries = make([]Entry, len(found))
+	for i, f := range found {
+		if reply.Seen = max(reply.Seen, f.Time); f.Live {
+			reply.Entries[i] = Entry{Value: f.Value, Time: f.Time} // the gateway knows the key
+		}
+	}
+	return err
+}
+
+func (m *machine) scan(at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
 	reader, err := m.host.store.NewReader(m.id)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if err := m.checkReadable(at, part.Spans); err != nil {
+	if err := m.current().checkReadable(at, part.Spans); err != nil {
 		return err
-	}
-	page := pageWriter{reply: reply}
-	if part.Paging == nil {
-		return page.get(reader, part.Spans, at)
 	}
 	var reducer Reducer = everything{}
 	if program := part.Paging.Program; len(program) > 0 {
@@ -48,6 +53,7 @@ func (m *machine) read(ctx context.Context, at clock.Timestamp, part *ReadPart, 
 			return err
 		}
 	}
+	page := pageWriter{reply: reply}
 	return page.scan(reader, part.Spans[0], at, part.Paging, reducer)
 }
 
@@ -64,8 +70,7 @@ func (l *leader) admitRead(ctx context.Context, at clock.Timestamp, spans []Span
 
 // checkReadable fails a read whose versions may be gone. It comes after the
 // Reader is made: what had not been given up by now was still there then.
-func (m *machine) checkReadable(at clock.Timestamp, spans []Span) error {
-	s := m.current()
+func (s state) checkReadable(at clock.Timestamp, spans []Span) error {
 	if at < s.Horizon {
 		return ErrSnapshotTooOld(at)
 	}
@@ -98,26 +103,6 @@ func (p *pageWriter) add(e Entry) {
 	copied := p.arena[len(p.arena)-n : len(p.arena) : len(p.arena)]
 	p.reply.Entries = append(p.reply.Entries, Entry{Key: copied[:len(e.Key):len(e.Key)], Value: copied[len(e.Key):], Time: e.Time})
 	p.size += n + entryOverhead
-}
-
-// get adds an entry for each key, as far as they fit. The keys are left out.
-func (p *pageWriter) get(reader *store.Reader, keys []Span, at clock.Timestamp) error {
-	p.reply.Entries = make([]Entry, 0, len(keys))
-	for _, key := range keys {
-		if p.size > maxReplyBytes {
-			break
-		}
-		version, err := reader.Get(key.Index, key.Start, at)
-		if err != nil {
-			return err
-		}
-		p.reply.Seen = max(p.reply.Seen, version.Time)
-		if !version.Live {
-			version.Time = 0
-		}
-		p.add(Entry{Value: version.Value, Time: version.Time})
-	}
-	return nil
 }
 
 func (p *pageWriter) scan(reader *store.Reader, span Span, at clock.Timestamp, paging *Paging, reducer Reducer) error {

@@ -25,6 +25,11 @@ var (
 	attemptsOpen = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_shard_attempts", Help: "Attempts to commit that are unresolved on shards led by this node.",
 	})
+	cacheLookups = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerline_shard_row_cache_lookups_total", Help: "Reads by key at shards led by this node.",
+	}, []string{"result"})
+	cacheHits, cacheMisses = cacheLookups.WithLabelValues("hit"), cacheLookups.WithLabelValues("miss")
+
 	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
 	})

@@ -22,27 +22,22 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*VoteReply, 
 		return asReply(Vote{}, &Refusal{Reason: Locked, Key: req.Key})
 	}
 	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: []Write{{Key: req.Key, Expect: Absent}}})
-	err := l.stake(ctx, c, func(other *claim) bool {
-		return other.ID == c.ID || !other.settled() && c.mustWaitFor(other)
-	})
+	err := l.stake(ctx, c, func(other *claim) bool { return !other.settled() && c.mustWaitFor(other) })
 	if err != nil {
 		return asReply(Vote{}, err)
 	}
 
 	old, base := l.inFlight(row)
+	if base == nil {
+		old, err = l.newest(row)
+	}
 	var rewritten Rewritten
-	err = l.unlocked(func() (err error) {
-		if base == nil {
-			old, err = l.newest(Lock{Key: req.Key})
-		}
-		if err == nil {
-			err = l.checkNotRefused(req.ID)
-		}
-		if err == nil {
+	if err == nil {
+		err = l.unlocked(func() (err error) {
 			rewritten, err = l.host.programs.Rewrite(req.Program, req.Key.Bytes, old.Value, old.Live)
-		}
-		return err
-	})
+			return err
+		})
+	}
 	if err == nil && rewritten.Op != Check {
 		c.Writes[0] = Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Replaces: true}
 		return asReply(l.logVote(ctx, c, rewritten.Result))

@@ -42,16 +42,39 @@ func (h *Host) handleRequests() {
 	ReportMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *ReportRequest) (*Report, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*Report, error) { return l.report(ctx, req) })
 	})
-	ResolveMessage.Handle(t, func(_ transport.NodeID, msg *Resolution) {
-		if m := h.machine(msg.Shard); m != nil {
-			m.enqueue(msg.Outcome)
-		}
-	})
-	ReleaseMessage.Handle(t, func(_ transport.NodeID, msg *Reference) {
-		if m := h.machine(msg.Shard); m != nil {
-			m.ifLeader(func(l *leader) { l.locks.release(msg.ID) })
-		}
-	})
+	resolveMessage.Handle(t, h.serveResolve)
+	releaseMessage.Handle(t, h.serveRelease)
+}
+
+// Resolve tells a shard's leader, on the given node, an attempt's outcome. The
+// message may be lost.
+func (h *Host) Resolve(node transport.NodeID, shard store.ShardID, outcome Outcome) {
+	if msg := (&resolution{shard, outcome}); node == h.transport.Self() {
+		h.serveResolve(node, msg)
+	} else {
+		resolveMessage.Send(h.transport, node, msg)
+	}
+}
+
+// Release frees a transaction's locks on a shard, in the same way.
+func (h *Host) Release(node transport.NodeID, shard store.ShardID, txn ID) {
+	if msg := (&Reference{shard, txn}); node == h.transport.Self() {
+		h.serveRelease(node, msg)
+	} else {
+		releaseMessage.Send(h.transport, node, msg)
+	}
+}
+
+func (h *Host) serveResolve(_ transport.NodeID, msg *resolution) {
+	if m := h.machine(msg.Shard); m != nil {
+		m.enqueue(msg.Outcome)
+	}
+}
+
+func (h *Host) serveRelease(_ transport.NodeID, msg *Reference) {
+	if m := h.machine(msg.Shard); m != nil {
+		m.ifLeader(func(l *leader) { l.locks.release(msg.ID) })
+	}
 }
 
 // A Reply is a pointer to a reply that embeds a Redirect.
@@ -110,7 +133,7 @@ func (h *Host) readPart(ctx context.Context, req *ReadRequest, reply *ReadReply,
 	m := h.enter(req.Parts[i].Shard)
 	if m != nil {
 		defer m.workers.Done()
-		err = m.read(ctx, req.At, &req.Parts[i], &reply.Parts[i])
+		m.ifLeader(func(l *leader) { err = l.read(ctx, req.At, &req.Parts[i], &reply.Parts[i]) })
 	}
 	if reply.Parts[i].Redirect = m.redirectFor(err); reply.Parts[i].Needed {
 		return nil

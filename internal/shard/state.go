@@ -20,11 +20,12 @@ const (
 
 // marks are the shard's replicated watermarks.
 type marks struct {
-	Ceiling   clock.Timestamp // nothing was served, committed or pinned above it
-	Fence     uint64          // the oldest schema version that is accepted
-	Horizon   clock.Timestamp // versions that only older reads could see may be gone
-	Floor     clock.Timestamp // attempts made before it are no longer accepted
-	Forgotten clock.Timestamp // records of attempts made before it may be gone
+	Ceiling       clock.Timestamp // nothing was served, committed or pinned above it
+	Fence         uint64          // the oldest schema version that is accepted
+	Horizon       clock.Timestamp // versions that only older reads could see may be gone
+	Floor         clock.Timestamp // attempts made before it are no longer accepted
+	RefusedBefore clock.Timestamp // nor before this, which an inquiry raises
+	Forgotten     clock.Timestamp // records of attempts made before it may be gone
 }
 
 func (m *marks) Wire(c *wire.Codec) {
@@ -32,6 +33,7 @@ func (m *marks) Wire(c *wire.Codec) {
 	wire.Uint(c, &m.Fence)
 	wire.Int(c, &m.Horizon)
 	wire.Int(c, &m.Floor)
+	wire.Int(c, &m.RefusedBefore)
 	wire.Int(c, &m.Forgotten)
 }
 

@@ -73,7 +73,8 @@ func start(t *testing.T) *cluster {
 
 func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
 	host := must(shard.NewHost(shard.Config{
-		Store: n.Store, Transport: n.Transport, Clock: c.clock, Programs: adder{}, ScratchDir: filepath.Join(n.Dir, "scratch"),
+		Store: n.Store, Transport: n.Transport, Clock: c.clock, Programs: adder{},
+		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"),
 	}))
 	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: staticMap{}, Host: host})
 	c.mu.Lock()

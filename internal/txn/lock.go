@@ -85,7 +85,7 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 	t.db.setWaiting(t.id, holder)
 	next, live := t.db.probe(ctx, holder)
 	if !live {
-		shard.ReleaseMessage.Send(t.db.transport, t.db.leaderOf(req.Shard), &shard.Reference{Shard: req.Shard, ID: holder})
+		t.db.host.Release(t.db.leaderOf(req.Shard), req.Shard, holder)
 		return nil
 	}
 	if req.Wait == NoWait {

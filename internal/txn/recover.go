@@ -63,8 +63,7 @@ func (db *DB) Recover(ctx context.Context) {
 				continue
 			}
 			for _, holder := range found.LockHolders {
-				ref := shard.Reference{Shard: id, ID: holder}
-				ifAbandoned(ref, func() { shard.ReleaseMessage.Send(db.transport, db.transport.Self(), &ref) })
+				ifAbandoned(shard.Reference{Shard: id, ID: holder}, func() { db.host.Release(db.transport.Self(), id, holder) })
 			}
 		}
 		select {
@@ -109,5 +108,5 @@ func (db *DB) inquire(ctx context.Context, id store.ShardID, attempt shard.ID) *
 // announce tells a participant an outcome. If the message is lost, Recover
 // on that shard's leader finds the outcome again.
 func (db *DB) announce(id store.ShardID, outcome shard.Outcome) {
-	shard.ResolveMessage.Send(db.transport, db.leaderOf(id), &shard.Resolution{Shard: id, Outcome: outcome})
+	db.host.Resolve(db.leaderOf(id), id, outcome)
 }

@@ -179,7 +179,7 @@ func (t *Txn) Rollback() {
 	// If a message is lost, whoever next wants the lock finds its holder gone.
 	t.db.retire(t.id)
 	for id := range t.locksOn {
-		shard.ReleaseMessage.Send(t.db.transport, t.db.leaderOf(id), &shard.Reference{Shard: id, ID: t.id})
+		t.db.host.Release(t.db.leaderOf(id), id, t.id)
 	}
 	t.id, t.locksOn, t.reads = shard.ID{}, nil, nil
 }

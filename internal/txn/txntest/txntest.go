@@ -18,7 +18,9 @@ import (
 // Start starts a node with the given number of shards. It stops with the test.
 func Start(t testing.TB, shards int, time *clock.Clock, programs shard.Programs) (db *txn.DB) {
 	boot := func(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
-		host, err := shard.NewHost(shard.Config{Store: n.Store, Transport: n.Transport, Clock: time, Programs: programs, ScratchDir: t.TempDir()})
+		host, err := shard.NewHost(shard.Config{
+			Store: n.Store, Transport: n.Transport, Clock: time, Programs: programs, CacheBytes: 1 << 20, ScratchDir: t.TempDir(),
+		})
 		if err != nil {
 			t.Fatal(err)
 		}

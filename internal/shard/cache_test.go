@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/store"
+)
+
+// Readers take tickets, read and fill the cache at any time around the writes.
+func TestCacheNeverReturnsAReplacedVersion(t *testing.T) {
+	const budget = 4 * cacheChunkBytes
+	hits := 0
+	rapid.Check(t, func(t *rapid.T) {
+		var cache rowCache
+		var fills []func()
+		newest := map[string]clock.Timestamp{}
+		for range 600 {
+			key := Under(store.IndexID(rapid.IntRange(1, 2).Draw(t, "index")), []byte{rapid.ByteRange(0, 7).Draw(t, "key")})
+			name := fmt.Sprint(key)
+			stored := store.Version{Value: fmt.Appendf(nil, "%1500v%d", name, newest[name]), Time: newest[name] + 1, Live: true}
+			switch rapid.IntRange(0, 3).Draw(t, "step") {
+			case 0:
+				newest[name]++
+				cache.forget(key)
+			case 1:
+				if len(fills) > 0 {
+					fills[rapid.IntRange(max(0, len(fills)-4), len(fills)-1).Draw(t, "reader")]()
+				}
+			default:
+				got, ticket := cache.get(key, budget)
+				fills = append(fills, func() { cache.put(key, stored, ticket, budget) })
+				if got.Live {
+					if hits++; got.Time != stored.Time || string(got.Value) != string(stored.Value) {
+						t.Fatalf("%s: got the version of time %d, want %d", name, got.Time, stored.Time)
+					}
+				}
+			}
+			if size := cache.young.bytes() + cache.old.bytes(); size > budget+2*cacheChunkBytes {
+				t.Fatalf("the cache has grown to %d bytes", size)
+			}
+		}
+	})
+	if hits == 0 {
+		t.Error("nothing was ever found")
+	}
+}
