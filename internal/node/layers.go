@@ -102,7 +102,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.spawn(n.placement.Run)
 	n.shards, err = shard.NewHost(shard.Config{
 		Store: n.store, Transport: n.transport, Clock: n.clock,
-		Programs: table.Programs{}, ScratchDir: filepath.Join(n.Dir, ingestDir),
+		Programs: table.Programs{}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
 	})
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ type budget struct {
 
 	// Parts of the heap. What they leave is for messages, for Raft's entries,
 	// and for the garbage between collections.
-	backfill, writes, queries int64
+	rows, backfill, writes, queries int64
 }
 
 func divide(memory int64) budget {
@@ -30,6 +30,7 @@ func divide(memory int64) budget {
 	return budget{
 		store:    30 * percent,
 		heap:     62 * percent, // the last 8 cover what malloc and the collector overshoot
+		rows:     5 * percent,
 		backfill: 20 * percent,
 		writes:   15 * percent,
 		queries:  8 * percent,

@@ -73,6 +73,7 @@ func (n *node) open(context.Context) error {
 	n.onStop(n.port.Close)
 	go refuseClients(n.port.Listener(port.SQL))
 	n.serveHTTP()
+	n.spawn(spaceCollections)
 	return nil
 }
 
