@@ -26,6 +26,11 @@ const (
 	maxInflightBytes    = 8 << 20 // sent to one follower, and not acknowledged
 	maxInflightMessages = 4096
 	maxApplyBytes       = 4 << 20 // of entries in one call of Apply
+
+	// followerBatch is how many entries a follower gathers, within a tick,
+	// before it applies them. No client waits for it, and a batch costs little
+	// more than one entry.
+	followerBatch = 32
 )
 
 // The errors of Propose. In both cases nothing was proposed.
@@ -190,6 +195,9 @@ func (g *Group) tick(now int64) {
 		g.campaign()
 	}
 	g.advance()
+	if len(g.committed) > 0 {
+		signal(g.wake)
+	}
 	g.steer(now)
 	g.log.Release(g.applied.index)
 }
@@ -237,7 +245,9 @@ func (g *Group) advance() {
 				g.persist(m)
 			case kind == raftpb.MsgStorageApply:
 				g.committed = append(g.committed, m.GetEntries()...)
-				signal(g.wake)
+				if g.role == raft.StateLeader || len(g.committed) >= followerBatch || g.unappliedBytes() > maxMessageBytes {
+					signal(g.wake)
+				}
 			case kind == raftpb.MsgSnap:
 				g.startSnapshot(transport.NodeID(m.GetTo()), m.GetTerm())
 			default:

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 
 	"ledgerline/internal/wire"
@@ -117,6 +118,9 @@ func (t *Transport) writeBatches(b *outbox, l *link) error {
 		case <-b.wake:
 		case <-b.ctx.Done():
 		}
+		// Let whoever is ready to run add their frames first. That costs nothing
+		// when idle, and saves system calls just when the cores are short.
+		runtime.Gosched()
 		frames, err := b.take(spare)
 		if err != nil {
 			return err
