@@ -1,0 +1,41 @@
+package check
+
+import "ledgerline/internal/torture/history"
+
+// checkErrors requires that every error is documented, and that none can be put
+// down to an index change.
+func (c *checker) checkErrors() {
+	for _, t := range c.Transactions {
+		f := t.Failure
+		if f == nil {
+			continue
+		}
+		c.requireDocumented(f, t)
+		conflict := f.Code == "40001" || f.Code == "40P01"
+		switch {
+		case f.Code == "23505" && !c.mayExist(f.Constraint, t.Span):
+			c.report("refused", "%v was refused by %s, which was not readable then", t, f.Constraint)
+		case conflict && t.Block && t.Level != history.ReadCommitted && onlyReads(t):
+			c.report("refused", "%v only read, and met a conflict", t)
+		case t.Return > c.Calm || f.Code == "23505":
+			// A fault may be to blame, or the data.
+		case t.Private || !conflict && f.Code != "72000":
+			c.report("refused", "%v failed while nothing but index changes went on", t)
+		}
+	}
+}
+
+func onlyReads(t *history.Transaction) bool {
+	for _, step := range t.Steps {
+		if step.Kind != history.Read {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *checker) requireDocumented(f *history.Failure, request any) {
+	if !f.Documented() {
+		c.report("sqlstate", "%v got the undocumented %v", request, f)
+	}
+}

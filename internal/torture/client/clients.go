@@ -1,0 +1,137 @@
+// Package client is the traffic of a torture run: writers, index changes and
+// audits, all through pgx. It records what it sends and gets back, and leaves
+// the judging to package check.
+//
+// It needs nothing but connection strings, and outlives any node's absence.
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/torture/history"
+)
+
+// Patience bounds each wait for something that must happen once no fault is in
+// force. Only a hang reaches it, never a slow machine.
+const Patience = 2 * time.Minute
+
+const (
+	writersPerNode = 3
+	retryGap       = 50 * time.Millisecond
+)
+
+// Config describes the traffic.
+type Config struct {
+	DSNs     []string
+	Seed     uint64
+	Rate     int // transactions a second, from all writers together
+	Recorder *history.Recorder
+}
+
+// Clients are all the connections of a run.
+type Clients struct {
+	Config
+	nodes  []node
+	tables []*table
+
+	tokens atomic.Int64
+	lives  sync.Map     // key to the life in which some client last saw it
+	recent atomic.Int64 // a snapshot of a moment ago
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+type node struct {
+	id  int // zero if ledgerline.nodes does not list its address
+	dsn string
+}
+
+// Prepare creates and loads the tables. It needs a healthy cluster.
+func Prepare(ctx context.Context, config Config) (*Clients, error) {
+	c := &Clients{Config: config, tables: newTables(config.Seed, len(config.DSNs)*writersPerNode)}
+	for _, dsn := range config.DSNs {
+		c.nodes = append(c.nodes, node{dsn: dsn})
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	first := &connection{node: c.nodes[0]}
+	defer first.close()
+	if err := c.identifyNodes(ctx, first); err != nil {
+		return nil, err
+	}
+	for _, t := range c.tables {
+		for _, statement := range t.creation() {
+			if _, err := first.query(ctx, statement); err != nil {
+				return nil, fmt.Errorf("%s: %w", statement, err)
+			}
+		}
+	}
+	return c, nil
+}
+
+// Start sets all clients going.
+func (c *Clients) Start(ctx context.Context) {
+	ctx, c.stop = context.WithCancel(ctx)
+	stream := uint64(0)
+	start := func(run func(context.Context, *rand.Rand)) {
+		stream++
+		random := rand.New(rand.NewPCG(c.Seed, stream))
+		c.running.Go(func() { run(ctx, random) })
+	}
+	for i := range len(c.nodes) * writersPerNode {
+		start(func(ctx context.Context, random *rand.Rand) { c.newWriter(i, random).run(ctx) })
+	}
+	for _, t := range c.tables {
+		start(func(ctx context.Context, random *rand.Rand) { c.newChanger(t, random).run(ctx) })
+		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).audit(ctx, t) })
+	}
+	start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).watch(ctx) })
+}
+
+// Stop lets every client finish what it has begun.
+func (c *Clients) Stop() {
+	c.stop()
+	c.running.Wait()
+}
+
+// AwaitWrites waits until every table has taken a number of further writes, and
+// reports whether that happened within Patience.
+func (c *Clients) AwaitWrites(ctx context.Context, count int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	var goals []int64
+	for _, t := range c.tables {
+		goals = append(goals, t.writes.Load()+count)
+	}
+	for i, t := range c.tables {
+		for t.writes.Load() < goals[i] {
+			if !sleep(ctx, retryGap) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// sleep reports whether ctx is still alive afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func oneIn(random *rand.Rand, n int) bool { return random.IntN(n) == 0 }
+
+func upTo(random *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(d)))
+}

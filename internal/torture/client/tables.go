@@ -1,0 +1,145 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/torture/history"
+)
+
+// A table's keys are, in this order:
+const (
+	hotKeys     = 6   // that all writers fight over, at all levels
+	serialKeys  = 4   // that only serializable transactions write
+	coldKeys    = 150 // that stay as they are for seconds, so that a wrong entry lasts until an audit
+	privateKeys = 3   // for each writer, that no other writes
+)
+
+const (
+	// Ballast rows, from this key on, are never written again. They give a build
+	// some work, and hold the duplicates on which some must fail.
+	firstBallast = 1_000_000
+
+	// rowColumns is what parseRow reads.
+	rowColumns = "id, log, a, b, u, w"
+)
+
+// A table has a row's Log, the token that the Log begins with (life), and
+// columns to index.
+type table struct {
+	name    string
+	keys    []int
+	guarded bool // u has a permanent unique index; otherwise it stays NULL
+	ballast int
+
+	writes  atomic.Int64 // acknowledged so far
+	readable sync.Map // lead to the form of an index that is probably readable
+}
+
+// newTables returns a table that has an index at all times, and one that is
+// often without, so that its writes stay on one shard.
+func newTables(seed uint64, writers int) []*table {
+	tables := []*table{
+		{name: fmt.Sprintf("torture%d_guarded", seed), guarded: true, ballast: 50},
+		{name: fmt.Sprintf("torture%d_plain", seed), ballast: 600},
+	}
+	count := hotKeys + serialKeys + coldKeys + writers*privateKeys
+	for i, t := range tables {
+		for key := range count {
+			t.keys = append(t.keys, i*count+key)
+		}
+	}
+	return tables
+}
+
+func (t *table) hot() []int    { return t.keys[:hotKeys] }
+func (t *table) serial() []int { return t.keys[hotKeys:][:serialKeys] }
+func (t *table) cold() []int   { return t.keys[hotKeys+serialKeys:][:coldKeys] }
+
+func (t *table) private(writer int) []int {
+	return t.keys[hotKeys+serialKeys+coldKeys+writer*privateKeys:][:privateKeys]
+}
+
+func (t *table) creation() []string {
+	unique := ""
+	if t.guarded {
+		unique = "UNIQUE"
+	}
+	return []string{
+		"DROP TABLE IF EXISTS " + t.name,
+		fmt.Sprintf("CREATE TABLE %s (id int PRIMARY KEY, life bigint NOT NULL, log text NOT NULL, a int, b text, u int %s, w int)", t.name, unique),
+		// Exactly two rows share a negative life.
+		fmt.Sprintf("INSERT INTO %s SELECT %d + n, -1 - n %% %d, n::text, n %% 41 - 20, 'Ballast' || (n %% 7)::text, NULL, NULL FROM generate_series(1, %d) AS n",
+			t.name, firstBallast, t.ballast-1, t.ballast),
+	}
+}
+
+func parseRow(values []string) history.Row {
+	return history.Row{
+		Key: int(number(values[0])), Log: history.Log(values[1]), Payload: values[2] + "|" + values[3],
+		U: int(number(values[4])), W: int(number(values[5])),
+	}
+}
+
+// A form is a kind of index, and the conditions that it can serve. The planner
+// cannot be told which index to take, so no two with the same lead coexist.
+type form struct {
+	lead       string
+	unique     bool
+	key        string
+	duplicates history.Duplicates
+	columns    string   // that it holds
+	conditions []string // the first reaches all of its entries
+}
+
+var (
+	onA   = []string{"a IS NULL OR a >= -100", "a = -1", "a IN (0, 3, 20)", "a BETWEEN -5 AND 5", "a < 0", "a IS NULL"}
+	onB   = []string{"b IS NULL OR b >= ''", "b = ''", "b LIKE 'a%'", "b > 'Z'"}
+	onU   = []string{"u IS NULL OR u > 0", "u = 1", "u < 5"}
+	onW   = []string{"w IS NULL OR w > 0", "w > 0"}
+	onLog = []string{"log >= ''", "log LIKE '1%'"}
+)
+
+var forms = []form{
+	{lead: "a", key: "(a)", columns: "id, a", conditions: onA},
+	{lead: "a", key: "(a DESC NULLS LAST, b)", columns: "id, a, b", conditions: onA},
+	{lead: "a", key: "(a) INCLUDE (log) WHERE a > 0", columns: "id, a, log", conditions: []string{"a > 0", "a = 3"}},
+	{lead: "a", key: "(a, id) WITH (route_by = 'id')", columns: "id, a", conditions: onA},
+	{lead: "a", key: "(a, id)", unique: true, columns: "id, a", conditions: onA},
+	{lead: "a", key: "(a)", unique: true, duplicates: history.Always, columns: "id, a", conditions: onA},
+	{lead: "b", key: "(b NULLS FIRST) INCLUDE (log)", columns: "id, b, log", conditions: onB},
+	{lead: "b", key: "(b, a) WITH (route_by = 'b, a')", columns: "id, a, b", conditions: onB},
+	{lead: "lower", key: "(lower(b))", columns: "id, b", conditions: []string{"lower(b) IS NULL OR lower(b) >= ''", "lower(b) = 'ab'"}},
+	{lead: "log", key: "(log)", columns: "id, log", conditions: onLog},
+	{lead: "log", key: "(log DESC, id)", unique: true, columns: "id, log", conditions: onLog},
+	{lead: "u", key: "(u)", unique: true, columns: "id, u", conditions: onU},
+	{lead: "w", key: "(w)", unique: true, duplicates: history.Sometimes, columns: "id, w", conditions: onW},
+	{lead: "w", key: "(w) INCLUDE (a)", unique: true, duplicates: history.Sometimes, columns: "id, a, w", conditions: onW},
+	{lead: "life", key: "(life) WHERE life < 0", unique: true, duplicates: history.Always, columns: "id, life", conditions: []string{"life < 0"}},
+}
+
+func (f form) definition(name string, t *table, concurrently bool) string {
+	kind := "INDEX"
+	if f.unique {
+		kind = "UNIQUE INDEX"
+	}
+	if concurrently {
+		kind += " CONCURRENTLY"
+	}
+	return fmt.Sprintf("%s %s ON %s %s", kind, name, t.name, f.key)
+}
+
+// query returns something that the index can answer; if whole, from all of it.
+func (f form) query(random *rand.Rand, t *table, whole bool) string {
+	condition := f.conditions[0]
+	if !whole {
+		condition = pick(random, f.conditions...)
+	}
+	columns := pick(random, f.columns, f.columns, rowColumns)
+	if !whole && oneIn(random, 6) {
+		columns = "count(*), sum(id)"
+	}
+	return fmt.Sprintf("SELECT %s FROM %s WHERE %s", columns, t.name, condition)
+}

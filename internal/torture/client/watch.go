@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ledgerline/internal/torture/history"
+)
+
+const watchGap = 60 * time.Millisecond
+
+// watch records what the nodes say about leases and indexes.
+func (s *session) watch(ctx context.Context) {
+	defer s.close()
+	for sleep(ctx, watchGap) {
+		s.census()
+		s.list(s.choose(nil), false)
+	}
+}
+
+func (s *session) census() {
+	census := &history.Census{Span: history.Span{Call: s.Recorder.Now()}}
+	rows, err := s.ask("SELECT id, schema_version, lease_expires FROM ledgerline.nodes")
+	if s.expect(err, "ledgerline.nodes"); err != nil {
+		return
+	}
+	census.Return = s.Recorder.Now()
+	for _, row := range rows {
+		census.Leases = append(census.Leases, history.Lease{Node: int(number(row[0])), Version: number(row[1]), Expires: number(row[2])})
+	}
+	s.Recorder.Add(census)
+}
+
+// list records the indexes that a node shows; if all, the unreadable ones too.
+func (s *session) list(c *connection, all bool) bool {
+	listing := &history.Listing{Node: c.id, Span: history.Span{Call: s.Recorder.Now()}}
+	err := s.use(c, briefly, func(ctx context.Context) (err error) {
+		listing.Readable, err = c.column(ctx, "SELECT indexname FROM pg_indexes")
+		if err == nil && all {
+			listing.Known, err = c.column(ctx, "SELECT name FROM ledgerline.indexes")
+		}
+		return err
+	})
+	if s.expect(err, "the list of indexes"); err != nil {
+		return false
+	}
+	listing.Return = s.Recorder.Now()
+	s.Recorder.Add(listing)
+	return true
+}
+
+func (c *connection) column(ctx context.Context, sql string) (values []string, err error) {
+	rows, err := c.within(ctx, sql)
+	for _, row := range rows {
+		values = append(values, row[0])
+	}
+	return values, err
+}
+
+// identifyNodes finds the id of the node behind each connection string.
+func (c *Clients) identifyNodes(ctx context.Context, through *connection) error {
+	rows, err := through.query(ctx, "SELECT id, address FROM ledgerline.nodes")
+	if err != nil {
+		return fmt.Errorf("listing the nodes: %w", err)
+	}
+	for i := range c.nodes {
+		address, err := Address(c.nodes[i].dsn)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if row[1] == address {
+				c.nodes[i].id = int(number(row[0]))
+			}
+		}
+	}
+	return nil
+}
+
+// Address returns the host and port of a connection string.
+func Address(dsn string) (string, error) {
+	config, err := pgconn.ParseConfig(dsn)
+	if err != nil {
+		return "", err
+	}
+	return net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port))), nil
+}
+
+// Leaders returns the id of each shard's leader, as far as any node tells at once.
+func (c *Clients) Leaders(ctx context.Context) (ids []int) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout/2)
+	defer cancel()
+	answers := make(chan [][]string, len(c.nodes))
+	for _, n := range c.nodes {
+		go func() {
+			conn := &connection{node: n}
+			defer conn.close()
+			if rows, err := conn.query(ctx, "SELECT leader FROM ledgerline.shards WHERE leader IS NOT NULL"); err == nil {
+				answers <- rows
+			}
+		}()
+	}
+	select {
+	case rows := <-answers:
+		for _, row := range rows {
+			ids = append(ids, int(number(row[0])))
+		}
+	case <-ctx.Done():
+	}
+	return ids
+}

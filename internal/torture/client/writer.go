@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ledgerline/internal/torture/history"
+)
+
+// writerTimeout outlasts the longest pause: what a node answers when it wakes
+// is of the greatest interest.
+const writerTimeout = 75 * time.Second
+
+// A writer runs transactions on one node, for as long as it can on one connection.
+type writer struct {
+	*Clients
+	connection
+	number int
+	random *rand.Rand
+	level  history.Level // the session's default, which autocommit uses
+}
+
+func (c *Clients) newWriter(number int, random *rand.Rand) *writer {
+	return &writer{
+		Clients: c, number: number, random: random,
+		connection: connection{node: c.nodes[number/writersPerNode], simple: number%writersPerNode == 0},
+	}
+}
+
+func (w *writer) run(ctx context.Context) {
+	defer w.close()
+	gap := time.Second * time.Duration(len(w.nodes)*writersPerNode) / time.Duration(w.Rate)
+	for sleep(ctx, upTo(w.random, 2*gap)) {
+		if w.connect(ctx) != nil {
+			sleep(ctx, retryGap)
+			continue
+		}
+		w.Recorder.Add(w.execute(w.draw()))
+	}
+}
+
+func (w *writer) connect(ctx context.Context) error {
+	if w.conn != nil && !w.conn.IsClosed() {
+		return nil
+	}
+	w.level = w.drawLevel()
+	ctx, cancel := context.WithTimeout(ctx, briefly)
+	defer cancel()
+	_, err := w.query(ctx, "SET default_transaction_isolation = '"+string(w.level)+"'")
+	if err != nil {
+		w.close()
+	}
+	return err
+}
+
+func (w *writer) drawLevel() history.Level {
+	return pick(w.random, history.ReadCommitted, history.RepeatableRead, history.Serializable)
+}
+
+// A plan is a transaction that has not been sent yet.
+type plan struct {
+	history.Transaction
+	statements []statement
+	linger     time.Duration // before COMMIT, so that it spans schema versions
+	rollBack   bool
+}
+
+func (w *writer) draw() *plan {
+	p := &plan{Transaction: history.Transaction{Node: w.id, Level: w.level}}
+	t := pick(w.random, w.tables...)
+	switch share := w.random.IntN(100); {
+	case share < 15:
+		p.statements = []statement{w.read(t, w.some(pick(w.random, t.hot(), t.hot(), t.serial(), t.cold()), pick(w.random, 1, 1, 4))...)}
+	case share < 18:
+		p.statements = []statement{w.search(t)}
+	case share < 50:
+		p.statements = []statement{w.write(t, pick(w.random, t.hot(), t.cold()), false)}
+	case share < 62:
+		p.Private = true
+		w.drawBlockOrNot(p, t, t.private(w.number))
+	case share < 72:
+		w.drawSkew(p, t)
+	case share < 74:
+		p.Block, p.Level, p.statements = true, w.drawLevel(), []statement{w.updateByValue(t)}
+	default:
+		w.drawBlock(p)
+	}
+	if p.Block && oneIn(w.random, 25) {
+		p.linger = upTo(w.random, 500*time.Millisecond)
+	}
+	p.rollBack = p.Block && oneIn(w.random, 20)
+	return p
+}
+
+func (w *writer) drawBlockOrNot(p *plan, t *table, keys []int) {
+	if p.Block = oneIn(w.random, 2); p.Block {
+		p.Level = w.drawLevel()
+		p.statements = append(p.statements, w.read(t, keys...))
+	}
+	p.statements = append(p.statements, w.write(t, keys, p.Block))
+}
+
+// drawSkew reads several rows and writes one, which tells serializability from
+// snapshot isolation.
+func (w *writer) drawSkew(p *plan, t *table) {
+	p.Block, p.Level = true, history.Serializable
+	p.statements = []statement{w.read(t, w.some(t.serial(), 3)...), w.write(t, w.some(t.serial(), 1), true)}
+}
+
+// drawBlock reads and writes across both tables.
+func (w *writer) drawBlock(p *plan) {
+	p.Block, p.Level = true, w.drawLevel()
+	var written []int
+	for range 2 + w.random.IntN(3) {
+		t := pick(w.random, w.tables...)
+		keys := pick(w.random, t.hot(), t.cold())
+		unwritten := slices.DeleteFunc(slices.Clone(keys), func(key int) bool { return slices.Contains(written, key) })
+		if oneIn(w.random, 2) || len(unwritten) == 0 {
+			p.statements = append(p.statements, w.read(t, w.some(keys, 1+w.random.IntN(3))...))
+			continue
+		}
+		s := w.write(t, unwritten, true)
+		s.Undone = s.Kind.Writes() && oneIn(w.random, 15)
+		p.statements, written = append(p.statements, s), append(written, s.Keys...)
+	}
+}
+
+// some returns up to count different keys.
+func (w *writer) some(keys []int, count int) []int {
+	var chosen []int
+	for range count {
+		if key := pick(w.random, keys...); !slices.Contains(chosen, key) {
+			chosen = append(chosen, key)
+		}
+	}
+	return chosen
+}
+
+func (w *writer) execute(p *plan) *history.Transaction {
+	ctx, cancel := context.WithTimeout(context.Background(), writerTimeout)
+	defer cancel()
+	t := &p.Transaction
+	t.Call = w.Recorder.Now()
+	committing, err := w.send(ctx, p)
+	t.Return, t.Failure = w.Recorder.Now(), failure(err)
+	switch {
+	case !committing, err != nil && t.Failure.NotWritten():
+		t.Outcome = history.NotWritten
+	case err != nil:
+		t.Outcome = history.Unknown
+	default:
+		t.Outcome = history.Committed
+		w.learnCommit(ctx, p)
+	}
+	w.rollBack(ctx)
+	return t
+}
+
+// send reports whether it got as far as asking for a commit.
+func (w *writer) send(ctx context.Context, p *plan) (committing bool, err error) {
+	if p.Block {
+		if err := w.connection.run(ctx, "BEGIN ISOLATION LEVEL "+string(p.Level)); err != nil {
+			return false, err
+		}
+	}
+	for _, s := range p.statements {
+		p.Steps = append(p.Steps, s.Step)
+		if err := w.step(ctx, &w.connection, s); err != nil {
+			return !p.Block, err
+		}
+	}
+	if !p.Block || p.rollBack {
+		return !p.Block, nil
+	}
+	time.Sleep(p.linger)
+	return true, w.connection.run(ctx, "COMMIT")
+}
+
+// learnCommit asks for the timestamp of a transaction that wrote something.
+func (w *writer) learnCommit(ctx context.Context, p *plan) {
+	wrote := false
+	for _, s := range p.statements {
+		if s.Kind.Writes() && !s.Undone && len(s.Rows) > 0 {
+			wrote = true
+			s.table.writes.Add(1)
+		}
+	}
+	if !wrote {
+		return
+	}
+	if rows, err := w.within(ctx, "SELECT ledgerline.last_commit()"); err == nil {
+		p.Commit = number(rows[0][0])
+	}
+}

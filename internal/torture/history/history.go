@@ -1,0 +1,169 @@
+// Package history is the record of a torture run: what clients sent, what they
+// got back, and what was done to the nodes meanwhile. It holds no judgement.
+//
+// Two kinds of time appear. A time.Duration is real time since the run began, on
+// the checker's own monotonic clock. An int64 is a timestamp that the database
+// reported; zero means that it reported none.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+)
+
+// A History is everything that the checks may know about a run.
+type History struct {
+	Seed uint64
+	Lease time.Duration // zero if the cluster is someone else's
+	Calm  time.Duration // nothing was wrong with any node until then
+	Races map[string]int // how often each rare race was reached
+	Skipped []string // the faults that the binary had no hooks for
+
+	Transactions []*Transaction
+	Indexes      []*Index
+	Audits       []*Audit
+	Listings     []*Listing
+	Censuses     []*Census
+	Faults       []*Fault
+	Incidents    []*Incident
+}
+
+// A Span is the real time from a request to its answer.
+type Span struct {
+	Call, Return time.Duration
+}
+
+func (s Span) String() string {
+	return fmt.Sprintf("%.4f-%.4fs", s.Call.Seconds(), s.Return.Seconds())
+}
+
+// Before reports whether s had ended when the other began.
+func (s Span) Before(other Span) bool { return s.Return < other.Call }
+
+// A Failure is an error as a client saw it.
+type Failure struct {
+	Code       string // the SQLSTATE, or "" if the connection was lost
+	Message    string
+	Constraint string `json:",omitempty"`
+}
+
+func (f *Failure) String() string { return fmt.Sprintf("%s %q", f.Code, f.Message) }
+
+// A Census is one reading of ledgerline.nodes.
+type Census struct {
+	Span
+	Leases []Lease
+}
+
+// A Lease is one node's row in a Census.
+type Lease struct {
+	Node    int
+	Version int64
+	Expires int64 // zero if it holds none
+}
+
+// Expiry returns the end of a node's lease, and whether the node is listed at all.
+func (c *Census) Expiry(node int) (expires int64, listed bool) {
+	for _, lease := range c.Leases {
+		if lease.Node == node {
+			return lease.Expires, true
+		}
+	}
+	return 0, false
+}
+
+// A Fault is something done to nodes. Its span is the time for which it was
+// certainly in force.
+type Fault struct {
+	Span
+	Kind   string
+	Nodes  []int
+	Detail string `json:",omitempty"`
+}
+
+// CutEtcd is the kind of fault during which a node cannot renew its lease.
+const CutEtcd = "cut-etcd"
+
+// An Incident is something wrong that needs no other record to show it, such as
+// a panic or a job that never ends.
+type Incident struct {
+	At     time.Duration
+	Check  string
+	Detail string
+}
+
+// A Recorder collects a History from many goroutines.
+type Recorder struct {
+	began   time.Time
+	mutex   sync.Mutex
+	history History
+}
+
+// NewRecorder starts the clock of a run.
+func NewRecorder() *Recorder { return &Recorder{began: time.Now()} }
+
+// Now returns the real time since the run began.
+func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
+
+// Add records an event, which must be of a type that History lists.
+func (r *Recorder) Add(event any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	h := &r.history
+	switch event := event.(type) {
+	case *Transaction:
+		h.Transactions = append(h.Transactions, event)
+	case *Index:
+		h.Indexes = append(h.Indexes, event)
+	case *Audit:
+		h.Audits = append(h.Audits, event)
+	case *Listing:
+		h.Listings = append(h.Listings, event)
+	case *Census:
+		h.Censuses = append(h.Censuses, event)
+	case *Fault:
+		h.Faults = append(h.Faults, event)
+	case *Incident:
+		h.Incidents = append(h.Incidents, event)
+	default:
+		panic(fmt.Sprintf("a history holds no %T", event))
+	}
+}
+
+// Incident records an Incident that was noticed just now.
+func (r *Recorder) Incident(check, format string, args ...any) {
+	r.Add(&Incident{At: r.Now(), Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// History returns the record, once all who add to it have stopped.
+func (r *Recorder) History() *History { return &r.history }
+
+// Save writes the history as compressed JSON.
+func (h *History) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	compressed := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressed).Encode(h), compressed.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	plain, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	h := new(History)
+	return h, json.NewDecoder(plain).Decode(h)
+}

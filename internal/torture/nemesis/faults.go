@@ -1,0 +1,217 @@
+package nemesis
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"ledgerline/internal/torture/history"
+)
+
+const (
+	longestPause = time.Minute
+	// pointWait is how long a trap stays set before it is sprung by hand.
+	pointWait = 2 * time.Second
+)
+
+// A kind is one way of doing harm.
+type kind struct {
+	name       string
+	weight     int
+	hooked     bool // it needs a binary built with -tags faults
+	losesData  bool // that the node had synced
+	companions int  // further nodes that it takes
+	inject     func(context.Context, *attack)
+}
+
+var kinds = []kind{
+	{name: "kill", weight: 10, inject: kill},
+	{name: "kill-all", weight: 3},
+	{name: "stop", weight: 2, inject: stop},
+	{name: "pause", weight: 10, inject: pause},
+	{name: "empty-disk", weight: 2, losesData: true, inject: emptyDisk},
+	{name: "old-disk", weight: 3, losesData: true, inject: oldDisk},
+	{name: "corrupt-file", weight: 2, losesData: true, inject: corruptFile},
+	{name: "kill-at", weight: 8, hooked: true, inject: killAt},
+	{name: "pause-at", weight: 10, hooked: true, inject: pauseAt},
+	{name: "hold-at", weight: 6, hooked: true, inject: holdAt},
+	{name: "isolate", weight: 5, hooked: true, inject: cut("cut-to", "cut-from", history.CutEtcd)},
+	{name: "split", weight: 3, hooked: true, companions: 1, inject: cut("cut-to", "cut-from")},
+	{name: "cut-peers", weight: 3, hooked: true, inject: cut("cut-to", "cut-from")},
+	{name: "mute", weight: 3, hooked: true, inject: cut("cut-to")},
+	{name: "deafen", weight: 3, hooked: true, inject: cut("cut-from")},
+	{name: "cut-link", weight: 3, hooked: true, inject: cutLink},
+	{name: "cut-from-etcd", weight: 5, hooked: true, inject: cut(history.CutEtcd)},
+	{name: "delay", weight: 4, hooked: true, inject: suffer("net.delay")},
+	{name: "slow-disk", weight: 3, hooked: true, inject: suffer("disk.slow")},
+	{name: "full-disk", weight: 3, hooked: true, inject: suffer("disk.full")},
+	{name: "drift", weight: 2, hooked: true, companions: 1, inject: drift},
+	{name: "never-adopt", weight: 3, hooked: true, inject: suffer("lease.never-adopt")},
+}
+
+// The places at which a node can be stopped. Only a job's owner reaches those of a change.
+var (
+	ChangePoints = []string{"change.fenced", "change.pinned", "backfill.scan", "backfill.ingest", "change.built", "change.publishing"}
+	writePoints  = []string{"table.statement", "table.commit", "table.commit", "txn.between-prepares", "txn.after-prepare", "shard.after-vote", "backfill.scan", "backfill.ingest"}
+)
+
+// Skipped returns the faults that these nodes cannot suffer.
+func (n *Nemesis) Skipped() (names []string) {
+	for _, k := range kinds {
+		if k.hooked && !n.Hooked {
+			names = append(names, k.name)
+		}
+	}
+	if !n.Hooked {
+		names = append(names, "unsynced-loss")
+	}
+	return names
+}
+
+// An attack is a fault under way, on a Node or on its whole group.
+type attack struct {
+	*Nemesis
+	*Node
+	draw
+	group []*Node
+}
+
+// last keeps the fault in force for its duration.
+func (a *attack) last(ctx context.Context, detail string) {
+	a.Record(a.name, strings.TrimSpace(a.aim+" "+detail), a.group, func() { Sleep(ctx, a.duration) })
+}
+
+func kill(ctx context.Context, a *attack) {
+	a.Crash()
+	a.last(ctx, "")
+	a.Revive()
+}
+
+func stop(ctx context.Context, a *attack) {
+	a.doom()
+	a.Stop()
+	a.last(ctx, "")
+	a.Revive()
+}
+
+func pause(ctx context.Context, a *attack) {
+	if a.duration = max(a.duration, time.Second); a.random.IntN(12) == 0 {
+		a.duration = between(a.random, a.duration, max(longestPause, 2*a.duration))
+	}
+	a.Suspend()
+	a.last(ctx, "")
+	a.Resume()
+}
+
+// trap arms a point, and waits a while for someone to reach it.
+func (a *attack) trap(ctx context.Context, action string, sprung func() bool) (detail, point string) {
+	if point = pick(a.random, writePoints); a.aim == Owner {
+		point = pick(a.random, ChangePoints)
+	}
+	ctx, cancel := context.WithTimeout(ctx, pointWait)
+	defer cancel()
+	if a.Arm(point, action) != nil || !Await(ctx, sprung) {
+		return point + " (not reached)", point
+	}
+	return point, point
+}
+
+func killAt(ctx context.Context, a *attack) {
+	a.doom()
+	detail, _ := a.trap(ctx, "kill", func() bool { return !a.Running() })
+	a.Crash()
+	a.last(ctx, detail)
+	a.Revive()
+}
+
+func pauseAt(ctx context.Context, a *attack) {
+	detail, point := a.trap(ctx, "pause", a.Paused)
+	a.Suspend()
+	a.duration = max(a.duration, time.Second)
+	a.last(ctx, detail)
+	a.Disarm(point)
+}
+
+// holdAt stops some goroutines while the rest of the node goes on.
+func holdAt(ctx context.Context, a *attack) {
+	detail, point := a.trap(ctx, pick(a.random, []string{"hold", "hold-next"}), func() bool { return true })
+	a.last(ctx, detail)
+	a.Disarm(point)
+}
+
+func suffer(name string) func(context.Context, *attack) {
+	return func(ctx context.Context, a *attack) { a.switched(ctx, func(*Node) []string { return []string{name} }) }
+}
+
+func drift(ctx context.Context, a *attack) {
+	a.switched(ctx, func(node *Node) []string {
+		if node == a.Node {
+			return []string{"clock.fast"}
+		}
+		return []string{"clock.slow"}
+	})
+}
+
+// cut severs the victims from all other nodes, in the given ways.
+func cut(ways ...string) func(context.Context, *attack) {
+	return func(ctx context.Context, a *attack) {
+		a.switched(ctx, func(*Node) []string { return a.Cuts(a.group, ways...) })
+	}
+}
+
+// Cuts returns the switches that sever a group from all other nodes.
+func (n *Nemesis) Cuts(group []*Node, ways ...string) (switches []string) {
+	for _, way := range ways {
+		if way == history.CutEtcd {
+			switches = append(switches, way)
+			continue
+		}
+		for _, other := range n.Nodes {
+			if !slices.Contains(group, other) {
+				switches = append(switches, fmt.Sprintf("%s/%d", way, other.ID))
+			}
+		}
+	}
+	return switches
+}
+
+// cutLink severs two nodes that both still reach all others.
+func cutLink(ctx context.Context, a *attack) {
+	cuts := a.Cuts(a.group, "cut-to")
+	a.random.Shuffle(len(cuts), func(i, j int) { cuts[i], cuts[j] = cuts[j], cuts[i] })
+	a.switched(ctx, func(*Node) []string { return cuts[:min(1, len(cuts))] })
+}
+
+// switched keeps switches on for the fault's duration. A victim that is still
+// starting up escapes.
+func (a *attack) switched(ctx context.Context, switches func(*Node) []string) {
+	for _, node := range a.group {
+		defer node.Off(switches(node)...)
+		if node.On(switches(node)...) != nil {
+			return
+		}
+	}
+	if slices.Contains(switches(a.Node), history.CutEtcd) {
+		a.name = history.CutEtcd // The check of leases looks for these.
+	}
+	a.last(ctx, strings.Join(switches(a.Node), " "))
+}
+
+// Stall holds whoever reaches a point, on any node. Once someone has, it runs
+// meanwhile, and reports whether it came to that and meanwhile succeeded.
+func (n *Nemesis) Stall(ctx context.Context, point string, patience time.Duration, meanwhile func() bool) bool {
+	for _, node := range n.Nodes {
+		defer node.Disarm(point)
+		_ = node.Arm(point, "hold") // If it is not armed, another node may still be.
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return Await(ctx, func() bool {
+		return slices.ContainsFunc(n.Nodes, func(node *Node) bool {
+			state, _ := node.Point(point)
+			return state.Held > 0
+		})
+	}) && meanwhile()
+}

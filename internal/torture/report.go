@@ -1,0 +1,87 @@
+package torture
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"ledgerline/internal/torture/check"
+	"ledgerline/internal/torture/history"
+)
+
+// A Report says how much a run tried, and what it found.
+type Report struct {
+	Seed         uint64            `json:"seed"`
+	Passed       bool              `json:"passed"`
+	Faults       int               `json:"faults"`
+	FaultKinds   map[string]int    `json:"fault_kinds"`
+	Skipped      []string          `json:"skipped_faults,omitempty"`
+	Changes      int               `json:"index_changes"`
+	ChangeEnds   map[string]int    `json:"index_change_ends"`
+	Transactions int               `json:"transactions"`
+	Outcomes     map[string]int    `json:"outcomes"`
+	Errors       map[string]int    `json:"errors"`
+	Audits       int               `json:"index_audits"` // those that EXPLAIN confirmed
+	Races        map[string]int    `json:"rare_races"`
+	Violations   []check.Violation `json:"violations"`
+	Gaps         []string          `json:"gaps,omitempty"` // why it proves too little to pass
+}
+
+// Judge checks a history, and counts what is in it.
+func Judge(h *history.History) *Report {
+	r := &Report{
+		Seed: h.Seed, Races: h.Races, Skipped: h.Skipped,
+		Faults: len(h.Faults), Transactions: len(h.Transactions), Violations: check.All(h),
+		FaultKinds: map[string]int{}, ChangeEnds: map[string]int{}, Outcomes: map[string]int{}, Errors: map[string]int{},
+	}
+	for _, fault := range h.Faults {
+		r.FaultKinds[fault.Kind]++
+	}
+	for _, t := range h.Transactions {
+		if r.Outcomes[string(t.Outcome)]++; t.Failure != nil {
+			r.Errors[cmp.Or(t.Failure.Code, "lost")]++
+		}
+	}
+	for _, index := range h.Indexes {
+		r.countChange("create", &index.Create)
+		r.countChange("drop", index.Drop)
+	}
+	for _, audit := range h.Audits {
+		if audit.Index != "" {
+			r.Audits++
+		}
+	}
+	if r.Audits == 0 {
+		r.Gaps = append(r.Gaps, "no index was compared with its table")
+	}
+	if len(r.Races) == 0 {
+		r.Gaps = append(r.Gaps, "no rare race was reached")
+	}
+	r.Passed = len(r.Violations) == 0 && len(r.Gaps) == 0
+	return r
+}
+
+func (r *Report) countChange(kind string, change *history.Change) {
+	if change != nil && change.Status != "" {
+		r.Changes++
+		r.ChangeEnds[kind+" "+change.Status]++
+	}
+}
+
+// String is one line, and one more for each thing that is wrong.
+func (r *Report) String() string {
+	verdict := "FAILED"
+	if r.Passed {
+		verdict = "passed"
+	}
+	lines := []string{fmt.Sprintf("seed %d %s: %d faults, %d index changes, %d transactions (%d committed, %d unknown), %d index audits, rare races %s",
+		r.Seed, verdict, r.Faults, r.Changes, r.Transactions, r.Outcomes[string(history.Committed)], r.Outcomes[string(history.Unknown)],
+		r.Audits, strings.TrimPrefix(fmt.Sprint(r.Races), "map"))}
+	if len(r.Skipped) > 0 {
+		lines = append(lines, "skipped, for want of -tags faults: "+strings.Join(r.Skipped, ", "))
+	}
+	for _, violation := range r.Violations {
+		lines = append(lines, violation.String())
+	}
+	return strings.Join(append(lines, r.Gaps...), "\n  ")
+}

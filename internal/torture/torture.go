@@ -1,0 +1,190 @@
+// Package torture checks a cluster against the promises of docs/GUARANTEES.md.
+// It was written from those promises and the user documents alone, and knows the
+// database only as a user does.
+//
+// A run has four parts, each a package: clients send traffic and change indexes,
+// the nemesis does harm meanwhile, both write to one history, and when all is
+// healed the checks judge it.
+package torture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"ledgerline/internal/supervisor"
+	"ledgerline/internal/torture/client"
+	"ledgerline/internal/torture/history"
+	"ledgerline/internal/torture/nemesis"
+)
+
+// HistoryFile is the name of the history in a run's directory.
+const HistoryFile = "history.json.gz"
+
+// DefaultRate keeps a run to about two cores.
+const DefaultRate = 200
+
+// Config describes a run. What is left zero, the seed decides.
+type Config struct {
+	Seed     uint64
+	Duration time.Duration // of the faults
+	Dir      string        // for the history, and for the nodes; it must be empty
+	Rate     int           // transactions a second
+
+	DSNs []string // of a cluster that someone else runs and harms; or else:
+
+	Binary   string
+	Nodes    int
+	Shards   int
+	Lease    time.Duration
+	Switches []string // on in every node from the start
+	// Scenario, if set, takes the place of the seed's faults.
+	Scenario func(context.Context, *nemesis.Nemesis, *client.Clients)
+}
+
+// Run does one run. An error means that the run could not be done, not that a
+// promise was broken: the report says that.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if entries, _ := os.ReadDir(config.Dir); len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty", config.Dir)
+	}
+	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	r := &run{Config: config, recorder: history.NewRecorder()}
+	do := r.local
+	if len(config.DSNs) > 0 {
+		do = r.remote
+	}
+	if err := cmp.Or(do(ctx), ctx.Err()); err != nil {
+		return nil, err
+	}
+	h := r.recorder.History()
+	h.Seed, h.Races = config.Seed, r.monitor.races()
+	return Judge(h), h.Save(filepath.Join(config.Dir, HistoryFile))
+}
+
+type run struct {
+	Config
+	recorder *history.Recorder
+	monitor  *monitor
+}
+
+func (r *run) remote(ctx context.Context) error {
+	return r.underTraffic(ctx, nil, func(*client.Clients) { nemesis.Sleep(ctx, r.Duration) })
+}
+
+func (r *run) local(ctx context.Context) error {
+	cluster, err := supervisor.Open(r.layOut())
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	r.DSNs = cluster.DSNs()
+	n := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: r.Lease, Scratch: r.Dir})
+	defer r.searchLogs(n)
+	defer n.KillAll()
+	if r.recorder.History().Skipped = n.Skipped(); len(r.Switches) > 0 && !n.Hooked {
+		return errors.New("switches need a binary built with -tags faults")
+	}
+	return r.underTraffic(ctx, n.Nodes, func(clients *client.Clients) {
+		n.Leaders = clients.Leaders
+		if r.Scenario == nil {
+			r.stallChanges(ctx, n, clients)
+		}
+		faulty, heal := context.WithTimeout(ctx, r.Duration)
+		defer heal()
+		if r.Scenario == nil {
+			n.Run(faulty, r.Seed)
+		} else {
+			r.Scenario(faulty, n, clients)
+		}
+	})
+}
+
+// layOut lets the seed decide the cluster's shape. Most leases are short, so
+// that many faults outlast one. Retention is short, so that a build needs its pin.
+func (r *run) layOut() supervisor.Options {
+	const retention = 2 * time.Second
+	r.Nodes = cmp.Or(r.Nodes, []int{5, 3, 5}[r.Seed%3])
+	r.Shards = cmp.Or(r.Shards, []int{4, 6, 8, 3}[r.Seed%4])
+	r.Lease = cmp.Or(r.Lease, time.Second*[]time.Duration{10, 2, 2, 3, 2, 2, 3}[r.Seed%7])
+	r.recorder.History().Lease = r.Lease
+	// Every kill is a power cut, but for one seed in five.
+	switches := r.Switches
+	if r.Seed%5 != 0 {
+		switches = append([]string{"disk.volatile"}, switches...)
+	}
+	return supervisor.Options{
+		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Nodes, Shards: r.Shards,
+		Flags: []string{"--lease", r.Lease.String(), "--retention", retention.String(), "--memory", "1GB"},
+		Env:   []string{"LEDGERLINE_FAULTS=" + strings.Join(switches, ",")},
+	}
+}
+
+// underTraffic runs the clients for as long as harm runs, and then requires the
+// cluster to recover.
+func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func(*client.Clients)) (err error) {
+	if r.monitor, err = newMonitor(r.DSNs, local); err != nil {
+		return err
+	}
+	clients, err := client.Prepare(ctx, client.Config{DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Recorder: r.recorder})
+	if err != nil {
+		return err
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	background.Go(func() { r.monitor.run(watching) })
+
+	clients.Start(ctx)
+	harm(clients)
+	const writesAfterHealing = 20
+	recovered := clients.AwaitWrites(ctx, writesAfterHealing)
+	clients.Stop()
+	if !recovered {
+		r.recorder.Incident("settles", "no writes succeed, although the faults are over")
+		return nil
+	}
+	if clients.Settle(ctx) {
+		clients.Eventually(ctx, "something is left", func() error { return r.monitor.leaks(ctx) })
+	}
+	return nil
+}
+
+// stallChanges comes before the faults. It stops the index changes at each of
+// their steps, and requires writes to go on meanwhile. So "never held up" is
+// judged without a stopwatch: a write that waited for the job would wait for ever.
+func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	const writes = 15
+	for _, point := range nemesis.ChangePoints {
+		if n.Hooked && !n.Stall(ctx, point, client.Patience, func() bool { return clients.AwaitWrites(ctx, writes) }) {
+			r.recorder.Incident("held-up", "writes, or index changes, did not go on with jobs stopped at %s", point)
+		}
+	}
+	clients.AwaitWrites(ctx, 4*writes)
+	// A machine too busy for the nodes to keep their leases is a fault as well.
+	if r.monitor.poll(ctx); r.monitor.total(failedRenewals) == 0 {
+		r.recorder.History().Calm = r.recorder.Now()
+	}
+}
+
+func (r *run) searchLogs(n *nemesis.Nemesis) {
+	for _, node := range n.Nodes {
+		for line := range strings.Lines(node.Log()) {
+			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.Contains(line, "WARNING: DATA RACE") {
+				r.recorder.Incident("exit", "node %d printed %q", node.ID, line)
+			}
+		}
+	}
+}
