@@ -27,7 +27,7 @@ func main() {
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(demoCommand(), devCommand(), startCommand(), statusCommand(), jobsCommand(), nodeCommand(), workloadCommand())
+	root.AddCommand(demoCommand(), devCommand(), startCommand(), statusCommand(), jobsCommand(), nodeCommand(), workloadCommand(), tortureCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)

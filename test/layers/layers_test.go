@@ -38,7 +38,7 @@ var (
 	tools = []string{
 		"progress scrape supervisor",
 		"admin testcluster",
-		"workload",
+		"workload torture",
 		"demo",
 	}
 )

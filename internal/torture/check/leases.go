@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -16,14 +17,9 @@ const leaseSlack = 100 * time.Millisecond
 func (c *checker) checkLeases() {
 	slices.SortFunc(c.Censuses, func(a, b *history.Census) int { return cmp.Compare(a.Call, b.Call) })
 	for _, census := range c.Censuses {
-		var versions []int64
-		for _, lease := range census.Leases {
-			if lease.Expires != 0 {
-				versions = append(versions, lease.Version)
-			}
-		}
+		versions := slices.Collect(maps.Values(census.Versions))
 		if len(versions) > 0 && slices.Max(versions)-slices.Min(versions) > 1 {
-			c.report("two-versions", "%v the leases were %+v", census.Span, census.Leases)
+			c.report("two-versions", "%v the nodes held leases on %v", census.Span, census.Versions)
 		}
 	}
 	for _, t := range c.Transactions {
@@ -55,17 +51,12 @@ func (c *checker) checkAgainstCensus(t *history.Transaction, step *history.Step)
 		return
 	}
 	after := c.Censuses[next]
-	expires, listed := after.Expiry(t.Node)
-	// The view rounds to microseconds.
-	if expires != 0 && t.AsOf == 0 && step.Snapshot > expires+int64(time.Microsecond) {
-		c.report("lease", "%v was answered although the node's lease ended at %d", t, expires)
-	}
-	if !listed || expires != 0 {
+	if !slices.Contains(after.Unleased, t.Node) {
 		return
 	}
 	// No whole lease fits between two readings that are this close.
 	for i := next - 1; i >= 0 && after.Return-c.Censuses[i].Call < c.Lease/2; i-- {
-		if expires, _ := c.Censuses[i].Expiry(t.Node); expires == 0 && c.Censuses[i].Before(step.Span) {
+		if slices.Contains(c.Censuses[i].Unleased, t.Node) && c.Censuses[i].Before(step.Span) {
 			c.report("lease", "%v was answered by a node that had no lease at %v, nor at %v", t, c.Censuses[i].Span, after.Span)
 			return
 		}

@@ -75,9 +75,6 @@ func (c *connection) within(ctx context.Context, sql string, args ...any) ([][]s
 		values, err := row.Values()
 		texts := make([]string, len(values))
 		for i, value := range values {
-			if moment, ok := value.(time.Time); ok {
-				value = moment.UnixNano()
-			}
 			if value != nil {
 				texts[i] = fmt.Sprint(value)
 			}

@@ -34,8 +34,8 @@ type table struct {
 	guarded bool // u has a permanent unique index; otherwise it stays NULL
 	ballast int
 
-	writes  atomic.Int64 // acknowledged so far
-	readable sync.Map // lead to the form of an index that is probably readable
+	writes   atomic.Int64 // acknowledged so far
+	readable sync.Map     // lead to the form of an index that is probably readable
 }
 
 // newTables returns a table that has an index at all times, and one that is

@@ -24,14 +24,18 @@ func (s *session) watch(ctx context.Context) {
 }
 
 func (s *session) census() {
-	census := &history.Census{Span: history.Span{Call: s.Recorder.Now()}}
-	rows, err := s.ask("SELECT id, schema_version, lease_expires FROM ledgerline.nodes")
+	census := &history.Census{Versions: map[int]int64{}, Span: history.Span{Call: s.Recorder.Now()}}
+	rows, err := s.ask("SELECT id, schema_version FROM ledgerline.nodes")
 	if s.expect(err, "ledgerline.nodes"); err != nil {
 		return
 	}
 	census.Return = s.Recorder.Now()
 	for _, row := range rows {
-		census.Leases = append(census.Leases, history.Lease{Node: int(number(row[0])), Version: number(row[1]), Expires: number(row[2])})
+		if id := int(number(row[0])); row[1] == "" {
+			census.Unleased = append(census.Unleased, id)
+		} else {
+			census.Versions[id] = number(row[1])
+		}
 	}
 	s.Recorder.Add(census)
 }

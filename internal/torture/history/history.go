@@ -18,11 +18,11 @@ import (
 
 // A History is everything that the checks may know about a run.
 type History struct {
-	Seed uint64
-	Lease time.Duration // zero if the cluster is someone else's
-	Calm  time.Duration // nothing was wrong with any node until then
-	Races map[string]int // how often each rare race was reached
-	Skipped []string // the faults that the binary had no hooks for
+	Seed    uint64
+	Lease   time.Duration  // zero if the cluster is someone else's
+	Calm    time.Duration  // nothing was wrong with any node until then
+	Races   map[string]int // how often each rare race was reached
+	Skipped []string       // the faults that the binary had no hooks for
 
 	Transactions []*Transaction
 	Indexes      []*Index
@@ -57,24 +57,8 @@ func (f *Failure) String() string { return fmt.Sprintf("%s %q", f.Code, f.Messag
 // A Census is one reading of ledgerline.nodes.
 type Census struct {
 	Span
-	Leases []Lease
-}
-
-// A Lease is one node's row in a Census.
-type Lease struct {
-	Node    int
-	Version int64
-	Expires int64 // zero if it holds none
-}
-
-// Expiry returns the end of a node's lease, and whether the node is listed at all.
-func (c *Census) Expiry(node int) (expires int64, listed bool) {
-	for _, lease := range c.Leases {
-		if lease.Node == node {
-			return lease.Expires, true
-		}
-	}
-	return 0, false
+	Versions map[int]int64 // of each node that holds a lease
+	Unleased []int         `json:",omitempty"`
 }
 
 // A Fault is something done to nodes. Its span is the time for which it was
