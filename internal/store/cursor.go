@@ -63,7 +63,7 @@ func (c *Cursor) Step() bool {
 	} else {
 		c.settleForward()
 	}
-	return c.Err() == nil
+	return c.err == nil && (c.reader.iter.Valid() || c.Err() == nil) // Error asks every level
 }
 
 // Err returns the error that ended the scan early, if any.

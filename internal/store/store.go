@@ -31,6 +31,10 @@ const (
 	syncBytes = 512 << 10
 
 	bloomBitsPerKey = 10
+
+	// blockBytes is twice Pebble's default. What a scan pays to bring a block
+	// into the cache hardly depends on its size.
+	blockBytes = 8 << 10
 )
 
 // A Store is a node's state database.
@@ -67,6 +71,7 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 	}
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].BlockSize = blockBytes
 	options.Levels[0].IndexBlockSize = 64 << 10
 	// Pebble would queue an ingest that overlaps the memtable, trusting its
 	// WAL to remember the file. We have none, so a crash would lose it.
@@ -92,7 +97,9 @@ func (s *Store) NewTableWriter(path string) (*sstable.Writer, error) {
 		return nil, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.TableFormat())), nil
+	options := s.options.MakeWriterOptions(0, s.TableFormat())
+	options.FilterPolicy = pebble.NoFilterPolicy // it is bound for the last level, whose filters are not read
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
 
 // IngestGently adds files to the store, durably and all at once.
