@@ -27,7 +27,8 @@ Memory is a 256 KB chunk at each end. A node sends two snapshots at once and rec
 With no write-ahead log, Pebble loses an ingest that overlaps the memtable, unless
 `DisableIngestAsFlushable` is set. Our first test of it passed with the option off: by the
 time it crashed the node, Pebble had flushed. It now copies the disk at the moment the
-ingest returns, and fails without the option.
+ingest returns, and fails without the option. (Since entry 42, a flush after each ingest does
+the option's work, and the same test guards that.)
 
 ## Not done
 

@@ -36,3 +36,4 @@ before it can serve anything.
 Pebble still holds up all writes on the node while an ingest flushes the memtable that
 it overlaps, and live writes to the new index always make it overlap. We flush twice
 beforehand, which blocks nobody, so that the ingest's own flush is tiny.
+Entry 42 replaces that.

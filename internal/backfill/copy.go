@@ -38,7 +38,7 @@ func (r *copyRequest) Wire(c *wire.Codec) {
 // place, and may run beside other calls.
 func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, files []string) error {
 	if node == w.Transport.Self() {
-		return spool.Explain(w.job.service.ingestLinks(ctx, p, files))
+		return w.job.service.ingest(ctx, p, files)
 	}
 	conn, err := copyStream.Open(ctx, w.Transport, node)
 	if err != nil {
@@ -78,43 +78,37 @@ func sendFile(p *pipe, path string) error {
 	}
 }
 
-// ingestLinks ingests hard links to the files, because an ingest consumes the
-// names that it is given.
-func (s *Service) ingestLinks(ctx context.Context, p piece, files []string) error {
-	return s.ingest(ctx, p, len(files), func(i int, path string) error { return os.Link(files[i], path) })
+func (s *Service) ingest(ctx context.Context, p piece, files []string) error {
+	fault.Reach("backfill.ingest")
+	return spool.Explain(s.config.Shards.Ingest(ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, files))
 }
 
-// ingest adds to this node's replica the files that create makes.
-func (s *Service) ingest(ctx context.Context, p piece, files int, create func(i int, path string) error) error {
-	dir, err := os.MkdirTemp(s.config.Dir, "ingest-")
+func (s *Service) handleCopy(ctx context.Context, _ transport.NodeID, conn net.Conn) {
+	p := pipe{conn: conn}
+	p.fail(s.receiveCopy(ctx, &p))
+}
+
+func (s *Service) receiveCopy(ctx context.Context, p *pipe) error {
+	var request copyRequest
+	if err := p.receive(&request); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(s.config.Dir, "copy-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	var paths []string
-	for i := range files {
-		paths = append(paths, filePath(dir, i))
-		if err := create(i, paths[i]); err != nil {
+	var files []string
+	for i := range request.Files {
+		files = append(files, filePath(dir, i))
+		if err := s.receiveFile(p, files[i], request.FullPace); err != nil {
 			return err
 		}
 	}
-	fault.Reach("backfill.ingest")
-	return s.config.Shards.Ingest(ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, paths)
-}
-
-func (s *Service) handleCopy(ctx context.Context, _ transport.NodeID, conn net.Conn) {
-	in := pipe{conn: conn}
-	var request copyRequest
-	err := in.receive(&request)
-	if err == nil {
-		err = s.ingest(ctx, request.Piece, request.Files, func(_ int, path string) error {
-			return s.receiveFile(&in, path, request.FullPace)
-		})
+	if err := s.ingest(ctx, request.Piece, files); err != nil {
+		return err
 	}
-	if err == nil {
-		err = in.endSeries()
-	}
-	in.fail(err)
+	return p.endSeries()
 }
 
 // receiveFile writes a series to a file, and syncs it as it goes.

@@ -223,7 +223,7 @@ func (g *Group) runRebuild(job *rebuild) error {
 // erase gives up a replica that has left its group. It needs g.mu.
 func (g *Group) erase() {
 	slog.Info("erasing a replica that has moved away", "shard", g.shard)
-	g.startRebuild(func() error { return g.host.config.Store.Excise(g.host.ctx, span(g.shard)) }, g.forget)
+	g.startRebuild(func() error { return g.host.config.Store.Replace(g.host.ctx, span(g.shard), nil) }, g.forget)
 }
 
 // forget makes a blank replica dormant. Should it be needed again, recovery

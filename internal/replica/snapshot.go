@@ -200,7 +200,7 @@ func (g *Group) acknowledge(from transport.NodeID, o offer) {
 // install needs g.mu.
 func (g *Group) install(from transport.NodeID, o offer, tables []string) <-chan error {
 	return g.startRebuild(func() error {
-		_, err := g.host.config.Store.IngestAndExcise(g.host.ctx, tables, nil, nil, span(g.shard))
+		err := g.host.config.Store.Replace(g.host.ctx, span(g.shard), tables)
 		fault.Reach("replica.snapshot-ingested")
 		return err
 	}, func() {

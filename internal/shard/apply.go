@@ -43,7 +43,7 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 	if a.next.marks != m.state.marks {
 		a.setRecord(store.RecordKey(m.id, marksKind, nil), &a.next.marks)
 	}
-	if err := a.commit(); err != nil {
+	if err := m.storeBatch(&a.writer); err != nil {
 		return err
 	}
 
@@ -187,9 +187,12 @@ func (w *writer) setVersions(attempt *Attempt, at clock.Timestamp) {
 	}
 }
 
-func (w *writer) commit() error {
+// storeBatch commits what a writer holds.
+func (m *machine) storeBatch(w *writer) error {
 	if w.err != nil {
 		return w.err
 	}
+	m.writing.RLock()
+	defer m.writing.RUnlock()
 	return w.batch.Commit(pebble.NoSync)
 }

@@ -109,6 +109,8 @@ func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) err
 	if err := files.finish(); err != nil {
 		return err
 	}
+	m.upkeep.Lock()
+	defer m.upkeep.Unlock()
 	return m.ingest(ctx, files.paths, pieces)
 }
 

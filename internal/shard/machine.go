@@ -40,6 +40,9 @@ type machine struct {
 	// upkeep is held to collect and to ingest, so that no tombstone goes while
 	// an entry that it must bury is on its way in.
 	upkeep sync.Mutex
+	// writing is shared to store versions, and held alone by an ingest while it
+	// moves them.
+	writing sync.RWMutex
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -49,6 +52,9 @@ type machine struct {
 // load reads the machine's state from the store.
 func (m *machine) load() error {
 	s := m.host.store
+	if err := s.FinishUnderlay(m.id); err != nil {
+		return err
+	}
 	if _, err := getRecord(s, store.RecordKey(m.id, marksKind, nil), &m.state.marks); err != nil {
 		return err
 	}

@@ -61,7 +61,7 @@ func (m *machine) resolveAhead(outcomes []Outcome) error {
 				w.setVersions(c.Attempt, outcomes[i].Time)
 			}
 		}
-		return w.commit()
+		return m.storeBatch(&w)
 	})
 	if err != nil {
 		return err

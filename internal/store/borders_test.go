@@ -34,7 +34,7 @@ func TestLargeIndexKeepsItsFiles(t *testing.T) {
 		must(file.Set(VersionKey(nil, 0, large, binary.BigEndian.AppendUint32(nil, i), 1), value))
 	}
 	must(file.Close())
-	must(s.IngestGently(t.Context(), []string{path}))
+	must(s.Ingest(t.Context(), []string{path}))
 
 	for index := range IndexID(indexes) {
 		if index != large {

@@ -7,11 +7,11 @@
 package store
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -42,6 +42,8 @@ type Store struct {
 	*pebble.DB
 	options *pebble.Options
 	borders *borders
+
+	underlaying sync.Mutex
 }
 
 // Open opens or creates the store in dir. Its block cache and memtables
@@ -63,7 +65,7 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 		MemTableSize:       uint64(min(max(memoryBytes/8, minMemtableBytes), maxMemtableBytes)),
 
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2,
+		L0CompactionThreshold:       4,
 		// A stalled write stops every shard on the node. Slow reads are the
 		// lesser harm, and slow the writers down by themselves.
 		L0StopWritesThreshold:      200,
@@ -73,9 +75,6 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].BlockSize = blockBytes
 	options.Levels[0].IndexBlockSize = 64 << 10
-	// Pebble would queue an ingest that overlaps the memtable, trusting its
-	// WAL to remember the file. We have none, so a crash would lose it.
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A backfill reads everything once. Pebble would take that as a reason to
 	// rewrite it.
 	options.Experimental.ReadSamplingMultiplier = -1
@@ -100,21 +99,6 @@ func (s *Store) NewTableWriter(path string) (*sstable.Writer, error) {
 	options := s.options.MakeWriterOptions(0, s.TableFormat())
 	options.FilterPolicy = pebble.NoFilterPolicy // it is bound for the last level, whose filters are not read
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
-}
-
-// IngestGently adds files to the store, durably and all at once.
-//
-// Every write on the node waits while an ingest flushes the memtable that it
-// overlaps. Flushing beforehand, which holds up nobody, leaves it almost
-// nothing to flush; the second flush takes what arrived during the first.
-func (s *Store) IngestGently(ctx context.Context, paths []string) error {
-	for range 2 {
-		if err := s.Flush(); err != nil {
-			return err
-		}
-	}
-	defer s.borders.follow(s.DB)
-	return s.Ingest(ctx, paths)
 }
 
 // RawBytes estimates the uncompressed size of a shard's part of an index: of

@@ -21,13 +21,18 @@ func TestMachineLostDuringBuild(t *testing.T) {
 		"paused while shuffling":      {"backfill.shuffle", pause},
 		"owner killed after scanning": {"backfill.between-phases", kill},
 		"killed before ingesting":     {"backfill.ingest", kill},
+		"killed while ingesting":      {"store.lifted", kill},
 		"wiped before logging":        {"backfill.ingested", wipe},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, conn := start(t, shards, "spool.spill")
 			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true})
 			c.hold(loss.point)
+			c.hold("change.pinned")
 			job := detach(conn)
+			c.awaitHeld("change.pinned")
+			clients.AwaitWrites(50) // for the build to race
+			c.release("change.pinned")
 			victim := c.awaitHeld(loss.point)
 			scansKept := c.hits("backfill.scanned") - victim.Point("backfill.scanned").Hits()
 			loss.lose(victim)
