@@ -30,6 +30,9 @@ Changes that take a moment do wait for each other.
 **Dropped keys are a record of their own,** written with the version that drops them. The
 job can end at once, while the keys wait for the horizon.
 
+**An owner without a lease resigns** after 3 s. A node that reaches etcd and nothing else
+would otherwise keep the role, and stall every job.
+
 ## Wrong guesses
 
 - The first plan pinned the backfill's snapshot and then recorded it, with a higher pin
@@ -45,16 +48,16 @@ job can end at once, while the keys wait for the horizon.
 
 ## Measured
 
-Five nodes and 20 shards on loopback, through psql, on a 32-core machine whose load average
-was about 40 from other work. Least, median and most of 21 runs.
+Five nodes and 20 shards on loopback, through psql. Least, median and most of 21 runs, in ms.
+The disk was shared with other work in both columns.
 
-| On an empty table | ms |
-|---|---|
-| CREATE INDEX | 46, 88, 312 |
-| CREATE UNIQUE INDEX | 45, 72, 243 |
-| DROP INDEX (of the plain one) | 28, 48, 233 |
+| On an empty table | On 8 cores of their own | On 32 shared cores, load average about 40 |
+|---|---|---|
+| CREATE INDEX | 56, 65, 82 | 46, 88, 312 |
+| CREATE UNIQUE INDEX | 60, 74, 93 | 45, 72, 243 |
+| DROP INDEX (of the plain one) | 30, 43, 84 | 28, 48, 233 |
 
-Forty clients then made 4,000 tables in 7.6 s; that took about 430 versions. With those
+On the shared cores, forty clients then made 4,000 tables in 7.6 s; that took about 430 versions. With those
 tables in the catalog, CREATE INDEX took 48, 61 and 87 ms (11 runs). A node decodes only the
 tables that changed, but it copies three maps for each version. That grows with the catalog,
 and we have not measured it beyond 4,000 tables.
