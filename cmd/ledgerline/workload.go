@@ -42,6 +42,7 @@ func loadCommand() *cobra.Command {
 	flags.Int64Var(&options.Rows, "rows", 1_000_000, "how many orders to load")
 	flags.Int64Var(&options.Seed, "seed", 0, "what the data is made from (default: a new one each time)")
 	flags.IntVar(&options.Connections, "connections", 8, "how many connections load at once")
+	flags.BoolVar(&options.IndexFirst, "index-first", false, "make the indexes before the load, which then maintains them")
 	return command
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,7 @@ type LoadOptions struct {
 	Rows        int64
 	Seed        int64
 	Connections int
+	IndexFirst  bool // so that COPY has the indexes to maintain
 }
 
 // Load replaces the table of orders with a new one, and makes the indexes
@@ -57,19 +59,15 @@ func Load(ctx context.Context, options LoadOptions, out io.Writer) error {
 		return err
 	}
 
-	began := time.Now()
-	if err := copyRows(ctx, options, out); err != nil {
-		return fmt.Errorf("loading orders: %w", err)
+	steps := []func(context.Context, LoadOptions, io.Writer) error{loadOrders, indexOrders}
+	if options.IndexFirst {
+		slices.Reverse(steps)
 	}
-	took := time.Since(began).Seconds()
-	fmt.Fprintf(out, "Loaded %s orders from seed %d in %.1f s, %s a second.\n",
-		humanize.Comma(options.Rows), options.Seed, took, humanize.Comma(int64(float64(options.Rows)/took)))
-
-	began = time.Now()
-	if err := execute(ctx, options.DSNs, sellerIndex.create(""), promoIndex.create("")); err != nil {
-		return err
+	for _, step := range steps {
+		if err := step(ctx, options, out); err != nil {
+			return err
+		}
 	}
-	fmt.Fprintf(out, "Indexed them by seller and by promotion in %.1f s.\n", time.Since(began).Seconds())
 	if server.nodes == nil {
 		if err := execute(ctx, options.DSNs, "VACUUM ANALYZE orders", "CHECKPOINT"); err != nil {
 			return err
@@ -79,6 +77,26 @@ func Load(ctx context.Context, options LoadOptions, out io.Writer) error {
 	return execute(ctx, options.DSNs,
 		"CREATE TABLE orders_workload (seed bigint PRIMARY KEY, loaded bigint NOT NULL, runs bigint NOT NULL)",
 		fmt.Sprintf("INSERT INTO orders_workload VALUES (%d, %d, 0)", options.Seed, options.Rows))
+}
+
+func loadOrders(ctx context.Context, options LoadOptions, out io.Writer) error {
+	began := time.Now()
+	if err := copyRows(ctx, options, out); err != nil {
+		return fmt.Errorf("loading orders: %w", err)
+	}
+	took := time.Since(began).Seconds()
+	fmt.Fprintf(out, "Loaded %s orders from seed %d in %.1f s, %s a second.\n",
+		humanize.Comma(options.Rows), options.Seed, took, humanize.Comma(int64(float64(options.Rows)/took)))
+	return nil
+}
+
+func indexOrders(ctx context.Context, options LoadOptions, out io.Writer) error {
+	began := time.Now()
+	if err := execute(ctx, options.DSNs, sellerIndex.create(""), promoIndex.create("")); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Indexed the table by seller and by promotion in %.1f s.\n", time.Since(began).Seconds())
+	return nil
 }
 
 func copyRows(ctx context.Context, options LoadOptions, out io.Writer) error {
