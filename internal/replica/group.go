@@ -245,7 +245,7 @@ func (g *Group) advance() {
 				g.persist(m)
 			case kind == raftpb.MsgStorageApply:
 				g.committed = append(g.committed, m.GetEntries()...)
-				if g.role == raft.StateLeader || len(g.committed) >= followerBatch || g.unappliedBytes() > maxMessageBytes {
+				if g.role == raft.StateLeader || len(g.committed) >= followerBatch || g.unappliedBytes() > maxApplyBytes/2 {
 					signal(g.wake)
 				}
 			case kind == raftpb.MsgSnap:

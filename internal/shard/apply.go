@@ -40,6 +40,11 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 		}
 		count++
 	}
+	for _, r := range a.prepared {
+		if m.prepares[r.Attempt.ID] != nil {
+			a.setRecord(attemptKey(m.id, r.Attempt.ID), r)
+		}
+	}
 	if a.next.marks != m.state.marks {
 		a.setRecord(store.RecordKey(m.id, marksKind, nil), &a.next.marks)
 	}
@@ -64,8 +69,9 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 type applier struct {
 	*machine
 	writer
-	next    state
-	notable bool // something was applied that others wait for
+	next     state
+	prepared []*record // in this batch, which often has their outcomes too
+	notable  bool      // something was applied that others wait for
 }
 
 func (a *applier) apply(ctx context.Context, cmd *command) error {
@@ -95,7 +101,7 @@ func (a *applier) record(r *record) {
 	a.next.Fence = fenceAfter(a.next.Fence, attempt.Lease.Version)
 	if r.Status == Prepared {
 		a.prepares[attempt.ID] = &prepare{Attempt: attempt, time: r.Time}
-		a.setRecord(attemptKey(a.id, attempt.ID), r)
+		a.prepared = append(a.prepared, r)
 		return
 	}
 	a.setVersions(attempt, r.Time)

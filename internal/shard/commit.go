@@ -192,6 +192,9 @@ func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 			return Vote{}, err
 		}
 	}
+	if i := slices.IndexFunc(l.unlogged, func(o Outcome) bool { return o.ID == id }); i >= 0 {
+		return l.unlogged[i].Vote, nil
+	}
 	var stored record
 	found, err := getRecord(l.host.store, attemptKey(l.id, id), &stored)
 	if err != nil || found {

@@ -62,18 +62,26 @@ func (s Span) limit() []byte {
 // A spanList is sorted, and its spans are equal or disjoint.
 type spanList []Span
 
+// from returns the list without the spans that precede s.
+func (l spanList) from(s Span) spanList {
+	return l[sort.Search(len(l), func(i int) bool { return !l[i].precedes(s) }):]
+}
+
 func (l spanList) overlaps(s Span) bool {
-	i := sort.Search(len(l), func(i int) bool { return !l[i].precedes(s) })
-	return i < len(l) && !s.precedes(l[i])
+	l = l.from(s)
+	return len(l) > 0 && !s.precedes(l[0])
 }
 
 func (l spanList) overlapsAny(spans []Span) bool { return slices.ContainsFunc(spans, l.overlaps) }
 
-// intersects takes time in proportion to the shorter list, so that a large
-// COPY in flight does not slow down each small write.
+// intersects lets each list in turn skip to the other's head. A small write
+// beside a large COPY, or two COPYs of different ranges, take a few searches.
 func (l spanList) intersects(other spanList) bool {
-	if len(l) < len(other) {
-		return other.overlapsAny(l)
+	for len(l) > 0 && len(other) > 0 {
+		if l = l.from(other[0]); len(l) > 0 && !other[0].precedes(l[0]) {
+			return true
+		}
+		l, other = other, l
 	}
-	return l.overlapsAny(other)
+	return false
 }

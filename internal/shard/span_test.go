@@ -36,6 +36,9 @@ func TestOverlapAndLimitAgreeWithEnumeration(t *testing.T) {
 		if got := list.overlaps(span); got != want {
 			t.Fatalf("overlaps = %v", got)
 		}
+		if list.intersects(spanList{span}) != want || (spanList{span}).intersects(list) != want {
+			t.Fatalf("intersects is not %v", want)
+		}
 		if span.Index = 1; list.overlaps(span) {
 			t.Fatal("spans of different indexes overlap")
 		}
