@@ -2,7 +2,11 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"log/slog"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,11 +17,13 @@ import (
 )
 
 const (
-	// maxKeysPerCollection bounds one batch of the collector to about a millisecond.
-	maxKeysPerCollection = 256
-	// collectionPause separates the batches, so that the garbage of several
-	// seconds is not collected in one burst that the traffic would feel.
-	collectionPause = time.Millisecond
+	// maxKeysPerCollection bounds one batch of the collector to about half a millisecond.
+	maxKeysPerCollection = 32
+	// The horizon moves in steps of seconds. Collected at once, the garbage of
+	// a step would take every core for a moment. So the collector follows its
+	// queue at twice the speed at which that was filled, skipping long lulls.
+	collectionSpeedup  = 2
+	maxCollectionPause = 50 * time.Millisecond
 	// maxKeysRemembered bounds the set that spares a hot row from being
 	// collected once for each of its versions.
 	maxKeysRemembered = 16 << 10
@@ -33,6 +39,10 @@ func (g *garbage) Wire(c *wire.Codec) { wire.Messages(c, (*[]Span)(g)) }
 func garbageKey(shard store.ShardID, at clock.Timestamp, attempt ID) []byte {
 	var name [40]byte
 	return store.RecordKey(shard, garbageKind, attempt.appendTo(ID{Time: at}.appendTo(name[:0])[:8]))
+}
+
+func garbageTime(key []byte) clock.Timestamp {
+	return clock.Timestamp(binary.BigEndian.Uint64(store.RecordName(key)))
 }
 
 // A collector deletes what the replicated state says is no longer needed.
@@ -115,23 +125,20 @@ func (c *collector) collectVersions(horizon clock.Timestamp) error {
 	start, end := garbageKey(c.id, c.done.Horizon, ID{}), garbageKey(c.id, horizon+1, ID{})
 	collected := map[lockKey]bool{}
 	for next := start; next != nil; {
-		var keys garbage
-		var err error
-		if keys, next, err = c.dequeue(next, end); err != nil {
+		keys, rest, err := c.dequeue(next, end)
+		if err != nil {
 			return err
 		}
-		for len(keys) > 0 {
-			n := min(len(keys), maxKeysPerCollection)
-			if err := c.collectKeys(keys[:n], horizon, collected); err != nil {
+		for batch := range slices.Chunk(keys, maxKeysPerCollection) {
+			if err := cmp.Or(c.ctx.Err(), c.collectKeys(batch, horizon, collected)); err != nil {
 				return err
 			}
-			keys = keys[n:]
-			select {
-			case <-time.After(collectionPause):
-			case <-c.ctx.Done():
-				return c.ctx.Err()
-			}
+			runtime.Gosched()
 		}
+		if rest != nil {
+			time.Sleep(min(garbageTime(rest).Sub(garbageTime(next))/collectionSpeedup, maxCollectionPause))
+		}
+		next = rest
 	}
 	_, err := c.clear(start, end)
 	return err
