@@ -1,10 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"math"
+	"os"
+	"runtime"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -26,7 +30,7 @@ SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 		Example: `  ledgerline start --dir data
   ledgerline start --dir data --listen a:5433 --join a:5433,b:5433,c:5433 --insecure`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), config) },
+		RunE: func(command *cobra.Command, _ []string) error { return runNode(command.Context(), config) },
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
@@ -42,6 +46,24 @@ SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 	addTuningFlags(flags, &config)
 	_ = command.MarkFlagRequired("dir")
 	return command
+}
+
+// Only the first thread carries the request to die with a supervisor, and a
+// restart keeps only the thread that makes it.
+func init() { runtime.LockOSThread() }
+
+// runNode runs a node, and gives it a new process when it needs one. The process
+// ID stays, so whatever supervises the node need not know.
+func runNode(ctx context.Context, config node.Config) error {
+	err := node.Run(ctx, config)
+	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
+		return err
+	}
+	binary, failure := os.Executable()
+	if failure == nil {
+		failure = syscall.Exec(binary, os.Args, os.Environ())
+	}
+	return errors.Join(err, failure)
 }
 
 // addTuningFlags adds the flags that dev passes on to its nodes.

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/datum"
+	"ledgerline/internal/disk"
 	"ledgerline/internal/expr"
 	"ledgerline/internal/extsort"
 	"ledgerline/internal/pace"
@@ -40,7 +41,7 @@ func must(t testing.TB, err error) {
 // newOrders returns a worker for an index on the buyers of a stored table,
 // whose rows are about as wide as the benchmark's.
 func newOrders(t testing.TB, rows int) *worker {
-	s, err := store.Open(t.TempDir(), 64<<20)
+	s, err := store.OpenOn(disk.FS, t.TempDir(), 64<<20)
 	must(t, err)
 	t.Cleanup(func() { must(t, s.Close()) })
 	integer, text := datum.Int8.Type(), datum.Text.Type()

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,10 +13,12 @@ import (
 	"ledgerline/internal/transport"
 )
 
+// IdentityFiles and EtcdDir are what this package keeps in a node's directory.
+var IdentityFiles = []string{"identity.json", "identity.copy.json"}
+
 const (
-	// IdentityFile and EtcdDir are what this package keeps in a node's directory.
-	IdentityFile = "identity.json"
-	EtcdDir      = "etcd"
+	// EtcdDir holds the embedded etcd's files.
+	EtcdDir = "etcd"
 
 	// format is the version of everything in a node's directory.
 	format = 1
@@ -29,43 +33,55 @@ type identity struct {
 	Address  string
 	Founders []string
 	Join     []string // as last given, and found to lead to this cluster
+	Checksum uint32
 }
 
-func readIdentity(dir string) (identity, error) {
-	var id identity
-	path := filepath.Join(dir, IdentityFile)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return id, nil
-	} else if err != nil {
-		return id, err
-	}
-	err = json.Unmarshal(data, &id)
-	if id.Format > format {
-		return id, fmt.Errorf("directory %s has format %d, and this version of Ledgerline reads only up to %d", dir, id.Format, format)
-	}
-	if err != nil || id.Cluster == 0 || len(id.Founders) == 0 {
-		return id, fmt.Errorf("%s is damaged: empty the directory, and the node will rebuild it from its peers", path)
-	}
-	return id, nil
+// ErrIdentityDamaged reports that neither copy of a directory's identity is sound.
+var ErrIdentityDamaged = errors.New("the node's identity is damaged, so it cannot tell whose the directory is")
+
+func (id identity) checksum() uint32 {
+	id.Checksum = 0
+	return crc32.ChecksumIEEE([]byte(encode(id)))
 }
 
-// write replaces the directory's identity, atomically and durably.
+// readIdentity returns the first sound copy.
+func readIdentity(dir string) (_ identity, complaint error) {
+	for _, name := range IdentityFiles {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return identity{}, err
+		}
+		var id identity
+		switch err := json.Unmarshal(data, &id); {
+		case id.Format > format:
+			complaint = fmt.Errorf("directory %s has format %d, and this version of Ledgerline reads only up to %d", dir, id.Format, format)
+		case err == nil && id.Checksum == id.checksum():
+			return id, nil
+		default:
+			complaint = cmp.Or(complaint, fmt.Errorf("%s: %w", dir, ErrIdentityDamaged))
+		}
+	}
+	return identity{}, complaint
+}
+
+// write replaces each copy of the directory's identity, atomically and durably.
 func (id identity) write(dir string) error {
+	id.Checksum = id.checksum()
 	data, err := json.MarshalIndent(id, "", "  ")
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, IdentityFile)
-	draft := path + ".new"
-	if err := os.WriteFile(draft, data, 0o600); err != nil {
-		return err
-	}
-	if err := syncPath(draft); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, path); err != nil {
-		return err
+	for _, name := range IdentityFiles {
+		path := filepath.Join(dir, name)
+		draft := path + ".new"
+		if err := errors.Join(os.WriteFile(draft, data, 0o600), syncPath(draft)); err != nil {
+			return err
+		}
+		if err := os.Rename(draft, path); err != nil {
+			return err
+		}
 	}
 	return syncPath(dir)
 }

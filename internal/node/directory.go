@@ -47,14 +47,16 @@ func lockDirectory(dir string) (*os.File, error) {
 // checkOurs refuses a directory in which the node would overwrite or delete
 // what something else has put there.
 func checkOurs(dir string) error {
-	exists := func(name string) bool {
-		_, err := os.Lstat(filepath.Join(dir, name))
-		return err == nil
-	}
-	if i := slices.IndexFunc(subdirectories, exists); i >= 0 && !exists(lockFile) && !exists(control.IdentityFile) {
+	has := func(name string) bool { return exists(filepath.Join(dir, name)) }
+	if i := slices.IndexFunc(subdirectories, has); i >= 0 && !has(lockFile) && !slices.ContainsFunc(control.IdentityFiles, has) {
 		return fmt.Errorf("directory %s is not a node's, but has a %q of its own", dir, subdirectories[i])
 	}
 	return nil
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // The parts of a node's directory.
@@ -64,9 +66,10 @@ const (
 	ingestDir   = "ingest"
 	backfillDir = "backfill"
 	spillDir    = "spill"
+	damagedDir  = "damaged"
 )
 
-var subdirectories = []string{control.EtcdDir, storeDir, raftDir, ingestDir, backfillDir, spillDir}
+var subdirectories = []string{control.EtcdDir, storeDir, raftDir, ingestDir, backfillDir, spillDir, damagedDir}
 
 // temporaryFileBytes measures the files that should be gone once a node is idle.
 func temporaryFileBytes(dir string) (total int64) {

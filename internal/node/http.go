@@ -29,6 +29,7 @@ const (
 func (n *node) serveHTTP() {
 	n.mux = http.NewServeMux()
 	n.mux.HandleFunc("GET /ready", n.reportReadiness)
+	n.mux.HandleFunc("GET "+healthPath, n.reportHealth)
 	n.mux.HandleFunc("GET /pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, os.Getpid()) })
 	n.mux.HandleFunc("GET /metrics", n.reportMetrics)
 	n.mux.HandleFunc("/debug/pprof/", pprof.Index)

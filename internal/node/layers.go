@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 
 	"ledgerline/internal/backfill"
 	"ledgerline/internal/catalog"
@@ -45,6 +47,7 @@ type layers struct {
 func (n *node) start(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
 		n.open,
+		n.awaitRoom,
 		n.joinCluster,
 		n.openStore, // before the transport, so that it outlasts every handler
 		n.connectToPeers,
@@ -57,6 +60,7 @@ func (n *node) start(ctx context.Context) error {
 		}
 	}
 	n.started.Store(true)
+	n.spawn(n.discardDamaged)
 	return nil
 }
 
@@ -67,16 +71,27 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 		Shards: n.Shards, LeasePeriod: n.LeasePeriod, Retention: n.Retention,
 		TrustDisk: n.TrustDisk, Mux: n.mux, Listen: func() net.Listener { return n.port.Listener(port.GRPC) },
 	})
+	if errors.Is(err, control.ErrIdentityDamaged) && n.canRejoin() {
+		// The identity goes last, so that a crash cannot leave data without one.
+		if err := n.setAside(slices.Concat([]string{control.EtcdDir, storeDir, raftDir}, control.IdentityFiles)...); err != nil {
+			return err
+		}
+		n.restart(err)
+	}
 	if err != nil {
 		return err
 	}
 	n.onStop(n.plane.Close)
 	n.stopOn(n.plane.Failed())
+	if n.placement, err = placement.Open(ctx, n.plane); err != nil {
+		return err
+	}
+	n.spawn(n.placement.Run)
 	return nil
 }
 
 func (n *node) openStore(context.Context) (err error) {
-	if n.store, err = store.Open(filepath.Join(n.Dir, storeDir), n.budget.store); err != nil {
+	if n.store, err = n.openSoundStore(); err != nil {
 		return err
 	}
 	n.closeOnStop("the store", n.store.Close)
@@ -96,10 +111,6 @@ func (n *node) connectToPeers(context.Context) error {
 
 // serveShards starts this node's replicas, and its way in to all the others.
 func (n *node) serveShards(ctx context.Context) (err error) {
-	if n.placement, err = placement.Open(ctx, n.plane); err != nil {
-		return err
-	}
-	n.spawn(n.placement.Run)
 	n.shards, err = shard.NewHost(shard.Config{
 		Store: n.store, Transport: n.transport, Clock: n.clock,
 		Programs: table.Programs{}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
@@ -115,7 +126,8 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
 		NewMachine: n.shards.NewMachine,
-		Fit:        func() bool { return n.leases.Check() == nil && !fault.On("node.unfit") },
+		Fit:        func() bool { return n.leases.Check() == nil && !n.damage.found.Load() && !fault.On("node.unfit") },
+		Full:       n.disk.Full,
 	})
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"runtime/debug"
@@ -17,39 +18,74 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ledgerline/internal/control"
+	"ledgerline/internal/control/member"
+	"ledgerline/internal/disk"
+	"ledgerline/internal/pgerr"
 	"ledgerline/internal/port"
+	"ledgerline/internal/raftlog"
 )
 
-// stopTimeout bounds a clean stop. After it the node stops as if it had
-// crashed, which loses nothing.
-const stopTimeout = 10 * time.Second
+const (
+	// stopTimeout bounds a clean stop. After it the node stops as if it had
+	// crashed, which loses nothing.
+	stopTimeout = 10 * time.Second
+	// minLifetime spaces out restarts.
+	minLifetime = time.Second
+	roomPoll    = 100 * time.Millisecond
+)
+
+// ErrRestart says that the node can mend itself, but only in a new process. It
+// has not stopped: the caller must replace the process at once, as in a crash.
+var ErrRestart = errors.New("the node must start again")
 
 // A node is the layers that have started so far.
 type node struct {
 	Config
 	layers
 	budget budget
+	disk   *disk.Watch
+	damage damage
 	port   *port.Port
 	mux    *http.ServeMux
 
-	started atomic.Bool             // set once every layer has
-	fail    context.CancelCauseFunc // stops the node
-	stops   []func()
+	started  atomic.Bool             // set once every layer has
+	fail     context.CancelCauseFunc // stops the node
+	restarts chan error
+	stops    []func()
 }
 
 // Run runs a node. It returns nil after ctx has ended, or else the reason that
-// the node cannot go on. The process should then exit.
+// the node cannot go on. The process should then exit, or see ErrRestart.
 func Run(ctx context.Context, cfg Config) error {
 	cfg, err := cfg.complete()
 	if err != nil {
 		return err
 	}
-	running, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	n := &node{Config: cfg, budget: divide(cfg.Memory), fail: fail}
+	n := &node{Config: cfg, budget: divide(cfg.Memory), restarts: make(chan error)}
 	debug.SetMemoryLimit(n.budget.heap)
 
-	if err = n.start(running); err == nil {
+	ended, young := make(chan error, 1), time.After(minLifetime)
+	go func() { ended <- n.run(ctx) }()
+	select {
+	case err := <-ended:
+		return err
+	case cause := <-n.restarts:
+		slog.Error("starting again", "cause", cause)
+		<-young
+		return fmt.Errorf("%w: %w", ErrRestart, cause)
+	}
+}
+
+// run starts the layers, and stops them when ctx ends or one of them fails.
+func (n *node) run(ctx context.Context) error {
+	running, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n.fail = fail
+	err := n.start(running)
+	if errors.Is(err, member.ErrFailed) && n.disk.Full() {
+		n.restart(err)
+	}
+	if err == nil {
 		slog.Info("node started", "id", n.plane.Self(), "address", n.Advertise, "memory", humanize.IBytes(uint64(n.Memory)))
 		<-running.Done()
 		err = context.Cause(running)
@@ -71,16 +107,32 @@ func (n *node) open(context.Context) error {
 		return err
 	}
 	n.onStop(n.port.Close)
-	go refuseClients(n.port.Listener(port.SQL))
+	n.disk = disk.NewWatch(disk.FS, n.Dir)
+	n.spawn(n.disk.Run)
+	go refuseClients(n.port.Listener(port.SQL), n.whyStarting)
 	n.serveHTTP()
 	n.spawn(spaceCollections)
 	return nil
 }
 
+// awaitRoom keeps a node on a full disk from failing at every start.
+func (n *node) awaitRoom(ctx context.Context) error {
+	for n.disk.Exhausted() && control.Sleep(ctx, roomPoll) {
+	}
+	return context.Cause(ctx)
+}
+
+func (n *node) whyStarting() *pgerr.Error {
+	if n.disk.Exhausted() {
+		return errNoRoom
+	}
+	return errStarting
+}
+
 // readiness returns why the node cannot serve, or nil.
 func (n *node) readiness() error {
 	if !n.started.Load() || n.replicas.Starting() {
-		return errStarting
+		return n.whyStarting()
 	}
 	return n.leases.Check()
 }
@@ -101,11 +153,21 @@ func (n *node) closeOnStop(what string, closeIt func() error) {
 // spawn runs a layer's background work until it is that layer's turn to stop.
 func (n *node) spawn(work func(context.Context)) { n.onStop(control.Spawn(work)) }
 
-// stopOn stops the node if a layer reports that it has failed.
+// restart has Run return ErrRestart. It never returns.
+func (n *node) restart(cause error) {
+	n.restarts <- cause
+	select {}
+}
+
+// stopOn stops the node if a layer reports that it has failed. If the next
+// start will mend that, it starts again instead.
 func (n *node) stopOn(failed <-chan error) {
 	n.spawn(func(ctx context.Context) {
 		select {
 		case err := <-failed:
+			if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, member.ErrFailed) {
+				n.restart(err)
+			}
 			n.fail(err)
 		case <-ctx.Done():
 		}

@@ -12,21 +12,24 @@ import (
 // refusalTimeout bounds the conversation with a client that is turned away.
 const refusalTimeout = 5 * time.Second
 
-var errStarting = pgerr.New(pgerr.CannotConnectNow, "the database system is starting up")
+var (
+	errStarting = pgerr.New(pgerr.CannotConnectNow, "the database system is starting up")
+	errNoRoom   = pgerr.New(pgerr.DiskFull, "the database system is waiting for disk space, to start up")
+)
 
 // refuseClients tells SQL clients that the node is starting, as PostgreSQL
 // does, until the listener is closed.
-func refuseClients(l net.Listener) {
+func refuseClients(l net.Listener, why func() *pgerr.Error) {
 	for {
 		conn, err := l.Accept()
 		if err != nil {
 			return
 		}
-		go refuseClient(conn)
+		go refuseClient(conn, why())
 	}
 }
 
-func refuseClient(conn net.Conn) {
+func refuseClient(conn net.Conn, why *pgerr.Error) {
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(refusalTimeout))
 	client := pgproto3.NewBackend(conn, conn)
@@ -35,7 +38,7 @@ func refuseClient(conn net.Conn) {
 		case *pgproto3.SSLRequest, *pgproto3.GSSEncRequest:
 			conn.Write([]byte{'N'})
 		default:
-			client.Send(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: string(errStarting.Code), Message: errStarting.Message})
+			client.Send(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: string(why.Code), Message: why.Message})
 			client.Flush()
 			return
 		}

@@ -41,7 +41,7 @@ func (s *segment) read(of *slot) ([]byte, error) {
 	}
 	data := make([]byte, of.size)
 	if n, err := s.file.ReadAt(data, int64(of.at-s.start)); n < len(data) {
-		return nil, fmt.Errorf("read the Raft log at %d: %w", of.at, err)
+		return nil, fmt.Errorf("%w: read at %d: %w", ErrCorrupt, of.at, err)
 	}
 	if checksum(data) != of.checksum {
 		return nil, fmt.Errorf("%w: bad entry at %d", ErrCorrupt, of.at)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"ledgerline/internal/disk"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
@@ -96,7 +97,7 @@ func (h *Host) boot(ctx context.Context) error {
 func (h *Host) openLog() (err error) {
 	fs := h.config.FS
 	config := raftlog.Config{
-		FS: fs, Dir: fs.PathJoin(h.config.Dir, "log"),
+		FS: disk.Patient(fs), Dir: fs.PathJoin(h.config.Dir, "log"),
 		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: logCacheBytes,
 		Synced: h.synced, Failed: h.fail,
 	}

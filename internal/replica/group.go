@@ -58,6 +58,8 @@ type Group struct {
 	leader atomic.Uint32 // a transport.NodeID
 	wake   chan struct{} // tells the apply goroutine to look for work
 
+	outOfSpace atomic.Bool // as of the last tick
+
 	mu       sync.Mutex
 	phase    phase
 	node     *raft.RawNode // nil unless running
@@ -199,6 +201,7 @@ func (g *Group) tick(now int64) {
 		signal(g.wake)
 	}
 	g.steer(now)
+	g.outOfSpace.Store(g.role == raft.StateLeader && g.lacksRoom(now))
 	g.log.Release(g.applied.index)
 }
 
@@ -217,7 +220,7 @@ func (g *Group) deliver(from transport.NodeID, m *message) {
 			return
 		}
 	case m.kind == raftpb.MsgHeartbeatResp && g.role == raft.StateLeader:
-		g.steering.hear(from, m.able, g.host.ticks.Load())
+		g.steering.hear(from, m, g.host.ticks.Load())
 	}
 	g.step(m.forRaft(from, g.host.self))
 	g.advance()
@@ -324,7 +327,7 @@ func (g *Group) send(raw *raftpb.Message) {
 	case m.isVoteRequest() && g.recovery.outranks(m.logEnd()):
 		return
 	case m.kind == raftpb.MsgHeartbeatResp:
-		m.able, urgent = g.ableToLead(), false
+		m.able, m.full, urgent = g.ableToLead(), g.host.config.Full(), false
 	case m.kind == raftpb.MsgApp:
 		urgent = len(m.entries) > 0 || m.index < g.logEnd().index
 	case isAck(raw):

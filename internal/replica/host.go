@@ -52,6 +52,9 @@ type Config struct {
 	// Fit reports, without blocking, whether this node can serve. While it
 	// cannot, it hands the shards that it leads to peers that can.
 	Fit func() bool
+	// Full reports, without blocking, whether the disk is down to its reserve.
+	// That too makes the node unfit.
+	Full func() bool
 	// TrustDisk is the operator's word that whatever this disk lacks may be
 	// lost. Replicas then wait for their peers only briefly.
 	TrustDisk bool
@@ -131,8 +134,8 @@ func (h *Host) stop() {
 	h.tasks.Wait()
 }
 
-// Failed delivers the error after which the host can write no more. The
-// process should then exit.
+// Failed delivers the error after which the host cannot go on. The process
+// should then exit, or if the error is raftlog.ErrCorrupt, start again.
 func (h *Host) Failed() <-chan error { return h.failed }
 
 func (h *Host) fail(err error) {
@@ -208,14 +211,14 @@ func (h *Host) spawn(task func()) {
 func (h *Host) keepTicking() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for {
+	for stalls := new(stallWatch); ; {
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		now := h.ticks.Add(1)
-		if h.config.Fit() {
+		if stalls.keepsUp(h.log, now) && h.config.Fit() && !h.config.Full() {
 			h.lastFit.Store(now)
 		}
 		h.eachGroup(func(g *Group) { g.tick(now) })

@@ -39,6 +39,7 @@ type message struct {
 	rejectHint uint64
 	reject     bool
 	able       bool // in the reply to a heartbeat: the sender could lead
+	full       bool // likewise: its disk is full
 	context    []byte
 	entries    []*raftpb.Entry // from index+1 on
 
@@ -83,6 +84,7 @@ func (m *message) Wire(c *wire.Codec) {
 	wire.Uint(c, &m.rejectHint)
 	c.Bool(&m.reject)
 	c.Bool(&m.able)
+	c.Bool(&m.full)
 	c.Bytes(&m.context)
 	index := m.index
 	wire.Slice(c, &m.entries, func(c *wire.Codec, e **raftpb.Entry) {

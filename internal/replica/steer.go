@@ -41,6 +41,7 @@ type steering struct {
 type contact struct {
 	heard  int64
 	unable int64 // when it last was silent, or could not lead
+	full   bool  // its disk is
 }
 
 func newSteering() steering {
@@ -56,12 +57,12 @@ func (s *steering) isNewRecovery(from transport.NodeID, nonce uint64) bool {
 	return true
 }
 
-func (s *steering) hear(from transport.NodeID, able bool, now int64) {
+func (s *steering) hear(from transport.NodeID, reply *message, now int64) {
 	c := s.contacts[from]
-	if !able || !s.present(from, now) {
+	if !reply.able || !s.present(from, now) {
 		c.unable = now
 	}
-	c.heard = now
+	c.heard, c.full = now, reply.full
 	s.contacts[from] = c
 }
 
@@ -170,6 +171,9 @@ func (g *Group) keepsUp(node transport.NodeID, now int64) (yes bool) {
 
 // successor returns the voter that should lead in this one's place, or 0.
 func (g *Group) successor(wanted []transport.NodeID, now int64) transport.NodeID {
+	if g.lacksRoom(now) {
+		return 0 // votes take space too, and only a leader can tell clients what is wrong
+	}
 	if fit := now-g.host.lastFit.Load() < steadyTicks; fit && slices.Contains(wanted, g.host.self) {
 		wanted = wanted[:1]
 	}

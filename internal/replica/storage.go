@@ -136,6 +136,17 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.group.applied.confState(), nil
 }
 
+// Entries implements raft.Storage. Raft would panic at an entry that cannot be
+// read, so the group stands still instead, until the process ends.
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Group.Entries(lo, hi, maxBytes)
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		s.group.host.fail(err)
+		select {}
+	}
+	return entries, err
+}
+
 // Snapshot implements raft.Storage. The result only tells Raft where to resume:
 // what is sent is the store as it is when the sending begins.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {

@@ -42,6 +42,8 @@ func (l *leader) admit(a *Attempt, vote Vote) error {
 		return &Refusal{Reason: StaleLease}
 	case a.Lease.Version < l.fence && !fault.On("shard.no-fence"):
 		return &Refusal{Reason: StaleLease}
+	case l.group.OutOfSpace() && slices.ContainsFunc(a.Writes, func(w Write) bool { return w.Op == Put }):
+		return errDiskFull
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ var (
 	// errNotLeader says that the request had no effect, and belongs elsewhere or later.
 	errNotLeader = errors.New("not the leader")
 	errImpatient = errors.New("waited too long")
+	errDiskFull  = pgerr.New(pgerr.DiskFull, "the disks of a shard's replicas are full").WithHint("Drop an index or a table, or add space.")
 	errOverload  = pgerr.New(pgerr.InsufficientResources, "too many writes are in flight on one shard").WithHint("Try again later.")
 )
 
@@ -196,7 +197,7 @@ func (l *leader) await(ctx context.Context, event <-chan struct{}, patience time
 func (l *leader) unlocked(work func() error) error {
 	l.mu.Unlock()
 	defer l.mu.Lock()
-	return work()
+	return l.explain(work())
 }
 
 // awaitLease returns once the lease covers at. Until then a successor may
@@ -206,7 +207,9 @@ func (l *leader) awaitLease(ctx context.Context, at clock.Timestamp) error {
 		l.renew()
 	}
 	for at > l.servesUntil && !fault.On("shard.no-leader-lease") {
-		if err := l.await(ctx, l.changed.next(), maxWait); err != nil {
+		if err := l.await(ctx, l.changed.next(), maxWait); err == errImpatient && l.group.OutOfSpace() {
+			return errDiskFull // no room even to renew it
+		} else if err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // so a hot row is limited by the time to run the program, not to replicate.
 func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*VoteReply, error) {
 	if err := l.awaitLease(ctx, req.ID.Time); err != nil {
-		return nil, err
+		return asReply(Vote{}, err)
 	}
 	row := Under(req.Key.Index, req.Key.Bytes)
 	defer l.locks.release(req.ID)

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/fault"
+	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
 )
@@ -91,6 +92,7 @@ func atLeader[R any, P Reply[R]](h *Host, shard store.ShardID, serve func(*leade
 	if m != nil {
 		defer m.workers.Done()
 		m.ifLeader(func(l *leader) { reply, err = serve(l) })
+		err = m.explain(err)
 	}
 	if redirect := m.redirectFor(err); redirect.Needed {
 		reply = new(R)
@@ -98,6 +100,18 @@ func atLeader[R any, P Reply[R]](h *Host, shard store.ShardID, serve func(*leade
 		return reply, nil
 	}
 	return reply, err
+}
+
+// explain turns the error of a damaged store into a redirect, since a damaged
+// node hands over its leads. Only if there is nobody to take them is it shown.
+func (m *machine) explain(err error) error {
+	switch {
+	case !store.IsCorrupt(err):
+		return err
+	case len(m.group.Voters()) > 1:
+		return errNotLeader
+	}
+	return pgerr.New(pgerr.DataCorrupted, "the only copy of shard %d is damaged", m.id).WithDetail("%v", err)
 }
 
 // redirectFor returns the Redirect that an error calls for. m may be nil.
@@ -134,6 +148,7 @@ func (h *Host) readPart(ctx context.Context, req *ReadRequest, reply *ReadReply,
 	if m != nil {
 		defer m.workers.Done()
 		m.ifLeader(func(l *leader) { err = l.read(ctx, req.At, &req.Parts[i], &reply.Parts[i]) })
+		err = m.explain(err)
 	}
 	if reply.Parts[i].Redirect = m.redirectFor(err); reply.Parts[i].Needed {
 		return nil

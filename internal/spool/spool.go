@@ -186,7 +186,7 @@ func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 // Explain turns the error of a full disk into the one a client should see, and
 // returns any other as it is.
 func Explain(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if disk.IsFull(err) {
 		return pgerr.New(pgerr.DiskFull, "could not write a temporary file: no space left on device")
 	}
 	return err

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/disk"
 )
 
 // Writes on both sides of a large index must not drag it into a compaction,
@@ -20,7 +22,7 @@ func TestLargeIndexKeepsItsFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s, err := Open(t.TempDir(), 64<<20)
+	s, err := OpenOn(disk.FS, t.TempDir(), 64<<20)
 	must(err)
 	defer s.Close()
 	const large, indexes = 5, 10

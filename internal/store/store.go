@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -40,6 +41,7 @@ const (
 // A Store is a node's state database.
 type Store struct {
 	*pebble.DB
+	fs      vfs.FS // whose writes fail on a full disk, unlike Pebble's
 	options *pebble.Options
 	borders *borders
 
@@ -47,15 +49,27 @@ type Store struct {
 }
 
 // Open opens or creates the store in dir. Its block cache and memtables
-// together take about memoryBytes.
-func Open(dir string, memoryBytes int64) (*Store, error) {
-	return OpenOn(disk.FS, dir, memoryBytes)
+// together take about memoryBytes. A read that meets a corrupt file calls
+// damaged, and when that returns fails with an error that IsCorrupt.
+func Open(dir string, memoryBytes int64, damaged func(error)) (*Store, error) {
+	return open(disk.FS, dir, memoryBytes, damaged)
 }
 
-// OpenOn is Open on a chosen file system.
+// OpenOn is Open on a chosen file system, with nobody to tell of damage.
 func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
+	return open(fs, dir, memoryBytes, func(error) {})
+}
+
+// IsCorrupt reports whether a read failed because of a damaged or missing file.
+func IsCorrupt(err error) bool { return err != nil && pebble.ExtractDataCorruptionInfo(err) != nil }
+
+func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store, error) {
+	if err := checkManifest(fs, dir); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
 	options := &pebble.Options{
-		FS:                 fs,
+		FS:                 disk.Patient(fs),
+		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) }},
 		Comparer:           comparer,
 		Logger:             logger{},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
@@ -71,6 +85,8 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 		L0StopWritesThreshold:      200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 	}
+	// A dropped index must free its space also when a full disk has stopped all writes.
+	options.FlushDelayDeleteRange = time.Second
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].BlockSize = blockBytes
@@ -86,12 +102,12 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, options: options, borders: borders}, nil
+	return &Store{DB: db, fs: fs, options: options, borders: borders}, nil
 }
 
 // NewTableWriter starts a file for ingestion. Closing the writer syncs it.
 func (s *Store) NewTableWriter(path string) (*sstable.Writer, error) {
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

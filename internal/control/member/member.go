@@ -28,6 +28,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,7 @@ type Config struct {
 
 type member struct {
 	Config
+	damage error // why its files cannot be used
 
 	mu     sync.Mutex
 	state  report
@@ -93,13 +95,16 @@ func Run(ctx context.Context, cfg Config) error {
 	return s.serve(ctx, cfg.Listen())
 }
 
-// readDisk sets the state of a stopped member. A log that cannot be read counts
-// as none: the rules allow for a member that has forgotten everything.
+// readDisk sets the state of a stopped member. Files that cannot be read count
+// as no log: the rules allow for a member that has forgotten everything.
 func (m *member) readDisk() {
 	state := report{Members: m.Members, Self: m.Self}
-	var err error
-	if state.Cluster, state.Log, err = readLog(m.Dir); err != nil {
-		slog.Warn("the embedded etcd's log cannot be read", "dir", m.Dir, "error", err)
+	if state.Cluster, state.Log, m.damage = readLog(m.Dir); state.Cluster != 0 {
+		m.damage = inspectDatabase(m.Dir, state.Log)
+	}
+	if m.damage != nil {
+		slog.Error("the embedded etcd's files are damaged", "dir", m.Dir, "error", m.damage)
+		state.Log = position{}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -125,13 +130,20 @@ func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
 		self, others := m.report(), m.gather(ctx)
 		var s *server
 		var err error
-		switch decide(self, others, m.TrustDisk) {
+		next := decide(self, others, m.TrustDisk)
+		if m.damage != nil && (next == found || next == start) && !slices.ContainsFunc(others, func(r report) bool { return r.Running }) {
+			if !slices.ContainsFunc(others, func(r report) bool { return r.Log != position{} }) {
+				return nil, fmt.Errorf("%s is damaged, and no other member has a copy: %w", m.Dir, m.damage)
+			}
+			next = wait // for one to copy from
+		}
+		switch next {
 		case stranger:
 			return nil, fmt.Errorf("directory %s belongs to another cluster than the one at %v", m.Dir, m.Members)
 		case found:
 			return m.startServer(true)
 		case start:
-			if self.Cluster != 0 {
+			if self.Cluster != 0 && m.damage == nil {
 				return m.startServer(false)
 			}
 			s, err = m.startAfresh()

@@ -58,6 +58,7 @@ func init() { wal.SegmentSizeBytes = walSegmentSize }
 type server struct {
 	etcd  *etcdserver.EtcdServer
 	peers http.Handler
+	fatal fatalHook
 
 	makingWay sync.Mutex // a second handover would abort the first
 }
@@ -65,15 +66,24 @@ type server struct {
 func name(index int) string { return fmt.Sprint("n", index+1) }
 
 func newServer(cfg Config, founding bool) (*server, error) {
-	etcd, err := etcdserver.NewServer(serverConfig(cfg, founding))
-	if err != nil {
+	s, started := &server{fatal: make(fatalHook, 1)}, make(chan error, 1)
+	go func() {
+		var err error
+		if s.etcd, err = etcdserver.NewServer(serverConfig(cfg, founding, newLogger(s.fatal))); err == nil {
+			s.etcd.Start()
+			s.peers = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
+		}
+		started <- err
+	}()
+	select {
+	case err := <-started:
+		return s, err
+	case err := <-s.fatal:
 		return nil, err
 	}
-	etcd.Start()
-	return &server{etcd: etcd, peers: etcdhttp.NewPeerHandler(etcd.Logger(), etcd)}, nil
 }
 
-func serverConfig(cfg Config, founding bool) config.ServerConfig {
+func serverConfig(cfg Config, founding bool, logger *zap.Logger) config.ServerConfig {
 	urls := types.URLsMap{}
 	for i, address := range cfg.Members {
 		urls[name(i)] = types.URLs{url.URL{Scheme: "http", Host: address}}
@@ -82,7 +92,6 @@ func serverConfig(cfg Config, founding bool) config.ServerConfig {
 	if len(cfg.Members) == 1 {
 		ticks = loneElectionTicks
 	}
-	logger := newLogger()
 	return config.ServerConfig{
 		Name:               name(cfg.Self),
 		DataDir:            cfg.Dir,
@@ -122,24 +131,40 @@ func serverConfig(cfg Config, founding bool) config.ServerConfig {
 
 // newLogger passes on only what etcd says before it stops the process. It
 // calls every dead peer an error, many times a second.
-func newLogger() *zap.Logger {
+func newLogger(fatal fatalHook) *zap.Logger {
 	cfg := zap.NewProductionConfig()
 	cfg.Level = zap.NewAtomicLevelAt(zapcore.DPanicLevel)
 	cfg.Encoding = "console"
-	return zap.Must(cfg.Build())
+	cfg.DisableStacktrace = true
+	return zap.Must(cfg.Build(zap.WithFatalHook(fatal), zap.WithPanicHook(fatal)))
+}
+
+// ErrFailed reports that etcd met an error that it cannot go on from, such as a
+// full disk. Only a new process can start it again.
+var ErrFailed = errors.New("the embedded etcd has failed")
+
+// A fatalHook keeps etcd from ending the process. It delivers the error
+// instead, and stops the goroutine that met it.
+type fatalHook chan error
+
+func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
+	h <- fmt.Errorf("%w: %s", ErrFailed, entry.Message)
+	select {}
 }
 
 // serve answers clients until ctx ends or etcd stops.
 func (s *server) serve(ctx context.Context, l net.Listener) error {
 	clients := v3rpc.Server(s.etcd, nil, nil, grpc.WaitForHandlers(true))
 	go clients.Serve(l)
-	defer s.etcd.HardStop()
-	defer clients.Stop()
 	select {
+	case err := <-s.fatal:
+		return err
 	case <-s.etcd.StoppingNotify():
-		return errors.New("the embedded etcd has stopped")
+		return ErrFailed
 	case <-ctx.Done():
 	}
+	defer s.etcd.HardStop()
+	defer clients.Stop()
 	handedOver := make(chan error, 1)
 	go func() { handedOver <- s.etcd.TryTransferLeadershipOnShutdown() }()
 	select {

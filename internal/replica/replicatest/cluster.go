@@ -51,6 +51,7 @@ type Node struct {
 	Host      *replica.Host // set after Boot
 
 	Unfit atomic.Bool  // makes the host's Config.Fit report false
+	Full  atomic.Bool  // its disk is down to the reserve
 	Syncs sync.RWMutex // while a test holds it, the log's syncs wait
 
 	stop func()
@@ -117,7 +118,8 @@ func (c *Cluster) TryStart(id transport.NodeID) (err error) {
 	config := replica.Config{
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, Stamps: &s.stamps,
-		Fit: func() bool { return !n.Unfit.Load() }, MaxLogBytes: c.options.MaxLogBytes, TrustDisk: c.TrustDisks,
+		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
+		MaxLogBytes: c.options.MaxLogBytes, TrustDisk: c.TrustDisks,
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.stamps.unreachable.Store(false)

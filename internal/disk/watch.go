@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	watchInterval = 100 * time.Millisecond
+	// maxReserve holds the largest memtables and a commit or two. A small disk
+	// reserves a quarter of itself.
+	maxReserve = 512 << 20
+	// ballastBytes is enough to renew leases for hours, or to start again.
+	ballastBytes = 16 << 20
+	// startBytes is what the embedded etcd allocates as it starts.
+	startBytes = 10 << 20
+)
+
+var (
+	freeBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_disk_free_bytes", Help: "Free space on the node's disk."})
+	reserveBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_disk_reserve_bytes", Help: "With less free than this, the node's disk counts as full."})
+)
+
+// A Watch follows the free space under a directory.
+type Watch struct {
+	fs      vfs.FS
+	dir     string
+	free    atomic.Uint64
+	full    atomic.Bool
+	ballast vfs.File // nil while it is given up
+}
+
+// NewWatch takes a first look at the disk. Run must be called afterwards.
+func NewWatch(fs vfs.FS, dir string) *Watch {
+	w := &Watch{fs: fs, dir: dir}
+	w.free.Store(startBytes) // in case the disk will not say
+	w.look()
+	return w
+}
+
+// Full reports whether less than the reserve is free.
+func (w *Watch) Full() bool { return w.full.Load() }
+
+// Exhausted reports whether too little is free even to start a node.
+func (w *Watch) Exhausted() bool { return w.free.Load() < startBytes }
+
+// Run keeps watching until ctx ends.
+func (w *Watch) Run(ctx context.Context) {
+	defer w.dropBallast()
+	ticker := time.NewTicker(watchInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			w.look()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *Watch) look() {
+	usage, err := w.fs.GetDiskUsage(w.dir)
+	if err != nil {
+		return
+	}
+	free, reserve := usage.AvailBytes, min(usage.TotalBytes/4, maxReserve)
+	w.free.Store(free)
+	freeBytes.Set(float64(free))
+	reserveBytes.Set(float64(reserve))
+
+	// Ending a little higher than it began keeps the state from flapping.
+	switch full := w.Full(); {
+	case !full && free < reserve:
+		slog.Error("the disk is full", "dir", w.dir, "free", free, "reserve", reserve)
+		w.full.Store(true)
+	case full && free > reserve+reserve/16:
+		slog.Info("the disk has room again", "dir", w.dir, "free", free)
+		w.full.Store(false)
+	}
+	if free < startBytes {
+		w.dropBallast()
+	} else if w.ballast == nil && free > max(reserve, startBytes)+2*ballastBytes {
+		w.takeBallast()
+	}
+}
+
+// takeBallast allocates a file that has no name, so that neither a crash nor a
+// copy of the directory keeps it. The node does without, if it cannot.
+func (w *Watch) takeBallast() {
+	path := w.fs.PathJoin(w.dir, "ballast")
+	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	w.ballast = file
+	if err := errors.Join(w.fs.Remove(path), file.Preallocate(0, ballastBytes)); err != nil {
+		slog.Debug("no ballast", "error", err)
+	}
+}
+
+func (w *Watch) dropBallast() {
+	if w.ballast != nil {
+		_ = w.ballast.Close() // it holds nothing
+		w.ballast = nil
+	}
+}

@@ -1,0 +1,138 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+)
+
+const (
+	tables = "store/*.sst"
+	scan   = "SELECT count(note) FROM orders"
+
+	setAside = "setting damaged files aside"
+	theRest  = 1 << 40
+)
+
+// flushRows gets the rows into files: a build flushes the store to ingest.
+func flushRows(c *testcluster.Cluster) {
+	c.Node(1).Connect().Do("CREATE INDEX by_buyer ON orders (buyer)")
+}
+
+func TestANodeMendsWhatIsCorruptWhenItStarts(t *testing.T) {
+	for _, damage := range []struct {
+		name, pattern  string
+		offset, length int64
+		says           string
+	}{
+		{"log", "raft/log/*.log", 2000, 64, "setting the log aside"},
+		{"tables", tables, 10, 64, setAside},
+		{"manifest", "store/MANIFEST-*", 100, 8, setAside},
+		{"etcd's log", "etcd/member/wal/*.wal", 500, 64, "etcd's files are damaged"},
+		{"etcd's database", "etcd/member/snap/db", 8192, theRest, "etcd's files are damaged"},
+		{"identity", "identity.json", 30, 4, "node started"},
+		{"both identities", "identity*.json", 30, 4, setAside},
+	} {
+		t.Run(damage.name, func(t *testing.T) {
+			c := startLoaded(t, 3)
+			flushRows(c)
+			load, sick := startTraffic(t, c.Nodes...), c.Node(1)
+			// All are killed, so that etcd has no leader to simply copy from.
+			for _, n := range c.Nodes {
+				n.Kill()
+			}
+			corrupt(t, sick, damage.pattern, damage.offset, damage.length)
+			for _, n := range c.Nodes {
+				n.Start()
+			}
+			awaitLog(t, sick, damage.says)
+			awaitLeading(t, sick, true)
+			load.AwaitWrites(200)
+			load.Stop(sick.Connect())
+			awaitDiscarded(t, sick)
+		})
+	}
+}
+
+func awaitDiscarded(t *testing.T, n *testcluster.Node) {
+	t.Helper()
+	testcluster.Eventually(t, "the damaged files to be deleted", func() error {
+		if _, err := os.Stat(filepath.Join(n.Dir, "damaged")); err == nil {
+			return errors.New("they are there")
+		}
+		return nil
+	})
+}
+
+// coldRows leaves rows in files that no read has touched, and so no cache holds.
+func coldRows(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
+	flushRows(c)
+	n.Restart()
+	awaitLeading(t, n, true)
+}
+
+func TestNoClientSeesCorruptionThatIsFoundWhileRunning(t *testing.T) {
+	c := startLoaded(t, 3)
+	sick, conn := c.Node(1), c.Node(2).Connect()
+	coldRows(t, c, sick)
+	corrupt(t, sick, tables, 10, theRest)
+	if n := conn.Int(scan); n != rows {
+		t.Fatalf("%d rows", n)
+	}
+	awaitLog(t, sick, setAside)
+	load := startTraffic(t, c.Nodes...)
+	awaitLeading(t, sick, true)
+	load.Stop(sick.Connect())
+	awaitDiscarded(t, sick)
+}
+
+// With a peer down, the damaged node's vote is all that keeps its shards alive.
+func TestADamagedNodeKeepsVotingUntilItsPeersAreWhole(t *testing.T) {
+	c := startLoaded(t, 3)
+	sick, conn := c.Node(1), c.Node(2).Connect()
+	coldRows(t, c, sick)
+	awaitLeading(t, c.Node(2), true)
+	c.Node(3).Stop()
+	corrupt(t, sick, tables, 10, theRest)
+	if n := conn.Int(scan); n != rows {
+		t.Fatalf("%d rows", n)
+	}
+	awaitLog(t, sick, "cannot be rebuilt until")
+	load := startTraffic(t, c.Node(2))
+	load.AwaitWrites(200)
+	if strings.Contains(sick.Log(), setAside) {
+		t.Fatal("the node gave up its store while a peer was down")
+	}
+	c.Node(3).Start()
+	awaitLog(t, sick, setAside)
+	awaitLeading(t, sick, true)
+	load.Stop(sick.Connect())
+}
+
+func TestTheOnlyCopyIsKept(t *testing.T) {
+	c := startLoaded(t, 1)
+	n := c.Node(1)
+	coldRows(t, c, n)
+	sound := n.CopyDisk()
+	corrupt(t, n, tables, 10, theRest)
+	n.Connect().Fails(pgerr.DataCorrupted, scan)
+
+	for _, pattern := range []string{"store/MANIFEST-*", "etcd/member/wal/*.wal", "raft/log/*.log", "identity*.json"} {
+		n.Kill()
+		n.RestoreDisk(sound)
+		corrupt(t, n, pattern, 10, 8)
+		before, _ := filepath.Glob(filepath.Join(n.Dir, tables))
+		n.Start()
+		n.AwaitExit()
+		for _, path := range before {
+			if _, err := os.Stat(path); err != nil {
+				t.Errorf("with %s corrupt: %v", pattern, err)
+			}
+		}
+	}
+}
