@@ -35,13 +35,18 @@ import (
 	"time"
 
 	"ledgerline/internal/control"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/rawtime"
 	"ledgerline/internal/transport"
 )
 
-// noTimeInterval is how often WaitPast looks whether the node has time again.
-const noTimeInterval = 10 * time.Millisecond
+const (
+	// noTimeInterval is how often WaitPast looks whether the node has time again.
+	noTimeInterval = 10 * time.Millisecond
+	// faultyWidth is what a test can add to each side of the interval.
+	faultyWidth = 30 * time.Millisecond
+)
 
 // ErrNoTime reports that the node has not heard from a timekeeper for too long.
 var ErrNoTime = pgerr.New(pgerr.CannotConnectNow, "this node does not know the cluster's time")
@@ -91,6 +96,9 @@ func (c *Clock) Now() (Interval, error) {
 	now := rawtime.Now()
 	if !f.validAt(now) {
 		return Interval{}, ErrNoTime
+	}
+	if fault.On("clock.wide") {
+		return Interval{f.at(now).Earliest.Add(-faultyWidth), f.at(now).Latest.Add(faultyWidth)}, nil
 	}
 	return f.at(now), nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 )
 
@@ -164,6 +165,10 @@ func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock) (en
 		if entry, err = l.readSettled(ctx, target); err != nil || entry.Time == 0 {
 			return entry, ID{}, err
 		}
+	}
+	if target.Prefix && fault.On("shard.no-unique-lock") {
+		entry, err = l.readSettled(ctx, target)
+		return entry, req.Txn, err
 	}
 	holder, err = l.acquire(ctx, Under(target.Index, target.Bytes), req.Txn, req.Since, req.Wait == Block)
 	if err != nil || holder != req.Txn {
