@@ -265,7 +265,7 @@ func (g *Group) noteRole(s *raft.SoftState) {
 	if (g.role == raft.StateLeader) != (s.RaftState == raft.StateLeader) {
 		slog.Debug("leadership changed", "shard", g.shard, "leading", s.RaftState == raft.StateLeader)
 		leadershipChanges.Inc()
-		g.steering = newSteering()
+		g.steering = newSteering(g.host.ticks.Load())
 		signal(g.wake)
 	}
 	g.role = s.RaftState

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// probationTicks is how long a disk that stalled must then keep up, before
 	// the node leads again. A very slow disk stalls again within that time.
 	probationTicks = 50
+	// goneTicks of silence mean that a member's room cannot be counted on.
+	goneTicks = 2 * electionTicks
 )
 
 // A stallWatch tells, from tick to tick, whether the log's disk keeps up.
@@ -44,15 +47,26 @@ func (g *Group) OutOfSpace() bool { return g.outOfSpace.Load() }
 func (g *Group) lacksRoom(now int64) bool {
 	var full, roomy int
 	for _, node := range g.applied.voters {
-		switch self := node == g.host.self; {
-		case !self && !g.steering.present(node, now):
-		case self && g.host.config.Full(), g.steering.contacts[node].full:
+		switch self, contact := node == g.host.self, g.steering.contacts[node]; {
+		case !self && now-max(contact.heard, g.steering.began) > goneTicks:
+		case self && g.host.config.Full(), contact.full:
 			full++
 		default:
 			roomy++
 		}
 	}
 	return full > 0 && roomy <= len(g.applied.voters)/2
+}
+
+// couldElect reports whether the disks allow for a successor. Votes must be
+// written too, and a failed handover would leave the shard with no leader even
+// to tell clients what is wrong. It needs g.mu.
+func (g *Group) couldElect(now int64) bool {
+	if !g.host.stalled.Load() {
+		return !g.lacksRoom(now)
+	}
+	able := slices.DeleteFunc(slices.Clone(g.applied.voters), func(node transport.NodeID) bool { return !g.keepsUp(node, now) })
+	return len(able) > len(g.applied.voters)/2
 }
 
 // Whole reports whether this node has a working, recovered replica of every

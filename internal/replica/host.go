@@ -73,6 +73,7 @@ type Host struct {
 
 	ticks    atomic.Int64 // since the start
 	lastFit  atomic.Int64 // the last tick at which the node was fit
+	stalled  atomic.Bool  // its disk is slow or hung
 	logFull  chan struct{}
 	failed   chan error
 	sends    chan struct{} // a token for each snapshot on its way out
@@ -218,7 +219,8 @@ func (h *Host) keepTicking() {
 		case <-ticker.C:
 		}
 		now := h.ticks.Add(1)
-		if stalls.keepsUp(h.log, now) && h.config.Fit() && !h.config.Full() {
+		h.stalled.Store(!stalls.keepsUp(h.log, now))
+		if !h.stalled.Load() && h.config.Fit() && !h.config.Full() {
 			h.lastFit.Store(now)
 		}
 		h.eachGroup(func(g *Group) { g.tick(now) })

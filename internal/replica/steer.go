@@ -30,6 +30,7 @@ const (
 // steering is what a leader knows, in one term, for moving its group toward
 // the placement.
 type steering struct {
+	began        int64 // the tick
 	contacts     map[transport.NodeID]contact
 	recoveries   map[transport.NodeID]uint64 // the nonce of each member's last inquiry
 	commit       uint64                      // as of the last tick: a member that has this is keeping up
@@ -44,8 +45,8 @@ type contact struct {
 	full   bool  // its disk is
 }
 
-func newSteering() steering {
-	return steering{contacts: map[transport.NodeID]contact{}, recoveries: map[transport.NodeID]uint64{}}
+func newSteering(now int64) steering {
+	return steering{began: now, contacts: map[transport.NodeID]contact{}, recoveries: map[transport.NodeID]uint64{}}
 }
 
 // isNewRecovery reports whether an inquiry is the first of its recovery.
@@ -171,8 +172,8 @@ func (g *Group) keepsUp(node transport.NodeID, now int64) (yes bool) {
 
 // successor returns the voter that should lead in this one's place, or 0.
 func (g *Group) successor(wanted []transport.NodeID, now int64) transport.NodeID {
-	if g.lacksRoom(now) {
-		return 0 // votes take space too, and only a leader can tell clients what is wrong
+	if !g.couldElect(now) {
+		return 0
 	}
 	if fit := now-g.host.lastFit.Load() < steadyTicks; fit && slices.Contains(wanted, g.host.self) {
 		wanted = wanted[:1]

@@ -14,8 +14,8 @@ import (
 
 // A record of Pebble's manifest starts with checksum(4) length(2) kind(1).
 const (
-	recordHeaderLen = 7
-	wholeRecord     = 1 // the kind of one that is not split
+	manifestHeaderLen = 7
+	wholeRecord       = 1 // the kind of one that is not split
 )
 
 // checkManifest fails if a bad record of the manifest has a good one after it.
@@ -37,8 +37,8 @@ func checkManifest(files vfs.FS, dir string) error {
 		return err
 	}
 	end := soundPrefix(data)
-	for at := end + 1; at+recordHeaderLen < len(data); at++ {
-		if data[at+recordHeaderLen-1] == wholeRecord && soundPrefix(data[at:]) > 0 {
+	for at := end + 1; at+manifestHeaderLen < len(data); at++ {
+		if data[at+manifestHeaderLen-1] == wholeRecord && soundPrefix(data[at:]) > 0 {
 			return fmt.Errorf("%s is corrupt at byte %d", found.ManifestFilename, end)
 		}
 	}
