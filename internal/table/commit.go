@@ -75,6 +75,9 @@ var errOffline = errors.New("table: a table is offline")
 // attempt derives the transaction's entries under the lease that is held, and
 // offers them to the shards.
 func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
+	if err := c.coverReads(); err != nil {
+		return 0, err
+	}
 	batch, err := c.derive(ctx)
 	if err != nil || len(batch.Writes) == 0 {
 		return 0, err

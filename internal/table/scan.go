@@ -126,6 +126,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	if p.index = p.table.Index(scan.Index.ID); p.index == nil || !s.CanUse(p.index.Index) {
 		return p, fmt.Errorf("table: index %q cannot be read at %d", scan.Index.Name, s.snapshot)
 	}
+	s.txn.noteScan(scan.Table, scan.Index)
 	if p.index.Primary {
 		p.covered = true
 		p.byKey = !slices.ContainsFunc(scan.Ranges, func(r Range) bool { return len(r.Equal) < len(p.index.Keys) })

@@ -24,6 +24,7 @@ type Txn struct {
 	first    Statement       // most transactions have no other
 
 	buffer    buffer
+	scanned   []scanned
 	rewritten clock.Timestamp // set if Rewrite has committed the transaction
 
 	// upsertSchema is the schema under which an autocommit statement looked

@@ -19,6 +19,13 @@ const maxReadSpans = 512
 // its snapshot.
 type readSet map[store.ShardID][]shard.Span
 
+// DependOn has the commit treat all of an index as read.
+func (t *Txn) DependOn(index store.IndexID) {
+	for id := range store.ShardID(t.db.Shards()) {
+		t.noteRead(id, shard.Span{Index: index})
+	}
+}
+
 func (t *Txn) noteRead(id store.ShardID, span shard.Span) {
 	if t.isolation != Serializable {
 		return
