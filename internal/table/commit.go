@@ -28,7 +28,7 @@ type Referee interface {
 }
 
 // maxDerivations bounds a commit's attempts. Each follows a new schema
-// version, a lock, or a waiver, of which there can be one for every shard.
+// version, a lock, or a round of waivers.
 const maxDerivations = 4096
 
 // Commit makes the transaction's writes durable and visible, and returns their
@@ -60,7 +60,8 @@ func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
 // A commit is what one call of Commit remembers from attempt to attempt.
 type commit struct {
 	*Txn
-	hold    lease.Hold // of the last attempt
+	hold    lease.Hold  // of the last attempt
+	writes  []txn.Write // likewise
 	waivers map[waiver]clock.Timestamp
 	spoiled map[store.IndexID]bool
 }
@@ -82,6 +83,7 @@ func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
 	if err != nil || len(batch.Writes) == 0 {
 		return 0, err
 	}
+	c.writes = batch.Writes
 	fault.Reach("table.commit")
 	return c.kv.Commit(ctx, batch)
 }
@@ -125,19 +127,8 @@ var errConcurrentUpdate = pgerr.New(pgerr.SerializationFailure, "could not seria
 func (c *commit) settleDuplicate(ctx context.Context, key txn.Key) error {
 	index := c.index(key.Index)
 	if !index.Published {
-		until, published, err := c.db.referee.Waive(ctx, key.Index, key.Shard)
-		switch {
-		case err != nil:
+		if published, err := c.waive(ctx, key); !published {
 			return err
-		case !published && until == 0:
-			return c.db.leases.AwaitBetter(ctx, c.hold)
-		case !published:
-			fault.Reach("table.waived")
-			if c.waivers == nil {
-				c.waivers = map[waiver]clock.Timestamp{}
-			}
-			c.waivers[waiver{key.Index, key.Shard}] = until
-			return nil
 		}
 	}
 	if c.upsertSchema == nil {
@@ -151,6 +142,35 @@ func (c *commit) settleDuplicate(ctx context.Context, key txn.Key) error {
 		}
 	}
 	return errConcurrentUpdate
+}
+
+// waive gets the waivers that the next attempt needs, unless the index has been
+// published. An attempt learns of one clash only, and a large one takes so long
+// that the first waiver would run out before the last was known to be needed.
+// So from the second clash on, it asks for every shard that it writes to.
+func (c *commit) waive(ctx context.Context, clash txn.Key) (published bool, err error) {
+	shards := map[store.ShardID]bool{clash.Shard: true}
+	if c.waivers == nil {
+		c.waivers = map[waiver]clock.Timestamp{}
+	} else {
+		for i := range c.writes {
+			if w := &c.writes[i]; w.Index == clash.Index && w.UniqueLen > 0 {
+				shards[w.Shard] = true
+			}
+		}
+	}
+	for shard := range shards {
+		until, published, err := c.db.referee.Waive(ctx, clash.Index, shard)
+		if err != nil || published {
+			return published, err
+		}
+		if until == 0 {
+			return false, c.db.leases.AwaitBetter(ctx, c.hold)
+		}
+		c.waivers[waiver{clash.Index, shard}] = until
+	}
+	fault.Reach("table.waived")
+	return false, nil
 }
 
 // index returns an index that the last attempt wrote to.

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,6 +97,26 @@ func TestAnUnpublishedUniqueIndexRefusesNoWrite(t *testing.T) {
 	referee.published = true
 	f.wantCode(pgerr.UniqueViolation, f.load(name, newRow(3, 3, 7, "")))
 	f.wantStored(name, 1, "7 -> 1, 1; 7 -> 2, 2")
+}
+
+// Waivers are short and a large attempt is slow, so a commit that got them one
+// attempt at a time would never hold them all at once.
+func TestASecondClashWaivesEveryShardThatIsWrittenTo(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	name := f.createTable()
+	f.addIndex(name, &catalog.Index{Keys: keysOn(c), Unique: true}, catalog.WriteOnly)
+	lasting := must(f.clock.Now()).Latest.Add(time.Hour)
+	referee := &scriptedReferee{waivers: slices.Repeat([]clock.Timestamp{lasting}, 1+testShards)}
+	f.referee = referee
+	var rows [][]datum.Datum
+	for i := range int64(100) {
+		rows = append(rows, newRow(i, 0, i, ""))
+	}
+	check(f.load(name, append(rows, newRow(0, 1, 0, ""), newRow(1, 1, 1, ""), newRow(2, 1, 2, ""))...))
+	if len(referee.waivers) > 0 {
+		t.Errorf("%d shards were left to another attempt", len(referee.waivers))
+	}
 }
 
 // The trap: a half-built index cannot hold a row, and fails the user's write.
