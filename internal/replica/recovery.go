@@ -211,9 +211,11 @@ func (g *Group) learn(from transport.NodeID, r report) {
 	}
 }
 
+// highestReported leaves out the log of a node that has been removed. No other
+// may ever reach its end, and the operator has given up what only it had.
 func (g *Group) highestReported() (term uint64, logEnd entryID) {
-	for _, r := range g.recovery.reports {
-		if term = max(term, r.term); logEnd.before(r.logEnd) {
+	for node, r := range g.recovery.reports {
+		if term = max(term, r.term); logEnd.before(r.logEnd) && !g.host.config.Placement.Removed(node) {
 			logEnd = r.logEnd
 		}
 	}

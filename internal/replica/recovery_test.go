@@ -171,3 +171,23 @@ func TestRemovingADeadNodeEndsTheWaitForIt(t *testing.T) {
 	h.Move(0, 1, 2, 4)
 	h.converge(0)
 }
+
+// A floor that only a dead node's log reaches must go with that node.
+func TestRemovingADeadNodeLowersTheFloor(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	h.Stop(2)
+	h.Isolate(3)
+	if _, err := h.ledger(1, 0).propose(8); err != nil { // it reaches no other log
+		t.Fatal(err)
+	}
+	h.Await("node 1 to step down", func() bool { return h.Group(1, 0).Leader() != 1 })
+	h.Start(2)
+	time.Sleep(time.Second) // for node 1 to report to node 2
+	h.Stop(1)
+	h.Heal(3)
+	h.neverWritable(0)
+	h.Remove(1)
+	h.Move(0, 2, 3, 4)
+	h.converge(0)
+}
