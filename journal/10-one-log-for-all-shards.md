@@ -37,6 +37,7 @@ Only the last was built. The reasons against the others are structural.
   runs of five. Its first version passed without the flush: it ended before the first
   truncation. We found that by taking each safeguard out in turn.
 - **A stalled group is copied forward** if it is small, so that it pins no old segment.
+  What is kept only for a follower is not (entry 67).
 - **A leader waits for a slow follower** until the log is half the size of the store,
   within 96-512 MB. Past that a snapshot is the cheaper way.
 

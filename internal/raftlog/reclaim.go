@@ -36,11 +36,9 @@ func (l *Log) Cut(keepBytes int64) (cut Position) {
 	return cut
 }
 
-// Vacate forgets the group's entries that lie before the cut, but none after
-// the given index. If that leaves some there, and the group is small, it is
-// written again at the end of the log: so a stalled group does not pin old
-// segments. Vacate returns the position before which the group needs nothing.
-func (g *Group) Vacate(cut Position, through uint64) (Position, error) {
+// Trim forgets the group's entries that lie before the cut, but none after the
+// given index. It returns the position before which the group needs nothing.
+func (g *Group) Trim(cut Position, through uint64) Position {
 	n := 0
 	for n < len(g.slots) && g.slots[n].at <= cut && g.base.index+uint64(n) < through {
 		n++
@@ -51,11 +49,18 @@ func (g *Group) Vacate(cut Position, through uint64) (Position, error) {
 		g.slots, g.evicted = slices.Clone(g.slots[n:]), g.evicted-n
 	}
 	if len(g.slots) == 0 || g.slots[0].at > cut {
-		return cut, nil
+		return cut
 	}
-	if g.BytesAfter(0) > g.log.config.SegmentBytes/2 {
-		// An empty entry's position is the end of its record, hence the 1.
-		return g.slots[0].at - 1, nil
+	// An empty entry's position is the end of its record, hence the 1.
+	return g.slots[0].at - 1
+}
+
+// Vacate is Trim, but if that leaves entries before the cut, and the group is
+// small, it is written again at the end of the log: so a stalled group does not
+// pin old segments.
+func (g *Group) Vacate(cut Position, through uint64) (Position, error) {
+	if from := g.Trim(cut, through); from == cut || g.BytesAfter(0) > g.log.config.SegmentBytes/2 {
+		return from, nil
 	}
 	entries, err := g.Entries(g.base.index+1, g.last()+1, math.MaxUint64)
 	if err != nil {

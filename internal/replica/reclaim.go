@@ -57,8 +57,15 @@ func (h *Host) reclaim() (err error) {
 	needed := cut
 	h.eachGroup(func(g *Group) {
 		_, hardErr := g.log.Vacate(hardCut, flushed[g])
-		from, softErr := g.log.Vacate(cut, min(flushed[g], g.followersHave()))
-		needed, err = min(needed, from), errors.Join(err, hardErr, softErr)
+		err = errors.Join(err, hardErr)
+		// What is kept for a follower stays where it is, until the hard cut
+		// reaches it. Copied forward by every group, it would fill the log again.
+		if have := g.followersHave(); have < flushed[g] {
+			needed = min(needed, g.log.Trim(cut, have))
+			return
+		}
+		from, softErr := g.log.Vacate(cut, flushed[g])
+		needed, err = min(needed, from), errors.Join(err, softErr)
 	})
 	if err != nil {
 		return err

@@ -143,6 +143,40 @@ func (h *harness) logBytes(node transport.NodeID) (total int64) {
 	return total
 }
 
+// logWritten returns about how much a node has ever written to its log. A
+// segment is named for its position.
+func (h *harness) logWritten(node transport.NodeID) (position int) {
+	n := h.Node(node)
+	names, err := n.FS.List(n.FS.PathJoin(n.Dir, "raft", "log"))
+	if err == nil {
+		_, err = fmt.Sscanf(slices.Max(names), "%x", &position)
+	}
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return position
+}
+
+// Each of many shards keeps a little of the log for a follower that is away.
+// Copying all that forward would fill the log again, and so on for ever.
+func TestAnIdleLogIsNotRewrittenForAnAbsentFollower(t *testing.T) {
+	const commandBytes = smallLog / 20
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 60, MaxLogBytes: smallLog})
+	for shard := range store.ShardID(h.Shards()) {
+		h.Leader(shard)
+	}
+	h.Shutdown(3)
+	for shard := range store.ShardID(h.Shards()) {
+		h.write(shard, 1, commandBytes)
+	}
+	before := h.logWritten(1) + h.logWritten(2)
+	time.Sleep(6 * time.Second) // a log that is over its bound is tried again within five
+	// Each node may copy an entry once, if it had not applied it by the first try.
+	if grown := h.logWritten(1) + h.logWritten(2) - before; grown > 2*h.Shards()*commandBytes {
+		t.Errorf("with no writes, the logs grew by %d bytes", grown)
+	}
+}
+
 // leaveBehind writes to shard 0 until the log no longer has what node 3 lacks.
 // That node ends up isolated, with some of the shard in its memtable.
 func (h *harness) leaveBehind() {
