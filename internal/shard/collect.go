@@ -98,17 +98,12 @@ func (c *collector) catchUp(s state) error {
 
 // sweep deletes a removed index, and gives its disk space back at once.
 func (c *collector) sweep(index store.IndexID) error {
-	lo, hi := store.IndexSpan(c.id, index)
 	c.upkeep.Lock()
-	cleared, err := c.clear(lo, hi)
-	if err == nil {
-		_, err = c.clear(pieceSpan(c.id, index))
-	}
-	c.upkeep.Unlock()
-	if err != nil || !cleared {
+	defer c.upkeep.Unlock()
+	if _, err := c.clear(pieceSpan(c.id, index)); err != nil {
 		return err
 	}
-	return c.host.store.Compact(c.ctx, lo, hi, false)
+	return c.host.store.Discard(c.ctx, c.id, index)
 }
 
 // clear deletes a span, and reports whether anything was in it. It leaves an

@@ -35,6 +35,16 @@ func (s *Store) Replace(ctx context.Context, span pebble.KeyRange, paths []strin
 	return s.settle()
 }
 
+// Discard removes a shard's part of an index by unlinking its files, where a
+// range deletion would have a compaction read them all. A crash may undo it.
+func (s *Store) Discard(ctx context.Context, shard ShardID, index IndexID) error {
+	lo, hi := IndexSpan(shard, index)
+	if empty, err := s.IsEmpty(lo, hi); err != nil || empty {
+		return err
+	}
+	return s.Excise(ctx, pebble.KeyRange{Start: lo, End: hi})
+}
+
 func (s *Store) settle() error {
 	defer s.borders.follow(s.DB)
 	return s.Flush()
