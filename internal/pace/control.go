@@ -2,6 +2,7 @@ package pace
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -10,11 +11,11 @@ const (
 	tick = 50 * time.Millisecond
 	// tailFraction makes the 99th percentile the one that is protected.
 	tailFraction = 0.01
-	// The tail may grow by an eighth or by leastAllowance, whichever is more.
-	// That is half of what the benchmark calls unharmed: a client also counts
+	// The tail may grow by a fifth or by leastAllowance, whichever is more.
+	// That is less than what the benchmark calls unharmed: a client also counts
 	// queueing that no node can see.
-	allowanceDivisor = 8
-	leastAllowance   = time.Millisecond
+	allowanceDivisor = 5
+	leastAllowance   = 1500 * time.Microsecond
 	// baselineHalfLife is how soon the foreground's earlier habits are forgotten.
 	baselineHalfLife = 3 * time.Second
 	// A baseline with fewer than leastBaseline samples has no tail to speak
@@ -28,9 +29,11 @@ const (
 	maxCut = 4
 	// After idleTicks without a request there is nothing to protect.
 	idleTicks = 10
-	// With a foreground, work starts on a quarter of the cores. It keeps a
-	// thirty-second of them whatever happens, so that it ends.
-	startDivisor = 4
+	// A rest shorter than restTicks is only a wait for another node, whose work
+	// would taint the baseline.
+	restTicks = 40
+	// Work keeps a thirty-second of the cores whatever happens, so that it
+	// ends. It starts on twice that: nodes that share a machine start together.
 	floorDivisor = 32
 	leastFloor   = 0.125
 )
@@ -47,59 +50,67 @@ const (
 // A reading is what happened during one tick.
 type reading struct {
 	latencies [signals]histogram
+	requested bool    // see NoteRequest
 	used      float64 // cores that background work took
 }
 
 // A controller decides how many cores background work may use. It has no
 // clock and no goroutine: it is handed one reading for each tick.
+//
+// Each signal keeps a share of its own, and the least one counts. One share
+// that every signal could cut would add up their noise, and sink to the floor
+// under no load at all.
 type controller struct {
 	cores     float64
-	share     float64
+	shares    [signals]float64
 	baselines [signals]histogram // from ticks without background work
 	idle      int                // ticks since the last request
 	rested    int                // ticks since the last background work
 }
 
+func newController(cores float64) *controller {
+	return &controller{cores: cores, rested: restTicks}
+}
+
 // step returns the share for the next tick, in cores. It is infinite if there
 // is no foreground.
 func (c *controller) step(r *reading) float64 {
-	c.idle++
-	if r.latencies[readSignal].from(0)+r.latencies[writeSignal].from(0) > 0 {
+	if c.idle++; r.requested || r.latencies[readSignal].from(0)+r.latencies[writeSignal].from(0) > 0 {
 		c.idle = 0
 	}
 	if c.rested++; r.used > 0 {
 		c.rested = 0
-		c.adjust(r)
-	} else if c.rested > idleTicks || c.share == 0 {
-		// A shorter rest is only a wait for another node, whose work would
-		// taint the baseline.
-		c.share = c.cores / startDivisor
-		for i := range c.baselines {
+	}
+	floor := max(c.cores/floorDivisor, leastFloor)
+	for i := range signals {
+		if c.rested > restTicks {
 			c.baselines[i].absorb(&r.latencies[i])
+		}
+		if c.rested > restTicks || c.idle >= idleTicks || c.shares[i] == 0 {
+			c.shares[i] = 2 * floor
+		} else if r.used > 0 {
+			c.shares[i] = min(max(c.adjusted(i, r), floor), c.cores)
 		}
 	}
 	if c.idle >= idleTicks {
-		c.share = c.cores / startDivisor
 		return math.Inf(1)
 	}
-	return c.share
+	return slices.Min(c.shares[:])
 }
 
-// adjust moves the share so that, over time, the worst signal is slow for
-// tailFraction of its samples.
-func (c *controller) adjust(r *reading) {
+// adjusted moves a signal's share so that, over time, tailFraction of its
+// samples are slow.
+func (c *controller) adjusted(signal int, r *reading) float64 {
 	headroom := 1.0
-	for i := range r.latencies {
-		if samples := r.latencies[i].from(0); samples > 0 {
-			slow := r.latencies[i].from(bucketOf(limit(&c.baselines[i])))
-			headroom = min(headroom, 1-slow/samples/tailFraction)
-		}
+	if samples := r.latencies[signal].from(0); samples > 0 {
+		slow := r.latencies[signal].from(bucketOf(limit(&c.baselines[signal])))
+		headroom -= slow / samples / tailFraction
 	}
-	// A share that is not being used has not been shown to be harmless.
-	if headroom < 0 || r.used > c.share/2 {
-		c.share *= math.Exp(growth * max(headroom, -maxCut))
+	// Far more than is being used has not been shown to be harmless.
+	if headroom > 0 && c.shares[signal] > 2*r.used {
+		return c.shares[signal]
 	}
-	c.share = min(max(c.share, c.cores/floorDivisor, leastFloor), c.cores)
+	return c.shares[signal] * math.Exp(growth*max(headroom, -maxCut))
 }
 
 // limit returns the latency from which a sample counts as slow.

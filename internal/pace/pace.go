@@ -61,7 +61,7 @@ func NewGovernor(ctx context.Context) *Governor {
 }
 
 func (g *Governor) follow(ctx context.Context) {
-	control := controller{cores: float64(runtime.GOMAXPROCS(0))}
+	control := newController(float64(runtime.GOMAXPROCS(0)))
 	var scheduler schedulerWatch
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -72,6 +72,7 @@ func (g *Governor) follow(ctx context.Context) {
 		case <-ticker.C:
 		}
 		r := reading{latencies: [signals]histogram{Reads.drain(), Writes.drain(), Syncs.drain(), scheduler.drain()}}
+		r.requested = requested.Swap(false)
 		g.mu.Lock()
 		r.used, g.used = float64(g.used)/float64(tick), 0
 		g.share = control.step(&r)
@@ -79,6 +80,13 @@ func (g *Governor) follow(ctx context.Context) {
 		g.mu.Unlock()
 		workedSeconds.Add(r.used * tick.Seconds())
 	}
+}
+
+// Cores returns how many cores background work may use now.
+func (g *Governor) Cores() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.share
 }
 
 // charge accounts for a slice that has just ended, and returns how long its

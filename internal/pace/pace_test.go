@@ -2,6 +2,7 @@ package pace
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,7 +22,7 @@ func TestBucketsRoundTrip(t *testing.T) {
 // except that slow(share) of a signal's samples take 30 ms. It returns the
 // share's mean once it has settled.
 func settle(signal int, slow func(share float64) float64) float64 {
-	c := controller{cores: 8}
+	c := newController(8)
 	const quiet, settling, measured = 100, 200, 200
 	var share, sum float64
 	for i := range quiet + settling + measured {
@@ -60,8 +61,35 @@ func TestShareHasAFloorAndACeiling(t *testing.T) {
 	}
 }
 
+// Every signal has a tail that the background does not cause, and a tick holds
+// too few samples to tell it from one that it does.
+func TestNoiseAloneDoesNotStarveTheBackground(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	c := newController(8)
+	var share float64
+	for i := range 600 {
+		var r reading
+		for s := range r.latencies {
+			for range 50 {
+				latency := time.Millisecond
+				if random.Float64() < tailFraction/2 {
+					latency = time.Second
+				}
+				r.latencies[s][bucketOf(latency)]++
+			}
+		}
+		if i >= 300 {
+			r.used = share
+		}
+		share = c.step(&r)
+	}
+	if share < 4 {
+		t.Errorf("share %.2f", share)
+	}
+}
+
 func TestNoForegroundMeansNoLimit(t *testing.T) {
-	c := controller{cores: 8}
+	c := newController(8)
 	r := reading{used: 8}
 	r.latencies[syncSignal][buckets-1] = 5
 	for range idleTicks {
@@ -69,6 +97,10 @@ func TestNoForegroundMeansNoLimit(t *testing.T) {
 	}
 	if got := c.step(&r); !math.IsInf(got, 1) {
 		t.Errorf("share %v", got)
+	}
+	r.requested = true
+	if got := c.step(&r); got >= c.cores {
+		t.Errorf("share %v while serving another node's client", got)
 	}
 }
 

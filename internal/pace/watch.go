@@ -15,6 +15,16 @@ var (
 	Syncs  Watch // fsyncs of the Raft log
 )
 
+var requested atomic.Bool // since the last tick
+
+// NoteRequest says that the node's shards are serving a client, who may be
+// connected to another node. Without it, such a node would think itself idle.
+func NoteRequest() {
+	if !requested.Load() { // most calls then leave the cache line shared
+		requested.Store(true)
+	}
+}
+
 // A Watch counts latencies. It is safe for concurrent use.
 type Watch struct {
 	counts [buckets]atomic.Uint32

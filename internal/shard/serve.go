@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/fault"
+	"ledgerline/internal/pace"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -23,11 +24,13 @@ func (h *Host) handleRequests() {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
 	})
 	PrepareMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *PrepareRequest) (*VoteReply, error) {
+		pace.NoteRequest()
 		fault.Reach("shard.before-vote")
 		defer fault.Reach("shard.after-vote")
 		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) { return asReply(l.vote(ctx, &req.Attempt)) })
 	})
 	RewriteMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *RewriteRequest) (*VoteReply, error) {
+		pace.NoteRequest()
 		defer fault.Reach("shard.after-vote")
 		return atLeader(h, req.Key.Shard, func(l *leader) (*VoteReply, error) { return l.rewrite(ctx, req) })
 	})
@@ -127,12 +130,15 @@ func (m *machine) redirectFor(err error) Redirect {
 
 func (h *Host) serveRead(ctx context.Context, _ transport.NodeID, req *ReadRequest) (*ReadReply, error) {
 	reply := &ReadReply{Parts: make([]ReadPartReply, len(req.Parts))}
+	if len(req.Parts) > 0 && !req.Parts[0].isLong() { // a long one may be the background's own
+		pace.NoteRequest()
+	}
 	if len(req.Parts) == 1 {
 		return reply, h.readPart(ctx, req, reply, 0)
 	}
 	var parts errgroup.Group
 	for i, part := range req.Parts {
-		if p := part.Paging; p != nil && (p.MaxEntries == 0 || p.MaxEntries > smallPage) {
+		if part.isLong() {
 			parts.Go(func() error { return h.readPart(ctx, req, reply, i) })
 		} else if err := h.readPart(ctx, req, reply, i); err != nil {
 			_ = parts.Wait() // one error is enough
@@ -140,6 +146,10 @@ func (h *Host) serveRead(ctx context.Context, _ transport.NodeID, req *ReadReque
 		}
 	}
 	return reply, parts.Wait()
+}
+
+func (part *ReadPart) isLong() bool {
+	return part.Paging != nil && (part.Paging.MaxEntries == 0 || part.Paging.MaxEntries > smallPage)
 }
 
 func (h *Host) readPart(ctx context.Context, req *ReadRequest, reply *ReadReply, i int) error {
