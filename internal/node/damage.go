@@ -76,8 +76,9 @@ func (n *node) peers() (peers []transport.NodeID, redundant bool) {
 	return slices.DeleteFunc(slices.Compact(peers), func(id transport.NodeID) bool { return id == self }), true
 }
 
-// peersAre reports whether every peer answers that it is whole, and passes a test.
-func (n *node) peersAre(ctx context.Context, sound func(health) bool) bool {
+// askPeers reports whether every peer answers that it is whole, and which have
+// a damaged store all the same.
+func (n *node) askPeers(ctx context.Context) (damaged []transport.NodeID, whole bool) {
 	peers, redundant := n.peers()
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
@@ -88,7 +89,13 @@ func (n *node) peersAre(ctx context.Context, sound func(health) bool) bool {
 		}
 	}
 	answers := inquiry.Gather[health](ctx, addresses, healthPath, healthTimeout)
-	return redundant && len(answers) == len(peers) && !slices.ContainsFunc(answers, func(h health) bool { return !h.Whole || !sound(h) })
+	whole = redundant && len(answers) == len(peers)
+	for _, peer := range answers {
+		if whole = whole && peer.Whole; peer.Damaged {
+			damaged = append(damaged, peer.Node)
+		}
+	}
+	return damaged, whole
 }
 
 // storeDamaged is called by each read that meets a bad file. Unless the node
@@ -112,10 +119,14 @@ func (n *node) storeDamaged(cause error) {
 	})
 }
 
-// rebuildIfSafe lets the lower ID go first, if two nodes are damaged.
+// rebuildIfSafe lets the lower ID go first, if two nodes are damaged. With more
+// there may be no sound copy to rebuild from.
 func (n *node) rebuildIfSafe(cause error) {
-	yields := func(peer health) bool { return !peer.Damaged || peer.Node > n.plane.Self() }
-	if n.started.Load() && n.peersAre(context.Background(), yields) {
+	if !n.started.Load() {
+		return
+	}
+	damaged, whole := n.askPeers(context.Background())
+	if whole && (len(damaged) == 0 || len(damaged) == 1 && damaged[0] > n.plane.Self()) {
 		n.replicas.Resign()
 		n.condemnStore(cause)
 	}
@@ -175,7 +186,7 @@ func (n *node) setAside(names ...string) error {
 func (n *node) discardDamaged(ctx context.Context) {
 	dir := filepath.Join(n.Dir, damagedDir)
 	for exists(dir) && control.Sleep(ctx, healthInterval) {
-		if n.peersAre(ctx, func(peer health) bool { return !peer.Damaged }) {
+		if damaged, whole := n.askPeers(ctx); whole && len(damaged) == 0 {
 			slog.Info("deleting damaged files, as other nodes have whole copies", "dir", dir, "error", os.RemoveAll(dir))
 			return
 		}

@@ -68,7 +68,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	options := &pebble.Options{
-		FS:                 disk.Patient(fs),
+		FS:                 strictFS{disk.Patient(fs)},
 		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) }},
 		Comparer:           comparer,
 		Logger:             logger{},

@@ -77,18 +77,45 @@ func coldRows(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
 }
 
 func TestNoClientSeesCorruptionThatIsFoundWhileRunning(t *testing.T) {
-	c := startLoaded(t, 3)
-	sick, conn := c.Node(1), c.Node(2).Connect()
-	coldRows(t, c, sick)
-	corrupt(t, sick, tables, 10, theRest)
-	if n := conn.Int(scan); n != rows {
-		t.Fatalf("%d rows", n)
+	for name, damage := range map[string]func(*testing.T, *testcluster.Node){
+		"overwritten": func(t *testing.T, n *testcluster.Node) { corrupt(t, n, tables, 10, theRest) },
+		"cut short": func(t *testing.T, n *testcluster.Node) {
+			paths, _ := filepath.Glob(filepath.Join(n.Dir, tables))
+			for _, path := range paths {
+				_ = os.Truncate(path, 10) // unless a compaction has just deleted it
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoaded(t, 3)
+			sick, conn := c.Node(1), c.Node(2).Connect()
+			coldRows(t, c, sick)
+			damage(t, sick)
+			if n := conn.Int(scan); n != rows {
+				t.Fatalf("%d rows", n)
+			}
+			awaitLog(t, sick, setAside)
+			load := startTraffic(t, c.Nodes...)
+			awaitLeading(t, sick, true)
+			load.Stop(sick.Connect())
+			awaitDiscarded(t, sick)
+		})
 	}
-	awaitLog(t, sick, setAside)
-	load := startTraffic(t, c.Nodes...)
+}
+
+// A running node reads its log only for a follower that is behind.
+func TestALeaderThatCannotReadItsLogStartsAgain(t *testing.T) {
+	c := startLoaded(t, 3)
+	sick, load := c.Node(1), startTraffic(t, c.Nodes[:2]...)
 	awaitLeading(t, sick, true)
+	c.Node(3).Stop()
+	load.AwaitWrites(400)
+	corrupt(t, sick, "raft/log/*.log", 2000, theRest)
+	c.Node(3).Start()
+	awaitLog(t, sick, "setting the log aside")
+	awaitLeading(t, sick, true)
+	awaitLeading(t, c.Node(3), true)
 	load.Stop(sick.Connect())
-	awaitDiscarded(t, sick)
 }
 
 // With a peer down, the damaged node's vote is all that keeps its shards alive.
