@@ -15,7 +15,8 @@ import (
 const timeout = 30 * time.Second
 
 // Metrics returns the counters and gauges of the node whose HTTP server is at
-// url, each summed over its labels. A histogram counts its observations.
+// url. Each is there under its name, summed over its labels, and for each
+// label as name{label="value"}. A histogram counts its observations.
 func Metrics(ctx context.Context, url string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -40,7 +41,11 @@ func Metrics(ctx context.Context, url string) (map[string]float64, error) {
 	sums := make(map[string]float64)
 	for name, family := range families {
 		for _, m := range family.Metric {
-			sums[name] += m.GetCounter().GetValue() + m.GetGauge().GetValue() + float64(m.GetHistogram().GetSampleCount())
+			value := m.GetCounter().GetValue() + m.GetGauge().GetValue() + float64(m.GetHistogram().GetSampleCount())
+			sums[name] += value
+			for _, label := range m.Label {
+				sums[fmt.Sprintf("%s{%s=%q}", name, label.GetName(), label.GetValue())] += value
+			}
 		}
 	}
 	return sums, nil

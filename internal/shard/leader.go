@@ -141,6 +141,7 @@ func (l *leader) propose(cmd *command, onApply func()) error {
 	case err != nil:
 		return errNotLeader
 	}
+	cmd.counter().Inc()
 	l.unlogged = l.unlogged[:0]
 	l.proposals = append(l.proposals, onApply)
 	return nil

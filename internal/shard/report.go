@@ -30,6 +30,12 @@ var (
 	}, []string{"result"})
 	cacheHits, cacheMisses = cacheLookups.WithLabelValues("hit"), cacheLookups.WithLabelValues("miss")
 
+	logEntries = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerline_shard_log_entries_total", Help: "Entries proposed by shards led by this node.",
+	}, []string{"kind"})
+	voteEntries, renewalEntries = logEntries.WithLabelValues("vote"), logEntries.WithLabelValues("renewal")
+	otherEntries                = logEntries.WithLabelValues("other")
+
 	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
 	})
@@ -137,4 +143,15 @@ func (l *leader) report(_ context.Context, req *ReportRequest) (*Report, error) 
 		r.Bytes, err = l.host.store.EstimateDiskUsage(store.ShardSpan(l.id))
 		return err
 	})
+}
+
+// counter returns the count of log entries that the command adds to.
+func (cmd *command) counter() prometheus.Counter {
+	switch {
+	case cmd.Record != nil:
+		return voteEntries
+	case cmd.Renewal != nil:
+		return renewalEntries
+	}
+	return otherEntries
 }

@@ -128,6 +128,7 @@ func (r *request) answer(k kind, m wire.Message) error {
 		return nil // nobody is listening
 	}
 	r.in.spoke.Store(true)
+	repliesSent.Inc()
 	_, err := r.in.outbox.put(r.ctx, header{kind: k, number: r.number}, m)
 	return err
 }

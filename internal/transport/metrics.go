@@ -8,9 +8,10 @@ import (
 var (
 	messagesSent = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ledgerline_transport_sent_messages_total",
-		Help: "Calls, one-way messages and streams sent to other nodes. Replies are not counted.",
+		Help: "Calls, one-way messages and streams sent to other nodes. Replies are counted apart.",
 	}, []string{"method"})
 
+	repliesSent     = counter("sent_replies", "Answers to other nodes' calls.")
 	messagesDropped = counter("dropped_messages", "One-way messages dropped for an unreachable peer or a full queue.")
 	writes          = counter("writes", "Writes to sockets. One may carry many messages.")
 	bytesSent       = counter("sent_bytes", "Bytes sent to other nodes.")

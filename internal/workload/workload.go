@@ -109,7 +109,10 @@ func (s server) usage(ctx context.Context) *report.Usage {
 		}
 		sum.CPUSeconds += metrics["process_cpu_seconds_total"]
 		sum.Bytes += metrics["ledgerline_transport_sent_bytes_total"]
-		sum.Messages += metrics["ledgerline_transport_sent_messages_total"]
+		sum.Messages += metrics["ledgerline_transport_sent_messages_total"] + metrics["ledgerline_transport_sent_replies_total"]
+		sum.Statements += metrics["ledgerline_sql_statement_seconds"]
+		sum.Commits += metrics["ledgerline_txn_commits_total"]
+		sum.Fsyncs += metrics["ledgerline_raftlog_sync_seconds"]
 	}
 	return sum
 }

@@ -75,7 +75,10 @@ type Phase struct {
 type Usage struct {
 	CPUSeconds float64 `json:"cpu_seconds"`
 	Bytes      float64 `json:"bytes_between_nodes"`
-	Messages   float64 `json:"messages_between_nodes"`
+	Messages   float64 `json:"messages_between_nodes"` // replies included
+	Fsyncs     float64 `json:"fsyncs"`                 // of the Raft logs
+	Statements float64 `json:"statements"`
+	Commits    float64 `json:"commits"` // of transactions that wrote
 }
 
 // Less returns u less scale times other, or nil if either is unknown.
@@ -83,7 +86,14 @@ func (u *Usage) Less(scale float64, other *Usage) *Usage {
 	if u == nil || other == nil {
 		return nil
 	}
-	return &Usage{u.CPUSeconds - scale*other.CPUSeconds, u.Bytes - scale*other.Bytes, u.Messages - scale*other.Messages}
+	return &Usage{
+		CPUSeconds: u.CPUSeconds - scale*other.CPUSeconds,
+		Bytes:      u.Bytes - scale*other.Bytes,
+		Messages:   u.Messages - scale*other.Messages,
+		Fsyncs:     u.Fsyncs - scale*other.Fsyncs,
+		Statements: u.Statements - scale*other.Statements,
+		Commits:    u.Commits - scale*other.Commits,
+	}
 }
 
 // Phase returns the named phase, or nil if the run had none.

@@ -34,10 +34,21 @@ func (r *Run) Print(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	r.printTrafficCost(w)
 	for _, audited := range r.Audited {
 		fmt.Fprintf(w, "  audit     %s\n", audited)
 	}
 	r.printVerdict(w)
+}
+
+// printTrafficCost covers two phases, since a busier cluster batches more.
+func (r *Run) printTrafficCost(w io.Writer) {
+	for _, p := range r.Phases {
+		if u := p.Usage; (p.Name == Before || p.Name == PeakAfter) && u != nil && u.Statements > 0 && u.Commits > 0 {
+			fmt.Fprintf(w, "  traffic   %.2f messages per statement and %.2f fsyncs per write (%s)\n",
+				u.Messages/u.Statements, u.Fsyncs/u.Commits, p.Name)
+		}
+	}
 }
 
 func (r *Run) printPhases(w io.Writer) {
