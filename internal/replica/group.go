@@ -72,6 +72,9 @@ type Group struct {
 	recovery *recovery // nil if the disk was known to be current
 	steering steering
 
+	unhurried      bool   // ProposeUnhurried is under way
+	unhurriedEntry uint64 // the index of the latest that a leader proposed so
+
 	snapshotsTo sync.Map // the nodes that one is on its way to
 
 	// Work for the apply goroutine.
@@ -118,6 +121,22 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.propose(term, command)
+}
+
+// ProposeUnhurried is Propose for a command that no client waits for. Neither it
+// nor its acknowledgements get frames of their own: each may wait for a tick.
+func (g *Group) ProposeUnhurried(term uint64, command []byte) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.unhurried = true
+	defer func() { g.unhurried = false }()
+	return g.propose(term, command)
+}
+
+// The methods below need g.mu.
+
+func (g *Group) propose(term uint64, command []byte) error {
 	if g.role != raft.StateLeader || g.state.Term != term {
 		return ErrNotLeader
 	}
@@ -130,8 +149,6 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	g.advance()
 	return nil
 }
-
-// The methods below need g.mu.
 
 // start runs Raft on what the log and the store hold.
 func (g *Group) start() {
@@ -218,6 +235,9 @@ func (g *Group) deliver(from transport.NodeID, m *message) {
 		// The leader sends it again once this replica has applied some more.
 		if g.unappliedBytes() > maxBacklogBytes {
 			return
+		}
+		if m.unhurried {
+			g.unhurriedEntry = m.index + uint64(len(m.entries))
 		}
 	case m.kind == raftpb.MsgHeartbeatResp && g.role == raft.StateLeader:
 		g.steering.hear(from, m, g.host.ticks.Load())
@@ -326,12 +346,16 @@ func (g *Group) send(raw *raftpb.Message) {
 	switch {
 	case m.isVoteRequest() && g.recovery.outranks(m.logEnd()):
 		return
+	case m.kind == raftpb.MsgHeartbeat:
+		urgent = false // the tick that made it sends them all when it ends
 	case m.kind == raftpb.MsgHeartbeatResp:
 		m.able, m.full, urgent = g.ableToLead(), g.host.config.Full(), false
 	case m.kind == raftpb.MsgApp:
-		urgent = len(m.entries) > 0 || m.index < g.logEnd().index
+		m.unhurried = g.unhurried
+		urgent = !m.unhurried && (len(m.entries) > 0 || m.index < g.logEnd().index)
 	case isAck(raw):
-		urgent = m.term != g.lastAck.term || m.index != g.lastAck.index
+		onlyUnhurried := m.index == g.unhurriedEntry && m.index == g.lastAck.index+1
+		urgent = m.term != g.lastAck.term || m.index != g.lastAck.index && !onlyUnhurried
 		g.lastAck = ack{m.term, m.index}
 	}
 	g.host.peer(transport.NodeID(raw.GetTo())).queue(m, urgent)

@@ -40,6 +40,7 @@ type message struct {
 	reject     bool
 	able       bool // in the reply to a heartbeat: the sender could lead
 	full       bool // likewise: its disk is full
+	unhurried  bool // in an append: no client waits for its last entry
 	context    []byte
 	entries    []*raftpb.Entry // from index+1 on
 
@@ -85,6 +86,7 @@ func (m *message) Wire(c *wire.Codec) {
 	c.Bool(&m.reject)
 	c.Bool(&m.able)
 	c.Bool(&m.full)
+	c.Bool(&m.unhurried)
 	c.Bytes(&m.context)
 	index := m.index
 	wire.Slice(c, &m.entries, func(c *wire.Codec, e **raftpb.Entry) {

@@ -16,7 +16,8 @@ const (
 	// leaseSpan is how far ahead a leader logs its ceiling. A successor's
 	// first commits may wait that long, less what the election took.
 	leaseSpan = 1500 * time.Millisecond
-	// renewalPeriod leaves room for a renewal to be a second late.
+	// renewalPeriod leaves room for a renewal to take a second. On an idle
+	// cluster it takes up to two of Raft's ticks.
 	renewalPeriod = leaseSpan / 3
 
 	// attemptLifetime is how long after it was made an attempt may arrive.
@@ -135,7 +136,12 @@ func (l *leader) renew() {
 // called with the mutex held; if the leader is deposed first, it never is.
 func (l *leader) propose(cmd *command, onApply func()) error {
 	cmd.Term, cmd.Outcomes = l.term, l.unlogged
-	switch err := l.group.Propose(l.term, wire.Marshal(cmd)); {
+	propose := l.group.Propose
+	if cmd.Renewal != nil && cmd.Renewal.Ceiling.Sub(l.servesUntil) < leaseSpan-renewalPeriod {
+		// With time to spare, the renewals of all shards can share a frame.
+		propose = l.group.ProposeUnhurried
+	}
+	switch err := propose(l.term, wire.Marshal(cmd)); {
 	case errors.Is(err, replica.ErrOverloaded):
 		return errOverload
 	case err != nil:

@@ -87,3 +87,13 @@ func TestPlotIsWellFormedAndNamesThePhases(t *testing.T) {
 		t.Errorf("got %s", r.Plot())
 	}
 }
+
+func TestTrafficCostIsForEachStatementAndEachWrite(t *testing.T) {
+	r := steadyRun()
+	r.Phase(Before).Usage = &Usage{Messages: 2500, Statements: 1000, Fsyncs: 300, Commits: 200}
+	var table strings.Builder
+	const want = "2.50 messages per statement and 1.50 fsyncs per write (before)"
+	if r.Print(&table); !strings.Contains(table.String(), want) {
+		t.Errorf("want %q in\n%s", want, &table)
+	}
+}
