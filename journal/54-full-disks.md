@@ -37,3 +37,14 @@ then waits for space and answers 53100.
   member counts until it has been silent for 2 s of the leader's term.
 
 The tests use the `disk.full` switch, and a real 160 MB tmpfs where they may mount one.
+
+## A real hung disk
+
+We froze one node's ext4 with `fsfreeze`, under 1,000 inserts a second (one run, three nodes, a shared machine). Its
+leads moved, and no second of another node's clients averaged over 5 ms. But the frozen node lost its lease.
+
+Its member of etcd still answered the client's check, which needs no disk, and completed no write. The client stayed
+with it, and so would any healthy node that had chosen that member. The `disk.hung` switch could not show this,
+as it does not reach etcd. Now a call that waits 2 s sends the client to another member.
+
+In a second run, with a freeze of over 20 s, the frozen node's own clients saw no error.

@@ -32,3 +32,8 @@ value. A member that restarts while the others have a leader copies from them an
 all members, and for damage under a running one. Checksums on our own values would close it.
 
 The identity file is small, so it gets a checksum and a second copy. That also mends a lone node.
+
+## A table that is cut short
+
+Overwritten tables were handled, but a test that truncated them under a running node got `XX000: EOF`. Pebble calls only
+a bad checksum or a missing file corruption. Any failed read of a table now counts, a bad sector included.

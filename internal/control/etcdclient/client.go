@@ -3,8 +3,8 @@
 // etcd's own client spreads calls over all members, a paused one included, and
 // a write that was forwarded to a leader who then died waits out a timeout of
 // many seconds. This one speaks to a single member for as long as that member
-// answers and knows the same leader. When either stops being true it ends
-// every call and stream at once, and takes the first member that is well.
+// answers, completes calls and knows the same leader. Otherwise it ends every
+// call and stream at once, and takes the first member that is well.
 package etcdclient
 
 import (
@@ -34,7 +34,7 @@ const (
 
 // A Client implements grpc.ClientConnInterface, for etcd's generated stubs.
 type Client struct {
-	members []string // addresses, the preferred one first
+	members []string // addresses, the preferred one first; only keepSession uses them
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 

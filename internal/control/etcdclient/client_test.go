@@ -1,6 +1,7 @@
 package etcdclient_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"ledgerline/internal/control/controltest"
 	"ledgerline/internal/control/etcdclient"
@@ -108,4 +111,51 @@ func TestAnotherEtcdAtTheSameAddressIsNotUsed(t *testing.T) {
 	if _, err := kv.Range(t.Context(), read); !pgerr.Is(err, pgerr.CannotConnectNow) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// A hungMember passes on what needs no disk, and never completes a write.
+type hungMember struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedClusterServer
+	real *etcdclient.Client
+}
+
+func (m *hungMember) MemberList(ctx context.Context, r *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	return pb.NewClusterClient(m.real).MemberList(ctx, r)
+}
+
+func (m *hungMember) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return pb.NewKVClient(m.real).Range(ctx, r)
+}
+
+func (m *hungMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {
+	<-ctx.Done()
+	return nil, status.FromContextError(ctx.Err()).Err()
+}
+
+func TestAMemberWithAHungDiskIsLeft(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	hung, server := &hungMember{real: etcdclient.New([]string{etcd.Address}, 0)}, grpc.NewServer()
+	defer hung.real.Close()
+	pb.RegisterKVServer(server, hung)
+	pb.RegisterClusterServer(server, hung)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go server.Serve(l)
+	defer server.Stop()
+
+	sound := newRelay(t, etcd.Address)
+	sound.paused.Store(true)
+	kv := connect(t, l.Addr().String(), sound.address)
+	sound.paused.Store(false)
+	// Each write that is stuck gives the sound member another head start.
+	for range 4 {
+		if _, err = kv.Put(t.Context(), &pb.PutRequest{Key: read.Key}); err == nil {
+			return
+		}
+	}
+	t.Errorf("every write went to the hung member: %v", err)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,16 +29,21 @@ const (
 	idleChecks    = 5
 	// checkTimeout is the silence after which a member counts as paused.
 	checkTimeout = time.Second
+	// stuckTimeout is how long a call may wait on a member that passes its
+	// checks. One with a hung disk does, but completes no write.
+	stuckTimeout = 2 * time.Second
 	// headStart is how much sooner each member is tried than the next.
 	headStart = 20 * time.Millisecond
 )
 
 // A session is one TCP connection to one member, within one Raft term.
 type session struct {
+	address       string
 	conn          *grpc.ClientConn
 	cluster, term uint64
 	calls         atomic.Int32 // in progress
 	doubt         chan struct{}
+	stuck         atomic.Bool // some call has waited for stuckTimeout
 	ended         atomic.Bool
 }
 
@@ -57,8 +63,11 @@ func (c *Client) keepSession(ctx context.Context) {
 		c.renewed = make(chan struct{})
 		c.mu.Unlock()
 
-		err := s.monitor(ctx)
-		slog.Debug("leaving an etcd member", "address", s.conn.Target(), "reason", err)
+		err := s.monitor(ctx, len(c.members) > 1)
+		if s.stuck.Load() {
+			c.members = append(slices.DeleteFunc(c.members, func(m string) bool { return m == s.address }), s.address)
+		}
+		slog.Debug("leaving an etcd member", "address", s.address, "reason", err)
 		s.ended.Store(true)
 		s.conn.Close()
 	}
@@ -110,7 +119,7 @@ func connect(ctx context.Context, address string) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{conn: conn, doubt: make(chan struct{}, 1)}
+	s := &session{address: address, conn: conn, doubt: make(chan struct{}, 1)}
 	header, err := s.check(ctx)
 	if err != nil {
 		conn.Close()
@@ -133,7 +142,7 @@ func (s *session) check(ctx context.Context) (*pb.ResponseHeader, error) {
 }
 
 // monitor returns when the session should end, with the reason.
-func (s *session) monitor(ctx context.Context) error {
+func (s *session) monitor(ctx context.Context, hasAlternative bool) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for tick := 1; ; tick++ {
@@ -145,6 +154,9 @@ func (s *session) monitor(ctx context.Context) error {
 			if s.calls.Load() == 0 && tick%idleChecks != 0 {
 				continue
 			}
+		}
+		if s.stuck.Load() && hasAlternative {
+			return errors.New("a call is stuck")
 		}
 		header, err := s.check(ctx)
 		if err != nil {
@@ -159,6 +171,7 @@ func (s *session) monitor(ctx context.Context) error {
 func (s *session) invoke(ctx context.Context, method string, request, reply any, options []grpc.CallOption) error {
 	s.calls.Add(1)
 	defer s.calls.Add(-1)
+	defer time.AfterFunc(stuckTimeout, func() { s.stuck.Store(true) }).Stop()
 	err := status.Error(codes.Unavailable, "cut off by a test")
 	if !fault.On("cut-etcd") {
 		err = s.conn.Invoke(ctx, method, request, reply, options...)
