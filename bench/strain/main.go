@@ -1,0 +1,157 @@
+// Strain measures a cluster on this machine under overload, and through the
+// loss of a node. docs/BENCHMARK.md says what is measured.
+//
+//	go build ./cmd/ledgerline
+//	taskset -c 4-7 go run ./bench/strain -cores 0-3 overload
+//	taskset -c 4-7 go run ./bench/strain -cores 0-3 failover
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/flood"
+	"ledgerline/internal/supervisor"
+)
+
+var (
+	binary      = flag.String("binary", "ledgerline", "the `path` of the executable")
+	cores       = flag.String("cores", "", "the servers' cores, as a `list` for taskset; by default those of this process")
+	nodes       = flag.Int("nodes", 3, "nodes in the cluster")
+	memory      = flag.String("memory", "512MB", "each node's --memory")
+	port        = flag.Int("port", 0, "the first node's port; by default any")
+	rows        = flag.Int64("rows", 100_000, "rows in the table")
+	mixName     = flag.String("mix", "mixed", "mixed, writes, copies, scans, compute or bulk")
+	copyRows    = flag.Int64("copy-rows", 20_000, "rows in each COPY")
+	connections = flag.Int("connections", 4500, "overload: connections in all")
+	duration    = flag.Duration("duration", 20*time.Second, "overload: how long it lasts")
+	trials      = flag.Int("trials", 20, "failover: how many")
+)
+
+const (
+	shards = 12
+	// calmConnections are enough to find the peak of small requests.
+	calmConnections = 192
+	calmDuration    = 5 * time.Second
+)
+
+// A bench is a loaded cluster.
+type bench struct {
+	*supervisor.Cluster
+	table   *flood.Table
+	request flood.Request
+}
+
+func main() {
+	flag.Parse()
+	measure := map[string]func(*bench, context.Context) error{"overload": (*bench).overload, "failover": (*bench).failover}[flag.Arg(0)]
+	err := errors.New("usage: strain [flags] overload|failover")
+	if measure != nil {
+		err = run(context.Background(), measure)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, measure func(*bench, context.Context) error) error {
+	dir, err := os.MkdirTemp("", "strain")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	launcher, err := writeLauncher(dir)
+	if err != nil {
+		return err
+	}
+	cluster, err := supervisor.Open(supervisor.Options{
+		Binary: launcher, Dir: filepath.Join(dir, "cluster"), Nodes: *nodes, Shards: shards, Port: *port, Flags: []string{"--memory", *memory},
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if err := cluster.Start(ctx); err != nil {
+		return err
+	}
+	b := &bench{Cluster: cluster}
+	if err := b.load(ctx); err != nil {
+		return err
+	}
+	if err = measure(b, ctx); err != nil {
+		for _, node := range b.Nodes {
+			fmt.Fprintf(os.Stderr, "--- node %d\n%s\n", node.ID, node.LogTail(20))
+		}
+	}
+	return err
+}
+
+// writeLauncher returns a script that runs the executable on the servers' cores.
+func writeLauncher(dir string) (string, error) {
+	command, err := filepath.Abs(*binary)
+	if err != nil || *cores == "" {
+		return command, err
+	}
+	path := filepath.Join(dir, "launch")
+	return path, os.WriteFile(path, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %q %q \"$@\"\n", *cores, command), 0o700)
+}
+
+func (b *bench) load(ctx context.Context) error {
+	conn, err := pgx.Connect(ctx, b.Nodes[0].DSN)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if b.table, err = flood.Load(ctx, conn, *rows); err != nil {
+		return err
+	}
+	t := b.table
+	shares := map[string][]flood.Share{
+		"mixed":   {share(80, t.Read), share(10, t.Insert), share(9, t.Update), share(1, t.Transfer)},
+		"writes":  {share(5, t.Insert), share(4, t.Update), share(1, t.Transfer)},
+		"copies":  {share(1, t.Copy(*copyRows))},
+		"scans":   {share(3, t.Scan), share(1, t.Sort)},
+		"compute": {share(1, t.Compute)},
+		"bulk":    {share(2, t.Copy(*copyRows)), share(2, t.Scan), share(1, t.Sort), share(1, t.Compute)},
+	}[*mixName]
+	if shares == nil {
+		return fmt.Errorf("there is no mix %q", *mixName)
+	}
+	b.request = flood.Mix(shares...)
+	return nil
+}
+
+func share(weight int, request flood.Request) flood.Share {
+	return flood.Share{Weight: weight, Request: request}
+}
+
+func (b *bench) start(ctx context.Context, connections int, rate float64) *flood.Flood {
+	return flood.Start(ctx, flood.Options{DSNs: b.DSNs(), Connections: connections, Rate: rate, Request: b.request})
+}
+
+// describe lists errors by their codes.
+func describe(failures map[flood.Failure]int) string {
+	byCode := map[string]int{}
+	for failure, count := range failures {
+		byCode[string(failure.Code)] += count
+	}
+	var parts []string
+	for _, code := range slices.Sorted(maps.Keys(byCode)) {
+		parts = append(parts, fmt.Sprintf("%d of %s", byCode[code], code))
+	}
+	if parts == nil {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}
