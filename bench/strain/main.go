@@ -33,6 +33,7 @@ var (
 	rows        = flag.Int64("rows", 100_000, "rows in the table")
 	mixName     = flag.String("mix", "mixed", "mixed, writes, copies, scans, compute or bulk")
 	copyRows    = flag.Int64("copy-rows", 20_000, "rows in each COPY")
+	copyWidth   = flag.Int("copy-width", 120, "bytes of text in each of them")
 	connections = flag.Int("connections", 4500, "overload: connections in all")
 	duration    = flag.Duration("duration", 20*time.Second, "overload: how long it lasts")
 	trials      = flag.Int("trials", 20, "failover: how many")
@@ -120,10 +121,10 @@ func (b *bench) load(ctx context.Context) error {
 	shares := map[string][]flood.Share{
 		"mixed":   {share(80, t.Read), share(10, t.Insert), share(9, t.Update), share(1, t.Transfer)},
 		"writes":  {share(5, t.Insert), share(4, t.Update), share(1, t.Transfer)},
-		"copies":  {share(1, t.Copy(*copyRows))},
+		"copies":  {share(1, t.CopyWide(*copyRows, *copyWidth))},
 		"scans":   {share(3, t.Scan), share(1, t.Sort)},
 		"compute": {share(1, t.Compute)},
-		"bulk":    {share(2, t.Copy(*copyRows)), share(2, t.Scan), share(1, t.Sort), share(1, t.Compute)},
+		"bulk":    {share(2, t.CopyWide(*copyRows, *copyWidth)), share(2, t.Scan), share(1, t.Sort), share(1, t.Compute)},
 	}[*mixName]
 	if shares == nil {
 		return fmt.Errorf("there is no mix %q", *mixName)

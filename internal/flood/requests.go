@@ -76,6 +76,12 @@ func (t *Table) Transfer(ctx context.Context, conn *pgx.Conn) error {
 
 // Copy returns a request that adds many rows in one transaction.
 func (t *Table) Copy(rows int64) Request {
+	return t.CopyWide(rows, len(note))
+}
+
+// CopyWide is Copy, with notes of the given length.
+func (t *Table) CopyWide(rows int64, noteBytes int) Request {
+	note := strings.Repeat("n", noteBytes)
 	return func(ctx context.Context, conn *pgx.Conn) error {
 		first := t.lastID.Add(rows) - rows + 1
 		copied, err := conn.CopyFrom(ctx, pgx.Identifier{"items"}, []string{"id", "owner", "count", "note"},

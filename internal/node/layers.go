@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/backfill"
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/change"
@@ -125,9 +126,9 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
-		NewMachine: n.shards.NewMachine,
-		Fit:        func() bool { return n.leases.Check() == nil && !n.damage.found.Load() && !fault.On("node.unfit") },
-		Full:       n.disk.Full,
+		NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog,
+		Fit:  func() bool { return n.leases.Check() == nil && !n.damage.found.Load() && !fault.On("node.unfit") },
+		Full: n.disk.Full,
 	})
 	if err != nil {
 		return err
@@ -162,12 +163,14 @@ func (n *node) serveSQL(context.Context) error {
 			Plane: n.plane, Placement: n.placement, Leases: n.leases, Txns: n.txns, Jobs: n.jobs, Backfill: n.backfill,
 		},
 		Tables: table.New(table.Config{
-			Txns: n.txns, Clock: n.clock, Leases: n.leases, Referee: n.jobs, BufferBytes: n.budget.writes,
+			Txns: n.txns, Clock: n.clock, Leases: n.leases, Referee: n.jobs,
+			BufferBytes: n.budget.writes, CommitBytes: n.budget.commits, ScanBytes: n.budget.scans,
 		}),
 		Sequences: catalog.NewSequences(n.plane),
 		WorkBytes: n.budget.queries,
 		SpillDir:  filepath.Join(n.Dir, spillDir),
 	})
-	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine).Close)
+	n.spawn(admission.WatchMemory)
+	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine, n.budget.connections).Close)
 	return nil
 }

@@ -11,6 +11,8 @@ const (
 	// The rest is left to the page cache, which holds blocks compressed.
 	minDefaultMemory = 512 << 20
 	maxDefaultMemory = 16 << 30
+	// maxBacklog is about what a disk writes between two of a leader's renewals.
+	maxBacklog = 128 << 20
 	// fixedMemory is resident whatever the node does: mostly its own code.
 	fixedMemory = 56 << 20
 )
@@ -20,20 +22,27 @@ type budget struct {
 	store int64 // Pebble's cache and memtables, which are outside Go's heap
 	heap  int64 // Go's soft limit
 
-	// Parts of the heap. What they leave is for messages, for Raft's entries,
-	// and for the garbage between collections.
-	rows, backfill, writes, queries int64
+	// Parts of the heap, which also holds messages, Raft's entries and garbage.
+	// They add up to more than it, as they are seldom all in use. When they are,
+	// package admission refuses new work.
+	rows, backfill, writes, queries, scans, connections int64
+	// Limits on how far Raft's work may pile up in what is left.
+	commits, backlog int64
 }
 
 func divide(memory int64) budget {
 	percent := (memory - fixedMemory) / 100
 	return budget{
-		store:    30 * percent,
-		heap:     62 * percent, // the last 8 cover what malloc and the collector overshoot
-		rows:     5 * percent,
-		backfill: 20 * percent,
-		writes:   15 * percent,
-		queries:  8 * percent,
+		store:       30 * percent,
+		heap:        62 * percent, // the last 8 cover what malloc and the collector overshoot
+		rows:        5 * percent,
+		backfill:    20 * percent,
+		writes:      15 * percent,
+		queries:     8 * percent,
+		scans:       8 * percent,
+		connections: 30 * percent,
+		commits:     percent,
+		backlog:     min(5*percent, maxBacklog),
 	}
 }
 

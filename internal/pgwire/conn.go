@@ -13,10 +13,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/sql"
 )
+
+// discardsPerYield pieces of COPY data take under a millisecond to read.
+const discardsPerYield = 64
 
 // A conn is one client. It is the session's sql.Client.
 type conn struct {
@@ -31,6 +35,7 @@ type conn struct {
 	out         []byte // responses not yet written
 	waitLimited bool
 	session     *sql.Session
+	discarded   uint          // counts the pieces of COPY data that nobody wanted
 	skipping    bool          // an error has voided the messages up to the next Sync
 	columns     []sql.Column  // of the rows being sent
 	formats     formats       // of those columns
@@ -38,7 +43,7 @@ type conn struct {
 }
 
 func newConn(server *Server, socket net.Conn) *conn {
-	c := &conn{server: server, socket: socket, in: frameReader{bufio.NewReaderSize(socket, readBufferBytes)}}
+	c := &conn{server: server, socket: socket, in: frameReader{Reader: bufio.NewReaderSize(socket, readBufferBytes)}}
 	_, _ = rand.Read(c.secret[:]) // It never fails.
 	return c
 }
@@ -123,7 +128,11 @@ func (c *conn) handle(ctx context.Context, f frame) {
 	case typeFlush:
 		_ = c.flush()
 	case typeCopyData, typeCopyDone, typeCopyFail:
-		// These are left over from a COPY that has failed.
+		// These are left over from a COPY that has failed. A client may send
+		// all the rest of its data, faster than it can be thrown away.
+		if c.discarded++; c.discarded%discardsPerYield == 0 {
+			_ = admission.Yield(ctx) // the loop looks for the end of the connection
+		}
 	default:
 		if err := c.extended(ctx, f); err != nil {
 			c.skipping = true

@@ -60,7 +60,7 @@ func (c *conn) nextCopyData() ([]byte, error) {
 	}
 	switch f.kind {
 	case typeCopyData:
-		return f.body, f.check(nil)
+		return f.body, nil
 	case typeCopyDone:
 		return nil, io.EOF
 	case typeCopyFail:

@@ -10,15 +10,15 @@ import (
 )
 
 const (
-	// MaxMessageBytes bounds a statement's text, its parameters, or a piece
-	// of a COPY. No transaction could hold more.
+	// MaxMessageBytes bounds a statement's text, or its parameters. No
+	// transaction could hold more.
 	MaxMessageBytes = 64 << 20
 
 	// These are PostgreSQL's limits. A length beyond them is taken for garbage.
 	maxShortFrame = 10_000
 	maxLongFrame  = 1 << 30
 
-	readBufferBytes = 16 << 10
+	readBufferBytes = 8 << 10
 )
 
 // The types of the messages that a client may send.
@@ -48,9 +48,15 @@ type frame struct {
 // A frameReader stands in for pgproto3.Backend, which allocates whatever
 // length a client claims and cannot look ahead. Bytes that are not a frame
 // give a *pgerr.Error; any other error is the socket's.
-type frameReader struct{ *bufio.Reader }
+type frameReader struct {
+	*bufio.Reader
+	copyData int // what is left of the last CopyData
+}
 
-func (r frameReader) next() (frame, error) {
+func (r *frameReader) next() (frame, error) {
+	if r.copyData > 0 {
+		return r.nextCopyData()
+	}
 	kind, err := r.ReadByte()
 	if err != nil {
 		return frame{}, err
@@ -68,6 +74,10 @@ func (r frameReader) next() (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
+	if kind == typeCopyData {
+		r.copyData = length
+		return r.nextCopyData()
+	}
 	if length > MaxMessageBytes {
 		_, err := r.Discard(length)
 		return frame{kind: kind, oversize: true}, err
@@ -76,8 +86,16 @@ func (r frameReader) next() (frame, error) {
 	return frame{kind: kind, body: body}, err
 }
 
+// nextCopyData cuts a CopyData, whose bounds mean nothing, into pieces that fit
+// the buffer. So the data costs no memory, even that of a COPY that was refused.
+func (r *frameReader) nextCopyData() (frame, error) {
+	body, err := r.body(min(r.copyData, r.Size()))
+	r.copyData -= len(body)
+	return frame{kind: typeCopyData, body: body}, err
+}
+
 // nextStartup reads a message of the kind that has no type byte.
-func (r frameReader) nextStartup() ([]byte, error) {
+func (r *frameReader) nextStartup() ([]byte, error) {
 	length, err := r.length(maxShortFrame)
 	if err != nil {
 		return nil, err
@@ -88,7 +106,7 @@ func (r frameReader) nextStartup() ([]byte, error) {
 	return r.body(length)
 }
 
-func (r frameReader) length(limit int) (int, error) {
+func (r *frameReader) length(limit int) (int, error) {
 	word, err := r.body(4)
 	if err != nil {
 		return 0, err
@@ -100,7 +118,7 @@ func (r frameReader) length(limit int) (int, error) {
 	return length, nil
 }
 
-func (r frameReader) body(length int) ([]byte, error) {
+func (r *frameReader) body(length int) ([]byte, error) {
 	if length > r.Size() {
 		var body bytes.Buffer
 		_, err := io.CopyN(&body, r.Reader, int64(length))

@@ -33,8 +33,11 @@ import (
 )
 
 const (
-	// MaxSessions bounds the clients of one node.
+	// MaxSessions bounds the clients of one node, however much memory it has.
 	MaxSessions = 2000
+	// sessionBytes is what a busy session takes: its buffers, its stack, and
+	// the stacks of the calls that it makes.
+	sessionBytes = 64 << 10
 
 	// maxSockets leaves room beyond the sessions, so that a full node can
 	// still say that it is full, and take cancel requests.
@@ -55,6 +58,7 @@ var openSessions = promauto.NewGauge(prometheus.GaugeOpts{
 type Server struct {
 	engine   *sql.Engine
 	listener net.Listener
+	capacity int           // in sessions
 	room     chan struct{} // holds a token for each socket
 	closing  chan struct{}
 	running  sync.WaitGroup
@@ -65,9 +69,10 @@ type Server struct {
 	sessions int
 }
 
-// Serve serves the listener's clients until Close.
-func Serve(listener net.Listener, engine *sql.Engine) *Server {
+// Serve serves the listener's clients until Close, as many as memoryBytes can hold.
+func Serve(listener net.Listener, engine *sql.Engine, memoryBytes int64) *Server {
 	s := &Server{
+		capacity: int(min(memoryBytes/sessionBytes, MaxSessions)),
 		engine:   engine,
 		listener: listener,
 		room:     make(chan struct{}, maxSockets),
@@ -143,9 +148,9 @@ func (s *Server) unregister(c *conn) {
 func (s *Server) admit() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sessions == MaxSessions {
+	if s.sessions == s.capacity {
 		return pgerr.New(pgerr.TooManyConnections, "sorry, too many clients already").
-			WithDetail("A node serves at most %d connections.", MaxSessions)
+			WithDetail("This node serves at most %d connections.", s.capacity)
 	}
 	s.sessions++
 	openSessions.Inc()

@@ -98,7 +98,7 @@ func (h *Host) openLog() (err error) {
 	fs := h.config.FS
 	config := raftlog.Config{
 		FS: disk.Patient(fs), Dir: fs.PathJoin(h.config.Dir, "log"),
-		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: logCacheBytes,
+		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: h.config.BacklogBytes / cacheDivisor,
 		Synced: h.synced, Failed: h.fail,
 	}
 	if h.log, err = raftlog.Open(config); !errors.Is(err, raftlog.ErrCorrupt) {

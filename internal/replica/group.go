@@ -17,15 +17,9 @@ import (
 )
 
 const (
-	// maxBacklogBytes bounds a group's entries that are not applied yet, and
-	// the part of the whole log that is not on disk yet. One more command, of
-	// any size, is taken below the bound.
-	maxBacklogBytes = 128 << 20
-
 	maxMessageBytes     = 1 << 20 // of entries in one append, unless it has only one
-	maxInflightBytes    = 8 << 20 // sent to one follower, and not acknowledged
 	maxInflightMessages = 4096
-	maxApplyBytes       = 4 << 20 // of entries in one call of Apply
+	maxApplyBytes       = 1 << 20 // of entries in one call of Apply, unless it has only one
 
 	// followerBatch is how many entries a follower gathers, within a tick,
 	// before it applies them. No client waits for it, and a batch costs little
@@ -33,11 +27,8 @@ const (
 	followerBatch = 32
 )
 
-// The errors of Propose. In both cases nothing was proposed.
-var (
-	ErrNotLeader  = errors.New("this replica does not lead in that term")
-	ErrOverloaded = errors.New("too many writes are waiting for this shard")
-)
+// ErrNotLeader is the error of Propose. Nothing was proposed.
+var ErrNotLeader = errors.New("this replica does not lead in that term")
 
 // A phase is a stage in the life of a replica. Raft runs in only one of them.
 type phase int
@@ -134,14 +125,20 @@ func (g *Group) ProposeUnhurried(term uint64, command []byte) error {
 	return g.propose(term, command)
 }
 
+// Backlogged reports whether too much is waiting to be applied by this replica,
+// or to reach this node's disk. Large commands should then be held back. Propose
+// does not refuse them: it cannot tell them from those that keep a lease alive.
+func (g *Group) Backlogged() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.host.backlogged(g.log.BytesAfter(g.applied.index))
+}
+
 // The methods below need g.mu.
 
 func (g *Group) propose(term uint64, command []byte) error {
 	if g.role != raft.StateLeader || g.state.Term != term {
 		return ErrNotLeader
-	}
-	if log := g.host.log; g.log.BytesAfter(g.applied.index) > maxBacklogBytes || log.End()-log.Durable() > maxBacklogBytes {
-		return ErrOverloaded
 	}
 	if g.node.Propose(command) != nil {
 		return ErrNotLeader // it is handing over
@@ -166,7 +163,7 @@ func (g *Group) start() {
 		StepDownOnRemoval:         true,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
-		MaxInflightBytes:          maxInflightBytes,
+		MaxInflightBytes:          uint64(max(g.host.config.BacklogBytes/inflightDivisor, maxMessageBytes)),
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxCommittedSizePerReady:  maxApplyBytes,
 		DisableProposalForwarding: true,
@@ -232,8 +229,8 @@ func (g *Group) deliver(from transport.NodeID, m *message) {
 	}
 	switch {
 	case m.kind == raftpb.MsgApp:
-		// The leader sends it again once this replica has applied some more.
-		if g.unappliedBytes() > maxBacklogBytes {
+		// The leader sends it again once this replica has caught up.
+		if len(m.entries) > 0 && g.host.backlogged(g.unappliedBytes()) {
 			return
 		}
 		if m.unhurried {

@@ -22,8 +22,13 @@ const (
 	// electionTicks of silence, and up to as many again, start an election.
 	electionTicks = 10
 
-	defaultMaxLogBytes = 32 << 20
-	logCacheBytes      = 16 << 20
+	defaultMaxLogBytes  = 32 << 20
+	defaultBacklogBytes = 128 << 20
+
+	// Of Config.BacklogBytes, these parts are for the log's cache, and for what
+	// one group has sent to one follower without an acknowledgement.
+	cacheDivisor    = 8
+	inflightDivisor = 16
 )
 
 // Placement says where replicas belong. Its methods must not block.
@@ -60,6 +65,9 @@ type Config struct {
 	TrustDisk bool
 	// MaxLogBytes is the size at which the log is cut back; 0 for the default.
 	MaxLogBytes int64
+	// BacklogBytes bounds a group's entries that are not applied yet, and the part
+	// of the whole log that is not on disk yet; 0 for the default.
+	BacklogBytes int64
 }
 
 // A Host runs all the replicas of one node.
@@ -90,6 +98,7 @@ type Host struct {
 func Open(ctx context.Context, config Config) (*Host, error) {
 	config.FS = cmp.Or(config.FS, disk.FS)
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, defaultMaxLogBytes)
+	config.BacklogBytes = cmp.Or(config.BacklogBytes, defaultBacklogBytes)
 	h := &Host{
 		config:   config,
 		self:     config.Transport.Self(),
@@ -231,6 +240,12 @@ func (h *Host) keepTicking() {
 			signal(h.logFull)
 		}
 	}
+}
+
+// backlogged reports whether a group with so many bytes to apply, or else the
+// log, is over its bound.
+func (h *Host) backlogged(unapplied int64) bool {
+	return max(unapplied, int64(h.log.End()-h.log.Durable())) > h.config.BacklogBytes
 }
 
 // synced lets go of the messages that waited for a batch of the log.

@@ -91,7 +91,7 @@ func TestTrapDeposedLeaderDoesNotForward(t *testing.T) {
 }
 
 // This test keeps a core busy, and so runs alone.
-func TestProposalsAreBounded(t *testing.T) {
+func TestABacklogIsReportedUntilItIsApplied(t *testing.T) {
 	h := startHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
 	h.settle()
 	l := h.ledger(1, 0)
@@ -100,11 +100,13 @@ func TestProposalsAreBounded(t *testing.T) {
 	for sent := 0; err == nil && sent < 20; sent++ {
 		_, err = l.propose(8 << 20)
 	}
+	backlogged := h.Group(1, 0).Backlogged()
 	l.stall.Unlock()
-	if !errors.Is(err, replica.ErrOverloaded) {
-		t.Fatalf("got %v, want ErrOverloaded", err)
+	if err != nil || !backlogged {
+		t.Fatalf("after 160 MB: error %v, backlogged %v", err, backlogged)
 	}
 	h.converge(0)
+	h.Await("the backlog's end", func() bool { return !h.Group(1, 0).Backlogged() })
 }
 
 func TestAnUnfitNodeHandsOver(t *testing.T) {

@@ -76,7 +76,7 @@ func (c *claim) patienceWith(other *claim) time.Duration {
 func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) bool) error {
 	for {
 		if len(l.claims) >= maxClaims {
-			return errOverload
+			return &Refusal{Reason: Busy} // the gateway pauses, and tries again
 		}
 		if refusal := l.lockedOut(c.Attempt); refusal != nil {
 			return refusal

@@ -16,6 +16,9 @@ import (
 // else as prepared. An error, a Refusal included, means that it was not
 // proposed and never will be.
 func (l *leader) vote(ctx context.Context, a *Attempt) (Vote, error) {
+	if err := l.awaitBacklog(ctx, a); err != nil {
+		return Vote{}, err
+	}
 	var c *claim
 	_ = l.unlocked(func() error { c = newClaim(a); return nil })
 	// A deposed leader could not commit, but it could refuse on stale grounds.

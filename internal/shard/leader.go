@@ -8,7 +8,6 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
-	"ledgerline/internal/replica"
 	"ledgerline/internal/wire"
 )
 
@@ -34,7 +33,6 @@ var (
 	errNotLeader = errors.New("not the leader")
 	errImpatient = errors.New("waited too long")
 	errDiskFull  = pgerr.New(pgerr.DiskFull, "the disks of a shard's replicas are full").WithHint("Drop an index or a table, or add space.")
-	errOverload  = pgerr.New(pgerr.InsufficientResources, "too many writes are in flight on one shard").WithHint("Try again later.")
 )
 
 // A leader is what a replica knows only while it leads, for one term. The
@@ -141,10 +139,7 @@ func (l *leader) propose(cmd *command, onApply func()) error {
 		// With time to spare, the renewals of all shards can share a frame.
 		propose = l.group.ProposeUnhurried
 	}
-	switch err := propose(l.term, wire.Marshal(cmd)); {
-	case errors.Is(err, replica.ErrOverloaded):
-		return errOverload
-	case err != nil:
+	if propose(l.term, wire.Marshal(cmd)) != nil {
 		return errNotLeader
 	}
 	cmd.counter().Inc()

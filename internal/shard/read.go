@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -15,6 +16,8 @@ const (
 	// maxKeysPerPage bounds the work of a page that a filter leaves empty, to
 	// about ten milliseconds.
 	maxKeysPerPage = 32 << 10
+	// keysPerYield take under a millisecond.
+	keysPerYield = 2 << 10
 	// arenaBytes is the most that a page allocates at a time for small entries.
 	arenaBytes = 32 << 10
 )
@@ -25,7 +28,7 @@ func (l *leader) read(ctx context.Context, at clock.Timestamp, part *ReadPart, r
 		return err
 	}
 	if part.Paging != nil {
-		return l.unlocked(func() error { return l.scan(at, part, reply) })
+		return l.unlocked(func() error { return l.scan(ctx, at, part, reply) })
 	}
 	var few [4]lookup
 	found, err := l.get(part.Spans, at, few[:0])
@@ -38,7 +41,7 @@ func (l *leader) read(ctx context.Context, at clock.Timestamp, part *ReadPart, r
 	return err
 }
 
-func (m *machine) scan(at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
+func (m *machine) scan(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
 	reader, err := m.host.store.NewReader(m.id)
 	if err != nil {
 		return err
@@ -54,7 +57,7 @@ func (m *machine) scan(at clock.Timestamp, part *ReadPart, reply *ReadPartReply)
 		}
 	}
 	page := pageWriter{reply: reply}
-	return page.scan(reader, part.Spans[0], at, part.Paging, reducer)
+	return page.scan(ctx, reader, part.Spans[0], at, part.Paging, reducer)
 }
 
 // admitRead returns once the store holds every version of the spans that will
@@ -105,7 +108,7 @@ func (p *pageWriter) add(e Entry) {
 	p.size += n + entryOverhead
 }
 
-func (p *pageWriter) scan(reader *store.Reader, span Span, at clock.Timestamp, paging *Paging, reducer Reducer) error {
+func (p *pageWriter) scan(ctx context.Context, reader *store.Reader, span Span, at clock.Timestamp, paging *Paging, reducer Reducer) error {
 	maxEntries, maxBytes := limitTo(paging.MaxEntries, maxKeysPerPage), limitTo(paging.MaxBytes, maxReplyBytes)
 	emit := p.add
 	cursor := reader.Scan(span.Index, span.Start, span.limit(), at, paging.Reverse)
@@ -121,6 +124,11 @@ func (p *pageWriter) scan(reader *store.Reader, span Span, at clock.Timestamp, p
 				p.reply.Resume = append(p.reply.Resume, 0)
 			}
 			break
+		}
+		if keys%keysPerYield == 0 {
+			if err := admission.Yield(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	if err := cursor.Err(); err != nil {

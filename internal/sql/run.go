@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/control"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/expr"
@@ -81,11 +82,30 @@ func (s *Session) advance(ctx context.Context, p *Portal, maxRows int64, last bo
 		command, err := s.utility(ctx, p, last)
 		return Tag{Command: command}, err
 	}
+	ticket, err := s.awaitTurn(ctx, p.target.plan.Plan)
+	if err != nil {
+		return Tag{}, err
+	}
+	defer ticket.Leave()
 	autocommit := last && s.block.kind == implicit && s.block.txn == nil
 	if c := p.target.plan.Copy; c != nil && c.In {
 		return s.copyIn(ctx, p, autocommit)
 	}
 	return s.runPlanned(ctx, p, maxRows, autocommit)
+}
+
+// awaitTurn holds back, or refuses, the first statement of a transaction on an
+// overloaded node. What touches no table always runs: an operator needs it most then.
+func (s *Session) awaitTurn(ctx context.Context, planned *plan.Plan) (admission.Ticket, error) {
+	switch {
+	case !planned.UsesTables && planned.Writes == "":
+		return admission.Ticket{}, nil
+	case s.block.admitted:
+		return admission.Continue(), nil
+	}
+	ticket, err := admission.Enter(ctx)
+	s.block.admitted = err == nil
+	return ticket, err
 }
 
 func tagOf(p *plan.Plan, rows int64) Tag {

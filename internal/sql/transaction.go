@@ -29,6 +29,7 @@ const (
 type block struct {
 	kind       blockKind
 	failed     bool
+	admitted   bool // one of its statements has been let in, so none is refused for overload
 	isolation  string
 	readOnly   bool
 	began      time.Time

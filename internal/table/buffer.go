@@ -57,9 +57,12 @@ type bufferedTable struct {
 }
 
 // What a write and a locked read cost beyond their bytes: a slot in a slice
-// that has room to grow, a slot in a map, and a txn.Write at commit.
+// that has room to grow, a slot in a map, and at commit a txn.Write for the row
+// and for an entry. A write's bytes are charged for their copies too, in messages,
+// logs and stores: this node holds as much of others' commits as they do of its.
 const (
-	writeOverhead      = 320
+	writeCopies        = 4
+	writeOverhead      = 480
 	lockedReadOverhead = 160
 )
 
@@ -105,7 +108,7 @@ func (b *buffer) last(t *bufferedTable, key []byte) int { return b.lookup(t, key
 // add appends a write, whose bytes must never change. It follows the row's
 // write at the given position, if there is one, and inherits its base.
 func (b *buffer) add(w write, previous int) error {
-	payload, memory := b.payload+len(w.key)+len(w.row), len(w.key)+len(w.row)+writeOverhead
+	payload, memory := b.payload+len(w.key)+len(w.row), writeCopies*(len(w.key)+len(w.row))+writeOverhead
 	if w.previous = int32(previous); previous == none {
 		memory += len(w.base)
 	} else {

@@ -40,13 +40,7 @@ func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
 	}
 	c := commit{Txn: t}
 	for range maxDerivations {
-		hold, err := t.db.leases.Hold(ctx)
-		if err != nil {
-			return 0, err
-		}
-		c.hold = hold
 		committed, err := c.attempt(ctx)
-		hold.Release()
 		if err == nil {
 			return committed, nil
 		}
@@ -73,9 +67,20 @@ type waiver struct {
 
 var errOffline = errors.New("table: a table is offline")
 
-// attempt derives the transaction's entries under the lease that is held, and
-// offers them to the shards.
+// attempt derives the transaction's entries under a lease, and offers them to
+// the shards. It waits for room first, since a lease holds up index changes.
 func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
+	room, err := c.db.commits.enter(ctx, c.buffer.payload)
+	if err != nil {
+		return 0, err
+	}
+	if room > 0 {
+		defer c.db.commits.Release(room)
+	}
+	if c.hold, err = c.db.leases.Hold(ctx); err != nil {
+		return 0, err
+	}
+	defer c.hold.Release()
 	if err := c.coverReads(); err != nil {
 		return 0, err
 	}

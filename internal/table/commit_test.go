@@ -178,7 +178,7 @@ func TestRewriteTakesOnlyWhatChangesNoEntry(t *testing.T) {
 func TestUncommittedWritesShareOneBudget(t *testing.T) {
 	t.Parallel()
 	f := start(t)
-	name, large := f.createTable(), strings.Repeat("x", 600<<10)
+	name, large := f.createTable(), strings.Repeat("x", 150<<10)
 	f.budget.limit = 1 << 20
 	first := f.Begin(txn.ReadCommitted, false)
 	check(f.insert(first, name, newRow(1, 1, 0, large)))

@@ -36,7 +36,7 @@ func start(t testing.TB) *fixture {
 	txns := txntest.Start(t, testShards, time, Programs{})
 	leases := lease.Start(lease.Config{Plane: f.plane, Clock: time})
 	t.Cleanup(leases.Close)
-	f.DB = New(Config{Txns: txns, Clock: time, Leases: leases, BufferBytes: 1 << 30})
+	f.DB = New(Config{Txns: txns, Clock: time, Leases: leases, BufferBytes: 1 << 30, CommitBytes: 1 << 30, ScanBytes: 1 << 30})
 	return f
 }
 

@@ -42,7 +42,7 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 		return nil, pgerr.New(pgerr.IndexCorrupted, "index %q has an entry without a row", l.path.index.Name).
 			WithDetail("The entry is (%s)=(%s), for (%s)=(%s), at %d.", d.Columns, d.Values, d.PrimaryColumns, d.PrimaryKey, l.statement.snapshot)
 	}
-	l.sizer.observe(rows)
+	l.sizer.observe(rows, l.statement.txn.db.scans.roundBytes())
 	return rows, nil
 }
 

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// roundBytes is what one round of requests may bring back, from however
-	// many shards. A scan holds at most two rounds, each page of which may run
-	// over its share by one row.
-	roundBytes = 4 << 20
+	// One round of requests may bring back this much, from however many shards:
+	// the least at first, and then as much as the node's scanRoom allows. A scan
+	// holds at most two rounds, each page of which may run over its share by one row.
+	minRoundBytes, maxRoundBytes = 64 << 10, 4 << 20
 
 	// maxPageBytes keeps one reply from holding up others on its connection.
 	maxPageBytes = 512 << 10
@@ -51,6 +51,8 @@ type mergeSource struct {
 	limit   int       // the number of entries hoped for from the next round
 	fanOut  int       // streams in the next round of an unordered scan
 	widest  int       // what fanOut grows to
+	bytes   int       // that the last round was allowed
+	long    bool      // it counts in the node's scanRoom
 
 	out []txn.Entry
 }
@@ -97,6 +99,7 @@ func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) 
 			return m.out, nil
 		}
 		if len(m.streams) == 0 && !m.startWave() {
+			m.leaveRoom()
 			return nil, nil
 		}
 		if err := m.round(ctx); err != nil {
@@ -162,6 +165,9 @@ func (s *stream) take(limit int) []txn.Entry {
 // round fetches a page for each stream that is running low. Hashing spreads
 // keys evenly, so streams run low together, and one round trip serves most.
 func (m *mergeSource) round(ctx context.Context) error {
+	if err := m.makeRoom(); err != nil {
+		return err
+	}
 	var asked []*stream
 	for _, s := range m.streams {
 		if !s.done && len(s.entries) <= s.lowWater && (m.ordered || len(asked) < m.fanOut) {
@@ -173,7 +179,7 @@ func (m *mergeSource) round(ctx context.Context) error {
 		sharing = len(m.streams)
 	}
 	request := m.request
-	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, sharing), max(1, min(roundBytes/sharing, maxPageBytes))
+	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, sharing), max(1, min(m.bytes/sharing, maxPageBytes))
 	requests := make([]txn.Scan, len(asked))
 	for i, s := range asked {
 		request.Shard, request.Start, request.End = s.shard, s.start, s.end
@@ -198,6 +204,32 @@ func (m *mergeSource) round(ctx context.Context) error {
 		heap.Init((*streamHeap)(m))
 	}
 	return nil
+}
+
+// makeRoom settles the size of the next round.
+func (m *mergeSource) makeRoom() error {
+	t := m.statement.txn
+	if m.bytes == 0 {
+		m.bytes = minRoundBytes
+		return nil
+	}
+	if !m.long {
+		if err := t.db.scans.enter(); err != nil {
+			return err
+		}
+		m.long, t.longScans = true, append(t.longScans, m)
+	}
+	m.bytes = min(growth*m.bytes, t.db.scans.roundBytes())
+	return nil
+}
+
+// leaveRoom is called when the scan ends or, as it need not be closed, when
+// its transaction knows that it will not go on.
+func (m *mergeSource) leaveRoom() {
+	if t := m.statement.txn; m.long {
+		t.db.scans.scans.Add(-1)
+		m.long, t.longScans = false, slices.DeleteFunc(t.longScans, func(other *mergeSource) bool { return other == m })
+	}
 }
 
 // pageEntries returns how many entries to ask of each of several streams to

@@ -49,7 +49,7 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 			rows, err = p.statement.newLocker(p.path.table, *p.path.Lock, p.path.Ordered).lockKeys(ctx, keys, p.path.Filter)
 		}
 		rows = slices.DeleteFunc(rows, absent)
-		p.sizer.observe(rows)
+		p.sizer.observe(rows, p.statement.txn.db.scans.roundBytes())
 	}
 	return rows, err
 }
@@ -100,8 +100,8 @@ func (s *Statement) overlayRows(own *bufferedTable, keys []txn.Key, fetch func([
 	return rows, nil
 }
 
-// A batchSizer keeps a batch of rows that are asked for by key near
-// roundBytes, by learning how large they are.
+// A batchSizer keeps a batch of rows that are asked for by key near the size
+// of a round, by learning how large they are.
 type batchSizer struct{ rows int }
 
 // firstBatch is how many rows are asked for before any has been seen.
@@ -109,7 +109,7 @@ const firstBatch = 32
 
 func (b *batchSizer) size(limit int) int { return min(limit, cmp.Or(b.rows, firstBatch)) }
 
-func (b *batchSizer) observe(rows []txn.Entry) {
+func (b *batchSizer) observe(rows []txn.Entry, roundBytes int) {
 	largest := 1
 	for _, row := range rows {
 		largest = max(largest, len(row.Value))

@@ -33,6 +33,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/lease"
@@ -47,9 +49,10 @@ type Config struct {
 	Leases  *lease.Holder
 	Referee Referee
 
-	// BufferBytes bounds the memory that all the node's open transactions
-	// hold in uncommitted writes.
-	BufferBytes int64
+	// These bound the memory of all the node's transactions together.
+	BufferBytes int64 // uncommitted writes
+	CommitBytes int64 // those of them that are on their way to the shards
+	ScanBytes   int64 // pages that scans have fetched
 }
 
 // A DB is one node's gateway to the cluster's tables.
@@ -59,6 +62,8 @@ type DB struct {
 	leases  *lease.Holder
 	referee Referee
 	budget  budget
+	commits commitRoom
+	scans   scanRoom
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64
@@ -68,7 +73,9 @@ type DB struct {
 func New(config Config) *DB {
 	return &DB{
 		txns: config.Txns, clock: config.Clock, leases: config.Leases, referee: config.Referee,
-		budget: budget{limit: config.BufferBytes},
+		budget:  budget{limit: config.BufferBytes},
+		commits: commitRoom{config.CommitBytes, semaphore.NewWeighted(config.CommitBytes)},
+		scans:   scanRoom{bytes: config.ScanBytes},
 	}
 }
 

@@ -23,6 +23,7 @@ type Txn struct {
 	imported bool            // snapshot was chosen by SetSnapshot
 	first    Statement       // most transactions have no other
 
+	longScans []*mergeSource
 	buffer    buffer
 	scanned   []scanned
 	rewritten clock.Timestamp // set if Rewrite has committed the transaction
@@ -83,8 +84,15 @@ func (t *Txn) readAt(snapshot clock.Timestamp) *txn.Txn {
 // transaction then keeps no old versions from being collected, however long it
 // stays open.
 func (t *Txn) Rest() {
+	t.abandonScans()
 	if t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(0)
+	}
+}
+
+func (t *Txn) abandonScans() {
+	for len(t.longScans) > 0 {
+		t.longScans[0].leaveRoom()
 	}
 }
 
@@ -105,6 +113,7 @@ func (t *Txn) Rollback() {
 	if t.kv != nil {
 		t.kv.Rollback()
 	}
+	t.abandonScans()
 	t.buffer.release()
 }
 

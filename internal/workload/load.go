@@ -138,7 +138,7 @@ func copyBatch(ctx context.Context, conn *pgconn.PgConn, batch []byte) error {
 	for attempt := 1; ; attempt++ {
 		_, err := conn.CopyFrom(ctx, bytes.NewReader(batch), "COPY orders FROM STDIN (FORMAT binary)")
 		switch sqlState(err) {
-		case pgerr.SerializationFailure, pgerr.CannotConnectNow, pgerr.InsufficientResources:
+		case pgerr.SerializationFailure, pgerr.CannotConnectNow, pgerr.InsufficientResources, pgerr.OutOfMemory:
 			if attempt < loadAttempts && sleep(ctx, loadRetryPause) == nil {
 				continue
 			}

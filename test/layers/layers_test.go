@@ -19,7 +19,7 @@ var (
 	}
 	database = []string{
 		"disk",
-		"rawtime pace spool datum explore",
+		"admission rawtime pace spool datum explore",
 		"extsort raftlog transport expr",
 		"port control",
 		"clock",
@@ -36,7 +36,7 @@ var (
 	}
 	// The tools know the database only as a user does, over SQL and HTTP.
 	tools = []string{
-		"progress scrape supervisor",
+		"flood progress scrape supervisor",
 		"admin testcluster",
 		"workload torture",
 		"demo",

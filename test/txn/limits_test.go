@@ -2,10 +2,6 @@ package txn
 
 import (
 	"fmt"
-	"os"
-	"runtime"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 
@@ -40,11 +36,11 @@ func TestWhatIsOversizedIsRefusedWhole(t *testing.T) {
 
 func TestAnIdleNodeIsSmall(t *testing.T) {
 	t.Parallel()
-	skipUnlessMemoryIsMeasurable(t)
+	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 12})
 	cluster.Nodes[0].Connect().Do("create table items (id int primary key); insert into items values (1)")
 	for _, node := range cluster.Nodes {
-		if resident := memoryOf(t, node, "VmRSS"); resident > 100*megabyte {
+		if resident := node.Memory("VmRSS"); resident > 100*megabyte {
 			t.Errorf("node %d takes %d MB", node.ID, resident/megabyte)
 		}
 	}
@@ -52,7 +48,7 @@ func TestAnIdleNodeIsSmall(t *testing.T) {
 
 func TestAScanLargerThanMemoryStaysInsideIt(t *testing.T) {
 	t.Parallel()
-	skipUnlessMemoryIsMeasurable(t)
+	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	const memory, rows, rowBytes, rowsPerCopy = 192 * megabyte, 64_000, 4096, 1000
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 16, Flags: []string{"--memory", "192MiB"}}).Nodes[0]
 	conn := node.Connect()
@@ -87,31 +83,8 @@ func TestAScanLargerThanMemoryStaysInsideIt(t *testing.T) {
 			t.Errorf("%s: %d rows, %v", query, count, err)
 		}
 	}
-	peak := memoryOf(t, node, "VmHWM")
+	peak := node.Memory("VmHWM")
 	if t.Logf("peak: %d MB", peak/megabyte); peak > memory {
 		t.Errorf("scans of %d MB took the node past its %d MB", rows*rowBytes/megabyte, memory/megabyte)
 	}
-}
-
-func skipUnlessMemoryIsMeasurable(t *testing.T) {
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		t.Skip("the race detector multiplies memory")
-	}
-	if runtime.GOOS != "linux" {
-		t.Skip("needs /proc")
-	}
-}
-
-// memoryOf returns one of the kernel's figures for a node's process, in bytes.
-func memoryOf(t *testing.T, node *testcluster.Node, figure string) int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	var kilobytes int
-	_, rest, _ := strings.Cut(string(status), figure+":")
-	if _, err := fmt.Sscan(rest, &kilobytes); err != nil {
-		t.Fatal(err)
-	}
-	return kilobytes << 10
 }

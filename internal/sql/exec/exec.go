@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"time"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/expr"
 	"ledgerline/internal/pgerr"
@@ -184,13 +185,17 @@ func (x *Execution) each(node plan.Node, visit func(row []datum.Datum) error) er
 	return err
 }
 
-// tick is called for each row that is made without I/O, and notices a cancellation soon enough.
+// tick is called for each row that is made. It notices a cancellation soon
+// enough, and has a long statement give way on a crowded node.
 func (x *Execution) tick() error {
-	const interval = 256
-	if x.ticks++; x.ticks%interval != 0 {
-		return nil
+	const cancelInterval, yieldInterval = 256, 1024
+	switch x.ticks++; {
+	case x.ticks%yieldInterval == 0:
+		return admission.Yield(x.Env.Context)
+	case x.ticks%cancelInterval == 0:
+		return context.Cause(x.Env.Context)
 	}
-	return context.Cause(x.Env.Context)
+	return nil
 }
 
 // evalAll evaluates exprs into the start of dst.

@@ -2,9 +2,9 @@ package exec
 
 import (
 	"bytes"
-	"context"
 	"slices"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/extsort"
 	"ledgerline/internal/sql/plan"
@@ -124,7 +124,7 @@ func (s *sorter) goExternal() error {
 	s.external = extsort.New(extsort.Config{
 		Memory: s.held,
 		Space:  s.x.Workspace.disk,
-		Yield:  func() error { return context.Cause(s.x.Env.Context) },
+		Yield:  func() error { return admission.Yield(s.x.Env.Context) },
 	})
 	for _, r := range s.records {
 		if err := s.external.Add(r.key, r.value); err != nil {

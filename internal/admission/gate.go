@@ -1,0 +1,176 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// watchInterval is how often the cores are looked at while anything waits.
+	watchInterval = time.Millisecond
+	// calmLooks in a row must find room before anyone is written off. Even a
+	// node that is flat out has a moment's rest when its work waits for one fsync.
+	calmLooks = 4
+)
+
+// A gate has a number of places. A statement keeps one until it ends, or until
+// the cores are seen to have room while others wait: then those inside cannot
+// be using them, and are all written off.
+type gate struct {
+	places   int
+	patience time.Duration
+	room     func() int // how many more goroutines the cores can take now
+
+	mu       sync.Mutex
+	era      uint64 // rises with each write-off
+	inside   int    // of this era
+	arrivals []*waiter
+	yielded  []*waiter
+	watching bool
+	calm     int // looks in a row that have found room while arrivals waited
+}
+
+// A waiter is a parked goroutine. One that has given up stays in its queue,
+// which patience bounds, until its turn.
+type waiter struct {
+	since  time.Time
+	woken  chan struct{}
+	ticket Ticket // zero if it was refused
+	gone   bool
+}
+
+// A Ticket is a statement's place. The zero Ticket is none.
+type Ticket struct {
+	gate *gate
+	era  uint64
+}
+
+// Leave gives the place to the next in line.
+func (t Ticket) Leave() {
+	g := t.gate
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.era == g.era {
+		g.inside--
+		g.admit()
+	}
+}
+
+func (g *gate) enter(ctx context.Context) (Ticket, error) {
+	g.mu.Lock()
+	if g.inside < g.places {
+		defer g.mu.Unlock()
+		return g.issue(), nil
+	}
+	w := g.join(&g.arrivals)
+	g.mu.Unlock()
+	if err := g.await(ctx, w); err != nil {
+		w.ticket.Leave()
+		return Ticket{}, err
+	}
+	if w.ticket.gate == nil {
+		refusals.WithLabelValues("cores").Inc()
+		return Ticket{}, errBusy
+	}
+	return w.ticket, nil
+}
+
+// push takes a place, even if there is none.
+func (g *gate) push() Ticket {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.issue()
+}
+
+func (g *gate) yield(ctx context.Context) error {
+	if g.room() > 0 {
+		runtime.Gosched() // or it would keep the core for 10 ms
+		return context.Cause(ctx)
+	}
+	g.mu.Lock()
+	w := g.join(&g.yielded)
+	g.mu.Unlock()
+	return g.await(ctx, w)
+}
+
+func (g *gate) await(ctx context.Context, w *waiter) error {
+	waiting.Inc()
+	defer waiting.Dec()
+	select {
+	case <-w.woken:
+		return nil
+	case <-ctx.Done():
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	w.gone = true
+	return context.Cause(ctx)
+}
+
+// watch runs while anything waits.
+func (g *gate) watch() {
+	for more := true; more; {
+		time.Sleep(watchInterval)
+		room := g.room()
+		g.mu.Lock()
+		more = g.step(room, time.Now())
+		g.mu.Unlock()
+	}
+}
+
+// The methods below need g.mu.
+
+// step hands out the room that the cores have, and reports whether anything still waits.
+func (g *gate) step(room int, now time.Time) bool {
+	if g.calm++; room <= 0 || len(g.arrivals) == 0 {
+		g.calm = 0
+	}
+	if g.calm == calmLooks {
+		g.era, g.inside, g.calm = g.era+1, 0, 0
+		g.admit()
+	}
+	for len(g.arrivals) > 0 && now.Sub(g.arrivals[0].since) > g.patience {
+		close(pop(&g.arrivals).woken)
+	}
+	// One goes on even without room, so that long work ends under any load.
+	for range min(max(room, 1), len(g.yielded)) {
+		close(pop(&g.yielded).woken)
+	}
+	g.watching = len(g.arrivals)+len(g.yielded) > 0
+	return g.watching
+}
+
+func (g *gate) issue() Ticket {
+	g.inside++
+	return Ticket{g, g.era}
+}
+
+// admit fills the free places.
+func (g *gate) admit() {
+	for g.inside < g.places && len(g.arrivals) > 0 {
+		if w := pop(&g.arrivals); !w.gone {
+			w.ticket = g.issue()
+			close(w.woken)
+		}
+	}
+}
+
+func (g *gate) join(queue *[]*waiter) *waiter {
+	w := &waiter{since: time.Now(), woken: make(chan struct{})}
+	if *queue = append(*queue, w); !g.watching {
+		g.watching = true
+		go g.watch()
+	}
+	return w
+}
+
+func pop(queue *[]*waiter) *waiter {
+	w := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return w
+}

@@ -1,0 +1,206 @@
+package overload
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/flood"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+)
+
+const (
+	rows = 20_000
+	// crowd is several times the places of a node with one core.
+	crowd = 300
+)
+
+// start starts a loaded cluster whose nodes each take the machine to have one core.
+func start(t *testing.T, options testcluster.Options) (*testcluster.Cluster, *flood.Table) {
+	t.Setenv("GOMAXPROCS", "1")
+	cluster := testcluster.Start(t, options)
+	table, err := flood.Load(t.Context(), cluster.Nodes[0].Connect().Conn, rows)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster, table
+}
+
+// A siege is a flood, with what has become of its requests so far.
+type siege struct {
+	*flood.Flood
+	t        *testing.T
+	answered int
+	errors   map[pgerr.Code]int
+}
+
+func besiege(t *testing.T, dsns []string, connections int, request flood.Request) *siege {
+	f := flood.Start(t.Context(), flood.Options{DSNs: dsns, Connections: connections, Request: request})
+	return &siege{Flood: f, t: t, errors: map[pgerr.Code]int{}}
+}
+
+func (s *siege) count() {
+	tally := s.Take()
+	s.answered += tally.Answered
+	for failure, count := range tally.Errors {
+		s.errors[failure.Code] += count
+	}
+}
+
+// await waits for so many more answers, and for each code to have been seen.
+func (s *siege) await(answers int, codes ...pgerr.Code) {
+	s.t.Helper()
+	s.count()
+	answers += s.answered
+	testcluster.Eventually(s.t, fmt.Sprint(answers, " answers and the errors ", codes), func() error {
+		s.count()
+		enough := s.answered >= answers
+		for _, code := range codes {
+			enough = enough && s.errors[code] > 0
+		}
+		if !enough {
+			return fmt.Errorf("%d answers, errors %v", s.answered, s.errors)
+		}
+		return nil
+	})
+}
+
+// end stops the flood, and fails the test for any error outside the given class.
+func (s *siege) end(class string) {
+	s.t.Helper()
+	s.Stop()
+	s.count()
+	s.t.Logf("%d answers, errors %v", s.answered, s.errors)
+	for code, count := range s.errors {
+		if class == "" || !strings.HasPrefix(string(code), class) {
+			s.t.Errorf("%d requests failed with %s", count, code)
+		}
+	}
+}
+
+// checkRows checks that every insert that failed wrote nothing.
+func checkRows(t *testing.T, conn *testcluster.Conn, table *flood.Table) {
+	t.Helper()
+	if got, want := conn.Int("SELECT count(*) FROM items"), rows+table.Inserted.Load(); got != want {
+		t.Errorf("the table has %d rows, but %d were acknowledged", got, want)
+	}
+}
+
+// The clients of the flood would keep one core busy for seconds between them.
+func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
+	cluster, table := start(t, testcluster.Options{Nodes: 1})
+	node := cluster.Nodes[0]
+	open, operator := node.Connect(), node.Connect()
+	open.Do("BEGIN; UPDATE items SET count = 1 WHERE id = 1")
+
+	costly := func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "SELECT sum(length(replace(repeat(note, 5), 'n', 'ab'))) FROM items WHERE id = ANY ($1)", someIDs)
+		if err == nil {
+			err = table.Insert(ctx, conn)
+		}
+		return err
+	}
+	s := besiege(t, cluster.DSNs(), 3*crowd, costly)
+	s.await(100, pgerr.InsufficientResources)
+	for id := 2; id <= 5; id++ {
+		open.Do("UPDATE items SET count = 1 WHERE id = $1", id)
+		operator.Do("SELECT * FROM ledgerline.jobs")
+	}
+	open.Do("COMMIT")
+	s.end("53")
+
+	checkRows(t, operator, table)
+	if got := operator.Int("SELECT sum(count)::bigint FROM items"); got != 5 {
+		t.Errorf("the open transaction changed %d rows", got)
+	}
+}
+
+var someIDs = func() (ids []int64) {
+	for id := range int64(300) {
+		ids = append(ids, id)
+	}
+	return ids
+}()
+
+func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
+	testcluster.SkipUnlessMemoryIsMeasurable(t)
+	const memory = 320 << 20
+	cluster, table := start(t, testcluster.Options{Shards: 6, Flags: []string{"--memory", "320MiB"}})
+	s := besiege(t, cluster.DSNs(), crowd, flood.Mix(
+		flood.Share{Weight: 2, Request: table.Copy(10_000)},
+		flood.Share{Weight: 2, Request: table.CopyWide(40, 100_000)},
+		flood.Share{Weight: 2, Request: table.Scan},
+		flood.Share{Weight: 1, Request: table.Sort},
+	))
+	s.await(30, pgerr.OutOfMemory)
+	s.end("53")
+
+	for _, node := range cluster.Nodes {
+		if peak := node.Memory("VmHWM"); peak > memory {
+			t.Errorf("node %d took %d MB", node.ID, peak>>20)
+		}
+		// Whatever was refused or abandoned has given its memory back.
+		conn := node.Connect()
+		for _, request := range []flood.Request{table.Copy(25_000), table.Sort} {
+			if err := request(t.Context(), conn.Conn); err != nil {
+				t.Errorf("node %d, afterwards: %v", node.ID, err)
+			}
+		}
+	}
+	checkRows(t, cluster.Nodes[0].Connect(), table)
+}
+
+func TestConnectionsFollowMemory(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--memory", "128MB"}})
+	s := besiege(t, cluster.DSNs(), 2*crowd, func(ctx context.Context, conn *pgx.Conn) error {
+		time.Sleep(100 * time.Millisecond)
+		return conn.Ping(ctx)
+	})
+	s.await(crowd, pgerr.TooManyConnections)
+	s.end(string(pgerr.TooManyConnections))
+}
+
+func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
+	cluster, table := start(t, testcluster.Options{Nodes: 1})
+	node := cluster.Nodes[0]
+	holder := node.Connect()
+	holder.Do("BEGIN; UPDATE items SET count = 1 WHERE id = 1")
+	locks := node.Point("table.lock")
+	before := locks.Hits()
+	var waiters []<-chan error
+	for i := range crowd { // one at a time, or they would be an overload of their own
+		waiters = append(waiters, node.Connect().Go("BEGIN; UPDATE items SET count = count + 1 WHERE id = 1; COMMIT"))
+		for locks.Hits() <= before+i && len(waiters[i]) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	s := besiege(t, cluster.DSNs(), 8, table.Insert)
+	s.await(500)
+	s.end("")
+
+	holder.Do("COMMIT")
+	for _, done := range waiters {
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Until a paused node is given up on, every statement that needs it just hangs.
+func TestNothingIsRefusedWhileANodeFailsOver(t *testing.T) {
+	cluster, table := start(t, testcluster.Options{Shards: 6})
+	s := besiege(t, cluster.DSNs()[:1], crowd, func(ctx context.Context, conn *pgx.Conn) error {
+		time.Sleep(time.Second) // a light load, which soon has every connection waiting
+		return table.Insert(ctx, conn)
+	})
+	s.await(crowd)
+	cluster.Nodes[2].Pause()
+	s.await(3 * crowd)
+	s.end("")
+	checkRows(t, cluster.Nodes[0].Connect(), table)
+}
