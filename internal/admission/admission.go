@@ -14,14 +14,13 @@
 //     else (a lock, an election, its client) soon stops counting against others,
 //     without having to say so.
 //  2. Only Enter refuses, and so before a transaction has done anything.
-//  3. Below the limit a statement costs two short critical sections, and the
-//     gate has no goroutine or timer.
+//  3. Below the limit a statement costs two short critical sections and a
+//     look at the clock, and the gate has no timer.
 package admission
 
 import (
 	"context"
 	"runtime"
-	"runtime/metrics"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,9 +33,6 @@ const (
 	// placesPerCore is how many statements run at once before any has to wait.
 	// Most of them are waiting for another node, or for the disk.
 	placesPerCore = 64
-	// readyPerCore is how many goroutines may be in line for each core
-	// before the cores count as crowded.
-	readyPerCore = 8
 	// maxWait is how long a statement waits before it is refused. It is long
 	// enough for a burst, or for a large pool of clients that each wait for
 	// their answer, to see no error.
@@ -54,7 +50,7 @@ var (
 		WithDetail("The statement waited %v for its turn, and was not run.", maxWait).
 		WithHint("Try again after a pause, or on another node.")
 
-	process = &gate{places: placesPerCore * runtime.GOMAXPROCS(0), patience: maxWait, room: schedulerRoom}
+	process = &gate{places: placesPerCore * runtime.GOMAXPROCS(0), patience: maxWait, cores: new(scheduler)}
 )
 
 // Enter waits for a new statement's turn, or refuses it with a 53xxx error.
@@ -72,10 +68,3 @@ func Continue() Ticket { return process.push() }
 // Yield lets others go first, and waits for a while if the cores are crowded. Long
 // work calls it about once a millisecond, holding no mutex. It fails only if ctx has ended.
 func Yield(ctx context.Context) error { return process.yield(ctx) }
-
-// schedulerRoom returns how many more goroutines may join the line for the cores.
-func schedulerRoom() int {
-	sample := [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample[:])
-	return readyPerCore*runtime.GOMAXPROCS(0) - int(sample[0].Value.Uint64())
-}

@@ -17,11 +17,13 @@ const (
 
 // A gate has a number of places. A statement keeps one until it ends, or until
 // the cores are seen to have room while others wait: then those inside cannot
-// be using them, and are all written off.
+// be using them, and are all written off. Places alone would not do. Statements
+// that never block take one at a time, and pile up in the scheduler instead. So
+// nobody gets a place while the cores lag.
 type gate struct {
 	places   int
 	patience time.Duration
-	room     func() int // how many more goroutines the cores can take now
+	cores    cores
 
 	mu       sync.Mutex
 	era      uint64 // rises with each write-off
@@ -57,13 +59,16 @@ func (t Ticket) Leave() {
 	defer g.mu.Unlock()
 	if t.era == g.era {
 		g.inside--
-		g.admit()
+	}
+	if len(g.arrivals) > 0 && !g.cores.lagging() {
+		g.admit(1)
 	}
 }
 
 func (g *gate) enter(ctx context.Context) (Ticket, error) {
+	lagging := g.cores.lagging()
 	g.mu.Lock()
-	if g.inside < g.places {
+	if g.inside < g.places && len(g.arrivals) == 0 && !lagging {
 		defer g.mu.Unlock()
 		return g.issue(), nil
 	}
@@ -88,7 +93,7 @@ func (g *gate) push() Ticket {
 }
 
 func (g *gate) yield(ctx context.Context) error {
-	if g.room() > 0 {
+	if g.cores.room() > 0 {
 		runtime.Gosched() // or it would keep the core for 10 ms
 		return context.Cause(ctx)
 	}
@@ -116,7 +121,7 @@ func (g *gate) await(ctx context.Context, w *waiter) error {
 func (g *gate) watch() {
 	for more := true; more; {
 		time.Sleep(watchInterval)
-		room := g.room()
+		room := g.cores.room()
 		g.mu.Lock()
 		more = g.step(room, time.Now())
 		g.mu.Unlock()
@@ -132,10 +137,16 @@ func (g *gate) step(room int, now time.Time) bool {
 	}
 	if g.calm == calmLooks {
 		g.era, g.inside, g.calm = g.era+1, 0, 0
-		g.admit()
 	}
+	g.admit(room)
 	for len(g.arrivals) > 0 && now.Sub(g.arrivals[0].since) > g.patience {
-		close(pop(&g.arrivals).woken)
+		// A short line that does not move shows a slow machine, and refusing
+		// it would relieve nothing.
+		w := pop(&g.arrivals)
+		if len(g.arrivals) < g.places && !w.gone {
+			w.ticket = g.issue()
+		}
+		close(w.woken)
 	}
 	// One goes on even without room, so that long work ends under any load.
 	for range min(max(room, 1), len(g.yielded)) {
@@ -150,12 +161,13 @@ func (g *gate) issue() Ticket {
 	return Ticket{g, g.era}
 }
 
-// admit fills the free places.
-func (g *gate) admit() {
-	for g.inside < g.places && len(g.arrivals) > 0 {
+// admit fills up to n free places.
+func (g *gate) admit(n int) {
+	for n > 0 && g.inside < g.places && len(g.arrivals) > 0 {
 		if w := pop(&g.arrivals); !w.gone {
 			w.ticket = g.issue()
 			close(w.woken)
+			n--
 		}
 	}
 }

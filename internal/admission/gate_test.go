@@ -18,12 +18,16 @@ import (
 type fixture struct {
 	gate
 	free atomic.Int64
+	lags atomic.Bool
 }
+
+func (f *fixture) room() int     { return int(f.free.Load()) }
+func (f *fixture) lagging() bool { return f.lags.Load() }
 
 func inBubble(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{gate: gate{places: 2, patience: maxWait}}
-		f.room = func() int { return int(f.free.Load()) }
+		f.cores = f
 		test(t, f)
 		time.Sleep(2 * maxWait) // the watcher must end by itself
 	})
@@ -54,13 +58,32 @@ func TestPlacesPassOnInOrder(t *testing.T) {
 	})
 }
 
-func TestCrowdedCoresRefuseWhatHasWaitedTooLong(t *testing.T) {
+func TestOnlyALongLineIsRefused(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
 		f.push()
 		f.push()
 		began := time.Now()
-		if err := <-f.arrive(t.Context()); !pgerr.Is(err, pgerr.InsufficientResources) || time.Since(began) < maxWait {
+		first, second, third := f.arrive(t.Context()), f.arrive(t.Context()), f.arrive(t.Context())
+		if err := <-first; !pgerr.Is(err, pgerr.InsufficientResources) || time.Since(began) < maxWait {
 			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+		if err := errors.Join(<-second, <-third); err != nil {
+			t.Fatalf("the last two: %v", err)
+		}
+	})
+}
+
+func TestNobodyComesInWhileTheCoresLag(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.lags.Store(true)
+		first, second := f.push(), f.arrive(t.Context())
+		first.Leave()
+		if time.Sleep(maxWait / 2); len(second) > 0 {
+			t.Fatal("a free place was enough")
+		}
+		f.lags.Store(false)
+		if f.free.Store(1); <-second != nil {
+			t.Fatal("it was not let in afterwards")
 		}
 	})
 }
@@ -75,6 +98,7 @@ func TestStalledStatementsKeepNobodyOut(t *testing.T) {
 			}
 		}
 		f.free.Store(0)
+		f.push()
 		f.push()
 		last := f.arrive(t.Context())
 		stalled.Leave()

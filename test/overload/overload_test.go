@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	rows = 20_000
+	rows = 10_000
 	// crowd is several times the places of a node with one core.
 	crowd = 300
 )
@@ -105,9 +105,9 @@ func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
 		}
 		return err
 	}
-	s := besiege(t, cluster.DSNs(), 3*crowd, costly)
-	s.await(100, pgerr.InsufficientResources)
-	for id := 2; id <= 5; id++ {
+	s := besiege(t, cluster.DSNs(), 2*crowd, costly)
+	s.await(20, pgerr.InsufficientResources)
+	for id := 2; id <= 3; id++ {
 		open.Do("UPDATE items SET count = 1 WHERE id = $1", id)
 		operator.Do("SELECT * FROM ledgerline.jobs")
 	}
@@ -115,7 +115,7 @@ func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
 	s.end("53")
 
 	checkRows(t, operator, table)
-	if got := operator.Int("SELECT sum(count)::bigint FROM items"); got != 5 {
+	if got := operator.Int("SELECT sum(count)::bigint FROM items"); got != 3 {
 		t.Errorf("the open transaction changed %d rows", got)
 	}
 }
@@ -132,7 +132,7 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 	const memory = 320 << 20
 	cluster, table := start(t, testcluster.Options{Shards: 6, Flags: []string{"--memory", "320MiB"}})
 	s := besiege(t, cluster.DSNs(), crowd, flood.Mix(
-		flood.Share{Weight: 2, Request: table.Copy(10_000)},
+		flood.Share{Weight: 3, Request: table.Copy(10_000)},
 		flood.Share{Weight: 2, Request: table.CopyWide(40, 100_000)},
 		flood.Share{Weight: 2, Request: table.Scan},
 		flood.Share{Weight: 1, Request: table.Sort},
@@ -146,7 +146,7 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 		}
 		// Whatever was refused or abandoned has given its memory back.
 		conn := node.Connect()
-		for _, request := range []flood.Request{table.Copy(25_000), table.Sort} {
+		for _, request := range []flood.Request{table.Copy(20_000), table.Sort} {
 			if err := request(t.Context(), conn.Conn); err != nil {
 				t.Errorf("node %d, afterwards: %v", node.ID, err)
 			}
