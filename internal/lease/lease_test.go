@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -228,6 +229,32 @@ func TestRestartLeavesEarlierLeasesAlone(t *testing.T) {
 	})
 	earlier.Close()
 	c.await(done)
+}
+
+// Each crash leaves a record behind, and nobody to remove it. Those must
+// neither delay a version, nor hold back the horizon, nor stay for ever.
+func TestLeasesOfTheDeadAreSweptAway(t *testing.T) {
+	c := newCluster(t, forever)
+	h := c.start(Config{})
+	now, _ := c.clock.Now()
+	var crashes sync.WaitGroup
+	for process := range 1000 {
+		crashes.Go(func() {
+			key := fmt.Sprintf(keyFormat, c.schema.Version, 7, process, int64(now.Earliest)-1)
+			if _, err := c.plane.Put(t.Context(), key, "1"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	crashes.Wait()
+	if oldest, err := h.OldestSnapshot(t.Context()); oldest == 1 || err != nil {
+		t.Errorf("the dead hold back the horizon: %d, %v", oldest, err)
+	}
+	done, _ := c.settle(h, c.publish())
+	c.await(done)
+	if left, _, err := h.read(t.Context(), versionPrefix(c.schema.Version)); len(left) > 0 || err != nil {
+		t.Errorf("%d records are left: %v", len(left), err)
+	}
 }
 
 func TestOldestSnapshotIsTheClustersOldest(t *testing.T) {

@@ -129,7 +129,9 @@ func (c *cluster) checkReplica(leader *testcluster.Node) {
 	c.t.Helper()
 	leader.AwaitReady()
 	for _, n := range c.Nodes {
-		n.SetFault("node.unfit", n != leader)
+		if n.Running() {
+			n.SetFault("node.unfit", n != leader)
+		}
 	}
 	conn := leader.Connect()
 	c.awaitLeaders(conn, fmt.Sprint("leader = ", leader.ID))

@@ -102,6 +102,59 @@ func TestOwnerWithoutALeaseResigns(t *testing.T) {
 	f.admin.Do("DROP INDEX by_buyer")
 }
 
+// The catalog grows to hundreds of wide tables, and a node then loads it from
+// nothing. No statement elsewhere may fail meanwhile.
+func TestLargeCatalog(t *testing.T) {
+	const creators, tablesEach, columns = 10, 40, 100
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	definition := "id int PRIMARY KEY"
+	for i := range columns {
+		definition += fmt.Sprintf(", column_%d text DEFAULT 'none'", i)
+	}
+	var connections []*testcluster.Conn
+	for range creators {
+		connections = append(connections, f.bystander.Connect())
+	}
+	for round := range tablesEach {
+		var created []<-chan error
+		for i, c := range connections {
+			created = append(created, c.Go(fmt.Sprintf("CREATE TABLE wide_%d_%d (%s)", round, i, definition)))
+		}
+		for _, result := range created {
+			f.must(<-result)
+		}
+	}
+	newcomer := f.Add(f.bystander)
+	newcomer.Restart()
+	c := newcomer.Connect()
+	c.Do(createBuyer)
+	f.want("tables", c.Int("SELECT count(*) FROM pg_tables WHERE tablename LIKE 'wide%'"), int64(creators*tablesEach))
+	traffic.CheckIndex(t, c, "by_buyer", traffic.ByBuyer)
+	load.Stop(f.admin)
+}
+
+// A job is cancelled again at each step of the rollback that a duplicate began.
+func TestCancelledDuringARollback(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	load := f.calmTraffic()
+	for _, point := range []string{"down.backfilled", "down.delete-only", "down.absent"} {
+		p := f.hold("change." + point)
+		id := f.detach(f.victim, "CREATE UNIQUE INDEX by_buyer ON orders (buyer)")
+		p.AwaitHeld()
+		if err := f.admin.Try("SELECT ledgerline.cancel_job($1)", id); err != nil {
+			f.want("at "+point, testcluster.Code(err), pgerr.NotInPrerequisiteState)
+		}
+		p.Release()
+		f.awaitEnd(id, "failed")
+		f.wantNoTrace("by_buyer")
+	}
+	f.wantNoLeak()
+	f.admin.Do(createBuyer)
+	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
+	load.Stop(f.admin)
+}
+
 func TestCancelledInEveryState(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	load := f.calmTraffic()
