@@ -157,6 +157,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 		return nil
 	}
 	if clients.Settle(ctx) {
+		r.recorder.History().Settled = true
 		clients.Eventually(ctx, "something is left", func() error { return r.monitor.leaks(ctx) })
 	}
 	return nil

@@ -33,10 +33,11 @@ func (c *checker) checkLeases() {
 }
 
 // checkAgainstCuts takes nobody's word: a node that has been cut off from etcd
-// for a whole lease period has no lease.
+// for a whole lease period has no lease. A restart would end the cut, and an
+// older connection shows that there was none.
 func (c *checker) checkAgainstCuts(t *history.Transaction, step *history.Step) {
 	for _, fault := range c.Faults {
-		if fault.Kind == history.CutEtcd && slices.Contains(fault.Nodes, t.Node) &&
+		if fault.Kind == history.CutEtcd && slices.Contains(fault.Nodes, t.Node) && t.Connected < fault.Call &&
 			step.Call > fault.Call+c.Lease+leaseSlack && step.Return < fault.Return {
 			c.report("lease", "%v was answered by a node that was cut off from etcd during %v", t, fault.Span)
 		}

@@ -99,7 +99,9 @@ func (c *checker) traceVersions() {
 		c.placeDeletes(k)
 	}
 	for _, k := range keys {
-		c.checkAtomic(k)
+		if c.Settled {
+			c.checkAtomic(k)
+		}
 	}
 }
 

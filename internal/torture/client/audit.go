@@ -74,6 +74,7 @@ func (s *session) scan(c *connection, t *table, asOf int64) bool {
 		return s.step(ctx, c, read)
 	})
 	record.Return = s.Recorder.Now()
+	record.Connected = record.Return
 	if err != nil {
 		s.expect(err, "a scan")
 		return false

@@ -19,7 +19,9 @@ type writer struct {
 	connection
 	number int
 	random *rand.Rand
-	level  history.Level // the session's default, which autocommit uses
+
+	connected time.Duration
+	level     history.Level // the session's default, which autocommit uses
 }
 
 func (c *Clients) newWriter(number int, random *rand.Rand) *writer {
@@ -49,7 +51,7 @@ func (w *writer) connect(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, briefly)
 	defer cancel()
 	_, err := w.query(ctx, "SET default_transaction_isolation = '"+string(w.level)+"'")
-	if err != nil {
+	if w.connected = w.Recorder.Now(); err != nil {
 		w.close()
 	}
 	return err
@@ -68,7 +70,7 @@ type plan struct {
 }
 
 func (w *writer) draw() *plan {
-	p := &plan{Transaction: history.Transaction{Node: w.id, Level: w.level}}
+	p := &plan{Transaction: history.Transaction{Node: w.id, Connected: w.connected, Level: w.level}}
 	t := pick(w.random, w.tables...)
 	switch share := w.random.IntN(100); {
 	case share < 15:

@@ -21,6 +21,7 @@ type History struct {
 	Seed    uint64
 	Lease   time.Duration  // zero if the cluster is someone else's
 	Calm    time.Duration  // nothing was wrong with any node until then
+	Settled bool           // it ended with a reading of every key
 	Races   map[string]int // how often each rare race was reached
 	Skipped []string       // the faults that the binary had no hooks for
 

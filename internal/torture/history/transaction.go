@@ -30,15 +30,16 @@ const (
 // at most once, apart from steps that it undoes.
 type Transaction struct {
 	Span
-	Node    int // zero if the node's id is not known
-	Level   Level
-	Block   bool  `json:",omitempty"`
-	Private bool  `json:",omitempty"` // no other client writes its keys, or its unique values
-	AsOf    int64 `json:",omitempty"` // the snapshot that it asked for
-	Steps   []*Step
-	Outcome Outcome
-	Commit  int64    `json:",omitempty"`
-	Failure *Failure `json:",omitempty"`
+	Node      int           // zero if the node's id is not known
+	Connected time.Duration `json:",omitempty"` // when its connection was open, at the latest
+	Level     Level
+	Block     bool  `json:",omitempty"`
+	Private   bool  `json:",omitempty"` // no other client writes its keys, or its unique values
+	AsOf      int64 `json:",omitempty"` // the snapshot that it asked for
+	Steps     []*Step
+	Outcome   Outcome
+	Commit    int64    `json:",omitempty"`
+	Failure   *Failure `json:",omitempty"`
 }
 
 func (t *Transaction) String() string {
@@ -146,10 +147,10 @@ func (f *Failure) NotWritten() bool {
 }
 
 // Lost reports whether the error says that the outcome is not known.
-func (f *Failure) Lost() bool { return f.Code == "" || f.Code == "40003" }
+func (f *Failure) Lost() bool {
+	const shuttingDown = "57P01" // as PostgreSQL says when it closes a connection
+	return f.Code == "" || f.Code == shuttingDown || f.Code == "40003"
+}
 
 // Documented reports whether a well-formed statement may get this error.
-func (f *Failure) Documented() bool {
-	const shuttingDown = "57P01" // as PostgreSQL says before it closes a connection
-	return f.NotWritten() || f.Lost() || f.Code == shuttingDown
-}
+func (f *Failure) Documented() bool { return f.NotWritten() || f.Lost() }

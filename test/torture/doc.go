@@ -1,0 +1,3 @@
+// Package torture runs the checker of internal/torture: on a few seeds, where it
+// must find nothing, and with each safeguard switched off, where it must not.
+package torture
