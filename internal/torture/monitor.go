@@ -138,7 +138,8 @@ func (m *monitor) races() map[string]int {
 
 // leaks returns an error that names whatever the nodes still hold.
 func (m *monitor) leaks(ctx context.Context) (found error) {
-	ctx, cancel := context.WithTimeout(ctx, client.Patience)
+	const scrapeTimeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	for _, url := range m.urls {
 		metrics, err := scrape.Metrics(ctx, url)

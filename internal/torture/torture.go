@@ -30,12 +30,16 @@ const HistoryFile = "history.json.gz"
 // DefaultRate keeps a run to about two cores.
 const DefaultRate = 200
 
+// Only a hang outlasts defaultPatience, never a slow machine.
+const defaultPatience = 2 * time.Minute
+
 // Config describes a run. What is left zero, the seed decides.
 type Config struct {
 	Seed     uint64
 	Duration time.Duration // of the faults
 	Dir      string        // for the history, and for the nodes; it must be empty
 	Rate     int           // transactions a second
+	Patience time.Duration // for each thing that must happen once the faults are over
 
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
@@ -137,7 +141,9 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	if r.monitor, err = newMonitor(r.DSNs, local); err != nil {
 		return err
 	}
-	clients, err := client.Prepare(ctx, client.Config{DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Recorder: r.recorder})
+	clients, err := client.Prepare(ctx, client.Config{
+		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Patience: cmp.Or(r.Patience, defaultPatience), Recorder: r.recorder,
+	})
 	if err != nil {
 		return err
 	}
@@ -169,7 +175,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	const writes = 15
 	for _, point := range nemesis.ChangePoints {
-		if n.Hooked && !n.Stall(ctx, point, client.Patience, func() bool { return clients.AwaitWrites(ctx, writes) }) {
+		if n.Hooked && !n.Stall(ctx, point, clients.Patience, func() bool { return clients.AwaitWrites(ctx, writes) }) {
 			r.recorder.Incident("held-up", "writes, or index changes, did not go on with jobs stopped at %s", point)
 		}
 	}

@@ -1,7 +1,6 @@
 package torture
 
 import (
-	"context"
 	"flag"
 	"slices"
 	"testing"
@@ -15,7 +14,7 @@ var keepSafeguards = flag.Bool("keep-safeguards", false, "play the scenarios wit
 
 // mostAttempts bounds the runs in which a missing safeguard must show. A
 // scenario opens the window for a race, but the traffic has to run into it.
-const mostAttempts = 10
+const mostAttempts = 2
 
 var safeguards = []struct {
 	name     string
@@ -24,10 +23,10 @@ var safeguards = []struct {
 	caughtBy []string
 }{
 	{"delete-only state", []string{"table.skip-delete-only"}, lagBehind, []string{"index"}},
-	{"two-version wait", []string{"lease.no-grant-guard"}, lagBehind, []string{"two-versions"}},
+	{"two-version wait", nil, skipVersions, []string{"two-versions"}},
+	// The deadline covers the fence: it refuses the same writes, by their time.
 	{"deadline and fence", []string{"shard.no-deadline", "shard.no-fence"}, commitLate, []string{"index"}},
-	{"deadline", []string{"shard.no-deadline"}, commitLate, []string{"index"}},
-	{"fence", []string{"shard.no-fence"}, commitLate, []string{"index"}},
+	{"deadline", []string{"shard.no-deadline"}, commitWithoutLease, []string{"lease"}},
 	{"stamping at the snapshot", []string{"backfill.stamp-late"}, ingestLate(0), []string{"index"}},
 	{"pin", []string{"shard.no-pin"}, ingestLate(4 * time.Second), []string{"index"}},
 	{"commit wait", []string{"txn.no-commit-wait"}, widenClock, []string{"real-time"}},
@@ -50,6 +49,8 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 				}
 				return
 			}
+			// A cluster without a safeguard need not recover, and is not waited for.
+			config.Patience = 15 * time.Second
 			config.Switches = safeguard.switches
 			for ; config.Seed <= mostAttempts; config.Seed++ {
 				report := run(t, config)
@@ -61,5 +62,3 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 		})
 	}
 }
-
-var _ context.Context

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/torture/client"
+	"ledgerline/internal/torture/history"
 	"ledgerline/internal/torture/nemesis"
 )
 
@@ -22,6 +23,38 @@ func lagBehind(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients)
 		n.Nodes[0].Off("lease.never-adopt")
 		clients.AwaitWrites(ctx, 1)
 	}
+}
+
+// skipVersions throws its safeguard's switch by itself, and late: without the
+// wait for old leases, the tables cannot even be loaded.
+func skipVersions(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	for _, node := range n.Nodes {
+		if !*keepSafeguards {
+			_ = node.On("lease.no-grant-guard")
+		}
+	}
+	lagBehind(ctx, n, clients)
+}
+
+// commitWithoutLease holds a node's commits until its lease has ended, while no
+// index change raises a fence against them.
+func commitWithoutLease(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	n.Stall(ctx, "change.queued", clients.Patience, func() bool {
+		for _, node := range n.Nodes[:2] {
+			clients.AwaitWrites(ctx, 20)
+			_ = node.Arm("table.commit", "hold")
+			nemesis.Sleep(ctx, time.Second/2)
+			if node.On(history.CutEtcd) == nil {
+				n.Record(history.CutEtcd, "", []*nemesis.Node{node}, func() {
+					nemesis.Sleep(ctx, n.Lease+time.Second/2)
+					node.Disarm("table.commit")
+					nemesis.Sleep(ctx, time.Second/2)
+				})
+			}
+			node.Off(history.CutEtcd)
+		}
+		return true
+	})
 }
 
 // commitLate holds a node's commits until its lease has ended, and indexes have
@@ -40,7 +73,7 @@ func commitLate(ctx context.Context, n *nemesis.Nemesis, _ *client.Clients) {
 func ingestLate(wait time.Duration) scenario {
 	return func(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 		for range 2 {
-			n.Stall(ctx, "backfill.ingest", client.Patience, func() bool {
+			n.Stall(ctx, "backfill.ingest", clients.Patience, func() bool {
 				return clients.AwaitWrites(ctx, 50) && nemesis.Sleep(ctx, wait)
 			})
 			nemesis.Sleep(ctx, time.Second)

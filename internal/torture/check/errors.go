@@ -36,6 +36,6 @@ func onlyReads(t *history.Transaction) bool {
 
 func (c *checker) requireDocumented(f *history.Failure, request any) {
 	if !f.Documented() {
-		c.report("sqlstate", "%v got the undocumented %v", request, f)
+		c.report(f.Check(), "%v got the undocumented %v", request, f)
 	}
 }

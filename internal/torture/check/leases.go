@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -22,24 +23,44 @@ func (c *checker) checkLeases() {
 			c.report("two-versions", "%v the nodes held leases on %v", census.Span, census.Versions)
 		}
 	}
+	for _, fault := range c.Faults {
+		if fault.Kind == history.CutEtcd {
+			c.checkCut(fault)
+		}
+	}
 	for _, t := range c.Transactions {
 		for _, step := range t.Steps {
 			if step.Answered {
-				c.checkAgainstCuts(t, step)
 				c.checkAgainstCensus(t, step)
 			}
 		}
 	}
 }
 
-// checkAgainstCuts takes nobody's word: a node that has been cut off from etcd
-// for a whole lease period has no lease. A restart would end the cut, and an
-// older connection shows that there was none.
-func (c *checker) checkAgainstCuts(t *history.Transaction, step *history.Step) {
-	for _, fault := range c.Faults {
-		if fault.Kind == history.CutEtcd && slices.Contains(fault.Nodes, t.Node) && t.Connected < fault.Call &&
-			step.Call > fault.Call+c.Lease+leaseSlack && step.Return < fault.Return {
-			c.report("lease", "%v was answered by a node that was cut off from etcd during %v", t, fault.Span)
+// checkCut takes nobody's word: a node that has been cut off from etcd for a
+// whole lease period has no lease. From then on it may begin no answer, and no
+// write of its own may commit, however long ago it was sent.
+func (c *checker) checkCut(cut *history.Fault) {
+	ended := cut.Call + c.Lease + leaseSlack
+	late := int64(math.MaxInt64) // a timestamp from after the lease
+	for _, t := range c.Transactions {
+		for _, step := range t.Steps {
+			if t.Call > ended && t.AsOf == 0 && step.Snapshot != 0 {
+				late = min(late, step.Snapshot)
+			}
+		}
+	}
+	for _, t := range c.Transactions {
+		// A restart would end the cut. An older connection shows that there was none.
+		if !slices.Contains(cut.Nodes, t.Node) || t.Connected > cut.Call {
+			continue
+		}
+		served := t.Commit > late && t.Return < cut.Return
+		for _, step := range t.Steps {
+			served = served || step.Answered && step.Call > ended && step.Return < cut.Return
+		}
+		if served {
+			c.report("lease", "%v was served by a node that was cut off from etcd during %v", t, cut.Span)
 		}
 	}
 }

@@ -173,10 +173,10 @@ func (s *session) steerJob(call string, id int64) {
 // follow waits for the end of the newest job on an index. Once the run is over
 // it waits no longer than Patience: Settle reports a job that hangs.
 func (c *changer) follow(ctx context.Context, change *history.Change, name string) {
-	deadline := time.Now().Add(Patience)
+	deadline := time.Now().Add(c.Patience)
 	for misses := 0; misses < searches && time.Now().Before(deadline); time.Sleep(retryGap) {
 		if ctx.Err() == nil {
-			deadline = time.Now().Add(Patience)
+			deadline = time.Now().Add(c.Patience)
 		}
 		jobs, err := c.ask(jobsOfIndex, name, c.lastJob)
 		if c.expect(err, "ledgerline.jobs"); err != nil {

@@ -16,10 +16,6 @@ import (
 	"ledgerline/internal/torture/history"
 )
 
-// Patience bounds each wait for something that must happen once no fault is in
-// force. Only a hang reaches it, never a slow machine.
-const Patience = 2 * time.Minute
-
 const (
 	writersPerNode = 3
 	retryGap       = 50 * time.Millisecond
@@ -29,7 +25,8 @@ const (
 type Config struct {
 	DSNs     []string
 	Seed     uint64
-	Rate     int // transactions a second, from all writers together
+	Rate     int           // transactions a second, from all writers together
+	Patience time.Duration // bounds each wait for what must happen once no fault is in force
 	Recorder *history.Recorder
 }
 
@@ -39,9 +36,10 @@ type Clients struct {
 	nodes  []node
 	tables []*table
 
-	tokens atomic.Int64
-	lives  sync.Map     // key to the life in which some client last saw it
-	recent atomic.Int64 // a snapshot of a moment ago
+	errands chan errand
+	tokens  atomic.Int64
+	lives   sync.Map     // key to the life in which some client last saw it
+	recent  atomic.Int64 // a snapshot of a moment ago
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -54,11 +52,12 @@ type node struct {
 
 // Prepare creates and loads the tables. It needs a healthy cluster.
 func Prepare(ctx context.Context, config Config) (*Clients, error) {
-	c := &Clients{Config: config, tables: newTables(config.Seed, len(config.DSNs)*writersPerNode)}
+	c := &Clients{Config: config, errands: make(chan errand), tables: newTables(config.Seed, len(config.DSNs)*writersPerNode)}
 	for _, dsn := range config.DSNs {
 		c.nodes = append(c.nodes, node{dsn: dsn})
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	const loadTimeout = 2 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	first := &connection{node: c.nodes[0]}
 	defer first.close()
@@ -87,6 +86,10 @@ func (c *Clients) Start(ctx context.Context) {
 	for i := range len(c.nodes) * writersPerNode {
 		start(func(ctx context.Context, random *rand.Rand) { c.newWriter(i, random).run(ctx) })
 	}
+	for _, n := range c.nodes {
+		start(func(ctx context.Context, random *rand.Rand) { c.pester(ctx, n, random) })
+	}
+	start(c.stageDuels)
 	for _, t := range c.tables {
 		start(func(ctx context.Context, random *rand.Rand) { c.newChanger(t, random).run(ctx) })
 		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).audit(ctx, t) })
@@ -103,7 +106,7 @@ func (c *Clients) Stop() {
 // AwaitWrites waits until every table has taken a number of further writes, and
 // reports whether that happened within Patience.
 func (c *Clients) AwaitWrites(ctx context.Context, count int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, c.Patience)
 	defer cancel()
 	var goals []int64
 	for _, t := range c.tables {

@@ -183,6 +183,6 @@ func (s *session) ask(sql string, args ...any) (rows [][]string, err error) {
 // is not recorded otherwise.
 func (s *session) expect(err error, what string, alsoFine ...string) {
 	if f := failure(err); f != nil && !f.Documented() && !slices.Contains(alsoFine, f.Code) {
-		s.Recorder.Incident("sqlstate", "%s got the undocumented %v", what, f)
+		s.Recorder.Incident(f.Check(), "%s got the undocumented %v", what, f)
 	}
 }

@@ -37,7 +37,7 @@ func (c *Clients) Settle(ctx context.Context) bool {
 // Eventually waits for something that must happen on a healthy cluster, and
 // records an incident if it does not.
 func (c *Clients) Eventually(ctx context.Context, otherwise string, condition func() error) bool {
-	for deadline := time.Now().Add(Patience); ; {
+	for deadline := time.Now().Add(c.Patience); ; {
 		err := condition()
 		if err == nil || !sleep(ctx, retryGap) {
 			return err == nil

@@ -34,12 +34,17 @@ func (c *Clients) newWriter(number int, random *rand.Rand) *writer {
 func (w *writer) run(ctx context.Context) {
 	defer w.close()
 	gap := time.Second * time.Duration(len(w.nodes)*writersPerNode) / time.Duration(w.Rate)
-	for sleep(ctx, upTo(w.random, 2*gap)) {
+	for ctx.Err() == nil {
 		if w.connect(ctx) != nil {
 			sleep(ctx, retryGap)
 			continue
 		}
-		w.Recorder.Add(w.execute(w.draw()))
+		select {
+		case errand := <-w.errands:
+			w.Recorder.Add(w.execute(w.newPlan(errand(w))))
+		case <-time.After(upTo(w.random, 2*gap)):
+			w.Recorder.Add(w.execute(w.draw()))
+		}
 	}
 }
 
@@ -69,8 +74,12 @@ type plan struct {
 	rollBack   bool
 }
 
+func (w *writer) newPlan(statements ...statement) *plan {
+	return &plan{Transaction: history.Transaction{Node: w.id, Connected: w.connected, Level: w.level}, statements: statements}
+}
+
 func (w *writer) draw() *plan {
-	p := &plan{Transaction: history.Transaction{Node: w.id, Connected: w.connected, Level: w.level}}
+	p := w.newPlan()
 	t := pick(w.random, w.tables...)
 	switch share := w.random.IntN(100); {
 	case share < 15:
@@ -187,6 +196,7 @@ func (w *writer) learnCommit(ctx context.Context, p *plan) {
 		if s.Kind.Writes() && !s.Undone && len(s.Rows) > 0 {
 			wrote = true
 			s.table.writes.Add(1)
+			w.echo(s)
 		}
 	}
 	if !wrote {

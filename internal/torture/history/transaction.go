@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A Level is an isolation level, as SQL spells it.
@@ -150,6 +151,14 @@ func (f *Failure) NotWritten() bool {
 func (f *Failure) Lost() bool {
 	const shuttingDown = "57P01" // as PostgreSQL says when it closes a connection
 	return f.Code == "" || f.Code == shuttingDown || f.Code == "40003"
+}
+
+// Check names the check that an undocumented error fails.
+func (f *Failure) Check() string {
+	if f.Code == "XX002" { // The database itself found an index wrong.
+		return "index"
+	}
+	return "sqlstate"
 }
 
 // Documented reports whether a well-formed statement may get this error.
