@@ -1,11 +1,13 @@
 package torture
 
 import (
+	"cmp"
 	"flag"
 	"slices"
 	"testing"
 	"time"
 
+	"ledgerline/internal/testcluster"
 	"ledgerline/internal/torture"
 	"ledgerline/internal/torture/check"
 )
@@ -16,32 +18,38 @@ var keepSafeguards = flag.Bool("keep-safeguards", false, "play the scenarios wit
 // scenario opens the window for a race, but the traffic has to run into it.
 const mostAttempts = 2
 
+// A lost write shows in any of these, depending on who looks first.
+var lossChecks = []string{"snapshot", "linearizable", "lost-write"}
+
 var safeguards = []struct {
 	name     string
 	switches []string
 	scenario scenario
 	caughtBy []string
+	lease    time.Duration // short, unless it is set
 }{
-	{"delete-only state", []string{"table.skip-delete-only"}, lagBehind, []string{"index"}},
-	{"two-version wait", nil, skipVersions, []string{"two-versions"}},
+	{name: "delete-only state", switches: []string{"table.skip-delete-only"}, scenario: lagBehind, caughtBy: []string{"index"}},
+	{name: "two-version wait", scenario: skipVersions, caughtBy: []string{"two-versions"}},
+	{name: "deadline", switches: []string{"shard.no-deadline"}, scenario: commitWithoutLease, caughtBy: []string{"lease"}},
 	// The deadline covers the fence: it refuses the same writes, by their time.
-	{"deadline and fence", []string{"shard.no-deadline", "shard.no-fence"}, commitLate, []string{"index"}},
-	{"deadline", []string{"shard.no-deadline"}, commitWithoutLease, []string{"lease"}},
-	{"stamping at the snapshot", []string{"backfill.stamp-late"}, ingestLate(0), []string{"index"}},
-	{"pin", []string{"shard.no-pin"}, ingestLate(4 * time.Second), []string{"index"}},
-	{"commit wait", []string{"txn.no-commit-wait"}, widenClock, []string{"real-time"}},
-	{"leader lease", []string{"shard.no-leader-lease"}, deposeLeader, []string{"snapshot", "linearizable"}},
-	{"fsync", []string{"raftlog.no-fsync"}, cutPower, []string{"snapshot", "linearizable", "lost-write"}},
-	{"lock on a unique value", []string{"shard.no-unique-lock"}, slowDisks, []string{"unique"}},
-	{"old-disk check", []string{"replica.trust-disk"}, voteWithOldDisk, []string{"snapshot", "linearizable", "lost-write"}},
+	{name: "deadline and fence", switches: []string{"shard.no-deadline", "shard.no-fence"}, scenario: commitLate, caughtBy: []string{"index"}},
+	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: ingestLate(0), caughtBy: []string{"index"}},
+	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate(4 * time.Second), caughtBy: []string{"index"}},
+	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}},
+	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: 10 * time.Second},
+	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks},
+	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: slowDisks, caughtBy: []string{"unique"}},
+	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks},
 }
 
 func TestCatchesMissingSafeguard(t *testing.T) {
 	for _, safeguard := range safeguards {
 		t.Run(safeguard.name, func(t *testing.T) {
 			t.Parallel()
+			testcluster.AwaitTurn(t)
 			config := torture.Config{
-				Seed: 1, Nodes: 3, Shards: 3, Lease: 2 * time.Second, Duration: time.Minute, Scenario: safeguard.scenario,
+				Seed: 1, Nodes: 3, Shards: 3, Lease: cmp.Or(safeguard.lease, 2*time.Second),
+				Duration: time.Minute, Scenario: safeguard.scenario,
 			}
 			if *keepSafeguards {
 				if report := run(t, config); len(report.Violations) > 0 {

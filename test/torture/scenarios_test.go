@@ -60,7 +60,7 @@ func commitWithoutLease(ctx context.Context, n *nemesis.Nemesis, clients *client
 // commitLate holds a node's commits until its lease has ended, and indexes have
 // been built that they know nothing of.
 func commitLate(ctx context.Context, n *nemesis.Nemesis, _ *client.Clients) {
-	for _, node := range n.Nodes[:2] {
+	for _, node := range n.Nodes {
 		_ = node.Arm("table.commit", "hold")
 		nemesis.Sleep(ctx, n.Lease+2*time.Second)
 		node.Disarm("table.commit")
@@ -83,21 +83,23 @@ func ingestLate(wait time.Duration) scenario {
 
 // widenClock makes one node unsure of the time, so that its timestamps run ahead.
 func widenClock(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	for _, node := range n.Nodes[:2] {
-		_ = node.On("net.delay")
-		clients.AwaitWrites(ctx, 100)
-		node.Off("net.delay")
-	}
+	_ = n.Nodes[0].On("clock.wide")
+	defer n.Nodes[0].Off("clock.wide")
+	clients.AwaitWrites(ctx, 100)
 }
 
-// deposeLeader cuts a node off from its peers, while it keeps its schema lease.
-func deposeLeader(ctx context.Context, n *nemesis.Nemesis, _ *client.Clients) {
-	for _, node := range n.Nodes[:2] {
+// deposeLeader pauses a node until others lead its shards, but for less than its
+// schema lease. It wakes to reads, and hears nothing from its peers.
+func deposeLeader(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	for _, node := range n.Nodes {
+		clients.AwaitWrites(ctx, 20)
 		cuts := n.Cuts([]*nemesis.Node{node}, "cut-to", "cut-from")
 		_ = node.On(cuts...)
-		nemesis.Sleep(ctx, 3*time.Second)
+		node.Suspend()
+		nemesis.Sleep(ctx, 4*time.Second)
+		node.Resume()
+		nemesis.Sleep(ctx, time.Second/2)
 		node.Off(cuts...)
-		nemesis.Sleep(ctx, time.Second)
 	}
 }
 

@@ -44,7 +44,6 @@ func (c *Clients) stageDuels(ctx context.Context, random *rand.Rand) {
 	t := c.tables[0]
 	for value := uniqueValues + 1; sleep(ctx, upTo(random, 2*duelGap)); value++ {
 		for range duellists {
-			value := value
 			c.offer(func(w *writer) statement {
 				s := w.insert(t, history.Upsert, w.some(t.cold(), 1))
 				s.args[columnU] = value
