@@ -71,6 +71,7 @@ func (n *narrower) explain(k *key, s sighting) {
 		if birth := l.writes[0]; len(deletes) == 0 {
 			n.invisible(birth, s)
 		} else if len(deletes) == 1 && birth.by.latest.time <= s.snapshot {
+			deletes[0].certain = true
 			n.visible(deletes[0], s)
 		}
 	}
