@@ -1,12 +1,71 @@
 package torture
 
 import (
+	"flag"
+	"fmt"
 	"os"
+	"sync"
 	"testing"
+	"time"
 
 	"ledgerline/internal/testcluster"
 	"ledgerline/internal/torture"
 )
+
+var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, at its full length")
+
+// seeds are all that ever failed. The journal has each bug.
+var seeds = []struct {
+	seed  uint64
+	found string
+	short time.Duration // if set, it always runs, for this long
+}{
+	{seed: 2, found: "a full disk ended the node"},
+	{seed: 3, found: "the same"},
+	{seed: 4, found: "the same", short: 20 * time.Second},
+	{seed: 5, found: "the same"},
+	{seed: 6, found: "the same"},
+	{seed: 7, found: "the same"},
+	{seed: 10, found: "a corrupt table file made the node panic at every start", short: 20 * time.Second},
+}
+
+func TestSeeds(t *testing.T) {
+	for _, kept := range seeds {
+		duration := kept.short
+		if *allSeeds {
+			duration = 90 * time.Second
+		} else if duration == 0 {
+			continue
+		}
+		t.Run(fmt.Sprint(kept.seed), func(t *testing.T) {
+			t.Parallel()
+			testcluster.AwaitTurn(t)
+			if report := run(t, torture.Config{Seed: kept.seed, Duration: duration}); !report.Passed {
+				t.Errorf("it did not pass; once it found this: %s", kept.found)
+			}
+		})
+	}
+}
+
+func TestClusterOfSomeoneElse(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Flags: []string{"--lease", "2s"}})
+	config := torture.Config{Seed: 1, Duration: 8 * time.Second, DSNs: cluster.DSNs(), Dir: t.TempDir()}
+	var report *torture.Report
+	var err error
+	var running sync.WaitGroup
+	running.Go(func() { report, err = torture.Run(t.Context(), config) })
+	t.Cleanup(running.Wait)
+
+	victim := cluster.Node(2)
+	victim.Point("table.commit").AwaitHits(30)
+	victim.Kill()
+	victim.WipeDisk()
+	victim.Start()
+	if running.Wait(); err != nil || len(report.Violations) > 0 {
+		t.Fatal(report, err)
+	}
+}
 
 // run does a run, and keeps its history and logs if the test fails.
 func run(t *testing.T, config torture.Config) *torture.Report {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	mostIndexes = 3 // on one table at a time
+	mostIndexes = 3 // of one changer at a time
 	// changeTimeout is when a client gives up its connection, and follows the
 	// job through other nodes.
 	changeTimeout = 8 * time.Second
@@ -24,7 +24,7 @@ type changer struct {
 	*session
 	table   *table
 	live    []liveIndex
-	created int
+	leads   []string
 	spare   string // a name that is certainly free again
 	lastJob int64
 }
@@ -34,8 +34,8 @@ type liveIndex struct {
 	form
 }
 
-func (c *Clients) newChanger(t *table, random *rand.Rand) *changer {
-	return &changer{session: c.newSession(random), table: t}
+func (c *Clients) newChanger(t *table, leads []string, random *rand.Rand) *changer {
+	return &changer{session: c.newSession(random), table: t, leads: leads}
 }
 
 func (c *changer) run(ctx context.Context) {
@@ -51,13 +51,12 @@ func (c *changer) run(ctx context.Context) {
 
 func (c *changer) create(ctx context.Context) {
 	f := pick(c.random, forms...)
-	if slices.ContainsFunc(c.live, func(other liveIndex) bool { return other.lead == f.lead }) {
+	if !slices.Contains(c.leads, f.lead) || slices.ContainsFunc(c.live, func(other liveIndex) bool { return other.lead == f.lead }) {
 		return
 	}
 	name := c.spare
 	if c.spare = ""; name == "" {
-		c.created++
-		name = fmt.Sprintf("%s_%d", c.table.name, c.created)
+		name = fmt.Sprintf("%s_%d", c.table.name, c.table.indexes.Add(1))
 	}
 	index := &history.Index{
 		Name: name, Definition: f.definition(name, c.table, oneIn(c.random, 2)), Duplicates: f.duplicates,

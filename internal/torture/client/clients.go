@@ -91,7 +91,9 @@ func (c *Clients) Start(ctx context.Context) {
 	}
 	start(c.stageDuels)
 	for _, t := range c.tables {
-		start(func(ctx context.Context, random *rand.Rand) { c.newChanger(t, random).run(ctx) })
+		for _, leads := range t.leads {
+			start(func(ctx context.Context, random *rand.Rand) { c.newChanger(t, leads, random).run(ctx) })
+		}
 		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).audit(ctx, t) })
 	}
 	start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).watch(ctx) })

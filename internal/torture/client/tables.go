@@ -33,17 +33,19 @@ type table struct {
 	keys    []int
 	guarded bool // u has a permanent unique index; otherwise it stays NULL
 	ballast int
+	leads   [][]string // of the indexes that each of its changers looks after
 
 	writes   atomic.Int64 // acknowledged so far
+	indexes  atomic.Int64 // named so far
 	readable sync.Map     // lead to the form of an index that is probably readable
 }
 
-// newTables returns a table that has an index at all times, and one that is
-// often without, so that its writes stay on one shard.
+// newTables returns a table that has an index at all times and two changes at
+// once, and one that is often without any, so that its writes stay on one shard.
 func newTables(seed uint64, writers int) []*table {
 	tables := []*table{
-		{name: fmt.Sprintf("torture%d_guarded", seed), guarded: true, ballast: 50},
-		{name: fmt.Sprintf("torture%d_plain", seed), ballast: 600},
+		{name: fmt.Sprintf("torture%d_guarded", seed), guarded: true, ballast: 50, leads: [][]string{{"a", "lower", "u"}, {"b", "log", "w", "life"}}},
+		{name: fmt.Sprintf("torture%d_plain", seed), ballast: 600, leads: [][]string{{"a", "b", "lower", "log", "w", "life"}}},
 	}
 	count := hotKeys + serialKeys + coldKeys + writers*privateKeys
 	for i, t := range tables {

@@ -157,7 +157,7 @@ func (w *writer) execute(p *plan) *history.Transaction {
 	committing, err := w.send(ctx, p)
 	t.Return, t.Failure = w.Recorder.Now(), failure(err)
 	switch {
-	case !committing, err != nil && t.Failure.NotWritten():
+	case !committing, err != nil && (t.Failure.NotWritten() || !t.Writes()):
 		t.Outcome = history.NotWritten
 	case err != nil:
 		t.Outcome = history.Unknown

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -56,6 +57,11 @@ func (t *Transaction) String() string {
 		outcome += ": " + t.Failure.String()
 	}
 	return fmt.Sprintf("[%v node %d %s: %s; %s]", t.Span, t.Node, t.Level, strings.Join(steps, ", "), outcome)
+}
+
+// Writes reports whether any of its statements tried to change a row.
+func (t *Transaction) Writes() bool {
+	return slices.ContainsFunc(t.Steps, func(step *Step) bool { return step.Kind.Writes() })
 }
 
 // A Kind is what a statement does to each of its keys.

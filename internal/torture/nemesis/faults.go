@@ -28,7 +28,7 @@ type kind struct {
 
 var kinds = []kind{
 	{name: "kill", weight: 10, inject: kill},
-	{name: "kill-all", weight: 3},
+	{name: "kill-all", weight: 4},
 	{name: "stop", weight: 2, inject: stop},
 	{name: "pause", weight: 10, inject: pause},
 	{name: "empty-disk", weight: 2, losesData: true, inject: emptyDisk},
@@ -48,7 +48,10 @@ var kinds = []kind{
 	{name: "slow-disk", weight: 3, hooked: true, inject: suffer("disk.slow")},
 	{name: "full-disk", weight: 3, hooked: true, inject: suffer("disk.full")},
 	{name: "drift", weight: 2, hooked: true, companions: 1, inject: drift},
+	{name: "wide-clock", weight: 3, hooked: true, inject: suffer("clock.wide")},
+	{name: "hung-disk", weight: 2, hooked: true, inject: suffer("disk.hung")},
 	{name: "never-adopt", weight: 3, hooked: true, inject: suffer("lease.never-adopt")},
+	{name: "deaf-watch", weight: 2, hooked: true, inject: suffer("catalog.deaf", "lease.deaf-census", "change.deaf-owner")},
 }
 
 // The places at which a node can be stopped. Only a job's owner reaches those of a change.
@@ -141,8 +144,8 @@ func holdAt(ctx context.Context, a *attack) {
 	a.Disarm(point)
 }
 
-func suffer(name string) func(context.Context, *attack) {
-	return func(ctx context.Context, a *attack) { a.switched(ctx, func(*Node) []string { return []string{name} }) }
+func suffer(switches ...string) func(context.Context, *attack) {
+	return func(ctx context.Context, a *attack) { a.switched(ctx, func(*Node) []string { return switches }) }
 }
 
 func drift(ctx context.Context, a *attack) {

@@ -81,7 +81,7 @@ func (n *Nemesis) Run(ctx context.Context, seed uint64) {
 	for count := 1; Sleep(ctx, between(random, meanGap/4, meanGap*7/4)); count++ {
 		d := n.draw(random)
 		if d.inject == nil {
-			n.killAll(ctx, d.duration, func() { endRound(); active.Wait() })
+			n.killAll(ctx, d, func() { endRound(); active.Wait() })
 			round, endRound = context.WithCancel(ctx)
 		} else if victims := n.claim(ctx, d); victims != nil {
 			round := round
@@ -169,12 +169,19 @@ func (n *Nemesis) breathe(ctx context.Context) {
 }
 
 // killAll kills every node in the midst of whatever else is being done to it.
-func (n *Nemesis) killAll(ctx context.Context, duration time.Duration, endOthers func()) {
+// Sometimes one of them comes back with a bad disk.
+func (n *Nemesis) killAll(ctx context.Context, d draw, endOthers func()) {
 	n.Record("kill-all", "", n.Nodes, func() {
 		n.KillAll()
 		endOthers()
-		Sleep(ctx, min(duration, time.Second))
+		Sleep(ctx, min(d.duration, time.Second))
 	})
+	if d.kind = pick(d.random, kinds); n.fragile != nil && d.random.IntN(2) == 0 {
+		for !d.losesData {
+			d.kind = pick(d.random, kinds)
+		}
+		d.inject(ctx, &attack{Nemesis: n, draw: d, Node: n.fragile, group: []*Node{n.fragile}})
+	}
 	for _, node := range n.Nodes {
 		node.Revive()
 	}
