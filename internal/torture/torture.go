@@ -48,7 +48,8 @@ type Config struct {
 	Shards   int
 	Lease    time.Duration
 	Switches []string // on in every node from the start
-	// Scenario, if set, takes the place of the seed's faults.
+	// Scenario, if set, takes the place of the seed's faults, and of the checks
+	// that come before them and of the wait for leaks.
 	Scenario func(context.Context, *nemesis.Nemesis, *client.Clients)
 }
 
@@ -162,8 +163,8 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 		r.recorder.Incident("settles", "no writes succeed, although the faults are over")
 		return nil
 	}
-	if clients.Settle(ctx) {
-		r.recorder.History().Settled = true
+	settled := clients.Settle(ctx)
+	if r.recorder.History().Settled = settled; settled && r.Scenario == nil {
 		clients.Eventually(ctx, "something is left", func() error { return r.monitor.leaks(ctx) })
 	}
 	return nil

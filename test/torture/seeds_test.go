@@ -14,19 +14,34 @@ import (
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, at its full length")
 
-// seeds are all that ever failed. The journal has each bug.
+const (
+	fullLog      = "a node exited when its Raft log met a full disk"
+	fullManifest = "a node panicked when its store met a full disk"
+	corruptStore = "a node with a corrupt file in its store panicked at every start"
+)
+
+// seeds are all that ever failed. Changing the kinds of fault, or their weights,
+// changes what every seed draws.
 var seeds = []struct {
 	seed  uint64
 	found string
 	short time.Duration // if set, it always runs, for this long
 }{
-	{seed: 2, found: "a full disk ended the node"},
-	{seed: 3, found: "the same"},
-	{seed: 4, found: "the same", short: 20 * time.Second},
-	{seed: 5, found: "the same"},
-	{seed: 6, found: "the same"},
-	{seed: 7, found: "the same"},
-	{seed: 10, found: "a corrupt table file made the node panic at every start", short: 20 * time.Second},
+	{seed: 1, found: fullManifest, short: 12 * time.Second},
+	{seed: 2, found: fullLog},
+	{seed: 3, found: fullLog},
+	{seed: 4, found: fullLog},
+	{seed: 5, found: corruptStore},
+	{seed: 7, found: corruptStore},
+	{seed: 8, found: fullLog},
+	{seed: 12, found: corruptStore, short: 12 * time.Second},
+	// These failed before the last kinds of fault were added, and drew others then.
+	{seed: 6, found: fullLog},
+	{seed: 9, found: fullLog},
+	{seed: 10, found: corruptStore},
+	{seed: 14, found: fullLog},
+	{seed: 15, found: fullLog},
+	{seed: 16, found: fullLog},
 }
 
 func TestSeeds(t *testing.T) {
