@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// meanGap between the beginnings of faults gives some forty in 90 s.
-	meanGap = 1600 * time.Millisecond
+	// meanGap between the beginnings of faults gives over forty in 90 s.
+	meanGap = 1400 * time.Millisecond
 	// After a burst of faults the cluster gets a moment in which to be whole, or
 	// else a run would mostly test that a dead cluster gives no answers.
 	burst       = 6
