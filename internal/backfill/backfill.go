@@ -103,6 +103,7 @@ func Open(config Config) (*Service, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.governor = pace.NewGovernor(s.ctx)
+	config.Store.PaceBy(s.governor)
 	taskMethod.Handle(config.Transport, s.handleTask)
 	steerMethod.Handle(config.Transport, s.handleSteer)
 	discardMethod.Handle(config.Transport, s.handleDiscard)

@@ -17,7 +17,7 @@ const (
 	allowanceDivisor = 5
 	leastAllowance   = 1500 * time.Microsecond
 	// baselineHalfLife is how soon the foreground's earlier habits are forgotten.
-	baselineHalfLife = 3 * time.Second
+	baselineHalfLife = 2 * time.Second
 	// A baseline with fewer than leastBaseline samples has no tail to speak
 	// of. The limit is then defaultLimit.
 	leastBaseline = 20

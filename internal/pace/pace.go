@@ -20,6 +20,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,8 @@ const (
 	// maxCredit bounds the unused time that workers may catch up on. It makes
 	// up for timers that fire late.
 	maxCredit = 2 * slice
+	// aftermath is how long the work that a job has set off stays paced.
+	aftermath = 10 * time.Second
 )
 
 var (
@@ -46,10 +49,11 @@ var (
 
 // A Governor shares out one process's background time.
 type Governor struct {
-	mu    sync.Mutex
-	share float64       // in cores
-	next  time.Time     // when the next slice may start
-	used  time.Duration // by slices since the last tick
+	mu        sync.Mutex
+	share     float64                   // in cores
+	next      time.Time                 // when the next slice may start
+	used      time.Duration             // by slices since the last tick
+	busyUntil atomic.Pointer[time.Time] // see Busy
 }
 
 // NewGovernor returns a governor that follows the foreground until ctx ends.
@@ -89,6 +93,12 @@ func (g *Governor) Cores() float64 {
 	return g.share
 }
 
+// Busy reports whether a worker has yielded to the pace of late.
+func (g *Governor) Busy() bool {
+	until := g.busyUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
 // charge accounts for a slice that has just ended, and returns how long its
 // worker must wait for the next. All workers queue on one timeline, on which a
 // slice takes up its length divided by the share.
@@ -119,14 +129,30 @@ func (g *Governor) NewWorker() *Worker { return &Worker{governor: g, began: time
 // every few hundred microseconds of work. At full pace the worker ignores the
 // share, but still lets other goroutines go first.
 func (w *Worker) Yield(full bool) {
+	if w.rest(!full) && !full {
+		w.governor.busyUntil.Store(new(w.began.Add(aftermath)))
+	}
+}
+
+// Follow is Yield for work that goes on at all times, but that jobs add to. It
+// is paced only while the governor is Busy.
+func (w *Worker) Follow() {
+	if w.governor.Busy() {
+		w.rest(true)
+	}
+}
+
+// rest ends the slice if it is used up, and reports whether it was.
+func (w *Worker) rest(paced bool) bool {
 	ran := time.Since(w.began)
 	if ran < slice {
-		return
+		return false
 	}
-	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), !full); wait > 0 {
+	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), paced); wait > 0 {
 		time.Sleep(wait)
 	} else {
 		runtime.Gosched()
 	}
 	w.began = time.Now()
+	return true
 }

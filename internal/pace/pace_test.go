@@ -139,3 +139,24 @@ func TestWorkersTogetherKeepToTheShare(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowersArePacedOnlyAroundAJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Governor{share: 0.25}
+		work := func(yield func(*Worker)) time.Duration {
+			began, w := time.Now(), g.NewWorker()
+			for range 100 {
+				time.Sleep(slice)
+				yield(w)
+			}
+			return time.Since(began).Round(100 * slice)
+		}
+		before := work((*Worker).Follow)
+		work(func(w *Worker) { w.Yield(false) })
+		after := work((*Worker).Follow)
+		time.Sleep(aftermath)
+		if later := work((*Worker).Follow); before != 100*slice || after != 400*slice || later != before {
+			t.Errorf("100 slices took %v before a job, %v just after it, and %v later", before, after, later)
+		}
+	})
+}

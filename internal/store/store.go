@@ -44,6 +44,7 @@ type Store struct {
 	fs      vfs.FS // whose writes fail on a full disk, unlike Pebble's
 	options *pebble.Options
 	borders *borders
+	paced   *pacedFS
 
 	underlaying sync.Mutex
 }
@@ -67,8 +68,9 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	if err := checkManifest(fs, dir); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
+	paced := &pacedFS{FS: strictFS{disk.Patient(fs)}}
 	options := &pebble.Options{
-		FS:                 strictFS{disk.Patient(fs)},
+		FS:                 paced,
 		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) }},
 		Comparer:           comparer,
 		Logger:             logger{},
@@ -87,6 +89,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	}
 	// A dropped index must free its space also when a full disk has stopped all writes.
 	options.FlushDelayDeleteRange = time.Second
+	options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { paced.fallBehind() }
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].BlockSize = blockBytes
@@ -102,7 +105,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, fs: fs, options: options, borders: borders}, nil
+	return &Store{DB: db, fs: fs, options: options, borders: borders, paced: paced}, nil
 }
 
 // NewTableWriter starts a file for ingestion. Closing the writer syncs it.
