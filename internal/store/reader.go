@@ -51,6 +51,11 @@ func (r *Reader) Get(index IndexID, key []byte, at clock.Timestamp) (Version, er
 	return r.version()
 }
 
+// maxPointDeletions is how many of a key's versions are deleted one by one. A
+// hot row whose history was pinned for hours has millions, and the rest of
+// those go by one range deletion.
+const maxPointDeletions = 4096
+
 // Collect adds to batch the deletion of those versions of a key that no read
 // at or above horizon can see. The batch must be committed whole: a tombstone
 // that went before the versions under it would bring them back to life.
@@ -59,10 +64,14 @@ func (r *Reader) Collect(batch *pebble.Batch, index IndexID, key []byte, horizon
 	if found && isLive(r.iter.Key()) {
 		found = r.iter.Next()
 	}
-	for ; found; found = r.iter.Next() {
+	for n := 0; found; n++ {
+		if n == maxPointDeletions {
+			return batch.DeleteRange(r.iter.Key(), append(appendBare(nil, r.shard, index, key), endOfKey), nil)
+		}
 		if err := batch.Delete(r.iter.Key(), nil); err != nil {
 			return err
 		}
+		found = r.iter.Next()
 	}
 	return r.iter.Error()
 }

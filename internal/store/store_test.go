@@ -52,6 +52,36 @@ func (h history) scan(start, end string, at clock.Timestamp) (rows []string) {
 
 func describe(v Version) string { return fmt.Sprint(string(v.Key), "=", string(v.Value), "@", v.Time) }
 
+// A build can pin a hot row's history for hours. Collecting it all at once must
+// not take memory in proportion.
+func TestCollectingALongHistoryTakesASmallBatch(t *testing.T) {
+	const versions = 100_000
+	s := must(OpenOn(vfs.NewMem(), "", 16<<20))
+	defer s.Close()
+	for time := clock.Timestamp(1); time <= versions; time++ {
+		check(s.Set(VersionKey(nil, 1, 5, []byte("a\x00"), time), []byte("hot"), pebble.NoSync))
+	}
+	check(s.Set(VersionKey(nil, 1, 5, []byte("a\x01"), 1), []byte("next"), pebble.NoSync))
+	r, batch := must(s.NewReader(1)), s.NewBatch()
+	check(r.Collect(batch, 5, []byte("a\x00"), versions-1))
+	check(r.Close())
+	if batch.Count() > versions/10 {
+		t.Errorf("the batch has %d deletions", batch.Count())
+	}
+	check(batch.Commit(pebble.NoSync))
+	check(s.Flush())
+
+	var left []clock.Timestamp
+	iter := must(s.NewIter(nil))
+	defer iter.Close()
+	for more := iter.First(); more; more = iter.Next() {
+		left = append(left, timeOf(iter.Key()))
+	}
+	if want := []clock.Timestamp{versions, versions - 1, 1}; !slices.Equal(left, want) {
+		t.Errorf("the versions left are %v, want %v", left, want)
+	}
+}
+
 func TestReadsAgreeWithAMapBeforeAndAfterCollection(t *testing.T) {
 	const last = 40
 	keys := rapid.SampledFrom([]string{"a\x00", "a\x01", "b\x00", "b\xff", "c\x00"})
