@@ -110,7 +110,8 @@ func isFinal(err error) bool {
 		return false
 	}
 	switch e.Code {
-	case pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.QueryCanceled, pgerr.SerializationFailure, pgerr.CompletionUnknown:
+	case pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.QueryCanceled, pgerr.SerializationFailure, pgerr.CompletionUnknown,
+		pgerr.InsufficientResources:
 		return false
 	}
 	return true
