@@ -29,11 +29,11 @@ From its second clash on, a commit asks for every shard on which it writes to th
 index. A write with one clash still asks for one waiver. The cost is that the job
 may scan some shards again that had no duplicate.
 
-## What is left
-
-A waiver's span doubles only while a node keeps coming back within 3.2 s, and stops at
-that. A commit whose single attempt takes about two seconds or more can still go round
-until the build ends. Telling the referee how long the last attempt took would close that.
+That left the span. It starts at 100 ms and doubles, which costs a slow commit many
+attempts, and never gets past 3.2 s. So a commit now says how long its last attempt took,
+and gets twice that, up to 10 s. With all three nodes on one core, one run each, 200,000
+rows went from 12.3 s to 6.2 s, and 400,000 from 21.4 s to 8.6 s. The table above is from
+before this second change.
 
 ## Why the tests missed it
 

@@ -27,9 +27,11 @@ const gatePublished = "published"
 
 // A waiver must last until the write reaches its shard, but publication waits
 // for it. So it starts short, and doubles while a node keeps coming back for more.
+// A write that is known to be slow gets twice what it needs, up to a bound.
 const (
 	minWaiverSpan = 100 * time.Millisecond
 	maxWaiverSpan = 32 * minWaiverSpan
+	maxWaiverNeed = 5 * time.Second
 )
 
 var grantedWaivers = promauto.NewCounter(prometheus.CounterOpts{
@@ -57,14 +59,14 @@ func (j *job) gateOps() []clientv3.Op {
 // writer's schema. Either the index has been published since, and the write
 // must be refused, or the write may commit until the time returned. That is 0
 // if the job has ended, for then so has the writer's lease.
-func (js *Jobs) Waive(ctx context.Context, index store.IndexID, shard store.ShardID) (until clock.Timestamp, published bool, err error) {
+func (js *Jobs) Waive(ctx context.Context, index store.IndexID, shard store.ShardID, needed time.Duration) (until clock.Timestamp, published bool, err error) {
 	fault.Reach("change.waiving")
 	now, err := js.Clock.Now()
 	if err != nil {
 		return 0, false, err
 	}
 	key := waiverPrefix(index) + fmt.Sprint(shard)
-	w, fresh := js.waivers.next(key, now.Latest)
+	w, fresh := js.waivers.next(key, now.Latest, min(needed, maxWaiverNeed))
 	if !fresh {
 		return w.end, false, nil
 	}
@@ -144,19 +146,19 @@ type waiverCache struct {
 }
 
 // next returns a waiver that is good for a while yet, or a fresh one to ask for.
-func (c *waiverCache) next(key string, now clock.Timestamp) (w waiver, fresh bool) {
+func (c *waiverCache) next(key string, now clock.Timestamp, needed time.Duration) (w waiver, fresh bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w, ok := c.recent[key]
 	switch {
-	case ok && w.end.Sub(now) > w.span/2:
+	case ok && w.end.Sub(now) > max(w.span/2, needed):
 		return w, false
 	case ok && !w.forgotten(now):
 		w.span = min(2*w.span, maxWaiverSpan)
 	default:
 		w.span = minWaiverSpan
 	}
-	w.end = now.Add(w.span)
+	w.end = now.Add(max(w.span, 2*needed))
 	return w, true
 }
 

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"errors"
+	"time"
 
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
@@ -20,8 +21,9 @@ import (
 type Referee interface {
 	// Waive lets duplicates into one shard of a unique index until the given
 	// time. The build looks for them afterwards. A time of 0 means that the
-	// build is over, and the caller's schema out of date.
-	Waive(ctx context.Context, index store.IndexID, shard store.ShardID) (until clock.Timestamp, published bool, err error)
+	// build is over, and the caller's schema out of date. needed is how long
+	// the write is likely to take to reach the shard.
+	Waive(ctx context.Context, index store.IndexID, shard store.ShardID, needed time.Duration) (until clock.Timestamp, published bool, err error)
 
 	// Spoil fails the build, because a row's entry cannot be derived.
 	Spoil(ctx context.Context, index store.IndexID, cause *pgerr.Error) (published bool, err error)
@@ -155,6 +157,11 @@ func (c *commit) settleDuplicate(ctx context.Context, key txn.Key) error {
 // So from the second clash on, it asks for every shard that it writes to.
 func (c *commit) waive(ctx context.Context, clash txn.Key) (published bool, err error) {
 	shards := map[store.ShardID]bool{clash.Shard: true}
+	now, err := c.db.clock.Now()
+	if err != nil {
+		return false, err
+	}
+	took := now.Latest.Sub(c.hold.Now) // the next attempt will be much like the last
 	if c.waivers == nil {
 		c.waivers = map[waiver]clock.Timestamp{}
 	} else {
@@ -165,7 +172,7 @@ func (c *commit) waive(ctx context.Context, clash txn.Key) (published bool, err 
 		}
 	}
 	for shard := range shards {
-		until, published, err := c.db.referee.Waive(ctx, clash.Index, shard)
+		until, published, err := c.db.referee.Waive(ctx, clash.Index, shard, took)
 		if err != nil || published {
 			return published, err
 		}

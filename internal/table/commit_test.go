@@ -25,7 +25,7 @@ type scriptedReferee struct {
 	spoiled   []pgerr.Code
 }
 
-func (r *scriptedReferee) Waive(context.Context, store.IndexID, store.ShardID) (clock.Timestamp, bool, error) {
+func (r *scriptedReferee) Waive(context.Context, store.IndexID, store.ShardID, time.Duration) (clock.Timestamp, bool, error) {
 	if r.published {
 		return 0, true, nil
 	}
