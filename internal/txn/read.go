@@ -115,7 +115,6 @@ func (db *DB) read(ctx context.Context, at clock.Timestamp, parts []shard.ReadPa
 	for i := range left {
 		left[i] = i
 	}
-	var seen clock.Timestamp
 	for s := (search{}); ; {
 		calls := db.planCalls(at, parts, left)
 		inParallel(len(calls), func(i int) {
@@ -135,11 +134,10 @@ func (db *DB) read(ctx context.Context, at clock.Timestamp, parts []shard.ReadPa
 					db.missed(parts[i].Shard, call.node, replies[i].Leader)
 					left = append(left, i)
 				}
-				seen = max(seen, replies[i].Seen)
 			}
 		}
 		if len(left) == 0 {
-			return replies, db.reveal(ctx, seen)
+			return replies, nil
 		}
 		if err := db.pause(ctx, &s, parts[left[0]].Shard); err != nil {
 			return nil, err
