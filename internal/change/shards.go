@@ -69,6 +69,6 @@ func (o *owner) fence(ctx context.Context, shards []store.ShardID, version uint6
 		return 0, err
 	}
 	// An idle shard's last write may lie behind the horizon.
-	now, err := o.Clock.Timestamp(ctx)
-	return max(slices.Max(highs), now), err
+	now, err := o.Clock.Now()
+	return max(slices.Max(highs), now.Latest), err
 }

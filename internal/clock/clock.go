@@ -56,7 +56,6 @@ type Clock struct {
 	plane     *control.Plane // nil in a Local clock
 	transport *transport.Transport
 	probeNow  chan struct{}
-	queue     queue
 
 	follower atomic.Pointer[follower] // replaced under mu
 
@@ -69,8 +68,6 @@ func New(plane *control.Plane, t *transport.Transport) *Clock {
 	c := &Clock{plane: plane, transport: t, probeNow: make(chan struct{}, 1)}
 	c.follower.Store(&follower{})
 	probeMethod.Handle(t, c.answerProbe)
-	c.queue.wake = make(chan struct{}, 1)
-	timestampMethod.Handle(t, c.answerProbe)
 	surveyMethod.Handle(t, c.answerSurvey)
 	t.SetClock(c)
 	return c
@@ -85,7 +82,6 @@ var localOffset = Timestamp(time.Now().UnixNano()) - Timestamp(rawtime.Now())
 func (c *Clock) Run(ctx context.Context) {
 	var campaigning sync.WaitGroup
 	campaigning.Go(func() { c.plane.Lead(ctx, Role, c.keepTime) })
-	campaigning.Go(func() { c.askOracle(ctx) })
 	c.follow(ctx)
 	campaigning.Wait()
 }

@@ -70,7 +70,6 @@ func (c *Clock) probe(ctx context.Context, timekeeper transport.NodeID) bool {
 		if err != nil || r.term == 0 {
 			return false
 		}
-		c.queue.oracle.Store(uint32(timekeeper))
 		c.mu.Lock()
 		next := c.follower.Load().learn(*r, sent, received)
 		c.follower.Store(&next)

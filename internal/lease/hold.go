@@ -76,23 +76,6 @@ func (h *Holder) Hold(ctx context.Context) (Hold, error) {
 	}
 }
 
-// HoldForRead is Hold with the oracle's timestamp as Now.
-func (h *Holder) HoldForRead(ctx context.Context) (Hold, error) {
-	for {
-		hold, err := h.Hold(ctx)
-		if err != nil {
-			return Hold{}, err
-		}
-		if hold.Now, err = h.clock.Timestamp(ctx); err == nil && hold.Now < hold.End {
-			raise(&hold.grant.lastRead, int64(hold.Now))
-			return hold, nil
-		}
-		if hold.Release(); err != nil {
-			return Hold{}, err
-		}
-	}
-}
-
 // Check returns 57P03 if the node has no lease at this moment.
 func (h *Holder) Check() error { return h.check(h.current.Load()) }
 

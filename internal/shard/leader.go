@@ -44,8 +44,6 @@ type leader struct {
 
 	// high is at or above every timestamp served, proposed or committed.
 	high clock.Timestamp
-	// inherited is the ceiling of earlier leaders, until the oracle has passed it.
-	inherited clock.Timestamp
 	// servesUntil is the ceiling that this leader has logged.
 	servesUntil clock.Timestamp
 	// yielded is when it last gave its lease up, for a transfer.
@@ -76,7 +74,6 @@ func (m *machine) Lead(term uint64) {
 	if fault.On("shard.no-leader-lease") {
 		l.high = 0
 	}
-	l.inherited = l.high
 	for _, p := range m.prepares {
 		c := newClaim(p.Attempt)
 		c.time, c.prepare, c.since = p.time, p, time.Time{} // its gateway's outcome went to our predecessor
@@ -208,18 +205,6 @@ func (l *leader) unlocked(work func() error) error {
 // awaitLease returns once the lease covers at. Until then a successor may
 // exist that has committed at or below it.
 func (l *leader) awaitLease(ctx context.Context, at clock.Timestamp) error {
-	if inherited := l.inherited; inherited != 0 {
-		// Commits go above it, and none may be ahead of the oracle.
-		l.mu.Unlock()
-		err := l.host.clock.WaitPast(ctx, inherited)
-		l.mu.Lock()
-		if l.leader != l {
-			return errNotLeader
-		} else if err != nil {
-			return err
-		}
-		l.inherited = 0
-	}
 	if at > l.servesUntil {
 		l.renew()
 	}

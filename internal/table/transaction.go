@@ -138,7 +138,7 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 			return nil, err
 		}
 	}
-	hold, err := t.db.leases.HoldForRead(ctx)
+	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +152,6 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	if t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(hold.Now)
 	}
-	t.kv.Began(hold.Now, t.autocommit)
 	*s = Statement{txn: t, schema: hold.Schema, snapshot: t.snapshot, start: len(t.buffer.writes)}
 	hold.Release()
 	fault.Reach("table.statement")

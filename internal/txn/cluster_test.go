@@ -139,7 +139,7 @@ type handMade struct {
 }
 
 func (c *cluster) attempt(node transport.NodeID, participants ...store.ShardID) *handMade {
-	id := c.db(node).newID(must(c.db(node).clock.Timestamp(c.ctx)))
+	id := must(c.db(node).newID())
 	return &handMade{c, c.db(node), shard.Attempt{ID: id, Txn: id, Lease: forever, Participants: participants}}
 }
 

@@ -67,7 +67,7 @@ func (t *Txn) Commit(ctx context.Context, batch Batch) (clock.Timestamp, error) 
 	if err != nil {
 		return 0, err
 	}
-	vote, err := t.persist(ctx, func(ctx context.Context, id shard.ID) *shard.VoteReply {
+	vote, err := t.db.persist(ctx, func(ctx context.Context, id shard.ID) *shard.VoteReply {
 		for i := range requests {
 			requests[i].ID, requests[i].Txn = id, t.id
 		}
@@ -86,7 +86,7 @@ func (t *Txn) Commit(ctx context.Context, batch Batch) (clock.Timestamp, error) 
 // Rewrite is a whole transaction that has the row's shard run a program on it,
 // in one call. The time is 0 if the program left the row alone.
 func (t *Txn) Rewrite(ctx context.Context, lease Lease, key Key, program []byte) (result []byte, at clock.Timestamp, err error) {
-	vote, err := t.persist(ctx, func(ctx context.Context, id shard.ID) *shard.VoteReply {
+	vote, err := t.db.persist(ctx, func(ctx context.Context, id shard.ID) *shard.VoteReply {
 		fault.Reach("txn.before-prepare")
 		req := &shard.RewriteRequest{ID: id, Lease: lease, Key: key, Program: program}
 		reply := asVote(askOnce(ctx, t.db, key.Shard, shard.RewriteMethod, req))
@@ -147,16 +147,14 @@ func (t *Txn) split(batch Batch) ([]shard.PrepareRequest, error) {
 
 // persist makes attempts, each under a new ID, until one has an outcome that
 // the caller must know of.
-func (t *Txn) persist(ctx context.Context, attempt func(context.Context, shard.ID) *shard.VoteReply) (shard.Vote, error) {
-	db := t.db
+func (db *DB) persist(ctx context.Context, attempt func(context.Context, shard.ID) *shard.VoteReply) (shard.Vote, error) {
 	// An attempt that is under way is seen through, or its outcome would be unknown.
 	steady := context.WithoutCancel(ctx)
 	for s := (search{}); ; {
-		at, err := t.commitTime(ctx)
+		id, err := db.newID()
 		if err != nil {
 			return shard.Vote{}, err
 		}
-		id := db.newID(at)
 		reply := attempt(steady, id)
 		db.retire(id)
 		switch {
@@ -165,16 +163,30 @@ func (t *Txn) persist(ctx context.Context, attempt func(context.Context, shard.I
 		case reply.Error != nil:
 			return shard.Vote{}, reply.Error
 		case reply.Refusal == nil:
-			return reply.Vote, nil
+			return reply.Vote, db.acknowledge(steady, reply.Time)
 		case reply.Refusal.Reason == shard.ReadChanged:
-			return shard.Vote{}, errReadChanged
+			return shard.Vote{}, cmp.Or(db.reveal(ctx, reply.Refusal.Seen), error(errReadChanged))
 		case reply.Refusal.Reason != shard.Busy:
-			return shard.Vote{}, reply.Refusal
+			return shard.Vote{}, cmp.Or(db.reveal(ctx, reply.Refusal.Seen), error(reply.Refusal))
 		}
 		if err := db.pause(ctx, &s, 0); err != nil {
 			return shard.Vote{}, cmp.Or(context.Cause(ctx), error(errContention))
 		}
 	}
+}
+
+// acknowledge waits until a commit may be reported. A node that has lost the
+// time cannot tell when that is, and can only say that it does not know.
+func (db *DB) acknowledge(ctx context.Context, at clock.Timestamp) error {
+	if now, err := db.clock.Now(); err == nil && now.Earliest > at {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	if db.reveal(ctx, at) != nil {
+		return errUnknownOutcome
+	}
+	return nil
 }
 
 // attempt gathers the votes on one attempt, and tells the participants the outcome.

@@ -202,7 +202,7 @@ func TestTrapRecoveryRespectsReadValidation(t *testing.T) {
 	must(c.commit(1, insert(read, "changed")))
 
 	requests := must(txn.split(Batch{forever, []Write{insert(key(0, "a"), "1")}}))
-	id := c.db(3).newID(must(c.db(3).clock.Timestamp(c.ctx)))
+	id := must(c.db(3).newID())
 	for _, req := range requests {
 		req.ID, req.Txn = id, id
 		must(askOnce(c.ctx, c.db(3), req.Shard, shard.PrepareMethod, &req))

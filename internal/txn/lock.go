@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
@@ -31,6 +32,7 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]Locked, erro
 		t.locksOn = map[store.ShardID]bool{}
 	}
 	results := make([]Locked, len(locks))
+	var seen clock.Timestamp
 	for _, group := range groupByShard(len(locks), func(i int) store.ShardID { return locks[i].Shard }) {
 		for numbers := range slices.Chunk(group, maxLocksPerCall) {
 			req := shard.LockRequest{Shard: locks[group[0]].Shard, Txn: t.id, Wait: wait, Locks: make([]Lock, len(numbers))}
@@ -42,22 +44,22 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]Locked, erro
 				return nil, err
 			}
 			for j, i := range numbers {
-				results[i] = locked[j]
+				results[i], seen = locked[j], max(seen, locked[j].Changed)
 				t.noteRead(req.Shard, shard.Under(locks[i].Index, locks[i].Bytes))
 			}
 		}
 	}
-	return results, nil
+	return results, t.db.reveal(ctx, seen)
 }
 
 func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []Locked, err error) {
 	t.locksOn[req.Shard] = true
 	for len(req.Locks) > 0 {
-		at, err := t.statementTime(ctx)
+		now, err := t.db.clock.Now()
 		if err != nil {
 			return nil, err
 		}
-		if req.At = at; req.Since == 0 {
+		if req.At = now.Latest; req.Since == 0 {
 			req.Since = req.At
 		}
 		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &req)

@@ -115,6 +115,7 @@ func (db *DB) read(ctx context.Context, at clock.Timestamp, parts []shard.ReadPa
 	for i := range left {
 		left[i] = i
 	}
+	var seen clock.Timestamp
 	for s := (search{}); ; {
 		calls := db.planCalls(at, parts, left)
 		inParallel(len(calls), func(i int) {
@@ -134,10 +135,11 @@ func (db *DB) read(ctx context.Context, at clock.Timestamp, parts []shard.ReadPa
 					db.missed(parts[i].Shard, call.node, replies[i].Leader)
 					left = append(left, i)
 				}
+				seen = max(seen, replies[i].Seen)
 			}
 		}
 		if len(left) == 0 {
-			return replies, nil
+			return replies, db.reveal(ctx, seen)
 		}
 		if err := db.pause(ctx, &s, parts[left[0]].Shard); err != nil {
 			return nil, err

@@ -8,8 +8,8 @@
 // Invariants:
 //
 //  1. Nothing is shown to a client, be it a row, a refusal or the news of its
-//     own commit, unless the oracle has passed the time of the version behind
-//     it. No shard makes any other version, so nobody waits for that. So whatever the client does next, anywhere, happens later.
+//     own commit, until the time of the version behind it has passed on every
+//     clock. So whatever the client does next, anywhere, happens later.
 //  2. An attempt reaches each shard's log at most once. When an answer is
 //     lost the gateway asks what became of it, and never sends it again.
 //  3. A transaction is attempted again only once the last attempt is sure to
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -93,10 +94,14 @@ func New(cfg Config) *DB {
 
 // newID returns an ID that has never been used. It counts as live, to those
 // who ask, until it is retired.
-func (db *DB) newID(at clock.Timestamp) shard.ID {
-	id := shard.ID{Time: at, Gateway: db.transport.Self(), Sequence: db.sequence.Add(1)}
+func (db *DB) newID() (shard.ID, error) {
+	now, err := db.clock.Now()
+	if err != nil {
+		return shard.ID{}, err
+	}
+	id := shard.ID{Time: now.Latest, Gateway: db.transport.Self(), Sequence: db.sequence.Add(1)}
 	db.setWaiting(id, shard.ID{})
-	return id
+	return id, nil
 }
 
 func (db *DB) retire(id shard.ID) {
@@ -133,8 +138,6 @@ type Txn struct {
 	db        *DB
 	isolation Isolation
 	snapshot  clock.Timestamp
-	began     clock.Timestamp        // the oracle's timestamp of the latest statement
-	alone     bool                   // that statement is the whole transaction
 	id        shard.ID               // made when first needed
 	locksOn   map[store.ShardID]bool // the shards that may hold its locks
 	reads     readSet
@@ -159,35 +162,10 @@ func (t *Txn) SetSnapshot(at clock.Timestamp) {
 	}
 }
 
-// Began notes the oracle's timestamp of a statement. If that is the whole
-// transaction, its commit needs no second one.
-func (t *Txn) Began(at clock.Timestamp, alone bool) { t.began, t.alone = at, alone }
-
-// statementTime returns the timestamp given to Began, or else a new one.
-func (t *Txn) statementTime(ctx context.Context) (clock.Timestamp, error) {
-	if t.began != 0 {
-		return t.began, nil
-	}
-	return t.db.clock.Timestamp(ctx)
-}
-
-// commitTime returns the least timestamp for an attempt to commit at.
-func (t *Txn) commitTime(ctx context.Context) (clock.Timestamp, error) {
-	if t.alone {
-		t.alone = false // a second attempt must be later
-		return t.began, nil
-	}
-	return t.db.clock.Timestamp(ctx)
-}
-
 // identify gives the transaction its ID, if it has none.
-func (t *Txn) identify() error {
-	if t.id != (shard.ID{}) {
-		return nil
-	}
-	now, err := t.db.clock.Now()
-	if err == nil {
-		t.id = t.db.newID(now.Latest)
+func (t *Txn) identify() (err error) {
+	if t.id == (shard.ID{}) {
+		t.id, err = t.db.newID()
 	}
 	return err
 }
@@ -204,4 +182,12 @@ func (t *Txn) Rollback() {
 		t.db.host.Release(t.db.leaderOf(id), id, t.id)
 	}
 	t.id, t.locksOn, t.reads = shard.ID{}, nil, nil
+}
+
+// reveal waits until a version of the given time may be shown to a client.
+func (db *DB) reveal(ctx context.Context, at clock.Timestamp) error {
+	if at == 0 || fault.On("txn.no-commit-wait") {
+		return nil
+	}
+	return db.clock.WaitPast(ctx, at)
 }
