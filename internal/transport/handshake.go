@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -126,7 +127,7 @@ func (t *Transport) accept(socket net.Conn) error {
 		t.handlers[h.Stream].Load().stream(l.ctx, h.From, l)
 		return nil
 	}
-	return t.serveInbound(l)
+	return serveExchange(l, func(frames io.ReadWriter) error { return t.serveInbound(l, frames) })
 }
 
 func (t *Transport) judge(h hello) verdict {

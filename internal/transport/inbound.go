@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -38,17 +39,17 @@ type request struct {
 	message []byte
 }
 
-func (t *Transport) serveInbound(l *link) error {
+func (t *Transport) serveInbound(l *link, frames io.ReadWriter) error {
 	in := &inbound{t: t, link: l, outbox: newOutbox(l.ctx), calls: map[uint64]context.CancelFunc{}}
 	t.mu.Lock()
 	t.inbound[in] = struct{}{}
 	t.mu.Unlock()
 	t.running.Go(func() {
 		defer l.Close()
-		t.writeBatches(in.outbox, l)
+		t.writeBatches(in.outbox, frames)
 	})
 
-	err := t.readFrames(l, in.deliver)
+	err := t.readFrames(frames, in.deliver)
 
 	// Closed first, so that the caller never takes the error of a cancelled
 	// handler for its answer.
