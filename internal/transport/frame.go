@@ -90,8 +90,8 @@ func readFrame(r *bufio.Reader, limit uint32) (header, []byte, error) {
 }
 
 // readFrames hands each frame but the stamps to deliver, until either fails.
-func (t *Transport) readFrames(from io.Reader, deliver func(header, []byte) error) error {
-	r := bufio.NewReaderSize(from, readBufferBytes)
+func (t *Transport) readFrames(l *link, deliver func(header, []byte) error) error {
+	r := bufio.NewReaderSize(l, readBufferBytes)
 	for {
 		h, message, err := readFrame(r, MaxMessageBytes)
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -127,7 +126,7 @@ func (t *Transport) accept(socket net.Conn) error {
 		t.handlers[h.Stream].Load().stream(l.ctx, h.From, l)
 		return nil
 	}
-	return serveExchange(l, func(frames io.ReadWriter) error { return t.serveInbound(l, frames) })
+	return t.serveInbound(l)
 }
 
 func (t *Transport) judge(h hello) verdict {

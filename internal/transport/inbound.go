@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 
@@ -39,17 +38,17 @@ type request struct {
 	message []byte
 }
 
-func (t *Transport) serveInbound(l *link, frames io.ReadWriter) error {
+func (t *Transport) serveInbound(l *link) error {
 	in := &inbound{t: t, link: l, outbox: newOutbox(l.ctx), calls: map[uint64]context.CancelFunc{}}
 	t.mu.Lock()
 	t.inbound[in] = struct{}{}
 	t.mu.Unlock()
 	t.running.Go(func() {
 		defer l.Close()
-		t.writeBatches(in.outbox, frames)
+		t.writeBatches(in.outbox, l)
 	})
 
-	err := t.readFrames(frames, in.deliver)
+	err := t.readFrames(l, in.deliver)
 
 	// Closed first, so that the caller never takes the error of a cancelled
 	// handler for its answer.

@@ -90,15 +90,9 @@ func (o *outbound) run() error {
 	if err != nil {
 		return err
 	}
-	// A peer that falls silent now is not pinged yet, so this has a limit of its own.
-	timer := time.AfterFunc(dialTimeout, func() { o.fail(errSilent) })
-	frames, err := openExchange(l)
-	if timer.Stop(); err != nil {
-		return err
-	}
 	o.link.Store(l)
-	o.t.running.Go(func() { o.fail(o.t.writeBatches(o.outbox, frames)) })
-	return o.t.readFrames(frames, o.deliver)
+	o.t.running.Go(func() { o.fail(o.t.writeBatches(o.outbox, l)) })
+	return o.t.readFrames(l, o.deliver)
 }
 
 // fail ends the connection and every call on it.

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
 	"runtime"
 	"sync"
 
@@ -111,8 +110,8 @@ func (b *outbox) take(spare []byte) ([]byte, error) {
 	return frames, nil
 }
 
-// writeBatches empties b into w until the connection ends.
-func (t *Transport) writeBatches(b *outbox, w io.Writer) error {
+// writeBatches empties b into l until the connection ends.
+func (t *Transport) writeBatches(b *outbox, l *link) error {
 	var spare []byte
 	for {
 		select {
@@ -131,7 +130,7 @@ func (t *Transport) writeBatches(b *outbox, w io.Writer) error {
 			stamp.number = uint64((*c).Stamp())
 		}
 		stamp.put(frames, 0)
-		if _, err := w.Write(frames); err != nil {
+		if _, err := l.Write(frames); err != nil {
 			return err
 		}
 		if spare = frames[:0]; cap(spare) > maxKeptBytes {
