@@ -37,3 +37,15 @@ The identity file is small, so it gets a checksum and a second copy. That also m
 
 Overwritten tables were handled, but a test that truncated them under a running node got `XX000: EOF`. Pebble calls only
 a bad checksum or a missing file corruption. Any failed read of a table now counts, a bad sector included.
+
+## When every node is damaged
+
+We had thought of one bad disk at a time. But one cause can strike all nodes, and each then takes the others for sound.
+
+That happened on real machines, with directories from before the identity had a checksum. Every node set its data
+aside. Together they founded a new cluster, found their peers whole, and deleted the old data. Our tests had damaged one
+node of three, or a lone one.
+
+Looking for the same mistake elsewhere, we found that only the store was set aside. The Raft log stayed, and was reset to
+match the empty store. On all three nodes that would lose every write not yet flushed. The log now moves with the store. A
+test damages all three, moves the files back, and counts the rows.

@@ -145,7 +145,8 @@ func (n *node) condemnStore(cause error) {
 func (n *node) openSoundStore() (*store.Store, error) {
 	dir := filepath.Join(n.Dir, storeDir)
 	if exists(filepath.Join(dir, condemnedFile)) {
-		if err := n.setAside(storeDir); err != nil {
+		// The log has what the store had not flushed, and an empty store would reset it.
+		if err := n.setAside(raftDir, storeDir); err != nil {
 			return nil, err
 		}
 	}

@@ -141,6 +141,51 @@ func TestADamagedNodeKeepsVotingUntilItsPeersAreWhole(t *testing.T) {
 	load.Stop(sick.Connect())
 }
 
+// Each node takes the others for sound, and none is. What they set aside must
+// still hold every acknowledged write, those that were only in the log too.
+func TestNothingIsLostWhenEveryNodeSetsItsStoreAside(t *testing.T) {
+	c := startLoaded(t, 3)
+	manifests := map[string][]byte{}
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	for _, n := range c.Nodes {
+		paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/MANIFEST-*"))
+		for _, path := range paths {
+			data, err := os.ReadFile(path)
+			must(t, err)
+			manifests[path] = data
+		}
+		corrupt(t, n, "store/MANIFEST-*", 10, 8)
+		n.Start()
+	}
+	for _, n := range c.Nodes {
+		awaitLog(t, n, "waits to hear from its peers")
+	}
+	for _, n := range c.Nodes {
+		n.Kill()
+		for _, part := range []string{"store", "raft"} {
+			aside, _ := filepath.Glob(filepath.Join(n.Dir, "damaged/*", part))
+			if len(aside) != 1 {
+				t.Fatalf("node %d has kept %v of its %s", n.ID, aside, part)
+			}
+			must(t, errors.Join(os.RemoveAll(filepath.Join(n.Dir, part)), os.Rename(aside[0], filepath.Join(n.Dir, part))))
+		}
+		must(t, os.Remove(filepath.Join(n.Dir, "store/CONDEMNED")))
+		n.Argv = append(n.Argv, "--trust-disk")
+	}
+	for path, data := range manifests {
+		must(t, os.WriteFile(path, data, 0o600))
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	awaitLeading(t, c.Node(1), true)
+	if n := c.Node(1).Connect().Int(scan); n != rows {
+		t.Fatalf("%d rows", n)
+	}
+}
+
 func TestTheOnlyCopyIsKept(t *testing.T) {
 	c := startLoaded(t, 1)
 	n := c.Node(1)
