@@ -176,7 +176,7 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 }
 
 func fateUnknown(id JobID) error {
-	return pgerr.New(pgerr.CompletionUnknown, "lost contact with the control plane, so the outcome of job %d is unknown", id).
+	return pgerr.New(pgerr.CompletionUnknown, "the outcome of job %d is unknown: it has not ended, or the control plane is out of reach", id).
 		WithHint("Look in ledgerline.jobs, or call ledgerline.wait_job(%d), on another node.", id)
 }
 

@@ -60,6 +60,26 @@ func (js *Jobs) Cancel(ctx context.Context, id JobID) error {
 	})
 }
 
+// Abandon cancels a job for a client that has stopped waiting, and returns what
+// to tell it. That is cause only if the job is certain to be rolled back: it may
+// be too late, or etcd may be out of reach until ctx ends.
+func (js *Jobs) Abandon(ctx context.Context, id JobID, cause *pgerr.Error) error {
+	err := js.Cancel(ctx, id)
+	for pgerr.Is(err, pgerr.CannotConnectNow) && control.Sleep(ctx, minRetryDelay) {
+		err = js.Cancel(ctx, id)
+	}
+	doomed := err == nil
+	switch err := js.Wait(ctx, id); {
+	case pgerr.Is(err, pgerr.QueryCanceled):
+		return cause
+	case err == nil || ctx.Err() == nil && !pgerr.Is(err, pgerr.CompletionUnknown):
+		return err // the job has ended in its own way
+	case doomed:
+		return cause.WithDetail("Job %d has not ended yet: see ledgerline.jobs.", id)
+	}
+	return fateUnknown(id)
+}
+
 func (j *job) cancelled() bool { return j.Error != nil && j.Error.Code == pgerr.QueryCanceled }
 
 // Pause stops an index job where it is. A rollback goes on regardless.

@@ -107,14 +107,7 @@ func (s *Session) awaitJob(ctx context.Context, id change.JobID) error {
 	}
 	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackPatience)
 	defer cancel()
-	if err = jobs.Cancel(undoing, id); err == nil || pgerr.Is(err, pgerr.NotInPrerequisiteState) {
-		if err = jobs.Wait(undoing, id); pgerr.Is(err, pgerr.QueryCanceled) {
-			return cause
-		} else if undoing.Err() == nil {
-			return err // it was too late, and the job has ended in its own way
-		}
-	}
-	return pgerr.From(cause).WithDetail("Job %d has not ended yet: see ledgerline.jobs.", id)
+	return jobs.Abandon(undoing, id, pgerr.From(cause))
 }
 
 // A changePlanner checks a DDL statement against a schema.

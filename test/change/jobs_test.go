@@ -211,6 +211,30 @@ func TestLoserOfANameLeavesTheWinnerAlone(t *testing.T) {
 	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
 }
 
+// 57014 promises a rollback, so it must not be given before etcd has the cancellation.
+func TestACancelRequestOutlastsALossOfEtcd(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	built, client := f.hold("change.built"), f.victim.Connect()
+	answer := client.Go(createBuyer)
+	built.AwaitHeld()
+	id := f.admin.Int("SELECT max(id) FROM ledgerline.jobs")
+	f.victim.SetFault("cut-etcd", true)
+	f.must(client.PgConn().CancelRequest(t.Context()))
+	f.eventually("the lease to run out, which outlasts a call to etcd", func() bool { return !f.victim.Ready() })
+	select {
+	case err := <-answer:
+		t.Fatalf("the job goes on, and its client was told: %v", err)
+	default:
+	}
+	f.victim.SetFault("cut-etcd", false)
+	f.eventually("the cancellation", func() bool { return f.job(id, "error") != "" })
+	built.Release()
+	if err := <-answer; testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Fatalf("got %v", err)
+	}
+	f.awaitEnd(id, "cancelled")
+}
+
 func TestCancelRequestRollsBackButLostConnectionDoesNot(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	pinned, client := f.hold("change.pinned"), f.victim.Connect()
