@@ -60,6 +60,7 @@ func TestTrapDuplicateAtEveryMoment(t *testing.T) {
 				point.Release()
 				f.awaitEnd(id, "failed")
 			}
+			f.want("rows with the code", writer.Int("SELECT count(*) FROM orders WHERE code = $1", free), int64(2))
 			writer.Do("DELETE FROM orders WHERE id = $1", free+1)
 			if takenBack {
 				point.Release()

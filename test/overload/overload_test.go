@@ -3,6 +3,7 @@ package overload
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -83,6 +84,14 @@ func (s *siege) end(class string) {
 	}
 }
 
+// leisurely makes a light load, which would yet form a long line if it were held up.
+func leisurely(request flood.Request) flood.Request {
+	return func(ctx context.Context, conn *pgx.Conn) error {
+		time.Sleep(rand.N(2 * time.Second))
+		return request(ctx, conn)
+	}
+}
+
 // checkRows checks that every insert that failed wrote nothing.
 func checkRows(t *testing.T, conn *testcluster.Conn, table *flood.Table) {
 	t.Helper()
@@ -157,10 +166,7 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 
 func TestConnectionsFollowMemory(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--memory", "128MB"}})
-	s := besiege(t, cluster.DSNs(), 2*crowd, func(ctx context.Context, conn *pgx.Conn) error {
-		time.Sleep(100 * time.Millisecond)
-		return conn.Ping(ctx)
-	})
+	s := besiege(t, cluster.DSNs(), 2*crowd, leisurely(func(ctx context.Context, conn *pgx.Conn) error { return conn.Ping(ctx) }))
 	s.await(crowd, pgerr.TooManyConnections)
 	s.end(string(pgerr.TooManyConnections))
 }
@@ -179,8 +185,8 @@ func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	s := besiege(t, cluster.DSNs(), 8, table.Insert)
-	s.await(500)
+	s := besiege(t, cluster.DSNs(), crowd, leisurely(table.Insert))
+	s.await(2 * crowd)
 	s.end("")
 
 	holder.Do("COMMIT")
@@ -194,10 +200,7 @@ func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
 // Until a paused node is given up on, every statement that needs it just hangs.
 func TestNothingIsRefusedWhileANodeFailsOver(t *testing.T) {
 	cluster, table := start(t, testcluster.Options{Shards: 6})
-	s := besiege(t, cluster.DSNs()[:1], crowd, func(ctx context.Context, conn *pgx.Conn) error {
-		time.Sleep(time.Second) // a light load, which soon has every connection waiting
-		return table.Insert(ctx, conn)
-	})
+	s := besiege(t, cluster.DSNs()[:1], crowd, leisurely(table.Insert))
 	s.await(crowd)
 	cluster.Nodes[2].Pause()
 	s.await(3 * crowd)
