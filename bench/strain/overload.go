@@ -41,6 +41,11 @@ func (b *bench) overload(ctx context.Context) error {
 		fmt.Printf("%6.0f %s\n", after[name]-before[name], name)
 	}
 	for _, node := range b.Nodes {
+		for line := range strings.Lines(node.Log()) {
+			if strings.Contains(line, " WARN ") || strings.Contains(line, " ERROR ") {
+				fmt.Printf("node %d: %s", node.ID, line)
+			}
+		}
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID()))
 		if err != nil {
 			return err

@@ -11,9 +11,11 @@ import (
 
 const (
 	// maxQueuedBytes bounds what waits behind a connection's current write,
-	// give or take one message. Past it calls and replies wait, and one-way
-	// messages are dropped.
+	// give or take one message. Past it calls and replies wait.
 	maxQueuedBytes = 32 << 20
+	// One-way messages cannot wait, and are dropped. They have further room, or
+	// large calls that keep the queue full would cost a leader its heartbeats.
+	maxOneWayBytes = 2 * maxQueuedBytes
 	// maxKeptBytes bounds a write buffer that is kept for reuse.
 	maxKeptBytes = 1 << 20
 )
@@ -39,8 +41,12 @@ func newOutbox(ctx context.Context) *outbox {
 func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	limit := maxQueuedBytes
+	if h.kind == kindOneWay {
+		limit = maxOneWayBytes
+	}
 	// Frames without a message are few, and a cancellation must not be lost.
-	if m != nil && len(b.queued) > maxQueuedBytes {
+	if m != nil && len(b.queued) > limit {
 		return 0, errQueueFull
 	}
 	if len(b.queued) == 0 {
