@@ -11,7 +11,10 @@ const (
 	// The rest is left to the page cache, which holds blocks compressed.
 	minDefaultMemory = 512 << 20
 	maxDefaultMemory = 16 << 30
-	// maxBacklog is about what a disk writes between two of a leader's renewals.
+	// storeSlack is kept back, or a small node that compacts and builds an index
+	// at once would pass its bound.
+	storeSlack = 10 << 20
+	// maxBacklog keeps a lease's renewal from waiting long behind bulk, however large the node.
 	maxBacklog = 128 << 20
 	// fixedMemory is resident whatever the node does: mostly its own code.
 	fixedMemory = 56 << 20
@@ -33,7 +36,7 @@ type budget struct {
 func divide(memory int64) budget {
 	percent := (memory - fixedMemory) / 100
 	return budget{
-		store:       30 * percent,
+		store:       30*percent - storeSlack,
 		heap:        62 * percent, // the last 8 cover what malloc and the collector overshoot
 		rows:        5 * percent,
 		backfill:    20 * percent,
