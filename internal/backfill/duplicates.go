@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/store"
+	"ledgerline/internal/txn"
 )
 
 // MaxClashes bounds what Duplicates returns.
@@ -21,6 +22,9 @@ type Clash struct{ First, Second []byte }
 // values are routed alike and sort together, so each shard need only compare
 // neighbours.
 func (s *Service) Duplicates(ctx context.Context, table *catalog.Table, index *catalog.Index, shards []store.ShardID, snapshot clock.Timestamp) ([]Clash, error) {
+	keeper := s.config.Txns.Begin(txn.RepeatableRead)
+	defer keeper.Rollback()
+	keeper.SetSnapshot(snapshot) // keeps its versions from being collected
 	o := s.ownQuery(table, index, shards, snapshot)
 	defer o.finish()
 	outcomes, err := o.runPhase(ctx, duplicatesStep, scans{})

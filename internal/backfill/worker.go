@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pace"
 	"ledgerline/internal/store"
-	"ledgerline/internal/txn"
 )
 
 const (
@@ -19,12 +18,9 @@ const (
 	// boutKeys is how much of a replica is read in one go. Meanwhile it cannot
 	// be closed, and the store cannot free the memtables and files being read.
 	boutKeys = 32 << 10
-	// pinPatience is how long a replica may take to apply the pin before the
-	// task goes to another.
-	pinPatience = 3 * time.Second
-	// A page read through a shard's leader is about one slice of work.
-	pageEntries = 4096
-	pageBytes   = 512 << 10
+	// replicaPatience is how long a replica may take to reach the snapshot
+	// before the task goes to another.
+	replicaPatience = 3 * time.Second
 )
 
 var errBehind = errors.New("the replica has not caught up with the snapshot")
@@ -97,25 +93,15 @@ type visitor func(key, value []byte) error
 
 // read visits the shard's part of an index as of the job's snapshot.
 func (w *worker) read(index store.IndexID, visit visitor) error {
-	if w.job.id.isBuild() {
-		return w.readPinned(index, visit)
-	}
-	return w.readThroughLeader(index, visit)
-}
-
-// readPinned reads this node's own replica. That is right even on a follower:
-// the pin follows, in the log, everything at or below the snapshot.
-func (w *worker) readPinned(index store.IndexID, visit visitor) error {
 	for from := []byte{}; from != nil; {
-		ctx, cancel := context.WithTimeoutCause(w.job.ctx, pinPatience, errBehind)
-		err := w.Shards.ReadPinned(ctx, w.shard, w.job.id.Index, w.job.id.Snapshot, func(s *store.Store) (err error) {
+		err := w.withReplica(index, func(s *store.Store) (err error) {
 			if err := w.checkInstalled(); err != nil {
 				return err
 			}
 			from, err = w.readBout(s, index, from, visit)
 			return err
 		})
-		if cancel(); err != nil {
+		if err != nil {
 			return err
 		}
 		if err := w.yield(); err != nil {
@@ -123,6 +109,20 @@ func (w *worker) readPinned(index store.IndexID, visit visitor) error {
 		}
 	}
 	return nil
+}
+
+// withReplica calls use once this node's replica holds all of an index up to
+// the snapshot. For a build any replica will do, because the pin follows all
+// that in the log. A query has no pin, so it fails but on the leader, and its
+// owner tries the next replica.
+func (w *worker) withReplica(index store.IndexID, use func(*store.Store) error) error {
+	ctx, cancel := context.WithTimeoutCause(w.job.ctx, replicaPatience, errBehind)
+	defer cancel()
+	id := w.job.id
+	if id.isBuild() {
+		return w.Shards.ReadPinned(ctx, w.shard, id.Index, id.Snapshot, use)
+	}
+	return w.Shards.ReadLed(ctx, w.shard, index, id.Snapshot, use)
 }
 
 // readBout visits up to boutKeys keys, and returns the next one, if any.
@@ -148,30 +148,4 @@ func (w *worker) readBout(s *store.Store, index store.IndexID, from []byte, visi
 		}
 	}
 	return nil, cursor.Err()
-}
-
-// readThroughLeader reads as a transaction does. Tasks go to the preferred
-// leader first, so the pages seldom cross the network.
-func (w *worker) readThroughLeader(index store.IndexID, visit visitor) error {
-	t := w.Txns.Begin(txn.RepeatableRead)
-	defer t.Rollback()
-	t.SetSnapshot(w.job.id.Snapshot)
-	scans := []txn.Scan{{Shard: w.shard, Index: index, MaxEntries: pageEntries, MaxBytes: pageBytes}}
-	for {
-		pages, err := t.Scan(w.job.ctx, scans)
-		if err != nil {
-			return err
-		}
-		for i := range pages[0].Entries {
-			if err := visit(pages[0].Entries[i].Key, pages[0].Entries[i].Value); err != nil {
-				return err
-			}
-		}
-		if scans[0].Start = pages[0].Resume; scans[0].Start == nil {
-			return nil
-		}
-		if err := w.yield(); err != nil {
-			return err
-		}
-	}
 }

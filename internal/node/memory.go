@@ -37,7 +37,7 @@ func divide(memory int64) budget {
 	percent := (memory - fixedMemory) / 100
 	return budget{
 		store:       30*percent - storeSlack,
-		heap:        62 * percent, // the last 8 cover what malloc and the collector overshoot
+		heap:        58 * percent, // the last 12 cover what malloc and the collector overshoot
 		rows:        5 * percent,
 		backfill:    20 * percent,
 		writes:      15 * percent,

@@ -27,6 +27,7 @@ func (l *leader) read(ctx context.Context, at clock.Timestamp, part *ReadPart, r
 	if err := l.admitRead(ctx, at, part.Spans); err != nil {
 		return err
 	}
+	l.countRead(part.Spans[0].Index, at)
 	if part.Paging != nil {
 		return l.unlocked(func() error { return l.scan(ctx, at, part, reply) })
 	}
@@ -60,6 +61,27 @@ func (m *machine) scan(ctx context.Context, at clock.Timestamp, part *ReadPart, 
 	return page.scan(ctx, reader, part.Spans[0], at, part.Paging, reducer)
 }
 
+// ReadLed lets read use the store to see one index of a shard as of at, with
+// no copying. It fails unless this node leads the shard. As with ReadPinned,
+// read should return soon, and what it saw counts only if the result is nil.
+func (h *Host) ReadLed(ctx context.Context, shard store.ShardID, index store.IndexID, at clock.Timestamp, read func(*store.Store) error) error {
+	m := h.enter(shard)
+	if m == nil {
+		return ErrNoReplica
+	}
+	defer m.workers.Done()
+	spans := []Span{Under(index, nil)}
+	err := errNotLeader
+	m.ifLeader(func(l *leader) { err = l.admitRead(ctx, at, spans) })
+	if err != nil {
+		return err
+	}
+	if err := read(h.store); err != nil {
+		return err
+	}
+	return m.current().checkReadable(at, spans)
+}
+
 // admitRead returns once the store holds every version of the spans that will
 // ever exist at or below at.
 func (l *leader) admitRead(ctx context.Context, at clock.Timestamp, spans []Span) error {
@@ -67,7 +89,6 @@ func (l *leader) admitRead(ctx context.Context, at clock.Timestamp, spans []Span
 		return err
 	}
 	l.high = max(l.high, at)
-	l.countRead(spans[0].Index, at)
 	return l.outwait(ctx, func(c *claim) bool { return c.couldCommitBy(at) && c.changes.overlapsAny(spans) })
 }
 
