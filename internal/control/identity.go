@@ -44,6 +44,12 @@ func (id identity) checksum() uint32 {
 	return crc32.ChecksumIEEE([]byte(encode(id)))
 }
 
+// HasIdentity reports whether a directory says which cluster it belongs to.
+func HasIdentity(dir string) bool {
+	id, _ := readIdentity(dir)
+	return id.Cluster != 0
+}
+
 // readIdentity returns the first sound copy.
 func readIdentity(dir string) (_ identity, complaint error) {
 	for _, name := range IdentityFiles {

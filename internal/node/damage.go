@@ -42,6 +42,7 @@ const (
 // health is what a node tells its peers about its disk.
 type health struct {
 	Node    transport.NodeID
+	Member  bool // its directory has a sound identity
 	Whole   bool // its replicas have caught up
 	Damaged bool // but its store has a bad file
 }
@@ -56,6 +57,7 @@ func (n *node) reportHealth(w http.ResponseWriter, _ *http.Request) {
 	if n.started.Load() {
 		h = health{Node: n.plane.Self(), Whole: n.replicas.Whole(), Damaged: n.damage.found.Load()}
 	}
+	h.Member = control.HasIdentity(n.Dir)
 	json.NewEncoder(w).Encode(h)
 }
 
@@ -166,6 +168,22 @@ func (n *node) openSoundStore() (*store.Store, error) {
 // directory. The first of two founders could not: it has the only etcd.
 func (c Config) canRejoin() bool {
 	return len(c.Join) > 2 || len(c.Join) > 0 && c.Join[0] != c.Advertise
+}
+
+// awaitMember waits until another node knows its cluster, and reports false if
+// ctx ends first. Founders that all started empty would found a new one. That
+// node need not be running: after a crash it may be waiting for this one.
+func (n *node) awaitMember(ctx context.Context) bool {
+	member := func(h health) bool { return h.Member }
+	for first := true; !slices.ContainsFunc(inquiry.Gather[health](ctx, n.Join, healthPath, healthTimeout), member); first = false {
+		if first {
+			slog.Error("this node's identity is damaged, and it keeps its data until another node knows the cluster")
+		}
+		if !control.Sleep(ctx, healthInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // setAside moves parts of the node's directory out of use.

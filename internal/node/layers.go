@@ -73,6 +73,9 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 		TrustDisk: n.TrustDisk, Mux: n.mux, Listen: func() net.Listener { return n.port.Listener(port.GRPC) },
 	})
 	if errors.Is(err, control.ErrIdentityDamaged) && n.canRejoin() {
+		if !n.awaitMember(ctx) {
+			return err
+		}
 		// The identity goes last, so that a crash cannot leave data without one.
 		if err := n.setAside(slices.Concat([]string{control.EtcdDir, storeDir, raftDir}, control.IdentityFiles)...); err != nil {
 			return err

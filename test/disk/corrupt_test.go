@@ -208,3 +208,38 @@ func TestTheOnlyCopyIsKept(t *testing.T) {
 		}
 	}
 }
+
+// If every node dropped everything, together they would found a new cluster,
+// find each other whole, and delete the only copies.
+func TestNodesThatAllLoseTheirIdentityDropNothing(t *testing.T) {
+	c := startLoaded(t, 3)
+	var sound []testcluster.Disk
+	for _, n := range c.Nodes {
+		n.Kill()
+		sound = append(sound, n.CopyDisk())
+		corrupt(t, n, "identity*.json", 30, 4)
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	for _, n := range c.Nodes {
+		awaitLog(t, n, "keeps its data until another node knows the cluster")
+	}
+	for _, n := range c.Nodes {
+		if strings.Contains(n.Log(), setAside) {
+			t.Fatalf("node %d dropped its data", n.ID)
+		}
+	}
+	for _, n := range c.Nodes[1:] {
+		n.Kill()
+		n.RestoreDisk(sound[n.ID-1])
+	}
+	for _, n := range c.Nodes[1:] {
+		n.Start()
+	}
+	awaitLog(t, c.Node(1), setAside)
+	awaitLeading(t, c.Node(1), true)
+	if n := c.Node(1).Connect().Int(scan); n != rows {
+		t.Fatalf("%d rows", n)
+	}
+}
