@@ -3,8 +3,8 @@
 ## The problem
 
 Every statement needs a timestamp that respects real time across nodes. An oracle costs a call per statement: 750,000
-a second for the model user, where one core does about 2,500 between machines (an earlier probe's figure). We did not
-build the oracle, so that comparison is arithmetic. An interval clock costs no call, but each commit waits out the
+a second for the model user, where one core does about 2,500 between machines (an earlier probe's figure). We had not
+built the oracle then (entry 70 does). An interval clock costs no call, but each commit waits out the
 interval's width, and a failover must not let time run backwards.
 
 ## Which clock
