@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -87,8 +86,6 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		L0StopWritesThreshold:      200,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
 	}
-	// A dropped index must free its space also when a full disk has stopped all writes.
-	options.FlushDelayDeleteRange = time.Second
 	options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { paced.fallBehind() }
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
