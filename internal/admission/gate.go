@@ -121,6 +121,10 @@ func (g *gate) await(ctx context.Context, w *waiter) error {
 func (g *gate) watch() {
 	for more := true; more; {
 		time.Sleep(watchInterval)
+		// A goroutine that a timer or another goroutine wakes goes ahead of those
+		// that the network has woken. So would all that this one lets go on, without
+		// end, if it did not stand in line itself before each look.
+		runtime.Gosched()
 		room := g.cores.room()
 		g.mu.Lock()
 		more = g.step(room, time.Now())
