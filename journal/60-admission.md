@@ -59,6 +59,12 @@ a place.
 **That refused statements at half of peak,** with three nodes on one busy core: the operating system
 made the scouts late. Refusing a short line relieves nothing, so now only a line longer than the number of places is cut.
 
+**The gate itself jumped the line.** The test of small nodes, with one core each, failed in two of seven runs: a node lost
+the time. We first blamed the shared disk. But Go runs a goroutine that another has woken ahead of those that the network has woken, and
+the gate let one scan go on every millisecond. Now its watcher stands in the line before each look. During a flood, the slowest request
+to `/ready` took 123 ms, against 233 ms. The table above is from before this change. The margin is still thin where a node has a
+fraction of one core: the timekeeper must get through etcd within 1.9 s, and commits and compactions do not yield.
+
 **A refused COPY was the most costly request.** The client sends all its data anyway. Each 64 KB message was
 read into a buffer that grew from nothing: 79% of the node's CPU. CopyData is now read in place.
 
