@@ -49,5 +49,10 @@ reads was 3-7 ms a second against 2.7 before. After the build, with nothing runn
 give that back. Later runs were swamped by other work on the machine, with p99 up to 77 ms
 in seconds before any build.
 
+The last run had every change, 20 million rows and 12,000 requests a second. The build took
+33 s, on a share of 0.25-1.1 cores a node. p99 of reads went from 7.2 ms to 48, and of writes
+from 20 to 65. Most seconds were at 6-14 ms for reads; four were at 42-141 ms. We did not find
+out whether ingests or the machine's other work caused those.
+
 Next, on a quiet machine: take the baseline from short rests during the build, so that the
 controller answers only for the harm that it causes.
