@@ -60,6 +60,7 @@ duration is over. It replaces the tables tortureSEED_guarded and tortureSEED_pla
 	flags.IntVar(&config.Nodes, "nodes", 0, "the number of nodes (default: by the seed)")
 	flags.IntVar(&config.Shards, "shards", 0, "the number of shards (default: by the seed)")
 	flags.DurationVar(&config.Lease, "lease", 0, "how long a schema lease lasts (default: by the seed)")
+	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only these kinds of fault, such as kill,old-disk")
 	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of docs/TESTING.md to throw in every node, such as a safeguard's")
 	flags.StringVar(&recorded, "history", "", "run nothing, and judge the history in this `file` again")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")

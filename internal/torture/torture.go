@@ -47,6 +47,7 @@ type Config struct {
 	Nodes    int
 	Shards   int
 	Lease    time.Duration
+	Faults   []string // the kinds to draw from; all by default
 	Switches []string // on in every node from the start
 	// Scenario, if set, takes the place of the seed's faults, and of the checks
 	// that come before them and of the wait for leaks.
@@ -95,7 +96,10 @@ func (r *run) local(ctx context.Context) error {
 		return err
 	}
 	r.DSNs = cluster.DSNs()
-	n := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: r.Lease, Scratch: r.Dir})
+	n, err := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: r.Lease, Only: r.Faults, Scratch: r.Dir})
+	if err != nil {
+		return err
+	}
 	defer r.searchLogs(n)
 	defer n.KillAll()
 	if r.recorder.History().Skipped = n.Skipped(); len(r.Switches) > 0 && !n.Hooked {

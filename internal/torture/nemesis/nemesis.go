@@ -12,8 +12,10 @@ package nemesis
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +39,7 @@ type Config struct {
 	Cluster  *supervisor.Cluster
 	Recorder *history.Recorder
 	Lease    time.Duration
+	Only     []string                    // if set, the kinds of fault to draw from
 	Scratch  string                      // a directory for copies of disks
 	Leaders  func(context.Context) []int // the id of each shard's leader
 }
@@ -47,20 +50,36 @@ type Nemesis struct {
 	Nodes  []*Node
 	Hooked bool // the nodes were built with -tags faults
 
+	urn []kind // each as often as its weight
+
 	mutex   sync.Mutex
 	victims map[*Node]bool
 	fragile *Node // the one that may lose synced data
 }
 
 // New takes charge of a cluster that serves SQL.
-func New(config Config) *Nemesis {
+func New(config Config) (*Nemesis, error) {
 	n := &Nemesis{Config: config, victims: map[*Node]bool{}}
 	for _, node := range config.Cluster.Nodes {
 		n.Nodes = append(n.Nodes, &Node{Node: node, recorder: config.Recorder})
 	}
 	_, err := n.Nodes[0].Point("table.commit")
 	n.Hooked = err == nil
-	return n
+	var possible []string
+	for _, k := range kinds {
+		if n.Hooked || !k.hooked {
+			possible = append(possible, k.name)
+			if len(n.Only) == 0 || slices.Contains(n.Only, k.name) {
+				n.urn = append(n.urn, slices.Repeat([]kind{k}, k.weight)...)
+			}
+		}
+	}
+	for _, name := range n.Only {
+		if !slices.Contains(possible, name) {
+			return nil, fmt.Errorf("this binary has no fault %q, only %s", name, strings.Join(possible, ", "))
+		}
+	}
+	return n, nil
 }
 
 // A draw is one fault as the seed decides it. Whom it hits depends on who holds
@@ -98,13 +117,7 @@ func (n *Nemesis) Run(ctx context.Context, seed uint64) {
 }
 
 func (n *Nemesis) draw(random *rand.Rand) draw {
-	var urn []kind
-	for _, k := range kinds {
-		if n.Hooked || !k.hooked {
-			urn = append(urn, slices.Repeat([]kind{k}, k.weight)...)
-		}
-	}
-	d := draw{kind: pick(random, urn), aim: pick(random, aims), random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+	d := draw{kind: pick(random, n.urn), aim: pick(random, aims), random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 	// Some end before anyone takes over, and some outlast a lease.
 	d.duration = pick(random, []time.Duration{
 		between(random, 100*time.Millisecond, time.Second),
