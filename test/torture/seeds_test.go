@@ -35,6 +35,7 @@ var seeds = []struct {
 	{seed: 7, found: corruptStore},
 	{seed: 8, found: fullLog},
 	{seed: 12, found: corruptStore, short: 12 * time.Second},
+	{seed: 109, found: "a build that was reported as timed out went on, and made its index"},
 	// These failed before the last kinds of fault were added, and drew others then.
 	{seed: 6, found: fullLog},
 	{seed: 9, found: fullLog},
