@@ -17,15 +17,17 @@ var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, a
 const (
 	fullLog      = "a node exited when its Raft log met a full disk"
 	fullManifest = "a node panicked when its store met a full disk"
+	builtAnyway  = "a build that was reported as cancelled went on, and made its index"
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
 )
 
 // seeds are all that ever failed. Changing the kinds of fault, or their weights,
 // changes what every seed draws.
 var seeds = []struct {
-	seed  uint64
-	found string
-	short time.Duration // if set, it always runs, for this long
+	seed   uint64
+	found  string
+	faults []string
+	short  time.Duration // if set, it always runs, for this long
 }{
 	{seed: 1, found: fullManifest, short: 12 * time.Second},
 	{seed: 2, found: fullLog},
@@ -35,7 +37,8 @@ var seeds = []struct {
 	{seed: 7, found: corruptStore},
 	{seed: 8, found: fullLog},
 	{seed: 12, found: corruptStore, short: 12 * time.Second},
-	{seed: 109, found: "a build that was reported as timed out went on, and made its index"},
+	{seed: 109, found: builtAnyway},
+	{seed: 508, found: builtAnyway, faults: []string{"cut-from-etcd", "isolate", "kill", "stop"}},
 	// These failed before the last kinds of fault were added, and drew others then.
 	{seed: 6, found: fullLog},
 	{seed: 9, found: fullLog},
@@ -56,7 +59,7 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(kept.seed), func(t *testing.T) {
 			t.Parallel()
 			testcluster.AwaitTurn(t)
-			if report := run(t, torture.Config{Seed: kept.seed, Duration: duration}); !report.Passed {
+			if report := run(t, torture.Config{Seed: kept.seed, Duration: duration, Faults: kept.faults}); !report.Passed {
 				t.Errorf("it did not pass; once it found this: %s", kept.found)
 			}
 		})
