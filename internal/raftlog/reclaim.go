@@ -62,12 +62,16 @@ func (g *Group) Vacate(cut Position, through uint64) (Position, error) {
 	if from := g.Trim(cut, through); from == cut || g.BytesAfter(0) > g.log.config.SegmentBytes/2 {
 		return from, nil
 	}
+	return cut, g.Rewrite()
+}
+
+// Rewrite writes the group's entries again, at the end of the log. It must have some.
+func (g *Group) Rewrite() error {
 	entries, err := g.Entries(g.base.index+1, g.last()+1, math.MaxUint64)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		g.Append(g.state, entries)
 	}
-	g.Append(g.state, entries)
-	return cut, nil
+	return err
 }
 
 // DeleteBefore deletes the segments that end at or before a position. Only one

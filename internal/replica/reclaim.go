@@ -18,6 +18,11 @@ const (
 	minPatience = 3
 	maxPatience = 16
 
+	// A replica that is broken or blocked cannot give up its entries. Too many
+	// for Vacate, they are rewritten once that frees this many times their size,
+	// so that a log which is mostly such entries does not copy itself for ever.
+	rewriteGain = 4
+
 	// reclaimRetry is how soon a log that could not be cut back is tried
 	// again, if little is written meanwhile.
 	reclaimRetry = 5 * time.Second
@@ -47,16 +52,23 @@ func (h *Host) keepReclaiming() {
 func (h *Host) reclaim() (err error) {
 	// What was applied before the flush began is on disk when it ends.
 	flushed := map[*Group]uint64{}
-	h.eachGroup(func(g *Group) { flushed[g] = g.applied.index })
+	var unapplied int64
+	h.eachGroup(func(g *Group) {
+		flushed[g] = g.applied.index
+		unapplied += g.log.BytesAfter(g.applied.index)
+	})
 	if err := h.config.Store.Flush(); err != nil {
 		return err
 	}
 	bound := h.config.MaxLogBytes
 	patience := min(max(int64(h.config.Store.Metrics().Total().TablesSize)/2, minPatience*bound), maxPatience*bound)
 	hardCut, cut := h.log.Cut(patience), h.log.Cut(bound/2)
-	needed := cut
+	needed, overdue := cut, h.log.Size() > patience+rewriteGain*unapplied
 	h.eachGroup(func(g *Group) {
-		_, hardErr := g.log.Vacate(hardCut, flushed[g])
+		from, hardErr := g.log.Vacate(hardCut, flushed[g])
+		if from < hardCut && overdue {
+			hardErr = g.log.Rewrite()
+		}
 		err = errors.Join(err, hardErr)
 		// What is kept for a follower stays where it is, until the hard cut
 		// reaches it. Copied forward by every group, it would fill the log again.

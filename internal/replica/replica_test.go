@@ -179,6 +179,22 @@ func TestAnIdleLogIsNotRewrittenForAnAbsentFollower(t *testing.T) {
 	}
 }
 
+func TestABlockedReplicaDoesNotHoldTheLog(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 2, MaxLogBytes: smallLog})
+	h.settle()
+	blocked := h.ledger(3, 0)
+	blocked.stall.Lock()
+	unblock := sync.OnceFunc(blocked.stall.Unlock)
+	defer unblock()
+	h.write(0, 20, 4000)
+	h.write(1, 600, 4000)
+	h.Await("the log to shrink", func() bool { return h.logBytes(3) < 10*smallLog })
+	unblock()
+	h.Stop(3)
+	h.Start(3)
+	h.settle()
+}
+
 // leaveBehind writes to shard 0 until the log no longer has what node 3 lacks.
 // That node ends up isolated, with some of the shard in its memtable.
 func (h *harness) leaveBehind() {
