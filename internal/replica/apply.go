@@ -12,12 +12,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
 	"ledgerline/internal/wire"
 )
 
 // A Machine is the state that a group replicates. It keeps all of it in its
-// shard's span of the store. All methods but Yield are called on the group's
-// apply goroutine, and may block it for long.
+// shard's span of the store. All methods but Yield and Salvage are called on
+// the group's apply goroutine, and may block it for long.
 type Machine interface {
 	// Apply adds the effects of committed commands to a batch, and commits
 	// it. It may keep the commands, but not the batch. An error, unless ctx
@@ -31,6 +32,9 @@ type Machine interface {
 	// Yield comes just before an attempt to hand over the lead, which may
 	// fail. It may propose.
 	Yield()
+	// Salvage comes before a snapshot is sent, and copies whatever the receiver
+	// holds outside the log that it would erase. It may come after Close.
+	Salvage(ctx context.Context, receiver transport.NodeID) error
 	// Close comes before a shutdown, a removal or a snapshot. The Machine
 	// must not touch the store afterwards.
 	Close()

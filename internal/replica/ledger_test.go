@@ -150,6 +150,8 @@ func (l *ledger) Follow() {
 
 func (l *ledger) Yield() {}
 
+func (l *ledger) Salvage(context.Context, transport.NodeID) error { return nil }
+
 func (l *ledger) Close() { l.h.ledgers.Delete(l.at) }
 
 // propose returns a channel that says whether the command was applied under

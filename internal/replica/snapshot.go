@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -85,9 +84,16 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64) error {
 		return h.ctx.Err()
 	}
 	fault.Reach("replica.send-snapshot")
-	// An iterator sees one moment of the store, whatever is ingested meanwhile.
-	bounds := span(g.shard)
-	iter, err := h.config.Store.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End})
+	g.mu.Lock()
+	machine := g.machine
+	g.mu.Unlock()
+	if machine == nil {
+		return errors.New("this replica is not open")
+	}
+	if err := machine.Salvage(h.ctx, to); err != nil {
+		return err
+	}
+	iter, err := h.config.Store.ViewShard(g.shard)
 	if err != nil {
 		return err
 	}

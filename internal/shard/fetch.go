@@ -26,6 +26,8 @@ const (
 	fetchRetryPause = 200 * time.Millisecond
 )
 
+var errLacksPiece = errors.New("the peer lacks the piece")
+
 var fetchMethod = transport.NewMethod[fetchRequest, fetchReply](39, "shard.fetch")
 
 type fetchRequest struct {
@@ -79,6 +81,32 @@ func (m *machine) obtain(ctx context.Context, p piece) error {
 	}
 }
 
+// Salvage implements replica.Machine. The receiver's copy of a piece may be the
+// last: a new leader need not have been among the majority that held it.
+func (m *machine) Salvage(ctx context.Context, receiver transport.NodeID) error {
+	if !m.enter() {
+		return ErrNoReplica
+	}
+	defer m.workers.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.ctx, cancel)()
+	for id, index := range m.current().indexes {
+		if index.Phase != pinned {
+			continue
+		}
+		first := piece{Index: id, Snapshot: index.Snapshot}
+		held, err := m.holds(first)
+		if err == nil && !held {
+			err = m.fetch(ctx, receiver, first)
+		}
+		if err != nil && err != errLacksPiece {
+			return err
+		}
+	}
+	return nil
+}
+
 // fetch copies all of a build's entries that a peer holds. The peer may have
 // collected some, but only under later versions that our log will bring too.
 func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) error {
@@ -97,7 +125,7 @@ func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) err
 		}
 		pieces = slices.DeleteFunc(pieces, func(q piece) bool { return !slices.Contains(reply.Pieces, q.Number) })
 		if !slices.Contains(pieces, p) {
-			return errors.New("the peer lacks the piece")
+			return errLacksPiece
 		}
 		if err := files.add(p, reply.Entries); err != nil {
 			return err
@@ -111,13 +139,18 @@ func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) err
 	}
 	m.upkeep.Lock()
 	defer m.upkeep.Unlock()
+	// Its files may have come meanwhile. A second ingest would hide the piece
+	// for a moment from a reader that had seen its marker.
+	if held, err := m.holds(p); err != nil || held || m.current().indexes[p.Index].Phase > pinned {
+		return err
+	}
 	return m.ingest(ctx, files.paths, pieces)
 }
 
 func (h *Host) serveFetch(_ context.Context, _ transport.NodeID, req *fetchRequest) (*fetchReply, error) {
 	m := h.enter(req.Shard)
 	if m == nil {
-		return nil, ErrNoReplica
+		return &fetchReply{}, nil // with no pieces
 	}
 	defer m.workers.Done()
 	p := req.Piece

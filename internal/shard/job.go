@@ -38,7 +38,7 @@ func (l *leader) step(ctx context.Context, req *StepRequest) (*StepReply, error)
 	case MarkIngested:
 		reply.Refused, err = l.markIngested(ctx, req)
 	case Unpin:
-		err = l.log(ctx, &command{Index: &indexStep{req.Index, indexState{Phase: closed}}})
+		err = l.unpin(ctx, req.Index)
 	case Remove:
 		err = l.log(ctx, &command{Index: &indexStep{req.Index, indexState{Phase: removed}}})
 	default:
@@ -85,6 +85,17 @@ func (l *leader) markIngested(ctx context.Context, req *StepRequest) (refused bo
 		return true, err
 	}
 	return false, l.log(ctx, &command{Piece: &p})
+}
+
+// unpin outwaits the leases of earlier leaders. One of them may lack the piece
+// and still serve reads up to its ceiling, so the index must be readable only
+// from a later time.
+func (l *leader) unpin(ctx context.Context, index store.IndexID) error {
+	if err := l.log(ctx, &command{Index: &indexStep{index, indexState{Phase: closed}}}); err != nil {
+		return err
+	}
+	high := l.high
+	return l.unlocked(func() error { return l.host.clock.WaitPast(ctx, high) })
 }
 
 // awaitPin returns once this replica has applied a pin that is still in force.

@@ -60,7 +60,7 @@ func (s *Store) settle() error {
 // FinishUnderlay recovers if the store stops, or is copied, in between.
 //
 // It locks writers while they must keep away from the index. A reader at that
-// moment may see the files' entries alone.
+// moment may see the files' entries alone, or none at all.
 func (s *Store) Underlay(ctx context.Context, shard ShardID, index IndexID, paths []string, writers sync.Locker) error {
 	s.underlaying.Lock() // several at once would fill the queue, and stall every write
 	defer s.underlaying.Unlock()
@@ -112,6 +112,17 @@ func (s *Store) lift(batch *pebble.Batch, lo, hi []byte) error {
 		err = batch.Set(iter.Key(), iter.Value(), nil)
 	}
 	return errors.Join(err, iter.Close())
+}
+
+// ViewShard returns an iterator over one moment of a shard, to copy it from.
+//
+// It waits for any Underlay. Pebble shows an excise just before the files that
+// come with it, and in between the lifted entries are nowhere.
+func (s *Store) ViewShard(shard ShardID) (*pebble.Iterator, error) {
+	s.underlaying.Lock()
+	defer s.underlaying.Unlock()
+	lo, hi := ShardSpan(shard)
+	return s.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 }
 
 // FinishUnderlay completes an Underlay that was cut short, if one was. It must

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -92,5 +94,33 @@ func TestUnderlaySurvivesACrashAtAnyMoment(t *testing.T) {
 	}
 	if got != afterBuild || cutShort == 0 {
 		t.Errorf("%d crashes cut it short, and the last left %s", cutShort, got)
+	}
+}
+
+// Pebble shows an excise a moment before the files that come with it. A copy of
+// the shard from that moment would have neither the live writes nor their record.
+func TestACopyDuringUnderlayHasTheLiveWrites(t *testing.T) {
+	for range 30 {
+		s := must(OpenOn(vfs.NewMem(), "", 1<<20))
+		paths := startBuild(s, nil)
+		check(s.Flush()) // so that the ingest does not queue behind the memtable
+		var done atomic.Bool
+		var copiers sync.WaitGroup
+		for range 4 {
+			copiers.Go(func() {
+				for !done.Load() {
+					iter := must(s.ViewShard(1))
+					has := func(key []byte) bool { return iter.SeekGE(key) && bytes.Equal(iter.Key(), key) }
+					if !has(TombstoneKey(nil, 1, 5, []byte("deleted"), 9)) && !has(liftedKey(1)) && !done.Swap(true) {
+						t.Error("a copy lacks a tombstone, and the record of it")
+					}
+					check(iter.Close())
+				}
+			})
+		}
+		check(s.Underlay(t.Context(), 1, 5, paths, new(sync.Mutex)))
+		done.Store(true)
+		copiers.Wait()
+		check(s.Close())
 	}
 }

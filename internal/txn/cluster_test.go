@@ -64,10 +64,13 @@ func (adder) Rewrite(program, _, old []byte, exists bool) (shard.Rewritten, erro
 	return shard.Rewritten{Op: Put, Value: sum, Result: sum}, nil
 }
 
-func start(t *testing.T) *cluster {
+func start(t *testing.T) *cluster { return startWith(t, replicatest.Options{}) }
+
+func startWith(t *testing.T, options replicatest.Options) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
-	c.Cluster = replicatest.New(t, replicatest.Options{Nodes: nodes, Shards: shards, Boot: c.boot})
+	options.Nodes, options.Shards, options.Boot = nodes, shards, c.boot
+	c.Cluster = replicatest.New(t, options)
 	return c
 }
 

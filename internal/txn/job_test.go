@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/replica/replicatest"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -167,6 +170,38 @@ func TestTrapReplicaThatMissedAPieceFetchesIt(t *testing.T) {
 	check(c.db(other(absent)).Unpin(c.ctx, 0, entries))
 	c.Start(absent)
 	c.eventually("it has every entry", func() bool { return c.stored(absent, entries) == len(names) })
+}
+
+// The straggler's copy is the only one here, as it is once the other holder has
+// lost its disk.
+func TestASnapshotDoesNotEraseAPiece(t *testing.T) {
+	c := startWith(t, replicatest.Options{MaxLogBytes: 128 << 10})
+	c.eventually("the preferred leader", func() bool { return c.Leader(0) == 1 })
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(3, snapshot, "a", "b"))
+	c.Shutdown(3)
+	const writes = 60
+	for i := range writes {
+		must(c.commit(1, put(key(0, fmt.Sprint(i)), strings.Repeat("x", 40<<10))))
+	}
+	c.Start(3)
+	c.eventually("it has caught up", func() bool { return c.stored(3, rows) == writes })
+	if n := c.stored(3, entries); n != 2 {
+		t.Errorf("%d of its 2 entries are left", n)
+	}
+}
+
+// A deposed leader may serve reads up to the shard's high mark, without the piece.
+func TestUnpinOutwaitsEarlierLeases(t *testing.T) {
+	c := start(t)
+	c.Leader(0)
+	high := c.now().Add(time.Second)
+	check(c.db(1).Pin(c.ctx, 0, entries, high))
+	check(c.db(1).Unpin(c.ctx, 0, entries))
+	if now := c.now(); now <= high {
+		t.Errorf("the index could be readable %v before the leases end", high.Sub(now))
+	}
 }
 
 // The trap: a range deletion cuts a scan short.

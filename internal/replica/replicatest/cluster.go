@@ -33,6 +33,7 @@ const (
 type Options struct {
 	Nodes, Shards int
 	MaxLogBytes   int64
+	BacklogBytes  int64
 	// PowerLoss keeps the disks in memory, and makes Stop lose a random part
 	// of what was not synced.
 	PowerLoss bool
@@ -119,7 +120,7 @@ func (c *Cluster) TryStart(id transport.NodeID) (err error) {
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, Stamps: &s.stamps,
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
-		MaxLogBytes: c.options.MaxLogBytes, TrustDisk: c.TrustDisks,
+		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.stamps.unreachable.Store(false)
