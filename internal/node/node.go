@@ -63,6 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	n := &node{Config: cfg, budget: divide(cfg.Memory), restarts: make(chan error)}
 	debug.SetMemoryLimit(n.budget.heap)
+	shortenTimeSlices()
 
 	ended, young := make(chan error, 1), time.After(minLifetime)
 	go func() { ended <- n.run(ctx) }()
