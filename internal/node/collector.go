@@ -10,35 +10,36 @@ import (
 )
 
 const (
-	// Go's default, under which a heap may double between collections.
-	minGCPercent = 100
-	maxGCPercent = 1600
+	// A collection takes every idle core for ten milliseconds or more. At this
+	// distance that touches fewer than one request in a hundred, even with
+	// several nodes on a machine.
+	collectionGap = 8 * time.Second
+
+	// The least is Go's default, under which a heap may double between collections.
+	minGCPercent, maxGCPercent = 100, 3200
 
 	collectorPeriod = time.Second
 )
 
-// spaceCollections keeps Go's collections about a second apart. A busy node
-// makes garbage far faster than its live heap would suggest, and each cycle
-// shows in the tail of the latency. No fixed setting will do, as an idle node
-// should stay small. The soft limit on the heap overrides this.
+// spaceCollections lets the heap grow by as much as the node allocates in
+// collectionGap. No fixed setting will do: a busy node makes garbage far faster
+// than its live heap would suggest, and an idle one should stay small. The soft
+// limit on the heap overrides this.
 func spaceCollections(ctx context.Context) {
-	sample := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	var before uint64
-	for percent, quiet := minGCPercent, 0; control.Sleep(ctx, collectorPeriod); {
-		metrics.Read(sample)
-		cycles, next := sample[0].Value.Uint64()-before, percent
-		before += cycles
-		if quiet++; cycles > 0 {
-			quiet = 0
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var before, rate uint64 // bytes in a period
+	for first, current := true, minGCPercent; control.Sleep(ctx, collectorPeriod); first = false {
+		metrics.Read(samples)
+		allocated, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), 1)
+		if !first { // starting up allocates much, once
+			rate = (rate + allocated - before) / 2
 		}
-		if cycles > 1 {
-			next = min(2*percent, maxGCPercent)
-		} else if quiet > 4 {
-			next, quiet = max(percent/2, minGCPercent), 0
-		}
-		if next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
+		before = allocated
+		wanted := int(100 * rate * uint64(collectionGap/collectorPeriod) / live)
+		// A change stops the world for a moment, so small ones are not made.
+		if next := min(max(wanted, minGCPercent), maxGCPercent); next != current && (wanted > current*3/2 || wanted < current*2/3) {
+			current = next
+			debug.SetGCPercent(current)
 		}
 	}
 }
