@@ -16,6 +16,8 @@ const (
 	// One-way messages cannot wait, and are dropped. They have further room, or
 	// large calls that keep the queue full would cost a leader its heartbeats.
 	maxOneWayBytes = 2 * maxQueuedBytes
+	// A batch of crowdedFrames shows that frames come faster than they leave.
+	crowdedFrames = 3
 	// maxKeptBytes bounds a write buffer that is kept for reuse.
 	maxKeptBytes = 1 << 20
 )
@@ -24,11 +26,13 @@ var errQueueFull = errors.New("the queue to the peer is full")
 
 // An outbox collects a connection's outgoing frames for its one writer.
 type outbox struct {
-	ctx  context.Context // the connection's
-	wake chan struct{}
+	ctx     context.Context // the connection's
+	wake    chan struct{}
+	crowded bool // the last batch was; only the writer uses it
 
 	mu      sync.Mutex
 	queued  []byte        // room for a stamp, then frames; or empty
+	frames  int           // in queued
 	drained chan struct{} // closed when queued is taken; nil unless someone waits
 	taken   uint64        // how many batches the writer has taken
 }
@@ -56,6 +60,7 @@ func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 		default:
 		}
 	}
+	b.frames++
 	b.queued, err = appendFrame(b.queued, h, m)
 	return b.taken + 1, err
 }
@@ -109,6 +114,7 @@ func (b *outbox) take(spare []byte) ([]byte, error) {
 	frames := b.queued
 	b.queued = spare
 	b.taken++
+	b.crowded, b.frames = b.frames >= crowdedFrames, 0
 	if b.drained != nil {
 		close(b.drained)
 		b.drained = nil
@@ -124,9 +130,11 @@ func (t *Transport) writeBatches(b *outbox, l *link) error {
 		case <-b.wake:
 		case <-b.ctx.Done():
 		}
-		// Let whoever is ready to run add their frames first. That costs nothing
-		// when idle, and saves system calls just when the cores are short.
-		runtime.Gosched()
+		// When the cores are short, letting whoever is ready add their frames
+		// first saves system calls. Otherwise it only wakes another thread.
+		if b.crowded {
+			runtime.Gosched()
+		}
 		frames, err := b.take(spare)
 		if err != nil {
 			return err
