@@ -29,14 +29,14 @@ var seeds = []struct {
 	faults []string
 	short  time.Duration // if set, it always runs, for this long
 }{
-	{seed: 1, found: fullManifest, short: 12 * time.Second},
+	{seed: 1, found: fullManifest, short: 20 * time.Second},
 	{seed: 2, found: fullLog},
 	{seed: 3, found: fullLog},
 	{seed: 4, found: fullLog},
 	{seed: 5, found: corruptStore},
 	{seed: 7, found: corruptStore},
 	{seed: 8, found: fullLog},
-	{seed: 12, found: corruptStore, short: 12 * time.Second},
+	{seed: 12, found: corruptStore, short: 20 * time.Second},
 	{seed: 109, found: builtAnyway},
 	{seed: 508, found: builtAnyway, faults: []string{"cut-from-etcd", "isolate", "kill", "stop"}},
 	// These failed before the last kinds of fault were added, and drew others then.
