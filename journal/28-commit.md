@@ -20,7 +20,7 @@ entries for a write to *n* shards.
 
 We took the third. Its price is that nobody holds the decision: whoever finds an
 abandoned prepare must ask every participant, and a shard that has not seen the
-attempt must refuse it for good. `shard.Tally` is the whole rule.
+attempt must refuse it for good (by a mark: see [47](47-the-request-path.md)). `shard.Tally` is the whole rule.
 
 ## Choices within it
 

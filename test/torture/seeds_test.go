@@ -19,6 +19,7 @@ const (
 	fullManifest = "a node panicked when its store met a full disk"
 	builtAnyway  = "a build that was reported as cancelled went on, and made its index"
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
+	builtAnyway  = "CREATE INDEX was answered 57014, and built the index all the same"
 )
 
 // seeds are all that ever failed. Changing the kinds of fault, or their weights,
@@ -39,6 +40,8 @@ var seeds = []struct {
 	{seed: 12, found: corruptStore, short: 20 * time.Second},
 	{seed: 109, found: builtAnyway},
 	{seed: 508, found: builtAnyway, faults: []string{"cut-from-etcd", "isolate", "kill", "stop"}},
+	{seed: 109, found: builtAnyway},
+	{seed: 508, found: builtAnyway},
 	// These failed before the last kinds of fault were added, and drew others then.
 	{seed: 6, found: fullLog},
 	{seed: 9, found: fullLog},
