@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ledgerline/internal/catalog"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/spool"
 	"ledgerline/internal/store"
@@ -43,6 +44,7 @@ type job struct {
 	service *Service
 	id      jobID
 	began   time.Time
+	table   *catalog.Table
 	primary store.IndexID
 	index   *codec.Index
 
@@ -58,6 +60,7 @@ type job struct {
 	mu        sync.Mutex
 	tasks     map[taskID]*task
 	turns     int // see awaitTurn
+	waiting   []store.ShardID
 	turnEnded chan struct{}
 }
 
@@ -90,6 +93,7 @@ func (s *Service) join(o *order) (*job, error) {
 		service:   s,
 		id:        o.ID,
 		began:     time.Now(),
+		table:     o.Table,
 		primary:   o.Table.Primary().ID,
 		index:     codec.NewTable(o.Table).Index(o.ID.Index),
 		cleaned:   make(chan struct{}),
@@ -160,10 +164,11 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 	j.tasks[id] = t
 	go func() {
 		defer close(t.done)
-		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil {
+		// The store remembers a piece, and knows if it has lost it since.
+		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil && id.step != pieceStep {
 			return
 		}
-		if j.ctx.Err() == nil {
+		if t.err != nil && j.ctx.Err() == nil {
 			slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
 		}
 		j.mu.Lock()
@@ -180,6 +185,8 @@ func (j *job) perform(id taskID, scans scans, t *task) (err error) {
 		t.entries, err = w.scan(&t.result)
 	case loadStep:
 		t.result.Digest, err = w.load(scans)
+	case pieceStep:
+		err = w.makePiece(scans, &t.result)
 	case compareStep:
 		err = w.compare(scans, &t.result)
 	case duplicatesStep:
