@@ -6,9 +6,9 @@
 //
 //	scan   a replica of the shard reads the table at the snapshot S, derives
 //	       the entries, and files them by the shard that they belong on
-//	load   a replica of the shard has every replica pull the shard's entries
-//	       from the scanners, sort them into SST files and ingest those; then
-//	       it reads the stored index back
+//	load   a replica of the shard pulls its entries from every scanner, sorts
+//	       them into SST files, has all replicas ingest those, and reads the
+//	       stored index back
 //
 // Invariants:
 //
@@ -110,6 +110,7 @@ func Open(config Config) (*Service, error) {
 	roomMethod.Handle(config.Transport, s.handleRoom)
 	holdsMethod.Handle(config.Transport, s.handleHolds)
 	pullStream.Handle(config.Transport, s.handlePull)
+	copyStream.Handle(config.Transport, s.handleCopy)
 	return s, nil
 }
 

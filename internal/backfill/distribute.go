@@ -17,11 +17,13 @@ import (
 const (
 	// pieceNumber is that of every piece: a shard's entries go in as one.
 	pieceNumber = 0
-	// maxDeliveries is how often a load asks the replicas before it fails.
+	// maxDeliveries is how often a load offers its files to the replicas
+	// before it fails, and has to make them again.
 	maxDeliveries = 20
-	// Once enough replicas have the piece, the rest get as long again, or
-	// leastGrace if that is more. One that misses it must fetch the entries.
-	leastGrace = 3 * time.Second
+	// Once enough replicas have the files, the rest get as long again, or
+	// leastCopyGrace if that is more. One that misses them must fetch the
+	// entries later, and applies nothing meanwhile.
+	leastCopyGrace = 3 * time.Second
 )
 
 // A piece is one build's entries for one shard.
@@ -94,8 +96,8 @@ func (s *Service) handleHolds(_ context.Context, _ transport.NodeID, p *piece) (
 	return &holdsReply{Held: held}, err
 }
 
-// distribute has the replicas make a piece, and then logs it unless it is empty.
-func (w *worker) distribute(p piece, from scans) (err error) {
+// distribute has the replicas ingest a piece's files, and then logs it.
+func (w *worker) distribute(p piece, files []string) (err error) {
 	ctx := w.job.ctx
 	have := make(map[transport.NodeID]bool)
 	for range maxDeliveries {
@@ -103,7 +105,7 @@ func (w *worker) distribute(p piece, from scans) (err error) {
 		if h, err = w.survey(have); err != nil {
 			return err
 		}
-		if err = w.deliver(h, from); err == nil && w.installed {
+		if err = w.deliver(h, p, files); err == nil {
 			fault.Reach("backfill.ingested")
 			err = w.Txns.MarkIngested(ctx, p.Shard, p.Index, pieceNumber)
 		}
@@ -115,44 +117,37 @@ func (w *worker) distribute(p piece, from scans) (err error) {
 	return err
 }
 
-// deliver has all the replicas that lack the piece make it, side by side, and
-// returns nil if enough have it afterwards.
-func (w *worker) deliver(h *holders, from scans) error {
+// deliver copies the files to all the replicas that lack them, side by side.
+// It returns nil if enough have them afterwards.
+func (w *worker) deliver(h *holders, p piece, files []string) error {
 	ctx, cancel := context.WithCancel(w.job.ctx)
 	defer cancel()
 	began := time.Now()
-	steering := Steering{Paused: w.job.resumed.Load() != nil, FullPace: w.job.fullPace.Load()}
-	request := &taskRequest{
-		Order: order{ID: w.job.id, Table: w.job.table, Steering: steering},
-		Step:  pieceStep, Shard: w.shard, Scans: from,
-	}
 	var lacking []transport.NodeID
 	for _, node := range h.replicas {
 		if !h.have[node] {
 			lacking = append(lacking, node)
 		}
 	}
-	var calls sync.WaitGroup
+	var copies sync.WaitGroup
 	var mu sync.Mutex
 	failure := errors.New("too few replicas have the entries")
 	for _, node := range lacking {
-		calls.Go(func() {
-			made, err := taskMethod.Call(ctx, w.Transport, node, request)
+		copies.Go(func() {
+			err := w.copyTo(ctx, node, p, files)
 			mu.Lock()
 			defer mu.Unlock()
-			if h.have[node] = err == nil; err == nil {
-				w.installed = w.installed || made.Rows > 0
-			} else if !isFinal(failure) {
-				failure = fmt.Errorf("making files on node %d: %w", node, err)
+			if h.have[node] = err == nil; err != nil && !isFinal(failure) {
+				failure = fmt.Errorf("copying entries to node %d: %w", node, err)
 			}
 			if isFinal(err) {
 				cancel()
 			} else if h.enough() {
-				time.AfterFunc(max(time.Since(began), leastGrace), cancel)
+				time.AfterFunc(max(time.Since(began), leastCopyGrace), cancel)
 			}
 		})
 	}
-	calls.Wait()
+	copies.Wait()
 	if h.enough() && !isFinal(failure) {
 		return nil
 	}

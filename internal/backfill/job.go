@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"ledgerline/internal/catalog"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/spool"
 	"ledgerline/internal/store"
@@ -44,7 +43,6 @@ type job struct {
 	service *Service
 	id      jobID
 	began   time.Time
-	table   *catalog.Table
 	primary store.IndexID
 	index   *codec.Index
 
@@ -60,7 +58,6 @@ type job struct {
 	mu        sync.Mutex
 	tasks     map[taskID]*task
 	turns     int // see awaitTurn
-	waiting   []store.ShardID
 	turnEnded chan struct{}
 }
 
@@ -93,7 +90,6 @@ func (s *Service) join(o *order) (*job, error) {
 		service:   s,
 		id:        o.ID,
 		began:     time.Now(),
-		table:     o.Table,
 		primary:   o.Table.Primary().ID,
 		index:     codec.NewTable(o.Table).Index(o.ID.Index),
 		cleaned:   make(chan struct{}),
@@ -164,11 +160,10 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 	j.tasks[id] = t
 	go func() {
 		defer close(t.done)
-		// The store remembers a piece, and knows if it has lost it since.
-		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil && id.step != pieceStep {
+		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil {
 			return
 		}
-		if t.err != nil && j.ctx.Err() == nil {
+		if j.ctx.Err() == nil {
 			slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
 		}
 		j.mu.Lock()
@@ -185,8 +180,6 @@ func (j *job) perform(id taskID, scans scans, t *task) (err error) {
 		t.entries, err = w.scan(&t.result)
 	case loadStep:
 		t.result.Digest, err = w.load(scans)
-	case pieceStep:
-		err = w.makePiece(scans, &t.result)
 	case compareStep:
 		err = w.compare(scans, &t.result)
 	case duplicatesStep:

@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"ledgerline/internal/clock"
@@ -45,17 +44,6 @@ func (w *worker) install(p piece, from scans) error {
 	if w.installed, err = w.adopt(p); w.installed || err != nil {
 		return err
 	}
-	return w.distribute(p, from)
-}
-
-// makePiece sorts the shard's entries into files, and ingests them on this
-// replica alone.
-func (w *worker) makePiece(from scans, r *result) error {
-	id := w.job.id
-	if held, err := w.Shards.HasPiece(w.shard, id.Index, id.Snapshot, pieceNumber); held || err != nil {
-		r.Rows = 1
-		return err
-	}
 	dir, err := os.MkdirTemp(w.Dir, "load-")
 	if err != nil {
 		return err
@@ -70,9 +58,8 @@ func (w *worker) makePiece(from scans, r *result) error {
 		return err
 	}
 	fault.Reach("backfill.written")
-	r.Rows = 1
-	fault.Reach("backfill.ingest")
-	return w.Shards.Ingest(w.job.ctx, w.shard, id.Index, id.Snapshot, pieceNumber, files)
+	w.installed = true
+	return w.distribute(p, files)
 }
 
 // checkInstalled fails if the replica has lost the piece that it ingested. A
@@ -105,9 +92,6 @@ func (w *worker) writeFiles(dir string, entries *distinct) (files []string, err 
 
 // writeFile starts with the current entry, and reports whether any are left.
 func (w *worker) writeFile(path string, entries *distinct) (more bool, err error) {
-	if fault.On("backfill.disk-full") {
-		return false, syscall.ENOSPC
-	}
 	file, err := w.Store.NewTableWriter(path)
 	if err != nil {
 		return false, err

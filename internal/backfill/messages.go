@@ -15,6 +15,7 @@ var (
 	roomMethod    = transport.NewMethod[roomRequest, wire.Empty](63, "backfill.room")
 	holdsMethod   = transport.NewMethod[piece, holdsReply](64, "backfill.holds")
 	pullStream    = transport.NewStream(65, "backfill.pull")
+	copyStream    = transport.NewStream(66, "backfill.copy")
 )
 
 // A jobID names a job on every node.
@@ -58,7 +59,6 @@ const (
 	compareStep
 	duplicatesStep
 	sampleStep
-	pieceStep // one replica's part in a load
 )
 
 // A taskRequest asks for one step on one shard, and waits for its result.
@@ -96,7 +96,7 @@ func (m *move) Wire(c *wire.Codec) {
 
 // A result is what a task found. Each step fills in its own fields.
 type result struct {
-	Rows           int64  // scan, sample: of the table; piece: 0 if it is empty, else 1
+	Rows           int64  // scan, sample: of the table
 	Digest         digest // scan: of the entries derived; load: of those stored
 	Missing, Extra int64  // compare
 	Clashes        []Clash

@@ -23,7 +23,7 @@ func TestProgressNeverGoesBackOrPastTheEnd(t *testing.T) {
 		read(tally{Scanned: scanned})
 	}
 	m.scanned(1000, 1000)
-	for _, handled := range []int64{0, 2000, 1000, (loadPasses + 1) * 1000} {
+	for _, handled := range []int64{0, 2000, 1000, 4000} {
 		read(tally{Handled: handled})
 	}
 	if last.RowsDone != 1000 || last.RowsTotal != 1000 {

@@ -44,7 +44,7 @@ func (r *pullRequest) Wire(c *wire.Codec) {
 // use in order.
 func (w *worker) withEntries(from scans, use func(*distinct) error) error {
 	service := w.job.service
-	if err := w.job.awaitTurn(w.shard); err != nil {
+	if err := w.job.awaitTurn(); err != nil {
 		return err
 	}
 	defer w.job.endTurn()

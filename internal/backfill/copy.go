@@ -1,0 +1,134 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/disk"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/spool"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+// chunkBytes is how much of a file goes in one frame: well under a slice's work.
+const chunkBytes = 128 << 10
+
+// A copyRequest is followed by a series of chunks for each file. The answer is
+// an empty series, once the replica has ingested them.
+type copyRequest struct {
+	Piece    piece
+	Files    int
+	FullPace bool
+}
+
+func (r *copyRequest) Wire(c *wire.Codec) {
+	r.Piece.Wire(c)
+	wire.Int(c, &r.Files)
+	c.Bool(&r.FullPace)
+}
+
+// copyTo returns nil once a replica has ingested the files. It leaves them in
+// place, and may run beside other calls.
+func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, files []string) error {
+	if node == w.Transport.Self() {
+		return w.job.service.ingest(ctx, p, files)
+	}
+	conn, err := copyStream.Open(ctx, w.Transport, node)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	out := pipe{conn: conn}
+	if err := out.send(&copyRequest{Piece: p, Files: len(files), FullPace: w.job.fullPace.Load()}); err != nil {
+		return err
+	}
+	for _, path := range files {
+		if err := sendFile(&out, path); err != nil {
+			return err
+		}
+	}
+	return out.receiveSeries(func([]byte) error { return wire.ErrMalformed })
+}
+
+// sendFile is not paced: the receiver is, and the stream pushes back.
+func sendFile(p *pipe, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer := make([]byte, chunkBytes)
+	for {
+		n, err := file.Read(buffer)
+		if err == io.EOF {
+			return p.endSeries()
+		} else if err != nil {
+			return err
+		}
+		if err := p.send(&chunk{Data: buffer[:n]}); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Service) ingest(ctx context.Context, p piece, files []string) error {
+	fault.Reach("backfill.ingest")
+	return spool.Explain(s.config.Shards.Ingest(ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, files))
+}
+
+func (s *Service) handleCopy(ctx context.Context, _ transport.NodeID, conn net.Conn) {
+	p := pipe{conn: conn}
+	p.fail(s.receiveCopy(ctx, &p))
+}
+
+func (s *Service) receiveCopy(ctx context.Context, p *pipe) error {
+	var request copyRequest
+	if err := p.receive(&request); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(s.config.Dir, "copy-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	var files []string
+	for i := range request.Files {
+		files = append(files, filePath(dir, i))
+		if err := s.receiveFile(p, files[i], request.FullPace); err != nil {
+			return err
+		}
+	}
+	if err := s.ingest(ctx, request.Piece, files); err != nil {
+		return err
+	}
+	return p.endSeries()
+}
+
+// receiveFile writes a series to a file, and syncs it as it goes.
+func (s *Service) receiveFile(p *pipe, path string, fullPace bool) error {
+	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: spool.WritebackBytes})
+	pacer := s.governor.NewWorker()
+	err = p.receiveSeries(func(data []byte) error {
+		if fault.On("backfill.disk-full") {
+			return syscall.ENOSPC
+		}
+		pacer.Yield(fullPace)
+		_, err := file.Write(data)
+		return err
+	})
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
