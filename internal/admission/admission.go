@@ -55,7 +55,7 @@ var (
 
 // Enter waits for a new statement's turn, or refuses it with a 53xxx error.
 func Enter(ctx context.Context) (Ticket, error) {
-	if err := awaitMemory(ctx); err != nil {
+	if err := awaitMemory(ctx, process); err != nil {
 		return Ticket{}, err
 	}
 	return process.enter(ctx)

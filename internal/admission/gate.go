@@ -85,6 +85,13 @@ func (g *gate) enter(ctx context.Context) (Ticket, error) {
 	return w.ticket, nil
 }
 
+// occupants counts the statements that have a place or wait for one.
+func (g *gate) occupants() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.inside + len(g.arrivals)
+}
+
 // push takes a place, even if there is none.
 func (g *gate) push() Ticket {
 	g.mu.Lock()

@@ -146,7 +146,7 @@ func TestAFullHeapRefusesUntilItIsFree(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(64 << 20))
 	go WatchMemory(t.Context())
 	await := func(full bool) {
-		for deadline := time.Now().Add(time.Minute); pgerr.Is(awaitMemory(t.Context()), pgerr.OutOfMemory) != full; time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); pgerr.Is(awaitMemory(t.Context(), &gate{inside: fewStatements}), pgerr.OutOfMemory) != full; time.Sleep(time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("full never became %v", full)
 			}
@@ -155,6 +155,9 @@ func TestAFullHeapRefusesUntilItIsFree(t *testing.T) {
 	held := make([]byte, 60<<20)
 	runtime.GC()
 	await(true)
+	if err := awaitMemory(t.Context(), &gate{inside: fewStatements - 1}); err != nil {
+		t.Errorf("a few statements were refused: %v", err)
+	}
 	runtime.KeepAlive(held)
 	await(false) // with no allocation to start a collection
 }

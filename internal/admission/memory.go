@@ -14,6 +14,9 @@ const (
 	// The heap is full when Go's memory limit leaves it less room to grow than
 	// this part of what is live. The collector then runs almost without a pause.
 	headroomDivisor = 5
+	// fewStatements may run although the heap is full. So few cannot be the
+	// cause, which may be an index build, and refusing them would free nothing.
+	fewStatements = 16
 	// memoryInterval is how often that is checked.
 	memoryInterval = 100 * time.Millisecond
 )
@@ -29,8 +32,8 @@ var (
 // awaitMemory waits while the heap is full, and soon gives up with 53200. Each
 // large user of memory has a budget of its own. This is for their sum, and for
 // whatever the budgets misjudge.
-func awaitMemory(ctx context.Context) error {
-	for waited := time.Duration(0); memoryFull.Load(); waited += memoryInterval {
+func awaitMemory(ctx context.Context, g *gate) error {
+	for waited := time.Duration(0); memoryFull.Load() && g.occupants() >= fewStatements; waited += memoryInterval {
 		if waited >= maxWait {
 			refusals.WithLabelValues("memory").Inc()
 			return errMemory

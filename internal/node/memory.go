@@ -18,6 +18,9 @@ const (
 	maxBacklog = 128 << 20
 	// fixedMemory is resident whatever the node does: mostly its own code.
 	fixedMemory = 56 << 20
+	// idleHeap is what the runtime and etcd take of Go's limit before any work.
+	// A small node must not promise that to a build.
+	idleHeap = 28 << 20
 )
 
 // A budget divides a node's memory. Nothing is taken until it is needed.
@@ -39,7 +42,7 @@ func divide(memory int64) budget {
 		store:       30*percent - storeSlack,
 		heap:        58 * percent, // the last 12 cover what malloc and the collector overshoot
 		rows:        5 * percent,
-		backfill:    20 * percent,
+		backfill:    min(20*percent, (58*percent-idleHeap)/2),
 		writes:      15 * percent,
 		queries:     8 * percent,
 		scans:       8 * percent,

@@ -61,7 +61,7 @@ func (h *Host) NewMachine(group *replica.Group) (replica.Machine, error) {
 	m := &machine{
 		host: h, group: group, id: group.ID(),
 		prepares: map[ID]*prepare{}, reads: map[store.IndexID]*IndexReport{},
-		outcomes: make(chan Outcome, maxQueuedOutcomes),
+		outcomes: make(chan *Outcome, maxQueuedOutcomes),
 	}
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)

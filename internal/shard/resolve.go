@@ -10,7 +10,7 @@ import (
 const maxQueuedOutcomes = maxClaims
 
 // enqueue hands an outcome to resolveLoop. It never blocks.
-func (m *machine) enqueue(outcome Outcome) {
+func (m *machine) enqueue(outcome *Outcome) {
 	select {
 	case m.outcomes <- outcome:
 	default:
@@ -25,12 +25,12 @@ func (m *machine) resolveLoop() {
 	for {
 		select {
 		case outcome := <-m.outcomes:
-			outcomes = append(outcomes[:0], outcome)
+			outcomes = append(outcomes[:0], *outcome)
 		case <-m.ctx.Done():
 			return
 		}
 		for range len(m.outcomes) {
-			outcomes = append(outcomes, <-m.outcomes)
+			outcomes = append(outcomes, *<-m.outcomes)
 		}
 		if err := m.resolveAhead(outcomes); err != nil {
 			slog.Error("cannot store a commit", "shard", m.id, "error", err)

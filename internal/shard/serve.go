@@ -71,7 +71,7 @@ func (h *Host) Release(node transport.NodeID, shard store.ShardID, txn ID) {
 
 func (h *Host) serveResolve(_ transport.NodeID, msg *resolution) {
 	if m := h.machine(msg.Shard); m != nil {
-		m.enqueue(msg.Outcome)
+		m.enqueue(&msg.Outcome)
 	}
 }
 
