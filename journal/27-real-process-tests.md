@@ -29,5 +29,5 @@ The signal is tied to the thread that forked, so the supervisor keeps that threa
 clusters across packages, to one for each two cores and at least three.
 
 **The test cache.** A test that runs a binary does not import its sources, so `go test` would
-report a cached pass after the server had changed. The helper lists the source directories,
+report a cached pass after the server had changed. The harness lists the source directories,
 which the go command then watches.

@@ -31,8 +31,8 @@ more, and cost each point read that misses the cache. We did not measure that si
 | An empty table | 0.09 | 0.2 | |
 
 One replica builds the files and copies them: some 10 bytes an entry, against 460 ns to
-sort, write and verify it again. So we did not try building on each replica. On a slow
-network that choice should be measured.
+sort, write and verify it again. Building on each replica was tried later, and lost:
+see [78](78-who-builds-the-files.md).
 
 ## What failed
 

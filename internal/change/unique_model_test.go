@@ -318,7 +318,7 @@ func TestWaiversKeepTheirPromisesInEveryInterleaving(t *testing.T) {
 		"insert A is refused", "insert A is past its waiver", "insert B uses a cached waiver", "insert B commits late")
 }
 
-// Three of these are DESIGN.md's traps for unique indexes: two writes of one
+// Three of these are the traps of a unique build: two writes of one
 // value that take different locks, a write that clashes with an entry not yet
 // ingested, and a write prepared early that commits above the scan.
 func TestTrapWaiversNeedEachGuard(t *testing.T) {

@@ -1,0 +1,66 @@
+# The journal
+
+One file for each design decision or bug: the problem, what was tried, the numbers, and
+the wrong guesses. The numbers of the files group them by subject, and have gaps.
+
+- [00](00-the-main-job.md) The main job and its target
+- [01](01-parts.md) Why etcd, etcd/raft and Pebble
+- [02](02-transport.md) Between nodes: our own framing over TCP
+- [03](03-time.md) Time: an interval, and how it changes hands
+- [04](04-etcd-members-that-forget.md) An etcd member that forgets
+- [05](05-elections.md) Elections, and a client that does not hang
+- [10](10-one-log-for-all-shards.md) One log for all of a node's shards
+- [11](11-running-many-groups.md) Running many Raft groups on one node
+- [12](12-old-and-empty-disks.md) A node that comes back with less than it had
+- [13](13-snapshots.md) Snapshots beside Raft, not through it
+- [14](14-placement.md) Where replicas go
+- [16](16-values-and-rows.md) Flat values, and rows that describe themselves
+- [17](17-keys.md) Keys
+- [18](18-expressions.md) One tree for planner, catalog and shard
+- [19](19-checking-against-postgresql.md) Checking expressions against PostgreSQL
+- [20](20-plan-cache.md) Parse once, plan once
+- [21](21-choosing-an-index.md) Choosing an index, and proving the choice harmless
+- [22](22-running-statements.md) Running a statement: pulling, retrying, spilling
+- [24](24-wire-protocol.md) One goroutine per client connection
+- [25](25-benchmark-client.md) A benchmark client that does not measure itself
+- [26](26-checking-every-answer.md) Checking every answer without storing the table
+- [27](27-real-process-tests.md) Tests on real processes
+- [28](28-commit.md) Commit
+- [29](29-ingest-beside-the-log.md) Ingesting beside the log
+- [30](30-leases.md) Schema leases
+- [31](31-jobs.md) Jobs
+- [32](32-waivers.md) Unique builds: waivers instead of seal rounds
+- [33](33-the-ladder-explored.md) Which guard does what
+- [36](36-rows-and-entries.md) Rows, entries and their shards
+- [37](37-entries-at-commit.md) Writes are rows until they commit
+- [38](38-scans.md) Scans over hashed shards
+- [39](39-isolation-and-locks.md) Isolation, locks, and what testing them found
+- [40](40-partition-then-sort.md) Partition at the source, sort at the destination
+- [41](41-what-a-row-costs.md) What a row costs to index
+- [42](42-ingest-without-a-bill.md) Ingesting without handing the traffic a bill
+- [43](43-pacing.md) Pacing
+- [46](46-baseline.md) The baseline
+- [47](47-the-request-path.md) What a request costs
+- [50](50-one-record-for-all-checks.md) What the checker records
+- [51](51-making-the-checker-fail.md) Making the checker fail
+- [52](52-what-the-checker-found.md) What the checker found
+- [53](53-emulated-faults.md) Faults that a test can switch on
+- [54](54-full-disks.md) Full and hung disks
+- [55](55-corrupt-files.md) Corrupt files
+- [56](56-a-cancellation-that-was-not.md) A cancellation that was not
+- [60](60-admission.md) Shedding load
+- [61](61-memory-under-load.md) Memory under load
+- [62](62-twenty-failovers.md) Twenty failovers
+- [63](63-others-pitfalls.md) Going through others' failures
+- [65](65-a-phantom-behind-a-dropped-index.md) A phantom behind a dropped index
+- [66](66-waivers-that-never-overlap.md) Waivers that never overlap
+- [67](67-a-log-that-copied-itself.md) A log that copied itself
+- [68](68-a-floor-that-outlived-its-node.md) A floor that outlived its node
+- [69](69-collecting-a-long-history.md) Collecting a long history
+- [70](70-interval-or-oracle.md) The interval clock against a timestamp oracle
+- [71](71-grpc-or-our-framing.md) gRPC streams against our own framing
+- [72](72-on-separate-machines.md) The first run on separate machines
+- [73](73-counting-messages.md) Counting messages and fsyncs
+- [77](77-a-review-of-the-ingest.md) A review of the ingest
+- [78](78-who-builds-the-files.md) Who builds the files
+- [79](79-a-build-that-refused-writes.md) A build that got writes refused
