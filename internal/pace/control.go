@@ -64,8 +64,10 @@ type controller struct {
 	cores     float64
 	shares    [signals]float64
 	baselines [signals]histogram // from ticks without background work
-	idle      int                // ticks since the last request
-	rested    int                // ticks since the last background work
+	floored   int
+	onFloor   [signals]histogram
+	idle      int // ticks since the last request
+	rested    int // ticks since the last background work
 }
 
 func newController(cores float64) *controller {
@@ -82,7 +84,15 @@ func (c *controller) step(r *reading) float64 {
 		c.rested = 0
 	}
 	floor := max(c.cores/floorDivisor, leastFloor)
+	if c.floored++; slices.Min(c.shares[:]) > 1.25*floor {
+		c.floored = 0
+	}
 	for i := range signals {
+		if c.rested > restTicks {
+			c.onFloor[i] = histogram{}
+		} else if c.floored > 6 && current.Load().Relearn {
+			c.onFloor[i].absorb(&r.latencies[i])
+		}
 		if c.rested > restTicks {
 			c.baselines[i].absorb(&r.latencies[i])
 		}
@@ -103,7 +113,11 @@ func (c *controller) step(r *reading) float64 {
 func (c *controller) adjusted(signal int, r *reading) float64 {
 	headroom := 1.0
 	if samples := r.latencies[signal].from(0); samples > 0 {
-		slow := r.latencies[signal].from(bucketOf(limit(&c.baselines[signal])))
+		bound := limit(&c.baselines[signal])
+		if c.onFloor[signal].from(0) >= leastBaseline {
+			bound = min(max(bound, limit(&c.onFloor[signal])), 2*bound)
+		}
+		slow := r.latencies[signal].from(bucketOf(bound))
 		headroom -= slow / samples / tailFraction
 	}
 	// Far more than is being used has not been shown to be harmless.

@@ -80,6 +80,9 @@ func (g *Governor) follow(ctx context.Context) {
 		g.mu.Lock()
 		r.used, g.used = float64(g.used)/float64(tick), 0
 		g.share = control.step(&r)
+		if t := readTrial(); t.Share > 0 && control.idle < idleTicks {
+			g.share = t.Share
+		}
 		shareGauge.Set(min(g.share, control.cores))
 		g.mu.Unlock()
 		workedSeconds.Add(r.used * tick.Seconds())
@@ -120,6 +123,9 @@ func (g *Governor) charge(now time.Time, ran time.Duration, paced bool) time.Dur
 type Worker struct {
 	governor *Governor
 	began    time.Time // the current slice
+	ceded    time.Time
+	lent     time.Duration
+	thread   int
 }
 
 // NewWorker returns a worker whose first slice begins now.
@@ -129,6 +135,7 @@ func (g *Governor) NewWorker() *Worker { return &Worker{governor: g, began: time
 // every few hundred microseconds of work. At full pace the worker ignores the
 // share, but still lets other goroutines go first.
 func (w *Worker) Yield(full bool) {
+	w.lower()
 	if w.rest(!full) && !full {
 		w.governor.busyUntil.Store(new(w.began.Add(aftermath)))
 	}
@@ -137,22 +144,24 @@ func (w *Worker) Yield(full bool) {
 // Follow is Yield for work that goes on at all times, but that jobs add to. It
 // is paced only while the governor is Busy.
 func (w *Worker) Follow() {
-	if w.governor.Busy() {
+	if w.governor.Busy() && !current.Load().FreeStore {
 		w.rest(true)
 	}
 }
 
 // rest ends the slice if it is used up, and reports whether it was.
 func (w *Worker) rest(paced bool) bool {
+	w.cede()
 	ran := time.Since(w.began)
 	if ran < slice {
 		return false
 	}
 	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), paced); wait > 0 {
 		time.Sleep(wait)
-	} else {
+	} else if w.thread == 0 {
 		runtime.Gosched()
 	}
-	w.began = time.Now()
+	w.began, w.lent = time.Now(), 0
+	w.ceded = w.began
 	return true
 }
