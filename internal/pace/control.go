@@ -36,6 +36,12 @@ const (
 	// ends. It starts on twice that: nodes that share a machine start together.
 	floorDivisor = 32
 	leastFloor   = 0.125
+	// A share within nearFloor times the floor for over floorTicks has been cut
+	// in vain. What latency is left then raises a limit, up to maxConcession
+	// times: unbounded, each backlog would excuse the next.
+	nearFloor     = 1.25
+	floorTicks    = 6
+	maxConcession = 2
 )
 
 // The signals that a controller follows.
@@ -64,10 +70,10 @@ type controller struct {
 	cores     float64
 	shares    [signals]float64
 	baselines [signals]histogram // from ticks without background work
-	floored   int
-	onFloor   [signals]histogram
-	idle      int // ticks since the last request
-	rested    int // ticks since the last background work
+	onFloor   [signals]histogram // from this job's long spells on the floor
+	floored   int                // ticks since the share was clear of the floor
+	idle      int                // ticks since the last request
+	rested    int                // ticks since the last background work
 }
 
 func newController(cores float64) *controller {
@@ -84,17 +90,15 @@ func (c *controller) step(r *reading) float64 {
 		c.rested = 0
 	}
 	floor := max(c.cores/floorDivisor, leastFloor)
-	if c.floored++; slices.Min(c.shares[:]) > 1.25*floor {
+	if c.floored++; slices.Min(c.shares[:]) > nearFloor*floor {
 		c.floored = 0
 	}
 	for i := range signals {
 		if c.rested > restTicks {
-			c.onFloor[i] = histogram{}
-		} else if c.floored > 6 && current.Load().Relearn {
-			c.onFloor[i].absorb(&r.latencies[i])
-		}
-		if c.rested > restTicks {
 			c.baselines[i].absorb(&r.latencies[i])
+			c.onFloor[i] = histogram{}
+		} else if c.floored > floorTicks {
+			c.onFloor[i].absorb(&r.latencies[i])
 		}
 		if c.rested > restTicks || c.idle >= idleTicks || c.shares[i] == 0 {
 			c.shares[i] = 2 * floor
@@ -113,11 +117,7 @@ func (c *controller) step(r *reading) float64 {
 func (c *controller) adjusted(signal int, r *reading) float64 {
 	headroom := 1.0
 	if samples := r.latencies[signal].from(0); samples > 0 {
-		bound := limit(&c.baselines[signal])
-		if c.onFloor[signal].from(0) >= leastBaseline {
-			bound = min(max(bound, limit(&c.onFloor[signal])), 2*bound)
-		}
-		slow := r.latencies[signal].from(bucketOf(bound))
+		slow := r.latencies[signal].from(bucketOf(c.tolerated(signal)))
 		headroom -= slow / samples / tailFraction
 	}
 	// Far more than is being used has not been shown to be harmless.
@@ -127,7 +127,18 @@ func (c *controller) adjusted(signal int, r *reading) float64 {
 	return c.shares[signal] * math.Exp(growth*max(headroom, -maxCut))
 }
 
-// limit returns the latency from which a sample counts as slow.
+// tolerated returns the latency from which a sample counts as slow. Harm that
+// stays on the floor has another cause, such as the upkeep of the new index,
+// and to crawl would only make it last longer.
+func (c *controller) tolerated(signal int) time.Duration {
+	usual := limit(&c.baselines[signal])
+	if c.onFloor[signal].from(0) < leastBaseline {
+		return usual
+	}
+	return min(max(usual, limit(&c.onFloor[signal])), maxConcession*usual)
+}
+
+// limit returns a baseline's tail, and the allowance on top of it.
 func limit(baseline *histogram) time.Duration {
 	if baseline.from(0) < leastBaseline {
 		return defaultLimit

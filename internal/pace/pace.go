@@ -11,13 +11,14 @@
 // Invariants:
 //
 //   - Background work runs in slices of about a millisecond, and gives up its
-//     core after each.
+//     core after each. Within one, it offers the core to threads that wait.
 //   - All workers together stay within the share, however many there are.
 //   - The share has a floor, so work ends under any load.
 package pace
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,10 @@ const (
 	// maxCredit bounds the unused time that workers may catch up on. It makes
 	// up for timers that fire late.
 	maxCredit = 2 * slice
+	// cedeInterval is how often a worker offers its core within a slice. It
+	// stops once others have had maxLent, so that a crowd cannot starve it.
+	cedeInterval = 80 * time.Microsecond
+	maxLent      = 4 * slice
 	// aftermath is how long the work that a job has set off stays paced.
 	aftermath = 10 * time.Second
 )
@@ -54,6 +59,7 @@ type Governor struct {
 	next      time.Time                 // when the next slice may start
 	used      time.Duration             // by slices since the last tick
 	busyUntil atomic.Pointer[time.Time] // see Busy
+	guarding  atomic.Bool               // there is a foreground
 }
 
 // NewGovernor returns a governor that follows the foreground until ctx ends.
@@ -80,9 +86,7 @@ func (g *Governor) follow(ctx context.Context) {
 		g.mu.Lock()
 		r.used, g.used = float64(g.used)/float64(tick), 0
 		g.share = control.step(&r)
-		if t := readTrial(); t.Share > 0 && control.idle < idleTicks {
-			g.share = t.Share
-		}
+		g.guarding.Store(!math.IsInf(g.share, 1))
 		shareGauge.Set(min(g.share, control.cores))
 		g.mu.Unlock()
 		workedSeconds.Add(r.used * tick.Seconds())
@@ -122,10 +126,9 @@ func (g *Governor) charge(now time.Time, ran time.Duration, paced bool) time.Dur
 // A Worker paces one goroutine.
 type Worker struct {
 	governor *Governor
-	began    time.Time // the current slice
-	ceded    time.Time
-	lent     time.Duration
-	thread   int
+	began    time.Time     // the current slice
+	ceded    time.Time     // when it last offered its core
+	lent     time.Duration // to other threads, in this slice
 }
 
 // NewWorker returns a worker whose first slice begins now.
@@ -135,7 +138,6 @@ func (g *Governor) NewWorker() *Worker { return &Worker{governor: g, began: time
 // every few hundred microseconds of work. At full pace the worker ignores the
 // share, but still lets other goroutines go first.
 func (w *Worker) Yield(full bool) {
-	w.lower()
 	if w.rest(!full) && !full {
 		w.governor.busyUntil.Store(new(w.began.Add(aftermath)))
 	}
@@ -144,24 +146,38 @@ func (w *Worker) Yield(full bool) {
 // Follow is Yield for work that goes on at all times, but that jobs add to. It
 // is paced only while the governor is Busy.
 func (w *Worker) Follow() {
-	if w.governor.Busy() && !current.Load().FreeStore {
+	if w.governor.Busy() {
 		w.rest(true)
 	}
 }
 
 // rest ends the slice if it is used up, and reports whether it was.
 func (w *Worker) rest(paced bool) bool {
-	w.cede()
-	ran := time.Since(w.began)
+	if paced && w.governor.guarding.Load() {
+		w.cede()
+	}
+	ran := time.Since(w.began) - w.lent
 	if ran < slice {
 		return false
 	}
 	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), paced); wait > 0 {
 		time.Sleep(wait)
-	} else if w.thread == 0 {
+	} else {
 		runtime.Gosched()
 	}
-	w.began, w.lent = time.Now(), 0
-	w.ceded = w.began
+	w.began = time.Now()
+	w.ceded, w.lent = w.began, 0
 	return true
+}
+
+// cede offers the core to other threads. A request passes through many, and
+// would else wait out the rest of a slice at each.
+func (w *Worker) cede() {
+	now := time.Now()
+	if now.Sub(w.ceded) < cedeInterval || w.lent >= maxLent {
+		return
+	}
+	offerCore()
+	w.ceded = time.Now()
+	w.lent += w.ceded.Sub(now)
 }

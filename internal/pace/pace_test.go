@@ -61,6 +61,27 @@ func TestShareHasAFloorAndACeiling(t *testing.T) {
 	}
 }
 
+// The foreground goes from 2 ms to 4 when the job begins, whatever the share.
+func TestHarmThatStaysOnTheFloorIsConceded(t *testing.T) {
+	const spare = 3
+	c := newController(8)
+	var share float64
+	for i := range 600 {
+		var r reading
+		if i < 100 {
+			r.latencies[readSignal][bucketOf(2*time.Millisecond)] = 1000
+		} else {
+			r.used = share
+			r.latencies[readSignal][bucketOf(4*time.Millisecond)] = 1000
+			r.latencies[readSignal][bucketOf(30*time.Millisecond)] = 100 * max(0, share-spare)
+		}
+		share = c.step(&r)
+	}
+	if math.Abs(share-spare) > 0.5 {
+		t.Errorf("share %.2f with %d spare cores", share, spare)
+	}
+}
+
 // Every signal has a tail that the background does not cause, and a tick holds
 // too few samples to tell it from one that it does.
 func TestNoiseAloneDoesNotStarveTheBackground(t *testing.T) {

@@ -53,9 +53,6 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || p == nil || category != flushCategory && category != compactionCategory {
 		return file, err
 	}
-	if category == flushCategory && pace.FreeFlush() {
-		return file, nil
-	}
 	if p.governor.Busy() && p.db.Metrics().Levels[0].Sublevels > maxPacedSublevels {
 		fs.fallBehind()
 	}
