@@ -29,7 +29,7 @@ Both Pebble and etcd take a bad record for a torn last write, and carry on with 
 
 etcd's database has no checksums. We read all of it before we use it, which finds bad pages but not a changed
 value. A member that restarts while the others have a leader copies from them anyway, so the gap is for a restart of
-all members, and for damage under a running one. Checksums on our own values would close it.
+all members, and for damage under a running one. Checksums on our own values would close it. A seed then found the gap: see [80](80-one-bad-byte-in-etcd.md).
 
 The identity file is small, so it gets a checksum and a second copy. That also mends a lone node.
 

@@ -64,3 +64,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [77](77-a-review-of-the-ingest.md) A review of the ingest
 - [78](78-who-builds-the-files.md) Who builds the files
 - [79](79-a-build-that-refused-writes.md) A build that got writes refused
+- [80](80-one-bad-byte-in-etcd.md) One bad byte in etcd

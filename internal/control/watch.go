@@ -7,6 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/control/etcdclient"
 )
 
 // An Update brings a watcher up to a revision.
@@ -81,6 +83,9 @@ func (p *Plane) follow(ctx context.Context, prefix string, revision int64, apply
 		var changes []Change
 		for _, event := range reply.Events {
 			kv := event.Kv
+			if event.Type == mvccpb.PUT && etcdclient.Unseal(kv) != nil {
+				return 0
+			}
 			revision = kv.ModRevision
 			changes = append(changes, Change{Key: strings.TrimPrefix(string(kv.Key), keyPrefix), Value: kv.Value,
 				Revision: revision, Deleted: event.Type == mvccpb.DELETE})

@@ -17,6 +17,7 @@ var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, a
 const (
 	fullLog      = "a node exited when its Raft log met a full disk"
 	fullManifest = "a node panicked when its store met a full disk"
+	changedValue = "a changed byte in one etcd member's database spread to all, and no job could be read"
 	builtAnyway  = "a build that was reported as cancelled went on, and made its index"
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
 	builtAnyway  = "CREATE INDEX was answered 57014, and built the index all the same"
@@ -42,6 +43,7 @@ var seeds = []struct {
 	{seed: 508, found: builtAnyway, faults: []string{"cut-from-etcd", "isolate", "kill", "stop"}},
 	{seed: 109, found: builtAnyway},
 	{seed: 508, found: builtAnyway},
+	{seed: 2002, found: changedValue},
 	// These failed before the last kinds of fault were added, and drew others then.
 	{seed: 6, found: fullLog},
 	{seed: 9, found: fullLog},

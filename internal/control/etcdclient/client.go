@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/pgerr"
 )
@@ -63,13 +64,17 @@ func (c *Client) Close() {
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	bounded, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()
+	request = proto.Clone(request.(proto.Message)) // the caller may send it again
+	sealRequest(request)
 	for {
 		s, err := c.await(bounded)
 		if err == nil {
 			err = s.invoke(bounded, method, request, reply, options)
 		}
 		switch {
-		case err == nil || !isTransient(err):
+		case err == nil:
+			return unsealReply(reply)
+		case !isTransient(err):
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -11,13 +11,16 @@ import (
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/control/etcdclient"
 )
 
 // inspectDatabase reads all of a stopped member's database. etcd would meet a
 // bad page on a goroutine of its own, and end the process. Pages have no
-// checksums, so a change that leaves them well formed goes unnoticed.
+// checksums, but our values do.
 //
 // A database that is ahead of the log shows that the log has lost its end, which
 // etcd would take for a torn write.
@@ -50,8 +53,20 @@ func inspectBucket(name []byte, bucket *bolt.Bucket) error {
 			return errors.New("keys are out of order")
 		}
 		if previous = key; bytes.Equal(name, schema.Key.Name()) {
-			return proto.Unmarshal(value, new(mvccpb.KeyValue))
+			return inspectRevision(key, value)
 		}
 		return nil
 	})
+}
+
+// inspectRevision checks one put or deletion in etcd's history.
+func inspectRevision(revision, encoded []byte) error {
+	var kv mvccpb.KeyValue
+	if err := proto.Unmarshal(encoded, &kv); err != nil || mvcc.IsTombstone(revision) || string(kv.Key) == barrierKey {
+		return err
+	}
+	if kv.ModRevision != mvcc.BytesToRev(revision).Main || kv.CreateRevision > kv.ModRevision || kv.Version < 1 || kv.Version > kv.ModRevision-kv.CreateRevision+1 {
+		return fmt.Errorf("the revisions of %q do not agree", kv.Key)
+	}
+	return etcdclient.Unseal(&kv)
 }
