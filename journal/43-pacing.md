@@ -4,7 +4,7 @@
 
 A build should take the CPU that the traffic leaves. The design's probe found that OS
 priority does not protect the tail, so we pace by feedback. We did not build the
-alternatives, a fixed share or a priority, so that comparison is still open.
+alternatives, a fixed share or a priority, until later: see journal 74.
 
 ## What it does
 
