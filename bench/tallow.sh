@@ -23,6 +23,7 @@ list() { local IFS=,; echo "$*"; }
 : "${SHARDS:=12}" "${CONNECTIONS:=128}" "${PROCESSES:=2}" "${PORT:=15433}"
 : "${RESULTS:=results/$(date +%Y%m%d-%H%M%S)}"
 : "${PG_BIN:=/usr/lib/postgresql/15/bin}"
+: "${LOAD_FLAGS:=}" # for "workload load", such as --index-first
 
 systems=()
 while (($#)) && [[ $1 != -- ]]; do
@@ -112,7 +113,7 @@ for run in $(seq "$RUNS"); do
 		printf '\n=== %s\n' "$name"
 		"start_$system"
 		{
-			client load --rows "$ROWS" --seed "$seed" &&
+			client load --rows "$ROWS" --seed "$seed" $LOAD_FLAGS &&
 				client run --variant "$VARIANT" --connections "$CONNECTIONS" --processes "$PROCESSES" \
 					--out "$RESULTS/$name.json" --plot "$RESULTS/$name.svg" "${run_flags[@]}"
 		} 2>&1 | tee "$RESULTS/$name.txt" || status=1
