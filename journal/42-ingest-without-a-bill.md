@@ -47,3 +47,11 @@ an excise, which unlinks files. Measured: 0.07-0.13 s and 0.4 CPU-seconds in all
 
 Each shard's ingest still forces two flushes, and they bring on about 200 MB of ordinary
 compaction early. Pebble excises one span at a time, so we could not batch them.
+
+## A drop that freed too little
+
+On two cores, the test that drops a table to make room on a full disk once failed: only 24 MB came back.
+An excise unlinks only the files that lie wholly inside the index. One that is shared with other keys keeps its size
+until it is compacted, and on a full disk nothing is. The test had passed because every range deletion set off a
+flush, and with it compactions; we had removed that as needless. Now, if over a quarter of an index lies in shared files,
+they are rewritten at once. The test is unchanged, and `TestDiscardFreesSpaceInFilesThatItShares` fails without the fix.

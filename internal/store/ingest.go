@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +19,9 @@ import (
 // maxLiftedBytes bounds what Underlay moves aside, and so how long a shard's
 // writers wait for it.
 const maxLiftedBytes = 8 << 20
+
+// minRewrittenBytes is the least space for which Discard rewrites files.
+const minRewrittenBytes = 1 << 20
 
 // Ingest adds files to the store, durably and all at once. It consumes them.
 func (s *Store) Ingest(ctx context.Context, paths []string) error {
@@ -36,13 +40,33 @@ func (s *Store) Replace(ctx context.Context, span pebble.KeyRange, paths []strin
 }
 
 // Discard removes a shard's part of an index by unlinking its files, where a
-// range deletion would have a compaction read them all. A crash may undo it.
+// range deletion would have a compaction read them all. But a file that it
+// shares with other keys would keep its size until some later compaction, which
+// a full disk may never bring. If that is much of it, they are rewritten now.
+// A crash may undo either.
 func (s *Store) Discard(ctx context.Context, shard ShardID, index IndexID) error {
 	lo, hi := IndexSpan(shard, index)
 	if empty, err := s.IsEmpty(lo, hi); err != nil || empty {
 		return err
 	}
-	return s.Excise(ctx, pebble.KeyRange{Start: lo, End: hi})
+	levels, err := s.SSTables(pebble.WithKeyRangeFilter(lo, hi), pebble.WithApproximateSpanBytes())
+	if err != nil {
+		return err
+	}
+	var all, shared uint64
+	for _, file := range slices.Concat(levels...) {
+		all += file.ApproximateSpanBytes
+		if file.Virtual || comparer.Compare(file.Smallest.UserKey, lo) < 0 || comparer.Compare(file.Largest.UserKey, hi) >= 0 {
+			shared += file.ApproximateSpanBytes
+		}
+	}
+	if shared < max(minRewrittenBytes, all/4) {
+		return s.Excise(ctx, pebble.KeyRange{Start: lo, End: hi})
+	}
+	if err := s.DeleteRange(lo, hi, pebble.NoSync); err != nil {
+		return err
+	}
+	return s.Compact(ctx, lo, hi, false)
 }
 
 func (s *Store) settle() error {

@@ -124,3 +124,18 @@ func TestACopyDuringUnderlayHasTheLiveWrites(t *testing.T) {
 		check(s.Close())
 	}
 }
+
+func TestDiscardFreesSpaceInFilesThatItShares(t *testing.T) {
+	s := must(OpenOn(vfs.NewMem(), "", 64<<20))
+	defer s.Close()
+	value := make([]byte, 2<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	for index, size := range []int{1, 1, len(value), 1} {
+		check(s.Set(VersionKey(nil, 0, IndexID(index), []byte("k"), 1), value[:size], pebble.NoSync))
+	}
+	check(s.Flush())
+	check(s.Discard(t.Context(), 0, 2))
+	if size := s.Metrics().Table.Local.LiveSize; size > 1<<20 {
+		t.Errorf("the files still take %d bytes", size)
+	}
+}
