@@ -20,7 +20,6 @@ const (
 	changedValue = "a changed byte in one etcd member's database spread to all, and no job could be read"
 	builtAnyway  = "a build that was reported as cancelled went on, and made its index"
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
-	builtAnyway  = "CREATE INDEX was answered 57014, and built the index all the same"
 )
 
 // seeds are all that ever failed. Changing the kinds of fault, or their weights,
@@ -41,8 +40,6 @@ var seeds = []struct {
 	{seed: 12, found: corruptStore, short: 20 * time.Second},
 	{seed: 109, found: builtAnyway},
 	{seed: 508, found: builtAnyway, faults: []string{"cut-from-etcd", "isolate", "kill", "stop"}},
-	{seed: 109, found: builtAnyway},
-	{seed: 508, found: builtAnyway},
 	{seed: 2002, found: changedValue},
 	// These failed before the last kinds of fault were added, and drew others then.
 	{seed: 6, found: fullLog},
