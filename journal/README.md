@@ -62,6 +62,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [72](72-on-separate-machines.md) The first run on separate machines
 - [73](73-counting-messages.md) Counting messages and fsyncs
 - [74](74-feedback-share-or-priority.md) Pacing: feedback, a fixed share, or OS priority
+- [76](76-separate-machines.md) The checker on separate machines
 - [77](77-a-review-of-the-ingest.md) A review of the ingest
 - [78](78-who-builds-the-files.md) Who builds the files
 - [79](79-a-build-that-refused-writes.md) A build that got writes refused
