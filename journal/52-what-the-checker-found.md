@@ -25,3 +25,12 @@ when their shell outlives them.
 From the mending of the disks until this entry, on code that changed meanwhile: 69 runs of 60 or 90 s,
 2678 faults, 9939 index changes and 962244 transactions. 64 runs passed. The other five
 are the two and the three above.
+
+## What was loosened
+
+An independent review of the changed tests found three things weaker than they first were.
+
+- Kinds of fault were added after the first failures, so six kept seeds no longer draw the faults that they failed on.
+  The review ran them once with their old draws restored, and they passed. Their bugs have tests of their own in `test/disk`.
+- A missing safeguard must be noticed within ten runs, where it was two. When last counted, each was noticed in the first.
+- The scenarios for safeguards do not wait for leaks. The seeds do.
