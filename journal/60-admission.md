@@ -73,3 +73,10 @@ read into a buffer that grew from nothing: 79% of the node's CPU. CopyData is no
 - Scans that were let in share the cores evenly, so they all finish late. Refusing more of them would be better.
 - Only a gateway refuses. A node that is overloaded by its peers' small requests alone is protected just by their limits on connections.
 - Refusing is not free. With writes, half of the peak was left. That run also refused 6,000 connections a second.
+
+## The tail of the line
+
+One run of the tests under the race detector lost a one-core node its lease, in a flood of costly statements. The rule
+that spares a short line let all of it in at once, however the cores lagged, and the last 64 of any long line are a
+short one. We found that by reading, and did not reproduce the failure. Now a short line comes in five at a time on
+such a node. `TestAShortLineComesInAFewAtATime` holds that, and the test that failed is unchanged.
