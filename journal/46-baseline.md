@@ -38,3 +38,6 @@ The p99 of reads and writes before and during the build, the count of failed req
 reasons for each verdict, and the build's CPU. We kept only a short excerpt of each run's
 output, and by our mistake the load's progress lines filled it. To get them, run the command
 again on that commit.
+
+It was run again later, beside the tuned version: see [PERFORMANCE.md](../docs/PERFORMANCE.md). Its p99 during a build was
+5-8 seconds. So the "collapse" above is most likely the clients working that backlog off.

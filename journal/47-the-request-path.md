@@ -56,8 +56,8 @@ goes on waking threads, which is a fifth of the profile at this rate.
   grow by eight seconds of allocation, within `--memory`. We saw the cycles in a trace, but
   could not separate the gain from the noise.
 - **Our own collector** handled five seconds of garbage at once, on all shards together. It now
-  follows its queue at twice the speed of the writes. At the baseline the peak collapsed after a
-  build, when the pin's backlog came due. It no longer does, and we take this to be why.
+  follows its queue at twice the speed of the writes. We first blamed the old way for the baseline's
+  collapse of peak after a build. That was probably wrong: its clients were by then seconds behind.
 
 ## Smaller things
 
