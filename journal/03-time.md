@@ -44,4 +44,4 @@ long. Cluster time then stays ahead of the wall clock, and quick restarts add up
 
 `rules_test.go` runs the shipped rules through 500 random histories of 3,000 steps, with clocks at the drift bound,
 late answers, restarts and a wild wall clock. It also removes five rules in turn, and each removal yields a violation.
-The search is random, not exhaustive, and the election in it is a model. The tests in `clock_test.go` use the real one.
+`model_test.go` tries every order of events in three short histories: 1.6 million states, and a counter-example for each of five guards. In both, the election is a model. The tests in `clock_test.go` use the real one.

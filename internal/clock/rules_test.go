@@ -163,8 +163,8 @@ func (w *world) check() error {
 	return nil
 }
 
-// explore returns the first violation in many random runs.
-func explore(broken guard) error {
+// simulate returns the first violation in many random runs.
+func simulate(broken guard) error {
 	for seed := range uint64(500) {
 		w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), broken: broken}
 		for i := range w.nodes {
@@ -180,14 +180,14 @@ func explore(broken guard) error {
 }
 
 func TestTimeNeverRunsBackwards(t *testing.T) {
-	if err := explore(none); err != nil {
+	if err := simulate(none); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestEveryGuardIsNeeded(t *testing.T) {
 	for _, g := range []guard{termEnd, ceilingCheck, wholeInterval, coldWait, surveyPromise} {
-		if explore(g) == nil {
+		if simulate(g) == nil {
 			t.Errorf("no run needed the rule %q", g)
 		}
 	}
