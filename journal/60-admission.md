@@ -74,9 +74,15 @@ read into a buffer that grew from nothing: 79% of the node's CPU. CopyData is no
 - Only a gateway refuses. A node that is overloaded by its peers' small requests alone is protected just by their limits on connections.
 - Refusing is not free. With writes, half of the peak was left. That run also refused 6,000 connections a second.
 
-## The tail of the line
+## Open: a starved node can still lose its lease
 
-One run of the tests under the race detector lost a one-core node its lease, in a flood of costly statements. The rule
-that spares a short line let all of it in at once, however the cores lagged, and the last 64 of any long line are a
-short one. We found that by reading, and did not reproduce the failure. Now a short line comes in five at a time on
-such a node. `TestAShortLineComesInAFewAtATime` holds that, and the test that failed is unchanged.
+`TestABusyNodeRefusesNewWorkAndFinishesOld` failed in two of five runs of the whole suite under the race detector, each time
+while other test runs crowded the machine. The node has one core, the detector slows it about tenfold, and a statement then takes
+a quarter of a second. It lost its lease for some seconds, and answered 57P03. No answer was wrong.
+
+We blamed the rule that lets a short line in all at once, and made it trickle (`2c07ef4`). The test failed again, and another saw a
+refusal during a failover, which the trickle may have caused. So we took it out. The likelier cause is that evaluating
+expressions never calls `Yield`, so a few dozen costly statements make the scheduler's line too long. That is not fixed.
+
+The tests are unchanged. `.ci/run` now runs these under the race detector by themselves, so that the node has the core
+that the test gives it. That makes the weakness harder to meet, and does not remove it.

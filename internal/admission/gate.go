@@ -13,10 +13,6 @@ const (
 	// calmLooks in a row must find room before anyone is written off. Even a
 	// node that is flat out has a moment's rest when its work waits for one fsync.
 	calmLooks = 4
-	// While the cores lag, a short line fills only this part of the places,
-	// until it has waited so many times the gate's patience.
-	trickleDivisor = 16
-	trickleWaits   = 20
 )
 
 // A gate has a number of places. A statement keeps one until it ends, or until
@@ -156,14 +152,9 @@ func (g *gate) step(room int, now time.Time) bool {
 	g.admit(room)
 	for len(g.arrivals) > 0 && now.Sub(g.arrivals[0].since) > g.patience {
 		// A short line that does not move shows a slow machine, and refusing
-		// it would relieve nothing. But to let it all in at once would put that
-		// many ahead of the lease's renewal, so it goes in a few at a time.
-		short := len(g.arrivals) <= g.places && !g.arrivals[0].gone
-		if short && g.inside > g.places/trickleDivisor && now.Sub(g.arrivals[0].since) < trickleWaits*g.patience {
-			break
-		}
+		// it would relieve nothing.
 		w := pop(&g.arrivals)
-		if short {
+		if len(g.arrivals) < g.places && !w.gone {
 			w.ticket = g.issue()
 		}
 		close(w.woken)

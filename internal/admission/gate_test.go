@@ -29,7 +29,7 @@ func inBubble(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{gate: gate{places: 2, patience: maxWait}}
 		f.cores = f
 		test(t, f)
-		time.Sleep((trickleWaits + 1) * maxWait) // the watcher must end by itself
+		time.Sleep(2 * maxWait) // the watcher must end by itself
 	})
 }
 
@@ -160,20 +160,4 @@ func TestAFullHeapRefusesUntilItIsFree(t *testing.T) {
 	}
 	runtime.KeepAlive(held)
 	await(false) // with no allocation to start a collection
-}
-
-func TestAShortLineComesInAFewAtATime(t *testing.T) {
-	inBubble(t, func(t *testing.T, f *fixture) {
-		f.places = 64
-		f.lags.Store(true)
-		for range f.places {
-			f.arrive(t.Context())
-		}
-		time.Sleep(2 * maxWait)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if f.inside == 0 || f.inside > 8 {
-			t.Errorf("%d came in while the cores lagged", f.inside)
-		}
-	})
 }
