@@ -76,7 +76,7 @@ read into a buffer that grew from nothing: 79% of the node's CPU. CopyData is no
 
 ## Open: a starved node can still lose its lease
 
-`TestABusyNodeRefusesNewWorkAndFinishesOld` failed in two of five runs of the whole suite under the race detector, each time
+`TestABusyNodeRefusesNewWorkAndFinishesOld` failed in two of four runs of the whole suite under the race detector, each time
 while other test runs crowded the machine. The node has one core, the detector slows it about tenfold, and a statement then takes
 a quarter of a second. It lost its lease for some seconds, and answered 57P03. No answer was wrong.
 
@@ -84,5 +84,5 @@ We blamed the rule that lets a short line in all at once, and made it trickle (`
 refusal during a failover, which the trickle may have caused. So we took it out. The likelier cause is that evaluating
 expressions never calls `Yield`, so a few dozen costly statements make the scheduler's line too long. That is not fixed.
 
-The tests are unchanged. `.ci/run` now runs these under the race detector by themselves, so that the node has the core
-that the test gives it. That makes the weakness harder to meet, and does not remove it.
+The tests are unchanged. For one commit `.ci/run` ran them by themselves under the race detector. That only hid the
+weakness, so it was put back.
