@@ -91,7 +91,8 @@ func (c *checker) traceVersions() {
 	}
 	// Only now is it known whose returned rows are real.
 	for _, k := range keys {
-		for _, w := range k.writes {
+		for _, token := range slices.Sorted(maps.Keys(k.writes)) { // so that one history always gets one verdict
+			w := k.writes[token]
 			if w.by.committed && !w.step.Undone && w.step.Kind != history.Delete {
 				c.extendLife(k, w.row.Log, w.by)
 			}
