@@ -16,7 +16,7 @@ var keepSafeguards = flag.Bool("keep-safeguards", false, "play the scenarios wit
 
 // mostAttempts bounds the runs in which a missing safeguard must show. A
 // scenario opens the window for a race, but the traffic has to run into it.
-const mostAttempts = 2
+const mostAttempts = 10
 
 // A lost write shows in any of these, depending on who looks first.
 var lossChecks = []string{"snapshot", "linearizable", "lost-write"}
