@@ -89,16 +89,16 @@ var errUnsure = errors.New("the outcome of the call is not known")
 
 // ask calls a shard's leader, wherever it is, as often as it takes.
 func ask[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
-	return route[Req, Rep, P](ctx, db, id, m, req, unreachable)
+	return route[Req, Rep, P](ctx, db, id, m, req, true)
 }
 
 // askOnce is ask for a request that must not take effect twice. Unless its
 // error is errUnsure, the request has had no effect and never will.
 func askOnce[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
-	return route[Req, Rep, P](ctx, db, id, m, req, nil)
+	return route[Req, Rep, P](ctx, db, id, m, req, false)
 }
 
-func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req, repeatable func(error) bool) (*Rep, error) {
+func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req, repeatable bool) (*Rep, error) {
 	for s := (search{}); ; {
 		node := db.leaderOf(id)
 		reply, err := m.Call(ctx, db.transport, node, req)
@@ -107,9 +107,9 @@ func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id sto
 			return reply, nil
 		case err == nil:
 			db.missed(id, node, P(reply).Redirection().Leader)
-		case errors.Is(err, transport.ErrNotSent), repeatable != nil && repeatable(err):
+		case errors.Is(err, transport.ErrNotSent), repeatable && unreachable(err):
 			db.missed(id, node, 0)
-		case repeatable == nil:
+		case !repeatable:
 			return nil, errors.Join(errUnsure, err)
 		default:
 			return nil, err
