@@ -32,7 +32,10 @@ type Report struct {
 	StartedAt, FinishedAt time.Time
 }
 
-// List returns the active jobs and the most recently ended ones, by id.
+// List returns the active jobs and the most recently ended ones, by id. It
+// returns once this node has leased every version that they have published, so
+// that no later statement here finds an index in an earlier state than its job
+// showed. The caller must have no lease hold.
 func (js *Jobs) List(ctx context.Context) ([]Report, error) {
 	reply, err := js.Plane.Txn(ctx).Then(
 		clientv3.OpGet(progressPrefix, clientv3.WithPrefix()),
@@ -51,6 +54,7 @@ func (js *Jobs) List(ctx context.Context) ([]Report, error) {
 		progress[string(kv.Key)] = p
 	}
 	var reports []Report
+	var published uint64
 	for _, response := range reply.Responses[1:] {
 		for _, kv := range response.GetResponseRange().Kvs {
 			j, err := decodeJob(kv.Value, kv.ModRevision)
@@ -58,7 +62,11 @@ func (js *Jobs) List(ctx context.Context) ([]Report, error) {
 				return nil, err
 			}
 			reports = append(reports, j.report(progress[j.ID.key(progressPrefix)]))
+			published = max(published, j.Version)
 		}
+	}
+	if err := js.Leases.AwaitVersion(ctx, published); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.ID, b.ID) })
 	return reports, nil

@@ -175,6 +175,26 @@ func TestLostNotificationsOnlyCostTime(t *testing.T) {
 	traffic.CheckIndex(t, f.victim.Connect(), "by_buyer", traffic.ByBuyer)
 }
 
+// A node that is slow to hear of versions must not show a job in one state, and
+// then its index in an earlier one.
+func TestAnIndexIsNeverBehindItsJob(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	f.bystander.SetFault("catalog.deaf", true)
+	states := []string{"delete-only", "write-only"}
+	var points []*testcluster.Point
+	for _, state := range states {
+		points = append(points, f.hold("change.up."+state))
+	}
+	id := f.detach(f.owner, createBuyer)
+	for i, state := range states {
+		points[i].AwaitHeld()
+		f.want("in ledgerline.jobs", f.job(id, "index_state"), state)
+		f.want("in ledgerline.indexes", f.admin.Text("SELECT state FROM ledgerline.indexes WHERE name = 'by_buyer'"), state)
+		points[i].Release()
+	}
+	f.awaitEnd(id, "done")
+}
+
 // A transaction stays open across two changes and several lease periods. Had it
 // delayed them, they would wait for ever, since it goes on only after them.
 func TestLongOpenTransaction(t *testing.T) {

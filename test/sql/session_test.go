@@ -200,10 +200,10 @@ func holdBuilds(c *testcluster.Cluster) (release func()) {
 
 func onlyACancelRollsABuildBack(t *testing.T, c *testcluster.Cluster) {
 	watcher := c.Nodes[1].Connect()
-	awaitStatus := func(index, want string) {
+	awaitJob := func(index, want string) {
 		t.Helper()
 		testcluster.Eventually(t, index+" is "+want, func() error {
-			if got := watcher.Rows("SELECT status FROM ledgerline.jobs WHERE index_name = $1", index); !slices.Equal(got, []string{want}) {
+			if got := watcher.Rows("SELECT status, index_state FROM ledgerline.jobs WHERE index_name = $1", index); !slices.Equal(got, []string{want}) {
 				return fmt.Errorf("it is %v", got)
 			}
 			return nil
@@ -214,8 +214,11 @@ func onlyACancelRollsABuildBack(t *testing.T, c *testcluster.Cluster) {
 	cancelledResult := cancelled.Go("CREATE INDEX cancelled ON t (v)")
 	// Not through pgx, which sends a cancel request when it loses a connection.
 	lost.PgConn().Exec(t.Context(), "CREATE INDEX lost ON t (v)")
-	awaitStatus("cancelled", "running")
-	awaitStatus("lost", "running")
+	// A job is running from the moment it is recorded, while its index is still absent.
+	awaitJob("cancelled", "running|write-only")
+	awaitJob("lost", "running|write-only")
+	const indexes = "SELECT name, state FROM ledgerline.indexes ORDER BY name"
+	wantRows(t, watcher.Rows(indexes), "cancelled|write-only", "lost|write-only", "t_pkey|readable")
 	lost.PgConn().Conn().Close()
 	if err := cancelled.PgConn().CancelRequest(t.Context()); err != nil {
 		t.Fatal(err)
@@ -223,9 +226,9 @@ func onlyACancelRollsABuildBack(t *testing.T, c *testcluster.Cluster) {
 	if err := <-cancelledResult; testcluster.Code(err) != pgerr.QueryCanceled {
 		t.Fatalf("the cancelled build: %v", err)
 	}
-	wantRows(t, watcher.Rows("SELECT name FROM ledgerline.indexes ORDER BY name"), "lost", "t_pkey")
+	wantRows(t, watcher.Rows(indexes), "lost|write-only", "t_pkey|readable")
 	release()
-	awaitStatus("lost", "done")
+	awaitJob("lost", "done|readable")
 }
 
 func deepNestingIsRefused(t *testing.T, c *testcluster.Cluster) {
