@@ -148,6 +148,13 @@ func (l *ledger) Follow() {
 	l.term = 0
 }
 
+// leads reports whether the machine has been told so, which is later than Raft knows.
+func (l *ledger) leads() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.term != 0
+}
+
 func (l *ledger) Yield() {}
 
 func (l *ledger) Salvage(context.Context, transport.NodeID) error { return nil }
@@ -245,7 +252,10 @@ func (h *harness) settle() {
 
 func (h *harness) awaitLeader(shard store.ShardID, node transport.NodeID) {
 	h.t.Helper()
-	h.Await(fmt.Sprintf("node %d to lead shard %d", node, shard), func() bool { return h.Leader(shard) == node })
+	h.Await(fmt.Sprintf("node %d to lead shard %d", node, shard), func() bool {
+		l := h.ledger(node, shard)
+		return h.Leader(shard) == node && l != nil && l.leads()
+	})
 }
 
 // neverWritable tries to write for longer than any election takes.

@@ -167,6 +167,9 @@ func TestAnIdleLogIsNotRewrittenForAnAbsentFollower(t *testing.T) {
 	for shard := range store.ShardID(h.Shards()) {
 		h.Leader(shard)
 	}
+	for _, node := range []transport.NodeID{1, 2} { // or it would wait for node 3 for ever
+		h.Await("recovery", h.Node(node).Host.Recovered)
+	}
 	h.Shutdown(3)
 	for shard := range store.ShardID(h.Shards()) {
 		h.write(shard, 1, commandBytes)

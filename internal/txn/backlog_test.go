@@ -14,7 +14,6 @@ import (
 func TestALargeCommitIsRefusedWhileTheLogIsBehind(t *testing.T) {
 	const backlog = 256 << 10
 	c := startWith(t, replicatest.Options{BacklogBytes: backlog})
-	c.eventually("the preferred leader", func() bool { return c.Leader(0) == 1 })
 	must(c.commit(1, put(key(0, "first"), "")))
 	var releases []func()
 	for id := transport.NodeID(1); id <= nodes; id++ {

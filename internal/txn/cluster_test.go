@@ -71,7 +71,24 @@ func startWith(t *testing.T, options replicatest.Options) *cluster {
 	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
 	options.Nodes, options.Shards, options.Boot = nodes, shards, c.boot
 	c.Cluster = replicatest.New(t, options)
+	c.settle()
 	return c
+}
+
+// settle waits until the founding is over. Two nodes are enough to commit, but
+// until the third has heard from both, it has no replicas to ingest into and
+// could not stand in for either.
+func (c *cluster) settle() {
+	for id := range store.ShardID(shards) {
+		replicas := staticMap{}.Replicas(id)
+		for _, node := range replicas {
+			c.eventually("every replica is open", func() bool {
+				_, err := c.db(node).host.HasPiece(id, entries, 0, 0)
+				return err == nil && c.Node(node).Host.Recovered()
+			})
+		}
+		c.eventually("the preferred node leads", func() bool { return c.Leader(id) == replicas[0] })
+	}
 }
 
 func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {

@@ -176,7 +176,6 @@ func TestTrapReplicaThatMissedAPieceFetchesIt(t *testing.T) {
 // lost its disk.
 func TestASnapshotDoesNotEraseAPiece(t *testing.T) {
 	c := startWith(t, replicatest.Options{MaxLogBytes: 128 << 10})
-	c.eventually("the preferred leader", func() bool { return c.Leader(0) == 1 })
 	snapshot := c.now()
 	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
 	check(c.ingest(3, snapshot, "a", "b"))
@@ -195,7 +194,6 @@ func TestASnapshotDoesNotEraseAPiece(t *testing.T) {
 // A deposed leader may serve reads up to the shard's high mark, without the piece.
 func TestUnpinOutwaitsEarlierLeases(t *testing.T) {
 	c := start(t)
-	c.Leader(0)
 	high := c.now().Add(time.Second)
 	check(c.db(1).Pin(c.ctx, 0, entries, high))
 	check(c.db(1).Unpin(c.ctx, 0, entries))
