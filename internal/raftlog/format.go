@@ -21,15 +21,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
-// sealFrame fills in the header of a frame that starts at the given position.
-func sealFrame(frame []byte, at Position) {
-	records := frame[frameHeaderLen:]
-	binary.LittleEndian.PutUint64(frame, uint64(at))
-	binary.LittleEndian.PutUint64(frame[8:], uint64(len(records)))
-	binary.LittleEndian.PutUint32(frame[16:], checksum(records))
-	binary.LittleEndian.PutUint32(frame[20:], checksum(frame[:20]))
-}
-
 // hasHeader reports whether data starts with the header of a frame written at
 // the given position.
 func hasHeader(data []byte, at Position) bool {
@@ -99,15 +90,14 @@ func (r *record) Wire(c *wire.Codec) {
 
 // appendTo adds r to a frame that starts at the given position, and notes in
 // each slot where its data went.
-func (r *record) appendTo(frame []byte, start Position) []byte {
-	lengthAt := len(frame)
-	frame = wire.Append(append(frame, 0, 0, 0, 0), r)
-	binary.LittleEndian.PutUint32(frame[lengthAt:], uint32(len(frame)-lengthAt-4))
+func (r *record) appendTo(f *frame, start Position) {
+	lengthAt := len(f.own)
+	f.own = wire.Append(append(f.own, 0, 0, 0, 0), r)
+	binary.LittleEndian.PutUint32(f.own[lengthAt:], uint32(len(f.own)-lengthAt-4))
 	for i := range r.slots {
-		r.slots[i].at = start + Position(len(frame))
-		frame = append(frame, r.slots[i].entry.GetData()...)
+		r.slots[i].at = start + Position(f.len())
+		f.add(r.slots[i].entry.GetData())
 	}
-	return frame
 }
 
 // readRecord decodes the record that data, found at the given position, starts

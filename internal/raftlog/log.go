@@ -74,6 +74,7 @@ type Config struct {
 type Log struct {
 	config  Config
 	durable atomic.Int64 // the Position up to which all is on disk
+	partial atomic.Int64 // the Position after the last stride that was synced within a frame
 	end     atomic.Int64 // the Position after the last append
 	cached  atomic.Int64 // bytes of entries in memory
 	stopped chan struct{}
@@ -95,7 +96,7 @@ type Log struct {
 // A batch is a frame in the making.
 type batch struct {
 	start        Position
-	frame        []byte // empty until the first append
+	frame        frame // empty until the first append
 	opensSegment bool
 	stamped      bool
 	groups       []GroupID
@@ -167,17 +168,20 @@ func (l *Log) Sync() error {
 // Durable returns the position up to which the log is on disk.
 func (l *Log) Durable() Position { return Position(l.durable.Load()) }
 
+// Synced returns how far the disk has got. Unlike Durable, that may be within a frame.
+func (l *Log) Synced() Position { return max(l.Durable(), Position(l.partial.Load())) }
+
 // End returns the position after the last append.
 func (l *Log) End() Position { return Position(l.end.Load()) }
 
 // openBatch makes sure that there is a batch to add to. The caller holds mu.
 func (l *Log) openBatch() {
 	b := &l.open
-	if len(b.frame) > 0 {
+	if b.frame.len() > 0 {
 		return
 	}
 	b.start = l.End()
-	b.frame = append(b.frame, make([]byte, frameHeaderLen)...)
+	b.frame.own = append(b.frame.own, make([]byte, frameHeaderLen)...)
 	b.opensSegment = b.start == 0 || int64(b.start-l.segmentFrom) >= l.config.SegmentBytes
 	if b.opensSegment {
 		l.segmentFrom = b.start
@@ -191,8 +195,8 @@ func (l *Log) openBatch() {
 
 // add appends a record to the open batch. The caller holds mu.
 func (l *Log) add(r *record) {
-	l.open.frame = r.appendTo(l.open.frame, l.open.start)
-	l.end.Store(int64(l.open.start) + int64(len(l.open.frame)))
+	r.appendTo(&l.open.frame, l.open.start)
+	l.end.Store(int64(l.open.start) + int64(l.open.frame.len()))
 }
 
 // write appends a record of g's, and notes in g where it ends.
@@ -233,7 +237,7 @@ func (l *Log) writeBatches() {
 
 		l.mu.Lock()
 		if l.err = err; err == nil {
-			l.durable.Store(int64(b.start) + int64(len(b.frame)))
+			l.durable.Store(int64(b.start) + int64(b.frame.len()))
 			logBytes.Set(float64(l.Durable() - l.segments[0].start))
 		}
 		l.progress.Broadcast()
@@ -251,29 +255,45 @@ func (l *Log) writeBatches() {
 // takeBatch waits for the open batch, and swaps it for the written one in b.
 // It reports false once the log is closed and all is written.
 func (l *Log) takeBatch(b *batch) bool {
-	if cap(b.frame) > maxKeptBuffer {
-		b.frame = nil
+	if b.frame = (frame{own: b.frame.own[:0]}); cap(b.frame.own) > maxKeptBuffer {
+		b.frame.own = nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.open.frame) == 0 && !l.closing {
+	for l.open.frame.len() == 0 && !l.closing {
 		l.work.Wait()
 	}
-	*b, l.open = l.open, batch{frame: b.frame[:0], groups: b.groups[:0]}
-	return len(b.frame) > 0
+	*b, l.open = l.open, batch{frame: b.frame, groups: b.groups[:0]}
+	return b.frame.len() > 0
 }
 
 func (l *Log) writeBatch(b *batch) error {
-	sealFrame(b.frame, b.start)
+	b.frame.seal(b.start)
 	if b.opensSegment {
-		return l.addSegment(b.start, b.frame)
+		return l.addSegment(b)
 	}
-	s := l.segmentAt(b.start)
-	if fault.On("raftlog.no-fsync") && !b.stamped {
-		_, err := s.file.WriteAt(b.frame, int64(b.start-s.start))
-		return err
+	return l.writeFrame(l.segmentAt(b.start), b)
+}
+
+func (l *Log) writeFrame(s *segment, b *batch) error {
+	at, synced := b.start, b.start
+	for piece := range b.frame.pieces(0) {
+		if at-synced >= StrideBytes {
+			if err := s.file.SyncData(); err != nil {
+				return err
+			}
+			synced = at
+			l.partial.Store(int64(at))
+		}
+		if _, err := s.file.WriteAt(piece, int64(at-s.start)); err != nil {
+			return err
+		}
+		at += Position(len(piece))
 	}
-	return s.write(b.start, b.frame)
+	if fault.On("raftlog.no-fsync") && !b.stamped && !b.opensSegment {
+		return nil
+	}
+	return s.file.SyncData()
 }
 
 // segmentAt returns the segment that holds a position.

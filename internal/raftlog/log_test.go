@@ -174,7 +174,8 @@ func flipByte(t *testing.T, l *Log, at Position) {
 	s, b := l.segmentAt(at), make([]byte, 1)
 	_, err := s.file.ReadAt(b, int64(at-s.start))
 	check(t, err)
-	check(t, s.write(at, []byte{^b[0]}))
+	_, err = s.file.WriteAt([]byte{^b[0]}, int64(at-s.start))
+	check(t, err)
 }
 
 func TestOnlyTheLastFrameMayBeTorn(t *testing.T) {

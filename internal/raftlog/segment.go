@@ -27,13 +27,6 @@ func (l *Log) segmentPath(start Position) string {
 	return l.config.FS.PathJoin(l.config.Dir, fmt.Sprintf("%016x%s", int64(start), segmentSuffix))
 }
 
-func (s *segment) write(at Position, frame []byte) error {
-	if _, err := s.file.WriteAt(frame, int64(at-s.start)); err != nil {
-		return err
-	}
-	return s.file.SyncData()
-}
-
 // read returns the data of an entry.
 func (s *segment) read(of *slot) ([]byte, error) {
 	if of.size == 0 {
@@ -62,8 +55,8 @@ func (s *segment) readAll() ([]byte, error) {
 // addSegment starts a segment with its first frame. It overwrites a spare file
 // if there is one: syncing blocks that a file already has needs no commit of
 // the file system's journal.
-func (l *Log) addSegment(start Position, frame []byte) error {
-	path := l.segmentPath(start)
+func (l *Log) addSegment(b *batch) error {
+	path := l.segmentPath(b.start)
 	if spare := l.takeSpare(); spare != "" {
 		if err := l.config.FS.Rename(spare, path); err != nil {
 			return err
@@ -73,8 +66,8 @@ func (l *Log) addSegment(start Position, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	s := &segment{start, file}
-	if err := errors.Join(s.write(start, frame), l.syncDir(l.config.Dir)); err != nil {
+	s := &segment{b.start, file}
+	if err := errors.Join(l.writeFrame(s, b), l.syncDir(l.config.Dir)); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	l.mu.Lock()

@@ -10,8 +10,13 @@ import (
 )
 
 const (
-	// stallTicks is how long one write of the log may take on a sound disk.
+	// stallTicks is how long a sound disk may take for one write of the log, or
+	// for one stride of a large one.
 	stallTicks = 10
+	// A log that grows by bulkBytes in a tick keeps its disk busy for some time,
+	// with flushes and compactions too. Every replica's disk has that to do, so
+	// moving leaders would gain nothing, and a write may take bulkStallTicks.
+	bulkBytes, bulkTicks, bulkStallTicks = 1 << 20, 100, 5 * stallTicks
 	// probationTicks is how long a disk that stalled must then keep up, before
 	// the node leads again. A very slow disk stalls again within that time.
 	probationTicks = 50
@@ -21,15 +26,26 @@ const (
 
 // A stallWatch tells, from tick to tick, whether the log's disk keeps up.
 type stallWatch struct {
-	awaited raftlog.Position // the end of the log at the tick since
+	awaited raftlog.Position // set at the tick since: the end of the log, or of its next stride
 	since   int64
 	soundAt int64 // the tick at which probation ends
+
+	end       raftlog.Position // of the log, at the last tick
+	bulkUntil int64
 }
 
-func (s *stallWatch) keepsUp(log *raftlog.Log, now int64) bool {
-	if log.Durable() >= s.awaited {
-		s.awaited, s.since = log.End(), now
-	} else if now-s.since >= stallTicks {
+func (s *stallWatch) keepsUp(synced, end raftlog.Position, now int64) bool {
+	if end-s.end >= bulkBytes {
+		s.bulkUntil = now + bulkTicks
+	}
+	s.end = end
+	patience := int64(stallTicks)
+	if now < s.bulkUntil {
+		patience = bulkStallTicks
+	}
+	if synced >= s.awaited {
+		s.awaited, s.since = min(end, synced+raftlog.StrideBytes), now
+	} else if now-s.since >= patience {
 		if now >= s.soundAt {
 			slog.Warn("the disk is slow or hung: this node hands over the shards that it leads")
 		}

@@ -221,14 +221,14 @@ func (h *Host) spawn(task func()) {
 func (h *Host) keepTicking() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
-	for stalls := new(stallWatch); ; {
+	for stalls := (stallWatch{end: h.log.End()}); ; {
 		select {
 		case <-h.ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		now := h.ticks.Add(1)
-		h.stalled.Store(!stalls.keepsUp(h.log, now))
+		h.stalled.Store(!stalls.keepsUp(h.log.Synced(), h.log.End(), now))
 		if !h.stalled.Load() && h.config.Fit() && !h.config.Full() {
 			h.lastFit.Store(now)
 		}

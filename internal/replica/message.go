@@ -17,10 +17,16 @@ type batch struct {
 	messages  []message
 	inquiries []inquiry
 	reports   []report
+
+	bytes int // of the messages' entries; not sent
 }
+
+// messageOverhead is what a message with a few entries takes beside their data.
+const messageOverhead = 64
 
 // Wire implements wire.Message.
 func (b *batch) Wire(c *wire.Codec) {
+	c.Reserve(b.bytes + messageOverhead*len(b.messages))
 	wire.Uint(c, &b.run)
 	wire.Uint(c, &b.number)
 	wire.Messages(c, &b.messages)

@@ -25,7 +25,6 @@ type peer struct {
 
 	sending sync.Mutex
 	outbox  batch
-	bytes   int         // of the entries in outbox
 	urgent  atomic.Bool // outbox should not wait for the next tick
 }
 
@@ -75,7 +74,7 @@ func (p *peer) send() {
 	b.run, b.number = p.host.run, b.number+1
 	batches.Send(p.host.config.Transport, p.id, b)
 	clear(b.messages)
-	*b, p.bytes = batch{number: b.number, messages: b.messages[:0]}, 0
+	*b = batch{number: b.number, messages: b.messages[:0]}
 	p.urgent.Store(false)
 }
 
@@ -88,12 +87,12 @@ func (p *peer) queue(m message, urgent bool) {
 		p.outbox.messages = append(p.outbox.messages, m)
 	}
 	for _, e := range m.entries {
-		p.bytes += len(e.GetData())
+		p.outbox.bytes += len(e.GetData())
 	}
 	if urgent {
 		p.urgent.Store(true)
 	}
-	if p.bytes > maxMessageBytes {
+	if p.outbox.bytes > maxMessageBytes {
 		p.send()
 	}
 }

@@ -141,6 +141,7 @@ type Attempt struct {
 
 // Wire implements wire.Message.
 func (a *Attempt) Wire(c *wire.Codec) {
+	c.Reserve(a.Size() + attemptOverhead)
 	a.ID.Wire(c)
 	a.Txn.Wire(c)
 	a.Lease.Wire(c)
@@ -148,6 +149,20 @@ func (a *Attempt) Wire(c *wire.Codec) {
 	wire.Messages(c, &a.Writes)
 	wire.Messages(c, &a.Reads)
 	wire.Int(c, &a.Snapshot)
+}
+
+// What a write and an attempt add to a log entry beside keys and values, as a rule at most.
+const (
+	writeOverhead   = 24
+	attemptOverhead = 64
+)
+
+// Size returns about how many bytes the attempt's writes take in a log entry.
+func (a *Attempt) Size() (bytes int) {
+	for i := range a.Writes {
+		bytes += len(a.Writes[i].Bytes) + len(a.Writes[i].Value) + writeOverhead
+	}
+	return bytes
 }
 
 // alone reports whether the attempt commits in one round, on this shard only.

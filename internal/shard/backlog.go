@@ -20,10 +20,7 @@ var errBacklog = pgerr.New(pgerr.InsufficientResources, "a shard's disk cannot k
 
 // awaitBacklog holds a large attempt back while the log is behind.
 func (l *leader) awaitBacklog(ctx context.Context, a *Attempt) error {
-	size := 0
-	for i := range a.Writes {
-		size += len(a.Writes[i].Bytes) + len(a.Writes[i].Value)
-	}
+	size := a.Size()
 	for polls := 0; size > smallAttemptBytes && l.group.Backlogged(); polls++ {
 		if polls == int(backlogPatience/backlogPoll) {
 			return errBacklog

@@ -19,9 +19,6 @@ import (
 // MaxBatchBytes bounds the keys and values of one commit, index entries included.
 const MaxBatchBytes = 64 << 20
 
-// writeOverhead is what a write adds to a log entry beside its bytes, at most.
-const writeOverhead = 24
-
 // The reasons for which Commit and Rewrite return a Refusal.
 const (
 	StaleLease = shard.StaleLease
@@ -106,11 +103,8 @@ func (t *Txn) Rewrite(ctx context.Context, lease Lease, key Key, program []byte)
 
 // split divides a batch, and what the transaction read, among the shards.
 func (t *Txn) split(batch Batch) ([]shard.PrepareRequest, error) {
-	writes, size := batch.Writes, 0
-	for i := range writes {
-		size += len(writes[i].Bytes) + len(writes[i].Value) + writeOverhead
-	}
-	if size > MaxBatchBytes {
+	writes := batch.Writes
+	if size := (&shard.Attempt{Writes: writes}).Size(); size > MaxBatchBytes {
 		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "the transaction writes %d bytes of rows and index entries, and the limit is %d", size, MaxBatchBytes)
 	}
 	slices.SortFunc(writes, func(a, b Write) int {
@@ -194,10 +188,13 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *sha
 	fault.Reach("txn.before-prepare")
 	id := requests[0].ID
 	replies := make([]*shard.VoteReply, len(requests))
+	window := newWindow(requests, db.clock.Now)
+	defer window.close()
 	inParallel(len(requests), func(i int) {
 		if i > 0 {
 			fault.Reach("txn.between-prepares")
 		}
+		defer window.leave(window.enter(&requests[i].Attempt))
 		replies[i] = asVote(askOnce(ctx, db, requests[i].Shard, shard.PrepareMethod, &requests[i]))
 	})
 	if tally(replies).Status == shard.Unknown {

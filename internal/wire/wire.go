@@ -16,6 +16,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed reports input that no Wire method could have written.
@@ -61,6 +62,14 @@ func Unmarshal(data []byte, m Message) error {
 
 // Decoding reports whether fields are being filled rather than written.
 func (c *Codec) Decoding() bool { return c.decoding }
+
+// Reserve says that about so many bytes are to be written. Without it, a large
+// message is copied many times as its buffer grows.
+func (c *Codec) Reserve(bytes int) {
+	if !c.decoding {
+		c.buf = slices.Grow(c.buf, bytes)
+	}
+}
 
 // Fail marks the input as malformed. All later fields decode as zero.
 func (c *Codec) Fail() { c.failed, c.buf = true, nil }

@@ -1,0 +1,46 @@
+package txn
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/shard"
+)
+
+func TestAWindowHoldsPreparesBackForHalfOfTheLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		attempt := shard.Attempt{
+			Lease:  Lease{End: clock.Timestamp(10 * time.Second)},
+			Writes: []Write{{Value: make([]byte, windowBytes/3)}},
+		}
+		requests := make([]shard.PrepareRequest, 6)
+		for i := range requests {
+			requests[i].Attempt = attempt
+		}
+		w := newWindow(requests, func() (clock.Interval, error) { return clock.Interval{}, nil })
+		defer w.close()
+		var sent atomic.Int32
+		expect := func(want int32) {
+			t.Helper()
+			if synctest.Wait(); sent.Load() != want {
+				t.Errorf("%d prepares were sent, not %d", sent.Load(), want)
+			}
+		}
+		taken := w.enter(&attempt)
+		for range requests[1:] {
+			go func() {
+				w.enter(&attempt)
+				sent.Add(1)
+			}()
+		}
+		expect(1)
+		w.leave(taken)
+		time.Sleep(4 * time.Second)
+		expect(2)
+		time.Sleep(time.Second)
+		expect(5)
+	})
+}
