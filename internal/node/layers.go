@@ -169,11 +169,12 @@ func (n *node) serveSQL(context.Context) error {
 			Txns: n.txns, Clock: n.clock, Leases: n.leases, Referee: n.jobs,
 			BufferBytes: n.budget.writes, CommitBytes: n.budget.commits, ScanBytes: n.budget.scans,
 		}),
-		Sequences: catalog.NewSequences(n.plane),
-		WorkBytes: n.budget.queries,
-		SpillDir:  filepath.Join(n.Dir, spillDir),
+		Sequences:      catalog.NewSequences(n.plane),
+		StatementBytes: n.budget.statements,
+		WorkBytes:      n.budget.queries,
+		SpillDir:       filepath.Join(n.Dir, spillDir),
 	})
 	n.spawn(admission.WatchMemory)
-	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine, n.budget.connections).Close)
+	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine, n.budget.connections, n.budget.messages).Close)
 	return nil
 }

@@ -31,7 +31,9 @@ type budget struct {
 	// Parts of the heap, which also holds messages, Raft's entries and garbage.
 	// They add up to more than it, as they are seldom all in use. When they are,
 	// package admission refuses new work.
-	rows, backfill, writes, queries, scans, connections int64
+	rows, backfill, writes, queries, scans, connections, messages int64
+	// Trees and plans. While the parser runs, some of this is outside the heap.
+	statements int64
 	// Limits on how far Raft's work may pile up in what is left.
 	commits, backlog int64
 }
@@ -47,6 +49,8 @@ func divide(memory int64) budget {
 		queries:     8 * percent,
 		scans:       8 * percent,
 		connections: 30 * percent,
+		messages:    14 * percent,
+		statements:  30 * percent,
 		commits:     percent,
 		backlog:     min(5*percent, maxBacklog),
 	}

@@ -34,6 +34,7 @@ type conn struct {
 	in          frameReader
 	out         []byte // responses not yet written
 	waitLimited bool
+	held        int64 // of the server's room for messages
 	session     *sql.Session
 	discarded   uint          // counts the pieces of COPY data that nobody wanted
 	skipping    bool          // an error has voided the messages up to the next Sync
@@ -77,6 +78,7 @@ func (c *conn) converse() (err error) {
 		return err
 	}
 	defer c.session.Close()
+	defer c.vacate()
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id, SecretKey: c.secret[:]})
 	c.ready()
 
@@ -91,6 +93,9 @@ func (c *conn) converse() (err error) {
 		c.limitWait(0)
 		c.handle(c.work.begin(), f)
 		c.work.end()
+		if c.skipping || f.kind != typeBind && f.kind != typeDescribe { // else arguments wait for Execute
+			c.vacate()
+		}
 		if fatal := c.work.doom(); fatal != nil {
 			return fatal
 		}
@@ -116,6 +121,9 @@ func (c *conn) readFailed(err error) error {
 func (c *conn) handle(ctx context.Context, f frame) {
 	if c.skipping && f.kind != typeSync {
 		return
+	}
+	if c.in.unread > 0 {
+		f.refusal = c.fetch(ctx, &f)
 	}
 	switch f.kind {
 	case typeQuery:

@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"io"
 
@@ -19,6 +18,8 @@ const (
 	maxLongFrame  = 1 << 30
 
 	readBufferBytes = 8 << 10
+	// smallMessageBytes are within what a session is reckoned to take anyway.
+	smallMessageBytes = 16 << 10
 )
 
 // The types of the messages that a client may send.
@@ -40,9 +41,9 @@ const (
 
 // A frame is one message, not yet decoded. Its body is valid until the next read.
 type frame struct {
-	kind     byte
-	body     []byte
-	oversize bool // the body was beyond MaxMessageBytes, and has been skipped
+	kind    byte
+	body    []byte
+	refusal error // why the body was not read
 }
 
 // A frameReader stands in for pgproto3.Backend, which allocates whatever
@@ -51,11 +52,19 @@ type frame struct {
 type frameReader struct {
 	*bufio.Reader
 	copyData int // what is left of the last CopyData
+	unread   int // what is left of the last other frame, which next skips
 }
 
+// next leaves a body unread if it is long, so that room can be found for it first.
 func (r *frameReader) next() (frame, error) {
 	if r.copyData > 0 {
 		return r.nextCopyData()
+	}
+	if r.unread > 0 {
+		if _, err := r.Discard(r.unread); err != nil {
+			return frame{}, err
+		}
+		r.unread = 0
 	}
 	kind, err := r.ReadByte()
 	if err != nil {
@@ -78,9 +87,9 @@ func (r *frameReader) next() (frame, error) {
 		r.copyData = length
 		return r.nextCopyData()
 	}
-	if length > MaxMessageBytes {
-		_, err := r.Discard(length)
-		return frame{kind: kind, oversize: true}, err
+	if length > maxShortFrame {
+		r.unread = length
+		return frame{kind: kind}, nil
 	}
 	body, err := r.body(length)
 	return frame{kind: kind, body: body}, err
@@ -120,9 +129,9 @@ func (r *frameReader) length(limit int) (int, error) {
 
 func (r *frameReader) body(length int) ([]byte, error) {
 	if length > r.Size() {
-		var body bytes.Buffer
-		_, err := io.CopyN(&body, r.Reader, int64(length))
-		return body.Bytes(), err
+		body := make([]byte, length)
+		_, err := io.ReadFull(r, body)
+		return body, err
 	}
 	body, err := r.Peek(length)
 	if err == nil {
@@ -131,12 +140,21 @@ func (r *frameReader) body(length int) ([]byte, error) {
 	return body, err
 }
 
+// fill reads more of the body that next left unread.
+func (r *frameReader) fill(part []byte) error {
+	n, err := io.ReadFull(r, part)
+	r.unread -= n
+	return err
+}
+
+var errOversize = pgerr.New(pgerr.ProgramLimitExceeded, "message is larger than %d MB", MaxMessageBytes>>20)
+
 // check returns the error for a frame that was skipped, or whose decoding
 // ended in decodeErr.
 func (f frame) check(decodeErr error) error {
 	switch {
-	case f.oversize:
-		return pgerr.New(pgerr.ProgramLimitExceeded, "message is larger than %d MB", MaxMessageBytes>>20)
+	case f.refusal != nil:
+		return f.refusal
 	case decodeErr != nil:
 		return violation("invalid format of message %q", f.kind)
 	}

@@ -11,8 +11,8 @@
 //
 //   - However a connection ends, its session is closed, which rolls back its
 //     transaction.
-//   - Memory grows with the bytes that a client has sent, never with the
-//     lengths that it claims.
+//   - A large message is read only once there is room for it, whatever length
+//     a client claims and however many do.
 //   - A message that cannot be decoded is an error like any other. Only one
 //     that cannot be framed ends the connection.
 package pgwire
@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/sql"
 )
@@ -60,6 +61,7 @@ type Server struct {
 	listener net.Listener
 	capacity int           // in sessions
 	room     chan struct{} // holds a token for each socket
+	messages *admission.Room
 	closing  chan struct{}
 	running  sync.WaitGroup
 
@@ -70,10 +72,12 @@ type Server struct {
 }
 
 // Serve serves the listener's clients until Close, as many as memoryBytes can hold.
-func Serve(listener net.Listener, engine *sql.Engine, memoryBytes int64) *Server {
+// Their large messages share messageBytes.
+func Serve(listener net.Listener, engine *sql.Engine, memoryBytes, messageBytes int64) *Server {
 	s := &Server{
 		capacity: int(min(memoryBytes/sessionBytes, MaxSessions)),
 		engine:   engine,
+		messages: admission.NewRoom("message", messageBytes),
 		listener: listener,
 		room:     make(chan struct{}, maxSockets),
 		closing:  make(chan struct{}),

@@ -12,7 +12,7 @@ import (
 	"ledgerline/internal/sql/syntax"
 )
 
-// The cache is bounded by text, of which trees and plans are a large multiple.
+// The cache of ordinary queries weighs their text, of which trees and plans are a large multiple.
 const (
 	maxCachedText  = 256 << 10 // of all queries together
 	maxCachedQuery = 32 << 10
@@ -24,6 +24,7 @@ type query struct {
 	text     string
 	tree     *pg.Node // nil if there is no statement
 	declared []datum.Type
+	weight   int64 // in its cache
 	latest   atomic.Pointer[generic]
 	unfit    atomic.Bool // it is a shape (syntax.Lift) that does not stand for its statements
 }
@@ -44,13 +45,20 @@ type cacheKey struct{ text, declared string }
 // A cache holds a node's queries. When it is full it drops some at random:
 // that costs a hit nothing, and a busy query is back after one parse.
 type cache struct {
+	capacity, heaviest int64
+
 	mu      sync.RWMutex
 	queries map[cacheKey]*query
-	size    int
+	weight  int64
+}
+
+// parse returns an ordinary query.
+func (e *Engine) parse(text string, declared []datum.Type) (*query, error) {
+	return e.queries.parse(text, declared, int64(len(text)))
 }
 
 // parse returns the query with the given text and types of parameters.
-func (c *cache) parse(text string, declared []datum.Type) (*query, error) {
+func (c *cache) parse(text string, declared []datum.Type, weight int64) (*query, error) {
 	types := make([]byte, 0, 32)
 	for _, t := range declared {
 		if types = append(types, byte(t.Kind)); t.Array {
@@ -68,14 +76,12 @@ func (c *cache) parse(text string, declared []datum.Type) (*query, error) {
 	if err != nil {
 		return nil, err
 	}
-	q = &query{text: strings.Clone(text), tree: tree, declared: declared}
-	if key := (cacheKey{q.text, string(types)}); key.size() <= maxCachedQuery {
-		c.add(key, q)
+	q = &query{text: strings.Clone(text), tree: tree, declared: declared, weight: weight + int64(len(types)) + entryOverhead}
+	if q.weight <= c.heaviest {
+		c.add(cacheKey{q.text, string(types)}, q)
 	}
 	return q, nil
 }
-
-func (k cacheKey) size() int { return len(k.text) + len(k.declared) + entryOverhead }
 
 func (c *cache) add(key cacheKey, q *query) {
 	c.mu.Lock()
@@ -83,16 +89,16 @@ func (c *cache) add(key cacheKey, q *query) {
 	if c.queries[key] != nil {
 		return
 	}
-	for victim := range c.queries {
-		if c.size+key.size() <= maxCachedText {
+	for victim, old := range c.queries {
+		if c.weight+q.weight <= c.capacity {
 			break
 		}
 		delete(c.queries, victim)
-		c.size -= victim.size()
+		c.weight -= old.weight
 	}
 	if c.queries == nil {
 		c.queries = map[cacheKey]*query{}
 	}
 	c.queries[key] = q
-	c.size += key.size()
+	c.weight += q.weight
 }

@@ -20,6 +20,7 @@ package sql
 import (
 	"strconv"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/pgerr"
@@ -35,8 +36,9 @@ type Config struct {
 	Tables    *table.DB
 	Sequences *catalog.Sequences
 
-	WorkBytes int64  // for the sorts and groups of all statements together
-	SpillDir  string // where those go that need more
+	StatementBytes int64  // for the trees and plans of large statements
+	WorkBytes      int64  // for the sorts and groups of all statements together
+	SpillDir       string // where those go that need more
 }
 
 // An Engine is what the sessions of a node share.
@@ -44,7 +46,9 @@ type Engine struct {
 	Config
 	system    *plan.System
 	workspace *exec.Workspace
-	queries   cache
+	room      *admission.Room
+
+	queries, largeQueries cache
 }
 
 // New returns an Engine. It has no goroutines of its own.
@@ -53,6 +57,10 @@ func New(config Config) *Engine {
 		Config:    config,
 		system:    config.Cluster.System(config.Sequences),
 		workspace: exec.NewWorkspace(config.WorkBytes, config.SpillDir),
+		room:      admission.NewRoom("statement", config.StatementBytes),
+
+		queries:      cache{capacity: maxCachedText, heaviest: maxCachedQuery},
+		largeQueries: cache{capacity: config.StatementBytes / 2, heaviest: config.StatementBytes / 2},
 	}
 }
 

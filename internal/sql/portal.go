@@ -121,7 +121,13 @@ func (s *Session) hasSuspendedPortal() bool {
 // no limit). beforeSync says that Sync comes next, so that a statement which is
 // alone in its transaction can commit as it runs, and be run again after a conflict.
 func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, beforeSync bool) (suspended bool, err error) {
+	defer s.vacate(portal)
 	defer s.conclude(&err)
+	target, err := s.unshelve(ctx, portal.target)
+	if err != nil {
+		return false, err
+	}
+	portal.target = target
 	return s.execute(ctx, portal, maxRows, beforeSync)
 }
 

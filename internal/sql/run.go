@@ -27,7 +27,7 @@ var errStatementTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement du
 // execute runs a portal. If it is the last of its query, or comes before Sync,
 // that ends an implicit transaction.
 func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bool) (isSuspended bool, err error) {
-	tree := p.Statement.query.tree
+	tree := p.target.query.tree
 	if tree == nil {
 		return false, s.client.Empty()
 	}
@@ -49,7 +49,9 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 	if p.state == suspended {
 		return true, nil
 	}
-	if p.run.Close(); last {
+	p.run.Close()
+	clear(p.args) // they may be large, and the portal lasts as long as its transaction
+	if last {
 		if err := s.endImplicit(ctx); err != nil {
 			return false, err
 		}

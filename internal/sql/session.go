@@ -39,6 +39,7 @@ type Session struct {
 	portals    map[string]*Portal // the named ones
 	unnamed    Portal
 	runs       uint64 // counts the portals that have started
+	occupied   int64  // of the engine's room, during a call
 }
 
 // Connect starts a session with the parameters of a startup message.

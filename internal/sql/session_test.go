@@ -54,15 +54,15 @@ func TestTheClientIsToldOfSettings(t *testing.T) {
 }
 
 func TestTheCacheIsBounded(t *testing.T) {
-	var c cache
+	e := New(Config{})
 	for i := range 600 {
-		if _, err := c.parse(fmt.Sprintf("SELECT '%01000d'", i), nil); err != nil {
+		if _, err := e.parse(fmt.Sprintf("SELECT '%01000d'", i), nil); err != nil {
 			t.Fatal(err)
 		}
 	}
 	held := 0
-	for key := range c.queries {
-		held += key.size()
+	for key := range e.queries.queries {
+		held += len(key.text) + entryOverhead
 	}
 	if held > maxCachedText || held < maxCachedText/2 {
 		t.Errorf("it holds %d bytes of text, and may hold %d", held, maxCachedText)

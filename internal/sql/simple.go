@@ -18,10 +18,18 @@ type unprepared struct {
 // Query runs the statements of a text, as one transaction unless they say
 // otherwise. A syntax error in any of them means that none is run.
 func (s *Session) Query(ctx context.Context, text string) (err error) {
+	defer s.vacate(&s.unnamed)
 	defer s.conclude(&err)
 	s.CloseStatement("")
 	parts, err := syntax.Split(make([]syntax.Statement, 0, 1), text)
 	if err != nil {
+		return err
+	}
+	var footprint int64
+	for _, part := range parts {
+		footprint += part.Footprint()
+	}
+	if err := s.occupy(ctx, footprint); err != nil {
 		return err
 	}
 	statements := make([]unprepared, len(parts))
@@ -52,13 +60,13 @@ func (e *Engine) parseUnprepared(part syntax.Statement) (u unprepared, err error
 			for i, literal := range literals {
 				types[i] = literal.Kind.Type()
 			}
-			if u.query, err = e.queries.parse(shape, types); err == nil && !u.query.unfit.Load() {
+			if u.query, err = e.parse(shape, types); err == nil && !u.query.unfit.Load() {
 				u.literals = literals
 				return u, nil
 			}
 		}
 	}
-	u.query, err = e.queries.parse(part.Text, nil)
+	u.query, err = e.parse(part.Text, nil)
 	return u, err
 }
 
@@ -91,7 +99,7 @@ func (s *Session) describeUnprepared(ctx context.Context, u *unprepared) (*State
 	} else if pgerr.Is(shapeErr, pgerr.CannotConnectNow) {
 		return nil, nil, shapeErr
 	}
-	exact, err := s.engine.queries.parse(u.Text, nil)
+	exact, err := s.engine.parse(u.Text, nil)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -26,10 +26,13 @@ type Statement struct {
 	query *query
 	plan  *generic // nil for a utility statement
 	adHoc bool     // it was not prepared, so nothing has been promised
+
+	shelved int64 // its footprint, if query has no tree and plan is nil for that reason
 }
 
 // Prepare makes a statement. A parameter whose OID is 0, or is not given, gets the type that its place implies.
 func (s *Session) Prepare(ctx context.Context, name, text string, parameterOIDs []uint32) (err error) {
+	defer s.vacate(nil)
 	defer s.conclude(&err)
 	if name == "" {
 		s.CloseStatement("")
@@ -50,11 +53,26 @@ func (s *Session) Prepare(ctx context.Context, name, text string, parameterOIDs 
 	case len(parts) == 0:
 		return s.addStatement(ctx, name, &query{declared: declared})
 	}
-	q, err := s.engine.queries.parse(parts[0].Text, declared)
+	return locate(s.preparePart(ctx, name, parts[0], declared), text, parts[0].Offset)
+}
+
+func (s *Session) preparePart(ctx context.Context, name string, part syntax.Statement, declared []datum.Type) error {
+	footprint := part.Footprint()
+	if err := s.occupy(ctx, footprint); err != nil {
+		return err
+	}
+	queries, weight := &s.engine.queries, int64(len(part.Text))
+	if footprint > smallFootprint {
+		queries, weight = &s.engine.largeQueries, footprint
+	}
+	q, err := queries.parse(part.Text, declared, weight)
 	if err == nil {
 		err = s.addStatement(ctx, name, q)
 	}
-	return locate(err, text, parts[0].Offset)
+	if err == nil && footprint > smallFootprint {
+		s.statements[name].shelve(footprint)
+	}
+	return err
 }
 
 func (s *Session) addStatement(ctx context.Context, name string, q *query) error {
@@ -162,7 +180,7 @@ func (s *Session) replan(statement *Statement, schema *catalog.Schema) error {
 	if statement.adHoc {
 		statement.Columns = fresh.Columns
 	}
-	if old := statement.plan; !slices.Equal(fresh.Columns, statement.Columns) || old.Copy != nil && !slices.Equal(fresh.Copy.Columns, old.Copy.Columns) {
+	if old := statement.plan; !slices.Equal(fresh.Columns, statement.Columns) || old != nil && old.Copy != nil && !slices.Equal(fresh.Copy.Columns, old.Copy.Columns) {
 		return errResultChanged
 	}
 	statement.plan = fresh

@@ -81,9 +81,13 @@ func (s *Session) redirect(ctx context.Context, p *Portal) (err error) {
 	tree := p.target.query.tree
 	execute := executed(tree)
 	target := s.statements[execute.Name]
-	switch {
-	case target == nil:
+	if target == nil {
 		return noSuchStatement(execute.Name)
+	}
+	if target, err = s.unshelve(ctx, target); err != nil {
+		return err
+	}
+	switch {
 	case target.query.tree == nil || executed(target.query.tree) != nil:
 		return pgerr.Unsupported("EXECUTE of an empty statement or of another EXECUTE")
 	case len(execute.Params) != len(target.Parameters):

@@ -21,6 +21,14 @@ var errEncoding = pgerr.New(pgerr.CharacterNotInRepertoire, `invalid byte sequen
 type Statement struct {
 	Text   string
 	Offset int // in bytes
+	tokens int
+}
+
+// Footprint estimates the most memory that the statement takes: in the C parser,
+// as a tree, and as a plan. The figures were measured on lists of values.
+func (s Statement) Footprint() int64 {
+	const perToken, perByte = 320, 6
+	return perToken*int64(s.tokens) + perByte*int64(len(s.Text))
 }
 
 // Split appends the statements of text to dst.
@@ -32,12 +40,13 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 		lexer       = lexer{text: text}
 		gauge       gauge
 		start, stop = -1, 0
+		first       int // the number of the token at start
 	)
-	for range maxTokens {
+	for n := range maxTokens {
 		t := lexer.next()
 		if t.kind != end && !t.is(";") {
 			if start < 0 {
-				start = t.start
+				start, first = t.start, n
 			}
 			stop = lexer.at
 			if len(text) > maxDepth && gauge.add(t) > maxDepth {
@@ -47,7 +56,7 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 			continue
 		}
 		if start >= 0 {
-			dst = append(dst, Statement{text[start:stop], start})
+			dst = append(dst, Statement{text[start:stop], start, n - first})
 		}
 		if t.kind == end {
 			return dst, nil
