@@ -88,3 +88,23 @@ func TestAScanLargerThanMemoryStaysInsideIt(t *testing.T) {
 		t.Errorf("scans of %d MB took the node past its %d MB", rows*rowBytes/megabyte, memory/megabyte)
 	}
 }
+
+// A write by key may commit at its shard before RETURNING has seen the row.
+func TestAWriteThatFailsInReturningIsNotWritten(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--memory", "192MiB"}}).Nodes[0].Connect()
+	conn.Do("create table blobs (id int primary key, n int, body text)")
+	conn.Do("insert into blobs values (1, 0, repeat('x', $1))", 2*megabyte)
+	for _, write := range []string{"update blobs set n = n + 1 where id = 1", "delete from blobs where id = 1"} {
+		// The second is more than the node's statements may keep.
+		for _, list := range []string{"n / (id - 1)", "body" + strings.Repeat(", body", 9)} {
+			const state = "select sum(n), count(*) from blobs"
+			before := conn.Text(state)
+			err := conn.Try(write + " returning " + list)
+			if written := conn.Text(state) != before; written != (err == nil) {
+				t.Errorf("%s returning %s: the error is %v, and written is %t", write, list, err, written)
+			}
+			conn.Do("insert into blobs values (1, 0, repeat('x', $1)) on conflict do nothing", 2*megabyte)
+		}
+	}
+}

@@ -76,6 +76,9 @@ func (x *Execution) Drain(ctx context.Context, width int) (count int64, err erro
 		}
 		before := cap(kept)
 		kept = datum.AppendValues(kept, row[:width])
+		if count == 0 {
+			continue // the first row is free: if it is from a write in one call, it is too late to refuse
+		}
 		if err := x.memory.grow(cap(kept)-before, "RETURNING"); err != nil {
 			return 0, err
 		}

@@ -69,7 +69,15 @@ func (p *planner) returning(write Node, list []*pg.Node, scope bind.Scope) (Node
 		project.Exprs = append(project.Exprs, target.Expr)
 		p.plan.Columns = append(p.plan.Columns, Column{target.Name, target.Expr.Type})
 	}
+	// A write in one call has committed before its row gets here, and by then nothing may fail.
+	if modify, ok := write.(*Modify); ok {
+		modify.ByKey = modify.ByKey && every(project.Exprs, cannotFail)
+	}
 	return project, nil
+}
+
+func cannotFail(e *expr.Expr) bool {
+	return e.Op == expr.Column || e.Op == expr.Const || e.Op == expr.Param
 }
 
 // slotOf finds the column that is the target of an assignment or an insert.
