@@ -46,7 +46,8 @@ type Key struct {
 func (k Key) Column() (position int, ok bool) { return k.Expr.Index, k.Expr.Op == expr.Column }
 
 // UsableAt reports whether the index holds every row of that snapshot. An
-// older snapshot than ReadableAt may lie below the backfilled entries.
+// older snapshot than ReadableAt may lie below the backfilled entries or, in a
+// primary index, before the table was created or truncated.
 func (ix *Index) UsableAt(snapshot clock.Timestamp) bool {
 	return ix.State.Reads() && snapshot >= ix.ReadableAt
 }

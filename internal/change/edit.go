@@ -34,10 +34,16 @@ func (j *job) move(e *catalog.Edit, now clock.Timestamp) (dropped *debris, err e
 	default:
 		dropped, err = j.emptyTable(e, now)
 	}
-	if err == nil {
-		j.Version = e.Schema().Version
+	if err != nil {
+		return nil, err
 	}
-	return dropped, err
+	if j.Arrived && (j.Kind == createTable || j.Kind == truncateTable) {
+		// An older snapshot may have had other rows under this name.
+		j.ReadableAt = now
+		e.SetIndex(e.Schema().TableByID(j.Table).Primary().ID, func(ix *catalog.Index) { ix.ReadableAt = now })
+	}
+	j.Version = e.Schema().Version
+	return dropped, nil
 }
 
 // start makes the first move. It is the one place where names are looked up

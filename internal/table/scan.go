@@ -126,6 +126,9 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	if p.index = p.table.Index(scan.Index.ID); p.index == nil || !s.CanUse(p.index.Index) {
 		return p, fmt.Errorf("table: index %q cannot be read at %d", scan.Index.Name, s.snapshot)
 	}
+	if err := s.checkHistory(scan.Table); err != nil {
+		return p, err
+	}
 	s.txn.noteScan(scan.Table, scan.Index)
 	if p.index.Primary {
 		p.covered = true

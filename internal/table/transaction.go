@@ -169,6 +169,21 @@ func (s *Statement) CanUse(index *catalog.Index) bool {
 	return index.Primary || index.UsableAt(s.snapshot)
 }
 
+// checkHistory refuses a fixed snapshot that is older than the table's rows.
+// TRUNCATE and DROP wait for no reader, so it would find a table empty that was not.
+func (s *Statement) checkHistory(table *catalog.Table) error {
+	code := pgerr.SerializationFailure
+	switch {
+	case table.Primary().UsableAt(s.snapshot):
+		return nil
+	case s.txn.imported:
+		code = pgerr.SnapshotTooOld // another try would not help
+	case s.txn.isolation == txn.ReadCommitted:
+		return nil // the snapshot is newer than the schema, and only seems older by the clocks' error
+	}
+	return pgerr.New(code, "relation %q was created or truncated after the transaction's snapshot", table.Name)
+}
+
 // AwaitSchema waits until the node has a later schema than the statement's.
 // A statement that finds its table offline does so, and then starts again.
 func (s *Statement) AwaitSchema(ctx context.Context) error {

@@ -219,3 +219,32 @@ func TestATableThatGoesAwayFailsItsWritersClearly(t *testing.T) {
 	conns[1].Do("drop table items")
 	conns[0].Fails(pgerr.UndefinedTable, "commit")
 }
+
+// TRUNCATE and DROP wait for no reader. So a snapshot from before them must be
+// refused, or it would see the rows vanish.
+func TestAnOldSnapshotNeverFindsItsRowsGone(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	const create, count = "create table items (id int primary key, n int unique)", "select count(*) from items"
+	conns[0].Do(create)
+	for _, emptying := range []string{"truncate items", "drop table items; " + create} {
+		for _, read := range []string{count, count + " where id = 1", count + " where n = 1"} {
+			conns[0].Do("insert into items values (1, 1)")
+			conns[0].Do("begin isolation level repeatable read")
+			snapshot := conns[0].Text("select pg_export_snapshot() from items")
+			conns[1].Do("begin; " + count)
+
+			conns[2].Do(emptying)
+			conns[0].Fails(pgerr.SerializationFailure, read)
+			conns[0].Do("rollback; begin isolation level repeatable read; set transaction snapshot '" + snapshot + "'")
+			conns[0].Fails(pgerr.SnapshotTooOld, read)
+			conns[0].Do("rollback; begin isolation level repeatable read")
+			for _, conn := range conns[:2] { // a new snapshot, and READ COMMITTED
+				if n := conn.Int(read); n != 0 {
+					t.Errorf("%s: %d rows after %s", read, n, emptying)
+				}
+				conn.Do("commit")
+			}
+		}
+	}
+}
