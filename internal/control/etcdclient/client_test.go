@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -113,6 +115,23 @@ func TestAnotherEtcdAtTheSameAddressIsNotUsed(t *testing.T) {
 	}
 }
 
+// serve returns the address at which a member answers until the test ends.
+func serve(t *testing.T, member interface {
+	pb.KVServer
+	pb.ClusterServer
+}) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	pb.RegisterKVServer(server, member)
+	pb.RegisterClusterServer(server, member)
+	go server.Serve(l)
+	t.Cleanup(server.Stop)
+	return l.Addr().String()
+}
+
 // A hungMember passes on what needs no disk, and never completes a write.
 type hungMember struct {
 	pb.UnimplementedKVServer
@@ -136,21 +155,14 @@ func (m *hungMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse
 func TestAMemberWithAHungDiskIsLeft(t *testing.T) {
 	t.Parallel()
 	etcd := controltest.Start(t)
-	hung, server := &hungMember{real: etcdclient.New([]string{etcd.Address}, 0)}, grpc.NewServer()
+	hung := &hungMember{real: etcdclient.New([]string{etcd.Address}, 0)}
 	defer hung.real.Close()
-	pb.RegisterKVServer(server, hung)
-	pb.RegisterClusterServer(server, hung)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	go server.Serve(l)
-	defer server.Stop()
 
 	sound := newRelay(t, etcd.Address)
 	sound.paused.Store(true)
-	kv := connect(t, l.Addr().String(), sound.address)
+	kv := connect(t, serve(t, hung), sound.address)
 	sound.paused.Store(false)
+	var err error
 	// Each write that is stuck gives the sound member another head start.
 	for range 4 {
 		if _, err = kv.Put(t.Context(), &pb.PutRequest{Key: read.Key}); err == nil {
@@ -158,4 +170,46 @@ func TestAMemberWithAHungDiskIsLeft(t *testing.T) {
 		}
 	}
 	t.Errorf("every write went to the hung member: %v", err)
+}
+
+// A freshMember knows the leader of term 2, and has applied nothing of that term
+// until a call makes it.
+type freshMember struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedClusterServer
+	members int
+	applied atomic.Bool
+	checks  atomic.Int32
+}
+
+func (m *freshMember) MemberList(_ context.Context, r *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	m.checks.Add(1)
+	reply := &pb.MemberListResponse{Header: &pb.ResponseHeader{RaftTerm: 1}, Members: slices.Repeat([]*pb.Member{{}}, m.members)}
+	if r.Linearizable && m.members > 1 {
+		m.applied.Store(true)
+	}
+	if m.applied.Load() {
+		reply.Header.RaftTerm = 2
+	}
+	return reply, nil
+}
+
+// Put lasts until the client has seen the result of a check.
+func (m *freshMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {
+	m.applied.Store(true)
+	for goal := m.checks.Load() + 2; m.checks.Load() < goal && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	return &pb.PutResponse{}, ctx.Err()
+}
+
+func TestAnElectionBeforeTheSessionFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{1, 3} {
+		client := etcdclient.New([]string{serve(t, &freshMember{members: members})}, 0)
+		defer client.Close()
+		if _, err := pb.NewKVClient(client).Put(t.Context(), &pb.PutRequest{Key: read.Key}); err != nil {
+			t.Errorf("with %d members: %v", members, err)
+		}
+	}
 }

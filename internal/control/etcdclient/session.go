@@ -120,25 +120,31 @@ func connect(ctx context.Context, address string) (*session, error) {
 		return nil, err
 	}
 	s := &session{address: address, conn: conn, doubt: make(chan struct{}, 1)}
-	header, err := s.check(ctx)
+	reply, err := s.check(ctx, false)
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
-	s.cluster, s.term = header.GetClusterId(), header.GetRaftTerm()
+	// A member reports the term of the last entry that it applied. Just after an
+	// election that is the old one, and the session would end for no reason, with
+	// the writes that it had under way.
+	if current, err := s.check(ctx, true); err == nil {
+		reply = current
+	}
+	s.cluster, s.term = reply.GetHeader().GetClusterId(), reply.GetHeader().GetRaftTerm()
 	return s, nil
 }
 
 // check fails unless the member answers and has a leader. Listing the members
-// needs neither the leader's help nor the disk.
-func (s *session) check(ctx context.Context) (*pb.ResponseHeader, error) {
+// needs neither the leader's help nor the disk, unless the member is to have
+// caught up with the leader first.
+func (s *session) check(ctx context.Context, caughtUp bool) (*pb.MemberListResponse, error) {
 	if fault.On("cut-etcd") {
 		return nil, errors.New("cut off by a test")
 	}
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), checkTimeout)
 	defer cancel()
-	reply, err := pb.NewClusterClient(s.conn).MemberList(ctx, &pb.MemberListRequest{})
-	return reply.GetHeader(), err
+	return pb.NewClusterClient(s.conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: caughtUp})
 }
 
 // monitor returns when the session should end, with the reason.
@@ -158,11 +164,13 @@ func (s *session) monitor(ctx context.Context, hasAlternative bool) error {
 		if s.stuck.Load() && hasAlternative {
 			return errors.New("a call is stuck")
 		}
-		header, err := s.check(ctx)
+		reply, err := s.check(ctx, false)
 		if err != nil {
 			return err
 		}
-		if header.GetRaftTerm() != s.term {
+		// A lone member forwards no write, so it loses none. It also counts as caught
+		// up before it has applied anything of its term.
+		if len(reply.GetMembers()) > 1 && reply.GetHeader().GetRaftTerm() != s.term {
 			return fmt.Errorf("term %d is over", s.term)
 		}
 	}
