@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ledgerline/internal/fault"
+	"ledgerline/internal/shard"
 	"ledgerline/internal/spool"
 	"ledgerline/internal/store"
 	"ledgerline/internal/table/codec"
@@ -163,7 +164,7 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil {
 			return
 		}
-		if j.ctx.Err() == nil {
+		if j.ctx.Err() == nil && !belongsElsewhere(t.err) {
 			slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
 		}
 		j.mu.Lock()
@@ -171,6 +172,12 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 		delete(j.tasks, id)
 	}()
 	return t, nil
+}
+
+// belongsElsewhere reports whether a task failed only for being asked of the
+// wrong replica. That is how an owner finds the right one.
+func belongsElsewhere(err error) bool {
+	return errors.Is(err, shard.ErrRedirected) || errors.Is(err, shard.ErrNoReplica) || errors.Is(err, errBehind)
 }
 
 func (j *job) perform(id taskID, scans scans, t *task) (err error) {

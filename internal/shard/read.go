@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"ledgerline/internal/admission"
 	"ledgerline/internal/clock"
@@ -61,6 +62,9 @@ func (m *machine) scan(ctx context.Context, at clock.Timestamp, part *ReadPart, 
 	return page.scan(ctx, reader, part.Spans[0], at, part.Paging, reducer)
 }
 
+// ErrRedirected reports that a read belongs on another replica, or here but later.
+var ErrRedirected = errors.New("this node cannot serve the shard as its leader")
+
 // ReadLed lets read use the store to see one index of a shard as of at, with
 // no copying. It fails unless this node leads the shard. As with ReadPinned,
 // read should return soon, and what it saw counts only if the result is nil.
@@ -73,7 +77,9 @@ func (h *Host) ReadLed(ctx context.Context, shard store.ShardID, index store.Ind
 	spans := []Span{Under(index, nil)}
 	err := errNotLeader
 	m.ifLeader(func(l *leader) { err = l.admitRead(ctx, at, spans) })
-	if err != nil {
+	if m.redirectFor(err).Needed {
+		return ErrRedirected
+	} else if err != nil {
 		return err
 	}
 	if err := read(h.store); err != nil {

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -69,8 +70,11 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	}
 	paced := &pacedFS{FS: strictFS{disk.Patient(fs)}}
 	options := &pebble.Options{
-		FS:                 paced,
-		EventListener:      &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { damaged(info.Details) }},
+		FS: paced,
+		EventListener: &pebble.EventListener{
+			BackgroundError: logBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+		},
 		Comparer:           comparer,
 		Logger:             logger{},
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
@@ -151,4 +155,12 @@ func (logger) Errorf(format string, args ...any) {
 
 func (logger) Fatalf(format string, args ...any) {
 	panic("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// logBackgroundError keeps quiet about a compaction that gave way to an excise.
+// Every build and drop causes some, and Pebble runs them again.
+func logBackgroundError(err error) {
+	if !errors.Is(err, pebble.ErrCancelledCompaction) {
+		slog.Error("pebble: background error", "error", err)
+	}
 }
