@@ -62,9 +62,9 @@ func (w *worker) install(p piece, from scans) error {
 	return w.distribute(p, files)
 }
 
-// checkInstalled fails if the replica has lost the piece that it ingested. A
-// Raft snapshot from a new leader that is still fetching it can do that, and a
-// verification would then blame the index.
+// checkInstalled fails if the replica has lost the piece that it ingested, as
+// one does that leaves its group and comes back. A verification would then
+// blame the index.
 func (w *worker) checkInstalled() error {
 	if !w.installed {
 		return nil

@@ -32,9 +32,11 @@ type Machine interface {
 	// Yield comes just before an attempt to hand over the lead, which may
 	// fail. It may propose.
 	Yield()
-	// Salvage comes before a snapshot is sent, and copies whatever the receiver
-	// holds outside the log that it would erase. It may come after Close.
-	Salvage(ctx context.Context, receiver transport.NodeID) error
+	// Salvage comes before a view is sent as a snapshot. It returns the view's
+	// gaps: keys that it lacks, and that a replica can get from outside the log.
+	// A receiver that has one declines, so Salvage also copies what the receiver
+	// has, for the next view. It may come after Close.
+	Salvage(ctx context.Context, receiver transport.NodeID, view *pebble.Iterator) (gaps [][]byte, err error)
 	// Close comes before a shutdown, a removal or a snapshot. The Machine
 	// must not touch the store afterwards.
 	Close()
@@ -42,7 +44,7 @@ type Machine interface {
 
 // A rebuild replaces a replica's data, while it has no Machine and no Raft.
 type rebuild struct {
-	replace func() error // changes the store, atomically and durably
+	replace func() error // changes the store, atomically and durably, or returns errDeclined
 	resume  func()       // runs afterwards with the group's lock held
 	done    chan error
 }
@@ -78,7 +80,9 @@ func (g *Group) keepApplying() {
 			return
 		case job != nil:
 			err = g.runRebuild(job)
-			job.done <- err
+			if job.done <- err; err == errDeclined {
+				err = nil
+			}
 		case needsMachine:
 			err = g.openMachine()
 		case g.machine != nil:
@@ -207,8 +211,9 @@ func (g *Group) noteApplied(entries []*raftpb.Entry, changes []*raftpb.ConfChang
 
 func (g *Group) runRebuild(job *rebuild) error {
 	g.closeMachine()
-	if err := job.replace(); err != nil {
-		return err
+	outcome := job.replace()
+	if outcome != nil && outcome != errDeclined {
+		return outcome
 	}
 	applied, err := loadApplied(g.host.config.Store, g.shard)
 	if err != nil {
@@ -221,7 +226,7 @@ func (g *Group) runRebuild(job *rebuild) error {
 		g.applied = applied
 		job.resume()
 	}
-	return nil
+	return outcome
 }
 
 // erase gives up a replica that has left its group. It needs g.mu.

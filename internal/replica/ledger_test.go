@@ -157,7 +157,9 @@ func (l *ledger) leads() bool {
 
 func (l *ledger) Yield() {}
 
-func (l *ledger) Salvage(context.Context, transport.NodeID) error { return nil }
+func (l *ledger) Salvage(context.Context, transport.NodeID, *pebble.Iterator) ([][]byte, error) {
+	return nil, nil
+}
 
 func (l *ledger) Close() { l.h.ledgers.Delete(l.at) }
 

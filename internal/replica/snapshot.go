@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -27,6 +28,9 @@ import (
 // The receiver writes table files, and swaps them for its span in one durable
 // step. Raft is not told: it is stopped, and started again on the new state as
 // it would be after a crash at that moment.
+//
+// A snapshot only ever adds to what a replica has vouched for. One that would
+// erase data which came from outside the log is declined.
 var snapshots = transport.NewStream(11, "snapshot")
 
 const (
@@ -44,8 +48,9 @@ var errDeclined = errors.New("the snapshot was declined")
 // An offer describes a snapshot.
 type offer struct {
 	shard store.ShardID
-	term  uint64  // of the leader that sends it
-	last  entryID // that it reflects
+	term  uint64   // of the leader that sends it
+	last  entryID  // that it reflects
+	gaps  [][]byte // see Machine.Salvage
 }
 
 // Wire implements wire.Message.
@@ -53,6 +58,7 @@ func (o *offer) Wire(c *wire.Codec) {
 	wire.Uint(c, &o.shard)
 	wire.Uint(c, &o.term)
 	o.last.Wire(c)
+	wire.Slice(c, &o.gaps, (*wire.Codec).Bytes)
 }
 
 // startSnapshot sends a snapshot in the background, unless one is on its way
@@ -90,9 +96,6 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64) error {
 	if machine == nil {
 		return errors.New("this replica is not open")
 	}
-	if err := machine.Salvage(h.ctx, to); err != nil {
-		return err
-	}
 	iter, err := h.config.Store.ViewShard(g.shard)
 	if err != nil {
 		return err
@@ -105,12 +108,16 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64) error {
 	if err := wire.Unmarshal(iter.Value(), &applied); err != nil {
 		return err
 	}
+	gaps, err := machine.Salvage(h.ctx, to, iter)
+	if err != nil {
+		return err
+	}
 	conn, err := snapshots.Open(h.ctx, h.config.Transport, to)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	if err := writeChunk(conn, &offer{g.shard, term, applied.entryID}); err != nil {
+	if err := writeChunk(conn, &offer{g.shard, term, applied.entryID, gaps}); err != nil {
 		return err
 	}
 	if err := awaitProceed(conn); err != nil {
@@ -155,6 +162,9 @@ func (h *Host) takeSnapshot(from transport.NodeID, conn net.Conn) (err error) {
 	}
 	needed := false
 	if h.withGroup(o.shard, func(g *Group) { needed = g.needs(from, o) }); !needed {
+		return errDeclined
+	}
+	if h.wouldLose(o) {
 		return errDeclined
 	}
 	if _, err := conn.Write([]byte{proceed}); err != nil {
@@ -203,9 +213,25 @@ func (g *Group) acknowledge(from transport.NodeID, o offer) {
 	g.deliver(from, &message{kind: raftpb.MsgApp, term: o.term, index: o.last.index, logTerm: o.last.term, commit: o.last.index})
 }
 
-// install needs g.mu.
+// wouldLose reports whether this node may have something in a snapshot's gaps.
+func (h *Host) wouldLose(o offer) bool {
+	return slices.ContainsFunc(o.gaps, func(key []byte) bool {
+		_, closer, err := h.config.Store.Get(key)
+		if err == nil {
+			closer.Close()
+		}
+		return !errors.Is(err, pebble.ErrNotFound)
+	})
+}
+
+// install looks at the gaps a last time once the Machine is closed, since none
+// can be filled after that. If it declines, Raft starts again on the old state,
+// and rejects the offer as it would an append. It needs g.mu.
 func (g *Group) install(from transport.NodeID, o offer, tables []string) <-chan error {
 	return g.startRebuild(func() error {
+		if g.host.wouldLose(o) {
+			return errDeclined
+		}
 		err := g.host.config.Store.Replace(g.host.ctx, span(g.shard), tables)
 		fault.Reach("replica.snapshot-ingested")
 		return err

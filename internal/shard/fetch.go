@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"ledgerline/internal/fault"
@@ -55,8 +56,8 @@ func (r *fetchReply) Wire(c *wire.Codec) {
 }
 
 // obtain returns once this replica holds a piece that the log says is in. It
-// never gives up: a majority had the piece, and going on without it would
-// serve a short index.
+// never gives up: a majority had the piece, no snapshot takes it from them, and
+// going on without it would serve a short index.
 func (m *machine) obtain(ctx context.Context, p piece) error {
 	for {
 		if held, err := m.holds(p); err != nil || held {
@@ -81,30 +82,47 @@ func (m *machine) obtain(ctx context.Context, p piece) error {
 	}
 }
 
-// Salvage implements replica.Machine. The receiver's copy of a piece may be the
-// last: a new leader need not have been among the majority that held it.
-func (m *machine) Salvage(ctx context.Context, receiver transport.NodeID) error {
+// Salvage implements replica.Machine. The gaps are the markers of the pinned
+// pieces that the view lacks. The receiver's copy of one may be the last: a new
+// leader need not have been among the majority that held it.
+func (m *machine) Salvage(ctx context.Context, receiver transport.NodeID, view *pebble.Iterator) (gaps [][]byte, err error) {
 	if !m.enter() {
-		return ErrNoReplica
+		return nil, ErrNoReplica
 	}
 	defer m.workers.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(m.ctx, cancel)()
-	for id, index := range m.current().indexes {
-		if index.Phase != pinned {
+	wanted, err := pinnedPieces(view, m.id)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range wanted {
+		marker := p.key(m.id)
+		if view.SeekGE(marker) && bytes.Equal(view.Key(), marker) {
 			continue
 		}
-		first := piece{Index: id, Snapshot: index.Snapshot}
-		held, err := m.holds(first)
-		if err == nil && !held {
-			err = m.fetch(ctx, receiver, first)
-		}
-		if err != nil && err != errLacksPiece {
-			return err
+		gaps = append(gaps, marker)
+		if err := m.fetch(ctx, receiver, p); err != nil && err != errLacksPiece {
+			return nil, err
 		}
 	}
-	return nil
+	return gaps, nil
+}
+
+// pinnedPieces returns the first piece of each build that is pinned in a view.
+func pinnedPieces(view *pebble.Iterator, shard store.ShardID) (pieces []piece, err error) {
+	lo, hi := store.RecordSpan(shard, indexKind)
+	for more := view.SeekGE(lo); more && bytes.Compare(view.Key(), hi) < 0; more = view.Next() {
+		id, index, err := decodeIndex(view.Key(), view.Value())
+		if err != nil {
+			return nil, err
+		}
+		if index.Phase == pinned {
+			pieces = append(pieces, piece{Index: id, Snapshot: index.Snapshot})
+		}
+	}
+	return pieces, view.Error()
 }
 
 // fetch copies all of a build's entries that a peer holds. The peer may have

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -61,9 +60,8 @@ func (m *machine) load() error {
 	m.state.indexes = map[store.IndexID]indexState{}
 	lo, hi := store.RecordSpan(m.id, indexKind)
 	err := scanRecords(s, lo, hi, func(key, value []byte) (bool, error) {
-		var index indexState
-		err := wire.Unmarshal(value, &index)
-		m.state.indexes[store.IndexID(binary.BigEndian.Uint32(store.RecordName(key)))] = index
+		id, index, err := decodeIndex(key, value)
+		m.state.indexes[id] = index
 		return true, err
 	})
 	if err != nil {

@@ -107,3 +107,9 @@ func attemptKey(shard store.ShardID, id ID) []byte {
 func indexKey(shard store.ShardID, index store.IndexID) []byte {
 	return store.RecordKey(shard, indexKind, binary.BigEndian.AppendUint32(nil, uint32(index)))
 }
+
+// decodeIndex reads a record that is stored under an indexKey.
+func decodeIndex(key, value []byte) (id store.IndexID, index indexState, err error) {
+	err = wire.Unmarshal(value, &index)
+	return store.IndexID(binary.BigEndian.Uint32(store.RecordName(key))), index, err
+}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ type cluster struct {
 
 	mu  sync.Mutex
 	dbs map[transport.NodeID]*DB
+
+	interceptor atomic.Pointer[interceptor]
 }
 
 // staticMap places every shard on all three nodes.
@@ -104,7 +107,14 @@ func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machi
 	var running sync.WaitGroup
 	running.Go(func() { host.Run(ctx) })
 	running.Go(func() { db.Recover(ctx) })
-	return host.NewMachine, func() { cancel(); running.Wait() }
+	newMachine := func(g *replica.Group) (replica.Machine, error) {
+		machine, err := host.NewMachine(g)
+		if g.ID() != 0 {
+			return machine, err
+		}
+		return intercepted{machine, c, g, n.ID}, err
+	}
+	return newMachine, func() { cancel(); running.Wait() }
 }
 
 func (c *cluster) db(id transport.NodeID) *DB {

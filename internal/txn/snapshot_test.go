@@ -1,0 +1,109 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/replica"
+	"ledgerline/internal/replica/replicatest"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+)
+
+// An interceptor runs a test's code at chosen steps of shard 0's replicas.
+type interceptor struct {
+	beforeApply func(context.Context, *replica.Group, transport.NodeID)
+	beforeClose func(transport.NodeID)
+}
+
+// intercepted is a replica that consults its cluster's interceptor, if any.
+type intercepted struct {
+	replica.Machine
+	c     *cluster
+	group *replica.Group
+	node  transport.NodeID
+}
+
+func (m intercepted) Apply(ctx context.Context, commands [][]byte, batch *pebble.Batch) error {
+	if i := m.c.interceptor.Load(); i != nil && i.beforeApply != nil {
+		i.beforeApply(ctx, m.group, m.node)
+	}
+	return m.Machine.Apply(ctx, commands, batch)
+}
+
+func (m intercepted) Close() {
+	if i := m.c.interceptor.Load(); i != nil && i.beforeClose != nil {
+		i.beforeClose(m.node)
+	}
+	m.Machine.Close()
+}
+
+// holdBeforeSnapshot leaves a node behind until it is sent a snapshot, and
+// returns at the last moment before it installs that. It goes on at release.
+func (c *cluster) holdBeforeSnapshot(behind transport.NodeID) (release func()) {
+	var closing atomic.Bool
+	held, release := context.WithCancel(c.ctx)
+	c.interceptor.Store(&interceptor{beforeClose: func(node transport.NodeID) {
+		if node == behind {
+			closing.Store(true)
+			<-held.Done()
+		}
+	}})
+	for written := 0; !closing.Load(); {
+		c.Isolate(behind)
+		for range 60 {
+			written++
+			must(c.commit(other(behind), put(key(0, fmt.Sprint(written)), strings.Repeat("x", 40<<10))))
+		}
+		c.Heal(behind)
+		c.eventually("it catches up", func() bool { return closing.Load() || c.stored(behind, rows) == written })
+	}
+	return release
+}
+
+// holdFollowers lets only the leader apply, until release.
+func (c *cluster) holdFollowers() (release func()) {
+	held, release := context.WithCancel(c.ctx)
+	c.interceptor.Store(&interceptor{beforeApply: func(ctx context.Context, g *replica.Group, node transport.NodeID) {
+		for held.Err() == nil && ctx.Err() == nil && g.Leader() != node {
+			time.Sleep(time.Millisecond)
+		}
+	}})
+	return release
+}
+
+// Node 3 ingests just before it would install a snapshot that lacks the piece,
+// and so counts toward the majority. Node 1, the other holder, logs the piece
+// and loses its disk before anybody has fetched from it.
+func TestAShardOutlivesASnapshotThatCrossesAnIngest(t *testing.T) {
+	c := startWith(t, replicatest.Options{MaxLogBytes: 128 << 10})
+	c.eventually("the preferred leader", func() bool { return c.Leader(0) == 1 })
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.db(3).host.ReadPinned(c.ctx, 0, entries, snapshot, func(*store.Store) error { return nil }))
+
+	install := c.holdBeforeSnapshot(3)
+	check(c.ingest(3, snapshot, "a"))
+	install()
+	c.eventually("node 3 has caught up", func() bool { return c.stored(3, rows) >= c.stored(1, rows) })
+
+	check(c.ingest(1, snapshot, "a"))
+	apply := c.holdFollowers()
+	c.eventually("the piece is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries, 0) == nil })
+	c.Stop(1)
+	c.Wipe(1)
+	apply()
+	c.Start(1)
+
+	c.eventually("the shard serves the piece", func() bool {
+		value, _ := c.readAt(2, c.now(), entry("a"))
+		return value == "backfilled"
+	})
+	c.eventually("every replica has it", func() bool { return c.stored(1, entries)+c.stored(2, entries)+c.stored(3, entries) == 3 })
+}
