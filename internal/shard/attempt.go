@@ -195,7 +195,7 @@ func (v *Vote) Wire(c *wire.Codec) {
 // Tally is the commit rule: it returns the outcome that follows from the votes
 // of all the participants, which is Unknown if they do not settle it. A
 // gateway and any number of recovering shards reach the same outcome, since no
-// shard ever takes a vote back.
+// shard takes back a vote that one of them may count.
 func Tally(votes []Vote) Vote {
 	outcome := Vote{Status: Committed}
 	for _, vote := range votes {
@@ -221,6 +221,7 @@ const (
 	ReadChanged                   // something that it read has changed since its snapshot
 	Locked                        // another transaction has locked a key; lock it and try again
 	Busy                          // it gave way to another attempt, or came too late; try again
+	Leaderless                    // its gateway could not reach the key's shard; try again once it can
 )
 
 // A Refusal is a shard's final answer to an attempt that it did not log.
@@ -247,7 +248,7 @@ func (r *Refusal) Wire(c *wire.Codec) {
 func (r *Refusal) Error() string { return "commit refused: " + r.Reason.String() }
 
 func (r Reason) String() string {
-	names := [...]string{"", "stale_lease", "changed", "exists", "duplicate", "read_changed", "locked", "busy"}
+	names := [...]string{"", "stale_lease", "changed", "exists", "duplicate", "read_changed", "locked", "busy", "leaderless"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}

@@ -29,9 +29,12 @@ type claim struct {
 
 	time    clock.Timestamp // the least that it can commit at; 0 until proposed
 	prepare *prepare        // set once it is logged as prepared
-	since   time.Time
-	moved   signal // it was proposed, prepared or ended
-	ended   bool
+	// revocable holds while only the gateway can know of the prepare: this leader
+	// logged it, and has told no inquirer. withdrawn holds once it is being undone.
+	revocable, withdrawn bool
+	since                time.Time
+	moved                signal // it was proposed, prepared or ended
+	ended                bool
 }
 
 func newClaim(a *Attempt) *claim {

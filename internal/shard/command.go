@@ -11,7 +11,7 @@ import (
 type command struct {
 	Term uint64 // of the leader that proposed it, and is waiting for it
 
-	// Outcomes ride on whatever is proposed next. A vote never changes, so an
+	// Outcomes ride on whatever is proposed next. A counted vote never changes, so an
 	// outcome that is lost with its leader can be worked out again.
 	Outcomes []Outcome
 

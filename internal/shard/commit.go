@@ -69,7 +69,7 @@ func (l *leader) logVote(ctx context.Context, c *claim, result []byte) (Vote, er
 			if c.alone() {
 				l.end(c)
 			} else {
-				c.prepare = l.prepares[c.ID]
+				c.prepare, c.revocable = l.prepares[c.ID], true
 				c.moved.broadcast()
 			}
 			close(done)
@@ -190,7 +190,8 @@ func CompareWrites(a, b Write) int {
 // however late the attempt arrives. Others that this catches just try again.
 func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 	for c := l.claimOf(id); c != nil; c = l.claimOf(id) {
-		if c.prepare != nil {
+		if c.prepare != nil && !c.withdrawn {
+			c.revocable = false
 			return Vote{Status: Prepared, Time: c.time}, nil
 		}
 		if err := l.await(ctx, c.moved.next(), maxWait); err != nil {
@@ -211,6 +212,22 @@ func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 	fault.Reach("shard.refused-unseen")
 	l.refusedBefore = max(l.refusedBefore, id.Time+1)
 	return Vote{Status: Aborted}, l.log(ctx, &command{RefuseBefore: id.Time + 1})
+}
+
+// withdraw is inquire for a gateway that will count no earlier answer of this
+// shard's. If nobody else can know of the prepare, it is aborted first. Unlike
+// other outcomes, that one is true only once it is logged.
+func (l *leader) withdraw(ctx context.Context, id ID) (Vote, error) {
+	if c := l.claimOf(id); c != nil && c.revocable {
+		known := l.unlogged
+		l.unlogged = append(known, Outcome{ID: id, Vote: Vote{Status: Aborted}})
+		if err := l.propose(&command{}, func() { l.end(c) }); err != nil {
+			l.unlogged = known
+			return Vote{}, err
+		}
+		c.revocable, c.withdrawn = false, true
+	}
+	return l.inquire(ctx, id)
 }
 
 // asReply turns the result of vote or logVote into a reply.

@@ -22,5 +22,6 @@
 //     under (the deadline), and only if that version is not fenced off.
 //  5. An attempt that the shard was asked about and had not seen is refused
 //     for good. Its record is forgotten only when no shard can need it.
+//     A vote is taken back only for its gateway, and if nobody else has heard it.
 //  6. A read below the horizon, or of a removed index, is an error.
 package shard

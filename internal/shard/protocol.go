@@ -15,6 +15,7 @@ var (
 	PrepareMethod  = transport.NewMethod[PrepareRequest, VoteReply](32, "shard.prepare")
 	RewriteMethod  = transport.NewMethod[RewriteRequest, VoteReply](33, "shard.rewrite")
 	InquireMethod  = transport.NewMethod[Reference, VoteReply](34, "shard.inquire")
+	WithdrawMethod = transport.NewMethod[Reference, VoteReply](47, "shard.withdraw")
 	StepMethod     = transport.NewMethod[StepRequest, StepReply](35, "shard.step")
 	ReportMethod   = transport.NewMethod[ReportRequest, Report](36, "shard.report")
 	resolveMessage = transport.NewOneWay[resolution](37, "shard.resolve")

@@ -40,6 +40,12 @@ func (h *Host) handleRequests() {
 			return &VoteReply{Vote: vote}, err
 		})
 	})
+	WithdrawMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *Reference) (*VoteReply, error) {
+		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) {
+			vote, err := l.withdraw(ctx, req.ID)
+			return &VoteReply{Vote: vote}, err
+		})
+	})
 	StepMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *StepRequest) (*StepReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*StepReply, error) { return l.step(ctx, req) })
 	})

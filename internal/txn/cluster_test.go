@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,9 +37,10 @@ var forever = Lease{Version: 1, End: math.MaxInt64}
 
 type cluster struct {
 	*replicatest.Cluster
-	t     *testing.T
-	ctx   context.Context
-	clock *clock.Clock
+	t        *testing.T
+	ctx      context.Context
+	clock    *clock.Clock
+	shardMap staticMap
 
 	mu  sync.Mutex
 	dbs map[transport.NodeID]*DB
@@ -46,14 +48,14 @@ type cluster struct {
 	interceptor atomic.Pointer[interceptor]
 }
 
-// staticMap places every shard on all three nodes.
-type staticMap struct{}
+// staticMap places shard s on node s+1 and the next two.
+type staticMap struct{ nodes transport.NodeID }
 
 func (staticMap) Shards() int                       { return shards }
 func (staticMap) ShardOf(hash uint64) store.ShardID { return store.ShardID(hash % shards) }
-func (staticMap) Replicas(id store.ShardID) []transport.NodeID {
+func (m staticMap) Replicas(id store.ShardID) []transport.NodeID {
 	first := transport.NodeID(id)
-	return []transport.NodeID{first%nodes + 1, (first+1)%nodes + 1, (first+2)%nodes + 1}
+	return []transport.NodeID{first%m.nodes + 1, (first+1)%m.nodes + 1, (first+2)%m.nodes + 1}
 }
 
 // adder is a program that adds its number to a row's, and returns the sum.
@@ -72,7 +74,8 @@ func start(t *testing.T) *cluster { return startWith(t, replicatest.Options{}) }
 func startWith(t *testing.T, options replicatest.Options) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
-	options.Nodes, options.Shards, options.Boot = nodes, shards, c.boot
+	options.Nodes, options.Shards, options.Boot = cmp.Or(options.Nodes, nodes), shards, c.boot
+	c.shardMap = staticMap{transport.NodeID(options.Nodes)}
 	c.Cluster = replicatest.New(t, options)
 	c.settle()
 	return c
@@ -83,7 +86,7 @@ func startWith(t *testing.T, options replicatest.Options) *cluster {
 // could not stand in for either.
 func (c *cluster) settle() {
 	for id := range store.ShardID(shards) {
-		replicas := staticMap{}.Replicas(id)
+		replicas := c.shardMap.Replicas(id)
 		for _, node := range replicas {
 			c.eventually("every replica is open", func() bool {
 				_, err := c.db(node).host.HasPiece(id, entries, 0, 0)
@@ -99,7 +102,7 @@ func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machi
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Programs: adder{},
 		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"),
 	}))
-	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: staticMap{}, Host: host})
+	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dbs[n.ID] = db

@@ -160,6 +160,10 @@ func (db *DB) persist(ctx context.Context, attempt func(context.Context, shard.I
 			return reply.Vote, db.acknowledge(steady, reply.Time)
 		case reply.Refusal.Reason == shard.ReadChanged:
 			return shard.Vote{}, cmp.Or(db.reveal(ctx, reply.Refusal.Seen), error(errReadChanged))
+		case reply.Refusal.Reason == shard.Leaderless: // wait for one, now that no key is held
+			if _, err := db.Status(ctx, reply.Refusal.Key.Shard); err != nil {
+				return shard.Vote{}, err
+			}
 		case reply.Refusal.Reason != shard.Busy:
 			return shard.Vote{}, cmp.Or(db.reveal(ctx, reply.Refusal.Seen), error(reply.Refusal))
 		}
@@ -195,14 +199,10 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *sha
 			fault.Reach("txn.between-prepares")
 		}
 		defer window.leave(window.enter(&requests[i].Attempt))
-		replies[i] = asVote(askOnce(ctx, db, requests[i].Shard, shard.PrepareMethod, &requests[i]))
+		replies[i] = db.prepare(ctx, &requests[i])
 	})
 	if tally(replies).Status == shard.Unknown {
-		inParallel(len(requests), func(i int) {
-			if replies[i].Status == shard.Unknown {
-				replies[i] = db.inquire(ctx, requests[i].Shard, id)
-			}
-		})
+		db.settle(ctx, requests, replies)
 	}
 	fault.Reach("txn.after-prepare")
 	outcome := tally(replies)
@@ -222,6 +222,15 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *sha
 		oneShardCommits.Inc()
 	}
 	return &shard.VoteReply{Vote: outcome}
+}
+
+// prepare asks one participant for its vote.
+func (db *DB) prepare(ctx context.Context, req *shard.PrepareRequest) *shard.VoteReply {
+	reply, err := route(ctx, db, req.Shard, shard.PrepareMethod, req, manner{holding: len(req.Participants) > 0})
+	if err == errLeaderless {
+		return leaderless(req.Shard)
+	}
+	return asVote(reply, err)
 }
 
 // asVote folds the result of askOnce into a vote. A request that had no effect
@@ -247,7 +256,7 @@ func tally(replies []*shard.VoteReply) shard.Vote {
 // precedence lists the reasons for refusal, from the last to be reported to the
 // first. A later one may be the cause of an earlier: an entry that was derived
 // from a changed row, or under a stale schema, can look like a duplicate.
-var precedence = []shard.Reason{shard.Duplicate, shard.Busy, shard.Locked, shard.Exists, shard.Changed, shard.ReadChanged, shard.StaleLease}
+var precedence = []shard.Reason{shard.Duplicate, shard.Busy, shard.Leaderless, shard.Locked, shard.Exists, shard.Changed, shard.ReadChanged, shard.StaleLease}
 
 // cause picks the reply that best explains why an attempt was aborted. Among
 // duplicates it is that of the oldest index, the likeliest to be published.

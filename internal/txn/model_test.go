@@ -12,24 +12,34 @@ import (
 // The commit protocol, for one transaction of up to two attempts on two
 // shards, with shard.Tally as the rule. Any message may be delayed for ever,
 // the gateway may die, and a leader may fall with outcomes that it has not
-// logged. Each field of commitModel switches one guard off.
+// logged. Each field of commitModel but withdraws switches one
+// guard off.
 type commitModel struct {
 	inquiryLogsNothing bool
 	retriesWhenUnsure  bool
 	forgetsByAge       bool
 	noFloor            bool
+
+	// withdraws lets the gateway take votes back, in place of a second attempt.
+	// Both together would be five times the states, for nothing new: what follows
+	// a withdrawal is what follows any abort.
+	withdraws           bool
+	withdrawsHeardVotes bool
+	countsOldVote       bool
 }
 
 const modelShards, modelAttempts = 2, 2
 
 // participant is one attempt's life on one shard.
 type participant struct {
-	onTheWire bool         // the prepare
-	record    shard.Status // as logged; Unknown if there is none
-	unlogged  shard.Status // an outcome that only the leader has
-	stored    bool         // its versions
-	tooOld    bool         // the floor has passed it
-	forgotten bool
+	onTheWire  bool         // the prepare
+	record     shard.Status // as logged; Unknown if there is none
+	unlogged   shard.Status // an outcome that only the leader has
+	stored     bool         // its versions
+	tooOld     bool         // the floor has passed it
+	forgotten  bool
+	revocable  bool // the leader that logged the prepare has told no inquirer
+	toWithdraw bool // the gateway's request is on the wire
 }
 
 // asker is the gateway, or a shard that is recovering an attempt.
@@ -71,6 +81,12 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 			next.gateway.heard[s] = m.inquire(&next.at[w.gateway.attempt][s])
 			visit("the gateway asks", next)
 		}
+		if next = w; m.withdraws && !w.done && w.gateway.heard[s] == shard.Prepared && w.gateway.tally() == shard.Unknown {
+			if next.at[w.gateway.attempt][s].toWithdraw = true; !m.countsOldVote {
+				next.gateway.heard[s] = shard.Unknown
+			}
+			visit("the gateway asks to withdraw", next)
+		}
 	}
 	if next := w; w.recoverer.tally() != shard.Unknown {
 		next.announced[w.recoverer.attempt][w.recoverer.tally()] = true
@@ -79,7 +95,7 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 	if next := w; !w.done {
 		outcome := w.gateway.tally()
 		next.announced[w.gateway.attempt][outcome] = outcome != shard.Unknown
-		if w.gateway.attempt+1 < modelAttempts && (outcome == shard.Aborted || m.retriesWhenUnsure && outcome == shard.Unknown) {
+		if !m.withdraws && w.gateway.attempt+1 < modelAttempts && (outcome == shard.Aborted || m.retriesWhenUnsure && outcome == shard.Unknown) {
 			visit("the gateway tries again", next.sent(w.gateway.attempt+1))
 		}
 		next.told, next.done = outcome, true
@@ -88,6 +104,7 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 }
 
 func (m commitModel) inquire(p *participant) shard.Status {
+	p.revocable = p.revocable && m.withdrawsHeardVotes
 	switch {
 	case p.record != shard.Unknown || p.forgotten:
 		return p.record
@@ -115,8 +132,11 @@ func (m commitModel) shardSteps(w commitWorld, attempt, s int, visit func(string
 	if p.onTheWire {
 		answer("a shard refuses without logging", w, shard.Aborted)
 		if p.record == shard.Unknown && (!p.tooOld || m.noFloor) {
-			answer("a shard prepares", with(func(p *participant) { p.record = shard.Prepared }), shard.Prepared)
+			answer("a shard prepares", with(func(p *participant) { p.record, p.revocable = shard.Prepared, m.withdraws }), shard.Prepared)
 		}
+	}
+	if p.toWithdraw && p.revocable {
+		visit("a vote is withdrawn", with(func(p *participant) { p.record, p.revocable, p.toWithdraw = shard.Aborted, false, false }))
 	}
 	if p.record == shard.Prepared && p.unlogged == shard.Unknown {
 		next := w
@@ -124,7 +144,10 @@ func (m commitModel) shardSteps(w commitWorld, attempt, s int, visit func(string
 		visit("a shard starts recovery", next)
 		for _, outcome := range []shard.Status{shard.Committed, shard.Aborted} {
 			if w.announced[attempt][outcome] {
-				visit("an outcome arrives", with(func(p *participant) { p.unlogged, p.stored = outcome, p.stored || outcome == shard.Committed }))
+				visit("an outcome arrives", with(func(p *participant) {
+					p.unlogged, p.stored = outcome, p.stored || outcome == shard.Committed
+					p.revocable, p.toWithdraw = false, false
+				}))
 			}
 		}
 	}
@@ -175,6 +198,8 @@ func TestEveryInterleavingOfACommitIsAtomic(t *testing.T) {
 	t.Parallel()
 	explore.All(commitModel{}, commitWorld{}.sent(0)).ExpectSafe(t,
 		"recovery decides", "the gateway tries again", "a leader falls", "a record is forgotten")
+	explore.All(commitModel{withdraws: true}, commitWorld{}.sent(0)).ExpectSafe(t,
+		"recovery decides", "a vote is withdrawn", "a leader falls", "a record is forgotten")
 }
 
 func TestEachGuardOfTheCommitIsNeeded(t *testing.T) {
@@ -187,6 +212,8 @@ func TestEachGuardOfTheCommitIsNeeded(t *testing.T) {
 		"no new attempt while unsure":       {commitModel{retriesWhenUnsure: true}, misled},
 		"nothing is forgotten by age":       {commitModel{forgetsByAge: true}, byHalves},
 		"no attempt is accepted when stale": {commitModel{noFloor: true}, misled},
+		"a vote that was heard stands":      {commitModel{withdraws: true, withdrawsHeardVotes: true}, misled},
+		"a vote that may go is not counted": {commitModel{withdraws: true, countsOldVote: true}, misled},
 	} {
 		t.Run(name, func(t *testing.T) { explore.All(c.model, commitWorld{}.sent(0)).ExpectBroken(t, c.breaks) })
 	}

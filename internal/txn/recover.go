@@ -94,10 +94,7 @@ func (db *DB) inquire(ctx context.Context, id store.ShardID, attempt shard.ID) *
 	for s := (search{}); ; {
 		reply, err := ask(ctx, db, id, shard.InquireMethod, &shard.Reference{Shard: id, ID: attempt})
 		if err == nil {
-			if reply.Status == shard.Aborted {
-				reply.Refusal = &Refusal{Reason: shard.Busy} // the reason was lost; another try will tell
-			}
-			return reply
+			return explained(reply)
 		}
 		if db.pause(ctx, &s, id) != nil {
 			return &shard.VoteReply{}

@@ -18,6 +18,10 @@ const (
 	// it. It allows for several elections in a row.
 	leaderPatience = 10 * time.Second
 
+	// holdingPatience takes its place while an attempt holds keys on other
+	// shards. Their readers are waiting too, and may not need this shard at all.
+	holdingPatience = time.Second
+
 	// A request follows its first few redirects at once. After that an
 	// election must be going on, and it pauses for longer and longer.
 	freeTries          = 3
@@ -79,6 +83,14 @@ func unreachable(err error) bool {
 	return errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrLost)
 }
 
+// A manner says how route goes about a request.
+type manner struct {
+	repeatable bool // it may take effect twice
+	holding    bool // others wait for it, so it ends with errLeaderless after holdingPatience
+}
+
+var errLeaderless = errors.New("the shard has no leader for now")
+
 // A method is a call that a shard's leader answers.
 type method[Req, Rep any] interface {
 	Call(context.Context, *transport.Transport, transport.NodeID, *Req) (*Rep, error)
@@ -89,16 +101,16 @@ var errUnsure = errors.New("the outcome of the call is not known")
 
 // ask calls a shard's leader, wherever it is, as often as it takes.
 func ask[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
-	return route[Req, Rep, P](ctx, db, id, m, req, true)
+	return route[Req, Rep, P](ctx, db, id, m, req, manner{repeatable: true})
 }
 
 // askOnce is ask for a request that must not take effect twice. Unless its
 // error is errUnsure, the request has had no effect and never will.
 func askOnce[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
-	return route[Req, Rep, P](ctx, db, id, m, req, false)
+	return route[Req, Rep, P](ctx, db, id, m, req, manner{})
 }
 
-func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req, repeatable bool) (*Rep, error) {
+func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id store.ShardID, m method[Req, Rep], req *Req, how manner) (*Rep, error) {
 	for s := (search{}); ; {
 		node := db.leaderOf(id)
 		reply, err := m.Call(ctx, db.transport, node, req)
@@ -107,15 +119,19 @@ func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id sto
 			return reply, nil
 		case err == nil:
 			db.missed(id, node, P(reply).Redirection().Leader)
-		case errors.Is(err, transport.ErrNotSent), repeatable && unreachable(err):
+		case errors.Is(err, transport.ErrNotSent), how.repeatable && unreachable(err):
 			db.missed(id, node, 0)
-		case !repeatable:
+		case !how.repeatable:
 			return nil, errors.Join(errUnsure, err)
 		default:
 			return nil, err
 		}
 		if err := db.pause(ctx, &s, id); err != nil {
 			return nil, err
+		}
+		onlyBusy := err == nil && P(reply).Redirection().Leader == node
+		if how.holding && !onlyBusy && time.Since(s.began) > holdingPatience {
+			return nil, errLeaderless
 		}
 	}
 }

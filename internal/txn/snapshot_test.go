@@ -46,21 +46,27 @@ func (m intercepted) Close() {
 
 // holdBeforeSnapshot leaves a node behind until it is sent a snapshot, and
 // returns at the last moment before it installs that. It goes on at release.
-func (c *cluster) holdBeforeSnapshot(behind transport.NodeID) (release func()) {
+func (c *cluster) holdBeforeSnapshot(behind transport.NodeID, awaitOpen func()) (release func()) {
 	var closing atomic.Bool
 	held, release := context.WithCancel(c.ctx)
-	c.interceptor.Store(&interceptor{beforeClose: func(node transport.NodeID) {
+	hold := &interceptor{beforeClose: func(node transport.NodeID) {
 		if node == behind {
 			closing.Store(true)
 			<-held.Done()
 		}
-	}})
+	}}
 	for written := 0; !closing.Load(); {
-		c.Isolate(behind)
+		c.interceptor.Store(nil)
+		check(c.Node(behind).Store.Flush())
+		c.Shutdown(behind)
 		for range 60 {
 			written++
 			must(c.commit(other(behind), put(key(0, fmt.Sprint(written)), strings.Repeat("x", 40<<10))))
 		}
+		c.Isolate(behind)
+		c.Start(behind)
+		awaitOpen()
+		c.interceptor.Store(hold)
 		c.Heal(behind)
 		c.eventually("it catches up", func() bool { return closing.Load() || c.stored(behind, rows) == written })
 	}
@@ -83,12 +89,16 @@ func (c *cluster) holdFollowers() (release func()) {
 // and loses its disk before anybody has fetched from it.
 func TestAShardOutlivesASnapshotThatCrossesAnIngest(t *testing.T) {
 	c := startWith(t, replicatest.Options{MaxLogBytes: 128 << 10})
-	c.eventually("the preferred leader", func() bool { return c.Leader(0) == 1 })
 	snapshot := c.now()
 	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
-	check(c.db(3).host.ReadPinned(c.ctx, 0, entries, snapshot, func(*store.Store) error { return nil }))
+	awaitPin := func() {
+		c.eventually("node 3 has the pin", func() bool {
+			return c.db(3).host.ReadPinned(c.ctx, 0, entries, snapshot, func(*store.Store) error { return nil }) == nil
+		})
+	}
+	awaitPin()
 
-	install := c.holdBeforeSnapshot(3)
+	install := c.holdBeforeSnapshot(3, awaitPin)
 	check(c.ingest(3, snapshot, "a"))
 	install()
 	c.eventually("node 3 has caught up", func() bool { return c.stored(3, rows) >= c.stored(1, rows) })
