@@ -164,7 +164,7 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil {
 			return
 		}
-		if j.ctx.Err() == nil && !belongsElsewhere(t.err) {
+		if j.ctx.Err() == nil && !isRoutine(t.err) {
 			slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
 		}
 		j.mu.Lock()
@@ -174,10 +174,11 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 	return t, nil
 }
 
-// belongsElsewhere reports whether a task failed only for being asked of the
-// wrong replica. That is how an owner finds the right one.
-func belongsElsewhere(err error) bool {
-	return errors.Is(err, shard.ErrRedirected) || errors.Is(err, shard.ErrNoReplica) || errors.Is(err, errBehind)
+// isRoutine reports whether a task failed only for being asked of the wrong
+// replica, which is how an owner finds the right one, or for outliving its build.
+func isRoutine(err error) bool {
+	routine := []error{shard.ErrRedirected, shard.ErrNoReplica, errBehind, shard.ErrNotPinned}
+	return slices.ContainsFunc(routine, func(target error) bool { return errors.Is(err, target) })
 }
 
 func (j *job) perform(id taskID, scans scans, t *task) (err error) {
