@@ -53,7 +53,7 @@ each as its wall clock jumped.
 After a power cut of all, with every node restarted 2-3 s later, no write committed for 4.7 to 6.6 s
 (ten cases). Under a partition that lasted five seconds longer it was 11.6 s. Once, a partition of two nodes from
 three stopped all the checker's writes for 7.6 s of its 9. Its clients may all have been waiting on the
-smaller side. That was not looked into.
+smaller side. [85](85-two-nodes-from-three.md) looks into it.
 
 ## What went wrong, in the test
 
@@ -74,3 +74,4 @@ smaller side. That was not looked into.
 
 Two things make the logs noisy. A build's task that fails with "not the leader" is a warning, 136 to 309
 times in each of the first three rounds. The store's "compaction cancelled by a concurrent operation, will retry" is logged as an error.
+Neither is logged any more.

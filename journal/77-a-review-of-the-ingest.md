@@ -37,9 +37,9 @@ deadlock when C needs B's acknowledgement to commit the entry that makes it fetc
 
 **Fix.** Before it sends a snapshot, a leader fetches from the receiver any pinned piece that it lacks (`Salvage`).
 
-**What is left.** B may ingest after it was asked, and before the snapshot is installed. It then counts
+**What was left.** B may ingest after it was asked, and before the snapshot is installed. It then counts
 as a holder and is none, until it applies the entry and fetches. If the leader's disk is lost just
-then, and C has no copy, the shard stops. It gives no wrong answer.
+then, and C has no copy, the shard stops. It gives no wrong answer. [84](84-a-snapshot-that-crossed-an-ingest.md) closes this.
 
 **Why tests missed it.** None had a replica that held a piece and was also behind the start of the log.
 Now: `TestASnapshotDoesNotEraseAPiece`.
