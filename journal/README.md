@@ -69,5 +69,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [80](80-one-bad-byte-in-etcd.md) One bad byte in etcd
 - [84](84-a-snapshot-that-crossed-an-ingest.md) A snapshot that crossed an ingest
 - [85](85-two-nodes-from-three.md) Two nodes cut off from three
+- [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
 - [88](88-an-error-after-the-commit.md) An error after the commit
 - [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
