@@ -134,10 +134,31 @@ func (js *Jobs) rehearse(ctx context.Context, j job) (*catalog.Schema, error) {
 		return nil, err
 	}
 	hold.Release()
-	if err := j.start(hold.Schema.Edit()); err != nil && !errors.As(err, new(busy)) {
-		return nil, err
+	return hold.Schema, tryStart(j, hold.Schema)
+}
+
+// tryStart returns the error for which the job could not start on that schema, if any.
+func tryStart(j job, schema *catalog.Schema) error {
+	if err := j.start(schema.Edit()); !errors.As(err, new(busy)) {
+		return err
 	}
-	return hold.Schema, nil
+	return nil
+}
+
+// CheckDropTable returns the error that DropTable would give under
+// that schema, if any.
+func CheckDropTable(schema *catalog.Schema, table string) error {
+	return tryStart(job{Kind: dropTable, Name: table}, schema)
+}
+
+// CheckTruncateTable is to TruncateTable what CheckDropTable is to DropTable.
+func CheckTruncateTable(schema *catalog.Schema, table string) error {
+	return tryStart(job{Kind: truncateTable, Name: table}, schema)
+}
+
+// CheckDropIndex is to DropIndex what CheckDropTable is to DropTable.
+func CheckDropIndex(schema *catalog.Schema, index string) error {
+	return tryStart(job{Kind: dropIndex, Name: index}, schema)
 }
 
 // record gives the job an id and stores it.

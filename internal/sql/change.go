@@ -56,10 +56,16 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal) (command string, 
 	if err := s.commitEarly(ctx, p); err != nil {
 		return "", err
 	}
-	for _, submit := range c.jobs {
-		if err := s.runJob(ctx, p, submit); pgerr.Is(err, c.skipOn) {
+	changed := false
+	for i, submit := range c.jobs {
+		switch err := s.runJob(ctx, p, submit); {
+		case err == nil:
+			changed = true
+		case pgerr.Is(err, c.skipOn):
 			s.notice(pgerr.New(c.skipOn, "%v, skipping", err))
-		} else if err != nil {
+		case changed: // its own code would say that nothing was done
+			return "", pgerr.New(pgerr.CompletionUnknown, "%s stopped after %d of its %d objects: %v", c.command, i, len(c.jobs), err)
+		default:
 			return "", err
 		}
 	}
@@ -192,10 +198,10 @@ var missingCodes = map[string]pgerr.Code{"table": pgerr.UndefinedTable, "index":
 // drop needs no word on CASCADE: nothing depends on a table but its indexes.
 func (c *changePlanner) drop(statement *pg.DropStmt) (schemaChange, error) {
 	object := strings.ReplaceAll(strings.TrimPrefix(statement.RemoveType.String(), "OBJECT_"), "_", " ")
-	kind, drop := strings.ToLower(object), c.jobs.DropTable
+	kind, drop, check := strings.ToLower(object), c.jobs.DropTable, change.CheckDropTable
 	sc := newChange("DROP "+object, statement.MissingOk, missingCodes[kind])
 	if kind == "index" {
-		drop = c.jobs.DropIndex
+		drop, check = c.jobs.DropIndex, change.CheckDropIndex
 	} else if kind != "table" {
 		return sc, pgerr.Unsupported("%s", sc.command)
 	}
@@ -211,6 +217,9 @@ func (c *changePlanner) drop(statement *pg.DropStmt) (schemaChange, error) {
 		if err := c.addNamed(&sc, kind, name, job); err != nil {
 			return sc, err
 		}
+		if err := check(c.schema, name.Relname); err != nil && c.options().Public(name) && !pgerr.Is(err, sc.skipOn) {
+			return sc, err
+		}
 	}
 	return sc, nil
 }
@@ -219,6 +228,9 @@ func (c *changePlanner) truncate(statement *pg.TruncateStmt) (schemaChange, erro
 	sc := schemaChange{command: "TRUNCATE TABLE"}
 	for _, item := range statement.Relations {
 		t, err := c.options().Table(c.schema, item.GetRangeVar())
+		if err == nil { // now, so that a statement about several does not stop half way
+			err = change.CheckTruncateTable(c.schema, t.Name)
+		}
 		if err != nil {
 			return sc, err
 		}

@@ -151,3 +151,34 @@ func TestEveryPairOfChanges(t *testing.T) {
 		}
 	}
 }
+
+// Each object has a job of its own. A refusal of the second must not follow the
+// loss of the first; if it does, the error must not say that nothing was done.
+func TestAChangeToSeveralObjectsDoesNotStopHalfWayUnsaid(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	f.admin.Do("CREATE TABLE first (a int); CREATE INDEX by_a ON first (a); INSERT INTO first VALUES (1)")
+	pinned := f.hold("change.pinned")
+	id := f.detach(f.victim, createBuyer)
+	pinned.AwaitHeld()
+	for statement, code := range map[string]pgerr.Code{
+		"TRUNCATE first, orders":        pgerr.ObjectInUse,
+		"DROP TABLE first, orders":      pgerr.ObjectInUse,
+		"DROP TABLE first, orders_pkey": pgerr.WrongObjectType,
+		"DROP INDEX by_a, orders_pkey":  pgerr.DependentObjectsStillExist,
+	} {
+		f.admin.Fails(code, statement)
+		f.want("rows after "+statement, f.admin.Int("SELECT count(*) FROM first"), int64(1))
+		f.want("indexes after "+statement, f.admin.Int("SELECT count(*) FROM pg_indexes WHERE indexname = 'by_a'"), int64(1))
+	}
+	pinned.Release()
+	f.awaitEnd(id, "done")
+
+	offline := f.owner.Point("change.table")
+	offline.HoldNext()
+	truncated := f.victim.Connect().Go("TRUNCATE first, orders")
+	offline.AwaitHeld()
+	f.admin.Do("DROP TABLE orders")
+	offline.Release()
+	f.want("the code", testcluster.Code(<-truncated), pgerr.CompletionUnknown)
+	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(0))
+}
