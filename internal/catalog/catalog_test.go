@@ -60,7 +60,7 @@ func TestEditLeavesItsBaseAlone(t *testing.T) {
 
 	e = base.Edit()
 	ix := e.AddIndex(a.ID, &Index{Keys: keys(1)}, DeleteOnly)
-	e.Truncate(a.ID, true)
+	e.Truncate(a.ID, true, 0)
 	if after, _ := json.Marshal(base.Tables()); string(after) != string(before) || base.Has(ix.Name) {
 		t.Errorf("the base changed from\n%s to\n%s", before, after)
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/store"
 )
 
@@ -23,12 +24,13 @@ func (e *Edit) Schema() *Schema { return e.next }
 func (e *Edit) Changed() bool { return len(e.changed) > 0 }
 
 // AddTable adds a table that has been through Complete. It has no rows, so its
-// indexes are readable at once.
+// indexes are readable at once, and older snapshots find it empty: but for those
+// from before the last drop, which may have had other rows under its name.
 func (e *Edit) AddTable(definition *Table) *Table {
 	t := definition.clone()
 	t.ID = TableID(e.newID())
 	e.renumberSequences(t)
-	e.renumberIndexes(t)
+	e.renumberIndexes(t, e.next.lastDrop)
 	for _, ix := range t.Indexes {
 		e.put(t) // so that the names so far are not chosen again
 		if ix.Name == "" {
@@ -48,18 +50,20 @@ func (e *Edit) TakeOffline(id TableID) {
 }
 
 // Truncate empties a table by giving its indexes new ids, and brings it online.
-func (e *Edit) Truncate(id TableID, restartSequences bool) {
+// now is above every snapshot that has seen its rows.
+func (e *Edit) Truncate(id TableID, restartSequences bool, now clock.Timestamp) {
 	t := e.next.tables[id].clone()
 	t.Offline = false
-	e.renumberIndexes(t)
+	e.renumberIndexes(t, now)
 	if restartSequences {
 		e.renumberSequences(t)
 	}
 	e.put(t)
 }
 
-// RemoveTable removes a table with its indexes.
-func (e *Edit) RemoveTable(id TableID) {
+// RemoveTable removes a table with its indexes. now is as for Truncate.
+func (e *Edit) RemoveTable(id TableID, now clock.Timestamp) {
+	e.next.lastDrop = max(e.next.lastDrop, now)
 	e.next.remove(id)
 	e.touch(id)
 }
@@ -92,12 +96,14 @@ func (e *Edit) SetIndex(id store.IndexID, change func(*Index)) {
 }
 
 // renumberIndexes makes each index of t a new one, empty and readable.
-func (e *Edit) renumberIndexes(t *Table) {
+// The table is closed to snapshots older than since.
+func (e *Edit) renumberIndexes(t *Table, since clock.Timestamp) {
 	for i, old := range t.Indexes {
 		ix := *old
 		ix.ID, ix.State, ix.Published, ix.ReadableAt = store.IndexID(e.newID()), Readable, true, 0
 		t.Indexes[i] = &ix
 	}
+	t.Primary().ReadableAt = since
 }
 
 func (e *Edit) renumberSequences(t *Table) {

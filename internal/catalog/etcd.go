@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/control"
 )
 
@@ -23,8 +24,9 @@ const (
 )
 
 type head struct {
-	Version uint64
-	NextID  uint32
+	Version  uint64
+	NextID   uint32
+	LastDrop clock.Timestamp `json:",omitempty"`
 }
 
 func tableKey(id TableID) string { return tablePrefix + fmt.Sprint(id) }
@@ -40,7 +42,7 @@ func IsCurrent(version uint64) clientv3.Cmp {
 // Ops returns the writes that publish the edit. They belong in one transaction
 // that checks IsCurrent for the version before.
 func (e *Edit) Ops() ([]clientv3.Op, error) {
-	value, err := json.Marshal(head{e.next.Version, e.next.nextID})
+	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop})
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +82,7 @@ func (s *Schema) apply(change control.Change) error {
 	case change.Key == headKey:
 		var h head
 		err := json.Unmarshal(change.Value, &h)
-		s.Version, s.nextID = h.Version, h.NextID
+		s.Version, s.nextID, s.lastDrop = h.Version, h.NextID, h.LastDrop
 		return err
 	case change.Deleted:
 		id, err := strconv.ParseUint(strings.TrimPrefix(change.Key, tablePrefix), 10, 32)

@@ -63,7 +63,7 @@ func TestFollowersLoadOnlyWhatChanged(t *testing.T) {
 	publish(func(e *Edit) { e.SetIndex(schema.Table("b").Indexes[1].ID, func(ix *Index) { ix.State = Absent }) })
 	publish(func(e *Edit) { e.AddIndex(schema.Table("a").ID, &Index{Name: "i", Keys: keys(2)}, DeleteOnly) })
 	catchUp()
-	publish(func(e *Edit) { e.RemoveTable(schema.Table("b").ID) })
+	publish(func(e *Edit) { e.RemoveTable(schema.Table("b").ID, 7) })
 	if after := catchUp(); after != before {
 		t.Error("an unchanged table was loaded again")
 	}

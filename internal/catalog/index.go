@@ -47,7 +47,7 @@ func (k Key) Column() (position int, ok bool) { return k.Expr.Index, k.Expr.Op =
 
 // UsableAt reports whether the index holds every row of that snapshot. An
 // older snapshot than ReadableAt may lie below the backfilled entries or, in a
-// primary index, before the table was created or truncated.
+// primary index, before other rows went from under the table's name.
 func (ix *Index) UsableAt(snapshot clock.Timestamp) bool {
 	return ix.State.Reads() && snapshot >= ix.ReadableAt
 }

@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/store"
 )
 
@@ -31,10 +32,11 @@ const (
 type Schema struct {
 	Version uint64
 
-	nextID  uint32
-	tables  map[TableID]*Table
-	byName  map[string]*Table // under its own name and those of its indexes
-	byIndex map[store.IndexID]*Table
+	nextID   uint32
+	lastDrop clock.Timestamp // above every snapshot that has seen a table since dropped
+	tables   map[TableID]*Table
+	byName   map[string]*Table // under its own name and those of its indexes
+	byIndex  map[store.IndexID]*Table
 }
 
 // Empty returns the schema of a new cluster.
@@ -92,11 +94,12 @@ func (s *Schema) Tables() []*Table {
 // is shown to anyone.
 func (s *Schema) successor() *Schema {
 	return &Schema{
-		Version: s.Version + 1,
-		nextID:  s.nextID,
-		tables:  maps.Clone(s.tables),
-		byName:  maps.Clone(s.byName),
-		byIndex: maps.Clone(s.byIndex),
+		Version:  s.Version + 1,
+		nextID:   s.nextID,
+		lastDrop: s.lastDrop,
+		tables:   maps.Clone(s.tables),
+		byName:   maps.Clone(s.byName),
+		byIndex:  maps.Clone(s.byIndex),
 	}
 }
 

@@ -38,9 +38,7 @@ func (j *job) move(e *catalog.Edit, now clock.Timestamp) (dropped *debris, err e
 		return nil, err
 	}
 	if j.Arrived && (j.Kind == createTable || j.Kind == truncateTable) {
-		// An older snapshot may have had other rows under this name.
-		j.ReadableAt = now
-		e.SetIndex(e.Schema().TableByID(j.Table).Primary().ID, func(ix *catalog.Index) { ix.ReadableAt = now })
+		j.ReadableAt = e.Schema().TableByID(j.Table).Primary().ReadableAt
 	}
 	j.Version = e.Schema().Version
 	return dropped, nil
@@ -115,9 +113,9 @@ func (j *job) emptyTable(e *catalog.Edit, now clock.Timestamp) (*debris, error) 
 		}
 	}
 	if j.Kind == dropTable {
-		e.RemoveTable(t.ID)
+		e.RemoveTable(t.ID, now)
 	} else {
-		e.Truncate(t.ID, j.RestartIdentity)
+		e.Truncate(t.ID, j.RestartIdentity, now)
 	}
 	j.Arrived = true
 	return dropped, nil

@@ -181,7 +181,7 @@ func (s *Statement) checkHistory(table *catalog.Table) error {
 	case s.txn.isolation == txn.ReadCommitted:
 		return nil // the snapshot is newer than the schema, and only seems older by the clocks' error
 	}
-	return pgerr.New(code, "relation %q was created or truncated after the transaction's snapshot", table.Name)
+	return pgerr.New(code, "relation %q may have been replaced or truncated since the transaction's snapshot", table.Name)
 }
 
 // AwaitSchema waits until the node has a later schema than the statement's.

@@ -248,3 +248,27 @@ func TestAnOldSnapshotNeverFindsItsRowsGone(t *testing.T) {
 		}
 	}
 }
+
+// As in PostgreSQL. No snapshot can have seen other rows under a name that is new.
+func TestAnOldSnapshotFindsANewTableEmptyAndOutlivesIndexChanges(t *testing.T) {
+	t.Parallel()
+	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	conns[1].Do("create table gone (id int); drop table gone")
+	conns[1].Do("create table items (id int primary key, n int); create index stale on items (n)")
+	conns[1].Do("insert into items values (1, 1)")
+	conns[0].Do("set enable_seqscan = off")
+	conns[0].Do("begin isolation level repeatable read; select * from items")
+	for _, change := range []string{
+		"create table fresh (id int primary key); insert into fresh values (1)",
+		"alter index stale set (visible = false)",
+		"drop index stale",
+		"create unique index stale on items (n)",
+	} {
+		conns[1].Do(change)
+		got := [2]int64{conns[0].Int("select count(*) from fresh"), conns[0].Int("select count(*) from items where n = 1")}
+		if got != [2]int64{0, 1} {
+			t.Errorf("after %s, the counts are %d", change, got)
+		}
+	}
+	conns[0].Do("update items set n = 2; commit")
+}
