@@ -108,3 +108,15 @@ func TestAWriteThatFailsInReturningIsNotWritten(t *testing.T) {
 		}
 	}
 }
+
+// The lines of a plan are made, and charged for, after its statement has run.
+func TestAWriteThatFailsInExplainIsNotWritten(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--memory", "192MiB"}}).Nodes[0].Connect()
+	conn.Do("create table blobs (id int primary key, n int, body text); insert into blobs values (1, 0, '')")
+	// The plan shows the filter, with each quote doubled: more than the node's statements may keep.
+	conn.Fails(pgerr.OutOfMemory, "explain analyze update blobs set n = 1 where id = 1 and body <> repeat('''', 8000000)")
+	if conn.Int("select n from blobs") != 0 {
+		t.Error("the statement failed, and was written")
+	}
+}

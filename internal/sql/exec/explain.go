@@ -23,6 +23,7 @@ func (x *Execution) explain(node *plan.Explain) (operator, error) {
 	began := time.Now()
 	if node.Analyze {
 		x.counts = map[plan.Node]*int64{}
+		x.Autocommit = false // no write in one call: making the lines can still fail
 		if err := x.each(node.Input, func([]datum.Datum) error { return nil }); err != nil {
 			return nil, err
 		}
