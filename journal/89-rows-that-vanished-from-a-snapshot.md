@@ -27,6 +27,8 @@ when that time has passed on every clock, so whoever has heard of it is not refu
 | Refuse only a transaction that has read the table before | It leaves imported snapshots wrong. |
 | Refuse the snapshot (chosen) | PostgreSQL shows an empty table to a transaction that had not touched it. We give an error. |
 
+At first this refused every table that was newer than the snapshot. [90](90-a-second-reading.md) narrows it.
+
 ## Why the tests missed it
 
 They truncated under writers, and under a `SERIALIZABLE` reader that went on to write. None read
@@ -43,4 +45,5 @@ These found nothing. The programs were thrown away.
   on their table. The retention was one second, and nodes were killed and paused.
   Two runs made 303 builds and 10,379 comparisons of index and table. Five comparisons differed. The
   second run showed why, for its two: the program had reconnected, and was reading outside its transaction.
+  [90](90-a-second-reading.md) repeats the runs with a program that cannot.
 - Inserts over many shards with a `statement_timeout` of 1 to 9 ms. None that got 57014 was written.
