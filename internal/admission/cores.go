@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -24,6 +25,8 @@ type cores interface {
 	room() int
 	// lagging reports whether the line is slow. It is cheap.
 	lagging() bool
+	// used returns the processor time that the process has had so far.
+	used() time.Duration
 }
 
 // A scheduler is Go's. It learns how slow the line is by sending a scout to the
@@ -36,9 +39,6 @@ type scheduler struct {
 var began = time.Now()
 
 func (s *scheduler) room() int {
-	if s.lagging() {
-		return 0
-	}
 	sample := [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(sample[:])
 	return readyPerCore*runtime.GOMAXPROCS(0) - int(sample[0].Value.Uint64())
@@ -57,4 +57,10 @@ func (s *scheduler) lagging() bool {
 		}()
 	}
 	return false
+}
+
+func (*scheduler) used() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

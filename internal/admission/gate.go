@@ -20,10 +20,12 @@ const (
 // be using them, and are all written off. Places alone would not do. Statements
 // that never block take one at a time, and pile up in the scheduler instead. So
 // nobody gets a place while the cores lag.
+//
+// Long work that has yielded waits in a queue of its own, and is never refused.
 type gate struct {
-	places   int
-	patience time.Duration
-	cores    cores
+	places      int
+	maxRefusals int // at one look
+	cores       cores
 
 	mu       sync.Mutex
 	era      uint64 // rises with each write-off
@@ -31,13 +33,16 @@ type gate struct {
 	arrivals []*waiter
 	yielded  []*waiter
 	watching bool
-	calm     int // looks in a row that have found room while arrivals waited
+	calm     int           // looks in a row that have found room while arrivals waited
+	used     time.Duration // cores.used, at the last look
+	formed   moment        // when arrivals was last empty
+	refusing bool          // some have been refused since then
 }
 
 // A waiter is a parked goroutine. One that has given up stays in its queue,
-// which patience bounds, until its turn.
+// until it is its turn to be let in or refused.
 type waiter struct {
-	since  time.Time
+	since  moment
 	woken  chan struct{}
 	ticket Ticket // zero if it was refused
 	gone   bool
@@ -65,14 +70,24 @@ func (t Ticket) Leave() {
 	}
 }
 
-func (g *gate) enter(ctx context.Context) (Ticket, error) {
+func (g *gate) enter(ctx context.Context, turn *Turn) (Ticket, error) {
 	lagging := g.cores.lagging()
 	g.mu.Lock()
-	if g.inside < g.places && len(g.arrivals) == 0 && !lagging {
+	switch {
+	case len(g.arrivals) == 0 && g.inside < g.places && !lagging:
 		defer g.mu.Unlock()
+		turn.left = followers
+		return g.issue(), nil
+	case len(g.arrivals) > 0 && g.refusing && turn.left > 0 && g.inside < 2*g.places:
+		defer g.mu.Unlock()
+		turn.left--
 		return g.issue(), nil
 	}
+	turn.left = 0
 	w := g.join(&g.arrivals)
+	if len(g.arrivals) == 1 {
+		g.formed, g.refusing = w.since, false
+	}
 	g.mu.Unlock()
 	if err := g.await(ctx, w); err != nil {
 		w.ticket.Leave()
@@ -82,6 +97,7 @@ func (g *gate) enter(ctx context.Context) (Ticket, error) {
 		refusals.WithLabelValues("cores").Inc()
 		return Ticket{}, errBusy
 	}
+	turn.left = followers
 	return w.ticket, nil
 }
 
@@ -100,10 +116,17 @@ func (g *gate) push() Ticket {
 }
 
 func (g *gate) yield(ctx context.Context) error {
-	if g.cores.room() > 0 {
-		runtime.Gosched() // or it would keep the core for 10 ms
-		return context.Cause(ctx)
+	if g.crowded() {
+		return g.standBack(ctx)
 	}
+	runtime.Gosched() // or it would keep the core for 10 ms
+	return context.Cause(ctx)
+}
+
+func (g *gate) crowded() bool { return g.cores.lagging() || g.cores.room() <= 0 }
+
+// standBack parks long work until the watcher lets it go on.
+func (g *gate) standBack(ctx context.Context) error {
 	g.mu.Lock()
 	w := g.join(&g.yielded)
 	g.mu.Unlock()
@@ -131,33 +154,36 @@ func (g *gate) watch() {
 		// A goroutine that a timer or another goroutine wakes goes ahead of those
 		// that the network has woken. So would all that this one lets go on, without
 		// end, if it did not stand in line itself before each look.
+		joined := g.now()
 		runtime.Gosched()
-		room := g.cores.room()
+		room, now := g.cores.room(), g.now()
 		g.mu.Lock()
-		more = g.step(room, time.Now())
+		more = g.step(room, joined, now)
 		g.mu.Unlock()
 	}
 }
 
+func (g *gate) now() moment { return moment{time.Now(), g.cores.used()} }
+
 // The methods below need g.mu.
 
-// step hands out the room that the cores have, and reports whether anything still waits.
-func (g *gate) step(room int, now time.Time) bool {
-	if g.calm++; room <= 0 || len(g.arrivals) == 0 {
+// step hands out the room that the cores have, and reports whether anything
+// still waits. The watcher has stood in the scheduler's line from joined to now.
+func (g *gate) step(room int, joined, now moment) bool {
+	g.used = now.used
+	if now.since(joined) > maxLag {
+		room = 0 // that line may be short, but it is slow
+	}
+	if g.calm++; room <= len(g.yielded) || len(g.arrivals) == 0 {
 		g.calm = 0
 	}
 	if g.calm == calmLooks {
 		g.era, g.inside, g.calm = g.era+1, 0, 0
 	}
 	g.admit(room)
-	for len(g.arrivals) > 0 && now.Sub(g.arrivals[0].since) > g.patience {
-		// A short line that does not move shows a slow machine, and refusing
-		// it would relieve nothing.
-		w := pop(&g.arrivals)
-		if len(g.arrivals) < g.places && !w.gone {
-			w.ticket = g.issue()
-		}
-		close(w.woken)
+	g.shed(now)
+	if now.wall.Sub(joined.wall) > maxLag {
+		room = 0 // if only by the machine's fault: long work can wait, and a lease cannot
 	}
 	// One goes on even without room, so that long work ends under any load.
 	for range min(max(room, 1), len(g.yielded)) {
@@ -165,6 +191,25 @@ func (g *gate) step(room int, now time.Time) bool {
 	}
 	g.watching = len(g.arrivals)+len(g.yielded) > 0
 	return g.watching
+}
+
+// shed deals with the statements that have waited too long.
+func (g *gate) shed(now moment) {
+	overdue := func() bool { return len(g.arrivals) > 0 && now.since(g.arrivals[0].since) > maxWait }
+	if len(g.arrivals) <= g.places {
+		// Refusing a short line would relieve nothing, so it creeps in.
+		if overdue() {
+			g.letIn()
+		}
+		return
+	}
+	if now.since(g.formed) < grace {
+		return
+	}
+	for n := 0; n < g.maxRefusals && len(g.arrivals) > g.places && overdue(); n++ {
+		g.refusing = true
+		close(pop(&g.arrivals).woken)
+	}
 }
 
 func (g *gate) issue() Ticket {
@@ -175,20 +220,29 @@ func (g *gate) issue() Ticket {
 // admit fills up to n free places.
 func (g *gate) admit(n int) {
 	for n > 0 && g.inside < g.places && len(g.arrivals) > 0 {
-		if w := pop(&g.arrivals); !w.gone {
-			w.ticket = g.issue()
-			close(w.woken)
+		if g.letIn() {
 			n--
 		}
 	}
 }
 
+// letIn gives the first in line a place, unless it has given up.
+func (g *gate) letIn() bool {
+	w := pop(&g.arrivals)
+	if !w.gone {
+		w.ticket = g.issue()
+		close(w.woken)
+	}
+	return !w.gone
+}
+
 func (g *gate) join(queue *[]*waiter) *waiter {
-	w := &waiter{since: time.Now(), woken: make(chan struct{})}
-	if *queue = append(*queue, w); !g.watching {
-		g.watching = true
+	if !g.watching {
+		g.watching, g.used = true, g.cores.used()
 		go g.watch()
 	}
+	w := &waiter{since: moment{time.Now(), g.used}, woken: make(chan struct{})}
+	*queue = append(*queue, w)
 	return w
 }
 

@@ -19,17 +19,22 @@ type fixture struct {
 	gate
 	free atomic.Int64
 	lags atomic.Bool
+	born time.Time
+	// The process has one part in so many of a core.
+	sharers time.Duration
 }
 
 func (f *fixture) room() int     { return int(f.free.Load()) }
 func (f *fixture) lagging() bool { return f.lags.Load() }
 
+func (f *fixture) used() time.Duration { return time.Since(f.born) / f.sharers }
+
 func inBubble(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{gate: gate{places: 2, patience: maxWait}}
+		f := &fixture{gate: gate{places: 2, maxRefusals: 3}, born: time.Now(), sharers: 1}
 		f.cores = f
 		test(t, f)
-		time.Sleep(2 * maxWait) // the watcher must end by itself
+		time.Sleep(2 * grace) // the watcher must end by itself
 	})
 }
 
@@ -37,7 +42,7 @@ func inBubble(t *testing.T, test func(*testing.T, *fixture)) {
 func (f *fixture) arrive(ctx context.Context) <-chan error {
 	outcome := make(chan error, 1)
 	go func() {
-		_, err := f.enter(ctx)
+		_, err := f.enter(ctx, new(Turn))
 		outcome <- err
 	}()
 	synctest.Wait()
@@ -58,19 +63,97 @@ func TestPlacesPassOnInOrder(t *testing.T) {
 	})
 }
 
-func TestOnlyALongLineIsRefused(t *testing.T) {
+// queue fills the places, and puts so many statements in line.
+func (f *fixture) queue(ctx context.Context, length int) (line []<-chan error) {
+	f.push()
+	f.push()
+	for range length {
+		line = append(line, f.arrive(ctx))
+	}
+	return line
+}
+
+func TestOnlyALongLineThatStandsIsRefused(t *testing.T) {
+	for sharers, want := range map[time.Duration]time.Duration{1: grace, 4: 4 * grace, 1000: maxSlowdown * grace} {
+		inBubble(t, func(t *testing.T, f *fixture) {
+			f.sharers = sharers
+			line := f.queue(t.Context(), 3)
+			err := <-line[0]
+			if took := time.Since(f.born); !pgerr.Is(err, pgerr.InsufficientResources) || took != want {
+				t.Fatalf("with 1/%d of a core, after %v: %v", sharers, took, err)
+			}
+			if err := errors.Join(<-line[1], <-line[2]); err != nil {
+				t.Fatalf("the last two: %v", err)
+			}
+		})
+	}
+}
+
+func TestEachBacklogHasItsGrace(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
-		f.push()
-		f.push()
-		began := time.Now()
-		first, second, third := f.arrive(t.Context()), f.arrive(t.Context()), f.arrive(t.Context())
-		if err := <-first; !pgerr.Is(err, pgerr.InsufficientResources) || time.Since(began) < maxWait {
-			t.Fatalf("after %v: %v", time.Since(began), err)
-		}
-		if err := errors.Join(<-second, <-third); err != nil {
-			t.Fatalf("the last two: %v", err)
+		for range 3 {
+			f.free.Store(0)
+			line := f.queue(t.Context(), 20)
+			time.Sleep(grace - maxWait)
+			f.free.Store(1)
+			for _, outcome := range line {
+				if err := <-outcome; err != nil {
+					t.Fatal(err)
+				}
+			}
 		}
 	})
+}
+
+func TestALineIsWokenAFewAtATime(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.queue(t.Context(), 8)
+		time.Sleep(grace - watchInterval/2)
+		for look, want := range []int{8, 5, 2, 1, 0} { // three are refused, or one creeps in
+			f.mu.Lock()
+			got := len(f.arrivals)
+			f.mu.Unlock()
+			if got != want {
+				t.Errorf("%d wait after %d looks, not %d", got, look, want)
+			}
+			time.Sleep(watchInterval)
+		}
+	})
+}
+
+func TestATurnCoversAFewStatementsWhileOthersAreRefused(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		var turn Turn
+		first, _ := f.enter(t.Context(), &turn)
+		first.Leave()
+		<-f.queue(t.Context(), 100)[0]
+		refused := time.Now()
+		for i := range followers + 1 {
+			ticket, _ := f.enter(t.Context(), &turn)
+			ticket.Leave()
+			if waited := time.Since(refused) > 0; waited != (i == followers) {
+				t.Errorf("follower %d waited: %v", i, waited)
+			}
+		}
+	})
+}
+
+func TestAStintOfCostlyStepsEndsSoon(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var stint Stint
+	for range 10 * minStride {
+		time.Sleep(stintLength)
+		if err := stint.Step(ctx); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cancel()
+	for range minStride {
+		if stint.Step(ctx) != nil {
+			return
+		}
+	}
+	t.Error("it did not look up from its work")
 }
 
 func TestNobodyComesInWhileTheCoresLag(t *testing.T) {

@@ -17,8 +17,6 @@ const (
 	// maxKeysPerPage bounds the work of a page that a filter leaves empty, to
 	// about ten milliseconds.
 	maxKeysPerPage = 32 << 10
-	// keysPerYield take under a millisecond.
-	keysPerYield = 2 << 10
 	// arenaBytes is the most that a page allocates at a time for small entries.
 	arenaBytes = 32 << 10
 )
@@ -43,23 +41,37 @@ func (l *leader) read(ctx context.Context, at clock.Timestamp, part *ReadPart, r
 	return err
 }
 
-func (m *machine) scan(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
-	reader, err := m.host.store.NewReader(m.id)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	if err := m.current().checkReadable(at, part.Spans); err != nil {
-		return err
-	}
+func (m *machine) scan(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) (err error) {
 	var reducer Reducer = everything{}
 	if program := part.Paging.Program; len(program) > 0 {
 		if reducer, err = m.host.programs.Reducer(program); err != nil {
 			return err
 		}
 	}
-	page := pageWriter{reply: reply}
-	return page.scan(ctx, reader, part.Spans[0], at, part.Paging, reducer)
+	span := part.Spans[0]
+	page := pageWriter{reply: reply, paging: part.Paging, reducer: reducer, start: span.Start, end: span.limit()}
+	for {
+		if done, err := m.scanStint(ctx, at, part.Spans, &page); done || err != nil {
+			return err
+		}
+		if err := page.stint.Rest(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// scanStint adds to a page until it is done or has to give way. It must not wait
+// with a Reader open, which keeps memtables alive that no budget counts.
+func (m *machine) scanStint(ctx context.Context, at clock.Timestamp, spans []Span, page *pageWriter) (done bool, err error) {
+	reader, err := m.host.store.NewReader(m.id)
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	if err := m.current().checkReadable(at, spans); err != nil {
+		return false, err
+	}
+	return page.fill(ctx, reader.Scan(spans[0].Index, page.start, page.end, at, page.paging.Reverse))
 }
 
 // ErrRedirected reports that a read belongs on another replica, or here but later.
@@ -119,9 +131,13 @@ func ErrSnapshotTooOld(at clock.Timestamp) error {
 
 // A pageWriter copies entries into a reply.
 type pageWriter struct {
-	reply *ReadPartReply
-	size  int
-	arena []byte
+	reply      *ReadPartReply
+	paging     *Paging
+	reducer    Reducer
+	start, end []byte // what is left of the span
+	stint      admission.Stint
+	keys, size int
+	arena      []byte
 }
 
 func (p *pageWriter) add(e Entry) {
@@ -135,33 +151,39 @@ func (p *pageWriter) add(e Entry) {
 	p.size += n + entryOverhead
 }
 
-func (p *pageWriter) scan(ctx context.Context, reader *store.Reader, span Span, at clock.Timestamp, paging *Paging, reducer Reducer) error {
-	maxEntries, maxBytes := limitTo(paging.MaxEntries, maxKeysPerPage), limitTo(paging.MaxBytes, maxReplyBytes)
+func (p *pageWriter) fill(ctx context.Context, cursor *store.Cursor) (done bool, err error) {
+	maxEntries, maxBytes := limitTo(p.paging.MaxEntries, maxKeysPerPage), limitTo(p.paging.MaxBytes, maxReplyBytes)
 	emit := p.add
-	cursor := reader.Scan(span.Index, span.Start, span.limit(), at, paging.Reverse)
-	for keys := 1; cursor.Step(); keys++ {
+	for cursor.Step() {
 		p.reply.Seen = max(p.reply.Seen, cursor.Time)
 		if cursor.Live {
-			if err := reducer.Add(Entry{Key: cursor.Key, Value: cursor.Value, Time: cursor.Time}, emit); err != nil {
-				return err
+			if err := p.reducer.Add(Entry{Key: cursor.Key, Value: cursor.Value, Time: cursor.Time}, emit); err != nil {
+				return false, err
 			}
 		}
-		if keys == maxKeysPerPage || len(p.reply.Entries) >= maxEntries || p.size >= maxBytes {
-			if p.reply.Resume = bytes.Clone(cursor.Key); !paging.Reverse {
-				p.reply.Resume = append(p.reply.Resume, 0)
-			}
+		if p.keys++; p.keys == maxKeysPerPage || len(p.reply.Entries) >= maxEntries || p.size >= maxBytes {
+			p.reply.Resume = p.pass(cursor.Key)
 			break
 		}
-		if keys%keysPerYield == 0 {
-			if err := admission.Yield(ctx); err != nil {
-				return err
-			}
+		if p.stint.Over(ctx) {
+			p.pass(cursor.Key)
+			return false, cursor.Err()
 		}
 	}
 	if err := cursor.Err(); err != nil {
-		return err
+		return false, err
 	}
-	return reducer.Finish(emit)
+	return true, p.reducer.Finish(emit)
+}
+
+// pass takes all up to a key off the span, and returns the bound that has moved.
+func (p *pageWriter) pass(key []byte) []byte {
+	if p.paging.Reverse {
+		p.end = append([]byte{}, key...) // nil would mean no bound
+		return p.end
+	}
+	p.start = append(bytes.Clone(key), 0)
+	return p.start
 }
 
 // limitTo returns what was asked for, within a bound. Zero asks for the bound.

@@ -105,7 +105,7 @@ func (s *Session) awaitTurn(ctx context.Context, planned *plan.Plan) (admission.
 	case s.block.admitted:
 		return admission.Continue(), nil
 	}
-	ticket, err := admission.Enter(ctx)
+	ticket, err := admission.Enter(ctx, &s.turn)
 	s.block.admitted = err == nil
 	return ticket, err
 }

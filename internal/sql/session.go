@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
@@ -33,6 +34,7 @@ type Session struct {
 	reported *settings.Values // what the client was last told
 
 	block      block
+	turn       admission.Turn
 	lastCommit clock.Timestamp
 
 	statements map[string]*Statement

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/expr"
@@ -66,6 +67,7 @@ func take[T any](queue *[]T, limit int) []T {
 // closed.
 type Rows struct {
 	source source
+	stint  *admission.Stint
 	format *codec.Index // the index whose entries the source gives
 	filter *expr.Expr   // what the source has left to apply
 	wanted int64        // what is left of the Limit
@@ -79,6 +81,9 @@ type Rows struct {
 // values are reused by the next call. The datums themselves stay valid.
 func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 	for {
+		if err := r.stint.Step(ctx); err != nil {
+			return nil, err
+		}
 		if len(r.batch) == 0 {
 			if r.batch, err = r.source.next(ctx, r.batchSize()); len(r.batch) == 0 {
 				return nil, err
@@ -150,7 +155,7 @@ func (s *Statement) Scan(scan *Scan) (*Rows, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Rows{format: p.index, filter: scan.Filter, wanted: scan.Limit}
+	r := &Rows{stint: &s.stint, format: p.index, filter: scan.Filter, wanted: scan.Limit}
 	r.row.Values = make([]datum.Datum, len(scan.Table.Columns))
 	if p.byKey {
 		r.source = &r.points
@@ -163,7 +168,7 @@ func (s *Statement) Scan(scan *Scan) (*Rows, error) {
 		r.source, r.format = &lookupSource{statement: s, path: p, entries: r.source}, p.table.Primary
 	}
 	if r.filter != nil && (!p.covered || scan.Lock != nil) {
-		r.source, r.filter = &filterSource{input: r.source, format: r.format, filter: r.filter, row: slices.Clone(r.row.Values)}, nil
+		r.source, r.filter = &filterSource{input: r.source, stint: r.stint, format: r.format, filter: r.filter, row: slices.Clone(r.row.Values)}, nil
 	}
 	if scan.Lock != nil {
 		r.source = &lockSource{locker: s.newLocker(p.table, *scan.Lock, scan.Ordered), rows: r.source}
@@ -189,6 +194,7 @@ func (s *Statement) entries(p path) (source, *expr.Expr, error) {
 // When rows are rejected it reads further ahead, to save round trips.
 type filterSource struct {
 	input  source
+	stint  *admission.Stint
 	format *codec.Index
 	filter *expr.Expr
 
@@ -204,6 +210,9 @@ func (f *filterSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 			return nil, err
 		}
 		for _, e := range batch {
+			if err := f.stint.Step(ctx); err != nil {
+				return nil, err
+			}
 			if ok, err := matches(f.format, f.filter, e, f.row); err != nil {
 				return nil, err
 			} else if ok {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"ledgerline/internal/admission"
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
@@ -124,7 +125,8 @@ type Statement struct {
 	txn      *Txn
 	schema   *catalog.Schema
 	snapshot clock.Timestamp
-	start    int // the number of buffered writes that it sees
+	start    int             // the number of buffered writes that it sees
+	stint    admission.Stint // shared by its scans, which may be many and small
 
 	moved  []movedRow          // waiting for Finish
 	probes map[probe]txn.Entry // keys that it has locked, and what it found there

@@ -45,7 +45,7 @@ type Execution struct {
 	memory  account
 	sorters []*sorter
 	counts  map[plan.Node]*int64 // of rows, for EXPLAIN ANALYZE
-	ticks   uint
+	stint   admission.Stint
 }
 
 // Start prepares to run p. It reads and writes nothing yet.
@@ -188,18 +188,9 @@ func (x *Execution) each(node plan.Node, visit func(row []datum.Datum) error) er
 	return err
 }
 
-// tick is called for each row that is made. It notices a cancellation soon
-// enough, and has a long statement give way on a crowded node.
-func (x *Execution) tick() error {
-	const cancelInterval, yieldInterval = 256, 1024
-	switch x.ticks++; {
-	case x.ticks%yieldInterval == 0:
-		return admission.Yield(x.Env.Context)
-	case x.ticks%cancelInterval == 0:
-		return context.Cause(x.Env.Context)
-	}
-	return nil
-}
+// tick is called for each row that is made, not read from a table. It notices a
+// cancellation soon enough, and has a long statement give way on a crowded node.
+func (x *Execution) tick() error { return x.stint.Step(x.Env.Context) }
 
 // evalAll evaluates exprs into the start of dst.
 func (x *Execution) evalAll(dst []datum.Datum, exprs []*expr.Expr, row []datum.Datum) (err error) {

@@ -61,9 +61,6 @@ func (x *Execution) lockingOf(node *plan.Scan) (*table.Locking, error) {
 }
 
 func (s *scanner) nextRow() (*table.Row, error) {
-	if err := s.x.tick(); err != nil {
-		return nil, err
-	}
 	if s.request.Lock == nil {
 		return s.rows.Next(s.x.Env.Context)
 	}
