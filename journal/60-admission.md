@@ -74,7 +74,7 @@ read into a buffer that grew from nothing: 79% of the node's CPU. CopyData is no
 - Only a gateway refuses. A node that is overloaded by its peers' small requests alone is protected just by their limits on connections.
 - Refusing is not free. With writes, half of the peak was left. That run also refused 6,000 connections a second.
 
-## Open: a starved node can still lose its lease
+## A starved node still lost its lease
 
 `TestABusyNodeRefusesNewWorkAndFinishesOld` failed in two of four runs of the whole suite under the race detector, each time
 while other test runs crowded the machine. The node has one core, the detector slows it about tenfold, and a statement then takes
@@ -82,7 +82,9 @@ a quarter of a second. It lost its lease for some seconds, and answered 57P03. N
 
 We blamed the rule that lets a short line in all at once, and made it trickle (`2c07ef4`). The test failed again, and another saw a
 refusal during a failover, which the trickle may have caused. So we took it out. The likelier cause is that evaluating
-expressions never calls `Yield`, so a few dozen costly statements make the scheduler's line too long. That is not fixed.
+expressions never calls `Yield`, so a few dozen costly statements make the scheduler's line too long.
 
 The tests are unchanged. For one commit `.ci/run` ran them by themselves under the race detector. That only hid the
 weakness, so it was put back.
+
+Entries [81](81-a-backlog-is-not-overload.md) and [82](82-a-flood-that-took-the-lease.md) fix both failures, and change when the gate refuses.

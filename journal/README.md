@@ -67,6 +67,8 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [78](78-who-builds-the-files.md) Who builds the files
 - [79](79-a-build-that-refused-writes.md) A build that got writes refused
 - [80](80-one-bad-byte-in-etcd.md) One bad byte in etcd
+- [81](81-a-backlog-is-not-overload.md) A backlog is not overload
+- [82](82-a-flood-that-took-the-lease.md) A flood that took the lease
 - [84](84-a-snapshot-that-crossed-an-ingest.md) A snapshot that crossed an ingest
 - [85](85-two-nodes-from-three.md) Two nodes cut off from three
 - [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
