@@ -5,13 +5,19 @@ package node
 // between threads, so in time every arena grows to hold much of the cache, and
 // the process takes several times its budget. One arena prevents that. It must
 // be asked for before Go starts its threads, and so from a constructor.
+//
+// glibc also stops mapping large blocks on their own once it has seen one freed.
+// The parser's buffers, and the store's blocks that hold large prepares, would then
+// leave holes in the arena that stay resident. Fixed thresholds prevent that.
 
 /*
 #include <malloc.h>
 
-__attribute__((constructor)) static void use_one_arena(void) {
+__attribute__((constructor)) static void configure_malloc(void) {
 #ifdef M_ARENA_MAX
 	mallopt(M_ARENA_MAX, 1);
+	mallopt(M_MMAP_THRESHOLD, 256 << 10);
+	mallopt(M_TRIM_THRESHOLD, 2 << 20);
 #endif
 }
 */

@@ -71,20 +71,21 @@ const Absent clock.Timestamp = -1
 // A Write is one key's part in a commit.
 type Write struct {
 	Key
-	Op    Op
 	Value []byte
 
 	// Expect is the time of the live version that must still be the newest,
 	// or Absent, or 0 for a write that some other key's expectation guards.
 	Expect clock.Timestamp
-	// Replaces says that a Put with no expectation overwrites a live version,
-	// which will have to be collected.
-	Replaces bool
 
 	// UniqueLen, if not 0, forbids any other live key to share that many
 	// leading bytes, unless the check is Waived.
 	UniqueLen int
 	Waived    bool
+
+	Op Op // beside the other single bytes: every replica holds a Write for each key
+	// Replaces says that a Put with no expectation overwrites a live version,
+	// which will have to be collected.
+	Replaces bool
 }
 
 // Wire implements wire.Message. The shard is left out: its attempt names it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"ledgerline/internal/datum"
@@ -82,7 +83,8 @@ func (s *Session) copyIn(ctx context.Context, p *Portal, autocommit bool) (Tag, 
 }
 
 func (s *Session) copyBatch(ctx context.Context, p *Portal, f *feed, autocommit bool) (count int64, err error) {
-	f.keep, f.kept, f.taken = autocommit, f.kept[:0], 0
+	f.keep, f.kept, f.taken = autocommit, nil, 0
+	defer func() { p.run.Feed = nil }() // or an idle session would hold the rows
 	for attempt := 1; ; attempt++ {
 		if err = s.start(ctx, p, autocommit, time.Now()); err == nil {
 			p.run.Feed = f.next
@@ -91,7 +93,7 @@ func (s *Session) copyBatch(ctx context.Context, p *Portal, f *feed, autocommit 
 		if err == nil || !autocommit || !s.prepareRetry(ctx, err, attempt) {
 			return count, err
 		}
-		f.replay = f.kept
+		f.replay = slices.Clone(f.kept)
 	}
 }
 
@@ -108,13 +110,18 @@ type feed struct {
 	taken        int64 // from the reader, in this batch
 	onLine       bool  // the row that was handed out last is the reader's last
 	keep         bool
-	kept, replay []byte
+	kept, replay [][]byte // in chunks of whole rows, so that growing never copies them all
 }
+
+// keptChunkBytes is the size at which a chunk of a feed's rows is full.
+const keptChunkBytes = 32 << 10
 
 func (f *feed) next(row []datum.Datum) (ok bool, err error) {
 	f.onLine = false
 	if len(f.replay) > 0 {
-		f.replay, err = datum.DecodeValues(f.replay, row)
+		if f.replay[0], err = datum.DecodeValues(f.replay[0], row); len(f.replay[0]) == 0 {
+			f.replay = f.replay[1:]
+		}
 		return true, err
 	}
 	if f.ended || f.batchRows > 0 && f.taken == f.batchRows {
@@ -132,11 +139,19 @@ func (f *feed) next(row []datum.Datum) (ok bool, err error) {
 		return false, err
 	}
 	if f.keep {
-		f.kept = datum.AppendValues(f.kept, row)
+		f.remember(row)
 	}
 	f.taken++
 	f.onLine = true
 	return true, nil
+}
+
+func (f *feed) remember(row []datum.Datum) {
+	if len(f.kept) == 0 || len(f.kept[len(f.kept)-1]) >= keptChunkBytes {
+		f.kept = append(f.kept, nil)
+	}
+	last := &f.kept[len(f.kept)-1]
+	*last = datum.AppendValues(*last, row)
 }
 
 // explain adds the line to an error about one row, and says what has been committed.
