@@ -122,7 +122,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards})
+	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, WindowBytes: n.budget.commits})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
 

@@ -192,7 +192,7 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *sha
 	fault.Reach("txn.before-prepare")
 	id := requests[0].ID
 	replies := make([]*shard.VoteReply, len(requests))
-	window := newWindow(requests, db.clock.Now)
+	window := newWindow(requests, db.windowBytes, db.clock.Now)
 	defer window.close()
 	inParallel(len(requests), func(i int) {
 		if i > 0 {

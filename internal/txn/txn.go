@@ -17,6 +17,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -62,6 +63,8 @@ type Config struct {
 	Clock     *clock.Clock
 	Shards    ShardMap
 	Host      *shard.Host // this node's replicas
+
+	WindowBytes int64 // of one commit's prepares on their way; 0 for the most
 }
 
 // A DB is one node's way in to all the shards.
@@ -70,6 +73,8 @@ type DB struct {
 	transport *transport.Transport
 	clock     *clock.Clock
 	host      *shard.Host
+
+	windowBytes int
 
 	leaders  []atomic.Uint32 // by shard, the node to try first
 	sequence atomic.Uint64
@@ -84,8 +89,9 @@ type DB struct {
 func New(cfg Config) *DB {
 	db := &DB{
 		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host,
-		leaders:   make([]atomic.Uint32, cfg.Shards.Shards()),
-		snapshots: map[*Txn]clock.Timestamp{}, live: map[shard.ID]shard.ID{},
+		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
+		leaders:     make([]atomic.Uint32, cfg.Shards.Shards()),
+		snapshots:   map[*Txn]clock.Timestamp{}, live: map[shard.ID]shard.ID{},
 	}
 	db.sequence.Store(uint64(rand.Uint32())) // apart from the IDs of this node's last life
 	probeMethod.Handle(db.transport, db.serveProbe)

@@ -9,35 +9,36 @@ import (
 	"ledgerline/internal/shard"
 )
 
-// windowBytes bounds the prepares that one attempt has on their way. Sent all at
+// maxWindowBytes bounds the prepares that one attempt has on their way. Sent all at
 // once, those of a large commit would be in every queue, log and batch at the
 // same time, with heartbeats and small commits behind them.
-const windowBytes = 8 << 20
+const maxWindowBytes = 8 << 20
 
 // A window lets an attempt's prepares go a few at a time. It is nil for an
 // attempt that fits whole.
 type window struct {
+	bytes    int
 	room     *semaphore.Weighted
 	patience context.Context
 	cancel   context.CancelFunc
 }
 
-// newWindow's window holds prepares back for half of what is left of their lease.
-// Shards refuse those that come after its end, so on slow disks a strict
+// newWindow returns one that holds prepares back for half of what is left of their
+// lease. Shards refuse those that come after its end, so on slow disks a strict
 // window would keep a large commit from ever succeeding.
-func newWindow(requests []shard.PrepareRequest, readClock func() (clock.Interval, error)) *window {
-	bytes := 0
+func newWindow(requests []shard.PrepareRequest, bytes int, readClock func() (clock.Interval, error)) *window {
+	total := 0
 	for i := range requests {
-		bytes += requests[i].Size()
+		total += requests[i].Size()
 	}
-	if bytes <= windowBytes {
+	if total <= bytes {
 		return nil
 	}
 	now, err := readClock()
 	if err != nil {
 		return nil
 	}
-	w := &window{room: semaphore.NewWeighted(windowBytes)}
+	w := &window{bytes: bytes, room: semaphore.NewWeighted(int64(bytes))}
 	w.patience, w.cancel = context.WithTimeout(context.Background(), requests[0].Lease.End.Sub(now.Latest)/2)
 	return w
 }
@@ -47,7 +48,7 @@ func (w *window) enter(a *shard.Attempt) (taken int64) {
 	if w == nil {
 		return 0
 	}
-	if taken = int64(min(a.Size(), windowBytes)); w.room.Acquire(w.patience, taken) != nil {
+	if taken = int64(min(a.Size(), w.bytes)); w.room.Acquire(w.patience, taken) != nil {
 		return 0
 	}
 	return taken

@@ -14,13 +14,13 @@ func TestAWindowHoldsPreparesBackForHalfOfTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		attempt := shard.Attempt{
 			Lease:  Lease{End: clock.Timestamp(10 * time.Second)},
-			Writes: []Write{{Value: make([]byte, windowBytes/3)}},
+			Writes: []Write{{Value: make([]byte, 1000)}},
 		}
 		requests := make([]shard.PrepareRequest, 6)
 		for i := range requests {
 			requests[i].Attempt = attempt
 		}
-		w := newWindow(requests, func() (clock.Interval, error) { return clock.Interval{}, nil })
+		w := newWindow(requests, 2500, func() (clock.Interval, error) { return clock.Interval{}, nil })
 		defer w.close()
 		var sent atomic.Int32
 		expect := func(want int32) {
