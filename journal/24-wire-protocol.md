@@ -29,7 +29,8 @@ two allocations, in pgproto3's decoding of Bind and Execute.
 
 We use its message types, but frame the bytes ourselves. Reading its source showed three things:
 
-- It allocates the length that a header claims, before any of the body has arrived.
+- It allocates the length that a header claims, before any of the body has arrived. We now do too, but only
+  once there is room for it ([86](86-large-commits-and-statements.md)).
 - It cannot look at the next message. We need to know that Sync follows Execute: the
   statement can then commit in one call, and be retried unseen.
 - It drops its write buffer whenever that has grown past 1 KB, which ten rows do.

@@ -45,7 +45,7 @@ bound what they hold of others' commits. But prepares that wait for room on seve
 
 At 64 MB the bound only just holds, or just fails. Those runs also moved leaders, and sent snapshots. One write of the log
 took over a second on the shared disk, which counts as a slow disk; and the log is cut back at 96 MB, which is less than
-two such commits. We have left that.
+two such commits. [86](86-large-commits-and-statements.md) deals with that.
 
 The last quarter of the writes' share is open to each transaction in proportion to what it holds. Otherwise newcomers take
 what a nearly finished COPY needs.

@@ -72,6 +72,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [84](84-a-snapshot-that-crossed-an-ingest.md) A snapshot that crossed an ingest
 - [85](85-two-nodes-from-three.md) Two nodes cut off from three
 - [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
+- [86](86-large-commits-and-statements.md) Large commits and large statements
 - [88](88-an-error-after-the-commit.md) An error after the commit
 - [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
 - [90](90-a-second-reading.md) A second reading
