@@ -14,6 +14,8 @@ All figures were measured, one run each, on a machine that others kept at a load
 | | now | 1,774 MB | 0 | 0 | 1.7 |
 | 256MB, 7 MB, cores crowded | before | 365 MB | 0 | 0 | 0.9 |
 | | now | 238 MB | 0 | 0 | 1.3 |
+| 256MB, 7 MB, cores of its own | before | 255 MB | 0 | 0 | 4.9 |
+| | now | 258 MB | 0 | 0 | 6.5 |
 
 The second row had cores to itself and the first did not, so compare their rates with care. Garbage fills the heap up
 to Go's limit, so a busy 2GB node takes about 1,750 MB by design.
@@ -71,6 +73,7 @@ A real gain needs replicas to keep prepares encoded.
 
 ## Left
 
+- A 256MB node has no margin while every gateway commits all the wide rows that it may: see the last row of the first table.
 - With the cores about twenty times oversubscribed, a 2GB node reached 1,931 MB, in a run with the 20% share. The collector falls behind.
 - One shard's part of a commit is still one entry. On a cluster of few shards and a slow network, it can hold heartbeats up. Not measured.
 - Not counted: small prepared statements, those made by SQL's `PREPARE`, and the arguments and plans of portals that stay open.
