@@ -40,7 +40,8 @@ a second. On such a node the test's load is overload, and 5 s only outlasts it.
 
 ## Result
 
-Crowded as above, the test failed 6 of 6 runs before, and none of 15 after.
+Crowded as above, the test failed 6 of 6 runs before, and none of 15 after. We ran nine more on the final code. The first three failed, two with 53000
+and one with 57P03. They overlapped a further load of ours, and took three times as long as usual. The other six passed.
 
 `bench/strain`, three nodes on two cores, 6,000 connections, three times the peak for 15 s, one run each:
 

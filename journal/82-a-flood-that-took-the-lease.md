@@ -46,7 +46,11 @@ Twelve nodes then peaked at 223 to 238 MB.
 
 ## Result
 
-With the same crowding the test passed nine of nine runs. Scans of 30,000 rows on two cores peaked at 71/s, against 59/s before (one run each, without the
+With the same crowding the test passed nine of nine runs. Of six more on the final code, the first three got 57P03. They overlapped
+a further load of ours, and took about twice as long. So there is still a share of a core too small to keep a lease. The other three passed.
+
+A flood of COPYs, scans and sorts on three nodes of 256MB and four cores (300 connections, one run) was answered at 18/s of a peak of 21,
+with 53200 for the rest. No renewal failed and no leader changed. Scans of 30,000 rows on two cores peaked at 71/s, against 59/s before (one run each, without the
 last fix).
 
 ## Left
