@@ -44,8 +44,9 @@ import (
 const (
 	// noTimeInterval is how often WaitPast looks whether the node has time again.
 	noTimeInterval = 10 * time.Millisecond
-	// faultyWidth is what a test can add to each side of the interval.
-	faultyWidth = 30 * time.Millisecond
+	// A test can add these to each side of the interval. The second outlasts a
+	// commit even on a slow machine.
+	wideMargin, vastMargin = 30 * time.Millisecond, 500 * time.Millisecond
 )
 
 // ErrNoTime reports that the node has not heard from a timekeeper for too long.
@@ -97,10 +98,17 @@ func (c *Clock) Now() (Interval, error) {
 	if !f.validAt(now) {
 		return Interval{}, ErrNoTime
 	}
-	if fault.On("clock.wide") {
-		return Interval{f.at(now).Earliest.Add(-faultyWidth), f.at(now).Latest.Add(faultyWidth)}, nil
+	switch {
+	case fault.On("clock.vast"):
+		return f.at(now).widened(vastMargin), nil
+	case fault.On("clock.wide"):
+		return f.at(now).widened(wideMargin), nil
 	}
 	return f.at(now), nil
+}
+
+func (i Interval) widened(margin time.Duration) Interval {
+	return Interval{i.Earliest.Add(-margin), i.Latest.Add(margin)}
 }
 
 // WaitPast returns once Earliest is above t. It waits through spells without

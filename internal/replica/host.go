@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/disk"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -226,6 +227,9 @@ func (h *Host) keepTicking() {
 		case <-h.ctx.Done():
 			return
 		case <-ticker.C:
+		}
+		if fault.On("replica.frozen") {
+			continue
 		}
 		now := h.ticks.Add(1)
 		h.stalled.Store(!stalls.keepsUp(h.log.Synced(), h.log.End(), now))

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
 )
@@ -72,7 +73,9 @@ func (p *peer) send() {
 		return
 	}
 	b.run, b.number = p.host.run, b.number+1
-	batches.Send(p.host.config.Transport, p.id, b)
+	if !fault.On("replica.frozen") {
+		batches.Send(p.host.config.Transport, p.id, b)
+	}
 	clear(b.messages)
 	*b = batch{number: b.number, messages: b.messages[:0]}
 	p.urgent.Store(false)
@@ -125,6 +128,9 @@ func (p *peer) post(add func(*batch)) {
 
 // receive takes a batch, on the goroutine that reads its connection.
 func (h *Host) receive(from transport.NodeID, b *batch) {
+	if fault.On("replica.frozen") {
+		return
+	}
 	defer h.flush()
 	p := h.peer(from)
 	p.receiving.Lock()

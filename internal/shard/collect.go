@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 	"ledgerline/internal/wire"
 )
@@ -92,6 +93,7 @@ func (c *collector) catchUp(s state) error {
 			return err
 		}
 		c.done.Horizon = s.Horizon
+		fault.Reach("shard.collected")
 	}
 	return nil
 }

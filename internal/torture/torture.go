@@ -50,7 +50,7 @@ type Config struct {
 	Faults   []string // the kinds to draw from; all by default
 	Switches []string // on in every node from the start
 	// Scenario, if set, takes the place of the seed's faults, and of the checks
-	// that come before them and of the wait for leaks.
+	// that come before them.
 	Scenario func(context.Context, *nemesis.Nemesis, *client.Clients)
 }
 
@@ -161,14 +161,14 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	clients.Start(ctx)
 	harm(clients)
 	const writesAfterHealing = 20
-	recovered := clients.AwaitWrites(ctx, writesAfterHealing)
+	recovered := awaitWrites(ctx, clients, writesAfterHealing)
 	clients.Stop()
 	if !recovered {
 		r.recorder.Incident("settles", "no writes succeed, although the faults are over")
 		return nil
 	}
 	settled := clients.Settle(ctx)
-	if r.recorder.History().Settled = settled; settled && r.Scenario == nil {
+	if r.recorder.History().Settled = settled; settled {
 		clients.Eventually(ctx, "something is left", func() error { return r.monitor.leaks(ctx) })
 	}
 	return nil
@@ -180,15 +180,28 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	const writes = 15
 	for _, point := range nemesis.ChangePoints {
-		if n.Hooked && !n.Stall(ctx, point, clients.Patience, func() bool { return clients.AwaitWrites(ctx, writes) }) {
+		if !n.Hooked {
+			break
+		}
+		release := n.Hold(point)
+		patient, giveUp := context.WithTimeout(ctx, clients.Patience)
+		if !n.AwaitHeld(patient, point) || !awaitWrites(ctx, clients, writes) {
 			r.recorder.Incident("held-up", "writes, or index changes, did not go on with jobs stopped at %s", point)
 		}
+		giveUp()
+		release()
 	}
-	clients.AwaitWrites(ctx, 4*writes)
+	awaitWrites(ctx, clients, 4*writes)
 	// A machine too busy for the nodes to keep their leases is a fault as well.
 	if r.monitor.poll(ctx); r.monitor.total(failedRenewals) == 0 {
 		r.recorder.History().Calm = r.recorder.Now()
 	}
+}
+
+func awaitWrites(ctx context.Context, clients *client.Clients, count int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, clients.Patience)
+	defer cancel()
+	return clients.AwaitWrites(ctx, count)
 }
 
 func (r *run) searchLogs(n *nemesis.Nemesis) {

@@ -16,7 +16,15 @@ var keepSafeguards = flag.Bool("keep-safeguards", false, "play the scenarios wit
 
 // mostAttempts bounds the runs in which a missing safeguard must show. A
 // scenario opens the window for a race, but the traffic has to run into it.
-const mostAttempts = 10
+const mostAttempts = 2
+
+const (
+	shards = 3
+	// longestScenario only ends one that hangs.
+	longestScenario = 3 * time.Minute
+	// longLease is for the scenarios in which no lease may end, however slow the machine.
+	longLease = time.Minute
+)
 
 // A lost write shows in any of these, depending on who looks first.
 var lossChecks = []string{"snapshot", "linearizable", "lost-write"}
@@ -28,17 +36,17 @@ var safeguards = []struct {
 	caughtBy []string
 	lease    time.Duration // short, unless it is set
 }{
-	{name: "delete-only state", switches: []string{"table.skip-delete-only"}, scenario: lagBehind, caughtBy: []string{"index"}},
-	{name: "two-version wait", scenario: skipVersions, caughtBy: []string{"two-versions"}},
+	{name: "delete-only state", switches: []string{"table.skip-delete-only"}, scenario: lagBehind, caughtBy: []string{"index"}, lease: longLease},
+	{name: "two-version wait", scenario: skipVersions, caughtBy: []string{"two-versions"}, lease: longLease},
 	{name: "deadline", switches: []string{"shard.no-deadline"}, scenario: commitWithoutLease, caughtBy: []string{"lease"}},
 	// The deadline covers the fence: it refuses the same writes, by their time.
 	{name: "deadline and fence", switches: []string{"shard.no-deadline", "shard.no-fence"}, scenario: commitLate, caughtBy: []string{"index"}},
-	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: ingestLate(0), caughtBy: []string{"index"}},
-	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate(4 * time.Second), caughtBy: []string{"index"}},
-	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}},
-	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: 10 * time.Second},
+	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: loadLate, caughtBy: []string{"index"}},
+	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate, caughtBy: []string{"index"}},
+	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
+	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: longLease},
 	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks},
-	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: slowDisks, caughtBy: []string{"unique"}},
+	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: duelOnSlowDisks, caughtBy: []string{"unique"}, lease: longLease},
 	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks},
 }
 
@@ -48,8 +56,8 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 			t.Parallel()
 			testcluster.AwaitTurn(t)
 			config := torture.Config{
-				Seed: 1, Nodes: 3, Shards: 3, Lease: cmp.Or(safeguard.lease, 2*time.Second),
-				Duration: time.Minute, Scenario: safeguard.scenario,
+				Seed: 1, Nodes: 3, Shards: shards, Lease: cmp.Or(safeguard.lease, 2*time.Second),
+				Duration: longestScenario, Scenario: safeguard.scenario,
 			}
 			if *keepSafeguards {
 				if report := run(t, config); len(report.Violations) > 0 {

@@ -2,105 +2,138 @@ package torture
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"ledgerline/internal/scrape"
 	"ledgerline/internal/torture/client"
 	"ledgerline/internal/torture/history"
 	"ledgerline/internal/torture/nemesis"
 )
 
-// A scenario is faults that are aimed at one safeguard, on three nodes. A switch
-// that cannot be thrown only makes it miss, which the test reports.
+// A scenario is faults that are aimed at one safeguard, on three nodes. It holds
+// the window of a race open until so much traffic has gone through it, so a slow
+// machine makes it longer and no less sure. It judges nothing: a switch that
+// cannot be thrown only makes it miss, which the test reports.
 type scenario = func(context.Context, *nemesis.Nemesis, *client.Clients)
 
-// lagBehind keeps one node on an old schema version, at one step after another.
+// lagBehind keeps one node on the version in which new indexes are delete-only,
+// while the others add entries to them.
 func lagBehind(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	for range 20 {
-		_ = n.Nodes[0].On("lease.never-adopt")
+	laggard := n.Nodes[0]
+	clients.Build(ctx, func(begin, _ func()) {
+		before := leasedVersion(ctx, laggard)
+		release := n.Hold("change.up.delete-only")
+		begin()
+		nemesis.Await(ctx, func() bool { return leasedVersion(ctx, laggard) > before })
 		clients.AwaitWrites(ctx, 10)
-		n.Nodes[0].Off("lease.never-adopt")
-		clients.AwaitWrites(ctx, 1)
-	}
+		_ = laggard.On("lease.never-adopt")
+		defer laggard.Off("lease.never-adopt")
+		release()
+		awaitLead(ctx, n.Nodes[1], laggard, 1)
+		clients.AwaitWritesThrough(ctx, laggard.ID, 60)
+	})
 }
 
-// skipVersions throws its safeguard's switch by itself, and late: without the
-// wait for old leases, the tables cannot even be loaded.
+// skipVersions keeps one node on its version while indexes are built. It throws
+// its safeguard's switch by itself, and late: without the wait for old leases,
+// the tables cannot even be loaded.
 func skipVersions(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	for _, node := range n.Nodes {
-		if !*keepSafeguards {
-			_ = node.On("lease.no-grant-guard")
+	laggard := n.Nodes[0]
+	clients.Build(ctx, func(begin, _ func()) {
+		for _, node := range n.Nodes {
+			if !*keepSafeguards {
+				_ = node.On("lease.no-grant-guard")
+			}
 		}
-	}
-	lagBehind(ctx, n, clients)
+		_ = laggard.On("lease.never-adopt")
+		defer laggard.Off("lease.never-adopt")
+		begin()
+		unlessRefused(ctx, func(ctx context.Context) { awaitLead(ctx, n.Nodes[1], laggard, 2) })
+		clients.AwaitReads(ctx, 100) // for the nodes to be listed meanwhile
+	})
 }
 
 // commitWithoutLease holds a node's commits until its lease has ended, while no
 // index change raises a fence against them.
 func commitWithoutLease(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	n.Stall(ctx, "change.queued", clients.Patience, func() bool {
-		for _, node := range n.Nodes[:2] {
-			clients.AwaitWrites(ctx, 20)
-			_ = node.Arm("table.commit", "hold")
-			nemesis.Sleep(ctx, time.Second/2)
+	clients.Build(ctx, func(_, _ func()) {
+		for range 2 {
+			node := bystander(ctx, n)
+			holdCommits(ctx, n, clients, node)
 			if node.On(history.CutEtcd) == nil {
 				n.Record(history.CutEtcd, "", []*nemesis.Node{node}, func() {
-					nemesis.Sleep(ctx, n.Lease+time.Second/2)
+					nemesis.Sleep(ctx, n.Lease+time.Second/4)
+					clients.AwaitReads(ctx, 20) // Their snapshots date the end of the lease.
 					node.Disarm("table.commit")
-					nemesis.Sleep(ctx, time.Second/2)
+					unlessRefused(ctx, func(ctx context.Context) { clients.AwaitWritesThrough(ctx, node.ID, 1) })
 				})
 			}
+			node.Disarm("table.commit")
 			node.Off(history.CutEtcd)
 		}
-		return true
 	})
 }
 
-// commitLate holds a node's commits until its lease has ended, and indexes have
-// been built that they know nothing of.
-func commitLate(ctx context.Context, n *nemesis.Nemesis, _ *client.Clients) {
-	for _, node := range n.Nodes {
-		_ = node.Arm("table.commit", "hold")
-		nemesis.Sleep(ctx, n.Lease+2*time.Second)
-		node.Disarm("table.commit")
-		nemesis.Sleep(ctx, time.Second)
+// commitLate holds a node's commits until indexes have been built that they know
+// nothing of.
+func commitLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	for _, node := range n.Nodes[:2] {
+		clients.Build(ctx, func(begin, await func()) {
+			holdCommits(ctx, n, clients, node)
+			begin()
+			await()
+			node.Disarm("table.commit")
+			clients.AwaitWritesThrough(ctx, node.ID, 10)
+		})
 	}
 }
 
-// ingestLate lets rows change between a build's scan and its ingestion, and then
-// waits, so that the tombstones of those changes can be collected.
-func ingestLate(wait time.Duration) scenario {
-	return func(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-		for range 2 {
-			n.Stall(ctx, "backfill.ingest", clients.Patience, func() bool {
-				return clients.AwaitWrites(ctx, 50) && nemesis.Sleep(ctx, wait)
-			})
-			nemesis.Sleep(ctx, time.Second)
+// loadLate lets rows change between a build's scan and the writing of its files.
+func loadLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	holdBuild(ctx, n, clients, "backfill.load", func() { clients.AwaitWrites(ctx, 40) })
+}
+
+// ingestLate lets rows change before a build's files are ingested, and then waits
+// until the tombstones of those changes could have been collected.
+func ingestLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+	// The horizon moves four times in a retention period, so these span two.
+	const collections = 8
+	holdBuild(ctx, n, clients, "backfill.ingest", func() {
+		clients.AwaitWrites(ctx, 20)
+		collected := func() int {
+			point, _ := n.Nodes[0].Point("shard.collected")
+			return point.Hits
 		}
-	}
+		goal := collected() + collections*shards
+		unlessRefused(ctx, func(ctx context.Context) { nemesis.Await(ctx, func() bool { return collected() >= goal }) })
+	})
 }
 
 // widenClock makes one node unsure of the time, so that its timestamps run ahead.
 func widenClock(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	_ = n.Nodes[0].On("clock.wide")
-	defer n.Nodes[0].Off("clock.wide")
-	clients.AwaitWrites(ctx, 100)
+	unsure := n.Nodes[0]
+	_ = unsure.On("clock.vast")
+	defer unsure.Off("clock.vast")
+	clients.AwaitWritesThrough(ctx, unsure.ID, 15)
 }
 
-// deposeLeader pauses a node until others lead its shards, but for less than its
-// schema lease. It wakes to reads, and hears nothing from its peers.
+// deposeLeader keeps a node from learning that others have come to lead its
+// shards. It goes on being asked for reads.
 func deposeLeader(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	for _, node := range n.Nodes {
-		clients.AwaitWrites(ctx, 20)
-		cuts := n.Cuts([]*nemesis.Node{node}, "cut-to", "cut-from")
-		_ = node.On(cuts...)
-		node.Suspend()
-		nemesis.Sleep(ctx, 4*time.Second)
-		node.Resume()
-		nemesis.Sleep(ctx, time.Second/2)
-		node.Off(cuts...)
+	clients.AwaitWrites(ctx, 20)
+	var leader *nemesis.Node
+	random := rand.New(rand.NewPCG(clients.Seed, 0))
+	if !nemesis.Await(ctx, func() bool { leader = n.Holder(ctx, nemesis.ShardLeader, random); return leader != nil }) {
+		return
 	}
+	_ = leader.On("replica.frozen")
+	defer leader.Off("replica.frozen")
+	clients.AwaitWrites(ctx, 60)
+	clients.AwaitReads(ctx, 100)
 }
 
 // cutPower kills all nodes; their disks are volatile.
@@ -110,38 +143,97 @@ func cutPower(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) 
 	for _, node := range n.Nodes {
 		node.Revive()
 	}
+	clients.AwaitReads(ctx, 50)
 }
 
-// slowDisks makes commits overlap.
-func slowDisks(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+// duelOnSlowDisks makes claims to one unique value overlap.
+func duelOnSlowDisks(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	for _, node := range n.Nodes {
 		_ = node.On("disk.slow")
 		defer node.Off("disk.slow")
 	}
-	clients.AwaitWrites(ctx, 60)
+	for range 8 {
+		clients.Duel(ctx)
+	}
 }
 
 // voteWithOldDisk lets two nodes acknowledge writes, and then offers the third a
 // majority with one that has forgotten them.
 func voteWithOldDisk(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	keeper, forgetful, absent := n.Nodes[0], n.Nodes[1], n.Nodes[2]
+	clients.AwaitWrites(ctx, 10)
+	absent := bystander(ctx, n)
+	others := slices.DeleteFunc(slices.Clone(n.Nodes), func(node *nemesis.Node) bool { return node == absent })
+	keeper, forgetful := others[0], others[1]
 	copied := filepath.Join(n.Scratch, "copy")
 	defer os.RemoveAll(copied)
-	clients.AwaitWrites(ctx, 10)
-	absentCuts := n.Cuts([]*nemesis.Node{absent}, "cut-to", "cut-from")
-	_ = absent.On(absentCuts...)
+	// Whoever is cut off from its peers must not keep the time for them.
+	isolate := func(node *nemesis.Node) (heal func()) {
+		cuts := n.Cuts([]*nemesis.Node{node}, "cut-to", "cut-from", history.CutEtcd)
+		_ = node.On(cuts...)
+		return func() { node.Off(cuts...) }
+	}
+	admit := isolate(absent)
 	if forgetful.CopyDisk(copied) != nil {
+		admit()
 		return
 	}
 	clients.AwaitWrites(ctx, 30)
 
-	// These cuts spare etcd, which goes on granting leases.
-	keeperCuts := n.Cuts([]*nemesis.Node{keeper}, "cut-to", "cut-from")
-	_ = keeper.On(keeperCuts...)
-	defer keeper.Off(keeperCuts...)
+	defer isolate(keeper)()
 	forgetful.Crash()
 	_ = forgetful.RestoreDisk(copied)
 	forgetful.Revive()
-	absent.Off(absentCuts...)
-	nemesis.Sleep(ctx, 6*time.Second)
+	admit()
+	unlessRefused(ctx, func(ctx context.Context) {
+		clients.AwaitWritesThrough(ctx, forgetful.ID, 1)
+		clients.AwaitReads(ctx, 50)
+	})
+}
+
+// unlessRefused waits for something that the safeguard forbids. With the
+// safeguard on, it gives that a good while to happen all the same.
+func unlessRefused(ctx context.Context, await func(context.Context)) {
+	patience := 30 * time.Second
+	if *keepSafeguards {
+		patience = 10 * time.Second
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	await(ctx)
+}
+
+// holdBuild holds builds at a point, over tables that have rows in them.
+func holdBuild(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients, point string, meanwhile func()) {
+	clients.Build(ctx, func(begin, _ func()) {
+		clients.AwaitWrites(ctx, 30)
+		defer n.Hold(point)()
+		begin()
+		n.AwaitHeld(ctx, point)
+		meanwhile()
+	})
+}
+
+// holdCommits returns once a node's writers are held between the check of their
+// lease and their commit, or wait for the locks of those that are.
+func holdCommits(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients, node *nemesis.Node) {
+	clients.AwaitWritesThrough(ctx, node.ID, 15)
+	_ = node.Arm("table.commit", "hold")
+	n.AwaitHeld(ctx, "table.commit")
+	clients.AwaitReads(ctx, 20)
+}
+
+// bystander returns a node that neither keeps the time nor drives the jobs.
+func bystander(ctx context.Context, n *nemesis.Nemesis) *nemesis.Node {
+	busy := []*nemesis.Node{n.Holder(ctx, nemesis.Timekeeper, nil), n.Holder(ctx, nemesis.Owner, nil)}
+	return n.Nodes[slices.IndexFunc(n.Nodes, func(node *nemesis.Node) bool { return !slices.Contains(busy, node) })]
+}
+
+// awaitLead waits until one node is so many schema versions ahead of another.
+func awaitLead(ctx context.Context, ahead, behind *nemesis.Node, versions float64) {
+	nemesis.Await(ctx, func() bool { return leasedVersion(ctx, ahead) >= leasedVersion(ctx, behind)+versions })
+}
+
+func leasedVersion(ctx context.Context, node *nemesis.Node) float64 {
+	metrics, _ := scrape.Metrics(ctx, node.HTTP)
+	return metrics["ledgerline_lease_version"]
 }

@@ -41,11 +41,13 @@ func (c *Clients) newChanger(t *table, leads []string, random *rand.Rand) *chang
 func (c *changer) run(ctx context.Context) {
 	defer c.close()
 	for sleep(ctx, retryGap) {
+		c.changing.RLock()
 		if len(c.live) > c.random.IntN(mostIndexes) {
 			c.drop(ctx)
 		} else {
 			c.create(ctx)
 		}
+		c.changing.RUnlock()
 	}
 }
 
@@ -54,17 +56,25 @@ func (c *changer) create(ctx context.Context) {
 	if !slices.Contains(c.leads, f.lead) || slices.ContainsFunc(c.live, func(other liveIndex) bool { return other.lead == f.lead }) {
 		return
 	}
+	index := c.newIndex(f)
+	if c.change(ctx, &index.Create, index.Name, "CREATE "+index.Definition, c.drawManner(oneIn(c.random, 4))) {
+		c.adopt(index, f)
+	}
+}
+
+func (c *changer) newIndex(f form) *history.Index {
 	name := c.spare
 	if c.spare = ""; name == "" {
 		name = fmt.Sprintf("%s_%d", c.table.name, c.table.indexes.Add(1))
 	}
-	index := &history.Index{
+	return &history.Index{
 		Name: name, Definition: f.definition(name, c.table, oneIn(c.random, 2)), Duplicates: f.duplicates,
 		Keys: [2]int{c.table.keys[0], c.table.keys[len(c.table.keys)-1]},
 	}
-	if !c.change(ctx, &index.Create, name, "CREATE "+index.Definition, oneIn(c.random, 4)) {
-		return
-	}
+}
+
+// adopt records a build that has ended, and audits its index if there is one.
+func (c *changer) adopt(index *history.Index, f form) {
 	c.Recorder.Add(index)
 	c.list(c.choose(nil), false)
 	switch {
@@ -73,9 +83,9 @@ func (c *changer) create(ctx context.Context) {
 		c.table.readable.Store(f.lead, f)
 		// The next write to a row would mend an entry that the build missed.
 		c.compare(f.query(c.random, c.table, true), 0)
-		c.checkIndex(name)
+		c.checkIndex(index.Name)
 	case index.Create.Failed():
-		c.spare = name
+		c.spare = index.Name
 	}
 }
 
@@ -89,7 +99,7 @@ func (c *changer) drop(ctx context.Context) {
 	}
 	c.compare(index.query(c.random, c.table, true), 0)
 	attempt := new(history.Change)
-	if !c.change(ctx, attempt, index.Name, "DROP INDEX IF EXISTS "+index.Name, false) {
+	if !c.change(ctx, attempt, index.Name, "DROP INDEX IF EXISTS "+index.Name, c.drawManner(false)) {
 		return
 	}
 	first := index.Drop == nil
@@ -107,10 +117,21 @@ func (c *changer) drop(ctx context.Context) {
 	}
 }
 
+// A manner is how a client treats the job of its statement.
+type manner struct {
+	detach bool // it does not wait on the connection
+	cancel bool
+	steer  bool // if it detaches: it pauses the job, or changes its pace
+}
+
+func (c *changer) drawManner(cancel bool) manner {
+	return manner{detach: oneIn(c.random, 3), cancel: cancel, steer: true}
+}
+
 // change sends a statement and learns how its job ended. It reports whether the
 // statement was sent at all.
-func (c *changer) change(ctx context.Context, change *history.Change, name, statement string, cancel bool) (sent bool) {
-	conn, detach := c.choose(nil), oneIn(c.random, 3)
+func (c *changer) change(ctx context.Context, change *history.Change, name, statement string, how manner) (sent bool) {
+	conn, detach, cancel := c.choose(nil), how.detach, how.cancel
 	delay, timeout := upTo(c.random, 300*time.Millisecond), int64(0)
 	if cancel && !detach && oneIn(c.random, 2) {
 		timeout = delay.Milliseconds() + 1
@@ -135,7 +156,7 @@ func (c *changer) change(ctx context.Context, change *history.Change, name, stat
 	change.Failure, change.Done = failure(err), err == nil && !detach
 	// pgx sends a cancel request when it gives up a connection.
 	change.Cancelled = cancel || err != nil && change.Failure.Lost()
-	if err == nil && detach {
+	if err == nil && detach && how.steer {
 		time.Sleep(delay)
 		c.steer(name, cancel)
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,24 +38,30 @@ type Clients struct {
 	tables []*table
 
 	errands chan errand
+	streams atomic.Uint64
 	tokens  atomic.Int64
 	lives   sync.Map     // key to the life in which some client last saw it
 	recent  atomic.Int64 // a snapshot of a moment ago
+	reads   atomic.Int64 // answered so far
+
+	// Each changer shares this for one change at a time. Build has it alone.
+	changing sync.RWMutex
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
 type node struct {
-	id  int // zero if ledgerline.nodes does not list its address
-	dsn string
+	id     int // zero if ledgerline.nodes does not list its address
+	dsn    string
+	writes *atomic.Int64 // acknowledged so far
 }
 
 // Prepare creates and loads the tables. It needs a healthy cluster.
 func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	c := &Clients{Config: config, errands: make(chan errand), tables: newTables(config.Seed, len(config.DSNs)*writersPerNode)}
 	for _, dsn := range config.DSNs {
-		c.nodes = append(c.nodes, node{dsn: dsn})
+		c.nodes = append(c.nodes, node{dsn: dsn, writes: new(atomic.Int64)})
 	}
 	const loadTimeout = 2 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
@@ -77,10 +84,8 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 // Start sets all clients going.
 func (c *Clients) Start(ctx context.Context) {
 	ctx, c.stop = context.WithCancel(ctx)
-	stream := uint64(0)
 	start := func(run func(context.Context, *rand.Rand)) {
-		stream++
-		random := rand.New(rand.NewPCG(c.Seed, stream))
+		random := c.newRandom()
 		c.running.Go(func() { run(ctx, random) })
 	}
 	for i := range len(c.nodes) * writersPerNode {
@@ -99,6 +104,9 @@ func (c *Clients) Start(ctx context.Context) {
 	start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).watch(ctx) })
 }
 
+// newRandom returns a stream that no other client has.
+func (c *Clients) newRandom() *rand.Rand { return rand.New(rand.NewPCG(c.Seed, c.streams.Add(1))) }
+
 // Stop lets every client finish what it has begun.
 func (c *Clients) Stop() {
 	c.stop()
@@ -106,16 +114,34 @@ func (c *Clients) Stop() {
 }
 
 // AwaitWrites waits until every table has taken a number of further writes, and
-// reports whether that happened within Patience.
+// reports whether that happened before ctx ended.
 func (c *Clients) AwaitWrites(ctx context.Context, count int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.Patience)
-	defer cancel()
-	var goals []int64
+	var counters []*atomic.Int64
 	for _, t := range c.tables {
-		goals = append(goals, t.writes.Load()+count)
+		counters = append(counters, &t.writes)
 	}
-	for i, t := range c.tables {
-		for t.writes.Load() < goals[i] {
+	return awaitGrowth(ctx, count, counters...)
+}
+
+// AwaitReads is AwaitWrites for reads, of any table. They go on even while every
+// writer waits for a lock.
+func (c *Clients) AwaitReads(ctx context.Context, count int64) bool {
+	return awaitGrowth(ctx, count, &c.reads)
+}
+
+// AwaitWritesThrough is AwaitWrites for the writes through one node, to any table.
+func (c *Clients) AwaitWritesThrough(ctx context.Context, id int, count int64) bool {
+	through := c.nodes[slices.IndexFunc(c.nodes, func(n node) bool { return n.id == id })]
+	return awaitGrowth(ctx, count, through.writes)
+}
+
+func awaitGrowth(ctx context.Context, count int64, counters ...*atomic.Int64) bool {
+	var goals []int64
+	for _, counter := range counters {
+		goals = append(goals, counter.Load()+count)
+	}
+	for i, counter := range counters {
+		for counter.Load() < goals[i] {
 			if !sleep(ctx, retryGap) {
 				return false
 			}

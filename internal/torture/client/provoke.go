@@ -12,6 +12,7 @@ import (
 // This file is the traffic that chance alone would rarely produce.
 
 const (
+	duellists = 3
 	duelGap   = 150 * time.Millisecond
 	pesterGap = 50 * time.Millisecond
 	// With this many connections, and a gap that doubles, the last read reaches a
@@ -40,17 +41,19 @@ func (w *writer) echo(written statement) {
 // stageDuels has several writers claim one new unique value at once, each for
 // a row of its own.
 func (c *Clients) stageDuels(ctx context.Context, random *rand.Rand) {
-	const duellists, columnU = 3, 5
-	t := c.tables[0]
 	for value := uniqueValues + 1; sleep(ctx, upTo(random, 2*duelGap)); value++ {
 		for range duellists {
-			c.offer(func(w *writer) statement {
-				s := w.insert(t, history.Upsert, w.some(t.cold(), 1))
-				s.args[columnU] = value
-				return s
-			})
+			c.offer(func(w *writer) statement { return w.claim(value) })
 		}
 	}
+}
+
+func (w *writer) claim(value int) statement {
+	const columnU = 5
+	t := w.tables[0]
+	s := w.insert(t, history.Upsert, w.some(t.cold(), 1))
+	s.args[columnU] = value
+	return s
 }
 
 // pester keeps reading from one node. A node that is cut off soon has all its

@@ -40,7 +40,9 @@ func (c *Clients) step(ctx context.Context, conn *connection, s statement) error
 	if s.Return = c.Recorder.Now(); err != nil {
 		return err
 	}
-	s.Answered = true
+	if s.Answered = true; s.Kind == history.Read {
+		c.reads.Add(1)
+	}
 	open := s.Keys == nil
 	for _, values := range rows {
 		if s.Kind == history.Read {

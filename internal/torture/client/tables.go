@@ -104,6 +104,9 @@ var (
 	onLog = []string{"log >= ''", "log LIKE '1%'"}
 )
 
+// Every write moves a row's entry in this index, so a stray entry stays for good.
+var telltale = form{lead: "log", key: "(log)", columns: "id, log", conditions: onLog}
+
 var forms = []form{
 	{lead: "a", key: "(a)", columns: "id, a", conditions: onA},
 	{lead: "a", key: "(a DESC NULLS LAST, b)", columns: "id, a, b", conditions: onA},
@@ -114,7 +117,7 @@ var forms = []form{
 	{lead: "b", key: "(b NULLS FIRST) INCLUDE (log)", columns: "id, b, log", conditions: onB},
 	{lead: "b", key: "(b, a) WITH (route_by = 'b, a')", columns: "id, a, b", conditions: onB},
 	{lead: "lower", key: "(lower(b))", columns: "id, b", conditions: []string{"lower(b) IS NULL OR lower(b) >= ''", "lower(b) = 'ab'"}},
-	{lead: "log", key: "(log)", columns: "id, log", conditions: onLog},
+	telltale,
 	{lead: "log", key: "(log DESC, id)", unique: true, columns: "id, log", conditions: onLog},
 	{lead: "u", key: "(u)", unique: true, columns: "id, u", conditions: onU},
 	{lead: "w", key: "(w)", unique: true, duplicates: history.Sometimes, columns: "id, w", conditions: onW},

@@ -196,6 +196,7 @@ func (w *writer) learnCommit(ctx context.Context, p *plan) {
 		if s.Kind.Writes() && !s.Undone && len(s.Rows) > 0 {
 			wrote = true
 			s.table.writes.Add(1)
+			w.writes.Add(1)
 			w.echo(s)
 		}
 	}

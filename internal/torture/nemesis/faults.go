@@ -202,19 +202,24 @@ func (a *attack) switched(ctx context.Context, switches func(*Node) []string) {
 	a.last(ctx, strings.Join(switches(a.Node), " "))
 }
 
-// Stall holds whoever reaches a point, on any node. Once someone has, it runs
-// meanwhile, and reports whether it came to that and meanwhile succeeded.
-func (n *Nemesis) Stall(ctx context.Context, point string, patience time.Duration, meanwhile func() bool) bool {
+// Hold holds whoever reaches a point, on any node, until release is called.
+func (n *Nemesis) Hold(point string) (release func()) {
 	for _, node := range n.Nodes {
-		defer node.Disarm(point)
 		_ = node.Arm(point, "hold") // If it is not armed, another node may still be.
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+	return func() {
+		for _, node := range n.Nodes {
+			node.Disarm(point)
+		}
+	}
+}
+
+// AwaitHeld reports whether someone was held at the point before ctx ended.
+func (n *Nemesis) AwaitHeld(ctx context.Context, point string) bool {
 	return Await(ctx, func() bool {
 		return slices.ContainsFunc(n.Nodes, func(node *Node) bool {
 			state, _ := node.Point(point)
 			return state.Held > 0
 		})
-	}) && meanwhile()
+	})
 }

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"sync"
+)
+
+// This file is the traffic that a scenario asks for, at the moment of its
+// choosing. It is recorded and judged like any other.
+
+// Build builds an index on each table while no other change runs. The builds
+// begin when direct calls begin, and nothing cancels them however long it holds
+// them up. They are audited as they end, again once direct has returned, and
+// then dropped. Direct may call await to wait for their end.
+func (c *Clients) Build(ctx context.Context, direct func(begin, await func())) {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	var changers []*changer
+	for _, t := range c.tables {
+		changers = append(changers, c.newChanger(t, nil, c.newRandom()))
+	}
+	var running sync.WaitGroup
+	forEach := func(work func(*changer)) {
+		for _, changer := range changers {
+			running.Go(func() { work(changer) })
+		}
+	}
+	direct(func() { forEach(func(c *changer) { c.buildTelltale(ctx) }) }, running.Wait)
+	running.Wait()
+	forEach(func(c *changer) {
+		defer c.close()
+		if len(c.live) > 0 {
+			c.checkIndex(c.live[0].Name)
+			c.drop(ctx)
+		}
+	})
+	running.Wait()
+}
+
+func (c *changer) buildTelltale(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, retryGap) {
+		index := c.newIndex(telltale)
+		if !c.change(ctx, &index.Create, index.Name, "CREATE "+index.Definition, manner{detach: true}) {
+			continue
+		}
+		if c.adopt(index, telltale); index.Create.Status != "" {
+			return
+		}
+	}
+}
+
+// Duel has a new writer on each node claim one new unique value, all at once.
+// Unlike stageDuels, it does not need the other writers to be idle.
+func (c *Clients) Duel(ctx context.Context) {
+	const firstValue = 1_000_000 // above those of stageDuels
+	value := firstValue + int(c.tokens.Add(1))
+	var connected, done sync.WaitGroup
+	connected.Add(len(c.nodes))
+	for _, n := range c.nodes {
+		w := &writer{Clients: c, connection: connection{node: n, simple: true}, random: c.newRandom()}
+		done.Go(func() {
+			defer w.close()
+			err := w.connect(ctx)
+			connected.Done()
+			if connected.Wait(); err == nil {
+				c.Recorder.Add(w.execute(w.newPlan(w.claim(value))))
+			}
+		})
+	}
+	done.Wait()
+}
