@@ -15,13 +15,13 @@ import (
 func tortureCommand() *cobra.Command {
 	var config torture.Config
 	var asJSON bool
-	var recorded string
+	var recorded, plan string
 	command := &cobra.Command{
 		Use:   "torture",
 		Short: "Check the promises against a cluster under load and faults",
 		Long: `Start a cluster, send traffic, change indexes without pause and inject faults drawn
 from the seed. Then check all that the clients saw against docs/GUARANTEES.md.
-Exit 1 if the run does not pass, keeping its history and the nodes' logs.
+Exit 1 if the run does not pass, keeping its plan, its history and the nodes' logs.
 
 Partitions, power cuts, drift and bad disks need a binary built with -tags faults.
 With --dsn it checks a cluster that is already running, and injects no faults:
@@ -36,7 +36,7 @@ duration is over. It replaces the tables tortureSEED_guarded and tortureSEED_pla
 					return err
 				}
 				report = torture.Judge(h)
-			} else if report, err = runTorture(command, config); err != nil {
+			} else if report, err = runTorture(command, config, plan); err != nil {
 				return err
 			}
 			if asJSON {
@@ -62,12 +62,21 @@ duration is over. It replaces the tables tortureSEED_guarded and tortureSEED_pla
 	flags.DurationVar(&config.Lease, "lease", 0, "how long a schema lease lasts (default: by the seed)")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only these kinds of fault, such as kill,old-disk")
 	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of docs/TESTING.md to throw in every node, such as a safeguard's")
+	flags.StringVar(&plan, "plan", "", "follow the plan in this `file`, which an earlier run left, instead of a seed")
 	flags.StringVar(&recorded, "history", "", "run nothing, and judge the history in this `file` again")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	for _, planned := range []string{"seed", "dsn", "nodes", "shards", "lease", "faults"} {
+		command.MarkFlagsMutuallyExclusive("plan", planned)
+	}
 	return command
 }
 
-func runTorture(command *cobra.Command, config torture.Config) (report *torture.Report, err error) {
+func runTorture(command *cobra.Command, config torture.Config, plan string) (report *torture.Report, err error) {
+	if plan != "" {
+		if config.Plan, err = torture.LoadPlan(plan); err != nil {
+			return nil, err
+		}
+	}
 	if config.Binary, err = os.Executable(); err != nil {
 		return nil, err
 	}

@@ -44,6 +44,7 @@ type Config struct {
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
 	Binary   string
+	Plan     *Plan // if set, it takes the place of Seed, and of the next four
 	Nodes    int
 	Shards   int
 	Lease    time.Duration
@@ -62,6 +63,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
 		return nil, err
+	}
+	if config.Plan != nil {
+		config.Seed = config.Plan.Seed
 	}
 	r := &run{Config: config, recorder: history.NewRecorder()}
 	do := r.local
@@ -87,7 +91,9 @@ func (r *run) remote(ctx context.Context) error {
 }
 
 func (r *run) local(ctx context.Context) error {
-	cluster, err := supervisor.Open(r.layOut())
+	plan := cmp.Or(r.Plan, drawShape(r.Config))
+	r.recorder.History().Lease = plan.Lease
+	cluster, err := supervisor.Open(r.layOut(plan))
 	if err != nil {
 		return err
 	}
@@ -96,14 +102,19 @@ func (r *run) local(ctx context.Context) error {
 		return err
 	}
 	r.DSNs = cluster.DSNs()
-	n, err := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: r.Lease, Only: r.Faults, Scratch: r.Dir})
-	if err != nil {
-		return err
-	}
+	n := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: plan.Lease, Scratch: r.Dir})
 	defer r.searchLogs(n)
 	defer n.KillAll()
-	if r.recorder.History().Skipped = n.Skipped(); len(r.Switches) > 0 && !n.Hooked {
-		return errors.New("switches need a binary built with -tags faults")
+	if r.recorder.History().Skipped = n.Skipped(); (len(r.Switches) > 0 || r.Plan != nil) && !n.Hooked {
+		return errors.New("switches and plans need a binary built with -tags faults")
+	}
+	if r.Plan == nil && r.Scenario == nil {
+		if plan.Schedule, err = n.Draw(r.Seed, r.Duration, r.Faults); err != nil {
+			return err
+		}
+	}
+	if err := plan.Save(filepath.Join(r.Dir, PlanFile)); err != nil {
+		return err
 	}
 	return r.underTraffic(ctx, n.Nodes, func(clients *client.Clients) {
 		n.Leaders = clients.Leaders
@@ -113,29 +124,22 @@ func (r *run) local(ctx context.Context) error {
 		faulty, heal := context.WithTimeout(ctx, r.Duration)
 		defer heal()
 		if r.Scenario == nil {
-			n.Run(faulty, r.Seed)
+			n.Run(faulty, plan.Schedule)
 		} else {
 			r.Scenario(faulty, n, clients)
 		}
 	})
 }
 
-// layOut lets the seed decide the cluster's shape. Most leases are short, so
-// that many faults outlast one. Retention is short, so that a build needs its pin.
-func (r *run) layOut() supervisor.Options {
-	const retention = 2 * time.Second
-	r.Nodes = cmp.Or(r.Nodes, []int{5, 3, 5}[r.Seed%3])
-	r.Shards = cmp.Or(r.Shards, []int{4, 6, 8, 3}[r.Seed%4])
-	r.Lease = cmp.Or(r.Lease, time.Second*[]time.Duration{10, 2, 2, 3, 2, 2, 3}[r.Seed%7])
-	r.recorder.History().Lease = r.Lease
-	// Every kill is a power cut, but for one seed in five.
+func (r *run) layOut(plan *Plan) supervisor.Options {
+	const retention = 2 * time.Second // short, so that a build needs its pin
 	switches := r.Switches
-	if r.Seed%5 != 0 {
+	if plan.Volatile {
 		switches = append([]string{"disk.volatile"}, switches...)
 	}
 	return supervisor.Options{
-		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: r.Nodes, Shards: r.Shards,
-		Flags: []string{"--lease", r.Lease.String(), "--retention", retention.String(), "--memory", "1GB"},
+		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: plan.Nodes, Shards: plan.Shards,
+		Flags: []string{"--lease", plan.Lease.String(), "--retention", retention.String(), "--memory", "1GB"},
 		Env:   []string{"LEDGERLINE_FAULTS=" + strings.Join(switches, ",")},
 	}
 }

@@ -22,8 +22,8 @@ const (
 	shards = 3
 	// longestScenario only ends one that hangs.
 	longestScenario = 3 * time.Minute
-	// longLease is for the scenarios in which no lease may end, however slow the machine.
-	longLease = time.Minute
+	// longLease is for the scenarios that have no use for the end of a lease.
+	longLease = 20 * time.Second
 )
 
 // A lost write shows in any of these, depending on who looks first.

@@ -2,8 +2,8 @@ package torture
 
 import (
 	"flag"
-	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -22,46 +22,55 @@ const (
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
 )
 
-// seeds are all that ever failed. Changing the kinds of fault, or their weights,
-// changes what every seed draws.
+// seeds are all that ever failed, each as the plan in testdata that it stood for
+// then. Those marked early failed before more kinds of fault were added, and
+// again afterwards, on another plan.
 var seeds = []struct {
-	seed   uint64
-	found  string
-	faults []string
-	short  time.Duration // if set, it always runs, for this long
+	plan  string
+	found string
+	short time.Duration // if set, it always runs, for this long
 }{
-	{seed: 1, found: fullManifest, short: 20 * time.Second},
-	{seed: 2, found: fullLog},
-	{seed: 3, found: fullLog},
-	{seed: 4, found: fullLog},
-	{seed: 5, found: corruptStore},
-	{seed: 7, found: corruptStore},
-	{seed: 8, found: fullLog},
-	{seed: 12, found: corruptStore, short: 20 * time.Second},
-	{seed: 109, found: builtAnyway},
-	{seed: 508, found: builtAnyway, faults: []string{"cut-from-etcd", "isolate", "kill", "stop"}},
-	{seed: 2002, found: changedValue},
-	// These failed before the last kinds of fault were added, and drew others then.
-	{seed: 6, found: fullLog},
-	{seed: 9, found: fullLog},
-	{seed: 10, found: corruptStore},
-	{seed: 14, found: fullLog},
-	{seed: 15, found: fullLog},
-	{seed: 16, found: fullLog},
+	{plan: "1", found: fullManifest, short: 20 * time.Second},
+	{plan: "2", found: fullLog},
+	{plan: "2-early", found: fullLog},
+	{plan: "3", found: fullLog},
+	{plan: "3-early", found: fullLog},
+	{plan: "4", found: fullLog},
+	{plan: "4-early", found: fullLog},
+	{plan: "5", found: corruptStore},
+	{plan: "5-early", found: fullLog},
+	{plan: "6", found: fullLog},
+	{plan: "7", found: corruptStore},
+	{plan: "7-early", found: fullLog},
+	{plan: "8", found: fullLog},
+	{plan: "9", found: fullLog},
+	{plan: "10", found: corruptStore},
+	{plan: "12", found: corruptStore, short: 20 * time.Second},
+	{plan: "14", found: fullLog},
+	{plan: "15", found: fullLog},
+	{plan: "16", found: fullLog},
+	{plan: "109", found: builtAnyway},
+	{plan: "508", found: builtAnyway},
+	{plan: "2002", found: changedValue},
 }
 
 func TestSeeds(t *testing.T) {
 	for _, kept := range seeds {
+		// Every plan is read, so that a fault cannot be renamed from under one.
+		plan, err := torture.LoadPlan(filepath.Join("testdata", kept.plan+".plan"))
+		if err != nil {
+			t.Fatal(err)
+		}
 		duration := kept.short
 		if *allSeeds {
 			duration = 90 * time.Second
 		} else if duration == 0 {
 			continue
 		}
-		t.Run(fmt.Sprint(kept.seed), func(t *testing.T) {
+		t.Run(kept.plan, func(t *testing.T) {
 			t.Parallel()
 			testcluster.AwaitTurn(t)
-			if report := run(t, torture.Config{Seed: kept.seed, Duration: duration, Faults: kept.faults}); !report.Passed {
+			if report := run(t, torture.Config{Plan: plan, Duration: duration}); !report.Passed {
 				t.Errorf("it did not pass; once it found this: %s", kept.found)
 			}
 		})

@@ -85,7 +85,7 @@ func (a *attack) tamper(ctx context.Context, change func() (detail string, err e
 	if err != nil {
 		a.Recorder.Incident("checker", "%s on node %d: %v", a.name, a.ID, err)
 	}
-	a.duration = min(a.duration, time.Second)
+	a.Duration = min(a.Duration, time.Second)
 	a.last(ctx, detail)
 	a.Revive()
 }

@@ -3,6 +3,7 @@ package nemesis
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 )
 
 const (
+	killAll      = "kill-all"
 	longestPause = time.Minute
 	// pointWait is how long a trap stays set before it is sprung by hand.
 	pointWait = 2 * time.Second
@@ -22,21 +24,22 @@ type kind struct {
 	weight     int
 	hooked     bool // it needs a binary built with -tags faults
 	losesData  bool // that the node had synced
+	trap       bool // it waits for its victim at a point
 	companions int  // further nodes that it takes
 	inject     func(context.Context, *attack)
 }
 
 var kinds = []kind{
 	{name: "kill", weight: 10, inject: kill},
-	{name: "kill-all", weight: 4},
+	{name: killAll, weight: 4},
 	{name: "stop", weight: 2, inject: stop},
 	{name: "pause", weight: 10, inject: pause},
 	{name: "empty-disk", weight: 2, losesData: true, inject: emptyDisk},
 	{name: "old-disk", weight: 3, losesData: true, inject: oldDisk},
 	{name: "corrupt-file", weight: 2, losesData: true, inject: corruptFile},
-	{name: "kill-at", weight: 8, hooked: true, inject: killAt},
-	{name: "pause-at", weight: 10, hooked: true, inject: pauseAt},
-	{name: "hold-at", weight: 6, hooked: true, inject: holdAt},
+	{name: "kill-at", weight: 8, hooked: true, trap: true, inject: killAt},
+	{name: "pause-at", weight: 10, hooked: true, trap: true, inject: pauseAt},
+	{name: "hold-at", weight: 6, hooked: true, trap: true, inject: holdAt},
 	{name: "isolate", weight: 5, hooked: true, inject: cut("cut-to", "cut-from", history.CutEtcd)},
 	{name: "split", weight: 3, hooked: true, companions: 1, inject: cut("cut-to", "cut-from")},
 	{name: "cut-peers", weight: 3, hooked: true, inject: cut("cut-to", "cut-from")},
@@ -77,13 +80,25 @@ func (n *Nemesis) Skipped() (names []string) {
 type attack struct {
 	*Nemesis
 	*Node
-	draw
-	group []*Node
+	Order
+	kind
+	random *rand.Rand
+	group  []*Node
+}
+
+func (n *Nemesis) newAttack(order Order) *attack {
+	k, _ := kindNamed(order.Kind) // An order is drawn from the kinds, or was checked by ParseOrder.
+	return &attack{Nemesis: n, Order: order, kind: k, random: rand.New(rand.NewPCG(order.Chance, 0))}
+}
+
+func (a *attack) strike(ctx context.Context, victims []*Node) {
+	a.Node, a.group = victims[0], victims
+	a.inject(ctx, a)
 }
 
 // last keeps the fault in force for its duration.
 func (a *attack) last(ctx context.Context, detail string) {
-	a.Record(a.name, strings.TrimSpace(a.aim+" "+detail), a.group, func() { Sleep(ctx, a.duration) })
+	a.Record(a.name, strings.TrimSpace(a.Aim+" "+detail), a.group, func() { Sleep(ctx, a.Duration) })
 }
 
 func kill(ctx context.Context, a *attack) {
@@ -100,48 +115,44 @@ func stop(ctx context.Context, a *attack) {
 }
 
 func pause(ctx context.Context, a *attack) {
-	if a.duration = max(a.duration, time.Second); a.random.IntN(12) == 0 {
-		a.duration = between(a.random, a.duration, max(longestPause, 2*a.duration))
+	if a.Duration = max(a.Duration, time.Second); a.random.IntN(12) == 0 {
+		a.Duration = between(a.random, a.Duration, max(longestPause, 2*a.Duration))
 	}
 	a.Suspend()
 	a.last(ctx, "")
 	a.Resume()
 }
 
-// trap arms a point, and waits a while for someone to reach it.
-func (a *attack) trap(ctx context.Context, action string, sprung func() bool) (detail, point string) {
-	if point = pick(a.random, writePoints); a.aim == Owner {
-		point = pick(a.random, ChangePoints)
-	}
+// setTrap arms the order's point, and waits a while for someone to reach it.
+func (a *attack) setTrap(ctx context.Context, action string, sprung func() bool) (detail string) {
 	ctx, cancel := context.WithTimeout(ctx, pointWait)
 	defer cancel()
-	if a.Arm(point, action) != nil || !Await(ctx, sprung) {
-		return point + " (not reached)", point
+	if a.Arm(a.Detail, action) != nil || !Await(ctx, sprung) {
+		return a.Detail + " (not reached)"
 	}
-	return point, point
+	return a.Detail
 }
 
 func killAt(ctx context.Context, a *attack) {
 	a.doom()
-	detail, _ := a.trap(ctx, "kill", func() bool { return !a.Running() })
+	detail := a.setTrap(ctx, "kill", func() bool { return !a.Running() })
 	a.Crash()
 	a.last(ctx, detail)
 	a.Revive()
 }
 
 func pauseAt(ctx context.Context, a *attack) {
-	detail, point := a.trap(ctx, "pause", a.Paused)
+	detail := a.setTrap(ctx, "pause", a.Paused)
 	a.Suspend()
-	a.duration = max(a.duration, time.Second)
+	a.Duration = max(a.Duration, time.Second)
 	a.last(ctx, detail)
-	a.Disarm(point)
+	a.Disarm(a.Detail)
 }
 
 // holdAt stops some goroutines while the rest of the node goes on.
 func holdAt(ctx context.Context, a *attack) {
-	detail, point := a.trap(ctx, pick(a.random, []string{"hold", "hold-next"}), func() bool { return true })
-	a.last(ctx, detail)
-	a.Disarm(point)
+	a.last(ctx, a.setTrap(ctx, pick(a.random, []string{"hold", "hold-next"}), func() bool { return true }))
+	a.Disarm(a.Detail)
 }
 
 func suffer(switches ...string) func(context.Context, *attack) {

@@ -12,10 +12,8 @@ package nemesis
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,8 +22,6 @@ import (
 )
 
 const (
-	// meanGap between the beginnings of faults gives over forty in 90 s.
-	meanGap = 1400 * time.Millisecond
 	// After a burst of faults the cluster gets a moment in which to be whole, or
 	// else a run would mostly test that a dead cluster gives no answers.
 	burst       = 6
@@ -39,7 +35,6 @@ type Config struct {
 	Cluster  *supervisor.Cluster
 	Recorder *history.Recorder
 	Lease    time.Duration
-	Only     []string                    // if set, the kinds of fault to draw from
 	Scratch  string                      // a directory for copies of disks
 	Leaders  func(context.Context) []int // the id of each shard's leader
 }
@@ -50,91 +45,58 @@ type Nemesis struct {
 	Nodes  []*Node
 	Hooked bool // the nodes were built with -tags faults
 
-	urn []kind // each as often as its weight
-
 	mutex   sync.Mutex
 	victims map[*Node]bool
 	fragile *Node // the one that may lose synced data
 }
 
 // New takes charge of a cluster that serves SQL.
-func New(config Config) (*Nemesis, error) {
+func New(config Config) *Nemesis {
 	n := &Nemesis{Config: config, victims: map[*Node]bool{}}
 	for _, node := range config.Cluster.Nodes {
 		n.Nodes = append(n.Nodes, &Node{Node: node, recorder: config.Recorder})
 	}
 	_, err := n.Nodes[0].Point("table.commit")
 	n.Hooked = err == nil
-	var possible []string
-	for _, k := range kinds {
-		if n.Hooked || !k.hooked {
-			possible = append(possible, k.name)
-			if len(n.Only) == 0 || slices.Contains(n.Only, k.name) {
-				n.urn = append(n.urn, slices.Repeat([]kind{k}, k.weight)...)
-			}
-		}
-	}
-	for _, name := range n.Only {
-		if !slices.Contains(possible, name) {
-			return nil, fmt.Errorf("this binary has no fault %q, only %s", name, strings.Join(possible, ", "))
-		}
-	}
-	return n, nil
+	return n
 }
 
-// A draw is one fault as the seed decides it. Whom it hits depends on who holds
-// the role at that moment.
-type draw struct {
-	kind
-	aim      string
-	duration time.Duration
-	random   *rand.Rand // for the details
-}
-
-// Run injects faults until ctx ends, and returns once all of them are healed.
-func (n *Nemesis) Run(ctx context.Context, seed uint64) {
-	random := rand.New(rand.NewPCG(seed, 1<<32))
+// Run follows a schedule until ctx ends, and returns once all faults are healed.
+func (n *Nemesis) Run(ctx context.Context, schedule []Order) {
 	var active sync.WaitGroup
 	defer active.Wait()
 	round, endRound := context.WithCancel(ctx)
-	for count := 1; Sleep(ctx, between(random, meanGap/4, meanGap*7/4)); count++ {
-		d := n.draw(random)
-		if d.inject == nil {
-			n.killAll(ctx, d, func() { endRound(); active.Wait() })
+	for i, order := range schedule {
+		if !Sleep(ctx, order.After) {
+			break
+		}
+		a := n.newAttack(order)
+		if order.Kind == killAll {
+			a.killAll(ctx, func() { endRound(); active.Wait() })
 			round, endRound = context.WithCancel(ctx)
-		} else if victims := n.claim(ctx, d); victims != nil {
+		} else if victims := a.claim(ctx); victims != nil {
 			round := round
 			active.Go(func() {
 				defer n.release(victims)
-				d.inject(round, &attack{Nemesis: n, draw: d, Node: victims[0], group: victims})
+				a.strike(round, victims)
 			})
 		}
-		if count%burst == 0 {
+		if (i+1)%burst == 0 {
 			n.breathe(ctx)
 		}
 	}
+	<-ctx.Done()
 	endRound()
 }
 
-func (n *Nemesis) draw(random *rand.Rand) draw {
-	d := draw{kind: pick(random, n.urn), aim: pick(random, aims), random: rand.New(rand.NewPCG(random.Uint64(), 0))}
-	// Some end before anyone takes over, and some outlast a lease.
-	d.duration = pick(random, []time.Duration{
-		between(random, 100*time.Millisecond, time.Second),
-		between(random, time.Second, 2*time.Second),
-		n.Lease + between(random, 0, 2*time.Second),
-	})
-	return d
-}
-
 // claim waits until the fault's victims are free of other faults, and takes them.
-func (n *Nemesis) claim(ctx context.Context, d draw) []*Node {
-	order := d.random.Perm(len(n.Nodes))
-	if aimed := n.Holder(ctx, d.aim, d.random); aimed != nil {
-		order = slices.Insert(order, 0, slices.Index(n.Nodes, aimed))
+func (a *attack) claim(ctx context.Context) []*Node {
+	order := a.random.Perm(len(a.Nodes))
+	if aimed := a.Holder(ctx, a.Aim, a.random); aimed != nil {
+		order = slices.Insert(order, 0, slices.Index(a.Nodes, aimed))
 	}
 	for ctx.Err() == nil {
-		if victims := n.take(order, d.kind); victims != nil {
+		if victims := a.take(order, a.kind); victims != nil {
 			return victims
 		}
 		Sleep(ctx, pollGap)
@@ -183,22 +145,20 @@ func (n *Nemesis) breathe(ctx context.Context) {
 
 // killAll kills every node in the midst of whatever else is being done to it.
 // Sometimes one of them comes back with a bad disk.
-func (n *Nemesis) killAll(ctx context.Context, d draw, endOthers func()) {
-	n.Record("kill-all", "", n.Nodes, func() {
-		n.KillAll()
+func (a *attack) killAll(ctx context.Context, endOthers func()) {
+	a.Record(killAll, "", a.Nodes, func() {
+		a.KillAll()
 		endOthers()
-		Sleep(ctx, min(d.duration, time.Second))
+		Sleep(ctx, min(a.Duration, time.Second))
 	})
-	if d.kind = pick(d.random, kinds); n.fragile != nil && d.random.IntN(2) == 0 {
-		for !d.losesData {
-			d.kind = pick(d.random, kinds)
-		}
-		d.inject(ctx, &attack{Nemesis: n, draw: d, Node: n.fragile, group: []*Node{n.fragile}})
+	if badDisk, ordered := kindNamed(a.Detail); ordered && a.fragile != nil {
+		a.kind = badDisk
+		a.strike(ctx, []*Node{a.fragile})
 	}
-	for _, node := range n.Nodes {
+	for _, node := range a.Nodes {
 		node.Revive()
 	}
-	n.breathe(ctx)
+	a.breathe(ctx)
 }
 
 // KillAll kills all nodes at as nearly one moment as it can.

@@ -1,0 +1,75 @@
+package torture
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"ledgerline/internal/torture/nemesis"
+)
+
+// PlanFile is the name of the plan in a run's directory.
+const PlanFile = "plan"
+
+// A Plan is the cluster and the faults that a seed stood for in one run. What a
+// seed draws changes with the kinds of fault and their weights. A plan does not,
+// so it is the form in which a failure is kept.
+type Plan struct {
+	Seed     uint64 // of the traffic
+	Nodes    int
+	Shards   int
+	Lease    time.Duration
+	Volatile bool // every kill is a power cut
+	Schedule []nemesis.Order
+}
+
+// The first line of a plan. Each further line is one fault.
+const planHeading = "seed %d nodes %d shards %d lease %s volatile %t\n"
+
+// drawShape lets the seed decide what config leaves open of the cluster. Most
+// leases are short, so that many faults outlast one.
+func drawShape(config Config) *Plan {
+	seed := config.Seed
+	return &Plan{
+		Seed:     seed,
+		Nodes:    cmp.Or(config.Nodes, []int{5, 3, 5}[seed%3]),
+		Shards:   cmp.Or(config.Shards, []int{4, 6, 8, 3}[seed%4]),
+		Lease:    cmp.Or(config.Lease, time.Second*[]time.Duration{10, 2, 2, 3, 2, 2, 3}[seed%7]),
+		Volatile: seed%5 != 0,
+	}
+}
+
+// Save writes the plan as text.
+func (p *Plan) Save(path string) error {
+	text := fmt.Appendf(nil, planHeading, p.Seed, p.Nodes, p.Shards, p.Lease, p.Volatile)
+	for _, order := range p.Schedule {
+		text = fmt.Appendln(text, order)
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// LoadPlan reads what Save wrote.
+func LoadPlan(path string) (*Plan, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	p := new(Plan)
+	var lease string
+	if _, err = fmt.Sscanf(string(text), planHeading, &p.Seed, &p.Nodes, &p.Shards, &lease, &p.Volatile); err == nil {
+		p.Lease, err = time.ParseDuration(lease)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s:1: %w", path, err)
+	}
+	for i, line := range strings.Split(strings.TrimSpace(string(text)), "\n")[1:] {
+		order, err := nemesis.ParseOrder(line)
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, i+2, err)
+		}
+		p.Schedule = append(p.Schedule, order)
+	}
+	return p, nil
+}
