@@ -121,8 +121,8 @@ func widenClock(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients
 	clients.AwaitWritesThrough(ctx, unsure.ID, 15)
 }
 
-// deposeLeader keeps a node from learning that others have come to lead its
-// shards. It goes on being asked for reads.
+// deposeLeader cuts a node off until others lead its shards and have written to
+// them. It comes back to reads, with its replicas as they were.
 func deposeLeader(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	clients.AwaitWrites(ctx, 20)
 	var leader *nemesis.Node
@@ -130,10 +130,15 @@ func deposeLeader(ctx context.Context, n *nemesis.Nemesis, clients *client.Clien
 	if !nemesis.Await(ctx, func() bool { leader = n.Holder(ctx, nemesis.ShardLeader, random); return leader != nil }) {
 		return
 	}
+	readmit := isolate(n, leader)
 	_ = leader.On("replica.frozen")
 	defer leader.Off("replica.frozen")
-	clients.AwaitWrites(ctx, 60)
-	clients.AwaitReads(ctx, 100)
+	clients.AwaitWrites(ctx, 30)
+	readmit()
+	nemesis.Await(ctx, leader.Serving)
+	for range 2 {
+		clients.ReadThrough(leader.ID)
+	}
 }
 
 // cutPower kills all nodes; their disks are volatile.
@@ -166,24 +171,18 @@ func voteWithOldDisk(ctx context.Context, n *nemesis.Nemesis, clients *client.Cl
 	keeper, forgetful := others[0], others[1]
 	copied := filepath.Join(n.Scratch, "copy")
 	defer os.RemoveAll(copied)
-	// Whoever is cut off from its peers must not keep the time for them.
-	isolate := func(node *nemesis.Node) (heal func()) {
-		cuts := n.Cuts([]*nemesis.Node{node}, "cut-to", "cut-from", history.CutEtcd)
-		_ = node.On(cuts...)
-		return func() { node.Off(cuts...) }
-	}
-	admit := isolate(absent)
+	readmit := isolate(n, absent)
 	if forgetful.CopyDisk(copied) != nil {
-		admit()
+		readmit()
 		return
 	}
 	clients.AwaitWrites(ctx, 30)
 
-	defer isolate(keeper)()
+	defer isolate(n, keeper)()
 	forgetful.Crash()
 	_ = forgetful.RestoreDisk(copied)
 	forgetful.Revive()
-	admit()
+	readmit()
 	unlessRefused(ctx, func(ctx context.Context) {
 		clients.AwaitWritesThrough(ctx, forgetful.ID, 1)
 		clients.AwaitReads(ctx, 50)
@@ -220,6 +219,14 @@ func holdCommits(ctx context.Context, n *nemesis.Nemesis, clients *client.Client
 	_ = node.Arm("table.commit", "hold")
 	n.AwaitHeld(ctx, "table.commit")
 	clients.AwaitReads(ctx, 20)
+}
+
+// isolate cuts a node off from its peers, and from etcd, lest it go on being the
+// one who keeps their time.
+func isolate(n *nemesis.Nemesis, node *nemesis.Node) (readmit func()) {
+	cuts := n.Cuts([]*nemesis.Node{node}, "cut-to", "cut-from", history.CutEtcd)
+	_ = node.On(cuts...)
+	return func() { node.Off(cuts...) }
 }
 
 // bystander returns a node that neither keeps the time nor drives the jobs.

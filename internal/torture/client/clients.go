@@ -7,7 +7,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -72,10 +71,8 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 		return nil, err
 	}
 	for _, t := range c.tables {
-		for _, statement := range t.creation() {
-			if _, err := first.query(ctx, statement); err != nil {
-				return nil, fmt.Errorf("%s: %w", statement, err)
-			}
+		if err := t.create(ctx, first); err != nil {
+			return nil, err
 		}
 	}
 	return c, nil
@@ -131,8 +128,11 @@ func (c *Clients) AwaitReads(ctx context.Context, count int64) bool {
 
 // AwaitWritesThrough is AwaitWrites for the writes through one node, to any table.
 func (c *Clients) AwaitWritesThrough(ctx context.Context, id int, count int64) bool {
-	through := c.nodes[slices.IndexFunc(c.nodes, func(n node) bool { return n.id == id })]
-	return awaitGrowth(ctx, count, through.writes)
+	return awaitGrowth(ctx, count, c.node(id).writes)
+}
+
+func (c *Clients) node(id int) node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n node) bool { return n.id == id })]
 }
 
 func awaitGrowth(ctx context.Context, count int64, counters ...*atomic.Int64) bool {

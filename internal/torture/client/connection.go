@@ -67,6 +67,23 @@ func (c *connection) query(ctx context.Context, sql string, args ...any) ([][]st
 	return c.within(ctx, sql, args...)
 }
 
+// insist is query, but asks again while the node cannot serve, as on a machine
+// that is too busy for it to keep its lease. That refusal wrote nothing.
+func (c *connection) insist(ctx context.Context, sql string) ([][]string, error) {
+	for {
+		err := c.open(ctx)
+		if err == nil {
+			var rows [][]string
+			if rows, err = c.within(ctx, sql); err == nil || failure(err).Code != "57P03" {
+				return rows, err
+			}
+		}
+		if !sleep(ctx, retryGap) {
+			return nil, err
+		}
+	}
+}
+
 // within runs a statement in the session as it is, so a broken transaction is
 // never continued on a new connection. Values come as text, and NULL as "".
 func (c *connection) within(ctx context.Context, sql string, args ...any) ([][]string, error) {

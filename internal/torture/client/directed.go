@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
+
+	"ledgerline/internal/torture/history"
 )
 
 // This file is the traffic that a scenario asks for, at the moment of its
@@ -68,4 +71,27 @@ func (c *Clients) Duel(ctx context.Context) {
 		})
 	}
 	done.Wait()
+}
+
+// ReadThrough reads each of the most written rows through one node, all at once,
+// so that those which it cannot answer for do not hold up the rest.
+func (c *Clients) ReadThrough(id int) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for _, t := range c.tables {
+		for _, key := range slices.Concat(t.hot(), t.serial()) {
+			reads.Go(func() {
+				s, conn := c.newSession(c.newRandom()), &connection{node: c.node(id)}
+				defer conn.close()
+				read := selectRows(t, []int{key}, "id = $1", key)
+				record := &history.Transaction{Node: id, Level: history.ReadCommitted, Steps: []*history.Step{read.Step}, Outcome: history.Committed}
+				record.Call = c.Recorder.Now()
+				if s.use(conn, briefly, func(ctx context.Context) error { return c.step(ctx, conn, read) }) == nil {
+					record.Return = c.Recorder.Now()
+					record.Connected = record.Return
+					c.Recorder.Add(record)
+				}
+			})
+		}
+	}
 }

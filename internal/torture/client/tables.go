@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -62,6 +63,15 @@ func (t *table) cold() []int   { return t.keys[hotKeys+serialKeys:][:coldKeys] }
 
 func (t *table) private(writer int) []int {
 	return t.keys[hotKeys+serialKeys+coldKeys+writer*privateKeys:][:privateKeys]
+}
+
+func (t *table) create(ctx context.Context, through *connection) error {
+	for _, statement := range t.creation() {
+		if _, err := through.insist(ctx, statement); err != nil {
+			return fmt.Errorf("%s: %w", statement, err)
+		}
+	}
+	return nil
 }
 
 func (t *table) creation() []string {

@@ -68,7 +68,7 @@ func (c *connection) column(ctx context.Context, sql string) (values []string, e
 
 // identifyNodes finds the id of the node behind each connection string.
 func (c *Clients) identifyNodes(ctx context.Context, through *connection) error {
-	rows, err := through.query(ctx, "SELECT id, address FROM ledgerline.nodes")
+	rows, err := through.insist(ctx, "SELECT id, address FROM ledgerline.nodes")
 	if err != nil {
 		return fmt.Errorf("listing the nodes: %w", err)
 	}
