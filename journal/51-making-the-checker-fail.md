@@ -18,3 +18,6 @@ The new readers and the races for a value stayed in the ordinary traffic, so eve
 
 Afterwards all eleven cases were caught in their first run, on two cores that were shared
 with other work. The whole of `test/torture` took 179 s there.
+
+That was luck in part. Under the race detector several scenarios missed, and they were
+rewritten: see [83](83-scenarios-that-wait.md). The leader is no longer paused, and the clock is wider.

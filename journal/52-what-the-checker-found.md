@@ -29,8 +29,10 @@ are the two and the three above.
 ## What was loosened
 
 An independent review of the changed tests found three things weaker than they first were.
+All three have been put back: see [83](83-scenarios-that-wait.md).
 
-- Kinds of fault were added after the first failures, so six kept seeds no longer draw the faults that they failed on.
-  The review ran them once with their old draws restored, and they passed. Their bugs have tests of their own in `test/disk`.
-- A missing safeguard was given ten runs to be noticed in, where it had two. With two again, the delete-only state and the deadline with the fence both went unnoticed under the race detector. So it is still ten, and those two scenarios need sharpening.
-- The scenarios for safeguards do not wait for leaks. The seeds do.
+- Kinds of fault were added after the first failures, so six kept seeds no longer drew the faults that they failed on.
+  Each failure is now kept as a plan, which lists its faults.
+- A missing safeguard was given ten runs to be noticed in, where it had two. With two, the delete-only state and the
+  deadline with the fence both went unnoticed under the race detector. The scenarios were sharpened, and it is two again.
+- The scenarios for safeguards did not wait for leaks. They do again.

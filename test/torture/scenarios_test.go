@@ -157,7 +157,7 @@ func duelOnSlowDisks(ctx context.Context, n *nemesis.Nemesis, clients *client.Cl
 		_ = node.On("disk.slow")
 		defer node.Off("disk.slow")
 	}
-	for range 8 {
+	for range 5 {
 		clients.Duel(ctx)
 	}
 }

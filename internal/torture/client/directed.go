@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"ledgerline/internal/torture/history"
 )
@@ -52,25 +54,32 @@ func (c *changer) buildTelltale(ctx context.Context) {
 	}
 }
 
-// Duel has a new writer on each node claim one new unique value, all at once.
-// Unlike stageDuels, it does not need the other writers to be idle.
+// Duel has a new writer on each node claim one new unique value. Each waits for
+// the others to have claimed it too, and then all commit at once. They wait only
+// briefly, since a database may well let one claim block the others.
 func (c *Clients) Duel(ctx context.Context) {
 	const firstValue = 1_000_000 // above those of stageDuels
 	value := firstValue + int(c.tokens.Add(1))
-	var connected, done sync.WaitGroup
-	connected.Add(len(c.nodes))
+	var claimed atomic.Int64
+	meet := func() {
+		ctx, cancel := context.WithTimeout(ctx, briefly)
+		defer cancel()
+		for claimed.Add(1); claimed.Load() < int64(len(c.nodes)) && sleep(ctx, time.Millisecond); {
+		}
+	}
+	var duel sync.WaitGroup
+	defer duel.Wait()
 	for _, n := range c.nodes {
-		w := &writer{Clients: c, connection: connection{node: n, simple: true}, random: c.newRandom()}
-		done.Go(func() {
+		w := &writer{Clients: c, connection: connection{node: n}, random: c.newRandom()}
+		duel.Go(func() {
 			defer w.close()
-			err := w.connect(ctx)
-			connected.Done()
-			if connected.Wait(); err == nil {
-				c.Recorder.Add(w.execute(w.newPlan(w.claim(value))))
+			if w.connect(ctx) == nil {
+				p := w.newPlan(w.claim(value))
+				p.Block, p.Level, p.beforeCommit = true, history.ReadCommitted, meet
+				c.Recorder.Add(w.execute(p))
 			}
 		})
 	}
-	done.Wait()
 }
 
 // ReadThrough reads each of the most written rows through one node, all at once,

@@ -69,9 +69,9 @@ func (w *writer) drawLevel() history.Level {
 // A plan is a transaction that has not been sent yet.
 type plan struct {
 	history.Transaction
-	statements []statement
-	linger     time.Duration // before COMMIT, so that it spans schema versions
-	rollBack   bool
+	statements   []statement
+	beforeCommit func() // of a block, if set
+	rollBack     bool
 }
 
 func (w *writer) newPlan(statements ...statement) *plan {
@@ -99,7 +99,8 @@ func (w *writer) draw() *plan {
 		w.drawBlock(p)
 	}
 	if p.Block && oneIn(w.random, 25) {
-		p.linger = upTo(w.random, 500*time.Millisecond)
+		linger := upTo(w.random, 500*time.Millisecond) // so that it spans schema versions
+		p.beforeCommit = func() { time.Sleep(linger) }
 	}
 	p.rollBack = p.Block && oneIn(w.random, 20)
 	return p
@@ -185,7 +186,9 @@ func (w *writer) send(ctx context.Context, p *plan) (committing bool, err error)
 	if !p.Block || p.rollBack {
 		return !p.Block, nil
 	}
-	time.Sleep(p.linger)
+	if p.beforeCommit != nil {
+		p.beforeCommit()
+	}
 	return true, w.connection.run(ctx, "COMMIT")
 }
 
