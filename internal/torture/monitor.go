@@ -31,6 +31,9 @@ var (
 	}
 )
 
+// Leak is what a violation says of a cluster that is at rest, and still holds something.
+const Leak = "something is left"
+
 // What a cluster at rest has none of.
 var leakMetrics = []string{"ledgerline_shard_pins", "ledgerline_shard_locks", "ledgerline_shard_attempts", "ledgerline_temporary_bytes"}
 

@@ -173,7 +173,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	}
 	settled := clients.Settle(ctx)
 	if r.recorder.History().Settled = settled; settled {
-		clients.Eventually(ctx, "something is left", func() error { return r.monitor.leaks(ctx) })
+		clients.Eventually(ctx, Leak, func() error { return r.monitor.leaks(ctx) })
 	}
 	return nil
 }

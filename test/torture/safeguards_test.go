@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ var safeguards = []struct {
 	scenario scenario
 	caughtBy []string
 	lease    time.Duration // short, unless it is set
+	wrecks   bool          // replicas may diverge, so the cluster need not recover
 }{
 	{name: "delete-only state", switches: []string{"table.skip-delete-only"}, scenario: lagBehind, caughtBy: []string{"index"}, lease: longLease},
 	{name: "two-version wait", scenario: skipVersions, caughtBy: []string{"two-versions"}, lease: longLease},
@@ -44,10 +46,10 @@ var safeguards = []struct {
 	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: loadLate, caughtBy: []string{"index"}},
 	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate, caughtBy: []string{"index"}},
 	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
-	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks},
-	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks},
+	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, wrecks: true},
+	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks, wrecks: true},
 	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: duelOnSlowDisks, caughtBy: []string{"unique"}, lease: longLease},
-	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks},
+	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks, wrecks: true},
 }
 
 func TestCatchesMissingSafeguard(t *testing.T) {
@@ -65,11 +67,15 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 				}
 				return
 			}
-			// A cluster without a safeguard need not recover, and is not waited for.
-			config.Patience = 15 * time.Second
+			if safeguard.wrecks {
+				config.Patience = 5 * time.Second
+			}
 			config.Switches = safeguard.switches
 			for ; config.Seed <= mostAttempts; config.Seed++ {
 				report := run(t, config)
+				if !safeguard.wrecks && slices.ContainsFunc(report.Violations, isLeak) {
+					t.Error("the missing safeguard is no excuse for a leak")
+				}
 				if slices.ContainsFunc(report.Violations, func(v check.Violation) bool { return slices.Contains(safeguard.caughtBy, v.Check) }) {
 					return
 				}
@@ -78,3 +84,5 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 		})
 	}
 }
+
+func isLeak(v check.Violation) bool { return strings.Contains(v.Detail, torture.Leak) }
