@@ -63,13 +63,13 @@ func commitWithoutLease(ctx context.Context, n *nemesis.Nemesis, clients *client
 	clients.Build(ctx, func(_, _ func()) {
 		for range 2 {
 			node := bystander(ctx, n)
-			holdCommits(ctx, n, clients, node)
+			answered := holdCommits(ctx, clients, node)
 			if node.On(history.CutEtcd) == nil {
 				n.Record(history.CutEtcd, "", []*nemesis.Node{node}, func() {
 					nemesis.Sleep(ctx, n.Lease+time.Second/4)
 					clients.AwaitReads(ctx, 20) // Their snapshots date the end of the lease.
 					node.Disarm("table.commit")
-					unlessRefused(ctx, func(ctx context.Context) { clients.AwaitWritesThrough(ctx, node.ID, 1) })
+					unlessRefused(ctx, func(ctx context.Context) { nemesis.Await(ctx, answered) })
 				})
 			}
 			node.Disarm("table.commit")
@@ -83,11 +83,11 @@ func commitWithoutLease(ctx context.Context, n *nemesis.Nemesis, clients *client
 func commitLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	for _, node := range n.Nodes[:2] {
 		clients.Build(ctx, func(begin, await func()) {
-			holdCommits(ctx, n, clients, node)
+			answered := holdCommits(ctx, clients, node)
 			begin()
 			await()
 			node.Disarm("table.commit")
-			clients.AwaitWritesThrough(ctx, node.ID, 10)
+			nemesis.Await(ctx, answered)
 		})
 	}
 }
@@ -212,13 +212,21 @@ func holdBuild(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients,
 	})
 }
 
-// holdCommits returns once a node's writers are held between the check of their
-// lease and their commit, or wait for the locks of those that are.
-func holdCommits(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients, node *nemesis.Node) {
-	clients.AwaitWritesThrough(ctx, node.ID, 15)
+// holdCommits holds a good many writes in one node, between the check of their
+// lease and their commit. The ordinary writers would not do: they are few, and
+// their rows are so busy that a late commit mostly fails on a conflict.
+func holdCommits(ctx context.Context, clients *client.Clients, node *nemesis.Node) (answered func() bool) {
+	const writes = 10
+	clients.AwaitWritesThrough(ctx, node.ID, 10)
 	_ = node.Arm("table.commit", "hold")
-	n.AwaitHeld(ctx, "table.commit")
-	clients.AwaitReads(ctx, 20)
+	answered = clients.WriteThrough(ctx, node.ID, writes)
+	// Some may wait for a lock, or be refused, and so never arrive.
+	for range writes {
+		if point, _ := node.Point("table.commit"); point.Held < writes {
+			clients.AwaitReads(ctx, 20)
+		}
+	}
+	return answered
 }
 
 // isolate cuts a node off from its peers, and from etcd, lest it go on being the

@@ -82,6 +82,25 @@ func (c *Clients) Duel(ctx context.Context) {
 	}
 }
 
+// WriteThrough sends writes through one node, all at once, each to a row of its
+// own that others seldom write. The result reports whether all were answered.
+func (c *Clients) WriteThrough(ctx context.Context, id, count int) (answered func() bool) {
+	var answers atomic.Int64
+	for i := range count {
+		w := &writer{Clients: c, connection: connection{node: c.node(id)}, random: c.newRandom()}
+		t := c.tables[i%len(c.tables)]
+		c.running.Go(func() {
+			defer answers.Add(1)
+			defer w.close()
+			if w.connect(ctx) == nil {
+				p := w.newPlan(w.insert(t, history.Upsert, t.cold()[i:i+1]))
+				c.Recorder.Add(w.execute(p))
+			}
+		})
+	}
+	return func() bool { return answers.Load() == int64(count) }
+}
+
 // ReadThrough reads each of the most written rows through one node, all at once,
 // so that those which it cannot answer for do not hold up the rest.
 func (c *Clients) ReadThrough(id int) {
