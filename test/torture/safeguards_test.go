@@ -46,7 +46,7 @@ var safeguards = []struct {
 	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: loadLate, caughtBy: []string{"index"}},
 	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate, caughtBy: []string{"index"}},
 	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
-	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, wrecks: true},
+	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: longLease, wrecks: true},
 	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks, wrecks: true},
 	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: duelOnSlowDisks, caughtBy: []string{"unique"}, lease: longLease},
 	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks, wrecks: true},

@@ -90,11 +90,19 @@ func (c *Clients) WriteThrough(ctx context.Context, id, count int) (answered fun
 		w := &writer{Clients: c, connection: connection{node: c.node(id)}, random: c.newRandom()}
 		t := c.tables[i%len(c.tables)]
 		c.running.Go(func() {
-			defer answers.Add(1)
 			defer w.close()
-			if w.connect(ctx) == nil {
-				p := w.newPlan(w.insert(t, history.Upsert, t.cold()[i:i+1]))
-				c.Recorder.Add(w.execute(p))
+			if w.connect(ctx) != nil {
+				answers.Add(1)
+				return
+			}
+			p := w.newPlan(w.insert(t, history.Upsert, t.cold()[i:i+1]))
+			c.Recorder.Add(w.execute(p))
+			answers.Add(1)
+			// A node without a lease cannot tell the timestamp until it has one again.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Patience)
+			defer cancel()
+			for p.Outcome == history.Committed && p.Commit == 0 && w.conn != nil && !w.conn.IsClosed() && sleep(ctx, retryGap) {
+				w.askTimestamp(ctx, p)
 			}
 		})
 	}

@@ -203,9 +203,12 @@ func (w *writer) learnCommit(ctx context.Context, p *plan) {
 			w.echo(s)
 		}
 	}
-	if !wrote {
-		return
+	if wrote {
+		w.askTimestamp(ctx, p)
 	}
+}
+
+func (w *writer) askTimestamp(ctx context.Context, p *plan) {
 	if rows, err := w.within(ctx, "SELECT ledgerline.last_commit()"); err == nil {
 		p.Commit = number(rows[0][0])
 	}
