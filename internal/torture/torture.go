@@ -33,6 +33,9 @@ const DefaultRate = 200
 // Only a hang outlasts defaultPatience, never a slow machine.
 const defaultPatience = 2 * time.Minute
 
+// shortRetention is such that a build needs its pin.
+const shortRetention = 2 * time.Second
+
 // Config describes a run. What is left zero, the seed decides.
 type Config struct {
 	Seed     uint64
@@ -43,13 +46,14 @@ type Config struct {
 
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
-	Binary   string
-	Plan     *Plan // if set, it takes the place of Seed, and of the next four
-	Nodes    int
-	Shards   int
-	Lease    time.Duration
-	Faults   []string // the kinds to draw from; all by default
-	Switches []string // on in every node from the start
+	Binary    string
+	Plan      *Plan // if set, it takes the place of Seed, and of the next four
+	Nodes     int
+	Shards    int
+	Lease     time.Duration
+	Faults    []string      // the kinds to draw from; all by default
+	Switches  []string      // on in every node from the start
+	Retention time.Duration // short by default
 	// Scenario, if set, takes the place of the seed's faults, and of the checks
 	// that come before them.
 	Scenario func(context.Context, *nemesis.Nemesis, *client.Clients)
@@ -132,7 +136,7 @@ func (r *run) local(ctx context.Context) error {
 }
 
 func (r *run) layOut(plan *Plan) supervisor.Options {
-	const retention = 2 * time.Second // short, so that a build needs its pin
+	retention := cmp.Or(r.Retention, shortRetention)
 	switches := r.Switches
 	if plan.Volatile {
 		switches = append([]string{"disk.volatile"}, switches...)

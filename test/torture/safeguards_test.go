@@ -23,6 +23,8 @@ const (
 	shards = 3
 	// longestScenario only ends one that hangs.
 	longestScenario = 3 * time.Minute
+	// longRetention keeps a late commit from being refused for the age of its snapshot.
+	longRetention = time.Hour
 	// longLease is for the scenarios that have no use for the end of a lease.
 	longLease = 20 * time.Second
 )
@@ -31,18 +33,19 @@ const (
 var lossChecks = []string{"snapshot", "linearizable", "lost-write"}
 
 var safeguards = []struct {
-	name     string
-	switches []string
-	scenario scenario
-	caughtBy []string
-	lease    time.Duration // short, unless it is set
-	wrecks   bool          // replicas may diverge, so the cluster need not recover
+	name      string
+	switches  []string
+	scenario  scenario
+	caughtBy  []string
+	lease     time.Duration // short, unless it is set
+	retention time.Duration // likewise
+	wrecks    bool          // replicas may diverge, so the cluster need not recover
 }{
 	{name: "delete-only state", switches: []string{"table.skip-delete-only"}, scenario: lagBehind, caughtBy: []string{"index"}, lease: longLease},
 	{name: "two-version wait", scenario: skipVersions, caughtBy: []string{"two-versions"}, lease: longLease},
-	{name: "deadline", switches: []string{"shard.no-deadline"}, scenario: commitWithoutLease, caughtBy: []string{"lease"}},
+	{name: "deadline", switches: []string{"shard.no-deadline"}, scenario: commitWithoutLease, caughtBy: []string{"lease"}, retention: longRetention},
 	// The deadline covers the fence: it refuses the same writes, by their time.
-	{name: "deadline and fence", switches: []string{"shard.no-deadline", "shard.no-fence"}, scenario: commitLate, caughtBy: []string{"index"}},
+	{name: "deadline and fence", switches: []string{"shard.no-deadline", "shard.no-fence"}, scenario: commitLate, caughtBy: []string{"index"}, retention: longRetention},
 	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: loadLate, caughtBy: []string{"index"}},
 	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate, caughtBy: []string{"index"}},
 	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
@@ -58,7 +61,7 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 			t.Parallel()
 			testcluster.AwaitTurn(t)
 			config := torture.Config{
-				Seed: 1, Nodes: 3, Shards: shards, Lease: cmp.Or(safeguard.lease, 2*time.Second),
+				Seed: 1, Nodes: 3, Shards: shards, Lease: cmp.Or(safeguard.lease, 2*time.Second), Retention: safeguard.retention,
 				Duration: longestScenario, Scenario: safeguard.scenario,
 			}
 			if *keepSafeguards {
