@@ -69,6 +69,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [80](80-one-bad-byte-in-etcd.md) One bad byte in etcd
 - [81](81-a-backlog-is-not-overload.md) A backlog is not overload
 - [82](82-a-flood-that-took-the-lease.md) A flood that took the lease
+- [83](83-scenarios-that-wait.md) Scenarios that wait for their race
 - [84](84-a-snapshot-that-crossed-an-ingest.md) A snapshot that crossed an ingest
 - [85](85-two-nodes-from-three.md) Two nodes cut off from three
 - [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
@@ -76,4 +77,3 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [88](88-an-error-after-the-commit.md) An error after the commit
 - [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
 - [90](90-a-second-reading.md) A second reading
-- [83](83-scenarios-that-wait.md) Scenarios that wait for their race
