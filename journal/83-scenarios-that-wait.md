@@ -41,7 +41,10 @@ build is of an index in which every write moves an entry, so no later write mend
 
 Under the race detector, on 20 shared cores with a load average of 250 to 570, each scenario in its final form ran
 4 to 13 times. All 87 runs were caught at the first attempt. So few runs of each bound its rate of misses only loosely.
-With the safeguards on, all eleven passed.
+With the safeguards on, all eleven passed, once each.
+
+The package took 147 s and 839 s of CPU under the race detector, where it had taken 221 s and 1,166 s. Each is one run,
+with the build. The newer had a lighter load, and only four tests at a time.
 
 A machine can still be too slow. With four clusters on less than two cores' worth of time, nodes lost the cluster's time
 again and again, and a run of the leader's lease missed. It has had a longer schema lease since.
@@ -53,7 +56,7 @@ renewal had failed. We did not find out whether it was starved, or shut out by n
 
 Every run waits for pins, locks and temporary files to go again. A leak now also fails the test, which it did
 not at first. The three scenarios in which replicas can diverge are excused. Without the old-disk check a few kilobytes
-of temporary data did stay, in three runs of the three that we looked at. We did not find out whose they were. With the check on, nothing stayed.
+of temporary data did stay, in three runs of the three that we looked at, and once without the leader's lease. We did not find out whose they were. With the safeguards on, nothing stayed.
 
 ## Kept failures
 
