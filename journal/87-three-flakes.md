@@ -50,3 +50,5 @@ These tests now wait for it too.
 - Tests that inject no fault still assume that a lease, in some of them 2 s long, can be renewed in time. Under the race detector with about a third of a core
   for each cluster, nine failed, and in each a node had lost its lease or the time, or had failed to renew. The suite allows itself two cores for each cluster,
   but cannot see other work on the machine. We loosened none of them.
+  Without the detector, at a load of 500, six failed, all with 57P03. A sample then showed the nodes' threads waiting about 20 times as long
+  as they ran, and no sync of etcd's log above 128 ms. At a load of about 100 the whole suite passed under the detector.
