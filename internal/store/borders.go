@@ -48,7 +48,8 @@ func (b *borders) after(key []byte) (_ pebble.SpanPolicy, border []byte, err err
 	if i < len(b.keys) {
 		border = b.keys[i]
 	}
-	return pebble.SpanPolicy{}, border, err
+	// Old versions soon go. Blocks of their own would only add a way for reads to fail.
+	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, border, err
 }
 
 // follow has the borders drawn afresh from the files of db.

@@ -77,7 +77,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		},
 		Comparer:           comparer,
 		Logger:             logger{},
-		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		FormatMajorVersion: pebble.FormatTableFormatV6, // with columnar blocks, which are quicker to seek and scan
 		DisableWAL:         true,
 		BytesPerSync:       syncBytes,
 		CacheSize:          memoryBytes,
@@ -93,6 +93,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { paced.fallBehind() }
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	options.Levels[0].BlockSize = blockBytes
 	options.Levels[0].IndexBlockSize = 64 << 10
 	// A backfill reads everything once. Pebble would take that as a reason to
@@ -118,6 +119,7 @@ func (s *Store) NewTableWriter(path string) (*sstable.Writer, error) {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	options := s.options.MakeWriterOptions(0, s.TableFormat())
 	options.FilterPolicy = pebble.NoFilterPolicy // it is bound for the last level, whose filters are not read
+	options.DisableValueBlocks = true
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
 
