@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"net"
 	"os"
 	"runtime/debug"
 	"unicode/utf8"
@@ -16,6 +15,7 @@ import (
 	"ledgerline/internal/admission"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/socket"
 	"ledgerline/internal/sql"
 )
 
@@ -25,7 +25,7 @@ const discardsPerYield = 64
 // A conn is one client. It is the session's sql.Client.
 type conn struct {
 	server *Server
-	socket net.Conn
+	socket *socket.Conn
 	id     uint32
 	secret [4]byte
 	work   work
@@ -43,7 +43,7 @@ type conn struct {
 	arguments   []datum.Datum // reused by each Bind
 }
 
-func newConn(server *Server, socket net.Conn) *conn {
+func newConn(server *Server, socket *socket.Conn) *conn {
 	c := &conn{server: server, socket: socket, in: frameReader{Reader: bufio.NewReaderSize(socket, readBufferBytes)}}
 	_, _ = rand.Read(c.secret[:]) // It never fails.
 	return c

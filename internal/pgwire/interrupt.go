@@ -2,10 +2,7 @@ package pgwire
 
 import (
 	"context"
-	"errors"
-	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"ledgerline/internal/pgerr"
@@ -105,22 +102,4 @@ func (c *conn) limitWait(limit time.Duration) {
 	if c.work.fatal == nil {
 		_ = c.socket.SetReadDeadline(deadline)
 	}
-}
-
-// hungUp reports whether the peer has closed the socket, without taking any
-// bytes from it or waiting for some.
-func hungUp(socket net.Conn) (gone bool) {
-	system, ok := socket.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	raw, err := system.SyscallConn()
-	if err != nil {
-		return false
-	}
-	_ = raw.Control(func(fd uintptr) {
-		n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-		gone = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ETIMEDOUT)
-	})
-	return gone
 }

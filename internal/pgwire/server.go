@@ -30,6 +30,7 @@ import (
 
 	"ledgerline/internal/admission"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/socket"
 	"ledgerline/internal/sql"
 )
 
@@ -104,7 +105,7 @@ func (s *Server) Close() {
 func (s *Server) accept() {
 	for {
 		s.room <- struct{}{}
-		socket, err := s.listener.Accept()
+		client, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -116,8 +117,8 @@ func (s *Server) accept() {
 		}
 		s.running.Go(func() {
 			defer func() { <-s.room }()
-			defer socket.Close()
-			if c := newConn(s, socket); s.register(c) {
+			defer client.Close()
+			if c := newConn(s, socket.Wrap(client)); s.register(c) {
 				defer s.unregister(c)
 				c.serve()
 			}
@@ -190,7 +191,7 @@ func (s *Server) patrol() {
 		}
 		s.mu.Lock()
 		for _, c := range s.conns {
-			if c.work.lingers() && hungUp(c.socket) {
+			if c.work.lingers() && c.socket.HungUp() {
 				c.terminate(errConnectionLost)
 			}
 		}

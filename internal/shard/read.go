@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
 )
 
 const (
@@ -164,6 +165,9 @@ func (p *pageWriter) fill(ctx context.Context, cursor *store.Cursor) (done bool,
 		if p.keys++; p.keys == maxKeysPerPage || len(p.reply.Entries) >= maxEntries || p.size >= maxBytes {
 			p.reply.Resume = p.pass(cursor.Key)
 			break
+		}
+		if p.keys == 2*smallPage { // a filter is turning most of them away
+			transport.Linger(ctx)
 		}
 		if p.stint.Over(ctx) {
 			p.pass(cursor.Key)

@@ -18,7 +18,7 @@ const smallPage = 64
 
 func (h *Host) handleRequests() {
 	t := h.transport
-	ReadMethod.Handle(t, h.serveRead)
+	ReadMethod.HandleBriefly(t, h.serveRead)
 	fetchMethod.Handle(t, h.serveFetch)
 	LockMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
@@ -138,6 +138,8 @@ func (h *Host) serveRead(ctx context.Context, _ transport.NodeID, req *ReadReque
 	reply := &ReadReply{Parts: make([]ReadPartReply, len(req.Parts))}
 	if len(req.Parts) > 0 && !req.Parts[0].isLong() { // a long one may be the background's own
 		pace.NoteRequest()
+	} else {
+		transport.Linger(ctx)
 	}
 	if len(req.Parts) == 1 {
 		return reply, h.readPart(ctx, req, reply, 0)

@@ -89,22 +89,26 @@ func readFrame(r *bufio.Reader, limit uint32) (header, []byte, error) {
 	return h, message, err
 }
 
-// readFrames hands each frame but the stamps to deliver, until either fails.
-func (t *Transport) readFrames(l *link, deliver func(header, []byte) error) error {
-	r := bufio.NewReaderSize(l, readBufferBytes)
+// nextFrame returns the next frame that is not a stamp.
+func (t *Transport) nextFrame(r *bufio.Reader) (header, []byte, error) {
 	for {
 		h, message, err := readFrame(r, MaxMessageBytes)
-		if err != nil {
-			return err
+		if err != nil || h.kind != kindStamp {
+			return h, message, err
 		}
-		if h.kind != kindStamp {
-			if err := deliver(h, message); err != nil {
-				return err
-			}
-		} else if c := t.clock.Load(); c != nil && !(*c).Witness(int64(h.number)) {
-			return errClockContradicted
+		if c := t.clock.Load(); c != nil && !(*c).Witness(int64(h.number)) {
+			return h, nil, errClockContradicted
 		}
 	}
+}
+
+// stamp fills in the room that opens a batch.
+func (t *Transport) stamp(batch []byte) {
+	h := header{kind: kindStamp}
+	if c := t.clock.Load(); c != nil {
+		h.number = uint64((*c).Stamp())
+	}
+	h.put(batch, 0)
 }
 
 // A failure is a handler's error on its way to the caller.

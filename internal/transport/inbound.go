@@ -24,14 +24,16 @@ type inbound struct {
 	link   *link
 	outbox *outbox
 	spoke  atomic.Bool // something was queued since the last tick
+	reader reader
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc
 }
 
-// A request is a call that has arrived and not been answered.
+// A request is a call that has arrived and not been answered. It is its
+// handler's context.
 type request struct {
-	ctx     context.Context
+	context.Context
 	in      *inbound
 	number  uint64
 	handler *handler
@@ -40,15 +42,16 @@ type request struct {
 
 func (t *Transport) serveInbound(l *link) error {
 	in := &inbound{t: t, link: l, outbox: newOutbox(l.ctx), calls: map[uint64]context.CancelFunc{}}
+	in.reader.in = in
 	t.mu.Lock()
 	t.inbound[in] = struct{}{}
 	t.mu.Unlock()
 	t.running.Go(func() {
 		defer l.Close()
-		t.writeBatches(in.outbox, l)
+		in.outbox.write(l)
 	})
 
-	err := t.readFrames(l, in.deliver)
+	err := in.reader.untilFailure()
 
 	// Closed first, so that the caller never takes the error of a cancelled
 	// handler for its answer.
@@ -64,41 +67,43 @@ func (t *Transport) serveInbound(l *link) error {
 	return err
 }
 
-func (in *inbound) deliver(h header, message []byte) error {
+// deliver acts on a frame. If that is a call, it is returned to be served.
+func (in *inbound) deliver(h header, message []byte) (*request, error) {
 	switch handler := in.t.handlers[h.method].Load(); h.kind {
 	case kindCall:
-		if refusal := in.begin(h.number, handler, message); refusal != nil {
+		r, refusal := in.begin(h.number, handler, message)
+		if refusal != nil {
 			_, err := in.outbox.offer(header{kind: kindRefusal, number: h.number}, newFailure(refusal))
-			return err
+			return nil, err
 		}
+		return r, nil
 	case kindOneWay:
 		if handler != nil && handler.oneWay != nil {
-			return handler.oneWay(in.link.peer, message)
+			return nil, handler.oneWay(in.link.peer, message)
 		}
 	case kindCancel:
 		in.end(h.number)
 	case kindPing:
 		in.pong()
 	default:
-		return fmt.Errorf("unexpected frame of kind %d", h.kind)
+		return nil, fmt.Errorf("unexpected frame of kind %d", h.kind)
 	}
-	return nil
+	return nil, nil
 }
 
-// begin hands a call to a worker, or says why not.
-func (in *inbound) begin(number uint64, handler *handler, message []byte) error {
+// begin records a call, or says why it is refused.
+func (in *inbound) begin(number uint64, handler *handler, message []byte) (*request, error) {
 	if handler == nil || handler.call == nil {
-		return errNoHandler
+		return nil, errNoHandler
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if len(in.calls) >= maxCallsInProgress || in.calls[number] != nil {
-		return errTooManyCalls
+		return nil, errTooManyCalls
 	}
 	r := &request{in: in, number: number, handler: handler, message: message}
-	r.ctx, in.calls[number] = context.WithCancel(context.Background())
-	in.t.workers.start(r)
-	return nil
+	r.Context, in.calls[number] = context.WithCancel(context.Background())
+	return r, nil
 }
 
 // end cancels a call's context and forgets the call.
@@ -112,9 +117,16 @@ func (in *inbound) end(number uint64) {
 	}
 }
 
+// run serves the request on a worker.
+func (r *request) run() {
+	r.serve()
+	r.in.outbox.flush()
+}
+
+// serve leaves the answer queued.
 func (r *request) serve() {
 	defer r.in.end(r.number)
-	reply, err := r.handler.call(r.ctx, r.in.link.peer, r.message)
+	reply, err := r.handler.call(r, r.in.link.peer, r.message)
 	if err == nil {
 		err = r.answer(kindReply, reply)
 	}
@@ -124,23 +136,24 @@ func (r *request) serve() {
 }
 
 func (r *request) answer(k kind, m wire.Message) error {
-	if r.ctx.Err() != nil {
+	if r.Err() != nil {
 		return nil // nobody is listening
 	}
 	r.in.spoke.Store(true)
 	repliesSent.Inc()
-	_, err := r.in.outbox.put(r.ctx, header{kind: k, number: r.number}, m)
+	_, err := r.in.outbox.put(r, header{kind: k, number: r.number}, m)
 	return err
 }
 
 func (in *inbound) pong() {
 	in.spoke.Store(true)
-	in.outbox.offer(header{kind: kindPong}, nil)
+	in.outbox.signal(header{kind: kindPong})
 }
 
 // tick tells a peer that its bytes are arriving. Its pings cannot draw that
 // answer while they are stuck behind a large frame.
 func (in *inbound) tick() {
+	in.reader.relieve(in.reader.serving.Load())
 	if in.link.heard.Swap(false) && !in.spoke.Load() {
 		in.pong()
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ledgerline/internal/fault"
+	"ledgerline/internal/socket"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // A link is a socket to a peer that counts its bytes and can be cut by a test.
 // It closes when its context ends.
 type link struct {
-	net.Conn
+	*socket.Conn
 	t      *Transport
 	peer   NodeID
 	ctx    context.Context
@@ -30,10 +31,10 @@ type link struct {
 	heard  atomic.Bool // set by each read, cleared by the connection's tick
 }
 
-func (t *Transport) newLink(ctx context.Context, socket net.Conn, peer NodeID) *link {
-	l := &link{Conn: socket, t: t, peer: peer}
+func (t *Transport) newLink(ctx context.Context, conn net.Conn, peer NodeID) *link {
+	l := &link{Conn: socket.Wrap(conn), t: t, peer: peer}
 	l.ctx, l.cancel = context.WithCancel(ctx)
-	context.AfterFunc(l.ctx, func() { socket.Close() })
+	context.AfterFunc(l.ctx, func() { conn.Close() })
 	return l
 }
 
@@ -58,6 +59,19 @@ func (l *link) Write(p []byte) (int, error) {
 	writes.Inc()
 	bytesSent.Add(float64(n))
 	return n, err
+}
+
+// TryWrite leaves to Write whatever a test would hold up.
+func (l *link) TryWrite(p []byte) int {
+	if l.t.isCut(l.t.cfg.Self, l.peer) || fault.On("net.delay") {
+		return 0
+	}
+	n := l.Conn.TryWrite(p)
+	if n > 0 {
+		writes.Inc()
+		bytesSent.Add(float64(n))
+	}
+	return n
 }
 
 func (l *link) Close() error {

@@ -14,7 +14,8 @@ import (
 // A handler serves one ID. Only the fields of that ID's kind are set.
 type handler struct {
 	call   func(context.Context, NodeID, []byte) (wire.Message, error)
-	direct any // the same before decoding, for calls to self
+	direct any  // the same before decoding, for calls to self
+	brief  bool // call may run on the reader
 	oneWay func(NodeID, []byte) error
 	stream func(context.Context, NodeID, net.Conn)
 }
@@ -48,7 +49,11 @@ func NewMethod[Request, Reply any, _ wire.Pointer[Request], _ wire.Pointer[Reply
 // Handle serves the method with f, which may block. If f's error is a
 // *pgerr.Error it reaches the caller intact; of any other, only the text does.
 func (m *Method[Request, Reply]) Handle(t *Transport, f func(ctx context.Context, from NodeID, request *Request) (*Reply, error)) {
-	t.handlers[m.id].Store(&handler{
+	t.handlers[m.id].Store(newHandler(f))
+}
+
+func newHandler[Request, Reply any](f func(context.Context, NodeID, *Request) (*Reply, error)) *handler {
+	return &handler{
 		direct: f,
 		call: func(ctx context.Context, from NodeID, message []byte) (wire.Message, error) {
 			request, err := decode[Request](message)
@@ -61,24 +66,61 @@ func (m *Method[Request, Reply]) Handle(t *Transport, f func(ctx context.Context
 			}
 			return any(reply).(wire.Message), err
 		},
-	})
+	}
+}
+
+// HandleBriefly is Handle for an f that is mostly done in microseconds. It may
+// then be run on the connection's reader, which saves waking a goroutine. The
+// reader is replaced as soon as f asks for ctx.Done, as it must in order to
+// wait, or calls Linger.
+func (m *Method[Request, Reply]) HandleBriefly(t *Transport, f func(ctx context.Context, from NodeID, request *Request) (*Reply, error)) {
+	h := newHandler(f)
+	h.brief = true
+	t.handlers[m.id].Store(h)
 }
 
 // Call runs the method on a node and returns its reply. On this node it is a
 // plain function call, and the handler is given the caller's own request.
 func (m *Method[Request, Reply]) Call(ctx context.Context, t *Transport, to NodeID, request *Request) (*Reply, error) {
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	return m.Start(ctx, t, to, request).Wait(ctx)
+}
+
+// A Pending is a call that has been started. Wait must be called, once.
+type Pending[Request, Reply any] struct {
+	err    error
+	remote call
+
+	local   func(context.Context, NodeID, *Request) (*Reply, error)
+	self    NodeID
+	request *Request
+}
+
+// Start is the first half of Call. It lets one goroutine have calls to several
+// nodes under way. A call to this node does not run until Wait.
+func (m *Method[Request, Reply]) Start(ctx context.Context, t *Transport, to NodeID, request *Request) (p Pending[Request, Reply]) {
+	switch h := t.handlers[m.id].Load(); {
+	case ctx.Err() != nil:
+		p.err = context.Cause(ctx)
+	case to != t.cfg.Self:
+		m.sent.Inc()
+		p.remote, p.err = t.connection(to).start(ctx, m.id, any(request).(wire.Message))
+	case h == nil:
+		p.err = notSent(errNoHandler)
+	default:
+		p.local, p.self, p.request = h.direct.(func(context.Context, NodeID, *Request) (*Reply, error)), to, request
 	}
-	if to == t.cfg.Self {
-		h := t.handlers[m.id].Load()
-		if h == nil {
-			return nil, notSent(errNoHandler)
-		}
-		return h.direct.(func(context.Context, NodeID, *Request) (*Reply, error))(ctx, to, request)
+	return p
+}
+
+// Wait returns the call's reply. If ctx ends first, it gives the call up.
+func (p Pending[Request, Reply]) Wait(ctx context.Context) (*Reply, error) {
+	if p.err != nil {
+		return nil, p.err
 	}
-	m.sent.Inc()
-	message, err := t.connection(to).call(ctx, m.id, any(request).(wire.Message))
+	if p.local != nil {
+		return p.local(ctx, p.self, p.request)
+	}
+	message, err := p.remote.wait(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +152,7 @@ func (o *OneWay[Message]) Handle(t *Transport, f func(from NodeID, m *Message)) 
 	}})
 }
 
-// Send encodes and queues m, or drops it, and never blocks. A message to this
+// Send encodes and sends m, or drops it, and never blocks. A message to this
 // node takes the same path as any other, so the sender may hold locks that
 // the handler takes.
 func (o *OneWay[Message]) Send(t *Transport, to NodeID, m *Message) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -91,8 +92,16 @@ func (o *outbound) run() error {
 		return err
 	}
 	o.link.Store(l)
-	o.t.running.Go(func() { o.fail(o.t.writeBatches(o.outbox, l)) })
-	return o.t.readFrames(l, o.deliver)
+	o.t.running.Go(func() { o.fail(o.outbox.write(l)) })
+	for frames := bufio.NewReaderSize(l, readBufferBytes); ; {
+		h, message, err := o.t.nextFrame(frames)
+		if err == nil {
+			err = o.deliver(h, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // fail ends the connection and every call on it.
@@ -126,25 +135,36 @@ func (o *outbound) usable() error {
 	return nil
 }
 
-// call sends a request and returns the encoded reply.
-func (o *outbound) call(ctx context.Context, method uint8, request wire.Message) ([]byte, error) {
-	reply := answers.Get().(chan answer)
-	number, err := o.expect(reply)
-	if err != nil {
-		return nil, err
+// A call is a request that has been queued, and whose answer has not been taken.
+type call struct {
+	on            *outbound
+	number, batch uint64
+	reply         chan answer
+}
+
+// start sends a request.
+func (o *outbound) start(ctx context.Context, method uint8, request wire.Message) (c call, err error) {
+	c = call{on: o, reply: answers.Get().(chan answer)}
+	if c.number, err = o.expect(c.reply); err != nil {
+		return call{}, err
 	}
-	batch, err := o.outbox.put(ctx, header{kind: kindCall, method: method, number: number}, request)
-	if err != nil {
-		o.forget(number)
-		return nil, err
+	if c.batch, err = o.outbox.put(ctx, header{kind: kindCall, method: method, number: c.number}, request); err != nil {
+		o.forget(c.number)
+		return call{}, err
 	}
+	o.outbox.flush()
+	return c, nil
+}
+
+// wait returns the encoded reply.
+func (c call) wait(ctx context.Context) ([]byte, error) {
 	select {
-	case a := <-reply:
-		answers.Put(reply)
-		return o.interpret(a, batch)
+	case a := <-c.reply:
+		answers.Put(c.reply)
+		return c.on.interpret(a, c.batch)
 	case <-ctx.Done():
-		if o.forget(number) != nil {
-			o.outbox.offer(header{kind: kindCancel, number: number}, nil)
+		if c.on.forget(c.number) != nil {
+			c.on.outbox.signal(header{kind: kindCancel, number: c.number})
 		}
 		return nil, context.Cause(ctx)
 	}
@@ -192,6 +212,7 @@ func (o *outbound) send(method uint8, m wire.Message) bool {
 	}
 	o.unanswered.Store(true)
 	_, err := o.outbox.offer(header{kind: kindOneWay, method: method}, m)
+	o.outbox.flush()
 	return err == nil
 }
 
@@ -231,5 +252,5 @@ func (o *outbound) tick() {
 		o.fail(errSilent)
 		return
 	}
-	o.outbox.offer(header{kind: kindPing}, nil)
+	o.outbox.signal(header{kind: kindPing})
 }

@@ -18,30 +18,41 @@ const (
 	maxOneWayBytes = 2 * maxQueuedBytes
 	// A batch of crowdedFrames shows that frames come faster than they leave.
 	crowdedFrames = 3
+	// maxDirectWrites bounds how long a sender goes on writing for others.
+	maxDirectWrites = 2
 	// maxKeptBytes bounds a write buffer that is kept for reuse.
 	maxKeptBytes = 1 << 20
 )
 
 var errQueueFull = errors.New("the queue to the peer is full")
 
-// An outbox collects a connection's outgoing frames for its one writer.
+// An outbox collects a connection's outgoing frames, and writes them in batches.
+//
+// Waking a goroutine costs more than a write. So whoever flushes does the write,
+// if that takes no waiting. The connection's writer goroutine does the rest: a
+// batch that the socket has no room for, and all of a crowded connection's.
 type outbox struct {
-	ctx     context.Context // the connection's
-	wake    chan struct{}
-	crowded bool // the last batch was; only the writer uses it
+	ctx  context.Context // the connection's
+	wake chan []byte     // passes the turn to the writer, with what is left of a batch
 
 	mu      sync.Mutex
+	link    *link         // nil until the writer has started
+	writing bool          // someone has the turn, and keeps it until nothing is queued
+	crowded bool          // the last batch was
 	queued  []byte        // room for a stamp, then frames; or empty
+	spare   []byte        // the last batch, whose buffer takes the next but one
 	frames  int           // in queued
 	drained chan struct{} // closed when queued is taken; nil unless someone waits
-	taken   uint64        // how many batches the writer has taken
+	taken   uint64        // how many batches have been
 }
 
+// newOutbox returns an outbox whose writer has the turn, and has yet to start.
 func newOutbox(ctx context.Context) *outbox {
-	return &outbox{ctx: ctx, wake: make(chan struct{}, 1)}
+	return &outbox{ctx: ctx, wake: make(chan []byte, 1), writing: true}
 }
 
 // offer queues a frame if there is room, and returns the number of its batch.
+// The frame leaves once someone has flushed.
 func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -55,10 +66,6 @@ func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 	}
 	if len(b.queued) == 0 {
 		b.queued = append(b.queued, make([]byte, headerBytes)...)
-		select {
-		case b.wake <- struct{}{}:
-		default:
-		}
 	}
 	b.frames++
 	b.queued, err = appendFrame(b.queued, h, m)
@@ -71,6 +78,7 @@ func (b *outbox) put(ctx context.Context, h header, m wire.Message) (batch uint6
 		if batch, err = b.offer(h, m); err != errQueueFull {
 			return batch, err
 		}
+		b.flush()
 		select {
 		case <-b.whenDrained():
 		case <-ctx.Done():
@@ -95,7 +103,7 @@ func (b *outbox) whenDrained() <-chan struct{} {
 	return b.drained
 }
 
-// mayHaveLeft reports whether the writer took a batch. Once the connection's
+// mayHaveLeft reports whether a batch was taken. Once the connection's
 // context has ended the answer is final.
 func (b *outbox) mayHaveLeft(batch uint64) bool {
 	b.mu.Lock()
@@ -103,52 +111,96 @@ func (b *outbox) mayHaveLeft(batch uint64) bool {
 	return batch <= b.taken
 }
 
-// take exchanges an empty buffer for the queued frames.
-func (b *outbox) take(spare []byte) ([]byte, error) {
+// signal sends a frame that has no message.
+func (b *outbox) signal(h header) {
+	b.offer(h, nil)
+	b.flush()
+}
+
+// flush sees to it that what is queued leaves. It never blocks.
+func (b *outbox) flush() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
+	if b.writing || len(b.queued) == 0 {
+		b.mu.Unlock()
+		return
+	}
+	b.writing = true
+	if b.crowded {
+		b.mu.Unlock()
+		b.wake <- nil
+		return
+	}
+	for range maxDirectWrites {
+		batch := b.take()
+		b.mu.Unlock()
+		if batch == nil {
+			return
+		}
+		b.link.t.stamp(batch)
+		if n := b.link.TryWrite(batch); n < len(batch) {
+			b.wake <- batch[n:]
+			return
+		}
+		b.mu.Lock()
+	}
+	if b.writing = len(b.queued) > 0; b.writing {
+		b.wake <- nil
+	}
+	b.mu.Unlock()
+}
+
+// take returns the next batch to whoever has the turn and holds mu. If there is
+// none it returns nil, and the turn is over.
+func (b *outbox) take() []byte {
+	if cap(b.spare) > maxKeptBytes {
+		b.spare = nil
+	}
 	if b.ctx.Err() != nil {
 		b.queued = nil
-		return nil, context.Cause(b.ctx)
 	}
-	frames := b.queued
-	b.queued = spare
+	if len(b.queued) == 0 {
+		b.writing = false
+		return nil
+	}
+	b.queued, b.spare = b.spare[:0], b.queued
 	b.taken++
 	b.crowded, b.frames = b.frames >= crowdedFrames, 0
 	if b.drained != nil {
 		close(b.drained)
 		b.drained = nil
 	}
-	return frames, nil
+	return b.spare
 }
 
-// writeBatches empties b into l until the connection ends.
-func (t *Transport) writeBatches(b *outbox, l *link) error {
-	var spare []byte
+// write is the connection's writer. It returns when the connection ends.
+func (b *outbox) write(l *link) error {
+	b.mu.Lock()
+	b.link = l
+	b.mu.Unlock()
 	for {
-		select {
-		case <-b.wake:
-		case <-b.ctx.Done():
-		}
-		// When the cores are short, letting whoever is ready add their frames
-		// first saves system calls. Otherwise it only wakes another thread.
-		if b.crowded {
+		b.mu.Lock()
+		if b.crowded && len(b.queued) > 0 {
+			// The cores are short. Letting whoever is ready add their frames
+			// first saves system calls.
+			b.mu.Unlock()
 			runtime.Gosched()
+			b.mu.Lock()
 		}
-		frames, err := b.take(spare)
-		if err != nil {
-			return err
+		batch := b.take()
+		b.mu.Unlock()
+		if batch != nil {
+			l.t.stamp(batch)
+		} else {
+			select {
+			case batch = <-b.wake:
+			case <-b.ctx.Done():
+				return context.Cause(b.ctx)
+			}
 		}
-		stamp := header{kind: kindStamp}
-		if c := t.clock.Load(); c != nil {
-			stamp.number = uint64((*c).Stamp())
-		}
-		stamp.put(frames, 0)
-		if _, err := l.Write(frames); err != nil {
-			return err
-		}
-		if spare = frames[:0]; cap(spare) > maxKeptBytes {
-			spare = nil
+		if len(batch) > 0 {
+			if _, err := l.Write(batch); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -1,7 +1,11 @@
 package transport
 
 import (
+	"bufio"
+	"bytes"
+	"net"
 	"testing"
+	"time"
 
 	"ledgerline/internal/wire"
 )
@@ -22,5 +26,43 @@ func TestCallsLeaveRoomForOneWayMessages(t *testing.T) {
 	}
 	if calls, oneWays := fill(kindCall), fill(kindOneWay); calls != 4 || oneWays != 4 {
 		t.Errorf("there was room for %d calls, and then for %d one-way messages", calls, oneWays)
+	}
+}
+
+// Senders hold locks, so they may write to the socket only while it has room.
+func TestFlushNeverWaitsForTheSocket(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	sender, b := new(Transport), newOutbox(t.Context())
+	go b.write(sender.newLink(t.Context(), near, 0))
+	for writing := true; writing; time.Sleep(time.Millisecond) {
+		b.mu.Lock()
+		writing = b.writing
+		b.mu.Unlock()
+	}
+
+	const count, size = 1000, 30_001 // far more than a socket holds
+	nth := func(i int) *filler { return new(filler(bytes.Repeat([]byte{byte(i)}, size))) }
+	for i := range count {
+		b.offer(header{kind: kindOneWay}, nth(i))
+		b.flush()
+	}
+	far, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	frames := bufio.NewReader(far)
+	for i := range count {
+		if _, message, err := sender.nextFrame(frames); err != nil || !bytes.Equal(message, wire.Marshal(nth(i))) {
+			t.Fatalf("message %d is damaged or out of order: %v", i, err)
+		}
 	}
 }

@@ -6,6 +6,10 @@
 // Whatever is queued while one write is under way leaves with the next. Each
 // stream has a connection to itself, so bulk bytes never delay a call.
 //
+// Waking a goroutine wakes a thread, which costs more than most calls do. So a
+// sender writes to the socket itself (see outbox), and a brief call is served
+// by the goroutine that read it (see reader).
+//
 // Invariants:
 //
 //  1. Nothing is resent. A request reaches a handler at most once, and
@@ -81,7 +85,7 @@ type Transport struct {
 func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, outbound: map[NodeID]*outbound{}, inbound: map[*inbound]struct{}{}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.workers = workers{ctx: t.ctx, running: &t.running, tasks: make(chan *request)}
+	t.workers = workers{ctx: t.ctx, running: &t.running, tasks: make(chan task)}
 	t.running.Go(t.watchConnections)
 	return t
 }

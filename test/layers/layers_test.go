@@ -18,7 +18,7 @@ var (
 		"pgerr",
 	}
 	database = []string{
-		"disk",
+		"disk socket",
 		"admission rawtime pace spool datum explore",
 		"extsort raftlog transport expr",
 		"port control",
