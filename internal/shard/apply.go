@@ -16,8 +16,8 @@ import (
 // A prepare is a logged attempt whose outcome is not logged yet.
 type prepare struct {
 	*Attempt
-	time    clock.Timestamp
-	written atomic.Bool // the leader has stored its versions ahead of the log
+	time   clock.Timestamp
+	stored atomic.Bool // its versions are, which at the leader may be ahead of the log
 }
 
 // Apply implements replica.Machine. It works on a copy of the state, and
@@ -61,6 +61,9 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 	}
 	if m.leader != nil && m.leader.term == term {
 		m.leader.applied(count)
+		for _, p := range a.resolved {
+			m.leader.resolved(p)
+		}
 	}
 	return nil
 }
@@ -71,7 +74,8 @@ type applier struct {
 	writer
 	next     state
 	prepared []*record // in this batch, which often has their outcomes too
-	notable  bool      // something was applied that others wait for
+	resolved []*prepare
+	notable  bool // something was applied that others wait for
 }
 
 func (a *applier) apply(ctx context.Context, cmd *command) error {
@@ -114,7 +118,8 @@ func (a *applier) resolve(outcome Outcome) {
 		return
 	}
 	delete(a.prepares, outcome.ID)
-	if outcome.Status == Committed && !p.written.Load() {
+	a.resolved = append(a.resolved, p)
+	if outcome.Status == Committed && !p.stored.Load() {
 		a.setVersions(p.Attempt, outcome.Time)
 	}
 	a.conclude(outcome.ID, outcome.Vote)

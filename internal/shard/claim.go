@@ -32,9 +32,13 @@ type claim struct {
 	// revocable holds while only the gateway can know of the prepare: this leader
 	// logged it, and has told no inquirer. withdrawn holds once it is being undone.
 	revocable, withdrawn bool
-	since                time.Time
-	moved                signal // it was proposed, prepared or ended
-	ended                bool
+	// committed is the time of its outcome, once the leader has heard it. Those
+	// who wait for it then have it hastened, and storing holds during that write.
+	committed         clock.Timestamp
+	hastened, storing bool
+	since             time.Time
+	moved             signal // it was proposed, prepared, committed or ended
+	ended             bool
 }
 
 func newClaim(a *Attempt) *claim {
@@ -68,7 +72,7 @@ func (c *claim) mustWaitFor(earlier *claim) bool {
 // patienceWith returns how long c waits for other. Of two attempts that could
 // each be waiting for the other, the junior gives way.
 func (c *claim) patienceWith(other *claim) time.Duration {
-	if !c.alone() && !other.alone() && c.Txn.Compare(other.Txn) > 0 {
+	if !c.alone() && !other.alone() && other.committed == 0 && c.Txn.Compare(other.Txn) > 0 {
 		return juniorPatience
 	}
 	return maxWait
@@ -90,6 +94,7 @@ func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) 
 			return nil
 		}
 		other := l.claims[i]
+		l.hasten(other)
 		if err := l.await(ctx, other.moved.next(), c.patienceWith(other)); err == errImpatient {
 			return &Refusal{Reason: Busy}
 		} else if err != nil {
@@ -124,10 +129,12 @@ func (l *leader) outwait(ctx context.Context, match func(*claim) bool) error {
 	for _, c := range l.claims {
 		if match(c) {
 			matched = append(matched, c)
+			l.hasten(c)
 		}
 	}
 	for _, c := range matched {
 		for !c.ended {
+			l.hasten(c)
 			if err := l.await(ctx, c.moved.next(), maxWait); err != nil {
 				return err
 			}

@@ -12,27 +12,45 @@ import (
 	"ledgerline/internal/store"
 )
 
-// vote checks an attempt and logs it: as committed if this is its only shard,
+// A ballot is a vote that has been proposed. It counts once it has applied.
+type ballot struct {
+	vote             Vote
+	applied, deposed <-chan struct{}
+}
+
+// await returns the vote, or Unknown if its leader falls first. It is called
+// without the mutex.
+func (b *ballot) await(ctx context.Context) Vote {
+	select {
+	case <-b.applied:
+		return b.vote
+	case <-b.deposed:
+	case <-ctx.Done():
+	}
+	return Vote{Status: Unknown}
+}
+
+// vote checks an attempt and proposes it: as committed if this is its only shard,
 // else as prepared. An error, a Refusal included, means that it was not
 // proposed and never will be.
-func (l *leader) vote(ctx context.Context, a *Attempt) (Vote, error) {
+func (l *leader) vote(ctx context.Context, a *Attempt) (ballot, error) {
 	if err := l.awaitBacklog(ctx, a); err != nil {
-		return Vote{}, err
+		return ballot{}, err
 	}
 	var c *claim
 	_ = l.unlocked(func() error { c = newClaim(a); return nil })
 	// A deposed leader could not commit, but it could refuse on stale grounds.
 	if err := l.awaitLease(ctx, a.ID.Time); err != nil {
-		return Vote{}, err
+		return ballot{}, err
 	}
 	if err := l.stake(ctx, c, c.mustWaitFor); err != nil {
-		return Vote{}, err
+		return ballot{}, err
 	}
 	if err := l.unlocked(func() error { return l.check(a) }); err != nil {
 		l.end(c)
-		return Vote{}, err
+		return ballot{}, err
 	}
-	return l.logVote(ctx, c, nil)
+	return l.proposeVote(c, nil)
 }
 
 // admit applies the guards that need no data, to an attempt that is about to
@@ -51,9 +69,8 @@ func (l *leader) admit(a *Attempt, vote Vote) error {
 	return nil
 }
 
-// logVote gives a checked claim its timestamp, proposes it, and waits for it
-// to apply. If the leader falls first, the vote is Unknown.
-func (l *leader) logVote(ctx context.Context, c *claim, result []byte) (Vote, error) {
+// proposeVote gives a checked claim its timestamp, and proposes it.
+func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 	// The attempt's own time lies above every commit acknowledged before it
 	// began. Ours keeps one that was long delayed from slipping into the past,
 	// under a deadline that has gone by.
@@ -77,7 +94,7 @@ func (l *leader) logVote(ctx context.Context, c *claim, result []byte) (Vote, er
 	}
 	if err != nil {
 		l.end(c)
-		return Vote{}, err
+		return ballot{}, err
 	}
 	c.time, l.high = vote.Time, vote.Time
 	l.fence = fenceAfter(l.fence, c.Lease.Version)
@@ -85,10 +102,7 @@ func (l *leader) logVote(ctx context.Context, c *claim, result []byte) (Vote, er
 	if c.alone() {
 		l.locks.release(c.Txn) // from here on the claim guards the rows
 	}
-	if l.await(ctx, done, 0) != nil {
-		return Vote{Status: Unknown}, nil
-	}
-	return vote, nil
+	return ballot{vote, done, l.deposed}, nil
 }
 
 // check compares an attempt with the stored versions. Its claim keeps the
@@ -190,6 +204,9 @@ func CompareWrites(a, b Write) int {
 // however late the attempt arrives. Others that this catches just try again.
 func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 	for c := l.claimOf(id); c != nil; c = l.claimOf(id) {
+		if c.committed != 0 {
+			return Vote{Status: Committed, Time: c.committed}, nil
+		}
 		if c.prepare != nil && !c.withdrawn {
 			c.revocable = false
 			return Vote{Status: Prepared, Time: c.time}, nil
@@ -221,7 +238,7 @@ func (l *leader) withdraw(ctx context.Context, id ID) (Vote, error) {
 	if c := l.claimOf(id); c != nil && c.revocable {
 		known := l.unlogged
 		l.unlogged = append(known, Outcome{ID: id, Vote: Vote{Status: Aborted}})
-		if err := l.propose(&command{}, func() { l.end(c) }); err != nil {
+		if err := l.propose(&command{}, nil); err != nil {
 			l.unlogged = known
 			return Vote{}, err
 		}
@@ -230,14 +247,28 @@ func (l *leader) withdraw(ctx context.Context, id ID) (Vote, error) {
 	return l.inquire(ctx, id)
 }
 
-// asReply turns the result of vote or logVote into a reply.
-func asReply(vote Vote, err error) (*VoteReply, error) {
+// A verdict is a leader's answer to an attempt: a reply, or a ballot to wait for.
+type verdict struct {
+	VoteReply
+	ballot ballot
+}
+
+// asVerdict takes the result of vote or proposeVote.
+func asVerdict(b ballot, err error) (*verdict, error) {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		refusals.WithLabelValues(refusal.Reason.String()).Inc()
-		return &VoteReply{Vote: Vote{Status: Aborted}, Refusal: refusal}, nil
+		return &verdict{VoteReply: VoteReply{Vote: Vote{Status: Aborted}, Refusal: refusal}}, nil
 	}
 	if failure, ok := errors.AsType[*pgerr.Error](err); ok {
-		return &VoteReply{Vote: Vote{Status: Aborted}, Error: failure}, nil
+		return &verdict{VoteReply: VoteReply{Vote: Vote{Status: Aborted}, Error: failure}}, nil
 	}
-	return &VoteReply{Vote: vote}, err
+	return &verdict{ballot: b}, err
+}
+
+// reply waits for the ballot, if there is one. It is called without the mutex.
+func (v *verdict) reply(ctx context.Context) *VoteReply {
+	if v.ballot.applied != nil {
+		v.Vote = v.ballot.await(ctx)
+	}
+	return &v.VoteReply
 }

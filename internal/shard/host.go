@@ -61,13 +61,11 @@ func (h *Host) NewMachine(group *replica.Group) (replica.Machine, error) {
 	m := &machine{
 		host: h, group: group, id: group.ID(),
 		prepares: map[ID]*prepare{}, reads: map[store.IndexID]*IndexReport{},
-		outcomes: make(chan *Outcome, maxQueuedOutcomes),
 	}
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.workers.Go(m.resolveLoop)
 	m.workers.Go(m.collectLoop)
 	h.machines.Store(m.id, m)
 	return m, nil

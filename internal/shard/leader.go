@@ -171,19 +171,15 @@ func (l *leader) log(ctx context.Context, cmd *command) error {
 }
 
 // await releases the mutex until event happens. If it returns nil, l still
-// leads. Patience of 0 has no end.
+// leads.
 func (l *leader) await(ctx context.Context, event <-chan struct{}, patience time.Duration) (err error) {
 	l.mu.Unlock()
-	var timeout <-chan time.Time
-	if patience > 0 {
-		timer := time.NewTimer(patience)
-		defer timer.Stop()
-		timeout = timer.C
-	}
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
 	select {
 	case <-event:
 	case <-l.deposed:
-	case <-timeout:
+	case <-timer.C:
 		err = errImpatient
 	case <-ctx.Done():
 		err = context.Cause(ctx)

@@ -31,8 +31,6 @@ type machine struct {
 	closed         bool
 	reads          map[store.IndexID]*IndexReport
 
-	// outcomes queues what gateways have decided, for resolveLoop.
-	outcomes chan *Outcome
 	// aheadOfLog is held while versions are stored before their outcome is
 	// logged, and by the collector while it learns what it may delete.
 	aheadOfLog sync.Mutex

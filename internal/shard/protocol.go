@@ -12,7 +12,7 @@ import (
 var (
 	ReadMethod     = transport.NewMethod[ReadRequest, ReadReply](30, "shard.read")
 	LockMethod     = transport.NewMethod[LockRequest, LockReply](31, "shard.lock")
-	PrepareMethod  = transport.NewMethod[PrepareRequest, VoteReply](32, "shard.prepare")
+	PrepareMethod  = transport.NewMethod[Prepares, Votes](32, "shard.prepare")
 	RewriteMethod  = transport.NewMethod[RewriteRequest, VoteReply](33, "shard.rewrite")
 	InquireMethod  = transport.NewMethod[Reference, VoteReply](34, "shard.inquire")
 	WithdrawMethod = transport.NewMethod[Reference, VoteReply](47, "shard.withdraw")
@@ -220,6 +220,25 @@ func (r *PrepareRequest) Wire(c *wire.Codec) {
 	r.Attempt.Wire(c)
 }
 
+// Prepares are the parts of one attempt for the shards that one node leads.
+type Prepares []PrepareRequest
+
+// Wire implements wire.Message.
+func (p *Prepares) Wire(c *wire.Codec) { wire.Messages(c, (*[]PrepareRequest)(p)) }
+
+// Votes answer Prepares, one for one.
+type Votes []VoteReply
+
+// Wire implements wire.Message.
+func (v *Votes) Wire(c *wire.Codec) {
+	if wire.Messages(c, (*[]VoteReply)(v)); len(*v) == 0 {
+		c.Fail()
+	}
+}
+
+// Redirection returns that of the first vote, for a caller that asked for only one.
+func (v *Votes) Redirection() *Redirect { return &(*v)[0].Redirect }
+
 // A RewriteRequest is an attempt whose one write the shard computes itself.
 type RewriteRequest struct {
 	ID      ID
@@ -267,15 +286,15 @@ func (r *Reference) Wire(c *wire.Codec) {
 	r.ID.Wire(c)
 }
 
-// A resolution tells a participant an attempt's outcome.
+// A resolution tells some participants an attempt's outcome.
 type resolution struct {
-	Shard store.ShardID
+	Shards []store.ShardID
 	Outcome
 }
 
 // Wire implements wire.Message.
 func (r *resolution) Wire(c *wire.Codec) {
-	wire.Uint(c, &r.Shard)
+	wire.Slice(c, &r.Shards, wire.Uint)
 	r.Outcome.Wire(c)
 }
 

@@ -5,80 +5,71 @@ import (
 	"time"
 )
 
-// maxQueuedOutcomes bounds the outcomes that wait for resolveLoop. One that
-// does not fit is dropped, and recovered like any other that was lost.
-const maxQueuedOutcomes = maxClaims
-
-// enqueue hands an outcome to resolveLoop. It never blocks.
-func (m *machine) enqueue(outcome *Outcome) {
-	select {
-	case m.outcomes <- outcome:
-	default:
+// decide takes note of an outcome, which is true from the moment that the last
+// participant has prepared. It rides on the next proposal, and as a rule the
+// versions are stored when that applies. See hasten for the exception.
+func (l *leader) decide(outcome Outcome) {
+	c := l.claimOf(outcome.ID)
+	if c == nil || c.prepare == nil || c.committed != 0 {
+		return
 	}
+	l.unlogged = append(l.unlogged, outcome)
+	if outcome.Status != Committed {
+		l.end(c)
+		return
+	}
+	c.committed, c.revocable = outcome.Time, false
+	l.high = max(l.high, outcome.Time)
+	l.locks.release(c.Txn) // from here on the claim guards the rows
+	c.moved.broadcast()
 }
 
-// resolveLoop acts on outcomes without waiting for the log. An outcome is
-// true from the moment that the last participant has prepared, so the leader
-// can store its versions at once, and spare readers a round of replication.
-func (m *machine) resolveLoop() {
-	var outcomes []Outcome
-	for {
-		select {
-		case outcome := <-m.outcomes:
-			outcomes = append(outcomes[:0], *outcome)
-		case <-m.ctx.Done():
-			return
-		}
-		for range len(m.outcomes) {
-			outcomes = append(outcomes, *<-m.outcomes)
-		}
-		if err := m.resolveAhead(outcomes); err != nil {
-			slog.Error("cannot store a commit", "shard", m.id, "error", err)
-		}
+// hasten stores a committed claim's versions ahead of the log, to spare those
+// who wait for it a round of replication.
+func (l *leader) hasten(c *claim) {
+	if c.committed == 0 || c.hastened {
+		return
 	}
+	c.hastened = true
+	l.workers.Go(func() {
+		if err := l.storeAhead(c); err != nil {
+			slog.Error("cannot store a commit", "shard", l.id, "error", err)
+		}
+	})
 }
 
-func (m *machine) resolveAhead(outcomes []Outcome) error {
-	m.aheadOfLog.Lock()
-	defer m.aheadOfLog.Unlock()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	l := m.leader
-	if l == nil {
+// storeAhead takes the mutex itself. While the claim lasts the horizon is below
+// it, and the collector cannot learn of a later one until the write is done.
+func (l *leader) storeAhead(c *claim) error {
+	l.aheadOfLog.Lock()
+	defer l.aheadOfLog.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.leader != l || c.ended {
 		return nil
 	}
-	claims := make([]*claim, len(outcomes))
-	for i, outcome := range outcomes {
-		if c := l.claimOf(outcome.ID); c != nil && c.prepare != nil {
-			claims[i] = c
-		}
-	}
+	c.storing = true
 	err := l.unlocked(func() error {
-		w := writer{batch: m.host.store.NewBatch(), shard: m.id}
+		w := writer{batch: l.host.store.NewBatch(), shard: l.id}
 		defer w.batch.Close()
-		for i, c := range claims {
-			if c != nil && outcomes[i].Status == Committed {
-				w.setVersions(c.Attempt, outcomes[i].Time)
-			}
-		}
-		return m.storeBatch(&w)
+		w.setVersions(c.Attempt, c.committed)
+		return l.storeBatch(&w)
 	})
-	if err != nil {
-		return err
-	}
-	for i, c := range claims {
-		if c == nil || c.ended {
-			continue
-		}
-		if outcomes[i].Status == Committed {
-			c.prepare.written.Store(true)
-			l.high = max(l.high, outcomes[i].Time)
-			l.locks.release(c.Txn)
-		}
-		l.unlogged = append(l.unlogged, outcomes[i])
+	c.storing = false
+	if err == nil || c.prepare.stored.Load() {
+		c.prepare.stored.Store(true)
 		l.end(c)
 	}
-	return nil
+	return err
+}
+
+// resolved ends the claim of a prepare whose outcome has applied, unless that
+// is left to storeAhead: no write may outlast its claim.
+func (l *leader) resolved(p *prepare) {
+	p.stored.Store(true)
+	if c := l.claimOf(p.ID); c != nil && !c.storing {
+		l.end(c)
+	}
 }
 
 // Lingering lists what has been waiting on a gateway for a while, on a shard
@@ -91,7 +82,7 @@ type Lingering struct {
 func (l *leader) lingering(prepareAge, lockAge time.Duration) (found Lingering) {
 	now := time.Now()
 	for _, c := range l.claims {
-		if c.prepare != nil && now.Sub(c.since) > prepareAge {
+		if c.prepare != nil && c.committed == 0 && now.Sub(c.since) > prepareAge {
 			found.Prepares = append(found.Prepares, c.Attempt)
 		}
 	}

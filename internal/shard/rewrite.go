@@ -10,21 +10,21 @@ import (
 // rewrite reads a row, runs a program on it and commits the result, in one
 // call and one round. It builds on the row's writes that are still in flight,
 // so a hot row is limited by the time to run the program, not to replicate.
-func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*VoteReply, error) {
+func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, error) {
 	if err := l.awaitLease(ctx, req.ID.Time); err != nil {
-		return asReply(Vote{}, err)
+		return asVerdict(ballot{}, err)
 	}
 	row := Under(req.Key.Index, req.Key.Bytes)
 	defer l.locks.release(req.ID)
 	if holder, err := l.acquire(ctx, row, req.ID, req.ID.Time, true); err != nil {
 		return nil, err
 	} else if holder != req.ID {
-		return asReply(Vote{}, &Refusal{Reason: Locked, Key: req.Key})
+		return asVerdict(ballot{}, &Refusal{Reason: Locked, Key: req.Key})
 	}
 	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: []Write{{Key: req.Key, Expect: Absent}}})
 	err := l.stake(ctx, c, func(other *claim) bool { return !other.settled() && c.mustWaitFor(other) })
 	if err != nil {
-		return asReply(Vote{}, err)
+		return asVerdict(ballot{}, err)
 	}
 
 	old, base := l.inFlight(row)
@@ -40,7 +40,7 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*VoteReply, 
 	}
 	if err == nil && rewritten.Op != Check {
 		c.Writes[0] = Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Replaces: true}
-		return asReply(l.logVote(ctx, c, rewritten.Result))
+		return asVerdict(l.proposeVote(c, rewritten.Result))
 	}
 
 	// Nothing is written, so this was a read, and may tell only of what is durable.
@@ -51,9 +51,9 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*VoteReply, 
 		return nil, err
 	}
 	if err != nil {
-		return asReply(Vote{}, err)
+		return asVerdict(ballot{}, err)
 	}
-	return &VoteReply{Vote: Vote{Status: Aborted, Time: old.Time, Result: rewritten.Result}}, nil
+	return &verdict{VoteReply: VoteReply{Vote: Vote{Status: Aborted, Time: old.Time, Result: rewritten.Result}}}, nil
 }
 
 // inFlight returns the last version of a row that is proposed but not yet

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,17 +24,8 @@ func (h *Host) handleRequests() {
 	LockMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
 	})
-	PrepareMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *PrepareRequest) (*VoteReply, error) {
-		pace.NoteRequest()
-		fault.Reach("shard.before-vote")
-		defer fault.Reach("shard.after-vote")
-		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) { return asReply(l.vote(ctx, &req.Attempt)) })
-	})
-	RewriteMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *RewriteRequest) (*VoteReply, error) {
-		pace.NoteRequest()
-		defer fault.Reach("shard.after-vote")
-		return atLeader(h, req.Key.Shard, func(l *leader) (*VoteReply, error) { return l.rewrite(ctx, req) })
-	})
+	PrepareMethod.Handle(t, h.servePrepares)
+	RewriteMethod.Handle(t, h.serveRewrite)
 	InquireMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *Reference) (*VoteReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) {
 			vote, err := l.inquire(ctx, req.ID)
@@ -56,10 +48,41 @@ func (h *Host) handleRequests() {
 	releaseMessage.Handle(t, h.serveRelease)
 }
 
-// Resolve tells a shard's leader, on the given node, an attempt's outcome. The
-// message may be lost.
-func (h *Host) Resolve(node transport.NodeID, shard store.ShardID, outcome Outcome) {
-	if msg := (&resolution{shard, outcome}); node == h.transport.Self() {
+// servePrepares proposes all the votes before it waits for any.
+func (h *Host) servePrepares(ctx context.Context, _ transport.NodeID, prepares *Prepares) (*Votes, error) {
+	pace.NoteRequest()
+	fault.Reach("shard.before-vote")
+	defer fault.Reach("shard.after-vote")
+	verdicts := make([]*verdict, len(*prepares))
+	for i := range *prepares {
+		req := &(*prepares)[i]
+		v, err := atLeader(h, req.Shard, func(l *leader) (*verdict, error) { return asVerdict(l.vote(ctx, &req.Attempt)) })
+		if err != nil {
+			return nil, err
+		}
+		verdicts[i] = v
+	}
+	votes := make(Votes, len(verdicts))
+	for i, v := range slices.Backward(verdicts) { // once the last is in, the others mostly are
+		votes[i] = *v.reply(ctx)
+	}
+	return &votes, nil
+}
+
+func (h *Host) serveRewrite(ctx context.Context, _ transport.NodeID, req *RewriteRequest) (*VoteReply, error) {
+	pace.NoteRequest()
+	defer fault.Reach("shard.after-vote")
+	v, err := atLeader(h, req.Key.Shard, func(l *leader) (*verdict, error) { return l.rewrite(ctx, req) })
+	if err != nil {
+		return nil, err
+	}
+	return v.reply(ctx), nil
+}
+
+// Resolve tells the leaders of some shards, all on the given node, an attempt's
+// outcome. The message may be lost.
+func (h *Host) Resolve(node transport.NodeID, shards []store.ShardID, outcome Outcome) {
+	if msg := (&resolution{shards, outcome}); node == h.transport.Self() {
 		h.serveResolve(node, msg)
 	} else {
 		resolveMessage.Send(h.transport, node, msg)
@@ -76,8 +99,10 @@ func (h *Host) Release(node transport.NodeID, shard store.ShardID, txn ID) {
 }
 
 func (h *Host) serveResolve(_ transport.NodeID, msg *resolution) {
-	if m := h.machine(msg.Shard); m != nil {
-		m.enqueue(&msg.Outcome)
+	for _, id := range msg.Shards {
+		if m := h.machine(id); m != nil {
+			m.ifLeader(func(l *leader) { l.decide(msg.Outcome) })
+		}
 	}
 }
 

@@ -179,7 +179,7 @@ func (c *cluster) attempt(node transport.NodeID, participants ...store.ShardID) 
 func (h *handMade) prepare(id store.ShardID, writes ...Write) *shard.VoteReply {
 	req := &shard.PrepareRequest{Shard: id, Attempt: h.Attempt}
 	req.Writes = writes
-	return must(askOnce(h.ctx, h.gateway, id, shard.PrepareMethod, req))
+	return &(*must(askOnce(h.ctx, h.gateway, id, shard.PrepareMethod, &shard.Prepares{*req})))[0]
 }
 
 func (h *handMade) mustPrepare(id store.ShardID, writes ...Write) {

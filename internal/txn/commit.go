@@ -191,27 +191,14 @@ func (db *DB) acknowledge(ctx context.Context, at clock.Timestamp) error {
 func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *shard.VoteReply {
 	fault.Reach("txn.before-prepare")
 	id := requests[0].ID
-	replies := make([]*shard.VoteReply, len(requests))
-	window := newWindow(requests, db.windowBytes, db.clock.Now)
-	defer window.close()
-	inParallel(len(requests), func(i int) {
-		if i > 0 {
-			fault.Reach("txn.between-prepares")
-		}
-		defer window.leave(window.enter(&requests[i].Attempt))
-		replies[i] = db.prepare(ctx, &requests[i])
-	})
+	replies := db.gather(ctx, requests)
 	if tally(replies).Status == shard.Unknown {
 		db.settle(ctx, requests, replies)
 	}
 	fault.Reach("txn.after-prepare")
 	outcome := tally(replies)
 	if outcome.Status != shard.Unknown && len(requests) > 1 {
-		for i, req := range requests {
-			if replies[i].Status != shard.Aborted {
-				db.announce(req.Shard, shard.Outcome{ID: id, Vote: outcome})
-			}
-		}
+		db.announce(requests[0].Participants, shard.Outcome{ID: id, Vote: outcome})
 	}
 	switch {
 	case outcome.Status == shard.Aborted:
@@ -222,15 +209,6 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *sha
 		oneShardCommits.Inc()
 	}
 	return &shard.VoteReply{Vote: outcome}
-}
-
-// prepare asks one participant for its vote.
-func (db *DB) prepare(ctx context.Context, req *shard.PrepareRequest) *shard.VoteReply {
-	reply, err := route(ctx, db, req.Shard, shard.PrepareMethod, req, manner{holding: len(req.Participants) > 0})
-	if err == errLeaderless {
-		return leaderless(req.Shard)
-	}
-	return asVote(reply, err)
 }
 
 // asVote folds the result of askOnce into a vote. A request that had no effect

@@ -54,7 +54,7 @@ func TestTrapLeaderChangeCommitsNothingBelowAServedTime(t *testing.T) {
 	go func() {
 		req := &shard.PrepareRequest{Attempt: viaOld.Attempt}
 		req.Writes = []Write{put(k, "deposed")}
-		stale <- must(shard.PrepareMethod.Call(c.ctx, viaOld.gateway.transport, old, req))
+		stale <- &(*must(shard.PrepareMethod.Call(c.ctx, viaOld.gateway.transport, old, &shard.Prepares{*req})))[0]
 	}()
 	c.eventually("a successor leads", func() bool { return c.Node(other(old)).Host.Group(0).Leader() != old })
 	c.eventually("it is known", func() bool { _, err := viaNew.gateway.Status(c.ctx, 0); return err == nil })
@@ -205,7 +205,7 @@ func TestTrapRecoveryRespectsReadValidation(t *testing.T) {
 	id := must(c.db(3).newID())
 	for _, req := range requests {
 		req.ID, req.Txn = id, id
-		must(askOnce(c.ctx, c.db(3), req.Shard, shard.PrepareMethod, &req))
+		must(askOnce(c.ctx, c.db(3), req.Shard, shard.PrepareMethod, &shard.Prepares{req}))
 	}
 	c.db(3).retire(id)
 	c.wantValue(1, key(0, "a"), "")

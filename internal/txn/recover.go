@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,9 +84,7 @@ func (db *DB) recover(ctx context.Context, attempt *shard.Attempt) {
 		return
 	}
 	recoveries.Inc()
-	for _, id := range attempt.Participants {
-		db.announce(id, shard.Outcome{ID: attempt.ID, Vote: outcome})
-	}
+	db.announce(attempt.Participants, shard.Outcome{ID: attempt.ID, Vote: outcome})
 }
 
 // inquire makes a shard vote on an attempt, against it if it has not seen it.
@@ -102,8 +101,11 @@ func (db *DB) inquire(ctx context.Context, id store.ShardID, attempt shard.ID) *
 	}
 }
 
-// announce tells a participant an outcome. If the message is lost, Recover
-// on that shard's leader finds the outcome again.
-func (db *DB) announce(id store.ShardID, outcome shard.Outcome) {
-	db.host.Resolve(db.leaderOf(id), id, outcome)
+// announce tells the participants an outcome, in one message for each node. If
+// that is lost, Recover on the shard's leader finds the outcome again.
+func (db *DB) announce(participants []store.ShardID, outcome shard.Outcome) {
+	shards := slices.Clone(participants)
+	for node, led := range byLeader(db, shards, func(id *store.ShardID) store.ShardID { return *id }) {
+		db.host.Resolve(node, led, outcome)
+	}
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +38,25 @@ func (db *DB) leaderOf(id store.ShardID) transport.NodeID {
 		return transport.NodeID(node)
 	}
 	return db.Replicas(id)[0]
+}
+
+// byLeader reorders items, and yields each node with those whose shards it leads.
+func byLeader[T any](db *DB, items []T, shardOf func(*T) store.ShardID) iter.Seq2[transport.NodeID, []T] {
+	return func(yield func(transport.NodeID, []T) bool) {
+		for len(items) > 0 {
+			node, n := db.leaderOf(shardOf(&items[0])), 1
+			for i := 1; i < len(items); i++ {
+				if db.leaderOf(shardOf(&items[i])) == node {
+					items[n], items[i] = items[i], items[n]
+					n++
+				}
+			}
+			if !yield(node, items[:n]) {
+				return
+			}
+			items = items[n:]
+		}
+	}
 }
 
 // missed improves the guess, after a node has failed to serve a shard.

@@ -27,11 +27,7 @@ type window struct {
 // lease. Shards refuse those that come after its end, so on slow disks a strict
 // window would keep a large commit from ever succeeding.
 func newWindow(requests []shard.PrepareRequest, bytes int, readClock func() (clock.Interval, error)) *window {
-	total := 0
-	for i := range requests {
-		total += requests[i].Size()
-	}
-	if total <= bytes {
+	if sizeOf(requests) <= bytes {
 		return nil
 	}
 	now, err := readClock()
