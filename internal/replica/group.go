@@ -20,11 +20,6 @@ const (
 	maxMessageBytes     = 1 << 20 // of entries in one append, unless it has only one
 	maxInflightMessages = 4096
 	maxApplyBytes       = 1 << 20 // of entries in one call of Apply, unless it has only one
-
-	// followerBatch is how many entries a follower gathers, within a tick,
-	// before it applies them. No client waits for it, and a batch costs little
-	// more than one entry.
-	followerBatch = 32
 )
 
 // ErrNotLeader is the error of Propose. Nothing was proposed.
@@ -65,6 +60,9 @@ type Group struct {
 
 	unhurried      bool   // ProposeUnhurried is under way
 	unhurriedEntry uint64 // the index of the latest that a leader proposed so
+
+	receipts []receipt // of this term's proposals, in log order
+	hurried  uint64    // entries up to this index are applied as soon as they commit
 
 	snapshotsTo sync.Map // the nodes that one is on its way to
 
@@ -112,6 +110,7 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	defer g.hurry()
 	return g.propose(term, command)
 }
 
@@ -122,6 +121,7 @@ func (g *Group) ProposeUnhurried(term uint64, command []byte) error {
 	defer g.mu.Unlock()
 	g.unhurried = true
 	defer func() { g.unhurried = false }()
+	defer g.hurry()
 	return g.propose(term, command)
 }
 
@@ -252,6 +252,7 @@ func (g *Group) unappliedBytes() int64 {
 func (g *Group) advance() {
 	for g.phase == running {
 		if g.release(); !g.node.HasReady() {
+			g.issueReceipts()
 			return
 		}
 		ready := g.node.Ready()
@@ -265,7 +266,7 @@ func (g *Group) advance() {
 				g.persist(m)
 			case kind == raftpb.MsgStorageApply:
 				g.committed = append(g.committed, m.GetEntries()...)
-				if g.role == raft.StateLeader || len(g.committed) >= followerBatch || g.unappliedBytes() > maxApplyBytes/2 {
+				if g.batchIsDue() {
 					signal(g.wake)
 				}
 			case kind == raftpb.MsgSnap:
@@ -283,6 +284,7 @@ func (g *Group) noteRole(s *raft.SoftState) {
 		slog.Debug("leadership changed", "shard", g.shard, "leading", s.RaftState == raft.StateLeader)
 		leadershipChanges.Inc()
 		g.steering = newSteering(g.host.ticks.Load())
+		g.receipts, g.hurried = nil, 0
 		signal(g.wake)
 	}
 	g.role = s.RaftState

@@ -16,8 +16,9 @@ import (
 // A prepare is a logged attempt whose outcome is not logged yet.
 type prepare struct {
 	*Attempt
-	time   clock.Timestamp
-	stored atomic.Bool // its versions are, which at the leader may be ahead of the log
+	time     clock.Timestamp
+	recorded bool        // it has a record in the store
+	stored   atomic.Bool // its versions are, which at the leader may be ahead of the log
 }
 
 // Apply implements replica.Machine. It works on a copy of the state, and
@@ -41,10 +42,12 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 		count++
 	}
 	for _, r := range a.prepared {
-		if m.prepares[r.Attempt.ID] != nil {
-			a.setRecord(attemptKey(m.id, r.Attempt.ID), r)
+		if p := m.prepares[r.Attempt.ID]; p != nil {
+			a.setRecord(attemptKey(m.id, prepareKind, p.ID), r)
+			p.recorded = true
 		}
 	}
+	a.setOutcomes(a.concluded)
 	if a.next.marks != m.state.marks {
 		a.setRecord(store.RecordKey(m.id, marksKind, nil), &a.next.marks)
 	}
@@ -72,10 +75,11 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 type applier struct {
 	*machine
 	writer
-	next     state
-	prepared []*record // in this batch, which often has their outcomes too
-	resolved []*prepare
-	notable  bool // something was applied that others wait for
+	next      state
+	prepared  []*record // in this batch, which often has their outcomes too
+	resolved  []*prepare
+	concluded []Outcome
+	notable   bool // something was applied that others wait for
 }
 
 func (a *applier) apply(ctx context.Context, cmd *command) error {
@@ -119,6 +123,9 @@ func (a *applier) resolve(outcome Outcome) {
 	}
 	delete(a.prepares, outcome.ID)
 	a.resolved = append(a.resolved, p)
+	if p.recorded && a.err == nil {
+		a.err = a.batch.Delete(attemptKey(a.id, prepareKind, p.ID), nil)
+	}
 	if outcome.Status == Committed && !p.stored.Load() {
 		a.setVersions(p.Attempt, outcome.Time)
 	}
@@ -127,7 +134,7 @@ func (a *applier) resolve(outcome Outcome) {
 
 func (a *applier) conclude(id ID, vote Vote) {
 	a.next.Ceiling = max(a.next.Ceiling, vote.Time)
-	a.setRecord(attemptKey(a.id, id), &record{Vote: vote})
+	a.concluded = append(a.concluded, Outcome{id, vote})
 }
 
 func (a *applier) renew(r *renewal) {

@@ -28,9 +28,9 @@ type claim struct {
 	guards  spanList // the keys that must stay as they were when checked
 
 	time    clock.Timestamp // the least that it can commit at; 0 until proposed
-	prepare *prepare        // set once it is logged as prepared
+	prepare *prepare        // set once its prepare has applied
 	// revocable holds while only the gateway can know of the prepare: this leader
-	// logged it, and has told no inquirer. withdrawn holds once it is being undone.
+	// proposed it, and has told no inquirer. withdrawn holds once it is being undone.
 	revocable, withdrawn bool
 	// committed is the time of its outcome, once the leader has heard it. Those
 	// who wait for it then have it hastened, and storing holds during that write.
@@ -94,8 +94,7 @@ func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) 
 			return nil
 		}
 		other := l.claims[i]
-		l.hasten(other)
-		if err := l.await(ctx, other.moved.next(), c.patienceWith(other)); err == errImpatient {
+		if err := l.awaitMove(ctx, other, c.patienceWith(other)); err == errImpatient {
 			return &Refusal{Reason: Busy}
 		} else if err != nil {
 			return err
@@ -123,6 +122,12 @@ func (l *leader) claimOf(id ID) *claim {
 	return nil
 }
 
+// awaitMove hastens a claim, and waits for its next step.
+func (l *leader) awaitMove(ctx context.Context, c *claim, patience time.Duration) error {
+	l.hasten(c)
+	return l.await(ctx, c.moved.next(), patience)
+}
+
 // outwait returns once the claims that match now have all ended.
 func (l *leader) outwait(ctx context.Context, match func(*claim) bool) error {
 	var matched []*claim
@@ -134,8 +139,7 @@ func (l *leader) outwait(ctx context.Context, match func(*claim) bool) error {
 	}
 	for _, c := range matched {
 		for !c.ended {
-			l.hasten(c)
-			if err := l.await(ctx, c.moved.next(), maxWait); err != nil {
+			if err := l.awaitMove(ctx, c, maxWait); err != nil {
 				return err
 			}
 		}

@@ -83,7 +83,7 @@ func (c *collector) catchUp(s state) error {
 		}
 	}
 	if s.Forgotten > c.done.Forgotten {
-		if _, err := c.clear(attemptKey(c.id, ID{Time: c.done.Forgotten}), attemptKey(c.id, ID{Time: s.Forgotten})); err != nil {
+		if _, err := c.clear(outcomesFrom(c.id, c.done.Forgotten), outcomesFrom(c.id, s.Forgotten)); err != nil {
 			return err
 		}
 		c.done.Forgotten = s.Forgotten

@@ -12,17 +12,17 @@ import (
 	"ledgerline/internal/store"
 )
 
-// A ballot is a vote that has been proposed. It counts once it has applied.
+// A ballot is a vote that has been proposed. It counts once it is committed.
 type ballot struct {
-	vote             Vote
-	applied, deposed <-chan struct{}
+	vote               Vote
+	committed, deposed <-chan struct{}
 }
 
 // await returns the vote, or Unknown if its leader falls first. It is called
 // without the mutex.
 func (b *ballot) await(ctx context.Context) Vote {
 	select {
-	case <-b.applied:
+	case <-b.committed:
 		return b.vote
 	case <-b.deposed:
 	case <-ctx.Done():
@@ -79,30 +79,29 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 	if c.alone() {
 		vote.Status = Committed
 	}
-	done := make(chan struct{})
+	var committed <-chan struct{}
 	err := l.admit(c.Attempt, vote)
 	if err == nil {
-		err = l.propose(&command{Record: &record{Vote: vote, Attempt: c.Attempt}}, func() {
+		committed, err = l.commit(&command{Record: &record{Vote: vote, Attempt: c.Attempt}}, func() {
 			if c.alone() {
 				l.end(c)
 			} else {
-				c.prepare, c.revocable = l.prepares[c.ID], true
+				c.prepare = l.prepares[c.ID]
 				c.moved.broadcast()
 			}
-			close(done)
 		})
 	}
 	if err != nil {
 		l.end(c)
 		return ballot{}, err
 	}
-	c.time, l.high = vote.Time, vote.Time
+	c.time, l.high, c.revocable = vote.Time, vote.Time, !c.alone()
 	l.fence = fenceAfter(l.fence, c.Lease.Version)
 	c.moved.broadcast()
 	if c.alone() {
 		l.locks.release(c.Txn) // from here on the claim guards the rows
 	}
-	return ballot{vote, done, l.deposed}, nil
+	return ballot{vote, committed, l.deposed}, nil
 }
 
 // check compares an attempt with the stored versions. Its claim keeps the
@@ -211,17 +210,15 @@ func (l *leader) inquire(ctx context.Context, id ID) (Vote, error) {
 			c.revocable = false
 			return Vote{Status: Prepared, Time: c.time}, nil
 		}
-		if err := l.await(ctx, c.moved.next(), maxWait); err != nil {
+		if err := l.awaitMove(ctx, c, maxWait); err != nil {
 			return Vote{}, err
 		}
 	}
 	if i := slices.IndexFunc(l.unlogged, func(o Outcome) bool { return o.ID == id }); i >= 0 {
 		return l.unlogged[i].Vote, nil
 	}
-	var stored record
-	found, err := getRecord(l.host.store, attemptKey(l.id, id), &stored)
-	if err != nil || found {
-		return stored.Vote, err
+	if vote, found, err := l.storedVote(id); err != nil || found {
+		return vote, err
 	}
 	if id.Time < l.state.Forgotten {
 		return Vote{Status: Unknown}, nil
@@ -267,7 +264,7 @@ func asVerdict(b ballot, err error) (*verdict, error) {
 
 // reply waits for the ballot, if there is one. It is called without the mutex.
 func (v *verdict) reply(ctx context.Context) *VoteReply {
-	if v.ballot.applied != nil {
+	if v.ballot.committed != nil {
 		v.Vote = v.ballot.await(ctx)
 	}
 	return &v.VoteReply

@@ -133,12 +133,25 @@ func (l *leader) renew() {
 // propose appends cmd to the log. Once it has applied, onApply, if any, is
 // called with the mutex held; if the leader is deposed first, it never is.
 func (l *leader) propose(cmd *command, onApply func()) error {
-	cmd.Term, cmd.Outcomes = l.term, l.unlogged
-	propose := l.group.Propose
 	if cmd.Renewal != nil && cmd.Renewal.Ceiling.Sub(l.servesUntil) < leaseSpan-renewalPeriod {
 		// With time to spare, the renewals of all shards can share a frame.
-		propose = l.group.ProposeUnhurried
+		return l.proposeBy(l.group.ProposeUnhurried, cmd, onApply)
 	}
+	return l.proposeBy(l.group.Propose, cmd, onApply)
+}
+
+// commit is propose for a command that may apply a little late, unless it is
+// hastened. The channel is closed once it is committed, if l still leads.
+func (l *leader) commit(cmd *command, onApply func()) (committed <-chan struct{}, err error) {
+	err = l.proposeBy(func(term uint64, data []byte) (err error) {
+		committed, err = l.group.Commit(term, data)
+		return err
+	}, cmd, onApply)
+	return committed, err
+}
+
+func (l *leader) proposeBy(propose func(term uint64, data []byte) error, cmd *command, onApply func()) error {
+	cmd.Term, cmd.Outcomes = l.term, l.unlogged
 	if propose(l.term, wire.Marshal(cmd)) != nil {
 		return errNotLeader
 	}

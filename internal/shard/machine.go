@@ -65,12 +65,12 @@ func (m *machine) load() error {
 	if err != nil {
 		return err
 	}
-	_, hi = store.RecordSpan(m.id, attemptKind)
-	return scanRecords(s, attemptKey(m.id, ID{Time: m.state.Forgotten}), hi, func(_, value []byte) (bool, error) {
+	lo, hi = store.RecordSpan(m.id, prepareKind)
+	return scanRecords(s, lo, hi, func(_, value []byte) (bool, error) {
 		var r record
 		err := wire.Unmarshal(append([]byte(nil), value...), &r)
-		if err == nil && r.Status == Prepared {
-			m.prepares[r.Attempt.ID] = &prepare{Attempt: r.Attempt, time: r.Time}
+		if err == nil {
+			m.prepares[r.Attempt.ID] = &prepare{Attempt: r.Attempt, time: r.Time, recorded: true}
 		}
 		return true, err
 	})

@@ -10,7 +10,7 @@ import (
 // versions are stored when that applies. See hasten for the exception.
 func (l *leader) decide(outcome Outcome) {
 	c := l.claimOf(outcome.ID)
-	if c == nil || c.prepare == nil || c.committed != 0 {
+	if c == nil || c.time == 0 || c.committed != 0 {
 		return
 	}
 	l.unlogged = append(l.unlogged, outcome)
@@ -24,10 +24,14 @@ func (l *leader) decide(outcome Outcome) {
 	c.moved.broadcast()
 }
 
-// hasten stores a committed claim's versions ahead of the log, to spare those
-// who wait for it a round of replication.
+// hasten is for a claim that somebody waits for. It has the claim's entry applied
+// without delay. After that, a commit's versions are stored ahead of the log,
+// which spares a round of replication.
 func (l *leader) hasten(c *claim) {
-	if c.committed == 0 || c.hastened {
+	if c.time != 0 && c.prepare == nil {
+		l.group.Hurry()
+	}
+	if c.prepare == nil || c.committed == 0 || c.hastened {
 		return
 	}
 	c.hastened = true

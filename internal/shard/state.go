@@ -13,7 +13,8 @@ import (
 const (
 	marksKind   = 'm' // the one marks record
 	indexKind   = 'x' // an indexState, by index
-	attemptKind = 't' // a record, by attempt
+	prepareKind = 'r' // a record for each attempt whose outcome is not logged
+	outcomeKind = 'o' // a bundle of outcomes, by its latest attempt
 	garbageKind = 'g' // the keys that a commit overwrote, by its time
 	pieceKind   = 'p' // a marker for each backfilled piece that this replica holds
 )
@@ -88,10 +89,10 @@ func (s *state) advanceIndex(index store.IndexID, next indexState) bool {
 	return true
 }
 
-// A record is what a shard remembers of an attempt.
+// A record is an attempt with the vote on it, as it is logged.
 type record struct {
 	Vote
-	Attempt *Attempt // until its outcome is logged
+	Attempt *Attempt
 }
 
 func (r *record) Wire(c *wire.Codec) {
@@ -99,9 +100,9 @@ func (r *record) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Attempt)
 }
 
-func attemptKey(shard store.ShardID, id ID) []byte {
+func attemptKey(shard store.ShardID, kind byte, id ID) []byte {
 	var name [20]byte
-	return store.RecordKey(shard, attemptKind, id.appendTo(name[:0]))
+	return store.RecordKey(shard, kind, id.appendTo(name[:0]))
 }
 
 func indexKey(shard store.ShardID, index store.IndexID) []byte {

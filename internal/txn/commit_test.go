@@ -338,3 +338,31 @@ func TestTransfersKeepTheirTotalThroughFaults(t *testing.T) {
 		return left == 0
 	})
 }
+
+// The trap: a vote is given before its entry applies, and a commit's claim may end
+// before its outcome does. At none of those stages may the shard deny the attempt.
+func TestTrapAShardStandsByItsVoteAtEveryStage(t *testing.T) {
+	c := start(t)
+	for stop := range 5 {
+		h, k := c.attempt(1, 0, 1), key(0, fmt.Sprint("k", stop))
+		vote := h.prepare(0, insert(k, "1"))
+		announce := func() {
+			leader := c.Leader(0)
+			c.db(leader).host.Resolve(leader, []store.ShardID{0}, shard.Outcome{ID: h.ID, Vote: shard.Vote{Status: shard.Committed, Time: vote.Time}})
+		}
+		stages := []func(){
+			announce,
+			func() { // a reader has it stored ahead of the log
+				c.eventually("it can be read", func() bool { announce(); value, _ := c.readAt(1, c.now(), k); return value == "1" })
+			},
+			func() { must(c.commit(1, put(key(0, "carrier"), ""))) },
+			func() { c.wantValue(1, key(0, "carrier"), "") }, // applies the outcome
+		}
+		for _, stage := range stages[:stop] {
+			stage()
+		}
+		if got := c.db(1).inquire(c.ctx, 0, h.ID); got.Status != shard.Prepared && got.Status != shard.Committed || got.Time != vote.Time {
+			t.Errorf("after %d stages the vote %+v has become %+v", stop, vote, got)
+		}
+	}
+}
