@@ -8,12 +8,17 @@ import (
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/rawtime"
 )
 
 const (
-	// gapPatience is how long a statement waits for a node that has no lease
-	// but may be about to get one, as after a pause.
-	gapPatience = time.Second
+	// gapPatience is how long a statement waits for a lease that is on its way, as
+	// after a pause or from a slow etcd. It waits as long for a shard's leader.
+	gapPatience = 10 * time.Second
+	// outageDelay is how long renewals must go on failing before the lease counts
+	// as out of reach. The first after a stall often fails, and the next does not.
+	// A node that is cut off knows as much before a lease of the default length ends.
+	outageDelay = 2 * time.Second
 	// gapPoll is how often a waiting statement looks whether the lease has lapsed.
 	gapPoll = 50 * time.Millisecond
 )
@@ -104,7 +109,7 @@ func (h *Holder) AwaitBetter(ctx context.Context, stale Hold) error {
 }
 
 // await waits for a usable lease that is wanted. It gives up when the node has
-// had none for gapPatience, or at once if etcd is known to be out of reach.
+// had none for gapPatience, or at once in an outage.
 func (h *Holder) await(ctx context.Context, wanted func(*grant) bool) error {
 	poll := time.NewTicker(gapPoll)
 	defer poll.Stop()
@@ -116,7 +121,7 @@ func (h *Holder) await(ctx context.Context, wanted func(*grant) bool) error {
 			return nil
 		case err == nil:
 			lapses = 0
-		case h.failing.Load() || lapses*gapPoll >= gapPatience:
+		case h.inOutage() || lapses*gapPoll >= gapPatience:
 			return err
 		default:
 			signal(h.renewNow)
@@ -129,6 +134,11 @@ func (h *Holder) await(ctx context.Context, wanted func(*grant) bool) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// inOutage reports whether there is no lease to be expected.
+func (h *Holder) inOutage() bool {
+	return h.failing.Load() && int64(rawtime.Now()) >= h.outageAt.Load()
 }
 
 func raise(value *atomic.Int64, to int64) {

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/control"
 	"ledgerline/internal/fault"
+	"ledgerline/internal/rawtime"
 )
 
 const (
@@ -55,7 +56,8 @@ type Holder struct {
 	catalog        *catalog.Follower
 
 	current  atomic.Pointer[grant]
-	failing  atomic.Bool // the last attempt to reach etcd failed
+	failing  atomic.Bool  // an attempt has failed since the last grant
+	outageAt atomic.Int64 // the rawtime.Instant from which that is an outage
 	renewed  bell
 	renewNow chan struct{}
 	// lostRaces counts the requests in a row that came too late for their
@@ -94,6 +96,7 @@ func Start(config Config) *Holder {
 func (h *Holder) Close() {
 	h.stop()
 	h.keeping.Wait()
+	h.outageAt.Store(0)
 	h.failing.Store(true)
 	h.retire(h.current.Swap(newGrant(catalog.Empty())))
 	defer time.AfterFunc(farewellTimeout, h.stopReleases).Stop()
@@ -121,18 +124,16 @@ func (h *Holder) keep(ctx context.Context) {
 			abandon()
 			wanted = newGrant(schema)
 		}
+		asked := time.Now()
 		granted, err := h.renew(ctx, wanted)
 		switch {
 		case err != nil:
-			failedRenewals.Inc()
-			if !h.failing.Swap(true) && ctx.Err() == nil && h.current.Load().endsAt() != 0 {
-				slog.Warn("cannot renew the schema lease", "error", err)
-			}
+			h.noteFailure(ctx, err)
 			control.Sleep(ctx, retryDelay)
 		case granted:
 			h.adopt(wanted)
 			h.stopKnocking()
-			h.rest(ctx)
+			h.rest(ctx, asked)
 		default:
 			h.knock(ctx)
 		}
@@ -163,6 +164,18 @@ func (h *Holder) renew(ctx context.Context, g *grant) (granted bool, err error) 
 	return granted, err
 }
 
+func (h *Holder) noteFailure(ctx context.Context, err error) {
+	failedRenewals.Inc()
+	if h.failing.Load() {
+		return
+	}
+	h.outageAt.Store(int64(rawtime.Now().Add(outageDelay)))
+	h.failing.Store(true)
+	if ctx.Err() == nil && h.current.Load().endsAt() != 0 {
+		slog.Warn("cannot renew the schema lease", "error", err)
+	}
+}
+
 // knock keeps a slow node from being shut out by changes that follow each other
 // closely. Versions wait only for nodes that have a lease, so one without could
 // come too late for every one of them. It therefore leaves a record that gives
@@ -191,11 +204,12 @@ func (h *Holder) adopt(g *grant) {
 	h.renewed.Ring()
 }
 
-// rest waits until there is reason to call etcd again.
-func (h *Holder) rest(ctx context.Context) {
+// rest waits until there is reason to call etcd again. A lease runs from when it
+// was asked for, so the wait for a slow answer counts as rest.
+func (h *Holder) rest(ctx context.Context, asked time.Time) {
 	interval := h.period / renewalsPerPeriod
 	// A new version makes every node renew at once; the jitter parts them again.
-	due := time.After(interval - rand.N(interval/4))
+	due := time.After(interval - rand.N(interval/4) - time.Since(asked))
 	for {
 		select {
 		case <-h.catalog.Changed():

@@ -195,6 +195,56 @@ func TestStragglerIsWaitedOutAndComesBack(t *testing.T) {
 	}
 }
 
+// A slow etcd costs a statement time. Only one that stays out of reach refuses it.
+func TestAStatementWaitsForALeaseThatIsOnItsWay(t *testing.T) {
+	const period, lateness = 2 * time.Second, 2 * time.Second
+	c := newCluster(t, period)
+	var slow sync.Mutex
+	var calling atomic.Bool
+	plane := c.join()
+	plane.KV = &cable{KV: plane.KV, before: func() {
+		calling.Store(true)
+		slow.Lock()
+		defer slow.Unlock()
+		calling.Store(false)
+	}}
+	h := c.start(Config{Plane: plane})
+	slow.Lock()
+	c.eventually("the lease to lapse", func() bool { return calling.Load() && h.Check() != nil })
+	h.failing.Store(false) // whatever a crowded machine did to the renewal before
+	answered := time.Now().Add(lateness)
+	time.AfterFunc(lateness, slow.Unlock)
+
+	hold, err := h.Hold(t.Context())
+	if time.Now().Before(answered) {
+		t.Errorf("it did not wait for the renewal: %v", err)
+	}
+	if err != nil { // A crowded machine may have made a real outage of it.
+		hold = c.hold(h)
+	}
+	hold.Release()
+}
+
+func TestOneFailedRenewalIsNoOutage(t *testing.T) {
+	c := newCluster(t, brief)
+	plane := c.join()
+	cable := &cable{KV: plane.KV}
+	plane.KV = cable
+	began := time.Now()
+	h := c.start(Config{Plane: plane})
+	cable.cut.Store(true)
+	c.eventually("the lease to lapse", func() bool { return h.failing.Load() && h.Check() != nil })
+	if _, err := h.Hold(t.Context()); !pgerr.Is(err, pgerr.CannotConnectNow) || time.Since(began) < outageDelay {
+		t.Errorf("after %v: %v", time.Since(began), err)
+	}
+	// From now on it does not wait, or it would find its context ended.
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if _, err := h.Hold(ended); !pgerr.Is(err, pgerr.CannotConnectNow) {
+		t.Errorf("in an outage: %v", err)
+	}
+}
+
 // Each time that a new node calls etcd, a version slips in ahead of it, if the
 // grant rule allows.
 func TestSlowNodeIsNotShutOutByConstantChanges(t *testing.T) {
