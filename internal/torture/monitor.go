@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	monitorGap     = 500 * time.Millisecond
+	monitorGap = 500 * time.Millisecond
+	// scrapeTimeout is for a reading that a verdict rests on.
+	scrapeTimeout  = 10 * time.Second
 	failedRenewals = "ledgerline_lease_failed_renewals_total"
 )
 
@@ -43,6 +45,8 @@ type monitor struct {
 	urls  []string
 	local []*nemesis.Node // nil if the cluster is someone else's
 
+	polling sync.Mutex
+
 	mutex    sync.Mutex
 	counters map[counter]*tally
 }
@@ -67,15 +71,19 @@ func newMonitor(dsns []string, local []*nemesis.Node) (*monitor, error) {
 }
 
 func (m *monitor) run(ctx context.Context) {
-	for m.poll(ctx); nemesis.Sleep(ctx, monitorGap); m.poll(ctx) {
+	for ; nemesis.Sleep(ctx, monitorGap); m.poll(ctx, monitorGap) {
 		for _, node := range m.local {
 			node.Tend()
 		}
 	}
 }
 
-func (m *monitor) poll(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, monitorGap)
+// poll reads the counters of the nodes that answer in time. Polls take turns, or an
+// older reading might follow a newer one and pass for a restart.
+func (m *monitor) poll(ctx context.Context, timeout time.Duration) {
+	m.polling.Lock()
+	defer m.polling.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var polls sync.WaitGroup
 	defer polls.Wait()
@@ -141,7 +149,6 @@ func (m *monitor) races() map[string]int {
 
 // leaks returns an error that names whatever the nodes still hold.
 func (m *monitor) leaks(ctx context.Context) (found error) {
-	const scrapeTimeout = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	for _, url := range m.urls {

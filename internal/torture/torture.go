@@ -124,15 +124,27 @@ func (r *run) local(ctx context.Context) error {
 		n.Leaders = clients.Leaders
 		if r.Scenario == nil {
 			r.stallChanges(ctx, n, clients)
+			r.injectFaults(ctx, n, plan.Schedule, clients.Patience)
+			return
 		}
 		faulty, heal := context.WithTimeout(ctx, r.Duration)
 		defer heal()
-		if r.Scenario == nil {
-			n.Run(faulty, plan.Schedule)
-		} else {
-			r.Scenario(faulty, n, clients)
-		}
+		r.Scenario(faulty, n, clients)
 	})
+}
+
+// injectFaults follows a schedule for the run's duration. A slow machine gets
+// through few faults in that time, so a kept plan goes on until it has reached a
+// rare race, without which it would prove too little.
+func (r *run) injectFaults(ctx context.Context, n *nemesis.Nemesis, schedule []nemesis.Order, patience time.Duration) {
+	faulty, heal := context.WithTimeout(ctx, r.Duration+patience)
+	var injecting sync.WaitGroup
+	defer injecting.Wait()
+	defer heal()
+	injecting.Go(func() { n.Run(faulty, schedule) })
+	if nemesis.Sleep(faulty, r.Duration) && r.Plan != nil {
+		nemesis.Await(faulty, func() bool { return len(r.monitor.races()) > 0 })
+	}
 }
 
 func (r *run) layOut(plan *Plan) supervisor.Options {
@@ -164,6 +176,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	defer background.Wait()
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
+	r.monitor.poll(ctx, scrapeTimeout)
 	background.Go(func() { r.monitor.run(watching) })
 
 	clients.Start(ctx)
@@ -171,6 +184,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	const writesAfterHealing = 20
 	recovered := awaitWrites(ctx, clients, writesAfterHealing)
 	clients.Stop()
+	r.monitor.poll(ctx, scrapeTimeout)
 	if !recovered {
 		r.recorder.Incident("settles", "no writes succeed, although the faults are over")
 		return nil
@@ -201,7 +215,7 @@ func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *cli
 	}
 	awaitWrites(ctx, clients, 4*writes)
 	// A machine too busy for the nodes to keep their leases is a fault as well.
-	if r.monitor.poll(ctx); r.monitor.total(failedRenewals) == 0 {
+	if r.monitor.poll(ctx, scrapeTimeout); r.monitor.total(failedRenewals) == 0 {
 		r.recorder.History().Calm = r.recorder.Now()
 	}
 }
