@@ -50,7 +50,7 @@ A machine can still be too slow. With four clusters on less than two cores' wort
 again and again, and a run of the leader's lease missed. It has had a longer schema lease since.
 
 Seed 12 failed once at that load, before its first fault: a node was without a lease for two seconds, though no
-renewal had failed. We did not find out whether it was starved, or shut out by new versions. The check stays as it is.
+renewal had failed. The check stays as it is. [107](107-a-lease-on-its-way.md) has the cause and the fix.
 
 ## Leaks
 
