@@ -18,9 +18,9 @@ import (
 // clashing writes on that shard until a time in the near future. etcd refuses
 // only if the index has been published, and only then does the user get 23505.
 //
-// So a duplicate can come about in just two ways: before the backfill had put
-// the other row's entry on the shard, or under a waiver. The job looks for both
-// kinds, and publishes on condition that no waiver has been given since.
+// So a duplicate can come about in just two ways: before the pin ended, when
+// the other row's entry may not have been in place, or under a waiver. The job
+// looks for both kinds, and publishes on condition that no waiver has been given since.
 
 // A trial is what prove needs of the cluster.
 type trial interface {

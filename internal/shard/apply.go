@@ -94,14 +94,27 @@ func (a *applier) apply(ctx context.Context, cmd *command) error {
 	}
 	a.next.RefusedBefore = max(a.next.RefusedBefore, cmd.RefuseBefore)
 	a.next.Fence = max(a.next.Fence, cmd.Fence)
-	if step := cmd.Index; step != nil && a.next.advanceIndex(step.Index, step.To) {
-		a.setRecord(indexKey(a.id, step.Index), &step.To)
-		a.notable = true
+	if cmd.Index != nil {
+		return a.stepIndex(cmd.Index)
 	}
 	if p := cmd.Piece; p != nil && a.next.isPinned(p.Index, p.Snapshot) {
 		return a.obtain(ctx, *p)
 	}
 	return nil
+}
+
+func (a *applier) stepIndex(step *indexStep) error {
+	if !a.next.advanceIndex(step.Index, step.To) {
+		return nil
+	}
+	a.setRecord(indexKey(a.id, step.Index), &step.To)
+	a.notable = true
+	if step.To.Phase != closed {
+		return nil
+	}
+	a.upkeep.Lock()
+	defer a.upkeep.Unlock()
+	return a.unpark(step.Index, a.next.Horizon)
 }
 
 func (a *applier) record(r *record) {
@@ -169,6 +182,7 @@ type writer struct {
 	batch   *pebble.Batch
 	shard   store.ShardID
 	scratch []byte
+	early   []earlyWrites // not in the batch yet
 	err     error
 }
 
@@ -186,31 +200,42 @@ func (w *writer) setRecord(key []byte, m wire.Message) {
 // setVersions stores what a committed attempt wrote. Doing so twice is harmless.
 func (w *writer) setVersions(attempt *Attempt, at clock.Timestamp) {
 	var overwritten garbage
-	for i := range attempt.Writes {
-		write := &attempt.Writes[i]
-		switch write.Op {
-		case Put:
-			w.scratch = store.VersionKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
-			w.set(w.scratch, write.Value)
-		case Delete:
-			w.scratch = store.TombstoneKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
-			w.set(w.scratch, nil)
+	for writes := attempt.Writes; len(writes) > 0; {
+		if writes[0].Early {
+			writes = w.holdBack(attempt.ID, at, writes)
+			continue
 		}
-		if write.leavesGarbage() {
-			overwritten = append(overwritten, Under(write.Index, write.Bytes))
-		}
+		w.setVersion(&writes[0], at, &overwritten)
+		writes = writes[1:]
 	}
 	if len(overwritten) > 0 {
 		w.setRecord(garbageKey(w.shard, at, attempt.ID), &overwritten)
 	}
 }
 
+func (w *writer) setVersion(write *Write, at clock.Timestamp, overwritten *garbage) {
+	switch write.Op {
+	case Put:
+		w.scratch = store.VersionKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
+		w.set(w.scratch, write.Value)
+	case Delete:
+		w.scratch = store.TombstoneKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
+		w.set(w.scratch, nil)
+	}
+	if write.leavesGarbage() {
+		*overwritten = append(*overwritten, Under(write.Index, write.Bytes))
+	}
+}
+
 // storeBatch commits what a writer holds.
 func (m *machine) storeBatch(w *writer) error {
+	if len(w.early) > 0 {
+		m.parking.Lock()
+		defer m.parking.Unlock()
+		m.placeEarly(w)
+	}
 	if w.err != nil {
 		return w.err
 	}
-	m.writing.RLock()
-	defer m.writing.RUnlock()
 	return w.batch.Commit(pebble.NoSync)
 }

@@ -86,6 +86,8 @@ type Write struct {
 	// Replaces says that a Put with no expectation overwrites a live version,
 	// which will have to be collected.
 	Replaces bool
+	// Early marks every write to an index that has not been published yet.
+	Early bool
 }
 
 // Wire implements wire.Message. The shard is left out: its attempt names it.
@@ -95,7 +97,7 @@ func (w *Write) Wire(c *wire.Codec) {
 	wire.Uint(c, &w.Op)
 	c.Bytes(&w.Value)
 	wire.Int(c, &w.Expect)
-	c.Bool(&w.Replaces)
+	c.Flags(&w.Replaces, &w.Early)
 	wire.Int(c, &w.UniqueLen)
 	c.Bool(&w.Waived)
 	if w.UniqueLen < 0 || w.UniqueLen > len(w.Bytes) {

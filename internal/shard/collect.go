@@ -105,6 +105,9 @@ func (c *collector) sweep(index store.IndexID) error {
 	if _, err := c.clear(pieceSpan(c.id, index)); err != nil {
 		return err
 	}
+	if _, err := c.clear(parkedSpan(c.id, index)); err != nil {
+		return err
+	}
 	return c.host.store.Discard(c.ctx, c.id, index)
 }
 

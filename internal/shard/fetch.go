@@ -157,8 +157,7 @@ func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) err
 	}
 	m.upkeep.Lock()
 	defer m.upkeep.Unlock()
-	// Its files may have come meanwhile. A second ingest would hide the piece
-	// for a moment from a reader that had seen its marker.
+	// Its files may have come meanwhile.
 	if held, err := m.holds(p); err != nil || held || m.current().indexes[p.Index].Phase > pinned {
 		return err
 	}

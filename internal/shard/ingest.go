@@ -135,9 +135,6 @@ func (h *Host) HasPiece(shard store.ShardID, index store.IndexID, snapshot clock
 
 // ingest adds files together with the markers of the pieces that they hold.
 // It needs m.upkeep.
-//
-// For a moment the index seems to lack its live writes. Only a check for
-// duplicates can see that, and the build trusts none from before its last fence.
 func (m *machine) ingest(ctx context.Context, paths []string, pieces []piece) error {
 	path := m.host.scratchPath()
 	defer os.Remove(path)
@@ -151,7 +148,10 @@ func (m *machine) ingest(ctx context.Context, paths []string, pieces []piece) er
 	if err := errors.Join(err, markers.Close()); err != nil {
 		return err
 	}
-	return m.host.store.Underlay(ctx, m.id, pieces[0].Index, append([]string{path}, paths...), &m.writing)
+	if err := m.host.store.Ingest(ctx, append([]string{path}, paths...)); err != nil {
+		return err
+	}
+	return m.unpark(pieces[0].Index, pieces[0].Snapshot)
 }
 
 // scratchPath returns an unused name for a file that is about to be ingested.

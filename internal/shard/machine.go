@@ -37,9 +37,9 @@ type machine struct {
 	// upkeep is held to collect and to ingest, so that no tombstone goes while
 	// an entry that it must bury is on its way in.
 	upkeep sync.Mutex
-	// writing is shared to store versions, and held alone by an ingest while it
-	// moves them.
-	writing sync.RWMutex
+	// parking is held to store Early writes, and to add to unparked.
+	parking  sync.Mutex
+	unparked map[store.IndexID]bool
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -49,17 +49,14 @@ type machine struct {
 // load reads the machine's state from the store.
 func (m *machine) load() error {
 	s := m.host.store
-	if err := s.FinishUnderlay(m.id); err != nil {
-		return err
-	}
 	if _, err := getRecord(s, store.RecordKey(m.id, marksKind, nil), &m.state.marks); err != nil {
 		return err
 	}
-	m.state.indexes = map[store.IndexID]indexState{}
+	m.state.indexes, m.unparked = map[store.IndexID]indexState{}, map[store.IndexID]bool{}
 	lo, hi := store.RecordSpan(m.id, indexKind)
 	err := scanRecords(s, lo, hi, func(key, value []byte) (bool, error) {
 		id, index, err := decodeIndex(key, value)
-		m.state.indexes[id] = index
+		m.state.indexes[id], m.unparked[id] = index, index.Phase == closed
 		return true, err
 	})
 	if err != nil {

@@ -17,6 +17,7 @@ const (
 	outcomeKind = 'o' // a bundle of outcomes, by its latest attempt
 	garbageKind = 'g' // the keys that a commit overwrote, by its time
 	pieceKind   = 'p' // a marker for each backfilled piece that this replica holds
+	parkedKind  = 'u' // earlyWrites, by index and attempt
 )
 
 // marks are the shard's replicated watermarks.

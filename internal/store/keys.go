@@ -25,7 +25,6 @@ type IndexID uint32
 
 const (
 	versionKind = 'v'
-	liftedKind  = 'u' // see Underlay
 
 	endOfKey      = 0
 	liveMarker    = 1
@@ -47,7 +46,7 @@ func ShardSpan(shard ShardID) (lo, hi []byte) {
 }
 
 // RecordKey returns the key of an unversioned record. Kinds 'A' to 'Z' belong
-// to package replica; the others, but for 'u' and 'v', to package shard.
+// to package replica; the others, but for 'v', to package shard.
 func RecordKey(shard ShardID, kind byte, name []byte) []byte {
 	key := make([]byte, 0, recordHeaderLen+len(name)+1)
 	key = append(binary.BigEndian.AppendUint32(key, uint32(shard)), kind)

@@ -46,7 +46,7 @@ type Store struct {
 	borders *borders
 	paced   *pacedFS
 
-	underlaying sync.Mutex
+	ingesting sync.Mutex // see ingest
 }
 
 // Open opens or creates the store in dir. Its block cache and memtables
@@ -99,6 +99,9 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	// A backfill reads everything once. Pebble would take that as a reason to
 	// rewrite it.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// A file that merely encloses an ingested one is cut in two, or that one
+	// would land above it.
+	options.Experimental.IngestSplit = func() bool { return true }
 	borders := new(borders)
 	options.Experimental.SpanPolicyFunc = borders.after
 	options.EnsureDefaults()

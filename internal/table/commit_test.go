@@ -37,8 +37,12 @@ func (r *scriptedReferee) Spoil(_ context.Context, _ store.IndexID, cause *pgerr
 	return r.published, nil
 }
 
+// addIndex leaves an index as a job does after its backfill: the shards show what is written to it.
 func (f *fixture) addIndex(table string, index *catalog.Index, state catalog.State) (id store.IndexID) {
 	f.publish(func(e *catalog.Edit) { id = e.AddIndex(e.Schema().Table(table).ID, index, state).ID })
+	for shard := range store.ShardID(testShards) {
+		check(f.txns.Unpin(f.ctx, shard, id))
+	}
 	return id
 }
 

@@ -107,7 +107,7 @@ func (d *derivation) addEntries(ctx context.Context, index *codec.Index, deriver
 	remove, add := maintain(index.State, before, after)
 	if remove != nil {
 		key := txn.Key{Shard: d.db.txns.ShardOf(remove.Hash), Index: index.ID, Bytes: remove.Key}
-		d.batch.Writes = append(d.batch.Writes, txn.Write{Key: key, Op: txn.Delete})
+		d.batch.Writes = append(d.batch.Writes, txn.Write{Key: key, Op: txn.Delete, Early: !index.Published})
 	}
 	if add != nil {
 		d.addEntry(index, add, before != nil && remove == nil)
@@ -117,7 +117,7 @@ func (d *derivation) addEntries(ctx context.Context, index *codec.Index, deriver
 
 func (d *derivation) addEntry(index *codec.Index, e *codec.Entry, replaces bool) {
 	key := txn.Key{Shard: d.db.txns.ShardOf(e.Hash), Index: index.ID, Bytes: d.arena.copy(e.Key)}
-	out := txn.Write{Key: key, Op: txn.Put, Value: d.arena.copy(e.Value), UniqueLen: e.UniqueLen, Replaces: replaces}
+	out := txn.Write{Key: key, Op: txn.Put, Value: d.arena.copy(e.Value), UniqueLen: e.UniqueLen, Replaces: replaces, Early: !index.Published}
 	if until, ok := d.waivers[waiver{index.ID, key.Shard}]; ok && !index.Published {
 		// The shard enforces the lease's end, and so the waiver's.
 		out.Waived, d.batch.Lease.End = true, min(d.batch.Lease.End, until)

@@ -150,6 +150,51 @@ func TestTrapIngestNeverResurrects(t *testing.T) {
 	}
 }
 
+// Each replica ends its parking in another way: by an ingest, by an ingest and
+// then a restart, and by a fetch.
+func TestEarlyWritesWaitForTheBackfill(t *testing.T) {
+	c := start(t)
+	early := func(op shard.Op, name string) {
+		must(c.commit(1, Write{Key: entry(name), Op: op, Value: []byte("live"), Early: true}, put(key(1, name), "")))
+	}
+	early(Put, "short-lived")
+	early(Delete, "short-lived")
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	early(Delete, "deleted")
+	early(Put, "inserted")
+	c.collectUpTo(c.now())
+	c.eventually("the horizon meets the pin", func() bool { return must(c.db(1).Status(c.ctx, 0)).Horizon >= snapshot })
+	leader := c.Leader(0)
+	if n := c.stored(leader, entries); n != 0 {
+		t.Errorf("%d versions are in the way of the ingest", n)
+	}
+	check(c.ingest(leader, snapshot, "deleted", "kept"))
+	check(c.ingest(other(leader), snapshot, "deleted", "kept"))
+	check(c.db(1).MarkIngested(c.ctx, 0, entries, 0))
+	c.Stop(other(leader))
+	c.Start(other(leader))
+	early(Put, "later")
+	check(c.db(1).Unpin(c.ctx, 0, entries))
+	early(Put, "last")
+
+	for name, want := range map[string]string{"short-lived": "", "deleted": "", "kept": "backfilled", "inserted": "live", "later": "live", "last": "live"} {
+		c.wantValue(1, entry(name), want)
+	}
+	c.collectUpTo(c.now())
+	c.eventually("only live entries are left", func() bool {
+		return c.stored(1, entries) == 4 && c.stored(2, entries) == 4 && c.stored(3, entries) == 4
+	})
+}
+
+func TestEarlyWritesShowWithoutAPiece(t *testing.T) {
+	c := start(t)
+	check(c.db(1).Pin(c.ctx, 0, entries, c.now()))
+	must(c.commit(1, Write{Key: entry("a"), Value: []byte("live"), Early: true}))
+	check(c.db(1).Unpin(c.ctx, 0, entries))
+	c.wantValue(1, entry("a"), "live")
+}
+
 // The trap: a replica without the file skips the entry.
 func TestTrapReplicaThatMissedAPieceFetchesIt(t *testing.T) {
 	c := start(t)

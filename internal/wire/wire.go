@@ -103,14 +103,20 @@ func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Codec, v *T) {
 }
 
 // Bool visits a boolean.
-func (c *Codec) Bool(v *bool) {
-	var b uint8
-	if *v {
-		b = 1
+func (c *Codec) Bool(v *bool) { c.Flags(v) }
+
+// Flags visits up to seven booleans, which share a byte.
+func (c *Codec) Flags(flags ...*bool) {
+	var bits uint8
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
 	}
-	Uint(c, &b)
-	if c.decoding {
-		*v = b != 0
+	if Uint(c, &bits); c.decoding {
+		for i, flag := range flags {
+			*flag = bits&(1<<i) != 0
+		}
 	}
 }
 

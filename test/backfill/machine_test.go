@@ -21,7 +21,7 @@ func TestMachineLostDuringBuild(t *testing.T) {
 		"paused while shuffling":      {"backfill.shuffle", pause},
 		"owner killed after scanning": {"backfill.between-phases", kill},
 		"killed before ingesting":     {"backfill.ingest", kill},
-		"killed while ingesting":      {"store.lifted", kill},
+		"killed while ingesting":      {"shard.unpark", kill},
 		"wiped before logging":        {"backfill.ingested", wipe},
 	} {
 		t.Run(name, func(t *testing.T) {

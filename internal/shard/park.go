@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/clock"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
+	"ledgerline/internal/wire"
+)
+
+// Pebble puts an ingested file above everything that it overlaps, and flushes
+// the whole node's memtable first if that is among them. So a few live writes
+// to a new index would cost a flush for each shard, and a rewrite of the index.
+//
+// A replica therefore parks Early writes in a queue, and leaves the index's span
+// empty until it has ingested the backfill. Then it stores them, and those that
+// follow, as usual. It does so at the latest when it applies the end of the pin,
+// so every replica has by the time that anybody may read the index. Until then
+// a check for duplicates misses them, and the build trusts none from that time.
+
+// unparkBatchBytes bounds one batch of unparked writes to about half a millisecond.
+const unparkBatchBytes = 16 << 10
+
+// earlyWrites are one commit's Early writes to one index.
+type earlyWrites struct {
+	Attempt ID
+	Time    clock.Timestamp
+	Writes  []Write
+}
+
+func (e *earlyWrites) Wire(c *wire.Codec) {
+	e.Attempt.Wire(c)
+	wire.Int(c, &e.Time)
+	wire.Messages(c, &e.Writes)
+}
+
+func (e *earlyWrites) index() store.IndexID { return e.Writes[0].Index }
+
+// parkedSpan returns the bounds of an index's queue.
+func parkedSpan(shard store.ShardID, index store.IndexID) (lo, hi []byte) {
+	return parkedKey(shard, index, ID{}), parkedKey(shard, index+1, ID{})
+}
+
+func parkedKey(shard store.ShardID, index store.IndexID, attempt ID) []byte {
+	var name [24]byte
+	return store.RecordKey(shard, parkedKind, attempt.appendTo(binary.BigEndian.AppendUint32(name[:0], uint32(index))))
+}
+
+// holdBack sets aside the first of the writes and those to the same index after
+// it, for storeBatch to place. It returns the rest.
+func (w *writer) holdBack(attempt ID, at clock.Timestamp, writes []Write) []Write {
+	n := 1
+	for n < len(writes) && writes[n].Index == writes[0].Index {
+		n++
+	}
+	w.early = append(w.early, earlyWrites{attempt, at, writes[:n]})
+	return writes[n:]
+}
+
+// placeEarly adds to a writer's batch what it has held back. It needs
+// m.parking until the batch is committed, or unpark might miss it.
+func (m *machine) placeEarly(w *writer) {
+	for i := range w.early {
+		if e := &w.early[i]; m.unparked[e.index()] {
+			w.setEarly(e, e.Time)
+		} else {
+			w.setRecord(parkedKey(m.id, e.index(), e.Attempt), e)
+		}
+	}
+}
+
+// setEarly stores the writes, and has what they overwrote collected once the
+// horizon has reached the given time.
+func (w *writer) setEarly(e *earlyWrites, collectAt clock.Timestamp) {
+	var overwritten garbage
+	for i := range e.Writes {
+		w.setVersion(&e.Writes[i], e.Time, &overwritten)
+	}
+	if len(overwritten) > 0 {
+		name := store.RecordName(garbageKey(w.shard, collectAt, e.Attempt))
+		w.setRecord(store.RecordKey(w.shard, garbageKind, binary.BigEndian.AppendUint32(name, uint32(e.index()))), &overwritten)
+	}
+}
+
+// unpark stores an index's parked writes, and parks no more. The queue goes
+// last and whole, so one that was cut short is simply done again.
+//
+// It needs m.upkeep, and a time that the horizon will not pass meanwhile.
+func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
+	m.parking.Lock()
+	m.unparked[index] = true
+	m.parking.Unlock()
+	fault.Reach("shard.unpark")
+
+	w := writer{batch: m.host.store.NewBatch(), shard: m.id}
+	defer w.batch.Close()
+	lo, hi := parkedSpan(m.id, index)
+	var found bool
+	err := scanRecords(m.host.store, lo, hi, func(_, value []byte) (bool, error) {
+		var e earlyWrites
+		if err := wire.Unmarshal(bytes.Clone(value), &e); err != nil {
+			return false, err
+		}
+		found = true
+		w.setEarly(&e, max(e.Time, horizon+1)) // the collector may be past the earlier ones
+		if w.batch.Len() < unparkBatchBytes {
+			return true, nil
+		}
+		defer runtime.Gosched()
+		defer w.batch.Reset()
+		return true, m.storeBatch(&w)
+	})
+	if err != nil || !found {
+		return err
+	}
+	if err := w.batch.DeleteRange(lo, hi, pebble.NoSync); err != nil {
+		return err
+	}
+	return m.storeBatch(&w)
+}
