@@ -47,6 +47,7 @@ an excise, which unlinks files. Measured: 0.07-0.13 s and 0.4 CPU-seconds in all
 
 Each shard's ingest still forces two flushes, and they bring on about 200 MB of ordinary
 compaction early. Pebble excises one span at a time, so we could not batch them.
+[104](104-parking-live-writes.md) replaces the lift, and needs no flush.
 
 ## A drop that freed too little
 

@@ -78,3 +78,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
 - [90](90-a-second-reading.md) A second reading
 - [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
+- [104](104-parking-live-writes.md) Parking a new index's live writes
