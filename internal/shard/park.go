@@ -66,7 +66,8 @@ func (w *writer) holdBack(attempt ID, at clock.Timestamp, writes []Write) []Writ
 // m.parking until the batch is committed, or unpark might miss it.
 func (m *machine) placeEarly(w *writer) {
 	for i := range w.early {
-		if e := &w.early[i]; m.unparked[e.index()] {
+		// Parking keeps tombstones too, and would hide that the pin is off.
+		if e := &w.early[i]; m.unparked[e.index()] || fault.On("shard.no-pin") {
 			w.setEarly(e, e.Time)
 		} else {
 			w.setRecord(parkedKey(m.id, e.index(), e.Attempt), e)
