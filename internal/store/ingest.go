@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/fault"
 )
 
 // minRewrittenBytes is the least space for which Discard rewrites files.
@@ -15,7 +17,7 @@ const minRewrittenBytes = 1 << 20
 func (s *Store) Ingest(ctx context.Context, paths []string) error {
 	return s.ingest(func() (bool, error) {
 		stats, err := s.IngestWithStats(ctx, paths)
-		return stats.MemtableOverlappingFiles > 0, err
+		return stats.MemtableOverlappingFiles > 0 || fault.On("store.flush-ingests"), err
 	})
 }
 

@@ -19,8 +19,11 @@ const (
 	theRest  = 1 << 40
 )
 
-// flushRows gets the rows into files: a build flushes the store to ingest.
+// flushRows gets the rows into files, by a build whose ingests flush the store.
 func flushRows(c *testcluster.Cluster) {
+	for _, n := range c.Nodes {
+		n.SetFault("store.flush-ingests", true)
+	}
 	c.Node(1).Connect().Do("CREATE INDEX by_buyer ON orders (buyer)")
 }
 
