@@ -40,7 +40,8 @@ type conn struct {
 	skipping    bool          // an error has voided the messages up to the next Sync
 	columns     []sql.Column  // of the rows being sent
 	formats     formats       // of those columns
-	arguments   []datum.Datum // reused by each Bind
+	binding     bindMessage   // reused by each Bind
+	arguments   []datum.Datum // likewise
 }
 
 func newConn(server *Server, socket *socket.Conn) *conn {

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"context"
 	"fmt"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -75,42 +76,43 @@ func (c *conn) parse(ctx context.Context, f frame) error {
 }
 
 func (c *conn) bind(f frame) error {
-	var bind pgproto3.Bind
-	if err := f.check(bind.Decode(f.body)); err != nil {
+	bind := &c.binding
+	defer bind.forget()
+	if err := f.check(bind.decode(f.body)); err != nil {
 		return err
 	}
-	statement, err := c.session.Statement(bind.PreparedStatement)
+	statement, err := c.session.Statement(bind.statement)
 	if err != nil {
 		return err
 	}
 	if statement.Columns != nil {
-		if err := formats(bind.ResultFormatCodes).check("result columns", len(statement.Columns)); err != nil {
+		if err := bind.resultFormats.check("result columns", len(statement.Columns)); err != nil {
 			return err
 		}
 	}
 	// The values may be large, and the session has its own copy.
 	defer func() { clear(c.arguments) }()
-	if err := c.decodeArguments(&bind, statement.Parameters); err != nil {
+	if err := c.decodeArguments(bind, statement.Parameters); err != nil {
 		return err
 	}
-	if err := c.session.Bind(bind.DestinationPortal, statement, c.arguments, bind.ResultFormatCodes); err != nil {
+	if err := c.session.Bind(strings.Clone(bind.portal), statement, c.arguments, bind.resultFormats); err != nil {
 		return err
 	}
 	c.send(&pgproto3.BindComplete{})
 	return nil
 }
 
-func (c *conn) decodeArguments(bind *pgproto3.Bind, types []datum.Type) (err error) {
-	if len(bind.Parameters) != len(types) {
+func (c *conn) decodeArguments(bind *bindMessage, types []datum.Type) (err error) {
+	if len(bind.parameters) != len(types) {
 		return violation("bind message supplies %d parameters, but prepared statement %q requires %d",
-			len(bind.Parameters), bind.PreparedStatement, len(types))
+			len(bind.parameters), bind.statement, len(types))
 	}
-	formats := formats(bind.ParameterFormatCodes)
+	formats := bind.parameterFormats
 	if err := formats.check("parameters", len(types)); err != nil {
 		return err
 	}
 	c.arguments = c.arguments[:0]
-	for i, data := range bind.Parameters {
+	for i, data := range bind.parameters {
 		var value datum.Datum
 		switch {
 		case data == nil:
@@ -130,13 +132,14 @@ func (c *conn) decodeArguments(bind *pgproto3.Bind, types []datum.Type) (err err
 }
 
 func (c *conn) describe(f frame) error {
-	var describe pgproto3.Describe
-	if err := f.check(describe.Decode(f.body)); err != nil {
+	body := fields{rest: f.body}
+	object, name := body.bytes(1), body.name()
+	if err := f.check(body.end()); err != nil {
 		return err
 	}
-	switch describe.ObjectType {
+	switch object[0] {
 	case 'S':
-		statement, err := c.session.Statement(describe.Name)
+		statement, err := c.session.Statement(name)
 		if err != nil {
 			return err
 		}
@@ -147,13 +150,13 @@ func (c *conn) describe(f frame) error {
 		c.send(&parameters)
 		c.describeResult(statement, nil)
 	case 'P':
-		portal, err := c.session.Portal(describe.Name)
+		portal, err := c.session.Portal(name)
 		if err != nil {
 			return err
 		}
 		c.describeResult(portal.Statement, portal.Formats)
 	default:
-		return violation("invalid DESCRIBE message subtype %d", describe.ObjectType)
+		return violation("invalid DESCRIBE message subtype %d", object[0])
 	}
 	return nil
 }
@@ -167,11 +170,12 @@ func (c *conn) describeResult(statement *sql.Statement, formats formats) {
 }
 
 func (c *conn) execute(ctx context.Context, f frame) error {
-	var execute pgproto3.Execute
-	if err := f.check(execute.Decode(f.body)); err != nil {
+	body := fields{rest: f.body}
+	name, maxRows := body.name(), max(0, int64(body.int32()))
+	if err := f.check(body.end()); err != nil {
 		return err
 	}
-	portal, err := c.session.Portal(execute.Portal)
+	portal, err := c.session.Portal(name)
 	if err != nil {
 		return err
 	}
@@ -183,7 +187,6 @@ func (c *conn) execute(ctx context.Context, f frame) error {
 		return c.readFailed(err)
 	}
 	c.columns, c.formats = portal.Statement.Columns, portal.Formats
-	maxRows := max(0, int64(int32(execute.MaxRows)))
 	suspended, err := c.session.Execute(ctx, portal, maxRows, next[0] == typeSync)
 	if err == nil && suspended {
 		c.send(&pgproto3.PortalSuspended{})

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -10,7 +12,8 @@ import (
 
 // What gateways send to shards' leaders.
 var (
-	ReadMethod     = transport.NewMethod[ReadRequest, ReadReply](30, "shard.read")
+	GetMethod      = transport.NewMethod[ReadRequest[Key], ReadReply[Entry]](29, "shard.get")
+	ScanMethod     = transport.NewMethod[ReadRequest[Scan], ReadReply[Page]](30, "shard.scan")
 	LockMethod     = transport.NewMethod[LockRequest, LockReply](31, "shard.lock")
 	PrepareMethod  = transport.NewMethod[Prepares, Votes](32, "shard.prepare")
 	RewriteMethod  = transport.NewMethod[RewriteRequest, VoteReply](33, "shard.rewrite")
@@ -67,71 +70,90 @@ func (p *Page) Wire(c *wire.Codec) {
 	c.Bytes(&p.Resume)
 }
 
-// A ReadRequest reads at one time from several shards that one node leads.
-type ReadRequest struct {
-	At    clock.Timestamp
-	Parts []ReadPart
-}
-
-// Wire implements wire.Message.
-func (r *ReadRequest) Wire(c *wire.Codec) {
-	wire.Int(c, &r.At)
-	wire.Messages(c, &r.Parts)
-}
-
-// A ReadPart asks for single keys, or with Paging for a page of one span. Of
-// single keys, a long list may be answered only in part.
-type ReadPart struct {
-	Shard  store.ShardID
-	Spans  []Span
-	Paging *Paging
-}
-
-// Wire implements wire.Message.
-func (p *ReadPart) Wire(c *wire.Codec) {
-	wire.Uint(c, &p.Shard)
-	wire.Messages(c, &p.Spans)
-	wire.Optional(c, &p.Paging)
-	if len(p.Spans) == 0 {
-		c.Fail()
-	}
-}
-
-// Paging shapes a page. Its limits count what is returned, and 0 leaves one to the shard.
-type Paging struct {
+// A Scan asks for one page of an index's keys in [Start, End) on one shard.
+// An empty bound is open.
+type Scan struct {
+	Shard                store.ShardID
+	Index                store.IndexID
+	Start, End           []byte
 	Reverse              bool
-	MaxEntries, MaxBytes int
+	MaxEntries, MaxBytes int // of what is returned; 0 leaves it to the shard
 	Program              []byte
 }
 
+// Span returns the keys that the scan is over.
+func (s *Scan) Span() Span { return Span{Index: s.Index, Start: s.Start, End: s.End} }
+
 // Wire implements wire.Message.
-func (p *Paging) Wire(c *wire.Codec) {
-	c.Bool(&p.Reverse)
-	wire.Int(c, &p.MaxEntries)
-	wire.Int(c, &p.MaxBytes)
-	c.Bytes(&p.Program)
+func (s *Scan) Wire(c *wire.Codec) {
+	wire.Uint(c, &s.Shard)
+	wire.Uint(c, &s.Index)
+	c.Bytes(&s.Start)
+	c.Bytes(&s.End)
+	c.Bool(&s.Reverse)
+	wire.Int(c, &s.MaxEntries)
+	wire.Int(c, &s.MaxBytes)
+	c.Bytes(&s.Program)
 }
 
-// A ReadReply answers each part of its request.
-type ReadReply struct{ Parts []ReadPartReply }
+// Wire implements wire.Message.
+func (k *Key) Wire(c *wire.Codec) {
+	wire.Uint(c, &k.Shard)
+	wire.Uint(c, &k.Index)
+	c.Bytes(&k.Bytes)
+}
+
+// A ReadRequest puts questions, all Keys or all Scans, to shards that one node
+// leads. Those to one shard are served together if they are adjacent.
+type ReadRequest[Q any] struct {
+	At        clock.Timestamp
+	Questions []Q
+	one       [1]Q // most requests have no more, and decode in one allocation
+}
 
 // Wire implements wire.Message.
-func (r *ReadReply) Wire(c *wire.Codec) { wire.Messages(c, &r.Parts) }
+func (r *ReadRequest[Q]) Wire(c *wire.Codec) {
+	if wire.Int(c, &r.At); c.Decoding() {
+		r.Questions = r.one[:0]
+	}
+	wire.Slice(c, &r.Questions, func(c *wire.Codec, q *Q) { any(q).(wire.Message).Wire(c) })
+}
 
-// A ReadPartReply answers a ReadPart.
-type ReadPartReply struct {
+// A ReadReply answers the first so many questions of its request, and at least one.
+type ReadReply[T any] struct {
+	Answers []Answer[T]
+	one     [1]Answer[T]
+}
+
+// newReadReply returns a reply with no answers, and room for n.
+func newReadReply[T any](n int) *ReadReply[T] {
+	r := new(ReadReply[T])
+	r.Answers = slices.Grow(r.one[:0], n)
+	return r
+}
+
+// Wire implements wire.Message.
+func (r *ReadReply[T]) Wire(c *wire.Codec) {
+	if c.Decoding() {
+		r.Answers = r.one[:0]
+	}
+	wire.Messages(c, &r.Answers)
+}
+
+// An Answer holds the Page of a Scan, or the Entry of a Key without the key.
+type Answer[T any] struct {
 	Redirect
-	Page
+	Found T
 	// Seen is the time of the newest version that shaped the answer. The
 	// client may see the answer only once that time has passed everywhere.
 	Seen clock.Timestamp
 }
 
 // Wire implements wire.Message.
-func (r *ReadPartReply) Wire(c *wire.Codec) {
-	r.Redirect.Wire(c)
-	r.Page.Wire(c)
-	wire.Int(c, &r.Seen)
+func (a *Answer[T]) Wire(c *wire.Codec) {
+	a.Redirect.Wire(c)
+	any(&a.Found).(wire.Message).Wire(c)
+	wire.Int(c, &a.Seen)
 }
 
 // A Lock names a row, or with Prefix a unique value.
@@ -251,9 +273,7 @@ type RewriteRequest struct {
 func (r *RewriteRequest) Wire(c *wire.Codec) {
 	r.ID.Wire(c)
 	r.Lease.Wire(c)
-	wire.Uint(c, &r.Key.Shard)
-	wire.Uint(c, &r.Key.Index)
-	c.Bytes(&r.Key.Bytes)
+	r.Key.Wire(c)
 	c.Bytes(&r.Program)
 }
 

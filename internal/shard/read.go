@@ -15,44 +15,58 @@ import (
 const (
 	// maxReplyBytes is about the most that one shard returns to one request.
 	maxReplyBytes = 1 << 20
+	// maxGetBytes is about the most that a node returns of single keys.
+	maxGetBytes = 4 * maxReplyBytes
 	// maxKeysPerPage bounds the work of a page that a filter leaves empty, to
 	// about ten milliseconds.
 	maxKeysPerPage = 32 << 10
 	// arenaBytes is the most that a page allocates at a time for small entries.
 	arenaBytes = 32 << 10
+	// firstEntries is how many entries a page makes room for when it meets its first.
+	firstEntries = 32
 )
 
-// read answers one shard's part of a ReadRequest.
-func (l *leader) read(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) error {
-	if err := l.admitRead(ctx, at, part.Spans); err != nil {
-		return err
+// readKeys appends the answers to the first so many keys, which are all of this shard.
+func (l *leader) readKeys(ctx context.Context, at clock.Timestamp, keys []Key, answers []Answer[Entry]) ([]Answer[Entry], error) {
+	const few = 4 // that fit on the stack
+	spans := make([]Span, 0, few)
+	for _, key := range keys {
+		spans = append(spans, Under(key.Index, key.Bytes))
 	}
-	l.countRead(part.Spans[0].Index, at)
-	if part.Paging != nil {
-		return l.unlocked(func() error { return l.scan(ctx, at, part, reply) })
+	if err := l.admitRead(ctx, at, spans); err != nil {
+		return nil, err
 	}
-	var few [4]lookup
-	found, err := l.get(part.Spans, at, few[:0])
-	reply.Entries = make([]Entry, len(found))
-	for i, f := range found {
-		if reply.Seen = max(reply.Seen, f.Time); f.Live {
-			reply.Entries[i] = Entry{Value: f.Value, Time: f.Time} // the gateway knows the key
+	l.countRead(keys[0].Index, at)
+	found, err := l.get(spans, at, make([]lookup, 0, few))
+	for _, f := range found {
+		answer := Answer[Entry]{Seen: f.Time}
+		if f.Live {
+			answer.Found = Entry{Value: f.Value, Time: f.Time}
 		}
+		answers = append(answers, answer)
 	}
-	return err
+	return answers, err
 }
 
-func (m *machine) scan(ctx context.Context, at clock.Timestamp, part *ReadPart, reply *ReadPartReply) (err error) {
+func (l *leader) readPage(ctx context.Context, at clock.Timestamp, scan *Scan, answer *Answer[Page]) error {
+	spans := []Span{scan.Span()}
+	if err := l.admitRead(ctx, at, spans); err != nil {
+		return err
+	}
+	l.countRead(scan.Index, at)
+	return l.unlocked(func() error { return l.scan(ctx, at, spans, scan, answer) })
+}
+
+func (m *machine) scan(ctx context.Context, at clock.Timestamp, spans []Span, scan *Scan, answer *Answer[Page]) (err error) {
 	var reducer Reducer = everything{}
-	if program := part.Paging.Program; len(program) > 0 {
-		if reducer, err = m.host.programs.Reducer(program); err != nil {
+	if len(scan.Program) > 0 {
+		if reducer, err = m.host.programs.Reducer(scan.Program); err != nil {
 			return err
 		}
 	}
-	span := part.Spans[0]
-	page := pageWriter{reply: reply, paging: part.Paging, reducer: reducer, start: span.Start, end: span.limit()}
+	page := pageWriter{answer: answer, scan: scan, reducer: reducer, start: scan.Start, end: spans[0].limit()}
 	for {
-		if done, err := m.scanStint(ctx, at, part.Spans, &page); done || err != nil {
+		if done, err := m.scanStint(ctx, at, spans, &page); done || err != nil {
 			return err
 		}
 		if err := page.stint.Rest(ctx); err != nil {
@@ -72,7 +86,7 @@ func (m *machine) scanStint(ctx context.Context, at clock.Timestamp, spans []Spa
 	if err := m.current().checkReadable(at, spans); err != nil {
 		return false, err
 	}
-	return page.fill(ctx, reader.Scan(spans[0].Index, page.start, page.end, at, page.paging.Reverse))
+	return page.fill(ctx, reader.Scan(spans[0].Index, page.start, page.end, at, page.scan.Reverse))
 }
 
 // ErrRedirected reports that a read belongs on another replica, or here but later.
@@ -130,10 +144,10 @@ func ErrSnapshotTooOld(at clock.Timestamp) error {
 	return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old: versions as of %d are no longer retained", at)
 }
 
-// A pageWriter copies entries into a reply.
+// A pageWriter copies entries into an answer.
 type pageWriter struct {
-	reply      *ReadPartReply
-	paging     *Paging
+	answer     *Answer[Page]
+	scan       *Scan
 	reducer    Reducer
 	start, end []byte // what is left of the span
 	stint      admission.Stint
@@ -143,27 +157,31 @@ type pageWriter struct {
 
 func (p *pageWriter) add(e Entry) {
 	n := len(e.Key) + len(e.Value)
+	if p.size == 0 {
+		expected := limitTo(p.scan.MaxEntries, firstEntries)
+		p.answer.Found.Entries, p.arena = make([]Entry, 0, expected), make([]byte, 0, min(expected*n, arenaBytes))
+	}
 	if n > cap(p.arena)-len(p.arena) {
 		p.arena = make([]byte, 0, max(n, min(2*p.size, arenaBytes)))
 	}
 	p.arena = append(append(p.arena, e.Key...), e.Value...)
 	copied := p.arena[len(p.arena)-n : len(p.arena) : len(p.arena)]
-	p.reply.Entries = append(p.reply.Entries, Entry{Key: copied[:len(e.Key):len(e.Key)], Value: copied[len(e.Key):], Time: e.Time})
+	p.answer.Found.Entries = append(p.answer.Found.Entries, Entry{Key: copied[:len(e.Key):len(e.Key)], Value: copied[len(e.Key):], Time: e.Time})
 	p.size += n + entryOverhead
 }
 
 func (p *pageWriter) fill(ctx context.Context, cursor *store.Cursor) (done bool, err error) {
-	maxEntries, maxBytes := limitTo(p.paging.MaxEntries, maxKeysPerPage), limitTo(p.paging.MaxBytes, maxReplyBytes)
+	maxEntries, maxBytes := limitTo(p.scan.MaxEntries, maxKeysPerPage), limitTo(p.scan.MaxBytes, maxReplyBytes)
 	emit := p.add
 	for cursor.Step() {
-		p.reply.Seen = max(p.reply.Seen, cursor.Time)
+		p.answer.Seen = max(p.answer.Seen, cursor.Time)
 		if cursor.Live {
 			if err := p.reducer.Add(Entry{Key: cursor.Key, Value: cursor.Value, Time: cursor.Time}, emit); err != nil {
 				return false, err
 			}
 		}
-		if p.keys++; p.keys == maxKeysPerPage || len(p.reply.Entries) >= maxEntries || p.size >= maxBytes {
-			p.reply.Resume = p.pass(cursor.Key)
+		if p.keys++; p.keys == maxKeysPerPage || len(p.answer.Found.Entries) >= maxEntries || p.size >= maxBytes {
+			p.answer.Found.Resume = p.pass(cursor.Key)
 			break
 		}
 		if p.keys == 2*smallPage { // a filter is turning most of them away
@@ -182,7 +200,7 @@ func (p *pageWriter) fill(ctx context.Context, cursor *store.Cursor) (done bool,
 
 // pass takes all up to a key off the span, and returns the bound that has moved.
 func (p *pageWriter) pass(key []byte) []byte {
-	if p.paging.Reverse {
+	if p.scan.Reverse {
 		p.end = append([]byte{}, key...) // nil would mean no bound
 		return p.end
 	}

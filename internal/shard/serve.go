@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pace"
 	"ledgerline/internal/pgerr"
@@ -19,7 +20,8 @@ const smallPage = 64
 
 func (h *Host) handleRequests() {
 	t := h.transport
-	ReadMethod.HandleBriefly(t, h.serveRead)
+	GetMethod.HandleBriefly(t, h.serveGet)
+	ScanMethod.HandleBriefly(t, h.serveScan)
 	fetchMethod.Handle(t, h.serveFetch)
 	LockMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
@@ -159,42 +161,79 @@ func (m *machine) redirectFor(err error) Redirect {
 	return Redirect{Needed: true, Leader: m.group.Leader()}
 }
 
-func (h *Host) serveRead(ctx context.Context, _ transport.NodeID, req *ReadRequest) (*ReadReply, error) {
-	reply := &ReadReply{Parts: make([]ReadPartReply, len(req.Parts))}
-	if len(req.Parts) > 0 && !req.Parts[0].isLong() { // a long one may be the background's own
+// serveGet answers keys, shard by shard, until the reply is large.
+func (h *Host) serveGet(ctx context.Context, _ transport.NodeID, req *ReadRequest[Key]) (*ReadReply[Entry], error) {
+	pace.NoteRequest()
+	if len(req.Questions) > smallPage {
+		transport.Linger(ctx)
+	}
+	reply := newReadReply[Entry](len(req.Questions))
+	for left, size := req.Questions, 0; len(left) > 0 && size <= maxGetBytes; {
+		n := 1
+		for n < len(left) && left[n].Shard == left[0].Shard {
+			n++
+		}
+		var found []Answer[Entry]
+		redirect, err := h.readAtLeader(left[0].Shard, func(l *leader) (err error) {
+			found, err = l.readKeys(ctx, req.At, left[:n], reply.Answers[len(reply.Answers):])
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if redirect.Needed {
+			found = slices.Repeat([]Answer[Entry]{{Redirect: redirect}}, n)
+		}
+		for i := range found {
+			size += len(found[i].Found.Value)
+		}
+		reply.Answers, left = append(reply.Answers, found...), left[len(found):]
+	}
+	return reply, nil
+}
+
+func (h *Host) serveScan(ctx context.Context, _ transport.NodeID, req *ReadRequest[Scan]) (*ReadReply[Page], error) {
+	scans := req.Questions
+	reply := newReadReply[Page](len(scans))
+	reply.Answers = reply.Answers[:len(scans)]
+	if len(scans) > 0 && !scans[0].isLong() { // a long one may be the background's own
 		pace.NoteRequest()
 	} else {
 		transport.Linger(ctx)
 	}
-	if len(req.Parts) == 1 {
-		return reply, h.readPart(ctx, req, reply, 0)
+	if len(scans) == 1 {
+		return reply, h.answerScan(ctx, req.At, &scans[0], &reply.Answers[0])
 	}
-	var parts errgroup.Group
-	for i, part := range req.Parts {
-		if part.isLong() {
-			parts.Go(func() error { return h.readPart(ctx, req, reply, i) })
-		} else if err := h.readPart(ctx, req, reply, i); err != nil {
-			_ = parts.Wait() // one error is enough
+	var long errgroup.Group
+	for i := range scans {
+		if scans[i].isLong() {
+			long.Go(func() error { return h.answerScan(ctx, req.At, &scans[i], &reply.Answers[i]) })
+		} else if err := h.answerScan(ctx, req.At, &scans[i], &reply.Answers[i]); err != nil {
+			_ = long.Wait() // one error is enough
 			return nil, err
 		}
 	}
-	return reply, parts.Wait()
+	return reply, long.Wait()
 }
 
-func (part *ReadPart) isLong() bool {
-	return part.Paging != nil && (part.Paging.MaxEntries == 0 || part.Paging.MaxEntries > smallPage)
+func (s *Scan) isLong() bool { return s.MaxEntries == 0 || s.MaxEntries > smallPage }
+
+func (h *Host) answerScan(ctx context.Context, at clock.Timestamp, scan *Scan, answer *Answer[Page]) (err error) {
+	answer.Redirect, err = h.readAtLeader(scan.Shard, func(l *leader) error { return l.readPage(ctx, at, scan, answer) })
+	return err
 }
 
-func (h *Host) readPart(ctx context.Context, req *ReadRequest, reply *ReadReply, i int) error {
+// readAtLeader is atLeader for one shard's part in a reply.
+func (h *Host) readAtLeader(shard store.ShardID, read func(*leader) error) (Redirect, error) {
 	err := errNotLeader
-	m := h.enter(req.Parts[i].Shard)
+	m := h.enter(shard)
 	if m != nil {
 		defer m.workers.Done()
-		m.ifLeader(func(l *leader) { err = l.read(ctx, req.At, &req.Parts[i], &reply.Parts[i]) })
+		m.ifLeader(func(l *leader) { err = read(l) })
 		err = m.explain(err)
 	}
-	if reply.Parts[i].Redirect = m.redirectFor(err); reply.Parts[i].Needed {
-		return nil
+	if redirect := m.redirectFor(err); redirect.Needed {
+		return redirect, nil
 	}
-	return err
+	return Redirect{}, err
 }

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
+	"ledgerline/internal/table"
 )
 
 // A Session is one client's connection. It serves one goroutine at a time.
@@ -34,6 +35,7 @@ type Session struct {
 	reported *settings.Values // what the client was last told
 
 	block      block
+	firstTxn   table.Txn // room for the block's first
 	turn       admission.Turn
 	lastCommit clock.Timestamp
 

@@ -38,6 +38,7 @@ type block struct {
 	savepoints []savepoint
 
 	txn       *table.Txn       // nil until it is needed
+	begun     bool             // it has had one
 	statement *table.Statement // the one that is running
 }
 
@@ -83,10 +84,18 @@ func isolationLevel(name string) txn.Isolation {
 }
 
 func (s *Session) transaction(autocommit bool) *table.Txn {
-	if s.block.txn == nil {
-		s.block.txn = s.engine.Tables.Begin(isolationLevel(s.block.isolation), autocommit)
+	if s.block.txn != nil {
+		return s.block.txn
 	}
-	return s.block.txn
+	// The last block's portals have closed, so nothing refers to its transaction.
+	// One of this block may still be known to the portal that committed it.
+	t := &s.firstTxn
+	if s.block.begun {
+		t = new(table.Txn)
+	}
+	*t = *s.engine.Tables.Begin(isolationLevel(s.block.isolation), autocommit)
+	s.block.txn, s.block.begun = t, true
+	return t
 }
 
 // commitWrites commits what the block has done so far.

@@ -131,7 +131,7 @@ func (l locker) holdToSnapshot(ctx context.Context, keys []txn.Key, rows []txn.E
 	if len(doubtful) == 0 {
 		return nil
 	}
-	seen, err := l.getStored(ctx, doubtful)
+	seen, err := l.getStored(ctx, nil, doubtful)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 		}
 		l.keys = append(l.keys, key)
 	}
-	rows, err := l.statement.get(ctx, l.path.own, l.keys)
+	rows, err := l.statement.get(ctx, l.path.own, nil, l.keys)
 	if err != nil {
 		return nil, err
 	}

@@ -90,6 +90,11 @@ const (
 func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
 	m.out = m.out[:0]
 	for {
+		if len(m.streams) == 1 && len(m.streams[0].entries) > 0 { // nothing to merge, so nothing to copy
+			taken := m.streams[0].take(limit)
+			m.streams, m.primed = slices.DeleteFunc(m.streams, (*stream).finished), false
+			return taken, nil
+		}
 		if m.ordered {
 			m.takeInOrder(limit)
 		} else {

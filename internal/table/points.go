@@ -16,7 +16,8 @@ type pointSource struct {
 	keys      []txn.Key // in the order of the scan
 	sizer     batchSizer
 
-	// Room for a single short key.
+	// Room for a single short key, and its row.
+	firstRow   [1]txn.Entry
 	firstKey   [1]txn.Key
 	firstBytes [32]byte
 }
@@ -44,7 +45,7 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 	for len(rows) == 0 && len(p.keys) > 0 && err == nil {
 		keys := take(&p.keys, p.sizer.size(limit))
 		if p.path.Lock == nil {
-			rows, err = p.statement.get(ctx, p.path.own, keys)
+			rows, err = p.statement.get(ctx, p.path.own, p.firstRow[:0], keys)
 		} else {
 			rows, err = p.statement.newLocker(p.path.table, *p.path.Lock, p.path.Ordered).lockKeys(ctx, keys, p.path.Filter)
 		}
@@ -57,16 +58,16 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 func absent(e txn.Entry) bool { return e.Time == 0 }
 
 // get returns the rows with the given primary keys as the statement sees them,
-// absent ones too.
-func (s *Statement) get(ctx context.Context, own *bufferedTable, keys []txn.Key) ([]txn.Entry, error) {
+// absent ones too. It may put them in room.
+func (s *Statement) get(ctx context.Context, own *bufferedTable, room []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
 	if own == nil {
-		return s.getStored(ctx, keys)
+		return s.getStored(ctx, room, keys)
 	}
-	return s.overlayRows(own, keys, func(keys []txn.Key) ([]txn.Entry, error) { return s.getStored(ctx, keys) })
+	return s.overlayRows(own, keys, func(keys []txn.Key) ([]txn.Entry, error) { return s.getStored(ctx, room, keys) })
 }
 
-func (s *Statement) getStored(ctx context.Context, keys []txn.Key) ([]txn.Entry, error) {
-	rows, err := s.txn.readAt(s.snapshot).Get(ctx, keys)
+func (s *Statement) getStored(ctx context.Context, room []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
+	rows, err := s.txn.readAt(s.snapshot).Get(ctx, room, keys)
 	if err == nil {
 		err = s.txn.db.requireLease(ctx)
 	}

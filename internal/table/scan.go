@@ -72,9 +72,12 @@ type Rows struct {
 	filter *expr.Expr   // what the source has left to apply
 	wanted int64        // what is left of the Limit
 
-	batch  []txn.Entry
-	row    Row
-	points pointSource // kept here so that a read by key allocates less
+	batch []txn.Entry
+	row   Row
+
+	// Room for all that a read by key needs, in a table of no more than so many columns.
+	points pointSource
+	values [16]datum.Datum
 }
 
 // Next returns the next row, or nil at the end. The Row and its slice of
@@ -151,18 +154,25 @@ func (scan *Scan) whole() bool { return scan.Whole || scan.Lock != nil }
 
 // Scan starts a scan, which must not change while it is in progress.
 func (s *Statement) Scan(scan *Scan) (*Rows, error) {
+	r := new(Rows)
+	return r, r.Open(s, scan)
+}
+
+// Open is Statement.Scan, in a zero Rows that the caller has room for.
+func (r *Rows) Open(s *Statement, scan *Scan) error {
 	p, err := s.choosePath(scan)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	r := &Rows{stint: &s.stint, format: p.index, filter: scan.Filter, wanted: scan.Limit}
-	r.row.Values = make([]datum.Datum, len(scan.Table.Columns))
+	r.stint, r.format, r.filter, r.wanted = &s.stint, p.index, scan.Filter, scan.Limit
+	width := len(scan.Table.Columns)
+	r.row.Values = slices.Grow(r.values[:0], width)[:width:width]
 	if p.byKey {
 		r.source = &r.points
-		return r, r.points.init(s, p)
+		return r.points.init(s, p)
 	}
 	if r.source, r.filter, err = s.entries(p); err != nil {
-		return nil, err
+		return err
 	}
 	if !p.covered {
 		r.source, r.format = &lookupSource{statement: s, path: p, entries: r.source}, p.table.Primary
@@ -173,7 +183,7 @@ func (s *Statement) Scan(scan *Scan) (*Rows, error) {
 	if scan.Lock != nil {
 		r.source = &lockSource{locker: s.newLocker(p.table, *scan.Lock, scan.Ordered), rows: r.source}
 	}
-	return r, nil
+	return nil
 }
 
 // entries returns the source of the index's entries, and the part of the

@@ -20,6 +20,7 @@ type Txn struct {
 	autocommit bool
 
 	kv       *txn.Txn        // nil before the first statement
+	kvRoom   txn.Txn         // what kv points to
 	snapshot clock.Timestamp // the one that kv reads at
 	imported bool            // snapshot was chosen by SetSnapshot
 	first    Statement       // most transactions have no other
@@ -66,9 +67,16 @@ func (t *Txn) SetSnapshot(snapshot clock.Timestamp) error {
 	case snapshot <= 0 || snapshot < t.db.txns.Horizon():
 		return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old").WithDetail("Versions as of %d are no longer retained.", snapshot)
 	}
-	t.kv, t.imported = t.db.txns.Begin(t.isolation), true
+	t.open()
+	t.imported = true
 	t.readAt(snapshot)
 	return nil
+}
+
+// open begins the underlying transaction, which fixes the isolation level.
+func (t *Txn) open() {
+	t.kvRoom = *t.db.txns.Begin(t.isolation)
+	t.kv = &t.kvRoom
 }
 
 // readAt returns the underlying transaction, set to read at the snapshot.
@@ -149,7 +157,7 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 		s = new(Statement)
 	}
 	if t.kv == nil {
-		t.kv = t.db.txns.Begin(t.isolation)
+		t.open()
 	}
 	if t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(hold.Now)

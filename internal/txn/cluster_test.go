@@ -148,7 +148,7 @@ func (c *cluster) readAt(node transport.NodeID, at clock.Timestamp, k Key) (stri
 	t := c.db(node).Begin(RepeatableRead)
 	defer t.Rollback()
 	t.SetSnapshot(at)
-	found, err := t.Get(c.ctx, []Key{k})
+	found, err := t.Get(c.ctx, nil, []Key{k})
 	if err != nil {
 		return "", err
 	}

@@ -184,7 +184,7 @@ func TestWriteSkewIsRefusedOnlyUnderSerializable(t *testing.T) {
 		a, b := key(0, fmt.Sprint("a", isolation)), key(1, fmt.Sprint("b", isolation))
 		first, second := c.begin(1, isolation), c.begin(2, isolation)
 		must(first.Scan(c.ctx, []Scan{{Shard: 1, Index: rows}}))
-		must(second.Get(c.ctx, []Key{a}))
+		must(second.Get(c.ctx, nil, []Key{a}))
 		must(second.Commit(c.ctx, Batch{forever, []Write{insert(b, "")}}))
 		_, err := first.Commit(c.ctx, Batch{forever, []Write{insert(a, "")}})
 		if refused := pgerr.Is(err, pgerr.SerializationFailure); refused != (isolation == Serializable) {
@@ -198,7 +198,7 @@ func TestTrapRecoveryRespectsReadValidation(t *testing.T) {
 	c := start(t)
 	read := key(1, "read")
 	txn := c.begin(3, Serializable)
-	must(txn.Get(c.ctx, []Key{read}))
+	must(txn.Get(c.ctx, nil, []Key{read}))
 	must(c.commit(1, insert(read, "changed")))
 
 	requests := must(txn.split(Batch{forever, []Write{insert(key(0, "a"), "1")}}))
@@ -220,7 +220,7 @@ func TestValidatedReadsAreHeldUntilTheOutcome(t *testing.T) {
 	written := c.blocked("a write into the span", func() error { _, err := c.commit(1, insert(key(1, "phantom"), "")); return err })
 	h.abandon()
 	check(written())
-	found := must(c.begin(1, RepeatableRead).Get(c.ctx, []Key{key(0, "a"), key(1, "phantom")}))
+	found := must(c.begin(1, RepeatableRead).Get(c.ctx, nil, []Key{key(0, "a"), key(1, "phantom")}))
 	if found[0].Time == 0 || found[1].Time <= found[0].Time {
 		t.Fatalf("the reader committed at %d and the phantom at %d", found[0].Time, found[1].Time)
 	}
@@ -288,7 +288,7 @@ func TestTransfersKeepTheirTotalThroughFaults(t *testing.T) {
 		running.Go(func() {
 			for !stop.Load() {
 				txn := c.begin(w%nodes+1, RepeatableRead)
-				if found, err := txn.Get(c.ctx, keys); err == nil {
+				if found, err := txn.Get(c.ctx, nil, keys); err == nil {
 					total := 0
 					for _, account := range found {
 						total += toInt(account.Value)

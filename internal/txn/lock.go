@@ -52,6 +52,22 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]Locked, erro
 	return results, t.db.reveal(ctx, seen)
 }
 
+// groupByShard returns the numbers 0 to n-1 in groups of one shard, in the
+// order of the shards.
+func groupByShard(n int, shardOf func(i int) store.ShardID) (groups [][]int) {
+	order := make([]int, n)
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return int(shardOf(a)) - int(shardOf(b)) })
+	for start, end := 0, 1; start < n; end++ {
+		if end == n || shardOf(order[end]) != shardOf(order[start]) {
+			groups, start = append(groups, order[start:end]), end
+		}
+	}
+	return groups
+}
+
 func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []Locked, err error) {
 	t.locksOn[req.Shard] = true
 	for len(req.Locks) > 0 {

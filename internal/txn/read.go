@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/clock"
 	"ledgerline/internal/shard"
@@ -10,155 +12,176 @@ import (
 	"ledgerline/internal/transport"
 )
 
-// maxPartsPerCall keeps a node's reply, of up to a megabyte and a row for each
-// part, well inside a frame.
-const maxPartsPerCall = 16
-
-// A Scan asks for one page of an index's keys in [Start, End) on one shard.
-// A nil bound is open.
-type Scan struct {
-	Shard                store.ShardID
-	Index                store.IndexID
-	Start, End           []byte
-	Reverse              bool
-	MaxEntries, MaxBytes int // of what is returned; 0 leaves it to the shard
-	Program              []byte
-}
-
-// Get returns the entry of each key at the snapshot, with one call to each
+// Get appends the entry of each key at the snapshot, with one call to each
 // node concerned. An absent key's entry has Time 0.
-func (t *Txn) Get(ctx context.Context, keys []Key) ([]Entry, error) {
-	entries := make([]Entry, len(keys))
-	for left := groupByShard(len(keys), func(i int) store.ShardID { return keys[i].Shard }); len(left) > 0; {
-		parts := make([]shard.ReadPart, len(left))
-		for p, group := range left {
-			parts[p] = shard.ReadPart{Shard: keys[group[0]].Shard, Spans: make([]shard.Span, len(group))}
-			for j, i := range group {
-				parts[p].Spans[j] = shard.Under(keys[i].Index, keys[i].Bytes)
-			}
-		}
-		replies, err := t.db.read(ctx, t.snapshot, parts)
-		if err != nil {
-			return nil, err
-		}
-		for p, reply := range replies {
-			for j, entry := range reply.Entries {
-				i := left[p][j]
-				entry.Key = keys[i].Bytes
-				entries[i] = entry
-				t.noteRead(parts[p].Shard, parts[p].Spans[j])
-			}
-			left[p] = left[p][len(reply.Entries):]
-		}
-		left = slices.DeleteFunc(left, func(group []int) bool { return len(group) == 0 })
+func (t *Txn) Get(ctx context.Context, dst []Entry, keys []Key) ([]Entry, error) {
+	dst = slices.Grow(dst, len(keys))
+	entries := dst[len(dst):][:len(keys)]
+	if err := gets.ask(ctx, t.db, t.snapshot, keys, entries); err != nil {
+		return nil, err
 	}
-	return entries, nil
+	for i, key := range keys {
+		entries[i].Key = key.Bytes
+		t.noteRead(key.Shard, shard.Under(key.Index, key.Bytes))
+	}
+	return dst[:len(dst)+len(keys)], nil
 }
 
 // Scan returns one page for each scan, at the snapshot.
-func (t *Txn) Scan(ctx context.Context, scans []Scan) ([]Page, error) {
-	parts := make([]shard.ReadPart, len(scans))
-	for i, s := range scans {
-		parts[i] = shard.ReadPart{
-			Shard:  s.Shard,
-			Spans:  []shard.Span{{Index: s.Index, Start: s.Start, End: s.End}},
-			Paging: &shard.Paging{Reverse: s.Reverse, MaxEntries: s.MaxEntries, MaxBytes: s.MaxBytes, Program: s.Program},
-		}
-	}
-	replies, err := t.db.read(ctx, t.snapshot, parts)
-	if err != nil {
+func (t *Txn) Scan(ctx context.Context, asked []Scan) ([]Page, error) {
+	pages := make([]Page, len(asked))
+	if err := scans.ask(ctx, t.db, t.snapshot, asked, pages); err != nil {
 		return nil, err
 	}
-	pages := make([]Page, len(scans))
-	for i, reply := range replies {
-		pages[i] = reply.Page
-		covered := parts[i].Spans[0]
-		if reply.Resume != nil && scans[i].Reverse {
-			covered.Start = reply.Resume
-		} else if reply.Resume != nil {
-			covered.End = reply.Resume
+	for i, page := range pages {
+		covered := asked[i].Span()
+		if page.Resume != nil && asked[i].Reverse {
+			covered.Start = page.Resume
+		} else if page.Resume != nil {
+			covered.End = page.Resume
 		}
-		t.noteRead(scans[i].Shard, covered)
+		t.noteRead(asked[i].Shard, covered)
 	}
 	return pages, nil
 }
 
-// groupByShard returns the numbers 0 to n-1 in groups of one shard, in the
-// order of the shards.
-func groupByShard(n int, shardOf func(i int) store.ShardID) (groups [][]int) {
-	order := make([]int, n)
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return int(shardOf(a)) - int(shardOf(b)) })
-	for start, end := 0, 1; start < n; end++ {
-		if end == n || shardOf(order[end]) != shardOf(order[start]) {
-			groups, start = append(groups, order[start:end]), end
-		}
-	}
-	return groups
+const (
+	// maxKeysPerCall bounds how long one call keeps a node busy.
+	maxKeysPerCall = 1024
+	// maxScansPerCall keeps a node's reply, of up to a megabyte and a row for
+	// each page, well inside a frame.
+	maxScansPerCall = 16
+)
+
+var (
+	gets  = readKind[Key, Entry]{method: shard.GetMethod, perCall: maxKeysPerCall, shardOf: func(k Key) store.ShardID { return k.Shard }}
+	scans = readKind[Scan, Page]{method: shard.ScanMethod, perCall: maxScansPerCall, shardOf: func(s Scan) store.ShardID { return s.Shard }}
+)
+
+// A readKind is a way to ask shards questions of type Q, whose answers hold a T.
+type readKind[Q, T any] struct {
+	method  *transport.Method[shard.ReadRequest[Q], shard.ReadReply[T]]
+	perCall int
+	shardOf func(Q) store.ShardID
+	idle    sync.Pool // of *read[Q, T]
 }
 
-// A readCall is the parts of a read that go to one node.
-type readCall struct {
-	node    transport.NodeID
-	numbers []int
-	request shard.ReadRequest
-	reply   *shard.ReadReply
+// A read is the state of one ask. Its slices serve read after read.
+type read[Q, T any] struct {
+	open    []address // of the questions that have no answer yet
+	ordered []Q       // those of this round, as the calls carry them
+	calls   []readCall[Q, T]
+	seen    clock.Timestamp
+}
+
+// An address says where the question with a number is to be put.
+type address struct {
+	node   transport.NodeID
+	shard  store.ShardID
+	number int
+}
+
+// A readCall is questions that go to one node.
+type readCall[Q, T any] struct {
+	to      []address
+	request shard.ReadRequest[Q]
+	pending transport.Pending[shard.ReadRequest[Q], shard.ReadReply[T]]
+	reply   *shard.ReadReply[T]
 	err     error
 }
 
-// read has each part answered by its shard's leader.
-func (db *DB) read(ctx context.Context, at clock.Timestamp, parts []shard.ReadPart) ([]shard.ReadPartReply, error) {
-	replies := make([]shard.ReadPartReply, len(parts))
-	left := make([]int, len(parts))
-	for i := range left {
-		left[i] = i
+// ask has each question answered by its shard's leader, and fills in found.
+func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at clock.Timestamp, questions []Q, found []T) error {
+	r, _ := k.idle.Get().(*read[Q, T])
+	if r == nil {
+		r = new(read[Q, T])
 	}
-	var seen clock.Timestamp
-	for s := (search{}); ; {
-		calls := db.planCalls(at, parts, left)
-		inParallel(len(calls), func(i int) {
-			call := &calls[i]
-			call.reply, call.err = shard.ReadMethod.Call(ctx, db.transport, call.node, &call.request)
-		})
-		left = left[:0]
-		for _, call := range calls {
-			if call.err != nil && !unreachable(call.err) {
-				return nil, call.err
-			}
-			for j, i := range call.numbers {
-				if replies[i] = (shard.ReadPartReply{}); call.err == nil {
-					replies[i] = call.reply.Parts[j]
-				}
-				if call.err != nil || replies[i].Needed {
-					db.missed(parts[i].Shard, call.node, replies[i].Leader)
-					left = append(left, i)
-				}
-				seen = max(seen, replies[i].Seen)
-			}
+	defer k.idle.Put(r)
+	r.open, r.seen = r.open[:0], 0
+	for number, q := range questions {
+		r.open = append(r.open, address{shard: k.shardOf(q), number: number})
+	}
+	for s := (search{}); len(r.open) > 0; {
+		r.plan(db, at, questions, k.perCall)
+		k.call(ctx, db, r.calls)
+		missed, err := r.collect(db, found)
+		if err == nil && missed != nil {
+			err = db.pause(ctx, &s, missed.shard)
 		}
-		if len(left) == 0 {
-			return replies, db.reveal(ctx, seen)
+		if err != nil {
+			return err
 		}
-		if err := db.pause(ctx, &s, parts[left[0]].Shard); err != nil {
-			return nil, err
+	}
+	return db.reveal(ctx, r.seen)
+}
+
+// call makes the calls of a round, on this goroutine. This node does its own
+// part while the others do theirs.
+func (k *readKind[Q, T]) call(ctx context.Context, db *DB, calls []readCall[Q, T]) {
+	for i := range calls {
+		calls[i].pending = k.method.Start(ctx, db.transport, calls[i].to[0].node, &calls[i].request)
+	}
+	for _, local := range [...]bool{true, false} {
+		for i := range calls {
+			if call := &calls[i]; local == (call.to[0].node == db.transport.Self()) {
+				call.reply, call.err = call.pending.Wait(ctx)
+			}
 		}
 	}
 }
 
-// planCalls sorts the numbered parts by the node that is thought to lead them.
-func (db *DB) planCalls(at clock.Timestamp, parts []shard.ReadPart, numbers []int) (calls []readCall) {
-	filling := map[transport.NodeID]int{}
-	for _, i := range numbers {
-		node := db.leaderOf(parts[i].Shard)
-		c, ok := filling[node]
-		if !ok || len(calls[c].numbers) == maxPartsPerCall {
-			c, filling[node] = len(calls), len(calls)
-			calls = append(calls, readCall{node: node, request: shard.ReadRequest{At: at}})
-		}
-		calls[c].numbers = append(calls[c].numbers, i)
-		calls[c].request.Parts = append(calls[c].request.Parts, parts[i])
+// plan sorts the open questions by the node that is thought to lead them, and
+// makes the calls of a round.
+func (r *read[Q, T]) plan(db *DB, at clock.Timestamp, questions []Q, perCall int) {
+	for i := range r.open {
+		r.open[i].node = db.leaderOf(r.open[i].shard)
 	}
-	return calls
+	slices.SortFunc(r.open, func(a, b address) int {
+		return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.shard, b.shard), a.number-b.number)
+	})
+	r.ordered, r.calls = slices.Grow(r.ordered[:0], len(r.open)), r.calls[:0]
+	for start, end := 0, 1; start < len(r.open) && len(r.calls) < maxFanOut; end++ {
+		r.ordered = append(r.ordered, questions[r.open[end-1].number])
+		if end == len(r.open) || r.open[end].node != r.open[start].node || end-start == perCall {
+			r.calls = append(r.calls, readCall[Q, T]{to: r.open[start:end], request: shard.ReadRequest[Q]{At: at, Questions: r.ordered[start:end]}})
+			start = end
+		}
+	}
+}
+
+// answered is the number in the address of a question that has its answer.
+const answered = -1
+
+// collect takes in the replies of a round. If a question went to the wrong
+// node, it returns the address of one such.
+func (r *read[Q, T]) collect(db *DB, found []T) (missed *address, err error) {
+	defer clear(r.ordered) // or the pool would keep keys and pages alive
+	defer clear(r.calls)
+	miss := func(to address, hint transport.NodeID) {
+		db.missed(to.shard, to.node, hint)
+		missed = new(to)
+	}
+	for i := range r.calls {
+		call := &r.calls[i]
+		if call.err != nil {
+			if !unreachable(call.err) {
+				return nil, call.err
+			}
+			for _, to := range call.to {
+				miss(to, 0)
+			}
+			continue
+		}
+		for j := range call.reply.Answers {
+			answer, to := &call.reply.Answers[j], &call.to[j]
+			if answer.Needed {
+				miss(*to, answer.Leader)
+				continue
+			}
+			found[to.number], r.seen = answer.Found, max(r.seen, answer.Seen)
+			to.number = answered
+		}
+	}
+	r.open = slices.DeleteFunc(r.open, func(a address) bool { return a.number == answered })
+	return missed, nil
 }

@@ -34,6 +34,7 @@ import (
 type (
 	Key     = shard.Key
 	Entry   = shard.Entry
+	Scan    = shard.Scan
 	Page    = shard.Page
 	Lock    = shard.Lock
 	Locked  = shard.LockedEntry
@@ -80,9 +81,10 @@ type DB struct {
 	sequence atomic.Uint64
 	horizon  atomic.Int64
 
-	mu        sync.Mutex
-	snapshots map[*Txn]clock.Timestamp
-	live      map[shard.ID]shard.ID // this node's lock holders and attempts, each with the transaction that it waits for
+	snapshots openSnapshots
+
+	mu   sync.Mutex
+	live map[shard.ID]shard.ID // this node's lock holders and attempts, each with the transaction that it waits for
 }
 
 // New returns a DB. See also Recover and Steward, which a node must run.
@@ -91,7 +93,7 @@ func New(cfg Config) *DB {
 		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host,
 		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
 		leaders:     make([]atomic.Uint32, cfg.Shards.Shards()),
-		snapshots:   map[*Txn]clock.Timestamp{}, live: map[shard.ID]shard.ID{},
+		live:        map[shard.ID]shard.ID{},
 	}
 	db.sequence.Store(uint64(rand.Uint32())) // apart from the IDs of this node's last life
 	probeMethod.Handle(db.transport, db.serveProbe)
@@ -116,18 +118,6 @@ func (db *DB) retire(id shard.ID) {
 	delete(db.live, id)
 }
 
-// OldestSnapshot returns the oldest snapshot open on this node, or 0 if none is.
-func (db *DB) OldestSnapshot() (oldest clock.Timestamp) {
-	db.mu.Lock()
-	defer db.mu.Unlock()
-	for _, at := range db.snapshots {
-		if oldest == 0 || at < oldest {
-			oldest = at
-		}
-	}
-	return oldest
-}
-
 // Isolation is one of SQL's levels. Only Serializable changes what this
 // package does; the other two differ in how the caller moves the snapshot.
 type Isolation uint8
@@ -144,6 +134,7 @@ type Txn struct {
 	db        *DB
 	isolation Isolation
 	snapshot  clock.Timestamp
+	slot      int                    // among the open snapshots, while it has one
 	id        shard.ID               // made when first needed
 	locksOn   map[store.ShardID]bool // the shards that may hold its locks
 	reads     readSet
@@ -151,22 +142,6 @@ type Txn struct {
 
 // Begin starts a transaction, which costs nothing until it is used.
 func (db *DB) Begin(isolation Isolation) *Txn { return &Txn{db: db, isolation: isolation} }
-
-// SetSnapshot sets the time that reads see, and keeps the versions of that
-// time from being collected. Zero lets them go.
-func (t *Txn) SetSnapshot(at clock.Timestamp) {
-	if at == t.snapshot {
-		return
-	}
-	t.snapshot = at
-	t.db.mu.Lock()
-	defer t.db.mu.Unlock()
-	if at == 0 {
-		delete(t.db.snapshots, t)
-	} else {
-		t.db.snapshots[t] = at
-	}
-}
 
 // identify gives the transaction its ID, if it has none.
 func (t *Txn) identify() (err error) {

@@ -17,6 +17,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 )
 
 // ErrMalformed reports input that no Wire method could have written.
@@ -43,18 +44,25 @@ type Codec struct {
 // Marshal returns the encoding of m.
 func Marshal(m Message) []byte { return Append(make([]byte, 0, 128), m) }
 
-// Append appends the encoding of m to dst.
-func Append(dst []byte, m Message) []byte {
-	c := Codec{buf: dst}
-	m.Wire(&c)
-	return c.buf
+// codecs holds zero Codecs. One that is passed to a Message cannot live on the stack.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+// carry runs a message through a Codec, and returns the state that it ends in.
+func carry(start Codec, m Message) (end Codec) {
+	c := codecs.Get().(*Codec)
+	*c = start
+	m.Wire(c)
+	end, *c = *c, Codec{}
+	codecs.Put(c)
+	return end
 }
+
+// Append appends the encoding of m to dst.
+func Append(dst []byte, m Message) []byte { return carry(Codec{buf: dst}, m).buf }
 
 // Unmarshal fills m, which must be empty, from all of data.
 func Unmarshal(data []byte, m Message) error {
-	c := Codec{buf: data, decoding: true}
-	m.Wire(&c)
-	if c.failed || len(c.buf) > 0 {
+	if c := carry(Codec{buf: data, decoding: true}, m); c.failed || len(c.buf) > 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -142,10 +150,15 @@ func (c *Codec) String(v *string) {
 }
 
 // Slice visits a slice with the given visitor, which must write at least one
-// byte for each element.
+// byte for each element. It decodes into the slice's spare room, if that is enough.
 func Slice[T any](c *Codec, v *[]T, visit func(*Codec, *T)) {
 	if n := c.length(len(*v)); c.decoding && n > 0 {
-		*v = make([]T, n)
+		if n > cap(*v) {
+			*v = make([]T, n)
+		} else {
+			*v = (*v)[:n]
+			clear(*v)
+		}
 	}
 	for i := range *v {
 		visit(c, &(*v)[i])

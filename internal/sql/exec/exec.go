@@ -46,6 +46,8 @@ type Execution struct {
 	sorters []*sorter
 	counts  map[plan.Node]*int64 // of rows, for EXPLAIN ANALYZE
 	stint   admission.Stint
+
+	firstScanner scanner // most plans have no other
 }
 
 // Start prepares to run p. It reads and writes nothing yet.
@@ -102,6 +104,9 @@ func replay(rows []byte, width int) operatorFunc {
 
 // Close frees what the execution holds, and makes it a zero value again.
 func (x *Execution) Close() {
+	if x.Statement == nil {
+		return // it is one already
+	}
 	for _, s := range x.sorters {
 		s.close()
 	}

@@ -29,7 +29,7 @@ func (m *modifier) next() ([]datum.Datum, error) {
 	if m.done {
 		return nil, nil
 	}
-	if m.rows == nil {
+	if m.updated == nil {
 		if row, err := m.rewrite(); m.done || err != nil {
 			return row, err
 		}

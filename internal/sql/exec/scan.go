@@ -7,23 +7,25 @@ import (
 	"ledgerline/internal/table"
 )
 
-// A scanner is the operator of a plan.Scan. It has room for all that a read by
-// key needs, so that one allocation does.
+// A scanner is the operator of a plan.Scan. It has room for all that a read by key needs.
 type scanner struct {
 	x       *Execution
 	request table.Scan
-	rows    *table.Rows
+	rows    table.Rows
 	ranges  [1]table.Range
+	key     [2]datum.Datum
 }
 
 // newScanner turns a node into a request, with this execution's parameters.
-func (x *Execution) newScanner(node *plan.Scan, limit int64) (*scanner, error) {
-	s := &scanner{x: x, request: table.Scan{
+func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err error) {
+	if s = &x.firstScanner; s.x != nil {
+		s = new(scanner)
+	}
+	s.x, s.request = x, table.Scan{
 		Table: node.Table, Index: node.Index, Columns: node.Columns,
 		Ordered: node.Ordered, Reverse: node.Reverse, Whole: node.Whole, Limit: limit,
-	}}
-	var err error
-	if s.request.Ranges, err = node.AppendRanges(s.ranges[:0], &x.Env); err != nil {
+	}
+	if s.request.Ranges, err = node.AppendRanges(s.ranges[:0], s.key[:0], &x.Env); err != nil {
 		return nil, err
 	}
 	if s.request.Filter, err = node.Filter.Fold(&x.Env); err != nil {
@@ -51,8 +53,7 @@ func (s *scanner) start(node *plan.Scan) (err error) {
 			return err
 		}
 	}
-	s.rows, err = s.x.Statement.Scan(&s.request)
-	return err
+	return s.rows.Open(s.x.Statement, &s.request)
 }
 
 func (x *Execution) lockingOf(node *plan.Scan) (*table.Locking, error) {
@@ -100,7 +101,7 @@ func (x *Execution) lock(node *plan.Lock) (operator, error) {
 				Table: node.Scan.Table, Index: primary, Ranges: []table.Range{key},
 				Filter: locking.Recheck, Lock: locking, // a row locked by key is not read first, so only filtered
 			}}
-			if s.rows, err = x.Statement.Scan(&s.request); err != nil {
+			if err := s.rows.Open(x.Statement, &s.request); err != nil {
 				return nil, err
 			}
 			if row, err = s.next(); row != nil || err != nil {

@@ -89,14 +89,16 @@ func tuplesOf(keys []catalog.Key, conditions []*expr.Expr) (tuples []tuple) {
 // IsFull reports whether s reads all of its index.
 func (s *Scan) IsFull() bool { return len(s.arms) == 0 }
 
-// AppendRanges appends the parts of the index that s must read.
-func (s *Scan) AppendRanges(dst []table.Range, env *expr.Env) (_ []table.Range, err error) {
+// AppendRanges appends the parts of the index that s must read. The values of
+// the first may be put in room.
+func (s *Scan) AppendRanges(dst []table.Range, room []datum.Datum, env *expr.Env) (_ []table.Range, err error) {
 	if s.IsFull() {
 		return append(dst, table.Range{}), nil
 	}
 	for i := range s.arms {
 		if arm := &s.arms[i]; arm.equal != nil {
-			dst, err = arm.appendPoint(dst, env)
+			dst, err = arm.appendPoint(dst, room, env)
+			room = nil
 		} else {
 			dst, err = arm.appendRanges(dst, env)
 		}
@@ -108,16 +110,16 @@ func (s *Scan) AppendRanges(dst []table.Range, env *expr.Env) (_ []table.Range, 
 }
 
 // appendPoint is the short way for a read by key.
-func (b *bounds) appendPoint(dst []table.Range, env *expr.Env) ([]table.Range, error) {
-	point, err := evalUntilNull(b.equal, env)
+func (b *bounds) appendPoint(dst []table.Range, room []datum.Datum, env *expr.Env) ([]table.Range, error) {
+	point, err := evalUntilNull(room, b.equal, env)
 	if err != nil || len(point) < len(b.equal) {
 		return dst, err
 	}
 	return append(dst, table.Range{Equal: point}), nil
 }
 
-func evalUntilNull(exprs []*expr.Expr, env *expr.Env) ([]datum.Datum, error) {
-	values := make([]datum.Datum, 0, len(exprs))
+func evalUntilNull(room []datum.Datum, exprs []*expr.Expr, env *expr.Env) ([]datum.Datum, error) {
+	values := slices.Grow(room, len(exprs))
 	for _, e := range exprs {
 		value, err := e.Eval(env, nil)
 		if err != nil || value.IsNull() {
@@ -192,7 +194,7 @@ func (e edge) bound() table.Bound {
 // tighten turns the bound a >= x into (a, b) > (x, y), if that is where it came from.
 func (b *bounds) tighten(r *table.Range, env *expr.Env) error {
 	for _, t := range b.tuples {
-		values, err := evalUntilNull(t.values, env)
+		values, err := evalUntilNull(nil, t.values, env)
 		if err != nil {
 			return err
 		}

@@ -107,7 +107,7 @@ func describe(node plan.Node, env *expr.Env) string {
 }
 
 func describeScan(scan *plan.Scan, env *expr.Env) string {
-	ranges, err := scan.AppendRanges(nil, env)
+	ranges, err := scan.AppendRanges(nil, nil, env)
 	if err != nil {
 		return err.Error()
 	}
