@@ -1,8 +1,6 @@
 package table
 
 import (
-	"unsafe"
-
 	"ledgerline/internal/clock"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -13,7 +11,7 @@ import (
 // A buffer holds a transaction's writes, as rows. It is a log that only grows
 // at its end, so both a savepoint and what a statement sees are just lengths.
 type buffer struct {
-	writes      []write
+	writes      writeLog
 	lockedReads []lockedRead
 	tables      []*bufferedTable
 
@@ -51,8 +49,8 @@ type lockedRead struct {
 
 // A bufferedTable finds one table's rows in the log.
 type bufferedTable struct {
-	*codec.Table                  // as of the first write: its indexes may be out of date
-	latest       map[string]int32 // from primary key to position
+	*codec.Table // as of the first write: its indexes may be out of date
+	latest       rowFinder
 	overlays     map[store.IndexID]*overlay
 }
 
@@ -80,7 +78,7 @@ func (b *buffer) find(table *codec.Table) *bufferedTable {
 func (b *buffer) open(table *codec.Table) *bufferedTable {
 	t := b.find(table)
 	if t == nil {
-		t = &bufferedTable{Table: table, latest: map[string]int32{}}
+		t = &bufferedTable{Table: table}
 		b.tables = append(b.tables, t)
 	}
 	return t
@@ -92,18 +90,15 @@ func (b *buffer) lookup(t *bufferedTable, key []byte, n int) int {
 	if t == nil {
 		return none
 	}
-	position, ok := t.latest[string(key)]
-	if !ok {
-		return none
+	position := t.latest.find(&b.writes, key)
+	for position >= n {
+		position = int(b.writes.at(position).previous)
 	}
-	for int(position) >= n {
-		position = b.writes[position].previous
-	}
-	return int(position)
+	return position
 }
 
 // last returns the position of a row's last write, or none.
-func (b *buffer) last(t *bufferedTable, key []byte) int { return b.lookup(t, key, len(b.writes)) }
+func (b *buffer) last(t *bufferedTable, key []byte) int { return b.lookup(t, key, b.writes.len) }
 
 // add appends a write, whose bytes must never change. It follows the row's
 // write at the given position, if there is one, and inherits its base.
@@ -112,7 +107,7 @@ func (b *buffer) add(w write, previous int) error {
 	if w.previous = int32(previous); previous == none {
 		memory += len(w.base)
 	} else {
-		p := &b.writes[previous]
+		p := b.writes.at(previous)
 		w.base, w.baseTime = p.base, p.baseTime
 		payload -= len(p.key) + len(p.row)
 	}
@@ -123,10 +118,11 @@ func (b *buffer) add(w write, previous int) error {
 		return err
 	}
 	if previous != none {
-		b.writes[previous].superseded = true
+		b.writes.at(previous).superseded = true
 	}
-	w.table.latest[unsafe.String(&w.key[0], len(w.key))] = int32(len(b.writes))
-	b.writes, b.payload = append(b.writes, w), payload
+	w.table.latest.add(&b.writes, &w)
+	b.writes.push(w)
+	b.payload = payload
 	return nil
 }
 
@@ -145,23 +141,20 @@ func (b *buffer) addLockedRead(table *codec.Table, row txn.Entry) error {
 // truncate undoes everything after a savepoint. The memory stays charged: the
 // arena cannot give it back.
 func (b *buffer) truncate(to Savepoint) {
-	for len(b.writes) > to.writes {
-		w := b.writes[len(b.writes)-1]
-		b.writes = b.writes[:len(b.writes)-1]
+	for b.writes.len > to.writes {
+		w := b.writes.pop()
+		w.table.latest.remove(&b.writes, &w)
 		b.payload -= len(w.key) + len(w.row)
-		if w.previous == none {
-			delete(w.table.latest, string(w.key))
-			continue
+		if w.previous != none {
+			p := b.writes.at(int(w.previous))
+			p.superseded = false
+			b.payload += len(p.key) + len(p.row)
 		}
-		p := &b.writes[w.previous]
-		p.superseded = false
-		b.payload += len(p.key) + len(p.row)
-		w.table.latest[string(w.key)] = w.previous
 	}
 	b.lockedReads = b.lockedReads[:min(to.reads, len(b.lockedReads))]
 	for _, t := range b.tables {
 		for _, o := range t.overlays {
-			o.seen = min(o.seen, len(b.writes))
+			o.seen = min(o.seen, b.writes.len)
 		}
 	}
 }

@@ -37,7 +37,7 @@ const maxDerivations = 4096
 // timestamp, or 0 if there are none. It ends the transaction in any case.
 func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
 	defer t.Rollback()
-	if len(t.buffer.writes) == 0 {
+	if t.buffer.writes.len == 0 {
 		return t.rewritten, nil
 	}
 	c := commit{Txn: t}

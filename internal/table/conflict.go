@@ -92,7 +92,7 @@ func (s *Statement) holder(ctx context.Context, c claim) (row txn.Entry, own boo
 	if position, err := b.ownHolder(c); err != nil {
 		return row, false, err
 	} else if position != none {
-		return b.writes[position].entry(), position >= s.start, nil
+		return b.writes.at(position).entry(), position >= s.start, nil
 	}
 	if row = s.probes[c.probe()]; absent(row) {
 		return row, false, nil
@@ -127,7 +127,7 @@ func (b *buffer) ownHolder(c claim) (int, error) {
 			return none, err
 		}
 	}
-	if position := b.last(t, key); position != none && b.writes[position].row != nil {
+	if position := b.last(t, key); position != none && b.writes.at(position).row != nil {
 		return position, nil
 	}
 	return none, nil

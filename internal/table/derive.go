@@ -45,14 +45,14 @@ func (d *derivation) current(buffered *bufferedTable) (*codec.Table, error) {
 }
 
 func (d *derivation) addTable(ctx context.Context, buffered *bufferedTable) error {
-	if len(buffered.latest) == 0 {
+	if buffered.latest.rows == 0 {
 		return nil
 	}
 	table, err := d.current(buffered)
 	if err != nil {
 		return err
 	}
-	d.batch.Writes = append(make([]txn.Write, 0, len(d.batch.Writes)+len(buffered.latest)*len(table.Indexes)), d.batch.Writes...)
+	d.batch.Writes = append(make([]txn.Write, 0, len(d.batch.Writes)+buffered.latest.rows*len(table.Indexes)), d.batch.Writes...)
 	for w := range d.buffer.outcome(buffered) {
 		if err := d.addRow(table, w); err != nil {
 			return err
@@ -154,7 +154,7 @@ func (d *derivation) addChecks() error {
 	checked := map[probe]clock.Timestamp{}
 	for _, read := range d.buffer.lockedReads {
 		if position := d.buffer.last(read.table, read.key); position != none {
-			if d.buffer.writes[position].baseTime != read.time {
+			if d.buffer.writes.at(position).baseTime != read.time {
 				return errConcurrentUpdate
 			}
 			continue
@@ -183,8 +183,8 @@ func (d *derivation) addChecks() error {
 // that the transaction inserted and deleted again.
 func (b *buffer) outcome(table *bufferedTable) iter.Seq[*write] {
 	return func(yield func(*write) bool) {
-		for i := range b.writes {
-			w := &b.writes[i]
+		for i := range b.writes.len {
+			w := b.writes.at(i)
 			if w.table == table && !w.superseded && (w.row != nil || w.base != nil) && !yield(w) {
 				return
 			}

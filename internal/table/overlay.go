@@ -49,8 +49,8 @@ func (t *bufferedTable) overlay(index *codec.Index) *overlay {
 
 // catchUp adds the keys of the writes that an overlay has not seen.
 func (b *buffer) catchUp(t *bufferedTable, o *overlay) error {
-	for ; o.seen < len(b.writes); o.seen++ {
-		w := &b.writes[o.seen]
+	for ; o.seen < b.writes.len; o.seen++ {
+		w := b.writes.at(o.seen)
 		if w.table != t {
 			continue
 		}
@@ -98,7 +98,7 @@ func (b *buffer) appendEntries(dst []txn.Entry, t *bufferedTable, index *codec.I
 		if position == none {
 			continue
 		}
-		e, ok, err := o.entry(&b.writes[position])
+		e, ok, err := o.entry(b.writes.at(position))
 		if err != nil {
 			return nil, err
 		}
@@ -182,7 +182,7 @@ func (o *overlaySource) merge(limit int) error {
 func (s *Statement) ownWrite(t *bufferedTable, key []byte) *write {
 	b := &s.txn.buffer
 	if position := b.lookup(t, key, s.start); position != none {
-		return &b.writes[position]
+		return b.writes.at(position)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ type Rewritten struct {
 // ordinary is left to that path: a new schema, a long wait, a bad new row.
 func (s *Statement) Rewrite(ctx context.Context, r *Rewrite) (result Rewritten, done bool, err error) {
 	t := s.txn
-	if !t.autocommit || t.imported || len(t.buffer.writes) > 0 || r.changesEntries() {
+	if !t.autocommit || t.imported || t.buffer.writes.len > 0 || r.changesEntries() {
 		return result, false, nil
 	}
 	table := t.db.compile(r.Table)

@@ -144,7 +144,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	} else {
 		p.covered = !p.whole() && p.index.Covers(scan.Columns) && p.index.Covers(scan.Filter.Columns())
 	}
-	if t := s.txn.buffer.find(p.table); t != nil && len(t.latest) > 0 {
+	if t := s.txn.buffer.find(p.table); t != nil && t.latest.rows > 0 {
 		p.own = t
 	}
 	return p, nil

@@ -110,7 +110,7 @@ type Savepoint struct{ writes, reads int }
 
 // Savepoint returns the current position.
 func (t *Txn) Savepoint() Savepoint {
-	return Savepoint{len(t.buffer.writes), len(t.buffer.lockedReads)}
+	return Savepoint{t.buffer.writes.len, len(t.buffer.lockedReads)}
 }
 
 // RollbackTo undoes the writes made since the savepoint. Their locks are kept
@@ -162,7 +162,7 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	if t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(hold.Now)
 	}
-	*s = Statement{txn: t, schema: hold.Schema, snapshot: t.snapshot, start: len(t.buffer.writes)}
+	*s = Statement{txn: t, schema: hold.Schema, snapshot: t.snapshot, start: t.buffer.writes.len}
 	hold.Release()
 	fault.Reach("table.statement")
 	return s, nil

@@ -44,8 +44,8 @@ func (s *Statement) checkUnique(ctx context.Context) error {
 		table    *codec.Table
 		err      error
 	)
-	for i := s.start; i < len(b.writes); i++ {
-		w := &b.writes[i]
+	for i := s.start; i < b.writes.len; i++ {
+		w := b.writes.at(i)
 		if w.row == nil || w.superseded {
 			continue
 		}
@@ -123,7 +123,7 @@ func (b *buffer) newUniqueValue(w *write, index *codec.Index, before []byte) ([]
 
 // holders returns the entries of the transaction's rows that have a value now.
 func (b *buffer) holders(t *bufferedTable, index *codec.Index, value []byte) ([]txn.Entry, error) {
-	return b.appendEntries(nil, t, index, value, successor(value), len(b.writes))
+	return b.appendEntries(nil, t, index, value, successor(value), b.writes.len)
 }
 
 // requireFree locks claims, and fails if a committed row has one of them.

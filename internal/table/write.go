@@ -81,7 +81,7 @@ func (s *Statement) replace(t *bufferedTable, old Ref, row []byte) (bool, error)
 
 func (b *buffer) insert(t *bufferedTable, key, row []byte) error {
 	previous := b.last(t, key)
-	if previous != none && b.writes[previous].row != nil {
+	if previous != none && b.writes.at(previous).row != nil {
 		return t.Primary.Duplicate(key)
 	}
 	return b.add(write{table: t, key: key, row: row}, previous)
