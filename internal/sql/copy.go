@@ -1,12 +1,12 @@
 package sql
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"io"
 	"slices"
 	"time"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/datum"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/sql/plan"
@@ -60,109 +60,120 @@ func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
 // copyIn loads the client's rows: as one statement, or with
 // ledgerline.copy_batch_rows as a series of transactions.
 func (s *Session) copyIn(ctx context.Context, p *Portal, autocommit bool) (Tag, error) {
-	f := &feed{client: s.client, copy: p.target.plan.Copy, batchRows: s.settings.CopyBatchRows}
+	f := &feed{client: s.client, copy: p.target.plan.Copy, batchRows: s.settings.CopyBatchRows, keep: autocommit}
 	if f.batchRows > 0 && s.block.kind == explicit {
 		s.noticef("ledgerline.copy_batch_rows does not apply inside a transaction block")
 		f.batchRows = 0
 	}
-	if f.batchRows > 0 && !s.block.readOnly {
-		if err := s.commitEarly(ctx, p); err != nil {
-			return Tag{}, err
-		}
-		autocommit = true
-	}
-	var total int64
-	for !f.ended {
+	if f.batchRows == 0 || s.block.readOnly {
 		count, err := s.copyBatch(ctx, p, f, autocommit)
 		if err != nil {
-			return Tag{}, f.explain(err, total)
+			return Tag{}, f.explain(err, 0)
 		}
-		total += count
+		return tagOf(p.target.plan.Plan, count), nil
 	}
-	return tagOf(p.target.plan.Plan, total), nil
+	if err := s.commitEarly(ctx, p); err != nil {
+		return Tag{}, err
+	}
+	f.keep = true
+	load := batchedCopy{Session: s, portal: p, feed: f}
+	if err := load.run(ctx); err != nil {
+		return Tag{}, f.explain(err, load.committed)
+	}
+	return tagOf(p.target.plan.Plan, load.committed), nil
 }
 
-func (s *Session) copyBatch(ctx context.Context, p *Portal, f *feed, autocommit bool) (count int64, err error) {
-	f.keep, f.kept, f.taken = autocommit, nil, 0
-	defer func() { p.run.Feed = nil }() // or an idle session would hold the rows
+// copyBatch writes the feed's current batch from its beginning.
+func (s *Session) copyBatch(ctx context.Context, p *Portal, f *feed, autocommit bool) (int64, error) {
 	for attempt := 1; ; attempt++ {
-		if err = s.start(ctx, p, autocommit, time.Now()); err == nil {
-			p.run.Feed = f.next
-			count, err = s.write(ctx, p, autocommit)
+		count, err := s.bufferBatch(ctx, p, f, autocommit)
+		if err == nil && autocommit {
+			err = s.commitWrites(ctx)
 		}
 		if err == nil || !autocommit || !s.prepareRetry(ctx, err, attempt) {
 			return count, err
 		}
-		f.replay = slices.Clone(f.kept)
 	}
 }
 
-// A feed hands out the rows of a COPY, a batch at a time. The client cannot
-// send them again, so it keeps those of a batch that may have to be retried.
-// They take less room than the transaction's writes, which are bounded.
-type feed struct {
-	client    Client
-	copy      *Copy
-	batchRows int64 // 0: all in one
-	reader    CopyReader
-	ended     bool
-
-	taken        int64 // from the reader, in this batch
-	onLine       bool  // the row that was handed out last is the reader's last
-	keep         bool
-	kept, replay [][]byte // in chunks of whole rows, so that growing never copies them all
+// bufferBatch adds the feed's current batch to the session's transaction.
+func (s *Session) bufferBatch(ctx context.Context, p *Portal, f *feed, autocommit bool) (int64, error) {
+	if err := s.start(ctx, p, autocommit, time.Now()); err != nil {
+		return 0, err
+	}
+	f.replay, p.run.Feed = slices.Clone(f.kept), f.next
+	defer func() { p.run.Feed = nil }() // or an idle session would hold the rows
+	return p.run.Drain(ctx, 0)
 }
 
-// keptChunkBytes is the size at which a chunk of a feed's rows is full.
-const keptChunkBytes = 32 << 10
+// A batchedCopy reads each batch while the one before it commits. Commits do not
+// overlap, so what has been committed is always the first so many rows.
+type batchedCopy struct {
+	*Session
+	portal    *Portal
+	feed      *feed
+	committed int64 // rows
 
-func (f *feed) next(row []datum.Datum) (ok bool, err error) {
-	f.onLine = false
-	if len(f.replay) > 0 {
-		if f.replay[0], err = datum.DecodeValues(f.replay[0], row); len(f.replay[0]) == 0 {
-			f.replay = f.replay[1:]
+	pending chan error // tells how the commit under way has ended; nil if there is none
+	rows    int64      // of that commit
+	kept    [][]byte   // likewise
+	time    clock.Timestamp
+}
+
+func (c *batchedCopy) run(ctx context.Context) error {
+	for !c.feed.ended {
+		c.feed.kept, c.feed.taken = nil, 0
+		rows, err := c.bufferBatch(ctx, c.portal, c.feed, true)
+		crowded := c.pending != nil && pgerr.Is(err, pgerr.OutOfMemory)
+		if earlier := c.awaitCommit(ctx); earlier != nil {
+			return earlier
 		}
-		return true, err
-	}
-	if f.ended || f.batchRows > 0 && f.taken == f.batchRows {
-		return false, nil
-	}
-	if f.reader == nil {
-		if f.reader, err = f.client.CopyIn(f.copy); err != nil {
-			return false, err
+		switch {
+		case err == nil && c.block.txn != nil:
+			c.startCommit(ctx, rows)
+		case err == nil || crowded || c.prepareRetry(ctx, err, 1):
+			c.rollbackWrites()
+			if rows, err = c.copyBatch(ctx, c.portal, c.feed, true); err != nil {
+				return err
+			}
+			c.committed += rows
+		default:
+			return err
 		}
 	}
-	if err := f.reader.Next(row); err != nil {
-		if f.ended = err == io.EOF; f.ended {
-			return false, nil
-		}
-		return false, err
-	}
-	if f.keep {
-		f.remember(row)
-	}
-	f.taken++
-	f.onLine = true
-	return true, nil
+	return c.awaitCommit(ctx)
 }
 
-func (f *feed) remember(row []datum.Datum) {
-	if len(f.kept) == 0 || len(f.kept[len(f.kept)-1]) >= keptChunkBytes {
-		f.kept = append(f.kept, nil)
-	}
-	last := &f.kept[len(f.kept)-1]
-	*last = datum.AppendValues(*last, row)
+func (c *batchedCopy) startCommit(ctx context.Context, rows int64) {
+	t, done := c.block.txn, make(chan error, 1)
+	c.block.txn, c.pending, c.rows, c.kept = nil, done, rows, c.feed.kept
+	go func() {
+		var err error
+		defer func() {
+			if failure := recover(); failure != nil {
+				err = panicked(failure)
+			}
+			done <- err
+		}()
+		c.time, err = t.Commit(ctx)
+	}()
 }
 
-// explain adds the line to an error about one row, and says what has been committed.
-func (f *feed) explain(err error, committed int64) error {
-	explained := *pgerr.From(err)
-	// In a transaction block, duplicates are looked for many rows at a time.
-	if f.onLine && (f.keep || explained.Code != pgerr.UniqueViolation) {
-		explained.Where = fmt.Sprintf("COPY %s, line %d", f.copy.Table, f.reader.Line())
+// awaitCommit sees the commit under way through. To try its batch again, it first
+// rolls back the next.
+func (c *batchedCopy) awaitCommit(ctx context.Context) error {
+	if c.pending == nil {
+		return nil
 	}
-	if committed > 0 {
-		explained.Hint = fmt.Sprintf("The first %d rows were committed.", committed)
+	err := <-c.pending
+	c.pending, c.lastCommit = nil, cmp.Or(c.time, c.lastCommit)
+	if err != nil && c.prepareRetry(ctx, err, 1) {
+		_, err = c.copyBatch(ctx, c.portal, &feed{kept: c.kept, ended: true}, true)
 	}
-	return &explained
+	if err != nil {
+		c.feed.onLine = false
+		return err
+	}
+	c.committed += c.rows
+	return nil
 }

@@ -121,8 +121,7 @@ func (s *Session) Location() *time.Location { return s.settings.Planner.Zone }
 // statement, and is no reason to stop a node that holds others' data.
 func (s *Session) conclude(err *error) {
 	if failure := recover(); failure != nil {
-		slog.Error("statement panicked", "panic", failure, "stack", string(debug.Stack()))
-		*err = pgerr.New(pgerr.InternalError, "internal error: %v", failure)
+		*err = panicked(failure)
 		s.block.savepoints = nil // its writes cannot be trusted
 	}
 	if *err != nil {
@@ -132,6 +131,11 @@ func (s *Session) conclude(err *error) {
 		s.Fail()
 	}
 	s.reportSettings()
+}
+
+func panicked(failure any) error {
+	slog.Error("statement panicked", "panic", failure, "stack", string(debug.Stack()))
+	return pgerr.New(pgerr.InternalError, "internal error: %v", failure)
 }
 
 func (s *Session) reportSettings() {

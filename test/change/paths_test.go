@@ -104,6 +104,30 @@ func TestCopyUnderWayMeetsANewIndex(t *testing.T) {
 	}
 }
 
+// A TRUNCATE fails the commit of a COPY's first batch, when the second has been
+// read already. Both are written again.
+func TestBatchedCopyRetriesABatchThatItHasReadPast(t *testing.T) {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	f.admin.Do("CREATE TABLE t (k int PRIMARY KEY, v int); CREATE INDEX t_v ON t (v)")
+	c := f.victim.Connect()
+	c.Do("SET ledgerline.copy_batch_rows = 2")
+	held := f.victim.Point("txn.before-prepare")
+	held.Hold()
+	copied := make(chan error, 1)
+	go func() {
+		tag, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\t10\n2\t20\n3\t30\n4\t40\n5\t50\n"), "COPY t FROM STDIN")
+		if err == nil && tag.RowsAffected() != 5 {
+			err = fmt.Errorf("the tag is %q", tag)
+		}
+		copied <- err
+	}()
+	f.eventually("the commit to be held", func() bool { return held.Held() == 1 })
+	f.bystander.Connect().Do("TRUNCATE t")
+	held.Release()
+	f.must(<-copied)
+	f.wantIndexed("t", "10 20 30 40 50")
+}
+
 // Statements are prepared, and run, before an index exists. Their plans are run
 // again in every state of it, on the way up and down.
 func TestPreparedStatementsFollowEveryState(t *testing.T) {
