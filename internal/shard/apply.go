@@ -237,5 +237,5 @@ func (m *machine) storeBatch(w *writer) error {
 	if w.err != nil {
 		return w.err
 	}
-	return w.batch.Commit(pebble.NoSync)
+	return m.host.store.Commit(w.batch)
 }

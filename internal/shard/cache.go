@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 
 	"ledgerline/internal/clock"
 	"ledgerline/internal/store"
@@ -19,17 +18,15 @@ const (
 	cachedHeaderLen = 8 + 4 + 2 + 2
 	// cachedOverhead is about what a version costs in a generation's map.
 	cachedOverhead = 32
-
-	changeCounters = 1 << 10
 )
 
-// A rowCache holds the newest versions of the keys that a leader has read
-// lately. Finding one in the store means a search of the memtable and of every
+// A rowCache holds the newest versions of the keys that a leader has read or
+// written lately. Finding one in the store means a search of the memtable and of every
 // level, and costs some twenty times as much.
 //
 // A cached version is the newest unless a claim on its key is in flight. Every
-// write passes through a claim, so it is enough to forget a claim's keys when it
-// ends, and to keep no version that was read before then. Ingested entries pass
+// write passes through a claim, so it is enough to replace or forget a claim's keys
+// when it ends, and to keep no version that was read before then. Ingested entries pass
 // through none, but are older than any live version that they meet.
 //
 // It forgets by generations: when the young one is full the old one goes, and a
@@ -37,7 +34,7 @@ const (
 // version, which the garbage collector would have to follow.
 type rowCache struct {
 	young, old generation
-	changes    [changeCounters]uint32 // how often the keys of each hash were forgotten
+	marks      writeMarks
 }
 
 type generation struct {
@@ -48,41 +45,48 @@ type generation struct {
 // A ticket is taken before a key is read from the store, to cache it with.
 type ticket struct {
 	hash    uint64
-	changes uint32
+	written store.Position // the key's mark
 }
 
-var cacheSeed = maphash.MakeSeed()
-
-func hashOf(key Span) uint64 { return maphash.Bytes(cacheSeed, key.Start) + uint64(key.Index) }
-
-// get returns a key's newest version, which is not Live if it is not cached.
-func (c *rowCache) get(key Span, budget int) (store.Version, ticket) {
+// get returns a key's newest version, if that is cached and no later than at.
+// Otherwise it returns one that is not Live, and a ticket.
+func (c *rowCache) get(key Span, at clock.Timestamp, budget int) (store.Version, ticket) {
 	hash := hashOf(key)
-	t := ticket{hash, c.changes[hash%changeCounters]}
 	version := c.young.get(hash, key)
 	if !version.Live {
 		version = c.old.get(hash, key)
-		c.put(key, version, t, budget)
+		c.keep(hash, key, version, budget)
 	}
-	return version, t
+	if version.Live && version.Time <= at {
+		return version, ticket{}
+	}
+	return store.Version{}, ticket{hash, c.marks.of(hash).Load()}
 }
 
 // put caches what was a key's newest version at some time after t was taken.
 func (c *rowCache) put(key Span, version store.Version, t ticket, budget int) {
-	if !version.Live || t.changes != c.changes[t.hash%changeCounters] || len(key.Start)+len(version.Value) > maxCachedBytes {
+	if t.written == c.marks.of(t.hash).Load() {
+		c.keep(t.hash, key, version, budget)
+	}
+}
+
+// forget notes that a key may have been written, at or before a position.
+func (c *rowCache) forget(key Span, written store.Position) {
+	hash := hashOf(key)
+	c.marks.of(hash).Raise(written)
+	delete(c.young.locations, hash)
+	delete(c.old.locations, hash)
+}
+
+// keep caches what is a key's newest version now.
+func (c *rowCache) keep(hash uint64, key Span, version store.Version, budget int) {
+	if !version.Live || len(key.Start)+len(version.Value) > maxCachedBytes {
 		return
 	}
 	if c.young.bytes() > budget/2 {
 		c.old, c.young = c.young, generation{}
 	}
-	c.young.put(t.hash, key, version)
-}
-
-func (c *rowCache) forget(key Span) {
-	hash := hashOf(key)
-	c.changes[hash%changeCounters]++
-	delete(c.young.locations, hash)
-	delete(c.old.locations, hash)
+	c.young.put(hash, key, version)
 }
 
 func (g *generation) bytes() int {

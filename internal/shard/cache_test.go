@@ -15,7 +15,8 @@ func TestCacheNeverReturnsAReplacedVersion(t *testing.T) {
 	const budget = 4 * cacheChunkBytes
 	hits := 0
 	rapid.Check(t, func(t *rapid.T) {
-		var cache rowCache
+		cache := rowCache{marks: newWriteMarks(64)}
+		var written store.Position
 		var fills []func()
 		newest := map[string]clock.Timestamp{}
 		for range 600 {
@@ -25,18 +26,18 @@ func TestCacheNeverReturnsAReplacedVersion(t *testing.T) {
 			switch rapid.IntRange(0, 3).Draw(t, "step") {
 			case 0:
 				newest[name]++
-				cache.forget(key)
+				written++
+				cache.forget(key, written)
 			case 1:
 				if len(fills) > 0 {
 					fills[rapid.IntRange(max(0, len(fills)-4), len(fills)-1).Draw(t, "reader")]()
 				}
 			default:
-				got, ticket := cache.get(key, budget)
-				fills = append(fills, func() { cache.put(key, stored, ticket, budget) })
-				if got.Live {
-					if hits++; got.Time != stored.Time || string(got.Value) != string(stored.Value) {
-						t.Fatalf("%s: got the version of time %d, want %d", name, got.Time, stored.Time)
-					}
+				got, ticket := cache.get(key, store.Newest, budget)
+				if !got.Live {
+					fills = append(fills, func() { cache.put(key, stored, ticket, budget) })
+				} else if hits++; got.Time != stored.Time || string(got.Value) != string(stored.Value) {
+					t.Fatalf("%s: got the version of time %d, want %d", name, got.Time, stored.Time)
 				}
 			}
 			if size := cache.young.bytes() + cache.old.bytes(); size > budget+2*cacheChunkBytes {

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
+	"ledgerline/internal/store"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// older one. That may be waiting for it on another shard, so it gives
 	// way; but first it allows for an outcome that is already on the wire.
 	juniorPatience = 5 * time.Millisecond
+
+	// maxCachedWrites keeps a bulk load from flooding the cache.
+	maxCachedWrites = 16
 )
 
 // A claim is an attempt in flight at the leader: from before it is checked
@@ -107,11 +111,26 @@ func (l *leader) end(c *claim) {
 	if i := slices.Index(l.claims, c); i >= 0 {
 		l.claims = slices.Delete(l.claims, i, i+1)
 	}
+	written := l.host.store.Committed()
 	for _, key := range c.changes {
-		l.cache.forget(key)
+		l.cache.forget(key, written)
+	}
+	if c.committed != 0 && len(c.Writes) <= maxCachedWrites {
+		l.cacheRows(c)
 	}
 	c.ended = true
 	c.moved.broadcast()
+}
+
+// cacheRows caches the versions that c has just stored. It takes only keys that
+// c guarded, since of those no later version can have been stored first.
+func (l *leader) cacheRows(c *claim) {
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		if row := Under(w.Index, w.Bytes); w.Op == Put && !w.claimsValue() && c.guards.overlaps(row) {
+			l.cache.keep(hashOf(row), row, store.Version{Value: w.Value, Time: c.committed, Live: true}, l.host.cacheShare())
+		}
+	}
 }
 
 // claimOf returns the claim of an attempt, or nil.

@@ -84,6 +84,7 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 	if err == nil {
 		committed, err = l.commit(&command{Record: &record{Vote: vote, Attempt: c.Attempt}}, func() {
 			if c.alone() {
+				c.committed = vote.Time
 				l.end(c)
 			} else {
 				c.prepare = l.prepares[c.ID]
@@ -105,18 +106,18 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 }
 
 // check compares an attempt with the stored versions. Its claim keeps the
-// answer true until it ends.
-func (m *machine) check(a *Attempt) error {
+// answer true until it ends. It runs without the mutex.
+func (l *leader) check(a *Attempt) error {
 	if len(a.Reads) == 0 && !slices.ContainsFunc(a.Writes, func(w Write) bool { return w.Expect != 0 || w.claimsValue() }) {
 		return nil
 	}
-	reader, err := m.host.store.NewReader(m.id)
+	reader, err := l.host.store.NewReaderUpTo(l.id, l.lastWritten(a))
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	if len(a.Reads) > 0 {
-		if err := m.current().checkReadable(a.Snapshot, nil); err != nil {
+		if err := l.current().checkReadable(a.Snapshot, nil); err != nil {
 			return err
 		}
 	}
@@ -132,12 +133,28 @@ func (m *machine) check(a *Attempt) error {
 			if refusal, err := rule(reader, a.Writes, i); err != nil {
 				return err
 			} else if refusal != nil {
-				refusal.Key = Key{m.id, a.Writes[i].Index, a.Writes[i].Bytes}
+				refusal.Key = Key{l.id, a.Writes[i].Index, a.Writes[i].Bytes}
 				return refusal
 			}
 		}
 	}
 	return nil
+}
+
+// lastWritten returns a Position after which nothing that a relies on was written.
+func (l *leader) lastWritten(a *Attempt) store.Position {
+	if len(a.Reads) > 0 {
+		return store.Everything // spans have no marks
+	}
+	last := l.inherited
+	for i := range a.Writes {
+		if w := &a.Writes[i]; w.claimsValue() {
+			return store.Everything
+		} else if w.Expect != 0 {
+			last = max(last, l.host.marks.of(hashOf(Under(w.Index, w.Bytes))).Load())
+		}
+	}
+	return last
 }
 
 func checkUnchanged(reader *store.Reader, span Span, a *Attempt) error {

@@ -20,11 +20,12 @@ type lookup struct {
 // the first so many.
 func (l *leader) get(keys []Span, at clock.Timestamp, found []lookup) ([]lookup, error) {
 	budget, misses, size := l.host.cacheShare(), 0, 0
+	needed := l.inherited
 	for _, key := range keys {
-		version, t := l.cache.get(key, budget)
-		cached := version.Live && version.Time <= at
-		if found = append(found, lookup{Version: version, ticket: t, cached: cached}); !cached {
+		version, t := l.cache.get(key, at, budget)
+		if found = append(found, lookup{Version: version, ticket: t, cached: version.Live}); !version.Live {
 			misses++
+			needed = max(needed, t.written)
 		}
 		if size += len(version.Value); size > maxReplyBytes {
 			break
@@ -33,7 +34,7 @@ func (l *leader) get(keys []Span, at clock.Timestamp, found []lookup) ([]lookup,
 	cacheHits.Add(float64(len(found) - misses))
 	if misses > 0 {
 		cacheMisses.Add(float64(misses))
-		if err := l.unlocked(func() (err error) { found, err = l.getStored(keys, at, found); return err }); err != nil {
+		if err := l.unlocked(func() (err error) { found, err = l.getStored(keys, at, needed, found); return err }); err != nil {
 			return nil, err
 		}
 		for i := range found {
@@ -46,8 +47,8 @@ func (l *leader) get(keys []Span, at clock.Timestamp, found []lookup) ([]lookup,
 }
 
 // getStored fills in the lookups that the cache could not, as far as they fit.
-func (m *machine) getStored(keys []Span, at clock.Timestamp, found []lookup) ([]lookup, error) {
-	reader, err := m.host.store.NewReader(m.id)
+func (m *machine) getStored(keys []Span, at clock.Timestamp, needed store.Position, found []lookup) ([]lookup, error) {
+	reader, err := m.host.store.NewReaderUpTo(m.id, needed)
 	if err != nil {
 		return nil, err
 	}

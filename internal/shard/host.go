@@ -22,7 +22,7 @@ type Config struct {
 	Transport  *transport.Transport
 	Clock      *clock.Clock
 	Programs   Programs
-	CacheBytes int64  // for rows that were read lately
+	CacheBytes int64  // for rows that were used lately
 	ScratchDir string // on the store's file system; emptied at start
 }
 
@@ -36,6 +36,7 @@ type Host struct {
 	machines     sync.Map // store.ShardID to *machine
 	latestLimits atomic.Pointer[Limits]
 	cacheBytes   int64
+	marks        writeMarks
 	leading      atomic.Int64 // how many shards
 	scratchDir   string
 	scratchFiles atomic.Uint64
@@ -49,7 +50,7 @@ func NewHost(cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs,
-		cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir,
+		cacheBytes: cfg.CacheBytes, marks: newWriteMarks(cfg.CacheBytes / 16), scratchDir: cfg.ScratchDir,
 	}
 	h.SetLimits(Limits{})
 	h.handleRequests()

@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/store"
 	"ledgerline/internal/wire"
 )
 
@@ -59,6 +60,9 @@ type leader struct {
 	claims    []*claim // in the order made
 	locks     lockTable
 	cache     rowCache
+	// inherited is how far the store had got when l began. The marks of the
+	// cache tell nothing of earlier writes.
+	inherited store.Position
 }
 
 // Lead implements replica.Machine.
@@ -70,6 +74,7 @@ func (m *machine) Lead(term uint64) {
 		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(),
 		high:  max(m.state.Ceiling, m.state.Horizon),
 		fence: m.state.Fence, floor: m.state.Floor, refusedBefore: m.state.RefusedBefore,
+		cache: rowCache{marks: m.host.marks}, inherited: m.host.store.Committed(),
 	}
 	if fault.On("shard.no-leader-lease") {
 		l.high = 0

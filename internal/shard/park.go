@@ -102,6 +102,15 @@ func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
 	defer w.batch.Close()
 	lo, hi := parkedSpan(m.id, index)
 	var found bool
+	var marks []*store.Mark // of the batch's keys, which no claim stands for
+	commit := func() error {
+		err := m.storeBatch(&w)
+		for _, mark := range marks {
+			mark.Raise(m.host.store.Committed())
+		}
+		marks = marks[:0]
+		return err
+	}
 	err := scanRecords(m.host.store, lo, hi, func(_, value []byte) (bool, error) {
 		var e earlyWrites
 		if err := wire.Unmarshal(bytes.Clone(value), &e); err != nil {
@@ -109,12 +118,15 @@ func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
 		}
 		found = true
 		w.setEarly(&e, max(e.Time, horizon+1)) // the collector may be past the earlier ones
+		for _, write := range e.Writes {
+			marks = append(marks, m.host.marks.of(hashOf(Under(write.Index, write.Bytes))))
+		}
 		if w.batch.Len() < unparkBatchBytes {
 			return true, nil
 		}
 		defer runtime.Gosched()
 		defer w.batch.Reset()
-		return true, m.storeBatch(&w)
+		return true, commit()
 	})
 	if err != nil || !found {
 		return err
@@ -122,5 +134,5 @@ func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
 	if err := w.batch.DeleteRange(lo, hi, pebble.NoSync); err != nil {
 		return err
 	}
-	return m.storeBatch(&w)
+	return commit()
 }

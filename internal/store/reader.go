@@ -27,11 +27,16 @@ type Reader struct {
 	bounded bool // by the span of an earlier Scan
 	scratch []byte
 	inline  [96]byte
+
+	files   *fileSet // set if it reads files alone
+	edition uint64
 }
 
 // NewReader returns a Reader, which the caller must close.
-func (s *Store) NewReader(shard ShardID) (*Reader, error) {
-	iter, err := s.NewIter(nil)
+func (s *Store) NewReader(shard ShardID) (*Reader, error) { return s.newReader(shard, nil) }
+
+func (s *Store) newReader(shard ShardID, options *pebble.IterOptions) (*Reader, error) {
+	iter, err := s.NewIter(options)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +46,12 @@ func (s *Store) NewReader(shard ShardID) (*Reader, error) {
 }
 
 // Close releases the Reader.
-func (r *Reader) Close() error { return r.iter.Close() }
+func (r *Reader) Close() error {
+	if r.files != nil && r.iter.Error() == nil && r.files.keep(r) {
+		return nil
+	}
+	return r.iter.Close()
+}
 
 // Get returns the state of one key at the given time.
 func (r *Reader) Get(index IndexID, key []byte, at clock.Timestamp) (Version, error) {

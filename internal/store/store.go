@@ -46,6 +46,9 @@ type Store struct {
 	borders *borders
 	paced   *pacedFS
 
+	committed Mark
+	files     *fileSet
+
 	ingesting sync.Mutex // see ingest
 }
 
@@ -104,13 +107,20 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	options.Experimental.IngestSplit = func() bool { return true }
 	borders := new(borders)
 	options.Experimental.SpanPolicyFunc = borders.after
+	files := followFiles(options.EventListener)
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, fs: fs, options: options, borders: borders, paced: paced}, nil
+	return &Store{DB: db, fs: fs, options: options, borders: borders, paced: paced, files: files}, nil
+}
+
+// Close closes the store. All its Readers must have been closed.
+func (s *Store) Close() error {
+	s.files.release()
+	return s.DB.Close()
 }
 
 // NewTableWriter starts a file for ingestion. Closing the writer syncs it.
