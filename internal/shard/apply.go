@@ -136,8 +136,8 @@ func (a *applier) resolve(outcome Outcome) {
 	}
 	delete(a.prepares, outcome.ID)
 	a.resolved = append(a.resolved, p)
-	if p.recorded && a.err == nil {
-		a.err = a.batch.Delete(attemptKey(a.id, prepareKind, p.ID), nil)
+	if p.recorded {
+		a.delete(attemptKey(a.id, prepareKind, p.ID))
 	}
 	if outcome.Status == Committed && !p.stored.Load() {
 		a.setVersions(p.Attempt, outcome.Time)
@@ -192,6 +192,12 @@ func (w *writer) set(key, value []byte) {
 	}
 }
 
+func (w *writer) delete(key []byte) {
+	if w.err == nil {
+		w.err = w.batch.Delete(key, nil)
+	}
+}
+
 func (w *writer) setRecord(key []byte, m wire.Message) {
 	w.scratch = wire.Append(w.scratch[:0], m)
 	w.set(key, w.scratch)
@@ -223,7 +229,7 @@ func (w *writer) setVersion(write *Write, at clock.Timestamp, overwritten *garba
 		w.set(w.scratch, nil)
 	}
 	if write.leavesGarbage() {
-		*overwritten = append(*overwritten, Under(write.Index, write.Bytes))
+		*overwritten = append(*overwritten, overwriteBy(write))
 	}
 }
 

@@ -33,9 +33,33 @@ const (
 // garbage lists the keys that one commit overwrote or deleted. Such records
 // form a queue in order of time, so collection costs in proportion to the
 // writes and not to the size of the table.
-type garbage []Span
+type garbage []overwrite
 
-func (g *garbage) Wire(c *wire.Codec) { wire.Messages(c, (*[]Span)(g)) }
+func (g *garbage) Wire(c *wire.Codec) { wire.Messages(c, (*[]overwrite)(g)) }
+
+// An overwrite is a write that hid a version of its key.
+type overwrite struct {
+	Index store.IndexID
+	Key   []byte
+	// Hidden is the time of that version, which can then be deleted unread. It is 0
+	// if the writer did not know it, and for a deletion: a tombstone may go only
+	// with everything that is under it.
+	Hidden clock.Timestamp
+}
+
+func (o *overwrite) Wire(c *wire.Codec) {
+	wire.Uint(c, &o.Index)
+	c.Bytes(&o.Key)
+	wire.Int(c, &o.Hidden)
+}
+
+func overwriteBy(w *Write) overwrite {
+	o := overwrite{Index: w.Index, Key: w.Bytes}
+	if w.Op == Put {
+		o.Hidden = max(w.Expect, 0)
+	}
+	return o
+}
 
 func garbageKey(shard store.ShardID, at clock.Timestamp, attempt ID) []byte {
 	var name [40]byte
@@ -168,19 +192,25 @@ func (c *collector) collectKeys(keys garbage, horizon clock.Timestamp, collected
 		return err
 	}
 	defer reader.Close()
-	batch := c.host.store.NewBatch()
-	defer batch.Close()
+	w := writer{batch: c.host.store.NewBatch(), shard: c.id}
+	defer w.batch.Close()
 	if len(collected) > maxKeysRemembered {
 		clear(collected)
 	}
-	for _, key := range keys {
-		if name := (lockKey{key.Index, string(key.Start)}); !collected[name] {
+	for _, o := range keys {
+		if o.Hidden != 0 {
+			w.scratch = store.VersionKey(w.scratch[:0], c.id, o.Index, o.Key, o.Hidden)
+			w.delete(w.scratch)
+		} else if name := (lockKey{o.Index, string(o.Key)}); !collected[name] {
 			collected[name] = true
-			if err := reader.Collect(batch, key.Index, key.Start, horizon); err != nil {
+			if err := reader.Collect(w.batch, o.Index, o.Key, horizon); err != nil {
 				return err
 			}
 		}
 	}
-	versionsCollected.Add(float64(batch.Count()))
-	return batch.Commit(pebble.NoSync)
+	if w.err != nil {
+		return w.err
+	}
+	versionsCollected.Add(float64(w.batch.Count()))
+	return w.batch.Commit(pebble.NoSync)
 }

@@ -39,7 +39,10 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, er
 		})
 	}
 	if err == nil && rewritten.Op != Check {
-		c.Writes[0] = Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Replaces: true}
+		c.Writes[0] = Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Expect: Absent}
+		if old.Live {
+			c.Writes[0].Expect = old.Time // true already, but it tells the collector what is hidden
+		}
 		return asVerdict(l.proposeVote(c, rewritten.Result))
 	}
 
