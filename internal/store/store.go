@@ -31,6 +31,11 @@ const (
 	// log's next fsync may have to wait for that much.
 	syncBytes = 512 << 10
 
+	// sublevelsPerCompaction is how many flushes gather before they are merged
+	// down. Scattered writes rewrite the whole next level each time, which costs
+	// more than asking a few more filters for each key.
+	sublevelsPerCompaction = 4
+
 	bloomBitsPerKey = 10
 
 	// blockBytes is twice Pebble's default. What a scan pays to bring a block
@@ -87,7 +92,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		MemTableSize:       uint64(min(max(memoryBytes/8, minMemtableBytes), maxMemtableBytes)),
 
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       2 * sublevelsPerCompaction,
 		// A stalled write stops every shard on the node. Slow reads are the
 		// lesser harm, and slow the writers down by themselves.
 		L0StopWritesThreshold:      200,
