@@ -46,10 +46,12 @@ const (
 // A Store is a node's state database.
 type Store struct {
 	*pebble.DB
+	dir     string
 	fs      vfs.FS // whose writes fail on a full disk, unlike Pebble's
 	options *pebble.Options
 	borders *borders
 	paced   *pacedFS
+	filing  filing
 
 	committed Mark
 	files     *fileSet
@@ -70,7 +72,9 @@ func OpenOn(fs vfs.FS, dir string, memoryBytes int64) (*Store, error) {
 }
 
 // IsCorrupt reports whether a read failed because of a damaged or missing file.
-func IsCorrupt(err error) bool { return err != nil && pebble.ExtractDataCorruptionInfo(err) != nil }
+func IsCorrupt(err error) bool {
+	return err != nil && (pebble.ExtractDataCorruptionInfo(err) != nil || errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err))
+}
 
 func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store, error) {
 	if err := checkManifest(fs, dir); err != nil {
@@ -119,7 +123,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, fs: fs, options: options, borders: borders, paced: paced, files: files}, nil
+	return &Store{DB: db, dir: dir, fs: fs, options: options, borders: borders, paced: paced, files: files}, nil
 }
 
 // Close closes the store. All its Readers must have been closed.

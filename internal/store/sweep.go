@@ -1,0 +1,188 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"ledgerline/internal/clock"
+)
+
+const (
+	// stretchFiles is how many files may begin within one stretch. With those
+	// that reach into it, they are all that a sweep has open.
+	stretchFiles = 4
+	// yieldVersions is how many versions a sweep passes between calls of yield.
+	yieldVersions = 1024
+)
+
+// A Sweep reads all of a shard's part of an index, in order and as of one time.
+// It reads Pebble's files by itself, which costs a fraction of what a Cursor
+// does, and leaves the block cache to the foreground.
+//
+// It does not see the memtable. So every version at or below its time must have
+// been stored before a call of File, which must return before the sweep opens.
+//
+// It goes in stretches. Each is a range of keys, read from the files that held
+// it at one moment. Those never change and are kept open, so a stretch may take
+// any time, and holds nothing of Pebble's.
+type Sweep struct {
+	store   *Store
+	at      clock.Timestamp
+	from    []byte // where the next stretch begins
+	end     []byte
+	buffers sstable.BufferPool
+
+	// Of the open stretch:
+	files     []*sweptFile
+	deletions []sstable.Span
+}
+
+// NewSweep returns a Sweep with no stretch open. The caller must close it.
+func (s *Store) NewSweep(shard ShardID, index IndexID, at clock.Timestamp) *Sweep {
+	w := &Sweep{store: s, at: at}
+	w.from, w.end = IndexSpan(shard, index)
+	w.buffers.Init(4 * stretchFiles)
+	return w
+}
+
+// More reports whether there is a stretch left to open.
+func (w *Sweep) More() bool { return !bytes.Equal(w.from, w.end) }
+
+// Close releases the Sweep.
+func (w *Sweep) Close() {
+	w.closeFiles()
+	w.buffers.Release()
+}
+
+func (w *Sweep) closeFiles() {
+	for _, f := range w.files {
+		f.close()
+	}
+	w.files, w.deletions = nil, nil
+}
+
+// Open opens the next stretch, as it is stored now.
+func (w *Sweep) Open() error {
+	var missed pebble.SSTableInfo
+	for {
+		w.closeFiles()
+		levels, err := w.store.SSTables(pebble.WithKeyRangeFilter(w.from, w.end))
+		if err != nil {
+			return err
+		}
+		tables, to := w.nextStretch(slices.Concat(levels...))
+		failed, err := w.openFiles(tables, to)
+		switch {
+		case err == nil:
+			w.from = to
+			return nil
+		case !errors.Is(err, fs.ErrNotExist):
+			return w.store.noteDamage(err)
+		case failed.FileNum == missed.FileNum:
+			return w.store.noteDamage(errors.Join(pebble.ErrCorruption, err))
+		}
+		missed = failed // a compaction has replaced it, unless it is listed again
+	}
+}
+
+// nextStretch picks the tables of the next stretch, and says where that ends.
+// It never parts the versions of a key, some of which may be collected later.
+func (w *Sweep) nextStretch(tables []pebble.SSTableInfo) (_ []pebble.SSTableInfo, to []byte) {
+	start := func(t pebble.SSTableInfo) []byte { return t.Smallest.UserKey[:split(t.Smallest.UserKey)] }
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(start(a), start(b)) })
+	begun := 0
+	for i, t := range tables {
+		if bytes.Compare(start(t), w.from) <= 0 {
+			continue
+		}
+		if begun++; begun > stretchFiles {
+			return tables[:i], start(t)
+		}
+	}
+	return tables, w.end
+}
+
+func (w *Sweep) openFiles(tables []pebble.SSTableInfo, to []byte) (failed pebble.SSTableInfo, err error) {
+	for _, table := range tables {
+		f := new(sweptFile)
+		w.files = append(w.files, f)
+		if err := f.open(w.store, table, w.from, to, &w.buffers); err != nil {
+			return table, err
+		}
+		if w.deletions, err = f.appendDeletions(w.deletions); err != nil {
+			return table, err
+		}
+	}
+	return failed, nil
+}
+
+// Read shows visit the live keys of the open stretch. Their bytes are valid
+// during the call. It calls yield now and then, even where no key is live.
+func (w *Sweep) Read(visit func(key, value []byte) error, yield func() error) error {
+	line := slices.DeleteFunc(slices.Clone(w.files), (*sweptFile).isEmpty)
+	slices.SortFunc(line, compareFiles)
+	var (
+		previous = make([]byte, suffixLen) // the last version that might have been in force
+		settled  bool                      // it was
+	)
+	for passed := 1; len(line) > 0; passed++ {
+		f := line[0]
+		key := f.key.UserKey
+		// Of Pebble's entries for one version, the first is the last written.
+		hidden := bytes.Equal(bareOf(key), bareOf(previous)) && (settled || bytes.Equal(key, previous))
+		if !hidden && timeOf(key) <= w.at {
+			previous = append(previous[:0], key...)
+			if settled = !w.isCollected(f.key); settled && isLive(key) {
+				value, _, err := f.entry.Value(nil)
+				if err != nil {
+					return w.store.noteDamage(err)
+				}
+				if err := visit(keyOf(key), value); err != nil {
+					return err
+				}
+			}
+		}
+		if f.advance() {
+			for i := 1; i < len(line) && compareFiles(line[i], f) < 0; i++ {
+				line[i-1], line[i] = line[i], f
+			}
+		} else if err := f.iter.Error(); err != nil {
+			return w.store.noteDamage(err)
+		} else {
+			line = line[1:]
+		}
+		if passed%yieldVersions == 0 {
+			if err := yield(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isCollected reports whether an entry is a deletion of Pebble's, or lies under
+// the deletion of a range. Only very hot rows have those, so they are few.
+func (w *Sweep) isCollected(key pebble.InternalKey) bool {
+	if kind := key.Kind(); kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
+		return true
+	}
+	for i := range w.deletions {
+		if span := &w.deletions[i]; span.Covers(key.SeqNum()) && span.Contains(comparer.Compare, key.UserKey) {
+			return true
+		}
+	}
+	return false
+}
+
+// noteDamage tells of a corrupt file, as Pebble does when it meets one.
+func (s *Store) noteDamage(err error) error {
+	if IsCorrupt(err) {
+		s.options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Details: err})
+	}
+	return err
+}
