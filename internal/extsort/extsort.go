@@ -14,6 +14,7 @@
 package extsort
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -23,6 +24,8 @@ import (
 const (
 	// blockBytes is the size of a run's blocks. A merge holds one for each run.
 	blockBytes = 32 << 10
+	// cacheBytes is a buffer that stays in a core's cache while it is sorted.
+	cacheBytes = 2 << 20
 	// yieldRecords is how many records are handled between calls of Yield.
 	yieldRecords = 2048
 	// maxMemory keeps an offset into the buffer within 32 bits.
@@ -44,6 +47,8 @@ type Sorter struct {
 	records []byte // the buffer, in the order of arrival
 	items   []item // one for each record in the buffer
 	scratch []item
+	block   []byte // of the run being written
+	shared  []byte // the prefix of every key in the runs
 	spool   *spool.Spool
 	runs    []run // oldest first
 	work    int   // records handled since the last Yield
@@ -61,15 +66,47 @@ func New(config Config) *Sorter {
 
 // Add copies a record into the sorter.
 func (s *Sorter) Add(key, value []byte) error {
-	if len(s.items) > 0 && len(s.records)+len(key)+len(value)+2*itemBytes*len(s.items) > s.config.Memory {
-		if err := s.spill(); err != nil {
-			return err
-		}
+	if err := s.makeRoom(len(key) + len(value)); err != nil {
+		return err
 	}
 	s.items = append(doubled(s.items, 1), item{word: wordOf(key), offset: uint32(len(s.records))})
 	s.records = spool.AppendRecord(doubled(s.records, len(key)+len(value)), key, value)
 	return nil
 }
+
+// AddBlock is Add for each record of a small block that spool.AppendRecord
+// made. It returns how many there were.
+func (s *Sorter) AddBlock(block []byte) (int, error) {
+	if err := s.makeRoom(len(block)); err != nil {
+		return 0, err
+	}
+	s.records = append(doubled(s.records, len(block)), block...)
+	items, before := s.items, len(s.items)
+	for len(block) > 0 {
+		key, _, rest := spool.CutRecord(block)
+		items = append(doubled(items, 1), item{word: wordOf(key), offset: uint32(len(s.records) - len(block))})
+		block = rest
+	}
+	s.items = items
+	return len(items) - before, nil
+}
+
+func (s *Sorter) makeRoom(size int) error {
+	if len(s.items) > 0 && len(s.records)+size+2*itemBytes*len(s.items) > s.bufferBytes() {
+		return s.spill()
+	}
+	return nil
+}
+
+// bufferBytes is small for as long as the runs can still be merged in one pass.
+func (s *Sorter) bufferBytes() int {
+	if len(s.runs) < s.mergeWidth()/2 {
+		return min(cacheBytes, s.config.Memory)
+	}
+	return s.config.Memory
+}
+
+func (s *Sorter) mergeWidth() int { return max(2, s.config.Memory/blockBytes) }
 
 // doubled makes room for n more elements. Append alone would grow a large
 // slice by a quarter at a time, and copy it five times over.
@@ -89,7 +126,7 @@ func (s *Sorter) Sort() (*Iterator, error) {
 		return nil, err
 	}
 	s.records, s.items, s.scratch = nil, nil, nil // the merge needs their memory
-	for width := max(2, s.config.Memory/blockBytes); len(s.runs) > width; {
+	for width := s.mergeWidth(); len(s.runs) > width; {
 		if err := s.mergePass(width); err != nil {
 			return nil, err
 		}
@@ -108,10 +145,30 @@ func (s *Sorter) sortBuffer() *Iterator {
 
 // spill turns the buffer into a run.
 func (s *Sorter) spill() error {
-	sorted, err := writeRun(s.spool, s.sortBuffer())
+	sorted, err := s.writeRun(s.spool, s.sortBuffer())
+	s.narrowShared()
 	s.runs = append(s.runs, sorted)
 	s.records, s.items = s.records[:0], s.items[:0]
 	return err
+}
+
+// narrowShared takes the sorted buffer into account. What its first and last
+// keys share, all do.
+func (s *Sorter) narrowShared() {
+	first, _, _ := spool.CutRecord(s.records[s.items[0].offset:])
+	last, _, _ := spool.CutRecord(s.records[s.items[len(s.items)-1].offset:])
+	if len(s.runs) == 0 {
+		s.shared = bytes.Clone(first)
+	}
+	s.shared = commonPrefix(commonPrefix(s.shared, first), last)
+}
+
+func commonPrefix(a, b []byte) []byte {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
 }
 
 // mergePass replaces each width neighbouring runs with one.
@@ -119,7 +176,7 @@ func (s *Sorter) mergePass(width int) error {
 	next := s.config.Space.New()
 	var merged []run
 	for group := range slices.Chunk(s.runs, width) {
-		longer, err := writeRun(next, s.merge(group))
+		longer, err := s.writeRun(next, s.merge(group))
 		if err != nil {
 			next.Close()
 			return err
@@ -131,12 +188,13 @@ func (s *Sorter) mergePass(width int) error {
 	return nil
 }
 
-func writeRun(to *spool.Spool, records *Iterator) (run, error) {
+func (s *Sorter) writeRun(to *spool.Spool, records *Iterator) (run, error) {
 	var blocks run
-	data := make([]byte, 0, 2*blockBytes)
+	data := slices.Grow(s.block[:0], 2*blockBytes)
+	s.block = data
 	for more := true; more; {
 		if more = records.Next(); more {
-			data = spool.AppendRecord(data, records.key, records.value)
+			data = append(data, records.record...)
 		}
 		if len(data) >= blockBytes || !more && len(data) > 0 {
 			block, err := to.Put(data)
@@ -169,7 +227,8 @@ type Iterator struct {
 	sorter     *Sorter
 	items      []item      // what is left of the buffer, or
 	tournament *tournament // the runs being merged
-	key, value []byte
+	record     []byte
+	key, value []byte // within record
 }
 
 // Next moves to the next record. After it returns false, see Err.
@@ -179,13 +238,15 @@ func (it *Iterator) Next() bool {
 	}
 	if it.tournament != nil {
 		winner := it.tournament.next()
-		it.key, it.value = winner.key, winner.value
+		it.record, it.key, it.value = winner.record, winner.key, winner.value
 		return !winner.ended && it.sorter.err == nil
 	}
 	if len(it.items) == 0 {
 		return false
 	}
-	it.key, it.value, _ = spool.CutRecord(it.sorter.records[it.items[0].offset:])
+	records := it.sorter.records[it.items[0].offset:]
+	key, value, rest := spool.CutRecord(records)
+	it.record, it.key, it.value = records[:len(records)-len(rest)], key, value
 	it.items = it.items[1:]
 	return true
 }

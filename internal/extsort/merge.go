@@ -3,14 +3,16 @@ package extsort
 import (
 	"bytes"
 	"math"
+	"math/bits"
 
 	"ledgerline/internal/spool"
 )
 
 // A reader is a position in one run.
 type reader struct {
-	word       uint64 // of key, or above every word once the run has ended
-	key, value []byte
+	word       uint64 // of key after the shared prefix, or above every word once the run has ended
+	record     []byte
+	key, value []byte // within record
 	ended      bool
 	rest       []byte // of the current block
 	blocks     run    // not read yet
@@ -22,8 +24,9 @@ func (r *reader) advance(s *Sorter) {
 		r.word, r.key, r.ended = math.MaxUint64, nil, true
 		return
 	}
-	r.key, r.value, r.rest = spool.CutRecord(r.rest)
-	r.word = wordOf(r.key)
+	key, value, rest := spool.CutRecord(r.rest)
+	r.record, r.key, r.value, r.rest = r.rest[:len(r.rest)-len(rest)], key, value, rest
+	r.word = wordOf(r.key[len(s.shared):])
 }
 
 func (r *reader) nextBlock(s *Sorter) bool {
@@ -40,12 +43,18 @@ func (r *reader) nextBlock(s *Sorter) bool {
 type tournament struct {
 	sorter  *Sorter
 	readers []reader // reader i is leaf len(readers)+i
-	losers  []int    // for each inner node, from 1, the reader that lost there
+	losers  []player // for each inner node, from 1, who lost there
 	winner  int      // -1 before the first record
 }
 
+// A player carries its reader's word, so that most games look at nothing else.
+type player struct {
+	word   uint64
+	reader int
+}
+
 func (s *Sorter) merge(runs []run) *Iterator {
-	t := &tournament{sorter: s, readers: make([]reader, len(runs)), losers: make([]int, len(runs)), winner: -1}
+	t := &tournament{sorter: s, readers: make([]reader, len(runs)), losers: make([]player, len(runs)), winner: -1}
 	for i := range t.readers {
 		t.readers[i].blocks = runs[i]
 		t.readers[i].advance(s)
@@ -56,38 +65,37 @@ func (s *Sorter) merge(runs []run) *Iterator {
 // next returns the reader that holds the next record.
 func (t *tournament) next() *reader {
 	if t.winner < 0 {
-		t.winner = t.play(1)
+		t.winner = t.play(1).reader
 		return &t.readers[t.winner]
 	}
-	winner := t.winner
-	t.readers[winner].advance(t.sorter)
-	for node := (winner + len(t.readers)) / 2; node > 0; node /= 2 {
-		if rival := t.losers[node]; t.before(rival, winner) {
-			t.losers[node], winner = winner, rival
+	t.readers[t.winner].advance(t.sorter)
+	winner := player{t.readers[t.winner].word, t.winner}
+	for node := uint(t.winner+len(t.readers)) / 2; node > 0; node /= 2 {
+		rival := &t.losers[node]
+		// The outcome cannot be predicted, so they swap by a mask, not a branch.
+		_, beaten := bits.Sub64(rival.word, winner.word, 0)
+		if rival.word == winner.word && t.breakTie(rival.reader, winner.reader) {
+			beaten = 1
 		}
+		words, readers := (rival.word^winner.word)&-beaten, (rival.reader^winner.reader)&-int(beaten)
+		rival.word, rival.reader = rival.word^words, rival.reader^readers
+		winner.word, winner.reader = winner.word^words, winner.reader^readers
 	}
-	t.winner = winner
-	return &t.readers[winner]
+	t.winner = winner.reader
+	return &t.readers[t.winner]
 }
 
 // play fills in the subtree under node, and returns its winner.
-func (t *tournament) play(node int) int {
-	if node >= len(t.readers) {
-		return node - len(t.readers)
+func (t *tournament) play(node int) player {
+	if leaf := node - len(t.readers); leaf >= 0 {
+		return player{t.readers[leaf].word, leaf}
 	}
 	winner, loser := t.play(2*node), t.play(2*node+1)
-	if t.before(loser, winner) {
+	if loser.word < winner.word || loser.word == winner.word && t.breakTie(loser.reader, winner.reader) {
 		winner, loser = loser, winner
 	}
 	t.losers[node] = loser
 	return winner
-}
-
-func (t *tournament) before(i, j int) bool {
-	if a, b := t.readers[i].word, t.readers[j].word; a != b {
-		return a < b
-	}
-	return t.breakTie(i, j)
 }
 
 // breakTie gives equal keys to the older run, which keeps the sort stable.
