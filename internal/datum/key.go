@@ -171,6 +171,9 @@ func DecodeKey(key []byte, t Type, o Order) (d Datum, rest []byte, err error) {
 
 // SkipKey returns what follows the value at the start of key.
 func SkipKey(key []byte, o Order) (rest []byte, err error) {
+	if len(key) > 0 && !o.Desc && key[0] >= keyZero && key[0] <= keyLastInt && int(key[0]-keyZero) < len(key) {
+		return key[1+key[0]-keyZero:], nil // most keys, and routing skips one for every entry
+	}
 	r := newKeyReader(key, o)
 	if r.skip(); r.failed {
 		return nil, errCorruptKey
