@@ -1,14 +1,17 @@
 // Package backfill does the work that reads a whole table on behalf of one
 // index: building it, checking it, and looking for duplicates in it.
 //
-// A build goes in two phases of one task for each shard. The job's owner hands
+// A build goes in three phases of one task for each shard. The job's owner hands
 // the tasks out, and sees only their totals:
 //
-//	scan   a replica of the shard reads the table at the snapshot S, derives
-//	       the entries, and files them by the shard that they belong on
-//	load   a replica of the shard pulls its entries from every scanner, sorts
-//	       them into SST files, has all replicas ingest those, and reads the
-//	       stored index back
+//	scan    a replica of the shard reads the table at the snapshot S, derives
+//	        the entries, and files them by the shard that they belong on
+//	load    a replica of the shard pulls its entries from every scanner, sorts
+//	        them into SST files, and has all replicas ingest those
+//	verify  a replica of the shard reads the stored index back
+//
+// Reading is done by a store.Sweep, which needs the node's memtable flushed.
+// That is why verifying is a phase of its own: all its tasks share one flush.
 //
 // Invariants:
 //

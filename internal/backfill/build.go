@@ -76,9 +76,13 @@ func (o *owner) build(ctx context.Context, index *catalog.Index, m *meter) (rows
 	if err != nil {
 		return 0, err
 	}
+	verifications, err := o.runTasks(ctx, verifyStep, func(i int) earlier { return earlier{Installed: loads[i].Installed} })
+	if err != nil {
+		return 0, err
+	}
 	var stored digest
-	for _, load := range loads {
-		stored.merge(load.Digest)
+	for _, out := range verifications {
+		stored.merge(out.Digest)
 	}
 	if stored != table.Digest && !fault.On("backfill.stamp-late") {
 		return 0, pgerr.New(pgerr.IndexCorrupted, "index %q does not match its table", index.Name).

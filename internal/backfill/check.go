@@ -6,7 +6,6 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
-	"ledgerline/internal/store"
 )
 
 // A Report compares an index with its table. An entry with the wrong covered
@@ -42,12 +41,13 @@ func (s *Service) Check(ctx context.Context, table *catalog.Table, index *catalo
 // compare walks the entries that the shard should hold beside those it does.
 func (w *worker) compare(from scans, r *result) error {
 	// Only the leader can finish this, so no other replica should begin it.
-	if err := w.withReplica(w.job.id.Index, func(*store.Store) error { return nil }); err != nil {
+	stored, err := w.openSource(w.job.id.Index)
+	if err != nil {
 		return err
 	}
 	return w.withEntries(from, func(wanted *distinct) error {
 		more := wanted.Next()
-		err := w.read(w.job.id.Index, func(key, value []byte) error {
+		err := stored.read(func(key, value []byte) error {
 			for ; more && bytes.Compare(wanted.Key(), key) < 0; more = wanted.Next() {
 				r.Missing++
 			}

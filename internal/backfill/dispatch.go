@@ -154,6 +154,11 @@ type outcome struct {
 // runPhase has one step done for each of the owner's shards, and returns the
 // outcomes in the same order. It fails only with a final error, or with ctx.
 func (o *owner) runPhase(ctx context.Context, step step, from scans) ([]outcome, error) {
+	return o.runTasks(ctx, step, func(int) earlier { return earlier{Scans: from} })
+}
+
+// runTasks is runPhase for tasks that are each told something of their own.
+func (o *owner) runTasks(ctx context.Context, step step, given func(position int) earlier) ([]outcome, error) {
 	o.mu.Lock()
 	o.laggards.begin(time.Now(), len(o.shards), o.tallies)
 	o.mu.Unlock()
@@ -161,7 +166,7 @@ func (o *owner) runPhase(ctx context.Context, step step, from scans) ([]outcome,
 	group, ctx := errgroup.WithContext(ctx)
 	for i, shard := range o.shards {
 		group.Go(func() error {
-			outcomes[i] = o.runTask(ctx, taskRequest{Step: step, Shard: shard, Scans: from})
+			outcomes[i] = o.runTask(ctx, taskRequest{Step: step, Shard: shard, earlier: given(i)})
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			o.laggards.finished(time.Now(), outcomes[i].node)

@@ -48,7 +48,7 @@ type holders struct {
 
 // enough reports whether the piece may be logged. A majority keeps it through
 // any failure that the log survives; the leader would stall the shard if it had
-// to fetch it; and this node is about to verify it.
+// to fetch it; and this node is the likeliest to verify it.
 func (h *holders) enough() bool {
 	count := 0
 	for _, node := range h.replicas {

@@ -41,8 +41,16 @@ func (s *Service) Duplicates(ctx context.Context, table *catalog.Table, index *c
 var errEnough = errors.New("enough clashes")
 
 func (w *worker) findClashes() (clashes []Clash, err error) {
+	index, err := w.openSource(w.job.id.Index)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.occupy(w.job.service.scanSlots); err != nil {
+		return nil, err
+	}
+	defer w.vacate()
 	var previous []byte
-	err = w.read(w.job.id.Index, func(key, _ []byte) error {
+	err = index.read(func(key, _ []byte) error {
 		value, _, hasNull, err := w.job.index.Split(key)
 		if err != nil {
 			return err

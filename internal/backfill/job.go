@@ -148,7 +148,7 @@ func (j *job) steer(steering Steering) {
 }
 
 // start returns a task, which it starts unless it is running or done.
-func (j *job) start(id taskID, scans scans) (*task, error) {
+func (j *job) start(id taskID, given earlier) (*task, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.ctx.Err() != nil {
@@ -161,7 +161,7 @@ func (j *job) start(id taskID, scans scans) (*task, error) {
 	j.tasks[id] = t
 	go func() {
 		defer close(t.done)
-		if t.err = spool.Explain(j.perform(id, scans, t)); t.err == nil {
+		if t.err = spool.Explain(j.perform(id, given, t)); t.err == nil {
 			return
 		}
 		if j.ctx.Err() == nil && !isRoutine(t.err) {
@@ -181,15 +181,17 @@ func isRoutine(err error) bool {
 	return slices.ContainsFunc(routine, func(target error) bool { return errors.Is(err, target) })
 }
 
-func (j *job) perform(id taskID, scans scans, t *task) (err error) {
-	w := &worker{Config: &j.service.config, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
+func (j *job) perform(id taskID, given earlier, t *task) (err error) {
+	w := &worker{Config: &j.service.config, job: j, shard: id.shard, installed: given.Installed, pace: j.service.governor.NewWorker()}
 	switch id.step {
 	case scanStep:
 		t.entries, err = w.scan(&t.result)
 	case loadStep:
-		t.result.Digest, err = w.load(scans)
+		t.result.Installed, err = w.load(given.Scans)
+	case verifyStep:
+		t.result.Digest, err = w.verify()
 	case compareStep:
-		err = w.compare(scans, &t.result)
+		err = w.compare(given.Scans, &t.result)
 	case duplicatesStep:
 		t.result.Clashes, err = w.findClashes()
 	case sampleStep:
@@ -214,7 +216,7 @@ func (s *Service) handleTask(ctx context.Context, _ transport.NodeID, request *t
 	if err != nil {
 		return nil, err
 	}
-	t, err := j.start(taskID{request.Step, request.Shard}, request.Scans)
+	t, err := j.start(taskID{request.Step, request.Shard}, request.earlier)
 	if err != nil {
 		return nil, err
 	}

@@ -16,37 +16,20 @@ import (
 // on whole files, so large ones would make for long compactions later.
 const fileBytes = 32 << 20
 
-// load puts the shard's entries in place, unless an earlier try has, and then
-// digests what is stored. Reading it back through the store's own cursor checks
-// the sort, the files and the ingest all at once.
-func (w *worker) load(from scans) (stored digest, err error) {
+// load puts the shard's entries in place, unless an earlier try has. It reports
+// whether there are any, and so a piece.
+func (w *worker) load(from scans) (installed bool, err error) {
 	fault.Reach("backfill.load")
+	if from.Empty {
+		return false, nil
+	}
 	p := piece{Shard: w.shard, Index: w.job.id.Index, Snapshot: w.job.id.Snapshot}
-	if !from.Empty {
-		if err := w.install(p, from); err != nil {
-			return digest{}, err
-		}
-	}
-	fault.Reach("backfill.verify")
-	err = w.read(p.Index, w.digestInto(&stored))
-	return stored, err
-}
-
-func (w *worker) digestInto(d *digest) visitor {
-	return func(key, value []byte) error {
-		d.add(w.shard, key, value)
-		return w.count(&w.job.handled)
-	}
-}
-
-func (w *worker) install(p piece, from scans) error {
-	var err error
-	if w.installed, err = w.adopt(p); w.installed || err != nil {
-		return err
+	if adopted, err := w.adopt(p); adopted || err != nil {
+		return adopted, err
 	}
 	dir, err := os.MkdirTemp(w.Dir, "load-")
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer os.RemoveAll(dir)
 	var files []string
@@ -55,25 +38,10 @@ func (w *worker) install(p piece, from scans) error {
 		return err
 	})
 	if err != nil || len(files) == 0 {
-		return err
+		return false, err
 	}
 	fault.Reach("backfill.written")
-	w.installed = true
-	return w.distribute(p, files)
-}
-
-// checkInstalled fails if the replica has lost the piece that it ingested, as
-// one does that leaves its group and comes back. A verification would then
-// blame the index.
-func (w *worker) checkInstalled() error {
-	if !w.installed {
-		return nil
-	}
-	held, err := w.Shards.HasPiece(w.shard, w.job.id.Index, w.job.id.Snapshot, pieceNumber)
-	if err == nil && !held {
-		return errBehind
-	}
-	return err
+	return true, w.distribute(p, files)
 }
 
 // writeFiles writes sorted entries into SST files, stamped with the snapshot.

@@ -56,6 +56,7 @@ type step uint8
 const (
 	scanStep step = iota
 	loadStep
+	verifyStep
 	compareStep
 	duplicatesStep
 	sampleStep
@@ -66,13 +67,20 @@ type taskRequest struct {
 	Order order
 	Step  step
 	Shard store.ShardID
-	Scans scans // for the steps that gather entries
+	earlier
+}
+
+// earlier is what a task needs to know of the phases before its own.
+type earlier struct {
+	Scans     scans // for the steps that gather entries
+	Installed bool  // for a verification: the shard has a piece
 }
 
 func (r *taskRequest) Wire(c *wire.Codec) {
 	r.Order.Wire(c)
 	wire.Uint(c, &r.Step)
 	wire.Uint(c, &r.Shard)
+	c.Bool(&r.Installed)
 	c.Bool(&r.Scans.Empty)
 	wire.Messages(c, &r.Scans.Moved)
 }
@@ -97,7 +105,8 @@ func (m *move) Wire(c *wire.Codec) {
 // A result is what a task found. Each step fills in its own fields.
 type result struct {
 	Rows           int64  // scan, sample: of the table
-	Digest         digest // scan: of the entries derived; load: of those stored
+	Digest         digest // scan: of the entries derived; verify: of those stored
+	Installed      bool   // load: there were entries, and so there is a piece
 	Missing, Extra int64  // compare
 	Clashes        []Clash
 	Sample         sample
@@ -107,6 +116,7 @@ func (r *result) Wire(c *wire.Codec) {
 	wire.Int(c, &r.Rows)
 	wire.Int(c, &r.Digest.Count)
 	wire.Uint(c, &r.Digest.Sum)
+	c.Bool(&r.Installed)
 	wire.Int(c, &r.Missing)
 	wire.Int(c, &r.Extra)
 	wire.Slice(c, &r.Clashes, func(c *wire.Codec, clash *Clash) {
@@ -121,7 +131,7 @@ func (r *result) Wire(c *wire.Codec) {
 // A tally is how much of a job one node has done.
 type tally struct {
 	Scanned int64 // rows of the table
-	Handled int64 // entries, counted once in each of a load's loadPasses
+	Handled int64 // entries, counted once in each of the loadPasses
 }
 
 func (t *tally) Wire(c *wire.Codec) {

@@ -79,9 +79,11 @@ func newOrders(t testing.TB, rows int) *worker {
 // lap after each stage. Every block is delivered the given number of times.
 func runPipeline(t testing.TB, w *worker, memory int64, deliveries int, lap func(stage string)) (derived, stored digest) {
 	read := func(index store.IndexID, visit visitor) {
-		for from, err := []byte{}, error(nil); from != nil; {
-			from, err = w.readBout(w.Store, index, from, visit)
-			must(t, err)
+		sweep := w.Store.NewSweep(0, index, snapshotAt)
+		defer sweep.Close()
+		for sweep.More() {
+			must(t, sweep.Open())
+			must(t, sweep.Read(visit, w.yield))
 		}
 	}
 	dir := t.TempDir()
@@ -119,7 +121,7 @@ func runPipeline(t testing.TB, w *worker, memory int64, deliveries int, lap func
 }
 
 func TestEntriesDeliveredTwiceAreStoredOnce(t *testing.T) {
-	const rows = 3*boutKeys + 1
+	const rows = 100_000
 	derived, stored := runPipeline(t, newOrders(t, rows), 0, 2, func(string) {})
 	if derived.Count != rows || stored != derived {
 		t.Errorf("derived %+v from %d rows, and stored %+v", derived, rows, stored)

@@ -11,7 +11,7 @@ const (
 
 	// scanWeight is the part of a build's time that goes to its scans.
 	scanWeight = 0.4
-	// A load handles each entry loadPasses times: to sort, write and verify it.
+	// Each entry is then handled loadPasses times: to sort, write and verify it.
 	loadPasses = 3
 	// rateWindow is about how far back the speed is taken from.
 	rateWindow = 5 * time.Second

@@ -19,14 +19,18 @@ const (
 // They are not sorted here: a destination can then take them from one node
 // after another, where a merge would need every node at once.
 func (w *worker) scan(r *result) (*partition, error) {
+	fault.Reach("backfill.scan")
 	service := w.job.service
+	table, err := w.openSource(w.job.primary)
+	if err != nil {
+		return nil, err
+	}
 	if err := w.occupy(service.scanSlots); err != nil {
 		return nil, err
 	}
 	defer w.vacate()
-	fault.Reach("backfill.scan")
 	entries := newPartition(service.space, w.Placement.Shards(), service.taskMemory)
-	err := w.read(w.job.primary, w.deriveInto(entries, r))
+	err = table.read(w.deriveInto(entries, r))
 	if err == nil {
 		err = entries.finish()
 	}
@@ -118,17 +122,3 @@ func (p *partition) finish() error {
 }
 
 func (p *partition) close() { p.spool.Close() }
-
-// unpack visits the entries of a block that seal made. It keeps its scratch
-// space in *buffer.
-func unpack(block []byte, buffer *[]byte, visit visitor) (err error) {
-	if *buffer, err = minlz.Decode((*buffer)[:cap(*buffer)], block); err != nil {
-		return err
-	}
-	for records := *buffer; len(records) > 0 && err == nil; {
-		var key, value []byte
-		key, value, records = spool.CutRecord(records)
-		err = visit(key, value)
-	}
-	return err
-}

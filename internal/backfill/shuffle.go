@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/minio/minlz"
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/extsort"
@@ -172,14 +173,22 @@ func (g *gatherer) add(block []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.broken == nil {
-		g.broken = unpack(block, &g.unpacked, func(key, value []byte) error {
-			if err := g.sorter.Add(key, value); err != nil {
-				return err
-			}
-			return g.worker.count(&g.worker.job.handled)
-		})
+		g.broken = g.unpack(block)
 	}
 	return g.broken
+}
+
+// unpack sorts the entries of a block that seal made.
+func (g *gatherer) unpack(block []byte) (err error) {
+	if g.unpacked, err = minlz.Decode(g.unpacked[:cap(g.unpacked)], block); err != nil {
+		return err
+	}
+	entries, err := g.sorter.AddBlock(g.unpacked)
+	if err != nil {
+		return err
+	}
+	g.worker.job.handled.Add(int64(entries))
+	return g.worker.yield()
 }
 
 func (s *Service) handlePull(ctx context.Context, _ transport.NodeID, conn net.Conn) {
@@ -199,7 +208,7 @@ func (s *Service) servePull(ctx context.Context, p *pipe) (err error) {
 	}
 	tasks := make([]*task, len(request.Sources))
 	for i, source := range request.Sources {
-		if tasks[i], err = j.start(taskID{scanStep, source}, scans{}); err != nil {
+		if tasks[i], err = j.start(taskID{scanStep, source}, earlier{}); err != nil {
 			return err
 		}
 	}

@@ -92,6 +92,17 @@ func (m *machine) scanStint(ctx context.Context, at clock.Timestamp, spans []Spa
 // ErrRedirected reports that a read belongs on another replica, or here but later.
 var ErrRedirected = errors.New("this node cannot serve the shard as its leader")
 
+// Lifetime returns a context that ends before this node's replica of a shard is
+// removed, or replaced by a snapshot.
+func (h *Host) Lifetime(shard store.ShardID) (context.Context, error) {
+	m := h.enter(shard)
+	if m == nil {
+		return nil, ErrNoReplica
+	}
+	defer m.workers.Done()
+	return m.ctx, nil
+}
+
 // ReadLed lets read use the store to see one index of a shard as of at, with
 // no copying. It fails unless this node leads the shard. As with ReadPinned,
 // read should return soon, and what it saw counts only if the result is nil.
