@@ -41,7 +41,7 @@ func (s *Service) Check(ctx context.Context, table *catalog.Table, index *catalo
 // compare walks the entries that the shard should hold beside those it does.
 func (w *worker) compare(from scans, r *result) error {
 	// Only the leader can finish this, so no other replica should begin it.
-	stored, err := w.openSource(w.job.id.Index)
+	stored, err := w.openSource(w.job.id.Index, nil)
 	if err != nil {
 		return err
 	}

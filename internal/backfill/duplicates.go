@@ -41,7 +41,7 @@ func (s *Service) Duplicates(ctx context.Context, table *catalog.Table, index *c
 var errEnough = errors.New("enough clashes")
 
 func (w *worker) findClashes() (clashes []Clash, err error) {
-	index, err := w.openSource(w.job.id.Index)
+	index, err := w.openSource(w.job.id.Index, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -182,14 +182,14 @@ func isRoutine(err error) bool {
 }
 
 func (j *job) perform(id taskID, given earlier, t *task) (err error) {
-	w := &worker{Config: &j.service.config, job: j, shard: id.shard, installed: given.Installed, pace: j.service.governor.NewWorker()}
+	w := &worker{Config: &j.service.config, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
 	switch id.step {
 	case scanStep:
 		t.entries, err = w.scan(&t.result)
 	case loadStep:
 		t.result.Installed, err = w.load(given.Scans)
 	case verifyStep:
-		t.result.Digest, err = w.verify()
+		t.result.Digest, err = w.verify(given.Installed)
 	case compareStep:
 		err = w.compare(given.Scans, &t.result)
 	case duplicatesStep:

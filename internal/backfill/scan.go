@@ -21,7 +21,7 @@ const (
 func (w *worker) scan(r *result) (*partition, error) {
 	fault.Reach("backfill.scan")
 	service := w.job.service
-	table, err := w.openSource(w.job.primary)
+	table, err := w.openSource(w.job.primary, nil)
 	if err != nil {
 		return nil, err
 	}

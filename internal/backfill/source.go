@@ -28,14 +28,18 @@ type source struct {
 }
 
 // openSource waits until this node's replica has an index in its files. Call
-// it before waiting for a slot, so that a node's tasks share one flush.
-func (w *worker) openSource(index store.IndexID) (*source, error) {
+// it before waiting for a slot, so that a node's tasks share one flush. Once
+// the replica has reached the snapshot it calls prepare, unless that is nil.
+func (w *worker) openSource(index store.IndexID, prepare func() error) (*source, error) {
 	life, err := w.Shards.Lifetime(w.shard)
 	if err != nil {
 		return nil, err
 	}
 	s := &source{worker: w, index: index, life: life}
-	if err := s.withReplica(w.checkInstalled); err != nil {
+	if prepare == nil {
+		prepare = func() error { return nil }
+	}
+	if err := s.withReplica(prepare); err != nil {
 		return nil, err
 	}
 	return s, w.Store.File(w.job.ctx)

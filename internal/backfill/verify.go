@@ -5,9 +5,9 @@ import "ledgerline/internal/fault"
 // verify digests the shard's part of the index as it is stored: the piece, and
 // any live writes from before the snapshot. That checks the shuffle, the sort,
 // the files and the ingest all at once.
-func (w *worker) verify() (stored digest, err error) {
+func (w *worker) verify(installed bool) (stored digest, err error) {
 	fault.Reach("backfill.verify")
-	index, err := w.openSource(w.job.id.Index)
+	index, err := w.openSource(w.job.id.Index, func() error { return w.completeIndex(installed) })
 	if err != nil {
 		return digest{}, err
 	}
@@ -26,15 +26,17 @@ func (w *worker) digestInto(d *digest) visitor {
 	}
 }
 
-// checkInstalled fails on a replica that has yet to get the shard's piece. A
-// verification would blame the index.
-func (w *worker) checkInstalled() error {
-	if !w.installed {
-		return nil
+// completeIndex sees to it that the replica stores all that it will ever have
+// of the index up to the snapshot. If it has yet to get the shard's piece, it
+// fails: a verification would blame the index.
+func (w *worker) completeIndex(installed bool) error {
+	id := w.job.id
+	held, err := w.Shards.HasPiece(w.shard, id.Index, id.Snapshot, pieceNumber)
+	if err != nil {
+		return err
 	}
-	held, err := w.Shards.HasPiece(w.shard, w.job.id.Index, w.job.id.Snapshot, pieceNumber)
-	if err == nil && !held {
+	if installed && !held {
 		return errBehind
 	}
-	return err
+	return w.Shards.Unpark(w.job.ctx, w.shard, id.Index, id.Snapshot)
 }

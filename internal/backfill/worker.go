@@ -18,12 +18,11 @@ type slots chan struct{}
 // A worker runs one task, on one goroutine at a time.
 type worker struct {
 	*Config
-	job       *job
-	shard     store.ShardID
-	pace      *pace.Worker
-	slot      slots // where it holds one, if it does
-	untold    int64 // entries not yet added to the job's tally
-	installed bool  // the shard's piece, which what it reads must include
+	job    *job
+	shard  store.ShardID
+	pace   *pace.Worker
+	slot   slots // where it holds one, if it does
+	untold int64 // entries not yet added to the job's tally
 }
 
 // occupy waits for a slot. The worker must vacate it.

@@ -133,6 +133,26 @@ func (h *Host) HasPiece(shard store.ShardID, index store.IndexID, snapshot clock
 	return m.holds(piece{index, snapshot, number})
 }
 
+// Unpark has this node's replica of a shard store a pinned index's live writes.
+// An ingest does so too, but a shard may get no piece, or restart in between.
+func (h *Host) Unpark(ctx context.Context, shard store.ShardID, index store.IndexID, snapshot clock.Timestamp) error {
+	m := h.enter(shard)
+	if m == nil {
+		return ErrNoReplica
+	}
+	defer m.workers.Done()
+	if err := m.awaitPin(ctx, index, snapshot); err != nil {
+		return err
+	}
+	m.upkeep.Lock()
+	defer m.upkeep.Unlock()
+	// Check again, now that the collector is shut out.
+	if err := m.awaitPin(ctx, index, snapshot); err != nil {
+		return err
+	}
+	return m.unpark(index, snapshot)
+}
+
 // ingest adds files together with the markers of the pieces that they hold.
 // It needs m.upkeep.
 func (m *machine) ingest(ctx context.Context, paths []string, pieces []piece) error {
