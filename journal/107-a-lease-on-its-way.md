@@ -54,10 +54,11 @@ We did not repeat the starved runs of the overload tests.
 
 The same run got through two faults in its 20 s, and so reached no rare race. The rule stays. A kept plan now goes on with its faults
 until it has reached one, for up to two minutes more. The counters are also read once more at the end, with time for slow nodes to answer.
+To try it, we counted only the rarest races and gave the faults 1 ms. Plans 12 and 1 went on for 10 and 25 faults, and passed.
 
 ## An independent check
 
-Someone who wrote none of them read every change to an existing test since 83a4360.
+Someone who wrote none of them read the changes to existing tests from 83a4360 to cd1ee59.
 
 | Change | Verdict |
 |---|---|
@@ -72,5 +73,6 @@ Someone who wrote none of them read every change to an existing test since 83a43
 | `flipByte`, `TestTheCacheIsBounded` | The same byte, and the same sum and bounds. |
 | Tests of `txn` and `replica` begin after the founding | No assertion changed. They no longer meet the founding by accident. |
 | The model of the commit; `onlyACancelRollsABuildBack` | Stricter. The old cases stand, and there are more. |
+| The tests of `Underlay`, which parking replaced (449c865) | Narrower. The power still fails before each disk operation of an ingest, but not of the unparking, where a node is killed at one point only. No test copies a shard in the midst of it. |
 
-Nothing had to be restored.
+The last is open. Nothing else had to be restored.
