@@ -17,7 +17,8 @@ import (
 type prepare struct {
 	*Attempt
 	time     clock.Timestamp
-	recorded bool        // it has a record in the store
+	entry    []byte      // the command that logged it
+	recorded bool        // that is in the store
 	stored   atomic.Bool // its versions are, which at the leader may be ahead of the log
 }
 
@@ -33,7 +34,7 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 		if err := wire.Unmarshal(data, &cmd); err != nil {
 			return fmt.Errorf("shard %d: log entry: %w", m.id, err)
 		}
-		if err := a.apply(ctx, &cmd); err != nil {
+		if err := a.apply(ctx, &cmd, data); err != nil {
 			return err
 		}
 		if cmd.Term != term {
@@ -41,9 +42,9 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 		}
 		count++
 	}
-	for _, r := range a.prepared {
-		if p := m.prepares[r.Attempt.ID]; p != nil {
-			a.setRecord(attemptKey(m.id, prepareKind, p.ID), r)
+	for _, p := range a.prepared {
+		if m.prepares[p.ID] != nil {
+			a.set(attemptKey(m.id, prepareKind, p.ID), p.entry)
 			p.recorded = true
 		}
 	}
@@ -76,18 +77,18 @@ type applier struct {
 	*machine
 	writer
 	next      state
-	prepared  []*record // in this batch, which often has their outcomes too
+	prepared  []*prepare // in this batch, which often has their outcomes too
 	resolved  []*prepare
 	concluded []Outcome
 	notable   bool // something was applied that others wait for
 }
 
-func (a *applier) apply(ctx context.Context, cmd *command) error {
+func (a *applier) apply(ctx context.Context, cmd *command, entry []byte) error {
 	for _, outcome := range cmd.Outcomes {
 		a.resolve(outcome)
 	}
 	if cmd.Record != nil {
-		a.record(cmd.Record)
+		a.record(cmd.Record, entry)
 	}
 	if cmd.Renewal != nil {
 		a.renew(cmd.Renewal)
@@ -117,12 +118,12 @@ func (a *applier) stepIndex(step *indexStep) error {
 	return a.unpark(step.Index, a.next.Horizon)
 }
 
-func (a *applier) record(r *record) {
+func (a *applier) record(r *record, entry []byte) {
 	attempt := r.Attempt
 	a.next.Fence = fenceAfter(a.next.Fence, attempt.Lease.Version)
 	if r.Status == Prepared {
-		a.prepares[attempt.ID] = &prepare{Attempt: attempt, time: r.Time}
-		a.prepared = append(a.prepared, r)
+		p := &prepare{Attempt: attempt, time: r.Time, entry: entry}
+		a.prepares[attempt.ID], a.prepared = p, append(a.prepared, p)
 		return
 	}
 	a.setVersions(attempt, r.Time)
@@ -207,12 +208,13 @@ func (w *writer) setRecord(key []byte, m wire.Message) {
 func (w *writer) setVersions(attempt *Attempt, at clock.Timestamp) {
 	var overwritten garbage
 	for writes := attempt.Writes; len(writes) > 0; {
-		if writes[0].Early {
+		var write Write
+		if rest, _ := writes.cut(&write); write.Early {
 			writes = w.holdBack(attempt.ID, at, writes)
-			continue
+		} else {
+			w.setVersion(&write, at, &overwritten)
+			writes = rest
 		}
-		w.setVersion(&writes[0], at, &overwritten)
-		writes = writes[1:]
 	}
 	if len(overwritten) > 0 {
 		w.setRecord(garbageKey(w.shard, at, attempt.ID), &overwritten)

@@ -82,27 +82,12 @@ type Write struct {
 	UniqueLen int
 	Waived    bool
 
-	Op Op // beside the other single bytes: every replica holds a Write for each key
+	Op Op
 	// Replaces says that a Put with no expectation overwrites a live version,
 	// which will have to be collected.
 	Replaces bool
 	// Early marks every write to an index that has not been published yet.
 	Early bool
-}
-
-// Wire implements wire.Message. The shard is left out: its attempt names it.
-func (w *Write) Wire(c *wire.Codec) {
-	wire.Uint(c, &w.Index)
-	c.Bytes(&w.Bytes)
-	wire.Uint(c, &w.Op)
-	c.Bytes(&w.Value)
-	wire.Int(c, &w.Expect)
-	c.Flags(&w.Replaces, &w.Early)
-	wire.Int(c, &w.UniqueLen)
-	c.Bool(&w.Waived)
-	if w.UniqueLen < 0 || w.UniqueLen > len(w.Bytes) {
-		c.Fail()
-	}
 }
 
 // claimsValue reports whether w puts a key whose leading bytes must be unique.
@@ -135,7 +120,7 @@ type Attempt struct {
 	// It is committed once all of them have prepared it.
 	Participants []store.ShardID
 
-	Writes []Write // sorted by index and key
+	Writes Writes
 
 	// Reads must not have changed since Snapshot. SERIALIZABLE sets them.
 	Reads    []Span
@@ -144,29 +129,21 @@ type Attempt struct {
 
 // Wire implements wire.Message.
 func (a *Attempt) Wire(c *wire.Codec) {
-	c.Reserve(a.Size() + attemptOverhead)
+	c.Reserve(a.Size() + attemptOverhead + binary.MaxVarintLen16*len(a.Participants))
 	a.ID.Wire(c)
 	a.Txn.Wire(c)
 	a.Lease.Wire(c)
 	wire.Slice(c, &a.Participants, wire.Uint)
-	wire.Messages(c, &a.Writes)
+	a.Writes.Wire(c)
 	wire.Messages(c, &a.Reads)
 	wire.Int(c, &a.Snapshot)
 }
 
-// What a write and an attempt add to a log entry beside keys and values, as a rule at most.
-const (
-	writeOverhead   = 24
-	attemptOverhead = 64
-)
+// attemptOverhead is what an attempt adds to a log entry beside its writes, as a rule at most.
+const attemptOverhead = 128
 
-// Size returns about how many bytes the attempt's writes take in a log entry.
-func (a *Attempt) Size() (bytes int) {
-	for i := range a.Writes {
-		bytes += len(a.Writes[i].Bytes) + len(a.Writes[i].Value) + writeOverhead
-	}
-	return bytes
-}
+// Size returns how many bytes the attempt's writes take in a log entry.
+func (a *Attempt) Size() int { return len(a.Writes) }
 
 // alone reports whether the attempt commits in one round, on this shard only.
 func (a *Attempt) alone() bool { return len(a.Participants) == 0 }

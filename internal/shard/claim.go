@@ -28,8 +28,8 @@ const (
 // until its versions are stored or it is refused.
 type claim struct {
 	*Attempt
-	changes spanList // the keys that it puts or deletes
-	guards  spanList // the keys that must stay as they were when checked
+	changes prefixList // the keys that it puts or deletes
+	guards  prefixList // the keys that must stay as they were when checked
 
 	time    clock.Timestamp // the least that it can commit at; 0 until proposed
 	prepare *prepare        // set once its prepare has applied
@@ -46,14 +46,22 @@ type claim struct {
 }
 
 func newClaim(a *Attempt) *claim {
-	c := &claim{Attempt: a, since: time.Now(), changes: make(spanList, 0, len(a.Writes))}
-	for i := range a.Writes {
-		w := &a.Writes[i]
+	var writes, guarded int
+	for w := range a.Writes.All() {
+		writes++
+		if _, ok := w.guard(); ok {
+			guarded++
+		}
+	}
+	room := make([]prefix, writes+guarded)
+	c := &claim{Attempt: a, since: time.Now(), changes: prefixList{a.Writes, room[:0]}, guards: prefixList{a.Writes, room[writes:writes]}}
+	for w, rest := range a.Writes.All() {
+		start := len(a.Writes) - len(rest) - len(w.Value) - len(w.Bytes)
 		if w.Op != Check {
-			c.changes = append(c.changes, Under(w.Index, w.Bytes))
+			c.changes.add(w.Index, start, len(w.Bytes))
 		}
 		if span, ok := w.guard(); ok && !(w.claimsValue() && fault.On("shard.no-unique-lock")) {
-			c.guards = append(c.guards, span)
+			c.guards.add(w.Index, start, len(span.Start))
 		}
 	}
 	return c
@@ -112,10 +120,10 @@ func (l *leader) end(c *claim) {
 		l.claims = slices.Delete(l.claims, i, i+1)
 	}
 	written := l.host.store.Committed()
-	for _, key := range c.changes {
-		l.cache.forget(key, written)
+	for i := range c.changes.len() {
+		l.cache.forget(c.changes.at(i), written)
 	}
-	if c.committed != 0 && len(c.Writes) <= maxCachedWrites {
+	if c.committed != 0 && c.changes.len() <= maxCachedWrites {
 		l.cacheRows(c)
 	}
 	c.ended = true
@@ -125,8 +133,7 @@ func (l *leader) end(c *claim) {
 // cacheRows caches the versions that c has just stored. It takes only keys that
 // c guarded, since of those no later version can have been stored first.
 func (l *leader) cacheRows(c *claim) {
-	for i := range c.Writes {
-		w := &c.Writes[i]
+	for w := range c.Writes.All() {
 		if row := Under(w.Index, w.Bytes); w.Op == Put && !w.claimsValue() && c.guards.overlaps(row) {
 			l.cache.keep(hashOf(row), row, store.Version{Value: w.Value, Time: c.committed, Live: true}, l.host.cacheShare())
 		}

@@ -1,15 +1,12 @@
 package shard
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
 )
 
 // A ballot is a vote that has been proposed. It counts once it is committed.
@@ -46,7 +43,7 @@ func (l *leader) vote(ctx context.Context, a *Attempt) (ballot, error) {
 	if err := l.stake(ctx, c, c.mustWaitFor); err != nil {
 		return ballot{}, err
 	}
-	if err := l.unlocked(func() error { return l.check(a) }); err != nil {
+	if err := l.unlocked(func() error { return l.check(c) }); err != nil {
 		l.end(c)
 		return ballot{}, err
 	}
@@ -63,7 +60,7 @@ func (l *leader) admit(a *Attempt, vote Vote) error {
 		return &Refusal{Reason: StaleLease}
 	case a.Lease.Version < l.fence && !fault.On("shard.no-fence"):
 		return &Refusal{Reason: StaleLease}
-	case l.group.OutOfSpace() && slices.ContainsFunc(a.Writes, func(w Write) bool { return w.Op == Put }):
+	case l.group.OutOfSpace() && a.Writes.contains(func(w Write) bool { return w.Op == Put }):
 		return errDiskFull
 	}
 	return nil
@@ -103,116 +100,6 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 		l.locks.release(c.Txn) // from here on the claim guards the rows
 	}
 	return ballot{vote, committed, l.deposed}, nil
-}
-
-// check compares an attempt with the stored versions. Its claim keeps the
-// answer true until it ends. It runs without the mutex.
-func (l *leader) check(a *Attempt) error {
-	if len(a.Reads) == 0 && !slices.ContainsFunc(a.Writes, func(w Write) bool { return w.Expect != 0 || w.claimsValue() }) {
-		return nil
-	}
-	reader, err := l.host.store.NewReaderUpTo(l.id, l.lastWritten(a))
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	if len(a.Reads) > 0 {
-		if err := l.current().checkReadable(a.Snapshot, nil); err != nil {
-			return err
-		}
-	}
-	for _, span := range a.Reads {
-		if err := checkUnchanged(reader, span, a); err != nil {
-			return err
-		}
-	}
-	// Duplicates come last: a gateway may ask to have one waived, which is in
-	// vain if the attempt fails anyway.
-	for _, rule := range [...]func(*store.Reader, []Write, int) (*Refusal, error){checkExpectation, checkUnique} {
-		for i := range a.Writes {
-			if refusal, err := rule(reader, a.Writes, i); err != nil {
-				return err
-			} else if refusal != nil {
-				refusal.Key = Key{l.id, a.Writes[i].Index, a.Writes[i].Bytes}
-				return refusal
-			}
-		}
-	}
-	return nil
-}
-
-// lastWritten returns a Position after which nothing that a relies on was written.
-func (l *leader) lastWritten(a *Attempt) store.Position {
-	if len(a.Reads) > 0 {
-		return store.Everything // spans have no marks
-	}
-	last := l.inherited
-	for i := range a.Writes {
-		if w := &a.Writes[i]; w.claimsValue() {
-			return store.Everything
-		} else if w.Expect != 0 {
-			last = max(last, l.host.marks.of(hashOf(Under(w.Index, w.Bytes))).Load())
-		}
-	}
-	return last
-}
-
-func checkUnchanged(reader *store.Reader, span Span, a *Attempt) error {
-	cursor := reader.Scan(span.Index, span.Start, span.limit(), store.Newest, false)
-	for cursor.Step() {
-		if cursor.Time > a.Snapshot {
-			return &Refusal{Reason: ReadChanged, Seen: cursor.Time}
-		}
-	}
-	return cursor.Err()
-}
-
-func checkExpectation(reader *store.Reader, writes []Write, i int) (*Refusal, error) {
-	w := &writes[i]
-	if w.Expect == 0 {
-		return nil, nil
-	}
-	newest, err := reader.Get(w.Index, w.Bytes, store.Newest)
-	switch {
-	case err != nil:
-		return nil, err
-	case w.Expect == Absent && newest.Live:
-		return &Refusal{Reason: Exists, Seen: newest.Time}, nil
-	case w.Expect != Absent && (!newest.Live || newest.Time != w.Expect):
-		return &Refusal{Reason: Changed, Seen: newest.Time}, nil
-	}
-	return nil, nil
-}
-
-// checkUnique looks for a second key with the value of writes[i], among the
-// keys as the attempt would leave them.
-func checkUnique(reader *store.Reader, writes []Write, i int) (*Refusal, error) {
-	w := &writes[i]
-	if !w.claimsValue() || w.Waived {
-		return nil, nil
-	}
-	value := Under(w.Index, w.Bytes[:w.UniqueLen])
-	for j := i + 1; j < len(writes) && !value.precedes(Under(writes[j].Index, writes[j].Bytes)); j++ {
-		if writes[j].Op == Put {
-			return &Refusal{Reason: Duplicate, Other: writes[j].Bytes}, nil
-		}
-	}
-	cursor := reader.Scan(w.Index, value.Start, value.limit(), store.Newest, false)
-	for cursor.Next() {
-		j, written := slices.BinarySearchFunc(writes, Write{Key: Key{Index: w.Index, Bytes: cursor.Key}}, CompareWrites)
-		if !written || writes[j].Op == Check {
-			return &Refusal{Reason: Duplicate, Other: bytes.Clone(cursor.Key), Seen: cursor.Time}, nil
-		}
-	}
-	return nil, cursor.Err()
-}
-
-// CompareWrites is the order of an Attempt's writes.
-func CompareWrites(a, b Write) int {
-	if a.Index != b.Index {
-		return cmp.Compare(a.Index, b.Index)
-	}
-	return bytes.Compare(a.Bytes, b.Bytes)
 }
 
 // inquire returns the shard's vote on an attempt. If there is none, it logs that

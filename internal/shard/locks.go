@@ -83,8 +83,7 @@ func (l *leader) lockedOut(a *Attempt) *Refusal {
 	if len(l.locks.byKey) == 0 {
 		return nil
 	}
-	for i := range a.Writes {
-		w := &a.Writes[i]
+	for w := range a.Writes.All() {
 		span, guarded := w.guard()
 		if held := l.locks.byKey[lockKey{span.Index, string(span.Start)}]; guarded && held != nil && held.holder != a.Txn {
 			refusal := &Refusal{Reason: Locked, Key: Key{l.id, w.Index, w.Bytes}}

@@ -64,9 +64,9 @@ func (m *machine) load() error {
 	}
 	lo, hi = store.RecordSpan(m.id, prepareKind)
 	return scanRecords(s, lo, hi, func(_, value []byte) (bool, error) {
-		var r record
-		err := wire.Unmarshal(append([]byte(nil), value...), &r)
-		if err == nil {
+		var cmd command
+		err := wire.Unmarshal(append([]byte(nil), value...), &cmd)
+		if r := cmd.Record; err == nil {
 			m.prepares[r.Attempt.ID] = &prepare{Attempt: r.Attempt, time: r.Time, recorded: true}
 		}
 		return true, err

@@ -42,9 +42,11 @@ func (w *writer) setOutcomes(outcomes bundle) {
 // storedVote returns what has applied of an attempt. It looks for a prepare first,
 // since an outcome may take its place at any moment.
 func (m *machine) storedVote(id ID) (vote Vote, found bool, err error) {
-	var prepared record
-	if found, err = getRecord(m.host.store, attemptKey(m.id, prepareKind, id), &prepared); err != nil || found {
-		return prepared.Vote, found, err
+	var prepared command
+	if found, err = getRecord(m.host.store, attemptKey(m.id, prepareKind, id), &prepared); err != nil {
+		return Vote{}, false, err
+	} else if found {
+		return prepared.Record.Vote, true, nil
 	}
 	lo, hi := outcomesFrom(m.id, id.Time), outcomesFrom(m.id, id.Time.Add(bundleSpan))
 	err = scanRecords(m.host.store, lo, hi, func(_, value []byte) (bool, error) {

@@ -30,16 +30,16 @@ const unparkBatchBytes = 16 << 10
 type earlyWrites struct {
 	Attempt ID
 	Time    clock.Timestamp
-	Writes  []Write
+	Writes  Writes
 }
 
 func (e *earlyWrites) Wire(c *wire.Codec) {
 	e.Attempt.Wire(c)
 	wire.Int(c, &e.Time)
-	wire.Messages(c, &e.Writes)
+	e.Writes.Wire(c)
 }
 
-func (e *earlyWrites) index() store.IndexID { return e.Writes[0].Index }
+func (e *earlyWrites) index() store.IndexID { return e.Writes.first().Index }
 
 // parkedSpan returns the bounds of an index's queue.
 func parkedSpan(shard store.ShardID, index store.IndexID) (lo, hi []byte) {
@@ -53,10 +53,13 @@ func parkedKey(shard store.ShardID, index store.IndexID, attempt ID) []byte {
 
 // holdBack sets aside the first of the writes and those to the same index after
 // it, for storeBatch to place. It returns the rest.
-func (w *writer) holdBack(attempt ID, at clock.Timestamp, writes []Write) []Write {
-	n := 1
-	for n < len(writes) && writes[n].Index == writes[0].Index {
-		n++
+func (w *writer) holdBack(attempt ID, at clock.Timestamp, writes Writes) Writes {
+	index, n := writes.first().Index, 0
+	for write, rest := range writes.All() {
+		if write.Index != index {
+			break
+		}
+		n = len(writes) - len(rest)
 	}
 	w.early = append(w.early, earlyWrites{attempt, at, writes[:n]})
 	return writes[n:]
@@ -79,8 +82,8 @@ func (m *machine) placeEarly(w *writer) {
 // horizon has reached the given time.
 func (w *writer) setEarly(e *earlyWrites, collectAt clock.Timestamp) {
 	var overwritten garbage
-	for i := range e.Writes {
-		w.setVersion(&e.Writes[i], e.Time, &overwritten)
+	for write := range e.Writes.All() {
+		w.setVersion(&write, e.Time, &overwritten)
 	}
 	if len(overwritten) > 0 {
 		name := store.RecordName(garbageKey(w.shard, collectAt, e.Attempt))
@@ -118,7 +121,7 @@ func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
 		}
 		found = true
 		w.setEarly(&e, max(e.Time, horizon+1)) // the collector may be past the earlier ones
-		for _, write := range e.Writes {
+		for write := range e.Writes.All() {
 			marks = append(marks, m.host.marks.of(hashOf(Under(write.Index, write.Bytes))))
 		}
 		if w.batch.Len() < unparkBatchBytes {

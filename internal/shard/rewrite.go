@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -21,7 +22,7 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, er
 	} else if holder != req.ID {
 		return asVerdict(ballot{}, &Refusal{Reason: Locked, Key: req.Key})
 	}
-	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: []Write{{Key: req.Key, Expect: Absent}}})
+	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: Pack(Write{Key: req.Key, Expect: Absent})})
 	err := l.stake(ctx, c, func(other *claim) bool { return !other.settled() && c.mustWaitFor(other) })
 	if err != nil {
 		return asVerdict(ballot{}, err)
@@ -39,10 +40,11 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, er
 		})
 	}
 	if err == nil && rewritten.Op != Check {
-		c.Writes[0] = Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Expect: Absent}
+		w := Write{Key: req.Key, Op: rewritten.Op, Value: rewritten.Value, Expect: Absent}
 		if old.Live {
-			c.Writes[0].Expect = old.Time // true already, but it tells the collector what is hidden
+			w.Expect = old.Time // true already, but it tells the collector what is hidden
 		}
+		c.Writes = Pack(w)
 		return asVerdict(l.proposeVote(c, rewritten.Result))
 	}
 
@@ -63,9 +65,13 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, er
 // stored, with its claim, or nil if there is none.
 func (l *leader) inFlight(row Span) (store.Version, *claim) {
 	for _, c := range slices.Backward(l.claims) {
-		if c.settled() && c.changes.overlaps(row) {
-			i, _ := slices.BinarySearchFunc(c.Writes, Write{Key: Key{Index: row.Index, Bytes: row.Start}}, CompareWrites)
-			return store.Version{Value: c.Writes[i].Value, Time: c.time, Live: c.Writes[i].Op == Put}, c
+		if !c.settled() || !c.changes.overlaps(row) {
+			continue
+		}
+		for w := range c.Writes.All() {
+			if w.Index == row.Index && bytes.Equal(w.Bytes, row.Start) {
+				return store.Version{Value: w.Value, Time: c.time, Live: w.Op == Put}, c
+			}
 		}
 	}
 	return store.Version{}, nil

@@ -59,29 +59,60 @@ func (s Span) limit() []byte {
 	return nil
 }
 
-// A spanList is sorted, and its spans are equal or disjoint.
-type spanList []Span
+// A prefixList is a sorted list of prefix spans, which are equal or disjoint.
+// They lie in one byte string, so even a long one costs the collector nothing.
+type prefixList struct {
+	bytes    []byte
+	prefixes []prefix
+}
+
+type prefix struct {
+	index      store.IndexID
+	start, end uint32
+}
+
+// add appends the span under so many of the list's bytes.
+func (l *prefixList) add(index store.IndexID, start, length int) {
+	l.prefixes = append(l.prefixes, prefix{index, uint32(start), uint32(start + length)})
+}
+
+func (l prefixList) len() int { return len(l.prefixes) }
+
+func (l prefixList) at(i int) Span {
+	p := l.prefixes[i]
+	return Under(p.index, l.bytes[p.start:p.end:p.end])
+}
 
 // from returns the list without the spans that precede s.
-func (l spanList) from(s Span) spanList {
-	return l[sort.Search(len(l), func(i int) bool { return !l[i].precedes(s) }):]
+func (l prefixList) from(s Span) prefixList {
+	l.prefixes = l.prefixes[sort.Search(l.len(), func(i int) bool { return !l.at(i).precedes(s) }):]
+	return l
 }
 
-func (l spanList) overlaps(s Span) bool {
+func (l prefixList) overlaps(s Span) bool {
 	l = l.from(s)
-	return len(l) > 0 && !s.precedes(l[0])
+	return l.len() > 0 && !s.precedes(l.at(0))
 }
 
-func (l spanList) overlapsAny(spans []Span) bool { return slices.ContainsFunc(spans, l.overlaps) }
+func (l prefixList) overlapsAny(spans []Span) bool { return slices.ContainsFunc(spans, l.overlaps) }
 
 // intersects lets each list in turn skip to the other's head. A small write
 // beside a large COPY, or two COPYs of different ranges, take a few searches.
-func (l spanList) intersects(other spanList) bool {
-	for len(l) > 0 && len(other) > 0 {
-		if l = l.from(other[0]); len(l) > 0 && !other[0].precedes(l[0]) {
+func (l prefixList) intersects(other prefixList) bool {
+	for l.len() > 0 && other.len() > 0 {
+		head := other.at(0)
+		if l = l.from(head); l.len() > 0 && !head.precedes(l.at(0)) {
 			return true
 		}
 		l, other = other, l
 	}
 	return false
+}
+
+// cutIndex returns a span from the list's first key to the last of the same
+// index, and the list of the later indexes.
+func (l prefixList) cutIndex() (Span, prefixList) {
+	first := l.at(0)
+	rest := l.from(Span{Index: first.Index + 1})
+	return Span{Index: first.Index, Start: first.Start, End: l.at(l.len() - rest.len() - 1).limit()}, rest
 }

@@ -20,7 +20,7 @@ func TestOverlapAndLimitAgreeWithEnumeration(t *testing.T) {
 	bound := rapid.SliceOfN(rapid.SampledFrom(alphabet), 0, 2)
 	rapid.Check(t, func(t *rapid.T) {
 		span := Span{Prefix: rapid.Bool().Draw(t, "prefix"), Start: bound.Draw(t, "start"), End: bound.Draw(t, "end")}
-		var list spanList
+		var list prefixList
 		want := false
 		for _, a := range alphabet {
 			for _, b := range alphabet {
@@ -29,14 +29,16 @@ func TestOverlapAndLimitAgreeWithEnumeration(t *testing.T) {
 					t.Fatalf("limit %x is wrong about %x", span.limit(), key)
 				}
 				if rapid.Bool().Draw(t, "listed") {
-					list, want = append(list, Under(0, key)), want || contains(span, key)
+					list.add(0, len(list.bytes), len(key))
+					list.bytes, want = append(list.bytes, key...), want || contains(span, key)
 				}
 			}
 		}
 		if got := list.overlaps(span); got != want {
 			t.Fatalf("overlaps = %v", got)
 		}
-		if list.intersects(spanList{span}) != want || (spanList{span}).intersects(list) != want {
+		other := prefixList{bytes: span.Start}
+		if other.add(0, 0, len(span.Start)); span.Prefix && (list.intersects(other) != want || other.intersects(list) != want) {
 			t.Fatalf("intersects is not %v", want)
 		}
 		if span.Index = 1; list.overlaps(span) {

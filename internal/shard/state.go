@@ -13,7 +13,7 @@ import (
 const (
 	marksKind   = 'm' // the one marks record
 	indexKind   = 'x' // an indexState, by index
-	prepareKind = 'r' // a record for each attempt whose outcome is not logged
+	prepareKind = 'r' // the command that prepared each attempt whose outcome is not logged
 	outcomeKind = 'o' // a bundle of outcomes, by its latest attempt
 	garbageKind = 'g' // the keys that a commit overwrote, by its time
 	pieceKind   = 'p' // a marker for each backfilled piece that this replica holds

@@ -178,7 +178,7 @@ func (c *cluster) attempt(node transport.NodeID, participants ...store.ShardID) 
 
 func (h *handMade) prepare(id store.ShardID, writes ...Write) *shard.VoteReply {
 	req := &shard.PrepareRequest{Shard: id, Attempt: h.Attempt}
-	req.Writes = writes
+	req.Writes = shard.Pack(writes...)
 	return &(*must(askOnce(h.ctx, h.gateway, id, shard.PrepareMethod, &shard.Prepares{*req})))[0]
 }
 

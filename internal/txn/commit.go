@@ -17,7 +17,11 @@ import (
 )
 
 // MaxBatchBytes bounds the keys and values of one commit, index entries included.
-const MaxBatchBytes = 64 << 20
+// Each key counts for writeCharge more, so that their number is bounded too.
+const (
+	MaxBatchBytes = 64 << 20
+	writeCharge   = 24
+)
 
 // The reasons for which Commit and Rewrite return a Refusal.
 const (
@@ -45,7 +49,7 @@ var (
 // A Batch is everything that a transaction writes, as derived under one lease.
 type Batch struct {
 	Lease  Lease
-	Writes []Write // one for each key, in any order; Commit sorts them
+	Writes []Write // one for each key, in any order
 }
 
 // Commit makes a batch durable and visible everywhere, and ends the
@@ -103,23 +107,14 @@ func (t *Txn) Rewrite(ctx context.Context, lease Lease, key Key, program []byte)
 
 // split divides a batch, and what the transaction read, among the shards.
 func (t *Txn) split(batch Batch) ([]shard.PrepareRequest, error) {
-	writes := batch.Writes
-	if size := (&shard.Attempt{Writes: writes}).Size(); size > MaxBatchBytes {
+	size := 0
+	for i := range batch.Writes {
+		size += len(batch.Writes[i].Bytes) + len(batch.Writes[i].Value) + writeCharge
+	}
+	if size > MaxBatchBytes {
 		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "the transaction writes %d bytes of rows and index entries, and the limit is %d", size, MaxBatchBytes)
 	}
-	slices.SortFunc(writes, func(a, b Write) int {
-		if a.Shard != b.Shard {
-			return cmp.Compare(a.Shard, b.Shard)
-		}
-		return shard.CompareWrites(a, b)
-	})
-	var requests []shard.PrepareRequest
-	for start, end := 0, 1; start < len(writes); end++ {
-		if end == len(writes) || writes[end].Shard != writes[start].Shard {
-			requests = append(requests, shard.PrepareRequest{Shard: writes[start].Shard, Attempt: shard.Attempt{Writes: writes[start:end]}})
-			start = end
-		}
-	}
+	requests := pack(batch.Writes)
 	// A shard that only validates reads votes like any other. Otherwise
 	// recovery could commit what that shard had refused.
 	for id, spans := range t.reads {

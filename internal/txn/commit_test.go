@@ -53,7 +53,7 @@ func TestTrapLeaderChangeCommitsNothingBelowAServedTime(t *testing.T) {
 	stale := make(chan *shard.VoteReply)
 	go func() {
 		req := &shard.PrepareRequest{Attempt: viaOld.Attempt}
-		req.Writes = []Write{put(k, "deposed")}
+		req.Writes = shard.Pack(put(k, "deposed"))
 		stale <- &(*must(shard.PrepareMethod.Call(c.ctx, viaOld.gateway.transport, old, &shard.Prepares{*req})))[0]
 	}()
 	c.eventually("a successor leads", func() bool { return c.Node(other(old)).Host.Group(0).Leader() != old })

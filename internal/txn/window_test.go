@@ -14,7 +14,7 @@ func TestAWindowHoldsPreparesBackForHalfOfTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		attempt := shard.Attempt{
 			Lease:  Lease{End: clock.Timestamp(10 * time.Second)},
-			Writes: []Write{{Value: make([]byte, 1000)}},
+			Writes: shard.Pack(Write{Value: make([]byte, 1000)}),
 		}
 		requests := make([]shard.PrepareRequest, 6)
 		for i := range requests {
