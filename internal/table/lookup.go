@@ -18,11 +18,9 @@ type lookupSource struct {
 	keys      []txn.Key
 }
 
-func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
+// nextKeys takes a batch of entries, and sets keys to the addresses of their rows.
+func (l *lookupSource) nextKeys(ctx context.Context, limit int) ([]txn.Entry, error) {
 	entries, err := l.entries.next(ctx, l.sizer.size(limit))
-	if len(entries) == 0 {
-		return nil, err
-	}
 	l.keys = slices.Grow(l.keys[:0], len(entries))
 	for _, e := range entries {
 		key, err := l.statement.txn.db.locateRow(l.path.table, l.path.index, e.Key)
@@ -30,6 +28,14 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 			return nil, err
 		}
 		l.keys = append(l.keys, key)
+	}
+	return entries, err
+}
+
+func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
+	entries, err := l.nextKeys(ctx, limit)
+	if len(entries) == 0 {
+		return nil, err
 	}
 	rows, err := l.statement.get(ctx, l.path.own, nil, l.keys)
 	if err != nil {
@@ -44,6 +50,26 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 	}
 	l.sizer.observe(rows, l.statement.txn.db.scans.roundBytes())
 	return rows, nil
+}
+
+// A lockingLookup gets the rows of a secondary index's entries by locking them.
+// They may have changed since the snapshot, so the caller must check them again.
+type lockingLookup struct{ lookupSource }
+
+func (l *lockingLookup) next(ctx context.Context, limit int) ([]txn.Entry, error) {
+	for {
+		if entries, err := l.nextKeys(ctx, limit); len(entries) == 0 {
+			return nil, err
+		}
+		rows, err := l.statement.newLocker(l.path.table, *l.path.Lock, l.path.Ordered).lockKeys(ctx, l.keys, nil)
+		if err != nil {
+			return nil, err
+		}
+		l.sizer.observe(rows, l.statement.txn.db.scans.roundBytes())
+		if rows = slices.DeleteFunc(rows, absent); len(rows) > 0 {
+			return rows, nil
+		}
+	}
 }
 
 // locateRow returns the address of the row that an entry belongs to.

@@ -174,6 +174,13 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 	if r.source, r.filter, err = s.entries(p); err != nil {
 		return err
 	}
+	if !p.covered && scan.Lock != nil && r.filter == nil && s.txn.isolation == txn.ReadCommitted {
+		// The entries alone choose the rows, and each is used in its newest version.
+		// So reading it first would only cost a round trip.
+		r.source = &lockingLookup{lookupSource{statement: s, path: p, entries: r.source}}
+		r.format, r.filter = p.table.Primary, scan.Lock.Recheck
+		return nil
+	}
 	if !p.covered {
 		r.source, r.format = &lookupSource{statement: s, path: p, entries: r.source}, p.table.Primary
 	}

@@ -91,6 +91,25 @@ func TestAStatementOnOneRowCostsOneCall(t *testing.T) {
 	}
 }
 
+func TestAnUpdateThroughAnIndexLocksItsRowWithoutReadingIt(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, name int UNIQUE, v int)")
+	conn.Do("INSERT INTO t SELECT i, -i, 0 FROM generate_series(1, $1::int) i", rows)
+	testcluster.Eventually(t, "locks, and no reads of rows", func() error {
+		spent := spentOn(t, c, func() {
+			for id := 1; id <= rows; id++ {
+				conn.Do("UPDATE t SET v = v + 1 WHERE name = $1", -id)
+			}
+		})
+		if locks, gets := spent[allMessages+`{method="shard.lock"}`], spent[allMessages+`{method="shard.get"}`]; locks == 0 || gets > 0 {
+			return fmt.Errorf("%d statements asked for %v locks and %v rows", rows, locks, gets)
+		}
+		return nil
+	})
+}
+
 func TestAnIdleClusterSendsRaftFramesByPeer(t *testing.T) {
 	t.Parallel()
 	const (

@@ -29,6 +29,7 @@ func TestSessions(t *testing.T) {
 		run  func(*testing.T, *testcluster.Cluster)
 	}{
 		{"ReadCommittedRechecksTheNewestRow", readCommittedRechecksTheNewestRow},
+		{"RowsLockedThroughAnIndexAreRechecked", rowsLockedThroughAnIndexAreRechecked},
 		{"AutocommitNeverSeesAConflict", autocommitNeverSeesAConflict},
 		{"ABatchIsOneTransaction", aBatchIsOneTransaction},
 		{"SnapshotsTravelBetweenNodes", snapshotsTravelBetweenNodes},
@@ -70,6 +71,22 @@ func readCommittedRechecksTheNewestRow(t *testing.T, c *testcluster.Cluster) {
 		t.Fatal(err)
 	}
 	wantRows(t, first.Rows("SELECT id FROM t WHERE id > 100"), "104")
+}
+
+func rowsLockedThroughAnIndexAreRechecked(t *testing.T, c *testcluster.Cluster) {
+	first, second := c.Nodes[0].Connect(), c.Nodes[1].Connect()
+	first.Do("UPDATE t SET v = 5 WHERE id <= 4")
+	first.Do("CREATE INDEX ON t (v)")
+	first.Do("BEGIN; UPDATE t SET v = 6 WHERE id = 1; UPDATE t SET v = 5 WHERE id IN (2, 5); DELETE FROM t WHERE id = 3")
+	snapshotTaken := c.Nodes[1].Point("table.statement")
+	before := snapshotTaken.Hits()
+	waiting := second.Go("UPDATE t SET v = v + 10 WHERE v = 5")
+	snapshotTaken.AwaitHits(before + 1)
+	first.Do("COMMIT")
+	if err := <-waiting; err != nil {
+		t.Fatal(err)
+	}
+	wantRows(t, first.Rows("SELECT * FROM t WHERE id <= 5 ORDER BY id"), "1|6", "2|15", "4|15", "5|5")
 }
 
 func autocommitNeverSeesAConflict(t *testing.T, c *testcluster.Cluster) {
