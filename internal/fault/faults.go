@@ -39,8 +39,22 @@ func pointNamed(name string) *point {
 }
 
 // Reach marks a point that a test may count, hold, or stop the process at.
-func Reach(point string) {
-	switch action, release := pointNamed(point).hit(); action {
+func Reach(point string) { obey(pointNamed(point).hit()) }
+
+// Then is Reach followed by next, for a goroutine that must not be held. If a test
+// holds the point, next is left to another.
+func Then(point string, next func()) {
+	action, release := pointNamed(point).hit()
+	if action == Hold || action == HoldNext {
+		go func() { <-release; next() }()
+		return
+	}
+	obey(action, release)
+	next()
+}
+
+func obey(action Action, release <-chan struct{}) {
+	switch action {
 	case Hold, HoldNext:
 		<-release
 	case Pause:

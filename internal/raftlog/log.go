@@ -73,10 +73,11 @@ type Config struct {
 // A Log is safe for concurrent use. Its Groups are not.
 type Log struct {
 	config  Config
-	durable atomic.Int64 // the Position up to which all is on disk
-	partial atomic.Int64 // the Position after the last stride that was synced within a frame
-	end     atomic.Int64 // the Position after the last append
-	cached  atomic.Int64 // bytes of entries in memory
+	durable atomic.Int64              // the Position up to which all is on disk
+	partial atomic.Int64              // the Position after the last stride that was synced within a frame
+	end     atomic.Int64              // the Position after the last append
+	cached  atomic.Int64              // bytes of entries in memory
+	began   atomic.Pointer[time.Time] // when the write in progress did; nil if there is none
 	stopped chan struct{}
 
 	mu          sync.Mutex
@@ -174,6 +175,15 @@ func (l *Log) Synced() Position { return max(l.Durable(), Position(l.partial.Loa
 // End returns the position after the last append.
 func (l *Log) End() Position { return Position(l.end.Load()) }
 
+// Writing returns how long the write in progress has taken, if there is one.
+// Unless it fails, Config.Synced will follow.
+func (l *Log) Writing() (time.Duration, bool) {
+	if began := l.began.Load(); began != nil {
+		return time.Since(*began), true
+	}
+	return 0, false
+}
+
 // openBatch makes sure that there is a batch to add to. The caller holds mu.
 func (l *Log) openBatch() {
 	b := &l.open
@@ -230,7 +240,9 @@ func (l *Log) writeBatches() {
 	var b batch
 	for l.takeBatch(&b) {
 		began := time.Now()
+		l.began.Store(&began)
 		err := l.writeBatch(&b)
+		l.began.Store(nil)
 		took := time.Since(began)
 		syncSeconds.Observe(took.Seconds())
 		pace.Syncs.Observe(took)

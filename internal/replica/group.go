@@ -58,11 +58,12 @@ type Group struct {
 	recovery *recovery // nil if the disk was known to be current
 	steering steering
 
-	unhurried      bool   // ProposeUnhurried is under way
+	proposing      haste  // of the proposal under way
+	probing        bool   // the reply to a heartbeat is being delivered
 	unhurriedEntry uint64 // the index of the latest that a leader proposed so
 
-	receipts []receipt // of this term's proposals, in log order
-	hurried  uint64    // entries up to this index are applied as soon as they commit
+	receipts []owed // of this term's proposals, in log order
+	hurried  uint64 // entries up to this index are applied as soon as they commit
 
 	snapshotsTo sync.Map // the nodes that one is on its way to
 
@@ -111,7 +112,7 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.hurry()
-	return g.propose(term, command)
+	return g.propose(term, command, atOnce)
 }
 
 // ProposeUnhurried is Propose for a command that no client waits for. Neither it
@@ -119,10 +120,8 @@ func (g *Group) Propose(term uint64, command []byte) error {
 func (g *Group) ProposeUnhurried(term uint64, command []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.unhurried = true
-	defer func() { g.unhurried = false }()
 	defer g.hurry()
-	return g.propose(term, command)
+	return g.propose(term, command, byTick)
 }
 
 // Backlogged reports whether too much is waiting to be applied by this replica,
@@ -136,14 +135,16 @@ func (g *Group) Backlogged() bool {
 
 // The methods below need g.mu.
 
-func (g *Group) propose(term uint64, command []byte) error {
+func (g *Group) propose(term uint64, command []byte, haste haste) error {
 	if g.role != raft.StateLeader || g.state.Term != term {
 		return ErrNotLeader
 	}
 	if g.node.Propose(command) != nil {
 		return ErrNotLeader // it is handing over
 	}
+	g.proposing = haste
 	g.advance()
+	g.proposing = atOnce
 	return nil
 }
 
@@ -240,7 +241,9 @@ func (g *Group) deliver(from transport.NodeID, m *message) {
 		g.steering.hear(from, m, g.host.ticks.Load())
 	}
 	g.step(m.forRaft(from, g.host.self))
+	g.probing = m.kind == raftpb.MsgHeartbeatResp
 	g.advance()
+	g.probing = false
 }
 
 // unappliedBytes measures the entries that are committed but not applied.
@@ -284,6 +287,7 @@ func (g *Group) noteRole(s *raft.SoftState) {
 		slog.Debug("leadership changed", "shard", g.shard, "leading", s.RaftState == raft.StateLeader)
 		leadershipChanges.Inc()
 		g.steering = newSteering(g.host.ticks.Load())
+		g.host.receipts.add(g.receipts, false)
 		g.receipts, g.hurried = nil, 0
 		signal(g.wake)
 	}
@@ -338,24 +342,30 @@ func supersedes(later, m *raftpb.Message) bool {
 }
 
 // send queues a message for a peer. One that no client waits for does not get
-// a frame of its own: it goes with the next, within a tick. That leaves a write
-// two frames for each follower, where Raft would send four.
+// a frame of its own: it goes with the next, within a tick.
 func (g *Group) send(raw *raftpb.Message) {
-	m, urgent := newMessage(g.shard, raw), true
+	m, haste := newMessage(g.shard, raw), atOnce
 	switch {
 	case m.isVoteRequest() && g.recovery.outranks(m.logEnd()):
 		return
 	case m.kind == raftpb.MsgHeartbeat:
-		urgent = false // the tick that made it sends them all when it ends
+		haste = byTick // the tick that made it sends them all when it ends
 	case m.kind == raftpb.MsgHeartbeatResp:
-		m.able, m.full, urgent = g.ableToLead(), g.host.config.Full(), false
+		m.able, m.full, haste = g.ableToLead(), g.host.config.Full(), byTick
+	case m.kind == raftpb.MsgApp && len(m.entries) == 0 && m.index >= g.logEnd().index:
+		// The next append or heartbeat tells of the commit index just as well.
+		// So this one is needed only to learn whether something was lost.
+		if haste = byTick; !g.probing {
+			return
+		}
 	case m.kind == raftpb.MsgApp:
-		m.unhurried = g.unhurried
-		urgent = !m.unhurried && (len(m.entries) > 0 || m.index < g.logEnd().index)
+		m.unhurried, haste = g.proposing == byTick, g.proposing
 	case isAck(raw):
 		onlyUnhurried := m.index == g.unhurriedEntry && m.index == g.lastAck.index+1
-		urgent = m.term != g.lastAck.term || m.index != g.lastAck.index && !onlyUnhurried
+		if m.term == g.lastAck.term && (m.index == g.lastAck.index || onlyUnhurried) {
+			haste = byTick
+		}
 		g.lastAck = ack{m.term, m.index}
 	}
-	g.host.peer(transport.NodeID(raw.GetTo())).queue(m, urgent)
+	g.host.peer(transport.NodeID(raw.GetTo())).queue(m, haste)
 }

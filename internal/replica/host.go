@@ -80,6 +80,8 @@ type Host struct {
 	groups []atomic.Pointer[Group] // by shard; set at most once
 	peers  atomic.Pointer[[]*peer] // copied on write
 
+	receipts tray
+
 	ticks    atomic.Int64 // since the start
 	lastFit  atomic.Int64 // the last tick at which the node was fit
 	stalled  atomic.Bool  // its disk is slow or hung
@@ -142,6 +144,7 @@ func (h *Host) stop() {
 	h.cancel()
 	h.mu.Unlock()
 	h.eachGroup(func(g *Group) { g.halt(stopped) })
+	h.receipts.deliver()
 	h.tasks.Wait()
 }
 
@@ -237,6 +240,7 @@ func (h *Host) keepTicking() {
 			h.lastFit.Store(now)
 		}
 		h.eachGroup(func(g *Group) { g.tick(now) })
+		h.receipts.deliver()
 		for _, p := range *h.peers.Load() {
 			p.flush()
 		}
@@ -259,6 +263,11 @@ func (h *Host) synced(groups []raftlog.GroupID) {
 		g.mu.Lock()
 		g.advance()
 		g.mu.Unlock()
+	}
+	for _, p := range *h.peers.Load() {
+		if p.holds[bySync].Load() {
+			p.flush()
+		}
 	}
 	h.flush()
 }

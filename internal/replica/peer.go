@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -12,9 +13,30 @@ import (
 	"ledgerline/internal/transport"
 )
 
-// maxLookBack bounds the search of an outbox for a message that a new one
-// makes needless.
-const maxLookBack = 16
+const (
+	// maxLookBack bounds the search of an outbox for an append that a new one continues.
+	maxLookBack = 16
+	// A write of the log that has taken promptWrite is not worth waiting for.
+	promptWrite = 2 * time.Millisecond
+)
+
+// A haste says how soon a message must leave. It goes sooner if another does.
+type haste int
+
+const (
+	atOnce haste = iota // at the next flush
+	bySync              // when the log next ends a write
+	byTick
+)
+
+// hasteOfCommit lets an entry share a frame with the acknowledgements that the write
+// in progress will release. Its own write cannot begin before then either.
+func (h *Host) hasteOfCommit() haste {
+	if took, writing := h.log.Writing(); writing && took < promptWrite {
+		return bySync
+	}
+	return atOnce
+}
 
 // A peer is another node that shares a group with this one.
 type peer struct {
@@ -26,7 +48,7 @@ type peer struct {
 
 	sending sync.Mutex
 	outbox  batch
-	urgent  atomic.Bool // outbox should not wait for the next tick
+	holds   [byTick]atomic.Bool // by haste, whether outbox has such a message
 }
 
 func (h *Host) peer(id transport.NodeID) *peer {
@@ -51,10 +73,12 @@ func (h *Host) findPeer(id transport.NodeID) *peer {
 	return nil
 }
 
-// flush sends the outboxes that hold something urgent.
+// flush delivers the receipts that are due, and sends the outboxes that hold
+// something urgent.
 func (h *Host) flush() {
+	h.receipts.deliver()
 	for _, p := range *h.peers.Load() {
-		if p.urgent.Load() {
+		if p.holds[atOnce].Load() {
 			p.flush()
 		}
 	}
@@ -78,38 +102,40 @@ func (p *peer) send() {
 	}
 	clear(b.messages)
 	*b = batch{number: b.number, messages: b.messages[:0]}
-	p.urgent.Store(false)
+	p.holds[atOnce].Store(false)
+	p.holds[bySync].Store(false)
 }
 
-func (p *peer) queue(m message, urgent bool) {
+func (p *peer) queue(m message, haste haste) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
-	if stale := p.outdatedBy(&m); stale != nil {
-		*stale = m
+	if earlier := p.continuedBy(&m); earlier != nil {
+		earlier.entries = append(earlier.entries, m.entries...)
+		earlier.commit, earlier.unhurried = m.commit, m.unhurried
 	} else {
+		m.entries = slices.Clip(m.entries) // they are Raft's, and must not be appended to in place
 		p.outbox.messages = append(p.outbox.messages, m)
 	}
 	for _, e := range m.entries {
 		p.outbox.bytes += len(e.GetData())
 	}
-	if urgent {
-		p.urgent.Store(true)
+	if haste < byTick {
+		p.holds[haste].Store(true)
 	}
 	if p.outbox.bytes > maxMessageBytes {
 		p.send()
 	}
 }
 
-// outdatedBy finds a waiting append that carries only a commit index, which m
-// carries too.
-func (p *peer) outdatedBy(m *message) *message {
-	if m.kind != raftpb.MsgApp {
+// continuedBy finds a waiting append whose entries end where m's begin.
+func (p *peer) continuedBy(m *message) *message {
+	if m.kind != raftpb.MsgApp || len(m.entries) == 0 {
 		return nil
 	}
 	waiting := p.outbox.messages
 	for i := len(waiting) - 1; i >= max(0, len(waiting)-maxLookBack); i-- {
 		if w := &waiting[i]; w.shard == m.shard {
-			if w.kind == m.kind && w.term == m.term && w.index == m.index && len(w.entries) == 0 {
+			if w.kind == m.kind && w.term == m.term && w.index+uint64(len(w.entries)) == m.index {
 				return w
 			}
 			break
@@ -123,7 +149,7 @@ func (p *peer) post(add func(*batch)) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
 	add(&p.outbox)
-	p.urgent.Store(true)
+	p.holds[atOnce].Store(true)
 }
 
 // receive takes a batch, on the goroutine that reads its connection.

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 )
@@ -16,26 +18,64 @@ const (
 	batchBytes    = maxApplyBytes / 2
 )
 
-// A receipt is a channel to close once the entry at an index is committed.
-type receipt struct {
+// A Receipt is called once: when its command is committed, or else when the replica
+// ceases to lead, which leaves that unknown. It must not block, nor call the Group.
+type Receipt func(committed bool)
+
+// An owed receipt is that of the entry at an index.
+type owed struct {
+	Receipt
 	index     uint64
-	committed chan<- struct{}
+	committed bool // set as it falls due
 }
 
-// Commit is Propose for a command that need not be applied soon. The channel is
-// closed once it is committed, unless this replica ceases to lead first.
-func (g *Group) Commit(term uint64, command []byte) (committed <-chan struct{}, err error) {
-	defer g.host.flush()
+// A tray holds receipts that are due, until somebody without a group's lock flushes.
+type tray struct {
+	filled atomic.Bool
+	mu     sync.Mutex
+	due    []owed
+}
+
+func (t *tray) add(receipts []owed, committed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range receipts {
+		r.committed = committed
+		t.due = append(t.due, r)
+		t.filled.Store(true)
+	}
+}
+
+func (t *tray) deliver() {
+	if !t.filled.Load() {
+		return
+	}
+	t.mu.Lock()
+	due := t.due
+	t.due = nil
+	t.filled.Store(false)
+	t.mu.Unlock()
+	for _, r := range due {
+		r.Receipt(r.committed)
+	}
+}
+
+// Commit is Propose for a command that need not be applied soon. Unless it fails,
+// the receipt will be called. So that several can share a frame, the command
+// leaves no sooner than the next Flush, and at the latest when this node's log has it.
+func (g *Group) Commit(term uint64, command []byte, receipt Receipt) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.propose(term, command); err != nil {
-		return nil, err
+	if err := g.propose(term, command, g.host.hasteOfCommit()); err != nil {
+		return err
 	}
-	done := make(chan struct{})
-	g.receipts = append(g.receipts, receipt{g.logEnd().index, done})
+	g.receipts = append(g.receipts, owed{Receipt: receipt, index: g.logEnd().index})
 	g.issueReceipts()
-	return done, nil
+	return nil
 }
+
+// Flush sends what all the groups of this node have to send.
+func (g *Group) Flush() { g.host.flush() }
 
 // Hurry has all that is proposed so far applied as soon as it is committed.
 func (g *Group) Hurry() {
@@ -63,7 +103,7 @@ func (g *Group) batchIsDue() bool {
 	return len(g.committed) >= leaderBatch || g.committed[0].GetIndex() <= g.hurried || !g.leading()
 }
 
-// issueReceipts closes those that are due. While more than a batch is waiting
+// issueReceipts hands on those that are due. While more than a batch is waiting
 // they wait too, so that proposers cannot outrun the store.
 func (g *Group) issueReceipts() {
 	if len(g.receipts) == 0 {
@@ -74,8 +114,11 @@ func (g *Group) issueReceipts() {
 		through = g.applied.index
 	}
 	n := 0
-	for ; n < len(g.receipts) && g.receipts[n].index <= through; n++ {
-		close(g.receipts[n].committed)
+	for n < len(g.receipts) && g.receipts[n].index <= through {
+		n++
 	}
-	g.receipts = slices.Delete(g.receipts, 0, n)
+	if n > 0 {
+		g.host.receipts.add(g.receipts[:n], true)
+		g.receipts = slices.Delete(g.receipts, 0, n)
+	}
 }

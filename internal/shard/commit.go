@@ -9,45 +9,27 @@ import (
 	"ledgerline/internal/pgerr"
 )
 
-// A ballot is a vote that has been proposed. It counts once it is committed.
-type ballot struct {
-	vote               Vote
-	committed, deposed <-chan struct{}
-}
-
-// await returns the vote, or Unknown if its leader falls first. It is called
-// without the mutex.
-func (b *ballot) await(ctx context.Context) Vote {
-	select {
-	case <-b.committed:
-		return b.vote
-	case <-b.deposed:
-	case <-ctx.Done():
-	}
-	return Vote{Status: Unknown}
-}
-
 // vote checks an attempt and proposes it: as committed if this is its only shard,
 // else as prepared. An error, a Refusal included, means that it was not
 // proposed and never will be.
-func (l *leader) vote(ctx context.Context, a *Attempt) (ballot, error) {
+func (l *leader) vote(ctx context.Context, a *Attempt, p *poll) (*VoteReply, error) {
 	if err := l.awaitBacklog(ctx, a); err != nil {
-		return ballot{}, err
+		return nil, err
 	}
 	var c *claim
 	_ = l.unlocked(func() error { c = newClaim(a); return nil })
 	// A deposed leader could not commit, but it could refuse on stale grounds.
 	if err := l.awaitLease(ctx, a.ID.Time); err != nil {
-		return ballot{}, err
+		return nil, err
 	}
 	if err := l.stake(ctx, c, c.mustWaitFor); err != nil {
-		return ballot{}, err
+		return nil, err
 	}
 	if err := l.unlocked(func() error { return l.check(c) }); err != nil {
 		l.end(c)
-		return ballot{}, err
+		return nil, err
 	}
-	return l.proposeVote(c, nil)
+	return l.proposeVote(c, nil, p)
 }
 
 // admit applies the guards that need no data, to an attempt that is about to
@@ -66,8 +48,9 @@ func (l *leader) admit(a *Attempt, vote Vote) error {
 	return nil
 }
 
-// proposeVote gives a checked claim its timestamp, and proposes it.
-func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
+// proposeVote gives a checked claim its timestamp, and proposes it. The reply
+// must not be read until the poll is answered.
+func (l *leader) proposeVote(c *claim, result []byte, p *poll) (*VoteReply, error) {
 	// The attempt's own time lies above every commit acknowledged before it
 	// began. Ours keeps one that was long delayed from slipping into the past,
 	// under a deadline that has gone by.
@@ -76,10 +59,10 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 	if c.alone() {
 		vote.Status = Committed
 	}
-	var committed <-chan struct{}
+	reply := &VoteReply{Vote: vote}
 	err := l.admit(c.Attempt, vote)
 	if err == nil {
-		committed, err = l.commit(&command{Record: &record{Vote: vote, Attempt: c.Attempt}}, func() {
+		err = p.propose(l, &command{Record: &record{Vote: vote, Attempt: c.Attempt}}, reply, func() {
 			if c.alone() {
 				c.committed = vote.Time
 				l.end(c)
@@ -91,7 +74,7 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 	}
 	if err != nil {
 		l.end(c)
-		return ballot{}, err
+		return nil, err
 	}
 	c.time, l.high, c.revocable = vote.Time, vote.Time, !c.alone()
 	l.fence = fenceAfter(l.fence, c.Lease.Version)
@@ -99,7 +82,7 @@ func (l *leader) proposeVote(c *claim, result []byte) (ballot, error) {
 	if c.alone() {
 		l.locks.release(c.Txn) // from here on the claim guards the rows
 	}
-	return ballot{vote, committed, l.deposed}, nil
+	return reply, nil
 }
 
 // inquire returns the shard's vote on an attempt. If there is none, it logs that
@@ -148,28 +131,14 @@ func (l *leader) withdraw(ctx context.Context, id ID) (Vote, error) {
 	return l.inquire(ctx, id)
 }
 
-// A verdict is a leader's answer to an attempt: a reply, or a ballot to wait for.
-type verdict struct {
-	VoteReply
-	ballot ballot
-}
-
-// asVerdict takes the result of vote or proposeVote.
-func asVerdict(b ballot, err error) (*verdict, error) {
+// asReply turns the result of vote or proposeVote into a reply.
+func asReply(reply *VoteReply, err error) (*VoteReply, error) {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		refusals.WithLabelValues(refusal.Reason.String()).Inc()
-		return &verdict{VoteReply: VoteReply{Vote: Vote{Status: Aborted}, Refusal: refusal}}, nil
+		return &VoteReply{Vote: Vote{Status: Aborted}, Refusal: refusal}, nil
 	}
 	if failure, ok := errors.AsType[*pgerr.Error](err); ok {
-		return &verdict{VoteReply: VoteReply{Vote: Vote{Status: Aborted}, Error: failure}}, nil
+		return &VoteReply{Vote: Vote{Status: Aborted}, Error: failure}, nil
 	}
-	return &verdict{ballot: b}, err
-}
-
-// reply waits for the ballot, if there is one. It is called without the mutex.
-func (v *verdict) reply(ctx context.Context) *VoteReply {
-	if v.ballot.committed != nil {
-		v.Vote = v.ballot.await(ctx)
-	}
-	return &v.VoteReply
+	return reply, err
 }

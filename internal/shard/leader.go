@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/replica"
 	"ledgerline/internal/store"
 	"ledgerline/internal/wire"
 )
@@ -146,13 +147,9 @@ func (l *leader) propose(cmd *command, onApply func()) error {
 }
 
 // commit is propose for a command that may apply a little late, unless it is
-// hastened. The channel is closed once it is committed, if l still leads.
-func (l *leader) commit(cmd *command, onApply func()) (committed <-chan struct{}, err error) {
-	err = l.proposeBy(func(term uint64, data []byte) (err error) {
-		committed, err = l.group.Commit(term, data)
-		return err
-	}, cmd, onApply)
-	return committed, err
+// hastened. See replica.Group.Commit.
+func (l *leader) commit(cmd *command, receipt replica.Receipt, onApply func()) error {
+	return l.proposeBy(func(term uint64, data []byte) error { return l.group.Commit(term, data, receipt) }, cmd, onApply)
 }
 
 func (l *leader) proposeBy(propose func(term uint64, data []byte) error, cmd *command, onApply func()) error {

@@ -11,21 +11,21 @@ import (
 // rewrite reads a row, runs a program on it and commits the result, in one
 // call and one round. It builds on the row's writes that are still in flight,
 // so a hot row is limited by the time to run the program, not to replicate.
-func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, error) {
+func (l *leader) rewrite(ctx context.Context, req *RewriteRequest, p *poll) (*VoteReply, error) {
 	if err := l.awaitLease(ctx, req.ID.Time); err != nil {
-		return asVerdict(ballot{}, err)
+		return asReply(nil, err)
 	}
 	row := Under(req.Key.Index, req.Key.Bytes)
 	defer l.locks.release(req.ID)
 	if holder, err := l.acquire(ctx, row, req.ID, req.ID.Time, true); err != nil {
 		return nil, err
 	} else if holder != req.ID {
-		return asVerdict(ballot{}, &Refusal{Reason: Locked, Key: req.Key})
+		return asReply(nil, &Refusal{Reason: Locked, Key: req.Key})
 	}
 	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: Pack(Write{Key: req.Key, Expect: Absent})})
 	err := l.stake(ctx, c, func(other *claim) bool { return !other.settled() && c.mustWaitFor(other) })
 	if err != nil {
-		return asVerdict(ballot{}, err)
+		return asReply(nil, err)
 	}
 
 	old, base := l.inFlight(row)
@@ -45,7 +45,7 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, er
 			w.Expect = old.Time // true already, but it tells the collector what is hidden
 		}
 		c.Writes = Pack(w)
-		return asVerdict(l.proposeVote(c, rewritten.Result))
+		return asReply(l.proposeVote(c, rewritten.Result, p))
 	}
 
 	// Nothing is written, so this was a read, and may tell only of what is durable.
@@ -56,9 +56,9 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest) (*verdict, er
 		return nil, err
 	}
 	if err != nil {
-		return asVerdict(ballot{}, err)
+		return asReply(nil, err)
 	}
-	return &verdict{VoteReply: VoteReply{Vote: Vote{Status: Aborted, Time: old.Time, Result: rewritten.Result}}}, nil
+	return &VoteReply{Vote: Vote{Status: Aborted, Time: old.Time, Result: rewritten.Result}}, nil
 }
 
 // inFlight returns the last version of a row that is proposed but not yet

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/clock"
-	"ledgerline/internal/fault"
 	"ledgerline/internal/pace"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -23,11 +22,11 @@ func (h *Host) handleRequests() {
 	GetMethod.HandleBriefly(t, h.serveGet)
 	ScanMethod.HandleBriefly(t, h.serveScan)
 	fetchMethod.Handle(t, h.serveFetch)
-	LockMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
+	LockMethod.HandleBriefly(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
 	})
-	PrepareMethod.Handle(t, h.servePrepares)
-	RewriteMethod.Handle(t, h.serveRewrite)
+	PrepareMethod.HandleLater(t, h.servePrepares)
+	RewriteMethod.HandleLater(t, h.serveRewrite)
 	InquireMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *Reference) (*VoteReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) {
 			vote, err := l.inquire(ctx, req.ID)
@@ -48,37 +47,6 @@ func (h *Host) handleRequests() {
 	})
 	resolveMessage.Handle(t, h.serveResolve)
 	releaseMessage.Handle(t, h.serveRelease)
-}
-
-// servePrepares proposes all the votes before it waits for any.
-func (h *Host) servePrepares(ctx context.Context, _ transport.NodeID, prepares *Prepares) (*Votes, error) {
-	pace.NoteRequest()
-	fault.Reach("shard.before-vote")
-	defer fault.Reach("shard.after-vote")
-	verdicts := make([]*verdict, len(*prepares))
-	for i := range *prepares {
-		req := &(*prepares)[i]
-		v, err := atLeader(h, req.Shard, func(l *leader) (*verdict, error) { return asVerdict(l.vote(ctx, &req.Attempt)) })
-		if err != nil {
-			return nil, err
-		}
-		verdicts[i] = v
-	}
-	votes := make(Votes, len(verdicts))
-	for i, v := range slices.Backward(verdicts) { // once the last is in, the others mostly are
-		votes[i] = *v.reply(ctx)
-	}
-	return &votes, nil
-}
-
-func (h *Host) serveRewrite(ctx context.Context, _ transport.NodeID, req *RewriteRequest) (*VoteReply, error) {
-	pace.NoteRequest()
-	defer fault.Reach("shard.after-vote")
-	v, err := atLeader(h, req.Key.Shard, func(l *leader) (*verdict, error) { return l.rewrite(ctx, req) })
-	if err != nil {
-		return nil, err
-	}
-	return v.reply(ctx), nil
 }
 
 // Resolve tells the leaders of some shards, all on the given node, an attempt's

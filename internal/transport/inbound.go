@@ -125,8 +125,13 @@ func (r *request) run() {
 
 // serve leaves the answer queued.
 func (r *request) serve() {
+	if reply, err := r.handler.call(r, r.in.link.peer, r.message); err != errAnswersLater {
+		r.conclude(reply, err)
+	}
+}
+
+func (r *request) conclude(reply wire.Message, err error) {
 	defer r.in.end(r.number)
-	reply, err := r.handler.call(r, r.in.link.peer, r.message)
 	if err == nil {
 		err = r.answer(kindReply, reply)
 	}

@@ -20,6 +20,7 @@ type parcel struct {
 	node     transport.NodeID
 	prepares shard.Prepares
 	replies  []*shard.VoteReply
+	call     transport.Pending[shard.Prepares, shard.Votes]
 }
 
 // gather returns the participants' votes, in the order in which it leaves the requests.
@@ -57,18 +58,25 @@ func sizeOf(requests []shard.PrepareRequest) (bytes int) {
 // sendParcels makes one call to each node that seems to lead some of the shards.
 // A request that had no effect is left without a reply.
 func (db *DB) sendParcels(ctx context.Context, requests []shard.PrepareRequest, replies []*shard.VoteReply) {
-	var parcels []parcel
+	parcels := make([]parcel, 0, len(requests))
 	for node, led := range byLeader(db, requests, func(r *shard.PrepareRequest) store.ShardID { return r.Shard }) {
-		parcels, replies = append(parcels, parcel{node, led, replies[:len(led)]}), replies[len(led):]
+		parcels, replies = append(parcels, parcel{node: node, prepares: led, replies: replies[:len(led)]}), replies[len(led):]
 	}
-	inParallel(len(parcels), func(i int) {
-		if i == len(parcels)-1 {
+	// This node's own is served as it is waited for: sent last, and waited for first.
+	last := len(parcels) - 1
+	if own := slices.IndexFunc(parcels, func(p parcel) bool { return p.node == db.transport.Self() }); own >= 0 {
+		parcels[own], parcels[last] = parcels[last], parcels[own]
+	}
+	for i := range parcels {
+		if i == last {
 			fault.Reach("txn.between-prepares")
 		}
-		p := &parcels[i]
-		votes, err := shard.PrepareMethod.Call(ctx, db.transport, p.node, &p.prepares)
-		db.unpack(p, votes, err)
-	})
+		parcels[i].call = shard.PrepareMethod.Start(ctx, db.transport, parcels[i].node, &parcels[i].prepares)
+	}
+	for i := last; i >= 0; i-- {
+		votes, err := parcels[i].call.Wait(ctx)
+		db.unpack(&parcels[i], votes, err)
+	}
 }
 
 func (db *DB) unpack(p *parcel, votes *shard.Votes, err error) {
