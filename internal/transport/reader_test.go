@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"ledgerline/internal/transport"
@@ -62,4 +64,31 @@ func TestGivingUpCancelsABriefHandler(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	<-cancelled
+}
+
+// The first call is answered only by the handler of the second, from afar and from nearby.
+func TestAnAnswerMayComeLater(t *testing.T) {
+	_, a, b := pair(t)
+	for _, from := range []*transport.Transport{a, b} {
+		var owed atomic.Pointer[func(*blob, error)]
+		other.HandleLater(b, func(_ context.Context, request *blob, answer func(*blob, error)) {
+			if first := owed.Swap(&answer); first != nil {
+				(*first)(request, nil)
+				answer(nil, errors.New("second"))
+			}
+		})
+		results := make(chan string, 2)
+		for range 2 {
+			go func() {
+				reply, err := other.Call(t.Context(), from, 2, &blob{[]byte("first")})
+				if err != nil {
+					reply = &blob{[]byte(err.Error())}
+				}
+				results <- string(reply.data)
+			}()
+		}
+		if got := []string{<-results, <-results}; !slices.Contains(got, "first") || !slices.Contains(got, "second") {
+			t.Errorf("the calls ended with %q", got)
+		}
+	}
 }

@@ -1,0 +1,51 @@
+package replica_test
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"ledgerline/internal/replica/replicatest"
+)
+
+// commit is propose by way of Group.Commit. The channel gets the receipt.
+func (l *ledger) commit(size int) <-chan bool {
+	receipt, command := make(chan bool, 1), make([]byte, size)
+	binary.BigEndian.PutUint64(command, l.h.nextID.Add(1))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.group.Commit(l.term, command, func(committed bool) { receipt <- committed }) != nil {
+		receipt <- false
+	}
+	l.group.Flush()
+	return receipt
+}
+
+func TestAReceiptWaitsForTheStoreOnlyBehindABacklog(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	l := h.ledger(1, 0)
+	l.stall.Lock()
+	if !<-l.commit(8) {
+		t.Error("a small command was not committed")
+	}
+	large := l.commit(2 << 20)
+	select {
+	case <-large:
+		t.Error("a large command ran ahead of the store")
+		l.stall.Unlock()
+	case <-time.After(500 * time.Millisecond):
+		if l.stall.Unlock(); !<-large {
+			t.Error("a large command was not committed")
+		}
+	}
+}
+
+func TestALeaderWithoutAMajorityReportsNoCommit(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Isolate(1)
+	if <-h.ledger(1, 0).commit(8) {
+		t.Error("it was committed")
+	}
+}
