@@ -55,15 +55,23 @@ func init() { runtime.LockOSThread() }
 // runNode runs a node, and gives it a new process when it needs one. The process
 // ID stays, so whatever supervises the node need not know.
 func runNode(ctx context.Context, config node.Config) error {
+	if slackenTimers() && ctx.Err() == nil {
+		_ = startAgain() // for the runtime's threads to inherit it; the node can do without
+	}
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
 		return err
 	}
-	binary, failure := os.Executable()
-	if failure == nil {
-		failure = syscall.Exec(binary, os.Args, os.Environ())
+	return errors.Join(err, startAgain())
+}
+
+// startAgain replaces this process, and returns only if it cannot.
+func startAgain() error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, failure)
+	return syscall.Exec(binary, os.Args, os.Environ())
 }
 
 // addTuningFlags adds the flags that dev passes on to its nodes.

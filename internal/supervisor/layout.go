@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -148,6 +149,15 @@ func (l layout) node(i int, clusterDir string, options Options) *Node {
 			Argv: slices.Concat(argv, options.Flags),
 		},
 		LogPath: dir + ".log",
-		env:     append(os.Environ(), options.Env...),
+		env:     slices.Concat(os.Environ(), options.Env, []string{fmt.Sprint("GOMAXPROCS=", l.processors())}), // the first setting counts
 	}
+}
+
+// processors returns how many goroutines each node should run at once. A node
+// that took all the machine's cores for its own would wake a thread for every
+// message, only for it to wait for a core. So it gets its share, and one more
+// for the goroutine that sits in the log's fsync.
+func (l layout) processors() int {
+	cores := runtime.GOMAXPROCS(0)
+	return min(cores, (cores+l.Nodes-1)/l.Nodes+1)
 }
