@@ -63,16 +63,17 @@ func (s *Store) NewReaderUpTo(shard ShardID, needed Position) (*Reader, error) {
 	if needed > s.files.flushed.Load() {
 		return s.NewReader(shard)
 	}
-	edition := s.files.edition.Load()
+	// The edition is not enough: a batch can be flushed before it is visible.
+	edition, visible := s.files.edition.Load(), s.Committed()
 	if r := s.files.take(shard); r != nil {
-		if r.edition == edition {
+		if r.edition == edition && needed <= r.visible {
 			return r, nil
 		}
 		r.iter.Close()
 	}
 	r, err := s.newReader(shard, &pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	if err == nil {
-		r.files, r.edition = s.files, edition
+		r.files, r.edition, r.visible = s.files, edition, visible
 	}
 	return r, err
 }

@@ -88,3 +88,19 @@ func TestReadersSeeWhatTheyNeedWhileFlushesRace(t *testing.T) {
 	}
 	clients.Wait()
 }
+
+// Pebble may flush a batch before the goroutine that commits it has made it
+// visible. A Reader that is made in between has the file, yet cannot see the batch.
+// Pebble cannot be held at that moment, so the test makes such a Reader by hand.
+func TestAReaderIsNotReusedForABatchThatWasFlushedBeforeItShowed(t *testing.T) {
+	s := must(OpenOn(vfs.NewMem(), "", 1<<20))
+	defer func() { check(s.Close()) }()
+	blind := must(s.NewReaderUpTo(1, 0))
+	written := commitVersion(s, "k", 1, "x")
+	check(s.Flush())
+	blind.edition = s.files.edition.Load()
+	check(blind.Close())
+	if got := newestUpTo(s, "k", written); got != 1 {
+		t.Errorf("saw version %d", got)
+	}
+}

@@ -30,6 +30,7 @@ type Reader struct {
 
 	files   *fileSet // set if it reads files alone
 	edition uint64
+	visible Position // it sees what those files hold of the batches up to here
 }
 
 // NewReader returns a Reader, which the caller must close.
