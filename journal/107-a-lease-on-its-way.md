@@ -75,4 +75,4 @@ Someone who wrote none of them read the changes to existing tests from 83a4360 t
 | The model of the commit; `onlyACancelRollsABuildBack` | Stricter. The old cases stand, and there are more. |
 | The tests of `Underlay`, which parking replaced (449c865) | Narrower. The power still fails before each disk operation of an ingest, but not of the unparking, where a node is killed at one point only. No test copies a shard in the midst of it. |
 
-The last is open. Nothing else had to be restored.
+The last has since been made good ([110](110-a-reader-that-came-too-early.md)). Nothing else had to be restored.

@@ -79,3 +79,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [90](90-a-second-reading.md) A second reading
 - [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
 - [104](104-parking-live-writes.md) Parking a new index's live writes
+- [110](110-a-reader-that-came-too-early.md) A reader that came too early

@@ -1,0 +1,37 @@
+# A reader that came too early
+
+The commit path, the read path, the transport and the ingest were all made faster in the same hour, by different hands.
+Someone who wrote none of it read each change, and looked for what they broke together.
+
+## The bug
+
+Nobody saw a symptom. It was found by reading, and confirmed in Pebble's source.
+
+A read by key leaves out the memtable when its key's last write is in files. It then reuses a Reader of the files, as long as no file has been added since.
+That assumes that a Reader which has a file sees all of it. But a Pebble iterator also stops at the sequence number that was visible when it was made.
+And a committing goroutine lets go of the memtable *before* it makes its batch visible. If that thread loses its core there for as long as a flush takes:
+
+1. The flush ends. The batch is in a file, and is not yet visible.
+2. Some read makes a Reader. It has the file, cannot see the batch, and is kept for reuse.
+3. The batch becomes visible, and its claim ends.
+4. A read of its key gets that Reader, and the version before. So does the check of an expectation, which would lose an update.
+
+The Reader is dropped within 250 ms, but the old version may by then be in the row cache.
+
+## The fix
+
+A Reader notes how far commits had got when it was made, and is reused only for reads that need no more. That costs one atomic load.
+
+## Why tests missed it
+
+The window is a few instructions long. We ran the test that races reads with flushes for 100 s, with 16 threads on two cores, and it never failed.
+Pebble has no hook at that point either. So the new test makes such a Reader by hand. It failed before the fix.
+
+## Tests for unparking
+
+Parking ([104](104-parking-live-writes.md)) had come with narrower tests than the design that it replaced ([107](107-a-lease-on-its-way.md)).
+Now a replica is crashed, or copied as by a snapshot, after each batch of an unparking and before each write to the disk. It must end with the whole index.
+The tests found nothing. They do fail if the queue is deleted first, or if a replica that has its piece skips the unparking at the end of the pin.
+
+The first version outgrew the memtables to force flushes in the midst of it, and took a minute under the race detector.
+An unreadable record in the queue stops it at the same points, in a second.
