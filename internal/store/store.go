@@ -10,37 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/disk"
-)
-
-const (
-	minMemtableBytes = 1 << 20
-	maxMemtableBytes = 64 << 20
-
-	// syncBytes bounds the unsynced part of a file being written. The Raft
-	// log's next fsync may have to wait for that much.
-	syncBytes = 512 << 10
-
-	// sublevelsPerCompaction is how many flushes gather before they are merged
-	// down. Scattered writes rewrite the whole next level each time, which costs
-	// more than asking a few more filters for each key.
-	sublevelsPerCompaction = 4
-
-	bloomBitsPerKey = 10
-
-	// blockBytes is twice Pebble's default. What a scan pays to bring a block
-	// into the cache hardly depends on its size.
-	blockBytes = 8 << 10
 )
 
 // A Store is a node's state database.
@@ -81,39 +59,13 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	paced := &pacedFS{FS: strictFS{disk.Patient(fs)}}
-	options := &pebble.Options{
-		FS: paced,
-		EventListener: &pebble.EventListener{
-			BackgroundError: logBackgroundError,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
-		},
-		Comparer:           comparer,
-		Logger:             logger{},
-		FormatMajorVersion: pebble.FormatTableFormatV6, // with columnar blocks, which are quicker to seek and scan
-		DisableWAL:         true,
-		BytesPerSync:       syncBytes,
-		CacheSize:          memoryBytes,
-		MemTableSize:       uint64(min(max(memoryBytes/8, minMemtableBytes), maxMemtableBytes)),
-
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2 * sublevelsPerCompaction,
-		// A stalled write stops every shard on the node. Slow reads are the
-		// lesser harm, and slow the writers down by themselves.
-		L0StopWritesThreshold:      200,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+	options := tunedOptions(memoryBytes)
+	options.FS, options.Comparer, options.Logger, options.DisableWAL = paced, comparer, logger{}, true
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: logBackgroundError,
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { paced.fallBehind() },
 	}
-	options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { paced.fallBehind() }
-	options.TargetFileSizes[0] = 4 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
-	options.Levels[0].BlockSize = blockBytes
-	options.Levels[0].IndexBlockSize = 64 << 10
-	// A backfill reads everything once. Pebble would take that as a reason to
-	// rewrite it.
-	options.Experimental.ReadSamplingMultiplier = -1
-	// A file that merely encloses an ingested one is cut in two, or that one
-	// would land above it.
-	options.Experimental.IngestSplit = func() bool { return true }
 	borders := new(borders)
 	options.Experimental.SpanPolicyFunc = borders.after
 	files := followFiles(options.EventListener)
