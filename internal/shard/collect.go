@@ -20,6 +20,9 @@ import (
 const (
 	// maxKeysPerCollection bounds one batch of the collector to about half a millisecond.
 	maxKeysPerCollection = 32
+	// keysSortedAtOnce is enough for most batches to stay within one index, so
+	// that their searches share the files that they open.
+	keysSortedAtOnce = 1 << 10
 	// The horizon moves in steps of seconds. Collected at once, the garbage of
 	// a step would take every core for a moment. So the collector follows its
 	// queue at twice the speed at which that was filled, skipping long lulls.
@@ -149,18 +152,19 @@ func (c *collector) collectVersions(horizon clock.Timestamp) error {
 	start, end := garbageKey(c.id, c.done.Horizon, ID{}), garbageKey(c.id, horizon+1, ID{})
 	collected := map[lockKey]bool{}
 	for next := start; next != nil; {
-		keys, rest, err := c.dequeue(next, end)
+		keys, period, rest, err := c.dequeue(next, end)
 		if err != nil {
 			return err
 		}
+		slices.SortFunc(keys, func(a, b overwrite) int { return cmp.Or(cmp.Compare(a.Index, b.Index), bytes.Compare(a.Key, b.Key)) })
+		pause := min(period/collectionSpeedup/time.Duration(1+len(keys)/maxKeysPerCollection), maxCollectionPause)
 		for batch := range slices.Chunk(keys, maxKeysPerCollection) {
 			if err := cmp.Or(c.ctx.Err(), c.collectKeys(batch, horizon, collected)); err != nil {
 				return err
 			}
-			runtime.Gosched()
-		}
-		if rest != nil {
-			time.Sleep(min(garbageTime(rest).Sub(garbageTime(next))/collectionSpeedup, maxCollectionPause))
+			if runtime.Gosched(); len(batch) == maxKeysPerCollection {
+				time.Sleep(pause)
+			}
 		}
 		next = rest
 	}
@@ -168,20 +172,23 @@ func (c *collector) collectVersions(horizon clock.Timestamp) error {
 	return err
 }
 
-// dequeue returns a batch's worth of the garbage in [start, end), and where
-// the rest starts, if there is any.
-func (c *collector) dequeue(start, end []byte) (keys garbage, rest []byte, err error) {
+// dequeue returns the first of the garbage in [start, end), the period over
+// which that was made, and where the rest starts, if there is any.
+func (c *collector) dequeue(start, end []byte) (keys garbage, period time.Duration, rest []byte, err error) {
+	var first clock.Timestamp
 	err = scanRecords(c.host.store, start, end, func(key, value []byte) (bool, error) {
-		if len(keys) >= maxKeysPerCollection {
+		if len(keys) >= keysSortedAtOnce {
 			rest = bytes.Clone(key)
 			return false, nil
 		}
+		first = cmp.Or(first, garbageTime(key))
+		period = garbageTime(key).Sub(first)
 		var more garbage
 		err := wire.Unmarshal(bytes.Clone(value), &more)
 		keys = append(keys, more...)
 		return true, err
 	})
-	return keys, rest, err
+	return keys, period, rest, err
 }
 
 func (c *collector) collectKeys(keys garbage, horizon clock.Timestamp, collected map[lockKey]bool) error {
