@@ -1,7 +1,9 @@
 package store
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"sync"
@@ -102,5 +104,29 @@ func TestAReaderIsNotReusedForABatchThatWasFlushedBeforeItShowed(t *testing.T) {
 	check(blind.Close())
 	if got := newestUpTo(s, "k", written); got != 1 {
 		t.Errorf("saw version %d", got)
+	}
+}
+
+// BenchmarkGet reads scattered keys that are in files, under a memtable that is
+// half full of others.
+func BenchmarkGet(b *testing.B) {
+	const inFiles, inMemtable = 1_000_000, 150_000
+	s := must(OpenOn(vfs.Default, b.TempDir(), 1<<30))
+	defer func() { check(s.Close()) }()
+	keyFor := func(n int) string { return string(binary.BigEndian.AppendUint64(nil, uint64(n)*0x9e3779b97f4a7c15)) }
+	row := strings.Repeat("x", 120)
+	var flushed Position
+	for n := range inFiles + inMemtable {
+		if written := commitVersion(s, keyFor(n), 1, row); n == inFiles-1 {
+			flushed = written
+			check(s.Flush())
+		}
+	}
+	for name, needed := range map[string]Position{"everything": Everything, "files": flushed} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				newestUpTo(s, keyFor(rand.IntN(inFiles)), needed)
+			}
+		})
 	}
 }
