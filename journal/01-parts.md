@@ -45,3 +45,4 @@ one.
   older one. The cheaper rule was our first idea, and is wrong: a backfilled entry
   can sit under a live write's copy of the same key, with no record of its own.
   Deleting a later tombstone and one version would bring the other back.
+  That holds for tombstones. An update may take the cheaper rule: see [99](99-the-cost-of-collecting.md).
