@@ -2,7 +2,7 @@
 
 ## The problem
 
-Reading from the store, and compacting it, took three tenths of the CPU at peak. We had never
+Reading from the store, and compacting it, took a quarter of the CPU at peak. We had never
 chosen a file format: we used Pebble's row blocks with Snappy because they were the default.
 
 ## Options

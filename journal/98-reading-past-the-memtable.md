@@ -25,7 +25,8 @@ reads everything until the next flush.
 Such an iterator stays good until files are added, so one is kept for each shard and used again.
 We first meant to retire it on Pebble's events alone. But a compaction's event comes before its
 result is visible, and an excise sends none, so an idle iterator could have kept dead files for
-ever. It now lives a quarter of a second at most.
+ever. It now lives a quarter of a second at most. The first rule for reuse had a hole, which a reviewer
+found: see [110](110-a-reader-that-came-too-early.md).
 
 A small commit also leaves its rows in the cache, where it used to remove them. It does so only for
 keys that it guarded: blind writes to one key may be stored out of order.

@@ -6,7 +6,7 @@ Old versions are kept for a minute. Our profiles were of the first fifteen secon
 what collecting them costs. With the retention set to three seconds, the collector took 6.8% of the
 CPU at peak, and compactions took 9.4%, where they had taken about 5%.
 
-All figures are shares of the CPU of three nodes, from single runs of 20 to 30 s on 8 million rows.
+All figures are shares of the CPU of three nodes, from single runs of 18 to 30 s on 8 million rows.
 
 ## Searching
 
