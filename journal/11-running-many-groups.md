@@ -26,6 +26,7 @@ Raft sends four messages for each write and follower: the entry, its acknowledge
 new commit index, and an acknowledgement of that. No client waits for the last two. They,
 and replies to heartbeats, ride with the next frame to that peer, within 100 ms. All
 heartbeats to a peer share one frame. The price is that an idle follower applies up to 100 ms late.
+Later we stopped sending those two at all ([95](95-fewer-frames-and-syncs.md)).
 
 ## Measured
 

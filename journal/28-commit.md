@@ -36,8 +36,9 @@ arrive, and a later inquiry can only answer "never seen". That is as durable as 
 log entry, and saves a round on each duplicate key and each schema change.
 
 **Outcomes do not wait for the log.** An outcome is true once the last participant
-has prepared. The leader stores the versions when it hears, and lets the outcome
-ride on its next log entry. A reader behind a prepare waits for one message and not
+has prepared. The leader lets the outcome ride on its next log entry, and stores the versions
+before that if somebody waits for them ([94](94-a-vote-counts-at-commit.md)).
+A reader behind a prepare waits for one message and not
 for a round, and a commit costs *n* entries and not 2*n*. The catch: the leader's
 early write could race its own collector, and land after a later tombstone had been
 collected. The horizon therefore stays below every prepare whose outcome is not

@@ -80,6 +80,8 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [97](97-columnar-blocks.md) Columnar blocks
 - [98](98-reading-past-the-memtable.md) Reading past the memtable
 - [99](99-the-cost-of-collecting.md) The cost of collecting
+- [94](94-a-vote-counts-at-commit.md) A vote counts when it is committed
+- [95](95-fewer-frames-and-syncs.md) Fewer frames, and no pause in the log
 - [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
 - [104](104-parking-live-writes.md) Parking a new index's live writes
 - [110](110-a-reader-that-came-too-early.md) A reader that came too early

@@ -6,7 +6,8 @@
 // the stored versions and against the attempts still in flight, gives it a
 // timestamp and proposes it, all in one order; every replica then applies it
 // without deciding anything again. A term's entries commit as a prefix, so an
-// attempt that was checked on top of another never outlives it.
+// attempt that was checked on top of another never outlives it. The vote is given
+// once its entry is committed. The attempt stays in flight until it has applied.
 //
 // Invariants:
 //
