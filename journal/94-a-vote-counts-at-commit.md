@@ -43,7 +43,17 @@ a test. It now reads the prepare's record first, and a claim is hastened only on
 Applying, with the storing of outcomes, fell from 20 µs a request to 8-12 in profiles of one run each. The host's
 speed moved by a fifth from run to run, so we do not trust smaller differences between runs.
 
-HOT
+With pgbench on an empty cluster of three nodes and eight cores, three seconds each, one run. The later
+binary has other changes of the same hour too, the transport's among them.
 
-The price: a read looks through up to 16 more claims, and one that follows a write of its key within some
-milliseconds waits for the apply that the write was spared.
+| Transactions a second | Before | After |
+|---|---|---|
+| INSERT with two indexes, one client | 600 | 764 |
+| The same, 64 clients | 17,100 | 20,900 |
+| One hot row, 32 clients | 13,000 | 12,100 |
+| One hot row, changing an indexed column | 443 | 498 |
+
+We had not reckoned with the longer list of claims. Each read looked through all of it, which took 2.6% of the CPU
+at the peak. A table of counters by hash now tells a read by key that no claim can touch it.
+What remains of the price: a read that follows a write of its key within some milliseconds waits for the apply
+that the write was spared.

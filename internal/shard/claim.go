@@ -102,7 +102,7 @@ func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) 
 		}
 		i := slices.IndexFunc(l.claims, blocks)
 		if i < 0 {
-			l.claims = append(l.claims, c)
+			l.begin(c)
 			return nil
 		}
 		other := l.claims[i]
@@ -114,10 +114,17 @@ func (l *leader) stake(ctx context.Context, c *claim, blocks func(other *claim) 
 	}
 }
 
+// begin adds c to the claims.
+func (l *leader) begin(c *claim) {
+	l.claims = append(l.claims, c)
+	l.census.add(c.changes, 1)
+}
+
 // end removes c from the claims.
 func (l *leader) end(c *claim) {
 	if i := slices.Index(l.claims, c); i >= 0 {
 		l.claims = slices.Delete(l.claims, i, i+1)
+		l.census.add(c.changes, -1)
 	}
 	written := l.host.store.Committed()
 	for i := range c.changes.len() {

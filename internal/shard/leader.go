@@ -59,6 +59,7 @@ type leader struct {
 	renewing  bool
 	unlogged  []Outcome
 	claims    []*claim // in the order made
+	census    census
 	locks     lockTable
 	cache     rowCache
 	// inherited is how far the store had got when l began. The marks of the
@@ -83,7 +84,7 @@ func (m *machine) Lead(term uint64) {
 	for _, p := range m.prepares {
 		c := newClaim(p.Attempt)
 		c.time, c.prepare, c.since = p.time, p, time.Time{} // its gateway's outcome went to our predecessor
-		l.claims = append(l.claims, c)
+		l.begin(c)
 	}
 	m.leader = l
 	m.host.leading.Add(1)

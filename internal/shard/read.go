@@ -33,7 +33,7 @@ func (l *leader) readKeys(ctx context.Context, at clock.Timestamp, keys []Key, a
 	for _, key := range keys {
 		spans = append(spans, Under(key.Index, key.Bytes))
 	}
-	if err := l.admitRead(ctx, at, spans); err != nil {
+	if err := l.admitKeys(ctx, at, spans); err != nil {
 		return nil, err
 	}
 	l.countRead(keys[0].Index, at)
@@ -129,11 +129,27 @@ func (h *Host) ReadLed(ctx context.Context, shard store.ShardID, index store.Ind
 // admitRead returns once the store holds every version of the spans that will
 // ever exist at or below at.
 func (l *leader) admitRead(ctx context.Context, at clock.Timestamp, spans []Span) error {
+	if err := l.serve(ctx, at); err != nil {
+		return err
+	}
+	return l.outwait(ctx, func(c *claim) bool { return c.couldCommitBy(at) && c.changes.overlapsAny(spans) })
+}
+
+// admitKeys is admitRead for whole keys.
+func (l *leader) admitKeys(ctx context.Context, at clock.Timestamp, keys []Span) error {
+	if err := l.serve(ctx, at); err != nil || !l.census.mayHave(keys) {
+		return err
+	}
+	return l.admitRead(ctx, at, keys)
+}
+
+// serve returns once nothing more can be proposed at or below at, here or by a successor.
+func (l *leader) serve(ctx context.Context, at clock.Timestamp) error {
 	if err := l.awaitLease(ctx, at); err != nil {
 		return err
 	}
 	l.high = max(l.high, at)
-	return l.outwait(ctx, func(c *claim) bool { return c.couldCommitBy(at) && c.changes.overlapsAny(spans) })
+	return nil
 }
 
 // checkReadable fails a read whose versions may be gone. It comes after the
