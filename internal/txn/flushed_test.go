@@ -12,7 +12,11 @@ import (
 func TestAWriteThatIsNotInFilesYetIsSeen(t *testing.T) {
 	c := start(t)
 	changed, deleted, added, inherited := key(0, "changed"), key(0, "deleted"), key(0, "added"), key(0, "inherited")
+	awaitVersions := func(n int) {
+		c.eventually("every replica has applied them", func() bool { return c.stored(1, rows) == n && c.stored(2, rows) == n && c.stored(3, rows) == n })
+	}
 	must(c.commit(1, put(changed, "old"), put(deleted, "old"), put(inherited, "old")))
+	awaitVersions(3)
 	for id := range transport.NodeID(nodes) {
 		check(c.Node(id + 1).Store.Flush())
 	}
@@ -25,6 +29,7 @@ func TestAWriteThatIsNotInFilesYetIsSeen(t *testing.T) {
 	_, err := c.commit(2, insert(added, "again"))
 	wantRefusal(t, err, shard.Exists)
 
+	awaitVersions(7) // or the next leader would inherit a claim, and mark its keys
 	c.Stop(1)
 	c.wantValue(2, inherited, "new")
 }
