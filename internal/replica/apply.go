@@ -143,7 +143,7 @@ func (g *Group) tell(term uint64) {
 func (g *Group) applyCommitted(ctx context.Context, key []byte) error {
 	g.mu.Lock()
 	entries, applied, leadTerm := g.committed, g.applied, uint64(0)
-	g.committed = nil
+	g.committed, g.gatheredTicks = nil, 0
 	if g.role == raft.StateLeader {
 		leadTerm = g.state.Term
 	}

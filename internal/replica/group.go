@@ -19,7 +19,6 @@ import (
 const (
 	maxMessageBytes     = 1 << 20 // of entries in one append, unless it has only one
 	maxInflightMessages = 4096
-	maxApplyBytes       = 1 << 20 // of entries in one call of Apply, unless it has only one
 )
 
 // ErrNotLeader is the error of Propose. Nothing was proposed.
@@ -62,8 +61,9 @@ type Group struct {
 	probing        bool   // the reply to a heartbeat is being delivered
 	unhurriedEntry uint64 // the index of the latest that a leader proposed so
 
-	receipts []owed // of this term's proposals, in log order
-	hurried  uint64 // entries up to this index are applied as soon as they commit
+	receipts      []owed // of this term's proposals, in log order
+	gatheredTicks int64  // that have passed over the committed entries
+	hurried       uint64 // entries up to this index are applied as soon as they commit
 
 	snapshotsTo sync.Map // the nodes that one is on its way to
 
@@ -166,7 +166,7 @@ func (g *Group) start() {
 		MaxSizePerMsg:             maxMessageBytes,
 		MaxInflightBytes:          uint64(max(g.host.config.BacklogBytes/inflightDivisor, maxMessageBytes)),
 		MaxInflightMsgs:           maxInflightMessages,
-		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxCommittedSizePerReady:  uint64(g.host.maxApplyBytes()),
 		DisableProposalForwarding: true,
 		Logger:                    raftLogger{g.shard},
 	})
@@ -212,9 +212,7 @@ func (g *Group) tick(now int64) {
 		g.campaign()
 	}
 	g.advance()
-	if len(g.committed) > 0 {
-		signal(g.wake)
-	}
+	g.tickBatch()
 	g.steer(now)
 	g.outOfSpace.Store(g.role == raft.StateLeader && g.lacksRoom(now))
 	g.log.Release(g.applied.index)

@@ -9,14 +9,31 @@ import (
 )
 
 // A batch of the store costs little more than one entry does. So a replica
-// gathers committed entries, within a tick, unless somebody waits for them to
+// gathers committed entries, as a rule within a tick, unless somebody waits for them to
 // apply. A proposer need not: it can ask for a receipt, which says that its
 // entry is committed.
 const (
 	followerBatch = 32
 	leaderBatch   = 16 // fewer, since its Machine keeps track of each until it applies
-	batchBytes    = maxApplyBytes / 2
 )
+
+// A bulk load is gathered for longer, since a Machine does less for its entries
+// the more of them it sees at once.
+const (
+	bulkBytesPerTick = 64 << 10
+	maxBulkTicks     = 4
+
+	// A batch is due at this part of Config.BacklogBytes, within these bounds.
+	batchDivisor                 = 32
+	minBatchBytes, maxBatchBytes = 512 << 10, 4 << 20
+)
+
+func (h *Host) batchBytes() int64 {
+	return min(max(h.config.BacklogBytes/batchDivisor, minBatchBytes), maxBatchBytes)
+}
+
+// maxApplyBytes bounds the entries in one call of Apply, unless it has only one.
+func (h *Host) maxApplyBytes() int64 { return 2 * h.batchBytes() }
 
 // A Receipt is called once: when its command is committed, or else when the replica
 // ceases to lead, which leaves that unknown. It must not block, nor call the Group.
@@ -95,12 +112,22 @@ func (g *Group) hurry() {
 // batchIsDue reports whether the committed entries should be applied before the next tick.
 func (g *Group) batchIsDue() bool {
 	switch {
-	case g.unappliedBytes() > batchBytes:
+	case g.unappliedBytes() > g.host.batchBytes():
 		return true
 	case g.role != raft.StateLeader:
 		return len(g.committed) >= followerBatch
 	}
 	return len(g.committed) >= leaderBatch || g.committed[0].GetIndex() <= g.hurried || !g.leading()
+}
+
+// tickBatch has what is gathered applied, unless bulk is still coming in.
+func (g *Group) tickBatch() {
+	if len(g.committed) == 0 {
+		return
+	}
+	if g.gatheredTicks++; g.gatheredTicks > maxBulkTicks || g.unappliedBytes() < g.gatheredTicks*bulkBytesPerTick || g.batchIsDue() {
+		signal(g.wake)
+	}
 }
 
 // issueReceipts hands on those that are due. While more than a batch is waiting
@@ -110,7 +137,7 @@ func (g *Group) issueReceipts() {
 		return
 	}
 	through := g.state.Commit
-	if g.unappliedBytes() > batchBytes {
+	if g.unappliedBytes() > g.host.batchBytes() {
 		through = g.applied.index
 	}
 	n := 0

@@ -22,7 +22,7 @@ func (l *ledger) commit(size int) <-chan bool {
 }
 
 func TestAReceiptWaitsForTheStoreOnlyBehindABacklog(t *testing.T) {
-	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1, BacklogBytes: 16 << 20})
 	h.settle()
 	l := h.ledger(1, 0)
 	l.stall.Lock()

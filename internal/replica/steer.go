@@ -100,7 +100,7 @@ func (g *Group) leading() bool { return g.role == raft.StateLeader && g.ledTerm 
 // ableToLead reports whether this replica would serve at once if it led.
 func (g *Group) ableToLead() bool {
 	h := g.host
-	return h.ticks.Load()-h.lastFit.Load() <= 1 && g.machine != nil && g.recovered() && g.unappliedBytes() <= maxApplyBytes
+	return h.ticks.Load()-h.lastFit.Load() <= 1 && g.machine != nil && g.recovered() && g.unappliedBytes() <= h.maxApplyBytes()
 }
 
 // steer takes at most one step toward the placement.

@@ -180,11 +180,13 @@ func (a *applier) resolvedBefore() clock.Timestamp {
 
 // A writer fills a batch with one shard's versions and records.
 type writer struct {
-	batch   *pebble.Batch
-	shard   store.ShardID
-	scratch []byte
-	early   []earlyWrites // not in the batch yet
-	err     error
+	batch    *pebble.Batch
+	shard    store.ShardID
+	scratch  []byte
+	early    []earlyWrites // not in the batch yet
+	bulk     bulk          // nor is this
+	trickled indexSet      // what small commits have written to
+	err      error
 }
 
 func (w *writer) set(key, value []byte) {
@@ -206,37 +208,48 @@ func (w *writer) setRecord(key []byte, m wire.Message) {
 
 // setVersions stores what a committed attempt wrote. Doing so twice is harmless.
 func (w *writer) setVersions(attempt *Attempt, at clock.Timestamp) {
+	large := attempt.Size() >= bulkBytes
+	if large {
+		w.bulk.runs = append(w.bulk.runs, run{rest: attempt.Writes, time: at})
+		w.bulk.bytes += attempt.Size()
+	}
 	var overwritten garbage
 	for writes := attempt.Writes; len(writes) > 0; {
 		var write Write
-		if rest, _ := writes.cut(&write); write.Early {
+		rest, _ := writes.cut(&write)
+		if write.Early {
 			writes = w.holdBack(attempt.ID, at, writes)
-		} else {
-			w.setVersion(&write, at, &overwritten)
-			writes = rest
+			continue
 		}
+		if large {
+			w.bulk.indexes |= setOf(write.Index)
+		} else {
+			w.trickled |= setOf(write.Index)
+			w.setVersion(&write, at)
+		}
+		overwritten.note(&write)
+		writes = rest
 	}
 	if len(overwritten) > 0 {
 		w.setRecord(garbageKey(w.shard, at, attempt.ID), &overwritten)
 	}
 }
 
-func (w *writer) setVersion(write *Write, at clock.Timestamp, overwritten *garbage) {
-	switch write.Op {
-	case Put:
-		w.scratch = store.VersionKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
+func (w *writer) setVersion(write *Write, at clock.Timestamp) {
+	if write.Op != Check {
+		w.scratch = write.appendStoredKey(w.scratch[:0], w.shard, at)
 		w.set(w.scratch, write.Value)
-	case Delete:
-		w.scratch = store.TombstoneKey(w.scratch[:0], w.shard, write.Index, write.Bytes, at)
-		w.set(w.scratch, nil)
-	}
-	if write.leavesGarbage() {
-		*overwritten = append(*overwritten, overwriteBy(write))
 	}
 }
 
 // storeBatch commits what a writer holds.
 func (m *machine) storeBatch(w *writer) error {
+	m.filing.trickled.Or(w.trickled)
+	if w.bulk.bytes > 0 {
+		if err := m.storeBulk(&w.bulk); err != nil {
+			return err
+		}
+	}
 	if len(w.early) > 0 {
 		m.parking.Lock()
 		defer m.parking.Unlock()

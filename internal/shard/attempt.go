@@ -103,6 +103,14 @@ func (w *Write) guard() (Span, bool) {
 	return Under(w.Index, w.Bytes), w.Expect != 0
 }
 
+// appendStoredKey appends the key of the version that a Put or a Delete makes.
+func (w *Write) appendStoredKey(dst []byte, shard store.ShardID, at clock.Timestamp) []byte {
+	if w.Op == Delete {
+		return store.TombstoneKey(dst, shard, w.Index, w.Bytes, at)
+	}
+	return store.VersionKey(dst, shard, w.Index, w.Bytes, at)
+}
+
 // leavesGarbage reports whether w makes a stored version collectable.
 func (w *Write) leavesGarbage() bool {
 	return w.Op == Delete || w.Op == Put && (w.Expect > 0 || w.Replaces)

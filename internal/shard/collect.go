@@ -56,12 +56,16 @@ func (o *overwrite) Wire(c *wire.Codec) {
 	wire.Int(c, &o.Hidden)
 }
 
-func overwriteBy(w *Write) overwrite {
+// note adds what a write hides, if anything.
+func (g *garbage) note(w *Write) {
+	if !w.leavesGarbage() {
+		return
+	}
 	o := overwrite{Index: w.Index, Key: w.Bytes}
 	if w.Op == Put {
 		o.Hidden = max(w.Expect, 0)
 	}
-	return o
+	*g = append(*g, o)
 }
 
 func garbageKey(shard store.ShardID, at clock.Timestamp, attempt ID) []byte {

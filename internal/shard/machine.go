@@ -41,6 +41,8 @@ type machine struct {
 	parking  sync.Mutex
 	unparked map[store.IndexID]bool
 
+	filing filingPolicy
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup

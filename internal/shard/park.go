@@ -83,7 +83,8 @@ func (m *machine) placeEarly(w *writer) {
 func (w *writer) setEarly(e *earlyWrites, collectAt clock.Timestamp) {
 	var overwritten garbage
 	for write := range e.Writes.All() {
-		w.setVersion(&write, e.Time, &overwritten)
+		w.setVersion(&write, e.Time)
+		overwritten.note(&write)
 	}
 	if len(overwritten) > 0 {
 		name := store.RecordName(garbageKey(w.shard, collectAt, e.Attempt))

@@ -36,6 +36,9 @@ var (
 	voteEntries, renewalEntries = logEntries.WithLabelValues("vote"), logEntries.WithLabelValues("renewal")
 	otherEntries                = logEntries.WithLabelValues("other")
 
+	bulkFiles = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_shard_bulk_files_total", Help: "Files that this node has made straight from large commits.",
+	})
 	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
 	})

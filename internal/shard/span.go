@@ -89,6 +89,19 @@ func (l prefixList) from(s Span) prefixList {
 	return l
 }
 
+// skipTo is from, but quicker the fewer spans there are to skip.
+func (l prefixList) skipTo(s Span) prefixList {
+	for step := 1; step <= l.len(); step *= 2 {
+		if !l.at(step - 1).precedes(s) {
+			near := prefixList{l.bytes, l.prefixes[:step-1]}
+			l.prefixes = l.prefixes[step-1-near.from(s).len():]
+			return l
+		}
+		l.prefixes = l.prefixes[step:]
+	}
+	return l.from(s)
+}
+
 func (l prefixList) overlaps(s Span) bool {
 	l = l.from(s)
 	return l.len() > 0 && !s.precedes(l.at(0))
@@ -101,7 +114,7 @@ func (l prefixList) overlapsAny(spans []Span) bool { return slices.ContainsFunc(
 func (l prefixList) intersects(other prefixList) bool {
 	for l.len() > 0 && other.len() > 0 {
 		head := other.at(0)
-		if l = l.from(head); l.len() > 0 && !head.precedes(l.at(0)) {
+		if l = l.skipTo(head); l.len() > 0 && !head.precedes(l.at(0)) {
 			return true
 		}
 		l, other = other, l

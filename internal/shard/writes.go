@@ -28,7 +28,7 @@ const (
 )
 
 // writeOverhead is about what packing adds to a write's key and value.
-const writeOverhead = 6
+const writeOverhead = 8
 
 // Size returns about how many bytes w takes when it is packed.
 func (w *Write) Size() int {
@@ -105,6 +105,11 @@ type header struct {
 }
 
 func (h *header) next() uint64 {
+	if len(h.rest) > 0 && h.rest[0] < 0x80 {
+		x := h.rest[0]
+		h.rest = h.rest[1:]
+		return uint64(x)
+	}
 	x, n := binary.Uvarint(h.rest)
 	if n <= 0 {
 		h.malformed = true

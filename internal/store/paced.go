@@ -39,6 +39,12 @@ type pacer struct {
 // PaceBy has the store's background work share the pace of g's workers.
 func (s *Store) PaceBy(g *pace.Governor) { s.paced.pacer.Store(&pacer{g, s.DB}) }
 
+// Paced reports whether flushes are being slowed down for a build.
+func (s *Store) Paced() bool {
+	p := s.paced.pacer.Load()
+	return p != nil && p.governor.Busy()
+}
+
 func (fs *pacedFS) fallBehind() { fs.behind.Store(new(time.Now())) }
 
 func (fs *pacedFS) isBehind() bool {

@@ -85,14 +85,24 @@ func (s *Store) Close() error {
 }
 
 // NewTableWriter starts a file for ingestion. Closing the writer syncs it.
+// It has no filter: it is bound for the last level, whose filters are not read.
 func (s *Store) NewTableWriter(path string) (*sstable.Writer, error) {
+	return s.newTableWriter(path, pebble.NoFilterPolicy)
+}
+
+// NewFilteredTableWriter is NewTableWriter for a file that may land above others.
+func (s *Store) NewFilteredTableWriter(path string) (*sstable.Writer, error) {
+	return s.newTableWriter(path, s.options.Levels[0].FilterPolicy)
+}
+
+func (s *Store) newTableWriter(path string, filter pebble.FilterPolicy) (*sstable.Writer, error) {
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	options := s.options.MakeWriterOptions(0, s.TableFormat())
-	options.FilterPolicy = pebble.NoFilterPolicy // it is bound for the last level, whose filters are not read
+	options.FilterPolicy = filter
 	options.DisableValueBlocks = true
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
