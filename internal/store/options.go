@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 	"runtime"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -35,6 +36,7 @@ func tunedOptions(memoryBytes int64) *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6, // with columnar blocks, which are quicker to seek and scan
 		BytesPerSync:       syncBytes,
 		CacheSize:          memoryBytes,
+		MaxOpenFiles:       maxOpenFiles(memoryBytes),
 		MemTableSize:       uint64(min(max(memoryBytes/8, minMemtableBytes), maxMemtableBytes)),
 
 		MemTableStopWritesThreshold: 4,
@@ -62,4 +64,16 @@ func tunedOptions(memoryBytes int64) *pebble.Options {
 	options.Experimental.DeletionSizeRatioThreshold = 0.9
 	options.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	return options
+}
+
+// maxOpenFiles allows for the many small files of a bulk load, which Pebble
+// would otherwise reopen for one read after another. It leaves half of the
+// process's descriptors to connections.
+func maxOpenFiles(memoryBytes int64) int {
+	const pebbleDefault, memoryPerFile = 1000, 64 << 10
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return pebbleDefault
+	}
+	return int(max(min(uint64(limit.Cur)/2, uint64(memoryBytes)/memoryPerFile), pebbleDefault))
 }
