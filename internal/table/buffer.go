@@ -60,7 +60,7 @@ type bufferedTable struct {
 // logs and stores: this node holds as much of others' commits as they do of its.
 const (
 	writeCopies        = 4
-	writeOverhead      = 480
+	writeOverhead      = 160
 	lockedReadOverhead = 160
 )
 
