@@ -152,7 +152,7 @@ func (o *OneWay[Message]) Handle(t *Transport, f func(from NodeID, m *Message)) 
 	}})
 }
 
-// Send encodes and sends m, or drops it, and never blocks. A message to this
+// Send encodes and queues m, or drops it, and never blocks. A message to this
 // node takes the same path as any other, so the sender may hold locks that
 // the handler takes.
 func (o *OneWay[Message]) Send(t *Transport, to NodeID, m *Message) {

@@ -212,7 +212,7 @@ func (o *outbound) send(method uint8, m wire.Message) bool {
 	}
 	o.unanswered.Store(true)
 	_, err := o.outbox.offer(header{kind: kindOneWay, method: method}, m)
-	o.outbox.flush()
+	o.outbox.flushSoon()
 	return err == nil
 }
 

@@ -30,7 +30,8 @@ var errQueueFull = errors.New("the queue to the peer is full")
 //
 // Waking a goroutine costs more than a write. So whoever flushes does the write,
 // if that takes no waiting. The connection's writer goroutine does the rest: a
-// batch that the socket has no room for, and all of a crowded connection's.
+// batch that the socket has no room for, one-way messages, and all the batches
+// of a crowded connection.
 type outbox struct {
 	ctx  context.Context // the connection's
 	wake chan []byte     // passes the turn to the writer, with what is left of a batch
@@ -117,19 +118,32 @@ func (b *outbox) signal(h header) {
 	b.flush()
 }
 
+// flushSoon has the writer send what is queued. It is for senders who hold
+// locks, and so must not spend a system call: a hot row's next update waits for them.
+func (b *outbox) flushSoon() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rouse()
+}
+
+// rouse gives the writer the turn, if nobody has it and there is something to
+// write. The caller holds mu.
+func (b *outbox) rouse() {
+	if !b.writing && len(b.queued) > 0 {
+		b.writing = true
+		b.wake <- nil
+	}
+}
+
 // flush sees to it that what is queued leaves. It never blocks.
 func (b *outbox) flush() {
 	b.mu.Lock()
-	if b.writing || len(b.queued) == 0 {
+	if b.writing || b.crowded {
+		b.rouse()
 		b.mu.Unlock()
 		return
 	}
 	b.writing = true
-	if b.crowded {
-		b.mu.Unlock()
-		b.wake <- nil
-		return
-	}
 	for range maxDirectWrites {
 		batch := b.take()
 		b.mu.Unlock()
@@ -143,9 +157,8 @@ func (b *outbox) flush() {
 		}
 		b.mu.Lock()
 	}
-	if b.writing = len(b.queued) > 0; b.writing {
-		b.wake <- nil
-	}
+	b.writing = false
+	b.rouse()
 	b.mu.Unlock()
 }
 

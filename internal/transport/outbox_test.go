@@ -29,7 +29,7 @@ func TestCallsLeaveRoomForOneWayMessages(t *testing.T) {
 	}
 }
 
-// Senders hold locks, so they may write to the socket only while it has room.
+// A reader flushes, and two that waited for each other's sockets would never read again.
 func TestFlushNeverWaitsForTheSocket(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
