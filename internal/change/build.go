@@ -20,6 +20,7 @@ func (r *run) chooseSnapshot(ctx context.Context, j job) (err error) {
 	if err := r.settle(ctx, j.Version, &r.waiting); err != nil {
 		return err
 	}
+	fault.Reach("change.settled")
 	if j.Snapshot, err = r.fence(ctx, r.allShards(), j.Version, &r.waiting); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/pgerr"
@@ -169,4 +170,27 @@ func TestCheckIndexCountsExactly(t *testing.T) {
 		}
 	}
 	c.auditLeaks()
+}
+
+// An entry whose row was deleted below the snapshot is in no piece. It is a
+// live write that the replica has parked, and the verification must see it all
+// the same, even on a shard that gets no piece.
+func TestVerificationSeesLiveWrites(t *testing.T) {
+	for name, deleted := range map[string]string{"beside a piece": "id = -1", "alone": "true"} {
+		t.Run(name, func(t *testing.T) {
+			c, conn := start(t, 2)
+			c.hold("change.settled")
+			job := detach(conn)
+			c.awaitHeld("change.settled")
+			conn.Do("UPDATE orders SET id = -1 WHERE id = 1")
+			c.setFault("table.skip-indexes", true)
+			conn.Do("DELETE FROM orders WHERE " + deleted)
+			c.setFault("table.skip-indexes", false)
+			c.release("change.settled")
+			c.awaitJob(conn, job, "failed")
+			if cause := conn.Text("SELECT error FROM ledgerline.jobs WHERE id = $1", job); !strings.Contains(cause, "does not match its table") {
+				t.Errorf("the job failed with %q", cause)
+			}
+		})
+	}
 }
