@@ -39,7 +39,7 @@ type Sweep struct {
 
 	// Of the open stretch:
 	files     []*sweptFile
-	deletions []sstable.Span
+	deletions []sstable.Span // of ranges, in order of their starts
 }
 
 // NewSweep returns a Sweep with no stretch open. The caller must close it.
@@ -118,6 +118,7 @@ func (w *Sweep) openFiles(tables []pebble.SSTableInfo, to []byte) (failed pebble
 			return table, err
 		}
 	}
+	slices.SortFunc(w.deletions, func(a, b sstable.Span) int { return comparer.Compare(a.Start, b.Start) })
 	return failed, nil
 }
 
@@ -166,13 +167,16 @@ func (w *Sweep) Read(visit func(key, value []byte) error, yield func() error) er
 }
 
 // isCollected reports whether an entry is a deletion of Pebble's, or lies under
-// the deletion of a range. Only very hot rows have those, so they are few.
+// the deletion of a range. It must be asked about keys in order.
 func (w *Sweep) isCollected(key pebble.InternalKey) bool {
 	if kind := key.Kind(); kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
 		return true
 	}
-	for i := range w.deletions {
-		if span := &w.deletions[i]; span.Covers(key.SeqNum()) && span.Contains(comparer.Compare, key.UserKey) {
+	for len(w.deletions) > 0 && comparer.Compare(w.deletions[0].End, key.UserKey) <= 0 {
+		w.deletions = w.deletions[1:]
+	}
+	for i := 0; i < len(w.deletions) && comparer.Compare(w.deletions[i].Start, key.UserKey) <= 0; i++ {
+		if span := &w.deletions[i]; span.Covers(key.SeqNum()) && comparer.Compare(key.UserKey, span.End) < 0 {
 			return true
 		}
 	}
