@@ -93,6 +93,12 @@ func (c *churn) any() {
 		check(c.store.Excise(c.Context(), pebble.KeyRange{Start: bareOf(lo), End: hi}))
 	case 9:
 		c.around(churnTimes)
+	case 10, 11:
+		r := must(c.store.NewReader(1))
+		if r.seek(5, c.key(), Newest) {
+			check(c.store.Delete(r.iter.Key(), pebble.NoSync))
+		}
+		check(r.Close())
 	default:
 		c.around(0)
 	}
