@@ -1,7 +1,7 @@
 # What a row costs to index
 
 The target is a million rows for each CPU-second, with three replicas and the verification.
-We are at 0.62-0.72 million. All figures are ours, from a machine that other work kept busy.
+At the time of this entry we were at 0.62-0.72 million. All figures are ours, from a machine that other work kept busy.
 
 ## One core
 
@@ -48,3 +48,4 @@ and it came out two or three times too high. It now divides bytes by the size of
 
 More than half of the time is in Pebble's iterator. A scan still goes through the block
 cache, and so evicts what the traffic had there: Pebble has no public way to bypass it.
+[102](102-sweeping-the-files.md) reads its files directly instead, and [103](103-what-is-left-of-a-row.md) has newer figures.

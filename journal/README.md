@@ -85,3 +85,5 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
 - [104](104-parking-live-writes.md) Parking a new index's live writes
 - [110](110-a-reader-that-came-too-early.md) A reader that came too early
+- [102](102-sweeping-the-files.md) Sweeping the files
+- [103](103-what-is-left-of-a-row.md) What is left of a row's cost

@@ -71,7 +71,7 @@ func (m *machine) pieces(index store.IndexID, snapshot clock.Timestamp) (numbers
 // ReadPinned lets read use this node's replica of a shard at a pinned
 // snapshot, be it leader or follower. Unless it returns nil, what was read
 // must be discarded. The replica cannot be closed while read runs, so read
-// should return within a second or so, and be called again for more.
+// should return within a second or so. A sweep only opens its files there.
 func (h *Host) ReadPinned(ctx context.Context, shard store.ShardID, index store.IndexID, snapshot clock.Timestamp, read func(*store.Store) error) error {
 	m := h.enter(shard)
 	if m == nil {
