@@ -113,8 +113,6 @@ func (a *applier) stepIndex(step *indexStep) error {
 	if step.To.Phase != closed {
 		return nil
 	}
-	a.upkeep.Lock()
-	defer a.upkeep.Unlock()
 	return a.unpark(step.Index, a.next.Horizon)
 }
 

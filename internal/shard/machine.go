@@ -35,11 +35,14 @@ type machine struct {
 	// logged, and by the collector while it learns what it may delete.
 	aheadOfLog sync.Mutex
 	// upkeep is held to collect and to ingest, so that no tombstone goes while
-	// an entry that it must bury is on its way in.
+	// an entry that it must bury is on its way in. It may be held through a
+	// compaction, so the log must not wait for it but to fetch a piece.
 	upkeep sync.Mutex
 	// parking is held to store Early writes, and to add to unparked.
 	parking  sync.Mutex
 	unparked map[store.IndexID]bool
+	// unparking is held to play a queue, so that a pin cannot end while another does.
+	unparking sync.Mutex
 
 	filing filingPolicy
 

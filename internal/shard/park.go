@@ -95,8 +95,11 @@ func (w *writer) setEarly(e *earlyWrites, collectAt clock.Timestamp) {
 // unpark stores an index's parked writes, and parks no more. The queue goes
 // last and whole, so one that was cut short is simply done again.
 //
-// It needs m.upkeep, and a time that the horizon will not pass meanwhile.
+// It needs a time that the horizon will not pass meanwhile, and that the index
+// is not swept: a caller other than the applier holds m.upkeep for that.
 func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
+	m.unparking.Lock()
+	defer m.unparking.Unlock()
 	m.parking.Lock()
 	m.unparked[index] = true
 	m.parking.Unlock()

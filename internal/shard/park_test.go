@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -244,4 +245,25 @@ func TestABuildMayBeCutShortBeforeAnyWriteToTheDisk(t *testing.T) {
 			resume().mustFinish(t, b, i)
 		}
 	})
+}
+
+// The sweep of a dropped index holds upkeep through a compaction, and another
+// build's ingest through a flush. A log that waited for them would renew no lease.
+func TestTheEndOfAPinDoesNotWaitForUpkeep(t *testing.T) {
+	b, r := newBuild(false), openLone(vfs.NewMem())
+	defer r.host.store.Close()
+	unpin := len(b.log) - 2
+	check(r.applyUpTo(t, b, unpin))
+
+	r.upkeep.Lock()
+	patience := time.AfterFunc(time.Minute, r.upkeep.Unlock)
+	batch := r.host.store.NewBatch()
+	defer batch.Close()
+	check(r.Apply(t.Context(), b.log[unpin:], batch))
+	if !patience.Stop() {
+		t.Error("it waited")
+	}
+	if got := r.entriesAfter(0); !maps.Equal(got, b.want) {
+		t.Errorf("it came to\n%v, not\n%v", got, b.want)
+	}
 }
