@@ -54,6 +54,7 @@ binary has other changes of the same hour too, the transport's among them.
 | One hot row, changing an indexed column | 443 | 498 |
 
 We had not reckoned with the longer list of claims. Each read looked through all of it, which took 2.6% of the CPU
-at the peak. A table of counters by hash now tells a read by key that no claim can touch it.
+at the peak. A table of counters by hash now tells a read by key that no claim can touch it,
+and the two together take 0.9%.
 What remains of the price: a read that follows a write of its key within some milliseconds waits for the apply
 that the write was spared.

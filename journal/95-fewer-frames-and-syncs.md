@@ -20,10 +20,11 @@ The end of a sync sends acknowledgements to the same peers, so the entries ride 
 of them could not begin sooner. If a sync has taken 2 ms they leave at once, so that two followers can still
 commit for a leader whose disk is slow. Those that were waiting already go with the next frame, or the tick.
 
-We expected most from the pause. It halved the syncs (1,050 a second) and cut the frames to 2,070, and we could
-not see that in the CPU. Our guess is that threads which have less to do sleep more often, so each remaining event
+We expected most from the pause. In a first version it halved the syncs (1,050 a second) and cut the frames to 2,070.
+Yet in the CPU we could not tell it from the row above. Our guess is that threads which have less to do sleep more often, so each remaining event
 costs more. It would also slow a client that sends one write after another, unless we could tell those apart.
-We dropped it. On machines where a frame costs more it may be worth another try.
+A later run, at 24,000 requests a second and with fewer threads, gave means of 212 µs without it and 205 with,
+in turns that ranged from 190 to 233. We dropped it. On machines where a frame costs more it may be worth another try.
 
 Two smaller changes are in all three rows:
 
