@@ -32,6 +32,7 @@ failed request can have reached its handler (`ErrNotSent` or `ErrLost`). It deci
 
 With one caller everything costs ten times more than with 64. We take that to be the waking of threads. drpc writes
 from the caller's goroutine and was no cheaper there, so we kept the one writer per connection, which batches.
+Calls and replies were later written by their senders after all: see [91](91-waking-threads.md).
 
 ## Details that matter
 

@@ -77,4 +77,4 @@ We have not built it.
 
 1. One connection between two nodes, so that replies share writes with requests.
 2. One prepare for each node, not each shard, and Raft entries that span a node's shards.
-3. Answer a cached read on the connection's own goroutine.
+3. Answer a cached read on the connection's own goroutine. Done, with a second look at GOMAXPROCS, in [91](91-waking-threads.md).

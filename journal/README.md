@@ -77,6 +77,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [88](88-an-error-after-the-commit.md) An error after the commit
 - [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
 - [90](90-a-second-reading.md) A second reading
+- [91](91-waking-threads.md) Waking threads
 - [97](97-columnar-blocks.md) Columnar blocks
 - [98](98-reading-past-the-memtable.md) Reading past the memtable
 - [99](99-the-cost-of-collecting.md) The cost of collecting
