@@ -62,6 +62,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	n := &node{Config: cfg, budget: divide(cfg.Memory), restarts: make(chan error)}
+	useHugePages(n.budget.heap)
 	debug.SetMemoryLimit(n.budget.heap)
 	shortenTimeSlices()
 
