@@ -21,3 +21,12 @@ The other way was to let go of the lock during the compaction. That would have l
 ## Why tests missed it
 
 Their indexes are small, so the lock was held for milliseconds. The new test holds it, and applies the end of a pin. It hung before the fix.
+
+## The same, for large commits
+
+A bulk load's versions are stored as files, by the goroutine that applies the log. A node ingests one at a time, each with several syncs.
+So that goroutine could wait behind the ingests of every other shard, and behind their sweeps. If a sync takes 30 ms, we reckon some seconds for sixty shards.
+This too was found by reading, and shown only by a test that holds another ingest.
+
+Such an ingest now waits for its turn for half a second at most. Then the versions go through the memtable, and the shard makes no files for two seconds.
+The cost is a file written in vain. One wait is left: an ingest that overlaps the memtable still waits for its own flush.

@@ -30,8 +30,12 @@ const (
 	// Files cost a few syncs, and a flush if they overlap the memtable. So a
 	// shard is slow to start making them, and slow to stop.
 	startFilingBytes, keepFilingBytes = 384 << 10, 96 << 10
-	// filingRest is how long it makes none for indexes that small commits write to.
+	// filingRest is how long it makes none for indexes that small commits write to,
+	// or after it has failed to.
 	filingRest = 2 * time.Second
+	// filingPatience bounds the wait behind the ingests of the node's other shards.
+	// The log stands still meanwhile, and its leader's lease is not renewed.
+	filingPatience = renewalPeriod
 )
 
 // A bulk is large commits whose versions are yet to be stored.
@@ -65,6 +69,12 @@ func (p *filingPolicy) files(b *bulk, now time.Time) bool {
 	return p.filing
 }
 
+func (p *filingPolicy) rest(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.restUntil = now.Add(filingRest)
+}
+
 func (m *machine) storeBulk(b *bulk) error {
 	// While a build is paced, so is any flush that an ingest would wait for.
 	if m.filing.files(b, time.Now()) && !m.host.store.Paced() {
@@ -72,6 +82,7 @@ func (m *machine) storeBulk(b *bulk) error {
 		if err == nil || m.ctx.Err() != nil {
 			return err
 		}
+		m.filing.rest(time.Now())
 		slog.Debug("cannot store a bulk in files", "shard", m.id, "error", err) // the memtable outwaits a full disk
 	}
 	w := writer{batch: m.host.store.NewBatch(), shard: m.id}
@@ -124,7 +135,7 @@ func (m *machine) fileBulk(b *bulk) (err error) {
 	if err = cmp.Or(err, finish()); err != nil || len(paths) == 0 {
 		return err
 	}
-	if err = m.host.store.Ingest(m.ctx, paths); err == nil {
+	if err = m.host.store.IngestUnless(m.ctx, paths, time.After(filingPatience)); err == nil {
 		bulkFiles.Add(float64(len(paths)))
 	}
 	return err

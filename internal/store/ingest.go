@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,7 +17,16 @@ const minRewrittenBytes = 1 << 20
 // Ingest adds files to the store, durably and all at once. It consumes them.
 // It costs a flush only if they overlap keys that were written lately.
 func (s *Store) Ingest(ctx context.Context, paths []string) error {
-	return s.ingest(func() (bool, error) {
+	return s.IngestUnless(ctx, paths, nil)
+}
+
+// ErrIngestsBusy reports that an ingest gave up waiting for others, and did nothing.
+var ErrIngestsBusy = errors.New("other ingests are ahead")
+
+// IngestUnless is Ingest for a caller that can do without, if it is late before
+// its turn has come. Each ingest ahead of it takes several syncs, or a flush.
+func (s *Store) IngestUnless(ctx context.Context, paths []string, late <-chan time.Time) error {
+	return s.ingest(late, func() (bool, error) {
 		stats, err := s.IngestWithStats(ctx, paths)
 		return stats.MemtableOverlappingFiles > 0 || fault.On("store.flush-ingests"), err
 	})
@@ -23,7 +34,7 @@ func (s *Store) Ingest(ctx context.Context, paths []string) error {
 
 // Replace is Ingest, but first empties a span, in the same atomic step.
 func (s *Store) Replace(ctx context.Context, span pebble.KeyRange, paths []string) error {
-	return s.ingest(func() (bool, error) {
+	return s.ingest(nil, func() (bool, error) {
 		_, err := s.IngestAndExcise(ctx, paths, nil, nil, span)
 		return s.hasQueue(), err
 	})
@@ -35,9 +46,13 @@ func (s *Store) Replace(ctx context.Context, span pebble.KeyRange, paths []strin
 // write has to wait for it. Pebble trusts its WAL to remember that queue. We have
 // none, so we flush it. And they go one at a time: if the queue is long, Pebble
 // instead stops every write on the node until all of it is flushed.
-func (s *Store) ingest(call func() (queued bool, err error)) error {
-	s.ingesting.Lock()
-	defer s.ingesting.Unlock()
+func (s *Store) ingest(late <-chan time.Time, call func() (queued bool, err error)) error {
+	select {
+	case s.ingesting <- struct{}{}:
+		defer func() { <-s.ingesting }()
+	case <-late:
+		return ErrIngestsBusy
+	}
 	defer s.borders.follow(s.DB)
 	if queued, err := call(); err != nil || !queued {
 		return err

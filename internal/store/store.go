@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -34,7 +33,7 @@ type Store struct {
 	committed Mark
 	files     *fileSet
 
-	ingesting sync.Mutex // see ingest
+	ingesting chan struct{} // holds the one turn; see ingest
 }
 
 // Open opens or creates the store in dir. Its block cache and memtables
@@ -75,7 +74,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, dir: dir, fs: fs, options: options, borders: borders, paced: paced, files: files}, nil
+	return &Store{DB: db, dir: dir, fs: fs, options: options, borders: borders, paced: paced, files: files, ingesting: make(chan struct{}, 1)}, nil
 }
 
 // Close closes the store. All its Readers must have been closed.
