@@ -73,6 +73,7 @@ The exit status is 1 if an answer or the audit was wrong; harm to latency is onl
 	flags.StringVar((*string)(&options.Variant), "variant", string(workload.Plain), "the index to build: plain, unique, duplicates (a unique one that must fail) or empty (on an empty table)")
 	flags.Float64Var(&options.Rate, "rate", 0, "requests a second (default: measure the peak, and offer a share of it)")
 	flags.Float64Var(&options.PeakShare, "peak-share", 0.5, "that share")
+	flags.IntVar(&options.Writes, "writes", workload.TallowWrites, "the `percent` of requests that write")
 	flags.IntVar(&options.Connections, "connections", 64, "how many connections, in all")
 	flags.IntVar(&options.Processes, "processes", 2, "how many client processes")
 	flags.StringVar(&options.Listen, "listen", "", "wait at this `address` for the client processes, instead of starting them")

@@ -37,6 +37,7 @@ func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Wr
 
 	fmt.Fprintf(out, "\n== Under traffic: adding an index, dropping a stale one, and trying a unique one that cannot be\n")
 	result, err := workload.Run(ctx, workload.RunOptions{
+		Writes:      workload.TallowWrites,
 		DSNs:        cluster.DSNs(),
 		Variant:     workload.Plain,
 		PeakShare:   peakShare,

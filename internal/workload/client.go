@@ -48,6 +48,7 @@ type Assignment struct {
 	Seed, Rows  int64
 	Part, Parts int64
 	Connections int
+	Writes      int  // of each hundred requests
 	Used        bool // an earlier run has changed the table
 }
 
@@ -111,7 +112,7 @@ func (c *Client) Prepare(a Assignment, _ *struct{}) error {
 	}
 	for i := range a.Connections {
 		s := &sender{
-			dsns: c.dsns, node: int(a.Part)*a.Connections + i, model: c.model,
+			dsns: c.dsns, node: int(a.Part)*a.Connections + i, writes: a.Writes, model: c.model,
 			random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}
 		if err := s.connect(c.ctx); err != nil {

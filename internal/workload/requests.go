@@ -37,7 +37,10 @@ var statementTexts = [...]string{
 	deleteOrder:  "DELETE FROM orders WHERE order_id = $1",
 }
 
-// mix is the traffic.
+// TallowWrites is the percentage of the mix that writes.
+const TallowWrites = 20
+
+// mix is the traffic, reads first.
 var mix = [...]struct {
 	percent int
 	write   bool
@@ -53,10 +56,25 @@ var mix = [...]struct {
 	{1, true, (*sender).changeTwo},
 }
 
+// drawKind picks a request of the mix. It is a write so many times in a hundred.
+// Among themselves, the reads keep their proportions, and so do the writes.
+func drawKind(random *rand.Rand, writes int) (kind int) {
+	const reads = 100 - TallowWrites
+	draw := random.IntN(reads)
+	if random.IntN(100) < writes {
+		draw = reads + random.IntN(TallowWrites)
+	}
+	for ; draw >= mix[kind].percent; kind++ {
+		draw -= mix[kind].percent
+	}
+	return kind
+}
+
 // A sender is one connection, which carries one request at a time.
 type sender struct {
 	dsns   []string
 	node   int // which of them to connect to
+	writes int // of each hundred requests
 	model  *orders.Model
 	random *rand.Rand
 
@@ -100,10 +118,7 @@ func (s *sender) close() {
 
 // send sends a request drawn from the mix, and checks its answer.
 func (s *sender) send(byBuyer bool) (write bool, err error) {
-	kind := 0
-	for draw := s.random.IntN(100); draw >= mix[kind].percent; kind++ {
-		draw -= mix[kind].percent
-	}
+	kind := drawKind(s.random, s.writes)
 	if s.conn == nil {
 		if err := s.connect(context.Background()); err != nil {
 			s.node++

@@ -26,6 +26,7 @@ type RunOptions struct {
 	Variant     Variant
 	Rate        float64 // requests a second, in all; zero to measure the peak, and offer PeakShare of it
 	PeakShare   float64
+	Writes      int // of each hundred requests
 	Processes   int
 	Connections int    // in all
 	Listen      string // where to wait for clients on other machines; if empty, they are started here
@@ -58,6 +59,8 @@ func Run(ctx context.Context, options RunOptions, out io.Writer) (*report.Run, e
 		return nil, fmt.Errorf("there is no variant %q", options.Variant)
 	case options.Processes < 1 || options.Connections < options.Processes:
 		return nil, errors.New("a run needs a process, and a connection for each process")
+	case options.Writes < 1 || options.Writes > 99:
+		return nil, errors.New("writes must be from 1 to 99 percent of the requests")
 	case options.Rate < 0 || options.Before <= 0 || options.After <= 0 || options.WarmUp <= 0 || options.Peak <= 0 || options.Ceiling <= 0:
 		return nil, errors.New("the rate, the ceiling and the length of each phase must be positive")
 	}
@@ -82,7 +85,7 @@ func (c *coordinator) prepare(ctx context.Context) error {
 	if c.server, err = identify(ctx, conn); err != nil {
 		return err
 	}
-	a := Assignment{Parts: int64(c.Processes), Connections: c.Connections / c.Processes}
+	a := Assignment{Parts: int64(c.Processes), Connections: c.Connections / c.Processes, Writes: c.Writes}
 	err = conn.QueryRow(ctx, "UPDATE orders_workload SET runs = runs + 1 RETURNING seed, loaded, runs > 1").Scan(&a.Seed, &a.Rows, &a.Used)
 	if sqlState(err) == pgerr.UndefinedTable {
 		return errors.New(`there are no orders yet: run "ledgerline workload load" first`)
@@ -90,7 +93,7 @@ func (c *coordinator) prepare(ctx context.Context) error {
 		return err
 	}
 	c.result = &report.Run{
-		Server: c.server.name, Variant: string(c.Variant), Rows: a.Rows, Seed: a.Seed,
+		Server: c.server.name, Variant: string(c.Variant), Writes: c.Writes, Rows: a.Rows, Seed: a.Seed,
 		Processes: c.Processes, Connections: a.Connections * c.Processes, CeilingMillis: c.Ceiling.Seconds() * 1000,
 	}
 	if a.Used {

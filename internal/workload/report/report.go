@@ -35,6 +35,7 @@ const (
 type Run struct {
 	Server        string  `json:"server"`
 	Variant       string  `json:"variant"`
+	Writes        int     `json:"writes_percent"`
 	Rows          int64   `json:"rows"`
 	Seed          int64   `json:"seed"`
 	Processes     int     `json:"processes"`
