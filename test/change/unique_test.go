@@ -169,26 +169,30 @@ func TestTrapTwoRowsRaceForOneValue(t *testing.T) {
 
 // The trap: a write is checked before the ingest, stays prepared, and commits
 // above the scan for duplicates. The write and the build must not both succeed.
+//
+// A gateway prepares the shards that it leads last, and is held before those. So
+// each value is written through every node: two of the three do not lead the
+// value's entry, which is then checked early. The third checks it after the ingest.
 func TestTrapPreparedDuplicateOutlastsTheIngest(t *testing.T) {
 	f := start(t, testcluster.Options{Flags: withShortLease, Shards: 12})
-	for attempt := range int64(3) {
-		pinned, prepared := f.hold("change.pinned"), f.victim.Point("txn.between-prepares")
+	var others []string // rows for every node
+	for i := range int64(30) {
+		others = append(others, fmt.Sprintf("(%d, 0, %d, 'test')", free+i, free+i))
+	}
+	for attempt := range 2 * len(f.Nodes) {
+		gateway, taken := f.Nodes[attempt%len(f.Nodes)], 1+attempt/len(f.Nodes)
+		pinned, prepared := f.hold("change.pinned"), gateway.Point("txn.between-prepares")
 		id := f.detach(f.bystander, createCode)
 		pinned.AwaitHeld()
 		prepared.HoldNext()
-		// Rows on many shards, of which the one that is late may be any but the first.
-		var rows []string
-		for i := range int64(10) {
-			rows = append(rows, fmt.Sprintf("(%d, 0, %d, 'test')", free+attempt*10+i, free+attempt*10+i))
-		}
-		written := f.victim.Connect().Go(fmt.Sprintf("INSERT INTO orders VALUES %s, (%d, 0, %d, 'test')", strings.Join(rows, ","), free+100, attempt+1))
+		written := gateway.Connect().Go(fmt.Sprintf("INSERT INTO orders VALUES %s, (%d, 0, %d, 'test')", strings.Join(others, ","), free+100, taken))
 		prepared.AwaitHeld()
 		backfilled := f.hold("change.up.backfilled")
 		pinned.Release()
 		backfilled.AwaitHeld()
 		backfilled.Release()
-		f.eventually("the job to wait, or get past the write", func() bool {
-			return f.job(id, "waiting_for") != "" || f.job(id, "finished_at") != ""
+		f.eventually("the job to wait for the write, or get past it", func() bool {
+			return strings.Contains(f.job(id, "waiting_for"), "earlier commits") || f.job(id, "finished_at") != ""
 		})
 		prepared.Release()
 		if err := <-written; err == nil {
