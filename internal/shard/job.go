@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"ledgerline/internal/clock"
-	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 )
 
@@ -107,7 +106,7 @@ func (m *machine) awaitPin(ctx context.Context, id store.IndexID, snapshot clock
 		switch {
 		case gone:
 			return ErrNoReplica
-		case fault.On("shard.no-pin-check") || index == indexState{pinned, snapshot}:
+		case index == indexState{pinned, snapshot}:
 			return nil
 		case index.Phase > pinned || index.Snapshot > snapshot:
 			return ErrNotPinned

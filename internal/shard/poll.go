@@ -55,7 +55,6 @@ func (p *poll) count() {
 }
 
 func (h *Host) servePrepares(ctx context.Context, prepares *Prepares, answer func(*Votes, error)) {
-	fault.Reach("shard.before-vote")
 	p, replies := newPoll(), make([]*VoteReply, len(*prepares))
 	for i := range *prepares {
 		req := &(*prepares)[i]
