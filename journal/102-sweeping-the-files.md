@@ -38,7 +38,7 @@ row was deleted below the snapshot. So verifying became a third phase, and a nod
 A build now flushes twice on each node, and a unique one a third time. `TestVerificationSeesLiveWrites` plants
 such an entry. A verification also unparks, since a shard may get no piece, or restart just after its ingest.
 
-`check_index` flushes too. So on a full disk we expect it to wait, like a write. We did not test that.
+`check_index` flushes too. So on a full disk it hung, until [113](113-a-flush-with-no-room.md).
 
 ## Measured
 

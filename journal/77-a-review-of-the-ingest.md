@@ -22,7 +22,10 @@ it, in the same way, from a peer or a verification that had already seen the mar
 looks again under the lock. That race has no test of its own.
 
 **Why tests missed it.** They crashed or held the ingest between our own steps. This moment is inside
-one call of Pebble's. Now: `TestACopyDuringUnderlayHasTheLiveWrites`.
+one call of Pebble's. A test then copied a shard during it.
+
+[104](104-parking-live-writes.md) has since removed `Underlay`, that wait and that test. `shard/park_test.go` copies a shard at
+every step of what replaced them.
 
 ## A snapshot that erases the last copy of a piece
 

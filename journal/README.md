@@ -91,3 +91,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [111](111-a-log-that-waited-for-a-compaction.md) A log that waited for a compaction
 - [100](100-a-statement-at-the-gateway.md) What a statement costs at the gateway
 - [101](101-huge-pages.md) Huge pages under the heap
+- [113](113-a-flush-with-no-room.md) A flush with no room

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
 )
 
@@ -42,7 +43,11 @@ func (w *worker) openSource(index store.IndexID, prepare func() error) (*source,
 	if err := s.withReplica(prepare); err != nil {
 		return nil, err
 	}
-	return s, w.Store.File(w.job.ctx)
+	if err = w.Store.File(w.job.ctx); errors.Is(err, store.ErrNoRoom) {
+		err = pgerr.New(pgerr.DiskFull, "could not read a whole index: no space left on device").
+			WithDetail("Node %d has no room to write out its latest changes first.", w.Transport.Self())
+	}
+	return s, err
 }
 
 // read visits the index's entries as of the job's snapshot.

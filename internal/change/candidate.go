@@ -47,6 +47,9 @@ func (c *candidate) drain(ctx context.Context, shards []store.ShardID) (clock.Ti
 func (c *candidate) scan(ctx context.Context, shards []store.ShardID, snapshot clock.Timestamp) (bool, error) {
 	c.snapshot = max(c.snapshot, snapshot)
 	clashes, err := c.run.Backfill.Duplicates(ctx, c.table, c.index, shards, snapshot)
+	if cause, ok := errors.AsType[*pgerr.Error](err); ok && cause.Code == pgerr.DiskFull {
+		return false, c.run.fail(ctx, cause)
+	}
 	if err != nil || len(clashes) == 0 {
 		return err == nil, err
 	}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,64 +18,83 @@ const (
 	compaction vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// Patient returns a file system whose writes wait for space instead of failing.
+// A PatientFS is a file system whose writes wait for space instead of failing.
 // Neither the Raft log nor Pebble's manifest can go on after a failed write,
 // but both can after a slow one.
 //
 // Two things still fail. A compaction does, because its own unfinished files
 // may be what fills the disk. And a sync does, because the kernel may have
 // dropped the pages, so that a second try would report a false success.
-func Patient(fs vfs.FS) vfs.FS { return patientFS{fs} }
+type PatientFS struct {
+	vfs.FS
+	waiting atomic.Int32 // writes
+}
 
-type patientFS struct{ vfs.FS }
+// Patient makes a file system patient.
+func Patient(fs vfs.FS) *PatientFS { return &PatientFS{FS: fs} }
 
-func insist(try func() error) error {
-	for {
-		if err := try(); !IsFull(err) {
-			return err
-		}
+// Waiting reports whether some write waits for space.
+func (fs *PatientFS) Waiting() bool { return fs.waiting.Load() > 0 }
+
+func (fs *PatientFS) insist(try func() error) error {
+	err := try()
+	if IsFull(err) {
+		fs.waiting.Add(1)
+		defer fs.waiting.Add(-1)
+	}
+	for ; IsFull(err); err = try() {
 		time.Sleep(retryPause)
 	}
+	return err
 }
 
-func insistOnFile(open func() (vfs.File, error)) (vfs.File, error) {
+func (fs *PatientFS) insistOnFile(open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	if err := insist(func() (err error) { file, err = open(); return err }); err != nil {
+	if err := fs.insist(func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return patientFile{file}, nil
+	return patientFile{file, fs}, nil
 }
 
-func (fs patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := insistOnFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+// Create implements vfs.FS.
+func (fs *PatientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.insistOnFile(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 	if err == nil && category == compaction {
 		file = compactionFile{file.(patientFile).File}
 	}
 	return file, err
 }
 
-func (fs patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return insistOnFile(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+// OpenReadWrite implements vfs.FS.
+func (fs *PatientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return fs.insistOnFile(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
 }
 
-func (fs patientFS) Link(from, to string) error {
-	return insist(func() error { return fs.FS.Link(from, to) })
+// Link implements vfs.FS.
+func (fs *PatientFS) Link(from, to string) error {
+	return fs.insist(func() error { return fs.FS.Link(from, to) })
 }
 
-func (fs patientFS) Rename(from, to string) error {
-	return insist(func() error { return fs.FS.Rename(from, to) })
+// Rename implements vfs.FS.
+func (fs *PatientFS) Rename(from, to string) error {
+	return fs.insist(func() error { return fs.FS.Rename(from, to) })
 }
 
-func (fs patientFS) MkdirAll(dir string, mode os.FileMode) error {
-	return insist(func() error { return fs.FS.MkdirAll(dir, mode) })
+// MkdirAll implements vfs.FS.
+func (fs *PatientFS) MkdirAll(dir string, mode os.FileMode) error {
+	return fs.insist(func() error { return fs.FS.MkdirAll(dir, mode) })
 }
 
-func (fs patientFS) Unwrap() vfs.FS { return fs.FS }
+// Unwrap implements vfs.FS.
+func (fs *PatientFS) Unwrap() vfs.FS { return fs.FS }
 
-type patientFile struct{ vfs.File }
+type patientFile struct {
+	vfs.File
+	fs *PatientFS
+}
 
 func (f patientFile) Write(data []byte) (done int, err error) {
-	err = insist(func() error {
+	err = f.fs.insist(func() error {
 		n, err := f.File.Write(data[done:])
 		done += n
 		return err
@@ -83,7 +103,7 @@ func (f patientFile) Write(data []byte) (done int, err error) {
 }
 
 func (f patientFile) WriteAt(data []byte, at int64) (n int, err error) {
-	err = insist(func() (err error) { n, err = f.File.WriteAt(data, at); return err })
+	err = f.fs.insist(func() (err error) { n, err = f.File.WriteAt(data, at); return err })
 	return n, err
 }
 

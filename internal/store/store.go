@@ -24,7 +24,8 @@ import (
 type Store struct {
 	*pebble.DB
 	dir     string
-	fs      vfs.FS // whose writes fail on a full disk, unlike Pebble's
+	fs      vfs.FS          // whose writes fail on a full disk, unlike Pebble's
+	patient *disk.PatientFS // Pebble's
 	options *pebble.Options
 	borders *borders
 	paced   *pacedFS
@@ -57,7 +58,8 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	if err := checkManifest(fs, dir); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
-	paced := &pacedFS{FS: strictFS{disk.Patient(fs)}}
+	patient := disk.Patient(fs)
+	paced := &pacedFS{FS: strictFS{patient}}
 	options := tunedOptions(memoryBytes)
 	options.FS, options.Comparer, options.Logger, options.DisableWAL = paced, comparer, logger{}, true
 	options.EventListener = &pebble.EventListener{
@@ -74,7 +76,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, dir: dir, fs: fs, options: options, borders: borders, paced: paced, files: files, ingesting: make(chan struct{}, 1)}, nil
+	return &Store{DB: db, dir: dir, fs: fs, patient: patient, options: options, borders: borders, paced: paced, files: files, ingesting: make(chan struct{}, 1)}, nil
 }
 
 // Close closes the store. All its Readers must have been closed.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"testing"
 
 	"ledgerline/internal/pgerr"
@@ -43,6 +44,50 @@ func TestWithoutAMajorityThatHasRoomWritesAreRefused(t *testing.T) {
 		awaitCode(t, conn, "", touch)
 		if n := conn.Int("SELECT count(*) FROM orders WHERE note = 'refused'"); n != 0 {
 			t.Fatalf("%d refused writes were made", n)
+		}
+	}
+}
+
+// Checks and builds read the store's files, and so need room for a flush. Without
+// any they must say so, and not wait for space.
+func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
+	c := startLoaded(t, 1)
+	n := c.Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
+	fillAt := func(point *testcluster.Point) {
+		point.AwaitHeld()
+		conn.Do(touch)
+		conn.Do("SELECT count(*) FROM orders") // the write is in the memtable now
+		n.SetFault("disk.full", true)
+		point.Release()
+	}
+
+	const check = "SELECT * FROM ledgerline.check_index('by_buyer')"
+	scan := n.Point("backfill.scan")
+	scan.Hold()
+	checked := n.Connect().Go(check)
+	fillAt(scan)
+	if err := <-checked; testcluster.Code(err) != pgerr.DiskFull {
+		t.Fatalf("the check ended with %v", err)
+	}
+	n.SetFault("disk.full", false)
+
+	for _, point := range []*testcluster.Point{scan, n.Point("backfill.verify")} {
+		awaitCode(t, conn, "", touch)
+		awaitCode(t, conn, "", check) // the flush that waited has ended
+		point.Hold()
+		built := n.Connect().Go("CREATE INDEX by_note ON orders (note)")
+		fillAt(point)
+		testcluster.Eventually(t, "the build to give up", func() error {
+			if conn.Int("SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL AND error IS NULL") > 0 {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+		n.SetFault("disk.full", false) // the rollback goes through the log
+		if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
+			t.Fatalf("the build ended with %v", err)
 		}
 	}
 }
