@@ -14,13 +14,33 @@ const (
 
 	backlogPoll     = 5 * time.Millisecond
 	backlogPatience = 10 * time.Second
+
+	// Files that are made from bulk meet none of Pebble's brakes. So a load slows
+	// down as they pile up, long before Pebble would stop every write on the node.
+	easyDepth            = 24
+	pausePerByteAndLayer = 50 * time.Nanosecond
+	maxDepthPause        = 250 * time.Millisecond // a small part of a schema lease
 )
 
 var errBacklog = pgerr.New(pgerr.InsufficientResources, "a shard's disk cannot keep up with its writes").WithHint("Try again after a pause.")
 
-// awaitBacklog holds a large attempt back while the log is behind.
+func depthPause(depth, size int) time.Duration {
+	return min(time.Duration(max(depth-easyDepth, 0)*size)*pausePerByteAndLayer, maxDepthPause)
+}
+
+// awaitBacklog holds a large attempt back while the log or the store is behind.
 func (l *leader) awaitBacklog(ctx context.Context, a *Attempt) error {
 	size := a.Size()
+	if size >= bulkBytes {
+		var pause time.Duration
+		_ = l.unlocked(func() error { pause = depthPause(l.host.store.Depth(), size); return nil })
+		if pause > 0 {
+			depthPauses.Add(pause.Seconds())
+			if err := l.await(ctx, nil, pause); err != errImpatient {
+				return err
+			}
+		}
+	}
 	for polls := 0; size > smallAttemptBytes && l.group.Backlogged(); polls++ {
 		if polls == int(backlogPatience/backlogPoll) {
 			return errBacklog

@@ -39,6 +39,9 @@ var (
 	bulkFiles = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_bulk_files_total", Help: "Files that this node has made straight from large commits.",
 	})
+	depthPauses = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_shard_bulk_pause_seconds_total", Help: "Time for which large commits were held back so that compactions could catch up.",
+	})
 	versionsCollected = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_versions_collected_total", Help: "Old versions that this node has deleted.",
 	})

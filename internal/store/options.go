@@ -43,8 +43,9 @@ func tunedOptions(memoryBytes int64) *pebble.Options {
 		L0CompactionThreshold:       2 * sublevelsPerCompaction, // Pebble starts at half of it
 		// A stalled write stops every shard on the node. Slow reads are the
 		// lesser harm, and slow the writers down by themselves.
-		L0StopWritesThreshold:      200,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		L0StopWritesThreshold: 200,
+		// Pebble runs more than one only when it is behind, as under a bulk load.
+		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, min(2, runtime.GOMAXPROCS(0)/2), runtime.GOMAXPROCS(0)/4) },
 	}
 	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)

@@ -31,6 +31,7 @@ type Store struct {
 	paced   *pacedFS
 	filing  filing
 
+	depth     depthReading
 	committed Mark
 	files     *fileSet
 
