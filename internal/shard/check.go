@@ -33,7 +33,13 @@ func (l *leader) check(c *claim) error {
 }
 
 func (m *machine) checkWrites(reader *store.Reader, c *claim) error {
-	vacant, err := vacantIndexes(reader, c.guards)
+	var spans []Span
+	for guards := c.guards; guards.len() >= manyGuards; {
+		var span Span
+		span, guards = guards.cutIndex()
+		spans = append(spans, span)
+	}
+	vacant, err := vacantIndexes(reader, spans)
 	if err != nil {
 		return err
 	}
@@ -80,19 +86,19 @@ func (l *leader) lastWritten(c *claim) store.Position {
 // manyGuards is the number of keys from which it pays to try them all at once.
 const manyGuards = 16
 
-// vacantIndexes returns indexes that store nothing from their first guarded key
-// to their last. A load of rising keys then takes one search, not one for each.
-func vacantIndexes(reader *store.Reader, guards prefixList) (vacant []store.IndexID, err error) {
-	for err == nil && guards.len() >= manyGuards {
-		var span Span
-		span, guards = guards.cutIndex()
+// vacantIndexes takes at most one span of each index, and returns the indexes of those
+// that hold no version. A load of rising keys then takes one search, not one for each.
+func vacantIndexes(reader *store.Reader, spans []Span) (vacant []store.IndexID, err error) {
+	for _, span := range spans {
 		cursor := reader.Scan(span.Index, span.Start, span.limit(), store.Newest, false)
 		if !cursor.Step() {
 			vacant = append(vacant, span.Index)
 		}
-		err = cursor.Err()
+		if err := cursor.Err(); err != nil {
+			return nil, err
+		}
 	}
-	return vacant, err
+	return vacant, nil
 }
 
 func checkUnchanged(reader *store.Reader, span Span, a *Attempt) error {

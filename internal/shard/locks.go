@@ -140,8 +140,16 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 	}
 	l.high = max(l.high, req.At)
 	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
+	vacant, err := l.lockVacant(ctx, req)
+	if err != nil {
+		return nil, err
+	}
 	size := 0
 	for _, target := range req.Locks {
+		if slices.Contains(vacant, target.Index) {
+			reply.Locked = append(reply.Locked, LockedEntry{})
+			continue
+		}
 		entry, holder, err := l.lockOne(ctx, req, target)
 		if err != nil {
 			return nil, err
@@ -156,6 +164,51 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		}
 	}
 	return reply, nil
+}
+
+// lockVacant takes the locks of a long request, if all are free. It returns the
+// indexes in which nothing is stored or in flight from the least to the greatest
+// of them, as under a COPY in a transaction block. Those keys need not be read.
+func (l *leader) lockVacant(ctx context.Context, req *LockRequest) (vacant []store.IndexID, err error) {
+	if len(req.Locks) < manyGuards || slices.ContainsFunc(req.Locks, func(t Lock) bool { return t.Existing }) {
+		return nil, nil
+	}
+	for _, target := range req.Locks {
+		if holder, err := l.acquire(ctx, Under(target.Index, target.Bytes), req.Txn, req.Since, false); err != nil || holder != req.Txn {
+			return nil, err
+		}
+	}
+	spans := slices.DeleteFunc(enclose(req.Locks), func(span Span) bool {
+		return slices.ContainsFunc(l.claims, func(c *claim) bool { return c.changes.overlaps(span) })
+	})
+	err = l.unlocked(func() error {
+		reader, err := l.host.store.NewReader(l.id)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		vacant, err = vacantIndexes(reader, spans)
+		return cmp.Or(err, l.current().checkReadable(store.Newest, spans))
+	})
+	return vacant, err
+}
+
+// enclose returns a span around the locks of each index.
+func enclose(locks []Lock) (spans []Span) {
+	for _, target := range locks { // End holds the greatest key, for now
+		switch i := slices.IndexFunc(spans, func(s Span) bool { return s.Index == target.Index }); {
+		case i < 0:
+			spans = append(spans, Span{Index: target.Index, Start: target.Bytes, End: target.Bytes})
+		case bytes.Compare(target.Bytes, spans[i].Start) < 0:
+			spans[i].Start = target.Bytes
+		case bytes.Compare(target.Bytes, spans[i].End) > 0:
+			spans[i].End = target.Bytes
+		}
+	}
+	for i, s := range spans {
+		spans[i].End = Under(s.Index, s.End).limit()
+	}
+	return spans
 }
 
 // lockOne returns the entry under a lock once it has the lock, or else its holder.

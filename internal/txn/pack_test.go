@@ -51,3 +51,30 @@ func TestAClashIsFoundAnywhereAmongManyKeys(t *testing.T) {
 		}
 	}
 }
+
+// So it does for many locks, in whatever order they come.
+func TestManyLocksFindWhatIsStoredOrInFlight(t *testing.T) {
+	const many = 40
+	c := start(t)
+	for _, taken := range []int{0, many / 2, many - 1, many} {
+		row := func(i int) Key { return key(0, fmt.Sprintf("%02d%02d", taken, i)) }
+		must(c.commit(1, insert(row(taken), "old"), put(key(1, "elsewhere"), "x")))
+		locks := make([]Lock, many)
+		for i := range locks {
+			locks[i].Key = row((i + 7) % many)
+		}
+		for range 2 { // as a rule the commit is stored only by the second time
+			holder, rival := c.begin(2, ReadCommitted), c.begin(3, ReadCommitted)
+			for i, found := range must(holder.Lock(c.ctx, locks, Block)) {
+				if (string(found.Value) == "old") != ((i+7)%many == taken) {
+					t.Errorf("%q holds %q", locks[i].Bytes, found.Value)
+				}
+			}
+			if !must(rival.Lock(c.ctx, locks[many-1:], SkipLocked))[0].Skipped {
+				t.Error("the last key was not locked")
+			}
+			holder.Rollback()
+			rival.Rollback()
+		}
+	}
+}
