@@ -71,7 +71,7 @@ goes on waking threads, which is a fifth of the profile at this rate.
 250,000-276,000 rows a second on 2 million rows, and 156,000 on 3 million with 16 connections.
 Two fifths of the CPU is flushes and compactions, and a fifth is the memtable: each row is nine
 random inserts. The design that avoids this is the backfill's: sort a large COPY and ingest it.
-We have not built it.
+[108](108-copy-without-the-memtable.md) does so.
 
 ## Next
 

@@ -69,7 +69,7 @@ shares, with three gateways each committing all that they could:
 
 Those runs came before the smaller window and malloc's thresholds. We left the share alone. The buffer is a minor part: the rest is a
 decoded `Write` for each key at the gateway, the leader and every replica, for three gateways' commits at once. A `Write` went from 96 bytes to 80.
-A real gain needs replicas to keep prepares encoded.
+A real gain needs replicas to keep prepares encoded. Since [109](109-packed-writes.md) they do.
 
 ## Left
 

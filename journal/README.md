@@ -92,3 +92,5 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [100](100-a-statement-at-the-gateway.md) What a statement costs at the gateway
 - [101](101-huge-pages.md) Huge pages under the heap
 - [113](113-a-flush-with-no-room.md) A flush with no room
+- [108](108-copy-without-the-memtable.md) COPY without the memtable
+- [109](109-packed-writes.md) Packed writes, and one connection's COPY
