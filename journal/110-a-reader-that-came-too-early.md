@@ -35,3 +35,17 @@ The tests found nothing. They do fail if the queue is deleted first, or if a rep
 
 The first version outgrew the memtables to force flushes in the midst of it, and took a minute under the race detector.
 An unreadable record in the queue stops it at the same points, in a second.
+
+## An older bug, which seed 9103 found
+
+We ran four new seeds on the changed code. In one, a shard never had a leader again.
+
+Node 3 was killed, and a file of node 2's store was corrupted. Node 2 could not load the shard, and so took its replica out of Raft.
+But it still told node 3 where its log ended, and a restarted replica supports no candidate that is behind such a report. By that account only node 2 could have been elected.
+And node 2 would not drop its store until node 3 had caught up. Earlier tests damaged a node whose peers had all of its log.
+
+Now a replica that cannot load its shard stays in Raft, as the documents always said. Its log is sound. If it is elected, it passes the log on, and then the lead.
+Ignoring its report would have been simpler, but that log may hold the only copy of an acknowledged write.
+
+We started the failed run's disks again. With the old binary the shard stayed down. With the new one node 2 had rebuilt itself in three seconds.
+A test in `replica` stages the same, and failed before the fix. Still open: a replica that meets the damage later, while it applies the log, does leave Raft.

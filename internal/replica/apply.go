@@ -64,7 +64,7 @@ func (g *Group) keepApplying() {
 		g.mu.Lock()
 		phase, job := g.phase, g.rebuild
 		g.rebuild = nil
-		needsMachine := phase == running && g.machine == nil && !g.applied.blank()
+		needsMachine := phase == running && g.machine == nil && !g.unopenable && !g.applied.blank()
 		if needsMachine {
 			ctx, g.interrupt = context.WithCancel(g.host.ctx)
 		}
@@ -84,7 +84,7 @@ func (g *Group) keepApplying() {
 				err = nil
 			}
 		case needsMachine:
-			err = g.openMachine()
+			g.openMachine()
 		case g.machine != nil:
 			if err = g.applyCommitted(ctx, key); ctx.Err() != nil {
 				err = nil
@@ -100,16 +100,20 @@ func (g *Group) keepApplying() {
 	}
 }
 
-func (g *Group) openMachine() error {
+// openMachine leaves the replica in Raft even if it fails. The log is sound, and
+// a peer that has restarted may support no other until it has caught up with it.
+func (g *Group) openMachine() {
 	machine, err := g.host.config.NewMachine(g)
-	if err != nil {
-		return err
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if err != nil {
+		slog.Error("a replica is broken: it goes on voting, but serves nothing", "shard", g.shard, "error", err)
+		brokenReplicas.Inc()
+		g.unopenable = true
+		return
+	}
 	g.machine = machine
 	signal(g.wake)
-	return nil
 }
 
 func (g *Group) closeMachine() {
@@ -222,6 +226,10 @@ func (g *Group) runRebuild(job *rebuild) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.unopenable {
+		brokenReplicas.Dec()
+		g.unopenable = false
+	}
 	if g.phase == rebuilding {
 		g.applied = applied
 		job.resume()

@@ -39,6 +39,8 @@ type harness struct {
 	ledgers sync.Map               // place to the open *ledger
 	opened  atomic.Pointer[func()] // is called when a ledger opens
 
+	damaged atomic.Uint32 // a node whose ledgers cannot be opened
+
 	mu      sync.Mutex
 	history map[store.ShardID][]uint64 // the id of each command ever applied
 }
@@ -82,6 +84,9 @@ func (h *harness) openLedger(n *replicatest.Node, g *replica.Group) (*ledger, er
 	l := &ledger{h: h, at: place{n.ID, g.ID()}, group: g, waiting: map[uint64]chan bool{}}
 	if opened := h.opened.Load(); opened != nil {
 		(*opened)()
+	}
+	if h.damaged.Load() == uint32(n.ID) {
+		return nil, errors.New("the store is damaged")
 	}
 	lo, hi := store.RecordSpan(g.ID(), 'c')
 	iter, err := n.Store.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})

@@ -22,7 +22,7 @@ var (
 	})
 	brokenReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_replica_broken",
-		Help: "Replicas that an error has stopped until the next restart.",
+		Help: "Replicas that an error keeps from serving.",
 	})
 )
 

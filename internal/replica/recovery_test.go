@@ -81,6 +81,28 @@ func TestTrapNoVoteBelowTheFloor(t *testing.T) {
 	h.converge(0)
 }
 
+// Node 2 may support no log but node 1's, whose store is damaged. Node 1 must
+// pass that log on, and then the lead.
+func TestAReplicaThatCannotOpenItsStoreStillGivesItsLog(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	disk := h.CopyDisk(2)
+	h.Isolate(3)
+	h.write(0, 5, 8)
+	h.Stop(1)
+	h.Stop(2)
+	h.Restore(2, disk)
+	h.damaged.Store(1)
+	h.Start(1)
+	h.Start(2)
+	h.Heal(3)
+	h.write(0, 1, 8) // the ledgers check that it follows the others
+	h.Await("node 2 to be whole", h.Node(2).Host.Whole)
+	if h.Node(1).Host.Whole() {
+		t.Error("the damaged node passes for whole")
+	}
+}
+
 func TestALeaderForgetsWhatAWipedFollowerHad(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
 	h.settle()
