@@ -58,6 +58,7 @@ type reading struct {
 	latencies [signals]histogram
 	requested bool    // see NoteRequest
 	used      float64 // cores that background work took
+	building  bool    // some of it was a job's
 }
 
 // A controller decides how many cores background work may use. It has no
@@ -69,11 +70,11 @@ type reading struct {
 type controller struct {
 	cores     float64
 	shares    [signals]float64
-	baselines [signals]histogram // from ticks without background work
+	baselines [signals]histogram // from ticks without a job
 	onFloor   [signals]histogram // from this job's long spells on the floor
 	floored   int                // ticks since the share was clear of the floor
 	idle      int                // ticks since the last request
-	rested    int                // ticks since the last background work
+	rested    int                // ticks since a job last ran
 }
 
 func newController(cores float64) *controller {
@@ -86,7 +87,7 @@ func (c *controller) step(r *reading) float64 {
 	if c.idle++; r.requested || r.latencies[readSignal].from(0)+r.latencies[writeSignal].from(0) > 0 {
 		c.idle = 0
 	}
-	if c.rested++; r.used > 0 {
+	if c.rested++; r.building {
 		c.rested = 0
 	}
 	floor := max(c.cores/floorDivisor, leastFloor)

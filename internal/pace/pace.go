@@ -41,8 +41,6 @@ const (
 	// stops once others have had maxLent, so that a crowd cannot starve it.
 	cedeInterval = 80 * time.Microsecond
 	maxLent      = 4 * slice
-	// aftermath is how long the work that a job has set off stays paced.
-	aftermath = 10 * time.Second
 )
 
 var (
@@ -54,12 +52,12 @@ var (
 
 // A Governor shares out one process's background time.
 type Governor struct {
-	mu        sync.Mutex
-	share     float64                   // in cores
-	next      time.Time                 // when the next slice may start
-	used      time.Duration             // by slices since the last tick
-	busyUntil atomic.Pointer[time.Time] // see Busy
-	guarding  atomic.Bool               // there is a foreground
+	mu       sync.Mutex
+	share    float64       // in cores
+	next     time.Time     // when the next slice may start
+	used     time.Duration // by slices since the last tick
+	building bool          // some of them were a job's
+	guarding atomic.Bool   // there is a foreground
 }
 
 // NewGovernor returns a governor that follows the foreground until ctx ends.
@@ -84,7 +82,8 @@ func (g *Governor) follow(ctx context.Context) {
 		r := reading{latencies: [signals]histogram{Reads.drain(), Writes.drain(), Syncs.drain(), scheduler.drain()}}
 		r.requested = requested.Swap(false)
 		g.mu.Lock()
-		r.used, g.used = float64(g.used)/float64(tick), 0
+		r.used, r.building = float64(g.used)/float64(tick), g.building
+		g.used, g.building = 0, false
 		g.share = control.step(&r)
 		g.guarding.Store(!math.IsInf(g.share, 1))
 		shareGauge.Set(min(g.share, control.cores))
@@ -100,20 +99,15 @@ func (g *Governor) Cores() float64 {
 	return g.share
 }
 
-// Busy reports whether a worker has yielded to the pace of late.
-func (g *Governor) Busy() bool {
-	until := g.busyUntil.Load()
-	return until != nil && time.Now().Before(*until)
-}
-
 // charge accounts for a slice that has just ended, and returns how long its
 // worker must wait for the next. All workers queue on one timeline, on which a
 // slice takes up its length divided by the share.
-func (g *Governor) charge(now time.Time, ran time.Duration, paced bool) time.Duration {
+func (g *Governor) charge(now time.Time, ran time.Duration, kind work) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.used += ran
-	if !paced {
+	g.building = g.building || kind != upkeep
+	if kind == hurriedJob {
 		return 0
 	}
 	if earliest := now.Add(-ran - maxCredit); g.next.Before(earliest) {
@@ -138,36 +132,46 @@ func (g *Governor) NewWorker() *Worker { return &Worker{governor: g, began: time
 // every few hundred microseconds of work. At full pace the worker ignores the
 // share, but still lets other goroutines go first.
 func (w *Worker) Yield(full bool) {
-	if w.rest(!full) && !full {
-		w.governor.busyUntil.Store(new(w.began.Add(aftermath)))
+	if full {
+		w.rest(hurriedJob)
+	} else {
+		w.rest(pacedJob)
 	}
 }
 
-// Follow is Yield for work that goes on at all times, but that jobs add to. It
-// is paced only while the governor is Busy.
+// Follow is Yield for work that goes on at all times, such as compaction. It
+// keeps to the share, but the latency under it counts as the foreground's usual.
 func (w *Worker) Follow() {
-	if w.governor.Busy() {
-		w.rest(true)
+	if w.governor.guarding.Load() {
+		w.rest(upkeep)
 	}
 }
 
-// rest ends the slice if it is used up, and reports whether it was.
-func (w *Worker) rest(paced bool) bool {
-	if paced && w.governor.guarding.Load() {
+// work is what a slice was spent on.
+type work int
+
+const (
+	pacedJob work = iota
+	hurriedJob
+	upkeep
+)
+
+// rest ends the slice if it is used up.
+func (w *Worker) rest(kind work) {
+	if kind != hurriedJob && w.governor.guarding.Load() {
 		w.cede()
 	}
 	ran := time.Since(w.began) - w.lent
 	if ran < slice {
-		return false
+		return
 	}
-	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), paced); wait > 0 {
+	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), kind); wait > 0 {
 		time.Sleep(wait)
 	} else {
 		runtime.Gosched()
 	}
 	w.began = time.Now()
 	w.ceded, w.lent = w.began, 0
-	return true
 }
 
 // cede offers the core to other threads. A request passes through many, and

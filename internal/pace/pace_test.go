@@ -31,7 +31,7 @@ func settle(signal int, slow func(share float64) float64) float64 {
 			r.latencies[s][bucketOf(2*time.Millisecond)] = 1000
 		}
 		if i >= quiet {
-			r.used = share
+			r.used, r.building = share, true
 			r.latencies[signal][bucketOf(30*time.Millisecond)] = 1000 * slow(share)
 		}
 		if share = c.step(&r); i >= quiet+settling {
@@ -71,7 +71,7 @@ func TestHarmThatStaysOnTheFloorIsConceded(t *testing.T) {
 		if i < 100 {
 			r.latencies[readSignal][bucketOf(2*time.Millisecond)] = 1000
 		} else {
-			r.used = share
+			r.used, r.building = share, true
 			r.latencies[readSignal][bucketOf(4*time.Millisecond)] = 1000
 			r.latencies[readSignal][bucketOf(30*time.Millisecond)] = 100 * max(0, share-spare)
 		}
@@ -100,7 +100,7 @@ func TestNoiseAloneDoesNotStarveTheBackground(t *testing.T) {
 			}
 		}
 		if i >= 300 {
-			r.used = share
+			r.used, r.building = share, true
 		}
 		share = c.step(&r)
 	}
@@ -111,7 +111,7 @@ func TestNoiseAloneDoesNotStarveTheBackground(t *testing.T) {
 
 func TestNoForegroundMeansNoLimit(t *testing.T) {
 	c := newController(8)
-	r := reading{used: 8}
+	r := reading{used: 8, building: true}
 	r.latencies[syncSignal][buckets-1] = 5
 	for range idleTicks {
 		c.step(&r)
@@ -161,23 +161,19 @@ func TestWorkersTogetherKeepToTheShare(t *testing.T) {
 	}
 }
 
-func TestFollowersArePacedOnlyAroundAJob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := &Governor{share: 0.25}
-		work := func(yield func(*Worker)) time.Duration {
+func TestUpkeepIsPacedOnlyBesideAForeground(t *testing.T) {
+	for guarding, want := range map[bool]time.Duration{false: 100 * slice, true: 400 * slice} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &Governor{share: 0.25}
+			g.guarding.Store(guarding)
 			began, w := time.Now(), g.NewWorker()
 			for range 100 {
 				time.Sleep(slice)
-				yield(w)
+				w.Follow()
 			}
-			return time.Since(began).Round(100 * slice)
-		}
-		before := work((*Worker).Follow)
-		work(func(w *Worker) { w.Yield(false) })
-		after := work((*Worker).Follow)
-		time.Sleep(aftermath)
-		if later := work((*Worker).Follow); before != 100*slice || after != 400*slice || later != before {
-			t.Errorf("100 slices took %v before a job, %v just after it, and %v later", before, after, later)
-		}
-	})
+			if took := time.Since(began).Round(100 * slice); took != want || g.building {
+				t.Errorf("foreground %v: 100 slices took %v, and counted as a job: %v", guarding, took, g.building)
+			}
+		})
+	}
 }

@@ -16,15 +16,15 @@ const (
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
 	// Pacing must not be what harms the foreground. So it stops for
-	// catchUpPeriod when a write stalls, or reads must look through more than
-	// maxPacedSublevels.
+	// catchUpPeriod when a second memtable fills during a flush, or reads must
+	// look through more than maxPacedSublevels.
 	catchUpPeriod     = 10 * time.Second
-	maxPacedSublevels = 16
+	maxPacedSublevels = 8
 )
 
 // A pacedFS paces flushes and compactions through the writes that they make.
-// Each ingest forces a flush, and flushes bring compactions on, so a build
-// that paced only itself would hand the foreground those at full speed.
+// They need a small part of a core on average, but left alone take several for
+// a moment, and on all of a shard's replicas at the same moment.
 type pacedFS struct {
 	vfs.FS
 	pacer  atomic.Pointer[pacer] // nil until PaceBy
@@ -32,12 +32,15 @@ type pacedFS struct {
 }
 
 type pacer struct {
-	governor *pace.Governor
-	db       *pebble.DB
+	governor      *pace.Governor
+	db            *pebble.DB
+	memtableBytes uint64
 }
 
 // PaceBy has the store's background work share the pace of g's workers.
-func (s *Store) PaceBy(g *pace.Governor) { s.paced.pacer.Store(&pacer{g, s.DB}) }
+func (s *Store) PaceBy(g *pace.Governor) {
+	s.paced.pacer.Store(&pacer{g, s.DB, s.options.MemTableSize})
+}
 
 // Paced reports whether flushes are being slowed down for a build.
 func (s *Store) Paced() bool {
@@ -59,8 +62,10 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || p == nil || category != flushCategory && category != compactionCategory {
 		return file, err
 	}
-	if p.governor.Busy() && p.db.Metrics().Levels[0].Sublevels > maxPacedSublevels {
-		fs.fallBehind()
+	if !fs.isBehind() {
+		if m := p.db.Metrics(); m.Levels[0].Sublevels > maxPacedSublevels || m.MemTable.Size > 2*p.memtableBytes {
+			fs.fallBehind()
+		}
 	}
 	return &pacedFile{File: file, fs: fs, worker: p.governor.NewWorker()}, nil
 }
