@@ -81,6 +81,8 @@ func newController(cores float64) *controller {
 	return &controller{cores: cores, rested: restTicks}
 }
 
+func floorOf(cores float64) float64 { return max(cores/floorDivisor, leastFloor) }
+
 // step returns the share for the next tick, in cores. It is infinite if there
 // is no foreground.
 func (c *controller) step(r *reading) float64 {
@@ -90,7 +92,7 @@ func (c *controller) step(r *reading) float64 {
 	if c.rested++; r.building {
 		c.rested = 0
 	}
-	floor := max(c.cores/floorDivisor, leastFloor)
+	floor := floorOf(c.cores)
 	if c.floored++; slices.Min(c.shares[:]) > nearFloor*floor {
 		c.floored = 0
 	}

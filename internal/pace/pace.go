@@ -11,7 +11,8 @@
 // Invariants:
 //
 //   - Background work runs in slices of about a millisecond, and gives up its
-//     core after each. Within one, it offers the core to threads that wait.
+//     core after each. Within one, it offers the core to threads that wait, and
+//     stands back if any did.
 //   - All workers together stay within the share, however many there are.
 //   - The share has a floor, so work ends under any load.
 package pace
@@ -37,10 +38,15 @@ const (
 	// maxCredit bounds the unused time that workers may catch up on. It makes
 	// up for timers that fire late.
 	maxCredit = 2 * slice
-	// cedeInterval is how often a worker offers its core within a slice. It
-	// stops once others have had maxLent, so that a crowd cannot starve it.
-	cedeInterval = 80 * time.Microsecond
-	maxLent      = 4 * slice
+	// cedeInterval is how often a worker offers its core within a slice.
+	cedeInterval = 50 * time.Microsecond
+	// An offer that took longer than takenAfter was taken. Requests come in
+	// bursts, so the worker then stays away for backOff.
+	takenAfter = 12 * time.Microsecond
+	backOff    = time.Millisecond
+	// maxLent is how much of one slice a worker gives away while it may not
+	// back off, so that a crowd cannot starve it.
+	maxLent = 4 * slice
 )
 
 var (
@@ -52,18 +58,20 @@ var (
 
 // A Governor shares out one process's background time.
 type Governor struct {
-	mu       sync.Mutex
-	share    float64       // in cores
-	next     time.Time     // when the next slice may start
-	used     time.Duration // by slices since the last tick
-	building bool          // some of them were a job's
-	guarding atomic.Bool   // there is a foreground
+	mu           sync.Mutex
+	share, floor float64 // in cores
+	// When the next slice may start, and when it must if work is to stay above the floor.
+	next, due timeline
+	used      time.Duration // by slices since the last tick
+	building  bool          // some of them were a job's
+	guarding  atomic.Bool   // there is a foreground
 }
 
 // NewGovernor returns a governor that follows the foreground until ctx ends.
 // A process needs one.
 func NewGovernor(ctx context.Context) *Governor {
-	g := &Governor{share: float64(runtime.GOMAXPROCS(0))}
+	cores := float64(runtime.GOMAXPROCS(0))
+	g := &Governor{share: cores, floor: floorOf(cores)}
 	go g.follow(ctx)
 	return g
 }
@@ -99,22 +107,33 @@ func (g *Governor) Cores() float64 {
 	return g.share
 }
 
-// charge accounts for a slice that has just ended, and returns how long its
-// worker must wait for the next. All workers queue on one timeline, on which a
-// slice takes up its length divided by the share.
-func (g *Governor) charge(now time.Time, ran time.Duration, kind work) time.Duration {
+// A timeline is the moment by which the slices so far are paid for. All workers
+// queue on it, and each slice takes up its length divided by a number of cores.
+type timeline struct{ time.Time }
+
+// add books a slice that has just ended, and returns how far ahead that leads.
+func (t *timeline) add(now time.Time, ran time.Duration, cores float64) time.Duration {
+	if earliest := now.Add(-ran - maxCredit); t.Before(earliest) {
+		t.Time = earliest
+	}
+	t.Time = t.Add(time.Duration(float64(ran) / cores))
+	return t.Sub(now)
+}
+
+// charge accounts for a slice that has just ended. It returns how long its
+// worker must wait for the next, and how long it may.
+func (g *Governor) charge(now time.Time, ran time.Duration, kind work) (must, may time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.used += ran
 	g.building = g.building || kind != upkeep
 	if kind == hurriedJob {
-		return 0
+		return 0, 0
 	}
-	if earliest := now.Add(-ran - maxCredit); g.next.Before(earliest) {
-		g.next = earliest
+	if may = g.due.add(now, ran, g.floor); may > tick { // work long past excuses no rest now
+		g.due.Time = now.Add(tick)
 	}
-	g.next = g.next.Add(time.Duration(float64(ran) / g.share))
-	return g.next.Sub(now)
+	return g.next.add(now, ran, g.share), may
 }
 
 // A Worker paces one goroutine.
@@ -122,6 +141,7 @@ type Worker struct {
 	governor *Governor
 	began    time.Time     // the current slice
 	ceded    time.Time     // when it last offered its core
+	starved  bool          // work was below the floor when the last slice ended
 	lent     time.Duration // to other threads, in this slice
 }
 
@@ -156,16 +176,19 @@ const (
 	upkeep
 )
 
-// rest ends the slice if it is used up.
+// rest ends the slice if it is used up, or if the core is wanted.
 func (w *Worker) rest(kind work) {
-	if kind != hurriedJob && w.governor.guarding.Load() {
-		w.cede()
-	}
-	ran := time.Since(w.began) - w.lent
-	if ran < slice {
+	wanted := kind != hurriedJob && w.governor.guarding.Load() && w.cede()
+	now := time.Now()
+	ran := now.Sub(w.began) - w.lent
+	if ran < slice && !wanted {
 		return
 	}
-	if wait := w.governor.charge(time.Now(), min(ran, maxCharge), kind); wait > 0 {
+	wait, spare := w.governor.charge(now, min(ran, maxCharge), kind)
+	if w.starved = spare <= 0; wanted {
+		wait = max(wait, min(backOff, spare))
+	}
+	if wait > 0 {
 		time.Sleep(wait)
 	} else {
 		runtime.Gosched()
@@ -174,14 +197,20 @@ func (w *Worker) rest(kind work) {
 	w.ceded, w.lent = w.began, 0
 }
 
-// cede offers the core to other threads. A request passes through many, and
-// would else wait out the rest of a slice at each.
-func (w *Worker) cede() {
+// cede offers the core to other threads, and reports whether the worker should
+// back off. A request passes through many threads, and would else wait out the
+// rest of a slice at each.
+func (w *Worker) cede() bool {
 	now := time.Now()
 	if now.Sub(w.ceded) < cedeInterval || w.lent >= maxLent {
-		return
+		return false
 	}
 	offerCore()
 	w.ceded = time.Now()
-	w.lent += w.ceded.Sub(now)
+	lent := w.ceded.Sub(now)
+	if lent < takenAfter {
+		return false
+	}
+	w.lent += lent
+	return !w.starved
 }

@@ -154,7 +154,7 @@ func TestWorkersTogetherKeepToTheShare(t *testing.T) {
 		{share: 0.25, full: true, want: 8},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			if got := spin(&Governor{share: c.share}, c.full); math.Abs(got-c.want) > 0.05 {
+			if got := spin(&Governor{share: c.share, floor: leastFloor}, c.full); math.Abs(got-c.want) > 0.05 {
 				t.Errorf("%+v: used %v cores", c, got)
 			}
 		})
@@ -164,7 +164,7 @@ func TestWorkersTogetherKeepToTheShare(t *testing.T) {
 func TestUpkeepIsPacedOnlyBesideAForeground(t *testing.T) {
 	for guarding, want := range map[bool]time.Duration{false: 100 * slice, true: 400 * slice} {
 		synctest.Test(t, func(t *testing.T) {
-			g := &Governor{share: 0.25}
+			g := &Governor{share: 0.25, floor: leastFloor}
 			g.guarding.Store(guarding)
 			began, w := time.Now(), g.NewWorker()
 			for range 100 {
