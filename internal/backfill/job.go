@@ -56,10 +56,8 @@ type job struct {
 	fullPace         atomic.Bool
 	resumed          atomic.Pointer[chan struct{}] // nil unless paused
 
-	mu        sync.Mutex
-	tasks     map[taskID]*task
-	turns     int // see awaitTurn
-	turnEnded chan struct{}
+	mu    sync.Mutex
+	tasks map[taskID]*task
 }
 
 type taskID struct {
@@ -88,14 +86,13 @@ func (s *Service) join(o *order) (*job, error) {
 		return nil, errNoJob
 	}
 	j := &job{
-		service:   s,
-		id:        o.ID,
-		began:     time.Now(),
-		primary:   o.Table.Primary().ID,
-		index:     codec.NewTable(o.Table).Index(o.ID.Index),
-		cleaned:   make(chan struct{}),
-		turnEnded: make(chan struct{}, 1),
-		tasks:     make(map[taskID]*task),
+		service: s,
+		id:      o.ID,
+		began:   time.Now(),
+		primary: o.Table.Primary().ID,
+		index:   codec.NewTable(o.Table).Index(o.ID.Index),
+		cleaned: make(chan struct{}),
+		tasks:   make(map[taskID]*task),
 	}
 	j.ctx, j.cancel = context.WithCancelCause(s.ctx)
 	j.orphan = time.AfterFunc(orphanPatience, func() { j.cancel(errNoJob) })

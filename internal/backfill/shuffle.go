@@ -45,10 +45,6 @@ func (r *pullRequest) Wire(c *wire.Codec) {
 // use in order.
 func (w *worker) withEntries(from scans, use func(*distinct) error) error {
 	service := w.job.service
-	if err := w.job.awaitTurn(); err != nil {
-		return err
-	}
-	defer w.job.endTurn()
 	if err := w.occupy(service.sortSlots); err != nil {
 		return err
 	}

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A collection takes every idle core for ten milliseconds or more. At this
-	// distance that touches fewer than one request in a hundred, even with
-	// several nodes on a machine.
-	collectionGap = 8 * time.Second
+	// A collection, and the backlog after it, slows a busy node for some 50 ms.
+	// At this distance that touches well under one request in a hundred, even
+	// with several nodes on a machine.
+	collectionGap = 24 * time.Second
 
 	// The least is Go's default, under which a heap may double between collections.
 	minGCPercent, maxGCPercent = 100, 3200

@@ -100,13 +100,6 @@ func (g *Governor) follow(ctx context.Context) {
 	}
 }
 
-// Cores returns how many cores background work may use now.
-func (g *Governor) Cores() float64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.share
-}
-
 // A timeline is the moment by which the slices so far are paid for. All workers
 // queue on it, and each slice takes up its length divided by a number of cores.
 type timeline struct{ time.Time }
