@@ -2,7 +2,6 @@ package pace
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -16,17 +15,18 @@ const (
 	// queueing that no node can see.
 	allowanceDivisor = 5
 	leastAllowance   = 1500 * time.Microsecond
-	// baselineHalfLife is how soon the foreground's earlier habits are forgotten.
-	baselineHalfLife = 2 * time.Second
-	// A baseline with fewer than leastBaseline samples has no tail to speak
-	// of. The limit is then defaultLimit.
-	leastBaseline = 20
-	defaultLimit  = 10 * time.Millisecond
+	// defaultLimit stands in until there is a baseline.
+	defaultLimit = 10 * time.Millisecond
 	// growth is the share's rise in a tick with no slow request: it doubles in
-	// about half a second. In one tick it falls by at most maxCut times that,
-	// so a single stall that the background did not cause costs it little.
+	// about half a second. In one tick it falls by at most maxCut times that.
 	growth = 0.08
 	maxCut = 4
+	// What a tick has beyond that is owed, since the percentile is taken over the
+	// whole job. But a long stall is not the job's doing, and costs it only maxDebt ticks.
+	maxDebt = 20
+	// The share grows only while this much of it is used. More has not been
+	// shown to be harmless.
+	leastUse = 0.6
 	// After idleTicks without a request there is nothing to protect.
 	idleTicks = 10
 	// A rest shorter than restTicks is only a wait for another node, whose work
@@ -36,11 +36,11 @@ const (
 	// ends. It starts on twice that: nodes that share a machine start together.
 	floorDivisor = 32
 	leastFloor   = 0.125
-	// A share within nearFloor times the floor for over floorTicks has been cut
-	// in vain. What latency is left then raises a limit, up to maxConcession
-	// times: unbounded, each backlog would excuse the next.
+	// A share within nearFloor times the floor has been cut as far as it can be.
+	// If a limit is still passed there, in most of floorWindows or more, it is
+	// raised, up to maxConcession times: unbounded, each backlog would excuse the next.
 	nearFloor     = 1.25
-	floorTicks    = 6
+	floorWindows  = 3
 	maxConcession = 2
 )
 
@@ -68,13 +68,18 @@ type reading struct {
 // that every signal could cut would add up their noise, and sink to the floor
 // under no load at all.
 type controller struct {
-	cores     float64
-	shares    [signals]float64
-	baselines [signals]histogram // from ticks without a job
-	onFloor   [signals]histogram // from this job's long spells on the floor
-	floored   int                // ticks since the share was clear of the floor
-	idle      int                // ticks since the last request
-	rested    int                // ticks since a job last ran
+	cores  float64
+	guards [signals]guard
+	idle   int // ticks since the last request
+	rested int // ticks since a job last ran
+}
+
+// A guard protects one signal.
+type guard struct {
+	share   float64
+	debt    float64  // slow samples not yet answered for, in ticks' worth of those allowed
+	usual   baseline // from ticks without a job
+	onFloor baseline // from this job's ticks on the floor
 }
 
 func newController(cores float64) *controller {
@@ -93,59 +98,62 @@ func (c *controller) step(r *reading) float64 {
 		c.rested = 0
 	}
 	floor := floorOf(c.cores)
-	if c.floored++; slices.Min(c.shares[:]) > nearFloor*floor {
-		c.floored = 0
-	}
-	for i := range signals {
+	floored := c.share() <= nearFloor*floor
+	for i := range c.guards {
+		g, latencies := &c.guards[i], &r.latencies[i]
 		if c.rested > restTicks {
-			c.baselines[i].absorb(&r.latencies[i])
-			c.onFloor[i] = histogram{}
-		} else if c.floored > floorTicks {
-			c.onFloor[i].absorb(&r.latencies[i])
+			g.usual.add(latencies)
+			g.onFloor = baseline{}
+		} else if floored {
+			g.onFloor.add(latencies)
 		}
-		if c.rested > restTicks || c.idle >= idleTicks || c.shares[i] == 0 {
-			c.shares[i] = 2 * floor
+		if c.rested > restTicks || c.idle >= idleTicks || g.share == 0 {
+			g.share, g.debt = 2*floor, 0
 		} else if r.used > 0 {
-			c.shares[i] = min(max(c.adjusted(i, r), floor), c.cores)
+			g.adjust(latencies, r.used)
+			g.share = min(max(g.share, floor), c.cores)
 		}
 	}
 	if c.idle >= idleTicks {
 		return math.Inf(1)
 	}
-	return slices.Min(c.shares[:])
+	return c.share()
 }
 
-// adjusted moves a signal's share so that, over time, tailFraction of its
-// samples are slow.
-func (c *controller) adjusted(signal int, r *reading) float64 {
-	headroom := 1.0
-	if samples := r.latencies[signal].from(0); samples > 0 {
-		slow := r.latencies[signal].from(bucketOf(c.tolerated(signal)))
-		headroom -= slow / samples / tailFraction
+func (c *controller) share() float64 {
+	share := c.cores
+	for i := range c.guards {
+		share = min(share, c.guards[i].share)
 	}
-	// Far more than is being used has not been shown to be harmless.
-	if headroom > 0 && c.shares[signal] > 2*r.used {
-		return c.shares[signal]
-	}
-	return c.shares[signal] * math.Exp(growth*max(headroom, -maxCut))
+	return share
 }
 
-// tolerated returns the latency from which a sample counts as slow. Harm that
-// stays on the floor has another cause, such as the upkeep of the new index,
-// and to crawl would only make it last longer.
-func (c *controller) tolerated(signal int) time.Duration {
-	usual := limit(&c.baselines[signal])
-	if c.onFloor[signal].from(0) < leastBaseline {
-		return usual
+// adjust moves the share so that, over time, tailFraction of the samples are slow.
+func (g *guard) adjust(latencies *histogram, used float64) {
+	headroom := 1 - g.debt
+	if samples := latencies.from(0); samples > 0 {
+		headroom -= latencies.from(bucketOf(g.limit())) / samples / tailFraction
 	}
-	return min(max(usual, limit(&c.onFloor[signal])), maxConcession*usual)
+	g.debt = min(max(0, -maxCut-headroom), maxDebt)
+	if headroom < 0 || used >= leastUse*g.share {
+		g.share *= math.Exp(growth * max(headroom, -maxCut))
+	}
 }
 
-// limit returns a baseline's tail, and the allowance on top of it.
-func limit(baseline *histogram) time.Duration {
-	if baseline.from(0) < leastBaseline {
-		return defaultLimit
+// limit returns the latency from which a sample counts as slow. Harm that stays
+// on the floor has another cause, such as a rise in traffic, and to crawl would
+// only make it last longer.
+func (g *guard) limit() time.Duration {
+	limit := defaultLimit
+	if usual, known := g.usual.tail(1); known {
+		limit = withAllowance(usual)
 	}
-	usual := baseline.tail(tailFraction)
-	return usual + max(usual/allowanceDivisor, leastAllowance)
+	if least, known := g.onFloor.tail(floorWindows); known && least > limit {
+		return min(withAllowance(least), maxConcession*limit)
+	}
+	return limit
+}
+
+func withAllowance(tail time.Duration) time.Duration {
+	return tail + max(tail/allowanceDivisor, leastAllowance)
 }

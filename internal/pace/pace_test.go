@@ -82,6 +82,27 @@ func TestHarmThatStaysOnTheFloorIsConceded(t *testing.T) {
 	}
 }
 
+// The foreground was swamped for two seconds, shortly before the job.
+func TestABadSpellBeforeAJobExcusesNothing(t *testing.T) {
+	const spare = 1
+	c := newController(8)
+	var share float64
+	for i := range 400 {
+		var r reading
+		r.latencies[readSignal][bucketOf(2*time.Millisecond)] = 1000
+		if i >= 200 {
+			r.used, r.building = share, true
+			r.latencies[readSignal][bucketOf(10*time.Millisecond)] = 100 * max(0, share-spare)
+		} else if i >= 120 && i < 160 {
+			r.latencies[readSignal][bucketOf(30*time.Millisecond)] = 1000
+		}
+		share = c.step(&r)
+	}
+	if math.Abs(share-spare) > 0.25 {
+		t.Errorf("share %.2f with %d spare core", share, spare)
+	}
+}
+
 // Every signal has a tail that the background does not cause, and a tick holds
 // too few samples to tell it from one that it does.
 func TestNoiseAloneDoesNotStarveTheBackground(t *testing.T) {

@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"math"
 	"math/bits"
 	"runtime/metrics"
 	"sync/atomic"
@@ -100,12 +99,4 @@ func (h *histogram) tail(fraction float64) time.Duration {
 		}
 	}
 	return 0
-}
-
-// absorb adds the latest tick to h, in which older ones fade.
-func (h *histogram) absorb(latest *histogram) {
-	fade := math.Exp2(-float64(tick) / float64(baselineHalfLife))
-	for i := range h {
-		h[i] = h[i]*fade + latest[i]
-	}
 }
