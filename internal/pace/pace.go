@@ -21,6 +21,7 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,9 +42,10 @@ const (
 	// cedeInterval is how often a worker offers its core within a slice.
 	cedeInterval = 50 * time.Microsecond
 	// An offer that took longer than takenAfter was taken. Requests come in
-	// bursts, so the worker then stays away for backOff.
+	// bursts, so workers then stay away for backOff, and come back one by one.
 	takenAfter = 12 * time.Microsecond
 	backOff    = time.Millisecond
+	stagger    = 200 * time.Microsecond
 	// maxLent is how much of one slice a worker gives away while it may not
 	// back off, so that a crowd cannot starve it.
 	maxLent = 4 * slice
@@ -114,26 +116,35 @@ func (t *timeline) add(now time.Time, ran time.Duration, cores float64) time.Dur
 }
 
 // charge accounts for a slice that has just ended. It returns how long its
-// worker must wait for the next, and how long it may.
-func (g *Governor) charge(now time.Time, ran time.Duration, kind work) (must, may time.Duration) {
+// worker must wait for the next, and whether work has sunk below the floor.
+//
+// If the core was wanted, all workers stand back, or the next would take it.
+func (g *Governor) charge(now time.Time, ran time.Duration, kind work, wanted bool) (wait time.Duration, starved bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.used += ran
 	g.building = g.building || kind != upkeep
 	if kind == hurriedJob {
-		return 0, 0
+		return 0, false
 	}
-	if may = g.due.add(now, ran, g.floor); may > tick { // work long past excuses no rest now
+	spare := g.due.add(now, ran, g.floor)
+	if spare > tick { // work long past excuses no rest now
 		g.due.Time = now.Add(tick)
 	}
-	return g.next.add(now, ran, g.share), may
+	wait = g.next.add(now, ran, g.share)
+	if wanted {
+		wait = max(wait, min(max(backOff, wait+stagger), spare))
+		g.next.Time = now.Add(wait)
+	}
+	return wait, spare <= 0
 }
 
 // A Worker paces one goroutine.
 type Worker struct {
 	governor *Governor
-	began    time.Time     // the current slice
-	ceded    time.Time     // when it last offered its core
+	began    time.Time // the current slice
+	ceded    time.Time // when it last offered its core
+	runnable [1]metrics.Sample
 	starved  bool          // work was below the floor when the last slice ended
 	lent     time.Duration // to other threads, in this slice
 }
@@ -177,10 +188,8 @@ func (w *Worker) rest(kind work) {
 	if ran < slice && !wanted {
 		return
 	}
-	wait, spare := w.governor.charge(now, min(ran, maxCharge), kind)
-	if w.starved = spare <= 0; wanted {
-		wait = max(wait, min(backOff, spare))
-	}
+	var wait time.Duration
+	wait, w.starved = w.governor.charge(now, min(ran, maxCharge), kind, wanted)
 	if wait > 0 {
 		time.Sleep(wait)
 	} else {
@@ -201,9 +210,15 @@ func (w *Worker) cede() bool {
 	offerCore()
 	w.ceded = time.Now()
 	lent := w.ceded.Sub(now)
-	if lent < takenAfter {
-		return false
+	if lent >= takenAfter {
+		w.lent += lent
 	}
-	w.lent += lent
-	return !w.starved
+	return !w.starved && (lent >= takenAfter || w.goroutinesWait())
+}
+
+// goroutinesWait reports whether any lack a thread, which no offer would show.
+func (w *Worker) goroutinesWait() bool {
+	w.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
+	metrics.Read(w.runnable[:])
+	return w.runnable[0].Value.Uint64() > 0
 }

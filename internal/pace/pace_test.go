@@ -182,6 +182,22 @@ func TestWorkersTogetherKeepToTheShare(t *testing.T) {
 	}
 }
 
+func TestWorkersThatStandBackKeepTheFloor(t *testing.T) {
+	const ran = cedeInterval
+	for floor, want := range map[float64]float64{0.01: float64(ran) / float64(ran+backOff), 0.25: 0.25} {
+		g, began := &Governor{share: 4, floor: floor}, time.Now()
+		now := began
+		for range 10000 {
+			now = now.Add(ran)
+			wait, _ := g.charge(now, ran, pacedJob, true)
+			now = now.Add(max(wait, 0))
+		}
+		if got := float64(g.used) / float64(now.Sub(began)); math.Abs(got-want) > 0.01 {
+			t.Errorf("with a floor of %v, a worker whose core is always wanted used %.3f", floor, got)
+		}
+	}
+}
+
 func TestUpkeepIsPacedOnlyBesideAForeground(t *testing.T) {
 	for guarding, want := range map[bool]time.Duration{false: 100 * slice, true: 400 * slice} {
 		synctest.Test(t, func(t *testing.T) {
