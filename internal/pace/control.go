@@ -26,7 +26,7 @@ const (
 	maxDebt = 20
 	// The share grows only while this much of it is used. More has not been
 	// shown to be harmless.
-	leastUse = 0.6
+	leastUse = 0.45
 	// After idleTicks without a request there is nothing to protect.
 	idleTicks = 10
 	// A rest shorter than restTicks is only a wait for another node, whose work

@@ -44,8 +44,8 @@ const (
 	// An offer that took longer than takenAfter was taken. Requests come in
 	// bursts, so workers then stay away for backOff, and come back one by one.
 	takenAfter = 12 * time.Microsecond
-	backOff    = time.Millisecond
-	stagger    = 200 * time.Microsecond
+	backOff    = 500 * time.Microsecond
+	stagger    = 100 * time.Microsecond
 	// maxLent is how much of one slice a worker gives away while it may not
 	// back off, so that a crowd cannot starve it.
 	maxLent = 4 * slice
@@ -66,6 +66,7 @@ type Governor struct {
 	next, due timeline
 	used      time.Duration // by slices since the last tick
 	building  bool          // some of them were a job's
+	busy      atomic.Bool   // see Busy
 	guarding  atomic.Bool   // there is a foreground
 }
 
@@ -96,11 +97,15 @@ func (g *Governor) follow(ctx context.Context) {
 		g.used, g.building = 0, false
 		g.share = control.step(&r)
 		g.guarding.Store(!math.IsInf(g.share, 1))
+		g.busy.Store(g.guarding.Load() && control.rested <= restTicks)
 		shareGauge.Set(min(g.share, control.cores))
 		g.mu.Unlock()
 		workedSeconds.Add(r.used * tick.Seconds())
 	}
 }
+
+// Busy reports whether a job has run of late, beside a foreground.
+func (g *Governor) Busy() bool { return g.busy.Load() }
 
 // A timeline is the moment by which the slices so far are paid for. All workers
 // queue on it, and each slice takes up its length divided by a number of cores.

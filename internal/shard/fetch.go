@@ -161,7 +161,10 @@ func (m *machine) fetch(ctx context.Context, peer transport.NodeID, p piece) err
 	if held, err := m.holds(p); err != nil || held || m.current().indexes[p.Index].Phase > pinned {
 		return err
 	}
-	return m.ingest(ctx, files.paths, pieces)
+	if err := m.ingest(ctx, files.paths, pieces); err != nil {
+		return err
+	}
+	return m.unpark(p.Index, p.Snapshot)
 }
 
 func (h *Host) serveFetch(_ context.Context, _ transport.NodeID, req *fetchRequest) (*fetchReply, error) {

@@ -118,7 +118,10 @@ func (h *Host) Ingest(ctx context.Context, shard store.ShardID, index store.Inde
 			return err
 		}
 	}
-	return m.ingest(ctx, links, []piece{p})
+	if err := m.ingest(ctx, links, []piece{p}); err != nil {
+		return err
+	}
+	return m.unparkGently(index, snapshot)
 }
 
 // HasPiece reports whether this node's replica of a shard has ingested a piece.
@@ -150,7 +153,7 @@ func (h *Host) Unpark(ctx context.Context, shard store.ShardID, index store.Inde
 	if err := m.awaitPin(ctx, index, snapshot); err != nil {
 		return err
 	}
-	return m.unpark(index, snapshot)
+	return m.unparkGently(index, snapshot)
 }
 
 // ingest adds files together with the markers of the pieces that they hold.
@@ -168,10 +171,7 @@ func (m *machine) ingest(ctx context.Context, paths []string, pieces []piece) er
 	if err := errors.Join(err, markers.Close()); err != nil {
 		return err
 	}
-	if err := m.host.store.Ingest(ctx, append([]string{path}, paths...)); err != nil {
-		return err
-	}
-	return m.unpark(pieces[0].Index, pieces[0].Snapshot)
+	return m.host.store.Ingest(ctx, append([]string{path}, paths...))
 }
 
 // scratchPath returns an unused name for a file that is about to be ingested.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -43,6 +44,7 @@ type machine struct {
 	unparked map[store.IndexID]bool
 	// unparking is held to play a queue, so that a pin cannot end while another does.
 	unparking sync.Mutex
+	hurried   atomic.Int32 // unparks that may not keep to a pace
 
 	filing filingPolicy
 

@@ -23,8 +23,8 @@ import (
 // so every replica has by the time that anybody may read the index. Until then
 // a check for duplicates misses them, and the build trusts none from that time.
 
-// unparkBatchBytes bounds one batch of unparked writes to about half a millisecond.
-const unparkBatchBytes = 16 << 10
+// unparkBatchBytes bounds one batch of unparked writes to a fraction of a slice.
+const unparkBatchBytes = 2 << 10
 
 // earlyWrites are one commit's Early writes to one index.
 type earlyWrites struct {
@@ -98,6 +98,23 @@ func (w *writer) setEarly(e *earlyWrites, collectAt clock.Timestamp) {
 // It needs a time that the horizon will not pass meanwhile, and that the index
 // is not swept: a caller other than the applier holds m.upkeep for that.
 func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
+	m.hurried.Add(1)
+	defer m.hurried.Add(-1)
+	return m.playParked(index, horizon, runtime.Gosched)
+}
+
+// unparkGently is unpark at the pace of background work, unless the applier
+// comes to wait for it. A node's shards get their pieces at about the same time.
+func (m *machine) unparkGently(index store.IndexID, horizon clock.Timestamp) error {
+	yield := m.host.store.NewYield()
+	return m.playParked(index, horizon, func() {
+		if m.hurried.Load() == 0 && m.ctx.Err() == nil {
+			yield()
+		}
+	})
+}
+
+func (m *machine) playParked(index store.IndexID, horizon clock.Timestamp, yield func()) error {
 	m.unparking.Lock()
 	defer m.unparking.Unlock()
 	m.parking.Lock()
@@ -131,7 +148,7 @@ func (m *machine) unpark(index store.IndexID, horizon clock.Timestamp) error {
 		if w.batch.Len() < unparkBatchBytes {
 			return true, nil
 		}
-		defer runtime.Gosched()
+		defer yield()
 		defer w.batch.Reset()
 		return true, commit()
 	})

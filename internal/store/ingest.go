@@ -28,6 +28,9 @@ var ErrIngestsBusy = errors.New("other ingests are ahead")
 func (s *Store) IngestUnless(ctx context.Context, paths []string, late <-chan time.Time) error {
 	return s.ingest(late, func() (bool, error) {
 		stats, err := s.IngestWithStats(ctx, paths)
+		if stats.MemtableOverlappingFiles > 0 {
+			s.paced.fallBehind() // a bulk load waits for this flush
+		}
 		return stats.MemtableOverlappingFiles > 0 || fault.On("store.flush-ingests"), err
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +18,10 @@ const (
 
 	// Pacing must not be what harms the foreground. So it stops for
 	// catchUpPeriod when a second memtable fills during a flush, or reads must
-	// look through more than maxPacedSublevels.
+	// look through more than maxPacedSublevels. A build forces flushes, and is
+	// allowed twice as many.
 	catchUpPeriod     = 10 * time.Second
-	maxPacedSublevels = 8
+	maxPacedSublevels = 2 * sublevelsPerCompaction
 )
 
 // A pacedFS paces flushes and compactions through the writes that they make.
@@ -37,6 +39,14 @@ type pacer struct {
 	memtableBytes uint64
 }
 
+func (p *pacer) isBehind() bool {
+	m, allowed := p.db.Metrics(), int32(maxPacedSublevels)
+	if p.governor.Busy() {
+		allowed *= 2
+	}
+	return m.Levels[0].Sublevels > allowed || m.MemTable.Size > 2*p.memtableBytes
+}
+
 // PaceBy has the store's background work share the pace of g's workers.
 func (s *Store) PaceBy(g *pace.Governor) {
 	s.paced.pacer.Store(&pacer{g, s.DB, s.options.MemTableSize})
@@ -46,6 +56,15 @@ func (s *Store) PaceBy(g *pace.Governor) {
 func (s *Store) Paced() bool {
 	p := s.paced.pacer.Load()
 	return p != nil && p.governor.Busy()
+}
+
+// NewYield returns a function that keeps one goroutine to that pace too. Call
+// it every few hundred microseconds of work.
+func (s *Store) NewYield() func() {
+	if p := s.paced.pacer.Load(); p != nil {
+		return p.governor.NewWorker().Follow
+	}
+	return runtime.Gosched
 }
 
 func (fs *pacedFS) fallBehind() { fs.behind.Store(new(time.Now())) }
@@ -62,10 +81,8 @@ func (fs *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || p == nil || category != flushCategory && category != compactionCategory {
 		return file, err
 	}
-	if !fs.isBehind() {
-		if m := p.db.Metrics(); m.Levels[0].Sublevels > maxPacedSublevels || m.MemTable.Size > 2*p.memtableBytes {
-			fs.fallBehind()
-		}
+	if !fs.isBehind() && p.isBehind() {
+		fs.fallBehind()
 	}
 	return &pacedFile{File: file, fs: fs, worker: p.governor.NewWorker()}, nil
 }
