@@ -56,3 +56,5 @@ out whether ingests or the machine's other work caused those.
 
 Next, on a quiet machine: take the baseline from short rests during the build, so that the
 controller answers only for the harm that it causes.
+
+[105](105-standing-back.md) changes the baseline and the floor, and paces compactions at all times.

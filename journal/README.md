@@ -94,3 +94,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [113](113-a-flush-with-no-room.md) A flush with no room
 - [108](108-copy-without-the-memtable.md) COPY without the memtable
 - [109](109-packed-writes.md) Packed writes, and one connection's COPY
+- [105](105-standing-back.md) A pace that stands back

@@ -32,9 +32,9 @@ const (
 	// A rest shorter than restTicks is only a wait for another node, whose work
 	// would taint the baseline.
 	restTicks = 40
-	// Work keeps a thirty-second of the cores whatever happens, so that it
+	// Work keeps a sixteenth of the cores whatever happens, so that it
 	// ends. It starts on twice that: nodes that share a machine start together.
-	floorDivisor = 32
+	floorDivisor = 16
 	leastFloor   = 0.125
 	// A share within nearFloor times the floor has been cut as far as it can be.
 	// If a limit is still passed there, in most of floorWindows or more, it is
