@@ -65,3 +65,5 @@ We then doubled the floor, to the quarter of a core that round 1 had. That was n
 
 Holding the limit costs a build up to three times its time, and it is still not held reliably. The traffic's CPU rose too: a build cost 10 CPU-seconds
 in round 1, and up to 25 with short slices. With 4 threads a collection stalls reads for 30-45 ms, and the debt for it puts the share on its floor for a second.
+
+One run of the final code, with 8 million rows on a busy machine: 8.5 s at 21,600 requests a second. p99 of reads went from 4.5 ms to 5.3, and of writes from 11 to 14.0, against a limit of 13.9.
