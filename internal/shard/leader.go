@@ -9,7 +9,6 @@ import (
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/replica"
-	"ledgerline/internal/store"
 	"ledgerline/internal/wire"
 )
 
@@ -40,11 +39,11 @@ var (
 // A leader is what a replica knows only while it leads, for one term. The
 // machine's mutex guards it, and all its methods are called with that held.
 type leader struct {
-	*machine
+	view
 	term    uint64
 	deposed chan struct{}
 
-	// high is at or above every timestamp served, proposed or committed.
+	// high is at or above every timestamp served, promised, proposed or committed.
 	high clock.Timestamp
 	// servesUntil is the ceiling that this leader has logged.
 	servesUntil clock.Timestamp
@@ -61,10 +60,6 @@ type leader struct {
 	claims    []*claim // in the order made
 	census    census
 	locks     lockTable
-	cache     rowCache
-	// inherited is how far the store had got when l began. The marks of the
-	// cache tell nothing of earlier writes.
-	inherited store.Position
 }
 
 // Lead implements replica.Machine.
@@ -73,10 +68,9 @@ func (m *machine) Lead(term uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := &leader{
-		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(),
+		view: m.newView(), term: term, deposed: make(chan struct{}), locks: newLockTable(),
 		high:  max(m.state.Ceiling, m.state.Horizon),
 		fence: m.state.Fence, floor: m.state.Floor, refusedBefore: m.state.RefusedBefore,
-		cache: rowCache{marks: m.host.marks}, inherited: m.host.store.Committed(),
 	}
 	if fault.On("shard.no-leader-lease") {
 		l.high = 0
@@ -87,7 +81,7 @@ func (m *machine) Lead(term uint64) {
 		l.begin(c)
 	}
 	m.leader = l
-	m.host.leading.Add(1)
+	m.dropFollower()
 	l.renew()
 }
 
@@ -98,7 +92,7 @@ func (m *machine) Follow() {
 	if m.leader != nil {
 		close(m.leader.deposed)
 		m.leader = nil
-		m.host.leading.Add(-1)
+		m.host.views.Add(-1)
 	}
 }
 
@@ -208,10 +202,10 @@ func (l *leader) await(ctx context.Context, event <-chan struct{}, patience time
 }
 
 // unlocked runs work that reads the store, without the mutex.
-func (l *leader) unlocked(work func() error) error {
-	l.mu.Unlock()
-	defer l.mu.Lock()
-	return l.explain(work())
+func (m *machine) unlocked(work func() error) error {
+	m.mu.Unlock()
+	defer m.mu.Lock()
+	return m.explain(work())
 }
 
 // awaitLease returns once the lease covers at. Until then a successor may

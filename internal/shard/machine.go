@@ -27,8 +27,10 @@ type machine struct {
 	mu             sync.Mutex
 	state          state // as stored
 	resolvedBefore clock.Timestamp
-	changed        signal  // by a renewal, an index step, or the end of leading
-	leader         *leader // nil while following
+	changed        signal    // by a renewal, an index step, or the end of leading
+	leader         *leader   // nil while following
+	follower       *follower // nil unless it has been read as one lately
+	unresolved     []shadow  // of the prepares, as stored
 	closed         bool
 	reads          map[store.IndexID]*IndexReport
 
@@ -87,6 +89,7 @@ func (m *machine) Close() {
 	m.Follow()
 	m.mu.Lock()
 	m.closed = true
+	m.dropFollower()
 	m.changed.broadcast()
 	m.mu.Unlock()
 	m.cancel()
