@@ -17,8 +17,8 @@ import (
 )
 
 // A Machine is the state that a group replicates. It keeps all of it in its
-// shard's span of the store. All methods but Yield, Promise and Salvage are
-// called on the group's apply goroutine, and may block it for long.
+// shard's span of the store. All methods but Yield and Salvage are called on
+// the group's apply goroutine, and may block it for long.
 type Machine interface {
 	// Apply adds the effects of committed commands to a batch, and commits
 	// it. It may keep the commands, but not the batch. An error, unless ctx
@@ -32,9 +32,6 @@ type Machine interface {
 	// Yield comes just before an attempt to hand over the lead, which may
 	// fail. It may propose.
 	Yield()
-	// Promise invites a call of Group.Promise for a follower that wants one. It
-	// must not wait, and may come at any time: within Propose, or after Close.
-	Promise(to transport.NodeID)
 	// Salvage comes before a view is sent as a snapshot. It returns the view's
 	// gaps: keys that it lacks, and that a replica can get from outside the log.
 	// A receiver that has one declines, so Salvage also copies what the receiver
@@ -193,15 +190,11 @@ func sortEntries(entries []*raftpb.Entry, applied *appliedState) (commands [][]b
 			}
 			applied.change(change)
 			changes = append(changes, change)
-		} else if isCommand(e) {
+		} else if len(e.GetData()) > 0 {
 			commands = append(commands, e.GetData())
 		}
 	}
 	return commands, changes, nil
-}
-
-func isCommand(e *raftpb.Entry) bool {
-	return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0
 }
 
 func (g *Group) noteApplied(entries []*raftpb.Entry, changes []*raftpb.ConfChange, applied appliedState) {

@@ -56,7 +56,6 @@ type Group struct {
 	lastAck  ack
 	recovery *recovery // nil if the disk was known to be current
 	steering steering
-	promises promises
 
 	proposing      haste  // of the proposal under way
 	probing        bool   // the reply to a heartbeat is being delivered
@@ -352,7 +351,6 @@ func (g *Group) send(raw *raftpb.Message) {
 		haste = byTick // the tick that made it sends them all when it ends
 	case m.kind == raftpb.MsgHeartbeatResp:
 		m.able, m.full, haste = g.ableToLead(), g.host.config.Full(), byTick
-		m.reading = g.promises.wanted()
 	case m.kind == raftpb.MsgApp && len(m.entries) == 0 && m.index >= g.logEnd().index:
 		// The next append or heartbeat tells of the commit index just as well.
 		// So this one is needed only to learn whether something was lost.

@@ -239,14 +239,9 @@ func (h *Host) keepTicking() {
 		if !h.stalled.Load() && h.config.Fit() && !h.config.Full() {
 			h.lastFit.Store(now)
 		}
-		readers := map[transport.NodeID][]Machine{}
-		h.eachGroup(func(g *Group) {
-			g.tick(now)
-			g.noteReaders(readers, now)
-		})
+		h.eachGroup(func(g *Group) { g.tick(now) })
 		h.receipts.deliver()
 		for _, p := range *h.peers.Load() {
-			p.reading.Store(new(readers[p.id]))
 			p.flush()
 		}
 		if h.log.Size() > h.config.MaxLogBytes {

@@ -162,8 +162,6 @@ func (l *ledger) leads() bool {
 
 func (l *ledger) Yield() {}
 
-func (l *ledger) Promise(transport.NodeID) {}
-
 func (l *ledger) Salvage(context.Context, transport.NodeID, *pebble.Iterator) ([][]byte, error) {
 	return nil, nil
 }

@@ -17,7 +17,6 @@ type batch struct {
 	messages  []message
 	inquiries []inquiry
 	reports   []report
-	promises  []promise
 
 	bytes int // of the messages' entries; not sent
 }
@@ -33,7 +32,6 @@ func (b *batch) Wire(c *wire.Codec) {
 	wire.Messages(c, &b.messages)
 	wire.Messages(c, &b.inquiries)
 	wire.Messages(c, &b.reports)
-	wire.Messages(c, &b.promises)
 }
 
 // A message is a Raft message between two nodes, less what the connection says.
@@ -48,7 +46,6 @@ type message struct {
 	reject     bool
 	able       bool // in the reply to a heartbeat: the sender could lead
 	full       bool // likewise: its disk is full
-	reading    bool // likewise: it wants promises
 	unhurried  bool // in an append: no client waits for its last entry
 	context    []byte
 	entries    []*raftpb.Entry // from index+1 on
@@ -95,7 +92,6 @@ func (m *message) Wire(c *wire.Codec) {
 	c.Bool(&m.reject)
 	c.Bool(&m.able)
 	c.Bool(&m.full)
-	c.Bool(&m.reading)
 	c.Bool(&m.unhurried)
 	c.Bytes(&m.context)
 	index := m.index

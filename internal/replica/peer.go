@@ -49,9 +49,6 @@ type peer struct {
 	sending sync.Mutex
 	outbox  batch
 	holds   [byTick]atomic.Bool // by haste, whether outbox has such a message
-
-	reading    atomic.Pointer[[]Machine] // those whose promises it wants
-	promisedAt atomic.Int64
 }
 
 func (h *Host) peer(id transport.NodeID) *peer {
@@ -88,7 +85,6 @@ func (h *Host) flush() {
 }
 
 func (p *peer) flush() {
-	p.renewPromises(promiseGap)
 	p.sending.Lock()
 	defer p.sending.Unlock()
 	p.send()
@@ -97,7 +93,7 @@ func (p *peer) flush() {
 // send empties the outbox. The caller holds p.sending, which keeps the order.
 func (p *peer) send() {
 	b := &p.outbox
-	if len(b.messages)+len(b.inquiries)+len(b.reports)+len(b.promises) == 0 {
+	if len(b.messages)+len(b.inquiries)+len(b.reports) == 0 {
 		return
 	}
 	b.run, b.number = p.host.run, b.number+1
@@ -105,7 +101,7 @@ func (p *peer) send() {
 		batches.Send(p.host.config.Transport, p.id, b)
 	}
 	clear(b.messages)
-	*b = batch{number: b.number, messages: b.messages[:0], promises: b.promises[:0]}
+	*b = batch{number: b.number, messages: b.messages[:0]}
 	p.holds[atOnce].Store(false)
 	p.holds[bySync].Store(false)
 }
@@ -180,9 +176,6 @@ func (h *Host) receive(from transport.NodeID, b *batch) {
 	}
 	for _, r := range b.reports {
 		h.withGroup(r.shard, func(g *Group) { g.learn(from, r) })
-	}
-	for _, promise := range b.promises {
-		h.withGroup(promise.shard, func(g *Group) { g.accept(promise) })
 	}
 }
 

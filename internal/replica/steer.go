@@ -40,10 +40,9 @@ type steering struct {
 
 // A contact is what a member's replies to heartbeats have said, in ticks.
 type contact struct {
-	heard   int64
-	unable  int64 // when it last was silent, or could not lead
-	full    bool  // its disk is
-	reading bool  // it wants promises
+	heard  int64
+	unable int64 // when it last was silent, or could not lead
+	full   bool  // its disk is
 }
 
 func newSteering(now int64) steering {
@@ -64,7 +63,7 @@ func (s *steering) hear(from transport.NodeID, reply *message, now int64) {
 	if !reply.able || !s.present(from, now) {
 		c.unable = now
 	}
-	c.heard, c.full, c.reading = now, reply.full, reply.reading
+	c.heard, c.full = now, reply.full
 	s.contacts[from] = c
 }
 

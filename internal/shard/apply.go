@@ -59,10 +59,6 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state = a.next
-	m.shadowPrepares()
-	if m.follower != nil {
-		m.follower.applied(a.committed)
-	}
 	if a.notable {
 		m.resolvedBefore = a.resolvedBefore()
 		m.changed.broadcast()
@@ -83,7 +79,6 @@ type applier struct {
 	next      state
 	prepared  []*prepare // in this batch, which often has their outcomes too
 	resolved  []*prepare
-	committed []record
 	concluded []Outcome
 	notable   bool // something was applied that others wait for
 }
@@ -130,7 +125,6 @@ func (a *applier) record(r *record, entry []byte) {
 		return
 	}
 	a.setVersions(attempt, r.Time)
-	a.committed = append(a.committed, *r)
 	a.conclude(attempt.ID, r.Vote)
 }
 
@@ -144,10 +138,8 @@ func (a *applier) resolve(outcome Outcome) {
 	if p.recorded {
 		a.delete(attemptKey(a.id, prepareKind, p.ID))
 	}
-	if outcome.Status == Committed {
-		if a.committed = append(a.committed, record{outcome.Vote, p.Attempt}); !p.stored.Load() {
-			a.setVersions(p.Attempt, outcome.Time)
-		}
+	if outcome.Status == Committed && !p.stored.Load() {
+		a.setVersions(p.Attempt, outcome.Time)
 	}
 	a.conclude(outcome.ID, outcome.Vote)
 }

@@ -25,6 +25,4 @@
 //     for good. Its record is forgotten only when no shard can need it.
 //     A vote is taken back only for its gateway, and if nobody else has heard it.
 //  6. A read below the horizon, or of a removed index, is an error.
-//  7. A promise to a follower counts as a served read. The follower answers up
-//     to it, for keys that no unapplied entry or unresolved prepare touches.
 package shard

@@ -7,20 +7,6 @@ import (
 	"ledgerline/internal/store"
 )
 
-// A view is the store as a leader or a follower reads it. The machine's mutex guards it.
-type view struct {
-	*machine
-	cache rowCache
-	// inherited is how far the store had got when the view began. The marks of
-	// the cache tell nothing of earlier writes.
-	inherited store.Position
-}
-
-func (m *machine) newView() view {
-	m.host.views.Add(1)
-	return view{machine: m, cache: rowCache{marks: m.host.marks}, inherited: m.host.store.Committed()}
-}
-
 // A lookup is one key on its way through get.
 type lookup struct {
 	store.Version
@@ -30,13 +16,13 @@ type lookup struct {
 }
 
 // get returns the state of keys as stored, at the given time. The caller has
-// made sure that they are complete. Of a long list it may return only
+// waited for the claims that matter to it. Of a long list it may return only
 // the first so many.
-func (v *view) get(keys []Span, at clock.Timestamp, found []lookup) ([]lookup, error) {
-	budget, misses, size := v.host.cacheShare(), 0, 0
-	needed := v.inherited
+func (l *leader) get(keys []Span, at clock.Timestamp, found []lookup) ([]lookup, error) {
+	budget, misses, size := l.host.cacheShare(), 0, 0
+	needed := l.inherited
 	for _, key := range keys {
-		version, t := v.cache.get(key, at, budget)
+		version, t := l.cache.get(key, at, budget)
 		if found = append(found, lookup{Version: version, ticket: t, cached: version.Live}); !version.Live {
 			misses++
 			needed = max(needed, t.written)
@@ -48,16 +34,16 @@ func (v *view) get(keys []Span, at clock.Timestamp, found []lookup) ([]lookup, e
 	cacheHits.Add(float64(len(found) - misses))
 	if misses > 0 {
 		cacheMisses.Add(float64(misses))
-		if err := v.unlocked(func() (err error) { found, err = v.getStored(keys, at, needed, found); return err }); err != nil {
+		if err := l.unlocked(func() (err error) { found, err = l.getStored(keys, at, needed, found); return err }); err != nil {
 			return nil, err
 		}
 		for i := range found {
 			if found[i].newest {
-				v.cache.put(keys[i], found[i].Version, found[i].ticket, budget)
+				l.cache.put(keys[i], found[i].Version, found[i].ticket, budget)
 			}
 		}
 	}
-	return found, v.state.checkReadable(at, keys)
+	return found, l.state.checkReadable(at, keys)
 }
 
 // getStored fills in the lookups that the cache could not, as far as they fit.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"ledgerline/internal/clock"
-	"ledgerline/internal/fault"
 	"ledgerline/internal/replica"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -26,8 +24,6 @@ type Config struct {
 	Programs   Programs
 	CacheBytes int64  // for rows that were used lately
 	ScratchDir string // on the store's file system; emptied at start
-
-	PromiseSpan time.Duration // see follower.go; 0 for the default
 }
 
 // A Host serves the shard replicas of one node.
@@ -40,9 +36,8 @@ type Host struct {
 	machines     sync.Map // store.ShardID to *machine
 	latestLimits atomic.Pointer[Limits]
 	cacheBytes   int64
-	promiseSpan  time.Duration
 	marks        writeMarks
-	views        atomic.Int64 // how many share the cache
+	leading      atomic.Int64 // how many shards
 	scratchDir   string
 	scratchFiles atomic.Uint64
 }
@@ -56,9 +51,6 @@ func NewHost(cfg Config) (*Host, error) {
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs,
 		cacheBytes: cfg.CacheBytes, marks: newWriteMarks(cfg.CacheBytes / 16), scratchDir: cfg.ScratchDir,
-	}
-	if h.promiseSpan = cmp.Or(cfg.PromiseSpan, defaultPromiseSpan); fault.On("shard.eager-promises") {
-		h.promiseSpan = eagerPromiseSpan
 	}
 	h.SetLimits(Limits{})
 	h.handleRequests()
@@ -74,7 +66,6 @@ func (h *Host) NewMachine(group *replica.Group) (replica.Machine, error) {
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
-	m.shadowPrepares()
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.workers.Go(m.collectLoop)
 	h.machines.Store(m.id, m)
@@ -97,9 +88,6 @@ func (h *Host) Run(ctx context.Context) {
 			pinsHeld.Set(float64(pins))
 			locksHeld.Set(float64(locks))
 			attemptsOpen.Set(float64(attempts))
-			for _, m := range h.machines.Range {
-				m.(*machine).tendFollower()
-			}
 		case <-ctx.Done():
 			return
 		}
@@ -109,9 +97,9 @@ func (h *Host) Run(ctx context.Context) {
 // SetLimits tells the shards what they may collect and forget.
 func (h *Host) SetLimits(limits Limits) { h.latestLimits.Store(&limits) }
 
-// cacheShare returns the size of one view's cache, which its locations can address.
+// cacheShare returns the size of one leader's cache, which its locations can address.
 func (h *Host) cacheShare() int {
-	return int(min(h.cacheBytes/max(1, h.views.Load()), math.MaxInt32))
+	return int(min(h.cacheBytes/max(1, h.leading.Load()), math.MaxInt32))
 }
 
 func (h *Host) limits() Limits { return *h.latestLimits.Load() }

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/replica"
+	"ledgerline/internal/store"
 	"ledgerline/internal/wire"
 )
 
@@ -39,11 +40,11 @@ var (
 // A leader is what a replica knows only while it leads, for one term. The
 // machine's mutex guards it, and all its methods are called with that held.
 type leader struct {
-	view
+	*machine
 	term    uint64
 	deposed chan struct{}
 
-	// high is at or above every timestamp served, promised, proposed or committed.
+	// high is at or above every timestamp served, proposed or committed.
 	high clock.Timestamp
 	// servesUntil is the ceiling that this leader has logged.
 	servesUntil clock.Timestamp
@@ -60,6 +61,10 @@ type leader struct {
 	claims    []*claim // in the order made
 	census    census
 	locks     lockTable
+	cache     rowCache
+	// inherited is how far the store had got when l began. The marks of the
+	// cache tell nothing of earlier writes.
+	inherited store.Position
 }
 
 // Lead implements replica.Machine.
@@ -68,9 +73,10 @@ func (m *machine) Lead(term uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := &leader{
-		view: m.newView(), term: term, deposed: make(chan struct{}), locks: newLockTable(),
+		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(),
 		high:  max(m.state.Ceiling, m.state.Horizon),
 		fence: m.state.Fence, floor: m.state.Floor, refusedBefore: m.state.RefusedBefore,
+		cache: rowCache{marks: m.host.marks}, inherited: m.host.store.Committed(),
 	}
 	if fault.On("shard.no-leader-lease") {
 		l.high = 0
@@ -81,7 +87,7 @@ func (m *machine) Lead(term uint64) {
 		l.begin(c)
 	}
 	m.leader = l
-	m.dropFollower()
+	m.host.leading.Add(1)
 	l.renew()
 }
 
@@ -92,7 +98,7 @@ func (m *machine) Follow() {
 	if m.leader != nil {
 		close(m.leader.deposed)
 		m.leader = nil
-		m.host.views.Add(-1)
+		m.host.leading.Add(-1)
 	}
 }
 
@@ -202,10 +208,10 @@ func (l *leader) await(ctx context.Context, event <-chan struct{}, patience time
 }
 
 // unlocked runs work that reads the store, without the mutex.
-func (m *machine) unlocked(work func() error) error {
-	m.mu.Unlock()
-	defer m.mu.Lock()
-	return m.explain(work())
+func (l *leader) unlocked(work func() error) error {
+	l.mu.Unlock()
+	defer l.mu.Lock()
+	return l.explain(work())
 }
 
 // awaitLease returns once the lease covers at. Until then a successor may

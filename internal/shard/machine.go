@@ -27,10 +27,8 @@ type machine struct {
 	mu             sync.Mutex
 	state          state // as stored
 	resolvedBefore clock.Timestamp
-	changed        signal    // by a renewal, an index step, or the end of leading
-	leader         *leader   // nil while following
-	follower       *follower // nil unless it has been read as one lately
-	unresolved     []shadow  // of the prepares, as stored
+	changed        signal  // by a renewal, an index step, or the end of leading
+	leader         *leader // nil while following
 	closed         bool
 	reads          map[store.IndexID]*IndexReport
 
@@ -89,7 +87,6 @@ func (m *machine) Close() {
 	m.Follow()
 	m.mu.Lock()
 	m.closed = true
-	m.dropFollower()
 	m.changed.broadcast()
 	m.mu.Unlock()
 	m.cancel()

@@ -23,7 +23,6 @@ var (
 	ReportMethod   = transport.NewMethod[ReportRequest, Report](36, "shard.report")
 	resolveMessage = transport.NewOneWay[resolution](37, "shard.resolve")
 	releaseMessage = transport.NewOneWay[Reference](38, "shard.release")
-	usageMessage   = transport.NewOneWay[usage](59, "shard.usage")
 )
 
 // A Redirect is part of every reply. If it is Needed, the request had no

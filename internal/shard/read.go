@@ -26,25 +26,18 @@ const (
 	firstEntries = 32
 )
 
-// An origin says who reads, and as of when.
-type origin struct {
-	from transport.NodeID
-	at   clock.Timestamp
-}
-
 // readKeys appends the answers to the first so many keys, which are all of this shard.
-func (m *machine) readKeys(ctx context.Context, read origin, keys []Key, answers []Answer[Entry]) ([]Answer[Entry], error) {
+func (l *leader) readKeys(ctx context.Context, at clock.Timestamp, keys []Key, answers []Answer[Entry]) ([]Answer[Entry], error) {
 	const few = 4 // that fit on the stack
 	spans := make([]Span, 0, few)
 	for _, key := range keys {
 		spans = append(spans, Under(key.Index, key.Bytes))
 	}
-	v, err := m.admit(ctx, read, spans, true)
-	if err != nil {
+	if err := l.admitKeys(ctx, at, spans); err != nil {
 		return nil, err
 	}
-	m.countReads(keys[0].Index, 1, read.at)
-	found, err := v.get(spans, read.at, make([]lookup, 0, few))
+	l.countRead(keys[0].Index, at)
+	found, err := l.get(spans, at, make([]lookup, 0, few))
 	for _, f := range found {
 		answer := Answer[Entry]{Seen: f.Time}
 		if f.Live {
@@ -55,13 +48,13 @@ func (m *machine) readKeys(ctx context.Context, read origin, keys []Key, answers
 	return answers, err
 }
 
-func (m *machine) readPage(ctx context.Context, read origin, scan *Scan, answer *Answer[Page]) error {
+func (l *leader) readPage(ctx context.Context, at clock.Timestamp, scan *Scan, answer *Answer[Page]) error {
 	spans := []Span{scan.Span()}
-	if _, err := m.admit(ctx, read, spans, false); err != nil {
+	if err := l.admitRead(ctx, at, spans); err != nil {
 		return err
 	}
-	m.countReads(scan.Index, 1, read.at)
-	return m.unlocked(func() error { return m.scan(ctx, read.at, spans, scan, answer) })
+	l.countRead(scan.Index, at)
+	return l.unlocked(func() error { return l.scan(ctx, at, spans, scan, answer) })
 }
 
 func (m *machine) scan(ctx context.Context, at clock.Timestamp, spans []Span, scan *Scan, answer *Answer[Page]) (err error) {
@@ -131,20 +124,6 @@ func (h *Host) ReadLed(ctx context.Context, shard store.ShardID, index store.Ind
 		return err
 	}
 	return m.current().checkReadable(at, spans)
-}
-
-// admit returns a view of the store that is complete for a read: the leader's,
-// or if the read is this node's own, a follower's. It needs the mutex.
-func (m *machine) admit(ctx context.Context, read origin, spans []Span, wholeKeys bool) (*view, error) {
-	switch l := m.leader; {
-	case l != nil && wholeKeys:
-		return &l.view, l.admitKeys(ctx, read.at, spans)
-	case l != nil:
-		return &l.view, l.admitRead(ctx, read.at, spans)
-	case read.from == m.host.transport.Self() && !m.closed:
-		return m.admitAsFollower(read.at, spans, wholeKeys)
-	}
-	return nil, errNotLeader
 }
 
 // admitRead returns once the store holds every version of the spans that will

@@ -26,15 +26,9 @@ var (
 		Name: "ledgerline_shard_attempts", Help: "Attempts to commit that are unresolved on shards led by this node.",
 	})
 	cacheLookups = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "ledgerline_shard_row_cache_lookups_total", Help: "Reads by key at this node's replicas.",
+		Name: "ledgerline_shard_row_cache_lookups_total", Help: "Reads by key at shards led by this node.",
 	}, []string{"result"})
 	cacheHits, cacheMisses = cacheLookups.WithLabelValues("hit"), cacheLookups.WithLabelValues("miss")
-
-	nearbyReads = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "ledgerline_shard_follower_reads_total", Help: "Reads by this gateway of shards that it follows: served here, or why not.",
-	}, []string{"result"})
-	followerReads                  = nearbyReads.WithLabelValues("served")
-	unpromisedReads, shadowedReads = nearbyReads.WithLabelValues("no_promise"), nearbyReads.WithLabelValues("write_in_flight")
 
 	logEntries = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ledgerline_shard_log_entries_total", Help: "Entries proposed by shards led by this node.",
@@ -99,7 +93,7 @@ func (r *Report) Wire(c *wire.Codec) {
 // An IndexReport describes one shard's part of an index.
 type IndexReport struct {
 	Bytes    uint64
-	Reads    uint64 // requests that the present leader has served, or heard of from followers, since it started
+	Reads    uint64 // requests that the present leader has served since it started
 	LastRead clock.Timestamp
 	Pieces   []uint32 // that the leader holds, while the index is pinned
 }
@@ -112,44 +106,13 @@ func (r *IndexReport) Wire(c *wire.Codec) {
 	wire.Slice(c, &r.Pieces, wire.Uint)
 }
 
-// A usage is the reads that a follower has answered since it last told its leader.
-type usage struct {
-	Shard   store.ShardID
-	Indexes []indexUsage
-}
-
-func (u *usage) Wire(c *wire.Codec) {
-	wire.Uint(c, &u.Shard)
-	wire.Messages(c, &u.Indexes)
-}
-
-type indexUsage struct {
-	Index store.IndexID
-	IndexReport
-}
-
-func (u *indexUsage) Wire(c *wire.Codec) {
-	wire.Uint(c, &u.Index)
-	u.IndexReport.Wire(c)
-}
-
-func (h *Host) serveUsage(_ transport.NodeID, msg *usage) {
-	if m := h.machine(msg.Shard); m != nil {
-		m.ifLeader(func(l *leader) {
-			for _, use := range msg.Indexes {
-				l.countReads(use.Index, use.Reads, use.LastRead)
-			}
-		})
-	}
-}
-
-func (m *machine) countReads(index store.IndexID, n uint64, at clock.Timestamp) {
-	use := m.reads[index]
+func (l *leader) countRead(index store.IndexID, at clock.Timestamp) {
+	use := l.reads[index]
 	if use == nil {
 		use = new(IndexReport)
-		m.reads[index] = use
+		l.reads[index] = use
 	}
-	use.Reads += n
+	use.Reads++
 	use.LastRead = max(use.LastRead, at)
 }
 

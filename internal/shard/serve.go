@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/pace"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
@@ -46,7 +47,6 @@ func (h *Host) handleRequests() {
 	})
 	resolveMessage.Handle(t, h.serveResolve)
 	releaseMessage.Handle(t, h.serveRelease)
-	usageMessage.Handle(t, h.serveUsage)
 }
 
 // Resolve tells the leaders of some shards, all on the given node, an attempt's
@@ -130,7 +130,7 @@ func (m *machine) redirectFor(err error) Redirect {
 }
 
 // serveGet answers keys, shard by shard, until the reply is large.
-func (h *Host) serveGet(ctx context.Context, from transport.NodeID, req *ReadRequest[Key]) (*ReadReply[Entry], error) {
+func (h *Host) serveGet(ctx context.Context, _ transport.NodeID, req *ReadRequest[Key]) (*ReadReply[Entry], error) {
 	pace.NoteRequest()
 	if len(req.Questions) > smallPage {
 		transport.Linger(ctx)
@@ -142,8 +142,8 @@ func (h *Host) serveGet(ctx context.Context, from transport.NodeID, req *ReadReq
 			n++
 		}
 		var found []Answer[Entry]
-		redirect, err := h.readShard(left[0].Shard, from, func(m *machine) (err error) {
-			found, err = m.readKeys(ctx, origin{from, req.At}, left[:n], reply.Answers[len(reply.Answers):])
+		redirect, err := h.readAtLeader(left[0].Shard, func(l *leader) (err error) {
+			found, err = l.readKeys(ctx, req.At, left[:n], reply.Answers[len(reply.Answers):])
 			return err
 		})
 		if err != nil {
@@ -160,23 +160,23 @@ func (h *Host) serveGet(ctx context.Context, from transport.NodeID, req *ReadReq
 	return reply, nil
 }
 
-func (h *Host) serveScan(ctx context.Context, from transport.NodeID, req *ReadRequest[Scan]) (*ReadReply[Page], error) {
+func (h *Host) serveScan(ctx context.Context, _ transport.NodeID, req *ReadRequest[Scan]) (*ReadReply[Page], error) {
 	scans := req.Questions
 	reply := newReadReply[Page](len(scans))
 	reply.Answers = reply.Answers[:len(scans)]
-	if len(scans) > 0 && !scans[0].IsLong() { // a long one may be the background's own
+	if len(scans) > 0 && !scans[0].isLong() { // a long one may be the background's own
 		pace.NoteRequest()
 	} else {
 		transport.Linger(ctx)
 	}
 	if len(scans) == 1 {
-		return reply, h.answerScan(ctx, origin{from, req.At}, &scans[0], &reply.Answers[0])
+		return reply, h.answerScan(ctx, req.At, &scans[0], &reply.Answers[0])
 	}
 	var long errgroup.Group
 	for i := range scans {
-		if scans[i].IsLong() {
-			long.Go(func() error { return h.answerScan(ctx, origin{from, req.At}, &scans[i], &reply.Answers[i]) })
-		} else if err := h.answerScan(ctx, origin{from, req.At}, &scans[i], &reply.Answers[i]); err != nil {
+		if scans[i].isLong() {
+			long.Go(func() error { return h.answerScan(ctx, req.At, &scans[i], &reply.Answers[i]) })
+		} else if err := h.answerScan(ctx, req.At, &scans[i], &reply.Answers[i]); err != nil {
 			_ = long.Wait() // one error is enough
 			return nil, err
 		}
@@ -184,32 +184,24 @@ func (h *Host) serveScan(ctx context.Context, from transport.NodeID, req *ReadRe
 	return reply, long.Wait()
 }
 
-// IsLong reports whether the page may take long enough to be read in parallel with others.
-func (s Scan) IsLong() bool { return s.MaxEntries == 0 || s.MaxEntries > smallPage }
+func (s *Scan) isLong() bool { return s.MaxEntries == 0 || s.MaxEntries > smallPage }
 
-func (h *Host) answerScan(ctx context.Context, read origin, scan *Scan, answer *Answer[Page]) (err error) {
-	answer.Redirect, err = h.readShard(scan.Shard, read.from, func(m *machine) error { return m.readPage(ctx, read, scan, answer) })
+func (h *Host) answerScan(ctx context.Context, at clock.Timestamp, scan *Scan, answer *Answer[Page]) (err error) {
+	answer.Redirect, err = h.readAtLeader(scan.Shard, func(l *leader) error { return l.readPage(ctx, at, scan, answer) })
 	return err
 }
 
-// readShard calls read with the shard's mutex held, for its part in a reply.
-func (h *Host) readShard(shard store.ShardID, from transport.NodeID, read func(*machine) error) (Redirect, error) {
+// readAtLeader is atLeader for one shard's part in a reply.
+func (h *Host) readAtLeader(shard store.ShardID, read func(*leader) error) (Redirect, error) {
 	err := errNotLeader
 	m := h.enter(shard)
 	if m != nil {
 		defer m.workers.Done()
-		err = m.explain(m.locked(read))
-		// The reader may have come because no frame has brought it a promise.
-		m.group.Reassure(from, h.promiseSpan/2)
+		m.ifLeader(func(l *leader) { err = read(l) })
+		err = m.explain(err)
 	}
 	if redirect := m.redirectFor(err); redirect.Needed {
 		return redirect, nil
 	}
 	return Redirect{}, err
-}
-
-func (m *machine) locked(work func(*machine) error) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return work(m)
 }

@@ -37,11 +37,10 @@ var forever = Lease{Version: 1, End: math.MaxInt64}
 
 type cluster struct {
 	*replicatest.Cluster
-	t           *testing.T
-	ctx         context.Context
-	clock       *clock.Clock
-	shardMap    staticMap
-	promiseSpan time.Duration
+	t        *testing.T
+	ctx      context.Context
+	clock    *clock.Clock
+	shardMap staticMap
 
 	mu  sync.Mutex
 	dbs map[transport.NodeID]*DB
@@ -73,12 +72,8 @@ func (adder) Rewrite(program, _, old []byte, exists bool) (shard.Rewritten, erro
 func start(t *testing.T) *cluster { return startWith(t, replicatest.Options{}) }
 
 func startWith(t *testing.T, options replicatest.Options) *cluster {
-	return startPromising(t, options, 0)
-}
-
-func startPromising(t *testing.T, options replicatest.Options, span time.Duration) *cluster {
 	t.Parallel()
-	c := &cluster{promiseSpan: span, t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
+	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
 	options.Nodes, options.Shards, options.Boot = cmp.Or(options.Nodes, nodes), shards, c.boot
 	c.shardMap = staticMap{transport.NodeID(options.Nodes)}
 	c.Cluster = replicatest.New(t, options)
@@ -105,7 +100,7 @@ func (c *cluster) settle() {
 func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
 	host := must(shard.NewHost(shard.Config{
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Programs: adder{},
-		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"), PromiseSpan: c.promiseSpan,
+		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"),
 	}))
 	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host})
 	c.mu.Lock()

@@ -51,14 +51,11 @@ const (
 	// maxScansPerCall keeps a node's reply, of up to a megabyte and a row for
 	// each page, well inside a frame.
 	maxScansPerCall = 16
-	// maxNearby is the most questions that are quicker to answer here, one after
-	// another, than to spread over the leaders.
-	maxNearby = 64
 )
 
 var (
-	gets  = readKind[Key, Entry]{method: shard.GetMethod, perCall: maxKeysPerCall, shardOf: func(k Key) store.ShardID { return k.Shard }, isLong: func(Key) bool { return false }}
-	scans = readKind[Scan, Page]{method: shard.ScanMethod, perCall: maxScansPerCall, shardOf: func(s Scan) store.ShardID { return s.Shard }, isLong: Scan.IsLong}
+	gets  = readKind[Key, Entry]{method: shard.GetMethod, perCall: maxKeysPerCall, shardOf: func(k Key) store.ShardID { return k.Shard }}
+	scans = readKind[Scan, Page]{method: shard.ScanMethod, perCall: maxScansPerCall, shardOf: func(s Scan) store.ShardID { return s.Shard }}
 )
 
 // A readKind is a way to ask shards questions of type Q, whose answers hold a T.
@@ -66,7 +63,6 @@ type readKind[Q, T any] struct {
 	method  *transport.Method[shard.ReadRequest[Q], shard.ReadReply[T]]
 	perCall int
 	shardOf func(Q) store.ShardID
-	isLong  func(Q) bool
 	idle    sync.Pool // of *read[Q, T]
 }
 
@@ -94,7 +90,7 @@ type readCall[Q, T any] struct {
 	err     error
 }
 
-// ask has each question answered, here if it can be and else by its shard's leader, and fills in found.
+// ask has each question answered by its shard's leader, and fills in found.
 func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at clock.Timestamp, questions []Q, found []T) error {
 	r, _ := k.idle.Get().(*read[Q, T])
 	if r == nil {
@@ -105,22 +101,10 @@ func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at clock.Timestamp, qu
 	for number, q := range questions {
 		r.open = append(r.open, address{shard: k.shardOf(q), number: number})
 	}
-	if len(questions) <= maxNearby {
-		if err := k.askNearby(ctx, db, r, at, questions, found); err != nil {
-			return err
-		}
-	}
 	for s := (search{}); len(r.open) > 0; {
-		for i := range r.open {
-			r.open[i].node = db.leaderOf(r.open[i].shard)
-		}
-		r.plan(r.open, at, questions, k.perCall)
+		r.plan(db, at, questions, k.perCall)
 		k.call(ctx, db, r.calls)
-		var missed *address
-		err := r.collect(found, func(to address, hint transport.NodeID) {
-			db.missed(to.shard, to.node, hint)
-			missed = new(to)
-		})
+		missed, err := r.collect(db, found)
 		if err == nil && missed != nil {
 			err = db.pause(ctx, &s, missed.shard)
 		}
@@ -129,25 +113,6 @@ func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at clock.Timestamp, qu
 		}
 	}
 	return db.reveal(ctx, r.seen)
-}
-
-// askNearby puts to this node's followers the questions that they may be able
-// to answer. They do so at once or not at all.
-func (k *readKind[Q, T]) askNearby(ctx context.Context, db *DB, r *read[Q, T], at clock.Timestamp, questions []Q, found []T) error {
-	self, n := db.transport.Self(), 0
-	for i, to := range r.open {
-		if db.leaderOf(to.shard) != self && !k.isLong(questions[to.number]) && db.host.MayRead(to.shard, at) {
-			to.node = self
-			r.open[i], r.open[n] = r.open[n], to
-			n++
-		}
-	}
-	if n == 0 {
-		return nil
-	}
-	r.plan(r.open[:n], at, questions, k.perCall)
-	k.call(ctx, db, r.calls)
-	return r.collect(found, func(address, transport.NodeID) {})
 }
 
 // call makes the calls of a round, on this goroutine. This node does its own
@@ -165,16 +130,20 @@ func (k *readKind[Q, T]) call(ctx context.Context, db *DB, calls []readCall[Q, T
 	}
 }
 
-// plan sorts some open questions by their nodes, and makes the calls of a round.
-func (r *read[Q, T]) plan(open []address, at clock.Timestamp, questions []Q, perCall int) {
-	slices.SortFunc(open, func(a, b address) int {
+// plan sorts the open questions by the node that is thought to lead them, and
+// makes the calls of a round.
+func (r *read[Q, T]) plan(db *DB, at clock.Timestamp, questions []Q, perCall int) {
+	for i := range r.open {
+		r.open[i].node = db.leaderOf(r.open[i].shard)
+	}
+	slices.SortFunc(r.open, func(a, b address) int {
 		return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.shard, b.shard), a.number-b.number)
 	})
-	r.ordered, r.calls = slices.Grow(r.ordered[:0], len(open)), r.calls[:0]
-	for start, end := 0, 1; start < len(open) && len(r.calls) < maxFanOut; end++ {
-		r.ordered = append(r.ordered, questions[open[end-1].number])
-		if end == len(open) || open[end].node != open[start].node || end-start == perCall {
-			r.calls = append(r.calls, readCall[Q, T]{to: open[start:end], request: shard.ReadRequest[Q]{At: at, Questions: r.ordered[start:end]}})
+	r.ordered, r.calls = slices.Grow(r.ordered[:0], len(r.open)), r.calls[:0]
+	for start, end := 0, 1; start < len(r.open) && len(r.calls) < maxFanOut; end++ {
+		r.ordered = append(r.ordered, questions[r.open[end-1].number])
+		if end == len(r.open) || r.open[end].node != r.open[start].node || end-start == perCall {
+			r.calls = append(r.calls, readCall[Q, T]{to: r.open[start:end], request: shard.ReadRequest[Q]{At: at, Questions: r.ordered[start:end]}})
 			start = end
 		}
 	}
@@ -183,16 +152,20 @@ func (r *read[Q, T]) plan(open []address, at clock.Timestamp, questions []Q, per
 // answered is the number in the address of a question that has its answer.
 const answered = -1
 
-// collect takes in the replies of a round. It calls miss for each question that
-// went to the wrong node.
-func (r *read[Q, T]) collect(found []T, miss func(to address, hint transport.NodeID)) error {
+// collect takes in the replies of a round. If a question went to the wrong
+// node, it returns the address of one such.
+func (r *read[Q, T]) collect(db *DB, found []T) (missed *address, err error) {
 	defer clear(r.ordered) // or the pool would keep keys and pages alive
 	defer clear(r.calls)
+	miss := func(to address, hint transport.NodeID) {
+		db.missed(to.shard, to.node, hint)
+		missed = new(to)
+	}
 	for i := range r.calls {
 		call := &r.calls[i]
 		if call.err != nil {
 			if !unreachable(call.err) {
-				return call.err
+				return nil, call.err
 			}
 			for _, to := range call.to {
 				miss(to, 0)
@@ -210,5 +183,5 @@ func (r *read[Q, T]) collect(found []T, miss func(to address, hint transport.Nod
 		}
 	}
 	r.open = slices.DeleteFunc(r.open, func(a address) bool { return a.number == answered })
-	return nil
+	return missed, nil
 }
