@@ -18,7 +18,10 @@ We put that trip at a quarter of a request's CPU. That was a guess from profiles
 
 It gave no wrong answer. We took out six guards in turn, and a trap test failed for each. One of those tests passed at first, after ten seconds:
 a follower that kept reading at one time never noticed that an entry had applied. Two torture seeds passed, with promises of 20 ms
-and no threshold, and their nodes counted some hundreds of reads at followers.
+and no threshold, and their nodes counted some hundreds of reads at followers. They, and the runs below, came before that last fix.
+
+A reviewer found no wrong answer either, but one harm, which the commit still has: a node that has handed over its leads for a bad disk
+would go on reading that disk as a follower. It should ask for promises only while it could lead.
 
 ## Measured
 
