@@ -48,4 +48,4 @@ Now a replica that cannot load its shard stays in Raft, as the documents always 
 Ignoring its report would have been simpler, but that log may hold the only copy of an acknowledged write.
 
 We started the failed run's disks again. With the old binary the shard stayed down. With the new one node 2 had rebuilt itself in three seconds.
-A test in `replica` stages the same, and failed before the fix. Still open: a replica that meets the damage later, while it applies the log, does leave Raft.
+A test in `replica` stages the same, and failed before the fix. A replica that met the damage later, while it applied the log, still left Raft: see [117](117-a-replica-that-breaks-while-it-applies.md).

@@ -22,7 +22,7 @@ import (
 type Machine interface {
 	// Apply adds the effects of committed commands to a batch, and commits
 	// it. It may keep the commands, but not the batch. An error, unless ctx
-	// has ended, stops the replica until the node restarts.
+	// has ended, closes the Machine until a restart or a snapshot.
 	Apply(ctx context.Context, commands [][]byte, batch *pebble.Batch) error
 	// Lead says that this replica leads, and has applied all earlier terms.
 	Lead(term uint64)
@@ -64,13 +64,12 @@ func (g *Group) keepApplying() {
 		g.mu.Lock()
 		phase, job := g.phase, g.rebuild
 		g.rebuild = nil
-		needsMachine := phase == running && g.machine == nil && !g.unopenable && !g.applied.blank()
+		needsMachine := phase == running && g.machine == nil && !g.broken && !g.applied.blank()
 		if needsMachine {
 			ctx, g.interrupt = context.WithCancel(g.host.ctx)
 		}
 		g.mu.Unlock()
 
-		var err error
 		switch {
 		case phase == stopped:
 			g.closeMachine()
@@ -79,39 +78,63 @@ func (g *Group) keepApplying() {
 			}
 			return
 		case job != nil:
-			err = g.runRebuild(job)
-			if job.done <- err; err == errDeclined {
-				err = nil
+			err := g.runRebuild(job)
+			if job.done <- err; err != nil && err != errDeclined {
+				g.abandon(err)
 			}
 		case needsMachine:
 			g.openMachine()
 		case g.machine != nil:
-			if err = g.applyCommitted(ctx, key); ctx.Err() != nil {
-				err = nil
+			if err := g.applyCommitted(ctx, key); err != nil && ctx.Err() == nil {
+				g.breakDown(err)
 			}
-		}
-		if err != nil {
-			slog.Error("a replica is broken, and stays out of its group until the node restarts", "shard", g.shard, "error", err)
-			brokenReplicas.Inc()
-			g.mu.Lock()
-			g.halt(stopped)
-			g.mu.Unlock()
 		}
 	}
 }
 
-// openMachine leaves the replica in Raft even if it fails. The log is sound, and
-// a peer that has restarted may support no other until it has caught up with it.
-func (g *Group) openMachine() {
-	machine, err := g.host.config.NewMachine(g)
+// abandon leaves Raft after a failed rebuild, since the store may no longer match the log.
+func (g *Group) abandon(cause error) {
+	slog.Error("a replica is broken, and stays out of its group until the node restarts", "shard", g.shard, "error", cause)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err != nil {
-		slog.Error("a replica is broken: it goes on voting, but serves nothing", "shard", g.shard, "error", err)
+	g.setBroken(true)
+	g.halt(stopped)
+}
+
+// breakDown does without a Machine, but stays in Raft. The log is sound, and a
+// peer that has restarted may support no other until it has caught up with it.
+func (g *Group) breakDown(cause error) {
+	slog.Error("a replica is broken: it goes on voting, but serves nothing", "shard", g.shard, "error", cause)
+	g.mu.Lock()
+	g.setBroken(true)
+	g.mu.Unlock()
+	g.closeMachine()
+
+	defer g.host.flush()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.host.receipts.add(g.receipts, false) // they may be waiting for entries to apply
+	g.receipts = nil
+}
+
+// setBroken needs g.mu.
+func (g *Group) setBroken(broken bool) {
+	if broken && !g.broken {
 		brokenReplicas.Inc()
-		g.unopenable = true
+	} else if g.broken && !broken {
+		brokenReplicas.Dec()
+	}
+	g.broken = broken
+}
+
+func (g *Group) openMachine() {
+	machine, err := g.host.config.NewMachine(g)
+	if err != nil {
+		g.breakDown(err)
 		return
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.machine = machine
 	signal(g.wake)
 }
@@ -226,10 +249,7 @@ func (g *Group) runRebuild(job *rebuild) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.unopenable {
-		brokenReplicas.Dec()
-		g.unopenable = false
-	}
+	g.setBroken(false)
 	if g.phase == rebuilding {
 		g.applied = applied
 		job.resume()

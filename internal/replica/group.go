@@ -32,7 +32,7 @@ const (
 	inquiring               // waiting for peers to say what it may have forgotten
 	running                 // taking part in Raft
 	rebuilding              // its data is being replaced or erased
-	stopped                 // broken, or the host has closed
+	stopped                 // a rebuild has failed, or the host has closed
 )
 
 // A Group is this node's replica of one shard.
@@ -68,13 +68,13 @@ type Group struct {
 	snapshotsTo sync.Map // the nodes that one is on its way to
 
 	// Work for the apply goroutine.
-	committed  []*raftpb.Entry
-	rebuild    *rebuild
-	interrupt  context.CancelFunc // ends the current Machine's Apply
-	machine    Machine            // written by the apply goroutine only
-	unopenable bool               // likewise: the Machine could not be made from the data as it is
-	ledTerm    uint64             // likewise: the term of the Lead that is in force
-	yielding   sync.WaitGroup     // calls of Yield, which Close must follow
+	committed []*raftpb.Entry
+	rebuild   *rebuild
+	interrupt context.CancelFunc // ends the current Machine's Apply
+	machine   Machine            // written by the apply goroutine only
+	broken    bool               // likewise: no Machine can work on the data as it is
+	ledTerm   uint64             // likewise: the term of the Lead that is in force
+	yielding  sync.WaitGroup     // calls of Yield, which Close must follow
 }
 
 // A heldMessage may be sent once the log is durable up to a position.

@@ -39,11 +39,13 @@ type harness struct {
 	ledgers sync.Map               // place to the open *ledger
 	opened  atomic.Pointer[func()] // is called when a ledger opens
 
-	damaged atomic.Uint32 // a node whose ledgers cannot be opened
+	damaged atomic.Uint32 // a node whose ledgers can neither open nor apply
 
 	mu      sync.Mutex
 	history map[store.ShardID][]uint64 // the id of each command ever applied
 }
+
+var errDamaged = errors.New("the store is damaged")
 
 type place struct {
 	node  transport.NodeID
@@ -86,7 +88,7 @@ func (h *harness) openLedger(n *replicatest.Node, g *replica.Group) (*ledger, er
 		(*opened)()
 	}
 	if h.damaged.Load() == uint32(n.ID) {
-		return nil, errors.New("the store is damaged")
+		return nil, errDamaged
 	}
 	lo, hi := store.RecordSpan(g.ID(), 'c')
 	iter, err := n.Store.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
@@ -115,6 +117,9 @@ func (l *ledger) record(command []byte) {
 func (l *ledger) Apply(_ context.Context, commands [][]byte, batch *pebble.Batch) error {
 	l.stall.RLock()
 	defer l.stall.RUnlock()
+	if l.h.damaged.Load() == uint32(l.at.node) {
+		return errDamaged
+	}
 	for _, command := range commands {
 		key := store.RecordKey(l.at.shard, 'c', binary.BigEndian.AppendUint64(nil, uint64(l.count.Load())))
 		if err := batch.Set(key, command, nil); err != nil {

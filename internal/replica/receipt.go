@@ -36,7 +36,7 @@ func (h *Host) batchBytes() int64 {
 func (h *Host) maxApplyBytes() int64 { return 2 * h.batchBytes() }
 
 // A Receipt is called once: when its command is committed, or else when the replica
-// ceases to lead, which leaves that unknown. It must not block, nor call the Group.
+// ceases to lead or breaks, which leaves that unknown. It must not block, nor call the Group.
 type Receipt func(committed bool)
 
 // An owed receipt is that of the entry at an index.

@@ -105,7 +105,7 @@ func (h *Host) Starting() (waiting bool) {
 // The methods below need g.mu.
 
 func (g *Group) recovered() bool {
-	return g.phase == running && !g.unopenable && !g.state.Amnesic && !g.recovery.outranks(g.logEnd())
+	return g.phase == running && !g.broken && !g.state.Amnesic && !g.recovery.outranks(g.logEnd())
 }
 
 // recover begins the inquiry.

@@ -103,6 +103,34 @@ func TestAReplicaThatCannotOpenItsStoreStillGivesItsLog(t *testing.T) {
 	}
 }
 
+// The same, if node 1 meets the damage while it applies the log.
+func TestAReplicaThatCannotApplyStillGivesItsLog(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	disk := h.CopyDisk(2)
+	h.Stop(3)
+	h.write(0, 5, 8)
+	h.damaged.Store(1)
+	h.Await("node 1 to break", func() bool {
+		_, _ = h.propose(0, 8)
+		return h.ledger(1, 0) == nil
+	})
+	h.Stop(2)
+	h.Restore(2, disk)
+	h.Start(2)
+	h.Start(3)
+	h.write(0, 1, 8)
+	h.Await("node 2 to be whole", h.Node(2).Host.Whole)
+	if h.Node(1).Host.Whole() {
+		t.Error("the damaged node passes for whole")
+	}
+
+	h.Stop(1)
+	h.damaged.Store(0)
+	h.Start(1)
+	h.converge(0)
+}
+
 func TestALeaderForgetsWhatAWipedFollowerHad(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
 	h.settle()

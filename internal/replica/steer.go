@@ -105,7 +105,7 @@ func (g *Group) ableToLead() bool {
 
 // steer takes at most one step toward the placement.
 func (g *Group) steer(now int64) {
-	if g.unopenable && g.role == raft.StateLeader && now >= g.steering.nextHandover {
+	if g.broken && g.role == raft.StateLeader && now >= g.steering.nextHandover {
 		if to := g.firstAble(g.applied.voters, now); to != 0 { // with no Machine, it has no lease to yield
 			g.steering.nextHandover = now + handoverTicks
 			g.node.TransferLeader(uint64(to))

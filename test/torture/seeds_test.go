@@ -20,6 +20,7 @@ const (
 	changedValue = "a changed byte in one etcd member's database spread to all, and no job could be read"
 	builtAnyway  = "a build that was reported as cancelled went on, and made its index"
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
+	lostLeader   = "a replica that could not load its store left Raft, and its shard never elected another leader"
 )
 
 // seeds are all that ever failed, each as the plan in testdata that it stood for
@@ -52,6 +53,7 @@ var seeds = []struct {
 	{plan: "109", found: builtAnyway},
 	{plan: "508", found: builtAnyway},
 	{plan: "2002", found: changedValue},
+	{plan: "9103", found: lostLeader},
 }
 
 func TestSeeds(t *testing.T) {
