@@ -184,6 +184,7 @@ type writer struct {
 	early    []earlyWrites // not in the batch yet
 	bulk     bulk          // nor is this
 	trickled indexSet      // what small commits have written to
+	versions bool          // the batch has some
 	err      error
 }
 
@@ -237,6 +238,7 @@ func (w *writer) setVersion(write *Write, at clock.Timestamp) {
 	if write.Op != Check {
 		w.scratch = write.appendStoredKey(w.scratch[:0], w.shard, at)
 		w.set(w.scratch, write.Value)
+		w.versions = true
 	}
 }
 
@@ -256,5 +258,9 @@ func (m *machine) storeBatch(w *writer) error {
 	if w.err != nil {
 		return w.err
 	}
-	return m.host.store.Commit(w.batch)
+	err := m.host.store.Commit(w.batch)
+	if w.versions {
+		m.host.marks.ofShard(m.id).Raise(m.host.store.Committed())
+	}
+	return err
 }

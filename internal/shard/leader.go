@@ -76,7 +76,7 @@ func (m *machine) Lead(term uint64) {
 		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(),
 		high:  max(m.state.Ceiling, m.state.Horizon),
 		fence: m.state.Fence, floor: m.state.Floor, refusedBefore: m.state.RefusedBefore,
-		cache: rowCache{marks: m.host.marks}, inherited: m.host.store.Committed(),
+		cache: rowCache{marks: m.host.marks}, inherited: m.host.marks.ofShard(m.id).Load(),
 	}
 	if fault.On("shard.no-leader-lease") {
 		l.high = 0

@@ -26,6 +26,12 @@ func (w writeMarks) of(hash uint64) *store.Mark {
 	return &w[i]
 }
 
+// ofShard returns the mark that any replica of a shard raises as it stores
+// versions. It stands for the keys that were written before the node led it.
+func (w writeMarks) ofShard(id store.ShardID) *store.Mark {
+	return w.of(maphash.Comparable(keySeed, id))
+}
+
 var keySeed = maphash.MakeSeed()
 
 func hashOf(key Span) uint64 { return maphash.Bytes(keySeed, key.Start) + uint64(key.Index) }
