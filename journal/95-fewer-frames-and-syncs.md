@@ -48,4 +48,4 @@ This disk has a write cache and no FUA, so the thread sleeps twice either way. A
 request, which does not pay for aligned blocks and a second way to write. Reusing files gains more than
 [10](10-one-log-for-all-shards.md) could show.
 
-Sending promptly to only one follower was not built. Every node would still sync all the time for the shards of others.
+Sending promptly to only one follower gained nothing when we tried it later ([115](115-following-the-request.md)).

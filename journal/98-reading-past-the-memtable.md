@@ -20,7 +20,7 @@ When a claim ends, it raises a *mark* for the hash of each key to the store's la
 The store follows how far it has flushed. If the marks of a request's keys are all behind that, the
 request reads with an iterator that leaves the memtables out. The marks replace the counters
 that kept stale rows out of the cache. A new leader knows nothing of earlier writes, and so
-reads everything until the next flush.
+reads everything until those are flushed ([115](115-following-the-request.md)).
 
 Such an iterator stays good until files are added, so one is kept for each shard and used again.
 We first meant to retire it on Pebble's events alone. But a compaction's event comes before its

@@ -97,3 +97,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [105](105-standing-back.md) A pace that stands back
 - [112](112-reading-at-a-follower.md) Reading at a follower: built and removed
 - [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
+- [115](115-following-the-request.md) Following the request further
