@@ -60,20 +60,19 @@ func (w *worker) writeFiles(dir string, entries *distinct) (files []string, err 
 
 // writeFile starts with the current entry, and reports whether any are left.
 func (w *worker) writeFile(path string, entries *distinct) (more bool, err error) {
-	file, err := w.Store.NewTableWriter(path)
-	if err != nil {
-		return false, err
-	}
-	var key []byte
-	var size, count int
 	stamp := w.job.id.Snapshot
 	if fault.On("backfill.stamp-late") {
 		stamp += clock.Timestamp(time.Since(w.job.began))
 	}
+	file, err := w.Store.NewVersionWriter(path, w.shard, w.job.id.Index, stamp)
+	if err != nil {
+		return false, err
+	}
+	var size, count int
 	for more = true; more && size < fileBytes && err == nil; more = entries.Next() {
-		key = store.VersionKey(key[:0], w.shard, w.job.id.Index, entries.Key(), stamp)
-		size, count = size+len(key)+len(entries.Value()), count+1
-		if err = file.Set(key, entries.Value()); err == nil {
+		key, value := entries.Key(), entries.Value()
+		size, count = size+len(key)+len(value)+store.VersionOverhead, count+1
+		if err = file.Add(key, value); err == nil {
 			err = w.count(&w.job.handled)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pace"
 	"ledgerline/internal/store"
@@ -23,6 +25,10 @@ type worker struct {
 	pace   *pace.Worker
 	slot   slots // where it holds one, if it does
 	untold int64 // entries not yet added to the job's tally
+
+	// Workers are made together, and each writes untold for every entry. Side by
+	// side in memory, they would take one cache line from each other's cores.
+	_ cpu.CacheLinePad
 }
 
 // occupy waits for a slot. The worker must vacate it.

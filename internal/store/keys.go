@@ -88,11 +88,13 @@ func appendSuffix(bare []byte, at clock.Timestamp, marker byte) []byte {
 	return append(binary.BigEndian.AppendUint64(bare, ^uint64(at)), marker)
 }
 
-// The parts of a stored version's key.
+// The parts of a stored version's key. For the last two its suffix will do.
 
 func bareOf(stored []byte) []byte { return stored[:len(stored)-suffixLen] }
 
-func keyOf(stored []byte) []byte { return stored[versionHeaderLen : len(stored)-suffixLen-1] }
+func keyOf(stored []byte) []byte { return keyOfBare(bareOf(stored)) }
+
+func keyOfBare(bare []byte) []byte { return bare[versionHeaderLen : len(bare)-1] }
 
 func timeOf(stored []byte) clock.Timestamp {
 	return clock.Timestamp(^binary.BigEndian.Uint64(stored[len(stored)-suffixLen:]))

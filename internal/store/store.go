@@ -17,7 +17,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ledgerline/internal/clock"
 	"ledgerline/internal/disk"
+	"ledgerline/internal/tablefile"
 )
 
 // A Store is a node's state database.
@@ -97,12 +99,32 @@ func (s *Store) NewFilteredTableWriter(path string) (*sstable.Writer, error) {
 	return s.newTableWriter(path, s.options.Levels[0].FilterPolicy)
 }
 
-func (s *Store) newTableWriter(path string, filter pebble.FilterPolicy) (*sstable.Writer, error) {
+// NewVersionWriter starts a file for ingestion whose entries are all live
+// versions of one index, of one time. It takes the index's own keys, and costs a
+// fraction of what NewTableWriter does.
+func (s *Store) NewVersionWriter(path string, shard ShardID, index IndexID, at clock.Timestamp) (*tablefile.Writer, error) {
+	file, err := s.createTable(path)
+	if err != nil {
+		return nil, err
+	}
+	empty := VersionKey(nil, shard, index, nil, at)
+	shape := tablefile.KeyShape{Head: empty[:versionHeaderLen], Suffix: empty[split(empty):]}
+	return tablefile.NewWriter(file, s.options.MakeWriterOptions(0, s.TableFormat()), shape), nil
+}
+
+func (s *Store) createTable(path string) (vfs.File, error) {
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes}), nil
+}
+
+func (s *Store) newTableWriter(path string, filter pebble.FilterPolicy) (*sstable.Writer, error) {
+	file, err := s.createTable(path)
+	if err != nil {
+		return nil, err
+	}
 	options := s.options.MakeWriterOptions(0, s.TableFormat())
 	options.FilterPolicy = filter
 	options.DisableValueBlocks = true

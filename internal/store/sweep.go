@@ -17,6 +17,7 @@ const (
 	// that reach into it, they are all that a sweep has open.
 	stretchFiles = 4
 	// yieldVersions is how many versions a sweep passes between calls of yield.
+	// It may go on to the end of a block.
 	yieldVersions = 1024
 )
 
@@ -40,6 +41,7 @@ type Sweep struct {
 	// Of the open stretch:
 	files     []*sweptFile
 	deletions []sstable.Span // of ranges, in order of their starts
+	key       []byte         // scratch
 }
 
 // NewSweep returns a Sweep with no stretch open. The caller must close it.
@@ -114,7 +116,7 @@ func (w *Sweep) openFiles(tables []pebble.SSTableInfo, to []byte) (failed pebble
 		if err := f.open(w.store, table, w.from, to, &w.buffers); err != nil {
 			return table, err
 		}
-		if w.deletions, err = f.appendDeletions(w.deletions); err != nil {
+		if w.deletions, err = f.appendDeletions(w.deletions, w.from, to); err != nil {
 			return table, err
 		}
 	}
@@ -125,58 +127,68 @@ func (w *Sweep) openFiles(tables []pebble.SSTableInfo, to []byte) (failed pebble
 // Read shows visit the live keys of the open stretch. Their bytes are valid
 // during the call. It calls yield now and then, even where no key is live.
 func (w *Sweep) Read(visit func(key, value []byte) error, yield func() error) error {
-	line := slices.DeleteFunc(slices.Clone(w.files), (*sweptFile).isEmpty)
+	line := slices.DeleteFunc(slices.Clone(w.files), func(f *sweptFile) bool { return f.empty })
 	slices.SortFunc(line, compareFiles)
 	var (
-		previous = make([]byte, suffixLen) // the last version that might have been in force
-		settled  bool                      // it was
+		bare, suffix []byte // of the last version that might have been in force
+		settled      bool   // it was
 	)
-	for passed := 1; len(line) > 0; passed++ {
+	for passed := 0; len(line) > 0; {
 		f := line[0]
-		key := f.key.UserKey
 		// Of Pebble's entries for one version, the first is the last written.
-		hidden := bytes.Equal(bareOf(key), bareOf(previous)) && (settled || bytes.Equal(key, previous))
-		if !hidden && timeOf(key) <= w.at {
-			previous = append(previous[:0], key...)
-			if settled = !w.isCollected(f.key); settled && isLive(key) {
-				value, _, err := f.entry.Value(nil)
-				if err != nil {
-					return w.store.noteDamage(err)
-				}
-				if err := visit(keyOf(key), value); err != nil {
+		hidden := bytes.Equal(f.Prefix(), bare) && (settled || bytes.Equal(f.Suffix(), suffix))
+		if !hidden && timeOf(f.Suffix()) <= w.at {
+			bare, suffix = append(bare[:0], f.Prefix()...), append(suffix[:0], f.Suffix()...)
+			if settled = !w.isCollected(f); settled && isLive(suffix) {
+				if err := visit(keyOfBare(bare), f.Value()); err != nil {
 					return err
 				}
 			}
 		}
-		if f.advance() {
+		more := f.Next()
+		// Most keys have one version, and most follow one from the same file.
+		for passed++; more && f.IsAlone() && (len(line) == 1 || bytes.Compare(f.Prefix(), line[1].Prefix()) < 0); passed++ {
+			if only := f.Suffix(); timeOf(only) <= w.at && isLive(only) && !w.isCollected(f) {
+				if err := visit(keyOfBare(f.Prefix()), f.Value()); err != nil {
+					return err
+				}
+			}
+			more = f.Next()
+		}
+		if more {
 			for i := 1; i < len(line) && compareFiles(line[i], f) < 0; i++ {
 				line[i-1], line[i] = line[i], f
 			}
-		} else if err := f.iter.Error(); err != nil {
+		} else if err := f.Err(); err != nil {
 			return w.store.noteDamage(err)
 		} else {
 			line = line[1:]
 		}
-		if passed%yieldVersions == 0 {
+		if passed >= yieldVersions {
 			if err := yield(); err != nil {
 				return err
 			}
+			passed = 0
 		}
 	}
 	return nil
 }
 
-// isCollected reports whether an entry is a deletion of Pebble's, or lies under
-// the deletion of a range. It must be asked about keys in order.
-func (w *Sweep) isCollected(key pebble.InternalKey) bool {
-	if kind := key.Kind(); kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
+// isCollected reports whether a file's entry is a deletion of Pebble's, or lies
+// under the deletion of a range. It must be asked about keys in order.
+func (w *Sweep) isCollected(f *sweptFile) bool {
+	if kind := f.Trailer().Kind(); kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
 		return true
 	}
-	for len(w.deletions) > 0 && comparer.Compare(w.deletions[0].End, key.UserKey) <= 0 {
+	if len(w.deletions) == 0 {
+		return false
+	}
+	w.key = append(append(w.key[:0], f.Prefix()...), f.Suffix()...)
+	for len(w.deletions) > 0 && comparer.Compare(w.deletions[0].End, w.key) <= 0 {
 		w.deletions = w.deletions[1:]
 	}
-	for i := 0; i < len(w.deletions) && comparer.Compare(w.deletions[i].Start, key.UserKey) <= 0; i++ {
-		if span := &w.deletions[i]; span.Covers(key.SeqNum()) && comparer.Compare(key.UserKey, span.End) < 0 {
+	for i := 0; i < len(w.deletions) && comparer.Compare(w.deletions[i].Start, w.key) <= 0; i++ {
+		if span := &w.deletions[i]; span.Covers(f.written()) && comparer.Compare(w.key, span.End) < 0 {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,9 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/virtual"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/tablefile"
 )
 
 // windowBytes is how much of a file a sweep reads with one system call.
@@ -21,14 +23,12 @@ var windows = sync.Pool{New: func() any { return new([windowBytes]byte) }}
 
 // A sweptFile is a Sweep's position in one of Pebble's tables.
 type sweptFile struct {
-	key   pebble.InternalKey
-	entry interface { // its type is internal to Pebble
-		Value(buffer []byte) (value []byte, inBuffer bool, err error)
-	}
+	tablefile.Scanner
+	empty  bool          // nothing of it lies in the stretch
+	seqNum pebble.SeqNum // of all its entries, or 0 if each has its own
 
-	reader  *sstable.Reader
-	options sstable.IterOptions
-	iter    sstable.Iterator
+	reader *sstable.Reader
+	env    sstable.ReadEnv
 }
 
 // open moves to the table's first entry in [from, to). Even if it fails, the
@@ -41,59 +41,40 @@ func (f *sweptFile) open(s *Store, table pebble.SSTableInfo, from, to []byte, bu
 	if f.reader, err = sstable.NewReader(context.Background(), file, s.options.MakeReaderOptions()); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	f.options = sstable.IterOptions{
-		Lower:          from,
-		Upper:          to,
-		Env:            sstable.ReadEnv{Block: block.ReadEnv{BufferPool: buffers}},
-		ReaderProvider: sstable.MakeTrivialReaderProvider(f.reader),
-		BlobContext:    sstable.AssertNoBlobHandles,
-	}
+	f.env.Block.BufferPool = buffers
+	bounds := tablefile.Bounds{Lower: from, Upper: to}
 	if table.Virtual { // an excise has left it only a part of its file
-		f.options.Env.Virtual = &virtual.VirtualReaderParams{Lower: table.Smallest, Upper: table.Largest, FileNum: table.FileNum}
+		f.env.Virtual = &virtual.VirtualReaderParams{Lower: table.Smallest, Upper: table.Largest, FileNum: table.FileNum}
+		bounds.IncludesUpper, bounds.Lower, bounds.Upper = f.env.Virtual.ConstrainBounds(from, to, false, comparer.Compare)
 	}
 	if table.SmallestSeqNum == table.LargestSeqNum { // an ingested file does not hold its own
-		f.options.Transforms.SyntheticSeqNum = sstable.SyntheticSeqNum(table.SmallestSeqNum)
+		f.seqNum = table.SmallestSeqNum
 	}
-	if f.iter, err = f.reader.NewPointIter(context.Background(), f.options); err != nil {
-		return err
-	}
-	if entry := f.iter.SeekGE(from, 0); entry != nil {
-		f.key, f.entry = entry.K, entry
-	}
-	return f.iter.Error()
+	f.empty = !f.Open(f.reader, bounds, buffers)
+	return f.Err()
 }
 
-// appendDeletions appends the ranges that the table deletes.
-func (f *sweptFile) appendDeletions(spans []sstable.Span) ([]sstable.Span, error) {
-	transforms := sstable.FragmentIterTransforms{SyntheticSeqNum: f.options.Transforms.SyntheticSeqNum}
-	iter, err := f.reader.NewRawRangeDelIter(context.Background(), transforms, f.options.Env)
+// appendDeletions appends the ranges that the table deletes within [from, to).
+func (f *sweptFile) appendDeletions(spans []sstable.Span, from, to []byte) ([]sstable.Span, error) {
+	transforms := sstable.FragmentIterTransforms{SyntheticSeqNum: sstable.SyntheticSeqNum(f.seqNum)}
+	iter, err := f.reader.NewRawRangeDelIter(context.Background(), transforms, f.env)
 	if iter == nil {
 		return spans, err
 	}
 	defer iter.Close()
-	span, err := iter.SeekGE(f.options.Lower)
-	for ; span != nil && comparer.Compare(span.Start, f.options.Upper) < 0; span, err = iter.Next() {
+	span, err := iter.SeekGE(from)
+	for ; span != nil && comparer.Compare(span.Start, to) < 0; span, err = iter.Next() {
 		spans = append(spans, span.Clone())
 	}
 	return spans, err
 }
 
-// advance moves to the next entry. If there is none, see the iterator's Error.
-func (f *sweptFile) advance() bool {
-	entry := f.iter.Next()
-	if entry != nil {
-		f.key, f.entry = entry.K, entry
-	}
-	return entry != nil
-}
+// written returns the sequence number of the current entry.
+func (f *sweptFile) written() pebble.SeqNum { return cmp.Or(f.seqNum, f.Trailer().SeqNum()) }
 
-func (f *sweptFile) isEmpty() bool { return f.entry == nil }
-
-// close drops errors: an iterator's has been reported, and nothing was written.
+// close drops the reader's error: nothing was written.
 func (f *sweptFile) close() {
-	if f.iter != nil {
-		_ = f.iter.Close()
-	}
+	f.Close()
 	if f.reader != nil {
 		_ = f.reader.Close()
 	}
@@ -101,10 +82,10 @@ func (f *sweptFile) close() {
 
 // compareFiles orders files by their entries, as Pebble does.
 func compareFiles(a, b *sweptFile) int {
-	if order := comparer.Compare(a.key.UserKey, b.key.UserKey); order != 0 {
+	if order := bytes.Compare(a.Prefix(), b.Prefix()); order != 0 {
 		return order
 	}
-	return cmp.Compare(b.key.Trailer, a.key.Trailer)
+	return cmp.Or(bytes.Compare(a.Suffix(), b.Suffix()), cmp.Compare(b.written(), a.written()))
 }
 
 // A windowedFile is an objstorage.Readable that reads many blocks at a time.

@@ -22,7 +22,7 @@ var (
 		"admission rawtime pace spool datum explore",
 		"extsort raftlog transport expr",
 		"port control",
-		"clock",
+		"clock tablefile",
 		"store",
 		"replica catalog",
 		"shard placement lease",

@@ -43,17 +43,16 @@ func (d *Deriver) Derive(primaryKey, stored []byte) (Entry, bool, error) {
 	if err != nil {
 		return Entry{}, false, err
 	}
-	var e Entry
+	uniqueLen := 0
 	if x.Unique && !hasNull {
-		e.UniqueLen = len(key)
+		uniqueLen = len(key)
 	}
 	d.key = append(key, primaryKey...)
 	if len(x.stored) > 0 {
 		d.value = x.value.Append(d.value[:0], d.row)
 	}
-	e.Key, e.Value = d.key, d.value
-	e.Hash, err = x.Hash(e.Key)
-	return e, err == nil, err
+	hash, err := x.Hash(d.key)
+	return Entry{Key: d.key, Value: d.value, Hash: hash, UniqueLen: uniqueLen}, err == nil, err
 }
 
 // AppendKey appends the index's own key columns of a row. For the primary
