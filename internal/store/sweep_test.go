@@ -59,7 +59,7 @@ func (c *churn) span() (lo, hi []byte) {
 // around makes a change that no read at the given time can see.
 func (c *churn) around(at clock.Timestamp) {
 	s := c.store
-	switch rapid.IntRange(0, 7).Draw(c.T, "change") {
+	switch rapid.IntRange(0, 8).Draw(c.T, "change") {
 	case 0, 1:
 		check(s.Flush())
 	case 2:
@@ -75,6 +75,15 @@ func (c *churn) around(at clock.Timestamp) {
 		path := fmt.Sprint("ingested-", c.files)
 		file := must(s.NewTableWriter(path))
 		check(file.Set(c.version(at)))
+		check(file.Close())
+		check(s.Ingest(c.Context(), []string{path}))
+	case 8:
+		c.files++
+		path := fmt.Sprint("built-", c.files)
+		file := must(s.NewVersionWriter(path, 1, 5, clock.Timestamp(rapid.IntRange(int(at)+1, churnTimes+1).Draw(c.T, "time"))))
+		for key := c.key(); key[0] <= 'p'; key[0] += rapid.ByteRange(1, 5).Draw(c.T, "gap") {
+			check(file.Add(key, []byte(path)))
+		}
 		check(file.Close())
 		check(s.Ingest(c.Context(), []string{path}))
 	default:
