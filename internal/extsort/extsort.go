@@ -52,7 +52,7 @@ type Sorter struct {
 	spool   *spool.Spool
 	runs    []run // oldest first
 	work    int   // records handled since the last Yield
-	err     error // from Yield or from reading a run; it ends the sort
+	err     error // from Yield or from the spool; it ends the sort
 }
 
 // A run is a sorted sequence of records.
@@ -69,8 +69,9 @@ func (s *Sorter) Add(key, value []byte) error {
 	if err := s.makeRoom(len(key) + len(value)); err != nil {
 		return err
 	}
-	s.items = append(doubled(s.items, 1), item{word: wordOf(key), offset: uint32(len(s.records))})
+	offset := len(s.records)
 	s.records = spool.AppendRecord(doubled(s.records, len(key)+len(value)), key, value)
+	s.items = append(doubled(s.items, 1), item{wordOf(key), uint32(offset), uint32(len(s.records) - offset)})
 	return nil
 }
 
@@ -84,7 +85,7 @@ func (s *Sorter) AddBlock(block []byte) (int, error) {
 	items, before := s.items, len(s.items)
 	for len(block) > 0 {
 		key, _, rest := spool.CutRecord(block)
-		items = append(doubled(items, 1), item{word: wordOf(key), offset: uint32(len(s.records) - len(block))})
+		items = append(doubled(items, 1), item{wordOf(key), uint32(len(s.records) - len(block)), uint32(len(block) - len(rest))})
 		block = rest
 	}
 	s.items = items
@@ -120,7 +121,8 @@ func doubled[T any](s []T, n int) []T {
 // Sort ends the input, and returns the records in order.
 func (s *Sorter) Sort() (*Iterator, error) {
 	if len(s.runs) == 0 {
-		return s.sortBuffer(), s.err
+		s.sortBuffer()
+		return &Iterator{sorter: s, items: s.items, at: new(reader)}, s.err
 	}
 	if err := s.spill(); err != nil {
 		return nil, err
@@ -137,15 +139,25 @@ func (s *Sorter) Sort() (*Iterator, error) {
 // Close frees the sorter's runs. Its Iterator must not be used afterwards.
 func (s *Sorter) Close() { s.spool.Close() }
 
-func (s *Sorter) sortBuffer() *Iterator {
+func (s *Sorter) sortBuffer() {
 	s.scratch = slices.Grow(s.scratch[:0], len(s.items))[:len(s.items)]
 	s.sortItems(s.items, s.scratch, 0)
-	return &Iterator{sorter: s, items: s.items}
 }
 
 // spill turns the buffer into a run.
 func (s *Sorter) spill() error {
-	sorted, err := s.writeRun(s.spool, s.sortBuffer())
+	s.sortBuffer()
+	// This loop does not read the records, so its cache misses overlap.
+	w := s.newRunWriter(s.spool)
+	for items := range slices.Chunk(s.items, yieldRecords) {
+		if !s.worked(len(items)) {
+			break
+		}
+		for _, it := range items {
+			w.add(s.records[it.offset:][:it.size])
+		}
+	}
+	sorted, err := w.finish()
 	s.narrowShared()
 	s.runs = append(s.runs, sorted)
 	s.records, s.items = s.records[:0], s.items[:0]
@@ -176,7 +188,11 @@ func (s *Sorter) mergePass(width int) error {
 	next := s.config.Space.New()
 	var merged []run
 	for group := range slices.Chunk(s.runs, width) {
-		longer, err := s.writeRun(next, s.merge(group))
+		w := s.newRunWriter(next)
+		for records := s.merge(group); records.Next(); {
+			w.add(records.at.record)
+		}
+		longer, err := w.finish()
 		if err != nil {
 			next.Close()
 			return err
@@ -188,23 +204,37 @@ func (s *Sorter) mergePass(width int) error {
 	return nil
 }
 
-func (s *Sorter) writeRun(to *spool.Spool, records *Iterator) (run, error) {
-	var blocks run
-	data := slices.Grow(s.block[:0], 2*blockBytes)
-	s.block = data
-	for more := true; more; {
-		if more = records.Next(); more {
-			data = append(data, records.record...)
-		}
-		if len(data) >= blockBytes || !more && len(data) > 0 {
-			block, err := to.Put(data)
-			if err != nil {
-				return nil, err
-			}
-			blocks, data = append(blocks, block), data[:0]
-		}
+// A runWriter cuts sorted records into the blocks of a run. Its error is the sorter's.
+type runWriter struct {
+	sorter *Sorter
+	to     *spool.Spool
+	data   []byte // of the block being filled
+	blocks run
+}
+
+func (s *Sorter) newRunWriter(to *spool.Spool) runWriter {
+	s.block = slices.Grow(s.block[:0], 2*blockBytes)
+	return runWriter{sorter: s, to: to, data: s.block}
+}
+
+func (w *runWriter) add(record []byte) {
+	if w.data = append(w.data, record...); len(w.data) >= blockBytes {
+		w.seal()
 	}
-	return blocks, records.Err()
+}
+
+func (w *runWriter) seal() {
+	if len(w.data) > 0 && w.sorter.err == nil {
+		var block spool.Block
+		block, w.sorter.err = w.to.Put(w.data)
+		w.blocks = append(w.blocks, block)
+	}
+	w.data = w.data[:0]
+}
+
+func (w *runWriter) finish() (run, error) {
+	w.seal()
+	return w.blocks, w.sorter.err
 }
 
 // worked counts records handled, and reports whether the sort may go on.
@@ -227,35 +257,32 @@ type Iterator struct {
 	sorter     *Sorter
 	items      []item      // what is left of the buffer, or
 	tournament *tournament // the runs being merged
-	record     []byte
-	key, value []byte // within record
+	at         *reader     // holds the current record
 }
 
 // Next moves to the next record. After it returns false, see Err.
 func (it *Iterator) Next() bool {
-	if !it.sorter.worked(1) {
-		return false
+	s := it.sorter
+	if s.work++; s.work >= yieldRecords {
+		s.yield()
 	}
 	if it.tournament != nil {
-		winner := it.tournament.next()
-		it.record, it.key, it.value = winner.record, winner.key, winner.value
-		return !winner.ended && it.sorter.err == nil
+		it.at = it.tournament.next()
+		return !it.at.ended && s.err == nil
 	}
-	if len(it.items) == 0 {
+	if len(it.items) == 0 || s.err != nil {
 		return false
 	}
-	records := it.sorter.records[it.items[0].offset:]
-	key, value, rest := spool.CutRecord(records)
-	it.record, it.key, it.value = records[:len(records)-len(rest)], key, value
+	it.at.key, it.at.value, _ = spool.CutRecord(s.records[it.items[0].offset:])
 	it.items = it.items[1:]
 	return true
 }
 
 // Key returns the record's key, which is valid until the next call of Next.
-func (it *Iterator) Key() []byte { return it.key }
+func (it *Iterator) Key() []byte { return it.at.key }
 
 // Value returns the record's value, which is valid as long as its key.
-func (it *Iterator) Value() []byte { return it.value }
+func (it *Iterator) Value() []byte { return it.at.value }
 
 // Err returns the error that ended the walk early, if any.
 func (it *Iterator) Err() error { return it.sorter.err }

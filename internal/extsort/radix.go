@@ -12,6 +12,7 @@ import (
 type item struct {
 	word   uint64 // a part of the key: see wordOf
 	offset uint32 // of the record in the buffer
+	size   uint32 // of the record
 }
 
 const (
