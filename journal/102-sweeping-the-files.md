@@ -14,7 +14,7 @@ We read Pebble's source for a way round. Only the last of these was built.
 | `ScanInternal` | It uses the block cache too. |
 | `NewExternalIter` | It has buffers of its own, but takes only files without sequence numbers. |
 | A second, read-only store with a small cache | It needs a checkpoint of every shard, and keeps the merging iterator. |
-| Our own merge over `sstable` readers | Chosen: `store.Sweep`. |
+| Our own merge over `sstable` readers | Chosen: `store.Sweep`. It has since got a scanner of its own ([114](114-tables-a-block-at-a-time.md)). |
 
 A sweep lists the files of a range of keys, opens them, and merges their entries by key and sequence
 number. It reads 64 KB at a time into pooled buffers. An open file stays readable whatever Pebble does

@@ -56,5 +56,5 @@ that to be why it shows 540 ns where the cluster shows 900.
 ## Not done
 
 Pebble's writer sizes its block again for every key, and wakes another goroutine for every block. A writer of our own
-might save a tenth of a build, by estimate. It would have to know the whole file format, so we left it. Pebble's older row
+might save a tenth of a build, by estimate. It would have to know the whole file format, so we left it until [114](114-tables-a-block-at-a-time.md). Pebble's older row
 format was no faster, in one noisy run.

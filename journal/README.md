@@ -88,6 +88,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [110](110-a-reader-that-came-too-early.md) A reader that came too early
 - [102](102-sweeping-the-files.md) Sweeping the files
 - [103](103-what-is-left-of-a-row.md) What is left of a row's cost
+- [114](114-tables-a-block-at-a-time.md) Tables, a block at a time
 - [111](111-a-log-that-waited-for-a-compaction.md) A log that waited for a compaction
 - [100](100-a-statement-at-the-gateway.md) What a statement costs at the gateway
 - [101](101-huge-pages.md) Huge pages under the heap
