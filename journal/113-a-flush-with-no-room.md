@@ -41,3 +41,4 @@ entry's shard. In a run that logged its waivers, four attempts of the six had no
 It now waits for the right words.
 
 Every point and switch that a test, a plan or the nemesis names still exists. Two that nothing named are gone.
+All 11 scenarios with a safeguard switched off were still caught at the first attempt, in one run.

@@ -72,30 +72,30 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [83](83-scenarios-that-wait.md) Scenarios that wait for their race
 - [84](84-a-snapshot-that-crossed-an-ingest.md) A snapshot that crossed an ingest
 - [85](85-two-nodes-from-three.md) Two nodes cut off from three
-- [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
 - [86](86-large-commits-and-statements.md) Large commits and large statements
+- [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
 - [88](88-an-error-after-the-commit.md) An error after the commit
 - [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
 - [90](90-a-second-reading.md) A second reading
 - [91](91-waking-threads.md) Waking threads
+- [94](94-a-vote-counts-at-commit.md) A vote counts when it is committed
+- [95](95-fewer-frames-and-syncs.md) Fewer frames, and no pause in the log
 - [97](97-columnar-blocks.md) Columnar blocks
 - [98](98-reading-past-the-memtable.md) Reading past the memtable
 - [99](99-the-cost-of-collecting.md) The cost of collecting
-- [94](94-a-vote-counts-at-commit.md) A vote counts when it is committed
-- [95](95-fewer-frames-and-syncs.md) Fewer frames, and no pause in the log
-- [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
-- [104](104-parking-live-writes.md) Parking a new index's live writes
-- [110](110-a-reader-that-came-too-early.md) A reader that came too early
-- [102](102-sweeping-the-files.md) Sweeping the files
-- [103](103-what-is-left-of-a-row.md) What is left of a row's cost
-- [114](114-tables-a-block-at-a-time.md) Tables, a block at a time
-- [111](111-a-log-that-waited-for-a-compaction.md) A log that waited for a compaction
 - [100](100-a-statement-at-the-gateway.md) What a statement costs at the gateway
 - [101](101-huge-pages.md) Huge pages under the heap
-- [113](113-a-flush-with-no-room.md) A flush with no room
+- [102](102-sweeping-the-files.md) Sweeping the files
+- [103](103-what-is-left-of-a-row.md) What is left of a row's cost
+- [104](104-parking-live-writes.md) Parking a new index's live writes
+- [105](105-standing-back.md) A pace that stands back
+- [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
 - [108](108-copy-without-the-memtable.md) COPY without the memtable
 - [109](109-packed-writes.md) Packed writes, and one connection's COPY
-- [105](105-standing-back.md) A pace that stands back
+- [110](110-a-reader-that-came-too-early.md) A reader that came too early
+- [111](111-a-log-that-waited-for-a-compaction.md) A log that waited for a compaction
 - [112](112-reading-at-a-follower.md) Reading at a follower: built and removed
-- [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
+- [113](113-a-flush-with-no-room.md) A flush with no room
+- [114](114-tables-a-block-at-a-time.md) Tables, a block at a time
 - [115](115-following-the-request.md) Following the request further
+- [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
