@@ -26,7 +26,7 @@ Exit 1 if the run does not pass, keeping its plan, its history and the nodes' lo
 Partitions, power cuts, drift and bad disks need a binary built with -tags faults.
 With --dsn it checks a cluster that is already running, and injects no faults:
 that is for you to do. All nodes must be up when it starts, and again when the
-duration is over. It replaces the tables tortureSEED_guarded and tortureSEED_plain.`,
+duration is over. It replaces four tables whose names begin with tortureSEED_.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			var report *torture.Report

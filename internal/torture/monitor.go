@@ -17,6 +17,8 @@ const (
 	// scrapeTimeout is for a reading that a verdict rests on.
 	scrapeTimeout  = 10 * time.Second
 	failedRenewals = "ledgerline_lease_failed_renewals_total"
+	// BulkFiles counts the files that a node has made straight from large commits.
+	BulkFiles = "ledgerline_shard_bulk_files_total"
 )
 
 // The rare races, and the metric or the point that counts each.
@@ -94,6 +96,7 @@ func (m *monitor) poll(ctx context.Context, timeout time.Duration) {
 				return
 			}
 			m.note(counter{i, failedRenewals}, metrics[failedRenewals])
+			m.note(counter{i, BulkFiles}, metrics[BulkFiles])
 			for metric, race := range raceMetrics {
 				m.note(counter{i, race}, metrics[metric])
 			}

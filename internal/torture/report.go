@@ -23,6 +23,7 @@ type Report struct {
 	Errors       map[string]int    `json:"errors"`
 	Audits       int               `json:"index_audits"` // those that EXPLAIN confirmed
 	Races        map[string]int    `json:"rare_races"`
+	Files        int               `json:"files_from_large_commits"`
 	Violations   []check.Violation `json:"violations"`
 	Gaps         []string          `json:"gaps,omitempty"` // why it proves too little to pass
 }
@@ -30,7 +31,7 @@ type Report struct {
 // Judge checks a history, and counts what is in it.
 func Judge(h *history.History) *Report {
 	r := &Report{
-		Seed: h.Seed, Races: h.Races, Skipped: h.Skipped,
+		Seed: h.Seed, Races: h.Races, Files: h.Files, Skipped: h.Skipped,
 		Faults: len(h.Faults), Transactions: len(h.Transactions), Violations: check.All(h),
 		FaultKinds: map[string]int{}, ChangeEnds: map[string]int{}, Outcomes: map[string]int{}, Errors: map[string]int{},
 	}
@@ -74,9 +75,9 @@ func (r *Report) String() string {
 	if r.Passed {
 		verdict = "passed"
 	}
-	lines := []string{fmt.Sprintf("seed %d %s: %d faults, %d index changes, %d transactions (%d committed, %d unknown), %d index audits, rare races %s",
+	lines := []string{fmt.Sprintf("seed %d %s: %d faults, %d index changes, %d transactions (%d committed, %d unknown), %d index audits, %d files from large commits, rare races %s",
 		r.Seed, verdict, r.Faults, r.Changes, r.Transactions, r.Outcomes[string(history.Committed)], r.Outcomes[string(history.Unknown)],
-		r.Audits, strings.TrimPrefix(fmt.Sprint(r.Races), "map"))}
+		r.Audits, r.Files, strings.TrimPrefix(fmt.Sprint(r.Races), "map"))}
 	if len(r.Skipped) > 0 {
 		lines = append(lines, "skipped, for want of -tags faults: "+strings.Join(r.Skipped, ", "))
 	}

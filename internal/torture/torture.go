@@ -43,6 +43,7 @@ type Config struct {
 	Dir      string        // for the history, and for the nodes; it must be empty
 	Rate     int           // transactions a second
 	Patience time.Duration // for each thing that must happen once the faults are over
+	Light    bool          // no large commits, and no TRUNCATE or DROP TABLE
 
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
@@ -80,7 +81,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		return nil, err
 	}
 	h := r.recorder.History()
-	h.Seed, h.Races = config.Seed, r.monitor.races()
+	h.Seed, h.Races, h.Files = config.Seed, r.monitor.races(), r.monitor.total(BulkFiles)
 	return Judge(h), h.Save(filepath.Join(config.Dir, HistoryFile))
 }
 
@@ -167,7 +168,8 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 		return err
 	}
 	clients, err := client.Prepare(ctx, client.Config{
-		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Patience: cmp.Or(r.Patience, defaultPatience), Recorder: r.recorder,
+		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Patience: cmp.Or(r.Patience, defaultPatience),
+		Light: r.Light, Recorder: r.recorder,
 	})
 	if err != nil {
 		return err

@@ -62,7 +62,7 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 			testcluster.AwaitTurn(t)
 			config := torture.Config{
 				Seed: 1, Nodes: 3, Shards: shards, Lease: cmp.Or(safeguard.lease, 2*time.Second), Retention: safeguard.retention,
-				Duration: longestScenario, Scenario: safeguard.scenario,
+				Duration: longestScenario, Scenario: safeguard.scenario, Light: true,
 			}
 			if *keepSafeguards {
 				if report := run(t, config); len(report.Violations) > 0 {

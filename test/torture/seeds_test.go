@@ -72,7 +72,7 @@ func TestSeeds(t *testing.T) {
 		t.Run(kept.plan, func(t *testing.T) {
 			t.Parallel()
 			testcluster.AwaitTurn(t)
-			if report := run(t, torture.Config{Plan: plan, Duration: duration}); !report.Passed {
+			if report := run(t, torture.Config{Plan: plan, Duration: duration, Light: !*allSeeds}); !report.Passed {
 				t.Errorf("it did not pass; once it found this: %s", kept.found)
 			}
 		})
@@ -82,7 +82,7 @@ func TestSeeds(t *testing.T) {
 func TestClusterOfSomeoneElse(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Flags: []string{"--lease", "2s"}})
-	config := torture.Config{Seed: 1, Duration: 8 * time.Second, DSNs: cluster.DSNs(), Dir: t.TempDir()}
+	config := torture.Config{Seed: 1, Duration: 8 * time.Second, DSNs: cluster.DSNs(), Dir: t.TempDir(), Light: true}
 	var report *torture.Report
 	var err error
 	var running sync.WaitGroup

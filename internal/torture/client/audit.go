@@ -27,7 +27,7 @@ var (
 // audit scans a table and compares it with its indexes, now and in the recent past.
 func (s *session) audit(ctx context.Context, t *table) {
 	defer s.close()
-	for sleep(ctx, upTo(s.random, 2*auditGap)) {
+	for sleep(ctx, t.rest+upTo(s.random, 2*auditGap)) {
 		var asOf int64
 		if recent := s.recent.Load(); recent != 0 && oneIn(s.random, 3) {
 			asOf = recent - int64(upTo(s.random, time.Second))

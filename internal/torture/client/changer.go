@@ -19,7 +19,7 @@ const (
 	searches = 5
 )
 
-// A changer creates, fails, cancels and drops the indexes of one table, without pause.
+// A changer creates, fails, cancels and drops the indexes of one table. Only a lull stops it.
 type changer struct {
 	*session
 	table   *table
@@ -42,12 +42,15 @@ func (c *changer) run(ctx context.Context) {
 	defer c.close()
 	for sleep(ctx, retryGap) {
 		c.changing.RLock()
+		before := c.lastJob
 		if len(c.live) > c.random.IntN(mostIndexes) {
 			c.drop(ctx)
-		} else {
+		} else if !c.inLull() {
 			c.create(ctx)
 		}
-		c.changing.RUnlock()
+		if c.changing.RUnlock(); c.lastJob != before {
+			sleep(ctx, c.table.rest)
+		}
 	}
 }
 

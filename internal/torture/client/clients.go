@@ -27,6 +27,7 @@ type Config struct {
 	Seed     uint64
 	Rate     int           // transactions a second, from all writers together
 	Patience time.Duration // bounds each wait for what must happen once no fault is in force
+	Light    bool          // no large commits, and no TRUNCATE or DROP TABLE
 	Recorder *history.Recorder
 }
 
@@ -34,7 +35,8 @@ type Config struct {
 type Clients struct {
 	Config
 	nodes  []node
-	tables []*table
+	tables []*table // that the writers share
+	large  *table   // nil if the traffic is light
 
 	errands chan errand
 	streams atomic.Uint64
@@ -62,6 +64,9 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	for _, dsn := range config.DSNs {
 		c.nodes = append(c.nodes, node{dsn: dsn, writes: new(atomic.Int64)})
 	}
+	if !config.Light {
+		c.large = newLargeTable(config.Seed, slices.Max(c.tables[len(c.tables)-1].keys)+1)
+	}
 	const loadTimeout = 2 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
@@ -70,12 +75,19 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	if err := c.identifyNodes(ctx, first); err != nil {
 		return nil, err
 	}
-	for _, t := range c.tables {
+	for _, t := range c.allTables() {
 		if err := t.create(ctx, first); err != nil {
 			return nil, err
 		}
 	}
 	return c, nil
+}
+
+func (c *Clients) allTables() []*table {
+	if c.Light {
+		return c.tables
+	}
+	return append(slices.Clone(c.tables), c.large)
 }
 
 // Start sets all clients going.
@@ -92,13 +104,20 @@ func (c *Clients) Start(ctx context.Context) {
 		start(func(ctx context.Context, random *rand.Rand) { c.pester(ctx, n, random) })
 	}
 	start(c.stageDuels)
-	for _, t := range c.tables {
+	for _, t := range c.allTables() {
 		for _, leads := range t.leads {
 			start(func(ctx context.Context, random *rand.Rand) { c.newChanger(t, leads, random).run(ctx) })
 		}
 		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).audit(ctx, t) })
 	}
 	start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).watch(ctx) })
+	if c.Light {
+		return
+	}
+	for _, n := range c.nodes {
+		start(func(ctx context.Context, random *rand.Rand) { c.load(ctx, n, random) })
+	}
+	start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).truncate(ctx) })
 }
 
 // newRandom returns a stream that no other client has.

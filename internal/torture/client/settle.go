@@ -17,7 +17,7 @@ func (c *Clients) Settle(ctx context.Context) bool {
 	s := c.newSession(rand.New(rand.NewPCG(c.Seed, 0)))
 	defer s.close()
 	settled := c.Eventually(ctx, "a job does not end", s.jobsEnded)
-	for _, t := range c.tables {
+	for _, t := range c.allTables() {
 		for _, conn := range s.connections {
 			settled = settled && c.Eventually(ctx, "a node does not come back", func() error {
 				if !s.scan(conn, t, 0) || !s.list(conn, true) {
@@ -27,7 +27,7 @@ func (c *Clients) Settle(ctx context.Context) bool {
 			})
 		}
 	}
-	for _, t := range c.tables {
+	for _, t := range c.allTables() {
 		settled = settled && c.Eventually(ctx, "a row stays locked", func() error { return s.lockAll(t) }) &&
 			c.Eventually(ctx, "an index cannot be dropped", func() error { return s.dropIndexes(t) })
 	}

@@ -21,10 +21,12 @@ const (
 // A statement is a step, and how to send it.
 type statement struct {
 	*history.Step
-	table *table
-	sql   string
-	args  []any
-	copy  [][]any // in place of sql
+	table   *table
+	sql     string
+	args    []any
+	copy    [][]any // in place of sql
+	sampled bool    // it asks for one row of each key, even if that stands for a run
+	doomed  bool    // its RETURNING divides by zero
 }
 
 // step sends a statement and records its answer. Statements that name no keys
@@ -43,13 +45,18 @@ func (c *Clients) step(ctx context.Context, conn *connection, s statement) error
 	if s.Answered = true; s.Kind == history.Read {
 		c.reads.Add(1)
 	}
-	open := s.Keys == nil
 	for _, values := range rows {
 		if s.Kind == history.Read {
 			s.Snapshot, values = number(values[0]), values[1:]
 		}
-		row := parseRow(values)
-		if s.Rows = append(s.Rows, row); open {
+		s.Rows = append(s.Rows, parseRow(values))
+	}
+	if s.table.large {
+		s.Rows = s.fold(s.Rows, c.Recorder.Incident)
+	}
+	open := s.Keys == nil
+	for _, row := range s.Rows {
+		if open {
 			s.Keys = append(s.Keys, row.Key)
 		}
 		if s.Kind == history.Read && s.Snapshot != 0 {
@@ -90,10 +97,13 @@ func selectRows(t *table, keys []int, condition string, args ...any) statement {
 }
 
 func (w *writer) read(t *table, keys ...int) statement {
-	if len(keys) == 1 {
-		return selectRows(t, keys, "id = $1", keys[0])
+	ids := t.sample(w.random, keys)
+	s := selectRows(t, keys, "id = ANY($1)", ids)
+	if len(ids) == 1 {
+		s = selectRows(t, keys, "id = $1", ids[0])
 	}
-	return selectRows(t, keys, "id = ANY($1)", keys)
+	s.sampled = true
+	return s
 }
 
 // search reads by value, through an index whenever there is one.
@@ -170,6 +180,14 @@ func (w *writer) update(t *table, key int) statement {
 		}
 	}
 	s.sql = fmt.Sprintf("UPDATE %s SET %s WHERE id = $1 RETURNING %s", t.name, assignments, rowColumns)
+	return s
+}
+
+// doom makes a write fail at the last moment, once it has a row to return.
+func (s statement) doom() statement {
+	if s.copy == nil && s.Kind.Writes() {
+		s.sql, s.doomed = s.sql+", 1 / (id - id)", true
+	}
 	return s
 }
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ledgerline/internal/torture/history"
 )
@@ -32,7 +33,9 @@ const (
 type table struct {
 	name    string
 	keys    []int
-	guarded bool // u has a permanent unique index; otherwise it stays NULL
+	guarded bool          // u has a permanent unique index; otherwise it stays NULL
+	large   bool          // each key is a run of rows
+	rest    time.Duration // added between its audits, and between its index changes
 	ballast int
 	leads   [][]string // of the indexes that each of its changers looks after
 

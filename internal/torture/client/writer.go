@@ -13,6 +13,8 @@ import (
 // is of the greatest interest.
 const writerTimeout = 75 * time.Second
 
+const divisionByZero = "22012"
+
 // A writer runs transactions on one node, for as long as it can on one connection.
 type writer struct {
 	*Clients
@@ -98,6 +100,9 @@ func (w *writer) draw() *plan {
 	default:
 		w.drawBlock(p)
 	}
+	if last := &p.statements[len(p.statements)-1]; oneIn(w.random, 30) {
+		*last = last.doom()
+	}
 	if p.Block && oneIn(w.random, 25) {
 		linger := upTo(w.random, 500*time.Millisecond) // so that it spans schema versions
 		p.beforeCommit = func() { time.Sleep(linger) }
@@ -158,6 +163,8 @@ func (w *writer) execute(p *plan) *history.Transaction {
 	committing, err := w.send(ctx, p)
 	t.Return, t.Failure = w.Recorder.Now(), failure(err)
 	switch {
+	case err != nil && t.Failure.Code == divisionByZero && p.statements[len(t.Steps)-1].doomed:
+		t.Outcome, t.Failure = history.NotWritten, nil // It asked for that, as for a rollback.
 	case !committing, err != nil && (t.Failure.NotWritten() || !t.Writes()):
 		t.Outcome = history.NotWritten
 	case err != nil:

@@ -23,6 +23,7 @@ type History struct {
 	Calm    time.Duration  // nothing was wrong with any node until then
 	Settled bool           // it ended with a reading of every key
 	Races   map[string]int // how often each rare race was reached
+	Files   int            // that nodes made straight from large commits
 	Skipped []string       // the faults that the binary had no hooks for
 
 	Transactions []*Transaction

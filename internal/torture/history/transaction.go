@@ -144,6 +144,12 @@ func (l Log) Life() int64 {
 	return token
 }
 
+// Last returns the token of the newest write, or zero if there is no row.
+func (l Log) Last() int64 {
+	entries := strings.TrimSuffix(string(l), ",")
+	return Log(entries[strings.LastIndex(entries, ",")+1:]).Life()
+}
+
 // NotWritten reports whether the documents say that this error wrote nothing.
 func (f *Failure) NotWritten() bool {
 	switch f.Code {
