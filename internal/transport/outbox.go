@@ -17,7 +17,10 @@ const (
 	// large calls that keep the queue full would cost a leader its heartbeats.
 	maxOneWayBytes = 2 * maxQueuedBytes
 	// A batch of crowdedFrames shows that frames come faster than they leave.
-	crowdedFrames = 3
+	// The connection then counts as crowded for crowdedBatches. A direct write
+	// takes a frame as it comes, so it would seldom find out that they still do.
+	crowdedFrames  = 3
+	crowdedBatches = 32
 	// maxDirectWrites bounds how long a sender goes on writing for others.
 	maxDirectWrites = 2
 	// maxKeptBytes bounds a write buffer that is kept for reuse.
@@ -39,7 +42,7 @@ type outbox struct {
 	mu      sync.Mutex
 	link    *link         // nil until the writer has started
 	writing bool          // someone has the turn, and keeps it until nothing is queued
-	crowded bool          // the last batch was
+	crowded int           // for so many more batches
 	queued  []byte        // room for a stamp, then frames; or empty
 	spare   []byte        // the last batch, whose buffer takes the next but one
 	frames  int           // in queued
@@ -138,7 +141,7 @@ func (b *outbox) rouse() {
 // flush sees to it that what is queued leaves. It never blocks.
 func (b *outbox) flush() {
 	b.mu.Lock()
-	if b.writing || b.crowded {
+	if b.writing || b.crowded > 0 {
 		b.rouse()
 		b.mu.Unlock()
 		return
@@ -177,7 +180,10 @@ func (b *outbox) take() []byte {
 	}
 	b.queued, b.spare = b.spare[:0], b.queued
 	b.taken++
-	b.crowded, b.frames = b.frames >= crowdedFrames, 0
+	if b.crowded = max(b.crowded-1, 0); b.frames >= crowdedFrames {
+		b.crowded = crowdedBatches
+	}
+	b.frames = 0
 	if b.drained != nil {
 		close(b.drained)
 		b.drained = nil
@@ -192,7 +198,7 @@ func (b *outbox) write(l *link) error {
 	b.mu.Unlock()
 	for {
 		b.mu.Lock()
-		if b.crowded && len(b.queued) > 0 {
+		if b.crowded > 0 && len(b.queued) > 0 {
 			// The cores are short. Letting whoever is ready add their frames
 			// first saves system calls.
 			b.mu.Unlock()

@@ -66,3 +66,23 @@ func TestFlushNeverWaitsForTheSocket(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdIsRememberedForAWhile(t *testing.T) {
+	b := newOutbox(t.Context())
+	send := func(frames int) {
+		for range frames {
+			b.offer(header{kind: kindPing}, nil)
+		}
+		b.take()
+	}
+	send(crowdedFrames)
+	for i := range crowdedBatches {
+		if b.crowded == 0 {
+			t.Fatalf("it is forgotten after %d lone frames", i)
+		}
+		send(1)
+	}
+	if b.crowded != 0 {
+		t.Error("senders do not go back to writing for themselves")
+	}
+}
