@@ -3,7 +3,7 @@
 ## The problem
 
 After [91](91-waking-threads.md) to [101](101-huge-pages.md) a request still cost some 225 µs at half of peak.
-We had a list of suspects. One was a fault, and most of the others turned out small.
+We had a list of suspects. Two changes came of it, and most of the suspects turned out small.
 All figures are ours: three nodes on 8 cores of a busy host, the Tallow mix.
 
 ## A leader that inherited everything
@@ -77,6 +77,26 @@ A throwaway build switched between them in one run. Compare only within a block.
   were 23% more writes to sockets, and 129 µs against 125, since the connection's writer merges what they send.
 - **Readers that seldom rest.** Three quarters of the time spent on calls is on workers, because one slow call
   makes the reader rest. Resting only after a call of 5 ms made no difference.
+
+## A crowd is remembered
+
+Direct writes showed how much the writer merges, so we tried the opposite. A connection went back to direct writes
+after one batch of fewer than three frames, and a direct write seldom has more than one. It now stays with its writer for 32 batches.
+
+| Twenty turns each | µs a request | Writes to sockets | p50 and p99 of reads, ms |
+|---|---|---|---|
+| 22,000 a second: as it was | 233 | | 0.63, 5.5 |
+| for 8 batches | 232 | -7% | 0.62, 4.3 |
+| **for 32** | 231 | -16% | 0.66, 4.5 |
+| Peak: as it was | 126 | | 1.27, 7.1 |
+| for 8 batches | 126 | -25% | 1.31, 7.4 |
+| **for 32** | 122 | -35% | 1.29, 7.1 |
+
+An earlier run at peak gave 124 µs, and 117 for 8 batches. So the gain in CPU is at most a few percent, and within the noise.
+We keep it for the packets, which we expect to cost more between machines. We have not measured it there.
+
+The writer yields first, and might have waited behind a build. With builds back to back, p99 of reads was 17 ms without it and 15 with.
+A lone client's reads were 10% slower in four turns, and 2% quicker in twelve more.
 
 ## Allocations
 
