@@ -98,5 +98,5 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [113](113-a-flush-with-no-room.md) A flush with no room
 - [114](114-tables-a-block-at-a-time.md) Tables, a block at a time
 - [115](115-following-the-request.md) Following the request further
-- [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
 - [116](116-checking-large-commits.md) Checking large commits
+- [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
