@@ -21,6 +21,7 @@ const (
 	builtAnyway  = "a build that was reported as cancelled went on, and made its index"
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
 	lostLeader   = "a replica that could not load its store left Raft, and its shard never elected another leader"
+	briefLease   = "the checker took a lease that a clean stop had cut short for none at all"
 )
 
 // seeds are all that ever failed, each as the plan in testdata that it stood for
@@ -54,6 +55,7 @@ var seeds = []struct {
 	{plan: "508", found: builtAnyway},
 	{plan: "2002", found: changedValue},
 	{plan: "9103", found: lostLeader},
+	{plan: "11029", found: briefLease},
 }
 
 func TestSeeds(t *testing.T) {

@@ -189,6 +189,21 @@ var histories = []struct {
 	{"served between two censuses without a lease", with(after(block(ReadCommitted, span(3.2, 3.3), 0, saw(3.2, "1,"))), func(h *History) {
 		h.Censuses = []*Census{{Span: span(3, 3.1), Unleased: []int{1}}, {Span: span(3.4, 3.5), Unleased: []int{1}}}
 	}), []string{"lease"}},
+	{"served under a brief lease that a clean stop gave back", briefLease(true, CleanStop), nil},
+	{"served under a brief lease that ended for no reason", briefLease(true, "kill"), []string{"lease"}},
+	{"served without a lease just before a clean stop", briefLease(false, CleanStop), []string{"lease"}},
+}
+
+// briefLease is an answer between two censuses without a lease, and then a fault.
+// A third census, before the answer, may have seen a lease.
+func briefLease(seen bool, fault string) History {
+	h := after(block(ReadCommitted, span(3.4, 3.5), 0, saw(3.4, "1,")))
+	h.Censuses = []*Census{{Span: span(3, 3.1), Unleased: []int{1}}, {Span: span(3.6, 3.7), Unleased: []int{1}}}
+	if seen {
+		h.Censuses = append(h.Censuses, &Census{Span: span(3.2, 3.3), Versions: map[int]int64{1: 5}})
+	}
+	h.Faults = []*Fault{{Span: span(3.8, 5), Kind: fault, Nodes: []int{1}}}
+	return h
 }
 
 func TestHandMadeHistories(t *testing.T) {

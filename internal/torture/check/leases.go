@@ -76,11 +76,22 @@ func (c *checker) checkAgainstCensus(t *history.Transaction, step *history.Step)
 	if !slices.Contains(after.Unleased, t.Node) {
 		return
 	}
-	// No whole lease fits between two readings that are this close.
+	// No whole lease fits between two readings that are this close, but for one
+	// that was seen, and that a clean stop gave back.
 	for i := next - 1; i >= 0 && after.Return-c.Censuses[i].Call < c.Lease/2; i-- {
+		if _, leased := c.Censuses[i].Versions[t.Node]; leased && c.stoppedBetween(t.Node, c.Censuses[i].Call, after.Return+c.Lease) {
+			return
+		}
 		if slices.Contains(c.Censuses[i].Unleased, t.Node) && c.Censuses[i].Before(step.Span) {
 			c.report("lease", "%v was answered by a node that had no lease at %v, nor at %v", t, c.Censuses[i].Span, after.Span)
 			return
 		}
 	}
+}
+
+// stoppedBetween reports whether a clean stop of the node was complete in that time.
+func (c *checker) stoppedBetween(node int, from, to time.Duration) bool {
+	return slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		return fault.Kind == history.CleanStop && slices.Contains(fault.Nodes, node) && from < fault.Call && fault.Call < to
+	})
 }

@@ -75,6 +75,9 @@ type Fault struct {
 // CutEtcd is the kind of fault during which a node cannot renew its lease.
 const CutEtcd = "cut-etcd"
 
+// CleanStop is the kind of fault that begins when a node has shut itself down.
+const CleanStop = "stop"
+
 // An Incident is something wrong that needs no other record to show it, such as
 // a panic or a job that never ends.
 type Incident struct {

@@ -32,7 +32,7 @@ type kind struct {
 var kinds = []kind{
 	{name: "kill", weight: 10, inject: kill},
 	{name: killAll, weight: 4},
-	{name: "stop", weight: 2, inject: stop},
+	{name: history.CleanStop, weight: 2, inject: stop},
 	{name: "pause", weight: 10, inject: pause},
 	{name: "empty-disk", weight: 2, losesData: true, inject: emptyDisk},
 	{name: "old-disk", weight: 3, losesData: true, inject: oldDisk},
