@@ -100,4 +100,5 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [115](115-following-the-request.md) Following the request further
 - [116](116-checking-large-commits.md) Checking large commits
 - [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
+- [118](118-separate-machines-again.md) On separate machines again
 - [119](119-how-near-the-limit.md) How near the limit
