@@ -102,3 +102,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
 - [118](118-separate-machines-again.md) On separate machines again
 - [119](119-how-near-the-limit.md) How near the limit
+- [120](120-claims-that-met-every-other.md) Claims that met every other

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type claim struct {
 	*Attempt
 	changes prefixList // the keys that it puts or deletes
 	guards  prefixList // the keys that must stay as they were when checked
+	// A bit for the hash of each key in those lists. Every new claim is compared
+	// with all the others under the shard's lock, and these settle most pairs.
+	changedBits, guardedBits uint64
 
 	time    clock.Timestamp // the least that it can commit at; 0 until proposed
 	prepare *prepare        // set once its prepare has applied
@@ -57,11 +61,16 @@ func newClaim(a *Attempt) *claim {
 	c := &claim{Attempt: a, since: time.Now(), changes: prefixList{a.Writes, room[:0]}, guards: prefixList{a.Writes, room[writes:writes]}}
 	for w, rest := range a.Writes.All() {
 		start := len(a.Writes) - len(rest) - len(w.Value) - len(w.Bytes)
+		bit := uint64(1) << (hashOf(Under(w.Index, w.Bytes)) % 64)
 		if w.Op != Check {
 			c.changes.add(w.Index, start, len(w.Bytes))
+			c.changedBits |= bit
 		}
 		if span, ok := w.guard(); ok && !(w.claimsValue() && fault.On("shard.no-unique-lock")) {
 			c.guards.add(w.Index, start, len(span.Start))
+			if c.guardedBits |= bit; w.claimsValue() {
+				c.guardedBits = math.MaxUint64 // a value stands for keys of any hash
+			}
 		}
 	}
 	return c
@@ -69,7 +78,8 @@ func newClaim(a *Attempt) *claim {
 
 // disturbs reports whether c changes something that other relies on.
 func (c *claim) disturbs(other *claim) bool {
-	return c.changes.intersects(other.guards) || c.changes.overlapsAny(other.Reads)
+	return c.changedBits&other.guardedBits != 0 && c.changes.intersects(other.guards) ||
+		c.changes.overlapsAny(other.Reads)
 }
 
 // settled reports whether c will commit unless the leader falls, at its time
