@@ -92,4 +92,4 @@ We did not find out whether the one 40001 needed the victim. A lock that is lost
 No leader changed, no renewal failed, and the count of rows was right. What was not answered was never sent: all 4,500 connections were waiting.
 So these runs do not show refusals. We ran the writes again because a large load had shared the disk the first time; it was no better.
 On five busy cores, an earlier commit (`c5b4897`) answered 15,218 writes a second against a peak of 11,631, and refused 23 with 53000.
-Why the faster cluster slows down so is not known.
+The cause was found afterwards, and fixed ([120](120-claims-that-met-every-other.md)).
