@@ -42,3 +42,12 @@ It now waits for the right words.
 
 Every point and switch that a test, a plan or the nemesis names still exists. Two that nothing named are gone.
 All 11 scenarios with a safeguard switched off were still caught at the first attempt, in one run.
+
+## Refused after the space was back
+
+**Symptom.** That test later failed in a whole run: with the disk freed, one write went through and the next got 53100.
+
+**Cause.** The disk is looked at every 100 ms, and each shard copies the answer at its own tick. A brief spell of fullness reached the shard after it had ended.
+
+**Fix.** A shard that is about to refuse a write asks the disk again. That costs nothing while there is room. The test is unchanged. With 24 copies
+running side by side, ten times each, it failed 69 times before and not once after. The other tests keep a disk full until they have seen it refuse, and so missed this.

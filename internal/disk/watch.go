@@ -47,8 +47,23 @@ func NewWatch(fs vfs.FS, dir string) *Watch {
 	return w
 }
 
-// Full reports whether less than the reserve is free.
-func (w *Watch) Full() bool { return w.full.Load() }
+// Full reports whether less than the reserve is free. Writes are refused on its
+// word, so it confirms a yes with the disk itself.
+func (w *Watch) Full() bool {
+	if !w.full.Load() {
+		return false
+	}
+	usage, err := w.fs.GetDiskUsage(w.dir)
+	return err != nil || !hasRoomAgain(usage)
+}
+
+func reserveOf(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/4, maxReserve) }
+
+// hasRoomAgain asks for a little over the reserve, to keep the state from flapping.
+func hasRoomAgain(usage vfs.DiskUsage) bool {
+	reserve := reserveOf(usage)
+	return usage.AvailBytes > reserve+reserve/16
+}
 
 // Exhausted reports whether too little is free even to start a node.
 func (w *Watch) Exhausted() bool { return w.free.Load() < startBytes }
@@ -73,17 +88,16 @@ func (w *Watch) look() {
 	if err != nil {
 		return
 	}
-	free, reserve := usage.AvailBytes, min(usage.TotalBytes/4, maxReserve)
+	free, reserve := usage.AvailBytes, reserveOf(usage)
 	w.free.Store(free)
 	freeBytes.Set(float64(free))
 	reserveBytes.Set(float64(reserve))
 
-	// Ending a little higher than it began keeps the state from flapping.
-	switch full := w.Full(); {
+	switch full := w.full.Load(); {
 	case !full && free < reserve:
 		slog.Error("the disk is full", "dir", w.dir, "free", free, "reserve", reserve)
 		w.full.Store(true)
-	case full && free > reserve+reserve/16:
+	case full && hasRoomAgain(usage):
 		slog.Info("the disk has room again", "dir", w.dir, "free", free)
 		w.full.Store(false)
 	}

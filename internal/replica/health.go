@@ -57,7 +57,14 @@ func (s *stallWatch) keepsUp(synced, end raftlog.Position, now int64) bool {
 // OutOfSpace reports whether the replica leads, and full disks leave it no
 // majority with room for more data. With such a majority it goes on, and a
 // full replica falls behind as a dead one would.
-func (g *Group) OutOfSpace() bool { return g.outOfSpace.Load() }
+func (g *Group) OutOfSpace() bool {
+	if !g.outOfSpace.Load() {
+		return false
+	}
+	g.mu.Lock() // space may have been freed since the last tick
+	defer g.mu.Unlock()
+	return g.lacksRoom(g.host.ticks.Load())
+}
 
 // lacksRoom needs g.mu.
 func (g *Group) lacksRoom(now int64) bool {
