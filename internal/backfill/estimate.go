@@ -25,22 +25,15 @@ const (
 	roomFactor = 2
 	// reserveBytes of disk stay free for the log, however large the index.
 	reserveBytes = 64 << 20
-
-	// A routing value is skewed if it has skewShares times a shard's share of
-	// the entries. The bounds keep that possible with few shards, and with
-	// many keep a merely popular value from making every read ask all of them.
-	skewShares        = 2
-	leastSkewFraction = 0.05
-	mostSkewFraction  = 0.75
-	// Fewer than leastSkewEntries say nothing of what a table will become.
-	leastSkewEntries = 1000
 )
 
 // An Estimate is what a sample of a table says about an index on it.
 type Estimate struct {
 	Rows   int64 // of the table
 	Bytes  int64 // of one copy of the index
-	Skewed bool  // one routing value would far exceed a shard's share
+	Skewed bool  // most entries have one of a few routing values, so it is better not to route by them
+
+	Heavy []catalog.HeavyValue // if not Skewed
 }
 
 // Estimate samples a table for an index that need not exist yet. It fails with
@@ -67,24 +60,19 @@ func (s *Service) Estimate(ctx context.Context, table *catalog.Table, index *cat
 // extrapolate weighs each shard's sample by the rows that it stands for.
 func extrapolate(samples []outcome, shards int) Estimate {
 	scale := float64(shards) / float64(len(samples))
-	var rows, entries, size, commonest float64
-	byHash := make(map[uint64]float64)
+	var rows, size float64
+	values := census{shards: shards, byHash: map[uint64]*sighting{}}
 	for _, s := range samples {
 		weight := scale * float64(s.Rows) / float64(max(1, s.Sample.Rows))
 		rows += scale * float64(s.Rows)
-		entries += weight * float64(len(s.Sample.Hashes))
 		size += weight * float64(s.Sample.Bytes+entryOverhead*int64(len(s.Sample.Hashes)))
-		for _, hash := range s.Sample.Hashes {
-			byHash[hash] += weight
-			commonest = max(commonest, byHash[hash])
-		}
+		values.add(s.Sample.Hashes, weight)
 	}
-	limit := min(max(skewShares/float64(shards), leastSkewFraction), mostSkewFraction)
-	return Estimate{
-		Rows:   int64(rows),
-		Bytes:  int64(size),
-		Skewed: shards > 1 && entries >= leastSkewEntries && commonest > limit*entries,
+	estimate := Estimate{Rows: int64(rows), Bytes: int64(size), Skewed: values.skewed()}
+	if !estimate.Skewed {
+		estimate.Heavy = values.heavy()
 	}
+	return estimate
 }
 
 func (s *Service) checkRoom(ctx context.Context, indexBytes int64) (refusal error) {

@@ -136,7 +136,7 @@ func TestSampleSpansTheShard(t *testing.T) {
 		if r.Rows < int64(rows)*9/10 || r.Rows > int64(rows)*11/10 {
 			t.Errorf("%d rows were estimated as %d", rows, r.Rows)
 		}
-		if want := min(rows, probes*probeRows) / 2; len(r.Sample.Hashes) < want {
+		if want := min(rows, leastProbes*probeRows) / 2; len(r.Sample.Hashes) < want {
 			t.Errorf("%d of %d rows were sampled", len(r.Sample.Hashes), rows)
 		}
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A sample reads probeRows rows at each of probes places. The first rows
+	// A sample reads probeRows rows at each of several places. The first rows
 	// alone would mislead: the oldest orders are all delivered.
-	probes    = 64
-	probeRows = 8
+	leastProbes, mostProbes = 64, 512
+	probeRows               = 8
 	// maxCounted bounds the keys that are counted one by one.
 	maxCounted = 20_000
 )
@@ -41,8 +41,9 @@ func (w *worker) sample(r *result) (err error) {
 		}
 	}
 	deriver := w.job.index.NewDeriver()
+	probes := probesOf(w.shard, w.Placement.Shards())
 	for probe := range probes {
-		start, end := between(ends[0], ends[1], probe), between(ends[0], ends[1], probe+1)
+		start, end := between(ends[0], ends[1], probe, probes), between(ends[0], ends[1], probe+1, probes)
 		cursor := reader.Scan(w.job.primary, start, end, store.Newest, false)
 		for n := 0; n < probeRows && cursor.Step(); n++ {
 			if !cursor.Live {
@@ -60,6 +61,13 @@ func (w *worker) sample(r *result) (err error) {
 		}
 	}
 	return nil
+}
+
+// probesOf returns at how many places a shard is read: enough for the samples
+// together to show a value that has one shard's share. No two samples have the same
+// number. Or they would all meet the same few values of a column that rises with the key.
+func probesOf(shard store.ShardID, shards int) int {
+	return min(max(shards/2, leastProbes), mostProbes) + int(shard)*sampledShards/shards
 }
 
 // estimateRows counts a small shard's rows. For a large one it divides the
@@ -84,7 +92,7 @@ func (w *worker) estimateRows(reader *store.Reader) (int64, error) {
 
 // between returns the key that lies step/probes of the way from first to last,
 // going by the eight bytes after their common prefix. The last step is open.
-func between(first, last []byte, step int) []byte {
+func between(first, last []byte, step, probes int) []byte {
 	switch step {
 	case 0:
 		return first
@@ -101,5 +109,5 @@ func between(first, last []byte, step int) []byte {
 		return binary.BigEndian.Uint64(padded[:])
 	}
 	low, high := number(first), number(last)
-	return binary.BigEndian.AppendUint64(bytes.Clone(first[:common]), low+(high-low)/probes*uint64(step))
+	return binary.BigEndian.AppendUint64(bytes.Clone(first[:common]), low+(high-low)/uint64(probes)*uint64(step))
 }

@@ -29,6 +29,10 @@ type Index struct {
 	Local      bool       `json:",omitempty"` // instead, an entry lives on its row's shard
 	Invisible  bool       `json:",omitempty"` // maintained, but not chosen by the planner
 
+	// Heavy lists the exceptions to Routing, in the order of their hashes. Like
+	// the routing, it is settled before the index has an entry, and never changes.
+	Heavy []HeavyValue `json:",omitempty"`
+
 	State State
 	// Published says that the index is or was readable. Until then it may not
 	// refuse a write, and on the way down it still does.

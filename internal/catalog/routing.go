@@ -1,11 +1,27 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"ledgerline/internal/pgerr"
 )
+
+// A HeavyValue is a routing value with too many entries for one shard. They are
+// divided into parts, each of which has a hash of its own.
+type HeavyValue struct {
+	Hash  uint64 // that the value would be routed by
+	Parts int
+}
+
+// Parts returns into how many parts the entries with a routing hash are divided.
+func (ix *Index) Parts(hash uint64) int {
+	if i, found := slices.BinarySearchFunc(ix.Heavy, hash, func(v HeavyValue, hash uint64) int { return cmp.Compare(v.Hash, hash) }); found {
+		return ix.Heavy[i].Parts
+	}
+	return 1
+}
 
 // Routed reports whether the index's routing has been chosen.
 func (ix *Index) Routed() bool { return ix.Local || len(ix.Routing) > 0 }

@@ -44,6 +44,10 @@ func (ix *Index) Wire(c *wire.Codec) {
 	wire.Slice(c, &ix.Include, wire.Int[int])
 	wire.Optional(c, &ix.Predicate)
 	wire.Slice(c, &ix.Routing, wire.Int[int])
+	wire.Slice(c, &ix.Heavy, func(c *wire.Codec, value *HeavyValue) {
+		wire.Uint(c, &value.Hash)
+		wire.Int(c, &value.Parts)
+	})
 	for _, flag := range []*bool{&ix.Unique, &ix.Primary, &ix.Constraint, &ix.Local, &ix.Invisible, &ix.Published} {
 		c.Bool(flag)
 	}

@@ -92,22 +92,24 @@ func (js *Jobs) CreateIndex(ctx context.Context, statement string, table catalog
 	if err != nil {
 		return 0, err
 	}
-	if estimate.Skewed && !routed {
+	switch {
+	case routed:
+	case ix.Unique && len(ix.Keys) == 1: // a common value is a duplicate, as the build will report
+	case estimate.Skewed:
 		spread(ix, notice)
+	default:
+		ix.Heavy = estimate.Heavy
 	}
 	j.Rows = estimate.Rows
 	return js.record(ctx, j)
 }
 
-// spread reroutes an index whose first key would put too much on one shard.
+// spread reroutes an index whose first key has too few values to fill the shards evenly.
 func spread(ix *catalog.Index, notice func(*pgerr.Error)) {
 	remedy := "each entry is kept on the shard of its row"
 	if !ix.Unique {
 		ix.Routing, ix.Local = nil, true
 	} else {
-		if len(ix.Keys) == 1 {
-			return // the values are not unique, as the build will report
-		}
 		remedy = "it is routed by all its key columns"
 		ix.Routing = nil
 		for i := range ix.Keys {

@@ -111,11 +111,8 @@ const maxEnumeration = 1024
 func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []store.ShardID, all bool) {
 	position := len(r.Equal)
 	if position >= index.RoutingFields() {
-		key, err := db.locate(index, prefix)
-		if err != nil {
-			return nil, true // IS NULL: those entries are routed by the primary key
-		}
-		return []store.ShardID{key.Shard}, false
+		shards, routed := db.appendShards(nil, index, prefix)
+		return distinctShards(shards), !routed
 	}
 	field := index.Fields[position]
 	if position+1 < index.RoutingFields() || !field.Expr.Type.IsInteger() || len(r.Low.Values) == 0 || len(r.High.Values) == 0 {
@@ -132,13 +129,25 @@ func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []store
 			continue
 		}
 		scratch = datum.AppendKey(append(scratch[:0], prefix...), datum.NewInt(low+offset), field.Order)
-		key, err := db.locate(index, scratch)
-		if err != nil {
+		var routed bool
+		if shards, routed = db.appendShards(shards, index, scratch); !routed {
 			return nil, true
 		}
-		shards = append(shards, key.Shard)
 	}
 	return distinctShards(shards), false
+}
+
+// appendShards appends the shards of the keys that begin with a routing value. It
+// returns nil and false for IS NULL: those entries are routed by the primary key.
+func (db *DB) appendShards(shards []store.ShardID, index *codec.Index, prefix []byte) (_ []store.ShardID, routed bool) {
+	hashes, err := index.AppendHashes(make([]uint64, 0, 1), prefix)
+	if err != nil {
+		return nil, false
+	}
+	for _, hash := range hashes {
+		shards = append(shards, db.txns.ShardOf(hash))
+	}
+	return shards, true
 }
 
 // excludesFirst reports whether no key with the bound's first value is in range.

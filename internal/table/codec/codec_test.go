@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -191,4 +192,29 @@ func BenchmarkDerive(b *testing.B) {
 	for b.Loop() {
 		_, _, _ = d.Derive(key, stored)
 	}
+}
+
+func TestAHeavyValueIsFoundInItsParts(t *testing.T) {
+	const parts = 7
+	rapid.Check(t, func(t *rapid.T) {
+		x, row := drawIndex(t), drawRow(t)
+		plain, _, _ := derive(x, row)
+		x.Heavy = []catalog.HeavyValue{{Hash: plain.Hash, Parts: parts}}
+		e, _, _ := derive(x, row)
+		rest := e.Key
+		for fields, field := range x.Fields {
+			rest, _ = datum.SkipKey(rest, field.Order)
+			if fields+1 < x.RoutingFields() {
+				continue
+			}
+			prefix := e.Key[:len(e.Key)-len(rest)]
+			hashes, err := x.AppendHashes(nil, prefix)
+			if err == nil && !slices.Contains(hashes, e.Hash) || len(hashes) > parts {
+				t.Fatalf("the entry is at %x, and its first %d fields lead to %x", e.Hash, fields+1, hashes)
+			}
+			if hash, _ := x.Hash(prefix); len(prefix) == e.UniqueLen && (hash != e.Hash || len(hashes) != 1) {
+				t.Fatalf("the entry is at %x, and its unique value at %x or %x", e.Hash, hash, hashes)
+			}
+		}
+	})
 }

@@ -33,33 +33,66 @@ func (x *Index) Split(key []byte) (value, primaryKey []byte, hasNull bool, err e
 // isNull reports whether the first field of a key is NULL.
 func isNull(key []byte) bool { return key[0] == 0x00 || key[0] == 0xFF }
 
-// Hash returns the hash that picks an entry's shard. A prefix of the key will
-// do if it holds RoutingFields fields, and no routing column is NULL.
+// Hash returns the hash that picks an entry's shard. In a unique index, the
+// value will do in place of the key, unless a routing column is NULL.
 //
-// NULL is often most of a column, and no hash can split one value. So an entry
+// NULL is often most of a column, and is not looked up as values are. So an entry
 // with a NULL routing column lives with its row, as all those of a local
 // index do.
 func (x *Index) Hash(key []byte) (uint64, error) {
-	if x.Local {
-		return x.rowHash(key)
+	hash, parts, err := x.route(key)
+	if parts <= 1 || err != nil {
+		return hash, err
 	}
-	var hash uint64
+	if x.Unique { // equal values must meet on one shard to be found equal
+		key, _, _, err = x.Split(key)
+	}
+	return partHash(hash, xxhash.Sum64(key)%uint64(parts)), err
+}
+
+// AppendHashes appends every hash that an entry can have if its key begins with
+// prefix, which holds RoutingFields fields or more. It fails if any will do, as
+// when a routing column is NULL.
+func (x *Index) AppendHashes(dst []uint64, prefix []byte) ([]uint64, error) {
+	hash, parts, err := x.route(prefix)
+	if parts > 1 && x.Unique {
+		if hash, err := x.Hash(prefix); err == nil { // the prefix holds a whole value
+			return append(dst, hash), nil
+		}
+	}
+	for part := range uint64(parts) {
+		dst = append(dst, partHash(hash, part))
+	}
+	return dst, err
+}
+
+// partHash steps round the hash space by the golden ratio. However many parts
+// there are, they lie far apart, and in no rhythm that the nodes could share.
+func partHash(hash, part uint64) uint64 { return hash + part*0x9e3779b97f4a7c15 }
+
+// route returns the hash of a key's routing value, and the number of its parts.
+func (x *Index) route(key []byte) (hash uint64, parts int, err error) {
+	if x.Local {
+		hash, err = x.rowHash(key)
+		return hash, 1, err
+	}
 	rest := key
 	for position, field := range x.Keys[:x.RoutingFields()] {
 		next, err := datum.SkipKey(rest, field.Order)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		if slices.Contains(x.Routing, position) {
 			if isNull(rest) && !x.Primary {
-				return x.rowHash(key)
+				hash, err = x.rowHash(key)
+				return hash, 1, err
 			}
 			// The rotation keeps (a, b) apart from (b, a), and (a, a) from zero.
 			hash = bits.RotateLeft64(hash, 23) + xxhash.Sum64(rest[:len(rest)-len(next)])
 		}
 		rest = next
 	}
-	return hash, nil
+	return hash, x.Parts(hash), nil
 }
 
 // rowHash returns the hash of the row that a secondary entry belongs to.
@@ -71,7 +104,8 @@ func (x *Index) rowHash(key []byte) (uint64, error) {
 	return x.table.Primary.Hash(primaryKey)
 }
 
-// RoutingFields returns how many of a key's leading Fields decide its shard.
+// RoutingFields returns how many of a key's leading Fields decide its shard or,
+// for a heavy value, its few shards.
 func (x *Index) RoutingFields() int {
 	if x.Local {
 		return len(x.Keys) + x.table.Primary.RoutingFields()
