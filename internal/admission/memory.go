@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/pulse"
 )
 
 const (
@@ -49,14 +50,8 @@ func awaitMemory(ctx context.Context, g *gate) error {
 
 // WatchMemory keeps an eye on the heap until ctx ends.
 func WatchMemory(ctx context.Context) {
-	ticker := time.NewTicker(memoryInterval)
-	defer ticker.Stop()
-	for last := uint64(0); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	var last uint64
+	for range pulse.Every(ctx, memoryInterval) {
 		full, collections := readHeap()
 		if full && collections == last {
 			// Only a collection can show that memory is free again, and a node

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"ledgerline/internal/control"
 	"ledgerline/internal/rawtime"
 	"ledgerline/internal/transport"
 	"ledgerline/internal/wire"
@@ -16,10 +17,11 @@ const (
 	maxProbeInterval     = time.Second
 	probeIntervalPerNode = 4 * time.Millisecond
 	// probesPerRound are sent one after the other. The first finds both ends
-	// asleep, and its round trip is the longer for it.
+	// asleep, and its round trip is the longer for it. Where the rounds are as far
+	// apart as they can be, the timekeeper is seldom asleep, and one must do.
 	probesPerRound = 2
-	// urgency is how much more often a node without time tries.
-	urgency = 5
+	// After a round that failed, the next comes sooner. A large cluster spaces it.
+	searchInterval = 100 * time.Millisecond
 )
 
 var (
@@ -30,23 +32,23 @@ var (
 // follow probes the timekeeper until ctx ends. It asks etcd who that is only
 // when the one it knows does not answer.
 func (c *Clock) follow(ctx context.Context) {
-	interval := time.Duration(len(c.plane.Cluster().Founders)) * probeIntervalPerNode
-	interval = min(max(interval, minProbeInterval), maxProbeInterval)
+	interval, probes := max(time.Duration(c.plane.Size())*probeIntervalPerNode, minProbeInterval), probesPerRound
+	if interval >= maxProbeInterval {
+		interval, probes = maxProbeInterval, 1
+	}
 	var timekeeper transport.NodeID
 	for {
-		if !c.probe(ctx, timekeeper) {
-			timekeeper, _ = c.plane.Leader(ctx, Role)
-			c.probe(ctx, timekeeper)
-		}
 		pause := interval
-		if _, err := c.Now(); err != nil {
-			pause /= urgency
+		if !c.probe(ctx, timekeeper, probes) {
+			if timekeeper, _ = c.plane.Leader(ctx, Role); !c.probe(ctx, timekeeper, probes) {
+				pause = min(c.plane.Spaced(searchInterval), maxProbeInterval/2)
+			}
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.probeNow:
-		case <-time.After(pause):
+		case <-time.After(control.Jitter(pause)):
 		}
 	}
 }
@@ -59,11 +61,11 @@ func (c *Clock) requestProbe() {
 }
 
 // probe runs one round, and reports whether the node answered as timekeeper.
-func (c *Clock) probe(ctx context.Context, timekeeper transport.NodeID) bool {
+func (c *Clock) probe(ctx context.Context, timekeeper transport.NodeID, probes int) bool {
 	if timekeeper == 0 {
 		return false
 	}
-	for range probesPerRound {
+	for range probes {
 		sent := rawtime.Now()
 		r, err := probeMethod.Call(ctx, c.transport, timekeeper, &wire.Empty{})
 		received := rawtime.Now()

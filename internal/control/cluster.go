@@ -33,7 +33,7 @@ type Cluster struct {
 }
 
 // loadCluster reads the cluster's record, and checks the node's disk and
-// settings against it. The first founder to find none writes it.
+// settings against it. The first organizer to find none writes it.
 func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, founders []string) error {
 	for {
 		found, err := p.getJSON(ctx, clusterKey, &p.cluster)
@@ -44,8 +44,8 @@ func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, foun
 			return p.cluster.admit(cfg, disk)
 		case disk.Cluster != 0:
 			return fmt.Errorf("directory %s belongs to a cluster that etcd knows nothing of", cfg.Dir)
-		case !slices.Contains(founders, cfg.Address):
-			Sleep(ctx, retryInterval)
+		case !slices.Contains(organizers(founders), cfg.Address):
+			Sleep(ctx, spaced(retryInterval, len(founders)))
 		default:
 			absent := clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)
 			if _, err := p.Txn(ctx).If(absent).Then(putJSON(clusterKey, newCluster(cfg, founders))).Commit(); err != nil {
@@ -76,8 +76,8 @@ func (c Cluster) admit(cfg Config, disk identity) error {
 }
 
 // getJSON decodes a key's value into v, and reports whether there was one.
-func (p *Plane) getJSON(ctx context.Context, key string, v any) (found bool, err error) {
-	reply, err := p.Get(ctx, key)
+func (p *Plane) getJSON(ctx context.Context, key string, v any, options ...clientv3.OpOption) (found bool, err error) {
+	reply, err := p.Get(ctx, key, options...)
 	if err != nil || len(reply.Kvs) == 0 {
 		return false, err
 	}

@@ -51,7 +51,7 @@ func TestNodesKeepTheirIDsWhateverTheirDisk(t *testing.T) {
 			t.Errorf("%s was node %d, and came back as %d of %+v", address, id, again.Self(), again.Cluster())
 		}
 	}
-	if nodes := must(founders[2].Founders(t.Context())); len(nodes) != 3 || nodes[2].Zone != "a" {
+	if nodes := must(founders[2].AwaitFounders(t.Context(), time.Hour)); len(nodes) != 3 || nodes[2].Zone != "a" {
 		t.Errorf("founders: %v", nodes)
 	}
 }

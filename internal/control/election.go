@@ -83,9 +83,10 @@ func (p *Plane) Lead(ctx context.Context, role string, lead func(context.Context
 }
 
 // Leader returns the node that last won a role and has not released it, or 0.
+// It asks only one member of etcd, so it may be a moment behind.
 func (p *Plane) Leader(ctx context.Context, role string) (transport.NodeID, error) {
 	var current tenure
-	_, err := p.getJSON(ctx, rolesPrefix+role, &current)
+	_, err := p.getJSON(ctx, rolesPrefix+role, &current, clientv3.WithSerializable())
 	return current.Node, err
 }
 
@@ -94,7 +95,8 @@ func (p *Plane) campaign(ctx context.Context, key string) (term Term, won bool) 
 	poll := pollInterval * time.Duration(1+p.rank/eagerCandidates)
 	var seen int64 // the key's revision
 	var seenAt rawtime.Instant
-	for pause := time.Duration(0); Sleep(ctx, pause); {
+	// The eager look first, or all would find a new cluster's roles free at once.
+	for pause := poll - pollInterval; Sleep(ctx, pause); {
 		pause = poll
 		// A stale answer is harmless, as the takeover compares revisions.
 		reply, err := p.Get(ctx, key, clientv3.WithSerializable())

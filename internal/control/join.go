@@ -130,7 +130,7 @@ func connect(cfg Config, founders []string, abort func(error)) *Plane {
 			}
 		})
 	}
-	p.client = etcdclient.New(members, preferred)
+	p.client = etcdclient.New(members, preferred, spaced(etcdclient.CheckInterval, len(founders)))
 	p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
 	return p
 }

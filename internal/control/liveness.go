@@ -11,9 +11,9 @@ import (
 const (
 	livePrefix = "live/"
 
-	// A node counts as live for liveSeconds after each beat. Beats renew an
-	// etcd lease, which costs etcd no write to disk.
-	liveSeconds  = 5
+	// A node counts as live for livePeriod after each beat. Beats renew an etcd
+	// lease, which costs etcd no write to disk. A large cluster spaces both.
+	livePeriod   = 5 * time.Second
 	beatInterval = 1500 * time.Millisecond
 	// farewellTimeout bounds what a node that is stopping tells etcd.
 	farewellTimeout = 300 * time.Millisecond
@@ -24,15 +24,15 @@ func (p *Plane) stayLive(ctx context.Context) {
 	leases := pb.NewLeaseClient(p.client)
 	key := nodeKey(livePrefix, p.self.ID)
 	for ctx.Err() == nil {
-		lease, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: liveSeconds})
+		lease, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(p.Spaced(livePeriod) / time.Second)})
 		if err == nil {
 			_, err = p.Put(ctx, key, "", clientv3.WithLease(clientv3.LeaseID(lease.ID)))
 		}
 		if err != nil {
-			Sleep(ctx, retryInterval)
+			Sleep(ctx, p.Spaced(retryInterval))
 			continue
 		}
-		for Sleep(ctx, beatInterval) && !beat(ctx, leases, lease.ID) {
+		for Sleep(ctx, Jitter(p.Spaced(beatInterval))) && !beat(ctx, leases, lease.ID) {
 		}
 	}
 	farewell, cancel := context.WithTimeout(context.Background(), farewellTimeout)

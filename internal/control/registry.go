@@ -23,7 +23,7 @@ type Node struct {
 	ID      transport.NodeID
 	Address string
 	Zone    string
-	// Live lags by several seconds. Nothing's safety may rest on it.
+	// Live lags by five seconds for each hundred nodes. Nothing's safety may rest on it.
 	Live bool `json:"-"`
 }
 
@@ -53,6 +53,9 @@ func (p *Plane) register(ctx context.Context, cfg Config, disk identity) (err er
 		return err
 	}
 	p.rank = int(reply.Responses[1].GetResponseRange().Count)
+	if int(id) <= len(p.cluster.Founders) {
+		p.rank = int(id) - 1 // those before it may be yet to come
+	}
 	return nil
 }
 
@@ -118,19 +121,6 @@ func (p *Plane) Nodes(ctx context.Context) ([]Node, error) {
 		nodes[i].Live = live[strings.TrimPrefix(string(kv.Key), nodesPrefix)]
 	}
 	return nodes, nil
-}
-
-// Founders waits until all the founders have registered, and returns them.
-func (p *Plane) Founders(ctx context.Context) ([]Node, error) {
-	n := len(p.cluster.Founders)
-	for {
-		if nodes, _ := p.Nodes(ctx); len(nodes) >= n && int(nodes[n-1].ID) == n {
-			return nodes[:n], nil
-		}
-		if !Sleep(ctx, retryInterval) {
-			return nil, context.Cause(ctx)
-		}
-	}
 }
 
 // Address returns a node's address. It asks etcd at most once for each node.

@@ -38,7 +38,7 @@ func (p *Plane) Watch(ctx context.Context, prefix string, apply func(Update)) {
 		if revision != 0 {
 			revision = p.follow(ctx, prefix, revision, apply)
 		}
-		if !Sleep(ctx, retryInterval) {
+		if !Sleep(ctx, Jitter(p.Spaced(retryInterval))) {
 			return
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ledgerline/internal/pulse"
 )
 
 const (
@@ -71,15 +73,8 @@ func (w *Watch) Exhausted() bool { return w.free.Load() < startBytes }
 // Run keeps watching until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
 	defer w.dropBallast()
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			w.look()
-		case <-ctx.Done():
-			return
-		}
+	for range pulse.Every(ctx, watchInterval) {
+		w.look()
 	}
 }
 

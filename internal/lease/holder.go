@@ -207,9 +207,8 @@ func (h *Holder) adopt(g *grant) {
 // rest waits until there is reason to call etcd again. A lease runs from when it
 // was asked for, so the wait for a slow answer counts as rest.
 func (h *Holder) rest(ctx context.Context, asked time.Time) {
-	interval := h.period / renewalsPerPeriod
 	// A new version makes every node renew at once; the jitter parts them again.
-	due := time.After(interval - rand.N(interval/4) - time.Since(asked))
+	due := time.After(control.Jitter(h.period/renewalsPerPeriod) - time.Since(asked))
 	for {
 		select {
 		case <-h.catalog.Changed():

@@ -6,7 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"ledgerline/internal/control"
+	"ledgerline/internal/pulse"
 )
 
 const (
@@ -28,10 +28,11 @@ const (
 func spaceCollections(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var before, rate uint64 // bytes in a period
-	for first, current := true, minGCPercent; control.Sleep(ctx, collectorPeriod); first = false {
+	current := minGCPercent
+	for beat := range pulse.Every(ctx, collectorPeriod) {
 		metrics.Read(samples)
 		allocated, live := samples[0].Value.Uint64(), max(samples[1].Value.Uint64(), 1)
-		if !first { // starting up allocates much, once
+		if beat > 1 { // starting up allocates much, once
 			rate = (rate + allocated - before) / 2
 		}
 		before = allocated

@@ -28,6 +28,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ledgerline/internal/pulse"
 )
 
 const (
@@ -82,26 +84,34 @@ func NewGovernor(ctx context.Context) *Governor {
 func (g *Governor) follow(ctx context.Context) {
 	control := newController(float64(runtime.GOMAXPROCS(0)))
 	var scheduler schedulerWatch
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+	for period := tick; ctx.Err() == nil; {
+		for range pulse.Every(ctx, period) {
+			if next := g.reconsider(control, &scheduler, period); next != period {
+				period = next
+				break
+			}
 		}
-		r := reading{latencies: [signals]histogram{Reads.drain(), Writes.drain(), Syncs.drain(), scheduler.drain()}}
-		r.requested = requested.Swap(false)
-		g.mu.Lock()
-		r.used, r.building = float64(g.used)/float64(tick), g.building
-		g.used, g.building = 0, false
-		g.share = control.step(&r)
-		g.guarding.Store(!math.IsInf(g.share, 1))
-		g.busy.Store(g.guarding.Load() && control.rested <= restTicks)
-		shareGauge.Set(min(g.share, control.cores))
-		g.mu.Unlock()
-		workedSeconds.Add(r.used * tick.Seconds())
 	}
+}
+
+// reconsider sets the share from what the last period saw, and returns the next
+// period. With neither a foreground nor a job there is less hurry.
+func (g *Governor) reconsider(control *controller, scheduler *schedulerWatch, period time.Duration) time.Duration {
+	r := reading{latencies: [signals]histogram{Reads.drain(), Writes.drain(), Syncs.drain(), scheduler.drain()}}
+	r.requested = requested.Swap(false)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	workedSeconds.Add(g.used.Seconds())
+	r.used, r.building = float64(g.used)/float64(period), g.building
+	g.used, g.building = 0, false
+	g.share = control.step(&r)
+	g.guarding.Store(!math.IsInf(g.share, 1))
+	g.busy.Store(g.guarding.Load() && control.rested <= restTicks)
+	shareGauge.Set(min(g.share, control.cores))
+	if !g.guarding.Load() && control.rested > restTicks {
+		return 2 * tick
+	}
+	return tick
 }
 
 // Busy reports whether a job has run of late, beside a foreground.

@@ -185,15 +185,9 @@ func load(ctx context.Context, plane *control.Plane) (*view, error) {
 
 // found makes the map, unless another node does so first.
 func found(ctx context.Context, plane *control.Plane) (*view, error) {
-	founders, err := plane.Founders(ctx)
-	if err != nil {
-		return nil, err
-	}
-	first := lay(founders, plane.Cluster().Shards)
-	_, err = plane.Txn(ctx).
-		If(clientv3.Compare(clientv3.CreateRevision(foundingKey), "=", 0)).
-		Then(clientv3.OpPut(foundingKey, string(wire.Marshal(&first)))).
-		Commit()
+	err := plane.Found(ctx, foundingKey, func(founders []control.Node) string {
+		return string(wire.Marshal(new(lay(founders, plane.Cluster().Shards))))
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/disk"
 	"ledgerline/internal/fault"
+	"ledgerline/internal/pulse"
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -223,14 +224,8 @@ func (h *Host) spawn(task func()) {
 // share a frame. A stalled process misses ticks, and so does not mistake its
 // own stall for its leader's.
 func (h *Host) keepTicking() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for stalls := (stallWatch{end: h.log.End()}); ; {
-		select {
-		case <-h.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	stalls := stallWatch{end: h.log.End()}
+	for range pulse.Every(h.ctx, tickInterval) {
 		if fault.On("replica.frozen") {
 			continue
 		}

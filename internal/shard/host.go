@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/pulse"
 	"ledgerline/internal/replica"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -75,22 +76,15 @@ func (h *Host) NewMachine(group *replica.Group) (replica.Machine, error) {
 // Run renews the leases of the shards that this node leads, until ctx ends.
 // It renews them together, so that they share their messages and one fsync.
 func (h *Host) Run(ctx context.Context) {
-	ticker := time.NewTicker(renewalPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			var pins, locks, attempts int
-			h.eachLeader(func(l *leader) {
-				l.renew()
-				pins, locks, attempts = pins+len(l.pins()), locks+len(l.locks.byKey), attempts+len(l.claims)
-			})
-			pinsHeld.Set(float64(pins))
-			locksHeld.Set(float64(locks))
-			attemptsOpen.Set(float64(attempts))
-		case <-ctx.Done():
-			return
-		}
+	for range pulse.Every(ctx, renewalPeriod) {
+		var pins, locks, attempts int
+		h.eachLeader(func(l *leader) {
+			l.renewIfWanted()
+			pins, locks, attempts = pins+len(l.pins()), locks+len(l.locks.byKey), attempts+len(l.claims)
+		})
+		pinsHeld.Set(float64(pins))
+		locksHeld.Set(float64(locks))
+		attemptsOpen.Set(float64(attempts))
 	}
 }
 

@@ -20,6 +20,9 @@ const (
 	// renewalPeriod leaves room for a renewal to take a second. On an idle
 	// cluster it takes up to two of Raft's ticks.
 	renewalPeriod = leaseSpan / 3
+	// maxUnusedRenewals is how long a lease is kept up for nobody. Then it lapses,
+	// and the next request waits for one round of the log.
+	maxUnusedRenewals = 20
 
 	// attemptLifetime is how long after it was made an attempt may arrive.
 	// Records of attempts are kept at least as long, for gateways that lost
@@ -57,6 +60,8 @@ type leader struct {
 
 	proposals []func() // what to do as each applies, in log order
 	renewing  bool
+	unused    int    // periods since a request needed the lease
+	told      Limits // by the last renewal
 	unlogged  []Outcome
 	claims    []*claim // in the order made
 	census    census
@@ -113,6 +118,14 @@ func (m *machine) Yield() {
 	}
 }
 
+// renewIfWanted is called once a period. A shard that nobody uses logs nothing,
+// unless a renewal has news for its followers.
+func (l *leader) renewIfWanted() {
+	if l.unused++; l.unused <= maxUnusedRenewals || len(l.claims)+len(l.unlogged) > 0 || l.told != l.host.limits() {
+		l.renew()
+	}
+}
+
 // renew proposes to extend the lease, unless a transfer may be under way.
 func (l *leader) renew() {
 	now, err := l.host.clock.Now()
@@ -132,7 +145,7 @@ func (l *leader) renew() {
 		}
 	})
 	if err == nil {
-		l.renewing = true
+		l.renewing, l.told = true, r.Limits
 		l.floor, l.high = max(l.floor, r.Floor), max(l.high, r.Horizon)
 	}
 }
@@ -217,7 +230,7 @@ func (l *leader) unlocked(work func() error) error {
 // awaitLease returns once the lease covers at. Until then a successor may
 // exist that has committed at or below it.
 func (l *leader) awaitLease(ctx context.Context, at clock.Timestamp) error {
-	if at > l.servesUntil {
+	if l.unused = 0; at > l.servesUntil {
 		l.renew()
 	}
 	for at > l.servesUntil && !fault.On("shard.no-leader-lease") {

@@ -20,7 +20,7 @@ import (
 const (
 	defaultNodes         = 3
 	defaultShardsPerNode = 4
-	maxNodes             = 200
+	maxNodes             = 2000
 )
 
 // Free ports are sought below the range from which the kernel numbers outgoing

@@ -111,7 +111,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	for slices.ContainsFunc(c.Nodes, func(n *Node) bool { return !n.Ready() }) {
+	for waiting := c.Nodes; len(waiting) > 0; {
+		if waiting[0].Ready() {
+			waiting = waiting[1:]
+			continue
+		}
 		for _, n := range c.Nodes {
 			if !n.Running() {
 				return fmt.Errorf("node %d exited; the end of %s:\n%s", n.ID, n.LogPath, n.LogTail(5))

@@ -30,7 +30,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"ledgerline/internal/pulse"
 )
 
 // A NodeID names a node for as long as its cluster lasts. IDs start at 1.
@@ -129,14 +130,7 @@ func (t *Transport) Close() {
 
 // watchConnections is the one timer that all connections share.
 func (t *Transport) watchConnections() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for range pulse.Every(t.ctx, tickInterval) {
 		t.mu.RLock()
 		for _, o := range t.outbound {
 			o.tick()

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/pulse"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
 )
@@ -53,9 +54,7 @@ func (db *DB) Recover(ctx context.Context) {
 		}
 	}
 
-	ticker := time.NewTicker(suspiciousPrepareAge)
-	defer ticker.Stop()
-	for round := 0; ctx.Err() == nil; round++ {
+	for round := range pulse.Every(ctx, suspiciousPrepareAge) {
 		for id, found := range db.host.Lingering(suspiciousPrepareAge, suspiciousLockAge) {
 			for _, attempt := range found.Prepares {
 				ifAbandoned(shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, attempt) })
@@ -66,10 +65,6 @@ func (db *DB) Recover(ctx context.Context) {
 			for _, holder := range found.LockHolders {
 				ifAbandoned(shard.Reference{Shard: id, ID: holder}, func() { db.host.Release(db.transport.Self(), id, holder) })
 			}
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
 		}
 	}
 }

@@ -20,6 +20,7 @@ const (
 	stewardRole = "steward"
 
 	// The limits move four times in a retention period, within these bounds.
+	// A large cluster spaces the upper one, as each move is news for every node.
 	minStewardPeriod, maxStewardPeriod = 100 * time.Millisecond, 5 * time.Second
 )
 
@@ -44,7 +45,7 @@ func (db *DB) Steward(ctx context.Context, plane *control.Plane, oldestSnapshot 
 		})
 	})
 	retention := plane.Cluster().Retention
-	period := min(max(retention/4, minStewardPeriod), maxStewardPeriod)
+	period := min(max(retention/4, minStewardPeriod), plane.Spaced(maxStewardPeriod))
 	plane.Lead(ctx, stewardRole, func(ctx context.Context, term control.Term) {
 		for control.Sleep(ctx, period) {
 			limits, err := db.surveyLimits(ctx, retention, oldestSnapshot)

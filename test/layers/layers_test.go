@@ -14,7 +14,7 @@ import (
 // on earlier lines of its own list, from those of shared, and from itself.
 var (
 	shared = []string{
-		"wire fault",
+		"wire fault pulse",
 		"pgerr",
 	}
 	database = []string{

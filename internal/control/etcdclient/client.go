@@ -28,14 +28,14 @@ import (
 const (
 	// callTimeout bounds a call, retries included. It outlasts a few elections.
 	callTimeout = 5 * time.Second
-	// retryInterval spaces out the attempts of a call, and the searches for a
-	// member.
+	// retryInterval spaces out the attempts of a call.
 	retryInterval = 50 * time.Millisecond
 )
 
 // A Client implements grpc.ClientConnInterface, for etcd's generated stubs.
 type Client struct {
-	members []string // addresses, the preferred one first; only keepSession uses them
+	members []string      // addresses, the preferred one first; only keepSession uses them
+	idle    time.Duration // between checks of a member that no call waits on
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
@@ -45,10 +45,12 @@ type Client struct {
 }
 
 // New returns a client of the members at the given addresses. It prefers the
-// one at index preferred.
-func New(members []string, preferred int) *Client {
+// one at index preferred. While nothing is amiss it checks its member once in
+// idle, which is CheckInterval unless etcd has very many clients. The search
+// for a member is slowed in proportion.
+func New(members []string, preferred int, idle time.Duration) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{members: slices.Concat(members[preferred:], members[:preferred]), cancel: cancel, renewed: make(chan struct{})}
+	c := &Client{members: slices.Concat(members[preferred:], members[:preferred]), idle: idle, cancel: cancel, renewed: make(chan struct{})}
 	c.running.Go(func() { c.keepSession(ctx) })
 	return c
 }
@@ -91,7 +93,9 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 	if err != nil {
 		return nil, err
 	}
-	return s.conn.NewStream(ctx, desc, method, options...)
+	stream, err := s.conn.NewStream(ctx, desc, method, options...)
+	s.suspect(err)
+	return stream, err
 }
 
 // await returns a session that has not ended.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -23,25 +24,27 @@ import (
 )
 
 const (
-	// A member is checked every checkInterval while calls wait on it, and
-	// every idleChecks of those otherwise, for the sake of streams.
-	checkInterval = 200 * time.Millisecond
-	idleChecks    = 5
+	// A member is checked every CheckInterval for the sake of streams, and
+	// every slowCall while a call has waited that long.
+	CheckInterval = time.Second
+	slowCall      = 200 * time.Millisecond
 	// checkTimeout is the silence after which a member counts as paused.
 	checkTimeout = time.Second
 	// stuckTimeout is how long a call may wait on a member that passes its
 	// checks. One with a hung disk does, but completes no write.
 	stuckTimeout = 2 * time.Second
-	// headStart is how much sooner each member is tried than the next.
-	headStart = 20 * time.Millisecond
+	// In a search, each member has a head start on the next, and is tried again
+	// and again. These are parts of the interval between idle checks.
+	headStartDivisor, searchDivisor = 50, 4
 )
 
-// A session is one TCP connection to one member, within one Raft term.
+// A session is one TCP connection to one member. No call outlasts a Raft term in it.
 type session struct {
 	address       string
 	conn          *grpc.ClientConn
 	cluster, term uint64
 	calls         atomic.Int32 // in progress
+	slowCalls     atomic.Int32 // of those
 	doubt         chan struct{}
 	stuck         atomic.Bool // some call has waited for stuckTimeout
 	ended         atomic.Bool
@@ -63,7 +66,7 @@ func (c *Client) keepSession(ctx context.Context) {
 		c.renewed = make(chan struct{})
 		c.mu.Unlock()
 
-		err := s.monitor(ctx, len(c.members) > 1)
+		err := s.monitor(ctx, c.idle, len(c.members) > 1)
 		if s.stuck.Load() {
 			c.members = append(slices.DeleteFunc(c.members, func(m string) bool { return m == s.address }), s.address)
 		}
@@ -83,7 +86,7 @@ func (c *Client) findMember(ctx context.Context, cluster uint64) *session {
 	var attempts sync.WaitGroup
 	for i, address := range c.members {
 		attempts.Go(func() {
-			for pause := time.Duration(i) * headStart; ; pause = time.Duration(len(c.members)) * retryInterval {
+			for pause := time.Duration(i) * c.idle / headStartDivisor; ; pause = c.idle / searchDivisor {
 				select {
 				case <-ctx.Done():
 					return
@@ -148,18 +151,17 @@ func (s *session) check(ctx context.Context, caughtUp bool) (*pb.MemberListRespo
 }
 
 // monitor returns when the session should end, with the reason.
-func (s *session) monitor(ctx context.Context, hasAlternative bool) error {
-	ticker := time.NewTicker(checkInterval)
-	defer ticker.Stop()
-	for tick := 1; ; tick++ {
+func (s *session) monitor(ctx context.Context, idle time.Duration, hasAlternative bool) error {
+	for {
+		pause := idle - rand.N(idle/4)
+		if s.slowCalls.Load() > 0 {
+			pause = slowCall
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-s.doubt:
-		case <-ticker.C:
-			if s.calls.Load() == 0 && tick%idleChecks != 0 {
-				continue
-			}
+		case <-time.After(pause):
 		}
 		if s.stuck.Load() && hasAlternative {
 			return errors.New("a call is stuck")
@@ -168,11 +170,15 @@ func (s *session) monitor(ctx context.Context, hasAlternative bool) error {
 		if err != nil {
 			return err
 		}
-		// A lone member forwards no write, so it loses none. It also counts as caught
-		// up before it has applied anything of its term.
-		if len(reply.GetMembers()) > 1 && reply.GetHeader().GetRaftTerm() != s.term {
+		// Only a write that was forwarded to the old leader is lost with a term. With
+		// none under way the session goes on, or every client would come back at once.
+		// A lone member forwards no write. It also counts as caught up before it has
+		// applied anything of its term.
+		term := reply.GetHeader().GetRaftTerm()
+		if term != s.term && s.calls.Load() > 0 && len(reply.GetMembers()) > 1 {
 			return fmt.Errorf("term %d is over", s.term)
 		}
+		s.term = term
 	}
 }
 
@@ -180,15 +186,34 @@ func (s *session) invoke(ctx context.Context, method string, request, reply any,
 	s.calls.Add(1)
 	defer s.calls.Add(-1)
 	defer time.AfterFunc(stuckTimeout, func() { s.stuck.Store(true) }).Stop()
+	slow := time.AfterFunc(slowCall, func() {
+		if s.slowCalls.Add(1) == 1 {
+			s.checkNow()
+		}
+	})
+	defer func() {
+		if !slow.Stop() {
+			s.slowCalls.Add(-1)
+		}
+	}()
 	err := status.Error(codes.Unavailable, "cut off by a test")
 	if !fault.On("cut-etcd") {
 		err = s.conn.Invoke(ctx, method, request, reply, options...)
 	}
-	if status.Code(err) == codes.Unavailable {
-		select {
-		case s.doubt <- struct{}{}:
-		default:
-		}
-	}
+	s.suspect(err)
 	return err
+}
+
+// suspect has the member checked, if an error may be its fault.
+func (s *session) suspect(err error) {
+	if status.Code(err) == codes.Unavailable {
+		s.checkNow()
+	}
+}
+
+func (s *session) checkNow() {
+	select {
+	case s.doubt <- struct{}{}:
+	default:
+	}
 }
