@@ -29,9 +29,17 @@ func loadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "load",
 		Short: `Replace the table "orders" with new data`,
-		Args:  cobra.NoArgs,
+		Long: `Replace the table "orders" with new data.
+
+Many processes can share a load: give each the same flags and a --part of its own,
+and start them in any order. Part 0 ends last, when the table is whole and indexed.
+A part that was interrupted goes on when its command is run again.`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("seed") {
+				if options.Parts > 1 {
+					return errors.New("the parts of a load need the same --seed")
+				}
 				options.Seed = rand.Int64N(1 << 31)
 			}
 			return workload.Load(command.Context(), options, command.OutOrStdout())
@@ -42,6 +50,9 @@ func loadCommand() *cobra.Command {
 	flags.Int64Var(&options.Rows, "rows", 1_000_000, "how many orders to load")
 	flags.Int64Var(&options.Seed, "seed", 0, "what the data is made from (default: a new one each time)")
 	flags.IntVar(&options.Connections, "connections", 8, "how many connections load at once")
+	flags.Int64Var(&options.BatchRows, "batch", workload.DefaultBatchRows, "about how many `rows` a COPY has at most")
+	flags.IntVar(&options.Parts, "parts", 1, "how many processes share the load")
+	flags.IntVar(&options.Part, "part", 0, "which of them this is, from 0")
 	flags.BoolVar(&options.IndexFirst, "index-first", false, "make the indexes before the load, which then maintains them")
 	return command
 }

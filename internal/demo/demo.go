@@ -30,7 +30,10 @@ const peakShare = 0.25
 // traffic, telling the story on out.
 func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Writer) error {
 	fmt.Fprintf(out, "\n== Loading the orders of Tallow Market\n")
-	load := workload.LoadOptions{DSNs: cluster.DSNs(), Rows: rows, Seed: rand.Int64N(1 << 31), Connections: len(cluster.Nodes)}
+	load := workload.LoadOptions{
+		DSNs: cluster.DSNs(), Rows: rows, Seed: rand.Int64N(1 << 31),
+		Connections: len(cluster.Nodes), BatchRows: workload.DefaultBatchRows, Parts: 1,
+	}
 	if err := workload.Load(ctx, load, out); err != nil {
 		return err
 	}

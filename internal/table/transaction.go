@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/store"
 	"ledgerline/internal/txn"
 )
 
@@ -173,6 +174,12 @@ func (s *Statement) Schema() *catalog.Schema { return s.schema }
 
 // Snapshot returns the timestamp that the statement reads at.
 func (s *Statement) Snapshot() clock.Timestamp { return s.snapshot }
+
+// ShardOf returns the shard of the row with an encoded primary key.
+func (s *Statement) ShardOf(table *catalog.Table, primaryKey []byte) (store.ShardID, error) {
+	key, err := s.txn.db.locate(s.txn.db.compile(table).Primary, primaryKey)
+	return key.Shard, err
+}
 
 // CanUse reports whether the statement may read an index of its schema.
 func (s *Statement) CanUse(index *catalog.Index) bool {

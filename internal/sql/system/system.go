@@ -55,7 +55,7 @@ func (c Cluster) System(sequences *catalog.Sequences) *plan.System {
 		Sets:      byName(c.checkIndex(), c.duplicates()),
 		Sequences: sequences,
 	}
-	for _, f := range append(append(sessionFunctions(), c.steering()...), c.removeNode()) {
+	for _, f := range append(append(sessionFunctions(), c.steering()...), c.removeNode(), shardOf()) {
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}
 	return system
