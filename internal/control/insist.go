@@ -1,6 +1,10 @@
 package control
 
-import "ledgerline/internal/pgerr"
+import (
+	"time"
+
+	"ledgerline/internal/pgerr"
+)
 
 // insistence is how often a write is tried. One is lost with each change of
 // etcd's leader. In an outage, each try waits for some seconds.
@@ -10,7 +14,10 @@ const insistence = 3
 // The Plane never does that by itself, so this is for writes that do no harm
 // when applied twice.
 func Insist[Reply any](write func() (Reply, error)) (reply Reply, err error) {
-	for range insistence {
+	for try := range insistence {
+		if try > 0 {
+			time.Sleep(retryInterval) // for the client to leave a member that has just stopped
+		}
 		if reply, err = write(); !pgerr.Is(err, pgerr.CannotConnectNow) {
 			break
 		}

@@ -15,7 +15,6 @@ import (
 	"ledgerline/internal/change"
 	"ledgerline/internal/clock"
 	"ledgerline/internal/control"
-	"ledgerline/internal/fault"
 	"ledgerline/internal/lease"
 	"ledgerline/internal/pgwire"
 	"ledgerline/internal/placement"
@@ -130,17 +129,17 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
 		NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog,
-		Fit:  func() bool { return n.leases.Check() == nil && !n.damage.found.Load() && !fault.On("node.unfit") },
+		Fit:  n.fit,
 		Full: n.disk.Full,
 	})
 	if err != nil {
 		return err
 	}
 	n.closeOnStop("the replicas", n.replicas.Close)
-	n.onStop(n.replicas.Resign)
 	n.stopOn(n.replicas.Failed())
 	n.spawn(n.shards.Run)
 	n.spawn(n.txns.Recover)
+	n.onStop(n.replicas.Resign)
 	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })
 	return nil
 }
@@ -176,5 +175,6 @@ func (n *node) serveSQL(context.Context) error {
 	})
 	n.spawn(admission.WatchMemory)
 	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine, n.budget.connections, n.budget.messages).Close)
+	n.onStop(n.turnClientsAway)
 	return nil
 }

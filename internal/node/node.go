@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/control"
 	"ledgerline/internal/control/member"
 	"ledgerline/internal/disk"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/port"
 	"ledgerline/internal/raftlog"
@@ -28,7 +29,7 @@ import (
 const (
 	// stopTimeout bounds a clean stop. After it the node stops as if it had
 	// crashed, which loses nothing.
-	stopTimeout = 10 * time.Second
+	stopTimeout = 14 * time.Second
 	// minLifetime spaces out restarts.
 	minLifetime = time.Second
 	roomPoll    = 100 * time.Millisecond
@@ -49,6 +50,7 @@ type node struct {
 	mux    *http.ServeMux
 
 	started  atomic.Bool             // set once every layer has
+	leaving  atomic.Bool             // set before any layer stops
 	fail     context.CancelCauseFunc // stops the node
 	restarts chan error
 	stops    []func()
@@ -111,7 +113,7 @@ func (n *node) open(context.Context) error {
 	n.onStop(n.port.Close)
 	n.disk = disk.NewWatch(disk.FS, n.Dir)
 	n.spawn(n.disk.Run)
-	go refuseClients(n.port.Listener(port.SQL), n.whyStarting)
+	n.turnClientsAway()
 	n.serveHTTP()
 	n.spawn(spaceCollections)
 	return nil
@@ -124,19 +126,28 @@ func (n *node) awaitRoom(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (n *node) whyStarting() *pgerr.Error {
-	if n.disk.Exhausted() {
+func (n *node) whyClosed() *pgerr.Error {
+	switch {
+	case n.leaving.Load():
+		return errLeaving
+	case n.disk.Exhausted():
 		return errNoRoom
 	}
 	return errStarting
 }
 
-// readiness returns why the node cannot serve, or nil.
+// readiness returns why the node should get no clients, or nil. A node that has
+// become ready also does its part for its peers, so that the next may be stopped.
 func (n *node) readiness() error {
-	if !n.started.Load() || n.replicas.Starting() {
-		return n.whyStarting()
+	if !n.started.Load() || n.leaving.Load() || n.replicas.Starting() {
+		return n.whyClosed()
 	}
 	return n.leases.Check()
+}
+
+// fit reports whether the node should lead shards.
+func (n *node) fit() bool {
+	return n.leases.Check() == nil && !n.leaving.Load() && !n.damage.found.Load() && !fault.On("node.unfit")
 }
 
 // onStop has stop called before the stops of everything that started earlier.
@@ -176,7 +187,10 @@ func (n *node) stopOn(failed <-chan error) {
 	})
 }
 
+// stop lets the node's clients finish, and then each layer hands over what it
+// leads while those below still work.
 func (n *node) stop() error {
+	n.leaving.Store(true)
 	stopped := make(chan struct{})
 	go func() {
 		for _, stop := range slices.Backward(n.stops) {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/port"
 )
 
 // refusalTimeout bounds the conversation with a client that is turned away.
@@ -14,11 +15,14 @@ const refusalTimeout = 5 * time.Second
 
 var (
 	errStarting = pgerr.New(pgerr.CannotConnectNow, "the database system is starting up")
+	errLeaving  = pgerr.New(pgerr.CannotConnectNow, "the database system is shutting down")
 	errNoRoom   = pgerr.New(pgerr.DiskFull, "the database system is waiting for disk space, to start up")
 )
 
-// refuseClients tells SQL clients that the node is starting, as PostgreSQL
-// does, until the listener is closed.
+// turnClientsAway tells new SQL clients that the node is starting or stopping, as
+// PostgreSQL does, until something else listens for them.
+func (n *node) turnClientsAway() { go refuseClients(n.port.Listener(port.SQL), n.whyClosed) }
+
 func refuseClients(l net.Listener, why func() *pgerr.Error) {
 	for {
 		conn, err := l.Accept()

@@ -34,6 +34,7 @@ type conn struct {
 	in          frameReader
 	out         []byte // responses not yet written
 	waitLimited bool
+	atRest      bool  // the last message was answered in full, and left no transaction open
 	held        int64 // of the server's room for messages
 	session     *sql.Session
 	discarded   uint          // counts the pieces of COPY data that nobody wanted
@@ -92,8 +93,9 @@ func (c *conn) converse() (err error) {
 			return nil
 		}
 		c.limitWait(0)
+		c.atRest = false
 		c.handle(c.work.begin(), f)
-		c.work.end()
+		c.endWork()
 		if c.skipping || f.kind != typeBind && f.kind != typeDescribe { // else arguments wait for Execute
 			c.vacate()
 		}
@@ -193,6 +195,7 @@ func (c *conn) report(err error) bool {
 }
 
 func (c *conn) ready() {
+	c.atRest = c.session.Status() == 'I'
 	c.out, _ = (&pgproto3.ReadyForQuery{TxStatus: c.session.Status()}).Encode(c.out)
 	_ = c.flush()
 	c.limitWait(c.session.IdleTimeout())

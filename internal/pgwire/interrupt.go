@@ -11,7 +11,10 @@ import (
 // farewellTimeout bounds the writes of a connection that is being ended.
 const farewellTimeout = time.Second
 
-var errConnectionLost = pgerr.New(pgerr.ConnectionFailure, "connection to client lost")
+var (
+	errConnectionLost = pgerr.New(pgerr.ConnectionFailure, "connection to client lost")
+	errShutdown       = pgerr.New(pgerr.AdminShutdown, "terminating connection due to administrator command")
+)
 
 // work is the part of a connection that other goroutines touch: the context
 // of the message being handled. One context serves message after message,
@@ -21,8 +24,11 @@ type work struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	busy   bool
-	seen   bool         // the patrol has come by during this message
-	fatal  *pgerr.Error // once set, the connection is to end
+	seen   bool // the patrol has come by during this message
+	// engaged says that the client is in the middle of a request or a transaction.
+	// A connection that is dismissed ends as soon as it is not.
+	engaged, dismissed bool
+	fatal              *pgerr.Error // once set, the connection is to end
 }
 
 func (w *work) begin() context.Context {
@@ -34,14 +40,28 @@ func (w *work) begin() context.Context {
 	if w.fatal != nil {
 		w.cancel(w.fatal)
 	}
-	w.busy, w.seen = true, false
+	w.busy, w.engaged, w.seen = true, true, false
 	return w.ctx
 }
 
-func (w *work) end() {
+// endWork follows each message.
+func (c *conn) endWork() {
+	w := &c.work
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.busy = false
+	if w.busy, w.engaged = false, !c.atRest; w.dismissed && !w.engaged {
+		c.terminateLocked(errShutdown)
+	}
+}
+
+// dismiss makes the connection end once that interrupts nothing.
+func (c *conn) dismiss() {
+	w := &c.work
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.dismissed = true; !w.engaged {
+		c.terminateLocked(errShutdown)
+	}
 }
 
 // doom returns the reason why the connection must end, if there is one.
@@ -73,9 +93,14 @@ func (w *work) lingers() bool {
 // terminate makes the connection end, from any goroutine, and wakes it from
 // whatever it waits for. It returns the first cause that it was given.
 func (c *conn) terminate(cause *pgerr.Error) *pgerr.Error {
+	c.work.mu.Lock()
+	defer c.work.mu.Unlock()
+	return c.terminateLocked(cause)
+}
+
+// terminateLocked is terminate for a caller that holds the work's mutex.
+func (c *conn) terminateLocked(cause *pgerr.Error) *pgerr.Error {
 	w := &c.work
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	if w.fatal == nil {
 		w.fatal = cause
 		if w.busy {

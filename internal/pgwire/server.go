@@ -29,6 +29,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ledgerline/internal/admission"
+	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/socket"
 	"ledgerline/internal/sql"
@@ -47,6 +48,9 @@ const (
 
 	// patrolInterval is how long a statement may go on after its client has gone.
 	patrolInterval = 500 * time.Millisecond
+
+	// drainTimeout is how long a stopping node waits for its clients.
+	drainTimeout = 3 * time.Second
 
 	// acceptPause is the wait after a failed accept, as when no descriptor is free.
 	acceptPause = 100 * time.Millisecond
@@ -90,16 +94,24 @@ func Serve(listener net.Listener, engine *sql.Engine, memoryBytes, messageBytes 
 }
 
 // Close ends every connection with an error that says why, and returns once
-// their transactions are rolled back.
+// their transactions are rolled back. Requests and transactions that are under
+// way have drainTimeout to finish first.
 func (s *Server) Close() {
 	_ = s.listener.Close()
-	s.mu.Lock()
 	close(s.closing)
-	for _, c := range s.conns {
-		c.terminate(pgerr.New(pgerr.AdminShutdown, "terminating connection due to administrator command"))
+	s.eachConn((*conn).dismiss)
+	if !fault.On("pgwire.patient") {
+		defer time.AfterFunc(drainTimeout, func() { s.eachConn(func(c *conn) { c.terminate(errShutdown) }) }).Stop()
 	}
-	s.mu.Unlock()
 	s.running.Wait()
+}
+
+func (s *Server) eachConn(visit func(*conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.conns {
+		visit(c)
+	}
 }
 
 func (s *Server) accept() {
@@ -189,12 +201,10 @@ func (s *Server) patrol() {
 			return
 		case <-ticker.C:
 		}
-		s.mu.Lock()
-		for _, c := range s.conns {
+		s.eachConn(func(c *conn) {
 			if c.work.lingers() && c.socket.HungUp() {
 				c.terminate(errConnectionLost)
 			}
-		}
-		s.mu.Unlock()
+		})
 	}
 }

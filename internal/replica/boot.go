@@ -82,6 +82,7 @@ func (h *Host) boot(ctx context.Context) error {
 	}
 	for _, g := range groups {
 		g.mu.Lock()
+		g.beginCatchUp()
 		if current && !g.state.Amnesic || fault.On("replica.trust-disk") {
 			g.start()
 		} else {

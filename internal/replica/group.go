@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/raftlog"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -55,6 +56,7 @@ type Group struct {
 	held     []heldMessage
 	lastAck  ack
 	recovery *recovery // nil if the disk was known to be current
+	catchUp  *catchUp  // nil once it is over
 	steering steering
 
 	proposing      haste  // of the proposal under way
@@ -153,13 +155,17 @@ func (g *Group) propose(term uint64, command []byte, haste haste) error {
 func (g *Group) start() {
 	g.enterPhase(running)
 	signal(g.wake)
+	patience := electionTicks
+	if fault.On("replica.patient") {
+		patience *= 30 // so that on the slowest machine leads move only by handover
+	}
 	// NewRawNode panics on a bad configuration, and returns no error.
 	g.node, _ = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(g.host.self),
 		Storage:                   storage{g.log, g},
 		Applied:                   g.applied.index,
 		HeartbeatTick:             1,
-		ElectionTick:              electionTicks,
+		ElectionTick:              patience,
 		PreVote:                   true,
 		CheckQuorum:               true,
 		StepDownOnRemoval:         true,
@@ -203,6 +209,7 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
 func (g *Group) tick(now int64) {
 	g.tickRecovery(now)
+	g.tickCatchUp(now)
 	if g.phase != running {
 		return
 	}

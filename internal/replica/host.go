@@ -83,13 +83,14 @@ type Host struct {
 
 	receipts tray
 
-	ticks    atomic.Int64 // since the start
-	lastFit  atomic.Int64 // the last tick at which the node was fit
-	stalled  atomic.Bool  // its disk is slow or hung
-	logFull  chan struct{}
-	failed   chan error
-	sends    chan struct{} // a token for each snapshot on its way out
-	receives chan struct{} // and on its way in
+	ticks      atomic.Int64 // since the start
+	lastFit    atomic.Int64 // the last tick at which the node was fit
+	stalled    atomic.Bool  // its disk is slow or hung
+	catchingUp atomic.Int64 // how many groups have a catchUp
+	logFull    chan struct{}
+	failed     chan error
+	sends      chan struct{} // a token for each snapshot on its way out
+	receives   chan struct{} // and on its way in
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -36,8 +36,6 @@ const (
 	// leaveTicks is how often a replica that the placement no longer wants
 	// asks whether it has been removed. The leader would not tell it.
 	leaveTicks = 10
-	// startTicks is how long after the start peers that are up take to report.
-	startTicks = 30
 	// complainTicks is how often a replica logs that it is still waiting.
 	complainTicks = 100
 )
@@ -91,15 +89,6 @@ func (h *Host) Recovered() bool {
 		recovered = recovered && (g.phase == dormant || g.recovered())
 	})
 	return recovered
-}
-
-// Starting reports whether replicas here still wait for peers that may well be
-// up. Stopping another node now could leave their shards without a majority.
-func (h *Host) Starting() (waiting bool) {
-	if h.ticks.Load() < startTicks {
-		h.eachGroup(func(g *Group) { waiting = waiting || g.phase == inquiring })
-	}
-	return waiting
 }
 
 // The methods below need g.mu.
@@ -189,6 +178,7 @@ func (g *Group) learn(from transport.NodeID, r report) {
 		g.erase()
 		return
 	}
+	g.noteGoal(from, r)
 	if g.recovery == nil || r.nonce != g.recovery.nonce {
 		return
 	}

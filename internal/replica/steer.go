@@ -3,7 +3,6 @@ package replica
 import (
 	"log/slog"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,11 +19,6 @@ const (
 	steadyTicks = 10
 	// handoverTicks is the least gap between attempts to hand over the lead.
 	handoverTicks = 3 * electionTicks
-
-	// resignTimeout bounds a stopping node's wait for its successors, which
-	// may be stopping too.
-	resignTimeout = 500 * time.Millisecond
-	resignPoll    = 5 * time.Millisecond
 )
 
 // steering is what a leader knows, in one term, for moving its group toward
@@ -40,9 +34,10 @@ type steering struct {
 
 // A contact is what a member's replies to heartbeats have said, in ticks.
 type contact struct {
-	heard  int64
-	unable int64 // when it last was silent, or could not lead
-	full   bool  // its disk is
+	heard   int64
+	unable  int64 // when it last was silent, or could not lead
+	full    bool  // its disk is
+	willing bool  // it last said that it could lead
 }
 
 func newSteering(now int64) steering {
@@ -63,33 +58,13 @@ func (s *steering) hear(from transport.NodeID, reply *message, now int64) {
 	if !reply.able || !s.present(from, now) {
 		c.unable = now
 	}
-	c.heard, c.full = now, reply.full
+	c.heard, c.full, c.willing = now, reply.full, reply.able
 	s.contacts[from] = c
 }
 
 func (s *steering) present(node transport.NodeID, now int64) bool {
 	c, ok := s.contacts[node]
 	return ok && now-c.heard <= silentTicks
-}
-
-// Resign hands over every lead that a peer can take, so that stopping this node
-// costs no election. It returns once they have moved, or soon in any case.
-func (h *Host) Resign() {
-	var moving []*Group
-	now := h.ticks.Load()
-	h.eachGroup(func(g *Group) {
-		if !g.leading() {
-			return
-		}
-		if to := g.firstAble(g.applied.voters, now); to != 0 {
-			g.handOver(to, now)
-			moving = append(moving, g)
-		}
-	})
-	unsettled := func(g *Group) bool { return g.Leader() == h.self || g.Leader() == 0 }
-	for end := time.Now().Add(resignTimeout); slices.ContainsFunc(moving, unsettled) && time.Now().Before(end); {
-		time.Sleep(resignPoll)
-	}
 }
 
 // The methods below need g.mu.
@@ -100,7 +75,7 @@ func (g *Group) leading() bool { return g.role == raft.StateLeader && g.ledTerm 
 // ableToLead reports whether this replica would serve at once if it led.
 func (g *Group) ableToLead() bool {
 	h := g.host
-	return h.ticks.Load()-h.lastFit.Load() <= 1 && g.machine != nil && g.recovered() && g.unappliedBytes() <= h.maxApplyBytes()
+	return h.ticks.Load()-h.lastFit.Load() <= 1 && !h.Starting() && g.machine != nil && g.recovered() && g.unappliedBytes() <= h.maxApplyBytes()
 }
 
 // steer takes at most one step toward the placement.

@@ -159,7 +159,7 @@ func (a *applier) renew(r *renewal) {
 	for _, p := range a.prepares {
 		horizon = min(horizon, p.time-1)
 	}
-	a.next.Ceiling = r.Ceiling
+	a.next.Ceiling, a.bequests = r.Ceiling, r.Bequests
 	a.next.Horizon = max(a.next.Horizon, horizon)
 	a.next.Floor = max(a.next.Floor, r.Floor)
 	a.next.Forgotten = max(a.next.Forgotten, r.Resolved)

@@ -51,12 +51,14 @@ type renewal struct {
 	Ceiling clock.Timestamp
 	Floor   clock.Timestamp
 	Limits
+	Bequests []bequest // of a leader that yields
 }
 
 func (r *renewal) Wire(c *wire.Codec) {
 	wire.Int(c, &r.Ceiling)
 	wire.Int(c, &r.Floor)
 	r.Limits.Wire(c)
+	wire.Messages(c, &r.Bequests)
 }
 
 // Limits say what the whole cluster can do without.

@@ -18,7 +18,7 @@
 //     below T and touches its keys.
 //  3. An attempt commits only if what it expects of its keys holds until its
 //     outcome. Row locks only spare transactions from failing this check:
-//     they live in the leader's memory, and may be lost at any time.
+//     they live in the leader's memory, and are lost unless it hands over.
 //  4. An attempt commits only inside the schema lease that it was derived
 //     under (the deadline), and only if that version is not fenced off.
 //  5. An attempt that the shard was asked about and had not seen is refused

@@ -103,7 +103,7 @@ func (h *Host) limits() Limits { return *h.latestLimits.Load() }
 func (h *Host) Lingering(prepareAge, lockAge time.Duration) map[store.ShardID]Lingering {
 	all := map[store.ShardID]Lingering{}
 	h.eachLeader(func(l *leader) {
-		if found := l.lingering(prepareAge, lockAge); len(found.Prepares)+len(found.LockHolders) > 0 {
+		if found := l.lingering(prepareAge, lockAge); len(found.Prepares)+len(found.LockHolders)+len(found.Inherited) > 0 {
 			all[l.id] = found
 		}
 	})

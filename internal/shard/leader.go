@@ -78,7 +78,7 @@ func (m *machine) Lead(term uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := &leader{
-		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(),
+		machine: m, term: term, deposed: make(chan struct{}), locks: inheritLocks(m.bequests),
 		high:  max(m.state.Ceiling, m.state.Horizon),
 		fence: m.state.Fence, floor: m.state.Floor, refusedBefore: m.state.RefusedBefore,
 		cache: rowCache{marks: m.host.marks}, inherited: m.host.marks.ofShard(m.id).Load(),
@@ -108,13 +108,13 @@ func (m *machine) Follow() {
 }
 
 // Yield implements replica.Machine. It lowers the ceiling to what was really
-// served, so that the successor need not wait the lease out.
+// served, so that the successor need not wait the lease out, and bequeaths the locks.
 func (m *machine) Yield() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l := m.leader; l != nil {
 		l.servesUntil, l.yielded = 0, time.Now()
-		_ = l.propose(&command{Renewal: &renewal{Ceiling: l.high}}, nil) // if not, the successor waits
+		_ = l.propose(&command{Renewal: &renewal{Ceiling: l.high, Bequests: l.locks.bequeath()}}, nil) // if not, the successor waits
 	}
 }
 

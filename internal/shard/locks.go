@@ -33,18 +33,16 @@ type waiter struct {
 }
 
 type holding struct {
-	keys  []lockKey
-	since time.Time
+	keys      []lockKey
+	since     time.Time
+	confirmed bool // its gateway has been told of a lock
+	inherited bool // from an earlier leader
 }
 
 // A lockTable holds a leader's exclusive locks, on rows and on unique values.
 type lockTable struct {
 	byKey    map[lockKey]*lock
 	byHolder map[ID]*holding
-}
-
-func newLockTable() lockTable {
-	return lockTable{byKey: map[lockKey]*lock{}, byHolder: map[ID]*holding{}}
 }
 
 func (t lockTable) grant(key lockKey, held *lock, txn ID) {
@@ -139,6 +137,7 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		return nil, err
 	}
 	l.high = max(l.high, req.At)
+	yielded := l.yielded
 	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
 	vacant, err := l.lockVacant(ctx, req)
 	if err != nil {
@@ -162,6 +161,12 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		if size += len(entry.Key) + len(entry.Value); size > maxReplyBytes {
 			break
 		}
+	}
+	if l.yielded != yielded {
+		return nil, errNotLeader // what was granted since is not in the bequest
+	}
+	if h := l.locks.byHolder[req.Txn]; h != nil {
+		h.confirmed = true
 	}
 	return reply, nil
 }

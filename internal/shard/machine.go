@@ -21,8 +21,9 @@ type machine struct {
 	group *replica.Group
 	id    store.ShardID
 
-	// Only the apply goroutine touches prepares, or changes state.
+	// Only the apply goroutine touches these, or changes state.
 	prepares map[ID]*prepare
+	bequests []bequest // of the last renewal
 
 	mu             sync.Mutex
 	state          state // as stored

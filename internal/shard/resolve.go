@@ -81,6 +81,7 @@ func (l *leader) resolved(p *prepare) {
 type Lingering struct {
 	Prepares    []*Attempt
 	LockHolders []ID
+	Inherited   []ID // holders of any age, whose release may have gone to an earlier leader
 }
 
 func (l *leader) lingering(prepareAge, lockAge time.Duration) (found Lingering) {
@@ -90,6 +91,6 @@ func (l *leader) lingering(prepareAge, lockAge time.Duration) (found Lingering) 
 			found.Prepares = append(found.Prepares, c.Attempt)
 		}
 	}
-	found.LockHolders = l.locks.holdersSince(now.Add(-lockAge))
+	found.LockHolders, found.Inherited = l.locks.holdersSince(now.Add(-lockAge)), l.locks.inheritedHolders()
 	return found
 }

@@ -59,10 +59,11 @@ func (db *DB) Recover(ctx context.Context) {
 			for _, attempt := range found.Prepares {
 				ifAbandoned(shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, attempt) })
 			}
-			if round%int(suspiciousLockAge/suspiciousPrepareAge) != 0 {
-				continue
+			holders := found.Inherited
+			if round%int(suspiciousLockAge/suspiciousPrepareAge) == 0 {
+				holders = append(holders, found.LockHolders...)
 			}
-			for _, holder := range found.LockHolders {
+			for _, holder := range holders {
 				ifAbandoned(shard.Reference{Shard: id, ID: holder}, func() { db.host.Release(db.transport.Self(), id, holder) })
 			}
 		}

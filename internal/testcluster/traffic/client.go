@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -22,6 +24,13 @@ const (
 	hotRows = 20
 )
 
+// What a client may be told when nodes fail, and when its own is stopped. A lost
+// connection has no code.
+var (
+	afterFault = []pgerr.Code{"", pgerr.CannotConnectNow, pgerr.CompletionUnknown}
+	afterStop  = []pgerr.Code{"", pgerr.CannotConnectNow, pgerr.AdminShutdown}
+)
+
 // A client owns the ids and the codes that are congruent to its number.
 type client struct {
 	traffic *Traffic
@@ -29,6 +38,7 @@ type client struct {
 	faults  bool
 	random  *rand.Rand
 	conn    *pgx.Conn
+	slowest atomic.Int64 // a time.Duration
 
 	ids       []int64
 	rows      map[int64]row
@@ -62,12 +72,16 @@ func (c *client) run(stop context.Context) {
 		// may have left a node paused.
 		ctx, cancel := context.WithTimeout(context.Background(), testcluster.Patience)
 		forget := context.AfterFunc(c.traffic.t.Context(), cancel)
+		began, excused := time.Now(), c.traffic.excused.Load() == c.node
 		err := c.step(ctx)
 		forget()
 		cancel()
+		if excused = excused || c.traffic.excused.Load() == c.node; !excused {
+			c.slowest.Store(max(c.slowest.Load(), int64(time.Since(began))))
+		}
 		switch code := testcluster.Code(err); {
 		case err == nil || c.traffic.t.Context().Err() != nil:
-		case c.faults && !errors.Is(err, errWrongAnswer) && (code == "" || code == pgerr.CannotConnectNow || code == pgerr.CompletionUnknown):
+		case !errors.Is(err, errWrongAnswer) && (c.faults && slices.Contains(afterFault, code) || excused && slices.Contains(afterStop, code)):
 			c.disconnect()
 			time.Sleep(reconnectTime)
 		default:

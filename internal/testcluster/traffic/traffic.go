@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgerline/internal/testcluster"
 )
@@ -61,6 +62,7 @@ type Traffic struct {
 	t       testing.TB
 	clients []*client
 	writes  atomic.Int64
+	excused atomic.Pointer[testcluster.Node]
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -78,6 +80,22 @@ func Start(t testing.TB, options Options) *Traffic {
 	t.Cleanup(traffic.halt)
 	traffic.AwaitWrites(len(options.Nodes))
 	return traffic
+}
+
+// Excuse lets the clients of one node lose their connections, or be turned away,
+// while restart runs. Nothing else may go wrong there either.
+func (traffic *Traffic) Excuse(node *testcluster.Node, restart func()) {
+	traffic.excused.Store(node)
+	defer traffic.excused.Store(nil)
+	restart()
+}
+
+// Slowest returns the longest that a statement has taken on a node that was not excused.
+func (traffic *Traffic) Slowest() (slowest time.Duration) {
+	for _, c := range traffic.clients {
+		slowest = max(slowest, time.Duration(c.slowest.Load()))
+	}
+	return slowest
 }
 
 // AwaitWrites waits until that many more writes have been acknowledged.
