@@ -100,7 +100,11 @@ func TestACrashBetweenASnapshotAndItsLogLosesNothing(t *testing.T) {
 	churn(t, conn, 140)
 	c.Node(1).Point("replica.send-snapshot").Hold()
 	c.Node(2).Point("replica.send-snapshot").Hold()
-	n.Restart()
+	n.Start()
+	n.Connect()
+	if n.Ready() {
+		t.Error("the node is ready before it has caught up")
+	}
 	n.Point("replica.snapshot-ingested").KillNode()
 	c.Node(1).Point("replica.send-snapshot").Release()
 	c.Node(2).Point("replica.send-snapshot").Release()
