@@ -47,6 +47,7 @@ func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Wr
 		Processes:   1,
 		Connections: 24,
 		Ceiling:     report.DefaultCeiling,
+		Timeout:     workload.DefaultTimeout,
 		Peak:        2 * time.Second,
 		WarmUp:      2 * time.Second,
 		Before:      5 * time.Second,

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 
@@ -22,6 +23,8 @@ var bytesFunctions = []builtin{
 	{"position(bytea, bytea) int4", total2(func(s, part string) int64 { return int64(strings.Index(s, part) + 1) })},
 	{"md5(text) text", total1(hexMD5)},
 	{"md5(bytea) text", total1(hexMD5)},
+	{"crc32c(text) int8", total1(checksum)},
+	{"crc32c(bytea) int8", total1(checksum)},
 	{"sha256(bytea) bytea", total1(func(s string) string { return fmt.Sprintf("%s", sha256.Sum256([]byte(s))) })},
 	{"sha512(bytea) bytea", total1(func(s string) string { return fmt.Sprintf("%s", sha512.Sum512([]byte(s))) })},
 	{"encode(bytea, text) text", partial2(encode)},
@@ -34,6 +37,10 @@ var bytesFunctions = []builtin{
 func hexMD5(s string) string {
 	sum := md5.Sum([]byte(s))
 	return hex.EncodeToString(sum[:])
+}
+
+func checksum(s string) int64 {
+	return int64(crc32.Checksum([]byte(s), crc32.MakeTable(crc32.Castagnoli)))
 }
 
 // base64LineLength is where PostgreSQL breaks its output.

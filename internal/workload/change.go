@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/admin"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/workload/report"
 )
 
 // A change whose node has died is followed through the others, as long as one
@@ -20,16 +21,21 @@ const (
 	followAttempts = 600
 )
 
+const progressInterval = time.Second
+
 func (c *coordinator) build(ctx context.Context) (err error) {
 	index := variants[c.Variant]
 	c.result.Statement = index.create("CONCURRENTLY ")
 	if c.Variant == Duplicates {
-		c.result.BuildSeconds, c.result.BuildError, err = c.mustFail(ctx)
+		c.result.BuildSeconds, c.result.BuildError, err = c.mustFail(ctx, index)
 		return err
 	}
-	c.result.BuildSeconds, err = c.change(ctx, index, c.result.Statement)
-	c.byBuyer = index.covers != nil
-	return err
+	if c.result.BuildSeconds, err = c.change(ctx, index, c.result.Statement); err != nil {
+		c.result.BuildError = err.Error()
+		return err
+	}
+	c.byBuyer = c.byBuyer || index.covers != nil
+	return nil
 }
 
 func (c *coordinator) drop(ctx context.Context) (err error) {
@@ -38,13 +44,12 @@ func (c *coordinator) drop(ctx context.Context) (err error) {
 }
 
 func (c *coordinator) fail(ctx context.Context) error {
-	_, _, err := c.mustFail(ctx)
+	_, _, err := c.mustFail(ctx, variants[Duplicates])
 	return err
 }
 
 // mustFail builds a unique index over a duplicate, and returns how it failed.
-func (c *coordinator) mustFail(ctx context.Context) (seconds float64, failure string, err error) {
-	index := variants[Duplicates]
+func (c *coordinator) mustFail(ctx context.Context, index index) (seconds float64, failure string, err error) {
 	seconds, err = c.change(ctx, index, index.create("CONCURRENTLY "))
 	refusal, refused := errors.AsType[*pgconn.PgError](err)
 	switch {
@@ -88,6 +93,7 @@ func (c *coordinator) change(ctx context.Context, index index, statement string)
 	if c.server.nodes != nil {
 		// The bar is only for show, so its errors are of no interest.
 		watcher.Go(func() { _ = admin.Watch(watching, c.DSNs, c.out, admin.Forever) })
+		watcher.Go(func() { c.recordProgress(watching, earlier) })
 	}
 	began := time.Now()
 	_, err = conn.Exec(ctx, statement)
@@ -102,6 +108,19 @@ func (c *coordinator) change(ctx context.Context, index index, statement string)
 	}
 	fmt.Fprintf(c.out, "  Done in %.2f s.\n", seconds)
 	return seconds, nil
+}
+
+// recordProgress notes how a job gets on, so that a slow one explains itself.
+func (c *coordinator) recordProgress(ctx context.Context, earlier int64) {
+	for began := time.Now(); sleep(ctx, progressInterval) == nil; {
+		jobs, _ := admin.Jobs(ctx, c.DSNs)
+		if n := len(jobs); n > 0 && jobs[n-1].ID > earlier {
+			job := jobs[n-1]
+			c.result.Progress = append(c.result.Progress, report.Moment{
+				Seconds: time.Since(began).Seconds(), State: job.IndexName + " " + job.IndexState, RowsDone: job.RowsDone, WaitingFor: job.WaitingFor,
+			})
+		}
+	}
 }
 
 // follow waits for a job on an index, which outlives the connection that

@@ -6,246 +6,238 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/rpc"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/workload/orders"
-	"ledgerline/internal/workload/report"
 )
 
 const (
-	// maxBacklog bounds the requests that are due and wait for a connection.
-	// Those beyond it are counted, and the rate has then not been held.
-	maxBacklog = 1 << 17
-
-	// longestNap bounds how late the end of a phase is noticed.
-	longestNap = 2 * time.Millisecond
-
 	// clientThreads is few, because idle threads spin in search of work, which
 	// costs more than the work. For more traffic, run more processes.
 	clientThreads = 2
+
+	// connectingAtOnce bounds the connections that a client opens together.
+	connectingAtOnce = 8
+
+	// maxAdoptedReads bounds the rows that the servers read when every client
+	// scans the table for its share.
+	maxAdoptedReads = 2_000_000_000
+
+	// probedInserts is how many ids show whether a share has ever had traffic.
+	probedInserts = 16
+
+	// fetchBatch bounds the orders that one statement asks for.
+	fetchBatch = 200
 )
 
-// A Client sends one share of the traffic. Its exported methods are what the
-// coordinator calls, one at a time, by package rpc.
-type Client struct {
-	ctx   context.Context
-	dsns  []string
-	alarm *alarm
+// The first byte on a connection to a client says what the caller wants.
+const (
+	wantsSteering = 's'
+	wantsEcho     = 'e'
+)
 
-	model   *orders.Model
-	senders int
+// A client sends one share of the traffic, and remembers what became of it.
+type client struct {
+	ctx     context.Context
+	dsns    []string
+	alarm   *alarm
 	backlog chan request
-	phases  map[string]*phase
+
+	mu      sync.Mutex
+	share   Share
+	model   *orders.Model // nil until the share is known
+	senders int
+	watched []string
 	current *phase
 }
 
+// A Session is a client as one coordinator sees it, by package rpc.
+type Session struct {
+	*client
+	phases map[int]*phase // by number; guarded by mu
+	next   int            // no phase with a lower number may begin
+}
+
+// A Share names a part of a loaded table.
+type Share struct{ Seed, Rows, Part, Parts int64 }
+
 // An Assignment is a client's part in a run.
 type Assignment struct {
-	Seed, Rows  int64
-	Part, Parts int64
+	Share
+	Used        bool // the table may have changed since the load
 	Connections int
-	Writes      int  // of each hundred requests
-	Used        bool // an earlier run has changed the table
+	Watched     []string // the nodes whose metrics it reads
 }
 
-// A Pace says what a client sends in a phase.
-type Pace struct {
-	Phase   string
-	Rate    float64 // requests a second; zero for flat out
-	ByBuyer bool
-}
-
-type phase struct {
-	Pace
-	began      time.Duration
-	ended      atomic.Bool
-	dispatcher sync.WaitGroup
-	unanswered sync.WaitGroup
-
-	mu    sync.Mutex
-	tally report.Tally
-}
-
-type request struct {
-	phase *phase
-	due   time.Duration
-}
-
-// ServeClient makes this process a client of the given nodes, for the
-// coordinator at the other end of conn, until that hangs up.
-func ServeClient(ctx context.Context, conn io.ReadWriteCloser, dsns []string) error {
+// ServeClient makes this process a client of the given nodes until ctx ends. It
+// obeys the coordinator that connected last, and sends traffic only while that
+// is connected.
+func ServeClient(ctx context.Context, listener net.Listener, dsns []string) error {
 	runtime.GOMAXPROCS(min(clientThreads, runtime.GOMAXPROCS(0)))
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	alarm, err := newAlarm()
 	if err != nil {
 		return err
 	}
 	defer alarm.Close()
-	c := &Client{ctx: ctx, dsns: dsns, alarm: alarm, backlog: make(chan request, maxBacklog), phases: make(map[string]*phase)}
-	server := rpc.NewServer()
-	if err := server.Register(c); err != nil {
-		return err
+	c := &client{ctx: ctx, dsns: dsns, alarm: alarm, backlog: make(chan request, maxBacklog)}
+	var steering sync.Mutex
+	var coordinator net.Conn
+	for {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		go func() {
+			defer conn.Close()
+			var wants [1]byte
+			switch _, _ = conn.Read(wants[:]); wants[0] {
+			case wantsEcho:
+				echo(conn)
+			case wantsSteering:
+				steering.Lock()
+				if coordinator != nil {
+					_ = coordinator.Close()
+				}
+				coordinator = conn
+				steering.Unlock()
+				c.obey(conn)
+			}
+		}()
 	}
-	server.ServeConn(conn)
-	c.endPhase()
-	close(c.backlog)
-	return nil
 }
 
-// Prepare makes the client's model and its connections.
-func (c *Client) Prepare(a Assignment, _ *struct{}) error {
-	share, err := orders.NewData(a.Seed, a.Rows).Share(a.Part, a.Parts)
+func (c *client) obey(conn io.ReadWriteCloser) {
+	s := &Session{client: c, phases: make(map[int]*phase)}
+	server := rpc.NewServer()
+	if server.Register(s) == nil {
+		server.ServeConn(conn)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range s.phases {
+		p.end()
+		p.abandoned.Store(true)
+	}
+}
+
+// Assign makes the client's connections, and says whether it knows its share.
+// If not, Adopt must follow.
+func (s *Session) Assign(a Assignment, known *bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a.Share != s.share || !a.Used {
+		s.share, s.model = a.Share, nil
+	}
+	if !a.Used {
+		model, err := s.newModel()
+		if err != nil {
+			return err
+		}
+		s.model = model
+	}
+	s.watched, *known = a.Watched, s.model != nil
+
+	for ; s.senders > a.Connections; s.senders-- {
+		s.backlog <- request{}
+	}
+	var group errgroup.Group
+	group.SetLimit(connectingAtOnce)
+	ctx, cancel := context.WithTimeout(s.ctx, assignPatience/2)
+	defer cancel()
+	for ; s.senders < a.Connections; s.senders++ {
+		sender := &sender{dsns: s.dsns, node: int(a.Part)*a.Connections + s.senders, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+		group.Go(func() error {
+			err := sender.connect(ctx) // If it fails, its next request tries again.
+			go s.work(sender)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (c *client) newModel() (*orders.Model, error) {
+	share, err := orders.NewData(c.share.Seed, c.share.Rows).Share(c.share.Part, c.share.Parts)
+	if err != nil {
+		return nil, err
+	}
+	return orders.NewModel(share), nil
+}
+
+// Adopt reads what others have done to the share. Where that costs too much, a
+// client can join late only if its share has had no traffic.
+func (s *Session) Adopt(struct{}, *struct{}) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	model, err := s.newModel()
 	if err != nil {
 		return err
 	}
-	c.model, c.senders = orders.NewModel(share), a.Connections
-	if a.Used {
-		if err := c.model.Adopt(c.scan); err != nil {
-			return err
-		}
+	if model.Rows*model.Parts <= maxAdoptedReads {
+		err = model.Adopt(s.scan(model.Share))
+	} else {
+		err = s.fetch(model.FirstInserts(probedInserts))(func(*orders.Order) error {
+			return errors.New("it does not know what was written to its share, and the table is too large to read")
+		})
 	}
-	for i := range a.Connections {
-		s := &sender{
-			dsns: c.dsns, node: int(a.Part)*a.Connections + i, writes: a.Writes, model: c.model,
-			random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		}
-		if err := s.connect(c.ctx); err != nil {
-			return err
-		}
-		go c.work(s)
+	if err == nil {
+		err = model.AdoptCommon(s.fetch(model.Common))
 	}
-	return nil
-}
-
-// Begin ends the current phase and begins the next, with no gap in the traffic.
-func (c *Client) Begin(pace Pace, _ *struct{}) error {
-	c.endPhase()
-	p := &phase{Pace: pace, began: now()}
-	c.current, c.phases[pace.Phase] = p, p
-	p.dispatcher.Go(func() { c.dispatch(p) })
-	return nil
-}
-
-// Stop ends the current phase.
-func (c *Client) Stop(struct{}, *struct{}) error {
-	c.endPhase()
-	return nil
-}
-
-func (c *Client) endPhase() {
-	if c.current != nil {
-		c.current.ended.Store(true)
-		c.current.dispatcher.Wait()
-	}
-}
-
-// Tally waits for the last answer of a phase that has ended, and reports on it.
-func (c *Client) Tally(name string, tally *report.Tally) error {
-	p := c.phases[name]
-	p.unanswered.Wait()
-	*tally = p.tally
-	return nil
-}
-
-// Audit checks the client's share of the table against all that it has been
-// told. A discrepancy is a finding, not an error.
-func (c *Client) Audit(_ struct{}, finding *string) error {
-	err := c.model.Audit(c.scan, now())
-	if errors.Is(err, orders.ErrWrong) {
-		*finding, err = err.Error(), nil
+	if err == nil {
+		s.model = model
 	}
 	return err
 }
 
-func (c *Client) scan(visit func(*orders.Order) error) error {
-	conn, err := connect(c.ctx, c.dsns, int(c.model.Part))
-	if err != nil {
-		return err
+// scan reads a whole share.
+func (c *client) scan(share *orders.Share) orders.Scan {
+	return c.query(fmt.Sprintf("seller_id %% %d = %d", share.Parts, share.Part))
+}
+
+// fetch reads some orders by key.
+func (c *client) fetch(ids []int64) orders.Scan {
+	var conditions []string
+	for ; len(ids) > 0; ids = ids[min(len(ids), fetchBatch):] {
+		conditions = append(conditions, "order_id IN ("+list(ids[:min(len(ids), fetchBatch)])+")")
 	}
-	defer conn.Close(c.ctx)
-	query := fmt.Sprintf("SELECT %s FROM orders WHERE seller_id %% %d = %d", orders.Columns, c.model.Parts, c.model.Part)
-	var order orders.Order
-	return eachRow(conn.PgConn().ExecParams(c.ctx, query, nil, nil, nil, allBinary), func(row [][]byte) (err error) {
-		if order, err = decodeOrder(row); err != nil {
+	return c.query(conditions...)
+}
+
+func list(ids []int64) string {
+	texts := make([]string, len(ids))
+	for i, id := range ids {
+		texts[i] = strconv.FormatInt(id, 10)
+	}
+	return strings.Join(texts, ", ")
+}
+
+// query reads the orders of each condition in turn.
+func (c *client) query(conditions ...string) orders.Scan {
+	return func(visit func(*orders.Order) error) error {
+		conn, err := connect(c.ctx, c.dsns, rand.IntN(len(c.dsns)))
+		if err != nil {
 			return err
 		}
-		return visit(&order)
-	})
-}
-
-// dispatch queues a phase's requests as they fall due. Flat out, it queues one
-// for each sender, who then repeats it.
-func (c *Client) dispatch(p *phase) {
-	if p.Rate == 0 {
-		for range c.senders {
-			c.enqueue(request{p, now()})
+		defer conn.Close(c.ctx)
+		var order orders.Order
+		for i := 0; i < len(conditions) && err == nil; i++ {
+			result := conn.PgConn().ExecParams(c.ctx, "SELECT "+orders.Columns+" FROM orders WHERE "+conditions[i], nil, nil, nil, allBinary)
+			err = eachRow(result, func(row [][]byte) (err error) {
+				if order, err = decodeOrder(row); err != nil {
+					return err
+				}
+				return visit(&order)
+			})
 		}
-		return
+		return err
 	}
-	// The shares take turns, so that their requests do not come in bursts.
-	count := float64(c.model.Part) / float64(c.model.Parts)
-	for {
-		due := p.began + time.Duration(count/p.Rate*float64(time.Second))
-		switch wait := due - now(); {
-		case wait <= 0:
-			c.enqueue(request{p, due})
-			count++
-		case p.ended.Load():
-			return
-		default:
-			c.alarm.sleep(min(wait, longestNap))
-		}
-	}
-}
-
-func (c *Client) enqueue(r request) {
-	r.phase.unanswered.Add(1)
-	select {
-	case c.backlog <- r:
-	default:
-		r.phase.record(func(tally *report.Tally) { tally.Unsent++ })
-		r.phase.unanswered.Done()
-	}
-}
-
-func (c *Client) work(s *sender) {
-	defer s.close()
-	for r := range c.backlog {
-		for p := r.phase; c.ctx.Err() == nil; r.due = now() {
-			c.answer(s, r)
-			if p.Rate != 0 || p.ended.Load() {
-				break
-			}
-		}
-		r.phase.unanswered.Done()
-	}
-}
-
-func (c *Client) answer(s *sender, r request) {
-	p := r.phase
-	if now()-r.due > requestTimeout {
-		p.record(func(tally *report.Tally) { tally.Unsent++ })
-		return
-	}
-	write, err := s.send(p.ByBuyer)
-	latency := now() - r.due
-	p.record(func(tally *report.Tally) {
-		if err != nil {
-			tally.RecordError(err, errors.Is(err, orders.ErrWrong))
-		} else {
-			tally.Record(r.due-p.began, latency, write)
-		}
-	})
-}
-
-func (p *phase) record(change func(*report.Tally)) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	change(&p.tally)
 }

@@ -1,75 +1,169 @@
 package workload
 
 import (
-	"cmp"
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/rpc"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
+	"time"
 )
 
-// clients is the coordinator's end of each client.
-type clients []*rpc.Client
+// How long a client has to answer, before it is left out.
+const (
+	dialPatience   = 10 * time.Second
+	assignPatience = 30 * time.Second
+	stopPatience   = 10 * time.Second
+)
 
-// gather starts the clients of a run, or waits for them to be started
-// elsewhere. They end with ctx.
-func gather(ctx context.Context, options RunOptions, out io.Writer) (clients, error) {
-	listener, err := net.Listen("tcp", cmp.Or(options.Listen, "127.0.0.1:0"))
+// A remote is the coordinator's end of a client.
+type remote struct {
+	part    int
+	address string
+	rpc     *rpc.Client
+	watched []string // nodes, the one on its own machine first
+
+	mu   sync.Mutex
+	lost error // why it is left out
+}
+
+type clients []*remote
+
+// spawn starts clients on this machine, which end with ctx or with this process.
+func spawn(ctx context.Context, count int, dsns []string) (addresses []string, err error) {
+	program, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	defer listener.Close()
-	gathering, abandon := context.WithCancelCause(ctx)
-	defer abandon(nil)
-	context.AfterFunc(gathering, func() { _ = listener.Close() })
-
-	address := listener.Addr().String()
-	if options.Listen != "" {
-		fmt.Fprintf(out, "Waiting for %d of: ledgerline workload client --coordinator %s --dsn ...\n", options.Processes, address)
-	} else {
-		for range options.Processes {
-			go func() { abandon(spawn(ctx, address, options.DSNs)) }()
+	for range count {
+		client := exec.CommandContext(ctx, program, "workload", "client", "--until-eof", "--dsn", strings.Join(dsns, ","))
+		client.Stderr = os.Stderr
+		_, inErr := client.StdinPipe()
+		out, outErr := client.StdoutPipe()
+		if err := errors.Join(inErr, outErr, client.Start()); err != nil {
+			return nil, err
 		}
-	}
-
-	var gathered clients
-	for range options.Processes {
-		conn, err := listener.Accept()
+		address, err := bufio.NewReader(out).ReadString('\n')
+		go client.Wait()
 		if err != nil {
-			return nil, cmp.Or(context.Cause(gathering), err)
+			return nil, fmt.Errorf("a client process ended: %w", err)
 		}
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		gathered = append(gathered, rpc.NewClient(conn))
+		addresses = append(addresses, strings.TrimSpace(address))
 	}
-	return gathered, nil
+	return addresses, nil
 }
 
-// spawn runs this program as a client, and says how that ended.
-func spawn(ctx context.Context, coordinator string, dsns []string) error {
-	program, err := os.Executable()
-	if err != nil {
-		return err
+// dialClient connects to a client, and says what for.
+func dialClient(ctx context.Context, address string, wants byte) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: dialPatience}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		_, _ = conn.Write([]byte{wants}) // If this fails, so does what follows.
 	}
-	client := exec.CommandContext(ctx, program, "workload", "client", "--coordinator", coordinator, "--dsn", strings.Join(dsns, ","))
-	client.Stderr = os.Stderr
-	return fmt.Errorf("a client process ended: %v", client.Run())
+	return conn, err
 }
 
-// call calls a method of every client at once, and returns their replies.
-func call[Reply any](all clients, method string, argument func(part int) any) ([]Reply, error) {
-	replies := make([]Reply, len(all))
-	var group errgroup.Group
-	for part, client := range all {
-		group.Go(func() error { return client.Call("Client."+method, argument(part), &replies[part]) })
+func dial(ctx context.Context, addresses []string) (all clients) {
+	var dialling sync.WaitGroup
+	for part, address := range addresses {
+		r := &remote{part: part, address: address}
+		all = append(all, r)
+		dialling.Go(func() {
+			var conn net.Conn
+			if conn, r.lost = dialClient(ctx, address, wantsSteering); r.lost == nil {
+				r.rpc = rpc.NewClient(conn)
+			}
+		})
 	}
-	return replies, group.Wait()
+	dialling.Wait()
+	return all
+}
+
+// deal gives each node to a client to watch, on the same machine if there is one.
+func (all clients) deal(nodes []string) {
+	live := all.live()
+	var elsewhere []string
+	watch := func(candidates clients, node string) {
+		idlest := slices.MinFunc(candidates, func(a, b *remote) int { return len(a.watched) - len(b.watched) })
+		idlest.watched = append(idlest.watched, node)
+	}
+	beside := make(map[string]clients)
+	for _, r := range live {
+		beside[hostOf(r.address)] = append(beside[hostOf(r.address)], r)
+	}
+	for _, node := range nodes {
+		if candidates := beside[hostOf(node)]; candidates != nil {
+			watch(candidates, node)
+		} else if len(live) > 0 {
+			elsewhere = append(elsewhere, node)
+		}
+	}
+	for _, node := range elsewhere {
+		watch(live, node)
+	}
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+func (r *remote) loss() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lost
+}
+
+// leaveOut hangs up on a client, which then stops its traffic.
+func (r *remote) leaveOut(reason error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lost == nil {
+		r.lost = reason
+		_ = r.rpc.Close()
+	}
+}
+
+func (all clients) live() clients {
+	return slices.DeleteFunc(slices.Clone(all), func(r *remote) bool { return r.loss() != nil })
+}
+
+// leftOut names the clients that were, with the reasons.
+func (all clients) leftOut() (reasons []string) {
+	for _, r := range all {
+		if err := r.loss(); err != nil {
+			reasons = append(reasons, fmt.Sprintf("%s: %v", r.address, err))
+		}
+	}
+	return reasons
+}
+
+// call calls a method of every live client at once, and leaves out those that
+// fail or are late. It hands the replies to take, if any, one at a time.
+func call[Reply any](all clients, method string, patience time.Duration, argument func(*remote) any, take func(*remote, *Reply)) {
+	var calls sync.WaitGroup
+	var taking sync.Mutex
+	for _, r := range all.live() {
+		calls.Go(func() {
+			late := time.AfterFunc(patience, func() { r.leaveOut(fmt.Errorf("no answer to %s in %v", method, patience)) })
+			reply := new(Reply)
+			err := r.rpc.Call("Session."+method, argument(r), reply)
+			if late.Stop(); err != nil {
+				r.leaveOut(fmt.Errorf("%s: %w", method, err))
+			} else if take != nil {
+				taking.Lock()
+				defer taking.Unlock()
+				take(r, reply)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 // same gives every client the same argument.
-func same(argument any) func(int) any { return func(int) any { return argument } }
+func same(argument any) func(*remote) any { return func(*remote) any { return argument } }

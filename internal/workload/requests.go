@@ -74,15 +74,14 @@ func drawKind(random *rand.Rand, writes int) (kind int) {
 type sender struct {
 	dsns   []string
 	node   int // which of them to connect to
-	writes int // of each hundred requests
-	model  *orders.Model
 	random *rand.Rand
 
 	conn       *pgconn.PgConn
 	statements [len(statementTexts)]*pgconn.StatementDescription
 
 	began     time.Duration // when the current request was sent
-	byBuyer   bool          // the buyer index is readable
+	model     *orders.Model
+	byBuyer   bool // the buyer index is readable
 	arguments values
 	rows      []orders.Order
 	text      []byte // what rows point into
@@ -117,8 +116,8 @@ func (s *sender) close() {
 }
 
 // send sends a request drawn from the mix, and checks its answer.
-func (s *sender) send(byBuyer bool) (write bool, err error) {
-	kind := drawKind(s.random, s.writes)
+func (s *sender) send(p *phase) (write bool, err error) {
+	kind := drawKind(s.random, p.Writes)
 	if s.conn == nil {
 		if err := s.connect(context.Background()); err != nil {
 			s.node++
@@ -127,7 +126,7 @@ func (s *sender) send(byBuyer bool) (write bool, err error) {
 	}
 	// A deadline on the socket is far cheaper than a context with one.
 	_ = s.conn.Conn().SetDeadline(time.Now().Add(requestTimeout))
-	s.began, s.byBuyer = now(), byBuyer
+	s.began, s.model, s.byBuyer = now(), p.model, p.ByBuyer
 	err = mix[kind].send(s)
 	if err != nil && now()-s.began > orders.Memory {
 		err = errors.New("the answer came too late to be checked")
@@ -203,10 +202,11 @@ func (s *sender) changeStatus() error {
 }
 
 func (s *sender) changeBuyer() error {
-	id, buyer := s.model.Popular(s.random), s.model.AnyBuyer(s.random)
+	id := s.model.Popular(s.random)
 	for id <= orders.Twins {
 		id = s.model.Popular(s.random)
 	}
+	buyer := s.model.NewBuyer(id, s.random)
 	return s.write(s.model.Begin(id, orders.Buyer, buyer, s.began), updateBuyer, s.arguments.reset().int(id).buyer(buyer))
 }
 

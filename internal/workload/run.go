@@ -6,21 +6,25 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
+	"github.com/jackc/pgx/v5"
 
 	"ledgerline/internal/pgerr"
-	"ledgerline/internal/workload/orders"
 	"ledgerline/internal/workload/report"
 )
 
 // shortestPhase keeps enough requests for a p99 in the phase of a quick change.
 const shortestPhase = time.Second
 
-// RunOptions describe a run.
+// DefaultTimeout bounds a run on one machine.
+const DefaultTimeout = 2 * time.Hour
+
+// RunOptions describe a run, or a step of one.
 type RunOptions struct {
 	DSNs        []string
 	Variant     Variant
@@ -28,89 +32,186 @@ type RunOptions struct {
 	PeakShare   float64
 	Writes      int // of each hundred requests
 	Processes   int
-	Connections int    // in all
-	Listen      string // where to wait for clients on other machines; if empty, they are started here
+	Clients     []string // where they listen; if there are none, Processes are started here
+	Connections int      // in all
 	Ceiling     time.Duration
+	Timeout     time.Duration
 
 	Peak, WarmUp, Before, After time.Duration
 	PeakAfter                   time.Duration // zero to leave that phase out
 	ThenFail                    bool          // after the drop, try a unique index that must fail
+
+	StepOptions
 }
 
-// A coordinator conducts one run.
+func (o *RunOptions) check() error {
+	switch _, known := variants[o.Variant]; {
+	case !known:
+		return fmt.Errorf("there is no variant %q", o.Variant)
+	case o.Processes < 1 || o.Connections < o.Processes:
+		return errors.New("a run needs a process, and a connection for each process")
+	case o.Writes < 1 || o.Writes > 99:
+		return errors.New("writes must be from 1 to 99 percent of the requests")
+	case o.Rate < 0 || min(o.Before, o.After, o.WarmUp, o.Peak, o.Ceiling, o.Timeout) <= 0:
+		return errors.New("the rate, the ceiling, the timeout and the length of each phase must be positive")
+	}
+	return nil
+}
+
+// A coordinator conducts one run, or one step.
 type coordinator struct {
 	RunOptions
-	out     io.Writer
-	server  server
-	clients clients
-	result  *report.Run
-	byBuyer bool // the buyer index is readable
-
-	// Of the phase under way, which is the last in result.
-	began time.Time
-	usage *report.Usage
+	out       io.Writer
+	server    server
+	clients   clients
+	result    *report.Run
+	readable  []string // the indexes that were, at the start
+	byBuyer   bool     // a buyer index is readable
+	collected int      // how many of the result's phases are complete
+	profiles  sync.WaitGroup
 }
+
+type stage func(*coordinator, context.Context) error
 
 // Run runs the benchmark on a table that Load has made, and says on out how far
 // it has come. What the database gets wrong is in the result, not an error.
 func Run(ctx context.Context, options RunOptions, out io.Writer) (*report.Run, error) {
-	switch _, known := variants[options.Variant]; {
-	case !known:
-		return nil, fmt.Errorf("there is no variant %q", options.Variant)
-	case options.Processes < 1 || options.Connections < options.Processes:
-		return nil, errors.New("a run needs a process, and a connection for each process")
-	case options.Writes < 1 || options.Writes > 99:
-		return nil, errors.New("writes must be from 1 to 99 percent of the requests")
-	case options.Rate < 0 || options.Before <= 0 || options.After <= 0 || options.WarmUp <= 0 || options.Peak <= 0 || options.Ceiling <= 0:
-		return nil, errors.New("the rate, the ceiling and the length of each phase must be positive")
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c := &coordinator{RunOptions: options, out: out}
-	for _, step := range []func(context.Context) error{c.prepare, c.settleRate, c.changeIndexes, c.audit} {
-		if err := step(ctx); err != nil {
-			return nil, err
-		}
-	}
-	c.result.Judge()
-	return c.result, nil
+	type c = coordinator
+	return conduct(ctx, options, out, (*c).restoreIndexes, (*c).settleRate, (*c).changeIndexes, (*c).audit)
 }
 
-func (c *coordinator) prepare(ctx context.Context) error {
-	conn, err := connect(ctx, c.DSNs, 0)
+// conduct gathers the clients and goes through the stages. If one of those
+// fails, it returns what was measured until then, along with the error.
+func conduct(ctx context.Context, options RunOptions, out io.Writer, stages ...stage) (*report.Run, error) {
+	if len(options.Clients) > 0 {
+		options.Processes = len(options.Clients)
+	}
+	if err := options.check(); err != nil {
+		return nil, err
+	}
+	alive, dismiss := context.WithCancel(context.WithoutCancel(ctx))
+	defer dismiss()
+	ctx, cancel := context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("the time limit of %v has passed", options.Timeout))
+	defer cancel()
+	c := &coordinator{RunOptions: options, out: out}
+	if err := c.prepare(ctx, alive); err != nil {
+		return nil, err
+	}
+	var err error
+	for i := 0; i < len(stages) && err == nil; i++ {
+		err = stages[i](c, ctx)
+	}
+	if err != nil {
+		c.stop(stageGrace)
+		if ctx.Err() != nil {
+			err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
+		c.result.Failure = err.Error()
+	}
+	c.profiles.Wait()
+	c.nameHoldings(alive)
+	c.result.LeftOut = c.clients.leftOut()
+	c.result.Judge()
+	return c.result, err
+}
+
+// prepare finds out what is there, and gives each client its share. The clients
+// are let go when alive ends.
+func (c *coordinator) prepare(ctx, alive context.Context) (err error) {
+	if len(c.Clients) == 0 {
+		if c.Clients, err = spawn(alive, c.Processes, c.DSNs); err != nil {
+			return err
+		}
+	}
+	a, err := c.survey(ctx)
 	if err != nil {
 		return err
 	}
+	c.clients = dial(ctx, c.Clients)
+	context.AfterFunc(alive, func() {
+		for _, r := range c.clients {
+			r.leaveOut(net.ErrClosed)
+		}
+	})
+	c.clients.deal(c.server.nodes)
+	var ignorant clients
+	call(c.clients, "Assign", assignPatience, func(r *remote) any {
+		own := a
+		own.Part, own.Watched = int64(r.part), r.watched
+		return own
+	}, func(r *remote, known *bool) {
+		if !*known {
+			ignorant = append(ignorant, r)
+		}
+	})
+	if len(ignorant) > 0 {
+		fmt.Fprintln(c.out, "Reading what earlier runs have written.")
+		call[struct{}](ignorant, "Adopt", timeLeft(ctx)/2, same(struct{}{}), nil)
+	}
+	if len(c.clients.live()) == 0 {
+		return fmt.Errorf("no client is ready: %s", c.clients.leftOut()[0])
+	}
+	return nil
+}
+
+func timeLeft(ctx context.Context) time.Duration {
+	deadline, _ := ctx.Deadline()
+	return time.Until(deadline)
+}
+
+// survey asks the database what it is, and what was loaded into it.
+func (c *coordinator) survey(ctx context.Context) (a Assignment, err error) {
+	conn, err := connect(ctx, c.DSNs, 0)
+	if err != nil {
+		return a, err
+	}
 	defer conn.Close(ctx)
 	if c.server, err = identify(ctx, conn); err != nil {
-		return err
+		return a, err
 	}
-	a := Assignment{Parts: int64(c.Processes), Connections: c.Connections / c.Processes, Writes: c.Writes}
+	a.Parts, a.Connections = int64(c.Processes), c.Connections/c.Processes
 	err = conn.QueryRow(ctx, "UPDATE orders_workload SET runs = runs + 1 RETURNING seed, loaded, runs > 1").Scan(&a.Seed, &a.Rows, &a.Used)
 	if sqlState(err) == pgerr.UndefinedTable {
-		return errors.New(`there are no orders yet: run "ledgerline workload load" first`)
+		return a, errors.New(`there are no orders yet: run "ledgerline workload load" first`)
 	} else if err != nil {
-		return err
+		return a, err
 	}
 	c.result = &report.Run{
-		Server: c.server.name, Variant: string(c.Variant), Writes: c.Writes, Rows: a.Rows, Seed: a.Seed,
+		Server: c.server.name, Nodes: len(c.server.nodes), Variant: string(c.Variant), Writes: c.Writes, Rows: a.Rows, Seed: a.Seed, Rate: c.Rate,
 		Processes: c.Processes, Connections: a.Connections * c.Processes, CeilingMillis: c.Ceiling.Seconds() * 1000,
 	}
-	if a.Used {
-		fmt.Fprintln(c.out, "Restoring the indexes, and reading what earlier runs have written.")
+	return a, c.findIndexes(ctx)
+}
+
+func (c *coordinator) findIndexes(ctx context.Context) (err error) {
+	c.readable, err = column[string](ctx, c.DSNs, "SELECT indexname::text FROM pg_indexes WHERE tablename = 'orders'")
+	c.byBuyer = c.has(variants[Plain]) || c.has(variants[Unique])
+	return err
+}
+
+func (c *coordinator) has(i index) bool { return slices.Contains(c.readable, i.name) }
+
+// column returns the only column of a query's rows.
+func column[T any](ctx context.Context, dsns []string, query string) ([]T, error) {
+	return collect(ctx, dsns, query, pgx.RowTo[T])
+}
+
+// collect runs a query on a connection of its own.
+func collect[T any](ctx context.Context, dsns []string, query string, convert pgx.RowToFunc[T]) ([]T, error) {
+	conn, err := connect(ctx, dsns, 0)
+	if err != nil {
+		return nil, err
 	}
+	defer conn.Close(ctx)
+	rows, _ := conn.Query(ctx, query)
+	return pgx.CollectRows(rows, convert)
+}
+
+func (c *coordinator) restoreIndexes(ctx context.Context) error {
 	if err := resetIndexes(ctx, c.DSNs); err != nil {
 		return err
 	}
-	if c.clients, err = gather(ctx, c.RunOptions, c.out); err != nil {
-		return err
-	}
-	_, err = call[struct{}](c.clients, "Prepare", func(part int) any {
-		own := a
-		own.Part = int64(part)
-		return own
-	})
-	return err
+	return c.findIndexes(ctx)
 }
 
 func (c *coordinator) settleRate(ctx context.Context) error {
@@ -119,9 +220,7 @@ func (c *coordinator) settleRate(ctx context.Context) error {
 		if err := c.phase(ctx, report.Peak, 0, c.Peak, nil); err != nil {
 			return err
 		}
-		if err := c.stop(ctx); err != nil {
-			return err
-		}
+		c.stop(requestTimeout)
 		c.Rate = math.Ceil(c.result.Phase(report.Peak).Rate * c.PeakShare)
 		if c.Rate == 0 {
 			return fmt.Errorf("no request was answered: %v", c.result.Phase(report.Peak).Examples)
@@ -132,116 +231,35 @@ func (c *coordinator) settleRate(ctx context.Context) error {
 	return nil
 }
 
+// A part is a phase that is yet to be run.
+type part struct {
+	name   string
+	wanted bool
+	rate   float64
+	least  time.Duration
+	change func(context.Context) error
+}
+
 func (c *coordinator) changeIndexes(ctx context.Context) error {
-	for _, phase := range []struct {
-		name   string
-		wanted bool
-		rate   float64
-		least  time.Duration
-		change func(context.Context) error
-	}{
-		{report.WarmUp, true, c.Rate, c.WarmUp, nil},
-		{report.Before, true, c.Rate, c.Before, nil},
-		{report.During, true, c.Rate, shortestPhase, c.build},
-		{report.After, true, c.Rate, c.After, nil},
-		{report.Drop, true, c.Rate, shortestPhase, c.drop},
-		{report.Failing, c.ThenFail, c.Rate, shortestPhase, c.fail},
-		{report.PeakAfter, c.PeakAfter > 0, 0, c.PeakAfter, nil},
-	} {
-		if phase.wanted {
-			if err := c.phase(ctx, phase.name, phase.rate, phase.least, phase.change); err != nil {
+	warmUp := max(c.WarmUp, time.Until(c.BuildAt.Add(-c.Before)))
+	return c.runParts(ctx,
+		part{report.WarmUp, true, c.Rate, warmUp, nil},
+		part{report.Before, true, c.Rate, c.Before, nil},
+		part{report.During, true, c.Rate, shortestPhase, c.build},
+		part{report.After, true, c.Rate, c.After, nil},
+		part{report.Drop, c.has(promoIndex), c.Rate, shortestPhase, c.drop},
+		part{report.Failing, c.ThenFail, c.Rate, shortestPhase, c.fail},
+		part{report.PeakAfter, c.PeakAfter > 0, 0, c.PeakAfter, nil})
+}
+
+func (c *coordinator) runParts(ctx context.Context, parts ...part) error {
+	for _, p := range parts {
+		if p.wanted {
+			if err := c.phase(ctx, p.name, p.rate, p.least, p.change); err != nil {
 				return err
 			}
 		}
 	}
-	return c.stop(ctx)
-}
-
-// phase sends traffic until change has ended, and for at least the given time.
-// The traffic goes on until the next call, or stop.
-func (c *coordinator) phase(ctx context.Context, name string, rate float64, least time.Duration, change func(context.Context) error) error {
-	c.closePhase(ctx)
-	c.result.Phases = append(c.result.Phases, report.Phase{Name: name})
-	pace := Pace{Phase: name, Rate: rate / float64(c.Processes), ByBuyer: c.byBuyer}
-	if _, err := call[struct{}](c.clients, "Begin", same(pace)); err != nil {
-		return err
-	}
-	if change != nil {
-		if err := change(ctx); err != nil {
-			return err
-		}
-	}
-	return sleep(ctx, least-time.Since(c.began))
-}
-
-// closePhase notes the length and the cost of the phase under way, if any.
-func (c *coordinator) closePhase(ctx context.Context) {
-	usage := c.server.usage(ctx)
-	if n := len(c.result.Phases); n > 0 && c.result.Phases[n-1].Seconds == 0 {
-		phase := &c.result.Phases[n-1]
-		phase.Seconds = time.Since(c.began).Seconds()
-		// A node that has restarted counts from zero again.
-		if spent := usage.Less(1, c.usage); spent != nil && spent.CPUSeconds > 0 {
-			phase.Usage = spent
-		}
-	}
-	c.began, c.usage = time.Now(), usage
-}
-
-// stop stops the traffic, and merges what the clients saw in each phase so far.
-func (c *coordinator) stop(ctx context.Context) error {
-	c.closePhase(ctx)
-	if _, err := call[struct{}](c.clients, "Stop", same(struct{}{})); err != nil {
-		return err
-	}
-	for i := range c.result.Phases {
-		phase := &c.result.Phases[i]
-		tallies, err := call[report.Tally](c.clients, "Tally", same(phase.Name))
-		if err != nil {
-			return err
-		}
-		var merged report.Tally
-		for _, tally := range tallies {
-			merged.Merge(&tally)
-		}
-		merged.Summarize(phase)
-	}
+	c.stop(requestTimeout)
 	return nil
-}
-
-func (c *coordinator) audit(ctx context.Context) error {
-	fmt.Fprintln(c.out, "Auditing the table and its indexes.")
-	indexes := []index{sellerIndex}
-	if c.byBuyer {
-		indexes = append(indexes, variants[c.Variant])
-	}
-	var findings []string
-	audited := make([]string, 1+len(indexes))
-	mismatches := make([]string, len(indexes))
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		findings, err = call[string](c.clients, "Audit", same(struct{}{}))
-		if findings = nonEmpty(findings); len(findings) == 0 {
-			audited[0] = "the table holds every acknowledged write, and nothing else"
-		}
-		return err
-	})
-	for i, index := range indexes {
-		group.Go(func() (err error) {
-			if audited[1+i], err = index.audit(ctx, c.DSNs); errors.Is(err, orders.ErrWrong) {
-				mismatches[i], err = err.Error(), nil
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("audit: %w", err)
-	}
-	c.result.Audited = nonEmpty(audited)
-	c.result.Errors = slices.Concat(c.result.Errors, findings, nonEmpty(mismatches))
-	return nil
-}
-
-func nonEmpty(texts []string) []string {
-	return slices.DeleteFunc(texts, func(text string) bool { return text == "" })
 }

@@ -3,13 +3,15 @@
 // the PostgreSQL protocol, and runs against PostgreSQL too.
 //
 // One coordinator steps through the phases and changes the indexes. Any number
-// of clients, each a process with a share of the orders, send the traffic.
+// of clients, each a process with a share of the orders, send the traffic. They
+// may outlive the coordinator, so that a run can be made one step at a time.
 //
 // Invariants:
 //
 //   - Requests fall due at a set rate whatever the server does, and each is
 //     timed from when it was due. A stall cannot hide by slowing the client.
 //   - Every answer is checked (see package orders), and no request is retried.
+//   - A client that does not answer in time is left out, and named in the result.
 //
 // docs/BENCHMARK.md defines the run.
 package workload
@@ -25,8 +27,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"ledgerline/internal/pgerr"
-	"ledgerline/internal/scrape"
-	"ledgerline/internal/workload/report"
 )
 
 // connectTimeout bounds the wait for a node that is paused.
@@ -75,46 +75,13 @@ type server struct {
 }
 
 func identify(ctx context.Context, conn *pgx.Conn) (server, error) {
-	rows, _ := conn.Query(ctx, "SELECT address FROM ledgerline.nodes WHERE live")
+	rows, _ := conn.Query(ctx, "SELECT address FROM ledgerline.nodes WHERE live ORDER BY id")
 	nodes, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if sqlState(err) == pgerr.UndefinedTable {
 		version, _, _ := strings.Cut(conn.PgConn().ParameterStatus("server_version"), " ")
 		return server{name: "PostgreSQL " + version}, nil
 	}
 	return server{name: fmt.Sprintf("Ledgerline on %d nodes", len(nodes)), nodes: nodes}, err
-}
-
-// usageTimeout keeps a paused node from stretching a phase.
-const usageTimeout = time.Second
-
-// usage returns what the nodes have spent so far, or nil unless all of them say.
-func (s server) usage(ctx context.Context) *report.Usage {
-	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
-	defer cancel()
-	answers := make(chan map[string]float64, len(s.nodes))
-	for _, address := range s.nodes {
-		go func() {
-			metrics, _ := scrape.Metrics(ctx, "http://"+address)
-			answers <- metrics
-		}()
-	}
-	var sum *report.Usage
-	for range s.nodes {
-		metrics := <-answers
-		if metrics == nil {
-			return nil
-		}
-		if sum == nil {
-			sum = new(report.Usage)
-		}
-		sum.CPUSeconds += metrics["process_cpu_seconds_total"]
-		sum.Bytes += metrics["ledgerline_transport_sent_bytes_total"]
-		sum.Messages += metrics["ledgerline_transport_sent_messages_total"] + metrics["ledgerline_transport_sent_replies_total"]
-		sum.Statements += metrics["ledgerline_sql_statement_seconds"]
-		sum.Commits += metrics["ledgerline_txn_commits_total"]
-		sum.Fsyncs += metrics["ledgerline_raftlog_sync_seconds"]
-	}
-	return sum
 }
 
 // sleep waits, and returns an error only if ctx ends first.

@@ -38,6 +38,9 @@ func (m *Model) CheckOrder(id int64, rows []Order, since time.Duration) error {
 func (m *Model) CheckSeller(seller int64, rows []Order, since time.Duration) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if seller%m.Parts != m.Part {
+		return m.checkOthersSeller(seller, rows, since)
+	}
 	matched := 0
 	for round := (m.lastID - 1) / m.sellers; round >= 0 && matched < SellerLimit; round-- {
 		var err error
@@ -53,6 +56,23 @@ func (m *Model) CheckSeller(seller int64, rows []Order, since time.Duration) err
 	}
 	if matched < len(rows) {
 		return wrong("order %d is out of place among the newest of seller %d", rows[matched].ID, seller)
+	}
+	return nil
+}
+
+// checkOthersSeller checks the list of a common order's seller, whose inserts
+// and deletes another share makes. Half of a seller's orders are never deleted.
+func (m *Model) checkOthersSeller(seller int64, rows []Order, since time.Duration) error {
+	if count := int64(len(rows)); count > SellerLimit || count < min(SellerLimit, m.Rows/m.sellers/2-1) {
+		return wrong("seller %d cannot have %d newest orders", seller, count)
+	}
+	for i := range rows {
+		if rows[i].Seller != seller || i > 0 && rows[i].ID >= rows[i-1].ID {
+			return wrong("order %d is out of place among the newest of seller %d", rows[i].ID, seller)
+		}
+		if err := m.checkRow(&rows[i], since); err != nil {
+			return fmt.Errorf("%w, among the newest of seller %d", err, seller)
+		}
 	}
 	return nil
 }
@@ -77,7 +97,7 @@ func (m *Model) CheckBuyer(buyer int64, rows []Order, since time.Duration) error
 		return nil
 	}
 	for _, id := range append(m.buyersOrders(buyer), m.gained[buyer]...) {
-		if !has(rows, id) && m.owns(id) && m.must(cell{id, Exists}, 1, since) && m.must(cell{id, Buyer}, buyer, since) {
+		if !has(rows, id) && m.owns(id) && !m.isCommon[id] && m.must(cell{id, Exists}, 1, since) && m.must(cell{id, Buyer}, buyer, since) {
 			return wrong("order %d is missing from those of buyer %d", id, buyer)
 		}
 	}
@@ -93,15 +113,16 @@ func (m *Model) checkAbsent(id int64, since time.Duration) error {
 
 // checkRow checks all of a row that this share can know.
 func (m *Model) checkRow(got *Order, since time.Duration) error {
-	if err := m.checkConstants(got); err != nil || !m.owns(got.ID) {
+	common := m.isCommon[got.ID]
+	if err := m.checkConstants(got); err != nil || !common && !m.owns(got.ID) {
 		return err
 	}
 	switch {
 	case !m.may(cell{got.ID, Exists}, 1, since):
 		return wrong("order %d should not exist", got.ID)
-	case !m.may(cell{got.ID, Status}, statusNumber(got.Status), since):
+	case !common && !m.may(cell{got.ID, Status}, statusNumber(got.Status), since):
 		return wrong("order %d cannot have status %q", got.ID, got.Status)
-	case !m.may(cell{got.ID, Buyer}, got.Buyer, since):
+	case !m.givenByOther(got.ID, got.Buyer) && !m.may(cell{got.ID, Buyer}, got.Buyer, since):
 		return wrong("order %d cannot have buyer %d", got.ID, got.Buyer)
 	}
 	return nil

@@ -1,8 +1,12 @@
 package orders
 
-import "time"
+import (
+	"iter"
+	"slices"
+	"time"
+)
 
-// A Scan calls visit for every row of a share, until one fails.
+// A Scan calls visit for every row that was asked for, until one fails.
 type Scan func(visit func(*Order) error) error
 
 // Audit checks the whole share against the model, with the traffic stopped:
@@ -10,13 +14,24 @@ type Scan func(visit func(*Order) error) error
 func (m *Model) Audit(scan Scan, now time.Duration) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.survey(scan,
+	return m.verify(scan, m.ownIDs, now)
+}
+
+func (m *Model) ownIDs(yield func(int64) bool) { m.ids(m.lastID)(yield) }
+
+func (m *Model) verify(scan Scan, ids iter.Seq[int64], now time.Duration) error {
+	return survey(scan, ids,
 		func(row *Order) error { return m.checkRow(row, now) },
 		func(id int64) error { return m.checkAbsent(id, now) })
 }
 
 // Adopt teaches a new model what earlier runs have done to the share.
-func (m *Model) Adopt(scan Scan) error {
+func (m *Model) Adopt(scan Scan) error { return m.adopt(scan, m.ownIDs) }
+
+// AdoptCommon does the same for the common orders.
+func (m *Model) AdoptCommon(scan Scan) error { return m.adopt(scan, slices.Values(m.Common)) }
+
+func (m *Model) adopt(scan Scan, ids iter.Seq[int64]) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	set := func(c cell, value int64) bool {
@@ -38,15 +53,15 @@ func (m *Model) Adopt(scan Scan) error {
 		}
 		return nil
 	}
-	return m.survey(scan, present, func(id int64) error {
+	return survey(scan, ids, present, func(id int64) error {
 		set(cell{id, Exists}, 0)
 		return nil
 	})
 }
 
-// survey calls present for each row of the scan, and then absent for each id
-// of the share that it lacked.
-func (m *Model) survey(scan Scan, present func(*Order) error, absent func(id int64) error) error {
+// survey calls present for each row of the scan, and then absent for each of
+// the ids that it lacked.
+func survey(scan Scan, ids iter.Seq[int64], present func(*Order) error, absent func(id int64) error) error {
 	seen := make(map[int64]uint64) // bits, 64 ids to an entry
 	err := scan(func(row *Order) error {
 		if err := present(row); err != nil {
@@ -59,8 +74,8 @@ func (m *Model) survey(scan Scan, present func(*Order) error, absent func(id int
 		seen[row.ID/64] |= bit
 		return nil
 	})
-	for id := int64(1); id <= m.lastID && err == nil; id++ {
-		if m.owns(id) && seen[id/64]&(1<<(id%64)) == 0 {
+	for id := range ids {
+		if err == nil && seen[id/64]&(1<<(id%64)) == 0 {
 			err = absent(id)
 		}
 	}

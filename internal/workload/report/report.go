@@ -18,6 +18,7 @@ const (
 	Drop      = "drop"
 	Failing   = "failing" // a unique build that must fail, if one was asked for
 	PeakAfter = "peak after"
+	Steady    = "steady" // traffic alone, as a step of its own
 )
 
 // What "unharmed" means. A change may raise p99 by the factor or by the
@@ -31,8 +32,10 @@ const (
 	DefaultCeiling = 20 * time.Millisecond
 )
 
-// A Run is the result of one run of the benchmark.
+// A Run is the result of one run of the benchmark, or of one step of it.
 type Run struct {
+	Step          string  `json:"step,omitempty"`
+	Nodes         int     `json:"nodes"`
 	Server        string  `json:"server"`
 	Variant       string  `json:"variant"`
 	Writes        int     `json:"writes_percent"`
@@ -43,14 +46,20 @@ type Run struct {
 	Rate          float64 `json:"offered_rate"`
 	CeilingMillis float64 `json:"p99_ceiling_ms"`
 
-	Statement    string  `json:"statement"`
-	BuildSeconds float64 `json:"build_seconds"`
-	BuildError   string  `json:"build_error,omitempty"` // the expected end of a build on duplicates
-	DropSeconds  float64 `json:"drop_seconds"`
-	BuildCost    *Usage  `json:"build_cost,omitempty"` // beyond what the traffic alone used before
-	PeakAfter    float64 `json:"peak_rate_after"`      // with the new index in use; zero if it was not measured
-	Phases       []Phase `json:"phases"`
+	Statement    string   `json:"statement"`
+	BuildSeconds float64  `json:"build_seconds"`
+	BuildError   string   `json:"build_error,omitempty"` // the expected end of a build on duplicates
+	DropSeconds  float64  `json:"drop_seconds"`
+	BuildCost    *Usage   `json:"build_cost,omitempty"` // beyond what the traffic alone used before
+	PeakAfter    float64  `json:"peak_rate_after"`      // with the new index in use; zero if it was not measured
+	RoundTrip    *Latency `json:"round_trip,omitempty"`
+	Held         float64  `json:"peak_held,omitempty"`  // the highest rate of a ramp that was held
+	HeldLimit    string   `json:"peak_limit,omitempty"` // why no higher one was
+	Progress     []Moment `json:"progress,omitempty"`
+	Phases       []Phase  `json:"phases"`
 
+	LeftOut  []string `json:"left_out,omitempty"` // clients, each with the reason
+	Failure  string   `json:"failure,omitempty"`  // what ended the run early
 	Audited  []string `json:"audited"`
 	Errors   []string `json:"errors"` // what makes the run wrong, not just slow
 	Harms    []string `json:"harms"`
@@ -58,18 +67,32 @@ type Run struct {
 	Unharmed bool     `json:"unharmed"`
 }
 
+// A Moment is a state that a build was seen in.
+type Moment struct {
+	Seconds    float64 `json:"seconds"`
+	State      string  `json:"state"`
+	RowsDone   int64   `json:"rows_done"`
+	WaitingFor string  `json:"waiting_for,omitempty"`
+}
+
 // A Phase is a stretch of a run.
 type Phase struct {
-	Name     string   `json:"name"`
-	Seconds  float64  `json:"seconds"`
-	Rate     float64  `json:"rate"` // of right answers
-	Reads    Latency  `json:"reads"`
-	Writes   Latency  `json:"writes"`
-	Unsent   int64    `json:"unsent"`
-	Failed   int64    `json:"failed"`
-	Wrong    int64    `json:"wrong"`
-	Examples []string `json:"examples,omitempty"`
-	Usage    *Usage   `json:"usage,omitempty"` // nil unless every node reported it
+	Name           string    `json:"name"`
+	Began          time.Time `json:"began"`
+	Seconds        float64   `json:"seconds"`
+	Offered        float64   `json:"offered_rate"` // zero for flat out
+	Rate           float64   `json:"rate"`         // of right answers
+	Reads          Latency   `json:"reads"`
+	Writes         Latency   `json:"writes"`
+	Unsent         int64     `json:"unsent"`
+	Failed         int64     `json:"failed"`
+	Wrong          int64     `json:"wrong"`
+	Examples       []string  `json:"examples,omitempty"`
+	MissedBySecond []int64   `json:"missed_by_second"`
+	NotHeld        string    `json:"not_held,omitempty"` // why a stage of a ramp does not count
+	Usage          *Usage    `json:"usage,omitempty"`    // of the nodes that reported it
+	Silent         []string  `json:"silent,omitempty"`   // the others
+	Fleet          *Fleet    `json:"fleet,omitempty"`
 }
 
 // Usage is what all the nodes together have spent.
@@ -111,10 +134,12 @@ func (p *Phase) judged() bool {
 	return p.Name == Before || p.Name == During || p.Name == After || p.Name == Drop
 }
 
-// Judge gives the verdict on a run that has been through all its phases.
+// Judge gives the verdict on a run that has ended.
 func (r *Run) Judge() {
 	before, during := r.Phase(Before), r.Phase(During)
-	r.BuildCost = during.Usage.Less(during.Seconds/before.Seconds, before.Usage)
+	if during != nil && len(before.Silent)+len(during.Silent) == 0 {
+		r.BuildCost = during.Usage.Less(during.Seconds/before.Seconds, before.Usage)
+	}
 	if peak := r.Phase(PeakAfter); peak != nil {
 		r.PeakAfter = peak.Rate
 	}
@@ -136,7 +161,7 @@ func (r *Run) Judge() {
 		r.judgeLatency(p.Name, "writes", p.Writes.P99, before.Writes.P99)
 	}
 	r.Correct = len(r.Errors) == 0
-	r.Unharmed = r.Correct && len(r.Harms) == 0
+	r.Unharmed = r.Correct && len(r.Harms) == 0 && during != nil && r.Failure == ""
 }
 
 func (r *Run) judgeLatency(phase, kind string, p99, before float64) {
@@ -147,6 +172,28 @@ func (r *Run) judgeLatency(phase, kind string, p99, before float64) {
 	if p99 > limit {
 		r.harm("%s: p99 of %s was %.1f ms, above the limit of %.1f ms", phase, kind, p99, limit)
 	}
+}
+
+// Strain says how a stage of a ramp was more than the cluster could take, if it
+// was. One client in hundreds that falls behind does not show in p99, so p99.9
+// has a limit too.
+func (p *Phase) Strain(limit time.Duration) string {
+	const tailFactor, strayFailures = 10, 1e-4
+	limitMillis := limit.Seconds() * 1000
+	p99, p999 := max(p.Reads.P99, p.Writes.P99), max(p.Reads.P999, p.Writes.P999)
+	switch {
+	case float64(p.Failed+p.Wrong) > strayFailures*p.Offered*p.Seconds:
+		return fmt.Sprintf("%d requests failed", p.Failed+p.Wrong)
+	case p.Unsent > 0:
+		return fmt.Sprintf("%d requests were still waiting for a connection", p.Unsent)
+	case p99 > limitMillis:
+		return fmt.Sprintf("p99 was %s ms, above %g", millis(p99), limitMillis)
+	case p999 > tailFactor*limitMillis:
+		return fmt.Sprintf("p99.9 was %s ms, above %g", millis(p999), tailFactor*limitMillis)
+	case p.Rate < heldShare*p.Offered:
+		return fmt.Sprintf("only %s a second were answered", count(p.Rate))
+	}
+	return ""
 }
 
 func (r *Run) harm(format string, args ...any) {

@@ -13,9 +13,31 @@ func count[N int64 | float64](n N) string { return humanize.Comma(int64(math.Rou
 
 // Print writes the run for people to read.
 func (r *Run) Print(w io.Writer) {
-	fmt.Fprintf(w, "%s: %s rows, %s requests a second, %d connections\n\n", r.Server, count(r.Rows), count(r.Rate), r.Connections)
-	r.printPhases(w)
+	if fmt.Fprintf(w, "%s: %s rows", r.Server, count(r.Rows)); len(r.Phases) > 0 {
+		fmt.Fprintf(w, ", %s requests a second, %d connections\n\n", count(r.Rate), r.Connections)
+		r.printPhases(w)
+	}
+	if r.Step != "" {
+		r.printFleet(w)
+	}
+	if l := r.RoundTrip; l != nil {
+		fmt.Fprintf(w, "  round trip  p50 %s, p99 %s, p99.9 %s, max %s ms, of %s; the ceiling is %s ms\n",
+			millis(l.P50), millis(l.P99), millis(l.P999), millis(l.Max), count(l.Count), millis(r.CeilingMillis))
+	}
+	if r.HeldLimit != "" {
+		fmt.Fprintf(w, "  peak      %s requests a second were held; %s\n", count(r.Held), r.HeldLimit)
+	}
+	if r.Statement != "" {
+		r.printChanges(w)
+	}
+	r.printTrafficCost(w)
+	for _, audited := range r.Audited {
+		fmt.Fprintf(w, "  audit     %s\n", audited)
+	}
+	r.printVerdict(w)
+}
 
+func (r *Run) printChanges(w io.Writer) {
 	fmt.Fprintf(w, "\n%s\n", r.Statement)
 	if r.BuildError == "" {
 		fmt.Fprintf(w, "  build     %.2f s until it was readable\n", r.BuildSeconds)
@@ -26,7 +48,9 @@ func (r *Run) Print(w io.Writer) {
 		fmt.Fprintf(w, "  cost      %.1f CPU seconds, %s and %s messages between nodes, beyond the traffic's\n",
 			max(0, cost.CPUSeconds), humanize.Bytes(uint64(max(0, cost.Bytes))), count(max(0, cost.Messages)))
 	}
-	fmt.Fprintf(w, "  drop      %.2f s for the stale index\n", r.DropSeconds)
+	if r.DropSeconds > 0 {
+		fmt.Fprintf(w, "  drop      %.2f s for the stale index\n", r.DropSeconds)
+	}
 	if peak := r.Phase(PeakAfter); peak != nil {
 		fmt.Fprintf(w, "  peak      %s requests a second afterwards", count(peak.Rate))
 		if peak.Usage != nil {
@@ -34,11 +58,6 @@ func (r *Run) Print(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
-	r.printTrafficCost(w)
-	for _, audited := range r.Audited {
-		fmt.Fprintf(w, "  audit     %s\n", audited)
-	}
-	r.printVerdict(w)
 }
 
 // printTrafficCost covers two phases, since a busier cluster batches more.
@@ -75,6 +94,10 @@ func (r *Run) verdict() string {
 	switch {
 	case r.Unharmed:
 		return "Unharmed: the rate was held, no request failed, every answer was right, and p99 stayed in bounds."
+	case r.Correct && r.Failure != "":
+		return "Not finished: " + r.Failure
+	case r.Correct && r.Phase(During) == nil:
+		return "Every answer was right."
 	case r.Correct:
 		return "Every answer was right, but the traffic was not unharmed."
 	}
@@ -88,6 +111,9 @@ func (r *Run) printVerdict(w io.Writer) {
 		for _, example := range p.Examples {
 			reasons = append(reasons, p.Name+", for example: "+example)
 		}
+	}
+	for _, client := range r.LeftOut[:min(len(r.LeftOut), maxExamples)] {
+		reasons = append(reasons, fmt.Sprintf("%d clients were left out, such as %s", len(r.LeftOut), client))
 	}
 	if len(reasons) > 0 {
 		fmt.Fprintf(w, "  %s\n", strings.Join(reasons, "\n  "))

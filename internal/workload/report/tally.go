@@ -1,41 +1,12 @@
 package report
 
-import (
-	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
-)
-
-// Latencies are kept in microseconds, to two digits, up to a minute.
-const (
-	longestLatency    = time.Minute
-	significantDigits = 2
-)
-
-// A Histogram counts latencies.
-type Histogram struct{ counts *hdrhistogram.Histogram }
-
-func newHistogram() Histogram {
-	return Histogram{hdrhistogram.New(1, longestLatency.Microseconds(), significantDigits)}
-}
-
-// GobEncode lets a histogram pass between processes.
-func (h Histogram) GobEncode() ([]byte, error) {
-	return h.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
-}
-
-// GobDecode is the inverse of GobEncode.
-func (h *Histogram) GobDecode(data []byte) (err error) {
-	h.counts, err = hdrhistogram.Decode(data)
-	return err
-}
-
-func (h Histogram) milliseconds(percentile float64) float64 {
-	return float64(h.counts.ValueAtPercentile(percentile)) / 1000
-}
+import "time"
 
 // A Second holds the latencies of the requests that were due in one second.
-type Second struct{ Reads, Writes Histogram }
+type Second struct {
+	Reads, Writes Histogram
+	Missed        int64 // requests that got no right answer
+}
 
 // A Tally is what clients saw in one phase. Those of many processes merge
 // with no loss of accuracy.
@@ -50,11 +21,11 @@ type Tally struct {
 // maxExamples keeps a report readable when everything fails.
 const maxExamples = 3
 
-func (t *Tally) second(i int) Second {
+func (t *Tally) second(i int) *Second {
 	for len(t.Seconds) <= i {
-		t.Seconds = append(t.Seconds, Second{newHistogram(), newHistogram()})
+		t.Seconds = append(t.Seconds, Second{Reads: newHistogram(), Writes: newHistogram()})
 	}
-	return t.Seconds[i]
+	return &t.Seconds[i]
 }
 
 // Record counts a right answer to a request that was due this long into the phase.
@@ -66,6 +37,9 @@ func (t *Tally) Record(due, latency time.Duration, write bool) {
 	}
 	_ = histogram.counts.RecordValue(min(latency, longestLatency).Microseconds()) // It is in range.
 }
+
+// Miss notes when a request was due that was unsent, failed or was wrong.
+func (t *Tally) Miss(due time.Duration) { t.second(int(due/time.Second)).Missed++ }
 
 // RecordError counts a request that failed, or was answered wrongly.
 func (t *Tally) RecordError(err error, wrong bool) {
@@ -81,8 +55,9 @@ func (t *Tally) RecordError(err error, wrong bool) {
 // Merge adds other to t.
 func (t *Tally) Merge(other *Tally) {
 	for i, second := range other.Seconds {
-		t.second(i).Reads.counts.Merge(second.Reads.counts)
-		t.second(i).Writes.counts.Merge(second.Writes.counts)
+		t.second(i).Reads.add(second.Reads)
+		t.second(i).Writes.add(second.Writes)
+		t.second(i).Missed += second.Missed
 	}
 	t.Unsent += other.Unsent
 	t.Failed += other.Failed
@@ -101,6 +76,7 @@ type Latency struct {
 	P999        float64   `json:"p99_9_ms"`
 	Max         float64   `json:"max_ms"`
 	WorstSecond float64   `json:"worst_second_p99_ms"`
+	BySecond    []int64   `json:"count_by_second"`
 	P50BySecond []float64 `json:"p50_ms_by_second"`
 	P99BySecond []float64 `json:"p99_ms_by_second"`
 }
@@ -111,6 +87,7 @@ func (t *Tally) latency(of func(Second) Histogram) Latency {
 	for _, second := range t.Seconds {
 		h := of(second)
 		all.counts.Merge(h.counts)
+		l.BySecond = append(l.BySecond, h.counts.TotalCount())
 		l.P50BySecond = append(l.P50BySecond, h.milliseconds(50))
 		l.P99BySecond = append(l.P99BySecond, h.milliseconds(99))
 		l.WorstSecond = max(l.WorstSecond, h.milliseconds(99))
@@ -120,10 +97,16 @@ func (t *Tally) latency(of func(Second) Histogram) Latency {
 	return l
 }
 
+// Reads sums up the reads.
+func (t *Tally) Reads() Latency { return t.latency(func(s Second) Histogram { return s.Reads }) }
+
 // Summarize fills in what the tally says about a phase.
 func (t *Tally) Summarize(phase *Phase) {
-	phase.Reads = t.latency(func(s Second) Histogram { return s.Reads })
+	phase.Reads = t.Reads()
 	phase.Writes = t.latency(func(s Second) Histogram { return s.Writes })
 	phase.Rate = float64(phase.Reads.Count+phase.Writes.Count) / phase.Seconds
 	phase.Unsent, phase.Failed, phase.Wrong, phase.Examples = t.Unsent, t.Failed, t.Wrong, t.Examples
+	for _, second := range t.Seconds {
+		phase.MissedBySecond = append(phase.MissedBySecond, second.Missed)
+	}
 }

@@ -1,0 +1,213 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/workload/orders"
+)
+
+// maxReadingClients is the most clients that each read the table for their
+// share. With more, Ledgerline's shards sum up the rows where they lie.
+const maxReadingClients = 4
+
+// maxFindings keeps a report readable when every share is wrong.
+const maxFindings = 5
+
+// useTable keeps the planner from every index.
+const useTable = "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off"
+
+// A Finding is a client's word on its share, with the traffic stopped.
+type Finding struct {
+	Wrong  string        // a discrepancy
+	Digest orders.Digest // what the share must add up to, if it was not read
+}
+
+// Audit checks the client's share against all that it has been told.
+func (s *Session) Audit(summed bool, finding *Finding) (err error) {
+	s.mu.Lock()
+	model := s.model
+	s.mu.Unlock()
+	switch {
+	case model == nil:
+		return errors.New("it has no share")
+	case summed:
+		finding.Digest, err = model.Digest(s.fetch, now())
+	default:
+		err = model.Audit(s.scan(model.Share), now())
+	}
+	if errors.Is(err, orders.ErrWrong) {
+		finding.Wrong, err = err.Error(), nil
+	}
+	return err
+}
+
+// auditedIndexes returns those that are readable now.
+func (c *coordinator) auditedIndexes(ctx context.Context) (indexes []index, err error) {
+	err = c.findIndexes(ctx)
+	for _, i := range []index{sellerIndex, promoIndex, variants[Plain], variants[Unique]} {
+		if c.has(i) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes, err
+}
+
+// audit checks the table and each index. Whichever checks end are reported.
+func (c *coordinator) audit(ctx context.Context) error {
+	fmt.Fprintln(c.out, "Auditing the table and its indexes.")
+	indexes, err := c.auditedIndexes(ctx)
+	if err = errors.Join(err, execute(ctx, c.DSNs, uprootPlanted)); err != nil {
+		return err
+	}
+	summed := c.server.nodes != nil && c.Processes > maxReadingClients
+	found, errs := make([]string, 1+len(indexes)), make([]error, 1+len(indexes))
+	var auditing sync.WaitGroup
+	auditing.Go(func() { found[0], errs[0] = c.auditTable(ctx, summed) })
+	for n, index := range indexes {
+		auditing.Go(func() { found[1+n], errs[1+n] = index.audit(ctx, c.DSNs, summed) })
+	}
+	auditing.Wait()
+	for n := range found {
+		if errors.Is(errs[n], orders.ErrWrong) {
+			c.result.Errors, errs[n] = append(c.result.Errors, errs[n].Error()), nil
+		} else if found[n] != "" {
+			c.result.Audited = append(c.result.Audited, found[n])
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (c *coordinator) auditTable(ctx context.Context, summed bool) (string, error) {
+	var stored map[int]orders.Digest
+	var err error
+	var summing sync.WaitGroup
+	if summed {
+		summing.Go(func() { stored, err = c.sumShares(ctx) })
+	}
+	findings := make(map[*remote]Finding)
+	call(c.clients, "Audit", timeLeft(ctx), same(summed), func(r *remote, f *Finding) { findings[r] = *f })
+	if summing.Wait(); err != nil {
+		return "", err
+	}
+	var wrongs []error
+	for r, f := range findings {
+		if got := stored[r.part]; f.Wrong == "" && got != f.Digest {
+			f.Wrong = fmt.Sprintf("its share should have %d rows that sum to %d, and has %d that sum to %d", f.Digest.Rows, f.Digest.Sum, got.Rows, got.Sum)
+		}
+		if f.Wrong != "" {
+			wrongs = append(wrongs, fmt.Errorf("%s: %s", r.address, f.Wrong))
+		}
+	}
+	const claim = "the table holds every acknowledged write, and nothing else"
+	switch {
+	case len(wrongs) > 0:
+		return "", fmt.Errorf("%w in %d of %d shares:\n%w", orders.ErrWrong, len(wrongs), c.Processes, errors.Join(wrongs[:min(len(wrongs), maxFindings)]...))
+	case len(findings) < c.Processes:
+		return fmt.Sprintf("in %d of %d shares, %s", len(findings), c.Processes, claim), errors.New("some shares could not be audited")
+	}
+	return claim, nil
+}
+
+// sumShares has the table read once, for the digests of all the shares.
+func (c *coordinator) sumShares(ctx context.Context) (map[int]orders.Digest, error) {
+	type share struct {
+		Part int
+		orders.Digest
+	}
+	query := fmt.Sprintf("SELECT seller_id %% %d, %s FROM orders GROUP BY 1", c.Processes, orders.DigestSQL(strings.Split(orders.Columns, ", ")))
+	shares, err := collect(ctx, c.DSNs, query, pgx.RowToStructByPos[share])
+	digests := make(map[int]orders.Digest)
+	for _, s := range shares {
+		if s.Part < 0 {
+			return nil, fmt.Errorf("%w: %d orders are of no seller", orders.ErrWrong, s.Rows)
+		}
+		digests[s.Part] = s.Digest
+	}
+	return digests, err
+}
+
+// audit compares the index with the table by reading both, as any client
+// could. Nothing may write meanwhile. It returns what it found to be so.
+func (i index) audit(ctx context.Context, dsns []string, summed bool) (string, error) {
+	conn, err := connect(ctx, dsns, 0)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close(ctx)
+	columns := "order_id, " + strings.ReplaceAll(i.columns, " DESC", "")
+	if summed {
+		columns = orders.DigestSQL(strings.Split(columns, ", "))
+	}
+	query := "SELECT " + columns + " FROM orders"
+
+	ofTable, ofIndex := reading{conn: conn, summed: summed}, reading{conn: conn, summed: summed}
+	if err := ofTable.add(ctx, useTable, query, "Seq Scan on orders"); err != nil {
+		return "", err
+	}
+	for _, condition := range i.covers {
+		if err := ofIndex.add(ctx, "RESET ALL; SET enable_seqscan = off", query+" WHERE "+condition, i.name+" "); err != nil {
+			return "", err
+		}
+	}
+	if ofIndex != ofTable {
+		return "", fmt.Errorf("%w: index %s, with %d rows, differs from the table, with %d", orders.ErrWrong, i.name, ofIndex.Rows, ofTable.Rows)
+	}
+	return fmt.Sprintf("index %s equals the table, in all %s rows", i.name, humanize.Comma(ofTable.Rows)), nil
+}
+
+// A reading is the digest of what some queries return.
+type reading struct {
+	orders.Digest
+	conn   *pgx.Conn
+	summed bool // each returns a digest, not its rows
+}
+
+// add adds a query's rows, having made sure that its plan is the one wanted.
+func (r *reading) add(ctx context.Context, settings, query, wantedInPlan string) error {
+	if _, err := r.conn.Exec(ctx, settings); err != nil {
+		return err
+	}
+	rows, _ := r.conn.Query(ctx, "EXPLAIN "+query)
+	lines, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	if plan := strings.Join(lines, "\n"); !strings.Contains(plan, wantedInPlan) {
+		return fmt.Errorf("the plan of %q lacks %q:\n%s", query, wantedInPlan, plan)
+	}
+	if r.summed {
+		var part orders.Digest
+		err := r.conn.QueryRow(ctx, query).Scan(&part.Rows, &part.Sum)
+		r.Rows, r.Sum = r.Rows+part.Rows, r.Sum+part.Sum
+		return err
+	}
+	var encoded []byte
+	return eachRow(r.conn.PgConn().ExecParams(ctx, query, nil, nil, nil, allBinary), func(row [][]byte) error {
+		encoded = appendRow(encoded[:0], row)
+		r.Rows++
+		r.Sum += xxhash.Sum64(encoded)
+		return nil
+	})
+}
+
+// checkIndexes asks Ledgerline to compare each index with the table, entry by
+// entry. That also finds one on the wrong shard, and costs about a build.
+func (c *coordinator) checkIndexes(ctx context.Context) error {
+	indexes, err := c.auditedIndexes(ctx)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		type outcome struct{ Rows, Missing, Extra int64 }
+		var o []outcome
+		if o, err = collect(ctx, c.DSNs, "SELECT * FROM ledgerline.check_index('"+indexes[i].name+"')", pgx.RowToStructByPos[outcome]); err == nil {
+			c.expect(o[0].Missing+o[0].Extra == 0, fmt.Sprintf("check_index finds %s whole: %+v", indexes[i].name, o[0]))
+		}
+	}
+	return err
+}

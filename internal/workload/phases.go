@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgerline/internal/workload/report"
+)
+
+// beginPatience is how long a phase waits for the slowest client to begin it.
+const beginPatience = time.Second
+
+// phase sends traffic until change has ended, and for at least the given time.
+// The traffic goes on until the next call, or stop.
+func (c *coordinator) phase(ctx context.Context, name string, rate float64, least time.Duration, change func(context.Context) error) error {
+	live := c.clients.live()
+	if len(live) == 0 {
+		return errors.New("no client is left")
+	}
+	c.closePhase()
+	began := time.Now()
+	pace := Pace{Number: len(c.result.Phases), Rate: rate / float64(len(live)), Writes: c.Writes, ByBuyer: c.byBuyer}
+	c.result.Phases = append(c.result.Phases, report.Phase{Name: name, Began: began, Offered: rate})
+	begun, done := context.WithTimeout(ctx, beginPatience)
+	go func() {
+		defer done()
+		call[struct{}](live, "Begin", stopPatience, same(pace), nil)
+	}()
+	<-begun.Done()
+	c.startProfiles(ctx, name)
+	if change != nil {
+		if err := change(ctx); err != nil {
+			return err
+		}
+	}
+	return sleep(ctx, least-time.Since(began))
+}
+
+// closePhase notes the length of the phase under way, if any.
+func (c *coordinator) closePhase() {
+	if n := len(c.result.Phases); n > 0 && c.result.Phases[n-1].Seconds == 0 {
+		c.result.Phases[n-1].Seconds = time.Since(c.result.Phases[n-1].Began).Seconds()
+	}
+}
+
+// stop stops the traffic, and only then gathers what the clients saw, so that
+// this disturbs no measurement. Requests have the grace to get a connection.
+func (c *coordinator) stop(grace time.Duration) {
+	if c.collected == len(c.result.Phases) {
+		return
+	}
+	c.closePhase()
+	call[struct{}](c.clients, "Stop", stopPatience, same(len(c.result.Phases)), nil)
+	for ; c.collected < len(c.result.Phases); c.collected++ {
+		g := gathering{counters: make(map[string]float64), heard: make(map[string]bool)}
+		call(c.clients, "Collect", longestDrain+stopPatience, same(Collection{c.collected, grace}), g.add)
+		g.summarize(&c.result.Phases[c.collected], c.server.nodes)
+	}
+}
+
+// A gathering merges the clients' outcomes of one phase as they come.
+type gathering struct {
+	tally      report.Tally
+	machines   []report.Machine
+	roles      []report.Machine
+	counters   map[string]float64
+	cpuSeconds float64
+	heard      map[string]bool
+}
+
+func (g *gathering) add(r *remote, outcome *Outcome) {
+	g.tally.Merge(&outcome.Tally)
+	host := outcome.Host
+	for _, node := range outcome.Nodes {
+		if hostOf(node.Address) == hostOf(r.address) {
+			maps.Copy(node.Measures, host)
+			host = nil
+		}
+		if g.machines = append(g.machines, node.Machine); len(node.Holds) > 0 {
+			g.roles = append(g.roles, node.Machine)
+		}
+		for name, rise := range node.Counters {
+			g.counters[name] += rise
+		}
+		g.cpuSeconds += node.CPUSeconds
+		g.heard[node.Address] = true
+	}
+	if host != nil {
+		g.machines = append(g.machines, report.Machine{Address: r.address, Measures: host})
+	}
+}
+
+func (g *gathering) summarize(phase *report.Phase, nodes []string) {
+	g.tally.Summarize(phase)
+	phase.Silent = slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return g.heard[node] })
+	if g.cpuSeconds > 0 {
+		phase.Usage = usageOf(g.counters, g.cpuSeconds)
+	}
+	phase.Fleet = report.NewFleet(g.machines, phase.Rate)
+	phase.Fleet.Counters, phase.Fleet.Roles = g.counters, g.roles
+}

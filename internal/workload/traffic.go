@@ -1,0 +1,211 @@
+package workload
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/workload/orders"
+	"ledgerline/internal/workload/report"
+)
+
+const (
+	// maxBacklog bounds the requests that are due and wait for a connection.
+	// Those beyond it are counted, and the rate has then not been held.
+	maxBacklog = 1 << 17
+
+	// longestNap bounds how late the end of a phase is noticed.
+	longestNap = 2 * time.Millisecond
+
+	// longestDrain bounds the wait for a phase's last answers.
+	longestDrain = requestTimeout + 2*time.Second
+)
+
+// A Pace says what a client sends in a phase.
+type Pace struct {
+	Number  int     // phases are numbered in order, since calls may overtake each other
+	Rate    float64 // requests a second; zero for flat out
+	Writes  int     // of each hundred requests
+	ByBuyer bool
+}
+
+type phase struct {
+	Pace
+	model            *orders.Model
+	began            time.Duration
+	opening, closing func() sample
+
+	ended      atomic.Bool
+	abandoned  atomic.Bool // what has not been sent yet will not be
+	dispatcher sync.WaitGroup
+	unanswered atomic.Int64
+
+	mu    sync.Mutex
+	tally report.Tally
+}
+
+// A request without a phase dismisses the sender that takes it.
+type request struct {
+	phase *phase
+	due   time.Duration
+}
+
+// Begin ends the current phase and begins the next, with no gap in the traffic.
+func (s *Session) Begin(pace Pace, _ *struct{}) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.model == nil || pace.Number < s.next {
+		return errors.New("the phase comes out of turn")
+	}
+	p := &phase{Pace: pace, model: s.model, opening: s.endPhase(), began: now()}
+	s.current, s.phases[pace.Number], s.next = p, p, pace.Number+1
+	senders := s.senders
+	p.dispatcher.Go(func() { s.dispatch(p, senders) })
+	return nil
+}
+
+// Stop ends the traffic, before the phase with the given number.
+func (s *Session) Stop(number int, _ *struct{}) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.next = number
+	s.endPhase()
+	return nil
+}
+
+// endPhase returns the sample that is taken as the phase ends.
+func (c *client) endPhase() func() sample {
+	edge := startSample(c.ctx, c.watched)
+	if p := c.current; p != nil {
+		p.end()
+		p.closing, c.current = edge, nil
+	}
+	return edge
+}
+
+func (p *phase) end() {
+	p.ended.Store(true)
+	p.dispatcher.Wait()
+}
+
+// A Collection asks for the Outcome of a phase that has ended.
+type Collection struct {
+	Number int
+	Grace  time.Duration // for the requests that still wait for a connection
+}
+
+// An Outcome is what one client saw in a phase.
+type Outcome struct {
+	Tally report.Tally
+	Host  map[string]float64 // the measures of its machine and of itself
+	Nodes []NodeUse          // of those that it watches, and that answered
+}
+
+// Collect waits for the last answer of a phase, reports on it and forgets it.
+func (s *Session) Collect(c Collection, outcome *Outcome) error {
+	s.mu.Lock()
+	p := s.phases[c.Number]
+	ready := p != nil && p.closing != nil
+	if ready {
+		delete(s.phases, c.Number)
+	}
+	s.mu.Unlock()
+	if !ready {
+		return errors.New("it missed a phase")
+	}
+	closing := p.closing()
+	for p.unanswered.Load() > 0 && now()-closing.at < longestDrain {
+		p.abandoned.Store(now()-closing.at > c.Grace)
+		time.Sleep(longestNap)
+	}
+	p.abandoned.Store(true)
+	p.record(func(tally *report.Tally) { outcome.Tally, *tally = *tally, report.Tally{} })
+	for range p.unanswered.Load() {
+		outcome.Tally.RecordError(errors.New("no answer came"), false)
+	}
+	outcome.Host, outcome.Nodes = closing.since(p.opening())
+	outcome.Host[report.ReadP99] = outcome.Tally.Reads().P99
+	return nil
+}
+
+// dispatch queues a phase's requests as they fall due. Flat out, it queues one
+// for each sender, who then repeats it.
+func (c *client) dispatch(p *phase, senders int) {
+	if p.Rate == 0 {
+		for range senders {
+			c.enqueue(request{p, now()})
+		}
+		return
+	}
+	// The shares take turns, so that their requests do not come in bursts.
+	count := float64(p.model.Part) / float64(p.model.Parts)
+	for {
+		due := p.began + time.Duration(count/p.Rate*float64(time.Second))
+		switch wait := due - now(); {
+		case wait <= 0:
+			c.enqueue(request{p, due})
+			count++
+		case p.ended.Load():
+			return
+		default:
+			c.alarm.sleep(min(wait, longestNap))
+		}
+	}
+}
+
+func (c *client) enqueue(r request) {
+	r.phase.unanswered.Add(1)
+	select {
+	case c.backlog <- r:
+	default:
+		r.giveUp()
+		r.phase.unanswered.Add(-1)
+	}
+}
+
+// work is one connection of the pool. All take from one line, so a request that
+// is slow holds up only the connection that carries it.
+func (c *client) work(s *sender) {
+	defer s.close()
+	for r := <-c.backlog; r.phase != nil; r = <-c.backlog {
+		for p := r.phase; c.ctx.Err() == nil; r.due = now() {
+			r.answer(s)
+			if p.Rate != 0 || p.ended.Load() {
+				break
+			}
+		}
+		r.phase.unanswered.Add(-1)
+	}
+}
+
+func (r request) answer(s *sender) {
+	p := r.phase
+	if now()-r.due > requestTimeout || p.abandoned.Load() {
+		r.giveUp()
+		return
+	}
+	write, err := s.send(p)
+	latency := now() - r.due
+	p.record(func(tally *report.Tally) {
+		if err != nil {
+			tally.RecordError(err, errors.Is(err, orders.ErrWrong))
+			tally.Miss(r.due - p.began)
+		} else {
+			tally.Record(r.due-p.began, latency, write)
+		}
+	})
+}
+
+func (r request) giveUp() {
+	r.phase.record(func(tally *report.Tally) {
+		tally.Unsent++
+		tally.Miss(r.due - r.phase.began)
+	})
+}
+
+func (p *phase) record(change func(*report.Tally)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	change(&p.tally)
+}
