@@ -2,7 +2,7 @@
 // index: building it, checking it, and looking for duplicates in it.
 //
 // A build goes in three phases of one task for each shard. The job's owner hands
-// the tasks out, and sees only their totals:
+// the tasks out through relays (owner.go), and sees only their totals:
 //
 //	scan    a replica of the shard reads the table at the snapshot S, derives
 //	        the entries, and files them by the shard that they belong on
@@ -23,6 +23,8 @@
 //     of the stored index at S equal those derived from the table.
 //   - All jobs on a node share one memory budget, and what a node holds or
 //     sends grows with the number of shards, not with its square.
+//   - While all is well, a shuffle opens no connection, and a node makes one
+//     call to each other node, and one more for each full page (pull.go).
 //   - Temporary data ends with its job, with its owner's silence, or with the
 //     process.
 package backfill
@@ -107,12 +109,11 @@ func Open(config Config) (*Service, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.governor = pace.NewGovernor(s.ctx)
 	config.Store.PaceBy(s.governor)
-	taskMethod.Handle(config.Transport, s.handleTask)
-	steerMethod.Handle(config.Transport, s.handleSteer)
+	pollMethod.Handle(config.Transport, s.handlePoll)
 	discardMethod.Handle(config.Transport, s.handleDiscard)
 	roomMethod.Handle(config.Transport, s.handleRoom)
 	holdsMethod.Handle(config.Transport, s.handleHolds)
-	pullStream.Handle(config.Transport, s.handlePull)
+	pullMethod.Handle(config.Transport, s.handlePull)
 	copyStream.Handle(config.Transport, s.handleCopy)
 	return s, nil
 }

@@ -30,12 +30,13 @@ type Steering struct {
 	FullPace bool // take every core, whatever that does to the foreground
 }
 
-// Build returns nil once the index is stored and verified.
+// Build succeeds once the index is stored and verified. Its profile is one line
+// for people, on where the time went.
 //
 // It retries through the loss of nodes, so an error while ctx lasts is final.
 // When ctx ends the nodes keep their work for a while: Build, called on any
 // node with the same index and snapshot, picks it up, and Discard drops it.
-func (s *Service) Build(ctx context.Context, b Build) error {
+func (s *Service) Build(ctx context.Context, b Build) (profile string, err error) {
 	o := s.own(jobID{Index: b.Index.ID, Snapshot: b.Snapshot}, b.Table, b.Index, allShards(s.config.Placement), b.Steering)
 	m := newMeter(time.Now(), b.Rows)
 
@@ -47,7 +48,7 @@ func (s *Service) Build(ctx context.Context, b Build) error {
 			progress := m.read(time.Now(), done)
 			progress.WaitingFor = waitingFor
 			b.Report(progress)
-			sleep(reporting, steerInterval)
+			sleep(reporting, pollInterval)
 		}
 	})
 	rows, err := o.build(ctx, b.Index, m)
@@ -56,35 +57,32 @@ func (s *Service) Build(ctx context.Context, b Build) error {
 
 	if ctx.Err() != nil {
 		o.stop()
-		return context.Cause(ctx)
+		return o.profile(), context.Cause(ctx)
 	}
 	o.finish()
 	if err == nil {
 		b.Report(Progress{RowsDone: rows, RowsTotal: rows, Phase: loadingPhase})
 	}
-	return err
+	return o.profile(), err
 }
 
 func (o *owner) build(ctx context.Context, index *catalog.Index, m *meter) (rows int64, err error) {
-	table, where, err := o.scanTable(ctx)
+	scans, err := o.runPhase(ctx, scanStep, nil)
 	if err != nil {
 		return 0, err
 	}
+	table := totalOf(scans)
 	m.scanned(table.Rows, table.Digest.Count)
 	fault.Reach("backfill.between-phases")
-	loads, err := o.runPhase(ctx, loadStep, where)
+	loads, err := o.runPhase(ctx, loadStep, scans)
 	if err != nil {
 		return 0, err
 	}
-	verifications, err := o.runTasks(ctx, verifyStep, func(i int) earlier { return earlier{Installed: loads[i].Installed} })
+	verifications, err := o.runPhase(ctx, verifyStep, loads)
 	if err != nil {
 		return 0, err
 	}
-	var stored digest
-	for _, out := range verifications {
-		stored.merge(out.Digest)
-	}
-	if stored != table.Digest && !fault.On("backfill.stamp-late") {
+	if stored := totalOf(verifications).Digest; stored != table.Digest && !fault.On("backfill.stamp-late") {
 		return 0, pgerr.New(pgerr.IndexCorrupted, "index %q does not match its table", index.Name).
 			WithDetail("The table yields %d entries with hash %016x. The index holds %d with hash %016x.",
 				table.Digest.Count, table.Digest.Sum, stored.Count, stored.Sum)

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/transport"
 )
 
 // A Report compares an index with its table. An entry with the wrong covered
@@ -22,11 +23,12 @@ type Report struct {
 func (s *Service) Check(ctx context.Context, table *catalog.Table, index *catalog.Index, snapshot clock.Timestamp) (Report, error) {
 	o := s.ownQuery(table, index, allShards(s.config.Placement), snapshot)
 	defer o.finish()
-	total, where, err := o.scanTable(ctx)
+	scans, err := o.runPhase(ctx, scanStep, nil)
+	total := totalOf(scans)
 	if err != nil || index.Primary {
 		return Report{Rows: total.Rows}, err
 	}
-	outcomes, err := o.runPhase(ctx, compareStep, where)
+	outcomes, err := o.runPhase(ctx, compareStep, scans)
 	if err != nil {
 		return Report{}, err
 	}
@@ -39,13 +41,13 @@ func (s *Service) Check(ctx context.Context, table *catalog.Table, index *catalo
 }
 
 // compare walks the entries that the shard should hold beside those it does.
-func (w *worker) compare(from scans, r *result) error {
+func (w *worker) compare(scanners []transport.NodeID, r *result) error {
 	// Only the leader can finish this, so no other replica should begin it.
 	stored, err := w.openSource(w.job.id.Index, nil)
 	if err != nil {
 		return err
 	}
-	return w.withEntries(from, func(wanted *distinct) error {
+	return w.withEntries(scanners, func(wanted *distinct) error {
 		more := wanted.Next()
 		err := stored.read(func(key, value []byte) error {
 			for ; more && bytes.Compare(wanted.Key(), key) < 0; more = wanted.Next() {

@@ -50,7 +50,7 @@ func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, fil
 		return err
 	}
 	for _, path := range files {
-		if err := sendFile(&out, path); err != nil {
+		if err := w.sendFile(&out, path); err != nil {
 			return err
 		}
 	}
@@ -58,7 +58,7 @@ func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, fil
 }
 
 // sendFile is not paced: the receiver is, and the stream pushes back.
-func sendFile(p *pipe, path string) error {
+func (w *worker) sendFile(p *pipe, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -75,6 +75,7 @@ func sendFile(p *pipe, path string) error {
 		if err := p.send(&chunk{Data: buffer[:n]}); err != nil {
 			return err
 		}
+		w.job.copiedBytes.Add(int64(n))
 	}
 }
 

@@ -98,6 +98,7 @@ func (s *Service) handleHolds(_ context.Context, _ transport.NodeID, p *piece) (
 
 // distribute has the replicas ingest a piece's files, and then logs it.
 func (w *worker) distribute(p piece, files []string) (err error) {
+	defer addSince(&w.spent.Copying, time.Now())
 	ctx := w.job.ctx
 	have := make(map[transport.NodeID]bool)
 	for range maxDeliveries {

@@ -27,7 +27,7 @@ func (s *Service) Duplicates(ctx context.Context, table *catalog.Table, index *c
 	keeper.SetSnapshot(snapshot) // keeps its versions from being collected
 	o := s.ownQuery(table, index, shards, snapshot)
 	defer o.finish()
-	outcomes, err := o.runPhase(ctx, duplicatesStep, scans{})
+	outcomes, err := o.runPhase(ctx, duplicatesStep, nil)
 	if err != nil {
 		return nil, err
 	}

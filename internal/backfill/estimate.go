@@ -2,17 +2,9 @@ package backfill
 
 import (
 	"context"
-	"sync"
-
-	"github.com/dustin/go-humanize"
 
 	"ledgerline/internal/catalog"
-	"ledgerline/internal/disk"
-	"ledgerline/internal/fault"
-	"ledgerline/internal/pgerr"
 	"ledgerline/internal/store"
-	"ledgerline/internal/transport"
-	"ledgerline/internal/wire"
 )
 
 const (
@@ -20,11 +12,6 @@ const (
 	sampledShards = 8
 	// entryOverhead is about what an entry takes on disk besides its bytes.
 	entryOverhead = 4
-	// roomFactor allows, for each replica, the index and as much again: for
-	// entries in transit, and then for the compaction that rewrites the files.
-	roomFactor = 2
-	// reserveBytes of disk stay free for the log, however large the index.
-	reserveBytes = 64 << 20
 )
 
 // An Estimate is what a sample of a table says about an index on it.
@@ -46,7 +33,7 @@ func (s *Service) Estimate(ctx context.Context, table *catalog.Table, index *cat
 	}
 	o := s.ownQuery(table, index, sampled, store.Newest)
 	defer o.finish()
-	outcomes, err := o.runPhase(ctx, sampleStep, scans{})
+	outcomes, err := o.runPhase(ctx, sampleStep, nil)
 	if err != nil {
 		return Estimate{}, err
 	}
@@ -73,35 +60,4 @@ func extrapolate(samples []outcome, shards int) Estimate {
 		estimate.Heavy = values.heavy()
 	}
 	return estimate
-}
-
-func (s *Service) checkRoom(ctx context.Context, indexBytes int64) (refusal error) {
-	placement := s.config.Placement
-	var calls sync.WaitGroup
-	var first sync.Once
-	for node, replicas := range hosts(placement, allShards(placement)) {
-		calls.Go(func() {
-			request := roomRequest{Bytes: roomFactor * indexBytes * int64(replicas) / int64(placement.Shards())}
-			if _, err := roomMethod.Call(ctx, s.config.Transport, node, &request); pgerr.Is(err, pgerr.DiskFull) {
-				first.Do(func() { refusal = err })
-			}
-		})
-	}
-	calls.Wait()
-	return refusal
-}
-
-func (s *Service) handleRoom(_ context.Context, _ transport.NodeID, request *roomRequest) (*wire.Empty, error) {
-	usage, err := disk.FS.GetDiskUsage(s.config.Dir)
-	if err != nil {
-		return nil, err
-	}
-	if fault.On("backfill.small-disk") {
-		usage.AvailBytes = reserveBytes
-	}
-	if need := uint64(request.Bytes + reserveBytes); usage.AvailBytes < need {
-		return nil, pgerr.New(pgerr.DiskFull, "not enough disk space to build the index").
-			WithDetail("Node %d needs about %s, and has %s free.", s.config.Transport.Self(), humanize.IBytes(need), humanize.IBytes(usage.AvailBytes))
-	}
-	return &wire.Empty{}, nil
 }

@@ -1,11 +1,13 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,18 +48,25 @@ type job struct {
 	began   time.Time
 	primary store.IndexID
 	index   *codec.Index
+	// edition tells this job's blocks from those of one with the same id that
+	// the node has forgotten, and that may have been cut elsewhere.
+	edition uint64
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	orphan  *time.Timer
 	cleaned chan struct{} // closed once the job has ended and holds nothing
 
-	scanned, handled atomic.Int64 // see tally
-	fullPace         atomic.Bool
-	resumed          atomic.Pointer[chan struct{}] // nil unless paused
+	// See tally.
+	scanned, handled, polls, pulls, pulledBytes, copiedBytes atomic.Int64
+	workedBefore                                             time.Duration
 
-	mu    sync.Mutex
-	tasks map[taskID]*task
+	fullPace atomic.Bool
+	resumed  atomic.Pointer[chan struct{}] // nil unless paused
+
+	mu        sync.Mutex
+	tasks     map[taskID]*task
+	exchanges map[transport.NodeID]*exchange
 }
 
 type taskID struct {
@@ -65,9 +74,10 @@ type taskID struct {
 	shard store.ShardID
 }
 
-// A task is running, or has succeeded. One that fails is forgotten, so that it
-// can be asked for again.
+// A task is running, or has ended. One that has failed is started again by the
+// next try.
 type task struct {
+	try     uint64 // the owner's latest; under job.mu
 	done    chan struct{}
 	result  result
 	entries *partition // what a scan made
@@ -86,13 +96,16 @@ func (s *Service) join(o *order) (*job, error) {
 		return nil, errNoJob
 	}
 	j := &job{
-		service: s,
-		id:      o.ID,
-		began:   time.Now(),
-		primary: o.Table.Primary().ID,
-		index:   codec.NewTable(o.Table).Index(o.ID.Index),
-		cleaned: make(chan struct{}),
-		tasks:   make(map[taskID]*task),
+		service:      s,
+		id:           o.ID,
+		began:        time.Now(),
+		primary:      o.Table.Primary().ID,
+		index:        codec.NewTable(o.Table).Index(o.ID.Index),
+		edition:      rand.Uint64(),
+		workedBefore: s.governor.Worked(),
+		exchanges:    make(map[transport.NodeID]*exchange),
+		cleaned:      make(chan struct{}),
+		tasks:        make(map[taskID]*task),
 	}
 	j.ctx, j.cancel = context.WithCancelCause(s.ctx)
 	j.orphan = time.AfterFunc(orphanPatience, func() { j.cancel(errNoJob) })
@@ -144,31 +157,39 @@ func (j *job) steer(steering Steering) {
 	}
 }
 
-// start returns a task, which it starts unless it is running or done.
-func (j *job) start(id taskID, given earlier) (*task, error) {
+// start returns the tasks of one step, and starts those that are neither running
+// nor done. It does so all at once, so that they find each other.
+func (j *job) start(step step, wanted []assignment, scanners []transport.NodeID) ([]*task, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.ctx.Err() != nil {
 		return nil, errNoJob
 	}
-	if t := j.tasks[id]; t != nil {
-		return t, nil
+	tasks := make([]*task, len(wanted))
+	for i, a := range wanted {
+		id := taskID{step, a.Shard}
+		t := j.tasks[id]
+		if t == nil || t.ended() && t.err != nil && (a.Try == 0 || a.Try != t.try) {
+			t = &task{done: make(chan struct{})}
+			j.tasks[id] = t
+			go j.run(id, t, a.Installed, scanners)
+		}
+		t.try = cmp.Or(a.Try, t.try)
+		tasks[i] = t
 	}
-	t := &task{done: make(chan struct{})}
-	j.tasks[id] = t
-	go func() {
-		defer close(t.done)
-		if t.err = spool.Explain(j.perform(id, given, t)); t.err == nil {
-			return
-		}
-		if j.ctx.Err() == nil && !isRoutine(t.err) {
-			slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
-		}
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		delete(j.tasks, id)
-	}()
-	return t, nil
+	return tasks, nil
+}
+
+func (j *job) run(id taskID, t *task, installed bool, scanners []transport.NodeID) {
+	defer close(t.done)
+	began := time.Now()
+	w := &worker{Config: &j.service.config, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
+	t.err = spool.Explain(w.perform(id.step, t, installed, scanners))
+	w.spent.Took, w.spent.Resting = time.Since(began), w.pace.Rested()
+	t.result.Spent = w.spent
+	if t.err != nil && j.ctx.Err() == nil && !isRoutine(t.err) {
+		slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
+	}
 }
 
 // isRoutine reports whether a task failed only for being asked of the wrong
@@ -178,23 +199,22 @@ func isRoutine(err error) bool {
 	return slices.ContainsFunc(routine, func(target error) bool { return errors.Is(err, target) })
 }
 
-func (j *job) perform(id taskID, given earlier, t *task) (err error) {
-	w := &worker{Config: &j.service.config, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
-	switch id.step {
+func (w *worker) perform(step step, t *task, installed bool, scanners []transport.NodeID) (err error) {
+	switch step {
 	case scanStep:
 		t.entries, err = w.scan(&t.result)
 	case loadStep:
-		t.result.Installed, err = w.load(given.Scans)
+		t.result.Installed, err = w.load(scanners)
 	case verifyStep:
-		t.result.Digest, err = w.verify(given.Installed)
+		t.result.Digest, err = w.verify(installed)
 	case compareStep:
-		err = w.compare(given.Scans, &t.result)
+		err = w.compare(scanners, &t.result)
 	case duplicatesStep:
 		t.result.Clashes, err = w.findClashes()
 	case sampleStep:
 		err = w.sample(&t.result)
 	default:
-		err = fmt.Errorf("unknown step %d", id.step)
+		err = fmt.Errorf("unknown step %d", step)
 	}
 	return err
 }
@@ -208,31 +228,16 @@ func (t *task) wait(ctx context.Context) error {
 	}
 }
 
-func (s *Service) handleTask(ctx context.Context, _ transport.NodeID, request *taskRequest) (*result, error) {
-	j, err := s.join(&request.Order)
-	if err != nil {
-		return nil, err
+func (t *task) ended() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
 	}
-	t, err := j.start(taskID{request.Step, request.Shard}, request.earlier)
-	if err != nil {
-		return nil, err
-	}
-	if err := t.wait(ctx); err != nil {
-		return nil, err
-	}
-	return &t.result, nil
 }
 
-func (s *Service) handleSteer(_ context.Context, _ transport.NodeID, o *order) (*tally, error) {
-	j, err := s.join(o)
-	if err != nil {
-		return nil, err
-	}
-	j.steer(o.Steering)
-	return &tally{Scanned: j.scanned.Load(), Handled: j.handled.Load()}, nil
-}
-
-func (s *Service) handleDiscard(ctx context.Context, _ transport.NodeID, request *discardRequest) (*wire.Empty, error) {
+func (s *Service) handleDiscard(ctx context.Context, request *discardRequest) (*wire.Empty, error) {
 	var ended []*job
 	s.mu.Lock()
 	for id, j := range s.jobs {

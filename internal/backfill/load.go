@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
 )
 
 // fileBytes is how much key and value goes into one SST file. Compactions work
@@ -18,9 +19,9 @@ const fileBytes = 32 << 20
 
 // load puts the shard's entries in place, unless an earlier try has. It reports
 // whether there are any, and so a piece.
-func (w *worker) load(from scans) (installed bool, err error) {
+func (w *worker) load(scanners []transport.NodeID) (installed bool, err error) {
 	fault.Reach("backfill.load")
-	if from.Empty {
+	if len(scanners) == 0 {
 		return false, nil
 	}
 	p := piece{Shard: w.shard, Index: w.job.id.Index, Snapshot: w.job.id.Snapshot}
@@ -33,7 +34,7 @@ func (w *worker) load(from scans) (installed bool, err error) {
 	}
 	defer os.RemoveAll(dir)
 	var files []string
-	err = w.withEntries(from, func(entries *distinct) (err error) {
+	err = w.withEntries(scanners, func(entries *distinct) (err error) {
 		files, err = w.writeFiles(dir, entries)
 		return err
 	})

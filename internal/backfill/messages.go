@@ -1,20 +1,24 @@
 package backfill
 
 import (
+	"errors"
+	"time"
+
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/relay"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
 	"ledgerline/internal/wire"
 )
 
 var (
-	taskMethod    = transport.NewMethod[taskRequest, result](60, "backfill.task")
-	steerMethod   = transport.NewMethod[order, tally](61, "backfill.steer")
-	discardMethod = transport.NewMethod[discardRequest, wire.Empty](62, "backfill.discard")
-	roomMethod    = transport.NewMethod[roomRequest, wire.Empty](63, "backfill.room")
+	pollMethod    = relay.NewMethod[poll, news](60, "backfill.poll")
+	discardMethod = relay.NewMethod[discardRequest, wire.Empty](62, "backfill.discard")
+	roomMethod    = relay.NewMethod[roomRequest, wire.Empty](63, "backfill.room")
 	holdsMethod   = transport.NewMethod[piece, holdsReply](64, "backfill.holds")
-	pullStream    = transport.NewStream(65, "backfill.pull")
+	pullMethod    = transport.NewMethod[pullRequest, pullReply](65, "backfill.pull")
 	copyStream    = transport.NewStream(66, "backfill.copy")
 )
 
@@ -35,8 +39,8 @@ func (id *jobID) Wire(c *wire.Codec) {
 	wire.Uint(c, &id.Query)
 }
 
-// An order tells a node all that it needs to take part in a job. Every call
-// from the owner carries one, so a node that has restarted needs no catching up.
+// An order tells a node all that it needs to take part in a job. Every poll
+// carries one, so a node that has restarted needs no catching up.
 type order struct {
 	ID       jobID
 	Table    *catalog.Table
@@ -62,44 +66,85 @@ const (
 	sampleStep
 )
 
-// A taskRequest asks for one step on one shard, and waits for its result.
-type taskRequest struct {
+func (s step) String() string {
+	return [...]string{"scan", "load", "verify", "compare", "duplicates", "sample"}[s]
+}
+
+// gathers reports whether the step pulls its shard's entries from the scans.
+func (s step) gathers() bool { return s == loadStep || s == compareStep }
+
+// A poll tells a group of nodes which tasks they should be doing, and asks for news.
+type poll struct {
 	Order order
 	Step  step
-	Shard store.ShardID
-	earlier
+	Tasks []assignment
+	// Scanners says which node holds each shard's entries, for a step that gathers
+	// them. It is empty if there are none anywhere.
+	Scanners []transport.NodeID
+	Patience time.Duration // how long a node waits for its tasks before it answers
 }
 
-// earlier is what a task needs to know of the phases before its own.
-type earlier struct {
-	Scans     scans // for the steps that gather entries
-	Installed bool  // for a verification: the shard has a piece
+func (p *poll) Wire(c *wire.Codec) {
+	p.Order.Wire(c)
+	wire.Uint(c, &p.Step)
+	wire.Messages(c, &p.Tasks)
+	wire.Slice(c, &p.Scanners, wire.Uint[transport.NodeID])
+	wire.Int(c, &p.Patience)
 }
 
-func (r *taskRequest) Wire(c *wire.Codec) {
-	r.Order.Wire(c)
-	wire.Uint(c, &r.Step)
-	wire.Uint(c, &r.Shard)
-	c.Bool(&r.Installed)
-	c.Bool(&r.Scans.Empty)
-	wire.Messages(c, &r.Scans.Moved)
-}
-
-// scans says where the scanned entries are. It lists only the exceptions, so
-// that its size does not grow with the cluster.
-type scans struct {
-	Empty bool   // there are no entries anywhere
-	Moved []move // the shards that their first candidate did not scan
-}
-
-type move struct {
-	Shard store.ShardID
+// An assignment gives a shard's task to a node.
+type assignment struct {
 	Node  transport.NodeID
+	Shard store.ShardID
+	// Try tells a task that is asked about from one that is asked for again.
+	// It is 0 if the one who asks does not poll, but waits.
+	Try       uint64
+	Installed bool // for a verification: the shard has a piece
 }
 
-func (m *move) Wire(c *wire.Codec) {
-	wire.Uint(c, &m.Shard)
-	wire.Uint(c, &m.Node)
+func (a *assignment) Wire(c *wire.Codec) {
+	wire.Uint(c, &a.Node)
+	wire.Uint(c, &a.Shard)
+	wire.Uint(c, &a.Try)
+	c.Bool(&a.Installed)
+}
+
+// news is a node's answer to a poll.
+type news struct {
+	Tally tally
+	Ended []ending
+}
+
+func (n *news) Wire(c *wire.Codec) {
+	n.Tally.Wire(c)
+	wire.Messages(c, &n.Ended)
+}
+
+// An ending says how a try went. It has a result, a final error, or neither.
+type ending struct {
+	Shard   store.ShardID
+	Try     uint64
+	Result  *result
+	Final   *pgerr.Error
+	Trouble string
+}
+
+func (e *ending) Wire(c *wire.Codec) {
+	wire.Uint(c, &e.Shard)
+	wire.Uint(c, &e.Try)
+	wire.Optional(c, &e.Result)
+	wire.Optional(c, &e.Final)
+	c.String(&e.Trouble)
+}
+
+func (e *ending) err() error {
+	switch {
+	case e.Result != nil:
+		return nil
+	case e.Final != nil:
+		return e.Final
+	}
+	return errors.New(e.Trouble)
 }
 
 // A result is what a task found. Each step fills in its own fields.
@@ -110,9 +155,11 @@ type result struct {
 	Missing, Extra int64  // compare
 	Clashes        []Clash
 	Sample         sample
+	Spent          spent
 }
 
 func (r *result) Wire(c *wire.Codec) {
+	r.Spent.Wire(c)
 	wire.Int(c, &r.Rows)
 	wire.Int(c, &r.Digest.Count)
 	wire.Uint(c, &r.Digest.Sum)
@@ -132,11 +179,28 @@ func (r *result) Wire(c *wire.Codec) {
 type tally struct {
 	Scanned int64 // rows of the table
 	Handled int64 // entries, counted once in each of the loadPasses
+
+	// What that has cost.
+	Worked                   time.Duration // all background work since the job began, flushes too
+	Polls, Pulls             int64
+	PulledBytes, CopiedBytes int64
+}
+
+func (t *tally) counts() [7]*int64 {
+	return [...]*int64{&t.Scanned, &t.Handled, (*int64)(&t.Worked), &t.Polls, &t.Pulls, &t.PulledBytes, &t.CopiedBytes}
 }
 
 func (t *tally) Wire(c *wire.Codec) {
-	wire.Int(c, &t.Scanned)
-	wire.Int(c, &t.Handled)
+	for _, count := range t.counts() {
+		wire.Int(c, count)
+	}
+}
+
+func (t *tally) add(other tally) {
+	sums := t.counts()
+	for i, count := range other.counts() {
+		*sums[i] += *count
+	}
 }
 
 // A discardRequest ends the query that it names, or every build of its index.
@@ -149,8 +213,3 @@ func (r *discardRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Index)
 	wire.Uint(c, &r.Query)
 }
-
-// A roomRequest fails unless the node has Bytes of disk to spare.
-type roomRequest struct{ Bytes int64 }
-
-func (r *roomRequest) Wire(c *wire.Codec) { wire.Int(c, &r.Bytes) }

@@ -14,8 +14,8 @@ import (
 
 const (
 	frameHeaderBytes = 8 // the length and the checksum
-	// maxFrameBytes leaves room for a block that ends in the widest entry.
-	maxFrameBytes = 64 << 20
+	// maxFrameBytes leaves room for a chunk of a file, or for an error.
+	maxFrameBytes = 8 * chunkBytes
 )
 
 var errCorruptFrame = errors.New("a frame failed its checksum")

@@ -103,7 +103,7 @@ func runPipeline(t testing.TB, w *worker, memory int64, deliveries int, lap func
 		data, err := entries.spool.Get(block, &buffer)
 		must(t, err)
 		for range deliveries {
-			must(t, g.add(data))
+			must(t, g.unpack(data))
 		}
 	}
 	sorted, err := g.sorter.Sort()

@@ -12,7 +12,7 @@ func TestProgressNeverGoesBackOrPastTheEnd(t *testing.T) {
 	var last Progress
 	read := func(done tally) {
 		t.Helper()
-		now = now.Add(steerInterval)
+		now = now.Add(pollInterval)
 		p := m.read(now, done)
 		if p.RowsDone < last.RowsDone || p.RowsDone > p.RowsTotal {
 			t.Fatalf("%+v follows %+v", p, last)

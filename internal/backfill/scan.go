@@ -73,6 +73,7 @@ func (w *worker) deriveInto(entries *partition, r *result) visitor {
 type partition struct {
 	spool  *spool.Spool
 	blocks [][]spool.Block // by destination
+	bytes  []int           // of those
 
 	// Until finish:
 	filling    [][]byte // by destination
@@ -84,6 +85,7 @@ func newPartition(space *spool.Space, shards, memory int) *partition {
 	return &partition{
 		spool:      space.New(),
 		blocks:     make([][]spool.Block, shards),
+		bytes:      make([]int, shards),
 		filling:    make([][]byte, shards),
 		blockBytes: min(max(memory/shards, leastBlockBytes), mostBlockBytes),
 	}
@@ -103,6 +105,7 @@ func (p *partition) seal(destination int) (err error) {
 	}
 	block, err := p.spool.Put(p.compressed)
 	p.blocks[destination] = append(p.blocks[destination], block)
+	p.bytes[destination] += len(p.compressed)
 	p.filling[destination] = p.filling[destination][:0]
 	return err
 }

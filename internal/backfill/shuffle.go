@@ -5,45 +5,33 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net"
+	"math/rand/v2"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/minio/minlz"
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/extsort"
-	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
-	"ledgerline/internal/wire"
 )
 
 const (
 	// maxPulls is how many nodes a destination pulls from at once: enough to
-	// hide a round trip, or one node that is still scanning.
+	// hide a round trip, or a node that is silent and one that is still scanning.
 	maxPulls = 4
-	// maxPullRounds lets each of three replicas fail twice before the task does.
-	maxPullRounds = 6
+	// maxPullTries lets each of three replicas fail twice before the task does.
+	maxPullTries = 6
+	// contactCost is about the CPU that it takes to ask one more node for a few
+	// entries. Most is the kernel's, and the pace would not see it: hundreds of
+	// nodes would then all call each other as fast as they could.
+	contactCost = 250 * time.Microsecond
 )
-
-// A pullRequest asks a node for one destination's entries from some shards.
-// The answer is a series of blocks for each, in the same order.
-type pullRequest struct {
-	Job         jobID
-	Destination store.ShardID
-	Sources     []store.ShardID
-}
-
-func (r *pullRequest) Wire(c *wire.Codec) {
-	r.Job.Wire(c)
-	wire.Uint(c, &r.Destination)
-	wire.Slice(c, &r.Sources, wire.Uint[store.ShardID])
-}
 
 // withEntries gathers the shard's entries from every scan, and hands them to
 // use in order.
-func (w *worker) withEntries(from scans, use func(*distinct) error) error {
+func (w *worker) withEntries(scanners []transport.NodeID, use func(*distinct) error) error {
 	service := w.job.service
 	if err := w.occupy(service.sortSlots); err != nil {
 		return err
@@ -51,8 +39,8 @@ func (w *worker) withEntries(from scans, use func(*distinct) error) error {
 	defer w.vacate()
 	sorter := extsort.New(extsort.Config{Memory: service.taskMemory, Space: service.space, Yield: w.yield})
 	defer sorter.Close()
-	if !from.Empty {
-		g := gatherer{worker: w, sorter: sorter, moved: from.Moved, missing: allShards(w.Placement)}
+	if len(scanners) > 0 {
+		g := gatherer{worker: w, sorter: sorter, scanners: scanners}
 		if err := g.gather(); err != nil {
 			return err
 		}
@@ -83,95 +71,119 @@ func (d *distinct) Next() bool {
 
 // A gatherer pulls one destination's entries into a sorter.
 type gatherer struct {
-	moved []move
+	scanners   []transport.NodeID // by source
+	spareBytes int                // see pullRequest
+	pages      chan *page         // from the pulls
 
-	mu       sync.Mutex // lends these to one pull at a time
+	// Only the worker's goroutine uses these.
 	worker   *worker
 	sorter   *extsort.Sorter
 	unpacked []byte
-	missing  []store.ShardID // the sources not yet received to their end
-	failure  error           // why the last of them is missing
-	broken   error           // the sorter's error, which no other source can mend
 }
 
 // gather succeeds only when the sources that it has received tile the table.
+func (g *gatherer) gather() error {
+	w := g.worker
+	sources := g.plan(allShards(w.Placement), 0)
+	// In any one order, all destinations would fall on the same node together.
+	nodes := slices.Collect(maps.Keys(sources))
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	// What waits for the node's other destinations takes no more memory than a task.
+	g.spareBytes = min(pageBytes, w.job.service.taskMemory/len(nodes))
+	g.pages = make(chan *page)
+
+	ctx, cancel := context.WithCancel(w.job.ctx)
+	defer cancel()
+	var failure error
+	go func() {
+		defer close(g.pages)
+		pulls, ctx := errgroup.WithContext(ctx)
+		pulls.SetLimit(maxPulls)
+		for _, node := range nodes {
+			pulls.Go(func() error { return g.fetch(ctx, node, sources[node], 0) })
+		}
+		failure = pulls.Wait()
+	}()
+	for p := g.nextPage(); p != nil; p = g.nextPage() {
+		if p.contact {
+			w.pace.Spend(contactCost)
+		}
+		for _, b := range p.Blocks {
+			if err := g.unpack(b.Data); err != nil {
+				return err
+			}
+		}
+		if err := w.yield(); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// nextPage returns nil once the pulls have ended.
+func (g *gatherer) nextPage() (p *page) {
+	g.worker.spent.Pulling += g.worker.pace.Idle(func() { p = <-g.pages })
+	return p
+}
+
+// plan groups sources by the node to ask after some failures.
 //
 // When a scanner fails, the next candidate is asked, and scans on demand. All
 // destinations try the candidates in the same order, so it scans only once.
-func (g *gatherer) gather() error {
-	for round := range maxPullRounds {
-		sources := g.plan(round)
-		nodes := slices.Sorted(maps.Keys(sources))
-		group, ctx := errgroup.WithContext(g.worker.job.ctx)
-		group.SetLimit(maxPulls)
-		for i := range nodes {
-			node := nodes[(i+int(g.worker.shard))%len(nodes)] // not all at one node first
-			group.Go(func() error { return g.settle(node, g.pull(ctx, node, sources[node])) })
+func (g *gatherer) plan(sources []store.ShardID, failures int) map[transport.NodeID][]store.ShardID {
+	byNode := make(map[transport.NodeID][]store.ShardID)
+	for _, source := range sources {
+		node := g.scanners[source]
+		if failures > 0 {
+			nodes := candidates(g.worker.Placement, source, node)
+			node = nodes[failures%len(nodes)]
 		}
-		if err := group.Wait(); err != nil || len(g.missing) == 0 {
-			return err
-		}
+		byNode[node] = append(byNode[node], source)
 	}
-	return g.failure
+	return byNode
 }
 
-// plan groups the missing sources by the node to ask in the given round.
-func (g *gatherer) plan(round int) map[transport.NodeID][]store.ShardID {
-	scanners := make(map[store.ShardID]transport.NodeID, len(g.moved))
-	for _, m := range g.moved {
-		scanners[m.Shard] = m.Node
-	}
-	sources := make(map[transport.NodeID][]store.ShardID)
-	for _, source := range g.missing {
-		nodes := candidates(g.worker.Placement, source)
-		first := max(0, slices.Index(nodes, scanners[source]))
-		node := nodes[(first+round)%len(nodes)]
-		sources[node] = append(sources[node], source)
-	}
-	return sources
-}
-
-// settle returns a pull's error only if another round could not help.
-func (g *gatherer) settle(node transport.NodeID, err error) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if err == nil || g.broken != nil || isFinal(err) {
+// fetch gets the sources' entries from a node, or else from their other replicas.
+func (g *gatherer) fetch(ctx context.Context, node transport.NodeID, sources []store.ShardID, failures int) error {
+	err := g.pull(ctx, node, sources)
+	if err == nil || isFinal(err) || ctx.Err() != nil {
 		return err
 	}
-	g.failure = fmt.Errorf("pulling entries from node %d: %w", node, err)
-	return context.Cause(g.worker.job.ctx)
+	if failures++; failures == maxPullTries {
+		return fmt.Errorf("pulling entries from node %d: %w", node, err)
+	}
+	others, ctx := errgroup.WithContext(ctx)
+	for node, sources := range g.plan(sources, failures) {
+		others.Go(func() error { return g.fetch(ctx, node, sources, failures) })
+	}
+	return others.Wait()
 }
 
+// pull hands the worker one page after another. The worker keeps to the pace,
+// and so do the calls.
 func (g *gatherer) pull(ctx context.Context, node transport.NodeID, sources []store.ShardID) error {
-	w := g.worker
-	conn, err := pullStream.Open(ctx, w.Transport, node)
+	j := g.worker.job
+	request := pullRequest{Job: j.id, Sources: sources, Destination: g.worker.shard, SpareBytes: g.spareBytes}
+	p, err := j.firstPage(ctx, node, request)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	p := pipe{conn: conn}
-	if err := p.send(&pullRequest{Job: w.job.id, Destination: w.shard, Sources: sources}); err != nil {
-		return err
-	}
-	for _, source := range sources {
-		if err := p.receiveSeries(g.add); err != nil {
+	for {
+		select {
+		case g.pages <- p:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if p.Next == nil {
+			return nil
+		}
+		request.After = *p.Next
+		reply, err := j.pull(ctx, node, &request)
+		if err != nil {
 			return err
 		}
-		g.mu.Lock()
-		i, _ := slices.BinarySearch(g.missing, source)
-		g.missing = slices.Delete(g.missing, i, i+1)
-		g.mu.Unlock()
+		p = &reply.Page
 	}
-	return nil
-}
-
-func (g *gatherer) add(block []byte) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.broken == nil {
-		g.broken = g.unpack(block)
-	}
-	return g.broken
 }
 
 // unpack sorts the entries of a block that seal made.
@@ -185,47 +197,4 @@ func (g *gatherer) unpack(block []byte) (err error) {
 	}
 	g.worker.job.handled.Add(int64(entries))
 	return g.worker.yield()
-}
-
-func (s *Service) handlePull(ctx context.Context, _ transport.NodeID, conn net.Conn) {
-	p := pipe{conn: conn}
-	p.fail(s.servePull(ctx, &p))
-}
-
-// servePull is not paced: its reader is, and the stream pushes back.
-func (s *Service) servePull(ctx context.Context, p *pipe) (err error) {
-	var request pullRequest
-	if err := p.receive(&request); err != nil {
-		return err
-	}
-	j := s.find(request.Job)
-	if j == nil {
-		return errNoJob
-	}
-	tasks := make([]*task, len(request.Sources))
-	for i, source := range request.Sources {
-		if tasks[i], err = j.start(taskID{scanStep, source}, earlier{}); err != nil {
-			return err
-		}
-	}
-	var buffer []byte
-	for _, t := range tasks {
-		if err := t.wait(ctx); err != nil {
-			return err
-		}
-		for _, block := range t.entries.blocks[request.Destination] {
-			data, err := t.entries.spool.Get(block, &buffer)
-			if err != nil {
-				return err
-			}
-			if err := p.send(&chunk{Data: data}); err != nil {
-				return err
-			}
-			fault.Reach("backfill.shuffle")
-		}
-		if err := p.endSeries(); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -32,6 +32,7 @@ type source struct {
 // it before waiting for a slot, so that a node's tasks share one flush. Once
 // the replica has reached the snapshot it calls prepare, unless that is nil.
 func (w *worker) openSource(index store.IndexID, prepare func() error) (*source, error) {
+	defer addSince(&w.spent.Flushing, time.Now())
 	life, err := w.Shards.Lifetime(w.shard)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ type worker struct {
 	pace   *pace.Worker
 	slot   slots // where it holds one, if it does
 	untold int64 // entries not yet added to the job's tally
+	spent  spent
 
 	// Workers are made together, and each writes untold for every entry. Side by
 	// side in memory, they would take one cache line from each other's cores.

@@ -8,7 +8,7 @@ import (
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
+	"ledgerline/internal/shard"
 )
 
 // chooseSnapshot divides the table's history in two: every write above the
@@ -20,10 +20,12 @@ func (r *run) chooseSnapshot(ctx context.Context, j job) (err error) {
 	if err := r.settle(ctx, j.Version, &r.waiting); err != nil {
 		return err
 	}
+	r.laps.end("settle")
 	fault.Reach("change.settled")
 	if j.Snapshot, err = r.fence(ctx, r.allShards(), j.Version, &r.waiting); err != nil {
 		return err
 	}
+	r.laps.end("fence")
 	fault.Reach("change.fenced")
 	return r.save(ctx, j)
 }
@@ -33,9 +35,7 @@ func (r *run) backfill(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
-	err = onShards(ctx, r.allShards(), &r.waiting, "pin the snapshot", func(ctx context.Context, shard store.ShardID) error {
-		return r.Txns.Pin(ctx, shard, j.Index, j.Snapshot)
-	})
+	_, err = r.onShards(ctx, errand{Step: shard.Pin, Shards: r.allShards(), Index: j.Index, Snapshot: j.Snapshot}, &r.waiting, "pin the snapshot")
 	if pgerr.Is(err, pgerr.SnapshotTooOld) {
 		// Some shard was never pinned, so nothing has been built on this snapshot.
 		j.Snapshot = 0
@@ -43,9 +43,10 @@ func (r *run) backfill(ctx context.Context, j job) error {
 	} else if err != nil {
 		return err
 	}
+	r.laps.end("pin")
 	fault.Reach("change.pinned")
 
-	err = r.Backfill.Build(ctx, backfill.Build{
+	profile, err := r.Backfill.Build(ctx, backfill.Build{
 		Table: t, Index: ix, Snapshot: j.Snapshot, Rows: j.Rows,
 		Steering: func() backfill.Steering {
 			j := r.current()
@@ -57,6 +58,7 @@ func (r *run) backfill(ctx context.Context, j job) error {
 			r.built = progress
 		},
 	})
+	r.laps.end("build", "["+profile+"]")
 	r.mu.Lock()
 	r.built.WaitingFor = ""
 	rows := r.built.RowsTotal
@@ -81,13 +83,11 @@ func (r *run) publish(ctx context.Context, j job) error {
 	}
 	// No owner will backfill again, so the pin can go. In a rollback it goes
 	// with the index's keys.
-	err = onShards(ctx, r.allShards(), &r.waiting, "release the snapshot", func(ctx context.Context, shard store.ShardID) error {
-		return r.Txns.Unpin(ctx, shard, j.Index)
-	})
-	switch {
-	case err != nil:
+	if _, err := r.onShards(ctx, errand{Step: shard.Unpin, Shards: r.allShards(), Index: j.Index}, &r.waiting, "release the snapshot"); err != nil {
 		return err
-	case ix.Unique:
+	}
+	r.laps.end("unpin")
+	if ix.Unique {
 		return prove(ctx, &candidate{run: r, table: t, index: ix, version: j.Version}, r.allShards())
 	}
 	fault.Reach("change.publishing")

@@ -47,6 +47,7 @@ func (c *candidate) drain(ctx context.Context, shards []store.ShardID) (clock.Ti
 func (c *candidate) scan(ctx context.Context, shards []store.ShardID, snapshot clock.Timestamp) (bool, error) {
 	c.snapshot = max(c.snapshot, snapshot)
 	clashes, err := c.run.Backfill.Duplicates(ctx, c.table, c.index, shards, snapshot)
+	c.run.laps.end("unique")
 	if cause, ok := errors.AsType[*pgerr.Error](err); ok && cause.Code == pgerr.DiskFull {
 		return false, c.run.fail(ctx, cause)
 	}

@@ -68,6 +68,7 @@ type job struct {
 
 	StartedAt  time.Time
 	FinishedAt time.Time `json:",omitzero"`
+	Profile    string    `json:",omitempty"` // where the time went, for people
 
 	revision int64 // of the record in etcd
 }

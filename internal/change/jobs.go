@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/control"
 	"ledgerline/internal/lease"
 	"ledgerline/internal/pgerr"
+	"ledgerline/internal/transport"
 	"ledgerline/internal/txn"
 )
 
@@ -29,11 +30,12 @@ const (
 
 // Config is what Jobs needs.
 type Config struct {
-	Plane    *control.Plane
-	Clock    *clock.Clock
-	Leases   *lease.Holder
-	Txns     *txn.DB
-	Backfill *backfill.Service
+	Plane     *control.Plane
+	Transport *transport.Transport
+	Clock     *clock.Clock
+	Leases    *lease.Holder
+	Txns      *txn.DB
+	Backfill  *backfill.Service
 }
 
 // Jobs is one node's access to schema changes. The methods that begin a job
@@ -44,7 +46,11 @@ type Jobs struct {
 }
 
 // New returns a node's Jobs.
-func New(config Config) *Jobs { return &Jobs{Config: config} }
+func New(config Config) *Jobs {
+	js := &Jobs{Config: config}
+	errandMethod.Handle(config.Transport, js.handleErrand)
+	return js
+}
 
 // CreateTable begins CREATE TABLE. It takes over t and primaryKey, which are as
 // Table.Complete wants them.
@@ -86,6 +92,7 @@ func (js *Jobs) CreateIndex(ctx context.Context, statement string, table catalog
 	if err != nil {
 		return 0, err
 	}
+	sampling := laps{last: time.Now()}
 	routed := ix.Routed()
 	ix.RouteByDefault()
 	estimate, err := js.Backfill.Estimate(ctx, schema.TableByID(table), ix)
@@ -100,7 +107,8 @@ func (js *Jobs) CreateIndex(ctx context.Context, statement string, table catalog
 	default:
 		ix.Heavy = estimate.Heavy
 	}
-	j.Rows = estimate.Rows
+	sampling.end("sample")
+	j.Rows, j.Profile = estimate.Rows, sampling.after("")
 	return js.record(ctx, j)
 }
 

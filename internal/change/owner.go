@@ -108,7 +108,7 @@ func (o *owner) notice(ctx context.Context, value []byte, revision int64) {
 		r.observe(j)
 		return
 	}
-	r := &run{owner: o, job: j}
+	r := &run{owner: o, job: j, laps: laps{last: time.Now()}}
 	o.runs[j.ID] = r
 	o.working.Go(func() {
 		r.drive(ctx)

@@ -30,6 +30,7 @@ type Report struct {
 	WaitingFor            string
 	Error                 *pgerr.Error
 	StartedAt, FinishedAt time.Time
+	Profile               string
 }
 
 // List returns the active jobs and the most recently ended ones, by id. It
@@ -77,7 +78,7 @@ func (j *job) report(p backfill.Progress) Report {
 		ID: j.ID, Statement: j.Statement, Table: j.Table, Index: j.Index,
 		Building: j.Kind == createIndex && !j.ended(), Status: j.status(), Phase: j.phase(),
 		RowsTotal: j.Rows, SecondsLeft: -1, WaitingFor: p.WaitingFor,
-		Error: j.Error, StartedAt: j.StartedAt, FinishedAt: j.FinishedAt,
+		Error: j.Error, StartedAt: j.StartedAt, FinishedAt: j.FinishedAt, Profile: j.Profile,
 	}
 	if j.concernsIndex() {
 		r.IndexName = j.Name

@@ -32,6 +32,7 @@ type run struct {
 	*owner
 	waiting  wait
 	reported *backfill.Progress // owner.report's
+	laps     laps
 
 	mu        sync.Mutex
 	job       job  // the newest record seen
@@ -117,12 +118,21 @@ func (r *run) move(ctx context.Context, j job) error {
 	return r.propose(ctx, j)
 }
 
+// lapName names the move that the job has just made.
+func (j *job) lapName() string {
+	if j.concernsIndex() {
+		return j.State.String()
+	}
+	return "publish"
+}
+
 // propose publishes the job's next move.
 func (r *run) propose(ctx context.Context, j job, conditions ...clientv3.Cmp) error {
 	r.waiting.set(r.publisher.waiting.String)
 	defer r.waiting.set(nil)
 	moved, err := r.publisher.propose(ctx, j, conditions)
 	if err == nil {
+		r.laps.end(moved.lapName())
 		r.observe(moved)
 	}
 	return err
@@ -174,6 +184,8 @@ func (r *run) finish(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
+	r.laps.end("settle")
+	j.Profile = r.laps.after(j.Profile)
 	j.FinishedAt, j.NewTable, j.NewIndex = now.Latest.Time(), nil, nil
 	ops := append(j.gateOps(),
 		clientv3.OpDelete(j.ID.key(activePrefix)),
@@ -185,7 +197,7 @@ func (r *run) finish(ctx context.Context, j job) error {
 	r.observe(j)
 	nudge(r.sweepNow)
 	endedJobs.WithLabelValues(j.status()).Inc()
-	slog.Info("schema change ended", "job", j.ID, "kind", j.Kind, "name", j.Name, "status", j.status(), "took", j.FinishedAt.Sub(j.StartedAt))
+	slog.Info("schema change ended", "job", j.ID, "kind", j.Kind, "name", j.Name, "status", j.status(), "took", j.FinishedAt.Sub(j.StartedAt), "profile", j.Profile)
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
 )
 
@@ -110,10 +111,7 @@ func (o *owner) remove(ctx context.Context, d debris) error {
 		return err
 	}
 	for _, index := range d.Indexes {
-		err := onShards(ctx, o.allShards(), &unseen, "remove an index", func(ctx context.Context, shard store.ShardID) error {
-			return o.Txns.Remove(ctx, shard, index)
-		})
-		if err != nil {
+		if _, err := o.onShards(ctx, errand{Step: shard.Remove, Shards: o.allShards(), Index: index}, &unseen, "remove an index"); err != nil {
 			return err
 		}
 	}

@@ -154,7 +154,7 @@ func (n *node) runJobs(context.Context) (err error) {
 		return err
 	}
 	n.onStop(n.backfill.Close)
-	n.jobs = change.New(change.Config{Plane: n.plane, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill})
+	n.jobs = change.New(change.Config{Plane: n.plane, Transport: n.transport, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill})
 	n.spawn(n.jobs.Run)
 	return nil
 }

@@ -67,6 +67,7 @@ type Governor struct {
 	// When the next slice may start, and when it must if work is to stay above the floor.
 	next, due timeline
 	used      time.Duration // by slices since the last tick
+	worked    time.Duration // by all slices
 	building  bool          // some of them were a job's
 	busy      atomic.Bool   // see Busy
 	guarding  atomic.Bool   // there is a foreground
@@ -117,6 +118,13 @@ func (g *Governor) reconsider(control *controller, scheduler *schedulerWatch, pe
 // Busy reports whether a job has run of late, beside a foreground.
 func (g *Governor) Busy() bool { return g.busy.Load() }
 
+// Worked returns how long background work has run, in all.
+func (g *Governor) Worked() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.worked
+}
+
 // A timeline is the moment by which the slices so far are paid for. All workers
 // queue on it, and each slice takes up its length divided by a number of cores.
 type timeline struct{ time.Time }
@@ -138,6 +146,7 @@ func (g *Governor) charge(now time.Time, ran time.Duration, kind work, wanted bo
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.used += ran
+	g.worked += ran
 	g.building = g.building || kind != upkeep
 	if kind == hurriedJob {
 		return 0, false
@@ -162,6 +171,7 @@ type Worker struct {
 	runnable [1]metrics.Sample
 	starved  bool          // work was below the floor when the last slice ended
 	lent     time.Duration // to other threads, in this slice
+	rested   time.Duration // between all its slices
 }
 
 // NewWorker returns a worker whose first slice begins now.
@@ -185,6 +195,22 @@ func (w *Worker) Follow() {
 		w.rest(upkeep)
 	}
 }
+
+// Idle calls wait, which blocks, and leaves that time out of the slice. It
+// returns how long it was.
+func (w *Worker) Idle(wait func()) time.Duration {
+	began := time.Now()
+	wait()
+	waited := time.Since(began)
+	w.began = w.began.Add(waited)
+	return waited
+}
+
+// Spend adds to the slice some work that the worker has caused elsewhere.
+func (w *Worker) Spend(work time.Duration) { w.began = w.began.Add(-work) }
+
+// Rested returns how long the worker has waited for its slices, or lent its core.
+func (w *Worker) Rested() time.Duration { return w.rested }
 
 // work is what a slice was spent on.
 type work int
@@ -211,6 +237,7 @@ func (w *Worker) rest(kind work) {
 		runtime.Gosched()
 	}
 	w.began = time.Now()
+	w.rested += w.began.Sub(now) + w.lent
 	w.ceded, w.lent = w.began, 0
 }
 

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"strings"
 	"testing"
 
 	"ledgerline/internal/testcluster"
@@ -111,4 +112,21 @@ func TestIndexSurvivesACrashOfEveryNode(t *testing.T) {
 	for _, n := range c.Nodes {
 		c.checkReplica(n)
 	}
+}
+
+// With hundreds of nodes, the owner speaks to most through others. Here node 2
+// is the relay for node 1, and is lost between the scans and the loads.
+func TestBuildOutlastsItsRelay(t *testing.T) {
+	c, conn := start(t, 6, "relay.always")
+	c.hold("backfill.load")
+	job := detach(conn)
+	c.Nodes[0].Point("backfill.load").AwaitHeld()
+	c.Nodes[1].Kill()
+	c.release("backfill.load")
+	c.awaitJob(conn, job, "done")
+	traffic.CheckIndex(t, conn, "by_buyer", byBuyer)
+	if profile := conn.Text("SELECT profile FROM ledgerline.jobs WHERE id = $1", job); !strings.Contains(profile, "verify") {
+		t.Errorf("the job's profile is %q", profile)
+	}
+	c.auditLeaks()
 }

@@ -21,7 +21,7 @@ var (
 		"disk socket",
 		"admission rawtime pace spool datum explore",
 		"extsort raftlog transport expr",
-		"port control",
+		"port control relay",
 		"clock tablefile",
 		"store",
 		"replica catalog",

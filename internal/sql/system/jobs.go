@@ -14,7 +14,7 @@ func (c Cluster) jobsView() *plan.Source {
 	return &plan.Source{
 		Name: "ledgerline.jobs",
 		Columns: columns(`id bigint, statement text, index_name text, status text, index_state text, rows_done bigint,
-			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz`),
+			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz, profile text`),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			jobs, err := c.Jobs.List(env.Context)
 			for _, job := range jobs {
@@ -25,7 +25,7 @@ func (c Cluster) jobsView() *plan.Source {
 				rows = append(rows, row{
 					integer(job.ID), text(job.Statement), orNull(job.IndexName, text), text(job.Status), orNull(job.IndexState, text),
 					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, errorText),
-					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp),
+					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp), orNull(job.Profile, text),
 				})
 			}
 			return rows, err
