@@ -33,7 +33,7 @@ const (
 type kind uint8
 
 const (
-	kindStamp kind = iota + 1 // either way: the number is a Clock's stamp
+	kindOpening kind = iota + 1 // either way: see opening
 
 	// From the node that dialed.
 	kindCall
@@ -46,9 +46,8 @@ const (
 	kindFailure // the handler returned an error
 	kindRefusal // no handler ran
 	kindPong
+	kindMissed // a datagram was lost: please ping
 )
-
-var errClockContradicted = errors.New("the peer's time is ahead of ours")
 
 func (h header) put(dst []byte, length int) {
 	binary.BigEndian.PutUint32(dst, uint32(min(length, math.MaxInt32)))
@@ -72,16 +71,19 @@ func appendFrame(dst []byte, h header, m wire.Message) ([]byte, error) {
 	return dst, nil
 }
 
+func parseHeader(raw []byte) (h header, length uint32) {
+	return header{kind: kind(raw[4]), method: raw[5], number: binary.BigEndian.Uint64(raw[6:])}, binary.BigEndian.Uint32(raw)
+}
+
 // readFrame returns the next frame, with its message in a buffer of its own.
-func readFrame(r *bufio.Reader, limit uint32) (header, []byte, error) {
+func readFrame(r *bufio.Reader) (header, []byte, error) {
 	raw, err := r.Peek(headerBytes)
 	if err != nil {
 		return header{}, nil, err
 	}
-	h := header{kind: kind(raw[4]), method: raw[5], number: binary.BigEndian.Uint64(raw[6:])}
-	length := binary.BigEndian.Uint32(raw)
-	if length > limit {
-		return h, nil, fmt.Errorf("a frame of %d bytes exceeds the limit of %d", length, limit)
+	h, length := parseHeader(raw)
+	if length > MaxMessageBytes {
+		return h, nil, fmt.Errorf("a frame of %d bytes exceeds the limit of %d", length, MaxMessageBytes)
 	}
 	r.Discard(headerBytes)
 	message := make([]byte, length)
@@ -89,26 +91,44 @@ func readFrame(r *bufio.Reader, limit uint32) (header, []byte, error) {
 	return h, message, err
 }
 
-// nextFrame returns the next frame that is not a stamp.
-func (t *Transport) nextFrame(r *bufio.Reader) (header, []byte, error) {
-	for {
-		h, message, err := readFrame(r, MaxMessageBytes)
-		if err != nil || h.kind != kindStamp {
-			return h, message, err
-		}
-		if c := t.clock.Load(); c != nil && !(*c).Witness(int64(h.number)) {
-			return h, nil, errClockContradicted
-		}
+// cutFrame takes the first frame off a batch, if it has a whole one.
+func cutFrame(batch []byte) (h header, message, rest []byte, ok bool) {
+	if len(batch) < headerBytes {
+		return h, nil, nil, false
 	}
+	h, length := parseHeader(batch)
+	if rest = batch[headerBytes:]; uint64(length) > uint64(len(rest)) {
+		return h, nil, nil, false
+	}
+	return h, rest[:length:length], rest[length:], true
 }
 
-// stamp fills in the room that opens a batch.
-func (t *Transport) stamp(batch []byte) {
-	h := header{kind: kindStamp}
-	if c := t.clock.Load(); c != nil {
-		h.number = uint64((*c).Stamp())
+// An opening is the frame that leads each batch.
+type opening struct {
+	stamp    int64  // a Clock's
+	first    uint64 // how many frames were sent before this batch, openings aside
+	received uint64 // how many of the peer's have been
+	flags    uint8
+}
+
+const openingBytes = headerBytes + 16
+
+const (
+	flagDatagram = 1 << iota // the batch was first sent as one
+	flagHears                // the peer's datagrams are getting through
+)
+
+func (o opening) put(dst []byte) {
+	header{kind: kindOpening, method: o.flags, number: uint64(o.stamp)}.put(dst, openingBytes-headerBytes)
+	binary.BigEndian.PutUint64(dst[headerBytes:], o.first)
+	binary.BigEndian.PutUint64(dst[headerBytes+8:], o.received)
+}
+
+func parseOpening(h header, message []byte) (opening, error) {
+	if len(message) != openingBytes-headerBytes {
+		return opening{}, fmt.Errorf("an opening of %d bytes", len(message))
 	}
-	h.put(batch, 0)
+	return opening{int64(h.number), binary.BigEndian.Uint64(message), binary.BigEndian.Uint64(message[8:]), h.method}, nil
 }
 
 // A failure is a handler's error on its way to the caller.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"time"
 )
 
@@ -15,7 +16,7 @@ const (
 	// with its first byte.
 	Magic = "\xffLL"
 	// protocolVersion changes whenever the encoding of any message does.
-	protocolVersion = 1
+	protocolVersion = 2
 
 	// dialTimeout covers resolving, connecting and the handshake. A paused
 	// process still accepts connections, so this is how its silence shows.
@@ -31,7 +32,9 @@ type hello struct {
 	Version  uint8
 	Cluster  uint64
 	From, To NodeID
-	Stream   uint8 // 0 for the connection that carries calls
+	Stream   uint8  // 0 for the connection that carries calls
+	Token    token  // on the datagrams to the node that is dialed
+	Port     uint16 // where the dialing node takes datagrams; 0 if nowhere
 }
 
 type verdict uint8
@@ -87,6 +90,10 @@ func (t *Transport) connect(ctx context.Context, to NodeID, stream uint8) (*link
 	}
 	l := t.newLink(ctx, socket, to)
 	h := hello{Magic: [len(Magic)]byte([]byte(Magic)), Version: protocolVersion, Cluster: t.cfg.Cluster, From: t.cfg.Self, To: to, Stream: stream}
+	if d := t.datagrams.Load(); d != nil && stream == 0 {
+		h.Token, h.Port = newToken(), d.socket.Port()
+		l.shortcut = d.shortcutTo(addressOf(socket.RemoteAddr()), h.Token)
+	}
 	if err := binary.Write(l, binary.BigEndian, h); err != nil {
 		return nil, err
 	}
@@ -125,6 +132,9 @@ func (t *Transport) accept(socket net.Conn) error {
 	case h.Stream != 0:
 		t.handlers[h.Stream].Load().stream(l.ctx, h.From, l)
 		return nil
+	}
+	if d := t.datagrams.Load(); d != nil && h.Port != 0 {
+		l.shortcut = d.shortcutTo(netip.AddrPortFrom(addressOf(socket.RemoteAddr()).Addr(), h.Port), h.Token.reverse())
 	}
 	return t.serveInbound(l)
 }

@@ -35,6 +35,7 @@ type inbound struct {
 type request struct {
 	context.Context
 	in      *inbound
+	reader  *reader // that took it
 	number  uint64
 	handler *handler
 	message []byte
@@ -42,7 +43,8 @@ type request struct {
 
 func (t *Transport) serveInbound(l *link) error {
 	in := &inbound{t: t, link: l, outbox: newOutbox(l.ctx), calls: map[uint64]context.CancelFunc{}}
-	in.reader.in = in
+	in.reader.workers = &t.workers
+	defer l.attach(in)()
 	t.mu.Lock()
 	t.inbound[in] = struct{}{}
 	t.mu.Unlock()
@@ -51,7 +53,7 @@ func (t *Transport) serveInbound(l *link) error {
 		in.outbox.write(l)
 	})
 
-	err := in.reader.untilFailure()
+	err := in.reader.untilFailure(newIntake(l, in))
 
 	// Closed first, so that the caller never takes the error of a cancelled
 	// handler for its answer.
@@ -67,7 +69,13 @@ func (t *Transport) serveInbound(l *link) error {
 	return err
 }
 
-// deliver acts on a frame. If that is a call, it is returned to be served.
+// Read reads the stream. The answers to the calls of the last read leave first, together.
+func (in *inbound) Read(p []byte) (int, error) {
+	in.outbox.flush()
+	in.reader.caughtUp()
+	return in.link.Read(p)
+}
+
 func (in *inbound) deliver(h header, message []byte) (*request, error) {
 	switch handler := in.t.handlers[h.method].Load(); h.kind {
 	case kindCall:
@@ -91,6 +99,16 @@ func (in *inbound) deliver(h header, message []byte) (*request, error) {
 	return nil, nil
 }
 
+func (in *inbound) noteDatagram(inOrder bool) {
+	if !inOrder {
+		in.outbox.signal(header{kind: kindMissed})
+	}
+}
+
+func (in *inbound) flush() { in.outbox.flush() }
+
+func (in *inbound) fail(error) { in.link.Close() }
+
 // begin records a call, or says why it is refused.
 func (in *inbound) begin(number uint64, handler *handler, message []byte) (*request, error) {
 	if handler == nil || handler.call == nil {
@@ -98,6 +116,9 @@ func (in *inbound) begin(number uint64, handler *handler, message []byte) (*requ
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if err := in.link.ctx.Err(); err != nil {
+		return nil, err // it came by datagram, and nothing would cancel it
+	}
 	if len(in.calls) >= maxCallsInProgress || in.calls[number] != nil {
 		return nil, errTooManyCalls
 	}
@@ -158,7 +179,8 @@ func (in *inbound) pong() {
 // tick tells a peer that its bytes are arriving. Its pings cannot draw that
 // answer while they are stuck behind a large frame.
 func (in *inbound) tick() {
-	in.reader.relieve(in.reader.serving.Load())
+	in.reader.tick()
+	in.link.shortcut.tick(in.link.sequence.acknowledged.Load()) // a lost reply is for its caller to miss
 	if in.link.heard.Swap(false) && !in.spoke.Load() {
 		in.pong()
 	}

@@ -29,6 +29,10 @@ type link struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	heard  atomic.Bool // set by each read, cleared by the connection's tick
+
+	// These are for a link that carries frames.
+	sequence sequence
+	shortcut *shortcut // nil unless both nodes take datagrams
 }
 
 func (t *Transport) newLink(ctx context.Context, conn net.Conn, peer NodeID) *link {

@@ -14,6 +14,8 @@ var (
 	repliesSent     = counter("sent_replies", "Answers to other nodes' calls.")
 	messagesDropped = counter("dropped_messages", "One-way messages dropped for an unreachable peer or a full queue.")
 	writes          = counter("writes", "Writes to sockets. One may carry many messages.")
+	datagramsSent   = counter("datagrams", "The writes that were datagrams.")
+	datagramsMissed = counter("missed_datagrams", "Datagrams that were lost or late, and whose copies came first.")
 	bytesSent       = counter("sent_bytes", "Bytes sent to other nodes.")
 	bytesReceived   = counter("received_bytes", "Bytes received from other nodes.")
 )

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -92,16 +91,10 @@ func (o *outbound) run() error {
 		return err
 	}
 	o.link.Store(l)
+	defer l.attach(o)()
 	o.t.running.Go(func() { o.fail(o.outbox.write(l)) })
-	for frames := bufio.NewReaderSize(l, readBufferBytes); ; {
-		h, message, err := o.t.nextFrame(frames)
-		if err == nil {
-			err = o.deliver(h, message)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	_, err = newIntake(l, l).nextCall() // none comes this way, so it delivers replies until it fails
+	return err
 }
 
 // fail ends the connection and every call on it.
@@ -216,18 +209,31 @@ func (o *outbound) send(method uint8, m wire.Message) bool {
 	return err == nil
 }
 
-func (o *outbound) deliver(h header, message []byte) error {
+func (o *outbound) deliver(h header, message []byte) (*request, error) {
 	switch h.kind {
 	case kindPong:
+	case kindMissed:
+		o.ping()
 	case kindReply, kindFailure, kindRefusal:
 		if reply := o.forget(h.number); reply != nil {
 			reply <- answer{h.kind, message}
 		}
 	default:
-		return fmt.Errorf("unexpected frame of kind %d", h.kind)
+		return nil, fmt.Errorf("unexpected frame of kind %d", h.kind)
 	}
-	return nil
+	return nil, nil
 }
+
+func (o *outbound) noteDatagram(inOrder bool) {
+	if o.link.Load().heard.Store(true); !inOrder {
+		o.ping()
+	}
+}
+
+func (o *outbound) flush() { o.outbox.flush() }
+
+// ping and its pong go by the stream, behind copies of any datagrams that were lost.
+func (o *outbound) ping() { o.outbox.signal(header{kind: kindPing}) }
 
 // tick gives up on a peer that owes an answer and stays silent. One-way
 // messages count too: left to itself, TCP would back off for minutes after a
@@ -237,13 +243,14 @@ func (o *outbound) tick() {
 	if l == nil || o.ctx.Err() != nil {
 		return
 	}
+	overdue := l.shortcut.tick(l.sequence.acknowledged.Load())
 	if l.heard.Swap(false) {
 		o.silentTicks = 0
 		o.unanswered.Store(false)
 		return
 	}
 	o.mu.Lock()
-	owed := len(o.calls) > 0 || o.unanswered.Load() || o.streams.Load() > 0
+	owed := len(o.calls) > 0 || overdue || o.unanswered.Load() || o.streams.Load() > 0
 	o.mu.Unlock()
 	if !owed && o.silentTicks == 0 {
 		return
@@ -252,5 +259,5 @@ func (o *outbound) tick() {
 		o.fail(errSilent)
 		return
 	}
-	o.outbox.signal(header{kind: kindPing})
+	o.ping()
 }

@@ -43,9 +43,10 @@ type outbox struct {
 	link    *link         // nil until the writer has started
 	writing bool          // someone has the turn, and keeps it until nothing is queued
 	crowded int           // for so many more batches
-	queued  []byte        // room for a stamp, then frames; or empty
+	queued  []byte        // room for an opening, then frames; or empty
 	spare   []byte        // the last batch, whose buffer takes the next but one
 	frames  int           // in queued
+	repairs bool          // one of them makes up for lost datagrams, and must not be one
 	drained chan struct{} // closed when queued is taken; nil unless someone waits
 	taken   uint64        // how many batches have been
 }
@@ -57,7 +58,7 @@ func newOutbox(ctx context.Context) *outbox {
 
 // offer queues a frame if there is room, and returns the number of its batch.
 // The frame leaves once someone has flushed.
-func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
+func (b *outbox) offer(h header, m wire.Message) (number uint64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	limit := maxQueuedBytes
@@ -69,18 +70,20 @@ func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 		return 0, errQueueFull
 	}
 	if len(b.queued) == 0 {
-		b.queued = append(b.queued, make([]byte, headerBytes)...)
+		b.queued = append(b.queued, make([]byte, openingBytes)...)
 	}
-	b.frames++
-	b.queued, err = appendFrame(b.queued, h, m)
+	if b.queued, err = appendFrame(b.queued, h, m); err == nil {
+		b.frames++
+		b.repairs = b.repairs || h.kind == kindPing || h.kind == kindPong || h.kind == kindMissed
+	}
 	return b.taken + 1, err
 }
 
 // put is offer, but waits for room.
-func (b *outbox) put(ctx context.Context, h header, m wire.Message) (batch uint64, err error) {
+func (b *outbox) put(ctx context.Context, h header, m wire.Message) (number uint64, err error) {
 	for {
-		if batch, err = b.offer(h, m); err != errQueueFull {
-			return batch, err
+		if number, err = b.offer(h, m); err != errQueueFull {
+			return number, err
 		}
 		b.flush()
 		select {
@@ -107,12 +110,12 @@ func (b *outbox) whenDrained() <-chan struct{} {
 	return b.drained
 }
 
-// mayHaveLeft reports whether a batch was taken. Once the connection's
+// mayHaveLeft reports whether the batch of that number was taken. Once the connection's
 // context has ended the answer is final.
-func (b *outbox) mayHaveLeft(batch uint64) bool {
+func (b *outbox) mayHaveLeft(number uint64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return batch <= b.taken
+	return number <= b.taken
 }
 
 // signal sends a frame that has no message.
@@ -148,14 +151,14 @@ func (b *outbox) flush() {
 	}
 	b.writing = true
 	for range maxDirectWrites {
-		batch := b.take()
+		next := b.take()
 		b.mu.Unlock()
-		if batch == nil {
+		if next.bytes == nil {
 			return
 		}
-		b.link.t.stamp(batch)
-		if n := b.link.TryWrite(batch); n < len(batch) {
-			b.wake <- batch[n:]
+		bytes := b.link.dispatch(next)
+		if n := b.link.TryWrite(bytes); n < len(bytes) {
+			b.wake <- bytes[n:]
 			return
 		}
 		b.mu.Lock()
@@ -166,8 +169,8 @@ func (b *outbox) flush() {
 }
 
 // take returns the next batch to whoever has the turn and holds mu. If there is
-// none it returns nil, and the turn is over.
-func (b *outbox) take() []byte {
+// none it returns one without bytes, and the turn is over.
+func (b *outbox) take() batch {
 	if cap(b.spare) > maxKeptBytes {
 		b.spare = nil
 	}
@@ -176,19 +179,20 @@ func (b *outbox) take() []byte {
 	}
 	if len(b.queued) == 0 {
 		b.writing = false
-		return nil
+		return batch{}
 	}
 	b.queued, b.spare = b.spare[:0], b.queued
 	b.taken++
 	if b.crowded = max(b.crowded-1, 0); b.frames >= crowdedFrames {
 		b.crowded = crowdedBatches
 	}
-	b.frames = 0
+	next := batch{bytes: b.spare, frames: b.frames, repairs: b.repairs}
+	b.frames, b.repairs = 0, false
 	if b.drained != nil {
 		close(b.drained)
 		b.drained = nil
 	}
-	return b.spare
+	return next
 }
 
 // write is the connection's writer. It returns when the connection ends.
@@ -205,19 +209,20 @@ func (b *outbox) write(l *link) error {
 			runtime.Gosched()
 			b.mu.Lock()
 		}
-		batch := b.take()
+		next := b.take()
 		b.mu.Unlock()
-		if batch != nil {
-			l.t.stamp(batch)
+		var bytes []byte
+		if next.bytes != nil {
+			bytes = l.dispatch(next)
 		} else {
 			select {
-			case batch = <-b.wake:
+			case bytes = <-b.wake:
 			case <-b.ctx.Done():
 				return context.Cause(b.ctx)
 			}
 		}
-		if len(batch) > 0 {
-			if _, err := l.Write(batch); err != nil {
+		if len(bytes) > 0 {
+			if _, err := l.Write(bytes); err != nil {
 				return err
 			}
 		}

@@ -61,7 +61,11 @@ func TestFlushNeverWaitsForTheSocket(t *testing.T) {
 	defer far.Close()
 	frames := bufio.NewReader(far)
 	for i := range count {
-		if _, message, err := sender.nextFrame(frames); err != nil || !bytes.Equal(message, wire.Marshal(nth(i))) {
+		h, message, err := readFrame(frames)
+		if h.kind == kindOpening {
+			_, message, err = readFrame(frames)
+		}
+		if err != nil || !bytes.Equal(message, wire.Marshal(nth(i))) {
 			t.Fatalf("message %d is damaged or out of order: %v", i, err)
 		}
 	}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"sync/atomic"
 	"time"
@@ -20,28 +19,34 @@ const (
 	maxRest    = 5 * time.Second
 )
 
-// A reader takes the frames of an inbound connection, and serves brief calls on
-// the spot. Their answers leave together, before it next reads the socket.
+// A source is an inbound connection's stream, or the socket for datagrams.
+type source interface {
+	// nextCall delivers frames until one is a call. It flushes the answers to
+	// earlier calls before it reads the socket again.
+	nextCall() (*request, error)
+}
+
+// A reader takes the calls of a source, and serves brief ones on the spot.
 //
 // It is a role, which one goroutine has at a time. If a call turns out not to be
 // brief, the goroutine stays with the call and a worker takes the role over. A
 // call that is stuck unawares, on a hung disk, loses it at the next tick.
 type reader struct {
-	in      *inbound
+	workers *workers
 	serving atomic.Pointer[request] // whoever clears it decides who has the role
 	failed  chan error
 
 	// The rest goes with the role.
-	frames     *bufio.Reader
+	source     source
 	began      time.Time     // when the call being served did; zero if none is
-	spent      time.Duration // on calls, since the last read
+	spent      time.Duration // on calls, since the source last caught up
 	restsUntil time.Time
 }
 
-// untilFailure has the connection read, and returns why that ended.
-func (r *reader) untilFailure() error {
-	r.frames, r.failed = bufio.NewReaderSize(r, readBufferBytes), make(chan error, 1)
-	r.in.t.workers.start(r)
+// untilFailure has a source read, and returns why that ended.
+func (r *reader) untilFailure(s source) error {
+	r.source, r.failed = s, make(chan error, 1)
+	r.workers.start(r)
 	return <-r.failed
 }
 
@@ -49,14 +54,15 @@ func (r *reader) untilFailure() error {
 func (r *reader) run() {
 	for {
 		r.account()
-		call, err := r.nextCall()
+		call, err := r.source.nextCall()
 		if err != nil {
 			r.failed <- err
 			return
 		}
+		call.reader = r
 		now := time.Now()
 		if !call.handler.brief || len(call.message) > briefBytes || r.spent > briefTime || now.Before(r.restsUntil) {
-			r.in.t.workers.start(call)
+			r.workers.start(call)
 			continue
 		}
 		r.began = now
@@ -65,18 +71,6 @@ func (r *reader) run() {
 		if !r.serving.CompareAndSwap(call, nil) {
 			call.in.outbox.flush()
 			return
-		}
-	}
-}
-
-func (r *reader) nextCall() (*request, error) {
-	for {
-		h, message, err := r.in.t.nextFrame(r.frames)
-		if err != nil {
-			return nil, err
-		}
-		if call, err := r.in.deliver(h, message); call != nil || err != nil {
-			return call, err
 		}
 	}
 }
@@ -93,23 +87,21 @@ func (r *reader) account() {
 	r.began = time.Time{}
 }
 
-// Read fills r.frames.
-func (r *reader) Read(p []byte) (int, error) {
-	r.in.outbox.flush()
-	r.spent = 0
-	return r.in.link.Read(p)
-}
+// caughtUp is told by the source that it has no more frames at hand.
+func (r *reader) caughtUp() { r.spent = 0 }
+
+func (r *reader) tick() { r.relieve(r.serving.Load()) }
 
 // relieve gives the role to a worker, if the reader is serving that call.
 func (r *reader) relieve(call *request) {
 	if call != nil && r.serving.CompareAndSwap(call, nil) {
-		r.in.t.workers.start(r)
+		r.workers.start(r)
 	}
 }
 
 // Done is asked for by a handler that is about to wait.
 func (r *request) Done() <-chan struct{} {
-	r.in.reader.relieve(r)
+	r.reader.relieve(r)
 	return r.Context.Done()
 }
 
@@ -117,6 +109,6 @@ func (r *request) Done() <-chan struct{} {
 // With any other context it does nothing.
 func Linger(ctx context.Context) {
 	if r, ok := ctx.(*request); ok {
-		r.in.reader.relieve(r)
+		r.reader.relieve(r)
 	}
 }

@@ -6,14 +6,20 @@
 // Whatever is queued while one write is under way leaves with the next. Each
 // stream has a connection to itself, so bulk bytes never delay a call.
 //
+// A node with hundreds of peers speaks to each only a few times a second, and TCP
+// would add a bare acknowledgement to each exchange. So on a quiet connection
+// small batches go as datagrams, and the stream makes up for any that are lost
+// (see shortcut). Where UDP is blocked, the stream carries everything.
+//
 // Waking a goroutine wakes a thread, which costs more than most calls do. So a
 // sender writes to the socket itself (see outbox), and a brief call is served
 // by the goroutine that read it (see reader).
 //
 // Invariants:
 //
-//  1. Nothing is resent. A request reaches a handler at most once, and
-//     ErrNotSent means that it reached none.
+//  1. Nothing outlives its connection, and within one each frame is delivered
+//     once and in order, whichever way it came (see sequence). So a request
+//     reaches a handler at most once, and ErrNotSent means that it reached none.
 //  2. A call needs no timeout. It ends soon after its peer falls silent,
 //     however long a live peer's handler may take.
 //  3. A handler's context ends when its caller gives up or its connection dies.
@@ -21,6 +27,7 @@
 //
 // Connections come from the listener given to Serve and from Transport.dial,
 // and are used only as net.Conns: those are the two places to add TLS.
+// Datagrams would be sealed with a key exported from their connection's session.
 package transport
 
 import (
@@ -55,6 +62,8 @@ type Config struct {
 	// Cut, which only tests set, reports that bytes from one node do not reach
 	// the other for now.
 	Cut func(from, to NodeID) bool
+	// Copies, likewise, says how many times a datagram that was sent arrives.
+	Copies func() int
 }
 
 // A Clock lets the nodes check their times against each other.
@@ -72,6 +81,8 @@ type Transport struct {
 	clock    atomic.Pointer[Clock]
 	handlers [256]atomic.Pointer[handler]
 	workers  workers
+
+	datagrams atomic.Pointer[datagrams] // nil unless Serve could open the socket
 
 	ctx     context.Context // ends on Close
 	cancel  context.CancelCauseFunc
@@ -101,8 +112,12 @@ func (t *Transport) Closed() bool { return t.ctx.Err() != nil }
 func (t *Transport) SetClock(c Clock) { t.clock.Store(&c) }
 
 // Serve accepts peers from l in the background, and closes l on Close. A
-// caller of a method that has no handler yet gets ErrNotSent.
+// caller of a method that has no handler yet gets ErrNotSent. Datagrams are
+// taken at the same address.
 func (t *Transport) Serve(l net.Listener) {
+	if err := t.serveDatagrams(addressOf(l.Addr())); err != nil {
+		slog.Warn("cannot listen for datagrams: all traffic between nodes goes by TCP", "error", err)
+	}
 	context.AfterFunc(t.ctx, func() { l.Close() })
 	t.running.Go(func() {
 		for {
@@ -131,6 +146,9 @@ func (t *Transport) Close() {
 // watchConnections is the one timer that all connections share.
 func (t *Transport) watchConnections() {
 	for range pulse.Every(t.ctx, tickInterval) {
+		if d := t.datagrams.Load(); d != nil {
+			d.reader.tick()
+		}
 		t.mu.RLock()
 		for _, o := range t.outbound {
 			o.tick()

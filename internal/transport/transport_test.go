@@ -262,7 +262,7 @@ func TestReplyFromTheFutureIsDiscarded(t *testing.T) {
 }
 
 func FuzzHostileBytes(f *testing.F) {
-	for kind := range byte(11) {
+	for kind := range byte(12) {
 		f.Add(true, []byte{0, 0, 0, 1, kind, 201, 0, 0, 0, 0, 0, 0, 0, 1, 0xff})
 		f.Add(true, []byte{0, 0, 0, 1, kind, 203, 0, 0, 0, 0, 0, 0, 0, 1, 0xff})
 	}
@@ -271,8 +271,9 @@ func FuzzHostileBytes(f *testing.F) {
 	network, a, b := pair(f)
 	note.Handle(b, func(transport.NodeID, *blob) {})
 	address, _ := network.Resolve(f.Context(), 2)
-	hello := binary.BigEndian.AppendUint64([]byte(transport.Magic+"\x01"), network.Cluster)
+	hello := binary.BigEndian.AppendUint64([]byte(transport.Magic+"\x02"), network.Cluster)
 	hello = append(hello, 0, 0, 0, 9, 0, 0, 0, 2, 0)
+	hello = append(hello, make([]byte, 10)...) // it takes no datagrams
 	f.Fuzz(func(t *testing.T, introduced bool, data []byte) {
 		c, err := net.Dial("tcp", address)
 		if err != nil {

@@ -16,7 +16,9 @@ import (
 type Network struct {
 	// Cluster is random, as a port that one test lets go may pass to another.
 	Cluster uint64
-	t       testing.TB
+	// Copies is that of transport.Config, for the nodes started from now on.
+	Copies func() int
+	t      testing.TB
 
 	mu        sync.RWMutex
 	addresses map[transport.NodeID]string
@@ -39,7 +41,7 @@ func (n *Network) Start(id transport.NodeID) *transport.Transport {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.addresses[id] = l.Addr().String()
-	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut})
+	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut, Copies: n.Copies})
 	t.Serve(l)
 	n.t.Cleanup(t.Close)
 	return t
