@@ -21,6 +21,7 @@ var (
 	WithdrawMethod = transport.NewMethod[Reference, VoteReply](47, "shard.withdraw")
 	StepMethod     = transport.NewMethod[StepRequest, StepReply](35, "shard.step")
 	ReportMethod   = transport.NewMethod[ReportRequest, Report](36, "shard.report")
+	LeadsMethod    = transport.NewMethod[Reference, Redirect](81, "shard.leads")
 	resolveMessage = transport.NewOneWay[resolution](37, "shard.resolve")
 	releaseMessage = transport.NewOneWay[Reference](38, "shard.release")
 )
@@ -294,7 +295,8 @@ func (r *VoteReply) Wire(c *wire.Codec) {
 	wire.Optional(c, &r.Error)
 }
 
-// A Reference names an attempt to inquire about, or a transaction whose locks to release.
+// A Reference names an attempt to inquire about, a transaction whose locks to release,
+// or only a shard.
 type Reference struct {
 	Shard store.ShardID
 	ID    ID

@@ -45,6 +45,9 @@ func (h *Host) handleRequests() {
 	ReportMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *ReportRequest) (*Report, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*Report, error) { return l.report(ctx, req) })
 	})
+	LeadsMethod.HandleBriefly(t, func(_ context.Context, _ transport.NodeID, req *Reference) (*Redirect, error) {
+		return atLeader(h, req.Shard, func(*leader) (*Redirect, error) { return &Redirect{}, nil })
+	})
 	resolveMessage.Handle(t, h.serveResolve)
 	releaseMessage.Handle(t, h.serveRelease)
 }

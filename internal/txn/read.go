@@ -106,7 +106,9 @@ func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at clock.Timestamp, qu
 		k.call(ctx, db, r.calls)
 		missed, err := r.collect(db, found)
 		if err == nil && missed != nil {
-			err = db.pause(ctx, &s, missed.shard)
+			if err = db.pause(ctx, &s, missed.shard); err == nil {
+				db.awaitLeader(ctx, missed.shard, s.began.Add(leaderPatience))
+			}
 		}
 		if err != nil {
 			return err

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
+	"ledgerline/internal/control"
 	"ledgerline/internal/pgerr"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
@@ -32,14 +32,6 @@ const (
 	maxFanOut = 128
 )
 
-// leaderOf returns the best guess at a shard's leader.
-func (db *DB) leaderOf(id store.ShardID) transport.NodeID {
-	if node := db.leaders[id].Load(); node != 0 {
-		return transport.NodeID(node)
-	}
-	return db.Replicas(id)[0]
-}
-
 // byLeader reorders items, and yields each node with those whose shards it leads.
 func byLeader[T any](db *DB, items []T, shardOf func(*T) store.ShardID) iter.Seq2[transport.NodeID, []T] {
 	return func(yield func(transport.NodeID, []T) bool) {
@@ -59,22 +51,14 @@ func byLeader[T any](db *DB, items []T, shardOf func(*T) store.ShardID) iter.Seq
 	}
 }
 
-// missed improves the guess, after a node has failed to serve a shard.
-func (db *DB) missed(id store.ShardID, tried, hint transport.NodeID) {
-	if hint == 0 {
-		replicas := db.Replicas(id)
-		hint = replicas[(slices.Index(replicas, tried)+1)%len(replicas)]
-	}
-	if db.leaderOf(id) == tried { // else another request has found out more
-		db.leaders[id].Store(uint32(hint))
-	}
-}
-
 // A search paces and bounds the tries of one request.
 type search struct {
 	tries int
 	began time.Time
 }
+
+// backoff returns how long to pause for the nth time.
+func backoff(nth int, most time.Duration) time.Duration { return min(minPause<<min(nth, 10), most) }
 
 // pause comes between two tries. It returns 57P03 when patience runs out.
 func (db *DB) pause(ctx context.Context, s *search, id store.ShardID) error {
@@ -84,19 +68,14 @@ func (db *DB) pause(ctx context.Context, s *search, id store.ShardID) error {
 	if s.tries++; s.tries == 1 {
 		s.began = time.Now()
 	}
-	if s.tries <= freeTries {
-		return context.Cause(ctx)
-	}
-	if time.Since(s.began) > leaderPatience {
+	if time.Since(s.began) > leaderPatience && s.tries > freeTries {
 		return pgerr.New(pgerr.CannotConnectNow, "shard %d has no leader that can serve the request", id).
 			WithHint("Try again, or try another node.")
 	}
-	select {
-	case <-time.After(min(minPause<<min(s.tries-freeTries, 10), maxPause)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if s.tries > freeTries {
+		control.Sleep(ctx, backoff(s.tries-freeTries, maxPause))
 	}
+	return context.Cause(ctx)
 }
 
 func unreachable(err error) bool {
@@ -149,8 +128,13 @@ func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id sto
 		if err := db.pause(ctx, &s, id); err != nil {
 			return nil, err
 		}
+		patience := leaderPatience
+		if how.holding {
+			patience = holdingPatience
+		}
+		db.awaitLeader(ctx, id, s.began.Add(patience))
 		onlyBusy := err == nil && P(reply).Redirection().Leader == node
-		if how.holding && !onlyBusy && time.Since(s.began) > holdingPatience {
+		if how.holding && !onlyBusy && time.Since(s.began) > patience {
 			return nil, errLeaderless
 		}
 	}

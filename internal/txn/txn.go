@@ -77,7 +77,7 @@ type DB struct {
 
 	windowBytes int
 
-	leaders  []atomic.Uint32 // by shard, the node to try first
+	leaders  []lead // by shard
 	sequence atomic.Uint64
 	horizon  atomic.Int64
 
@@ -92,7 +92,7 @@ func New(cfg Config) *DB {
 	db := &DB{
 		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host,
 		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
-		leaders:     make([]atomic.Uint32, cfg.Shards.Shards()),
+		leaders:     newLeads(cfg.Shards.Shards()),
 		live:        map[shard.ID]shard.ID{},
 	}
 	db.sequence.Store(uint64(rand.Uint32())) // apart from the IDs of this node's last life
