@@ -60,15 +60,16 @@ type Clock struct {
 
 	follower atomic.Pointer[follower] // replaced under mu
 
-	mu     sync.Mutex
-	office *office // nil unless this node is the timekeeper
+	mu             sync.Mutex
+	office         *office // nil unless this node is the timekeeper
+	longestSilence time.Duration
 }
 
 // New returns a clock that has no time until Run has found some.
 func New(plane *control.Plane, t *transport.Transport) *Clock {
 	c := &Clock{plane: plane, transport: t, probeNow: make(chan struct{}, 1)}
 	c.follower.Store(&follower{})
-	probeMethod.Handle(t, c.answerProbe)
+	probeMethod.HandleBriefly(t, c.answerProbe)
 	surveyMethod.Handle(t, c.answerSurvey)
 	t.SetClock(c)
 	return c

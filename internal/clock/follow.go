@@ -73,7 +73,12 @@ func (c *Clock) probe(ctx context.Context, timekeeper transport.NodeID, probes i
 			return false
 		}
 		c.mu.Lock()
-		next := c.follower.Load().learn(*r, sent, received)
+		last := c.follower.Load()
+		next := last.learn(*r, sent, received)
+		if last.fix.term != 0 {
+			c.longestSilence = max(c.longestSilence, fixLifetime+received.Sub(last.fix.expires))
+			silence.Set(c.longestSilence.Seconds())
+		}
 		c.follower.Store(&next)
 		c.mu.Unlock()
 		width.Set(next.fix.Latest.Sub(next.fix.Earliest).Seconds())

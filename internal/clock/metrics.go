@@ -6,6 +6,10 @@ import (
 )
 
 var (
+	silence = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_clock_longest_silence_seconds",
+		Help: "The longest that this node has reckoned on from one probe. Beyond 6 s it had no time.",
+	})
 	width = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_clock_width_seconds",
 		Help: "Width of the interval of cluster time after the last probe.",

@@ -108,7 +108,9 @@ func (p *Plane) campaign(ctx context.Context, key string) (term Term, won bool) 
 			if kv := reply.Kvs[0]; json.Unmarshal(kv.Value, &current) != nil {
 				continue
 			} else if kv.ModRevision != seen {
-				seen, seenAt = kv.ModRevision, rawtime.Now()
+				if seen, seenAt = kv.ModRevision, rawtime.Now(); current.Node != 0 {
+					continue // it is alive: no reason to look again sooner than usual
+				}
 			}
 		}
 		if left := takeoverWait - rawtime.Now().Sub(seenAt); current.Node != 0 && left > 0 {

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/namespace"
 
 	"ledgerline/internal/control/etcdclient"
 	"ledgerline/internal/control/inquiry"
@@ -131,7 +129,7 @@ func connect(cfg Config, founders []string, abort func(error)) *Plane {
 		})
 	}
 	p.client = etcdclient.New(members, preferred, spaced(etcdclient.CheckInterval, len(founders)))
-	p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
+	p.KV = prefixed(pb.NewKVClient(p.client))
 	return p
 }
 

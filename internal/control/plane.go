@@ -11,7 +11,8 @@
 //	roles/ROLE       who leads a role, and in which term
 //
 // A node is its address: whatever disk it comes back with, it has the same ID.
-// What one node asks of etcd in a second does not grow with their number.
+// What one node asks of etcd in a second does not grow with their number, and
+// what all of them ask together grows far slower than it: see Spaced and OwnTxn.
 package control
 
 import (
@@ -23,6 +24,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/control/courier"
 	"ledgerline/internal/control/etcdclient"
 	"ledgerline/internal/transport"
 )
@@ -63,6 +65,7 @@ type Plane struct {
 	clientv3.KV
 
 	client  *etcdclient.Client
+	courier *courier.Courier // nil until the node has a transport
 	cluster Cluster
 	self    Node
 	rank    int // how many nodes had a lower ID when this one joined

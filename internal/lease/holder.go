@@ -35,6 +35,8 @@ var (
 		Name: "ledgerline_lease_version", Help: "The newest schema version that this node has leased."})
 	failedRenewals = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_lease_failed_renewals_total", Help: "Attempts to take or renew the schema lease that failed."})
+	lapses = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_lease_lapses_total", Help: "Schema leases that ran out before the next was granted."})
 )
 
 // Config is what a Holder needs. The lease period is the cluster's.
@@ -153,8 +155,13 @@ func (h *Holder) renew(ctx context.Context, g *grant) (granted bool, err error) 
 			r.OldestSnapshot = min(r.OldestSnapshot, open)
 		}
 	}
-	switch granted, err = h.record(ctx, r); {
+	haste := control.Urgent
+	if Usable(g.endsAt().Add(-h.period/2), now) {
+		haste = control.Routine
+	}
+	switch granted, err = h.record(ctx, r, haste); {
 	case granted:
+		h.noteLapse()
 		g.end.Store(int64(r.End))
 	case err == nil && fault.On("lease.never-adopt"):
 		err = errors.New("a test forbids the new version")
@@ -162,6 +169,14 @@ func (h *Holder) renew(ctx context.Context, g *grant) (granted bool, err error) 
 		_, err = h.catalog.Refresh(ctx)
 	}
 	return granted, err
+}
+
+// noteLapse is called as a lease is granted, while the one before still stands.
+func (h *Holder) noteLapse() {
+	end := h.current.Load().endsAt()
+	if now, err := h.clock.Now(); end != 0 && (err != nil || !Usable(end, now)) {
+		lapses.Inc()
+	}
 }
 
 func (h *Holder) noteFailure(ctx context.Context, err error) {

@@ -160,7 +160,7 @@ func TestOnlyTheCurrentVersionIsGranted(t *testing.T) {
 	c := newCluster(t, forever)
 	h := c.start(Config{})
 	old := c.publish() - 1
-	if granted, err := h.record(t.Context(), Record{Version: old, End: c.earliest().Add(forever)}); granted || err != nil {
+	if granted, err := h.record(t.Context(), Record{Version: old, End: c.earliest().Add(forever)}, control.Urgent); granted || err != nil {
 		t.Errorf("a lease on an old version: granted %v, %v", granted, err)
 	}
 }

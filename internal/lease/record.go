@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/control"
 )
 
 // A lease is the key leases/VERSION/NODE/PROCESS/END.
@@ -35,9 +36,9 @@ func (h *Holder) key(version uint64, end clock.Timestamp) string {
 
 // record writes a lease, in place of this process's shorter ones on that
 // version. It reports false if the version is no longer current.
-func (h *Holder) record(ctx context.Context, r Record) (bool, error) {
+func (h *Holder) record(ctx context.Context, r Record, haste control.Haste) (bool, error) {
 	key := h.key(r.Version, r.End)
-	reply, err := h.plane.Txn(ctx).If(catalog.IsCurrent(r.Version)).Then(
+	reply, err := h.plane.OwnTxn(ctx, haste).If(catalog.IsCurrent(r.Version)).Then(
 		clientv3.OpDelete(h.key(r.Version, 0), clientv3.WithRange(key)),
 		clientv3.OpPut(key, strconv.FormatInt(int64(r.OldestSnapshot), 10)),
 	).Commit()
@@ -46,7 +47,7 @@ func (h *Holder) record(ctx context.Context, r Record) (bool, error) {
 
 // erase removes this process's leases on a version.
 func (h *Holder) erase(ctx context.Context, version uint64) error {
-	_, err := h.plane.Delete(ctx, h.key(version, 0), clientv3.WithRange(h.key(version, 1<<63-1)))
+	_, err := h.plane.OwnTxn(ctx, control.Urgent).Then(clientv3.OpDelete(h.key(version, 0), clientv3.WithRange(h.key(version, 1<<63-1)))).Commit()
 	return err
 }
 

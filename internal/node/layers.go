@@ -106,6 +106,7 @@ func (n *node) openStore(context.Context) (err error) {
 func (n *node) connectToPeers(context.Context) error {
 	n.transport = transport.New(transport.Config{Self: n.plane.Self(), Cluster: n.plane.Cluster().ID, Resolve: n.plane.Address})
 	n.onStop(n.transport.Close)
+	n.spawn(n.plane.UseCouriers(n.transport))
 	n.clock = clock.New(n.plane, n.transport)
 	n.transport.Serve(n.port.Listener(port.Peer))
 	n.spawn(n.clock.Run)

@@ -39,10 +39,10 @@ func (s Stamps) Load(ctx context.Context) (stamp replica.Stamp, err error) {
 func (s Stamps) Report(ctx context.Context, stamp replica.Stamp) error {
 	value := fmt.Sprintf(stampFormat, stamp.Number, stamp.Sealed)
 	return persist(ctx, func() error {
-		_, err := s.Plane.Txn(ctx).
-			If(clientv3.Compare(clientv3.Value(s.key()), ">", value)).
-			Else(clientv3.OpPut(s.key(), value)).
-			Commit()
+		_, err := s.Plane.OwnTxn(ctx, control.Haste(stamp.Sealed)). // a node that is stopping waits for its seal
+										If(clientv3.Compare(clientv3.Value(s.key()), ">", value)).
+										Else(clientv3.OpPut(s.key(), value)).
+										Commit()
 		return err
 	})
 }

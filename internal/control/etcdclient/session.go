@@ -23,6 +23,10 @@ import (
 	"ledgerline/internal/fault"
 )
 
+// WindowBytes is the flow-control window at both ends of a connection to etcd.
+// Left to find one, gRPC answers nearly every message with a ping.
+const WindowBytes = 1 << 20
+
 const (
 	// A member is checked every CheckInterval for the sake of streams, and
 	// every slowCall while a call has waited that long.
@@ -118,6 +122,7 @@ func connect(ctx context.Context, address string) (*session, error) {
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(dialOnce),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(WindowBytes), grpc.WithStaticConnWindowSize(WindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
 		return nil, err
