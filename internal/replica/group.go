@@ -101,6 +101,14 @@ func (g *Group) Members() []transport.NodeID {
 	return g.applied.members()
 }
 
+// Peers returns the other nodes that are members, as applied here, or are meant
+// to be. A replica that is far behind may know of no member that still is one.
+func (g *Group) Peers() []transport.NodeID {
+	nodes := slices.Concat(g.Members(), g.host.config.Placement.Replicas(g.shard))
+	slices.Sort(nodes)
+	return without(slices.Compact(nodes), g.host.self)
+}
+
 // Voters returns the members that count toward a majority, as applied here.
 func (g *Group) Voters() []transport.NodeID {
 	g.mu.Lock()
@@ -196,7 +204,11 @@ func (g *Group) halt(next phase) {
 
 func (g *Group) enterPhase(next phase) {
 	g.phase = next
-	g.hosted.Store(next != dormant)
+	if was := g.hosted.Swap(next != dormant); was && next == dormant {
+		hostedReplicas.Dec()
+	} else if !was && next != dormant {
+		hostedReplicas.Inc()
+	}
 }
 
 // campaign starts with a pre-vote, which does not disturb a live leader. Raft

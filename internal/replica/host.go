@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"ledgerline/internal/disk"
 	"ledgerline/internal/fault"
@@ -70,6 +72,9 @@ type Config struct {
 	// BacklogBytes bounds a group's entries that are not applied yet, and the part
 	// of the whole log that is not on disk yet; 0 for the default.
 	BacklogBytes int64
+	// MoveRate bounds the bytes a second of the snapshots for new replicas, sent
+	// and received together. With 0 they are not held back at all.
+	MoveRate int64
 }
 
 // A Host runs all the replicas of one node.
@@ -92,6 +97,8 @@ type Host struct {
 	sends      chan struct{} // a token for each snapshot on its way out
 	receives   chan struct{} // and on its way in
 
+	moveBytes *rate.Limiter // nil without a Config.MoveRate
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	mu     sync.Mutex // serializes additions to groups, peers and tasks
@@ -113,6 +120,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		sends:    make(chan struct{}, maxSnapshots),
 		receives: make(chan struct{}, maxSnapshots),
 	}
+	h.moveBytes = newMoveLimiter(config.MoveRate)
 	h.peers.Store(new([]*peer))
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if err := h.boot(ctx); err != nil {
@@ -169,6 +177,19 @@ func (h *Host) Group(shard store.ShardID) *Group {
 		}
 	}
 	return nil
+}
+
+// Settled reports whether this node leads a shard whose members are just the
+// given nodes, all of them voters, and is making no change to that.
+func (h *Host) Settled(shard store.ShardID, nodes []transport.NodeID) bool {
+	g := h.Group(shard)
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leading() && g.applied.index >= g.steering.changeIndex && len(g.applied.learners) == 0 &&
+		slices.Equal(slices.Sorted(slices.Values(g.applied.voters)), slices.Sorted(slices.Values(nodes)))
 }
 
 // group returns a shard's group, making a dormant one if need be. It returns

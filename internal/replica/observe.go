@@ -20,6 +20,10 @@ var (
 		Name: "ledgerline_replica_snapshots_installed_total",
 		Help: "Snapshots that this node has received and installed.",
 	})
+	hostedReplicas = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_replica_hosted",
+		Help: "Replicas on this node. One that has moved away counts until its data is deleted.",
+	})
 	brokenReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_replica_broken",
 		Help: "Replicas that an error keeps from serving.",

@@ -51,6 +51,8 @@ type offer struct {
 	term  uint64   // of the leader that sends it
 	last  entryID  // that it reflects
 	gaps  [][]byte // see Machine.Salvage
+	// urgent says that it is not to be throttled.
+	urgent bool
 }
 
 // Wire implements wire.Message.
@@ -59,6 +61,7 @@ func (o *offer) Wire(c *wire.Codec) {
 	wire.Uint(c, &o.term)
 	o.last.Wire(c)
 	wire.Slice(c, &o.gaps, (*wire.Codec).Bytes)
+	c.Bool(&o.urgent)
 }
 
 // startSnapshot sends a snapshot in the background, unless one is on its way
@@ -67,21 +70,27 @@ func (g *Group) startSnapshot(to transport.NodeID, term uint64) {
 	if _, busy := g.snapshotsTo.LoadOrStore(to, nil); busy {
 		return
 	}
+	// A majority may need a voter. And a learner that needs a second snapshot was
+	// outrun by the log, as it would be again.
+	urgent := !slices.Contains(g.applied.learners, to) || g.steering.installed == to
 	g.host.spawn(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(to, term); err != nil {
+		if err := g.sendSnapshot(to, term, urgent); err != nil {
 			slog.Debug("a snapshot was not installed", "shard", g.shard, "node", to, "error", err)
 			status = raft.SnapshotFailure
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
+		if status == raft.SnapshotFinish {
+			g.steering.installed = to
+		}
 		if g.snapshotsTo.Delete(to); g.phase == running {
 			g.node.ReportSnapshot(uint64(to), status)
 		}
 	})
 }
 
-func (g *Group) sendSnapshot(to transport.NodeID, term uint64) error {
+func (g *Group) sendSnapshot(to transport.NodeID, term uint64, urgent bool) error {
 	h := g.host
 	select {
 	case h.sends <- struct{}{}:
@@ -117,13 +126,14 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64) error {
 		return err
 	}
 	defer conn.Close()
-	if err := writeChunk(conn, &offer{g.shard, term, applied.entryID, gaps}); err != nil {
+	o := offer{g.shard, term, applied.entryID, gaps, urgent}
+	if err := writeChunk(conn, &o); err != nil {
 		return err
 	}
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	if err := writeSpan(conn, iter); err != nil {
+	if err := writeSpan(conn, iter, h.throttleFor(o)); err != nil {
 		return err
 	}
 	return awaitProceed(conn)
@@ -172,7 +182,7 @@ func (h *Host) takeSnapshot(from transport.NodeID, conn net.Conn) (err error) {
 	}
 	dir := h.config.FS.PathJoin(h.snapshotDir(), fmt.Sprintf("%d-%x", o.shard, rand.Uint64()))
 	defer func() { err = errors.Join(err, h.config.FS.RemoveAll(dir)) }()
-	tables, err := h.readSpan(conn, dir)
+	tables, err := h.readSpan(conn, dir, h.throttleFor(o))
 	if err != nil {
 		return err
 	}

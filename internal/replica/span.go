@@ -71,7 +71,7 @@ func readChunk(r net.Conn, m wire.Message) error {
 }
 
 // writeSpan sends all that an iterator sees.
-func writeSpan(w io.Writer, iter *pebble.Iterator) error {
+func writeSpan(w io.Writer, iter *pebble.Iterator, throttle *throttle) error {
 	var chunk pairs
 	var buffer []byte
 	for valid := iter.First(); ; {
@@ -83,8 +83,9 @@ func writeSpan(w io.Writer, iter *pebble.Iterator) error {
 			start, split := len(buffer), len(buffer)+len(iter.Key())
 			buffer = append(append(buffer, iter.Key()...), value...)
 			chunk = append(chunk, pair{buffer[start:split], buffer[split:]})
+			throttle.pair()
 		}
-		if err := iter.Error(); err != nil {
+		if err := errors.Join(iter.Error(), throttle.chunk(chunk)); err != nil {
 			return err
 		}
 		if err := writeChunk(w, &chunk); err != nil || len(chunk) == 0 {
@@ -94,7 +95,7 @@ func writeSpan(w io.Writer, iter *pebble.Iterator) error {
 }
 
 // readSpan writes what writeSpan sent into table files in dir.
-func (h *Host) readSpan(r net.Conn, dir string) (paths []string, err error) {
+func (h *Host) readSpan(r net.Conn, dir string, throttle *throttle) (paths []string, err error) {
 	var chunk pairs
 	if err := errors.Join(h.config.FS.MkdirAll(dir, 0o700), readChunk(r, &chunk)); err != nil {
 		return nil, err
@@ -105,7 +106,7 @@ func (h *Host) readSpan(r net.Conn, dir string) (paths []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		chunk, err = fillTable(table, chunk, r)
+		chunk, err = fillTable(table, chunk, r, throttle)
 		if err := errors.Join(err, table.Close()); err != nil {
 			return nil, err
 		}
@@ -116,12 +117,16 @@ func (h *Host) readSpan(r net.Conn, dir string) (paths []string, err error) {
 
 // fillTable writes a chunk and those after it, and returns the first that does
 // not fit.
-func fillTable(table *sstable.Writer, chunk pairs, r net.Conn) (pairs, error) {
+func fillTable(table *sstable.Writer, chunk pairs, r net.Conn, throttle *throttle) (pairs, error) {
 	for len(chunk) > 0 && table.Raw().EstimatedSize() < tableBytes {
 		for _, p := range chunk {
 			if err := table.Set(p.key, p.value); err != nil {
 				return nil, err
 			}
+			throttle.pair()
+		}
+		if err := throttle.chunk(chunk); err != nil {
+			return nil, err
 		}
 		chunk = nil
 		if err := readChunk(r, &chunk); err != nil {

@@ -30,6 +30,7 @@ type steering struct {
 	commit       uint64                      // as of the last tick: a member that has this is keeping up
 	changeIndex  uint64                      // of the last change of membership that was proposed
 	nextHandover int64                       // the first tick at which one may be tried
+	installed    transport.NodeID            // the last to have installed a snapshot, unless members have changed since
 }
 
 // A contact is what a member's replies to heartbeats have said, in ticks.
@@ -95,7 +96,7 @@ func (g *Group) steer(now int64) {
 		if kind, node := g.nextChange(wanted, now); node != 0 {
 			if g.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node))}) == nil {
 				g.advance()
-				g.steering.changeIndex = g.logEnd().index
+				g.steering.changeIndex, g.steering.installed = g.logEnd().index, 0
 			}
 		} else if to := g.successor(wanted, now); to != 0 {
 			g.handOver(to, now)

@@ -64,10 +64,7 @@ func (m *machine) obtain(ctx context.Context, p piece) error {
 			return err
 		}
 		fault.Reach("shard.fetch-piece")
-		for _, peer := range m.group.Members() {
-			if peer == m.host.transport.Self() {
-				continue
-			}
+		for _, peer := range m.group.Peers() {
 			err := m.fetch(ctx, peer, p)
 			if err == nil {
 				return nil

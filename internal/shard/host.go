@@ -25,6 +25,9 @@ type Config struct {
 	Programs   Programs
 	CacheBytes int64  // for rows that were used lately
 	ScratchDir string // on the store's file system; emptied at start
+	// Elsewhere, unless nil, names a node to try for a shard that has no replica here,
+	// or 0. A gateway whose map is stale may know of none that has.
+	Elsewhere func(store.ShardID) transport.NodeID
 }
 
 // A Host serves the shard replicas of one node.
@@ -33,6 +36,7 @@ type Host struct {
 	transport *transport.Transport
 	clock     *clock.Clock
 	programs  Programs
+	elsewhere func(store.ShardID) transport.NodeID
 
 	machines     sync.Map // store.ShardID to *machine
 	latestLimits atomic.Pointer[Limits]
@@ -50,7 +54,7 @@ func NewHost(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{
-		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs,
+		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs, elsewhere: cfg.Elsewhere,
 		cacheBytes: cfg.CacheBytes, marks: newWriteMarks(cfg.CacheBytes / 16), scratchDir: cfg.ScratchDir,
 	}
 	h.SetLimits(Limits{})

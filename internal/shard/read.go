@@ -115,7 +115,7 @@ func (h *Host) ReadLed(ctx context.Context, shard store.ShardID, index store.Ind
 	spans := []Span{Under(index, nil)}
 	err := errNotLeader
 	m.ifLeader(func(l *leader) { err = l.admitRead(ctx, at, spans) })
-	if m.redirectFor(err).Needed {
+	if h.redirectFor(shard, m, err).Needed {
 		return ErrRedirected
 	} else if err != nil {
 		return err

@@ -101,7 +101,7 @@ func atLeader[R any, P Reply[R]](h *Host, shard store.ShardID, serve func(*leade
 		m.ifLeader(func(l *leader) { reply, err = serve(l) })
 		err = m.explain(err)
 	}
-	if redirect := m.redirectFor(err); redirect.Needed {
+	if redirect := h.redirectFor(shard, m, err); redirect.Needed {
 		reply = new(R)
 		*P(reply).Redirection() = redirect
 		return reply, nil
@@ -122,10 +122,12 @@ func (m *machine) explain(err error) error {
 }
 
 // redirectFor returns the Redirect that an error calls for. m may be nil.
-func (m *machine) redirectFor(err error) Redirect {
+func (h *Host) redirectFor(shard store.ShardID, m *machine, err error) Redirect {
 	switch {
 	case err != errNotLeader && err != errImpatient:
 		return Redirect{}
+	case m == nil && h.elsewhere != nil:
+		return Redirect{Needed: true, Leader: h.elsewhere(shard)}
 	case m == nil:
 		return Redirect{Needed: true}
 	}
@@ -203,7 +205,7 @@ func (h *Host) readAtLeader(shard store.ShardID, read func(*leader) error) (Redi
 		m.ifLeader(func(l *leader) { err = read(l) })
 		err = m.explain(err)
 	}
-	if redirect := m.redirectFor(err); redirect.Needed {
+	if redirect := h.redirectFor(shard, m, err); redirect.Needed {
 		return redirect, nil
 	}
 	return Redirect{}, err

@@ -67,6 +67,17 @@ func (s *Store) NewYield() func() {
 	return runtime.Gosched
 }
 
+// NewJobYield is NewYield for work that comes and goes, as a build does. Its share
+// is cut if the foreground slows down under it.
+func (s *Store) NewJobYield() func() {
+	p := s.paced.pacer.Load()
+	if p == nil {
+		return runtime.Gosched
+	}
+	worker := p.governor.NewWorker()
+	return func() { worker.Yield(false) }
+}
+
 func (fs *pacedFS) fallBehind() { fs.behind.Store(new(time.Now())) }
 
 func (fs *pacedFS) isBehind() bool {
