@@ -32,4 +32,4 @@ the option's work, and the same test guards that.)
 
 ## Not done
 
-Snapshots are not compressed on the wire, and not paced. One that is cut short starts again.
+Snapshots are not compressed on the wire. (Since [123](123-moving-under-traffic.md), those for new replicas are paced.) One that is cut short starts again.

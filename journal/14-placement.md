@@ -28,7 +28,7 @@ The other way is a coordinator that drives each move and records its steps in et
 need an election, and recovery. Instead each shard's leader compares its members with the
 map at every tick, and takes one step: add a learner, promote it once it keeps up, remove a
 voter, hand over the lead. Raft's log is the only record. Growing from one node to three and
-`node remove` are both just edits of the map, and rebalancing will be.
+`node remove` are both just edits of the map, and so is rebalancing ([121](121-a-balancer.md)).
 
 The first layout is one key, which never changes. It also tells a node, at its first start,
 which shards it founds and with whom. Later edits are a key for each shard, so that a move

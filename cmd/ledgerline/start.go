@@ -77,6 +77,9 @@ func startAgain() error {
 // addTuningFlags adds the flags that dev passes on to its nodes.
 func addTuningFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var((*size)(&config.Memory), "memory", "how much memory a node may use, such as 512MB or 8GB")
+	config.MoveRate = node.DefaultMoveRate
+	flags.Var((*limit)(&config.MoveRate), "move-rate", "how much a node sends and receives in a second to move replicas; 0 for no throttle at all")
+	flags.DurationVar(&config.DeadAfter, "dead-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (default 5m)")
 	flags.DurationVar(&config.LeasePeriod, "lease", 0, "how long a schema lease lasts, fixed when the cluster is founded (default 10s)")
 	flags.DurationVar(&config.Retention, "retention", 0, "how long old versions of rows stay readable, fixed when the cluster is founded")
 }
@@ -99,4 +102,19 @@ func (s *size) Set(text string) error {
 	}
 	*s = size(bytes)
 	return nil
+}
+
+// A limit is a size that may be 0, for none.
+type limit size
+
+func (l *limit) Type() string { return "size" }
+
+func (l *limit) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(*l)), " ", "") }
+
+func (l *limit) Set(text string) error {
+	if text == "0" || text == "0B" {
+		*l = 0
+		return nil
+	}
+	return (*size)(l).Set(text)
 }

@@ -17,15 +17,6 @@ type Status struct {
 	Jobs   []Job   `json:"active_jobs"`
 }
 
-// A Node is a row of ledgerline.nodes.
-type Node struct {
-	ID            int64  `json:"id"`
-	Address       string `json:"address"`
-	Zone          string `json:"zone"`
-	Live          bool   `json:"live"`
-	SchemaVersion int64  `json:"schema_version"` // zero if it has no lease
-}
-
 // A Shard is a row of ledgerline.shards.
 type Shard struct {
 	ID       int64   `json:"id"`
@@ -37,8 +28,7 @@ type Shard struct {
 // ReadStatus asks the first node that answers.
 func ReadStatus(ctx context.Context, dsns []string) (s Status, err error) {
 	err = ask(ctx, dsns, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		const nodes = "SELECT id, address, coalesce(zone, ''), live, coalesce(schema_version, 0) FROM ledgerline.nodes ORDER BY id"
-		if s.Nodes, err = query[Node](ctx, conn, nodes); err != nil {
+		if s.Nodes, err = query[Node](ctx, conn, nodesQuery+" ORDER BY id"); err != nil {
 			return err
 		}
 		const shards = "SELECT id, coalesce(leader, 0), replicas, coalesce(bytes, 0) FROM ledgerline.shards ORDER BY id"
@@ -64,17 +54,17 @@ func (s Status) Print(w io.Writer) {
 			bytes[id] += shard.Bytes
 		}
 	}
-	live := 0
-	printTable(w, "NODE\tADDRESS\tZONE\tSTATE\tSCHEMA\tREPLICAS\tLEADS\tDATA", s.Nodes, func(n Node) []any {
-		state := "down"
-		if n.Live {
-			state = "live"
-			live++
+	var live, members int
+	printTable(w, "NODE\tADDRESS\tZONE\tSTATE\tSCHEMA\tREPLICAS\tMOVING\tLEADS\tDATA", s.Nodes, func(n Node) []any {
+		if n.State != "removed" {
+			if members++; n.Live {
+				live++
+			}
 		}
-		return []any{n.ID, n.Address, n.Zone, state, n.SchemaVersion, hosts[n.ID], leads[n.ID], humanize.Bytes(uint64(bytes[n.ID]))}
+		return []any{n.ID, n.Address, n.Zone, n.describe(), n.SchemaVersion, hosts[n.ID], n.Moving, leads[n.ID], humanize.Bytes(uint64(bytes[n.ID]))}
 	})
 	fmt.Fprintf(w, "\n%d of %d nodes are live. %d of %d shards have a leader. They hold %s.\n",
-		live, len(s.Nodes), len(s.Shards)-leads[0], len(s.Shards), humanize.Bytes(uint64(total)))
+		live, members, len(s.Shards)-leads[0], len(s.Shards), humanize.Bytes(uint64(total)))
 	if len(s.Jobs) > 0 {
 		fmt.Fprintln(w)
 		PrintJobs(w, s.Jobs)

@@ -18,6 +18,12 @@ const (
 	maxShards = 1 << 14
 	// minLeasePeriod leaves time to renew a lease across one of etcd's elections.
 	minLeasePeriod = time.Second
+
+	// defaultDeadAfter outlasts a machine's restart.
+	defaultDeadAfter = 5 * time.Minute
+	// DefaultMoveRate is a quarter of a gigabit link. Below minMoveRate, the two
+	// ends of a snapshot would take each other for dead.
+	DefaultMoveRate, minMoveRate = 32 << 20, 1 << 20
 )
 
 // Config is what an operator says about a node. Only Dir is required.
@@ -41,6 +47,12 @@ type Config struct {
 	// TrustDisk lets the embedded etcd start on a bare majority of its members,
 	// on the operator's word that none of their disks is an old copy.
 	TrustDisk bool
+	// DeadAfter is how long a node may be down before this one, as the balancer,
+	// has its replicas rebuilt.
+	DeadAfter time.Duration
+	// MoveRate bounds the bytes a second of the replicas that move to or from
+	// this node. With 0 they are not throttled in any way.
+	MoveRate int64
 
 	// These are fixed when the cluster is founded.
 	Shards      int
@@ -52,6 +64,7 @@ type Config struct {
 func (c Config) complete() (Config, error) {
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
 	c.Memory = cmp.Or(c.Memory, defaultMemory())
+	c.DeadAfter = cmp.Or(c.DeadAfter, defaultDeadAfter)
 	c.Etcd = slices.Clone(c.Etcd)
 	for i, endpoint := range c.Etcd {
 		c.Etcd[i] = strings.TrimSuffix(strings.TrimPrefix(endpoint, "http://"), "/")
@@ -65,6 +78,10 @@ func (c Config) complete() (Config, error) {
 		return c, fmt.Errorf("--shards must be from 1 to %d", maxShards)
 	case c.LeasePeriod != 0 && c.LeasePeriod < minLeasePeriod:
 		return c, fmt.Errorf("the lease period must be at least %v", minLeasePeriod)
+	case c.DeadAfter < 0:
+		return c, errors.New("--dead-after must not be negative")
+	case c.MoveRate != 0 && c.MoveRate < minMoveRate:
+		return c, errors.New("--move-rate must be at least 1MB, or 0 for no limit")
 	case c.Retention < 0:
 		return c, errors.New("the retention must not be negative")
 	}

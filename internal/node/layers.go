@@ -86,11 +86,8 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	}
 	n.onStop(n.plane.Close)
 	n.stopOn(n.plane.Failed())
-	if n.placement, err = placement.Open(ctx, n.plane); err != nil {
-		return err
-	}
-	n.spawn(n.placement.Run)
-	return nil
+	n.placement, err = placement.Open(ctx, n.plane)
+	return err
 }
 
 func (n *node) openStore(context.Context) (err error) {
@@ -110,6 +107,7 @@ func (n *node) connectToPeers(context.Context) error {
 	n.clock = clock.New(n.plane, n.transport)
 	n.transport.Serve(n.port.Listener(port.Peer))
 	n.spawn(n.clock.Run)
+	n.spawn(func(ctx context.Context) { n.placement.Run(ctx, n.transport) })
 	return nil
 }
 
@@ -118,6 +116,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.shards, err = shard.NewHost(shard.Config{
 		Store: n.store, Transport: n.transport, Clock: n.clock,
 		Programs: table.Programs{}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
+		Elsewhere: n.placement.Elsewhere,
 	})
 	if err != nil {
 		return err
@@ -129,7 +128,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
-		NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog,
+		NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
 		Fit:  n.fit,
 		Full: n.disk.Full,
 	})
@@ -139,6 +138,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.closeOnStop("the replicas", n.replicas.Close)
 	n.stopOn(n.replicas.Failed())
 	n.spawn(n.shards.Run)
+	n.spawn((&placement.Balancer{Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Settled: n.replicas.Settled}).Run)
 	n.spawn(n.txns.Recover)
 	n.onStop(n.replicas.Resign)
 	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })

@@ -3,49 +3,48 @@
 //
 // The map states a wish. Each shard's leader moves its group toward it, a safe
 // step at a time (see package replica), so to move a replica or a leader is
-// only to edit the map, and a stale copy costs a detour but no safety.
+// only to edit the map, and a stale copy costs a detour but no safety. Wishes
+// are edited by an elected balancer alone, as package balance decides.
 //
 // Its keys in etcd:
 //
+//	placement/edited       rewritten with each change; the only key that is watched
 //	placement/founding     every shard's first nodes; written once
-//	placement/shards/N     a shard's nodes, if they have changed since
-//	placement/removed/ID   there once a node is gone for good
+//	placement/shards/N     a shard's wish, if it has changed since
+//	placement/states/ID    a node's State, if it has ever been other than Active
 //	stamps/ID              the stamp that a node last put on its disk
 package placement
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"maps"
 	"math/bits"
-	"path"
+	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"ledgerline/internal/control"
+	"ledgerline/internal/fault"
+	"ledgerline/internal/placement/balance"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
 	"ledgerline/internal/wire"
 )
 
+// A State says whether a node should have replicas.
+type State = balance.State
+
+// See package balance.
 const (
-	prefix        = "placement/"
-	foundingKey   = prefix + "founding"
-	shardPrefix   = prefix + "shards/"
-	removedPrefix = prefix + "removed/"
-
-	// copies is how many replicas a shard has, given that many nodes.
-	copies = 3
-
-	retryDelay = 100 * time.Millisecond
+	Active   = balance.Active
+	Draining = balance.Draining
+	Dead     = balance.Dead
+	Removed  = balance.Removed
 )
+
+const retryDelay = 100 * time.Millisecond
 
 // A Map is one node's copy of the shard map.
 type Map struct {
@@ -53,39 +52,18 @@ type Map struct {
 	current atomic.Pointer[view]
 }
 
-// Open reads the map, making it first if the cluster is new. A node that joins
-// a cluster too small for three replicas takes its share. Open tries until ctx
-// ends.
+// Open reads the map, making it first if the cluster is new. It tries until ctx ends.
 func Open(ctx context.Context, plane *control.Plane) (*Map, error) {
 	m := &Map{plane: plane}
 	return m, persist(ctx, func() error {
-		v, err := load(ctx, plane)
+		v, err := new(view).refreshed(ctx, plane)
 		if err == nil && v.founding == nil {
-			v, err = found(ctx, plane)
-		}
-		if err != nil {
-			return err
-		}
-		if edits := v.takeShare(plane.Self()); len(edits) > 0 {
-			if v, err = v.commit(ctx, plane, edits); err != nil {
-				return err
+			if err = found(ctx, plane); err == nil {
+				v, err = v.refreshed(ctx, plane)
 			}
 		}
 		m.current.Store(v)
-		return nil
-	})
-}
-
-// Run keeps the map current until ctx ends.
-func (m *Map) Run(ctx context.Context) {
-	m.plane.Watch(ctx, prefix, func(update control.Update) {
-		// No key is ever deleted, so a reset is one more set of changes.
-		v, err := m.current.Load().with(update.Changes)
-		if err != nil {
-			slog.Error("ignoring a change to the shard map", "error", err)
-			return
-		}
-		m.current.Store(v)
+		return err
 	})
 }
 
@@ -100,98 +78,103 @@ func (m *Map) ShardOf(hash uint64) store.ShardID {
 
 // Replicas returns the nodes that should host a shard, its preferred leader
 // first. The caller must not change them.
-func (m *Map) Replicas(shard store.ShardID) []transport.NodeID { return m.current.Load().shards[shard] }
+func (m *Map) Replicas(shard store.ShardID) []transport.NodeID {
+	return m.current.Load().wishes[shard].Nodes
+}
+
+// Elsewhere returns a node to ask for a shard that does not belong on this one,
+// or 0. It varies, as any one of them may be down.
+func (m *Map) Elsewhere(shard store.ShardID) transport.NodeID {
+	nodes := m.Replicas(shard)
+	if slices.Contains(nodes, m.plane.Self()) {
+		return 0
+	}
+	return nodes[rand.N(len(nodes))]
+}
 
 // Founders returns the nodes that a shard began on.
 func (m *Map) Founders(shard store.ShardID) []transport.NodeID {
 	return m.current.Load().founding[shard]
 }
 
-// Removed reports whether a node is gone for good.
-func (m *Map) Removed(node transport.NodeID) bool { return m.current.Load().removed[node] }
+// State returns a node's state.
+func (m *Map) State(node transport.NodeID) State { return m.current.Load().states[node] }
 
-// A set is the nodes of one shard, the preferred leader first.
-type set []transport.NodeID
+// Removed reports whether a node is gone for good. A Dead one is not: it may
+// return with promises that only it knows of.
+func (m *Map) Removed(node transport.NodeID) bool { return m.State(node) == Removed }
 
-// Wire implements wire.Message.
-func (s *set) Wire(c *wire.Codec) {
-	if wire.Slice(c, (*[]transport.NodeID)(s), wire.Uint); len(*s) == 0 {
-		c.Fail()
-	}
+// A Holding is what the map gives one node.
+type Holding struct {
+	State    State
+	Replicas int // that it has or may have
+	Moving   int // of those, the ones on their way in or out
 }
 
-// A layout has a set for each shard.
-type layout []set
+// Drained reports whether a drain has emptied the node.
+func (h Holding) Drained() bool { return h.State == Draining && h.Replicas == 0 }
 
-// Wire implements wire.Message.
-func (l *layout) Wire(c *wire.Codec) { wire.Messages(c, (*[]set)(l)) }
-
-// A view is the map at one moment. It never changes.
-type view struct {
-	founding, shards layout
-	removed          map[transport.NodeID]bool
-	revision         int64 // of the latest change in it
-}
-
-// with returns the view after some changes.
-func (v *view) with(changes []control.Change) (*view, error) {
-	next := &view{v.founding, slices.Clone(v.shards), map[transport.NodeID]bool{}, v.revision}
-	maps.Copy(next.removed, v.removed)
-	for _, change := range changes {
-		if change.Revision <= v.revision {
-			continue
-		}
-		if err := next.apply(change); err != nil {
-			return nil, fmt.Errorf("etcd key %s: %w", change.Key, err)
-		}
-		next.revision = max(next.revision, change.Revision)
-	}
-	return next, nil
-}
-
-func (v *view) apply(change control.Change) error {
-	if change.Key == foundingKey {
-		v.founding = nil
-		err := wire.Unmarshal(change.Value, &v.founding)
-		v.shards = slices.Clone(v.founding)
-		return err
-	}
-	n, err := strconv.ParseUint(path.Base(change.Key), 10, 32)
-	switch {
-	case err != nil:
-		return err
-	case strings.HasPrefix(change.Key, removedPrefix):
-		v.removed[transport.NodeID(n)] = true
-		return nil
-	case n >= uint64(len(v.shards)):
-		return errors.New("no such shard")
-	}
-	v.shards[n] = nil
-	return wire.Unmarshal(change.Value, &v.shards[n])
-}
-
-// load reads the whole map. The founding layout sorts before its edits.
-func load(ctx context.Context, plane *control.Plane) (*view, error) {
-	response, err := plane.Get(ctx, prefix, clientv3.WithPrefix())
+// Holdings returns the nodes' holdings, as etcd has them now.
+func (m *Map) Holdings(ctx context.Context) (map[transport.NodeID]Holding, error) {
+	v, err := m.refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var changes []control.Change
-	for _, kv := range response.Kvs {
-		changes = append(changes, control.Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision})
+	return v.holdings(), nil
+}
+
+func (v *view) holdings() map[transport.NodeID]Holding {
+	holdings := map[transport.NodeID]Holding{}
+	for node, state := range v.states {
+		holdings[node] = Holding{State: state}
 	}
-	return new(view).with(changes)
+	for _, wish := range v.wishes {
+		for _, node := range slices.Concat(wish.Nodes, wish.Leaving) {
+			h := holdings[node]
+			if h.Replicas++; slices.Contains(wish.Arriving, node) || slices.Contains(wish.Leaving, node) {
+				h.Moving++
+			}
+			holdings[node] = h
+		}
+	}
+	return holdings
+}
+
+// refresh brings the copy up to date from etcd, and returns it.
+func (m *Map) refresh(ctx context.Context) (*view, error) {
+	v, err := m.current.Load().refreshed(ctx, m.plane)
+	if err != nil {
+		return nil, err
+	}
+	m.adopt(v)
+	return v, nil
+}
+
+// adopt makes a view the current one, unless that is as new.
+func (m *Map) adopt(v *view) {
+	if fault.On("placement.stale") {
+		return
+	}
+	for old := m.current.Load(); old.revision < v.revision; old = m.current.Load() {
+		if m.current.CompareAndSwap(old, v) {
+			close(old.replaced)
+		}
+	}
 }
 
 // found makes the map, unless another node does so first.
-func found(ctx context.Context, plane *control.Plane) (*view, error) {
-	err := plane.Found(ctx, foundingKey, func(founders []control.Node) string {
-		return string(wire.Marshal(new(lay(founders, plane.Cluster().Shards))))
+func found(ctx context.Context, plane *control.Plane) error {
+	return plane.Found(ctx, foundingKey, func(founders []control.Node) string {
+		var nodes []balance.Node
+		for _, founder := range founders {
+			nodes = append(nodes, balance.Node{ID: founder.ID, Zone: founder.Zone, Live: true})
+		}
+		var first layout
+		for _, wish := range balance.Found(nodes, plane.Cluster().Shards) {
+			first = append(first, wish.Nodes)
+		}
+		return string(wire.Marshal(&first))
 	})
-	if err != nil {
-		return nil, err
-	}
-	return load(ctx, plane)
 }
 
 // persist repeats an idempotent use of etcd until it succeeds or ctx ends.

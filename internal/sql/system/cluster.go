@@ -17,7 +17,7 @@ import (
 func (c Cluster) nodesView() *plan.Source {
 	return &plan.Source{
 		Name:    "ledgerline.nodes",
-		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz"),
+		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			nodes, err := c.Plane.Nodes(env.Context)
 			if err != nil {
@@ -35,23 +35,40 @@ func (c Cluster) nodesView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
+			holdings, err := c.Placement.Holdings(env.Context)
+			if err != nil {
+				return nil, err
+			}
 			for _, node := range nodes {
 				version, expires := datum.Null, datum.Null
 				if record, ok := newest[node.ID]; ok {
 					version, expires = integer(record.Version), onWall(record.End)
 				}
-				rows = append(rows, row{integer(node.ID), text(node.Address), text(node.Zone), datum.NewBool(node.Live), version, expires})
+				held := holdings[node.ID]
+				state := held.State.String()
+				if held.Drained() {
+					state = "drained"
+				}
+				rows = append(rows, row{
+					integer(node.ID), text(node.Address), text(node.Zone), datum.NewBool(node.Live), version, expires,
+					text(state), integer(held.Replicas), integer(held.Moving),
+				})
 			}
 			return rows, nil
 		},
 	}
 }
 
-// removeNode is the function that declares a dead node gone for good.
-func (c Cluster) removeNode() *expr.Func {
-	return action("ledgerline.remove_node", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-		return datum.NewBool(true), c.Placement.Remove(env.Context, transport.NodeID(args.At(0).Int()))
-	}, datum.Int4)
+// nodeFunctions returns the functions that change a node's state.
+func (c Cluster) nodeFunctions() []*expr.Func {
+	declare := func(name string, do func(context.Context, transport.NodeID) error) *expr.Func {
+		return action("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return datum.NewBool(true), do(env.Context, transport.NodeID(args.At(0).Int()))
+		}, datum.Int4)
+	}
+	return []*expr.Func{
+		declare("drain_node", c.Placement.Drain), declare("undrain_node", c.Placement.Undrain), declare("remove_node", c.Placement.Remove),
+	}
 }
 
 // reportPatience is how long a view waits for a shard's leader. People look at

@@ -6,6 +6,7 @@
 package system
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -55,7 +56,7 @@ func (c Cluster) System(sequences *catalog.Sequences) *plan.System {
 		Sets:      byName(c.checkIndex(), c.duplicates()),
 		Sequences: sequences,
 	}
-	for _, f := range append(append(sessionFunctions(), c.steering()...), c.removeNode(), shardOf()) {
+	for _, f := range slices.Concat(sessionFunctions(), c.steering(), c.nodeFunctions(), []*expr.Func{shardOf()}) {
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}
 	return system

@@ -1,0 +1,189 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/control"
+	"ledgerline/internal/placement/balance"
+	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
+	"ledgerline/internal/wire"
+)
+
+const (
+	balancerRole = "balancer"
+
+	// A round reads the registry, and its edits wake every node. So rounds are
+	// further apart in a larger cluster, which keeps etcd's work in a second the
+	// same at any size. They are idleFactor times further with nothing to do.
+	roundInterval = 200 * time.Millisecond
+	roundPerNode  = 2 * time.Millisecond
+	idleFactor    = 4
+
+	// askTimeout bounds the wait to hear whether a shard has settled.
+	askTimeout = 500 * time.Millisecond
+)
+
+// limits allow a node more moves than snapshots at once, as a move spends a
+// second or two on proving that the new replica keeps up.
+var limits = balance.Limits{PerNode: 4, Total: 64}
+
+var (
+	settledMethod = transport.NewMethod[settledRequest, settledReply](15, "placement.settled")
+
+	movingShards = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_placement_moving_shards", Help: "Shards whose replicas are moving, if this node is the balancer.",
+	})
+	editsMade = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_placement_edits_total", Help: "Wishes and states that this node has changed, as the balancer.",
+	})
+)
+
+// A Balancer edits the map while its node holds the role.
+type Balancer struct {
+	Map       *Map
+	Transport *transport.Transport
+	// DeadAfter is how long a node may be down before its replicas are rebuilt.
+	DeadAfter time.Duration
+	// Settled reports whether this node leads a shard whose members are just
+	// the given nodes, all of them voters.
+	Settled func(store.ShardID, []transport.NodeID) bool
+}
+
+// Run stands for the role, and answers its holder, until ctx ends.
+func (b *Balancer) Run(ctx context.Context) {
+	settledMethod.Handle(b.Transport, func(_ context.Context, _ transport.NodeID, r *settledRequest) (*settledReply, error) {
+		return &settledReply{b.Settled(r.shard, r.nodes)}, nil
+	})
+	b.Map.plane.Lead(ctx, balancerRole, func(ctx context.Context, term control.Term) {
+		defer movingShards.Set(0)
+		r := &reign{Balancer: b, term: term, absences: absences{deadAfter: b.DeadAfter}}
+		for pause := roundInterval; control.Sleep(ctx, pause); {
+			busy, err := r.round(ctx)
+			if err != nil {
+				slog.Debug("the balancer will try again", "error", err)
+			}
+			if pause = roundInterval + time.Duration(len(r.nodes))*roundPerNode; !busy {
+				pause *= idleFactor
+			}
+		}
+	})
+}
+
+// A reign is one term of a balancer. All that it decides from is in etcd, but for
+// how long nodes have been down.
+type reign struct {
+	*Balancer
+	term     control.Term
+	absences absences
+
+	nodes []balance.Node // as of the last round
+	idle  *view          // with those nodes, it is known to need nothing
+}
+
+// round looks at the cluster once. It reports whether there is work in hand.
+func (r *reign) round(ctx context.Context) (busy bool, err error) {
+	// The map is read first, so that the registry has every node that it names.
+	v, err := r.Map.refresh(ctx)
+	if err != nil {
+		return false, err
+	}
+	registered, err := r.Map.plane.Nodes(ctx)
+	if err != nil {
+		return false, err
+	}
+	var edits []clientv3.Op
+	for id, state := range r.absences.judge(time.Now(), registered, v.states) {
+		slog.Info("a node changes state", "node", id, "state", state)
+		edits = append(edits, setState(id, state))
+	}
+	var nodes []balance.Node
+	for _, node := range registered {
+		nodes = append(nodes, balance.Node{ID: node.ID, Zone: node.Zone, State: v.states[node.ID], Live: node.Live})
+	}
+	if !slices.Equal(nodes, r.nodes) {
+		r.nodes, r.idle = nodes, nil
+	}
+	if len(edits) == 0 && v != r.idle {
+		if edits, busy = r.editWishes(ctx, v); !busy {
+			r.idle = v
+		}
+	}
+	if err := v.commit(ctx, r.Map.plane, edits, r.term.Guard()); err != nil {
+		return true, err
+	}
+	editsMade.Add(float64(len(edits)))
+	return busy || len(edits) > 0, nil
+}
+
+// editWishes ends the moves that are over, and starts others.
+func (r *reign) editWishes(ctx context.Context, v *view) (edits []clientv3.Op, busy bool) {
+	wishes := slices.Clone(v.wishes)
+	changed := r.settle(ctx, wishes)
+	for shard, wish := range balance.Plan(r.nodes, wishes, limits) {
+		slog.Info("a shard is to move", "shard", shard, "from", wishes[shard].Nodes, "to", wish.Nodes)
+		wishes[shard], changed[shard] = wish, true
+	}
+	moving := 0
+	for shard, wish := range wishes {
+		if changed[shard] {
+			edits = append(edits, setWish(shard, wish))
+		}
+		if wish.Moving() {
+			moving++
+		}
+	}
+	movingShards.Set(float64(moving))
+	return edits, moving > 0 || len(edits) > 0
+}
+
+// settle asks after the shards that are moving, and no others. It changes the
+// wishes of those that have arrived, and says which they are.
+func (r *reign) settle(ctx context.Context, wishes []balance.Wish) (changed []bool) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	changed = make([]bool, len(wishes))
+	var asking sync.WaitGroup
+	var mu sync.Mutex
+	for shard, wish := range slices.Clone(wishes) {
+		if !wish.Moving() {
+			continue
+		}
+		for _, node := range wish.Nodes {
+			asking.Go(func() {
+				reply, err := settledMethod.Call(ctx, r.Transport, node, &settledRequest{store.ShardID(shard), wish.Nodes})
+				if err == nil && reply.settled {
+					mu.Lock()
+					defer mu.Unlock()
+					wishes[shard], changed[shard] = wish.Settled(), true
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return changed
+}
+
+type settledRequest struct {
+	shard store.ShardID
+	nodes []transport.NodeID
+}
+
+// Wire implements wire.Message.
+func (r *settledRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.shard)
+	wireNodes(c, &r.nodes)
+}
+
+type settledReply struct{ settled bool }
+
+// Wire implements wire.Message.
+func (r *settledReply) Wire(c *wire.Codec) { c.Bool(&r.settled) }

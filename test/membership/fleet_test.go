@@ -1,0 +1,218 @@
+package membership
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/admin"
+	"ledgerline/internal/pgerr"
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+const fleetRows = 2000
+
+// A fleet is a cluster with the traffic's table, which is watched through node 1.
+type fleet struct {
+	*testcluster.Cluster
+	t    *testing.T
+	conn *testcluster.Conn
+}
+
+func startFleet(t *testing.T, options testcluster.Options) *fleet {
+	t.Parallel()
+	c := testcluster.Start(t, options)
+	f := &fleet{c, t, c.Node(1).Connect()}
+	traffic.Load(f.conn, fleetRows)
+	return f
+}
+
+func (f *fleet) join(flags ...string) *testcluster.Node {
+	n := f.Add(f.Node(1), flags...)
+	n.Restart()
+	return n
+}
+
+// await waits for a query to give some rows, as printed.
+func (f *fleet) await(query, want string) {
+	f.t.Helper()
+	testcluster.Eventually(f.t, query, func() error {
+		if err := f.conn.Try(query); err != nil {
+			return err
+		}
+		if got := strings.Join(f.conn.Rows(query), " "); got != want {
+			return fmt.Errorf("got %s, want %s", got, want)
+		}
+		return nil
+	})
+}
+
+// awaitReplicas waits until nothing moves, and the nodes have so many replicas
+// each: in the map, and in their stores.
+func (f *fleet) awaitReplicas(counts ...int) {
+	f.t.Helper()
+	f.await("SELECT replicas + 1000 * moving FROM ledgerline.nodes ORDER BY id", strings.Trim(fmt.Sprint(counts), "[]"))
+	for i, count := range counts {
+		if f.conn.Int("SELECT count(*) FROM ledgerline.nodes WHERE live AND id = $1", i+1) > 0 {
+			f.awaitHosted(f.Nodes[i], count)
+		}
+	}
+}
+
+func (f *fleet) awaitHosted(n *testcluster.Node, count int) {
+	f.t.Helper()
+	testcluster.Eventually(f.t, "a node to keep just its own replicas", func() error {
+		if got := n.Metric("ledgerline_replica_hosted"); got != float64(count) {
+			return fmt.Errorf("node %d has %v, want %d", n.ID, got, count)
+		}
+		return nil
+	})
+}
+
+// run runs "ledgerline node", and returns the node that it reports on.
+func (f *fleet) run(verb string, id int) (node admin.Node) {
+	f.t.Helper()
+	command := exec.Command(testcluster.Binary(f.t), "node", verb, fmt.Sprint(id), "--json", "--dsn", f.Node(1).DSN)
+	var complaints strings.Builder
+	command.Stderr = &complaints
+	out, err := command.Output()
+	if err == nil {
+		err = json.Unmarshal(out, &node)
+	}
+	if err != nil {
+		f.t.Fatalf("node %s %d: %v\n%s%s", verb, id, err, out, &complaints)
+	}
+	return node
+}
+
+func (f *fleet) checkIndex(name string) {
+	f.t.Helper()
+	if got := f.conn.Rows("SELECT missing, extra FROM ledgerline.check_index($1)", name); got[0] != "0|0" {
+		f.t.Errorf("index %s has %s missing and extra entries", name, got[0])
+	}
+}
+
+func TestAJoinAndADrainFailNoRequest(t *testing.T) {
+	f := startFleet(t, testcluster.Options{})
+	f.conn.Fails(pgerr.NotInPrerequisiteState, "SELECT ledgerline.drain_node(2)")
+	clients := traffic.Start(t, traffic.Options{Rows: fleetRows, Nodes: f.Nodes})
+
+	f.join()
+	f.awaitReplicas(3, 3, 3, 3)
+	f.await("SELECT DISTINCT leader FROM ledgerline.shards ORDER BY 1", "1 2 3 4")
+
+	if node := f.run("drain", 2); node.State != "drained" {
+		t.Fatalf("after a drain: %+v", node)
+	}
+	f.awaitReplicas(4, 0, 4, 4)
+	f.conn.Fails(pgerr.NotInPrerequisiteState, "SELECT ledgerline.drain_node(3)")
+	f.run("undrain", 2)
+	f.awaitReplicas(3, 3, 3, 3)
+
+	if node := f.run("remove", 4); node.State != "removed" || node.Replicas != 0 {
+		t.Fatalf("after a removal: %+v", node)
+	}
+	f.awaitReplicas(4, 4, 4, 0)
+	clients.Stop(f.conn)
+}
+
+func TestADeadNodeIsReplacedAndMayReturn(t *testing.T) {
+	flags := []string{"--dead-after", "1s"}
+	f := startFleet(t, testcluster.Options{Nodes: 4, Flags: flags})
+	clients := traffic.Start(t, traffic.Options{Rows: fleetRows, Nodes: f.Nodes[:3], Faults: true})
+	f.Node(4).Kill()
+	f.await("SELECT state FROM ledgerline.nodes WHERE id = 4", "dead")
+	f.awaitReplicas(4, 4, 4, 0)
+
+	f.Node(4).Restart()
+	f.awaitReplicas(3, 3, 3, 3)
+	f.await("SELECT DISTINCT leader FROM ledgerline.shards ORDER BY 1", "1 2 3 4")
+	clients.AwaitWrites(50)
+	clients.Stop(f.Node(4).Connect())
+}
+
+func TestAMoveToANodeThatDiesIsSentElsewhere(t *testing.T) {
+	flags := []string{"--dead-after", "1s"}
+	f := startFleet(t, testcluster.Options{Flags: flags})
+	clients := traffic.Start(t, traffic.Options{Rows: fleetRows, Nodes: f.Nodes, Faults: true})
+	founders := f.Nodes
+	for _, n := range founders {
+		n.Point("replica.send-snapshot").Hold()
+	}
+	newcomer := f.join(flags...)
+	f.await("SELECT count(*) > 0 FROM ledgerline.shards WHERE 4 = ANY (replicas)", "t")
+	newcomer.Kill()
+	for _, n := range founders {
+		n.Point("replica.send-snapshot").Release()
+	}
+	f.awaitReplicas(4, 4, 4, 0)
+	f.await("SELECT DISTINCT replicas FROM ledgerline.shards", "{1,2,3}")
+	clients.Stop(f.conn)
+}
+
+// The build is held in each phase until a whole node's replicas have moved.
+func TestReplicasMoveInEachPhaseOfABuild(t *testing.T) {
+	f := startFleet(t, testcluster.Options{Nodes: 4})
+	f.run("drain", 4)
+	clients := traffic.Start(t, traffic.Options{Rows: fleetRows, Nodes: f.Nodes})
+	phases := []string{"backfill.scanned", "backfill.written", "backfill.ingested"}
+	for _, n := range f.Nodes {
+		for _, phase := range phases {
+			n.Point(phase).Hold()
+		}
+	}
+	built := f.Node(1).Connect().Go("CREATE UNIQUE INDEX by_code ON orders (code)")
+	empty := 4
+	for i, phase := range phases {
+		testcluster.Eventually(t, phase, func() error {
+			for _, n := range f.Nodes {
+				if n.Point(phase).Held() > 0 {
+					return nil
+				}
+			}
+			return fmt.Errorf("no node has reached it")
+		})
+		f.run("undrain", empty)
+		empty = i + 1
+		f.run("drain", empty)
+		clients.AwaitWrites(20)
+		for _, n := range f.Nodes {
+			n.Point(phase).Release()
+		}
+	}
+	if err := <-built; err != nil {
+		t.Fatal(err)
+	}
+	clients.Stop(f.conn)
+	f.awaitReplicas(4, 4, 0, 4)
+	for _, leader := range []int{1, 2, 4} { // check_index reads the leaders' replicas
+		for _, n := range f.Nodes {
+			n.SetFault("node.unfit", n.ID != leader)
+		}
+		f.await("SELECT DISTINCT leader FROM ledgerline.shards", fmt.Sprint(leader))
+		f.checkIndex("by_code")
+	}
+}
+
+func TestAGatewayWithAStaleMapFindsAShardThatHasLeftEveryNodeItKnows(t *testing.T) {
+	f := startFleet(t, testcluster.Options{Nodes: 7, Shards: 1})
+	gateway := f.Node(7)
+	f.run("drain", 7)
+	gateway.SetFault("placement.stale", true)
+	var first []*testcluster.Node
+	for _, n := range f.Nodes {
+		if f.conn.Int("SELECT replicas FROM ledgerline.nodes WHERE id = $1", n.ID) > 0 {
+			first = append(first, n)
+		}
+	}
+	for _, n := range first {
+		f.run("drain", n.ID)
+		f.awaitHosted(n, 0)
+	}
+	if got := gateway.Connect().Int("SELECT count(*) FROM orders"); len(first) != 3 || got != fleetRows {
+		t.Fatalf("%d rows, after %d nodes were drained", got, len(first))
+	}
+}
