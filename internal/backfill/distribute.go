@@ -26,6 +26,8 @@ const (
 	leastCopyGrace = 3 * time.Second
 )
 
+var errTooFewHolders = errors.New("too few replicas have the entries")
+
 // A piece is one build's entries for one shard.
 type piece struct {
 	Shard    store.ShardID
@@ -108,7 +110,7 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 		}
 		if err = w.deliver(h, p, files); err == nil {
 			fault.Reach("backfill.ingested")
-			err = w.Txns.MarkIngested(ctx, p.Shard, p.Index, pieceNumber)
+			err = w.markIngested(p, have)
 		}
 		if err == nil || isFinal(err) || ctx.Err() != nil {
 			break
@@ -116,6 +118,19 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 		sleep(ctx, retryPause)
 	}
 	return err
+}
+
+// markIngested logs a piece, unless too many of those that have it have left
+// the shard while it was delivered.
+func (w *worker) markIngested(p piece, have map[transport.NodeID]bool) error {
+	h, err := w.survey(have)
+	if err != nil {
+		return err
+	}
+	if !h.enough() {
+		return errTooFewHolders
+	}
+	return w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber)
 }
 
 // deliver copies the files to all the replicas that lack them, side by side.
@@ -132,7 +147,7 @@ func (w *worker) deliver(h *holders, p piece, files []string) error {
 	}
 	var copies sync.WaitGroup
 	var mu sync.Mutex
-	failure := errors.New("too few replicas have the entries")
+	failure := errTooFewHolders
 	for _, node := range lacking {
 		copies.Go(func() {
 			err := w.copyTo(ctx, node, p, files)

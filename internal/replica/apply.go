@@ -268,7 +268,7 @@ func (g *Group) erase() {
 func (g *Group) forget() {
 	g.log.Drop()
 	g.state, _ = g.log.State()
-	g.recovery = nil
+	g.recovery, g.dismissals = nil, nil
 	g.enterPhase(dormant)
 }
 

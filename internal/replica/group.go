@@ -58,6 +58,8 @@ type Group struct {
 	recovery *recovery // nil if the disk was known to be current
 	catchUp  *catchUp  // nil once it is over
 	steering steering
+	// dismissals has the index at which each peer was last seen to have this replica as no member.
+	dismissals map[transport.NodeID]uint64
 
 	proposing      haste  // of the proposal under way
 	probing        bool   // the reply to a heartbeat is being delivered

@@ -174,7 +174,7 @@ func (g *Group) learn(from transport.NodeID, r report) {
 	if g.phase != inquiring && g.phase != running {
 		return
 	}
-	if !g.wanted() && !r.applied.blank() && r.applied.index >= g.applied.index && !r.applied.has(g.host.self) {
+	if g.dismissedBy(from, r.applied) {
 		g.erase()
 		return
 	}
@@ -199,6 +199,27 @@ func (g *Group) learn(from transport.NodeID, r report) {
 	} else if _, floor := g.highestReported(); floor.before(g.recovery.floor) {
 		g.recovery.floor = floor
 	}
+}
+
+// dismissedBy takes in what a peer has applied, and reports whether this replica
+// may now be erased: a majority of the voters must have applied its removal. To
+// have logged it is not enough. A Machine may need data from outside the log to
+// apply an earlier entry, and this replica may have one of the two copies.
+func (g *Group) dismissedBy(from transport.NodeID, applied appliedState) bool {
+	if g.wanted() || applied.blank() || applied.index < g.applied.index || applied.has(g.host.self) {
+		return false
+	}
+	if g.dismissals == nil {
+		g.dismissals = map[transport.NodeID]uint64{}
+	}
+	g.dismissals[from] = applied.index
+	count := 0
+	for _, voter := range applied.voters {
+		if index, ok := g.dismissals[voter]; ok && index >= g.applied.index {
+			count++
+		}
+	}
+	return count > len(applied.voters)/2
 }
 
 // highestReported leaves out the log of a node that has been removed. No other
