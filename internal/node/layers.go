@@ -138,7 +138,10 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.closeOnStop("the replicas", n.replicas.Close)
 	n.stopOn(n.replicas.Failed())
 	n.spawn(n.shards.Run)
-	n.spawn((&placement.Balancer{Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Settled: n.replicas.Settled}).Run)
+	balancer := &placement.Balancer{
+		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Settled: n.replicas.Settled, Full: n.disk.Full,
+	}
+	n.spawn(balancer.Run)
 	n.spawn(n.txns.Recover)
 	n.onStop(n.replicas.Resign)
 	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })

@@ -28,7 +28,7 @@ const (
 	roundPerNode  = 2 * time.Millisecond
 	idleFactor    = 4
 
-	// askTimeout bounds the wait to hear whether a shard has settled.
+	// askTimeout bounds the wait for a node's answer.
 	askTimeout = 500 * time.Millisecond
 )
 
@@ -37,7 +37,8 @@ const (
 var limits = balance.Limits{PerNode: 4, Total: 64}
 
 var (
-	settledMethod = transport.NewMethod[settledRequest, settledReply](15, "placement.settled")
+	settledMethod = transport.NewMethod[settledRequest, answer](15, "placement.settled")
+	roomMethod    = transport.NewMethod[wire.Empty, answer](16, "placement.room")
 
 	movingShards = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_placement_moving_shards", Help: "Shards whose replicas are moving, if this node is the balancer.",
@@ -56,12 +57,17 @@ type Balancer struct {
 	// Settled reports whether this node leads a shard whose members are just
 	// the given nodes, all of them voters.
 	Settled func(store.ShardID, []transport.NodeID) bool
+	// Full reports whether this node's disk is.
+	Full func() bool
 }
 
 // Run stands for the role, and answers its holder, until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
-	settledMethod.Handle(b.Transport, func(_ context.Context, _ transport.NodeID, r *settledRequest) (*settledReply, error) {
-		return &settledReply{b.Settled(r.shard, r.nodes)}, nil
+	settledMethod.Handle(b.Transport, func(_ context.Context, _ transport.NodeID, r *settledRequest) (*answer, error) {
+		return &answer{b.Settled(r.shard, r.nodes)}, nil
+	})
+	roomMethod.Handle(b.Transport, func(context.Context, transport.NodeID, *wire.Empty) (*answer, error) {
+		return &answer{!b.Full()}, nil
 	})
 	b.Map.plane.Lead(ctx, balancerRole, func(ctx context.Context, term control.Term) {
 		defer movingShards.Set(0)
@@ -109,7 +115,7 @@ func (r *reign) round(ctx context.Context) (busy bool, err error) {
 	for _, node := range registered {
 		nodes = append(nodes, balance.Node{ID: node.ID, Zone: node.Zone, State: v.states[node.ID], Live: node.Live})
 	}
-	if !slices.Equal(nodes, r.nodes) {
+	if r.findFull(ctx, nodes, v.wishes); !slices.Equal(nodes, r.nodes) {
 		r.nodes, r.idle = nodes, nil
 	}
 	if len(edits) == 0 && v != r.idle {
@@ -122,6 +128,34 @@ func (r *reign) round(ctx context.Context) (busy bool, err error) {
 	}
 	editsMade.Add(float64(len(edits)))
 	return busy || len(edits) > 0, nil
+}
+
+// findFull marks the nodes that have no room. It asks only those that await a
+// replica, which they would never get, and those that had no room before.
+func (r *reign) findFull(ctx context.Context, nodes []balance.Node, wishes []balance.Wish) {
+	wasFull := map[transport.NodeID]bool{} // has an entry for each node to ask
+	for _, wish := range wishes {
+		for _, id := range wish.Arriving {
+			wasFull[id] = false
+		}
+	}
+	for _, node := range r.nodes {
+		if node.Full {
+			wasFull[node.ID] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		if full, ask := wasFull[node.ID]; ask && node.Live {
+			asking.Go(func() {
+				room, err := roomMethod.Call(ctx, r.Transport, node.ID, &wire.Empty{})
+				nodes[i].Full = err == nil && !room.yes || err != nil && full
+			})
+		}
+	}
+	asking.Wait()
 }
 
 // editWishes ends the moves that are over, and starts others.
@@ -160,7 +194,7 @@ func (r *reign) settle(ctx context.Context, wishes []balance.Wish) (changed []bo
 		for _, node := range wish.Nodes {
 			asking.Go(func() {
 				reply, err := settledMethod.Call(ctx, r.Transport, node, &settledRequest{store.ShardID(shard), wish.Nodes})
-				if err == nil && reply.settled {
+				if err == nil && reply.yes {
 					mu.Lock()
 					defer mu.Unlock()
 					wishes[shard], changed[shard] = wish.Settled(), true
@@ -183,7 +217,7 @@ func (r *settledRequest) Wire(c *wire.Codec) {
 	wireNodes(c, &r.nodes)
 }
 
-type settledReply struct{ settled bool }
+type answer struct{ yes bool }
 
 // Wire implements wire.Message.
-func (r *settledReply) Wire(c *wire.Codec) { c.Bool(&r.settled) }
+func (a *answer) Wire(c *wire.Codec) { c.Bool(&a.yes) }

@@ -51,7 +51,10 @@ func (f *fleet) follow(plane *control.Plane) (*Map, *transport.Transport) {
 func (f *fleet) start(plane *control.Plane) member {
 	f.Helper()
 	m, peers := f.follow(plane)
-	balancer := &Balancer{Map: m, Transport: peers, DeadAfter: time.Hour, Settled: func(store.ShardID, []transport.NodeID) bool { return true }}
+	balancer := &Balancer{
+		Map: m, Transport: peers, DeadAfter: time.Hour,
+		Settled: func(store.ShardID, []transport.NodeID) bool { return true }, Full: func() bool { return false },
+	}
 	stop := control.Spawn(balancer.Run)
 	f.Cleanup(stop)
 	return member{m, func() { stop(); plane.Close() }}

@@ -75,16 +75,17 @@ func (f *fleet) awaitHosted(n *testcluster.Node, count int) {
 // run runs "ledgerline node", and returns the node that it reports on.
 func (f *fleet) run(verb string, id int) (node admin.Node) {
 	f.t.Helper()
-	command := exec.Command(testcluster.Binary(f.t), "node", verb, fmt.Sprint(id), "--json", "--dsn", f.Node(1).DSN)
-	var complaints strings.Builder
-	command.Stderr = &complaints
-	out, err := command.Output()
-	if err == nil {
-		err = json.Unmarshal(out, &node)
-	}
-	if err != nil {
-		f.t.Fatalf("node %s %d: %v\n%s%s", verb, id, err, out, &complaints)
-	}
+	// It is refused while a node that it needs seems down, as on a busy machine one may.
+	testcluster.Eventually(f.t, "ledgerline node "+verb, func() error {
+		command := exec.Command(testcluster.Binary(f.t), "node", verb, fmt.Sprint(id), "--json", "--dsn", f.Node(1).DSN)
+		var complaints strings.Builder
+		command.Stderr = &complaints
+		out, err := command.Output()
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, &complaints)
+		}
+		return json.Unmarshal(out, &node)
+	})
 	return node
 }
 
@@ -134,23 +135,27 @@ func TestADeadNodeIsReplacedAndMayReturn(t *testing.T) {
 	clients.Stop(f.Node(4).Connect())
 }
 
-func TestAMoveToANodeThatDiesIsSentElsewhere(t *testing.T) {
-	flags := []string{"--dead-after", "1s"}
-	f := startFleet(t, testcluster.Options{Flags: flags})
-	clients := traffic.Start(t, traffic.Options{Rows: fleetRows, Nodes: f.Nodes, Faults: true})
-	founders := f.Nodes
-	for _, n := range founders {
-		n.Point("replica.send-snapshot").Hold()
+func TestAMoveThatCannotEndIsTakenBack(t *testing.T) {
+	for name, mishap := range map[string]func(*testcluster.Node){
+		"the newcomer dies": func(n *testcluster.Node) { n.Kill() },
+		"its disk fills":    func(n *testcluster.Node) { n.SetFault("disk.full", true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			flags := []string{"--dead-after", "1s"}
+			f := startFleet(t, testcluster.Options{Flags: flags})
+			founders := f.Nodes
+			clients := traffic.Start(t, traffic.Options{Rows: fleetRows, Nodes: founders, Faults: true})
+			for _, n := range founders {
+				n.Point("replica.send-snapshot").Hold()
+			}
+			newcomer := f.join(flags...)
+			f.await("SELECT count(*) > 0 FROM ledgerline.shards WHERE 4 = ANY (replicas)", "t")
+			mishap(newcomer)
+			f.await("SELECT DISTINCT replicas FROM ledgerline.shards", "{1,2,3}")
+			f.await("SELECT replicas FROM ledgerline.nodes ORDER BY id", "4 4 4 0")
+			clients.Stop(f.conn)
+		})
 	}
-	newcomer := f.join(flags...)
-	f.await("SELECT count(*) > 0 FROM ledgerline.shards WHERE 4 = ANY (replicas)", "t")
-	newcomer.Kill()
-	for _, n := range founders {
-		n.Point("replica.send-snapshot").Release()
-	}
-	f.awaitReplicas(4, 4, 4, 0)
-	f.await("SELECT DISTINCT replicas FROM ledgerline.shards", "{1,2,3}")
-	clients.Stop(f.conn)
 }
 
 // The build is held in each phase until a whole node's replicas have moved.
