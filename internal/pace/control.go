@@ -32,10 +32,12 @@ const (
 	// A rest shorter than restTicks is only a wait for another node, whose work
 	// would taint the baseline.
 	restTicks = 40
-	// Work keeps a sixteenth of the cores whatever happens, so that it
-	// ends. It starts on twice that: nodes that share a machine start together.
+	// Work keeps a sixteenth of the cores whatever happens, so that it ends. It
+	// starts on twice that: nodes that share a machine start together. On a small
+	// machine both are leastFloor: among hundreds, the signals mostly tell of the
+	// others, so some always are on their floor, and they set a build's time.
 	floorDivisor = 16
-	leastFloor   = 0.125
+	leastFloor   = 0.25
 	// A share within nearFloor times the floor has been cut as far as it can be.
 	// If a limit is still passed there, in most of floorWindows or more, it is
 	// raised, up to maxConcession times: unbounded, each backlog would excuse the next.
@@ -108,7 +110,7 @@ func (c *controller) step(r *reading) float64 {
 			g.onFloor.add(latencies)
 		}
 		if c.rested > restTicks || c.idle >= idleTicks || g.share == 0 {
-			g.share, g.debt = 2*floor, 0
+			g.share, g.debt = max(floor, 2*c.cores/floorDivisor), 0
 		} else if r.used > 0 {
 			g.adjust(latencies, r.used)
 			g.share = min(max(g.share, floor), c.cores)

@@ -39,8 +39,8 @@ const (
 	// the disk or the network, not running.
 	maxCharge = 2 * slice
 	// maxCredit bounds the unused time that workers may catch up on. It makes
-	// up for timers that fire late.
-	maxCredit = 2 * slice
+	// up for waking late, which on a busy machine would hold them well below the floor.
+	maxCredit = 10 * slice
 	// cedeInterval is how often a worker offers its core within a slice.
 	cedeInterval = 50 * time.Microsecond
 	// An offer that took longer than takenAfter was taken. Requests come in

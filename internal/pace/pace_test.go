@@ -198,6 +198,21 @@ func TestWorkersThatStandBackKeepTheFloor(t *testing.T) {
 	}
 }
 
+// Every sleep lasts 6 ms too long, as on a machine whose cores are all taken.
+func TestWorkersThatWakeLateKeepTheFloor(t *testing.T) {
+	g, began := &Governor{share: leastFloor, floor: leastFloor}, time.Now()
+	now := began
+	for range 10000 {
+		now = now.Add(slice)
+		if wait, _ := g.charge(now, slice, pacedJob, false); wait > 0 {
+			now = now.Add(wait + 6*time.Millisecond)
+		}
+	}
+	if got := float64(g.used) / float64(now.Sub(began)); math.Abs(got-leastFloor) > 0.01 {
+		t.Errorf("with a floor of %v, a worker used %.3f", leastFloor, got)
+	}
+}
+
 func TestUpkeepIsPacedOnlyBesideAForeground(t *testing.T) {
 	for guarding, want := range map[bool]time.Duration{false: 100 * slice, true: 400 * slice} {
 		synctest.Test(t, func(t *testing.T) {
