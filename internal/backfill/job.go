@@ -62,7 +62,8 @@ type job struct {
 	workedBefore                                             time.Duration
 
 	fullPace atomic.Bool
-	resumed  atomic.Pointer[chan struct{}] // nil unless paused
+	resumed  atomic.Pointer[chan struct{}]      // nil unless paused
+	silent   atomic.Pointer[[]transport.NodeID] // as of the last poll
 
 	mu        sync.Mutex
 	tasks     map[taskID]*task

@@ -81,7 +81,8 @@ type poll struct {
 	// Scanners says which node holds each shard's entries, for a step that gathers
 	// them. It is empty if there are none anywhere.
 	Scanners []transport.NodeID
-	Patience time.Duration // how long a node waits for its tasks before it answers
+	Silent   []transport.NodeID // those whose last poll failed
+	Patience time.Duration      // how long a node waits for its tasks before it answers
 }
 
 func (p *poll) Wire(c *wire.Codec) {
@@ -89,6 +90,7 @@ func (p *poll) Wire(c *wire.Codec) {
 	wire.Uint(c, &p.Step)
 	wire.Messages(c, &p.Tasks)
 	wire.Slice(c, &p.Scanners, wire.Uint[transport.NodeID])
+	wire.Slice(c, &p.Silent, wire.Uint[transport.NodeID])
 	wire.Int(c, &p.Patience)
 }
 

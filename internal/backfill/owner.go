@@ -144,7 +144,7 @@ func (o *owner) poll(l *line) {
 		Patience: max(pollInterval, time.Duration(len(l.group))*pollSpacing),
 	}
 	o.mu.Lock()
-	l.interrupt = interrupt
+	l.interrupt, request.Silent = interrupt, slices.Collect(maps.Keys(o.silent))
 	if o.phase != nil {
 		o.phase.fill(&request, l.group)
 	}
@@ -163,7 +163,8 @@ func (o *owner) poll(l *line) {
 func (o *owner) hear(answer relay.Answer[news], asked []assignment) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.silent[answer.Node] = answer.Err != nil; answer.Err != nil {
+	if answer.Err != nil {
+		o.silent[answer.Node] = true
 		for _, a := range asked {
 			if a.Node == answer.Node {
 				o.conclude(a.Shard, a.Try, outcome{node: a.Node}, answer.Err)
@@ -171,6 +172,7 @@ func (o *owner) hear(answer relay.Answer[news], asked []assignment) {
 		}
 		return
 	}
+	delete(o.silent, answer.Node)
 	o.tallies[answer.Node] = answer.Reply.Tally
 	for _, e := range answer.Reply.Ended {
 		o.conclude(e.Shard, e.Try, outcome{result: e.Result, node: answer.Node}, e.err())

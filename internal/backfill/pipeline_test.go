@@ -93,7 +93,7 @@ func runPipeline(t testing.TB, w *worker, memory int64, deliveries int, lap func
 	defer entries.close()
 	var scanned result
 	read(ordersID, w.deriveInto(entries, &scanned))
-	must(t, entries.finish())
+	must(t, entries.finish(w.yield))
 	lap("scan")
 
 	g := gatherer{worker: w, sorter: extsort.New(extsort.Config{Memory: leastTaskMemory, Space: space, Yield: w.yield})}

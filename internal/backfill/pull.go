@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/spool"
@@ -17,6 +18,9 @@ import (
 // of their own would cost more than they do. A page is small enough that the
 // traffic's calls do not wait long behind it.
 const pageBytes = 128 << 10
+
+// pullPatience outlasts a slow first contact, but not a partition.
+const pullPatience = 5 * time.Second
 
 var (
 	errCorruptBlock = errors.New("a block of entries failed its checksum")
@@ -143,8 +147,21 @@ func (j *job) firstPage(ctx context.Context, node transport.NodeID, request pull
 	return &reply.Page, nil
 }
 
+// call insists on a node for as long as the owner hears from it, up to
+// pullPatience. Of all the pairs in a large cluster some will have a hiccup,
+// and giving up means another scan.
+func (j *job) call(ctx context.Context, node transport.NodeID, request *pullRequest) (*pullReply, error) {
+	for began := time.Now(); ; sleep(ctx, retryPause) {
+		reply, err := pullMethod.Call(ctx, j.service.config.Transport, node, request)
+		unreachable := errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrLost)
+		if silent := j.silent.Load(); !unreachable || silent != nil && slices.Contains(*silent, node) || time.Since(began) > pullPatience {
+			return reply, err
+		}
+	}
+}
+
 func (j *job) pull(ctx context.Context, node transport.NodeID, request *pullRequest) (*pullReply, error) {
-	reply, err := pullMethod.Call(ctx, j.service.config.Transport, node, request)
+	reply, err := j.call(ctx, node, request)
 	if err != nil || node == j.service.config.Transport.Self() {
 		return reply, err
 	}

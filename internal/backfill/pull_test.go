@@ -24,6 +24,7 @@ func (fourShards) Shards() int { return 4 }
 type shuffler struct {
 	*job
 	calls atomic.Int64
+	lost  int64 // the first of them
 }
 
 // newShuffler gives each destination the stated number of entries from each source.
@@ -35,7 +36,9 @@ func newShuffler(t *testing.T, entries [4]int) *shuffler {
 	n := &shuffler{job: &job{service: s, ctx: t.Context(), tasks: map[taskID]*task{}, exchanges: map[transport.NodeID]*exchange{}}}
 	s.jobs = map[jobID]*job{n.id: n.job}
 	pullMethod.Handle(s.config.Transport, func(ctx context.Context, from transport.NodeID, request *pullRequest) (*pullReply, error) {
-		n.calls.Add(1)
+		if n.calls.Add(1) <= n.lost {
+			return nil, transport.ErrLost
+		}
 		return s.handlePull(ctx, from, request)
 	})
 	random := rand.New(rand.NewPCG(1, 2))
@@ -47,7 +50,7 @@ func newShuffler(t *testing.T, entries [4]int) *shuffler {
 				must(t, scan.entries.add(store.ShardID(destination), binary.BigEndian.AppendUint64([]byte{byte(destination)}, random.Uint64()), nil))
 			}
 		}
-		must(t, scan.entries.finish())
+		must(t, scan.entries.finish(t.Context().Err))
 		close(scan.done)
 		n.tasks[taskID{scanStep, source}], n.tasks[taskID{loadStep, source}] = scan, &task{}
 	}
@@ -104,5 +107,17 @@ func TestABookmarkIsNotGoodForAnotherScan(t *testing.T) {
 	request.After = *first.Page.Next
 	if _, err := n.pull(t.Context(), 1, &request); !errors.Is(err, errRescanned) {
 		t.Errorf("the next page: %v", err)
+	}
+}
+
+func TestAPullInsistsOnlyOnANodeThatTheOwnerHears(t *testing.T) {
+	for _, silent := range [][]transport.NodeID{{2}, {1}} {
+		n := newShuffler(t, [4]int{1})
+		n.lost = 1
+		n.silent.Store(&silent)
+		_, err := n.pull(t.Context(), 1, &pullRequest{Sources: allShards(fourShards{})})
+		if (err != nil) != (silent[0] == 1) {
+			t.Errorf("with %v silent, a pull from node 1 that was lost once: %v", silent, err)
+		}
 	}
 }

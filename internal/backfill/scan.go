@@ -32,7 +32,7 @@ func (w *worker) scan(r *result) (*partition, error) {
 	entries := newPartition(service.space, w.Placement.Shards(), service.taskMemory)
 	err = table.read(w.deriveInto(entries, r))
 	if err == nil {
-		err = entries.finish()
+		err = entries.finish(w.yield)
 	}
 	if err != nil {
 		entries.close()
@@ -110,13 +110,17 @@ func (p *partition) seal(destination int) (err error) {
 	return err
 }
 
-// finish seals the last blocks. Afterwards the partition is only read.
-func (p *partition) finish() error {
+// finish seals the last blocks, which with many shards are all that there are.
+// Afterwards the partition is only read.
+func (p *partition) finish(yield func() error) error {
 	for destination, block := range p.filling {
 		if len(block) == 0 {
 			continue
 		}
 		if err := p.seal(destination); err != nil {
+			return err
+		}
+		if err := yield(); err != nil {
 			return err
 		}
 	}

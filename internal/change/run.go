@@ -132,8 +132,11 @@ func (r *run) propose(ctx context.Context, j job, conditions ...clientv3.Cmp) er
 	defer r.waiting.set(nil)
 	moved, err := r.publisher.propose(ctx, j, conditions)
 	if err == nil {
-		r.laps.end(moved.lapName())
 		r.observe(moved)
+	}
+	// The watch may have told of the move first, and so interrupted the proposal.
+	if now := r.current(); now.Version != j.Version {
+		r.laps.end(now.lapName())
 	}
 	return err
 }
