@@ -101,7 +101,7 @@ step() {
 	peak=$(latest peak peak_held) ceiling=$(latest ping p99_ceiling_ms)
 	peak=${peak:-$((1000 * ${#hosts[@]}))}
 	[[ $command == peak ]] && peak=${peak%.*} || peak=$((${peak%.*} / 2))
-	local flags=(--rate "$peak" --ceiling "${ceiling:-20}ms" --connections $((CONNECTIONS * clients)) --timeout 4m "$@")
+	local flags=(--rate "$peak" --ceiling "${ceiling:-20}ms" --connections $((CONNECTIONS * clients)) --timeout 4m --patience 10s "$@")
 	{
 		echo "$(date -u +%T) $command ${flags[*]}"
 		"$LEDGERLINE" workload step "$command" --dsn "$own_dsn,$(dsn_of "${hosts[0]}")" \

@@ -94,6 +94,7 @@ func addRunFlags(flags *pflag.FlagSet, options *workload.RunOptions, to *outputs
 	flags.DurationVar(&options.After, "after", 10*time.Second, "how long to measure after the build")
 	flags.DurationVar(&options.Ceiling, "ceiling", report.DefaultCeiling, "the limit on p99 in every phase")
 	flags.DurationVar(&options.Timeout, "timeout", workload.DefaultTimeout, "when to give up, and report what was measured")
+	flags.DurationVar(&options.Patience, "patience", workload.DefaultPatience, "how long a client may be silent before it is left out")
 	flags.BoolVar(&to.asJSON, "json", false, "print JSON instead of a table")
 	flags.StringVar(&to.json, "out", "", "also write the JSON to this `file`")
 	flags.StringVar(&to.plot, "plot", "", "write an SVG of latency over time to this `file`")

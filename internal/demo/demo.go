@@ -48,6 +48,7 @@ func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Wr
 		Connections: 24,
 		Ceiling:     report.DefaultCeiling,
 		Timeout:     workload.DefaultTimeout,
+		Patience:    workload.DefaultPatience,
 		Peak:        2 * time.Second,
 		WarmUp:      2 * time.Second,
 		Before:      5 * time.Second,

@@ -37,7 +37,7 @@ func (s *Session) Audit(summed bool, finding *Finding) (err error) {
 	s.mu.Unlock()
 	switch {
 	case model == nil:
-		return errors.New("it has no share")
+		return errNoShare
 	case summed:
 		finding.Digest, err = model.Digest(s.fetch, now())
 	default:
@@ -85,23 +85,28 @@ func (c *coordinator) audit(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
+var wholeRows = orders.DigestSQL(strings.Split(orders.Columns, ", "))
+
 func (c *coordinator) auditTable(ctx context.Context, summed bool) (string, error) {
-	var stored map[int]orders.Digest
+	var stored []orders.Digest
 	var err error
 	var summing sync.WaitGroup
 	if summed {
-		summing.Go(func() { stored, err = c.sumShares(ctx) })
+		summing.Go(func() {
+			stored, err = collect(ctx, c.DSNs, "SELECT "+wholeRows+" FROM orders", pgx.RowToStructByPos[orders.Digest])
+		})
 	}
-	findings := make(map[*remote]Finding)
-	call(c.clients, "Audit", timeLeft(ctx), same(summed), func(r *remote, f *Finding) { findings[r] = *f })
-	if summing.Wait(); err != nil {
-		return "", err
+	findings := make(map[*remote]*Finding)
+	var expected orders.Digest
+	call(c.clients, "Audit", timeLeft(ctx)/2, same(summed), func(r *remote, f *Finding) {
+		findings[r] = f
+		expected.Add(f.Digest)
+	})
+	if summing.Wait(); err == nil && summed && stored[0] != expected {
+		err = c.compareShares(ctx, findings)
 	}
 	var wrongs []error
 	for r, f := range findings {
-		if got := stored[r.part]; f.Wrong == "" && got != f.Digest {
-			f.Wrong = fmt.Sprintf("its share should have %d rows that sum to %d, and has %d that sum to %d", f.Digest.Rows, f.Digest.Sum, got.Rows, got.Sum)
-		}
 		if f.Wrong != "" {
 			wrongs = append(wrongs, fmt.Errorf("%s: %s", r.address, f.Wrong))
 		}
@@ -110,28 +115,39 @@ func (c *coordinator) auditTable(ctx context.Context, summed bool) (string, erro
 	switch {
 	case len(wrongs) > 0:
 		return "", fmt.Errorf("%w in %d of %d shares:\n%w", orders.ErrWrong, len(wrongs), c.Processes, errors.Join(wrongs[:min(len(wrongs), maxFindings)]...))
+	case err != nil:
+		return "", err
 	case len(findings) < c.Processes:
 		return fmt.Sprintf("in %d of %d shares, %s", len(findings), c.Processes, claim), errors.New("some shares could not be audited")
 	}
 	return claim, nil
 }
 
-// sumShares has the table read once, for the digests of all the shares.
-func (c *coordinator) sumShares(ctx context.Context) (map[int]orders.Digest, error) {
+// compareShares finds out which shares make the table's digest differ: a wrong
+// one, or only those of clients that were left out. Grouping asks fewer shards at
+// once, so this takes longer than the one digest did.
+func (c *coordinator) compareShares(ctx context.Context, findings map[*remote]*Finding) error {
 	type share struct {
 		Part int
 		orders.Digest
 	}
-	query := fmt.Sprintf("SELECT seller_id %% %d, %s FROM orders GROUP BY 1", c.Processes, orders.DigestSQL(strings.Split(orders.Columns, ", ")))
+	query := fmt.Sprintf("SELECT seller_id %% %d, %s FROM orders GROUP BY 1", c.Processes, wholeRows)
 	shares, err := collect(ctx, c.DSNs, query, pgx.RowToStructByPos[share])
-	digests := make(map[int]orders.Digest)
-	for _, s := range shares {
-		if s.Part < 0 {
-			return nil, fmt.Errorf("%w: %d orders are of no seller", orders.ErrWrong, s.Rows)
-		}
-		digests[s.Part] = s.Digest
+	if err != nil {
+		return err
 	}
-	return digests, err
+	stored := make(map[int]orders.Digest)
+	for _, s := range shares {
+		if stored[s.Part] = s.Digest; s.Part < 0 {
+			return fmt.Errorf("%w: %d orders are of no seller", orders.ErrWrong, s.Rows)
+		}
+	}
+	for r, f := range findings {
+		if got := stored[r.part]; f.Wrong == "" && got != f.Digest {
+			f.Wrong = fmt.Sprintf("its share should have %d rows that sum to %d, and has %d that sum to %d", f.Digest.Rows, f.Digest.Sum, got.Rows, got.Sum)
+		}
+	}
+	return nil
 }
 
 // audit compares the index with the table by reading both, as any client
@@ -149,11 +165,11 @@ func (i index) audit(ctx context.Context, dsns []string, summed bool) (string, e
 	query := "SELECT " + columns + " FROM orders"
 
 	ofTable, ofIndex := reading{conn: conn, summed: summed}, reading{conn: conn, summed: summed}
-	if err := ofTable.add(ctx, useTable, query, "Seq Scan on orders"); err != nil {
+	if err := ofTable.read(ctx, useTable, query, "Seq Scan on orders"); err != nil {
 		return "", err
 	}
 	for _, condition := range i.covers {
-		if err := ofIndex.add(ctx, "RESET ALL; SET enable_seqscan = off", query+" WHERE "+condition, i.name+" "); err != nil {
+		if err := ofIndex.read(ctx, "RESET ALL; SET enable_seqscan = off", query+" WHERE "+condition, i.name+" "); err != nil {
 			return "", err
 		}
 	}
@@ -170,8 +186,8 @@ type reading struct {
 	summed bool // each returns a digest, not its rows
 }
 
-// add adds a query's rows, having made sure that its plan is the one wanted.
-func (r *reading) add(ctx context.Context, settings, query, wantedInPlan string) error {
+// read adds a query's rows, having made sure that its plan is the one wanted.
+func (r *reading) read(ctx context.Context, settings, query, wantedInPlan string) error {
 	if _, err := r.conn.Exec(ctx, settings); err != nil {
 		return err
 	}
@@ -186,14 +202,13 @@ func (r *reading) add(ctx context.Context, settings, query, wantedInPlan string)
 	if r.summed {
 		var part orders.Digest
 		err := r.conn.QueryRow(ctx, query).Scan(&part.Rows, &part.Sum)
-		r.Rows, r.Sum = r.Rows+part.Rows, r.Sum+part.Sum
+		r.Add(part)
 		return err
 	}
 	var encoded []byte
 	return eachRow(r.conn.PgConn().ExecParams(ctx, query, nil, nil, nil, allBinary), func(row [][]byte) error {
 		encoded = appendRow(encoded[:0], row)
-		r.Rows++
-		r.Sum += xxhash.Sum64(encoded)
+		r.Add(orders.Digest{Rows: 1, Sum: xxhash.Sum64(encoded)})
 		return nil
 	})
 }

@@ -103,6 +103,10 @@ func (c *coordinator) change(ctx context.Context, index index, statement string)
 	seconds = time.Since(began).Seconds()
 	stopWatching()
 	watcher.Wait()
+	if c.server.nodes != nil {
+		profiles, _ := column[string](ctx, c.DSNs, fmt.Sprintf("SELECT profile FROM ledgerline.jobs WHERE id > %d AND profile IS NOT NULL", earlier))
+		c.result.JobProfiles = append(c.result.JobProfiles, profiles...)
+	}
 	if err != nil {
 		return seconds, fmt.Errorf("%s: %w", statement, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,9 @@ const (
 
 	// connectingAtOnce bounds the connections that a client opens together.
 	connectingAtOnce = 8
+
+	// poolTimeout bounds the time to open them all. The rest open when they are first used.
+	poolTimeout = 10 * time.Second
 
 	// maxAdoptedReads bounds the rows that the servers read when every client
 	// scans the table for its share.
@@ -42,6 +46,8 @@ const (
 	wantsSteering = 's'
 	wantsEcho     = 'e'
 )
+
+var errNoShare = errors.New("it has no share")
 
 // A client sends one share of the traffic, and remembers what became of it.
 type client struct {
@@ -62,7 +68,6 @@ type client struct {
 type Session struct {
 	*client
 	phases map[int]*phase // by number; guarded by mu
-	next   int            // no phase with a lower number may begin
 }
 
 // A Share names a part of a loaded table.
@@ -152,13 +157,16 @@ func (s *Session) Assign(a Assignment, known *bool) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(connectingAtOnce)
-	ctx, cancel := context.WithTimeout(s.ctx, assignPatience/2)
+	ctx, cancel := context.WithTimeout(s.ctx, poolTimeout)
 	defer cancel()
 	for ; s.senders < a.Connections; s.senders++ {
 		sender := &sender{dsns: s.dsns, node: int(a.Part)*a.Connections + s.senders, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 		group.Go(func() error {
-			err := sender.connect(ctx) // If it fails, its next request tries again.
+			err := sender.connect(ctx)
 			go s.work(sender)
+			if ctx.Err() != nil {
+				return nil
+			}
 			return err
 		})
 	}

@@ -15,19 +15,17 @@ import (
 	"time"
 )
 
-// How long a client has to answer, before it is left out.
-const (
-	dialPatience   = 10 * time.Second
-	assignPatience = 30 * time.Second
-	stopPatience   = 10 * time.Second
-)
+// DefaultPatience is how long a client may be silent before it is left out,
+// beyond the time that its work may take.
+const DefaultPatience = time.Minute
 
 // A remote is the coordinator's end of a client.
 type remote struct {
-	part    int
-	address string
-	rpc     *rpc.Client
-	watched []string // nodes, the one on its own machine first
+	part     int
+	address  string
+	rpc      *rpc.Client
+	watched  []string      // nodes, the one on its own machine first
+	lastCall chan struct{} // closed when it has returned
 
 	mu   sync.Mutex
 	lost error // why it is left out
@@ -60,22 +58,22 @@ func spawn(ctx context.Context, count int, dsns []string) (addresses []string, e
 }
 
 // dialClient connects to a client, and says what for.
-func dialClient(ctx context.Context, address string, wants byte) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialPatience}).DialContext(ctx, "tcp", address)
+func dialClient(ctx context.Context, address string, wants byte, patience time.Duration) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", address)
 	if err == nil {
 		_, _ = conn.Write([]byte{wants}) // If this fails, so does what follows.
 	}
 	return conn, err
 }
 
-func dial(ctx context.Context, addresses []string) (all clients) {
+func dial(ctx context.Context, addresses []string, patience time.Duration) (all clients) {
 	var dialling sync.WaitGroup
 	for part, address := range addresses {
 		r := &remote{part: part, address: address}
 		all = append(all, r)
 		dialling.Go(func() {
 			var conn net.Conn
-			if conn, r.lost = dialClient(ctx, address, wantsSteering); r.lost == nil {
+			if conn, r.lost = dialClient(ctx, address, wantsSteering, patience); r.lost == nil {
 				r.rpc = rpc.NewClient(conn)
 			}
 		})
@@ -146,10 +144,21 @@ func (all clients) leftOut() (reasons []string) {
 // call calls a method of every live client at once, and leaves out those that
 // fail or are late. It hands the replies to take, if any, one at a time.
 func call[Reply any](all clients, method string, patience time.Duration, argument func(*remote) any, take func(*remote, *Reply)) {
+	<-startCall(all, method, patience, argument, take)
+}
+
+// startCall is call, but returns at once. Each client gets its calls in order.
+func startCall[Reply any](all clients, method string, patience time.Duration, argument func(*remote) any, take func(*remote, *Reply)) <-chan struct{} {
 	var calls sync.WaitGroup
 	var taking sync.Mutex
 	for _, r := range all.live() {
+		previous, done := r.lastCall, make(chan struct{})
+		r.lastCall = done
 		calls.Go(func() {
+			defer close(done)
+			if previous != nil {
+				<-previous
+			}
 			late := time.AfterFunc(patience, func() { r.leaveOut(fmt.Errorf("no answer to %s in %v", method, patience)) })
 			reply := new(Reply)
 			err := r.rpc.Call("Session."+method, argument(r), reply)
@@ -162,7 +171,12 @@ func call[Reply any](all clients, method string, patience time.Duration, argumen
 			}
 		})
 	}
-	calls.Wait()
+	ended := make(chan struct{})
+	go func() {
+		calls.Wait()
+		close(ended)
+	}()
+	return ended
 }
 
 // same gives every client the same argument.

@@ -35,7 +35,7 @@ func (c *coordinator) startProfiles(ctx context.Context, phase string) {
 }
 
 func saveProfile(ctx context.Context, node, path string) error {
-	ctx, cancel := context.WithTimeout(ctx, profileLength+dialPatience)
+	ctx, cancel := context.WithTimeout(ctx, profileLength+connectTimeout)
 	defer cancel()
 	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", node, profileLength.Seconds())
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

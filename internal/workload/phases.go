@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -18,18 +17,16 @@ const beginPatience = time.Second
 func (c *coordinator) phase(ctx context.Context, name string, rate float64, least time.Duration, change func(context.Context) error) error {
 	live := c.clients.live()
 	if len(live) == 0 {
-		return errors.New("no client is left")
+		return errNoClients
 	}
 	c.closePhase()
 	began := time.Now()
 	pace := Pace{Number: len(c.result.Phases), Rate: rate / float64(len(live)), Writes: c.Writes, ByBuyer: c.byBuyer}
 	c.result.Phases = append(c.result.Phases, report.Phase{Name: name, Began: began, Offered: rate})
-	begun, done := context.WithTimeout(ctx, beginPatience)
-	go func() {
-		defer done()
-		call[struct{}](live, "Begin", stopPatience, same(pace), nil)
-	}()
-	<-begun.Done()
+	select {
+	case <-startCall[struct{}](live, "Begin", c.Patience, same(pace), nil):
+	case <-time.After(beginPatience):
+	}
 	c.startProfiles(ctx, name)
 	if change != nil {
 		if err := change(ctx); err != nil {
@@ -53,10 +50,10 @@ func (c *coordinator) stop(grace time.Duration) {
 		return
 	}
 	c.closePhase()
-	call[struct{}](c.clients, "Stop", stopPatience, same(len(c.result.Phases)), nil)
+	call[struct{}](c.clients, "Stop", c.Patience, same(struct{}{}), nil)
 	for ; c.collected < len(c.result.Phases); c.collected++ {
 		g := gathering{counters: make(map[string]float64), heard: make(map[string]bool)}
-		call(c.clients, "Collect", longestDrain+stopPatience, same(Collection{c.collected, grace}), g.add)
+		call(c.clients, "Collect", longestDrain+c.Patience, same(Collection{c.collected, grace}), g.add)
 		g.summarize(&c.result.Phases[c.collected], c.server.nodes)
 	}
 }

@@ -45,7 +45,7 @@ func (c *coordinator) ping(context.Context) error {
 		}
 	}
 	var merged report.Tally
-	call(live, "Ping", dialPatience+pingCount*pingInterval+2*pingPatience, func(r *remote) any { return peers[r] },
+	call(live, "Ping", pingCount*pingInterval+2*pingPatience+c.Patience, func(r *remote) any { return peers[r] },
 		func(_ *remote, tally *report.Tally) { merged.Merge(tally) })
 	trips := merged.Reads()
 	c.result.RoundTrip = &trips
@@ -79,7 +79,7 @@ func (s *Session) Ping(peers []string, tally *report.Tally) error {
 }
 
 func timeTrips(ctx context.Context, peer string) (trips []time.Duration, err error) {
-	conn, err := dialClient(ctx, peer, wantsEcho)
+	conn, err := dialClient(ctx, peer, wantsEcho, pingPatience)
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,7 @@ type RunOptions struct {
 	Connections int      // in all
 	Ceiling     time.Duration
 	Timeout     time.Duration
+	Patience    time.Duration // with each client
 
 	Peak, WarmUp, Before, After time.Duration
 	PeakAfter                   time.Duration // zero to leave that phase out
@@ -52,8 +53,8 @@ func (o *RunOptions) check() error {
 		return errors.New("a run needs a process, and a connection for each process")
 	case o.Writes < 1 || o.Writes > 99:
 		return errors.New("writes must be from 1 to 99 percent of the requests")
-	case o.Rate < 0 || min(o.Before, o.After, o.WarmUp, o.Peak, o.Ceiling, o.Timeout) <= 0:
-		return errors.New("the rate, the ceiling, the timeout and the length of each phase must be positive")
+	case o.Rate < 0 || min(o.Before, o.After, o.WarmUp, o.Peak, o.Ceiling, o.Timeout, o.Patience) <= 0:
+		return errors.New("the rate, the ceiling, the time limits and the length of each phase must be positive")
 	}
 	return nil
 }
@@ -70,6 +71,8 @@ type coordinator struct {
 	collected int      // how many of the result's phases are complete
 	profiles  sync.WaitGroup
 }
+
+var errNoClients = errors.New("no client is left")
 
 type stage func(*coordinator, context.Context) error
 
@@ -101,6 +104,9 @@ func conduct(ctx context.Context, options RunOptions, out io.Writer, stages ...s
 	for i := 0; i < len(stages) && err == nil; i++ {
 		err = stages[i](c, ctx)
 	}
+	if err == nil && len(c.clients.live()) == 0 {
+		err = errNoClients
+	}
 	if err != nil {
 		c.stop(stageGrace)
 		if ctx.Err() != nil {
@@ -127,7 +133,7 @@ func (c *coordinator) prepare(ctx, alive context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.clients = dial(ctx, c.Clients)
+	c.clients = dial(ctx, c.Clients, c.Patience)
 	context.AfterFunc(alive, func() {
 		for _, r := range c.clients {
 			r.leaveOut(net.ErrClosed)
@@ -135,7 +141,7 @@ func (c *coordinator) prepare(ctx, alive context.Context) (err error) {
 	})
 	c.clients.deal(c.server.nodes)
 	var ignorant clients
-	call(c.clients, "Assign", assignPatience, func(r *remote) any {
+	call(c.clients, "Assign", poolTimeout+c.Patience, func(r *remote) any {
 		own := a
 		own.Part, own.Watched = int64(r.part), r.watched
 		return own

@@ -24,7 +24,7 @@ const (
 
 // A Pace says what a client sends in a phase.
 type Pace struct {
-	Number  int     // phases are numbered in order, since calls may overtake each other
+	Number  int     // names the phase
 	Rate    float64 // requests a second; zero for flat out
 	Writes  int     // of each hundred requests
 	ByBuyer bool
@@ -55,21 +55,20 @@ type request struct {
 func (s *Session) Begin(pace Pace, _ *struct{}) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.model == nil || pace.Number < s.next {
-		return errors.New("the phase comes out of turn")
+	if s.model == nil {
+		return errNoShare
 	}
 	p := &phase{Pace: pace, model: s.model, opening: s.endPhase(), began: now()}
-	s.current, s.phases[pace.Number], s.next = p, p, pace.Number+1
+	s.current, s.phases[pace.Number] = p, p
 	senders := s.senders
 	p.dispatcher.Go(func() { s.dispatch(p, senders) })
 	return nil
 }
 
-// Stop ends the traffic, before the phase with the given number.
-func (s *Session) Stop(number int, _ *struct{}) error {
+// Stop ends the traffic.
+func (s *Session) Stop(_ struct{}, _ *struct{}) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.next = number
 	s.endPhase()
 	return nil
 }
@@ -112,7 +111,7 @@ func (s *Session) Collect(c Collection, outcome *Outcome) error {
 	}
 	s.mu.Unlock()
 	if !ready {
-		return errors.New("it missed a phase")
+		return errors.New("no such phase has ended")
 	}
 	closing := p.closing()
 	for p.unanswered.Load() > 0 && now()-closing.at < longestDrain {

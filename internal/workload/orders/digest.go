@@ -15,6 +15,9 @@ type Digest struct {
 	Sum  uint64
 }
 
+// Add adds the rows of another set.
+func (d *Digest) Add(other Digest) { d.Rows, d.Sum = d.Rows+other.Rows, d.Sum+other.Sum }
+
 // columnTexts spell each column in SQL as appendText does here.
 var columnTexts = map[string]string{
 	"order_id":    "order_id::text",
@@ -60,8 +63,7 @@ func (m *Model) Digest(fetch func(ids []int64) Scan, now time.Duration) (Digest,
 	table := crc32.MakeTable(crc32.Castagnoli)
 	add := func(o *Order) {
 		text = appendText(text[:0], o)
-		digest.Rows++
-		digest.Sum += uint64(crc32.Checksum(text, table))
+		digest.Add(Digest{1, uint64(crc32.Checksum(text, table))})
 	}
 
 	open := make(map[int64]bool)

@@ -96,18 +96,19 @@ func round(value float64) float64 { return math.Round(value*1000) / 1000 }
 
 // printFleet has a line for each phase, and names the machines of those that say most.
 func (r *Run) printFleet(w io.Writer) {
-	const row = "%-11s%12s%12s%12s%12s%9s%9s%9s\n"
+	const row = "%-11s%12s%12s%12s%12s%12s%9s%9s%9s\n"
 	var telling []*Phase
 	for i := range r.Phases {
 		p := &r.Phases[i]
 		if i == 0 {
-			fmt.Fprintf(w, "\n"+row, "median/max", "busy cores", "server", "client", "machine MB", "req/core", "us/req", "msg/req")
+			fmt.Fprintf(w, "\n"+row, "median/max", "busy cores", "stolen", "server", "client", "machine MB", "req/core", "us/req", "msg/req")
 		}
 		if f := p.Fleet; f != nil {
 			both := func(format, name string) string {
 				return fmt.Sprintf(format+"/"+format, f.Spreads[name].Median, f.Spreads[name].Max)
 			}
-			fmt.Fprintf(w, row, p.Name, both("%.2f", BusyCores), both("%.2f", ServerCores), both("%.2f", ClientCores), both("%.0f", MachineMB),
+			fmt.Fprintf(w, row, p.Name, both("%.2f", BusyCores), both("%.2f", StolenCores),
+				both("%.2f", ServerCores), both("%.2f", ClientCores), both("%.0f", MachineMB),
 				count(f.RequestsPerCore), count(f.MachineMicros), fmt.Sprintf("%.2f", f.MessagesPerRequest))
 			if p.Name == During || p.Name == Failing || p.Name == Steady || p.Name != WarmUp && p.NotHeld == "" && p.Offered == r.Held {
 				telling = append(telling, p)
@@ -119,6 +120,9 @@ func (r *Run) printFleet(w io.Writer) {
 	}
 	for _, p := range telling {
 		p.printMachines(w)
+	}
+	for _, profile := range r.JobProfiles {
+		fmt.Fprintf(w, "\n%s\n", profile)
 	}
 	fmt.Fprintln(w)
 }

@@ -56,6 +56,7 @@ type Run struct {
 	Held         float64  `json:"peak_held,omitempty"`  // the highest rate of a ramp that was held
 	HeldLimit    string   `json:"peak_limit,omitempty"` // why no higher one was
 	Progress     []Moment `json:"progress,omitempty"`
+	JobProfiles  []string `json:"job_profiles,omitempty"` // where the server says that each change spent its time
 	Phases       []Phase  `json:"phases"`
 
 	LeftOut  []string `json:"left_out,omitempty"` // clients, each with the reason
