@@ -84,7 +84,7 @@ load() {
 	(($# >= 2)) || fail "load takes ROWS SEED"
 	local began=$SECONDS status=0
 	"$LEDGERLINE" workload load --dsn "$own_dsn" --rows "$1" --seed "$2" --connections 32 --parts ${#hosts[@]} \
-		--part $(((index + SPARED + 1) % ${#hosts[@]})) "${@:3}" >"$out/00-load.txt" 2>&1 || status=$?
+		--part $(((index + SPARED + 1) % ${#hosts[@]})) "${@:3}" >>"$out/00-load.txt" 2>&1 || status=$?
 	echo "load has ended after $((SECONDS - began)) s" >>"$out/00-load.txt"
 	((index != coordinator && status == 0)) || tail -6 "$out/00-load.txt"
 	return "$status"
