@@ -124,7 +124,7 @@ type Attempt struct {
 	Txn   ID // holds the row locks, and gives the attempt its seniority
 	Lease Lease
 
-	// Participants lists every shard of the attempt, if there are several.
+	// Participants lists every shard of the attempt in order, if there are several.
 	// It is committed once all of them have prepared it.
 	Participants []store.ShardID
 

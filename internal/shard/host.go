@@ -114,6 +114,17 @@ func (h *Host) Lingering(prepareAge, lockAge time.Duration) map[store.ShardID]Li
 	return all
 }
 
+// AwaitsOutcome reports whether this node leads a shard that has yet to hear how an attempt ended.
+func (h *Host) AwaitsOutcome(shard store.ShardID, attempt ID) (awaits bool) {
+	if m := h.machine(shard); m != nil {
+		m.ifLeader(func(l *leader) {
+			c := l.claimOf(attempt)
+			awaits = c != nil && c.committed == 0
+		})
+	}
+	return awaits
+}
+
 func (h *Host) eachLeader(visit func(*leader)) {
 	for _, m := range h.machines.Range {
 		m.(*machine).ifLeader(visit)

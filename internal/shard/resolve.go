@@ -2,7 +2,10 @@ package shard
 
 import (
 	"log/slog"
+	"slices"
 	"time"
+
+	"ledgerline/internal/store"
 )
 
 // decide takes note of an outcome, which is true from the moment that the last
@@ -84,10 +87,33 @@ type Lingering struct {
 	Inherited   []ID // holders of any age, whose release may have gone to an earlier leader
 }
 
+// watchersPerTurn is how many of an attempt's shards look into it at the same age.
+const watchersPerTurn = 16
+
+// isDue reports whether a shard should look into a prepare now. Any participant
+// can finish an attempt for all, at the cost of a call to each. So they take turns:
+// the first few look once a period, the next few once in two periods, and so on.
+// A new leader looks at once, since it alone may have missed the outcome.
+func (c *claim) isDue(shard store.ShardID, now time.Time, period time.Duration) bool {
+	if c.since.IsZero() {
+		return true
+	}
+	place, _ := slices.BinarySearch(c.Participants, shard)
+	rank := (uint64(place) + c.ID.Sequence) % uint64(len(c.Participants)) // not always the same shards first
+	turn := time.Duration(1 + rank/watchersPerTurn)
+	if now.Sub(c.since) <= turn*period {
+		return false
+	}
+	if turn > 1 {
+		c.since = now
+	}
+	return true
+}
+
 func (l *leader) lingering(prepareAge, lockAge time.Duration) (found Lingering) {
 	now := time.Now()
 	for _, c := range l.claims {
-		if c.prepare != nil && c.committed == 0 && now.Sub(c.since) > prepareAge {
+		if c.prepare != nil && c.committed == 0 && c.isDue(l.id, now, prepareAge) {
 			found.Prepares = append(found.Prepares, c.Attempt)
 		}
 	}

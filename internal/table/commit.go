@@ -30,7 +30,7 @@ type Referee interface {
 }
 
 // maxDerivations bounds a commit's attempts. Each follows a new schema
-// version, a lock, or a round of waivers.
+// version, a lock, a round of waivers, or a wait for a wide commit's turn.
 const maxDerivations = 4096
 
 // Commit makes the transaction's writes durable and visible, and returns their
@@ -41,6 +41,7 @@ func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
 		return t.rewritten, nil
 	}
 	c := commit{Txn: t}
+	defer c.endTurn()
 	for range maxDerivations {
 		committed, err := c.attempt(ctx)
 		if err == nil {
@@ -58,6 +59,7 @@ type commit struct {
 	*Txn
 	hold    lease.Hold  // of the last attempt
 	writes  []txn.Write // likewise
+	turn    int64       // the parts that it has taken of the node's wideParts
 	waivers map[waiver]clock.Timestamp
 	spoiled map[store.IndexID]bool
 }
@@ -72,6 +74,7 @@ var errOffline = errors.New("table: a table is offline")
 // attempt derives the transaction's entries under a lease, and offers them to
 // the shards. It waits for room first, since a lease holds up index changes.
 func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
+	defer c.endTurn()
 	room, err := c.db.commits.enter(ctx, c.buffer.payload)
 	if err != nil {
 		return 0, err
@@ -91,6 +94,9 @@ func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
 		return 0, err
 	}
 	c.writes = batch.Writes
+	if err := c.takeTurn(); err != nil {
+		return 0, err
+	}
 	fault.Reach("table.commit")
 	return c.kv.Commit(ctx, batch)
 }
@@ -100,6 +106,9 @@ func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
 func (c *commit) recover(ctx context.Context, failure error) error {
 	if errors.Is(failure, errOffline) {
 		return c.db.leases.AwaitVersion(ctx, c.hold.Schema.Version+1)
+	}
+	if errors.Is(failure, errCrowded) {
+		return c.awaitTurn(ctx)
 	}
 	refusal, ok := errors.AsType[*txn.Refusal](failure)
 	if !ok {

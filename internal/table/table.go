@@ -65,6 +65,8 @@ type DB struct {
 	commits commitRoom
 	scans   scanRoom
 
+	wideParts *semaphore.Weighted
+
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64
 }
@@ -76,6 +78,8 @@ func New(config Config) *DB {
 		budget:  budget{limit: config.BufferBytes},
 		commits: commitRoom{config.CommitBytes, semaphore.NewWeighted(config.CommitBytes)},
 		scans:   scanRoom{bytes: config.ScanBytes},
+
+		wideParts: semaphore.NewWeighted(maxWideParts),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"ledgerline/internal/fault"
 	"ledgerline/internal/shard"
@@ -35,6 +36,7 @@ func (db *DB) gather(ctx context.Context, requests []shard.PrepareRequest) []*sh
 	}
 	window := newWindow(requests, db.windowBytes, db.clock.Now)
 	defer window.close()
+	var doomed atomic.Bool
 	inParallel(len(requests), func(i int) {
 		if replies[i] != nil {
 			return
@@ -43,9 +45,19 @@ func (db *DB) gather(ctx context.Context, requests []shard.PrepareRequest) []*sh
 			fault.Reach("txn.between-prepares")
 		}
 		defer window.leave(window.enter(&requests[i].Attempt))
-		replies[i] = asVote(db.prepare(ctx, requests[i:i+1]))
+		if doomed.Load() { // never to be sent, which is as good as refused
+			replies[i] = &shard.VoteReply{Vote: shard.Vote{Status: shard.Aborted}, Refusal: &Refusal{Reason: shard.Busy}}
+		} else if replies[i] = asVote(db.prepare(ctx, requests[i:i+1])); callsForRetry(replies[i].Refusal) {
+			doomed.Store(true)
+		}
 	})
 	return replies
+}
+
+// callsForRetry reports whether a refusal only leads to another attempt. That
+// will bring out whatever else the shards have against the writes.
+func callsForRetry(r *Refusal) bool {
+	return r != nil && (r.Reason == shard.Busy || r.Reason == shard.Leaderless || r.Reason == shard.StaleLease)
 }
 
 func sizeOf(requests []shard.PrepareRequest) (bytes int) {

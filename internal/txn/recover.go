@@ -2,8 +2,10 @@ package txn
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +27,9 @@ const (
 
 	// maxRecoveries bounds the suspects that are looked into at once.
 	maxRecoveries = 256
+	// maxWideRecoveries bounds those of them that ask more than maxFanOut shards.
+	// Overload makes suspects, so looking into them must not add much to it.
+	maxWideRecoveries = 2
 )
 
 var recoveries = promauto.NewCounter(prometheus.CounterOpts{
@@ -57,7 +62,7 @@ func (db *DB) Recover(ctx context.Context) {
 	for round := range pulse.Every(ctx, suspiciousPrepareAge) {
 		for id, found := range db.host.Lingering(suspiciousPrepareAge, suspiciousLockAge) {
 			for _, attempt := range found.Prepares {
-				ifAbandoned(shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, attempt) })
+				ifAbandoned(shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, id, attempt) })
 			}
 			holders := found.Inherited
 			if round%int(suspiciousLockAge/suspiciousPrepareAge) == 0 {
@@ -72,15 +77,44 @@ func (db *DB) Recover(ctx context.Context) {
 
 // recover works an attempt's outcome out from the votes, as its gateway would
 // have. If they do not settle it, a later round tries again.
-func (db *DB) recover(ctx context.Context, attempt *shard.Attempt) {
-	replies := make([]*shard.VoteReply, len(attempt.Participants))
-	inParallel(len(replies), func(i int) { replies[i] = db.inquire(ctx, attempt.Participants[i], attempt.ID) })
-	outcome := tally(replies)
-	if outcome.Status == shard.Unknown {
+func (db *DB) recover(ctx context.Context, own store.ShardID, attempt *shard.Attempt) {
+	if !db.host.AwaitsOutcome(own, attempt.ID) { // it came while the gateway was being asked
 		return
 	}
+	shards := attempt.Participants
+	if len(shards) > maxFanOut {
+		// As a rule any one of them knows the outcome, or has never seen the attempt.
+		switch vote := db.inquireBriefly(ctx, shards[rand.N(len(shards))], attempt.ID).Vote; vote.Status {
+		case shard.Committed: // so it has been announced, and this shard missed that
+			db.conclude([]store.ShardID{own}, attempt.ID, vote)
+			return
+		case shard.Aborted:
+			db.conclude(shards, attempt.ID, vote)
+			return
+		}
+		if !db.wideRecoveries.TryAcquire(1) {
+			return
+		}
+		defer db.wideRecoveries.Release(1)
+	}
+	votes := make([]shard.Vote, len(shards))
+	var settled atomic.Bool
+	inParallel(len(shards), func(i int) {
+		if settled.Load() {
+			return
+		}
+		if votes[i] = db.inquire(ctx, shards[i], attempt.ID).Vote; votes[i].Status == shard.Committed || votes[i].Status == shard.Aborted {
+			settled.Store(true)
+		}
+	})
+	if outcome := shard.Tally(votes); outcome.Status != shard.Unknown {
+		db.conclude(shards, attempt.ID, outcome)
+	}
+}
+
+func (db *DB) conclude(shards []store.ShardID, attempt shard.ID, outcome shard.Vote) {
 	recoveries.Inc()
-	db.announce(attempt.Participants, shard.Outcome{ID: attempt.ID, Vote: outcome})
+	db.announce(shards, shard.Outcome{ID: attempt, Vote: outcome})
 }
 
 // inquire makes a shard vote on an attempt, against it if it has not seen it.

@@ -23,6 +23,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/shard"
@@ -81,7 +83,8 @@ type DB struct {
 	sequence atomic.Uint64
 	horizon  atomic.Int64
 
-	snapshots openSnapshots
+	snapshots      openSnapshots
+	wideRecoveries *semaphore.Weighted
 
 	mu   sync.Mutex
 	live map[shard.ID]shard.ID // this node's lock holders and attempts, each with the transaction that it waits for
@@ -94,6 +97,8 @@ func New(cfg Config) *DB {
 		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
 		leaders:     newLeads(cfg.Shards.Shards()),
 		live:        map[shard.ID]shard.ID{},
+
+		wideRecoveries: semaphore.NewWeighted(maxWideRecoveries),
 	}
 	db.sequence.Store(uint64(rand.Uint32())) // apart from the IDs of this node's last life
 	probeMethod.Handle(db.transport, db.serveProbe)
