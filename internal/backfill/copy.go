@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,8 +36,8 @@ func (r *copyRequest) Wire(c *wire.Codec) {
 }
 
 // copyTo returns nil once a replica has ingested the files. It leaves them in
-// place, and may run beside other calls.
-func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, files []string) error {
+// place, and may run beside other calls. It counts the files that it has sent.
+func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, files []string, sent *atomic.Int64) error {
 	if node == w.Transport.Self() {
 		return w.job.service.ingest(ctx, p, files)
 	}
@@ -53,6 +54,7 @@ func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, fil
 		if err := w.sendFile(&out, path); err != nil {
 			return err
 		}
+		sent.Add(1)
 	}
 	return out.receiveSeries(func([]byte) error { return wire.ErrMalformed })
 }

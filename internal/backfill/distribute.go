@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/clock"
@@ -21,8 +22,9 @@ const (
 	// before it fails, and has to make them again.
 	maxDeliveries = 20
 	// Once enough replicas have the files, the rest get as long again, or
-	// leastCopyGrace if that is more. One that misses them must fetch the
-	// entries later, and applies nothing meanwhile.
+	// leastCopyGrace if that is more, and so on while they take a file in that
+	// time. One that misses them must fetch the entries later, which takes several
+	// times as long, and applies nothing meanwhile.
 	leastCopyGrace = 3 * time.Second
 )
 
@@ -146,11 +148,12 @@ func (w *worker) deliver(h *holders, p piece, files []string) error {
 		}
 	}
 	var copies sync.WaitGroup
+	var filesSent atomic.Int64
 	var mu sync.Mutex
 	failure := errTooFewHolders
 	for _, node := range lacking {
 		copies.Go(func() {
-			err := w.copyTo(ctx, node, p, files)
+			err := w.copyTo(ctx, node, p, files, &filesSent)
 			mu.Lock()
 			defer mu.Unlock()
 			if h.have[node] = err == nil; err != nil && !isFinal(failure) {
@@ -159,7 +162,7 @@ func (w *worker) deliver(h *holders, p piece, files []string) error {
 			if isFinal(err) {
 				cancel()
 			} else if h.enough() {
-				time.AfterFunc(max(time.Since(began), leastCopyGrace), cancel)
+				go cancelWhenStill(ctx, cancel, &filesSent, max(time.Since(began), leastCopyGrace))
 			}
 		})
 	}
@@ -168,4 +171,13 @@ func (w *worker) deliver(h *holders, p piece, files []string) error {
 		return nil
 	}
 	return failure
+}
+
+// cancelWhenStill ends ctx after the first period in which progress does not change.
+func cancelWhenStill(ctx context.Context, cancel func(), progress *atomic.Int64, period time.Duration) {
+	defer cancel()
+	for seen := int64(-1); ctx.Err() == nil && progress.Load() != seen; {
+		seen = progress.Load()
+		sleep(ctx, period)
+	}
 }
