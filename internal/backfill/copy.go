@@ -21,8 +21,12 @@ import (
 // chunkBytes is how much of a file goes in one frame: well under a slice's work.
 const chunkBytes = 128 << 10
 
-// A copyRequest is followed by a series of chunks for each file. The answer is
-// an empty series, once the replica has ingested them.
+// A copyRequest is followed by a series of chunks for each file. Each chunk is
+// answered with an empty series, and so is the whole once the replica has ingested it.
+//
+// A chunk leaves only when the one before is answered. Writing a file takes so
+// little CPU that, at the slowest pace, a copy could still fill the network. This
+// way its time on the wire counts as work, and no request queues behind much of it.
 type copyRequest struct {
 	Piece    piece
 	Files    int
@@ -56,10 +60,14 @@ func (w *worker) copyTo(ctx context.Context, node transport.NodeID, p piece, fil
 		}
 		sent.Add(1)
 	}
-	return out.receiveSeries(func([]byte) error { return wire.ErrMalformed })
+	return awaitAnswer(&out)
 }
 
-// sendFile is not paced: the receiver is, and the stream pushes back.
+func awaitAnswer(p *pipe) error {
+	return p.receiveSeries(func([]byte) error { return wire.ErrMalformed })
+}
+
+// sendFile is not paced: the receiver is, and holds back its answers.
 func (w *worker) sendFile(p *pipe, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -75,6 +83,9 @@ func (w *worker) sendFile(p *pipe, path string) error {
 			return err
 		}
 		if err := p.send(&chunk{Data: buffer[:n]}); err != nil {
+			return err
+		}
+		if err := awaitAnswer(p); err != nil {
 			return err
 		}
 		w.job.copiedBytes.Add(int64(n))
@@ -127,8 +138,10 @@ func (s *Service) receiveFile(p *pipe, path string, fullPace bool) error {
 			return syscall.ENOSPC
 		}
 		pacer.Yield(fullPace)
-		_, err := file.Write(data)
-		return err
+		if _, err := file.Write(data); err != nil {
+			return err
+		}
+		return p.endSeries()
 	})
 	if err == nil {
 		err = file.Sync()
