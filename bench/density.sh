@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# A few machines, filled far beyond their memory. Each runs "node", and one of
-# them then runs "drive" with the steps that are wanted.
+# A few machines, filled far beyond their memory. Each runs "node" and "drive load".
+# The first then goes on with the steps that are wanted.
 #
-#   MACHINES=a,b,c SELF=a DIR=/data RESULTS=out bench/density.sh node
-#   MACHINES=a,b,c RESULTS=out bench/density.sh drive load plain unique traffic
+#   export MACHINES=a,b,c SELF=a DIR=/data RESULTS=out
+#   bench/density.sh node &
+#   bench/density.sh drive load plain traffic unique
 #
 #   load     ROWS orders, and then the two indexes that a run starts with
 #   plain    an idle build of the buyer index, its check, and its drop
@@ -13,16 +14,18 @@
 # "node" writes a line of figures each second. "drive" notes when each step began
 # and ended, and takes CPU profiles of the idle builds. Needs Linux, psql and curl.
 set -euo pipefail
-: "${MACHINES:?}" "${RESULTS:?}" "${LEDGERLINE:=ledgerline}" "${PORT:=5433}"
-: "${ROWS:=100000000}" "${MEMORY:=4GB}" "${LOAD_FLAGS:=}" "${RUN_FLAGS:=}"
+: "${MACHINES:?}" "${SELF:?}" "${RESULTS:?}" "${LEDGERLINE:=ledgerline}" "${PORT:=5433}"
+: "${ROWS:=100000000}" "${SEED:=1}" "${MEMORY:=4GB}" "${LOAD_FLAGS:=}" "${RUN_FLAGS:=}"
 IFS=, read -ra machines <<<"$MACHINES"
 list() { local IFS=,; echo "$*"; }
 dsn() { echo "postgres://ledgerline@$1:$PORT/ledgerline?sslmode=disable"; }
-coordinator=${machines[0]}:$((PORT + 1))
+client_port=$((PORT + 1))
+for part in "${!machines[@]}"; do [[ ${machines[part]} != "$SELF" ]] || break; done
 
 series="process_cpu_seconds_total process_resident_memory_bytes ledgerline_temporary_bytes ledgerline_raftlog_bytes
 	ledgerline_disk_free_bytes ledgerline_backfill_scanned_rows_total ledgerline_backfill_loaded_entries_total
-	ledgerline_replica_leadership_changes_total ledgerline_replica_snapshots_installed_total ledgerline_shard_bulk_pause_seconds_total"
+	ledgerline_replica_leadership_changes_total ledgerline_replica_snapshots_installed_total ledgerline_shard_bulk_pause_seconds_total
+	ledgerline_pace_share_cores"
 
 sample() {
 	echo time $series read_bytes written_bytes
@@ -37,10 +40,8 @@ node() {
 	"$LEDGERLINE" start --dir "$DIR" --listen "0.0.0.0:$PORT" --advertise "$SELF:$PORT" --join "$(list "${machines[@]/%/:$PORT}")" \
 		--shards $((2 * ${#machines[@]})) --memory "$MEMORY" --insecure >>"$RESULTS/node.log" 2>&1 &
 	local pid=$!
-	while kill -0 "$pid" 2>/dev/null; do
-		"$LEDGERLINE" workload client --coordinator "$coordinator" --dsn "$(dsn "$SELF")" 2>/dev/null || sleep 1
-	done &
-	sample "$pid" >>"$RESULTS/samples.txt"
+	sample "$pid" | tee -a "$RESULTS/samples.txt" |
+		"$LEDGERLINE" workload client --listen "0.0.0.0:$client_port" --dsn "$(dsn "$SELF")" --until-eof >>"$RESULTS/client.log" 2>&1
 }
 
 sql() { psql -qAt "$(dsn "${machines[0]}")" -v ON_ERROR_STOP=1 -c "$1"; }
@@ -76,13 +77,14 @@ drive() {
 		all+=("$(dsn "$machine")")
 	done
 	for step; do
+		((part == 0)) || [[ $step == load ]] || continue
 		case $step in
-		load) timed load "$LEDGERLINE" workload load --rows "$ROWS" --dsn "$(list "${all[@]}")" $LOAD_FLAGS ;;
+		load) timed load "$LEDGERLINE" workload load --rows "$ROWS" --seed "$SEED" --dsn "$(dsn "$SELF")" --parts "${#machines[@]}" --part "$part" $LOAD_FLAGS ;;
 		plain) build plain "CREATE INDEX timed ON orders (buyer_id)" ;;
 		unique) build unique "CREATE UNIQUE INDEX timed ON orders (buyer_id, created_at)" ;;
 		traffic)
-			timed traffic "$LEDGERLINE" workload run --dsn "$(list "${all[@]}")" --listen "$coordinator" \
-				--processes "${#machines[@]}" --connections $((128 * ${#machines[@]})) --out "$RESULTS/run-$EPOCHSECONDS.json" $RUN_FLAGS
+			timed traffic "$LEDGERLINE" workload run --dsn "$(list "${all[@]}")" --clients "$(list "${machines[@]/%/:$client_port}")" \
+				--connections $((128 * ${#machines[@]})) --out "$RESULTS/run-$EPOCHSECONDS.json" $RUN_FLAGS
 			;;
 		esac
 	done
