@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"ledgerline/internal/raftlog"
+	"ledgerline/internal/transport"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 	// for Vacate, they are rewritten once that frees this many times their size,
 	// so that a log which is mostly such entries does not copy itself for ever.
 	rewriteGain = 4
+
+	// A follower is outrun once it lacks this part of Config.MaxLogBytes.
+	outrunDivisor = 4
 
 	// reclaimRetry is how soon a log that could not be cut back is tried
 	// again, if little is written meanwhile.
@@ -103,4 +107,23 @@ func (g *Group) followersHave() uint64 {
 		}
 	})
 	return have
+}
+
+// OutrunsFollower reports whether this replica leads, and a voter that answers is
+// falling behind. A majority commits without it, so a load that paid no heed would
+// push it out of the log, and cost a snapshot of the whole shard.
+func (g *Group) OutrunsFollower() (outruns bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.phase != running || g.role != raft.StateLeader {
+		return false
+	}
+	now := g.host.ticks.Load()
+	first, _ := g.log.FirstIndex()
+	g.node.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
+		if kind == raft.ProgressTypePeer && p.Match > 0 && p.Match+1 >= first && g.steering.present(transport.NodeID(id), now) {
+			outruns = outruns || g.log.BytesAfter(p.Match) > g.host.config.MaxLogBytes/outrunDivisor
+		}
+	})
+	return outruns
 }

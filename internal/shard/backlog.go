@@ -14,6 +14,8 @@ const (
 
 	backlogPoll     = 5 * time.Millisecond
 	backlogPatience = 10 * time.Second
+	// A slow follower slows a load down, but never stops it.
+	followerPatience = time.Second
 
 	// Files that are made from bulk meet none of Pebble's brakes. So a load slows
 	// down as they pile up, long before Pebble would stop every write on the node.
@@ -28,7 +30,7 @@ func depthPause(depth, size int) time.Duration {
 	return min(time.Duration(max(depth-easyDepth, 0)*size)*pausePerByteAndLayer, maxDepthPause)
 }
 
-// awaitBacklog holds a large attempt back while the log or the store is behind.
+// awaitBacklog holds a large attempt back while the log, the store or a follower is behind.
 func (l *leader) awaitBacklog(ctx context.Context, a *Attempt) error {
 	size := a.Size()
 	if size >= bulkBytes {
@@ -41,8 +43,12 @@ func (l *leader) awaitBacklog(ctx context.Context, a *Attempt) error {
 			}
 		}
 	}
-	for polls := 0; size > smallAttemptBytes && l.group.Backlogged(); polls++ {
-		if polls == int(backlogPatience/backlogPoll) {
+	for polls := 0; size > smallAttemptBytes; polls++ {
+		waited := time.Duration(polls) * backlogPoll
+		if !l.group.Backlogged() && (waited >= followerPatience || !l.group.OutrunsFollower()) {
+			break
+		}
+		if waited == backlogPatience {
 			return errBacklog
 		}
 		if err := l.await(ctx, nil, backlogPoll); err != errImpatient {
