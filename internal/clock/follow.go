@@ -17,8 +17,8 @@ const (
 	maxProbeInterval     = time.Second
 	probeIntervalPerNode = 4 * time.Millisecond
 	// probesPerRound are sent one after the other. The first finds both ends
-	// asleep, and its round trip is the longer for it. Where the rounds are as far
-	// apart as they can be, the timekeeper is seldom asleep, and one must do.
+	// asleep, and its round trip is the longer for it. In a larger cluster the
+	// timekeeper is seldom asleep, and one must do.
 	probesPerRound = 2
 	// After a round that failed, the next comes sooner. A large cluster spaces it.
 	searchInterval = 100 * time.Millisecond
@@ -32,9 +32,9 @@ var (
 // follow probes the timekeeper until ctx ends. It asks etcd who that is only
 // when the one it knows does not answer.
 func (c *Clock) follow(ctx context.Context) {
-	interval, probes := max(time.Duration(c.plane.Size())*probeIntervalPerNode, minProbeInterval), probesPerRound
-	if interval >= maxProbeInterval {
-		interval, probes = maxProbeInterval, 1
+	interval, probes := minProbeInterval, probesPerRound
+	if large := time.Duration(c.plane.Size()) * probeIntervalPerNode; large > interval {
+		interval, probes = min(large, maxProbeInterval), 1
 	}
 	var timekeeper transport.NodeID
 	for {

@@ -14,8 +14,13 @@ import (
 	"ledgerline/internal/fault"
 )
 
-// recountInterval is the fallback for a release that the watch fails to report.
-const recountInterval = 500 * time.Millisecond
+const (
+	// recountInterval is the fallback for a release that the watch fails to report.
+	recountInterval = 500 * time.Millisecond
+	// restPerRecord spaces out the counts while many leases are left. One for each
+	// release would cost etcd the square of their number.
+	restPerRecord = 25 * time.Microsecond
+)
 
 // Records returns the cluster's unexpired leases, by version.
 func (h *Holder) Records(ctx context.Context) ([]Record, error) {
@@ -104,6 +109,7 @@ func (c *Census) AwaitSettled(ctx context.Context, version uint64, waiting func(
 		for _, r := range delaying {
 			patience = min(patience, time.Duration(r.End-now.Earliest)+time.Millisecond)
 		}
+		control.Sleep(ctx, restPerRecord*time.Duration(len(delaying)-1))
 		select {
 		case <-removed:
 		case <-time.After(patience):
