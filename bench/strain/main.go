@@ -1,9 +1,10 @@
-// Strain measures a cluster on this machine under overload, and through the
-// loss of a node. docs/BENCHMARK.md says what is measured.
+// Strain measures a cluster on this machine under overload, with a hot row, and
+// through the loss of a node. docs/BENCHMARK.md says what is measured.
 //
 //	go build ./cmd/ledgerline
 //	taskset -c 4-7 go run ./bench/strain -cores 0-3 overload
 //	taskset -c 4-7 go run ./bench/strain -cores 0-3 failover
+//	taskset -c 6-11 go run ./bench/strain -nodes 6 -cores '0 1 2 3 4 5' -round-trip 2ms hot
 package main
 
 import (
@@ -26,7 +27,8 @@ import (
 
 var (
 	binary      = flag.String("binary", "ledgerline", "the `path` of the executable")
-	cores       = flag.String("cores", "", "the servers' cores, as a `list` for taskset; by default those of this process")
+	cores       = flag.String("cores", "", "the servers' cores, as a `list` for taskset, or one for each node with spaces between them; by default those of this process")
+	roundTrip   = flag.Duration("round-trip", 0, "what to add to a round trip between nodes")
 	nodes       = flag.Int("nodes", 3, "nodes in the cluster")
 	memory      = flag.String("memory", "512MB", "each node's --memory")
 	port        = flag.Int("port", 0, "the first node's port; by default any")
@@ -35,8 +37,10 @@ var (
 	copyRows    = flag.Int64("copy-rows", 20_000, "rows in each COPY")
 	copyWidth   = flag.Int("copy-width", 120, "bytes of text in each of them")
 	connections = flag.Int("connections", 4500, "overload: connections in all")
-	duration    = flag.Duration("duration", 20*time.Second, "overload: how long it lasts")
+	duration    = flag.Duration("duration", 20*time.Second, "overload, hot: how long it lasts")
 	trials      = flag.Int("trials", 20, "failover: how many")
+	evenRate    = flag.Float64("rate", 12_000, "hot: requests a second for all the other rows")
+	hotRate     = flag.Float64("hot-rate", 3750, "hot: requests a second in the mix that the hot row has its part of")
 )
 
 const (
@@ -55,8 +59,10 @@ type bench struct {
 
 func main() {
 	flag.Parse()
-	measure := map[string]func(*bench, context.Context) error{"overload": (*bench).overload, "failover": (*bench).failover}[flag.Arg(0)]
-	err := errors.New("usage: strain [flags] overload|failover")
+	measure := map[string]func(*bench, context.Context) error{
+		"overload": (*bench).overload, "failover": (*bench).failover, "hot": (*bench).hot,
+	}[flag.Arg(0)]
+	err := errors.New("usage: strain [flags] overload|failover|hot")
 	if measure != nil {
 		err = run(context.Background(), measure)
 	}
@@ -72,17 +78,23 @@ func run(ctx context.Context, measure func(*bench, context.Context) error) error
 		return err
 	}
 	defer os.RemoveAll(dir)
-	launcher, err := writeLauncher(dir)
+	command, err := filepath.Abs(*binary)
 	if err != nil {
 		return err
 	}
 	cluster, err := supervisor.Open(supervisor.Options{
-		Binary: launcher, Dir: filepath.Join(dir, "cluster"), Nodes: *nodes, Shards: shards, Port: *port, Flags: []string{"--memory", *memory},
+		Binary: command, Dir: filepath.Join(dir, "cluster"), Nodes: *nodes, Shards: shards, Port: *port, Flags: []string{"--memory", *memory},
 	})
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	pin(cluster.Nodes)
+	if *roundTrip > 0 {
+		if err := separate(cluster.Nodes, *roundTrip/2); err != nil {
+			return err
+		}
+	}
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}
@@ -98,14 +110,12 @@ func run(ctx context.Context, measure func(*bench, context.Context) error) error
 	return err
 }
 
-// writeLauncher returns a script that runs the executable on the servers' cores.
-func writeLauncher(dir string) (string, error) {
-	command, err := filepath.Abs(*binary)
-	if err != nil || *cores == "" {
-		return command, err
+// pin has the nodes run on the servers' cores.
+func pin(nodes []*supervisor.Node) {
+	lists := strings.Fields(*cores)
+	for i := 0; i < len(nodes) && len(lists) > 0; i++ {
+		nodes[i].Argv = slices.Concat([]string{"/usr/bin/env", "taskset", "-c", lists[i%len(lists)]}, nodes[i].Argv)
 	}
-	path := filepath.Join(dir, "launch")
-	return path, os.WriteFile(path, fmt.Appendf(nil, "#!/bin/sh\nexec taskset -c %q %q \"$@\"\n", *cores, command), 0o700)
 }
 
 func (b *bench) load(ctx context.Context) error {

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/flood"
+	"ledgerline/internal/scrape"
+)
+
+const (
+	hotRow = 1
+	// hotPeriod is how long each line of the report covers.
+	hotPeriod = 5 * time.Second
+)
+
+// A stream is one kind of request, on connections of its own. So it is slow only
+// if the servers make it so, not because another has taken its connections.
+type stream struct {
+	name        string
+	rate        float64
+	connections int
+	request     flood.Request
+}
+
+// hot holds an even traffic, and for a while adds the Tallow mix on one row.
+func (b *bench) hot(ctx context.Context) error {
+	t := b.table
+	even := []stream{
+		{"other reads", 0.8 * *evenRate, 384, t.Read},
+		{"other writes", 0.2 * *evenRate, 384, flood.Mix(share(1, t.Insert), share(1, t.Update))},
+	}
+	hot := []stream{
+		{"hot reads", 0.70 * *hotRate, 384, onHotRow("SELECT * FROM items WHERE id = $1")},
+		{"hot updates", 0.07 * *hotRate, 1200, onHotRow("UPDATE items SET count = count + 1 WHERE id = $1")},
+		{"hot commits", 0.04 * *hotRate, 2400, flood.Mix(share(1, onHotRow("UPDATE items SET owner = owner + 1 WHERE id = $1")), share(1, b.transferFromHotRow))},
+	}
+	floods := b.startStreams(ctx, even)
+	if err := b.watch(ctx, even, floods, 2*hotPeriod); err != nil {
+		return err
+	}
+	floods = append(floods, b.startStreams(ctx, hot)...)
+	err := b.watch(ctx, append(even, hot...), floods, *duration)
+	for _, f := range floods {
+		f.Stop()
+	}
+	if err != nil {
+		return err
+	}
+	return b.audit(ctx)
+}
+
+func onHotRow(statement string) flood.Request {
+	return func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, statement, hotRow)
+		return err
+	}
+}
+
+func (b *bench) transferFromHotRow(ctx context.Context, conn *pgx.Conn) error {
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, "UPDATE items SET count = count - 1 WHERE id = $1", hotRow)
+		if err == nil {
+			_, err = tx.Exec(ctx, "UPDATE items SET count = count + 1 WHERE id = $1", hotRow+1+rand.Int64N(b.table.Rows-hotRow))
+		}
+		return err
+	})
+}
+
+func (b *bench) startStreams(ctx context.Context, streams []stream) (floods []*flood.Flood) {
+	for _, s := range streams {
+		floods = append(floods, flood.Start(ctx, flood.Options{DSNs: b.DSNs(), Connections: s.connections, Rate: s.rate, Request: s.request}))
+	}
+	return floods
+}
+
+// watch reports on each stream, and on each node's processor time and leads.
+func (b *bench) watch(ctx context.Context, streams []stream, floods []*flood.Flood, length time.Duration) error {
+	used := make([]float64, len(b.Nodes))
+	for period := range 1 + length/hotPeriod {
+		if period == 0 {
+			time.Sleep(time.Second) // for the connections
+		} else {
+			time.Sleep(hotPeriod)
+		}
+		report := ""
+		for i, f := range floods {
+			tally := f.Take()
+			at := func(quantile float64) float64 { return float64(tally.Latency.ValueAtQuantile(quantile)) / 1000 }
+			report += fmt.Sprintf("%-12s %5.0f of %5.0f/s; p50 %7.1f, p99 %7.1f, max %7.1f ms; errors: %s\n", streams[i].name,
+				float64(tally.Answered)/hotPeriod.Seconds(), streams[i].rate, at(50), at(99), at(100), describe(tally.Errors))
+		}
+		report += "cores, leads"
+		for i, node := range b.Nodes {
+			metrics, err := scrape.Metrics(ctx, node.HTTP)
+			if err != nil {
+				return err
+			}
+			seconds := metrics["process_cpu_seconds_total"]
+			report += fmt.Sprintf("  %.2f %.0f", (seconds-used[i])/hotPeriod.Seconds(), metrics["ledgerline_replica_leads"])
+			used[i] = seconds
+		}
+		if period > 0 {
+			fmt.Print(report, "\n\n")
+		}
+	}
+	return nil
+}
