@@ -85,6 +85,13 @@ func Enter(ctx context.Context, turn *Turn) (Ticket, error) {
 // would hold up its locks, and to refuse it would waste what has been done.
 func Continue() Ticket { return process.push() }
 
+// Admitted returns how many statements have been let in so far.
+func Admitted() int64 {
+	process.mu.Lock()
+	defer process.mu.Unlock()
+	return process.issued
+}
+
 // Yield lets others go first, and waits for a while if the cores are crowded. Long
 // work calls it about once a millisecond, holding no mutex; a Stint does the
 // timing. It fails only if ctx has ended.

@@ -30,6 +30,7 @@ type gate struct {
 	mu       sync.Mutex
 	era      uint64 // rises with each write-off
 	inside   int    // of this era
+	issued   int64  // tickets, ever
 	arrivals []*waiter
 	yielded  []*waiter
 	watching bool
@@ -214,6 +215,7 @@ func (g *gate) shed(now moment) {
 
 func (g *gate) issue() Ticket {
 	g.inside++
+	g.issued++
 	return Ticket{g, g.era}
 }
 

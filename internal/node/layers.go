@@ -129,8 +129,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
 		NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
-		Fit:  n.fit,
-		Full: n.disk.Full,
+		Fit: n.fit, Full: n.disk.Full, Usage: new(usageMeter).read,
 	})
 	if err != nil {
 		return err

@@ -108,6 +108,7 @@ func (g *Governor) reconsider(control *controller, scheduler *schedulerWatch, pe
 	g.share = control.step(&r)
 	g.guarding.Store(!math.IsInf(g.share, 1))
 	g.busy.Store(g.guarding.Load() && control.rested <= restTicks)
+	building.Store(control.rested <= restTicks)
 	shareGauge.Set(min(g.share, control.cores))
 	if !g.guarding.Load() && control.rested > restTicks {
 		return 2 * tick
@@ -124,6 +125,11 @@ func (g *Governor) Worked() time.Duration {
 	defer g.mu.Unlock()
 	return g.worked
 }
+
+var building atomic.Bool
+
+// Building reports whether a job has run of late in this process.
+func Building() bool { return building.Load() }
 
 // A timeline is the moment by which the slices so far are paid for. All workers
 // queue on it, and each slice takes up its length divided by a number of cores.

@@ -44,7 +44,8 @@ type Group struct {
 	leader atomic.Uint32 // a transport.NodeID
 	wake   chan struct{} // tells the apply goroutine to look for work
 
-	outOfSpace atomic.Bool // as of the last tick
+	outOfSpace atomic.Bool  // as of the last tick
+	served     atomic.Int64 // requests, since the last reading of the load
 
 	mu       sync.Mutex
 	phase    phase
@@ -58,6 +59,7 @@ type Group struct {
 	recovery *recovery // nil if the disk was known to be current
 	catchUp  *catchUp  // nil once it is over
 	steering steering
+	lentTerm uint64 // the last in which this replica was lent the lead
 	// dismissals has the index at which each peer was last seen to have this replica as no member.
 	dismissals map[transport.NodeID]uint64
 
@@ -259,6 +261,8 @@ func (g *Group) deliver(from transport.NodeID, m *message) {
 		}
 	case m.kind == raftpb.MsgHeartbeatResp && g.role == raft.StateLeader:
 		g.steering.hear(from, m, g.host.ticks.Load())
+	case m.lent:
+		g.lentTerm = m.term + 1
 	}
 	g.step(m.forRaft(from, g.host.self))
 	g.probing = m.kind == raftpb.MsgHeartbeatResp
@@ -305,7 +309,7 @@ func (g *Group) noteRole(s *raft.SoftState) {
 	g.leader.Store(uint32(s.Lead))
 	if (g.role == raft.StateLeader) != (s.RaftState == raft.StateLeader) {
 		slog.Debug("leadership changed", "shard", g.shard, "leading", s.RaftState == raft.StateLeader)
-		leadershipChanges.Inc()
+		g.host.noteLeadChange()
 		g.steering = newSteering(g.host.ticks.Load())
 		g.host.receipts.add(g.receipts, false)
 		g.receipts, g.hurried = nil, 0
@@ -371,7 +375,9 @@ func (g *Group) send(raw *raftpb.Message) {
 	case m.kind == raftpb.MsgHeartbeat:
 		haste = byTick // the tick that made it sends them all when it ends
 	case m.kind == raftpb.MsgHeartbeatResp:
-		m.able, m.full, haste = g.ableToLead(), g.host.config.Full(), byTick
+		m.able, m.full, m.load, haste = g.ableToLead(), g.host.config.Full(), g.host.loadToTell(), byTick
+	case m.kind == raftpb.MsgTimeoutNow:
+		m.lent = g.steering.lending
 	case m.kind == raftpb.MsgApp && len(m.entries) == 0 && m.index >= g.logEnd().index:
 		// The next append or heartbeat tells of the commit index just as well.
 		// So this one is needed only to learn whether something was lost.

@@ -64,6 +64,9 @@ type Config struct {
 	// Full reports, without blocking, whether the disk is down to its reserve.
 	// That too makes the node unfit.
 	Full func() bool
+	// Usage is called every few seconds. A node that is much busier than a peer
+	// lends it the lead of a shard.
+	Usage func() Usage
 	// TrustDisk is the operator's word that whatever this disk lacks may be
 	// lost. Replicas then wait for their peers only briefly.
 	TrustDisk bool
@@ -87,6 +90,9 @@ type Host struct {
 	peers  atomic.Pointer[[]*peer] // copied on write
 
 	receipts tray
+
+	leadChanges atomic.Int64 // how often a replica has gained or lost the lead
+	toldLoad    atomic.Pointer[load]
 
 	ticks      atomic.Int64 // since the start
 	lastFit    atomic.Int64 // the last tick at which the node was fit
@@ -136,6 +142,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	h.spawn(h.keepTicking)
 	h.spawn(h.keepReclaiming)
 	h.spawn(h.keepStamping)
+	h.spawn(h.keepLending)
 	return h, nil
 }
 

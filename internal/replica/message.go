@@ -47,6 +47,8 @@ type message struct {
 	able       bool // in the reply to a heartbeat: the sender could lead
 	full       bool // likewise: its disk is full
 	unhurried  bool // in an append: no client waits for its last entry
+	lent       bool // in the order to start an election: see lend.go
+	load       load // in the reply to a heartbeat: the sender's
 	context    []byte
 	entries    []*raftpb.Entry // from index+1 on
 
@@ -93,6 +95,12 @@ func (m *message) Wire(c *wire.Codec) {
 	c.Bool(&m.able)
 	c.Bool(&m.full)
 	c.Bool(&m.unhurried)
+	switch m.kind {
+	case raftpb.MsgTimeoutNow:
+		c.Bool(&m.lent)
+	case raftpb.MsgHeartbeatResp:
+		m.load.Wire(c)
+	}
 	c.Bytes(&m.context)
 	index := m.index
 	wire.Slice(c, &m.entries, func(c *wire.Codec, e **raftpb.Entry) {

@@ -16,6 +16,14 @@ var (
 		Name: "ledgerline_replica_leadership_changes_total",
 		Help: "Times that a replica on this node gained or lost the lead.",
 	})
+	leads = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_replica_leads",
+		Help: "Shards that this node led a moment ago.",
+	})
+	movesForLoad = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_replica_moves_for_load_total",
+		Help: "Leads that this node has lent to a less busy peer, or given back.",
+	})
 	snapshotsInstalled = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_replica_snapshots_installed_total",
 		Help: "Snapshots that this node has received and installed.",

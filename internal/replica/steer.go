@@ -30,6 +30,7 @@ type steering struct {
 	commit       uint64                      // as of the last tick: a member that has this is keeping up
 	changeIndex  uint64                      // of the last change of membership that was proposed
 	nextHandover int64                       // the first tick at which one may be tried
+	lending      bool                        // the last one was a loan
 	installed    transport.NodeID            // the last to have installed a snapshot, unless members have changed since
 }
 
@@ -39,6 +40,7 @@ type contact struct {
 	unable  int64 // when it last was silent, or could not lead
 	full    bool  // its disk is
 	willing bool  // it last said that it could lead
+	load    load
 }
 
 func newSteering(now int64) steering {
@@ -59,7 +61,7 @@ func (s *steering) hear(from transport.NodeID, reply *message, now int64) {
 	if !reply.able || !s.present(from, now) {
 		c.unable = now
 	}
-	c.heard, c.full, c.willing = now, reply.full, reply.able
+	c.heard, c.full, c.willing, c.load = now, reply.full, reply.able, reply.load
 	s.contacts[from] = c
 }
 
@@ -159,6 +161,9 @@ func (g *Group) successor(wanted []transport.NodeID, now int64) transport.NodeID
 		return 0
 	}
 	if fit := now-g.host.lastFit.Load() < steadyTicks; fit && slices.Contains(wanted, g.host.self) {
+		if g.borrowed() {
+			return 0
+		}
 		wanted = wanted[:1]
 	}
 	return g.firstAble(wanted, now)
@@ -175,7 +180,7 @@ func (g *Group) firstAble(nodes []transport.NodeID, now int64) transport.NodeID 
 }
 
 func (g *Group) handOver(to transport.NodeID, now int64) {
-	g.steering.nextHandover = now + handoverTicks
+	g.steering.nextHandover, g.steering.lending = now+handoverTicks, false
 	machine, term := g.machine, g.state.Term
 	slog.Debug("handing over the lead", "shard", g.shard, "to", to)
 	g.yielding.Go(func() {

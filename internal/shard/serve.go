@@ -98,6 +98,7 @@ func atLeader[R any, P Reply[R]](h *Host, shard store.ShardID, serve func(*leade
 	m := h.enter(shard)
 	if m != nil {
 		defer m.workers.Done()
+		m.group.Served()
 		m.ifLeader(func(l *leader) { reply, err = serve(l) })
 		err = m.explain(err)
 	}
@@ -202,6 +203,7 @@ func (h *Host) readAtLeader(shard store.ShardID, read func(*leader) error) (Redi
 	m := h.enter(shard)
 	if m != nil {
 		defer m.workers.Done()
+		m.group.Served()
 		m.ifLeader(func(l *leader) { err = read(l) })
 		err = m.explain(err)
 	}

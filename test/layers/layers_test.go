@@ -19,7 +19,7 @@ var (
 	}
 	database = []string{
 		"disk socket",
-		"admission rawtime pace spool datum explore",
+		"admission rawtime pace spool datum explore utilization",
 		"extsort raftlog transport expr",
 		"port control relay",
 		"clock tablefile",

@@ -4,6 +4,7 @@
 package replicatest
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"math/rand/v2"
@@ -51,9 +52,10 @@ type Node struct {
 	Transport *transport.Transport
 	Host      *replica.Host // set after Boot
 
-	Unfit atomic.Bool  // makes the host's Config.Fit report false
-	Full  atomic.Bool  // its disk is down to the reserve
-	Syncs sync.RWMutex // while a test holds it, the log's syncs wait
+	Unfit atomic.Bool                   // makes the host's Config.Fit report false
+	Full  atomic.Bool                   // its disk is down to the reserve
+	Usage atomic.Pointer[replica.Usage] // what its Config.Usage reports
+	Syncs sync.RWMutex                  // while a test holds it, the log's syncs wait
 
 	stop func()
 }
@@ -120,6 +122,7 @@ func (c *Cluster) TryStart(id transport.NodeID) (err error) {
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, Stamps: &s.stamps,
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
+		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
