@@ -7,14 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/clock"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 )
-
-// lockPatience is how long a request waits for a lock before it returns to
-// its gateway with the holder's name, to look for a deadlock or a dead holder.
-const lockPatience = 200 * time.Millisecond
 
 type lockKey struct {
 	index store.IndexID
@@ -22,14 +17,8 @@ type lockKey struct {
 }
 
 type lock struct {
-	holder  ID
-	waiters []*waiter // in turn
-}
-
-type waiter struct {
-	txn     ID
-	since   clock.Timestamp
-	granted chan struct{}
+	holder ID
+	line
 }
 
 type holding struct {
@@ -68,8 +57,7 @@ func (t lockTable) release(txn ID) {
 			delete(t.byKey, key)
 			continue
 		}
-		next := held.waiters[0]
-		held.waiters = held.waiters[1:]
+		next := held.next(time.Now())
 		t.grant(key, held, next.txn)
 		close(next.granted)
 	}
@@ -103,27 +91,24 @@ func (t lockTable) holdersSince(before time.Time) (holders []ID) {
 	return holders
 }
 
-// acquire takes one lock, or returns the transaction that has it. A waiter's
-// turn goes by since, so it keeps its place when it comes back to wait again.
-func (l *leader) acquire(ctx context.Context, span Span, txn ID, since clock.Timestamp, wait bool) (holder ID, err error) {
+// acquire takes one lock, or returns the transaction that has it.
+func (l *leader) acquire(ctx context.Context, span Span, wish waiter, wait bool) (holder ID, err error) {
 	key := lockKey{span.Index, string(span.Start)}
 	held := l.locks.byKey[key]
 	if held == nil {
 		held = new(lock)
 		l.locks.byKey[key] = held
-		l.locks.grant(key, held, txn)
+		l.locks.grant(key, held, wish.txn)
 	}
-	if held.holder == txn || !wait {
+	if held.holder == wish.txn || !wait {
 		return held.holder, nil
 	}
-	w := &waiter{txn: txn, since: since, granted: make(chan struct{})}
-	turn := len(held.waiters)
-	for turn > 0 && held.waiters[turn-1].since > since {
-		turn--
-	}
-	held.waiters = slices.Insert(held.waiters, turn, w)
-	if err = l.await(ctx, w.granted, lockPatience); err != nil {
-		held.waiters = slices.DeleteFunc(held.waiters, func(other *waiter) bool { return other == w })
+	w := new(wish)
+	w.joined, w.granted = time.Now(), make(chan struct{})
+	lockWaiters.Inc()
+	defer lockWaiters.Dec()
+	if err = l.await(ctx, w.granted, held.join(w)); err != nil {
+		held.leave(w)
 	}
 	if err == errImpatient {
 		err = nil
@@ -179,7 +164,7 @@ func (l *leader) lockVacant(ctx context.Context, req *LockRequest) (vacant []sto
 		return nil, nil
 	}
 	for _, target := range req.Locks {
-		if holder, err := l.acquire(ctx, Under(target.Index, target.Bytes), req.Txn, req.Since, false); err != nil || holder != req.Txn {
+		if holder, err := l.acquire(ctx, Under(target.Index, target.Bytes), waiter{txn: req.Txn, since: req.Since}, false); err != nil || holder != req.Txn {
 			return nil, err
 		}
 	}
@@ -227,7 +212,7 @@ func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock) (en
 		entry, err = l.readSettled(ctx, target)
 		return entry, req.Txn, err
 	}
-	holder, err = l.acquire(ctx, Under(target.Index, target.Bytes), req.Txn, req.Since, req.Wait == Block)
+	holder, err = l.acquire(ctx, Under(target.Index, target.Bytes), waiter{txn: req.Txn, since: req.Since}, req.Wait == Block)
 	if err != nil || holder != req.Txn {
 		return LockedEntry{Skipped: true}, holder, err
 	}

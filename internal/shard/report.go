@@ -19,6 +19,9 @@ var (
 	pinsHeld = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_shard_pins", Help: "Snapshots that index builds have pinned on shards led by this node.",
 	})
+	lockWaiters = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_shard_lock_waiters", Help: "Requests that wait for a lock, on shards led by this node.",
+	})
 	locksHeld = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_shard_locks", Help: "Locks on rows and unique values, on shards led by this node.",
 	})

@@ -17,7 +17,7 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest, p *poll) (*Vo
 	}
 	row := Under(req.Key.Index, req.Key.Bytes)
 	defer l.locks.release(req.ID)
-	if holder, err := l.acquire(ctx, row, req.ID, req.ID.Time, true); err != nil {
+	if holder, err := l.acquire(ctx, row, waiter{txn: req.ID, since: req.ID.Time, brief: true}, true); err != nil {
 		return nil, err
 	} else if holder != req.ID {
 		return asReply(nil, &Refusal{Reason: Locked, Key: req.Key})
