@@ -43,6 +43,7 @@ type Host struct {
 	cacheBytes   int64
 	marks        writeMarks
 	leading      atomic.Int64 // how many shards
+	inheritances chan struct{}
 	scratchDir   string
 	scratchFiles atomic.Uint64
 }
@@ -56,6 +57,7 @@ func NewHost(cfg Config) (*Host, error) {
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, programs: cfg.Programs, elsewhere: cfg.Elsewhere,
 		cacheBytes: cfg.CacheBytes, marks: newWriteMarks(cfg.CacheBytes / 16), scratchDir: cfg.ScratchDir,
+		inheritances: make(chan struct{}, 1),
 	}
 	h.SetLimits(Limits{})
 	h.handleRequests()
@@ -113,6 +115,10 @@ func (h *Host) Lingering(prepareAge, lockAge time.Duration) map[store.ShardID]Li
 	})
 	return all
 }
+
+// Inheritances tells when a leader has begun with prepares or locks. Their
+// gateways may have sent the outcome to its predecessor.
+func (h *Host) Inheritances() <-chan struct{} { return h.inheritances }
 
 // AwaitsOutcome reports whether this node leads a shard that has yet to hear how an attempt ended.
 func (h *Host) AwaitsOutcome(shard store.ShardID, attempt ID) (awaits bool) {

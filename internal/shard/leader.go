@@ -91,6 +91,12 @@ func (m *machine) Lead(term uint64) {
 		c.time, c.prepare, c.since = p.time, p, time.Time{} // its gateway's outcome went to our predecessor
 		l.begin(c)
 	}
+	if len(l.claims)+len(l.locks.byKey) > 0 {
+		select {
+		case m.host.inheritances <- struct{}{}:
+		default:
+		}
+	}
 	m.leader = l
 	m.host.leading.Add(1)
 	l.renew()

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/control"
 	"ledgerline/internal/pulse"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
@@ -39,39 +40,69 @@ var recoveries = promauto.NewCounter(prometheus.CounterOpts{
 // Recover finishes what vanished gateways have left on the shards that this
 // node leads, until ctx ends.
 func (db *DB) Recover(ctx context.Context) {
-	var work errgroup.Group
-	work.SetLimit(maxRecoveries)
-	defer work.Wait()
-	var underWay sync.Map
-	ifAbandoned := func(ref shard.Reference, finish func()) {
-		if _, busy := underWay.LoadOrStore(ref, true); busy {
+	r := &recovery{db: db}
+	r.work.SetLimit(maxRecoveries)
+	defer r.work.Wait()
+	var successions sync.WaitGroup
+	defer successions.Wait()
+	successions.Go(func() { r.followSuccessions(ctx) })
+	for round := range pulse.Every(ctx, suspiciousPrepareAge) {
+		r.survey(ctx, round%int(suspiciousLockAge/suspiciousPrepareAge) == 0)
+	}
+}
+
+// A recovery is the state of Recover.
+type recovery struct {
+	db       *DB
+	work     errgroup.Group
+	underWay sync.Map // of shard.Reference
+}
+
+// followSuccessions surveys early and often after a change of leader. On a busy
+// shard there are always commits that straddle one, and readers that wait for them.
+func (r *recovery) followSuccessions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
 			return
+		case <-r.db.host.Inheritances():
 		}
-		started := work.TryGo(func() error {
-			defer underWay.Delete(ref)
-			if _, live := db.probe(ctx, ref.ID); !live {
-				finish()
-			}
-			return nil
-		})
-		if !started {
-			underWay.Delete(ref)
+		for pause := minPause; pause < suspiciousPrepareAge/2 && control.Sleep(ctx, pause); pause *= 2 {
+			r.survey(ctx, false)
 		}
 	}
+}
 
-	for round := range pulse.Every(ctx, suspiciousPrepareAge) {
-		for id, found := range db.host.Lingering(suspiciousPrepareAge, suspiciousLockAge) {
-			for _, attempt := range found.Prepares {
-				ifAbandoned(shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, id, attempt) })
-			}
-			holders := found.Inherited
-			if round%int(suspiciousLockAge/suspiciousPrepareAge) == 0 {
-				holders = append(holders, found.LockHolders...)
-			}
-			for _, holder := range holders {
-				ifAbandoned(shard.Reference{Shard: id, ID: holder}, func() { db.host.Release(db.transport.Self(), id, holder) })
-			}
+// survey looks into lingering prepares, inherited locks and, if asked to, old locks.
+func (r *recovery) survey(ctx context.Context, oldLocks bool) {
+	db := r.db
+	for id, found := range db.host.Lingering(suspiciousPrepareAge, suspiciousLockAge) {
+		for _, attempt := range found.Prepares {
+			r.ifAbandoned(ctx, shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, id, attempt) })
 		}
+		holders := found.Inherited
+		if oldLocks {
+			holders = append(holders, found.LockHolders...)
+		}
+		for _, holder := range holders {
+			r.ifAbandoned(ctx, shard.Reference{Shard: id, ID: holder}, func() { db.host.Release(db.transport.Self(), id, holder) })
+		}
+	}
+}
+
+func (r *recovery) ifAbandoned(ctx context.Context, ref shard.Reference, finish func()) {
+	if _, busy := r.underWay.LoadOrStore(ref, true); busy {
+		return
+	}
+	started := r.work.TryGo(func() error {
+		defer r.underWay.Delete(ref)
+		if _, live := r.db.probe(ctx, ref.ID); !live {
+			finish()
+		}
+		return nil
+	})
+	if !started {
+		r.underWay.Delete(ref)
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 // The machine's real load is anyone's guess, so the nodes are told theirs.
 func TestABusyNodeLendsALeadAndGetsItBack(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 3, Faults: []string{"node.idle"}})
+	c := testcluster.Start(t, testcluster.Options{Shards: 3, Faults: []string{"node.idle", "replica.patient"}})
 	conn, busy := c.Node(2).Connect(), c.Node(1)
 	traffic.Load(conn, rows)
 	awaitLeaders := func(what string, want func(leaders []string) bool) {
@@ -40,13 +40,16 @@ func TestABusyNodeLendsALeadAndGetsItBack(t *testing.T) {
 	busy.SetFault("node.busy", false)
 	awaitLeaders("its return", atHome)
 	load.Stop(conn)
+	if c.Node(2).Metric(movesForLoad)+c.Node(3).Metric(movesForLoad) == 0 {
+		t.Error("the borrower gave the lead back without regard to load")
+	}
 }
 
 // More statements wait for one row than a gateway on two cores lets run at a time.
 func TestALineForOneRowHoldsUpNoOther(t *testing.T) {
 	const waiters = 300
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	c := testcluster.Start(t, testcluster.Options{Shards: 1, Faults: []string{"replica.patient"}})
 	holder, neighbour := c.Node(1).Connect(), c.Node(2).Connect()
 	traffic.Load(holder, rows)
 	holder.Do("CREATE INDEX ON orders (buyer)")
