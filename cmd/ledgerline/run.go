@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgerline/internal/workload"
+	"ledgerline/internal/workload/orders"
 	"ledgerline/internal/workload/report"
 )
 
@@ -88,6 +89,7 @@ func addRunFlags(flags *pflag.FlagSet, options *workload.RunOptions, to *outputs
 	flags.StringSliceVar(&options.Clients, "clients", nil, "`addresses` at which a \"workload client\" listens")
 	flags.StringVar((*string)(&options.Variant), "variant", string(workload.Plain), "the index to build: plain, unique, duplicates (a unique one that must fail) or empty (on an empty table)")
 	flags.IntVar(&options.Writes, "writes", workload.TallowWrites, "the `percent` of requests that write")
+	flags.Float64Var(&options.Busiest, "busiest", orders.TallowBusiest, "the `percent` of requests that go to the busiest order")
 	flags.IntVar(&options.Connections, "connections", 64, "how many connections, in all")
 	flags.DurationVar(&options.WarmUp, "warm-up", 5*time.Second, "how long to warm up")
 	flags.DurationVar(&options.Before, "before", 15*time.Second, "how long to measure before the build")

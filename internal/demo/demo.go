@@ -13,6 +13,7 @@ import (
 
 	"ledgerline/internal/supervisor"
 	"ledgerline/internal/workload"
+	"ledgerline/internal/workload/orders"
 	"ledgerline/internal/workload/report"
 )
 
@@ -40,7 +41,7 @@ func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Wr
 
 	fmt.Fprintf(out, "\n== Under traffic: adding an index, dropping a stale one, and trying a unique one that cannot be\n")
 	result, err := workload.Run(ctx, workload.RunOptions{
-		Writes:      workload.TallowWrites,
+		Writes: workload.TallowWrites, Busiest: orders.TallowBusiest,
 		DSNs:        cluster.DSNs(),
 		Variant:     workload.Plain,
 		PeakShare:   peakShare,

@@ -21,7 +21,7 @@ func (c *coordinator) phase(ctx context.Context, name string, rate float64, leas
 	}
 	c.closePhase()
 	began := time.Now()
-	pace := Pace{Number: len(c.result.Phases), Rate: rate / float64(len(live)), Writes: c.Writes, ByBuyer: c.byBuyer}
+	pace := Pace{Number: len(c.result.Phases), Rate: rate / float64(len(live)), Writes: c.Writes, Busiest: c.Busiest, ByBuyer: c.byBuyer}
 	c.result.Phases = append(c.result.Phases, report.Phase{Name: name, Began: began, Offered: rate})
 	select {
 	case <-startCall[struct{}](live, "Begin", c.Patience, same(pace), nil):

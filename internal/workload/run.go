@@ -30,7 +30,8 @@ type RunOptions struct {
 	Variant     Variant
 	Rate        float64 // requests a second, in all; zero to measure the peak, and offer PeakShare of it
 	PeakShare   float64
-	Writes      int // of each hundred requests
+	Writes      int     // of each hundred requests
+	Busiest     float64 // the percentage that goes to the busiest order
 	Processes   int
 	Clients     []string // where they listen; if there are none, Processes are started here
 	Connections int      // in all
@@ -53,6 +54,8 @@ func (o *RunOptions) check() error {
 		return errors.New("a run needs a process, and a connection for each process")
 	case o.Writes < 1 || o.Writes > 99:
 		return errors.New("writes must be from 1 to 99 percent of the requests")
+	case !(o.Busiest >= 0.001 && o.Busiest <= 5):
+		return errors.New("the busiest order must get from 0.001 to 5 percent of the requests")
 	case o.Rate < 0 || min(o.Before, o.After, o.WarmUp, o.Peak, o.Ceiling, o.Timeout, o.Patience) <= 0:
 		return errors.New("the rate, the ceiling, the time limits and the length of each phase must be positive")
 	}
@@ -183,8 +186,8 @@ func (c *coordinator) survey(ctx context.Context) (a Assignment, err error) {
 		return a, err
 	}
 	c.result = &report.Run{
-		Server: c.server.name, Nodes: len(c.server.nodes), Variant: string(c.Variant), Writes: c.Writes, Rows: a.Rows, Seed: a.Seed, Rate: c.Rate,
-		Processes: c.Processes, Connections: a.Connections * c.Processes, CeilingMillis: c.Ceiling.Seconds() * 1000,
+		Server: c.server.name, Nodes: len(c.server.nodes), Variant: string(c.Variant), Rows: a.Rows, Seed: a.Seed, Rate: c.Rate,
+		Writes: c.Writes, Busiest: c.Busiest, Processes: c.Processes, Connections: a.Connections * c.Processes, CeilingMillis: c.Ceiling.Seconds() * 1000,
 	}
 	return a, c.findIndexes(ctx)
 }

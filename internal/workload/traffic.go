@@ -27,6 +27,7 @@ type Pace struct {
 	Number  int     // names the phase
 	Rate    float64 // requests a second; zero for flat out
 	Writes  int     // of each hundred requests
+	Busiest float64 // the percentage that goes to the busiest order
 	ByBuyer bool
 }
 
@@ -58,6 +59,7 @@ func (s *Session) Begin(pace Pace, _ *struct{}) error {
 	if s.model == nil {
 		return errNoShare
 	}
+	s.model.SetBusiest(pace.Busiest)
 	p := &phase{Pace: pace, model: s.model, opening: s.endPhase(), began: now()}
 	s.current, s.phases[pace.Number] = p, p
 	senders := s.senders

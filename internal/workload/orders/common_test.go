@@ -30,8 +30,8 @@ func TestHundredsOfSharesTogetherFollowTheLaw(t *testing.T) {
 	}
 	first, _ := data.Share(0, parts)
 	for rank, id := range map[float64]int64{0: common[0], 20: common[20], parts: first.ranked(1)} {
-		offset := first.all.offset + 0.5
-		want := busiestShare * offset / (offset + rank)
+		offset := first.popularity.Load().all.offset + 0.5
+		want := TallowBusiest / 100 * offset / (offset + rank)
 		if got := float64(counts[id]) / (parts * draws); math.Abs(got-want) > 0.25*want {
 			t.Errorf("the order of rank %v got %.5f of the requests, want %.5f", rank, got, want)
 		}

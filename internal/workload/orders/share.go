@@ -5,10 +5,11 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 )
 
-// busiestShare is the part of all requests that goes to the busiest order.
-const busiestShare = 0.005
+// TallowBusiest is the percentage of all requests that goes to the busiest order.
+const TallowBusiest = 0.5
 
 // maxPrivateParts is the most shares for which no order is common. Beyond it the
 // busiest order would be much of one client's traffic, and from 200 on, more than all.
@@ -27,8 +28,11 @@ type Share struct {
 	isCommon    map[int64]bool
 	sellerCount int64
 	ranks       shuffle // from an order's rank by popularity to its number in the share
-	all, own    zipf    // over the ranks of the table, and those of the share that are not common
+	popularity  atomic.Pointer[popularity]
 }
+
+// A popularity draws from the ranks of the table, and from those of a share that are not common.
+type popularity struct{ all, own zipf }
 
 // A zipf draws ranks. That of r has weight 1/(r+offset), as the stretch around
 // r under a curve.
@@ -56,17 +60,21 @@ func (d *Data) Share(part, parts int64) (*Share, error) {
 			s.Common, s.isCommon[id] = append(s.Common, id), true
 		}
 	}
+	s.SetBusiest(TallowBusiest)
+	return s, nil
+}
 
+// SetBusiest gives the busiest order a percentage of all requests.
+func (s *Share) SetBusiest(percent float64) {
 	// Zipf's law, with its head flattened by an offset that gives the busiest
 	// order its share: 1/offset over the sum of weights, ln(1+rows/offset).
 	offset := 1.0
 	for range 20 {
-		offset = 1 / (busiestShare * math.Log1p(float64(d.Rows)/offset))
+		offset = 100 / (percent * math.Log1p(float64(s.Rows)/offset))
 	}
 	// The shares take the ranks in turn, so together they follow that law.
-	s.all = newZipf(offset, d.Rows)
-	s.own = newZipf((offset+float64(len(s.Common))+float64(part))/float64(parts), s.ranks.size)
-	return s, nil
+	own := newZipf((offset+float64(len(s.Common))+float64(s.Part))/float64(s.Parts), s.ranks.size)
+	s.popularity.Store(&popularity{newZipf(offset, s.Rows), own})
 }
 
 func (d *Data) bareShare(part, parts int64) *Share {
@@ -107,13 +115,14 @@ func (s *Share) ranked(rank int64) int64 {
 
 // Popular picks a loaded order as the traffic does.
 func (s *Share) Popular(random *rand.Rand) int64 {
+	p := s.popularity.Load()
 	if s.Common == nil {
-		return s.ranked(s.own.draw(random))
+		return s.ranked(p.own.draw(random))
 	}
-	if rank := s.all.draw(random); rank < s.Parts {
+	if rank := p.all.draw(random); rank < s.Parts {
 		return s.Common[rank]
 	}
-	return s.ranked(1 + s.own.draw(random))
+	return s.ranked(1 + p.own.draw(random))
 }
 
 // Unpopular picks an order to delete. Were that done by popularity, the busy

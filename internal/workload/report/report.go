@@ -39,6 +39,7 @@ type Run struct {
 	Server        string  `json:"server"`
 	Variant       string  `json:"variant"`
 	Writes        int     `json:"writes_percent"`
+	Busiest       float64 `json:"busiest_order_percent"`
 	Rows          int64   `json:"rows"`
 	Seed          int64   `json:"seed"`
 	Processes     int     `json:"processes"`
