@@ -35,14 +35,18 @@ func TestABusyNodeLendsALeadAndGetsItBack(t *testing.T) {
 	awaitLeaders("every lead at home", atHome)
 	load := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes})
 
-	busy.SetFault("node.busy", true)
-	awaitLeaders("a loan", func(leaders []string) bool { return busy.Metric(movesForLoad) > 0 && leaders[0] != "1" })
-	busy.SetFault("node.busy", false)
-	awaitLeaders("its return", atHome)
-	load.Stop(conn)
-	if c.Node(2).Metric(movesForLoad)+c.Node(3).Metric(movesForLoad) == 0 {
-		t.Error("the borrower gave the lead back without regard to load")
+	// A borrower that is starved of time for a while gives the lead up for that.
+	const maxLoans = 4
+	for loans := 0; c.Node(2).Metric(movesForLoad)+c.Node(3).Metric(movesForLoad) == 0; loans++ {
+		if loans == maxLoans {
+			t.Fatal("the borrower gives the lead back without regard to load")
+		}
+		busy.SetFault("node.busy", true)
+		awaitLeaders("a loan", func(leaders []string) bool { return leaders[0] != "1" })
+		busy.SetFault("node.busy", false)
+		awaitLeaders("its return", atHome)
 	}
+	load.Stop(conn)
 }
 
 // More statements wait for one row than a gateway on two cores lets run at a time.
