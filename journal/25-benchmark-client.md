@@ -28,7 +28,7 @@ We took the plain timerfd. Bursts save a fifth of the CPU but change the load.
 
 **Idle threads cost more than the work.** With one, two and eight threads a run took 7.3, 12.1
 and 18.3 CPU seconds. One thread added to the median (0.39 ms against 0.25). A client process
-now uses two, and more traffic takes more processes.
+now uses two (one on two cores: [153](153-first-rehearsals-of-the-fleet.md)), and more traffic takes more processes.
 
 The client costs about 85 µs a request at that rate and 37 µs flat out, some 60% of it in the
 kernel. pgbench, sending only reads by key and checking nothing, took 42 µs at that rate.
@@ -38,3 +38,4 @@ kernel. pgbench, sending only reads by key and checking nothing, took 42 µs at 
 - A change that takes under a second is judged over a whole second, which dilutes it. With less,
   a drop of 10 ms would have too few requests for a p99.
 - The peak is that of a fixed number of connections. Nothing searches for the best number.
+  On many machines a ramp of set rates replaces it: [151](151-a-run-in-steps.md).

@@ -103,3 +103,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [118](118-separate-machines-again.md) On separate machines again
 - [119](119-how-near-the-limit.md) How near the limit
 - [120](120-claims-that-met-every-other.md) Claims that met every other
+- [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
+- [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
+- [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script

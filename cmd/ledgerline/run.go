@@ -143,6 +143,7 @@ func clientCommand() *cobra.Command {
 It prints the address that it listens at. Anybody who reaches that can steer the benchmark.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			slackenProcess(command.Context())
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
 				return err

@@ -55,14 +55,19 @@ func init() { runtime.LockOSThread() }
 // runNode runs a node, and gives it a new process when it needs one. The process
 // ID stays, so whatever supervises the node need not know.
 func runNode(ctx context.Context, config node.Config) error {
-	if slackenTimers() && ctx.Err() == nil {
-		_ = startAgain() // for the runtime's threads to inherit it; the node can do without
-	}
+	slackenProcess(ctx)
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
 		return err
 	}
 	return errors.Join(err, startAgain())
+}
+
+// slackenProcess gives every thread slack timers, if it can, by starting again.
+func slackenProcess(ctx context.Context) {
+	if slackenTimers() && ctx.Err() == nil {
+		_ = startAgain()
+	}
 }
 
 // startAgain replaces this process, and returns only if it cannot.

@@ -35,6 +35,13 @@ var predicate = NewAnd(
 	call("~~(text,text)", call("lower(text)", name), text("wid%")),
 	NewCompare(Greater, call("*(int8,int8)", quantity, bigint(2)), bigint(10)))
 
+// PostgreSQL has this function only from version 18, so the published check value stands in.
+func TestChecksum(t *testing.T) {
+	if sum, err := call("crc32c(text)", text("123456789")).Eval(nil, nil); err != nil || sum.Int() != 0xE3069283 {
+		t.Errorf("got %x, %v", sum.Int(), err)
+	}
+}
+
 func TestFoldLeavesWhatAPlannerCanUse(t *testing.T) {
 	list := datum.NewArray([]datum.Datum{datum.NewInt(9), datum.Null, datum.NewInt(7)})
 	env := &Env{Params: []datum.Datum{datum.NewInt(2), list}}

@@ -21,14 +21,15 @@ import (
 
 const (
 	// clientThreads is few, because idle threads spin in search of work, which
-	// costs more than the work. For more traffic, run more processes.
+	// costs more than the work. A client also leaves half of the cores alone. For
+	// more traffic, run more processes.
 	clientThreads = 2
 
 	// connectingAtOnce bounds the connections that a client opens together.
 	connectingAtOnce = 8
 
 	// poolTimeout bounds the time to open them all. The rest open when they are first used.
-	poolTimeout = 10 * time.Second
+	poolTimeout = 5 * time.Second
 
 	// maxAdoptedReads bounds the rows that the servers read when every client
 	// scans the table for its share.
@@ -85,7 +86,7 @@ type Assignment struct {
 // obeys the coordinator that connected last, and sends traffic only while that
 // is connected.
 func ServeClient(ctx context.Context, listener net.Listener, dsns []string) error {
-	runtime.GOMAXPROCS(min(clientThreads, runtime.GOMAXPROCS(0)))
+	runtime.GOMAXPROCS(min(clientThreads, (runtime.GOMAXPROCS(0)+1)/2))
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	alarm, err := newAlarm()
 	if err != nil {

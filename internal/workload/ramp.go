@@ -32,7 +32,7 @@ func (s *search) next(rate float64, held bool) float64 {
 	switch {
 	case held:
 		s.held = rate
-	case s.strained == 0 && s.held > 0 && s.doubted != rate:
+	case s.strained == 0 && s.doubted != rate:
 		s.doubted = rate
 		return rate
 	default:

@@ -8,7 +8,7 @@ func TestTheSearchEndsJustBelowThePeak(t *testing.T) {
 		name    string
 		start   float64
 		stallAt int // the stage that fails whatever its rate
-	}{{"from below", 4000, -1}, {"from above", 30_000, -1}, {"despite one stall", 4000, 1}} {
+	}{{"from below", 4000, -1}, {"from above", 30_000, -1}, {"despite one stall", 4000, 1}, {"despite a cold start", 4000, 0}} {
 		var s search
 		stages := 0
 		for rate := c.start; rate > 0 && stages < 100; stages++ {

@@ -112,7 +112,7 @@ func conduct(ctx context.Context, options RunOptions, out io.Writer, stages ...s
 	}
 	if err != nil {
 		c.stop(stageGrace)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && !errors.Is(err, context.Cause(ctx)) {
 			err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}
 		c.result.Failure = err.Error()
