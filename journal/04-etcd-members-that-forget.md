@@ -22,6 +22,8 @@ These were weighed by argument. Only the last was built.
 Always starting empty looks wasteful. But it makes one path of own, old, empty and corrupt disks, and every restart
 exercises it. etcd holds only the catalog and leases.
 
+The membership is no longer fixed, but a restart still does not change it: see [127](127-seats-that-move.md).
+
 ## The cost
 
 Each restart of a member changes etcd's leader, and fails the writes in flight. And with three members, one down and

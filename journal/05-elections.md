@@ -19,6 +19,8 @@ etcd's own client spreads calls over all members, so by our reading a paused mem
 keeps to one member, checks it every 200 ms while calls wait, and ends every call when that member goes silent, has no
 leader, or enters a new term.
 
+The second five nodes now poll as often as the first: see [128](128-roles-apart.md).
+
 ## Measured
 
 Five nodes, 20 shards, on loopback, on a machine with a load of about 55 on 32 cores. The timekeeper was made etcd's

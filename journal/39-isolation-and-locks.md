@@ -48,7 +48,8 @@ could run them. Both give every one.
 - A write by full primary key locks the row before it looks at the rest of the WHERE. So it can wait for a row, and keep
   a lock on it, that it then leaves alone. So does ON CONFLICT DO NOTHING.
 - A rollback to a savepoint keeps the locks.
-- A change of a shard's leader loses its locks. A transaction that writes then commits only if its locked rows are
+- The failure of a shard's leader loses its locks; a handover [no longer does](126-a-rolling-restart.md).
+  A transaction that writes then commits only if its locked rows are
   unchanged, and otherwise gets 40001, under READ COMMITTED too. One that has only locked is not told.
 
 ## Found on real processes

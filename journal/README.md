@@ -106,3 +106,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
 - [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
 - [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script
+- [126](126-a-rolling-restart.md) A rolling restart
+- [127](127-seats-that-move.md) etcd's seats move
+- [128](128-roles-apart.md) Keeping the heavy roles apart

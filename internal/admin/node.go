@@ -24,9 +24,10 @@ type Node struct {
 	State         string `json:"state"`
 	Replicas      int64  `json:"replicas"`
 	Moving        int64  `json:"moving"`
+	Etcd          bool   `json:"etcd"` // it has a vote in the embedded etcd
 }
 
-const nodesQuery = "SELECT id, address, coalesce(zone, ''), live, coalesce(schema_version, 0), state, replicas, moving FROM ledgerline.nodes"
+const nodesQuery = "SELECT id, address, coalesce(zone, ''), live, coalesce(schema_version, 0), state, replicas, moving, etcd FROM ledgerline.nodes"
 
 // describe puts a node's state and its liveness into a word or two.
 func (n Node) describe() string {
@@ -88,7 +89,8 @@ func declare(ctx context.Context, dsns []string, function string, id int64) erro
 	})
 }
 
-// AwaitDrained shows a draining node's progress until it has no replica.
+// AwaitDrained shows a draining node's progress until it has no replica, and no
+// vote in etcd.
 func AwaitDrained(ctx context.Context, dsns []string, id int64, out io.Writer) error {
 	board := progress.NewBoard(out)
 	defer board.Close()
@@ -99,11 +101,14 @@ func AwaitDrained(ctx context.Context, dsns []string, id int64, out io.Writer) e
 			return err
 		case node.State == "active":
 			return fmt.Errorf("the drain of node %d has been undone", id)
-		case node.Replicas == 0:
+		case node.Replicas == 0 && !node.Etcd:
 			return nil
 		}
 		total = max(total, node.Replicas)
 		note := fmt.Sprintf("%d replicas left, %d moving", node.Replicas, node.Moving)
+		if node.Etcd {
+			note += ", and its vote in etcd"
+		}
 		board.Show(fmt.Sprint("draining node ", id), total-node.Replicas, total, note)
 		select {
 		case <-ctx.Done():

@@ -47,7 +47,7 @@ type owner struct {
 
 // Run stands for election as the owner, and serves each term, until ctx ends.
 func (js *Jobs) Run(ctx context.Context) {
-	js.Plane.Lead(ctx, role, func(ctx context.Context, term control.Term) {
+	js.Plane.LeadApart(ctx, role, func(ctx context.Context, term control.Term) {
 		slog.Info("driving schema changes", "term", term.Number)
 		owning.Inc()
 		defer owning.Dec()

@@ -83,7 +83,7 @@ var localOffset = Timestamp(time.Now().UnixNano()) - Timestamp(rawtime.Now())
 // Run probes the timekeeper, and stands for that role, until ctx ends.
 func (c *Clock) Run(ctx context.Context) {
 	var campaigning sync.WaitGroup
-	campaigning.Go(func() { c.plane.Lead(ctx, Role, c.keepTime) })
+	campaigning.Go(func() { c.plane.LeadApart(ctx, Role, c.keepTime) })
 	c.follow(ctx)
 	campaigning.Wait()
 }

@@ -32,9 +32,9 @@ const (
 	// keeps its work going. It is often etcd that is down, and no rival can win.
 	abdicationWait = 3 * time.Second
 
-	// The first eagerCandidates nodes look at a role every pollInterval, the
-	// next as many half as often, and so on. etcd's load then grows only with
-	// the logarithm of the number of nodes.
+	// The first nodes, which embed etcd, and eagerCandidates more look at a role
+	// every pollInterval, the next as many half as often, and so on. etcd's load
+	// then grows only with the logarithm of the number of nodes.
 	eagerCandidates = 5
 	pollInterval    = 400 * time.Millisecond
 )
@@ -65,16 +65,22 @@ func (t Term) Until() rawtime.Instant { return rawtime.Instant(t.until.Load()) }
 // late, so each of lead's writes must carry the term's Guard. If lead returns,
 // the role is released at once.
 func (p *Plane) Lead(ctx context.Context, role string, lead func(context.Context, Term)) {
+	p.lead(ctx, role, false, lead)
+}
+
+func (p *Plane) lead(ctx context.Context, role string, burden bool, lead func(context.Context, Term)) {
 	held := member.Roles.WithLabelValues(role)
 	for {
-		term, won := p.campaign(ctx, rolesPrefix+role)
+		term, won := p.campaign(ctx, rolesPrefix+role, burden)
 		if !won {
 			return
 		}
 		slog.Info("leading", "role", role, "term", term.Number)
 		held.Inc()
 		p.serve(ctx, term, lead)
-		held.Dec()
+		if held.Dec(); burden {
+			p.burdens.Add(-1)
+		}
 		// Longer than a rival's poll, in case the trouble is with this node.
 		if !Sleep(ctx, 2*pollInterval) {
 			return
@@ -91,10 +97,10 @@ func (p *Plane) Leader(ctx context.Context, role string) (transport.NodeID, erro
 }
 
 // campaign returns a new term, unless ctx ends first.
-func (p *Plane) campaign(ctx context.Context, key string) (term Term, won bool) {
-	poll := pollInterval * time.Duration(1+p.rank/eagerCandidates)
+func (p *Plane) campaign(ctx context.Context, key string, burden bool) (term Term, won bool) {
+	poll := pollInterval * time.Duration(max(1, p.rank/eagerCandidates))
 	var seen int64 // the key's revision
-	var seenAt rawtime.Instant
+	seenAt := rawtime.Now()
 	// The eager look first, or all would find a new cluster's roles free at once.
 	for pause := poll - pollInterval; Sleep(ctx, pause); {
 		pause = poll
@@ -113,14 +119,24 @@ func (p *Plane) campaign(ctx context.Context, key string) (term Term, won bool) 
 				}
 			}
 		}
-		if left := takeoverWait - rawtime.Now().Sub(seenAt); current.Node != 0 && left > 0 {
-			pause = min(poll, left)
+		free := rawtime.Now().Sub(seenAt)
+		if current.Node != 0 {
+			free -= takeoverWait
+		}
+		if free < 0 {
+			pause = min(poll, -free)
+			continue
+		}
+		if burden && !p.shoulder(free) {
+			pause = standBack - free
 			continue
 		}
 		next := tenure{Node: p.self.ID, Number: current.Number + 1}
 		term = Term{Number: next.Number, key: key, value: encode(next), until: new(atomic.Int64)}
 		if won, _ := p.extend(ctx, term, clientv3.Compare(clientv3.ModRevision(key), "=", seen)); won {
 			return term, true
+		} else if burden {
+			p.burdens.Add(-1)
 		}
 	}
 	return Term{}, false

@@ -15,3 +15,12 @@ func (p *Plane) AwaitFounders(ctx context.Context, patience time.Duration) ([]No
 func (p *Plane) WithKV(kv clientv3.KV) *Plane {
 	return &Plane{KV: kv, cluster: p.cluster, self: p.self, rank: p.rank}
 }
+
+// WouldShoulder reports whether the node would at once take a role that is a burden.
+func (p *Plane) WouldShoulder() bool {
+	if !p.shoulder(0) {
+		return false
+	}
+	p.burdens.Add(-1)
+	return true
+}

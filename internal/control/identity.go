@@ -24,7 +24,7 @@ const (
 	format = 1
 )
 
-// An identity says whose a directory is. It is written once the node has
+// An identity says whose a directory is. It is first written once the node has
 // joined, before any data. That of a new directory has no Cluster.
 type identity struct {
 	Format   int
@@ -33,6 +33,7 @@ type identity struct {
 	Address  string
 	Founders []string
 	Join     []string // as last given, and found to lead to this cluster
+	Members  []string `json:",omitempty"` // of the embedded etcd, as last heard of
 	Checksum uint32
 }
 
@@ -92,6 +93,19 @@ func (id identity) write(dir string) error {
 	return syncPath(dir)
 }
 
+// amendIdentity changes the node's identity, and once it has joined, that on disk.
+func (p *Plane) amendIdentity(dir string, amend func(*identity)) error {
+	p.amending.Lock()
+	defer p.amending.Unlock()
+	id := *p.identity.Load()
+	amend(&id)
+	defer p.identity.Store(&id)
+	if !p.joined {
+		return nil
+	}
+	return id.write(dir)
+}
+
 func syncPath(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
@@ -101,6 +115,8 @@ func syncPath(path string) error {
 	return f.Sync()
 }
 
-// isLoneFounder reports whether the node founded a cluster by itself. Only such
-// a node may change its address.
-func (id identity) isLoneFounder() bool { return id.Node == 1 && len(id.Founders) == 1 }
+// isLoneFounder reports whether the node founded a cluster by itself, and has the
+// only etcd. Only such a node may change its address.
+func (id identity) isLoneFounder() bool {
+	return id.Node == 1 && len(id.Founders) == 1 && len(id.Members) <= 1
+}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,46 +38,48 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if disk.Cluster != 0 && disk.Address != cfg.Address && !disk.isLoneFounder() {
 		return nil, fmt.Errorf("directory %s belongs to node %d at %s, not to the node at %s", cfg.Dir, disk.Node, disk.Address, cfg.Address)
 	}
-	var published atomic.Pointer[identity]
-	published.Store(&disk)
+	p := &Plane{failed: make(chan error, 1), stopLive: func() {}, stopMember: func() {}}
+	p.identity.Store(&disk)
 	cfg.Mux.HandleFunc("GET "+identityPath, func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(published.Load())
+		json.NewEncoder(w).Encode(p.identity.Load())
 	})
-	founders, err := findFounders(ctx, cfg, disk)
+	known, err := findCluster(ctx, cfg, disk)
 	if err != nil {
 		return nil, err
 	}
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	p := connect(cfg, founders, abort)
-	if err := p.enter(ctx, cfg, disk, founders); err != nil {
+	p.connect(cfg, known, abort)
+	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
+		err = p.amendIdentity(cfg.Dir, func(id *identity) {
+			p.joined = true
+			*id = identity{Format: format, Cluster: p.cluster.ID, Node: p.self.ID, Address: cfg.Address,
+				Founders: p.cluster.Founders, Join: cfg.Join, Members: id.Members}
+		})
+	}
+	if err != nil {
 		p.Close()
 		return nil, err
 	}
-	joined := identity{Format: format, Cluster: p.cluster.ID, Node: p.self.ID, Address: cfg.Address, Founders: p.cluster.Founders, Join: cfg.Join}
-	if err := joined.write(cfg.Dir); err != nil {
-		p.Close()
-		return nil, err
-	}
-	published.Store(&joined)
 	p.stopLive = Spawn(p.stayLive)
 	return p, nil
 }
 
-// findFounders returns the founders of the cluster that the node is to be in.
+// findCluster returns the Founders of the cluster that the node is to be in, and
+// if they are known, etcd's Members.
 // What a cluster that exists says of itself goes before the command line.
-func findFounders(ctx context.Context, cfg Config, disk identity) ([]string, error) {
+func findCluster(ctx context.Context, cfg Config, disk identity) (identity, error) {
 	others := slices.DeleteFunc(slices.Clone(cfg.Join), func(address string) bool { return address == cfg.Address })
-	known := disk.Founders
+	known := disk
 	if disk.isLoneFounder() || disk.Cluster == 0 && len(others) == 0 {
-		known = []string{cfg.Address}
+		known = identity{Founders: []string{cfg.Address}}
 	}
 	if len(others) == 0 || disk.Cluster != 0 && slices.Equal(cfg.Join, disk.Join) {
 		return known, nil
 	}
 	if len(cfg.Etcd) > 0 {
-		return cfg.Join, nil // needed only for founding; etcd tells the rest
+		return identity{Founders: cfg.Join}, nil // needed only for founding; etcd tells the rest
 	}
 	complaints := time.NewTicker(complaintInterval)
 	defer complaints.Stop()
@@ -88,17 +89,17 @@ func findFounders(ctx context.Context, cfg Config, disk identity) ([]string, err
 		answers = slices.DeleteFunc(answers, func(peer identity) bool { return peer.Cluster == 0 || len(peer.Founders) == 0 })
 		switch {
 		case disk.Cluster == 0 && len(answers) > 0:
-			return answers[0].Founders, nil
+			return answers[0], nil
 		case disk.Cluster == 0 && slices.Contains(cfg.Join, cfg.Address):
-			return cfg.Join, nil
+			return identity{Founders: cfg.Join}, nil
 		case slices.ContainsFunc(answers, func(peer identity) bool { return peer.Cluster == disk.Cluster }):
 			return known, nil
 		case len(answers) > 0:
-			return nil, fmt.Errorf("directory %s belongs to another cluster than the one at %s", cfg.Dir, answers[0].Address)
+			return identity{}, fmt.Errorf("directory %s belongs to another cluster than the one at %s", cfg.Dir, answers[0].Address)
 		}
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return identity{}, context.Cause(ctx)
 		case <-complaints.C:
 			slog.Warn("no node in --join is in a cluster yet; to found one, list this node under its advertised address, with an empty directory",
 				"join", cfg.Join, "advertised", cfg.Address)
@@ -107,30 +108,32 @@ func findFounders(ctx context.Context, cfg Config, disk identity) ([]string, err
 	}
 }
 
-// connect starts the node's etcd member, if it has one, and its client. The
+// connect starts the node's client of etcd, and its part in the embedded one. The
 // node does not wait for its own member: any will do.
-func connect(cfg Config, founders []string, abort func(error)) *Plane {
-	p := &Plane{failed: make(chan error, 1), stopLive: func() {}, stopMember: func() {}}
-	members, own := cfg.Etcd, -1
-	if len(members) == 0 {
-		members = member.Among(founders)
-		own = slices.Index(members, cfg.Address)
+func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
+	members, embedded := cfg.Etcd, len(cfg.Etcd) == 0
+	if embedded {
+		if members = known.Members; len(members) == 0 {
+			members = member.Among(known.Founders)
+		}
 	}
-	preferred := rand.N(len(members))
-	if own >= 0 {
-		preferred = own
-		p.stopMember = Spawn(func(ctx context.Context) {
-			err := member.Run(ctx, member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Members: members, Self: own,
-				TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen})
-			if err != nil {
-				abort(err)
-				p.failed <- err
-			}
-		})
-	}
-	p.client = etcdclient.New(members, preferred, spaced(etcdclient.CheckInterval, len(founders)))
+	p.client = etcdclient.New(members, preferredMember(members, cfg.Address), spaced(etcdclient.CheckInterval, len(known.Founders)))
 	p.KV = prefixed(pb.NewKVClient(p.client))
-	return p
+	if !embedded {
+		return
+	}
+	self := *p.identity.Load()
+	self.Members = members
+	p.identity.Store(&self)
+	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
+		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen})
+	p.stopMember = Spawn(func(ctx context.Context) {
+		defer Spawn(func(ctx context.Context) { p.followMembers(ctx, cfg, spaced(searchInterval, len(known.Founders))) })()
+		if err := p.member.Run(ctx); err != nil {
+			abort(err)
+			p.failed <- err
+		}
+	})
 }
 
 // enter learns the cluster's settings and this node's ID, and registers it.

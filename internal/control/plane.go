@@ -20,12 +20,14 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/control/courier"
 	"ledgerline/internal/control/etcdclient"
+	"ledgerline/internal/control/member"
 	"ledgerline/internal/transport"
 )
 
@@ -66,9 +68,15 @@ type Plane struct {
 
 	client  *etcdclient.Client
 	courier *courier.Courier // nil until the node has a transport
+	member  *member.Member   // nil with the operator's etcd
 	cluster Cluster
 	self    Node
 	rank    int // how many nodes had a lower ID when this one joined
+
+	identity atomic.Pointer[identity] // replaced under amending
+	amending sync.Mutex
+	joined   bool         // likewise
+	burdens  atomic.Int32 // the roles of LeadApart that it holds, or is about to
 
 	addresses sync.Map // transport.NodeID to string, for nodes that are not founders
 

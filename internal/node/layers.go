@@ -141,6 +141,9 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Settled: n.replicas.Settled, Full: n.disk.Full,
 	}
 	n.spawn(balancer.Run)
+	n.spawn(func(ctx context.Context) {
+		n.plane.TendMembers(ctx, func(id transport.NodeID) bool { return n.placement.State(id) != placement.Active })
+	})
 	n.spawn(n.txns.Recover)
 	n.onStop(n.replicas.Resign)
 	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })

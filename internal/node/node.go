@@ -139,7 +139,7 @@ func (n *node) whyClosed() *pgerr.Error {
 // readiness returns why the node should get no clients, or nil. A node that has
 // become ready also does its part for its peers, so that the next may be stopped.
 func (n *node) readiness() error {
-	if !n.started.Load() || n.leaving.Load() || n.replicas.Starting() {
+	if !n.started.Load() || n.leaving.Load() || n.plane.Starting() || n.replicas.Starting() {
 		return n.whyClosed()
 	}
 	return n.leases.Check()

@@ -237,9 +237,12 @@ func (g *Group) highestReported() (term uint64, logEnd entryID) {
 // if enough have.
 func (g *Group) awaited() (silent []transport.NodeID) {
 	others := without(g.newestMembers().voters, g.host.self)
-	if g.state.Amnesic && len(others) == 0 {
-		// Its own idea of the members may be ages old.
-		return without(g.host.config.Placement.Replicas(g.shard), g.host.self)
+	if len(others) == 0 {
+		// Its own idea of the members may be ages old, or from just before others joined.
+		return slices.DeleteFunc(slices.Clone(g.host.config.Placement.Replicas(g.shard)), func(node transport.NodeID) bool {
+			_, heard := g.recovery.reports[node]
+			return node == g.host.self || heard && !g.state.Amnesic
+		})
 	}
 	for _, node := range others {
 		r, heard := g.recovery.reports[node]

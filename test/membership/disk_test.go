@@ -124,12 +124,17 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	victim.RestoreDisk(c.Node(2).CopyDisk())
 	refused(victim, "belongs to node 2")
 
-	// The directory of a cluster of one, even at the very same address.
+	// The directory of a cluster of one, even at the very same address. Unless the
+	// others are silent meanwhile, they call the empty node back.
 	victim.WipeDisk()
 	argv := victim.Argv
 	victim.Argv = []string{argv[0], "start", "--dir", victim.Dir, "--listen", victim.Address()}
+	c.Node(1).Pause()
+	c.Node(2).Pause()
 	victim.Restart()
 	victim.Kill()
+	c.Node(1).Resume()
+	c.Node(2).Resume()
 	victim.Argv = argv
 	refused(victim, "belongs to another cluster")
 

@@ -72,12 +72,14 @@ func (f *fleet) awaitHosted(n *testcluster.Node, count int) {
 	})
 }
 
-// run runs "ledgerline node", and returns the node that it reports on.
-func (f *fleet) run(verb string, id int) (node admin.Node) {
-	f.t.Helper()
+func (f *fleet) run(verb string, id int) admin.Node { return runNode(f.t, f.Node(1), verb, id) }
+
+// runNode runs "ledgerline node", and returns the node that it reports on.
+func runNode(t *testing.T, through *testcluster.Node, verb string, id int) (node admin.Node) {
+	t.Helper()
 	// It is refused while a node that it needs seems down, as on a busy machine one may.
-	testcluster.Eventually(f.t, "ledgerline node "+verb, func() error {
-		command := exec.Command(testcluster.Binary(f.t), "node", verb, fmt.Sprint(id), "--json", "--dsn", f.Node(1).DSN)
+	testcluster.Eventually(t, "ledgerline node "+verb, func() error {
+		command := exec.Command(testcluster.Binary(t), "node", verb, fmt.Sprint(id), "--json", "--dsn", through.DSN)
 		var complaints strings.Builder
 		command.Stderr = &complaints
 		out, err := command.Output()

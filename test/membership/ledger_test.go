@@ -105,7 +105,7 @@ func makeEtcdLeader(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
 	t.Helper()
 	awaitMembers(t, c.Nodes)
 	for leader := holder(t, c.Nodes, etcdLeader); leader != n; leader = holder(t, c.Nodes, etcdLeader) {
-		if response, err := http.Post(fmt.Sprintf("%s/etcd/make-way?to=n%d", leader.HTTP, n.ID), "", nil); err == nil {
+		if response, err := http.Post(fmt.Sprintf("%s/etcd/make-way?to=%s", leader.HTTP, n.Address()), "", nil); err == nil {
 			response.Body.Close()
 		}
 	}

@@ -28,9 +28,10 @@ func Start(t testing.TB) *Etcd {
 		t.Fatal(err)
 	}
 	e := &Etcd{Address: l.Addr().String(), t: t}
-	cfg := member.Config{Dir: t.TempDir(), Members: []string{e.Address}, Mux: http.NewServeMux(), Listen: func() net.Listener { return l }}
+	cfg := member.Config{Dir: t.TempDir(), Address: e.Address, Known: func() []string { return []string{e.Address} }, Fixed: true,
+		Mux: http.NewServeMux(), Listen: func() net.Listener { return l }}
 	t.Cleanup(control.Spawn(func(ctx context.Context) {
-		if err := member.Run(ctx, cfg); err != nil {
+		if err := member.New(cfg).Run(ctx); err != nil {
 			t.Error(err)
 		}
 	}))

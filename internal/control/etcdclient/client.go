@@ -34,12 +34,15 @@ const (
 
 // A Client implements grpc.ClientConnInterface, for etcd's generated stubs.
 type Client struct {
-	members []string      // addresses, the preferred one first; only keepSession uses them
 	idle    time.Duration // between checks of a member that no call waits on
+	voters  chan []string
+	told    []string // the last that went into voters; only keepSession uses it
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
 	mu      sync.Mutex
+	members []string      // addresses, the preferred one first; never changed in place
+	changed chan struct{} // closed when they are replaced
 	session *session      // the latest, perhaps ended; nil before the first
 	renewed chan struct{} // closed when session is replaced
 }
@@ -50,7 +53,8 @@ type Client struct {
 // for a member is slowed in proportion.
 func New(members []string, preferred int, idle time.Duration) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{members: slices.Concat(members[preferred:], members[:preferred]), idle: idle, cancel: cancel, renewed: make(chan struct{})}
+	c := &Client{idle: idle, voters: make(chan []string, 1), cancel: cancel, changed: make(chan struct{}), renewed: make(chan struct{})}
+	c.SetMembers(members, preferred)
 	c.running.Go(func() { c.keepSession(ctx) })
 	return c
 }

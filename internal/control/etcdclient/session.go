@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +46,7 @@ type session struct {
 	address       string
 	conn          *grpc.ClientConn
 	cluster, term uint64
+	greeting      *pb.MemberListResponse
 	calls         atomic.Int32 // in progress
 	slowCalls     atomic.Int32 // of those
 	doubt         chan struct{}
@@ -61,7 +61,10 @@ func (c *Client) keepSession(ctx context.Context) {
 	for {
 		s := c.findMember(ctx, cluster)
 		if s == nil {
-			return
+			if ctx.Err() != nil {
+				return
+			}
+			continue
 		}
 		cluster = s.cluster
 		c.mu.Lock()
@@ -70,9 +73,9 @@ func (c *Client) keepSession(ctx context.Context) {
 		c.renewed = make(chan struct{})
 		c.mu.Unlock()
 
-		err := s.monitor(ctx, c.idle, len(c.members) > 1)
+		err := c.monitor(ctx, s)
 		if s.stuck.Load() {
-			c.members = append(slices.DeleteFunc(c.members, func(m string) bool { return m == s.address }), s.address)
+			c.tryLast(s.address)
 		}
 		slog.Debug("leaving an etcd member", "address", s.address, "reason", err)
 		s.ended.Store(true)
@@ -81,24 +84,27 @@ func (c *Client) keepSession(ctx context.Context) {
 }
 
 // findMember returns a session with the first member that proves well, or nil
-// if ctx ends first. They are tried side by side, so that waiting for a paused
-// one does not delay noticing that another has found a leader.
+// if ctx ends or the members change first. They are tried side by side, so that
+// waiting for a paused one does not delay noticing that another has found a leader.
 func (c *Client) findMember(ctx context.Context, cluster uint64) *session {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var winner atomic.Pointer[session]
 	var attempts sync.WaitGroup
-	for i, address := range c.members {
+	members, changed := c.currentMembers()
+	for i, address := range members {
 		attempts.Go(func() {
 			for pause := time.Duration(i) * c.idle / headStartDivisor; ; pause = c.idle / searchDivisor {
 				select {
 				case <-ctx.Done():
 					return
+				case <-changed:
+					return
 				case <-time.After(pause):
 				}
 				if s, err := connect(ctx, address); err != nil {
 					continue
-				} else if (cluster == 0 || cluster == s.cluster) && winner.CompareAndSwap(nil, s) {
+				} else if c.accepts(s, cluster) && winner.CompareAndSwap(nil, s) {
 					cancel()
 				} else {
 					s.conn.Close()
@@ -108,6 +114,12 @@ func (c *Client) findMember(ctx context.Context, cluster uint64) *session {
 	}
 	attempts.Wait()
 	return winner.Load()
+}
+
+// accepts reports whether a member is of the client's cluster. That never shrinks
+// to one member, so one that says so has been started on an old disk.
+func (c *Client) accepts(s *session, cluster uint64) bool {
+	return (cluster == 0 || cluster == s.cluster) && (len(s.greeting.GetMembers()) > 1 || len(c.told) <= 1)
 }
 
 func connect(ctx context.Context, address string) (*session, error) {
@@ -139,6 +151,7 @@ func connect(ctx context.Context, address string) (*session, error) {
 	if current, err := s.check(ctx, true); err == nil {
 		reply = current
 	}
+	s.greeting = reply
 	s.cluster, s.term = reply.GetHeader().GetClusterId(), reply.GetHeader().GetRaftTerm()
 	return s, nil
 }
@@ -156,9 +169,10 @@ func (s *session) check(ctx context.Context, caughtUp bool) (*pb.MemberListRespo
 }
 
 // monitor returns when the session should end, with the reason.
-func (s *session) monitor(ctx context.Context, idle time.Duration, hasAlternative bool) error {
+func (c *Client) monitor(ctx context.Context, s *session) error {
+	c.noteVoters(ctx, s, s.greeting)
 	for {
-		pause := idle - rand.N(idle/4)
+		pause := c.idle - rand.N(c.idle/4)
 		if s.slowCalls.Load() > 0 {
 			pause = slowCall
 		}
@@ -168,7 +182,7 @@ func (s *session) monitor(ctx context.Context, idle time.Duration, hasAlternativ
 		case <-s.doubt:
 		case <-time.After(pause):
 		}
-		if s.stuck.Load() && hasAlternative {
+		if members, _ := c.currentMembers(); s.stuck.Load() && len(members) > 1 {
 			return errors.New("a call is stuck")
 		}
 		reply, err := s.check(ctx, false)
@@ -184,6 +198,7 @@ func (s *session) monitor(ctx context.Context, idle time.Duration, hasAlternativ
 			return fmt.Errorf("term %d is over", s.term)
 		}
 		s.term = term
+		c.noteVoters(ctx, s, reply)
 	}
 }
 

@@ -8,14 +8,14 @@ import (
 // A position is the last entry of a Raft log. It is zero if there is no log.
 type position struct{ Term, Index uint64 }
 
-// A report is what a member tells the others about itself.
+// A report is what a voter has said of itself, as one of a given roster.
 type report struct {
 	Members []string
-	Self    int    // an index into Members
-	Cluster uint64 // etcd's own ID of the cluster; 0 with an empty disk
-	Running bool   // its server has been started, and so may vote
-	Leader  bool
-	Log     position // on its disk, if it is not running
+	Self    int // an index into Members
+	// The rest is from its status.
+	Cluster         uint64
+	Running, Leader bool
+	Log             position
 }
 
 // outranks orders stopped members by their logs, the best first.

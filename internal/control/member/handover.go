@@ -15,7 +15,7 @@ const barrierKey = "barrier"
 
 var errNotLeader = errors.New("this member does not lead")
 
-// makeWay commits an entry and hands leadership to the named member.
+// makeWay commits an entry and hands leadership to the voter at an address.
 func (s *server) makeWay(ctx context.Context, successor string) error {
 	s.makingWay.Lock()
 	defer s.makingWay.Unlock()
@@ -35,26 +35,31 @@ func (s *server) makeWay(ctx context.Context, successor string) error {
 		return errNotLeader
 	}
 	for _, m := range s.etcd.Cluster().Members() {
-		if m.Name == successor {
+		if addressOf(m) == successor && !m.IsLearner {
 			return s.handOver(ctx, term, m.ID)
 		}
 	}
-	return fmt.Errorf("no member is named %q", successor)
+	return fmt.Errorf("no voter is at %q", successor)
 }
 
 // commitBarrier gives up as soon as this member stops leading. It may have lost
 // its majority, and the member that waits for it may be needed to make one.
 func (s *server) commitBarrier(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := s.whileLeading(ctx)
 	defer cancel()
-	go func() {
-		defer cancel()
-		for ctx.Err() == nil && s.isLeader() {
-			time.Sleep(tickMilliseconds * time.Millisecond)
-		}
-	}()
 	_, err := s.etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)})
 	return err
+}
+
+// whileLeading returns a context that ends once this member does not lead.
+func (s *server) whileLeading(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for s.isLeader() && sleep(ctx, tickMilliseconds*time.Millisecond) {
+		}
+	}()
+	return ctx, cancel
 }
 
 // handOver succeeds if the term has ended, whoever leads the next.

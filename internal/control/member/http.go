@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -18,22 +17,27 @@ import (
 )
 
 const (
-	reportPath  = "/etcd/report"
+	statusPath  = "/etcd/status"
+	enlistPath  = "/etcd/enlist"
 	makeWayPath = "/etcd/make-way"
 
-	// reportTimeout is the silence after which a member counts as not heard.
-	reportTimeout = 500 * time.Millisecond
+	// statusTimeout is the silence after which a member counts as not heard.
+	statusTimeout = 500 * time.Millisecond
 	// makeWayTimeout covers a commit and an election, on slow disks too.
 	makeWayTimeout = 5 * time.Second
+	// maxCallers is how many of those who call a stopped member it remembers.
+	maxCallers = 2 * maxVoters
 )
 
 // peerPaths are where etcd's members expect to find each other.
 var peerPaths = []string{"/raft", "/raft/", "/members", "/leases", "/leases/"}
 
-func (m *member) serveHTTP() {
-	m.Mux.HandleFunc("GET "+reportPath, func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(m.report())
+func (m *Member) serveHTTP() {
+	m.Mux.HandleFunc("GET "+statusPath, func(w http.ResponseWriter, r *http.Request) {
+		m.noteCaller(r.FormValue("leader"))
+		json.NewEncoder(w).Encode(m.status())
 	})
+	m.Mux.HandleFunc("POST "+enlistPath, m.serveEnlistment)
 	m.Mux.Handle("POST "+makeWayPath, m.ifRunning(func(s *server, w http.ResponseWriter, r *http.Request) {
 		if err := s.makeWay(r.Context(), r.FormValue("to")); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -52,7 +56,7 @@ func (m *member) serveHTTP() {
 // reportVersions stands in for etcd's own handler. An empty member joins only
 // if another names the cluster's version, which etcd does not do before it has
 // had a leader; and that may take the empty member's vote.
-func (m *member) reportVersions(w http.ResponseWriter, _ *http.Request) {
+func (m *Member) reportVersions(w http.ResponseWriter, _ *http.Request) {
 	versions := version.Versions{Server: version.Version, Cluster: version.MinClusterVersion}
 	if s := m.started(); s != nil && s.etcd.ClusterVersion() != nil {
 		versions.Cluster = s.etcd.ClusterVersion().String()
@@ -61,7 +65,7 @@ func (m *member) reportVersions(w http.ResponseWriter, _ *http.Request) {
 }
 
 // started returns the member's server, or nil.
-func (m *member) started() *server {
+func (m *Member) started() *server {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.server
@@ -69,36 +73,47 @@ func (m *member) started() *server {
 
 // ifRunning makes a stopped member look to the others like a closed port. Any
 // status code would be taken for an answer from etcd.
-func (m *member) ifRunning(serve func(*server, http.ResponseWriter, *http.Request)) http.HandlerFunc {
+func (m *Member) ifRunning(serve func(*server, http.ResponseWriter, *http.Request)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		s := m.started()
 		if s == nil {
+			m.noteCaller(hostOf(r.Header.Get("X-PeerURLs")))
 			panic(http.ErrAbortHandler)
 		}
 		serve(s, w, r)
 	}
 }
 
-// gather returns the reports of the other members that answer.
-func (m *member) gather(ctx context.Context) []report {
-	others := slices.Delete(slices.Clone(m.Members), m.Self, m.Self+1)
-	return slices.DeleteFunc(inquiry.Gather[report](ctx, others, reportPath, reportTimeout), func(r report) bool {
-		differs := !slices.Equal(r.Members, m.Members) || r.Self == m.Self || r.Self < 0 || r.Self >= len(m.Members)
-		if differs {
-			slog.Debug("a node was given another list of founders", "theirs", r.Members, "ours", m.Members)
-		}
-		return differs
-	})
+func (m *Member) noteCaller(address string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if address != "" && !slices.Contains(m.calling, address) {
+		m.calling = append([]string{address}, m.calling[:min(len(m.calling), maxCallers-1)]...)
+	}
 }
 
-// silent returns the addresses of the other members that sent no report.
-func (m *member) silent(reports []report) (addresses []string) {
-	for i, address := range m.Members {
-		if i != m.Self && !slices.ContainsFunc(reports, func(r report) bool { return r.Self == i }) {
-			addresses = append(addresses, address)
+func (m *Member) forgetCallers() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.calling = nil
+}
+
+// callers returns the members that take this node for one of them, or miss it.
+func (m *Member) callers() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.calling
+}
+
+func (m *Member) serveEnlistment(w http.ResponseWriter, r *http.Request) {
+	e := enlistment{leader: r.FormValue("by"), done: make(chan error, 1)}
+	select {
+	case m.enlistments <- e:
+		if err := <-e.done; err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
+	case <-r.Context().Done():
 	}
-	return addresses
 }
 
 func askLeaderToMakeWay(ctx context.Context, self report, others []report) error {
@@ -108,6 +123,6 @@ func askLeaderToMakeWay(ctx context.Context, self report, others []report) error
 		return errors.New("no member can succeed the leader")
 	}
 	successor := successors[rand.N(len(successors))]
-	query := url.Values{"to": {name(successor.Self)}}
+	query := url.Values{"to": {self.Members[successor.Self]}}
 	return inquiry.Post(ctx, self.Members[leader.Self], fmt.Sprint(makeWayPath, "?", query.Encode()), makeWayTimeout)
 }

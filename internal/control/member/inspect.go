@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -10,6 +11,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -23,8 +25,8 @@ import (
 // checksums, but our values do.
 //
 // A database that is ahead of the log shows that the log has lost its end, which
-// etcd would take for a torn write.
-func inspectDatabase(dir string, log position) (err error) {
+// etcd would take for a torn write. A sound one gives the state its roster.
+func inspectDatabase(dir string, state *status) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -37,13 +39,29 @@ func inspectDatabase(dir string, log position) (err error) {
 	}
 	defer db.Close()
 	return db.View(func(tx *bolt.Tx) error {
+		var applied uint64
 		if meta := tx.Bucket(schema.Meta.Name()); meta != nil {
-			if applied := meta.Get(schema.MetaConsistentIndexKeyName); applied != nil && binary.BigEndian.Uint64(applied) > log.Index {
-				return fmt.Errorf("the log ends at entry %d, before what the database has applied", log.Index)
+			if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
+				applied = binary.BigEndian.Uint64(index)
 			}
 		}
-		return tx.ForEach(inspectBucket)
+		if applied > state.Log.Index {
+			return fmt.Errorf("the log ends at entry %d, before what the database has applied", state.Log.Index)
+		}
+		members, err := readMembers(tx)
+		state.Roster = newRoster(applied, members, state.ID, state.Address)
+		return errors.Join(err, tx.ForEach(inspectBucket))
 	})
+}
+
+func readMembers(tx *bolt.Tx) (members []*membership.Member, err error) {
+	if bucket := tx.Bucket(schema.Members.Name()); bucket != nil {
+		err = bucket.ForEach(func(_, value []byte) error {
+			members = append(members, new(membership.Member))
+			return json.Unmarshal(value, members[len(members)-1])
+		})
+	}
+	return members, err
 }
 
 func inspectBucket(name []byte, bucket *bolt.Bucket) error {

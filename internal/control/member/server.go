@@ -8,11 +8,9 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"net/url"
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -22,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
@@ -34,8 +33,8 @@ const (
 	// A dead leader is replaced after 10 to 20 ticks: within a second.
 	tickMilliseconds = 50
 	electionTicks    = 10
-	// loneElectionTicks has a lone member elect itself without delay.
-	loneElectionTicks = 2
+	// lonePoll is how often a lone member that has just started tries to elect itself.
+	lonePoll = 5 * time.Millisecond
 
 	// The Raft log in memory and on disk is kept to a few thousand entries.
 	snapshotEvery  = 2000
@@ -65,13 +64,11 @@ type server struct {
 	makingWay sync.Mutex // a second handover would abort the first
 }
 
-func name(index int) string { return fmt.Sprint("n", index+1) }
-
-func newServer(cfg Config, founding bool) (*server, error) {
+func newServer(cfg Config, r roster, founding bool) (*server, error) {
 	s, started := &server{fatal: make(fatalHook, 1)}, make(chan error, 1)
 	go func() {
 		var err error
-		if s.etcd, err = etcdserver.NewServer(serverConfig(cfg, founding, newLogger(s.fatal))); err == nil {
+		if s.etcd, err = etcdserver.NewServer(serverConfig(cfg, r, founding, newLogger(s.fatal))); err == nil {
 			s.etcd.Start()
 			s.peers = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
 		}
@@ -85,27 +82,24 @@ func newServer(cfg Config, founding bool) (*server, error) {
 	}
 }
 
-func serverConfig(cfg Config, founding bool, logger *zap.Logger) config.ServerConfig {
+func serverConfig(cfg Config, r roster, founding bool, logger *zap.Logger) config.ServerConfig {
 	urls := types.URLsMap{}
-	for i, address := range cfg.Members {
-		urls[name(i)] = types.URLs{url.URL{Scheme: "http", Host: address}}
-	}
-	ticks := electionTicks
-	if len(cfg.Members) == 1 {
-		ticks = loneElectionTicks
+	for _, seat := range r.Seats {
+		urls[seat.Address] = types.URLs{urlOf(seat.Address)}
 	}
 	return config.ServerConfig{
-		Name:               name(cfg.Self),
+		Name:               cfg.Address,
 		DataDir:            cfg.Dir,
-		PeerURLs:           urls[name(cfg.Self)],
-		ClientURLs:         urls[name(cfg.Self)],
+		PeerURLs:           urls[cfg.Address],
+		ClientURLs:         urls[cfg.Address],
 		InitialPeerURLsMap: urls,
 		NewCluster:         founding,
+		MaxLearners:        1,
 		// The cluster's ID comes from this, so no two foundings share one.
 		InitialClusterToken: rand.Text(),
 
 		TickMs:                     tickMilliseconds,
-		ElectionTicks:              ticks,
+		ElectionTicks:              electionTicks,
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
 
@@ -126,7 +120,7 @@ func serverConfig(cfg Config, founding bool, logger *zap.Logger) config.ServerCo
 		DowngradeCheckTime:          5 * time.Second,
 		AuthToken:                   "simple",
 		V2Deprecation:               config.V2DeprDefault,
-		ServerFeatureGate:           features.NewDefaultServerFeatureGate(name(cfg.Self), logger),
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(cfg.Address, logger),
 		Logger:                      logger,
 	}
 }
@@ -144,6 +138,10 @@ func newLogger(fatal fatalHook) *zap.Logger {
 // ErrFailed reports that etcd met an error that it cannot go on from, such as a
 // full disk. Only a new process can start it again.
 var ErrFailed = errors.New("the embedded etcd has failed")
+
+// errDismissed reports that etcd has stopped itself, as it does when it learns that
+// it has been removed.
+var errDismissed = errors.New("this member has been removed")
 
 // A fatalHook keeps etcd from ending the process. It delivers the error
 // instead, and stops the goroutine that met it.
@@ -163,7 +161,9 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	case err := <-s.fatal:
 		return err
 	case <-s.etcd.StoppingNotify():
-		return ErrFailed
+		clients.Stop()
+		<-s.etcd.StopNotify()
+		return errDismissed
 	case <-ctx.Done():
 	}
 	defer s.etcd.HardStop()
@@ -179,16 +179,45 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
-// showLeadership keeps a gauge current until etcd stops.
-func (s *server) showLeadership(leading prometheus.Gauge) {
-	defer leading.Set(0)
+// hasCaughtUp reports whether the member has applied an entry of its own making.
+func (s *server) hasCaughtUp() bool {
+	select {
+	case <-s.etcd.ReadyNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+// electItself spares a lone member the wait for an election timeout. That cannot
+// simply be short, since the member may come to have peers.
+func (s *server) electItself() {
+	self := new(uint64(s.etcd.MemberID()))
+	for range handoverTimeout / lonePoll {
+		if s.etcd.Leader() != 0 || len(s.etcd.Cluster().Members()) > 1 ||
+			s.etcd.Process(context.Background(), &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: self, To: self}) != nil {
+			return
+		}
+		time.Sleep(lonePoll)
+	}
+}
+
+// showRoles keeps the gauges current until etcd stops.
+func (s *server) showRoles() {
+	show := func(role string, held bool) {
+		if gauge := Roles.WithLabelValues(role); held {
+			gauge.Set(1)
+		} else {
+			gauge.Set(0)
+		}
+	}
+	defer show("etcd-leader", false)
+	defer show("etcd-voter", false)
 	for {
 		changed := s.etcd.LeaderChangedNotify()
-		if s.isLeader() {
-			leading.Set(1)
-		} else {
-			leading.Set(0)
-		}
+		own := s.etcd.Cluster().Member(s.etcd.MemberID())
+		show("etcd-leader", s.isLeader())
+		show("etcd-voter", own != nil && !own.IsLearner)
 		select {
 		case <-changed:
 		case <-time.After(time.Second): // etcd does not tell of a leader that has no successor
@@ -198,30 +227,31 @@ func (s *server) showLeadership(leading prometheus.Gauge) {
 	}
 }
 
-// readLog returns the cluster that a directory's log is of, and where it ends.
-func readLog(dir string) (cluster uint64, last position, err error) {
+// readLog gives a state the cluster and the seat that a directory's log is of, and
+// where it ends.
+func readLog(dir string, state *status) error {
 	walDir := (&config.ServerConfig{DataDir: dir}).WALDir()
 	if !wal.Exist(walDir) {
-		return 0, position{}, nil
+		return nil
 	}
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
 	if err != nil || len(snapshots) == 0 {
-		return 0, position{}, errors.Join(errors.New("no snapshot record to start from"), err)
+		return errors.Join(errors.New("no snapshot record to start from"), err)
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), walDir, snapshot)
 	if err != nil {
-		return 0, position{}, err
+		return err
 	}
 	defer log.Close()
 	encoded, _, entries, err := log.ReadAll()
 	var metadata pb.Metadata
 	if err := errors.Join(err, proto.Unmarshal(encoded, &metadata)); err != nil {
-		return 0, position{}, err
+		return err
 	}
-	last = position{snapshot.GetTerm(), snapshot.GetIndex()}
+	state.Cluster, state.ID, state.Log = metadata.GetClusterID(), metadata.GetNodeID(), position{snapshot.GetTerm(), snapshot.GetIndex()}
 	if n := len(entries); n > 0 {
-		last = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
+		state.Log = position{entries[n-1].GetTerm(), entries[n-1].GetIndex()}
 	}
-	return metadata.GetClusterID(), last, nil
+	return nil
 }

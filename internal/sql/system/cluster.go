@@ -17,7 +17,7 @@ import (
 func (c Cluster) nodesView() *plan.Source {
 	return &plan.Source{
 		Name:    "ledgerline.nodes",
-		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int"),
+		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int, etcd bool"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			nodes, err := c.Plane.Nodes(env.Context)
 			if err != nil {
@@ -46,12 +46,13 @@ func (c Cluster) nodesView() *plan.Source {
 				}
 				held := holdings[node.ID]
 				state := held.State.String()
-				if held.Drained() {
+				votes := slices.Contains(c.Plane.Members(), node.Address)
+				if held.Drained() && !votes {
 					state = "drained"
 				}
 				rows = append(rows, row{
 					integer(node.ID), text(node.Address), text(node.Zone), datum.NewBool(node.Live), version, expires,
-					text(state), integer(held.Replicas), integer(held.Moving),
+					text(state), integer(held.Replicas), integer(held.Moving), datum.NewBool(votes),
 				})
 			}
 			return rows, nil

@@ -1,0 +1,209 @@
+package membership
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/control"
+	"ledgerline/internal/testcluster"
+	"ledgerline/internal/testcluster/traffic"
+)
+
+const etcdVoter = `ledgerline_role{role="etcd-voter"}`
+
+// awaitVoters waits until these nodes are etcd's voters, and every running node
+// has that on its disk.
+func awaitVoters(t *testing.T, c *testcluster.Cluster, voters ...*testcluster.Node) {
+	t.Helper()
+	var want []string
+	for _, n := range voters {
+		want = append(want, n.Address())
+	}
+	slices.Sort(want)
+	for _, n := range running(c) {
+		testcluster.Eventually(t, fmt.Sprint("the voters known to node ", n.ID), func() error {
+			var saved struct{ Members []string }
+			data, err := os.ReadFile(filepath.Join(n.Dir, control.IdentityFiles[0]))
+			if err != nil || json.Unmarshal(data, &saved) != nil || !slices.Equal(slices.Sorted(slices.Values(saved.Members)), want) {
+				return fmt.Errorf("it has %v, want %v (%v)", saved.Members, want, err)
+			}
+			if votes := n.Metric(etcdVoter) == 1; votes != slices.Contains(voters, n) {
+				return fmt.Errorf("that it votes is %v", votes)
+			}
+			return nil
+		})
+	}
+}
+
+func running(c *testcluster.Cluster) []*testcluster.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *testcluster.Node) bool { return !n.Running() })
+}
+
+func add(c *testcluster.Cluster, through *testcluster.Node, flags ...string) *testcluster.Node {
+	n := c.Add(through, flags...)
+	n.Restart()
+	return n
+}
+
+// tell runs a statement of an operator's until it is accepted.
+func tell(t *testing.T, n *testcluster.Node, sql string, args ...any) {
+	t.Helper()
+	conn := n.Connect()
+	testcluster.Eventually(t, sql, func() error { return conn.Try(sql, args...) })
+}
+
+// awaitCopies waits until no replica is moving, and the running nodes have them all.
+func awaitCopies(t *testing.T, c *testcluster.Cluster) {
+	t.Helper()
+	nodes := running(c)
+	var ids []int
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	conn := nodes[len(nodes)-1].Connect()
+	testcluster.Eventually(t, "the replicas to settle", func() error {
+		var astray int
+		const query = "SELECT count(*) FROM ledgerline.nodes WHERE moving > 0 OR (replicas > 0) <> (id = ANY($1))"
+		err := conn.QueryRow(t.Context(), query, ids).Scan(&astray)
+		if err == nil && astray > 0 {
+			err = fmt.Errorf("%d nodes have yet to get or give up replicas", astray)
+		}
+		return err
+	})
+}
+
+func crashAndRestart(nodes ...*testcluster.Node) {
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		n.Start()
+	}
+	for _, n := range nodes {
+		n.AwaitReady()
+	}
+}
+
+func TestEtcdGrowsWithTheCluster(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1})
+	founder := c.Node(1)
+	alone := founder.CopyDisk()
+	add(c, founder)
+	add(c, founder)
+	awaitVoters(t, c, c.Nodes...)
+	awaitCopies(t, c)
+	l.write(c.Node(2))
+
+	// Its command line says that it is a cluster of one, and so do these disks.
+	for _, tamper := range []func(){func() { founder.RestoreDisk(alone) }, founder.WipeDisk} {
+		founder.Kill()
+		l.write(c.Node(3))
+		tamper()
+		founder.Restart()
+		l.check(founder)
+	}
+
+	add(c, c.Node(2))
+	add(c, c.Node(3))
+	awaitVoters(t, c, c.Nodes...)
+	crashAndRestart(c.Nodes...)
+	l.write(c.Node(5))
+}
+
+func TestEveryFounderIsReplaced(t *testing.T) {
+	t.Parallel()
+	const rows = 1000
+	flags := []string{"--dead-after", "2s"}
+	c, l := start(t, testcluster.Options{Flags: flags})
+	dead, drained, removed := c.Node(1), c.Node(2), c.Node(3)
+	traffic.Load(dead.Connect(), rows)
+	old := drained.CopyDisk()
+	heir := add(c, dead, flags...) // each is told only of the founder that it succeeds
+	load := traffic.Start(t, traffic.Options{Rows: rows, Nodes: []*testcluster.Node{heir, heir, removed}, Faults: true})
+	settle := func() {
+		t.Helper()
+		awaitVoters(t, c, running(c)...)
+		awaitCopies(t, c)
+		load.AwaitWrites(20)
+		l.write(heir)
+	}
+	awaitCopies(t, c)
+	dead.Kill()
+	settle()
+
+	add(c, drained, flags...)
+	if node := runNode(t, heir, "drain", drained.ID); node.Etcd {
+		t.Errorf("after a drain: %+v", node)
+	}
+	drained.Stop()
+	settle()
+
+	add(c, removed, flags...)
+	awaitCopies(t, c)
+	removed.Kill()
+	tell(t, heir, "SELECT ledgerline.remove_node($1)", removed.ID)
+	settle()
+
+	heirs := running(c)
+	crashAndRestart(heirs...)
+	settle()
+
+	// The first knows no address at which anyone answers.
+	stale := dead.CopyDisk()
+	dead.Restart()
+	l.check(dead)
+	dead.Kill()
+
+	// Two of these disks say that the founders are still etcd's members.
+	dead.RestoreDisk(stale)
+	drained.RestoreDisk(old)
+	crashAndRestart(dead, drained, removed)
+	l.write(heir)
+	dead.Kill()
+	dead.WipeDisk()
+	dead.Restart()
+	for _, n := range c.Nodes {
+		l.check(n)
+	}
+	load.Stop(dead.Connect())
+	for _, n := range heirs {
+		holder(t, []*testcluster.Node{n}, etcdVoter)
+	}
+}
+
+func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"member.added", "member.enlisted", "member.dismissing", "member.promoting", "member.promoted"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			c, l := start(t, testcluster.Options{Shards: 1})
+			add(c, c.Node(1))
+			c.Node(3).Kill()
+			rest := running(c)
+			for _, n := range rest {
+				n.Point(step).Hold()
+			}
+			tell(t, c.Node(1), "SELECT ledgerline.remove_node(3)")
+			testcluster.Eventually(t, step, func() error {
+				if !slices.ContainsFunc(rest, func(n *testcluster.Node) bool { return n.Point(step).Held() > 0 }) {
+					return os.ErrNotExist
+				}
+				return nil
+			})
+			for _, n := range rest {
+				n.Kill()
+			}
+			c.Node(4).WipeDisk()
+			c.Node(3).Start() // until it has been dismissed, the others wait to hear from it
+			crashAndRestart(rest...)
+			c.Node(3).Kill()
+			awaitVoters(t, c, rest...)
+			l.write(c.Node(4))
+		})
+	}
+}
