@@ -45,7 +45,8 @@ Both were found by the real-process tests, on their first run.
   The leader also calls nodes that are not live, and a member whose peers are mostly empty listens for 3 s before it starts.
 - **A shard went back to being alone.** The founder of a cluster of one came back with a disk from before the others joined, less than a stamp
   old. Its replicas were their shards' only voters, so they had nobody to ask, led, and a read missed a committed row. No earlier test had an
-  old disk from before a change of members. Such a replica now asks the nodes that the shard map names.
+  old disk from before a change of members. We made such a replica ask the nodes that the shard map names, and the test failed again: the floor
+  of [12](12-old-and-empty-disks.md) works by holding back requests for votes, and a lone voter sends none. Now it does not stand at all while it is behind.
 
 The same disk tells etcd's member that it is alone. So a lone member listens for 400 ms before it starts: its peers, if it has any, dial it ten times a second.
 Every start of a single node pays that. Clients also refuse a lone member once they have known several, since the roster never shrinks to one.

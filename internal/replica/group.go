@@ -217,7 +217,11 @@ func (g *Group) enterPhase(next phase) {
 
 // campaign starts with a pre-vote, which does not disturb a live leader. Raft
 // ignores it on a replica that is no voter.
-func (g *Group) campaign() { _ = g.node.Campaign() }
+func (g *Group) campaign() {
+	if !g.wouldUsurp() {
+		_ = g.node.Campaign()
+	}
+}
 
 // step gives Raft a message. Its errors are all about messages from outside
 // the group, which are best dropped.
@@ -229,7 +233,9 @@ func (g *Group) tick(now int64) {
 	if g.phase != running {
 		return
 	}
-	g.node.Tick()
+	if !g.wouldUsurp() {
+		g.node.Tick()
+	}
 	if g.role == raft.StatePreCandidate {
 		// Its peers may have been still starting, or still loyal to the old
 		// leader. Raft would wait a whole timeout before it asked again.

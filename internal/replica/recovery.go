@@ -97,6 +97,12 @@ func (g *Group) recovered() bool {
 	return g.phase == running && !g.broken && !g.state.Amnesic && !g.recovery.outranks(g.logEnd())
 }
 
+// wouldUsurp reports whether the replica is behind its floor, and from a time when
+// it was the only voter. It would elect itself with no request that could be held back.
+func (g *Group) wouldUsurp() bool {
+	return len(g.applied.voters) == 1 && g.recovery.outranks(g.logEnd())
+}
+
 // recover begins the inquiry.
 func (g *Group) recover(amnesic bool) {
 	g.state.Amnesic = g.state.Amnesic || amnesic
