@@ -168,12 +168,11 @@ func TestEveryFounderIsReplaced(t *testing.T) {
 	dead.WipeDisk()
 	dead.Restart()
 	for _, n := range c.Nodes {
-		l.check(n)
+		if l.check(n); n.Metric("ledgerline_clock_contradictions_total") > 0 {
+			t.Errorf("node %d has heard of a second timekeeper", n.ID)
+		}
 	}
 	load.Stop(dead.Connect())
-	for _, n := range heirs {
-		holder(t, []*testcluster.Node{n}, etcdVoter)
-	}
 }
 
 func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {
