@@ -80,6 +80,12 @@ func (m *Member) ifRunning(serve func(*server, http.ResponseWriter, *http.Reques
 			m.noteCaller(hostOf(r.Header.Get("X-PeerURLs")))
 			panic(http.ErrAbortHandler)
 		}
+		defer func() {
+			// etcd's handler panics on a message that meets a Raft that has just stopped.
+			if s.isStopping() && recover() != nil {
+				panic(http.ErrAbortHandler)
+			}
+		}()
 		serve(s, w, r)
 	}
 }

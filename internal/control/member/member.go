@@ -131,7 +131,7 @@ func (m *Member) Starting() bool {
 		return false
 	}
 	s := m.started()
-	return s == nil || !s.hasCaughtUp()
+	return s == nil || !s.caughtUp.Load()
 }
 
 // HeardOf returns the addresses at which this node last found that etcd's members
@@ -317,6 +317,7 @@ func (m *Member) startServer(r roster, founding bool) (*server, error) {
 		go s.electItself()
 	}
 	go s.showRoles()
+	go s.awaitCatchUp()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.server = s

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -61,6 +62,7 @@ type server struct {
 	peers http.Handler
 	fatal fatalHook
 
+	caughtUp  atomic.Bool
 	makingWay sync.Mutex // a second handover would abort the first
 }
 
@@ -179,10 +181,23 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
 
-// hasCaughtUp reports whether the member has applied an entry of its own making.
-func (s *server) hasCaughtUp() bool {
+// awaitCatchUp sets caughtUp once the member has applied all that the leader had
+// committed. etcd's own signal comes 6 s late if its first proposal is lost.
+func (s *server) awaitCatchUp() {
+	for !s.caughtUp.Load() && !s.isStopping() {
+		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+		if _, err := s.etcd.MemberList(ctx, &pb.MemberListRequest{Linearizable: true}); err == nil {
+			s.caughtUp.Store(true)
+		} else {
+			sleep(ctx, tickMilliseconds*time.Millisecond)
+		}
+		cancel()
+	}
+}
+
+func (s *server) isStopping() bool {
 	select {
-	case <-s.etcd.ReadyNotify():
+	case <-s.etcd.StoppingNotify():
 		return true
 	default:
 		return false
