@@ -39,6 +39,12 @@ seal was lost they ask both peers, and the node is not ready until they have ans
 We did not warm any cache. A leader's row cache starts empty after every handover anyway, and the node's block cache fills
 from its reads. What that costs with data far beyond memory was not measured.
 
+## What failed
+
+- `/ready` first waited for etcd's own signal that a member has joined. That came 6 s late in about half of the restarts on a busy machine. By our reading of etcd, the member's first
+  proposal is lost, and is repeated only after a timeout. A read through the leader says the same within a second.
+- etcd's handler panics on a message that arrives just as its Raft stops. Go recovers that, but it is logged as a crash. We now drop the connection quietly.
+
 ## Measured
 
 `TestARollingRestartFailsNothingOnTheOtherNodes`, on loopback, on a busy shared machine, 3,000 rows. Each node has a checked client. Three

@@ -62,6 +62,7 @@ func (n *Node) Start() error {
 		// The kernel kills the child when the thread that forked it ends, so
 		// that thread is kept for as long as the child lives.
 		runtime.LockOSThread()
+		defer runtime.UnlockOSThread() // or it would end, and it may have forked others before
 		child, err := os.StartProcess(n.Argv[0], n.Argv, &os.ProcAttr{
 			Env: n.env, Files: []*os.File{nil, log, log}, Sys: DieWithParent(),
 		})
