@@ -27,6 +27,14 @@ A build under a 40 s pause of one machine and a power loss of another took 19.5 
 None failed among the clients that lived; p99 was 1.1 s. The machine that lost power had a client. It was left out, and the
 audit covered the other four shares and said so.
 
+## 200 nodes and 198 clients on one machine
+
+They shared 18 cores, so the speeds say nothing. Every step worked, and every answer was right. A client that was
+killed was left out. One that was paused for 15 s between two calls stayed in. The audit of 3 million rows took 3 s.
+
+In the 2 s after the failed unique build, the nodes counted 1,128 failed renewals of their leases. No request failed.
+We did not find the cause; etcd's members were short of CPU like everything else.
+
 ## The client's cost
 
 It took 0.22 cores for 1,700 requests a second: 40% of what the server took. Flat out it took 54 µs a request

@@ -96,7 +96,7 @@ func round(value float64) float64 { return math.Round(value*1000) / 1000 }
 
 // printFleet has a line for each phase, and names the machines of those that say most.
 func (r *Run) printFleet(w io.Writer) {
-	const row = "%-11s%12s%12s%12s%12s%12s%9s%9s%9s\n"
+	const row = "%-11s%12s%12s%12s%12s%12s%9s%10s%9s\n"
 	var telling []*Phase
 	for i := range r.Phases {
 		p := &r.Phases[i]
