@@ -273,6 +273,30 @@ func TestMembershipFollowsThePlacement(t *testing.T) {
 	}
 }
 
+// A replica that is stuck at an entry may be fetching what it needs for it from
+// the one that is leaving.
+func TestTrapAReplicaKeepsItsDataUntilAMajorityHasAppliedItsRemoval(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.Move(0, 1, 2, 3, 4)
+	h.awaitMembership(0, 4)
+	h.settle()
+	stuck := []*ledger{h.ledger(2, 0), h.ledger(4, 0)}
+	for _, l := range stuck {
+		l.stall.Lock()
+	}
+	h.write(0, 1, 8)
+	h.Move(0, 1, 2, 4)
+	h.Await("the removal", func() bool { return len(h.Group(1, 0).Members()) == 3 })
+	time.Sleep(2500 * time.Millisecond) // it asks its peers every second
+	if h.Group(3, 0) == nil {
+		t.Error("it was erased on the leader's word alone")
+	}
+	for _, l := range stuck {
+		l.stall.Unlock()
+	}
+	h.awaitMembership(0, 4)
+}
+
 // Nodes crash, lose power, come back with old disks or none, are cut off, and
 // trade shards, all under load. The ledgers check every command as they go.
 func TestRandomFaults(t *testing.T) {

@@ -44,6 +44,7 @@ type Config struct {
 	Rate     int           // transactions a second
 	Patience time.Duration // for each thing that must happen once the faults are over
 	Light    bool          // no large commits, and no TRUNCATE or DROP TABLE
+	Moves    bool          // replicas move all the while, as nodes are drained
 
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
@@ -154,9 +155,13 @@ func (r *run) layOut(plan *Plan) supervisor.Options {
 	if plan.Volatile {
 		switches = append([]string{"disk.volatile"}, switches...)
 	}
+	flags := []string{"--lease", plan.Lease.String(), "--retention", retention.String(), "--memory", "1GB"}
+	if r.Moves {
+		flags = append(flags, "--dead-after", "1s")
+	}
 	return supervisor.Options{
 		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: plan.Nodes, Shards: plan.Shards,
-		Flags: []string{"--lease", plan.Lease.String(), "--retention", retention.String(), "--memory", "1GB"},
+		Flags: flags,
 		Env:   []string{"LEDGERLINE_FAULTS=" + strings.Join(switches, ",")},
 	}
 }
@@ -182,7 +187,12 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	background.Go(func() { r.monitor.run(watching) })
 
 	clients.Start(ctx)
+	moving, rest := context.WithCancel(ctx)
+	if r.Moves {
+		background.Go(func() { r.keepMoving(moving) })
+	}
 	harm(clients)
+	rest()
 	const writesAfterHealing = 20
 	recovered := awaitWrites(ctx, clients, writesAfterHealing)
 	clients.Stop()
