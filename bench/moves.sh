@@ -9,7 +9,7 @@ cd "$(dirname "$0")/.."
 
 work=$(mktemp -d -t moves.XXXXXX)
 pids=()
-trap 'kill -KILL "${pids[@]}" 2>/dev/null; wait 2>/dev/null; rm -rf "$work"' EXIT
+trap 'kill -KILL "${pids[@]}" 2>/dev/null; sleep 1; rm -rf "$work"' EXIT
 [[ -n ${BINARY:-} ]] || go build -o "${BINARY:=$work/ledgerline}" ./cmd/ledgerline
 founders=$(seq -s, -f 127.0.0.1:%g "$PORT" $((PORT + NODES - 1)))
 client() { "$BINARY" "$@" --dsn "postgres://ledgerline@127.0.0.1:$PORT/ledgerline?sslmode=disable"; }
@@ -19,6 +19,7 @@ start() {
 		GOMAXPROCS=2 "$BINARY" start --dir "$work/n${#pids[@]}" --listen "127.0.0.1:$((PORT + ${#pids[@]}))" --join "$founders" \
 			--shards "$SHARDS" --memory 256MB --dead-after 5s 2>"$work/n${#pids[@]}.log" &
 		pids+=($!)
+		disown
 	done
 }
 

@@ -39,4 +39,5 @@ The one earlier test of a move during a build replaced a single dead node, betwe
 ## Checks
 
 A test holds a unique build in each of three phases while a whole node's replicas move, under checked traffic.
-`torture --moves` drains node after node during its faults. TORTURE
+`torture --moves` drains node after node during its faults. Thirteen seeds of 100 to 120 s, on four to seven
+nodes, all passed. It is not yet among the kept plans that `go test` runs.

@@ -32,4 +32,4 @@ voter, hand over the lead. Raft's log is the only record. Growing from one node 
 
 The first layout is one key, which never changes. It also tells a node, at its first start,
 which shards it founds and with whom. Later edits are a key for each shard, so that a move
-does not send the whole map to every node.
+does not send the whole map to every node ([122](122-the-map-down-a-tree.md)).

@@ -109,3 +109,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [126](126-a-rolling-restart.md) A rolling restart
 - [127](127-seats-that-move.md) etcd's seats move
 - [128](128-roles-apart.md) Keeping the heavy roles apart
+- [121](121-a-balancer.md) A balancer
+- [122](122-the-map-down-a-tree.md) The map, down a tree
+- [123](123-moving-under-traffic.md) Moving replicas under traffic

@@ -91,10 +91,19 @@ func (c *Conn) Fails(code pgerr.Code, sql string, args ...any) *pgconn.PgError {
 // Rows returns a query's rows as text, with "|" between columns.
 func (c *Conn) Rows(sql string, args ...any) []string {
 	c.t.Helper()
+	lines, err := c.TryRows(sql, args...)
+	if err != nil {
+		c.t.Fatalf("%s: %v", sql, err)
+	}
+	return lines
+}
+
+// TryRows is Rows for a query that may fail.
+func (c *Conn) TryRows(sql string, args ...any) ([]string, error) {
 	ctx, cancel := c.context()
 	defer cancel()
 	rows, _ := c.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, args...)...)
-	lines, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
 		var values []string
 		for _, value := range row.RawValues() {
 			if value == nil {
@@ -104,10 +113,6 @@ func (c *Conn) Rows(sql string, args ...any) []string {
 		}
 		return strings.Join(values, "|"), nil
 	})
-	if err != nil {
-		c.t.Fatalf("%s: %v", sql, err)
-	}
-	return lines
 }
 
 // Text returns a query's only row, as Rows would.

@@ -40,13 +40,11 @@ func (f *fleet) join(flags ...string) *testcluster.Node {
 func (f *fleet) await(query, want string) {
 	f.t.Helper()
 	testcluster.Eventually(f.t, query, func() error {
-		if err := f.conn.Try(query); err != nil {
-			return err
-		}
-		if got := strings.Join(f.conn.Rows(query), " "); got != want {
+		rows, err := f.conn.TryRows(query)
+		if got := strings.Join(rows, " "); err == nil && got != want {
 			return fmt.Errorf("got %s, want %s", got, want)
 		}
-		return nil
+		return err
 	})
 }
 
@@ -54,9 +52,9 @@ func (f *fleet) await(query, want string) {
 // each: in the map, and in their stores.
 func (f *fleet) awaitReplicas(counts ...int) {
 	f.t.Helper()
-	f.await("SELECT replicas + 1000 * moving FROM ledgerline.nodes ORDER BY id", strings.Trim(fmt.Sprint(counts), "[]"))
+	f.await("SELECT replicas FROM ledgerline.nodes WHERE moving = 0 ORDER BY id", strings.Trim(fmt.Sprint(counts), "[]"))
 	for i, count := range counts {
-		if f.conn.Int("SELECT count(*) FROM ledgerline.nodes WHERE live AND id = $1", i+1) > 0 {
+		if f.Nodes[i].Running() {
 			f.awaitHosted(f.Nodes[i], count)
 		}
 	}
