@@ -59,7 +59,7 @@ Sorts no longer take turns: that was for the ingests' sake.
 | 3 | sleeps of 0.1 ms, allowance 1.25 ms | 42.3 | 5.7 → 7.7 |
 
 Only the two in bold were unharmed. In round 3 the host was busy, compactions ran throughout, and two more runs passed our limit of 70 s for the whole run.
-We then doubled the floor, to the quarter of a core that round 1 had. That was not measured on the quiet VM.
+We then doubled the floor, to the quarter of a core that round 1 had. That was not measured on the quiet VM. [143](143-the-floor-on-two-cores.md) gave a two-core node the same.
 
 ## What is left
 

@@ -33,6 +33,8 @@ anybody's blocks off the disk. Spill files are unlinked when made, so a crash le
 
 ## Who does what
 
+[141](141-a-build-at-800-shards.md) replaced the calls, the list of exceptions and the streams below.
+
 The owner makes one blocking call for each task. Nodes remember results until the job
 ends. A new owner makes the same calls, and gets the finished ones back at once.
 

@@ -112,3 +112,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [121](121-a-balancer.md) A balancer
 - [122](122-the-map-down-a-tree.md) The map, down a tree
 - [123](123-moving-under-traffic.md) Moving replicas under traffic
+- [141](141-a-build-at-800-shards.md) A build at 800 shards
+- [142](142-losing-machines-in-a-large-build.md) Losing machines in a large build
+- [143](143-the-floor-on-two-cores.md) The floor on two cores
