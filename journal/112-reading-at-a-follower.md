@@ -60,4 +60,4 @@ gain, since 97% of its reads hit: 188 µs against 194, and the same peak (one pa
 
 Reads were quicker and writes slower, for the same CPU. That does not pay for 500 lines beside the rule that everything else rests on.
 It is worth another try where a trip takes a millisecond or a message costs far more. The promise would then have to outlast the trip,
-and every write would wait that long. We did not measure that, nor a hot row or a lone client.
+and every write would wait that long. We did not measure that, nor a lone client. For a hot row, see [132](132-a-hot-row.md).

@@ -33,7 +33,7 @@ type, so no second encoding is needed. It also means that an entry's shard follo
 that: it has only the primary key from the end of an entry.
 
 NULL is often most of a column. One hash value cannot be split, so NULLs go to the shard of their row. The price is that
-`IS NULL` asks every shard.
+`IS NULL` asks every shard. Other very common values came to be divided too: see [131](131-a-large-buyer.md).
 
 ## Limits
 

@@ -17,7 +17,8 @@ const (
 )
 
 // separate has the nodes reach each other through relays, which delay every byte.
-// Clients still connect directly. The relays last as long as the process.
+// Datagrams are not relayed, so all goes by TCP. Clients still connect directly.
+// The relays last as long as the process.
 func separate(nodes []*supervisor.Node, delay time.Duration) error {
 	var relays []string
 	for _, node := range nodes {

@@ -80,19 +80,20 @@ func (b *bench) startStreams(ctx context.Context, streams []stream) (floods []*f
 
 // watch reports on each stream, and on each node's processor time and leads.
 func (b *bench) watch(ctx context.Context, streams []stream, floods []*flood.Flood, length time.Duration) error {
-	used := make([]float64, len(b.Nodes))
+	used, since := make([]float64, len(b.Nodes)), time.Now()
 	for period := range 1 + length/hotPeriod {
 		if period == 0 {
 			time.Sleep(time.Second) // for the connections
 		} else {
 			time.Sleep(hotPeriod)
 		}
-		report := ""
+		report, took := "", time.Since(since).Seconds()
+		since = time.Now()
 		for i, f := range floods {
 			tally := f.Take()
 			at := func(quantile float64) float64 { return float64(tally.Latency.ValueAtQuantile(quantile)) / 1000 }
 			report += fmt.Sprintf("%-12s %5.0f of %5.0f/s; p50 %7.1f, p99 %7.1f, max %7.1f ms; errors: %s\n", streams[i].name,
-				float64(tally.Answered)/hotPeriod.Seconds(), streams[i].rate, at(50), at(99), at(100), describe(tally.Errors))
+				float64(tally.Answered)/took, streams[i].rate, at(50), at(99), at(100), describe(tally.Errors))
 		}
 		report += "cores, leads"
 		for i, node := range b.Nodes {
@@ -101,7 +102,7 @@ func (b *bench) watch(ctx context.Context, streams []stream, floods []*flood.Flo
 				return err
 			}
 			seconds := metrics["process_cpu_seconds_total"]
-			report += fmt.Sprintf("  %.2f %.0f", (seconds-used[i])/hotPeriod.Seconds(), metrics["ledgerline_replica_leads"])
+			report += fmt.Sprintf("  %.2f %.0f", (seconds-used[i])/took, metrics["ledgerline_replica_leads"])
 			used[i] = seconds
 		}
 		if period > 0 {

@@ -19,6 +19,9 @@
 //  4. A replica that cannot prove its disk current takes no part in Raft until
 //     its peers have told it what it may have forgotten. See recovery.go.
 //
+// A shard's lead belongs where the placement says, unless it is lent to a less
+// busy peer. See lend.go.
+//
 // Locks are taken in this order: peer.receiving, Group.mu, and then
 // peer.sending or the log's.
 package replica
