@@ -27,7 +27,18 @@ until the node was full, and `admission` already stops counting a statement that
 
 Both are in `shard/line.go`. A short line is served in order, as before.
 
-TABLE
+| In the last 5 of 25 s | Before, three runs | After, one run |
+|---|---|---|
+| The hot row's node, cores (0.5 without the row) | 0.84-0.99 | 0.60 |
+| Other reads, p99 (3.3-13 ms without it) | 10-42 ms | 3.8 ms |
+| Other writes, p99 (7-21 ms without it) | 23-69 ms | 8.3 ms |
+| Hot reads, p99 | 41-85 ms | 9.0 ms |
+| Changes of status, done a second of 262 | 32-47 | all |
+| Their median | 17-21 s | 35 ms |
+| Dear writes, done a second of 150 | 18-53 | 109 |
+
+The host was busy, and one earlier period of the run after the fix had a p99 of 38 ms for other writes. Some rates are up to 4% high, by a fault of the tool that is since mended.
+Every run is in `bench/results/hot-row.txt`, also a second one after the fix, which does not compare: datagrams passed the relays by.
 
 ## What is left, and what we did not build
 

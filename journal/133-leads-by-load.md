@@ -58,7 +58,10 @@ Six nodes, five with two cores and one with one, at 26,000 requests a second. Th
 | The two periods before | 0.75 | 9.9, 8.5 ms | 17.9, 15.0 ms |
 | The two after | 0.68 | 4.1, 4.2 ms | 8.7, 8.8 ms |
 
-EVEN
+## Even load, and a build
+
+Six nodes with two cores each did the Tallow run on 4 million rows: 25 s flat out, a build at half of that, and 15 s flat out again. No lead moved under the traffic or the build.
+One moved as the traffic ended, for nothing: the node's load was from before, and the shard's rate from after. A lead must now cost at least one point to be lent.
 
 ## Limits
 

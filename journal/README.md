@@ -103,9 +103,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [118](118-separate-machines-again.md) On separate machines again
 - [119](119-how-near-the-limit.md) How near the limit
 - [120](120-claims-that-met-every-other.md) Claims that met every other
-- [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
-- [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
-- [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script
 - [126](126-a-rolling-restart.md) A rolling restart
 - [127](127-seats-that-move.md) etcd's seats move
 - [128](128-roles-apart.md) Keeping the heavy roles apart
@@ -115,3 +112,9 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [141](141-a-build-at-800-shards.md) A build at 800 shards
 - [142](142-losing-machines-in-a-large-build.md) Losing machines in a large build
 - [143](143-the-floor-on-two-cores.md) The floor on two cores
+- [131](131-a-large-buyer.md) A large buyer
+- [132](132-a-hot-row.md) A hot row
+- [133](133-leads-by-load.md) Leads by load
+- [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
+- [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
+- [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script

@@ -17,8 +17,7 @@ const (
 )
 
 // separate has the nodes reach each other through relays, which delay every byte.
-// Datagrams are not relayed, so all goes by TCP. Clients still connect directly.
-// The relays last as long as the process.
+// Clients still connect directly. The relays last as long as the process.
 func separate(nodes []*supervisor.Node, delay time.Duration) error {
 	var relays []string
 	for _, node := range nodes {
@@ -26,14 +25,25 @@ func separate(nodes []*supervisor.Node, delay time.Duration) error {
 		if err != nil {
 			return err
 		}
+		address := strings.TrimPrefix(node.HTTP, "http://")
 		relays = append(relays, listener.Addr().String())
-		go relay(listener, strings.TrimPrefix(node.HTTP, "http://"), delay)
+		go relay(listener, address, delay)
+		// Datagrams would pass the relays by. A node whose port for them is taken uses TCP alone.
+		if datagrams, err := net.ListenPacket("udp", address); err == nil {
+			go discard(datagrams)
+		}
 	}
 	for i, node := range nodes {
 		node.Argv[slices.Index(node.Argv, "--join")+1] = strings.Join(relays, ",")
 		node.Argv = append(node.Argv, "--advertise", relays[i])
 	}
 	return nil
+}
+
+func discard(datagrams net.PacketConn) {
+	for err := error(nil); err == nil; {
+		_, _, err = datagrams.ReadFrom(make([]byte, 1))
+	}
 }
 
 func relay(listener net.Listener, target string, delay time.Duration) {

@@ -24,6 +24,7 @@ func TestChoosingAMove(t *testing.T) {
 		{"a hot shard would be as hot elsewhere", load{80, 6900}, []move{{rate: 5000, load: even}}, -1},
 		{"unless that machine is faster", load{95, 6900}, []move{{rate: 5000, load: load{30, 5000}}}, 0},
 		{"an idle lead", load{100, 5000}, []move{{rate: 1, load: load{5, 0}}}, -1},
+		{"a lead whose traffic has just ended", load{78, 25000}, []move{{rate: 150, load: load{67, 25000}}}, -1},
 		{"its home is still busy", load{30, 5000}, []move{{rate: 1600, load: load{35, 3400}, homeward: true}}, -1},
 		{"its home is calm", load{10, 500}, []move{{rate: 160, load: load{5, 500}}, {rate: 160, load: load{15, 340}, homeward: true}}, 1},
 	} {

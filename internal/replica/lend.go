@@ -26,8 +26,9 @@ const (
 	// a peer. Beyond that, the two nodes are doing different kinds of work.
 	maxSpeedRatio = 2
 
-	// A lead with fewer than leastLentRate requests a second is not what strains a node.
-	leastLentRate = 20
+	// A lead is not what strains a node if it has fewer than leastLentRate requests
+	// a second, or costs less than leastLentPercent.
+	leastLentRate, leastLentPercent = 20, 1
 )
 
 // A move is a lead that could go to a peer.
@@ -56,7 +57,8 @@ func choose(own load, moves []move) (best move, found bool) {
 	lowest := float64(own.percent)
 	for _, m := range moves {
 		here, there := m.outcome(own)
-		relieves := own.percent > strainedPercent && m.rate >= leastLentRate && there+marginPercent < float64(own.percent)
+		matters := m.rate >= leastLentRate && m.cost(own) >= leastLentPercent
+		relieves := own.percent > strainedPercent && matters && there+marginPercent < float64(own.percent)
 		if relieves && max(here, there) < lowest {
 			best, found, lowest = m, true, max(here, there)
 		} else if !found && m.homeward && there < calmPercent {
