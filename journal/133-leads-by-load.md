@@ -45,7 +45,7 @@ No request failed. The slowest request of each five seconds with handovers, in m
 |---|---|---|---|
 | Before | 17-49 | 46-91 | 38-67 |
 | With the early survey | 15-36 | 16-38 | 16-36 |
-| Periods without a handover, both runs | 9-27 | 33-73 | 30-56 |
+| Periods without a handover, both runs | 9-27 | 32-73 | 30-56 |
 
 So a handover is now lost in the host's noise. We expected stalls of 200 ms before the change, and saw none above 104. The new leader also begins with an empty row cache. The table here was small, so that cost is not in these figures.
 
