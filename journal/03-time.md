@@ -21,7 +21,7 @@ A bound of 200 ppm does not hold for a clock that is steered.
 
 ## Width, and waiting it out
 
-A node probes four times a second (once, from 250 founders up), twice in a row, and intersects the result with what it
+A node probes four times a second, twice in a row (in a large cluster less often, and once: [137](137-what-every-node-asks-of-one.md)), and intersects the result with what it
 knew. Measured on five nodes on loopback: 166-234 µs just after a probe. Drift adds up to 100 µs before the next.
 
 `time.Sleep(200µs)` took 1.12 ms in an idle process, as Go's poller counts in milliseconds. Waiting on a timerfd

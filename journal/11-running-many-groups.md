@@ -44,7 +44,7 @@ On a shared and busy machine, one run each.
 
 So replication alone uses the whole CPU target. Two ways on are untried: step several
 proposals as one (a write makes 138 allocations, most of them inside Raft), and let idle
-groups stop ticking. Half of the idle frames, and all the syncs, renew leader leases.
+groups stop ticking. Half of the idle frames, and all the syncs, renew leader leases. (An unused lease now lapses: [136](136-an-idle-node.md).)
 
 ## Timeouts
 

@@ -118,3 +118,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
 - [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
 - [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script
+- [136](136-an-idle-node.md) An idle node
+- [137](137-what-every-node-asks-of-one.md) What every node asks of one
+- [138](138-founding-with-hundreds.md) Founding with hundreds
