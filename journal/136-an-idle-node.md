@@ -1,7 +1,7 @@
 # An idle node
 
 A thousand nodes must fit on one machine, so an idle one must be cheap. We had believed that one took 5-10% of a core and
-65-98 MB. Those figures came from clusters of five or fewer, where nodes embed etcd. Among 200, with 12 replicas each, an
+65-98 MB. Those figures probably came from clusters of five or fewer, where nodes embed etcd. Among 200, with 12 replicas each, an
 ordinary node took 2.3% of a core. Of its 58 MB resident, 44 were the executable, which all share.
 
 A profile showed almost none of our code. The node was switched in about 520 times a second, at some 45 µs each. A timer wakes
