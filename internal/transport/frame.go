@@ -33,11 +33,12 @@ const (
 type kind uint8
 
 const (
-	kindOpening kind = iota + 1 // either way: see opening
+	// Either way.
+	kindOpening kind = iota + 1
+	kindOneWay
 
 	// From the node that dialed.
 	kindCall
-	kindOneWay
 	kindCancel
 	kindPing
 

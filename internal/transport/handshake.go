@@ -21,6 +21,9 @@ const (
 	// dialTimeout covers resolving, connecting and the handshake. A paused
 	// process still accepts connections, so this is how its silence shows.
 	dialTimeout = 1500 * time.Millisecond
+	// keepAliveIdle keeps the path to a peer open. Tunnels and firewalls forget one
+	// that has been idle for half a minute or so, and may take seconds to restore it.
+	keepAliveIdle = 15 * time.Second
 	// helloTimeout bounds how long a caller may take to introduce itself.
 	helloTimeout = 10 * time.Second
 )
@@ -84,7 +87,7 @@ func (t *Transport) connect(ctx context.Context, to NodeID, stream uint8) (*link
 	if err != nil {
 		return nil, err
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{KeepAlive: keepAliveIdle}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -26,6 +26,8 @@ type inbound struct {
 	spoke  atomic.Bool // something was queued since the last tick
 	reader reader
 
+	oneWays atomic.Int32 // received since the last tick
+
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc
 }
@@ -86,9 +88,8 @@ func (in *inbound) deliver(h header, message []byte) (*request, error) {
 		}
 		return r, nil
 	case kindOneWay:
-		if handler != nil && handler.oneWay != nil {
-			return nil, handler.oneWay(in.link.peer, message)
-		}
+		in.oneWays.Add(1)
+		return nil, in.link.deliverOneWay(h.method, message)
 	case kindCancel:
 		in.end(h.number)
 	case kindPing:
@@ -180,6 +181,7 @@ func (in *inbound) pong() {
 // answer while they are stuck behind a large frame.
 func (in *inbound) tick() {
 	in.reader.tick()
+	in.offerWayBack()
 	in.link.shortcut.tick(in.link.sequence.acknowledged.Load()) // a lost reply is for its caller to miss
 	if in.link.heard.Swap(false) && !in.spoke.Load() {
 		in.pong()

@@ -131,8 +131,9 @@ func (p Pending[Request, Reply]) Wait(ctx context.Context) (*Reply, error) {
 	return reply, nil
 }
 
-// A OneWay is a message that gets no reply. Messages to one peer may be lost,
-// but keep their order for as long as a connection lasts.
+// A OneWay is a message that gets no reply. Messages to one peer may be lost.
+// They keep their order, except as they move to another connection: when one
+// fails, and when a brisk exchange with the peer begins or ends.
 type OneWay[Message any] struct{ endpoint }
 
 // NewOneWay declares a one-way message.

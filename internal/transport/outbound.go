@@ -36,7 +36,8 @@ type outbound struct {
 	// suspect is set if the peer was silent just before this dial. Calls then
 	// fail at once instead of waiting for the dial.
 	suspect bool
-	link    atomic.Pointer[link] // nil until the handshake is done
+	link    atomic.Pointer[link]    // nil until the handshake is done
+	wayBack atomic.Pointer[inbound] // if not nil, one-way messages take that instead
 
 	unanswered  atomic.Bool  // a one-way message was sent since the peer was last heard
 	streams     atomic.Int32 // open ones, which rely on this connection to notice silence
@@ -198,20 +199,11 @@ func (o *outbound) forget(number uint64) chan<- answer {
 	return reply
 }
 
-// send queues a one-way message, and reports whether it could.
-func (o *outbound) send(method uint8, m wire.Message) bool {
-	if o.usable() != nil {
-		return false
-	}
-	o.unanswered.Store(true)
-	_, err := o.outbox.offer(header{kind: kindOneWay, method: method}, m)
-	o.outbox.flushSoon()
-	return err == nil
-}
-
 func (o *outbound) deliver(h header, message []byte) (*request, error) {
 	switch h.kind {
 	case kindPong:
+	case kindOneWay:
+		return nil, o.link.Load().deliverOneWay(h.method, message)
 	case kindMissed:
 		o.ping()
 	case kindReply, kindFailure, kindRefusal:

@@ -2,7 +2,8 @@
 // and bulk streams.
 //
 // A node dials a peer when it first has something to say. That connection
-// carries all of its calls and one-way messages to the peer, and the replies.
+// carries all of its calls and one-way messages to the peer, and the replies
+// (but see offerWayBack).
 // Whatever is queued while one write is under way leaves with the next. Each
 // stream has a connection to itself, so bulk bytes never delay a call.
 //
