@@ -87,12 +87,12 @@ type Ports struct {
 }
 
 // ReservePorts finds count free TCP ports. It marks them as taken by holding
-// the UDP ports of the same numbers, which leaves them free to listen on.
+// as many UDP ports in the range above, which leaves them free for TCP and UDP.
 func ReservePorts(count int) (*Ports, error) {
 	for range portAttempts {
 		ports := &Ports{First: lowestFreePort + rand.IntN(highestFreePort-lowestFreePort-count)}
 		for port := ports.First; port < ports.First+count && !inUse(port); port++ {
-			if guard, err := net.ListenPacket("udp", loopback(port)); err == nil {
+			if guard, err := net.ListenPacket("udp", loopback(port+highestFreePort-lowestFreePort)); err == nil {
 				ports.guards = append(ports.guards, guard)
 			}
 		}

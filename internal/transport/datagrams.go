@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	random "math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
 
+	"ledgerline/internal/fault"
 	"ledgerline/internal/socket"
 )
 
@@ -16,7 +18,11 @@ import (
 // random, so that nobody who has not seen the handshake can add to a connection.
 type token uint64
 
-const tokenBytes = 8
+const (
+	tokenBytes = 8
+	// A test can have one datagram in lossyOdds lost, one doubled and one held back.
+	lossyOdds = 20
+)
 
 func newToken() token {
 	var raw [tokenBytes]byte
@@ -38,7 +44,8 @@ type datagrams struct {
 	buffer [maxDatagramBytes]byte
 	calls  []*request // of the last datagram
 	served int
-	last   end // that it was for
+	held   []byte // by a test
+	last   end    // that it was for
 }
 
 func addressOf(a net.Addr) netip.AddrPort {
@@ -91,16 +98,31 @@ func (d *datagrams) nextCall() (*request, error) {
 		if waited {
 			d.reader.caughtUp()
 		}
-		copies := 1
-		if d.t.cfg.Copies != nil {
-			copies = d.t.cfg.Copies()
-		}
-		for range copies {
+		for range d.copies(&datagram) {
 			d.receive(datagram)
 		}
 	}
 	d.served++
 	return d.calls[d.served-1], nil
+}
+
+// copies returns how many times a datagram is to arrive: once, unless a test
+// says otherwise. That may also put one that it held back in its place.
+func (d *datagrams) copies(datagram *[]byte) int {
+	switch {
+	case d.t.cfg.Copies != nil:
+		return d.t.cfg.Copies()
+	case fault.On("net.lossy"):
+		switch random.N(lossyOdds) {
+		case 0:
+			return 0
+		case 1:
+			return 2
+		case 2:
+			*datagram, d.held = d.held, bytes.Clone(*datagram)
+		}
+	}
+	return 1
 }
 
 // receive delivers a datagram's frames, and adds its calls to d.calls.
