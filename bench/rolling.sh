@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Restarts nodes one after another under the Tallow traffic and its build. The
+# Restarts nodes one after another under the Tallow traffic. The
 # clients use the nodes that stay, so no request should fail. Prints how long each
 # restart takes, where the roles were, and the workload's report.
 #

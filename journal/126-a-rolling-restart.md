@@ -59,3 +59,8 @@ more run transactions on twelve contended rows, and one builds and drops indexes
 | From start to ready | 0.3-0.5 s | 0.3-1.0 s |
 
 The test switches the shards' election timeout to 30 s. A lead that is not handed over then fails it, and a slow machine does not.
+With the successor made to ignore the bequest, it fails with 40001 at both sizes.
+
+`bench/rolling.sh` restarted ten nodes of twelve under 10,000 Tallow requests a second, on 2 million rows ([one run](../bench/results/rolling-restart-12.txt), on loopback).
+None of the requests failed. The slowest read took 19 ms and the slowest write 24 ms, against 20 ms in the warm-up. A node stopped in 56-83 ms and was
+ready 0.35-0.72 s later. The restarts were over before that run's build began. Nothing here was run on separate machines.

@@ -20,3 +20,8 @@ failure, and it looks every 400 ms as before. With three the rule is off. If all
 From ten nodes on, every member of etcd stands back, since etcd's lead moves whenever a member restarts. The next five nodes are made as eager as the first five.
 Below ten, etcd's lead may still come to a node that has a role. The size is the number of founders, or the node's own ID, or the number of members. So in a cluster
 that grew from a few founders, those stand back only while they lead etcd or have a role. Nobody gives up a role that it has.
+
+## Measured
+
+With twelve nodes, the three were on three different nodes at the start and after each of ten restarts ([one run](../bench/results/rolling-restart-12.txt)).
+The time of a failover was not measured again.
