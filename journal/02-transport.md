@@ -34,6 +34,8 @@ With one caller everything costs ten times more than with 64. We take that to be
 from the caller's goroutine and was no cheaper there, so we kept the one writer per connection, which batches.
 Calls and replies were later written by their senders after all: see [91](91-waking-threads.md).
 
+Small batches on quiet connections later went by UDP: see [154](154-datagrams-on-quiet-connections.md).
+
 ## Details that matter
 
 - **No timeouts on calls.** A lock wait may rightly take minutes, and a paused peer must be noticed in about a second.

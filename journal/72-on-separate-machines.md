@@ -40,6 +40,7 @@ about 2.8 writes to sockets for each request.
 
 So fewer packets are the next gain. Two ways, neither tried: a pair of nodes has two connections, and one would let
 calls share writes with replies. And each prepare is followed by a message with its outcome.
+([154](154-datagrams-on-quiet-connections.md) later looked into both.)
 
 ## A data loss
 

@@ -118,6 +118,9 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
 - [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
 - [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script
+- [154](154-datagrams-on-quiet-connections.md) Datagrams on quiet connections
+- [155](155-raft-between-distant-peers.md) Raft between distant peers
+- [156](156-looking-for-a-lost-leader.md) Looking for a lost leader
 - [136](136-an-idle-node.md) An idle node
 - [137](137-what-every-node-asks-of-one.md) What every node asks of one
 - [138](138-founding-with-hundreds.md) Founding with hundreds

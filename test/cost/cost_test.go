@@ -131,3 +131,22 @@ func TestAnIdleClusterSendsRaftFramesByPeer(t *testing.T) {
 		return nil
 	})
 }
+
+// A node that cannot have its UDP port still works, so no other test would notice.
+func TestQuietConnectionsSendDatagrams(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
+	testcluster.Eventually(t, "most writes to sockets are datagrams", func() error {
+		spent := spentOn(t, c, func() {
+			for id := range rows / 10 { // few, or the connections would be busy
+				conn.Do("SELECT id FROM t WHERE id = $1", id)
+			}
+		})
+		if datagrams, writes := spent["ledgerline_transport_datagrams_total"], spent["ledgerline_transport_writes_total"]; 2*datagrams <= writes {
+			return fmt.Errorf("%v of %v were", datagrams, writes)
+		}
+		return nil
+	})
+}
