@@ -137,11 +137,11 @@ type Attempt struct {
 
 // Wire implements wire.Message.
 func (a *Attempt) Wire(c *wire.Codec) {
-	c.Reserve(a.Size() + attemptOverhead + binary.MaxVarintLen16*len(a.Participants))
+	c.Reserve(a.Size() + attemptOverhead + len(a.Participants))
 	a.ID.Wire(c)
 	a.Txn.Wire(c)
 	a.Lease.Wire(c)
-	wire.Slice(c, &a.Participants, wire.Uint)
+	wireParticipants(c, &a.Participants)
 	a.Writes.Wire(c)
 	wire.Messages(c, &a.Reads)
 	wire.Int(c, &a.Snapshot)
