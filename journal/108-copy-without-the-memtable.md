@@ -50,5 +50,5 @@ Torture's commits are too small to be filed. One seed ran, and passed, with the 
 
 - Compacting the secondary indexes is 28% early in a load, and grows with the table. Loading first and indexing afterwards
   avoids it: 8 million rows took 14.6 s, and the two indexes 3.6 s.
-- A leader gathers only 16 entries. On hundreds of shards a COPY needs tens of thousands of rows to count as bulk at all. Not measured.
+- A leader gathers only 16 entries. On hundreds of shards a COPY needs tens of thousands of rows to count as bulk at all. [146](146-loading-from-many-processes.md) groups them by shard instead.
 - Files of rising keys stay small, at about 1 MB.

@@ -22,6 +22,7 @@ We took the third. Its price is that nobody holds the decision: whoever finds an
 abandoned prepare must ask every participant, and a shard that has not seen the
 attempt must refuse it for good (by a mark: see [47](47-the-request-path.md)). `shard.Tally` is the whole rule.
 A participant that cannot be asked blocks the others; [85](85-two-nodes-from-three.md) narrows that.
+On hundreds of shards they cannot all ask: see [147](147-commits-on-800-shards.md).
 
 ## Choices within it
 

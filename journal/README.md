@@ -124,3 +124,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [136](136-an-idle-node.md) An idle node
 - [137](137-what-every-node-asks-of-one.md) What every node asks of one
 - [138](138-founding-with-hundreds.md) Founding with hundreds
+- [146](146-loading-from-many-processes.md) Loading from many processes
+- [147](147-commits-on-800-shards.md) Commits on 800 shards
+- [148](148-a-hundred-million-rows.md) A hundred million rows on three machines
