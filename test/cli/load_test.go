@@ -2,7 +2,6 @@ package cli
 
 import (
 	"strconv"
-	"strings"
 	"testing"
 
 	"ledgerline/internal/testcluster"
@@ -54,10 +53,7 @@ func TestLoadOutlivesABatchOfUnknownOutcome(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{})
 	doomed, other := cluster.Nodes[2], cluster.Nodes[0]
 	doomed.Point("txn.after-prepare").KillNode()
-	parts := []process{
-		spawnPart(t, other.DSN, 0), spawnPart(t, other.DSN, 1),
-		spawnPart(t, strings.Join([]string{doomed.DSN, other.DSN}, ","), 2),
-	}
+	parts := []process{spawnPart(t, other.DSN, 0), spawnPart(t, other.DSN, 1), spawnPart(t, doomed.DSN, 2)}
 	doomed.AwaitExit()
 	doomed.Start()
 	for _, part := range parts {
