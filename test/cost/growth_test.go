@@ -20,7 +20,7 @@ var stepCounts = map[string]float64{
 
 const (
 	openFiles = "process_open_fds"
-	steps     = 10
+	steps     = 20
 )
 
 // spentOnSteps returns what some schema steps cost for each node, and how long they took.
@@ -69,7 +69,7 @@ func TestANodeCostsNoMoreInALargerCluster(t *testing.T) {
 		testcluster.Eventually(t, "a round that costs each node no more", func() error {
 			large, took := spentOnSteps(t, c)
 			for name, anyway := range stepCounts {
-				if allowed := 1.25*small[name] + anyway*took.Seconds(); large[name] == 0 || large[name] > allowed {
+				if allowed := small[name] + anyway*took.Seconds(); large[name] == 0 || large[name] > allowed {
 					return fmt.Errorf("%s rose by %.0f for each node, and by %.0f in the small cluster", name, large[name], small[name])
 				}
 			}
