@@ -57,3 +57,10 @@ One run, on loopback, with directories in memory.
 | An index on an empty table | | 1.3 s |
 | With a paused node, which was a courier | one lease, 10 s | 8.6 s, then 0.2 s |
 | Leases lost when etcd's leader and the timekeeper are killed together | 0 | 0; the longest wait for the time was 3.4 s, of 6 allowed |
+
+At 400 nodes, with each member of etcd held to two cores and a real disk ([crowd-400.txt](../bench/results/crowd-400.txt)), etcd logged 35 entries a second.
+Its leader took 16% of a core, and the timekeeper 8%. With two busy loops on those cores, a step took 0.12 s, and the same kills cost no lease.
+Clients are not spread evenly: one member had a third of them, and one had none. Nothing moves a client that is served well.
+
+A test compares what a step costs each node in clusters of 5 and 15. At first it allowed a quarter more, and then passed when we made every node
+read all leases at each renewal. Now it allows nothing, and that fails.

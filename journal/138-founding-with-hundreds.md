@@ -22,6 +22,7 @@ Measured on one machine:
 | 200 nodes and 800 shards, until all serve SQL | 2.5 s before, 2.9-3.1 s after |
 | 1,000 nodes, including the time to start the processes | 7.9 and 10.9 s |
 | The same, after all were killed | 12.9 s |
+| 400 nodes, started at random within 15 s | 23 s after the first |
 | 28 of 30 founders, started in reverse | 42 s; a latecomer had 6 replicas within 25 s |
 
 So the change gained nothing at 200 nodes that start in the same second. The herd needs a long wait and a costly network, and we never ran the old code so.
