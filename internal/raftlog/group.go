@@ -169,6 +169,22 @@ func (g *Group) Term(index uint64) (uint64, error) {
 	return g.slots[index-g.base.index-1].term, nil
 }
 
+// Changes returns the changes of membership among the entries from lo up to hi,
+// and reads no others.
+func (g *Group) Changes(lo, hi uint64) (changes []*raftpb.Entry, err error) {
+	for index := max(lo, g.base.index+1); index < min(hi, g.last()+1); index++ {
+		if raftpb.EntryType(g.slots[index-g.base.index-1].kind) != raftpb.EntryConfChange {
+			continue
+		}
+		change, err := g.Entries(index, index+1, 0)
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, change...)
+	}
+	return changes, nil
+}
+
 // Entries is as in raft.Storage.
 func (g *Group) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if lo <= g.base.index {

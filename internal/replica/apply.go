@@ -268,7 +268,7 @@ func (g *Group) erase() {
 func (g *Group) forget() {
 	g.log.Drop()
 	g.state, _ = g.log.State()
-	g.recovery, g.dismissals = nil, nil
+	g.recovery, g.dismissals, g.recalled = nil, nil, appliedState{}
 	g.enterPhase(dormant)
 }
 

@@ -165,7 +165,7 @@ func (h *Host) load(shard store.ShardID, first, old bool) (*Group, error) {
 	g.applied, g.state = applied, state
 	g.alignLog()
 	g.log.Append(g.state, nil)
-	return g, nil
+	return g, g.recallMembers()
 }
 
 func (h *Host) stamp(ctx context.Context, stamp Stamp) error {

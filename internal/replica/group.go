@@ -60,6 +60,8 @@ type Group struct {
 	catchUp  *catchUp  // nil once it is over
 	steering steering
 	lentTerm uint64 // the last in which this replica was lent the lead
+	// recalled is the members by the log that the node started with. See recallMembers.
+	recalled appliedState
 	// dismissals has the index at which each peer was last seen to have this replica as no member.
 	dismissals map[transport.NodeID]uint64
 

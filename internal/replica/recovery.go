@@ -22,9 +22,9 @@ import (
 //
 //   - It takes the highest term reported, and counts its vote in that term as
 //     spent. So it neither votes twice nor follows a leader that it deposed.
-//   - The most up-to-date log reported is its floor, and holds every committed
-//     entry that it ever acknowledged. It supports no candidate whose log is
-//     behind the floor, itself included.
+//   - The most up-to-date log that a voter reported is its floor, and holds every
+//     committed entry that it ever acknowledged. It supports no candidate whose
+//     log is behind the floor, itself included.
 //   - It heeds a leader from before the restart only after that leader's own
 //     report, before which the leader forgets what it had acknowledged.
 //
@@ -60,7 +60,8 @@ type report struct {
 	term    uint64
 	logEnd  entryID
 	applied appliedState
-	amnesic bool // term and logEnd may be less than it once promised
+	members appliedState // as committed, which is ahead of applied until a log has been replayed
+	amnesic bool         // term and logEnd may be less than it once promised
 }
 
 // Wire implements wire.Message.
@@ -75,6 +76,7 @@ func (r *report) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.term)
 	r.logEnd.Wire(c)
 	r.applied.Wire(c)
+	r.members.Wire(c)
 	c.Bool(&r.amnesic)
 }
 
@@ -112,13 +114,13 @@ func (g *Group) recover(amnesic bool) {
 	g.conclude(false)
 }
 
-// newestMembers returns the latest applied state that is known of.
+// newestMembers returns the latest members that any report has as committed.
 func (g *Group) newestMembers() appliedState {
-	newest := g.applied
+	newest := g.committedMembers()
 	if g.recovery != nil {
 		for _, r := range g.recovery.reports {
-			if r.applied.index > newest.index {
-				newest = r.applied
+			if r.members.index > newest.index {
+				newest = r.members
 			}
 		}
 	}
@@ -144,7 +146,7 @@ func (g *Group) answer(from transport.NodeID, q inquiry) {
 	if g.role == raft.StateLeader && g.applied.has(from) && g.steering.isNewRecovery(from, q.nonce) {
 		g.forgetProgress(from)
 	}
-	r := report{inquiry: q, term: g.state.Term, logEnd: g.logEnd(), applied: g.applied}
+	r := report{inquiry: q, term: g.state.Term, logEnd: g.logEnd(), applied: g.applied, members: g.committedMembers()}
 	if g.phase == running && g.recovery.outranks(r.logEnd) {
 		r.logEnd = g.recovery.floor
 	}
@@ -228,10 +230,15 @@ func (g *Group) dismissedBy(from transport.NodeID, applied appliedState) bool {
 	return count > len(applied.voters)/2
 }
 
-// highestReported leaves out the log of a node that has been removed. No other
-// may ever reach its end, and the operator has given up what only it had.
+// highestReported counts only what some candidate is sure to reach. So it leaves out
+// the log of a node that has been removed: the operator has given up what only it
+// had. And of a node that cannot stand, it takes only what is committed.
 func (g *Group) highestReported() (term uint64, logEnd entryID) {
+	voters := g.newestMembers().voters
 	for node, r := range g.recovery.reports {
+		if !slices.Contains(voters, node) {
+			r.logEnd = r.members.entryID
+		}
 		if term = max(term, r.term); logEnd.before(r.logEnd) && !g.host.config.Placement.Removed(node) {
 			logEnd = r.logEnd
 		}
@@ -239,20 +246,27 @@ func (g *Group) highestReported() (term uint64, logEnd entryID) {
 	return term, logEnd
 }
 
-// awaited returns the voters that have not vouched for this replica, or none
+// awaited returns the nodes that have not vouched for this replica, or none
 // if enough have.
 func (g *Group) awaited() (silent []transport.NodeID) {
-	others := without(g.newestMembers().voters, g.host.self)
+	voters, placement := g.newestMembers().voters, g.host.config.Placement
+	others, wanted := without(voters, g.host.self), without(placement.Replicas(g.shard), g.host.self)
+	heard := func(node transport.NodeID) bool {
+		_, ok := g.recovery.reports[node]
+		return ok
+	}
 	if len(others) == 0 {
 		// Its own idea of the members may be ages old, or from just before others joined.
-		return slices.DeleteFunc(slices.Clone(g.host.config.Placement.Replicas(g.shard)), func(node transport.NodeID) bool {
-			_, heard := g.recovery.reports[node]
-			return node == g.host.self || heard && !g.state.Amnesic
-		})
+		return slices.DeleteFunc(wanted, func(node transport.NodeID) bool { return heard(node) && !g.state.Amnesic })
+	}
+	if slices.ContainsFunc(voters, g.seemsErased) {
+		// Then these are not the voters any more, and only its successor may know.
+		if silent = slices.DeleteFunc(wanted, func(node transport.NodeID) bool { return heard(node) || placement.Removed(node) }); len(silent) > 0 {
+			return silent
+		}
 	}
 	for _, node := range others {
-		r, heard := g.recovery.reports[node]
-		if (!heard || r.amnesic && g.state.Amnesic) && !g.host.config.Placement.Removed(node) {
+		if (!heard(node) || g.recovery.reports[node].amnesic && g.state.Amnesic) && !placement.Removed(node) {
 			silent = append(silent, node)
 		}
 	}
@@ -261,6 +275,13 @@ func (g *Group) awaited() (silent []transport.NodeID) {
 		return nil
 	}
 	return silent
+}
+
+// seemsErased reports whether a node is known to have no replica, and is meant to have none.
+func (g *Group) seemsErased(node transport.NodeID) bool {
+	r, heard := g.recovery.reports[node]
+	blank := heard && r.applied.blank() || node == g.host.self && g.applied.blank()
+	return blank && !slices.Contains(g.host.config.Placement.Replicas(g.shard), node)
 }
 
 // conclude starts Raft, if enough peers have reported or it is forced to.

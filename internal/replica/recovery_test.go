@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -240,4 +242,103 @@ func TestRemovingADeadNodeLowersTheFloor(t *testing.T) {
 	h.Remove(1)
 	h.Move(0, 2, 3, 4)
 	h.converge(0)
+}
+
+// A crash takes each store back to its last flush, when node 3 was a member.
+func TestTrapACrashOfAllDoesNotWaitForAFormerMember(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	h.Stop(3)
+	h.Move(0, 1, 2, 4)
+	h.Await("the move", func() bool { return slices.Equal(h.Group(1, 0).Members(), h.Replicas(0)) })
+	h.write(0, 2, 8)
+	for _, node := range h.Replicas(0) {
+		h.Stop(node)
+	}
+	h.Wipe(4)
+	for _, node := range h.Replicas(0) {
+		h.Start(node)
+	}
+	h.converge(0)
+}
+
+// Nor may a former member vouch in the place of node 4, which has what node 1 forgets.
+func TestTrapAFormerMemberVouchesForNobody(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.Move(0, 1, 2, 4)
+	h.awaitMembership(0, 4)
+	h.settle()
+	h.write(0, 2, 8)
+	h.LoseStamps(1)
+	disk := h.CopyDisk(1)
+	h.Stop(2)
+	h.write(0, 5, 8)
+	h.Stop(4)
+	h.Stop(1)
+	h.Restore(1, disk)
+	h.Start(1)
+	h.Start(2)
+	h.neverWritable(0)
+	h.Start(4)
+	h.converge(0)
+}
+
+// Here neither node 1's disk nor node 2 knows of the move. Node 3 has erased all that it knew.
+func TestTrapAnErasedReplicaVouchesForNobody(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	h.LoseStamps(1)
+	disk := h.CopyDisk(1)
+	h.Isolate(2)
+	h.Move(0, 1, 2, 4)
+	h.Await("node 3 to leave", func() bool { return h.Group(3, 0) == nil })
+	h.write(0, 5, 8)
+	h.Stop(4)
+	h.Stop(1)
+	h.Restore(1, disk)
+	h.Start(1)
+	h.Heal(2)
+	h.neverWritable(0)
+	h.Start(4)
+	h.converge(0)
+}
+
+// A leader sends an entry before its own disk has it, so a crash can leave it in
+// a learner's log alone. No candidate could ever reach such a floor.
+func TestTrapALearnersLogIsNoFloor(t *testing.T) {
+	for _, voters := range [][]transport.NodeID{{1}, {1, 2, 3}} {
+		t.Run(fmt.Sprint(voters), func(t *testing.T) {
+			h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+			h.Move(0, voters...)
+			h.awaitMembership(0, 4)
+			h.Node(4).Unfit.Store(true) // so it stays a learner
+			h.Move(0, append(voters, 4)...)
+			h.settle()
+			if err := h.Node(1).Store.Flush(); err != nil {
+				t.Fatal(err)
+			}
+
+			h.LoseStamps(1)
+			for _, node := range voters[1:] {
+				h.Stop(node)
+			}
+			h.Node(1).Syncs.Lock()
+			_, _ = h.ledger(1, 0).propose(8)   // on a slow machine it may have stepped down, which spoils only the trap
+			time.Sleep(300 * time.Millisecond) // for the entry to reach node 4
+			synced := h.CopyDisk(1)
+			h.Isolate(1)
+			h.damaged.Store(1) // it applies nothing more
+			h.Node(1).Syncs.Unlock()
+			h.Stop(1)
+
+			h.Restore(1, synced)
+			h.damaged.Store(0)
+			h.Heal(1)
+			for _, node := range voters {
+				h.Start(node)
+				time.Sleep(300 * time.Millisecond) // for node 4 to report to it
+			}
+			h.converge(0)
+		})
+	}
 }

@@ -123,6 +123,26 @@ func (g *Group) alignLog() {
 	g.state.Commit = max(g.state.Commit, g.applied.index)
 }
 
+// recallMembers finds what the log has done to the members since the store was
+// last flushed, which may be long ago. It needs g.mu.
+func (g *Group) recallMembers() error {
+	changes, err := g.log.Changes(g.applied.index+1, g.state.Commit+1)
+	if err != nil {
+		return err
+	}
+	g.recalled = g.applied
+	_, _, err = sortEntries(changes, &g.recalled)
+	return err
+}
+
+// committedMembers returns the latest members that are known to be committed. It needs g.mu.
+func (g *Group) committedMembers() appliedState {
+	if g.recalled.index > g.applied.index {
+		return g.recalled
+	}
+	return g.applied
+}
+
 // storage shows Raft a group's log and applied state. Raft calls it with the
 // group's lock held.
 type storage struct {
