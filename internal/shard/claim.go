@@ -44,6 +44,7 @@ type claim struct {
 	// who wait for it then have it hastened, and storing holds during that write.
 	committed         clock.Timestamp
 	hastened, storing bool
+	awaited           bool      // by somebody, at some time
 	since             time.Time // when it was made or, if it is wide, last looked into
 	moved             signal    // it was proposed, prepared, committed or ended
 	ended             bool

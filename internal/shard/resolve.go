@@ -31,6 +31,7 @@ func (l *leader) decide(outcome Outcome) {
 // without delay. After that, a commit's versions are stored ahead of the log,
 // which spares a round of replication.
 func (l *leader) hasten(c *claim) {
+	c.awaited = true
 	if c.time != 0 && c.prepare == nil {
 		l.group.Hurry()
 	}
@@ -93,7 +94,8 @@ const watchersPerTurn = 16
 // isDue reports whether a shard should look into a prepare now. Any participant
 // can finish an attempt for all, at the cost of a call to each. So they take turns:
 // the first few look once a period, the next few once in two periods, and so on.
-// A new leader looks at once, since it alone may have missed the outcome.
+// A new leader looks at once, since it alone may have missed the outcome. A shard
+// where somebody waits cannot let its turn come: those before it may have heard.
 func (c *claim) isDue(shard store.ShardID, now time.Time, period time.Duration) bool {
 	if c.since.IsZero() {
 		return true
@@ -101,6 +103,9 @@ func (c *claim) isDue(shard store.ShardID, now time.Time, period time.Duration) 
 	place, _ := slices.BinarySearch(c.Participants, shard)
 	rank := (uint64(place) + c.ID.Sequence) % uint64(len(c.Participants)) // not always the same shards first
 	turn := time.Duration(1 + rank/watchersPerTurn)
+	if c.awaited {
+		turn = 1
+	}
 	if now.Sub(c.since) <= turn*period {
 		return false
 	}
