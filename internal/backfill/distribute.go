@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +28,6 @@ const (
 	// times as long, and applies nothing meanwhile.
 	leastCopyGrace = 3 * time.Second
 )
-
-var errTooFewHolders = errors.New("too few replicas have the entries")
 
 // A piece is one build's entries for one shard.
 type piece struct {
@@ -88,7 +87,7 @@ func (w *worker) adopt(p piece) (done bool, err error) {
 	if !h.enough() {
 		return false, nil
 	}
-	return true, w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber)
+	return true, w.markIngested(p, h)
 }
 
 type holdsReply struct{ Held bool }
@@ -112,7 +111,7 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 		}
 		if err = w.deliver(h, p, files); err == nil {
 			fault.Reach("backfill.ingested")
-			err = w.markIngested(p, have)
+			err = w.markIngested(p, h)
 		}
 		if err == nil || isFinal(err) || ctx.Err() != nil {
 			break
@@ -122,17 +121,11 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 	return err
 }
 
-// markIngested logs a piece, unless too many of those that have it have left
-// the shard while it was delivered.
-func (w *worker) markIngested(p piece, have map[transport.NodeID]bool) error {
-	h, err := w.survey(have)
-	if err != nil {
-		return err
-	}
-	if !h.enough() {
-		return errTooFewHolders
-	}
-	return w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber)
+// markIngested logs a piece. The shard refuses if too many of those that have
+// it have left meanwhile.
+func (w *worker) markIngested(p piece, h *holders) error {
+	holding := slices.DeleteFunc(slices.Clone(h.replicas), func(node transport.NodeID) bool { return !h.have[node] })
+	return w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber, holding...)
 }
 
 // deliver copies the files to all the replicas that lack them, side by side.
@@ -150,7 +143,7 @@ func (w *worker) deliver(h *holders, p piece, files []string) error {
 	var copies sync.WaitGroup
 	var filesSent atomic.Int64
 	var mu sync.Mutex
-	failure := errTooFewHolders
+	failure := errors.New("too few replicas have the entries")
 	for _, node := range lacking {
 		copies.Go(func() {
 			err := w.copyTo(ctx, node, p, files, &filesSent)

@@ -25,6 +25,9 @@ const (
 // ErrNotLeader is the error of Propose. Nothing was proposed.
 var ErrNotLeader = errors.New("this replica does not lead in that term")
 
+// ErrTooFewHolders is an error of ProposeHeld. Nothing was proposed.
+var ErrTooFewHolders = errors.New("half the voters or more lack what the command needs")
+
 // A phase is a stage in the life of a replica. Raft runs in only one of them.
 type phase int
 
@@ -128,6 +131,24 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	defer g.hurry()
+	return g.propose(term, command, atOnce)
+}
+
+// ProposeHeld is Propose for a command that needs data which is outside the log, on
+// the given nodes. They must be a majority of the voters at its place in the log:
+// one that leaves later keeps the data until others have it, but not one that has left.
+func (g *Group) ProposeHeld(term uint64, command []byte, holders []transport.NodeID) error {
+	defer g.host.flush()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.leading() || g.applied.index < g.steering.changeIndex {
+		return ErrNotLeader // not until the voters are known again
+	}
+	lacking := slices.DeleteFunc(slices.Clone(g.applied.voters), func(node transport.NodeID) bool { return slices.Contains(holders, node) })
+	if 2*len(lacking) >= len(g.applied.voters) {
+		return ErrTooFewHolders
+	}
 	defer g.hurry()
 	return g.propose(term, command, atOnce)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/replica"
 	"ledgerline/internal/store"
 )
 
@@ -18,7 +19,7 @@ const (
 	// Pin logs that nothing more will commit at or below a snapshot, keeps
 	// history from there on, and lets entries stamped with it be ingested.
 	Pin
-	// MarkIngested logs that a majority of the replicas hold a piece.
+	// MarkIngested logs that a majority of the voters hold a piece.
 	MarkIngested
 	// Unpin ends the pin, and the ingests, for good.
 	Unpin
@@ -83,7 +84,14 @@ func (l *leader) markIngested(ctx context.Context, req *StepRequest) (refused bo
 	if held, err := l.holds(p); err != nil || !held || index.Phase != pinned {
 		return true, err
 	}
-	return false, l.log(ctx, &command{Piece: &p})
+	done := make(chan struct{})
+	propose := func(term uint64, data []byte) error { return l.group.ProposeHeld(term, data, req.Holders) }
+	if err := l.proposeBy(propose, &command{Piece: &p}, func() { close(done) }); err == replica.ErrTooFewHolders {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return false, l.await(ctx, done, maxWait)
 }
 
 // unpin outwaits the leases of earlier leaders. One of them may lack the piece

@@ -174,8 +174,10 @@ func (l *leader) commit(cmd *command, receipt replica.Receipt, onApply func()) e
 
 func (l *leader) proposeBy(propose func(term uint64, data []byte) error, cmd *command, onApply func()) error {
 	cmd.Term, cmd.Outcomes = l.term, l.unlogged
-	if propose(l.term, wire.Marshal(cmd)) != nil {
+	if err := propose(l.term, wire.Marshal(cmd)); err == replica.ErrNotLeader {
 		return errNotLeader
+	} else if err != nil {
+		return err
 	}
 	cmd.counter().Inc()
 	l.unlogged = l.unlogged[:0]

@@ -328,6 +328,7 @@ type StepRequest struct {
 	Index    store.IndexID
 	Snapshot clock.Timestamp
 	Piece    uint32
+	Holders  []transport.NodeID // of the piece
 }
 
 // Wire implements wire.Message.
@@ -338,12 +339,13 @@ func (r *StepRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Index)
 	wire.Int(c, &r.Snapshot)
 	wire.Uint(c, &r.Piece)
+	wire.Slice(c, &r.Holders, wire.Uint)
 }
 
 // A StepReply answers a StepRequest.
 type StepReply struct {
 	Redirect
-	Refused bool            // the pin has ended or moved on, or the leader lacks the piece
+	Refused bool            // the pin has ended or moved on, or the leader or too many others lack the piece
 	High    clock.Timestamp // no commit so far is later
 }
 

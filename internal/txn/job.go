@@ -7,13 +7,14 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/shard"
 	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
 )
 
 // The steps that index jobs take on a shard. Each may be repeated, after an
 // error too. See shard.Step.
 
 // ErrPinRefused reports a step that needs a pin which has ended or moved on,
-// or MarkIngested of a piece that the shard's leader lacks.
+// or MarkIngested of a piece that the shard's leader lacks, or half its voters.
 var ErrPinRefused = errors.New("the shard does not accept this step of the build")
 
 // Fence makes a shard refuse writes of versions below the given one. When it
@@ -29,9 +30,9 @@ func (db *DB) Pin(ctx context.Context, id store.ShardID, index store.IndexID, sn
 	return err
 }
 
-// MarkIngested logs that a majority of a shard's replicas hold a piece.
-func (db *DB) MarkIngested(ctx context.Context, id store.ShardID, index store.IndexID, piece uint32) error {
-	_, err := db.step(ctx, &shard.StepRequest{Shard: id, Step: shard.MarkIngested, Index: index, Piece: piece})
+// MarkIngested logs that a piece is in, if its holders are a majority of the shard's voters.
+func (db *DB) MarkIngested(ctx context.Context, id store.ShardID, index store.IndexID, piece uint32, holders ...transport.NodeID) error {
+	_, err := db.step(ctx, &shard.StepRequest{Shard: id, Step: shard.MarkIngested, Index: index, Piece: piece, Holders: holders})
 	return err
 }
 

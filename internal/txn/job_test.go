@@ -171,7 +171,7 @@ func TestEarlyWritesWaitForTheBackfill(t *testing.T) {
 	}
 	check(c.ingest(leader, snapshot, "deleted", "kept"))
 	check(c.ingest(other(leader), snapshot, "deleted", "kept"))
-	check(c.db(1).MarkIngested(c.ctx, 0, entries, 0))
+	check(c.db(1).MarkIngested(c.ctx, 0, entries, 0, leader, other(leader)))
 	c.Stop(other(leader))
 	c.Start(other(leader))
 	early(Put, "later")
@@ -200,7 +200,7 @@ func TestTrapReplicaThatMissedAPieceFetchesIt(t *testing.T) {
 	c := start(t)
 	snapshot := c.now()
 	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
-	if err := c.db(1).MarkIngested(c.ctx, 0, entries, 0); !errors.Is(err, ErrPinRefused) {
+	if err := c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 2, 3); !errors.Is(err, ErrPinRefused) {
 		t.Fatalf("marking a piece that nobody has: %v", err)
 	}
 	absent := other(c.Leader(0))
@@ -211,10 +211,26 @@ func TestTrapReplicaThatMissedAPieceFetchesIt(t *testing.T) {
 	}
 	check(c.ingest(other(absent), snapshot, names...))
 	check(c.ingest(other(other(absent)), snapshot, names...))
-	check(c.db(other(absent)).MarkIngested(c.ctx, 0, entries, 0))
+	check(c.db(other(absent)).MarkIngested(c.ctx, 0, entries, 0, other(absent), other(other(absent))))
 	check(c.db(other(absent)).Unpin(c.ctx, 0, entries))
 	c.Start(absent)
 	c.eventually("it has every entry", func() bool { return c.stored(absent, entries) == len(names) })
+}
+
+// The trap: a holder leaves, and erases its copy, before the piece is logged.
+func TestTrapAPieceIsNotLoggedForHoldersThatHaveLeft(t *testing.T) {
+	c := startWith(t, replicatest.Options{Nodes: 4})
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(2, snapshot, "a"))
+	c.Move(0, 1, 3, 4)
+	c.eventually("node 2 has left", func() bool { return c.Group(2, 0) == nil })
+	check(c.ingest(1, snapshot, "a"))
+	if err := c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 2); !errors.Is(err, ErrPinRefused) {
+		t.Fatalf("marking a piece that one replica has: %v", err)
+	}
+	check(c.ingest(3, snapshot, "a"))
+	c.eventually("the piece is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 2, 3) == nil })
 }
 
 // The straggler's copy is the only one here, as it is once the other holder has

@@ -105,7 +105,7 @@ func TestAShardOutlivesASnapshotThatCrossesAnIngest(t *testing.T) {
 
 	check(c.ingest(1, snapshot, "a"))
 	apply := c.holdFollowers()
-	c.eventually("the piece is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries, 0) == nil })
+	c.eventually("the piece is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 3) == nil })
 	c.Stop(1)
 	c.Wipe(1)
 	apply()
