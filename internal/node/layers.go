@@ -138,7 +138,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.stopOn(n.replicas.Failed())
 	n.spawn(n.shards.Run)
 	balancer := &placement.Balancer{
-		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Settled: n.replicas.Settled, Full: n.disk.Full,
+		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Headway: n.replicas.Headway, Full: n.disk.Full,
 	}
 	n.spawn(balancer.Run)
 	n.spawn(func(ctx context.Context) {

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"ledgerline/internal/control"
 	"ledgerline/internal/placement/balance"
+	"ledgerline/internal/replica"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
 	"ledgerline/internal/wire"
@@ -30,6 +32,11 @@ const (
 
 	// askTimeout bounds the wait for a node's answer.
 	askTimeout = 500 * time.Millisecond
+
+	// A newcomer that does not catch up is given as long as a node that is down, but
+	// at least leastStall. It then gets no replica for shunFactor times as long.
+	leastStall = time.Minute
+	shunFactor = 3
 )
 
 // limits allow a node more moves than snapshots at once, as a move spends a
@@ -37,7 +44,7 @@ const (
 var limits = balance.Limits{PerNode: 4, Total: 64}
 
 var (
-	settledMethod = transport.NewMethod[settledRequest, answer](15, "placement.settled")
+	headwayMethod = transport.NewMethod[headwayRequest, headwayReply](15, "placement.headway")
 	roomMethod    = transport.NewMethod[wire.Empty, answer](16, "placement.room")
 
 	movingShards = promauto.NewGauge(prometheus.GaugeOpts{
@@ -54,24 +61,23 @@ type Balancer struct {
 	Transport *transport.Transport
 	// DeadAfter is how long a node may be down before its replicas are rebuilt.
 	DeadAfter time.Duration
-	// Settled reports whether this node leads a shard whose members are just
-	// the given nodes, all of them voters.
-	Settled func(store.ShardID, []transport.NodeID) bool
+	// Headway is that of this node's replica.Host.
+	Headway func(store.ShardID, []transport.NodeID) replica.Headway
 	// Full reports whether this node's disk is.
 	Full func() bool
 }
 
 // Run stands for the role, and answers its holder, until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
-	settledMethod.Handle(b.Transport, func(_ context.Context, _ transport.NodeID, r *settledRequest) (*answer, error) {
-		return &answer{b.Settled(r.shard, r.nodes)}, nil
+	headwayMethod.Handle(b.Transport, func(_ context.Context, _ transport.NodeID, r *headwayRequest) (*headwayReply, error) {
+		return new(headwayReply(b.Headway(r.shard, r.nodes))), nil
 	})
 	roomMethod.Handle(b.Transport, func(context.Context, transport.NodeID, *wire.Empty) (*answer, error) {
 		return &answer{!b.Full()}, nil
 	})
 	b.Map.plane.Lead(ctx, balancerRole, func(ctx context.Context, term control.Term) {
 		defer movingShards.Set(0)
-		r := &reign{Balancer: b, term: term, absences: absences{deadAfter: b.DeadAfter}}
+		r := &reign{Balancer: b, term: term, absences: absences{deadAfter: b.DeadAfter}, shunned: map[transport.NodeID]time.Time{}}
 		for pause := roundInterval; control.Sleep(ctx, pause); {
 			busy, err := r.round(ctx)
 			if err != nil {
@@ -85,11 +91,12 @@ func (b *Balancer) Run(ctx context.Context) {
 }
 
 // A reign is one term of a balancer. All that it decides from is in etcd, but for
-// how long nodes have been down.
+// how long nodes have been down, and which have failed to catch up.
 type reign struct {
 	*Balancer
 	term     control.Term
 	absences absences
+	shunned  map[transport.NodeID]time.Time // until when
 
 	nodes []balance.Node // as of the last round
 	idle  *view          // with those nodes, it is known to need nothing
@@ -115,7 +122,7 @@ func (r *reign) round(ctx context.Context) (busy bool, err error) {
 	for _, node := range registered {
 		nodes = append(nodes, balance.Node{ID: node.ID, Zone: node.Zone, State: v.states[node.ID], Live: node.Live})
 	}
-	if r.findFull(ctx, nodes, v.wishes); !slices.Equal(nodes, r.nodes) {
+	if r.findUnfit(ctx, nodes, v.wishes); !slices.Equal(nodes, r.nodes) {
 		r.nodes, r.idle = nodes, nil
 	}
 	if len(edits) == 0 && v != r.idle {
@@ -130,28 +137,31 @@ func (r *reign) round(ctx context.Context) (busy bool, err error) {
 	return busy || len(edits) > 0, nil
 }
 
-// findFull marks the nodes that have no room. It asks only those that await a
-// replica, which they would never get, and those that had no room before.
-func (r *reign) findFull(ctx context.Context, nodes []balance.Node, wishes []balance.Wish) {
-	wasFull := map[transport.NodeID]bool{} // has an entry for each node to ask
+// findUnfit marks the nodes that are shunned, or have no room. It asks only those that
+// await a replica, which they would never get, and those that were unfit before.
+func (r *reign) findUnfit(ctx context.Context, nodes []balance.Node, wishes []balance.Wish) {
+	wasUnfit := map[transport.NodeID]bool{} // has an entry for each node to ask
 	for _, wish := range wishes {
 		for _, id := range wish.Arriving {
-			wasFull[id] = false
+			wasUnfit[id] = false
 		}
 	}
 	for _, node := range r.nodes {
-		if node.Full {
-			wasFull[node.ID] = true
+		if node.Unfit {
+			wasUnfit[node.ID] = true
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	maps.DeleteFunc(r.shunned, func(_ transport.NodeID, until time.Time) bool { return time.Now().After(until) })
 	var asking sync.WaitGroup
 	for i, node := range nodes {
-		if full, ask := wasFull[node.ID]; ask && node.Live {
+		if _, shunned := r.shunned[node.ID]; shunned {
+			nodes[i].Unfit = true
+		} else if unfit, ask := wasUnfit[node.ID]; ask && node.Live {
 			asking.Go(func() {
 				room, err := roomMethod.Call(ctx, r.Transport, node.ID, &wire.Empty{})
-				nodes[i].Full = err == nil && !room.yes || err != nil && full
+				nodes[i].Unfit = err == nil && !room.yes || err != nil && unfit
 			})
 		}
 	}
@@ -180,11 +190,13 @@ func (r *reign) editWishes(ctx context.Context, v *view) (edits []clientv3.Op, b
 }
 
 // settle asks after the shards that are moving, and no others. It changes the
-// wishes of those that have arrived, and says which they are.
+// wishes of those that have arrived, and says which they are. A shard makes one move
+// at a time, so one that has stalled would block its repair: its target is shunned.
 func (r *reign) settle(ctx context.Context, wishes []balance.Wish) (changed []bool) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	changed = make([]bool, len(wishes))
+	patience := max(r.DeadAfter, leastStall)
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	for shard, wish := range slices.Clone(wishes) {
@@ -193,11 +205,15 @@ func (r *reign) settle(ctx context.Context, wishes []balance.Wish) (changed []bo
 		}
 		for _, node := range wish.Nodes {
 			asking.Go(func() {
-				reply, err := settledMethod.Call(ctx, r.Transport, node, &settledRequest{store.ShardID(shard), wish.Nodes})
-				if err == nil && reply.yes {
-					mu.Lock()
-					defer mu.Unlock()
+				reply, err := headwayMethod.Call(ctx, r.Transport, node, &headwayRequest{store.ShardID(shard), wish.Nodes})
+				mu.Lock()
+				defer mu.Unlock()
+				switch {
+				case err != nil:
+				case reply.Settled:
 					wishes[shard], changed[shard] = wish.Settled(), true
+				case reply.Stalled > patience:
+					r.shun(wish.Arriving, shunFactor*patience)
 				}
 			})
 		}
@@ -206,15 +222,32 @@ func (r *reign) settle(ctx context.Context, wishes []balance.Wish) (changed []bo
 	return changed
 }
 
-type settledRequest struct {
+func (r *reign) shun(nodes []transport.NodeID, period time.Duration) {
+	for _, node := range nodes {
+		if _, already := r.shunned[node]; !already {
+			slog.Warn("a node does not catch up with its new replicas, and gets none for a while", "node", node, "for", period)
+			r.shunned[node] = time.Now().Add(period)
+		}
+	}
+}
+
+type headwayRequest struct {
 	shard store.ShardID
 	nodes []transport.NodeID
 }
 
 // Wire implements wire.Message.
-func (r *settledRequest) Wire(c *wire.Codec) {
+func (r *headwayRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.shard)
 	wireNodes(c, &r.nodes)
+}
+
+type headwayReply replica.Headway
+
+// Wire implements wire.Message.
+func (r *headwayReply) Wire(c *wire.Codec) {
+	c.Bool(&r.Settled)
+	wire.Int(c, &r.Stalled)
 }
 
 type answer struct{ yes bool }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,10 +31,18 @@ type fleet struct {
 	*testing.T
 	etcd    *controltest.Etcd
 	network *transporttest.Network
+	laggard transport.NodeID // it never catches up
 }
 
 func newFleet(t *testing.T) *fleet {
-	return &fleet{t, controltest.Start(t), transporttest.NewNetwork(t)}
+	return &fleet{T: t, etcd: controltest.Start(t), network: transporttest.NewNetwork(t)}
+}
+
+func (f *fleet) headway(_ store.ShardID, nodes []transport.NodeID) replica.Headway {
+	if slices.Contains(nodes, f.laggard) {
+		return replica.Headway{Stalled: 2 * time.Hour}
+	}
+	return replica.Headway{Settled: true}
 }
 
 // follow opens a node's map, and keeps it current.
@@ -53,7 +62,7 @@ func (f *fleet) start(plane *control.Plane) member {
 	m, peers := f.follow(plane)
 	balancer := &Balancer{
 		Map: m, Transport: peers, DeadAfter: time.Hour,
-		Settled: func(store.ShardID, []transport.NodeID) bool { return true }, Full: func() bool { return false },
+		Headway: f.headway, Full: func() bool { return false },
 	}
 	stop := control.Spawn(balancer.Run)
 	f.Cleanup(stop)
@@ -223,6 +232,22 @@ func TestRemoveReplacesADeadNode(t *testing.T) {
 	if err := m.Undrain(t.Context(), 4); !pgerr.Is(err, pgerr.NotInPrerequisiteState) {
 		t.Fatalf("taking a removal back: %v", err)
 	}
+}
+
+// Node 4 has a share of the replicas on its way to it for good.
+func TestAMoveThatStallsDoesNotBlockRepair(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.laggard = 4
+	members := f.found(3, 4)
+	m := members[0]
+	founded := m.current.Load()
+	f.start(f.etcd.Join(control.Config{}))
+	await(t, "a move", func() bool { return m.current.Load() != founded })
+	f.start(f.etcd.Join(control.Config{}))
+	members[2].stop()
+	await(t, "the removal", func() bool { return m.Remove(t.Context(), 3) == nil })
+	m.awaitReplicas(t, 4, 4, 0, 0, 4)
 }
 
 func TestOneOfTwoCopiesCannotBeRemoved(t *testing.T) {

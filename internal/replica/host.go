@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -184,19 +183,6 @@ func (h *Host) Group(shard store.ShardID) *Group {
 		}
 	}
 	return nil
-}
-
-// Settled reports whether this node leads a shard whose members are just the
-// given nodes, all of them voters, and is making no change to that.
-func (h *Host) Settled(shard store.ShardID, nodes []transport.NodeID) bool {
-	g := h.Group(shard)
-	if g == nil {
-		return false
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.leading() && g.applied.index >= g.steering.changeIndex && len(g.applied.learners) == 0 &&
-		slices.Equal(slices.Sorted(slices.Values(g.applied.voters)), slices.Sorted(slices.Values(nodes)))
 }
 
 // group returns a shard's group, making a dormant one if need be. It returns

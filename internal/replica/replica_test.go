@@ -273,6 +273,17 @@ func TestMembershipFollowsThePlacement(t *testing.T) {
 	}
 }
 
+func TestALeaderSaysHowAMoveIsGettingOn(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	headway := func() replica.Headway { return h.Node(h.Leader(0)).Host.Headway(0, h.Replicas(0)) }
+	h.Node(4).Unfit.Store(true) // it has the data, and is never promoted
+	h.Move(0, 1, 2, 4)
+	h.Await("a stall", func() bool { return headway().Stalled > time.Second })
+	h.Node(4).Unfit.Store(false)
+	h.Await("the move's end", func() bool { return headway() == replica.Headway{Settled: true} })
+}
+
 // A replica that is stuck at an entry may be fetching what it needs for it from
 // the one that is leaving.
 func TestTrapAReplicaKeepsItsDataUntilAMajorityHasAppliedItsRemoval(t *testing.T) {

@@ -72,7 +72,11 @@ func (g *Group) startSnapshot(to transport.NodeID, term uint64) {
 	}
 	// A majority may need a voter. And a learner that needs a second snapshot was
 	// outrun by the log, as it would be again.
-	urgent := !slices.Contains(g.applied.learners, to) || g.steering.installed == to
+	learner := slices.Contains(g.applied.learners, to)
+	urgent := !learner || g.steering.installed == to
+	if learner {
+		g.steering.snapshots++
+	}
 	g.host.spawn(func() {
 		status := raft.SnapshotFinish
 		if err := g.sendSnapshot(to, term, urgent); err != nil {

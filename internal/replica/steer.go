@@ -32,6 +32,8 @@ type steering struct {
 	nextHandover int64                       // the first tick at which one may be tried
 	lending      bool                        // the last one was a loan
 	installed    transport.NodeID            // the last to have installed a snapshot, unless members have changed since
+	snapshots    int                         // begun for learners since they have
+	gotOn        int64                       // the last tick at which no learner was stalled
 }
 
 // A contact is what a member's replies to heartbeats have said, in ticks.
@@ -44,7 +46,7 @@ type contact struct {
 }
 
 func newSteering(now int64) steering {
-	return steering{began: now, contacts: map[transport.NodeID]contact{}, recoveries: map[transport.NodeID]uint64{}}
+	return steering{began: now, gotOn: now, contacts: map[transport.NodeID]contact{}, recoveries: map[transport.NodeID]uint64{}}
 }
 
 // isNewRecovery reports whether an inquiry is the first of its recovery.
@@ -93,12 +95,13 @@ func (g *Group) steer(now int64) {
 	if !g.leading() {
 		return
 	}
+	g.noteHeadway(now)
 	wanted := g.host.config.Placement.Replicas(g.shard)
 	if g.applied.index >= g.steering.changeIndex && now >= g.steering.nextHandover {
 		if kind, node := g.nextChange(wanted, now); node != 0 {
 			if g.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node))}) == nil {
 				g.advance()
-				g.steering.changeIndex, g.steering.installed = g.logEnd().index, 0
+				g.steering.changeIndex, g.steering.installed, g.steering.snapshots = g.logEnd().index, 0, 0
 			}
 		} else if to := g.successor(wanted, now); to != 0 {
 			g.handOver(to, now)

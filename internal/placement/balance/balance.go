@@ -42,7 +42,7 @@ type Node struct {
 	Zone  string
 	State State
 	Live  bool
-	Full  bool // its disk has no room for another replica
+	Unfit bool // for another replica: its disk is full, or it has failed to catch up with one
 }
 
 // A Wish says where a shard belongs, and how far it may be from there.
@@ -87,7 +87,7 @@ type host struct {
 }
 
 // usable reports whether the node may be given a replica, or a lead.
-func (h *host) usable() bool { return h.State == Active && h.Live && !h.Full }
+func (h *host) usable() bool { return h.State == Active && h.Live && !h.Unfit }
 
 // A planner holds the wishes as edited so far, and the sums that follow from them.
 type planner struct {
@@ -145,7 +145,7 @@ func (p *planner) busiedBy(w Wish) (busy []*host) {
 		return nil
 	}
 	for _, id := range w.Arriving {
-		if h := p.hosts[id]; h.Live && !h.Full {
+		if h := p.hosts[id]; h.Live && !h.Unfit {
 			busy = append(busy, h)
 		}
 	}

@@ -108,7 +108,7 @@ func (p *planner) unwanted(w Wish) (worst *host) {
 		nodes = w.Arriving
 	}
 	for _, id := range nodes {
-		if h := p.hosts[id]; (h.State != Active || h.Full && w.Moving()) && (worst == nil || cmp.Or(one(worst.Live)-one(h.Live), int(h.State)-int(worst.State)) > 0) {
+		if h := p.hosts[id]; (h.State != Active || h.Unfit && w.Moving()) && (worst == nil || cmp.Or(one(worst.Live)-one(h.Live), int(h.State)-int(worst.State)) > 0) {
 			worst = h
 		}
 	}
