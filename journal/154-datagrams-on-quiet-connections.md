@@ -58,8 +58,15 @@ and for what it costs on three nodes.
 There 4,565 of 51,332 datagrams were made up for by the stream, and there was no election.
 
 On 24 VMs, 86-88% of the writes to sockets were datagrams at 16,000 and 32,000 requests a second, and about 0.1% of those were missed.
-**We have no run on VMs without datagrams to set beside that.** None could be started while this was built. So the gain in packets
-is measured, and the gain in CPU is not.
+A build that switched every 4 s there gave these medians of five turns, at 835 statements a second for each of 22 machines with clients:
+
+| For each statement | Packets | The machine's CPU, µs | of which the tunnel | the server | p50 of a write, ms |
+|---|---|---|---|---|---|
+| TCP only | 5.16 | 1,359 | 309 | 471 | 6.3 |
+| Datagrams, and [155](155-raft-between-distant-peers.md) | 4.28 | 1,273 | 271 | 482 | 5.7 |
+
+**That is 6% of the CPU, less than we hoped.** Flat out we could not tell the two apart: about 3,200 statements a second for each machine,
+at 450 µs. With only 23 peers many acknowledgements still ride. We expect more among 400, but have not measured it.
 
 ## Tests that tested nothing
 

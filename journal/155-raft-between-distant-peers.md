@@ -28,12 +28,16 @@ The machines' CPU for a request did not move: 1,730 and 1,709 µs without it, 1,
 On three nodes with 8 cores, at 28,000 statements a second, no connection is quiet. There the two changes cost nothing that we could see: 211 µs a statement without
 and 210 with, and a write's p50 of 1.8 and 1.65 ms.
 
-## Spacing the log's writes
+## Spacing the log's writes: built and removed
 
 On those VMs each log synced 540 times a second, for 0.8 syncs a request. We built a pause that begins syncs a third of a commit's time
 apart, and 4 ms at most. Frames leave as a sync ends, so they thin out too. It does nothing where commits are quick, as in both
 set-ups above. With the six nodes on an overloaded host, where a write took 30-40 ms, it cut syncs from 0.28 to 0.15 a statement and frames from 0.74 to 0.45.
-It adds up to 4 ms to a write, and to the time that a hot row's lock is held ([132](132-a-hot-row.md)). Without a measurement on VMs we left it out.
+It adds up to 4 ms to a write, and to the time that a hot row's lock is held ([132](132-a-hot-row.md)).
+
+On the 24 VMs it hardly engaged at 18,000 requests a second: 0.64 syncs a statement against 0.65, and 1,265 µs against 1,273. Flat out it
+halved the syncs and cut Raft's frames from 0.57 to 0.23 a statement. Yet packets did not fall, and the CPU fell by 0-6% in four
+pairs of turns, while the rate drifted by more. We left it out.
 
 A second follower that gets its entries late was not tried again ([115](115-following-the-request.md)).
 
