@@ -62,7 +62,9 @@ duration is over. It replaces four tables whose names begin with tortureSEED_.`,
 	flags.DurationVar(&config.Lease, "lease", 0, "how long a schema lease lasts (default: by the seed)")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only these kinds of fault, such as kill,old-disk")
 	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of docs/TESTING.md to throw in every node, such as a safeguard's")
-	flags.BoolVar(&config.Moves, "moves", false, "drain nodes and undo it all the while, and replace those that are down for seconds; needs four nodes or more")
+	for _, variant := range config.Variants() {
+		flags.BoolVar(variant.On, variant.Name, false, variant.Meaning)
+	}
 	flags.StringVar(&plan, "plan", "", "follow the plan in this `file`, which an earlier run left, instead of a seed")
 	flags.StringVar(&recorded, "history", "", "run nothing, and judge the history in this `file` again")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")

@@ -10,10 +10,13 @@ import (
 	"ledgerline/internal/scrape"
 	"ledgerline/internal/torture/client"
 	"ledgerline/internal/torture/nemesis"
+	"ledgerline/internal/torture/operator"
 )
 
 const (
-	monitorGap = 500 * time.Millisecond
+	// monitorGap is longer by itself again for each nodesPerGap nodes.
+	monitorGap  = 500 * time.Millisecond
+	nodesPerGap = 40
 	// scrapeTimeout is for a reading that a verdict rests on.
 	scrapeTimeout  = 10 * time.Second
 	failedRenewals = "ledgerline_lease_failed_renewals_total"
@@ -34,6 +37,17 @@ var (
 		"shard.fetch-piece":    "fetch-piece",
 	}
 )
+
+// What the variants and the larger clusters are there to reach, and the metric that counts each.
+var reachMetrics = map[string]string{
+	"ledgerline_placement_edits_total":            mapEdit,
+	operator.LeadsMoved:                           "lead-moved-for-load",
+	"ledgerline_courier_bypasses_total":           "courier-bypassed",
+	"ledgerline_transport_datagrams_total":        "datagram",
+	"ledgerline_transport_missed_datagrams_total": "datagram-missed",
+}
+
+const mapEdit = "map-edit"
 
 // Leak is what a violation says of a cluster that is at rest, and still holds something.
 const Leak = "something is left"
@@ -73,7 +87,8 @@ func newMonitor(dsns []string, local []*nemesis.Node) (*monitor, error) {
 }
 
 func (m *monitor) run(ctx context.Context) {
-	for ; nemesis.Sleep(ctx, monitorGap); m.poll(ctx, monitorGap) {
+	gap := monitorGap * time.Duration(1+len(m.urls)/nodesPerGap)
+	for ; nemesis.Sleep(ctx, gap); m.poll(ctx, gap) {
 		for _, node := range m.local {
 			node.Tend()
 		}
@@ -99,6 +114,9 @@ func (m *monitor) poll(ctx context.Context, timeout time.Duration) {
 			m.note(counter{i, BulkFiles}, metrics[BulkFiles])
 			for metric, race := range raceMetrics {
 				m.note(counter{i, race}, metrics[metric])
+			}
+			for metric, what := range reachMetrics {
+				m.note(counter{i, what}, metrics[metric])
 			}
 			if m.local == nil {
 				return
@@ -154,7 +172,10 @@ func (m *monitor) races() map[string]int {
 func (m *monitor) leaks(ctx context.Context) (found error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	for _, url := range m.urls {
+	for i, url := range m.urls {
+		if m.local != nil && m.local[i].Absent() {
+			continue
+		}
 		metrics, err := scrape.Metrics(ctx, url)
 		if err != nil {
 			return err

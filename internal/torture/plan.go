@@ -22,28 +22,40 @@ type Plan struct {
 	Shards   int
 	Lease    time.Duration
 	Volatile bool // every kill is a power cut
+	Variants []string
 	Schedule []nemesis.Order
 }
 
-// The first line of a plan. Each further line is one fault.
-const planHeading = "seed %d nodes %d shards %d lease %s volatile %t\n"
+// The first line of a plan, but for the names of its variants, which follow. Each
+// further line is one fault.
+const planHeading = "seed %d nodes %d shards %d lease %s volatile %t"
 
 // drawShape lets the seed decide what config leaves open of the cluster. Most
 // leases are short, so that many faults outlast one.
 func drawShape(config Config) *Plan {
 	seed := config.Seed
+	nodes, shards := []int{5, 3, 5}[seed%3], []int{4, 6, 8, 3}[seed%4]
+	if config.Moves || config.Fleet || config.Skew {
+		// Replicas need somewhere to go, and a value some shards to be divided among.
+		nodes, shards = []int{7, 5, 12}[seed%3], []int{12, 24}[seed%2]
+	}
+	if config.Fleet && seed%4 == 0 {
+		nodes = 3 // etcd grows as they join
+	}
 	return &Plan{
 		Seed:     seed,
-		Nodes:    cmp.Or(config.Nodes, []int{5, 3, 5}[seed%3]),
-		Shards:   cmp.Or(config.Shards, []int{4, 6, 8, 3}[seed%4]),
+		Nodes:    cmp.Or(config.Nodes, nodes),
+		Shards:   cmp.Or(config.Shards, shards),
 		Lease:    cmp.Or(config.Lease, time.Second*[]time.Duration{10, 2, 2, 3, 2, 2, 3}[seed%7]),
 		Volatile: seed%5 != 0,
+		Variants: config.variantNames(),
 	}
 }
 
 // Save writes the plan as text.
 func (p *Plan) Save(path string) error {
 	text := fmt.Appendf(nil, planHeading, p.Seed, p.Nodes, p.Shards, p.Lease, p.Volatile)
+	text = fmt.Appendln(nil, strings.Join(append([]string{string(text)}, p.Variants...), " "))
 	for _, order := range p.Schedule {
 		text = fmt.Appendln(text, order)
 	}
@@ -61,10 +73,15 @@ func LoadPlan(path string) (*Plan, error) {
 	if _, err = fmt.Sscanf(string(text), planHeading, &p.Seed, &p.Nodes, &p.Shards, &lease, &p.Volatile); err == nil {
 		p.Lease, err = time.ParseDuration(lease)
 	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	if words, fixed := strings.Fields(lines[0]), len(strings.Fields(planHeading)); err == nil && len(words) > fixed {
+		p.Variants = words[fixed:]
+		err = new(Config).adoptVariants(p.Variants)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s:1: %w", path, err)
 	}
-	for i, line := range strings.Split(strings.TrimSpace(string(text)), "\n")[1:] {
+	for i, line := range lines[1:] {
 		order, err := nemesis.ParseOrder(line)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", path, i+2, err)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestADrawnPlanIsReadBack(t *testing.T) {
-	drawn, path := drawShape(Config{Seed: 7}), filepath.Join(t.TempDir(), PlanFile)
+	drawn, path := drawShape(Config{Seed: 7, Fleet: true, Light: true}), filepath.Join(t.TempDir(), PlanFile)
 	n := &nemesis.Nemesis{Config: nemesis.Config{Lease: drawn.Lease}, Hooked: true}
 	var err error
 	if drawn.Schedule, err = n.Draw(drawn.Seed, time.Hour, nil); err != nil {
@@ -30,6 +30,7 @@ func TestABadPlanIsRefused(t *testing.T) {
 	const heading = "seed 1 nodes 3 shards 3 lease 2s volatile true\n"
 	for text, want := range map[string]string{
 		"":                                       ":1: ",
+		strings.TrimSpace(heading) + " gentle":   `no variant "gentle"`,
 		heading + "1s kill owner 1s":             ":2: ",
 		heading + "soon kill owner 1s - 5":       "invalid duration",
 		heading + "1s maim owner 1s - 5":         `no fault "maim"`,

@@ -24,6 +24,7 @@ type Report struct {
 	Audits       int               `json:"index_audits"` // those that EXPLAIN confirmed
 	Races        map[string]int    `json:"rare_races"`
 	Files        int               `json:"files_from_large_commits"`
+	Reached      map[string]int    `json:"reached,omitempty"`
 	Violations   []check.Violation `json:"violations"`
 	Gaps         []string          `json:"gaps,omitempty"` // why it proves too little to pass
 }
@@ -31,7 +32,7 @@ type Report struct {
 // Judge checks a history, and counts what is in it.
 func Judge(h *history.History) *Report {
 	r := &Report{
-		Seed: h.Seed, Races: h.Races, Files: h.Files, Skipped: h.Skipped,
+		Seed: h.Seed, Races: h.Races, Files: h.Files, Skipped: h.Skipped, Reached: h.Reached,
 		Faults: len(h.Faults), Transactions: len(h.Transactions), Violations: check.All(h),
 		FaultKinds: map[string]int{}, ChangeEnds: map[string]int{}, Outcomes: map[string]int{}, Errors: map[string]int{},
 	}
@@ -58,6 +59,11 @@ func Judge(h *history.History) *Report {
 	if len(r.Races) == 0 {
 		r.Gaps = append(r.Gaps, "no rare race was reached")
 	}
+	for _, what := range h.Wanted {
+		if h.Reached[what] == 0 {
+			r.Gaps = append(r.Gaps, "it never reached: "+what)
+		}
+	}
 	r.Passed = len(r.Violations) == 0 && len(r.Gaps) == 0
 	return r
 }
@@ -69,7 +75,7 @@ func (r *Report) countChange(kind string, change *history.Change) {
 	}
 }
 
-// String is one line, and one more for each thing that is wrong.
+// String is a line or two, and one more for each thing that is wrong.
 func (r *Report) String() string {
 	verdict := "FAILED"
 	if r.Passed {
@@ -78,6 +84,9 @@ func (r *Report) String() string {
 	lines := []string{fmt.Sprintf("seed %d %s: %d faults, %d index changes, %d transactions (%d committed, %d unknown), %d index audits, %d files from large commits, rare races %s",
 		r.Seed, verdict, r.Faults, r.Changes, r.Transactions, r.Outcomes[string(history.Committed)], r.Outcomes[string(history.Unknown)],
 		r.Audits, r.Files, strings.TrimPrefix(fmt.Sprint(r.Races), "map"))}
+	if len(r.Reached) > 0 {
+		lines = append(lines, "reached "+strings.TrimPrefix(fmt.Sprint(r.Reached), "map"))
+	}
 	if len(r.Skipped) > 0 {
 		lines = append(lines, "skipped, for want of -tags faults: "+strings.Join(r.Skipped, ", "))
 	}

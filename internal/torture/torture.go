@@ -2,9 +2,9 @@
 // It was written from those promises and the user documents alone, and knows the
 // database only as a user does.
 //
-// A run has four parts, each a package: clients send traffic and change indexes,
-// the nemesis does harm meanwhile, both write to one history, and when all is
-// healed the checks judge it.
+// Each part of a run is a package: clients send traffic and change indexes, the
+// nemesis does harm meanwhile, an operator may change the fleet, all write to one
+// history, and when all is healed the checks judge it.
 package torture
 
 import (
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"ledgerline/internal/torture/client"
 	"ledgerline/internal/torture/history"
 	"ledgerline/internal/torture/nemesis"
+	"ledgerline/internal/torture/operator"
 )
 
 // HistoryFile is the name of the history in a run's directory.
@@ -43,8 +45,8 @@ type Config struct {
 	Dir      string        // for the history, and for the nodes; it must be empty
 	Rate     int           // transactions a second
 	Patience time.Duration // for each thing that must happen once the faults are over
-	Light    bool          // no large commits, and no TRUNCATE or DROP TABLE
-	Moves    bool          // replicas move all the while, as nodes are drained
+
+	Light, Skew, Moves, Fleet, Rolling bool // see Variants
 
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
@@ -72,6 +74,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	if config.Plan != nil {
 		config.Seed = config.Plan.Seed
+		if err := config.adoptVariants(config.Plan.Variants); err != nil {
+			return nil, err
+		}
 	}
 	r := &run{Config: config, recorder: history.NewRecorder()}
 	do := r.local
@@ -81,7 +86,11 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err := cmp.Or(do(ctx), ctx.Err()); err != nil {
 		return nil, err
 	}
+	for _, what := range reachMetrics {
+		r.recorder.Count(what, r.monitor.total(what))
+	}
 	h := r.recorder.History()
+	h.Wanted = config.wanted()
 	h.Seed, h.Races, h.Files = config.Seed, r.monitor.races(), r.monitor.total(BulkFiles)
 	return Judge(h), h.Save(filepath.Join(config.Dir, HistoryFile))
 }
@@ -90,9 +99,13 @@ type run struct {
 	Config
 	recorder *history.Recorder
 	monitor  *monitor
+	operator *operator.Operator // nil if the cluster is someone else's
 }
 
 func (r *run) remote(ctx context.Context) error {
+	if r.Moves || r.Fleet || r.Rolling {
+		return errors.New("the nodes of someone else's cluster are not ours to move or restart")
+	}
 	return r.underTraffic(ctx, nil, func(*client.Clients) { nemesis.Sleep(ctx, r.Duration) })
 }
 
@@ -104,11 +117,11 @@ func (r *run) local(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	if err := cluster.Start(ctx); err != nil {
+	if err := r.found(ctx, cluster, plan.Nodes); err != nil {
 		return err
 	}
 	r.DSNs = cluster.DSNs()
-	n := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: plan.Lease, Scratch: r.Dir})
+	n := nemesis.New(nemesis.Config{Cluster: cluster, Recorder: r.recorder, Lease: plan.Lease, Scratch: r.Dir, Spares: r.spares()})
 	defer r.searchLogs(n)
 	defer n.KillAll()
 	if r.recorder.History().Skipped = n.Skipped(); (len(r.Switches) > 0 || r.Plan != nil) && !n.Hooked {
@@ -123,16 +136,48 @@ func (r *run) local(ctx context.Context) error {
 		return err
 	}
 	return r.underTraffic(ctx, n.Nodes, func(clients *client.Clients) {
-		n.Leaders = clients.Leaders
-		if r.Scenario == nil {
-			r.stallChanges(ctx, n, clients)
-			r.injectFaults(ctx, n, plan.Schedule, clients.Patience)
+		n.Traffic, r.operator = clients, operator.New(n, clients)
+		if r.Scenario != nil {
+			faulty, heal := context.WithTimeout(ctx, r.Duration)
+			defer heal()
+			r.Scenario(faulty, n, clients)
 			return
 		}
-		faulty, heal := context.WithTimeout(ctx, r.Duration)
-		defer heal()
-		r.Scenario(faulty, n, clients)
+		if !r.stallChanges(ctx, n, clients) {
+			return
+		}
+		if r.Rolling {
+			r.operator.RestartInTurn(ctx)
+		}
+		if r.Moves || r.Fleet {
+			defer r.operator.Begin(ctx, r.Fleet)()
+		}
+		r.injectFaults(ctx, n, plan.Schedule, clients.Patience)
 	})
+}
+
+// found starts the first nodes of a cluster. The others are left to join later.
+func (r *run) found(ctx context.Context, cluster *supervisor.Cluster, founders int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, defaultPatience, errors.New("the cluster does not start"))
+	defer cancel()
+	if founders == len(cluster.Nodes) {
+		return cluster.Start(ctx)
+	}
+	for _, node := range cluster.Nodes {
+		join := &node.Argv[slices.Index(node.Argv, "--join")+1]
+		*join = strings.Join(strings.Split(*join, ",")[:founders], ",")
+	}
+	for _, node := range cluster.Nodes[:founders] {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	for _, node := range cluster.Nodes[:founders] {
+		if !nemesis.Await(ctx, node.Ready) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
 }
 
 // injectFaults follows a schedule for the run's duration. A slow machine gets
@@ -156,11 +201,11 @@ func (r *run) layOut(plan *Plan) supervisor.Options {
 		switches = append([]string{"disk.volatile"}, switches...)
 	}
 	flags := []string{"--lease", plan.Lease.String(), "--retention", retention.String(), "--memory", "1GB"}
-	if r.Moves {
+	if r.Moves || r.Fleet {
 		flags = append(flags, "--dead-after", "1s")
 	}
 	return supervisor.Options{
-		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: plan.Nodes, Shards: plan.Shards,
+		Binary: r.Binary, Dir: filepath.Join(r.Dir, "cluster"), Nodes: plan.Nodes + r.spares(), Shards: plan.Shards,
 		Flags: flags,
 		Env:   []string{"LEDGERLINE_FAULTS=" + strings.Join(switches, ",")},
 	}
@@ -174,7 +219,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	}
 	clients, err := client.Prepare(ctx, client.Config{
 		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Patience: cmp.Or(r.Patience, defaultPatience),
-		Light: r.Light, Recorder: r.recorder,
+		Light: r.Light, Skew: r.Skew, Numbered: local != nil, Recorder: r.recorder,
 	})
 	if err != nil {
 		return err
@@ -187,22 +232,28 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	background.Go(func() { r.monitor.run(watching) })
 
 	clients.Start(ctx)
-	moving, rest := context.WithCancel(ctx)
-	if r.Moves {
-		background.Go(func() { r.keepMoving(moving) })
-	}
 	harm(clients)
-	rest()
 	const writesAfterHealing = 20
 	recovered := awaitWrites(ctx, clients, writesAfterHealing)
+	if !recovered {
+		clients.Abandon()
+	}
+	// With the traffic still going, since a fleet must settle under it.
+	placed := !recovered || !r.Moves && !r.Fleet || r.operator.Settle(ctx)
 	clients.Stop()
 	r.monitor.poll(ctx, scrapeTimeout)
 	if !recovered {
 		r.recorder.Incident("settles", "no writes succeed, although the faults are over")
 		return nil
 	}
-	settled := clients.Settle(ctx)
-	if r.recorder.History().Settled = settled; settled {
+	var absent []int
+	for _, node := range local {
+		if node.Absent() {
+			absent = append(absent, node.ID)
+		}
+	}
+	settled := clients.Settle(ctx, absent)
+	if r.recorder.History().Settled = settled; settled && placed {
 		clients.Eventually(ctx, Leak, func() error { return r.monitor.leaks(ctx) })
 	}
 	return nil
@@ -211,7 +262,8 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 // stallChanges comes before the faults. It stops the index changes at each of
 // their steps, and requires writes to go on meanwhile. So "never held up" is
 // judged without a stopwatch: a write that waited for the job would wait for ever.
-func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+// It reports whether they did.
+func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) bool {
 	const writes = 15
 	for _, point := range nemesis.ChangePoints {
 		if !n.Hooked {
@@ -219,17 +271,19 @@ func (r *run) stallChanges(ctx context.Context, n *nemesis.Nemesis, clients *cli
 		}
 		release := n.Hold(point)
 		patient, giveUp := context.WithTimeout(ctx, clients.Patience)
-		if !n.AwaitHeld(patient, point) || !awaitWrites(ctx, clients, writes) {
-			r.recorder.Incident("held-up", "writes, or index changes, did not go on with jobs stopped at %s", point)
-		}
+		wentOn := n.AwaitHeld(patient, point) && awaitWrites(ctx, clients, writes)
 		giveUp()
-		release()
+		if release(); !wentOn {
+			r.recorder.Incident("held-up", "writes, or index changes, did not go on with jobs stopped at %s", point)
+			return false
+		}
 	}
 	awaitWrites(ctx, clients, 4*writes)
 	// A machine too busy for the nodes to keep their leases is a fault as well.
 	if r.monitor.poll(ctx, scrapeTimeout); r.monitor.total(failedRenewals) == 0 {
 		r.recorder.History().Calm = r.recorder.Now()
 	}
+	return true
 }
 
 func awaitWrites(ctx context.Context, clients *client.Clients, count int64) bool {

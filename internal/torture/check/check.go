@@ -44,6 +44,7 @@ func All(h *history.History) []Violation {
 	c.checkChanges()
 	c.checkListings()
 	c.checkErrors()
+	c.checkRestarts()
 	c.checkLeases()
 
 	c.traceVersions()

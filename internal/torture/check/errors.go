@@ -11,18 +11,22 @@ func (c *checker) checkErrors() {
 			continue
 		}
 		c.requireDocumented(f, t)
-		conflict := f.Code == "40001" || f.Code == "40P01"
 		switch {
 		case f.Code == "23505" && !c.mayExist(f.Constraint, t.Span):
 			c.report("refused", "%v was refused by %s, which was not readable then", t, f.Constraint)
-		case conflict && t.Block && t.Level != history.ReadCommitted && onlyReads(t):
+		case conflict(f) && t.Block && t.Level != history.ReadCommitted && onlyReads(t):
 			c.report("refused", "%v only read, and met a conflict", t)
-		case t.Return > c.Calm || f.Code == "23505":
-			// A fault may be to blame, or the data.
-		case t.Private || !conflict && f.Code != "72000":
+		case t.Return <= c.Calm && !ownDoing(t):
 			c.report("refused", "%v failed while nothing but index changes went on", t)
 		}
 	}
+}
+
+func conflict(f *history.Failure) bool { return f.Code == "40001" || f.Code == "40P01" }
+
+// ownDoing reports whether the traffic alone can explain a transaction's failure.
+func ownDoing(t *history.Transaction) bool {
+	return t.Failure.Code == "23505" || !t.Private && (conflict(t.Failure) || t.Failure.Code == "72000")
 }
 
 func onlyReads(t *history.Transaction) bool {

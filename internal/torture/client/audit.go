@@ -153,6 +153,9 @@ func (s *session) compare(query string, asOf int64) bool {
 	if match := indexPlan.FindStringSubmatch(indexed.plan); match != nil {
 		audit.Index = match[1]
 	}
+	if dividesValue(query, indexed.plan) {
+		s.Recorder.Count(DividedValue, 1)
+	}
 	audit.ScanPlan, audit.Rows = scanned.plan, len(scanned.rows)
 	audit.Missing, audit.Extra = subtract(scanned.rows, indexed.rows), subtract(indexed.rows, scanned.rows)
 	s.Recorder.Add(audit)

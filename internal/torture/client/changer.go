@@ -146,7 +146,7 @@ func (c *changer) change(ctx context.Context, change *history.Change, name, stat
 		if session := conn.conn.PgConn(); cancel && !detach && timeout == 0 {
 			defer time.AfterFunc(delay, func() { _ = session.CancelRequest(ctx) }).Stop()
 		}
-		sent, change.Call = true, c.Recorder.Now()
+		sent, change.Node, change.Call = true, conn.id, c.Recorder.Now()
 		return conn.run(ctx, statement)
 	})
 	change.Return = c.Recorder.Now()
@@ -197,7 +197,7 @@ func (s *session) steerJob(call string, id int64) {
 // it waits no longer than Patience: Settle reports a job that hangs.
 func (c *changer) follow(ctx context.Context, change *history.Change, name string) {
 	deadline := time.Now().Add(c.Patience)
-	for misses := 0; misses < searches && time.Now().Before(deadline); time.Sleep(retryGap) {
+	for misses := 0; misses < searches && c.wanted.Err() == nil && time.Now().Before(deadline); time.Sleep(retryGap) {
 		if ctx.Err() == nil {
 			deadline = time.Now().Add(c.Patience)
 		}

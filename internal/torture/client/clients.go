@@ -18,7 +18,10 @@ import (
 
 const (
 	writersPerNode = 3
-	retryGap       = 50 * time.Millisecond
+	// mostGateways bounds the nodes that have writers of their own. Audits and index
+	// changes go through all.
+	mostGateways = 24
+	retryGap     = 50 * time.Millisecond
 )
 
 // Config describes the traffic.
@@ -28,15 +31,18 @@ type Config struct {
 	Rate     int           // transactions a second, from all writers together
 	Patience time.Duration // bounds each wait for what must happen once no fault is in force
 	Light    bool          // no large commits, and no TRUNCATE or DROP TABLE
+	Skew     bool          // a further table is so large and uneven that its indexes divide common values
+	Numbered bool          // DSNs[i] is node i+1, or will be once it has joined
 	Recorder *history.Recorder
 }
 
 // Clients are all the connections of a run.
 type Clients struct {
 	Config
-	nodes  []node
-	tables []*table // that the writers share
-	large  *table   // nil if the traffic is light
+	nodes    []node
+	gateways []node   // those that have writers
+	tables   []*table // that the writers share
+	large    *table   // nil if the traffic is light
 
 	errands chan errand
 	streams atomic.Uint64
@@ -47,6 +53,12 @@ type Clients struct {
 
 	// Each changer shares this for one change at a time. Build has it alone.
 	changing sync.RWMutex
+
+	hotShards atomic.Pointer[[]Shard] // as last seen
+
+	// Requests outlast the context of their client, and end only with this one.
+	wanted  context.Context
+	abandon context.CancelFunc
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -60,10 +72,15 @@ type node struct {
 
 // Prepare creates and loads the tables. It needs a healthy cluster.
 func Prepare(ctx context.Context, config Config) (*Clients, error) {
-	c := &Clients{Config: config, errands: make(chan errand), tables: newTables(config.Seed, len(config.DSNs)*writersPerNode)}
-	for _, dsn := range config.DSNs {
-		c.nodes = append(c.nodes, node{dsn: dsn, writes: new(atomic.Int64)})
+	c := &Clients{Config: config, errands: make(chan errand)}
+	c.wanted, c.abandon = context.WithCancel(context.Background())
+	for i, dsn := range config.DSNs {
+		if c.nodes = append(c.nodes, node{dsn: dsn, writes: new(atomic.Int64)}); config.Numbered {
+			c.nodes[i].id = i + 1
+		}
 	}
+	gateways := min(len(c.nodes), mostGateways)
+	c.tables = newTables(config.Seed, gateways*writersPerNode, config.Skew)
 	if !config.Light {
 		c.large = newLargeTable(config.Seed, slices.Max(c.tables[len(c.tables)-1].keys)+1)
 	}
@@ -74,6 +91,9 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 	defer first.close()
 	if err := c.identifyNodes(ctx, first); err != nil {
 		return nil, err
+	}
+	for i := range gateways {
+		c.gateways = append(c.gateways, c.nodes[i*len(c.nodes)/gateways])
 	}
 	for _, t := range c.allTables() {
 		if err := t.create(ctx, first); err != nil {
@@ -97,10 +117,10 @@ func (c *Clients) Start(ctx context.Context) {
 		random := c.newRandom()
 		c.running.Go(func() { run(ctx, random) })
 	}
-	for i := range len(c.nodes) * writersPerNode {
+	for i := range len(c.gateways) * writersPerNode {
 		start(func(ctx context.Context, random *rand.Rand) { c.newWriter(i, random).run(ctx) })
 	}
-	for _, n := range c.nodes {
+	for _, n := range c.gateways {
 		start(func(ctx context.Context, random *rand.Rand) { c.pester(ctx, n, random) })
 	}
 	start(c.stageDuels)
@@ -114,7 +134,7 @@ func (c *Clients) Start(ctx context.Context) {
 	if c.Light {
 		return
 	}
-	for _, n := range c.nodes {
+	for _, n := range c.gateways {
 		start(func(ctx context.Context, random *rand.Rand) { c.load(ctx, n, random) })
 	}
 	start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).truncate(ctx) })
@@ -128,6 +148,10 @@ func (c *Clients) Stop() {
 	c.stop()
 	c.running.Wait()
 }
+
+// Abandon makes every client give up what it has begun, for a cluster that will
+// not answer. The outcomes of those requests are recorded as unknown.
+func (c *Clients) Abandon() { c.abandon() }
 
 // AwaitWrites waits until every table has taken a number of further writes, and
 // reports whether that happened before ctx ended.

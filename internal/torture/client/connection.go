@@ -173,7 +173,7 @@ func (s *session) choose(avoid *connection) (chosen *connection) {
 // use runs work on an open connection, for a bounded time that does not end
 // with the run: a request that was sent is always seen through.
 func (s *session) use(c *connection, limit time.Duration, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	ctx, cancel := context.WithTimeout(s.wanted, limit)
 	defer cancel()
 	err := c.open(ctx)
 	if err == nil {

@@ -99,7 +99,7 @@ func (c *Clients) WriteThrough(ctx context.Context, id, count int) (answered fun
 			c.Recorder.Add(w.execute(p))
 			answers.Add(1)
 			// A node without a lease cannot tell the timestamp until it has one again.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Patience)
+			ctx, cancel := context.WithTimeout(c.wanted, c.Patience)
 			defer cancel()
 			for p.Outcome == history.Committed && p.Commit == 0 && w.conn != nil && !w.conn.IsClosed() && sleep(ctx, retryGap) {
 				w.askTimestamp(ctx, p)

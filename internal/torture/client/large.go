@@ -107,7 +107,7 @@ func (c *Clients) inLull() bool { return !c.Light && c.Recorder.Now()%cycle >= c
 func (c *Clients) load(ctx context.Context, n node, random *rand.Rand) {
 	w := &writer{Clients: c, connection: connection{node: n}, random: random}
 	defer w.close()
-	t, gap := c.large, loadGap*time.Duration(len(c.nodes))/readsPerLoad
+	t, gap := c.large, loadGap*time.Duration(len(c.gateways))/readsPerLoad
 	for sleep(ctx, upTo(random, 2*gap)) {
 		if w.connect(ctx) != nil {
 			continue

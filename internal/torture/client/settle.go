@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -12,10 +13,12 @@ import (
 // Settle takes the last look, once the faults and the clients have stopped:
 // every job must end, and every node must answer for every table. Then it drops
 // the indexes, so that whatever is left of them is a leak. It stops at the first
-// thing that does not happen, and reports whether all did.
-func (c *Clients) Settle(ctx context.Context) bool {
+// thing that does not happen, and reports whether all did. The absent nodes are
+// those that never joined, or were removed and stopped.
+func (c *Clients) Settle(ctx context.Context, absent []int) bool {
 	s := c.newSession(rand.New(rand.NewPCG(c.Seed, 0)))
 	defer s.close()
+	s.connections = slices.DeleteFunc(s.connections, func(conn *connection) bool { return slices.Contains(absent, conn.id) })
 	settled := c.Eventually(ctx, "a job does not end", s.jobsEnded)
 	for _, t := range c.allTables() {
 		for _, conn := range s.connections {
@@ -61,6 +64,9 @@ func (s *session) jobsEnded() error {
 }
 
 func (s *session) lockAll(t *table) error {
+	if t.skewed {
+		return s.lockSkewed(t)
+	}
 	rows, err := s.ask(fmt.Sprintf("SELECT id FROM %s FOR UPDATE NOWAIT", t.name))
 	ballast := 0
 	for _, row := range rows {
@@ -68,10 +74,16 @@ func (s *session) lockAll(t *table) error {
 			ballast++
 		}
 	}
-	if err == nil && ballast != t.ballast {
-		s.Recorder.Incident("lost-write", "%s has %d of its %d first rows", t.name, ballast, t.ballast)
+	if err == nil {
+		s.requireBallast(t, ballast)
 	}
 	return err
+}
+
+func (s *session) requireBallast(t *table, found int) {
+	if found != t.ballast {
+		s.Recorder.Incident("lost-write", "%s has %d of its %d first rows", t.name, found, t.ballast)
+	}
 }
 
 func (s *session) dropIndexes(t *table) error {

@@ -226,6 +226,9 @@ func (w *writer) drawRow(s statement, key int) []any {
 	if !oneIn(w.random, 8) {
 		a = w.drawA()
 	}
+	if s.table.skewed && oneIn(w.random, 2) {
+		a = pick(w.random, commonValues...)
+	}
 	b := pick[any](w.random, nil, "", "a", "ab", "Ab", "AB", "a b", "z", "Zebra", "é")
 	if s.table.guarded && slices.Contains(s.table.hot(), key) && oneIn(w.random, 2) {
 		u = 1 + w.random.IntN(uniqueValues)

@@ -23,6 +23,7 @@ const (
 	// Ballast rows, from this key on, are never written again. They give a build
 	// some work, and hold the duplicates on which some must fail.
 	firstBallast = 1_000_000
+	ballastBatch = 25_000
 
 	// rowColumns is what parseRow reads.
 	rowColumns = "id, log, a, b, u, w"
@@ -35,6 +36,7 @@ type table struct {
 	keys    []int
 	guarded bool          // u has a permanent unique index; otherwise it stays NULL
 	large   bool          // each key is a run of rows
+	skewed  bool          // its ballast is large, and has common values
 	rest    time.Duration // added between its audits, and between its index changes
 	ballast int
 	leads   [][]string // of the indexes that each of its changers looks after
@@ -46,10 +48,13 @@ type table struct {
 
 // newTables returns a table that has an index at all times and two changes at
 // once, and one that is often without any, so that its writes stay on one shard.
-func newTables(seed uint64, writers int) []*table {
+func newTables(seed uint64, writers int, skew bool) []*table {
 	tables := []*table{
 		{name: fmt.Sprintf("torture%d_guarded", seed), guarded: true, ballast: 50, leads: [][]string{{"a", "lower", "u"}, {"b", "log", "w", "life"}}},
 		{name: fmt.Sprintf("torture%d_plain", seed), ballast: 600, leads: [][]string{{"a", "b", "lower", "log", "w", "life"}}},
+	}
+	if skew {
+		tables = append(tables, newSkewedTable(seed))
 	}
 	count := hotKeys + serialKeys + coldKeys + writers*privateKeys
 	for i, t := range tables {
@@ -82,13 +87,20 @@ func (t *table) creation() []string {
 	if t.guarded {
 		unique = "UNIQUE"
 	}
-	return []string{
+	creation := []string{
 		"DROP TABLE IF EXISTS " + t.name,
 		fmt.Sprintf("CREATE TABLE %s (id int PRIMARY KEY, life bigint NOT NULL, log text NOT NULL, a int, b text, u int %s, w int)", t.name, unique),
-		// Exactly two rows share a negative life.
-		fmt.Sprintf("INSERT INTO %s SELECT %d + n, -1 - n %% %d, n::text, n %% 41 - 20, 'Ballast' || (n %% 7)::text, NULL, NULL FROM generate_series(1, %d) AS n",
-			t.name, firstBallast, t.ballast-1, t.ballast),
 	}
+	values := "n % 41 - 20, 'Ballast' || (n % 7)::text"
+	if t.skewed {
+		values = skewedValues
+	}
+	for loaded := 0; loaded < t.ballast; loaded += ballastBatch {
+		// Exactly two rows share a negative life.
+		creation = append(creation, fmt.Sprintf("INSERT INTO %s SELECT %d + n, -1 - n %% %d, n::text, %s, NULL, NULL FROM generate_series(%d, %d) AS n",
+			t.name, firstBallast, t.ballast-1, values, loaded+1, min(loaded+ballastBatch, t.ballast)))
+	}
+	return creation
 }
 
 func parseRow(values []string) history.Row {
@@ -158,6 +170,9 @@ func (f form) query(random *rand.Rand, t *table, whole bool) string {
 	columns := pick(random, f.columns, f.columns, rowColumns)
 	if !whole && oneIn(random, 6) {
 		columns = "count(*), sum(id)"
+	}
+	if t.skewed { // Its ballast is too much to fetch, and is left to check_index.
+		condition = fmt.Sprintf("(%s) AND id + 0 < %d", condition, firstBallast+skewedSample)
 	}
 	return fmt.Sprintf("SELECT %s FROM %s WHERE %s", columns, t.name, condition)
 }

@@ -94,27 +94,3 @@ func Address(dsn string) (string, error) {
 	}
 	return net.JoinHostPort(config.Host, strconv.Itoa(int(config.Port))), nil
 }
-
-// Leaders returns the id of each shard's leader, as far as any node tells at once.
-func (c *Clients) Leaders(ctx context.Context) (ids []int) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout/2)
-	defer cancel()
-	answers := make(chan [][]string, len(c.nodes))
-	for _, n := range c.nodes {
-		go func() {
-			conn := &connection{node: n}
-			defer conn.close()
-			if rows, err := conn.query(ctx, "SELECT leader FROM ledgerline.shards WHERE leader IS NOT NULL"); err == nil {
-				answers <- rows
-			}
-		}()
-	}
-	select {
-	case rows := <-answers:
-		for _, row := range rows {
-			ids = append(ids, int(number(row[0])))
-		}
-	case <-ctx.Done():
-	}
-	return ids
-}

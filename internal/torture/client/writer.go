@@ -29,13 +29,13 @@ type writer struct {
 func (c *Clients) newWriter(number int, random *rand.Rand) *writer {
 	return &writer{
 		Clients: c, number: number, random: random,
-		connection: connection{node: c.nodes[number/writersPerNode], simple: number%writersPerNode == 0},
+		connection: connection{node: c.gateways[number/writersPerNode], simple: number%writersPerNode == 0},
 	}
 }
 
 func (w *writer) run(ctx context.Context) {
 	defer w.close()
-	gap := time.Second * time.Duration(len(w.nodes)*writersPerNode) / time.Duration(w.Rate)
+	gap := time.Second * time.Duration(len(w.gateways)*writersPerNode) / time.Duration(w.Rate)
 	for ctx.Err() == nil {
 		if w.connect(ctx) != nil {
 			sleep(ctx, retryGap)
@@ -156,7 +156,7 @@ func (w *writer) some(keys []int, count int) []int {
 }
 
 func (w *writer) execute(p *plan) *history.Transaction {
-	ctx, cancel := context.WithTimeout(context.Background(), writerTimeout)
+	ctx, cancel := context.WithTimeout(w.wanted, writerTimeout)
 	defer cancel()
 	t := &p.Transaction
 	t.Call = w.Recorder.Now()

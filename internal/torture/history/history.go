@@ -25,6 +25,8 @@ type History struct {
 	Races   map[string]int // how often each rare race was reached
 	Files   int            // that nodes made straight from large commits
 	Skipped []string       // the faults that the binary had no hooks for
+	Reached map[string]int // how often each thing happened that a variant or a size is there for
+	Wanted  []string       // those without which the run proves too little
 
 	Transactions []*Transaction
 	Indexes      []*Index
@@ -78,6 +80,10 @@ const CutEtcd = "cut-etcd"
 // CleanStop is the kind of fault that begins when a node has shut itself down.
 const CleanStop = "stop"
 
+// Restart is the kind of fault that lasts from a SIGTERM until the node is ready
+// again, while nothing else is wrong with any node.
+const Restart = "rolling-restart"
+
 // An Incident is something wrong that needs no other record to show it, such as
 // a panic or a job that never ends.
 type Incident struct {
@@ -94,7 +100,9 @@ type Recorder struct {
 }
 
 // NewRecorder starts the clock of a run.
-func NewRecorder() *Recorder { return &Recorder{began: time.Now()} }
+func NewRecorder() *Recorder {
+	return &Recorder{began: time.Now(), history: History{Reached: map[string]int{}}}
+}
 
 // Now returns the real time since the run began.
 func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
@@ -127,6 +135,15 @@ func (r *Recorder) Add(event any) {
 // Incident records an Incident that was noticed just now.
 func (r *Recorder) Incident(check, format string, args ...any) {
 	r.Add(&Incident{At: r.Now(), Check: check, Detail: fmt.Sprintf(format, args...)})
+}
+
+// Count notes that something was reached so many times more.
+func (r *Recorder) Count(what string, times int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if times > 0 {
+		r.history.Reached[what] += times
+	}
 }
 
 // History returns the record, once all who add to it have stopped.

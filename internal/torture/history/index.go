@@ -24,6 +24,7 @@ type Index struct {
 // first knew how it ended.
 type Change struct {
 	Span
+	Node      int      `json:",omitempty"` // that the statement was sent to
 	Cancelled bool     `json:",omitempty"` // the client asked for that, or may have
 	Done      bool     `json:",omitempty"` // the client was told that it was
 	Failure   *Failure `json:",omitempty"` // or else this, unless it detached

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"sync"
 )
 
 // The roles at which a fault may be aimed.
@@ -14,30 +16,69 @@ const (
 	Timekeeper  = "timekeeper"
 	Owner       = "owner"
 	EtcdLeader  = "etcd-leader"
-	anyone      = "anyone" // Up to five nodes are all members of etcd.
+	anyone      = "anyone"
+
+	// Of up to five nodes, each is all of these. In a fleet most are none.
+	EtcdVoter  = "etcd-voter"
+	HotLeader  = "hot-leader"
+	hotReplica = "hot-replica"
+	gateway    = "gateway"
 )
 
-var aims = []string{ShardLeader, Timekeeper, Owner, EtcdLeader, anyone}
+// Each is listed as often as its weight.
+var (
+	aims      = []string{ShardLeader, Timekeeper, Owner, EtcdLeader, anyone}
+	fleetAims = append(slices.Clone(aims), EtcdVoter, HotLeader, HotLeader, hotReplica, gateway, gateway)
+)
+
+// Traffic tells the ids of the nodes that matter to the clients.
+type Traffic interface {
+	Leaders(context.Context) []int
+	HotNodes(context.Context) (leaders, replicas []int)
+	Gateways() []int
+}
 
 // Holder returns a node that has a role, or nil if none says so.
 func (n *Nemesis) Holder(ctx context.Context, role string, random *rand.Rand) *Node {
+	var ids []int
 	switch role {
 	case anyone:
-		return nil
 	case ShardLeader:
-		if leaders := n.Leaders(ctx); len(leaders) > 0 {
-			return n.Nodes[pick(random, leaders)-1]
+		ids = n.Traffic.Leaders(ctx)
+	case HotLeader:
+		ids, _ = n.Traffic.HotNodes(ctx)
+	case hotReplica:
+		_, ids = n.Traffic.HotNodes(ctx)
+	case gateway:
+		ids = n.Traffic.Gateways()
+	case EtcdVoter:
+		ids = n.claimants(role)
+	default:
+		if ids = n.claimants(role); len(ids) > 0 {
+			return n.Nodes[ids[0]-1]
 		}
+	}
+	if len(ids) == 0 {
 		return nil
 	}
-	for _, node := range n.Nodes {
+	return n.Nodes[pick(random, ids)-1]
+}
+
+// claimants returns the ids of the nodes whose metrics show a role.
+func (n *Nemesis) claimants(role string) []int {
+	ids := make([]int, len(n.Nodes))
+	var asking sync.WaitGroup
+	for i, node := range n.Nodes {
 		if node.Paused() {
 			continue
 		}
-		metrics, _ := node.request(http.MethodGet, "/metrics")
-		if bytes.Contains(metrics, fmt.Appendf(nil, "ledgerline_role{role=%q} 1\n", role)) {
-			return node
-		}
+		asking.Go(func() {
+			metrics, _ := node.request(http.MethodGet, "/metrics")
+			if bytes.Contains(metrics, fmt.Appendf(nil, "ledgerline_role{role=%q} 1\n", role)) {
+				ids[i] = node.ID
+			}
+		})
 	}
-	return nil
+	asking.Wait()
+	return slices.DeleteFunc(ids, func(id int) bool { return id == 0 })
 }

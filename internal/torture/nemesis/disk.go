@@ -18,7 +18,7 @@ func emptyDisk(ctx context.Context, a *attack) {
 // oldDisk brings a node back with a copy of its disk from a moment ago, or from
 // the last time that this happened.
 func oldDisk(ctx context.Context, a *attack) {
-	copied := filepath.Join(a.Scratch, "old-disk")
+	copied := filepath.Join(a.Scratch, fmt.Sprint("old-disk-", a.ID))
 	if _, err := os.Stat(copied); err != nil || a.random.IntN(2) == 0 {
 		if a.CopyDisk(copied) != nil {
 			return

@@ -25,6 +25,7 @@ type kind struct {
 	hooked     bool // it needs a binary built with -tags faults
 	losesData  bool // that the node had synced
 	trap       bool // it waits for its victim at a point
+	ofFleets   bool // it is drawn only for a fleet, so that the seeds of small clusters keep their meaning
 	companions int  // further nodes that it takes
 	inject     func(context.Context, *attack)
 }
@@ -55,6 +56,9 @@ var kinds = []kind{
 	{name: "hung-disk", weight: 2, hooked: true, inject: suffer("disk.hung")},
 	{name: "never-adopt", weight: 3, hooked: true, inject: suffer("lease.never-adopt")},
 	{name: "deaf-watch", weight: 2, hooked: true, inject: suffer("catalog.deaf", "lease.deaf-census", "change.deaf-owner")},
+	{name: "stale-map", weight: 4, hooked: true, ofFleets: true, inject: suffer("placement.stale")},
+	{name: "lossy", weight: 4, hooked: true, ofFleets: true, companions: 1, inject: suffer("net.lossy")},
+	{name: "unfit", weight: 3, hooked: true, ofFleets: true, inject: suffer("node.unfit")},
 }
 
 // The places at which a node can be stopped. Only a job's owner reaches those of a change.
@@ -108,8 +112,7 @@ func kill(ctx context.Context, a *attack) {
 }
 
 func stop(ctx context.Context, a *attack) {
-	a.doom()
-	a.Stop()
+	a.ShutDown()
 	a.last(ctx, "")
 	a.Revive()
 }

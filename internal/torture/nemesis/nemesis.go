@@ -5,8 +5,9 @@
 // wrong answer is the database's fault:
 //
 //   - A node suffers one fault at a time, but several nodes may at once.
-//   - Only one node of a run ever loses data that it had synced.
-//   - Every fault ends, and every node comes back.
+//   - Only one node loses data that it had synced, until it has been removed and
+//     its replicas are rebuilt.
+//   - Every fault ends, and every node comes back unless it is removed.
 package nemesis
 
 import (
@@ -24,10 +25,15 @@ import (
 const (
 	// After a burst of faults the cluster gets a moment in which to be whole, or
 	// else a run would mostly test that a dead cluster gives no answers.
-	burst       = 6
-	mostBreath  = 4 * time.Second
-	mostVictims = 3
-	pollGap     = 20 * time.Millisecond
+	burst            = 6
+	mostBreath       = 4 * time.Second
+	victimsPerVolley = 3 // bounds those who suffer at once, for each fault of a volley
+	pollGap          = 20 * time.Millisecond
+
+	// From this many nodes on, the roles sit apart, and a cluster counts as a fleet.
+	smallestFleet = 10
+	// For so many nodes, one more fault begins at each moment.
+	nodesPerFault = 50
 )
 
 // Config describes a Nemesis.
@@ -35,8 +41,9 @@ type Config struct {
 	Cluster  *supervisor.Cluster
 	Recorder *history.Recorder
 	Lease    time.Duration
-	Scratch  string                      // a directory for copies of disks
-	Leaders  func(context.Context) []int // the id of each shard's leader
+	Scratch  string // a directory for copies of disks
+	Spares   int    // so many of the last nodes have not been started, and may join
+	Traffic  Traffic
 }
 
 // A Nemesis is in charge of a running cluster's processes.
@@ -44,6 +51,9 @@ type Nemesis struct {
 	Config
 	Nodes  []*Node
 	Hooked bool // the nodes were built with -tags faults
+
+	// A kill of all claims no victims. This keeps it apart from what Seize allows.
+	sweeping sync.Mutex
 
 	mutex   sync.Mutex
 	victims map[*Node]bool
@@ -53,13 +63,19 @@ type Nemesis struct {
 // New takes charge of a cluster that serves SQL.
 func New(config Config) *Nemesis {
 	n := &Nemesis{Config: config, victims: map[*Node]bool{}}
-	for _, node := range config.Cluster.Nodes {
-		n.Nodes = append(n.Nodes, &Node{Node: node, recorder: config.Recorder})
+	for i, node := range config.Cluster.Nodes {
+		spare := i >= len(config.Cluster.Nodes)-config.Spares
+		n.Nodes = append(n.Nodes, &Node{Node: node, recorder: config.Recorder, doomed: spare, absent: spare})
 	}
 	_, err := n.Nodes[0].Point("table.commit")
 	n.Hooked = err == nil
 	return n
 }
+
+func (n *Nemesis) isFleet() bool { return n.Spares > 0 || len(n.Nodes) >= smallestFleet }
+
+// volley returns how many faults begin together.
+func (n *Nemesis) volley() int { return 1 + len(n.Nodes)/nodesPerFault }
 
 // Run follows a schedule until ctx ends, and returns once all faults are healed.
 func (n *Nemesis) Run(ctx context.Context, schedule []Order) {
@@ -81,7 +97,7 @@ func (n *Nemesis) Run(ctx context.Context, schedule []Order) {
 				a.strike(round, victims)
 			})
 		}
-		if (i+1)%burst == 0 {
+		if (i+1)%(burst*n.volley()) == 0 {
 			n.breathe(ctx)
 		}
 	}
@@ -90,13 +106,18 @@ func (n *Nemesis) Run(ctx context.Context, schedule []Order) {
 }
 
 // claim waits until the fault's victims are free of other faults, and takes them.
+// It takes none if the fault would have to wait for a node to return.
 func (a *attack) claim(ctx context.Context) []*Node {
 	order := a.random.Perm(len(a.Nodes))
-	if aimed := a.Holder(ctx, a.Aim, a.random); aimed != nil {
+	aimed := a.Holder(ctx, a.Aim, a.random)
+	if aimed != nil {
 		order = slices.Insert(order, 0, slices.Index(a.Nodes, aimed))
 	}
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !(a.losesData && a.fragileIsAbsent()) {
 		if victims := a.take(order, a.kind); victims != nil {
+			if victims[0] == aimed && a.isFleet() {
+				a.Recorder.Count("hit-"+a.Aim, 1)
+			}
 			return victims
 		}
 		Sleep(ctx, pollGap)
@@ -109,12 +130,12 @@ func (n *Nemesis) take(order []int, k kind) (victims []*Node) {
 	defer n.mutex.Unlock()
 	for _, i := range order {
 		node := n.Nodes[i]
-		spared := k.losesData && n.fragile != nil && n.fragile != node
+		spared := node.Absent() || k.losesData && n.fragile != nil && n.fragile != node
 		if !spared && !n.victims[node] && !slices.Contains(victims, node) && len(victims) <= k.companions {
 			victims = append(victims, node)
 		}
 	}
-	if len(victims) == 0 || len(n.victims)+len(victims) > mostVictims {
+	if len(victims) == 0 || len(n.victims)+len(victims) > victimsPerVolley*n.volley() {
 		return nil
 	}
 	for _, node := range victims {
@@ -134,31 +155,70 @@ func (n *Nemesis) release(victims []*Node) {
 	}
 }
 
+func (n *Nemesis) fragileIsAbsent() bool {
+	fragile := n.Fragile()
+	return fragile != nil && fragile.Absent()
+}
+
+// Fragile returns the only node that may lose synced data, or nil if any may.
+func (n *Nemesis) Fragile() *Node {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.fragile
+}
+
+// Replaced says that no shard and no seat of etcd counts on a node any more, and
+// that none ever will. So another may lose data now.
+func (n *Nemesis) Replaced(node *Node) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.fragile == node {
+		n.fragile = nil
+	}
+}
+
+// Seize waits until a node is free of faults, and keeps them away while act runs.
+// It reports whether it got the node before ctx ended.
+func (n *Nemesis) Seize(ctx context.Context, node *Node, losesData bool, act func()) bool {
+	if !Await(ctx, func() bool { return n.take([]int{node.ID - 1}, kind{losesData: losesData}) != nil }) {
+		return false
+	}
+	defer n.release([]*Node{node})
+	n.sweeping.Lock()
+	defer n.sweeping.Unlock()
+	act()
+	return true
+}
+
 // breathe waits a little for every node to serve.
 func (n *Nemesis) breathe(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, mostBreath)
 	defer cancel()
 	Await(ctx, func() bool {
-		return !slices.ContainsFunc(n.Nodes, func(node *Node) bool { return !node.Serving() })
+		return !slices.ContainsFunc(n.Nodes, func(node *Node) bool { return !node.Absent() && !node.Serving() })
 	})
 }
 
 // killAll kills every node in the midst of whatever else is being done to it.
 // Sometimes one of them comes back with a bad disk.
 func (a *attack) killAll(ctx context.Context, endOthers func()) {
+	defer a.breathe(ctx)
+	a.sweeping.Lock()
+	defer a.sweeping.Unlock()
 	a.Record(killAll, "", a.Nodes, func() {
 		a.KillAll()
 		endOthers()
 		Sleep(ctx, min(a.Duration, time.Second))
 	})
-	if badDisk, ordered := kindNamed(a.Detail); ordered && a.fragile != nil {
-		a.kind = badDisk
-		a.strike(ctx, []*Node{a.fragile})
+	if badDisk, ordered := kindNamed(a.Detail); ordered {
+		if fragile := a.Fragile(); fragile != nil && !fragile.Absent() {
+			a.kind = badDisk
+			a.strike(ctx, []*Node{fragile})
+		}
 	}
 	for _, node := range a.Nodes {
 		node.Revive()
 	}
-	a.breathe(ctx)
 }
 
 // KillAll kills all nodes at as nearly one moment as it can.

@@ -23,6 +23,7 @@ type Node struct {
 
 	mutex  sync.Mutex
 	doomed bool // it was killed, or told to kill itself
+	absent bool // it has yet to join, or was taken away, and no fault's end brings it back
 }
 
 // Crash kills the node, if it is running.
@@ -46,7 +47,7 @@ func (n *Node) Revive() {
 }
 
 func (n *Node) revive() {
-	if n.Running() {
+	if n.absent || n.Running() {
 		return
 	}
 	n.noteExit()
@@ -54,6 +55,36 @@ func (n *Node) revive() {
 	if err := n.Start(); err != nil {
 		n.recorder.Incident("exit", "node %d cannot be started: %v", n.ID, err)
 	}
+}
+
+// ShutDown stops the node cleanly.
+func (n *Node) ShutDown() {
+	n.doom()
+	n.Stop()
+}
+
+// Leave kills the node, if it is running, and keeps it down until Enter.
+func (n *Node) Leave() {
+	n.mutex.Lock()
+	n.noteExit()
+	n.doomed, n.absent = true, true
+	n.mutex.Unlock()
+	n.Kill()
+}
+
+// Enter starts a node that is absent.
+func (n *Node) Enter() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.absent = false
+	n.revive()
+}
+
+// Absent reports whether the node has yet to join, or has left.
+func (n *Node) Absent() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.absent
 }
 
 // Tend restarts a node that has ended by itself, as an operator's supervisor would.
@@ -96,6 +127,10 @@ func (n *Node) Off(switches ...string) {
 		n.insist(http.MethodDelete, "/fault/switches/"+name)
 	}
 }
+
+// Drop takes back a switch that does no harm if it stays. Unlike Off, it leaves a
+// node alone that some fault has paused or killed.
+func (n *Node) Drop(name string) { _, _ = n.request(http.MethodDelete, "/fault/switches/"+name) }
 
 // Arm says what is to happen to whoever reaches a point.
 func (n *Node) Arm(point, action string) error {

@@ -46,7 +46,7 @@ func ParseOrder(line string) (o Order, err error) {
 	switch {
 	case !known:
 		return o, fmt.Errorf("there is no fault %q", o.Kind)
-	case !slices.Contains(aims, o.Aim):
+	case !slices.Contains(fleetAims, o.Aim):
 		return o, fmt.Errorf("there is no role %q", o.Aim)
 	case !slices.Contains(k.details(o.Aim), o.Detail):
 		return o, fmt.Errorf("%s has no detail %q", o.Kind, o.Detail)
@@ -62,7 +62,7 @@ func (n *Nemesis) Draw(seed uint64, duration time.Duration, only []string) (sche
 	for _, k := range kinds {
 		if n.Hooked || !k.hooked {
 			possible = append(possible, k.name)
-			if len(only) == 0 || slices.Contains(only, k.name) {
+			if len(only) == 0 && (n.isFleet() || !k.ofFleets) || slices.Contains(only, k.name) {
 				urn = append(urn, slices.Repeat([]kind{k}, k.weight)...)
 			}
 		}
@@ -73,8 +73,15 @@ func (n *Nemesis) Draw(seed uint64, duration time.Duration, only []string) (sche
 		}
 	}
 	random := rand.New(rand.NewPCG(seed, 1<<32))
-	for duration > 0 {
-		o := Order{After: between(random, meanGap/4, meanGap*7/4).Round(time.Millisecond)}
+	aims := aims
+	if n.isFleet() {
+		aims = fleetAims
+	}
+	for volley := n.volley(); duration > 0; {
+		var o Order
+		if len(schedule)%volley == 0 {
+			o.After = between(random, meanGap/4, meanGap*7/4).Round(time.Millisecond) * time.Duration(volley+1) / 2
+		}
 		k := pick(random, urn)
 		o.Kind, o.Aim, o.Chance = k.name, pick(random, aims), random.Uint64()
 		// Some end before anyone takes over, and some outlast a lease.

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+)
+
+// This file is the table whose indexes divide their common values among shards.
+// Only a large table's do, so it also gives builds and moves some bytes to carry.
+
+const (
+	skewedBallast = 300_000
+	// skewedSample of the ballast's rows are part of an audit's answer.
+	skewedSample = 200
+	// skewedValues are a and b of ballast row n. The conditions of the forms ask for the common ones.
+	skewedValues = "CASE WHEN n % 7 = 0 THEN -1 WHEN n % 7 = 1 THEN 3 ELSE 100 + n END, CASE WHEN n % 7 = 2 THEN '' WHEN n % 7 = 3 THEN 'ab' ELSE n::text END"
+)
+
+// DividedValue is the name under which audits of a divided value are counted.
+const DividedValue = "divided-value"
+
+var (
+	commonValues = []int{-1, 3} // of a
+	oneValue     = regexp.MustCompile(`WHERE \((a|b|lower\(b\)) = `)
+	shardsAsked  = regexp.MustCompile(`Shards: (\d+) of (\d+)`)
+)
+
+func newSkewedTable(seed uint64) *table {
+	return &table{name: fmt.Sprintf("torture%d_skewed", seed), skewed: true, ballast: skewedBallast, leads: [][]string{{"a"}, {"b", "lower"}}, rest: time.Second / 2}
+}
+
+// dividesValue reports whether a query for one value asks several shards, but not all.
+func dividesValue(query, plan string) bool {
+	asked := shardsAsked.FindStringSubmatch(plan)
+	return oneValue.MatchString(query) && asked != nil && asked[1] != "1" && asked[1] != asked[2]
+}
+
+// lockSkewed is lockAll, but only counts the ballast, which is too much for one transaction.
+func (s *session) lockSkewed(t *table) error {
+	if _, err := s.ask(fmt.Sprintf("SELECT id FROM %s WHERE id < %d FOR UPDATE NOWAIT", t.name, firstBallast)); err != nil {
+		return err
+	}
+	rows, err := s.ask(fmt.Sprintf("SELECT count(*) FROM %s WHERE id >= %d", t.name, firstBallast))
+	if err == nil {
+		s.requireBallast(t, int(number(rows[0][0])))
+	}
+	return err
+}
