@@ -1,15 +1,20 @@
 package torture
 
 import (
+	"context"
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"ledgerline/internal/testcluster"
 	"ledgerline/internal/torture"
+	"ledgerline/internal/torture/check"
+	"ledgerline/internal/torture/client"
+	"ledgerline/internal/torture/nemesis"
 )
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, at its full length")
@@ -98,6 +103,24 @@ func TestClusterOfSomeoneElse(t *testing.T) {
 	victim.Start()
 	if running.Wait(); err != nil || len(report.Violations) > 0 {
 		t.Fatal(report, err)
+	}
+}
+
+// A paused cluster closes no connections, so only the checker can end its requests.
+func TestAClusterThatNeverComesBackFails(t *testing.T) {
+	t.Parallel()
+	testcluster.AwaitTurn(t)
+	report := run(t, torture.Config{
+		Seed: 1, Nodes: 3, Shards: shards, Light: true, Duration: longestScenario, Patience: time.Second,
+		Scenario: func(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+			clients.AwaitWrites(ctx, 10)
+			for _, node := range n.Nodes {
+				node.Suspend()
+			}
+		},
+	})
+	if !slices.ContainsFunc(report.Violations, func(v check.Violation) bool { return v.Check == "settles" }) {
+		t.Error("want a violation of settles")
 	}
 }
 

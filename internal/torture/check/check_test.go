@@ -192,6 +192,22 @@ var histories = []struct {
 	{"served under a brief lease that a clean stop gave back", briefLease(true, CleanStop), nil},
 	{"served under a brief lease that ended for no reason", briefLease(true, "kill"), []string{"lease"}},
 	{"served without a lease just before a clean stop", briefLease(false, CleanStop), []string{"lease"}},
+
+	{"refused while another node restarts", restarting(2, refused("57P03")), []string{"restart"}},
+	{"a row lock is lost while another node restarts", restarting(2, refused("40001")), []string{"restart"}},
+	{"a deadlock while another node restarts", restarting(2, refused("40P01")), nil},
+	{"refused by the node that restarts", restarting(1, refused("57P03")), nil},
+	{"a build fails while a node restarts", restarting(1, indexed(Index{Create: Change{Span: span(3, 4), Status: "failed", JobError: "SQLSTATE 57P03"}})), []string{"restart"}},
+}
+
+// refused is a write through node 1 that failed.
+func refused(code string) History {
+	return after(failed(during(3, unanswered(wrote(Update, 1, 2, ""))), Failure{Code: code}))
+}
+
+func restarting(node int, h History) History {
+	h.Faults = []*Fault{{Span: span(2, 5), Kind: Restart, Nodes: []int{node}}}
+	return h
 }
 
 // briefLease is an answer between two censuses without a lease, and then a fault.

@@ -166,6 +166,9 @@ func (f form) query(random *rand.Rand, t *table, whole bool) string {
 	condition := f.conditions[0]
 	if !whole {
 		condition = pick(random, f.conditions...)
+		if t.skewed && oneIn(random, 2) {
+			condition = f.conditions[min(1, len(f.conditions)-1)] // In each of its forms, that asks for a common value.
+		}
 	}
 	columns := pick(random, f.columns, f.columns, rowColumns)
 	if !whole && oneIn(random, 6) {
