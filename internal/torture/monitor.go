@@ -43,6 +43,7 @@ var reachMetrics = map[string]string{
 	"ledgerline_placement_edits_total":            mapEdit,
 	operator.LeadsMoved:                           "lead-moved-for-load",
 	"ledgerline_courier_bypasses_total":           "courier-bypassed",
+	"ledgerline_lease_lapses_total":               "lease-lapsed",
 	"ledgerline_transport_datagrams_total":        "datagram",
 	"ledgerline_transport_missed_datagrams_total": "datagram-missed",
 }

@@ -23,12 +23,13 @@ const (
 	HotLeader  = "hot-leader"
 	hotReplica = "hot-replica"
 	gateway    = "gateway"
+	courier    = "courier"
 )
 
 // Each is listed as often as its weight.
 var (
 	aims      = []string{ShardLeader, Timekeeper, Owner, EtcdLeader, anyone}
-	fleetAims = append(slices.Clone(aims), EtcdVoter, HotLeader, HotLeader, hotReplica, gateway, gateway)
+	fleetAims = append(slices.Clone(aims), EtcdVoter, HotLeader, HotLeader, hotReplica, gateway, gateway, courier)
 )
 
 // Traffic tells the ids of the nodes that matter to the clients.
@@ -51,6 +52,9 @@ func (n *Nemesis) Holder(ctx context.Context, role string, random *rand.Rand) *N
 		_, ids = n.Traffic.HotNodes(ctx)
 	case gateway:
 		ids = n.Traffic.Gateways()
+	case courier:
+		ids = n.couriers(pick(random, n.Nodes))
+		ids = ids[:min(1, len(ids))]
 	case EtcdVoter:
 		ids = n.claimants(role)
 	default:
@@ -62,6 +66,18 @@ func (n *Nemesis) Holder(ctx context.Context, role string, random *rand.Rand) *N
 		return nil
 	}
 	return n.Nodes[pick(random, ids)-1]
+}
+
+// couriers returns the ids of the nodes that may take a node's renewals to etcd:
+// its courier, and two that stand in. The first ten nodes have none.
+func (n *Nemesis) couriers(node *Node) (ids []int) {
+	const first, group, count = 11, 100, 3
+	for i := range count {
+		if id := first + (node.ID-first)/group*group + i; node.ID >= first && id <= len(n.Nodes) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // claimants returns the ids of the nodes whose metrics show a role.

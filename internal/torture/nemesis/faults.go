@@ -47,7 +47,7 @@ var kinds = []kind{
 	{name: "mute", weight: 3, hooked: true, inject: cut("cut-to")},
 	{name: "deafen", weight: 3, hooked: true, inject: cut("cut-from")},
 	{name: "cut-link", weight: 3, hooked: true, inject: cutLink},
-	{name: "cut-from-etcd", weight: 5, hooked: true, inject: cut(history.CutEtcd)},
+	{name: "cut-from-etcd", weight: 5, hooked: true, inject: cutFromEtcd},
 	{name: "delay", weight: 4, hooked: true, inject: suffer("net.delay")},
 	{name: "slow-disk", weight: 3, hooked: true, inject: suffer("disk.slow")},
 	{name: "full-disk", weight: 3, hooked: true, inject: suffer("disk.full")},
@@ -176,6 +176,24 @@ func cut(ways ...string) func(context.Context, *attack) {
 	return func(ctx context.Context, a *attack) {
 		a.switched(ctx, func(*Node) []string { return a.Cuts(a.group, ways...) })
 	}
+}
+
+// cutFromEtcd mostly cuts a node off from its couriers too, if it has any. Otherwise
+// it can still renew its lease through them, and the check of leases must not count the cut.
+func cutFromEtcd(ctx context.Context, a *attack) {
+	couriers := slices.DeleteFunc(a.couriers(a.Node), func(id int) bool { return id == a.ID })
+	if len(couriers) > 0 && a.random.IntN(3) == 0 {
+		defer a.Off(history.CutEtcd)
+		if a.On(history.CutEtcd) == nil {
+			a.last(ctx, "but not from its couriers")
+		}
+		return
+	}
+	switches := []string{history.CutEtcd}
+	for _, id := range couriers {
+		switches = append(switches, fmt.Sprint("cut-to/", id))
+	}
+	suffer(switches...)(ctx, a)
 }
 
 // Cuts returns the switches that sever a group from all other nodes.
