@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"ledgerline/internal/torture/check"
 	"ledgerline/internal/torture/history"
@@ -15,6 +16,7 @@ type Report struct {
 	Passed       bool              `json:"passed"`
 	Faults       int               `json:"faults"`
 	FaultKinds   map[string]int    `json:"fault_kinds"`
+	MostAtOnce   int               `json:"most_nodes_at_once"` // that suffered, but for kills of all
 	Skipped      []string          `json:"skipped_faults,omitempty"`
 	Changes      int               `json:"index_changes"`
 	ChangeEnds   map[string]int    `json:"index_change_ends"`
@@ -38,6 +40,7 @@ func Judge(h *history.History) *Report {
 	}
 	for _, fault := range h.Faults {
 		r.FaultKinds[fault.Kind]++
+		r.MostAtOnce = max(r.MostAtOnce, suffering(h, fault.Call))
 	}
 	for _, t := range h.Transactions {
 		if r.Outcomes[string(t.Outcome)]++; t.Failure != nil {
@@ -68,6 +71,18 @@ func Judge(h *history.History) *Report {
 	return r
 }
 
+func suffering(h *history.History, at time.Duration) int {
+	nodes := map[int]bool{}
+	for _, fault := range h.Faults {
+		if fault.Kind != history.KillAll && fault.Call <= at && at <= fault.Return {
+			for _, node := range fault.Nodes {
+				nodes[node] = true
+			}
+		}
+	}
+	return len(nodes)
+}
+
 func (r *Report) countChange(kind string, change *history.Change) {
 	if change != nil && change.Status != "" {
 		r.Changes++
@@ -81,9 +96,9 @@ func (r *Report) String() string {
 	if r.Passed {
 		verdict = "passed"
 	}
-	lines := []string{fmt.Sprintf("seed %d %s: %d faults, %d index changes, %d transactions (%d committed, %d unknown), %d index audits, %d files from large commits, rare races %s",
+	lines := []string{fmt.Sprintf("seed %d %s: %d faults, %d index changes, %d transactions (%d committed, %d unknown), %d index audits, %d files from large commits, up to %d nodes harmed at once, rare races %s",
 		r.Seed, verdict, r.Faults, r.Changes, r.Transactions, r.Outcomes[string(history.Committed)], r.Outcomes[string(history.Unknown)],
-		r.Audits, r.Files, strings.TrimPrefix(fmt.Sprint(r.Races), "map"))}
+		r.Audits, r.Files, r.MostAtOnce, strings.TrimPrefix(fmt.Sprint(r.Races), "map"))}
 	if len(r.Reached) > 0 {
 		lines = append(lines, "reached "+strings.TrimPrefix(fmt.Sprint(r.Reached), "map"))
 	}

@@ -77,6 +77,9 @@ type Fault struct {
 // CutEtcd is the kind of fault during which a node cannot renew its lease.
 const CutEtcd = "cut-etcd"
 
+// KillAll is the kind of fault in which every node is down.
+const KillAll = "kill-all"
+
 // CleanStop is the kind of fault that begins when a node has shut itself down.
 const CleanStop = "stop"
 

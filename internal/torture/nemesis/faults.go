@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	killAll      = "kill-all"
+	killAll      = history.KillAll
 	longestPause = time.Minute
 	// pointWait is how long a trap stays set before it is sprung by hand.
 	pointWait = 2 * time.Second

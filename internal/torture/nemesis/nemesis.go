@@ -90,12 +90,19 @@ func (n *Nemesis) Run(ctx context.Context, schedule []Order) {
 		if order.Kind == killAll {
 			a.killAll(ctx, func() { endRound(); active.Wait() })
 			round, endRound = context.WithCancel(ctx)
-		} else if victims := a.claim(ctx); victims != nil {
-			round := round
+		} else {
+			round, claimed := round, make(chan struct{})
 			active.Go(func() {
-				defer n.release(victims)
-				a.strike(round, victims)
+				victims := a.claim(round)
+				if close(claimed); victims != nil {
+					defer n.release(victims)
+					a.strike(round, victims)
+				}
 			})
+			// The faults of a volley take aim together.
+			if (i+1)%n.volley() == 0 {
+				<-claimed
+			}
 		}
 		if (i+1)%(burst*n.volley()) == 0 {
 			n.breathe(ctx)
