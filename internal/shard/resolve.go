@@ -88,14 +88,18 @@ type Lingering struct {
 	Inherited   []ID // holders of any age, whose release may have gone to an earlier leader
 }
 
-// watchersPerTurn is how many of an attempt's shards look into it at the same age.
-const watchersPerTurn = 16
+const (
+	// watchersPerTurn is how many of an attempt's shards look into it at the same age.
+	watchersPerTurn = 16
+	// lastAwaitedTurn is the latest turn of a shard where somebody waits for it.
+	lastAwaitedTurn = 5
+)
 
 // isDue reports whether a shard should look into a prepare now. Any participant
 // can finish an attempt for all, at the cost of a call to each. So they take turns:
 // the first few look once a period, the next few once in two periods, and so on.
 // A new leader looks at once, since it alone may have missed the outcome. A shard
-// where somebody waits cannot let its turn come: those before it may have heard.
+// where somebody waits looks early too: those before it may all have heard.
 func (c *claim) isDue(shard store.ShardID, now time.Time, period time.Duration) bool {
 	if c.since.IsZero() {
 		return true
@@ -104,7 +108,7 @@ func (c *claim) isDue(shard store.ShardID, now time.Time, period time.Duration) 
 	rank := (uint64(place) + c.ID.Sequence) % uint64(len(c.Participants)) // not always the same shards first
 	turn := time.Duration(1 + rank/watchersPerTurn)
 	if c.awaited {
-		turn = 1
+		turn = min(turn, lastAwaitedTurn)
 	}
 	if now.Sub(c.since) <= turn*period {
 		return false

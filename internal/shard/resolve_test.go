@@ -49,14 +49,14 @@ func TestParticipantsTakeTurnsAtLookingIntoAPrepare(t *testing.T) {
 }
 
 // The others may all have heard the outcome, and then none of them looks.
-func TestAPrepareThatSomebodyWaitsForIsLookedIntoInTheFirstTurn(t *testing.T) {
+func TestAPrepareThatSomebodyWaitsForIsLookedIntoEarly(t *testing.T) {
 	attempt, prepared := new(Attempt), time.Unix(1, 0)
 	for id := range store.ShardID(800) {
 		attempt.Participants = append(attempt.Participants, id)
 	}
 	c := &claim{Attempt: attempt, since: prepared, prepare: new(prepare)}
 	new(leader).hasten(c)
-	if !c.isDue(799, prepared.Add(2*time.Second), time.Second) {
+	if !c.isDue(799, prepared.Add((lastAwaitedTurn+1)*time.Second), time.Second) {
 		t.Error("the reader is left to wait for the last shard's turn")
 	}
 }
