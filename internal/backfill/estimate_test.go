@@ -19,6 +19,7 @@ func TestSkew(t *testing.T) {
 	}{
 		{"a status column", 16, 1e6, []int{30, 25, 25, 20}, true, nil},
 		{"a status column on two shards", 2, 1e6, []int{90}, true, nil},
+		{"one common value among rare ones", 16, 1e6, []int{30}, false, []int{19}},
 		{"a popular buyer", 16, 1e6, []int{1}, false, nil},
 		{"a popular buyer among many shards", 800, 1e6, []int{1}, false, []int{32}},
 		{"huge buyers among many small ones", 16, 1e6, []int{25, 13, 2}, false, []int{16, 8}},

@@ -139,10 +139,14 @@ func (n *node) whyClosed() *pgerr.Error {
 // readiness returns why the node should get no clients, or nil. A node that has
 // become ready also does its part for its peers, so that the next may be stopped.
 func (n *node) readiness() error {
-	if !n.started.Load() || n.leaving.Load() || n.plane.Starting() || n.replicas.Starting() {
+	if !n.started.Load() || n.leaving.Load() {
 		return n.whyClosed()
 	}
-	return n.leases.Check()
+	err := n.leases.Check()
+	if err == nil && (n.plane.Starting() || n.replicas.Starting()) {
+		return errBehind
+	}
+	return err
 }
 
 // fit reports whether the node should lead shards.

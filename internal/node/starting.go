@@ -15,6 +15,7 @@ const refusalTimeout = 5 * time.Second
 
 var (
 	errStarting = pgerr.New(pgerr.CannotConnectNow, "the database system is starting up")
+	errBehind   = pgerr.New(pgerr.CannotConnectNow, "the node serves SQL, but is still catching up")
 	errLeaving  = pgerr.New(pgerr.CannotConnectNow, "the database system is shutting down")
 	errNoRoom   = pgerr.New(pgerr.DiskFull, "the database system is waiting for disk space, to start up")
 )

@@ -124,8 +124,10 @@ func TestALoneNodeGrowsToThreeCopies(t *testing.T) {
 		}
 		return maps.Equal(leads, map[transport.NodeID]int{1: shards / 3, 2: shards / 3, 3: shards / 3})
 	})
-	if founders := first.Founders(shards - 1); len(founders) != 1 {
-		t.Fatalf("a shard began on %v", founders)
+	for shard := range store.ShardID(shards) {
+		if founders := first.Founders(shard); len(founders) != 1 {
+			t.Fatalf("shard %d began on %v", shard, founders)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"runtime"
@@ -153,14 +154,26 @@ func (n *Node) sinceStart() time.Duration {
 	return time.Since(n.started)
 }
 
-// Ready reports whether the node holds a lease, and so serves SQL.
+// Ready reports whether the node serves SQL, and has caught up since it started.
 func (n *Node) Ready() bool {
+	ready, _ := n.askReady()
+	return ready
+}
+
+// Serves reports whether the node holds a lease, and so serves SQL, ready or not.
+func (n *Node) Serves() bool {
+	ready, whyNot := n.askReady()
+	return ready || strings.Contains(whyNot, "serves SQL")
+}
+
+func (n *Node) askReady() (ready bool, whyNot string) {
 	response, err := probe.Get(n.HTTP + "/ready")
 	if err != nil {
-		return false
+		return false, err.Error()
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	body, _ := io.ReadAll(response.Body) // a part of the reason will do
+	return response.StatusCode == http.StatusOK, string(body)
 }
 
 // status also finds a process that someone else started from the node's Argv.

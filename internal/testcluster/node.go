@@ -44,7 +44,13 @@ func (n *Node) Pause() {
 // Resume lets a paused node go on.
 func (n *Node) Resume() { n.Signal(syscall.SIGCONT) }
 
-// AwaitReady waits until the node serves SQL.
+// AwaitServing waits until the node serves SQL. It may have yet to catch up.
+func (n *Node) AwaitServing() {
+	n.t.Helper()
+	n.awaitAlive("serve", n.Serves)
+}
+
+// AwaitReady waits until it has done that too.
 func (n *Node) AwaitReady() {
 	n.t.Helper()
 	n.awaitAlive("be ready", n.Ready)

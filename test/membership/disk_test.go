@@ -32,7 +32,7 @@ func TestEtcdsLeaderComesBackWhateverItsDisk(t *testing.T) {
 			victim.Kill()
 			tamper(victim, old)
 			victim.Start()
-			victim.AwaitReady()
+			victim.AwaitServing()
 			l.write(victim)
 
 			// Now etcd's majority needs the member that came back.

@@ -25,7 +25,7 @@ func TestServiceOutlastsANodeThatLeadsEtcdAndKeepsTheTime(t *testing.T) {
 			l.write(survivors[1])
 
 			c.recover(victim)
-			victim.AwaitReady()
+			victim.AwaitServing()
 			l.write(victim)
 			for _, n := range cluster.Nodes {
 				if n.Metric("ledgerline_clock_contradictions_total") > 0 {
@@ -62,7 +62,7 @@ func TestAllNodesRestartTogether(t *testing.T) {
 		n.Start()
 	}
 	for _, n := range c.Nodes {
-		n.AwaitReady()
+		n.AwaitServing()
 		l.check(n)
 	}
 	l.write(c.Node(1))

@@ -210,7 +210,7 @@ func TestKillingAllNodesUnderLoadLosesNothingAndHalvesNothing(t *testing.T) {
 			node.Start()
 		}
 		for _, node := range cluster.Nodes {
-			node.AwaitReady()
+			node.AwaitServing()
 		}
 	}
 	b.awaitProgress(150)

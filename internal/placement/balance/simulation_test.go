@@ -125,7 +125,8 @@ func (s *simulation) checkBalanced() {
 			}
 			zones[s.node(id).Zone] = true
 		}
-		if len(w.Nodes) != min(Copies, active) || mustSpan && len(zones) < min(Copies, len(inZone)) {
+		distinct := slices.Compact(slices.Sorted(slices.Values(w.Nodes)))
+		if len(distinct) != len(w.Nodes) || len(w.Nodes) != min(Copies, active) || mustSpan && len(zones) < min(Copies, len(inZone)) {
 			s.Fatalf("shard %d is on %v, in %d of %d zones", shard, w.Nodes, len(zones), len(inZone))
 		}
 	}

@@ -103,7 +103,7 @@ func (n *Node) noteExit() {
 }
 
 // Serving reports whether the node holds a lease, without waiting for a paused one.
-func (n *Node) Serving() bool { return n.Running() && !n.Paused() && n.Ready() }
+func (n *Node) Serving() bool { return n.Running() && !n.Paused() && n.Serves() }
 
 // Suspend pauses the node.
 func (n *Node) Suspend() { n.Signal(syscall.SIGSTOP) }
