@@ -66,4 +66,4 @@ are passed along the shortest chain.
 ## Not done
 
 Bytes and the sizes of machines are not weighed. A move to a node that is live and has room, but never
-catches up, waits for ever, and so does any repair of that shard; draining that node ends it.
+catches up, waited for ever at first; see [161](161-three-waits-without-an-end.md).

@@ -30,9 +30,8 @@ log until it has fetched them. It goes on acknowledging entries meanwhile, so th
    nodes in the map too.
 2. One of the two that had the entries could be removed, and erase itself on the leader's word. One copy
    was left, and one lost disk would have stopped the shard for good. Now a replica erases itself only once a majority of the
-   voters have *applied* its removal, and so hold all that came before. A load also counts its holders again just
-   before it logs the piece. A removal between that count and the log entry is still not seen; the leader always has
-   the entries, so it takes a lost disk as well, before the others have fetched them.
+   voters have *applied* its removal, and so hold all that came before. And the leader counts the holders as it
+   logs the piece ([161](161-three-waits-without-an-end.md)).
 
 The one earlier test of a move during a build replaced a single dead node, between two phases.
 

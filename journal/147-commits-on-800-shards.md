@@ -39,6 +39,6 @@ The first row is unsure: one node or more did not answer for its counters. The t
 ## Left
 
 - Such a COPY costs 88 µs a row, three times what it does when rows are grouped by shard and indexed afterwards ([146](146-loading-from-many-processes.md)).
-- A shard that alone misses the outcome of a commit on 800 may hold its keys for 10 s, until its turn. A new leader looks at once.
+- A shard that alone misses the outcome of a commit on 800 may hold its keys for 10 s, until its turn. A new leader looks at once, and a shard where somebody waits after a second ([161](161-three-waits-without-an-end.md)).
 - A wide commit still makes one call for each shard, not each node. Comparing its claim with the others was a fifth of a node's CPU.
 - The bound on parts suits two shards or more to a node. With fewer shards than nodes, a shard can still reach its own.

@@ -127,3 +127,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [146](146-loading-from-many-processes.md) Loading from many processes
 - [147](147-commits-on-800-shards.md) Commits on 800 shards
 - [148](148-a-hundred-million-rows.md) A hundred million rows on three machines
+- [160](160-old-disks-after-a-move.md) Old disks after a move
+- [161](161-three-waits-without-an-end.md) A piece, a move and a prepare that could be left waiting
+- [162](162-were-the-tests-loosened.md) Were the tests loosened?
