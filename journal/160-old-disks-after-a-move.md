@@ -43,4 +43,5 @@ Our first test of the wait for node 3 passed without the fix: node 4 needs only 
 
 ## Not covered
 
-A disk rolled back by less than a stamp, to before a move, on a node whose copy of the map is from before it too. A node reads the map afresh when it starts, so that takes an etcd that has gone back as well.
+A replica that was erased, and that the map wants again, vouches as a lost disk does. With a peer that is rolled back by less than a stamp to before
+the move, and a third that missed the move, that is two that have forgotten. This is from reading.

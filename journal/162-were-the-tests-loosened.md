@@ -8,9 +8,9 @@ No limit, seed, kept plan or workload of a fault test was changed. But one chang
 ## Waiting for `/ready`
 
 It used to mean that a node serves SQL. Since [126](126-a-rolling-restart.md) it also means that the node has caught up. The torture test waits for it after each
-burst of faults and each kill of all nodes. So the next fault no longer met a node that was still behind. Four directed tests waited for it before they wrote or read through such a node.
+burst of faults and each kill of all nodes. So the next fault no longer met a node that was still behind. Five directed tests waited for it before they wrote or read through such a node.
 
-`/ready` now says when a node serves but is behind. The torture test and those four wait only for that, as before. The other callers wait next for something later still, or are only setting up.
+`/ready` now says when a node serves but is behind. The torture test and those five wait only for that, as before. The other callers go on to wait or to retry, or are only setting up.
 
 ## The rest
 

@@ -47,7 +47,8 @@ func TestOperatorsOwnEtcd(t *testing.T) {
 	c, l := start(t, testcluster.Options{Flags: etcd})
 	c.Node(1).Kill()
 	c.Node(1).WipeDisk()
-	c.Node(1).Restart()
+	c.Node(1).Start()
+	c.Node(1).AwaitServing()
 	l.write(c.Node(1))
 	c.Add(c.Node(2), etcd...).Restart()
 	for _, n := range c.Nodes {
