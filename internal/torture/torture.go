@@ -111,6 +111,9 @@ func (r *run) remote(ctx context.Context) error {
 
 func (r *run) local(ctx context.Context) error {
 	plan := cmp.Or(r.Plan, drawShape(r.Config))
+	if (r.Moves || r.Fleet || r.Rolling) && plan.Nodes < 3 {
+		return errors.New("moves and restarts need three nodes or more")
+	}
 	r.recorder.History().Lease = plan.Lease
 	cluster, err := supervisor.Open(r.layOut(plan))
 	if err != nil {

@@ -109,6 +109,41 @@ func (c *Clients) WriteThrough(ctx context.Context, id, count int) (answered fun
 	return func() bool { return answers.Load() == int64(count) }
 }
 
+// HoldRows keeps some rows locked while during runs, each with another writer
+// waiting for it. They are rows whose shards one node leads, locked through
+// another. Were a lock lost, the waiter would get ahead and the holder fail.
+func (c *Clients) HoldRows(ctx context.Context, leader int, during func()) {
+	through := c.gateways[slices.IndexFunc(c.gateways, func(n node) bool { return n.id != leader })]
+	var writing, locking sync.WaitGroup
+	defer writing.Wait()
+	write := func(key int, beforeCommit func()) {
+		w := &writer{Clients: c, connection: connection{node: through}, random: c.newRandom()}
+		defer w.close()
+		if w.connect(ctx) == nil {
+			p := w.newPlan(w.insert(c.tables[1], history.Upsert, []int{key}))
+			p.Block, p.Level, p.beforeCommit = true, history.ReadCommitted, beforeCommit
+			c.Recorder.Add(w.execute(p))
+		}
+	}
+	over := make(chan struct{})
+	for _, key := range c.coldKeysLedBy(ctx, c.tables[1], leader) {
+		locking.Add(1)
+		locked := sync.OnceFunc(locking.Done)
+		writing.Go(func() {
+			defer locked()
+			write(key, func() {
+				writing.Go(func() { write(key, nil) })
+				c.Recorder.Count("row-held-over-restart", 1)
+				locked()
+				<-over
+			})
+		})
+	}
+	locking.Wait()
+	during()
+	close(over)
+}
+
 // ReadThrough reads each of the most written rows through one node, all at once,
 // so that those which it cannot answer for do not hold up the rest.
 func (c *Clients) ReadThrough(id int) {

@@ -61,6 +61,24 @@ func (c *Clients) HotNodes(ctx context.Context) (leaders, replicas []int) {
 	return leaders, replicas
 }
 
+// coldKeysLedBy returns a few: more would soon have every writer waiting for one.
+func (c *Clients) coldKeysLedBy(ctx context.Context, t *table, leader int) (keys []int) {
+	const most = 2
+	led := []string{"-1"}
+	for _, shard := range c.shardsAtOnce(ctx, fmt.Sprint("leader = ", leader)) {
+		led = append(led, fmt.Sprint(shard.ID))
+	}
+	s := c.newSession(c.newRandom())
+	defer s.close()
+	rows, err := s.ask(fmt.Sprintf("SELECT n FROM generate_series(%d, %d) AS n WHERE ledgerline.shard_of('%s', n) IN (%s) LIMIT %d",
+		t.cold()[0], t.cold()[coldKeys-1], t.name, strings.Join(led, ", "), most))
+	s.expect(err, "shard_of")
+	for _, row := range rows {
+		keys = append(keys, int(number(row[0])))
+	}
+	return keys
+}
+
 // Gateways returns the ids of the nodes that have writers.
 func (c *Clients) Gateways() (ids []int) {
 	for _, n := range c.gateways {

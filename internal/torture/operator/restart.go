@@ -30,11 +30,14 @@ func (o *Operator) RestartInTurn(ctx context.Context) {
 		node, back := waiting[i], false
 		waiting = slices.Delete(waiting, i, i+1)
 		n.Record(history.Restart, "", []*nemesis.Node{node}, func() {
-			node.ShutDown()
-			n.Record(history.CleanStop, "", []*nemesis.Node{node}, node.Revive)
 			ctx, cancel := context.WithTimeout(ctx, o.clients.Patience)
 			defer cancel()
-			if back = nemesis.Await(ctx, node.Ready); left == 1 || random.IntN(2) == 0 {
+			o.clients.HoldRows(ctx, node.ID, func() {
+				node.ShutDown()
+				n.Record(history.CleanStop, "", []*nemesis.Node{node}, node.Revive)
+				back = nemesis.Await(ctx, node.Ready)
+			})
+			if left == 1 || random.IntN(2) == 0 {
 				o.clients.AwaitWrites(ctx, writesBetween)
 			}
 		})
