@@ -42,6 +42,7 @@ func Judge(h *history.History) *Report {
 		r.FaultKinds[fault.Kind]++
 		r.MostAtOnce = max(r.MostAtOnce, suffering(h, fault.Call))
 	}
+	r.Faults -= r.FaultKinds[history.Restart] // Each is there as a clean stop too.
 	for _, t := range h.Transactions {
 		if r.Outcomes[string(t.Outcome)]++; t.Failure != nil {
 			r.Errors[cmp.Or(t.Failure.Code, "lost")]++

@@ -14,7 +14,7 @@ func TestAFleetGrowsWhileNodesAreKilled(t *testing.T) {
 	t.Parallel()
 	testcluster.AwaitTurn(t)
 	report := run(t, torture.Config{
-		Seed: 1, Nodes: 3, Shards: 4, Lease: 3 * time.Second, Rate: torture.DefaultRate / 4,
+		Seed: 1, Nodes: 3, Shards: 4, Lease: 3 * time.Second,
 		Duration: 5 * time.Second, Faults: []string{"kill"}, Light: true, Fleet: true,
 	})
 	if len(report.Violations) > 0 || report.Reached[operator.Joined] == 0 {
