@@ -93,6 +93,7 @@ func (n *node) run(ctx context.Context) error {
 		slog.Info("node started", "id", n.plane.Self(), "address", n.Advertise, "memory", humanize.IBytes(uint64(n.Memory)))
 		<-running.Done()
 		err = context.Cause(running)
+		slog.Info("node stopping", "cause", err)
 	}
 	if ctx.Err() != nil {
 		err = nil

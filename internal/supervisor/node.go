@@ -17,6 +17,9 @@ import (
 // stopGrace is how long a node has to shut down before it is killed.
 const stopGrace = 15 * time.Second
 
+// logTime is the form in which a node's own lines give the time.
+const logTime = "2006/01/02 15:04:05"
+
 // probe asks nodes about themselves. A paused node accepts a connection and
 // says nothing, hence the timeout.
 var probe = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
@@ -40,6 +43,7 @@ type Node struct {
 	child   *os.Process   // nil unless it is running
 	exited  chan struct{} // closed when the latest child has ended
 	paused  bool
+	killed  bool // Signal has sent the latest child a SIGKILL
 	started time.Time
 	pid     int  // of the latest process, ours or not
 	foreign bool // that process is running, and someone else started it
@@ -56,10 +60,10 @@ func (n *Node) Start() error {
 	if err != nil {
 		return err
 	}
-	defer log.Close()
 
 	forked := make(chan error)
 	go func() {
+		defer log.Close()
 		// The kernel kills the child when the thread that forked it ends, so
 		// that thread is kept for as long as the child lives.
 		runtime.LockOSThread()
@@ -69,8 +73,8 @@ func (n *Node) Start() error {
 		})
 		if err == nil {
 			n.child, n.pid, n.foreign = child, child.Pid, false
-			n.exited, n.started = make(chan struct{}), time.Now()
-			defer n.watch(child)
+			n.exited, n.started, n.killed = make(chan struct{}), time.Now(), false
+			defer n.watch(child, log)
 		}
 		forked <- err
 	}()
@@ -78,7 +82,8 @@ func (n *Node) Start() error {
 }
 
 // watch follows child until it ends. Unlike Process.Wait, it sees pauses too.
-func (n *Node) watch(child *os.Process) {
+// It notes the end in the log, for a process that is killed leaves no word.
+func (n *Node) watch(child *os.Process, log io.Writer) {
 	for running := true; running; {
 		var status syscall.WaitStatus
 		_, err := syscall.Wait4(child.Pid, &status, syscall.WUNTRACED, nil)
@@ -89,12 +94,26 @@ func (n *Node) watch(child *os.Process) {
 		n.mu.Lock()
 		n.paused = running
 		if !running {
+			fmt.Fprintf(log, "%s supervisor: process %d %s\n", time.Now().Format(logTime), child.Pid, n.ending(status, err))
 			_ = child.Release()
 			n.child = nil
 			close(n.exited)
 		}
 		n.mu.Unlock()
 	}
+}
+
+// ending says how the latest child ended, from what waiting for it returned.
+func (n *Node) ending(status syscall.WaitStatus, err error) string {
+	switch {
+	case err != nil:
+		return "was lost: " + err.Error()
+	case status.Exited():
+		return fmt.Sprint("exited with status ", status.ExitStatus())
+	case status.Signal() == syscall.SIGKILL && n.killed:
+		return "was killed by its supervisor"
+	}
+	return fmt.Sprintf("was ended by signal %d (%v)", status.Signal(), status.Signal())
 }
 
 // Signal signals the node's process, if it is running, and returns a channel
@@ -107,8 +126,11 @@ func (n *Node) Signal(signal syscall.Signal) (exited <-chan struct{}) {
 		close(gone)
 		return gone
 	}
-	if signal == syscall.SIGCONT {
+	switch signal {
+	case syscall.SIGCONT:
 		n.paused = false
+	case syscall.SIGKILL:
+		n.killed = true
 	}
 	_ = n.child.Signal(signal) // It fails only if the process has just ended.
 	return n.exited
@@ -203,7 +225,7 @@ func (n *Node) askPID() (pid int, err error) {
 	return pid, err
 }
 
-// Log returns all that the node's processes have printed.
+// Log returns all that the node's processes have printed, and how each ended.
 func (n *Node) Log() string {
 	text, err := os.ReadFile(n.LogPath)
 	if err != nil {

@@ -9,6 +9,7 @@
 //	n1, n1.log    the first node's disk and its output, and so on
 //
 // On Linux no node outlives the process that started it, however that ends.
+// The last line of a dead node's log gives its exit status, or the signal.
 package supervisor
 
 import (
@@ -182,7 +183,7 @@ func (c *Cluster) Supervise(ctx context.Context, restart bool) error {
 		}
 		for i, n := range c.Nodes {
 			if restart && !c.published.Nodes[i].Running && n.sinceStart() > restartInterval && ctx.Err() == nil {
-				slog.Warn("restarting a node that died", "node", n.ID, "log", n.LogPath)
+				slog.Warn("restarting a node that died", "node", n.ID, "log", n.LogPath, "last", n.LogTail(1))
 				if err := n.Start(); err != nil {
 					return err
 				}

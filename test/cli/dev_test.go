@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -118,13 +119,55 @@ func TestNodesDieWithDev(t *testing.T) {
 	dev := spawn(t, testcluster.Binary(t), "dev", "--nodes", "1", "--dir", dir, "--port", strconv.Itoa(port))
 	node := awaitManifest(t, dir, nil)[0]
 	kill(t, dev.Process.Pid)
+	awaitDeath(t, node.PID)
+}
+
+func awaitDeath(t *testing.T, pid int) {
+	t.Helper()
 	testcluster.Eventually(t, "the node to die", func() error {
 		// A process that is dead, but not yet reaped, has no executable.
-		if _, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", node.PID)); err == nil {
+		if _, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)); err == nil {
 			return errors.New("it lives")
 		}
 		return nil
 	})
+}
+
+// When a process group loses its last parent in the session while a member is
+// stopped, the kernel sends SIGHUP to the whole group.
+func TestTrapAPausedNodeOutlivesTheShellThatStartedDev(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc")
+	}
+	t.Parallel()
+	port, dir := freePorts(t, 1), t.TempDir()
+	shell := exec.Command("sh", "-c", `"$@" & wait`, "sh",
+		testcluster.Binary(t), "dev", "--nodes", "1", "--no-restart", "--dir", dir, "--port", strconv.Itoa(port))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := shell.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var node manifestNode
+	t.Cleanup(func() {
+		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
+		awaitDeath(t, node.PID)
+	})
+	node = awaitManifest(t, dir, nil)[0]
+
+	_ = syscall.Kill(node.PID, syscall.SIGSTOP)
+	testcluster.Eventually(t, "the node to pause", func() error {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.PID))
+		for _, thread := range threads {
+			if status, _ := os.ReadFile(thread); !strings.Contains(string(status), "(stopped)") {
+				return errors.New("it runs")
+			}
+		}
+		return nil
+	})
+	kill(t, shell.Process.Pid)
+	_ = shell.Wait()
+	_ = syscall.Kill(node.PID, syscall.SIGCONT)
+	answers(t, node.DSN, "SELECT count(*) FROM ledgerline.nodes", "1")
 }
 
 func TestStartAloneIsAWholeDatabase(t *testing.T) {
