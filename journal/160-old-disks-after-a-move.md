@@ -41,6 +41,8 @@ floor, no voter could reach it, and a learner cannot stand. A cluster of one tha
 The directed tests of old disks never changed the members first. The random ones do both, but these need three or four things at once.
 Our first test of the wait for node 3 passed without the fix: node 4 needs only two of the three old voters, so it started, replayed its log and told the others.
 
+After the fixes, `torture --moves --nodes 5 --faults kill,kill-all,old-disk,empty-disk` passed seeds 1, 3 and 4, of 120 s each. We did not run them before.
+
 ## Not covered
 
 A replica that was erased, and that the map wants again, vouches as a lost disk does. With a peer that is rolled back by less than a stamp to before
