@@ -14,9 +14,11 @@ go build -tags faults -o "$OUT/ledgerline" ./cmd/ledgerline
 
 one() {
 	local seed=$1 && shift
-	# Eleven, so that each meets every shape that a seed decides.
+	# Thirteen, so that each meets every shape that a seed decides.
+	local disks="--light --faults kill,kill-all,old-disk,empty-disk,isolate"
 	local mix=("" "" --light --moves "--rolling --light" "--skew --rolling" --fleet "--fleet --light --rolling"
-		"--fleet --skew" "--fleet --light --switch net.lossy" "--nodes 50 --shards 100 --fleet --light --rolling")
+		"--fleet --skew" "--fleet --light --switch net.lossy" "--nodes 50 --shards 100 --fleet --light --rolling"
+		"--moves $disks" "--fleet $disks")
 	local variant=()
 	[[ ${MIX:-} == no ]] || read -ra variant <<<"${mix[seed % ${#mix[@]}]}"
 	if "$OUT/ledgerline" torture --seed "$seed" --duration "$DURATION" --dir "$OUT/$seed" "${variant[@]}" "$@" >"$OUT/$seed.txt" 2>&1; then

@@ -86,6 +86,9 @@ func (c *changer) adopt(index *history.Index, f form) {
 		c.table.readable.Store(f.lead, f)
 		// The next write to a row would mend an entry that the build missed.
 		c.compare(f.query(c.random, c.table, true), 0)
+		if c.table.skewed {
+			c.compare(f.query(c.random, c.table, false), 0)
+		}
 		c.checkIndex(index.Name)
 	case index.Create.Failed():
 		c.spare = index.Name

@@ -27,7 +27,9 @@ var (
 )
 
 func newSkewedTable(seed uint64) *table {
-	return &table{name: fmt.Sprintf("torture%d_skewed", seed), skewed: true, ballast: skewedBallast, leads: [][]string{{"a"}, {"b", "lower"}}, rest: time.Second / 2}
+	t := &table{name: fmt.Sprintf("torture%d_skewed", seed), skewed: true, ballast: skewedBallast, leads: [][]string{{"a"}, {"b"}}, rest: time.Second / 2}
+	t.readable.Store(lowered.lead, lowered)
+	return t
 }
 
 // dividesValue reports whether a query for one value asks several shards, but not all.
