@@ -27,6 +27,8 @@ const (
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
 	lostLeader   = "a replica that could not load its store left Raft, and its shard never elected another leader"
 	briefLease   = "the checker took a lease that a clean stop had cut short for none at all"
+	slowHandover = "on a starved machine, a clean stop of etcd's leader cost another node its lease"
+	earlyDrain   = "the checker drained a node that had not yet joined, and took the refusal for a bug"
 )
 
 // seeds are all that ever failed, each as the plan in testdata that it stood for
@@ -61,6 +63,8 @@ var seeds = []struct {
 	{plan: "2002", found: changedValue},
 	{plan: "9103", found: lostLeader},
 	{plan: "11029", found: briefLease},
+	{plan: "16026", found: slowHandover},
+	{plan: "16034", found: earlyDrain},
 }
 
 func TestSeeds(t *testing.T) {

@@ -90,10 +90,12 @@ func (o *Operator) Begin(ctx context.Context, chores bool) (end func()) {
 // keepDraining minds no refusal: too many are down. Settle undoes what it could not.
 func (s *shift) keepDraining() {
 	for nemesis.Sleep(s.working, lookGap) {
-		if node := s.nemesis.Nodes[s.random.IntN(len(s.nemesis.Nodes))]; !node.Absent() {
-			_ = s.Order("drain_node", node.ID)
+		members, _ := s.Members()
+		if members = slices.DeleteFunc(members, func(m client.Member) bool { return m.State == removed }); len(members) > 0 {
+			id := members[s.random.IntN(len(members))].ID
+			_ = s.Order("drain_node", id)
 			nemesis.Sleep(s.working, s.upTo(longestDrain))
-			_ = s.Order("undrain_node", node.ID)
+			_ = s.Order("undrain_node", id)
 		}
 	}
 }
