@@ -130,3 +130,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [160](160-old-disks-after-a-move.md) Old disks after a move
 - [161](161-three-waits-without-an-end.md) A piece, a move and a prepare that could be left waiting
 - [162](162-were-the-tests-loosened.md) Were the tests loosened?
+- [170](170-processes-that-vanished.md) Processes that vanished
