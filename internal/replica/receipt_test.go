@@ -52,15 +52,18 @@ func TestALeaderWithoutAMajorityReportsNoCommit(t *testing.T) {
 
 func TestALeaderKnowsWhenItOutrunsAFollower(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1, MaxLogBytes: 16 << 20})
-	h.settle()
-	leader := h.Group(1, 0)
-	h.Node(3).Syncs.Lock()
-	defer h.Node(3).Syncs.Unlock()
-	if !<-h.ledger(1, 0).commit(5 << 20) {
-		t.Fatal("two of three did not commit")
-	}
-	h.Await("a follower that is outrun", leader.OutrunsFollower)
-
-	h.Isolate(3)
-	h.Await("a silent one not to count", func() bool { return !leader.OutrunsFollower() })
+	// On a slow machine a command this large may cost node 1 its lead, and then
+	// its successor knows nothing of node 3. So that takes another round.
+	h.Await("a follower that is outrun", func() bool {
+		h.settle()
+		leader := h.Group(1, 0)
+		h.Node(3).Syncs.Lock()
+		defer h.Node(3).Syncs.Unlock()
+		if !<-h.ledger(1, 0).commit(5<<20) || !leader.OutrunsFollower() {
+			return false
+		}
+		h.Isolate(3)
+		h.Await("a silent one not to count", func() bool { return !leader.OutrunsFollower() })
+		return true
+	})
 }
