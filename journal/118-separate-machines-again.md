@@ -52,7 +52,7 @@ Entry 76 left that open. So one more run used a build with `raftlog.no-fsync`, a
 found their log corrupt, with 0.3 to 3 MB unreadable, and set it aside. No log was found corrupt in the four rounds.
 
 That shows that the cuts drop unsynced data. It does not show the checker's verdict. The checker had printed nothing
-about 150 s after its 45 s were over, and we stopped it. It waits two minutes for a cluster to settle; we do not know what it was waiting for after that.
+about 150 s after its 45 s were over, and we stopped it. It waits two minutes for a cluster to settle; we did not know what it was waiting for after that. [165](165-checking-a-fleet.md) found out.
 
 ## Tallow: right, but harmed
 

@@ -29,6 +29,7 @@ const (
 	briefLease   = "the checker took a lease that a clean stop had cut short for none at all"
 	slowHandover = "on a starved machine, a clean stop of etcd's leader cost another node its lease"
 	earlyDrain   = "the checker drained a node that had not yet joined, and took the refusal for a bug"
+	noTime       = "on a starved machine, the nodes did not agree on the time again"
 )
 
 // seeds are all that ever failed, each as the plan in testdata that it stood for
@@ -65,6 +66,7 @@ var seeds = []struct {
 	{plan: "11029", found: briefLease},
 	{plan: "16026", found: slowHandover},
 	{plan: "16034", found: earlyDrain},
+	{plan: "16035", found: noTime},
 }
 
 func TestSeeds(t *testing.T) {
