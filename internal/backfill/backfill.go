@@ -112,7 +112,6 @@ func Open(config Config) (*Service, error) {
 	pollMethod.Handle(config.Transport, s.handlePoll)
 	discardMethod.Handle(config.Transport, s.handleDiscard)
 	roomMethod.Handle(config.Transport, s.handleRoom)
-	holdsMethod.Handle(config.Transport, s.handleHolds)
 	pullMethod.Handle(config.Transport, s.handlePull)
 	copyStream.Handle(config.Transport, s.handleCopy)
 	return s, nil

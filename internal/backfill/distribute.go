@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
+	"ledgerline/internal/txn"
 	"ledgerline/internal/wire"
 )
 
@@ -80,23 +81,19 @@ func (w *worker) adopt(p piece) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	for _, node := range h.replicas {
-		reply, err := holdsMethod.Call(w.job.ctx, w.Transport, node, &p)
-		h.have[node] = err == nil && reply.Held
-	}
+	w.recount(p, h)
 	if !h.enough() {
 		return false, nil
 	}
 	return true, w.markIngested(p, h)
 }
 
-type holdsReply struct{ Held bool }
-
-func (r *holdsReply) Wire(c *wire.Codec) { c.Bool(&r.Held) }
-
-func (s *Service) handleHolds(_ context.Context, _ transport.NodeID, p *piece) (*holdsReply, error) {
-	held, err := s.config.Shards.HasPiece(p.Shard, p.Index, p.Snapshot, pieceNumber)
-	return &holdsReply{Held: held}, err
+// recount asks the replicas whether they have a piece.
+func (w *worker) recount(p piece, h *holders) {
+	clear(h.have)
+	for _, node := range w.Shards.Holders(w.job.ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, h.replicas) {
+		h.have[node] = true
+	}
 }
 
 // distribute has the replicas ingest a piece's files, and then logs it.
@@ -111,7 +108,9 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 		}
 		if err = w.deliver(h, p, files); err == nil {
 			fault.Reach("backfill.ingested")
-			err = w.markIngested(p, h)
+			if err = w.markIngested(p, h); errors.Is(err, txn.ErrPinRefused) {
+				w.recount(p, h)
+			}
 		}
 		if err == nil || isFinal(err) || ctx.Err() != nil {
 			break
@@ -122,7 +121,7 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 }
 
 // markIngested logs a piece. The shard refuses if too many of those that have
-// it have left meanwhile.
+// it have left, or lost it, meanwhile.
 func (w *worker) markIngested(p piece, h *holders) error {
 	holding := slices.DeleteFunc(slices.Clone(h.replicas), func(node transport.NodeID) bool { return !h.have[node] })
 	return w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber, holding...)

@@ -17,7 +17,6 @@ var (
 	pollMethod    = relay.NewMethod[poll, news](60, "backfill.poll")
 	discardMethod = relay.NewMethod[discardRequest, wire.Empty](62, "backfill.discard")
 	roomMethod    = relay.NewMethod[roomRequest, wire.Empty](63, "backfill.room")
-	holdsMethod   = transport.NewMethod[piece, holdsReply](64, "backfill.holds")
 	pullMethod    = transport.NewMethod[pullRequest, pullReply](65, "backfill.pull")
 	copyStream    = transport.NewStream(66, "backfill.copy")
 )

@@ -82,6 +82,12 @@ func (m *Map) Replicas(shard store.ShardID) []transport.NodeID {
 	return m.current.Load().wishes[shard].Nodes
 }
 
+// Leaving returns the other nodes that may still host a shard. The caller must
+// not change them.
+func (m *Map) Leaving(shard store.ShardID) []transport.NodeID {
+	return m.current.Load().wishes[shard].Leaving
+}
+
 // Elsewhere returns a node to ask for a shard that does not belong on this one,
 // or 0. It varies, as any one of them may be down.
 func (m *Map) Elsewhere(shard store.ShardID) transport.NodeID {

@@ -242,7 +242,7 @@ func (g *Group) runRebuild(job *rebuild) error {
 	if outcome != nil && outcome != errDeclined {
 		return outcome
 	}
-	applied, err := loadApplied(g.host.config.Store, g.shard)
+	applied, err := loadApplied(g.host.config.Store, appliedKey(g.shard))
 	if err != nil {
 		return err
 	}
@@ -255,21 +255,6 @@ func (g *Group) runRebuild(job *rebuild) error {
 		job.resume()
 	}
 	return outcome
-}
-
-// erase gives up a replica that has left its group. It needs g.mu.
-func (g *Group) erase() {
-	slog.Info("erasing a replica that has moved away", "shard", g.shard)
-	g.startRebuild(func() error { return g.host.config.Store.Replace(g.host.ctx, span(g.shard), nil) }, g.forget)
-}
-
-// forget makes a blank replica dormant. Should it be needed again, recovery
-// makes up for its votes. It needs g.mu.
-func (g *Group) forget() {
-	g.log.Drop()
-	g.state, _ = g.log.State()
-	g.recovery, g.dismissals, g.recalled = nil, nil, appliedState{}
-	g.enterPhase(dormant)
 }
 
 func span(shard store.ShardID) pebble.KeyRange {

@@ -139,9 +139,16 @@ func (h *Host) found() error {
 // load reconciles the log and the store of a shard. It returns nil if the
 // shard has no replica here, and needs none.
 func (h *Host) load(shard store.ShardID, first, old bool) (*Group, error) {
-	applied, err := loadApplied(h.config.Store, shard)
+	applied, err := loadApplied(h.config.Store, appliedKey(shard))
 	if err != nil {
 		return nil, err
+	}
+	parted, err := loadApplied(h.config.Store, partingKey(shard))
+	if err != nil {
+		return nil, err
+	}
+	if !parted.blank() {
+		h.withGroup(shard, func(g *Group) { g.parted = parted })
 	}
 	log := h.log.Group(raftlog.GroupID(shard))
 	state, logged := log.State()

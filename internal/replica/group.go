@@ -63,8 +63,10 @@ type Group struct {
 	catchUp  *catchUp  // nil once it is over
 	steering steering
 	lentTerm uint64 // the last in which this replica was lent the lead
-	// recalled is the members by the log that the node started with. See recallMembers.
-	recalled appliedState
+	// The members by the log's last committed change, and by its last of any kind. See recallMembers.
+	recalled, logged appliedState
+	// parted is the members when this node last erased its replica.
+	parted appliedState
 	// dismissals has the index at which each peer was last seen to have this replica as no member.
 	dismissals map[transport.NodeID]uint64
 
@@ -113,9 +115,7 @@ func (g *Group) Members() []transport.NodeID {
 // Peers returns the other nodes that are members, as applied here, or are meant
 // to be. A replica that is far behind may know of no member that still is one.
 func (g *Group) Peers() []transport.NodeID {
-	nodes := slices.Concat(g.Members(), g.host.config.Placement.Replicas(g.shard))
-	slices.Sort(nodes)
-	return without(slices.Compact(nodes), g.host.self)
+	return without(union(g.Members(), g.host.config.Placement.Replicas(g.shard)), g.host.self)
 }
 
 // Voters returns the members that count toward a majority, as applied here.
@@ -135,14 +135,23 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	return g.propose(term, command, atOnce)
 }
 
+// LastChange returns the index of the last change of members that this replica has
+// proposed in its present term as leader, or 0.
+func (g *Group) LastChange() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.steering.changeIndex
+}
+
 // ProposeHeld is Propose for a command that needs data which is outside the log, on
 // the given nodes. They must be a majority of the voters at its place in the log:
 // one that leaves later keeps the data until others have it, but not one that has left.
-func (g *Group) ProposeHeld(term uint64, command []byte, holders []transport.NodeID) error {
+// Nor one that has left and come back, so they must have been asked since LastChange.
+func (g *Group) ProposeHeld(term uint64, command []byte, holders []transport.NodeID, lastChange uint64) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.leading() || g.applied.index < g.steering.changeIndex {
+	if !g.leading() || g.steering.changeIndex != lastChange || g.applied.index < lastChange {
 		return ErrNotLeader // not until the voters are known again
 	}
 	lacking := slices.DeleteFunc(slices.Clone(g.applied.voters), func(node transport.NodeID) bool { return slices.Contains(holders, node) })

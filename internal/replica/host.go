@@ -40,6 +40,8 @@ type Placement interface {
 	// Replicas returns the nodes that should host a shard, the preferred
 	// leader first. The shard's leader steers its membership toward them.
 	Replicas(store.ShardID) []transport.NodeID
+	// Leaving returns the other nodes that may still be members.
+	Leaving(store.ShardID) []transport.NodeID
 	// Founders returns the nodes that a shard began on. It never changes.
 	Founders(store.ShardID) []transport.NodeID
 	// Removed reports whether an operator has declared a node gone for good.

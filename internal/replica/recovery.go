@@ -18,7 +18,7 @@ import (
 // disk may be a copy made a moment earlier. So, much as in the recovery of
 // Viewstamped Replication, it stays silent until it has reports from enough
 // peers that every majority it was part of includes one of them. In a group of
-// three, that is both. Then:
+// three, that is both; hearing.go says who they are when members change. Then:
 //
 //   - It takes the highest term reported, and counts its vote in that term as
 //     spent. So it neither votes twice nor follows a leader that it deposed.
@@ -60,7 +60,8 @@ type report struct {
 	term    uint64
 	logEnd  entryID
 	applied appliedState
-	members appliedState // as committed, which is ahead of applied until a log has been replayed
+	members appliedState // the latest that it knows to be committed
+	logged  appliedState // the members by its whole log
 	amnesic bool         // term and logEnd may be less than it once promised
 }
 
@@ -77,6 +78,7 @@ func (r *report) Wire(c *wire.Codec) {
 	r.logEnd.Wire(c)
 	r.applied.Wire(c)
 	r.members.Wire(c)
+	r.logged.Wire(c)
 	c.Bool(&r.amnesic)
 }
 
@@ -114,25 +116,21 @@ func (g *Group) recover(amnesic bool) {
 	g.conclude(false)
 }
 
-// newestMembers returns the latest members that any report has as committed.
-func (g *Group) newestMembers() appliedState {
-	newest := g.committedMembers()
-	if g.recovery != nil {
-		for _, r := range g.recovery.reports {
-			if r.members.index > newest.index {
-				newest = r.members
-			}
-		}
+func (g *Group) hearing() hearing {
+	placement := g.host.config.Placement
+	h := hearing{
+		self: g.host.self, own: report{members: g.committedMembers(), logged: g.logged, amnesic: g.state.Amnesic},
+		mapped: union(placement.Replicas(g.shard), placement.Leaving(g.shard)), removed: placement.Removed,
 	}
-	return newest
+	if g.recovery != nil {
+		h.reports = g.recovery.reports
+	}
+	return h
 }
 
-// inquire asks every node that is, or is meant to be, in the group.
+// inquire asks every node that is, or may be, in the group.
 func (g *Group) inquire(nonce uint64) {
-	newest := g.newestMembers()
-	nodes := slices.Concat(newest.voters, g.host.config.Placement.Replicas(g.shard))
-	slices.Sort(nodes)
-	for _, node := range without(slices.Compact(nodes), g.host.self) {
+	for _, node := range g.hearing().witnesses() {
 		g.ask(node, nonce)
 	}
 }
@@ -146,11 +144,14 @@ func (g *Group) answer(from transport.NodeID, q inquiry) {
 	if g.role == raft.StateLeader && g.applied.has(from) && g.steering.isNewRecovery(from, q.nonce) {
 		g.forgetProgress(from)
 	}
-	r := report{inquiry: q, term: g.state.Term, logEnd: g.logEnd(), applied: g.applied, members: g.committedMembers()}
+	if !g.recalls() {
+		return
+	}
+	r := report{inquiry: q, term: g.state.Term, logEnd: g.logEnd(), applied: g.applied, members: g.hearing().members(), logged: g.logged}
 	if g.phase == running && g.recovery.outranks(r.logEnd) {
 		r.logEnd = g.recovery.floor
 	}
-	// Once running, its term and floor make up for whatever it has lost.
+	// Once running, its term, floor and members make up for whatever it has lost.
 	r.amnesic = g.phase != running && (g.state.Amnesic || g.applied.blank())
 	g.host.peer(from).post(func(b *batch) { b.reports = append(b.reports, r) })
 }
@@ -183,7 +184,7 @@ func (g *Group) learn(from transport.NodeID, r report) {
 		return
 	}
 	if g.dismissedBy(from, r.applied) {
-		g.erase()
+		g.erase(r.applied)
 		return
 	}
 	g.noteGoal(from, r)
@@ -204,92 +205,18 @@ func (g *Group) learn(from transport.NodeID, r report) {
 	g.recovery.reports[from] = r
 	if g.phase == inquiring {
 		g.conclude(false)
-	} else if _, floor := g.highestReported(); floor.before(g.recovery.floor) {
+	} else if _, floor := g.hearing().highest(); floor.before(g.recovery.floor) {
 		g.recovery.floor = floor
 	}
 }
 
-// dismissedBy takes in what a peer has applied, and reports whether this replica
-// may now be erased: a majority of the voters must have applied its removal. To
-// have logged it is not enough. A Machine may need data from outside the log to
-// apply an earlier entry, and this replica may have one of the two copies.
-func (g *Group) dismissedBy(from transport.NodeID, applied appliedState) bool {
-	if g.wanted() || applied.blank() || applied.index < g.applied.index || applied.has(g.host.self) {
-		return false
-	}
-	if g.dismissals == nil {
-		g.dismissals = map[transport.NodeID]uint64{}
-	}
-	g.dismissals[from] = applied.index
-	count := 0
-	for _, voter := range applied.voters {
-		if index, ok := g.dismissals[voter]; ok && index >= g.applied.index {
-			count++
-		}
-	}
-	return count > len(applied.voters)/2
-}
-
-// highestReported counts only what some candidate is sure to reach. So it leaves out
-// the log of a node that has been removed: the operator has given up what only it
-// had. And of a node that cannot stand, it takes only what is committed.
-func (g *Group) highestReported() (term uint64, logEnd entryID) {
-	voters := g.newestMembers().voters
-	for node, r := range g.recovery.reports {
-		if !slices.Contains(voters, node) {
-			r.logEnd = r.members.entryID
-		}
-		if term = max(term, r.term); logEnd.before(r.logEnd) && !g.host.config.Placement.Removed(node) {
-			logEnd = r.logEnd
-		}
-	}
-	return term, logEnd
-}
-
-// awaited returns the nodes that have not vouched for this replica, or none
-// if enough have.
-func (g *Group) awaited() (silent []transport.NodeID) {
-	voters, placement := g.newestMembers().voters, g.host.config.Placement
-	others, wanted := without(voters, g.host.self), without(placement.Replicas(g.shard), g.host.self)
-	heard := func(node transport.NodeID) bool {
-		_, ok := g.recovery.reports[node]
-		return ok
-	}
-	if len(others) == 0 {
-		// Its own idea of the members may be ages old, or from just before others joined.
-		return slices.DeleteFunc(wanted, func(node transport.NodeID) bool { return heard(node) && !g.state.Amnesic })
-	}
-	if slices.ContainsFunc(voters, g.seemsErased) {
-		// Then these are not the voters any more, and only its successor may know.
-		if silent = slices.DeleteFunc(wanted, func(node transport.NodeID) bool { return heard(node) || placement.Removed(node) }); len(silent) > 0 {
-			return silent
-		}
-	}
-	for _, node := range others {
-		if (!heard(node) || g.recovery.reports[node].amnesic && g.state.Amnesic) && !placement.Removed(node) {
-			silent = append(silent, node)
-		}
-	}
-	// A majority that included this replica had this many of the others.
-	if partners := (len(others) + 1) / 2; len(silent) < partners {
-		return nil
-	}
-	return silent
-}
-
-// seemsErased reports whether a node is known to have no replica, and is meant to have none.
-func (g *Group) seemsErased(node transport.NodeID) bool {
-	r, heard := g.recovery.reports[node]
-	blank := heard && r.applied.blank() || node == g.host.self && g.applied.blank()
-	return blank && !slices.Contains(g.host.config.Placement.Replicas(g.shard), node)
-}
-
 // conclude starts Raft, if enough peers have reported or it is forced to.
 func (g *Group) conclude(force bool) {
-	if len(g.awaited()) > 0 && !force {
+	hearing := g.hearing()
+	if len(hearing.awaited()) > 0 && !force {
 		return
 	}
-	term, floor := g.highestReported()
+	term, floor := hearing.highest()
 	if term > g.state.Term || g.state.Vote == 0 {
 		g.state.Vote = uint64(g.host.self)
 	}
@@ -325,7 +252,7 @@ func (g *Group) tickRecovery(now int64) {
 	case g.phase == inquiring:
 		if now%complainTicks == 0 {
 			slog.Warn("a restarted replica waits to hear from its peers; remove a node that is gone for good",
-				"shard", g.shard, "nodes", g.awaited())
+				"shard", g.shard, "nodes", g.hearing().awaited())
 		}
 		g.inquire(g.recovery.nonce)
 		g.conclude(g.host.config.TrustDisk && now == startTicks)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -86,11 +87,18 @@ func without(nodes []transport.NodeID, node transport.NodeID) []transport.NodeID
 	return slices.DeleteFunc(slices.Clone(nodes), func(n transport.NodeID) bool { return n == node })
 }
 
+// union returns the nodes that are in any of some lists, in order.
+func union(lists ...[]transport.NodeID) []transport.NodeID {
+	nodes := slices.Concat(lists...)
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
 func appliedKey(shard store.ShardID) []byte { return store.RecordKey(shard, 'A', nil) }
 
-// loadApplied reads a shard's applied state, which is blank if there is none.
-func loadApplied(from pebble.Reader, shard store.ShardID) (applied appliedState, err error) {
-	value, closer, err := from.Get(appliedKey(shard))
+// loadApplied reads an applied state, which is blank if there is none.
+func loadApplied(from pebble.Reader, key []byte) (applied appliedState, err error) {
+	value, closer, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return applied, nil
 	}
@@ -98,7 +106,7 @@ func loadApplied(from pebble.Reader, shard store.ShardID) (applied appliedState,
 		err = errors.Join(wire.Unmarshal(value, &applied), closer.Close())
 	}
 	if err != nil {
-		return applied, fmt.Errorf("read the applied index of shard %d: %w", shard, err)
+		return applied, fmt.Errorf("read the replica's record %q: %w", key, err)
 	}
 	return applied, nil
 }
@@ -123,24 +131,38 @@ func (g *Group) alignLog() {
 	g.state.Commit = max(g.state.Commit, g.applied.index)
 }
 
-// recallMembers finds what the log has done to the members since the store was
-// last flushed, which may be long ago. It needs g.mu.
+// recallMembers finds what the log does to the members beyond what is applied. That
+// may be much: a crash takes the store back to its last flush, and a Machine may be
+// stuck at an entry while the log goes on. It needs g.mu.
 func (g *Group) recallMembers() error {
-	changes, err := g.log.Changes(g.applied.index+1, g.state.Commit+1)
+	changes, err := g.log.Changes(g.applied.index+1, g.logEnd().index+1)
 	if err != nil {
 		return err
 	}
-	g.recalled = g.applied
-	_, _, err = sortEntries(changes, &g.recalled)
-	return err
+	g.recalled, g.logged = g.applied, g.applied
+	for i, change := range changes {
+		if _, _, err := sortEntries(changes[i:i+1], &g.logged); err != nil {
+			return err
+		}
+		if change.GetIndex() <= g.state.Commit {
+			g.recalled = g.logged
+		}
+	}
+	return nil
 }
 
-// committedMembers returns the latest members that are known to be committed. It needs g.mu.
-func (g *Group) committedMembers() appliedState {
-	if g.recalled.index > g.applied.index {
-		return g.recalled
+// recalls is recallMembers for a host that runs. It needs g.mu.
+func (g *Group) recalls() bool {
+	err := g.recallMembers()
+	if errors.Is(err, raftlog.ErrCorrupt) {
+		g.host.fail(err)
 	}
-	return g.applied
+	return err == nil
+}
+
+// committedMembers returns the latest members that this replica knows to be committed. It needs g.mu.
+func (g *Group) committedMembers() appliedState {
+	return slices.MaxFunc([]appliedState{g.applied, g.recalled, g.parted}, func(a, b appliedState) int { return cmp.Compare(a.index, b.index) })
 }
 
 // storage shows Raft a group's log and applied state. Raft calls it with the

@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/clock"
 	"ledgerline/internal/replica"
 	"ledgerline/internal/store"
+	"ledgerline/internal/transport"
 )
 
 // A Step is something that an index job asks of a shard. Each is safe to repeat.
@@ -78,14 +79,22 @@ func (l *leader) pin(ctx context.Context, req *StepRequest) (refused bool, err e
 }
 
 func (l *leader) markIngested(ctx context.Context, req *StepRequest) (refused bool, err error) {
-	index := l.state.indexes[req.Index]
-	p := piece{Index: req.Index, Snapshot: index.Snapshot, Number: req.Piece}
+	p := piece{Index: req.Index, Snapshot: l.state.indexes[req.Index].Snapshot, Number: req.Piece}
+	// The caller's word may be old. A node that has been away since has erased its copy.
+	var holders []transport.NodeID
+	lastChange := l.group.LastChange()
+	if err := l.unlocked(func() error {
+		holders = l.host.Holders(ctx, l.id, p.Index, p.Snapshot, p.Number, req.Holders)
+		return ctx.Err()
+	}); err != nil {
+		return false, err
+	}
 	// Replicas that lack the piece will wait for it, so somebody must have it.
-	if held, err := l.holds(p); err != nil || !held || index.Phase != pinned {
+	if held, err := l.holds(p); err != nil || !held || !l.state.isPinned(p.Index, p.Snapshot) {
 		return true, err
 	}
 	done := make(chan struct{})
-	propose := func(term uint64, data []byte) error { return l.group.ProposeHeld(term, data, req.Holders) }
+	propose := func(term uint64, data []byte) error { return l.group.ProposeHeld(term, data, holders, lastChange) }
 	if err := l.proposeBy(propose, &command{Piece: &p}, func() { close(done) }); err == replica.ErrTooFewHolders {
 		return true, nil
 	} else if err != nil {

@@ -22,6 +22,7 @@ func (h *Host) handleRequests() {
 	GetMethod.HandleBriefly(t, h.serveGet)
 	ScanMethod.HandleBriefly(t, h.serveScan)
 	fetchMethod.Handle(t, h.serveFetch)
+	holdsMethod.Handle(t, h.serveHolds)
 	LockMethod.HandleBriefly(t, func(ctx context.Context, _ transport.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
 	})

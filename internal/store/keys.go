@@ -20,6 +20,9 @@ import (
 // A ShardID names a shard. They count from 0.
 type ShardID uint32
 
+// NoShard is what records are filed under that are the node's own.
+const NoShard ShardID = 1 << 31
+
 // An IndexID names an index, or a table by its primary index. None is reused.
 type IndexID uint32
 

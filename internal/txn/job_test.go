@@ -233,6 +233,24 @@ func TestTrapAPieceIsNotLoggedForHoldersThatHaveLeft(t *testing.T) {
 	c.eventually("the piece is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 2, 3) == nil })
 }
 
+// The same, but it is a voter again by then.
+func TestTrapAPieceIsNotLoggedForAHolderThatHasBeenAway(t *testing.T) {
+	c := startWith(t, replicatest.Options{Nodes: 4})
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(2, snapshot, "a"))
+	c.Move(0, 1, 3, 4)
+	c.eventually("node 2 has left", func() bool { return c.Group(2, 0) == nil })
+	c.Move(0, 1, 2, 3)
+	c.eventually("node 2 is back", func() bool { return c.Group(4, 0) == nil })
+	check(c.ingest(1, snapshot, "a"))
+	if err := c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 2); !errors.Is(err, ErrPinRefused) {
+		t.Fatalf("marking a piece that one replica has: %v", err)
+	}
+	c.eventually("node 2 ingests again", func() bool { return c.ingest(2, snapshot, "a") == nil })
+	c.eventually("the piece is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries, 0, 1, 2) == nil })
+}
+
 // The straggler's copy is the only one here, as it is once the other holder has
 // lost its disk.
 func TestASnapshotDoesNotEraseAPiece(t *testing.T) {

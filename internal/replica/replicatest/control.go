@@ -16,6 +16,7 @@ import (
 type Placement struct {
 	founders [][]transport.NodeID
 	moved    sync.Map // store.ShardID to []transport.NodeID
+	leaving  sync.Map // likewise
 	removed  sync.Map // of transport.NodeID
 }
 
@@ -51,6 +52,18 @@ func (p *Placement) Replicas(shard store.ShardID) []transport.NodeID {
 
 // Move says where a shard should be, its preferred leader first.
 func (p *Placement) Move(shard store.ShardID, nodes ...transport.NodeID) { p.moved.Store(shard, nodes) }
+
+// Leaving implements replica.Placement.
+func (p *Placement) Leaving(shard store.ShardID) []transport.NodeID {
+	nodes, _ := p.leaving.Load(shard)
+	leaving, _ := nodes.([]transport.NodeID)
+	return leaving
+}
+
+// Leave says which nodes a shard has yet to be seen to leave.
+func (p *Placement) Leave(shard store.ShardID, nodes ...transport.NodeID) {
+	p.leaving.Store(shard, nodes)
+}
 
 // Removed implements replica.Placement.
 func (p *Placement) Removed(node transport.NodeID) bool {
