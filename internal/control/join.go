@@ -38,6 +38,9 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if disk.Cluster != 0 && disk.Address != cfg.Address && !disk.isLoneFounder() {
 		return nil, fmt.Errorf("directory %s belongs to node %d at %s, not to the node at %s", cfg.Dir, disk.Node, disk.Address, cfg.Address)
 	}
+	if err := member.Forked(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
 	p := &Plane{failed: make(chan error, 1), stopLive: func() {}, stopMember: func() {}}
 	p.identity.Store(&disk)
 	cfg.Mux.HandleFunc("GET "+identityPath, func(w http.ResponseWriter, _ *http.Request) {

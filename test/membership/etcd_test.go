@@ -2,10 +2,12 @@ package membership
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"ledgerline/internal/control"
@@ -173,6 +175,52 @@ func TestEveryFounderIsReplaced(t *testing.T) {
 		}
 	}
 	load.Stop(dead.Connect())
+}
+
+// The founders cannot tell these disks from their own, and know of no other node.
+func TestTrapASecondClusterEndsWhenTheFirstCalls(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Shards: 1})
+	founders := slices.Clone(c.Nodes)
+	var old []testcluster.Disk
+	for _, n := range founders {
+		old = append(old, n.CopyDisk())
+	}
+	heirs := []*testcluster.Node{add(c, founders[0]), add(c, founders[0]), add(c, founders[0])}
+	for _, n := range founders {
+		runNode(t, heirs[0], "drain", n.ID)
+	}
+	awaitVoters(t, c, heirs...)
+	l.write(heirs[0])
+
+	for _, n := range heirs {
+		n.Pause()
+	}
+	for i, n := range founders {
+		n.Kill()
+		n.RestoreDisk(old[i])
+	}
+	crashAndRestart(founders...)
+	for _, n := range heirs {
+		n.Resume()
+	}
+	// The last may be left without a majority before it has found out.
+	var ended []*testcluster.Node
+	testcluster.Eventually(t, "the second cluster to end", func() error {
+		if ended = slices.DeleteFunc(slices.Clone(founders), (*testcluster.Node).Running); len(ended) < 2 {
+			return errors.New("most of it runs")
+		}
+		return nil
+	})
+	ended[0].Start()
+	if ended[0].AwaitExit(); !strings.Contains(ended[0].LogTail(3), "second cluster") {
+		t.Errorf("it did not say why it stays down:\n%s", ended[0].LogTail(3))
+	}
+	for _, n := range founders {
+		n.Kill()
+	}
+	l.write(heirs[1])
+	l.check(heirs[2])
 }
 
 func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {

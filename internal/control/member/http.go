@@ -43,6 +43,7 @@ func (m *Member) serveHTTP() {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}))
+	m.Mux.Handle("GET "+dismissedPath, m.ifRunning((*server).serveDismissed))
 	m.Mux.HandleFunc("GET /version", m.reportVersions)
 	// etcd's own handler waits for a leader, and a joining member waits for it.
 	m.Mux.HandleFunc("GET /downgrade/enabled", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, false) })

@@ -21,6 +21,9 @@
 //     not be one by the roster of its best log. When it has failed to elect for
 //     a while, and does go by two rosters, the other members that have a log start.
 //
+// No rule can stop former members that all start on old disks. They end when the
+// true leader calls them (fork.go).
+//
 // etcd's leader changes the roster one seat at a time (plan.go), and keeps no
 // record of what it means to do. So a crash at any point leaves nothing to repair.
 package member
@@ -97,7 +100,7 @@ type Member struct {
 	mu      sync.Mutex
 	state   status   // as on disk
 	server  *server  // nil unless it has started
-	calling []string // members that have called while it was stopped
+	calling []string // members that have called while it was stopped, or that miss its node
 	heardOf []string // the members by the last muster
 }
 
@@ -116,6 +119,7 @@ func (m *Member) Run(ctx context.Context) error {
 		if s == nil {
 			return err
 		}
+		go m.watchForFork(ctx, s)
 		if err := s.serve(ctx, m.Listen()); err != errDismissed {
 			return err
 		}

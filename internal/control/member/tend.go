@@ -161,6 +161,11 @@ func (t *tender) enlist(ctx context.Context, s *server, address string) error {
 	if idle := inquiry.Gather[status](ctx, []string{address}, statusPath, statusTimeout); len(idle) == 0 || idle[0].Running {
 		return fmt.Errorf("%s does not answer, or still runs a member", address)
 	}
+	if len(s.etcd.Cluster().Members()) == 1 {
+		if err := s.outgrowFounding(ctx); err != nil {
+			return err
+		}
+	}
 	learner := membership.NewMemberAsLearner("", types.URLs{urlOf(address)}, "", new(time.Now()))
 	learner.ID = types.ID(rand.Uint64() | 1) // etcd's own repeats within a second
 	if _, err := s.etcd.AddMember(ctx, *learner); err != nil {
