@@ -62,7 +62,7 @@ for it any more. `--trust-disk` makes a node's replicas go on after three second
 whatever reports they have.
 
 Not covered: two disks of one shard rolled back at once, each by less than a stamp (5 s).
-Moves of replicas needed three more rules: [160](160-old-disks-after-a-move.md).
+Moves of replicas needed more: see [160](160-old-disks-after-a-move.md), and [163](163-who-may-vouch.md) for the rule.
 
 ## A wrong guess
 

@@ -53,6 +53,6 @@ Every start of a single node pays that. Clients also refuse a lone member once t
 
 ## Not covered
 
-- Most of some old roster starting together on old copies, or all of it on empty disks, with no address of a current node.
+- Most of some old roster starting together on old copies, or all of it on empty disks, with no address of a current node. Old copies now stop when they are called ([164](164-a-second-etcd.md)).
 - A member that rejoins an etcd younger than 2,000 entries replays the log, and so the old rosters. If the log is over a megabyte and contact is lost after the first message,
-  a founder that began alone could elect itself. This is from reading; it was not reproduced.
+  a founder that began alone could elect itself. This is from reading; it was not reproduced. It is closed by 164.

@@ -43,7 +43,7 @@ Our first test of the wait for node 3 passed without the fix: node 4 needs only 
 
 After the fixes, `torture --moves --nodes 5 --faults kill,kill-all,old-disk,empty-disk` passed seeds 1, 3 and 4, of 120 s each. We did not run them before.
 
-## Not covered
+## What was left
 
-A replica that was erased, and that the map wants again, vouches as a lost disk does. With a peer that is rolled back by less than a stamp to before
-the move, and a third that missed the move, that is two that have forgotten. This is from reading.
+A replica that was erased, and that the map wanted again, still vouched as a lost disk does. That led to a rule, and to three more faults: see [163](163-who-may-vouch.md).
+It replaces the second fix above.

@@ -10,7 +10,7 @@ One could leave in between, and erase its copy. One lost disk would then have st
 The load now names the holders, and the leader counts them. It does so under the lock that orders its log, and not while a change of
 members is on its way. So a removal comes either before the count, or after the entry, where the leaver waits for a majority to have the piece. The load's second survey is gone.
 
-Left: a holder that leaves, is erased and is moved back, all during one delivery, is still counted.
+A holder that left, was erased and was moved back, all during one delivery, was still counted until [163](163-who-may-vouch.md).
 
 ## A move that never ends
 

@@ -28,4 +28,21 @@ burst of faults and each kill of all nodes. So the next fault no longer met a no
 | Tests of `backfill`, `control`, `etcdclient`, `lease`, `layers`, `makeEtcdLeader` | Names and arguments | As strict |
 
 Our own change gave `MarkIngested` a list of holders, and so touched three tests in `txn`. Each names the nodes that it had ingest. The one that expects a refusal
-names all three, so that the leader's own check is still what refuses. Nobody else has checked that.
+names all three, so that the leader's own check is still what refuses. A second reviewer has checked that, below.
+
+## A second reading
+
+By someone who wrote none of these.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `5348af2` | Three tests name the holders of a piece | As strict. Each names just the nodes that it had ingest, and the refusal is still the leader's own. |
+| `b8690bf`, `2cd6263` | Five tests and the nemesis wait for a node to serve, not to be ready | Stricter, and as they were before `/ready` changed. `Serves` goes by the words of the refusal, so rewording that would soften them unnoticed. A test now holds it. |
+| `b8690bf` | Three assertions restored | Stricter |
+| `95df61d` | Rows are held locked over each rolling restart | Stricter. The same patience now also covers the stop. No other run draws differently. |
+| `6e25650` | A restart counts as one fault; the short fleet run goes at the default rate | The count is only reported. The rate is four times what it was. That is a change of workload, but toward more, in a test two minutes old. |
+| `eecdcad` | Nodes get process groups, and their logs a last line | As strict. No assertion changed, and nodes still die with their supervisor. |
+| `811ad79` | The skewed table keeps one index for good | Not quite the same: its `lower(b)` index is now built before the faults, and no longer during them. Its other two columns still are, each build is compared twice, and no check changed. But "a divided value was audited" can now be met without a build under faults. |
+| `590239b` | Drains are drawn from the nodes that have joined | As strict. The test was wrong: it drained a node that did not exist yet. No check changed. |
+
+Our own changes ([163](163-who-may-vouch.md), [164](164-a-second-etcd.md)) only add tests, and that one wait to `TestACrashBetweenASnapshotAndItsLogLosesNothing`.

@@ -130,6 +130,8 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [160](160-old-disks-after-a-move.md) Old disks after a move
 - [161](161-three-waits-without-an-end.md) A piece, a move and a prepare that could be left waiting
 - [162](162-were-the-tests-loosened.md) Were the tests loosened?
+- [163](163-who-may-vouch.md) Who may vouch
+- [164](164-a-second-etcd.md) A second etcd
 - [170](170-processes-that-vanished.md) Processes that vanished
 - [165](165-checking-a-fleet.md) Checking a fleet that changes
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes

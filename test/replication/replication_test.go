@@ -102,6 +102,7 @@ func TestACrashBetweenASnapshotAndItsLogLosesNothing(t *testing.T) {
 	c.Node(2).Point("replica.send-snapshot").Hold()
 	n.Start()
 	n.Connect()
+	n.AwaitServing() // other tests count on that not waiting for the node to catch up
 	if n.Ready() {
 		t.Error("the node is ready before it has caught up")
 	}
