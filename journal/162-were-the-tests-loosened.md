@@ -44,5 +44,6 @@ By someone who wrote none of these.
 | `eecdcad` | Nodes get process groups, and their logs a last line | As strict. No assertion changed, and nodes still die with their supervisor. |
 | `811ad79` | The skewed table keeps one index for good | Not quite the same: its `lower(b)` index is now built before the faults, and no longer during them. Its other two columns still are, each build is compared twice, and no check changed. But "a divided value was audited" can now be met without a build under faults. |
 | `590239b` | Drains are drawn from the nodes that have joined | As strict. The test was wrong: it drained a node that did not exist yet. No check changed. |
+| `dc68170` | `TestALeaderKnowsWhenItOutrunsAFollower` takes another round if node 1 loses its lead | As strict. One round must still show all three things, with the same sizes. A commit that fails once no longer fails the test, but that was its setting up. |
 
 Our own changes ([163](163-who-may-vouch.md), [164](164-a-second-etcd.md)) only add tests, and that one wait to `TestACrashBetweenASnapshotAndItsLogLosesNothing`.

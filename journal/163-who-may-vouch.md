@@ -46,7 +46,7 @@ and voted for node 2. The note is now its floor too. The first model had missed 
 
 ## The model
 
-`replica/hearing_test.go` makes every history of two moves on four nodes, the second of which may be a move back or begin before the first ends. Each entry reaches any majority.
+`replica/hearing_model_test.go` makes every history of two moves on four nodes, the second of which may be a move back or begin before the first ends. Each entry reaches any majority.
 In each state it gives each node each older disk, lets each set of peers answer, and asks the shipped code whether to start. A voter that starts must have heard all the others,
 and any replica's floor must cover what it acknowledged.
 
@@ -57,6 +57,10 @@ Without the notes, the leavers or the logged changes, it finds a counter-example
 
 A holder that left, was erased and came back during one delivery was still counted ([161](161-three-waits-without-an-end.md)). The leader now asks the holders itself,
 and logs the piece only if it has proposed no change of members since it asked. That is one more round trip for each shard in a build. The test failed first.
+
+## Runs
+
+`torture --moves --light` passed seeds 15081 to 15083, and 15084 to 15086 with only kills, old and empty disks and isolation; 90 s each. Such runs had passed before the fixes too, so they show only that the new waits end.
 
 ## What is still assumed
 

@@ -13,7 +13,6 @@ import (
 	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
-	"ledgerline/internal/txn"
 	"ledgerline/internal/wire"
 )
 
@@ -91,7 +90,8 @@ func (w *worker) adopt(p piece) (done bool, err error) {
 // recount asks the replicas whether they have a piece.
 func (w *worker) recount(p piece, h *holders) {
 	clear(h.have)
-	for _, node := range w.Shards.Holders(w.job.ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, h.replicas) {
+	holding, _ := w.Shards.Holders(w.job.ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, h.replicas)
+	for _, node := range holding {
 		h.have[node] = true
 	}
 }
@@ -108,7 +108,7 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 		}
 		if err = w.deliver(h, p, files); err == nil {
 			fault.Reach("backfill.ingested")
-			if err = w.markIngested(p, h); errors.Is(err, txn.ErrPinRefused) {
+			if err = w.markIngested(p, h); err != nil {
 				w.recount(p, h)
 			}
 		}

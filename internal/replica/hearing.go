@@ -23,7 +23,7 @@ import (
 //     trail may have gone through it, the shard map stands in: every node that
 //     the map has for the shard must report.
 //
-// hearing_test.go checks this against every history of two moves.
+// hearing_model_test.go checks this against every history of two moves.
 
 // A hearing is all that a replica has to go by.
 type hearing struct {

@@ -32,24 +32,31 @@ func (r *holdsReply) Wire(c *wire.Codec) { c.Bool(&r.Held) }
 
 func (h *Host) serveHolds(_ context.Context, _ transport.NodeID, req *holdsRequest) (*holdsReply, error) {
 	held, err := h.HasPiece(req.Shard, req.Piece.Index, req.Piece.Snapshot, req.Piece.Number)
+	if err == ErrNoReplica {
+		err = nil
+	}
 	return &holdsReply{held}, err
 }
 
-// Holders asks some nodes for a piece, and returns those that say they have it.
-func (h *Host) Holders(ctx context.Context, shard store.ShardID, index store.IndexID, snapshot clock.Timestamp, number uint32, nodes []transport.NodeID) (holders []transport.NodeID) {
+// Holders asks some nodes for a piece, and returns those that say they have it, and
+// whether any gave no answer.
+func (h *Host) Holders(ctx context.Context, shard store.ShardID, index store.IndexID, snapshot clock.Timestamp, number uint32, nodes []transport.NodeID) (holders []transport.NodeID, silence bool) {
 	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	for _, node := range nodes {
 		asking.Go(func() {
-			if reply, err := holdsMethod.Call(ctx, h.transport, node, &holdsRequest{shard, piece{index, snapshot, number}}); err == nil && reply.Held {
-				mu.Lock()
-				defer mu.Unlock()
+			reply, err := holdsMethod.Call(ctx, h.transport, node, &holdsRequest{shard, piece{index, snapshot, number}})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silence = true
+			} else if reply.Held {
 				holders = append(holders, node)
 			}
 		})
 	}
 	asking.Wait()
-	return holders
+	return holders, silence
 }

@@ -82,9 +82,9 @@ func (l *leader) markIngested(ctx context.Context, req *StepRequest) (refused bo
 	p := piece{Index: req.Index, Snapshot: l.state.indexes[req.Index].Snapshot, Number: req.Piece}
 	// The caller's word may be old. A node that has been away since has erased its copy.
 	var holders []transport.NodeID
-	lastChange := l.group.LastChange()
+	lastChange, silence := l.group.LastChange(), false
 	if err := l.unlocked(func() error {
-		holders = l.host.Holders(ctx, l.id, p.Index, p.Snapshot, p.Number, req.Holders)
+		holders, silence = l.host.Holders(ctx, l.id, p.Index, p.Snapshot, p.Number, req.Holders)
 		return ctx.Err()
 	}); err != nil {
 		return false, err
@@ -95,9 +95,12 @@ func (l *leader) markIngested(ctx context.Context, req *StepRequest) (refused bo
 	}
 	done := make(chan struct{})
 	propose := func(term uint64, data []byte) error { return l.group.ProposeHeld(term, data, holders, lastChange) }
-	if err := l.proposeBy(propose, &command{Piece: &p}, func() { close(done) }); err == replica.ErrTooFewHolders {
+	switch err := l.proposeBy(propose, &command{Piece: &p}, func() { close(done) }); {
+	case err == replica.ErrTooFewHolders && silence:
+		return false, errNotLeader // which has the caller try again
+	case err == replica.ErrTooFewHolders:
 		return true, nil
-	} else if err != nil {
+	case err != nil:
 		return false, err
 	}
 	return false, l.await(ctx, done, maxWait)
