@@ -37,7 +37,7 @@ func (b *bench) hot(ctx context.Context) error {
 	hot := []stream{
 		{"hot reads", 0.70 * *hotRate, 384, onHotRow("SELECT * FROM items WHERE id = $1")},
 		{"hot updates", 0.07 * *hotRate, 1200, onHotRow("UPDATE items SET count = count + 1 WHERE id = $1")},
-		{"hot commits", 0.04 * *hotRate, 2400, flood.Mix(share(1, onHotRow("UPDATE items SET owner = owner + 1 WHERE id = $1")), share(1, b.transferFromHotRow))},
+		{"hot commits", 0.04 * *hotRate, *hotWriters, flood.Mix(share(1, onHotRow("UPDATE items SET owner = owner + 1 WHERE id = $1")), share(1, b.transferFromHotRow))},
 	}
 	floods := b.startStreams(ctx, even)
 	if err := b.watch(ctx, even, floods, 2*hotPeriod); err != nil {

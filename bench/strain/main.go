@@ -41,6 +41,7 @@ var (
 	trials      = flag.Int("trials", 20, "failover: how many")
 	evenRate    = flag.Float64("rate", 12_000, "hot: requests a second for all the other rows")
 	hotRate     = flag.Float64("hot-rate", 3750, "hot: requests a second in the mix that the hot row has its part of")
+	hotWriters  = flag.Int("hot-writers", 2400, "hot: connections for the writes that hold its lock through a commit")
 )
 
 const (

@@ -52,7 +52,7 @@ func (t lockTable) bequeath() (bequests []bequest) {
 
 // inheritLocks returns the table that a leader begins with.
 func inheritLocks(bequests []bequest) lockTable {
-	t := lockTable{byKey: map[lockKey]*lock{}, byHolder: map[ID]*holding{}}
+	t := lockTable{byKey: map[lockKey]*lock{}, byHolder: map[ID]*holding{}, places: map[ID]place{}}
 	for _, b := range bequests {
 		t.byHolder[b.holder] = &holding{keys: slices.Clone(b.keys), since: time.Now(), confirmed: true, inherited: true}
 		for _, key := range b.keys {

@@ -81,6 +81,8 @@ func (l *leader) proposeVote(c *claim, result []byte, p *poll) (*VoteReply, erro
 	c.moved.broadcast()
 	if c.alone() {
 		l.locks.release(c.Txn) // from here on the claim guards the rows
+	} else {
+		l.summonConvoys(c)
 	}
 	return reply, nil
 }

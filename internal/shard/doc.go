@@ -25,4 +25,6 @@
 //     for good. Its record is forgotten only when no shard can need it.
 //     A vote is taken back only for its gateway, and if nobody else has heard it.
 //  6. A read below the horizon, or of a removed index, is an error.
+//  7. A forecast of a row may never come true. An attempt that rests on one is
+//     asked here last, and commits only if the row's value is as foreseen.
 package shard

@@ -66,6 +66,7 @@ type leader struct {
 	claims    []*claim // in the order made
 	census    census
 	locks     lockTable
+	intents   int // waiters, for any lock, that may join a convoy
 	cache     rowCache
 	// inherited is how far the store had got when l began. The marks of the
 	// cache tell nothing of earlier writes.

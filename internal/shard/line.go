@@ -25,7 +25,8 @@ const (
 type waiter struct {
 	txn     ID
 	since   clock.Timestamp
-	brief   bool // it is a rewrite, which has the lock for no round trip
+	brief   bool    // it is a rewrite, which has the lock for no round trip
+	intent  *intent // if it may join a convoy
 	joined  time.Time
 	granted chan struct{}
 }
@@ -37,7 +38,7 @@ type waiter struct {
 // cost the next transaction a round of replication.
 type line struct {
 	waiters []*waiter // in turn
-	batch   int       // so many at the front are rewrites that have been let through
+	batch   int       // so many at the front have been let through: rewrites, or a convoy
 	owed    bool      // a transaction goes before the next batch
 }
 
@@ -54,11 +55,29 @@ func (l *line) join(w *waiter) (patience time.Duration) {
 	return min(lockPatience*time.Duration(1+turn/shortLine), maxLockPatience)
 }
 
-// leave takes a waiter out, if it is still in line.
-func (l *line) leave(w *waiter) {
-	if i := slices.Index(l.waiters, w); i >= 0 {
+// leave takes a waiter out, and reports whether it was still in line.
+func (l *line) leave(w *waiter) bool {
+	i := slices.Index(l.waiters, w)
+	if i >= 0 {
 		l.take(i)
 	}
+	return i >= 0
+}
+
+// letThrough puts a waiter ahead of all but those let through before it.
+func (l *line) letThrough(w *waiter) {
+	l.waiters = slices.Insert(l.waiters, l.batch, w)
+	l.batch++
+}
+
+// intending returns the first so many waiters that may join a convoy.
+func (l *line) intending(most int) (found []*waiter) {
+	for _, w := range l.waiters {
+		if w.intent != nil && len(found) < most {
+			found = append(found, w)
+		}
+	}
+	return found
 }
 
 func (l *line) take(i int) *waiter {

@@ -32,6 +32,7 @@ type holding struct {
 type lockTable struct {
 	byKey    map[lockKey]*lock
 	byHolder map[ID]*holding
+	places   map[ID]place // of the members of convoys
 }
 
 func (t lockTable) grant(key lockKey, held *lock, txn ID) {
@@ -46,6 +47,7 @@ func (t lockTable) grant(key lockKey, held *lock, txn ID) {
 
 // release passes each of a transaction's locks to whoever is next in turn.
 func (t lockTable) release(txn ID) {
+	t.vacate(txn)
 	h := t.byHolder[txn]
 	if h == nil {
 		return
@@ -91,7 +93,8 @@ func (t lockTable) holdersSince(before time.Time) (holders []ID) {
 	return holders
 }
 
-// acquire takes one lock, or returns the transaction that has it.
+// acquire takes one lock, or returns the transaction that has it. A wish with an
+// intent may be given a forecast instead.
 func (l *leader) acquire(ctx context.Context, span Span, wish waiter, wait bool) (holder ID, err error) {
 	key := lockKey{span.Index, string(span.Start)}
 	held := l.locks.byKey[key]
@@ -107,6 +110,10 @@ func (l *leader) acquire(ctx context.Context, span Span, wish waiter, wait bool)
 	w.joined, w.granted = time.Now(), make(chan struct{})
 	lockWaiters.Inc()
 	defer lockWaiters.Dec()
+	if w.intent != nil {
+		l.intents++
+		defer func() { l.intents-- }()
+	}
 	if err = l.await(ctx, w.granted, held.join(w)); err != nil {
 		held.leave(w)
 	}
@@ -122,6 +129,7 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		return nil, err
 	}
 	l.high = max(l.high, req.At)
+	l.locks.vacate(req.Txn) // it has given its forecast up, or never heard it
 	yielded := l.yielded
 	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
 	vacant, err := l.lockVacant(ctx, req)
@@ -212,7 +220,14 @@ func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock) (en
 		entry, err = l.readSettled(ctx, target)
 		return entry, req.Txn, err
 	}
-	holder, err = l.acquire(ctx, Under(target.Index, target.Bytes), waiter{txn: req.Txn, since: req.Since}, req.Wait == Block)
+	wish := waiter{txn: req.Txn, since: req.Since}
+	if len(req.Program) > 0 {
+		wish.intent = &intent{program: req.Program}
+	}
+	holder, err = l.acquire(ctx, Under(target.Index, target.Bytes), wish, req.Wait == Block)
+	if wish.intent != nil && wish.intent.forecast != nil {
+		return LockedEntry{Entry: Entry{Value: wish.intent.forecast, Time: Foreseen}}, ID{}, err
+	}
 	if err != nil || holder != req.Txn {
 		return LockedEntry{Skipped: true}, holder, err
 	}

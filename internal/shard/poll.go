@@ -79,3 +79,9 @@ func (h *Host) serveRewrite(ctx context.Context, req *RewriteRequest, answer fun
 	reply, err := atLeader(h, req.Key.Shard, func(l *leader) (*VoteReply, error) { return l.rewrite(ctx, req, p) })
 	p.seal(func() { answer(reply, err) })
 }
+
+func (h *Host) serveCast(ctx context.Context, req *CastRequest, answer func(*VoteReply, error)) {
+	p := newPoll()
+	reply, err := atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) { return asReply(l.cast(ctx, req, p)) })
+	p.seal(func() { answer(reply, err) })
+}

@@ -17,6 +17,7 @@ var (
 	LockMethod     = transport.NewMethod[LockRequest, LockReply](31, "shard.lock")
 	PrepareMethod  = transport.NewMethod[Prepares, Votes](32, "shard.prepare")
 	RewriteMethod  = transport.NewMethod[RewriteRequest, VoteReply](33, "shard.rewrite")
+	CastMethod     = transport.NewMethod[CastRequest, VoteReply](48, "shard.cast")
 	InquireMethod  = transport.NewMethod[Reference, VoteReply](34, "shard.inquire")
 	WithdrawMethod = transport.NewMethod[Reference, VoteReply](47, "shard.withdraw")
 	StepMethod     = transport.NewMethod[StepRequest, StepReply](35, "shard.step")
@@ -191,6 +192,8 @@ type LockRequest struct {
 	Since clock.Timestamp // when the transaction first asked, which decides its turn
 	Wait  Wait
 	Locks []Lock
+	// Program, if any, is the rewrite that the transaction means to make of its one row.
+	Program []byte
 }
 
 // Wire implements wire.Message.
@@ -201,6 +204,7 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 	wire.Int(c, &r.Since)
 	wire.Uint(c, &r.Wait)
 	wire.Messages(c, &r.Locks)
+	c.Bytes(&r.Program)
 }
 
 // A LockReply answers the first so many locks of its request.
@@ -276,6 +280,21 @@ func (r *RewriteRequest) Wire(c *wire.Codec) {
 	r.Lease.Wire(c)
 	r.Key.Wire(c)
 	c.Bytes(&r.Program)
+}
+
+// A CastRequest asks for the last vote on an attempt, all of whose other shards
+// have prepared. It lists no participants, and one write expects Foreseen.
+type CastRequest struct {
+	PrepareRequest
+	Forecast  []byte          // the value that this write must replace
+	NotBefore clock.Timestamp // the latest of the other votes
+}
+
+// Wire implements wire.Message.
+func (r *CastRequest) Wire(c *wire.Codec) {
+	r.PrepareRequest.Wire(c)
+	c.Bytes(&r.Forecast)
+	wire.Int(c, &r.NotBefore)
 }
 
 // A VoteReply carries a shard's vote. A rewrite that left its row alone is

@@ -13,7 +13,7 @@ import (
 // versions are stored when that applies. See hasten for the exception.
 func (l *leader) decide(outcome Outcome) {
 	c := l.claimOf(outcome.ID)
-	if c == nil || c.time == 0 || c.committed != 0 {
+	if c == nil || c.alone() || c.time == 0 || c.committed != 0 {
 		return
 	}
 	l.unlogged = append(l.unlogged, outcome)

@@ -23,15 +23,11 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest, p *poll) (*Vo
 		return asReply(nil, &Refusal{Reason: Locked, Key: req.Key})
 	}
 	c := newClaim(&Attempt{ID: req.ID, Txn: req.ID, Lease: req.Lease, Writes: Pack(Write{Key: req.Key, Expect: Absent})})
-	err := l.stake(ctx, c, func(other *claim) bool { return !other.settled() && c.mustWaitFor(other) })
-	if err != nil {
+	if err := l.stakeOnTop(ctx, c); err != nil {
 		return asReply(nil, err)
 	}
 
-	old, base := l.inFlight(row)
-	if base == nil {
-		old, err = l.newest(row)
-	}
+	old, base, err := l.latest(row)
 	var rewritten Rewritten
 	if err == nil {
 		err = l.unlocked(func() (err error) {
@@ -61,18 +57,24 @@ func (l *leader) rewrite(ctx context.Context, req *RewriteRequest, p *poll) (*Vo
 	return &VoteReply{Vote: Vote{Status: Aborted, Time: old.Time, Result: rewritten.Result}}, nil
 }
 
-// inFlight returns the last version of a row that is proposed but not yet
-// stored, with its claim, or nil if there is none.
-func (l *leader) inFlight(row Span) (store.Version, *claim) {
+// stakeOnTop is stake for a claim that builds on those that are settled.
+func (l *leader) stakeOnTop(ctx context.Context, c *claim) error {
+	return l.stake(ctx, c, func(other *claim) bool { return !other.settled() && c.mustWaitFor(other) })
+}
+
+// latest returns the last version of a row, with its claim if it is proposed but
+// not yet stored.
+func (l *leader) latest(row Span) (store.Version, *claim, error) {
 	for _, c := range slices.Backward(l.claims) {
 		if !c.settled() || !c.changes.overlaps(row) {
 			continue
 		}
 		for w := range c.Writes.All() {
 			if w.Index == row.Index && bytes.Equal(w.Bytes, row.Start) {
-				return store.Version{Value: w.Value, Time: c.time, Live: w.Op == Put}, c
+				return store.Version{Value: w.Value, Time: c.time, Live: w.Op == Put}, c, nil
 			}
 		}
 	}
-	return store.Version{}, nil
+	stored, err := l.newest(row)
+	return stored, nil, err
 }

@@ -28,6 +28,7 @@ func (h *Host) handleRequests() {
 	})
 	PrepareMethod.HandleLater(t, h.servePrepares)
 	RewriteMethod.HandleLater(t, h.serveRewrite)
+	CastMethod.HandleLater(t, h.serveCast)
 	InquireMethod.Handle(t, func(ctx context.Context, _ transport.NodeID, req *Reference) (*VoteReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*VoteReply, error) {
 			vote, err := l.inquire(ctx, req.ID)

@@ -57,11 +57,12 @@ func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
 // A commit is what one call of Commit remembers from attempt to attempt.
 type commit struct {
 	*Txn
-	hold    lease.Hold  // of the last attempt
-	writes  []txn.Write // likewise
-	turn    int64       // the parts that it has taken of the node's wideParts
-	waivers map[waiver]clock.Timestamp
-	spoiled map[store.IndexID]bool
+	hold     lease.Hold  // of the last attempt
+	writes   []txn.Write // likewise
+	turn     int64       // the parts that it has taken of the node's wideParts
+	waivers  map[waiver]clock.Timestamp
+	spoiled  map[store.IndexID]bool
+	foreseen bool // its row rests on a forecast
 }
 
 type waiver struct {

@@ -128,7 +128,7 @@ func (d *derivation) addEntry(index *codec.Index, e *codec.Entry, replaces bool)
 // spoil decides between a write and an index that cannot hold its row. It
 // returns nil if the index has given way.
 func (c *commit) spoil(ctx context.Context, index *codec.Index, cause error) error {
-	if index.Published {
+	if index.Published || c.foreseen { // a row that may never be must not fail a build
 		return cause
 	}
 	if c.spoiled[index.ID] {

@@ -46,11 +46,10 @@ type Rewritten struct {
 // ordinary is left to that path: a new schema, a long wait, a bad new row.
 func (s *Statement) Rewrite(ctx context.Context, r *Rewrite) (result Rewritten, done bool, err error) {
 	t := s.txn
-	if !t.autocommit || t.imported || t.buffer.writes.len > 0 || r.changesEntries() {
+	if !s.isAlone() || r.changesEntries() {
 		return result, false, nil
 	}
-	table := t.db.compile(r.Table)
-	key, err := t.db.locate(table.Primary, appendFields(make([]byte, 0, 16), table.Primary, 0, r.Key))
+	table, key, err := t.db.target(r)
 	if err != nil {
 		return result, false, err
 	}
@@ -63,7 +62,7 @@ func (s *Statement) Rewrite(ctx context.Context, r *Rewrite) (result Rewritten, 
 		return result, false, nil
 	}
 	fault.Reach("table.commit")
-	answer, committed, err := t.kv.Rewrite(ctx, txn.Lease{Version: hold.Schema.Version, End: hold.End}, key, r.program())
+	answer, committed, err := t.kv.Rewrite(ctx, txn.Lease{Version: hold.Schema.Version, End: hold.End}, key, wire.Marshal(r.program()))
 	hold.Release()
 	if _, refused := errors.AsType[*txn.Refusal](err); refused {
 		return result, false, nil
@@ -85,20 +84,29 @@ func (s *Statement) Rewrite(ctx context.Context, r *Rewrite) (result Rewritten, 
 	return result, true, err
 }
 
+// isAlone reports whether the statement is all that its transaction does.
+func (s *Statement) isAlone() bool {
+	return s.txn.autocommit && !s.txn.imported && s.txn.buffer.writes.len == 0
+}
+
+// target returns the table and the key of a Rewrite's row.
+func (db *DB) target(r *Rewrite) (*codec.Table, txn.Key, error) {
+	table := db.compile(r.Table)
+	key, err := db.locate(table.Primary, appendFields(make([]byte, 0, 16), table.Primary, 0, r.Key))
+	return table, key, err
+}
+
 // changesEntries reports whether the write could move the row, or change its
 // entry in a secondary index, whatever that index's state.
 func (r *Rewrite) changesEntries() bool {
 	if len(r.Set) == 0 {
 		return len(r.Table.Indexes) > 1
 	}
-	for _, index := range r.Table.Indexes {
-		for _, assignment := range r.Set {
-			if dependsOn(index, assignment.Slot) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(r.Table.Indexes, r.assignsTo)
+}
+
+func (r *Rewrite) assignsTo(index *catalog.Index) bool {
+	return slices.ContainsFunc(r.Set, func(a Assignment) bool { return dependsOn(index, a.Slot) })
 }
 
 func dependsOn(index *catalog.Index, slot int) bool {
@@ -123,14 +131,14 @@ type rewriteProgram struct {
 	returning bool
 }
 
-func (r *Rewrite) program() []byte {
-	p := rewriteProgram{make([]byte, len(r.Table.Columns)), r.Filter, r.Set, r.Checks, r.Returning}
+func (r *Rewrite) program() *rewriteProgram {
+	p := &rewriteProgram{make([]byte, len(r.Table.Columns)), r.Filter, r.Set, r.Checks, r.Returning}
 	for slot := range r.Table.Columns {
 		if r.Table.Columns[slot].NotNull {
 			p.notNull[slot] = 1
 		}
 	}
-	return wire.Marshal(&p)
+	return p
 }
 
 func (p *rewriteProgram) Wire(c *wire.Codec) {

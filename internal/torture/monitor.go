@@ -34,6 +34,8 @@ var (
 	racePoints = map[string]string{
 		"table.stale-lease":    "stale-lease",
 		"shard.refused-unseen": "refused-unseen",
+		"shard.cast":           "convoy-commit",
+		"shard.wrong-forecast": "wrong-forecast",
 		"shard.fetch-piece":    "fetch-piece",
 	}
 )

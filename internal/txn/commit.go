@@ -72,6 +72,9 @@ func (t *Txn) Commit(ctx context.Context, batch Batch) (clock.Timestamp, error) 
 		for i := range requests {
 			requests[i].ID, requests[i].Txn = id, t.id
 		}
+		if t.forecast != nil {
+			return t.db.attemptCasting(ctx, slices.Clone(requests), t.forecast)
+		}
 		return t.db.attempt(ctx, slices.Clone(requests))
 	})
 	if err != nil {
@@ -195,15 +198,21 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *sha
 	if outcome.Status != shard.Unknown && len(requests) > 1 {
 		db.announce(requests[0].Participants, shard.Outcome{ID: id, Vote: outcome})
 	}
-	switch {
-	case outcome.Status == shard.Aborted:
+	switch outcome.Status {
+	case shard.Aborted:
 		return cause(replies)
-	case outcome.Status == shard.Committed && len(requests) > 1:
-		manyShardCommits.Inc()
-	case outcome.Status == shard.Committed:
-		oneShardCommits.Inc()
+	case shard.Committed:
+		countCommit(len(requests))
 	}
 	return &shard.VoteReply{Vote: outcome}
+}
+
+func countCommit(shards int) {
+	if shards > 1 {
+		manyShardCommits.Inc()
+	} else {
+		oneShardCommits.Inc()
+	}
 }
 
 // asVote folds the result of askOnce into a vote. A request that had no effect

@@ -25,11 +25,8 @@ const (
 // It goes from shard to shard in order, so that it waits for one holder at a
 // time, and two statements that lock the same rows do not deadlock.
 func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]Locked, error) {
-	if err := t.identify(); err != nil {
+	if err := t.beginLocking(); err != nil {
 		return nil, err
-	}
-	if t.locksOn == nil {
-		t.locksOn = map[store.ShardID]bool{}
 	}
 	results := make([]Locked, len(locks))
 	var seen clock.Timestamp
@@ -50,6 +47,13 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]Locked, erro
 		}
 	}
 	return results, t.db.reveal(ctx, seen)
+}
+
+func (t *Txn) beginLocking() error {
+	if t.forecast = nil; t.locksOn == nil {
+		t.locksOn = map[store.ShardID]bool{}
+	}
+	return t.identify()
 }
 
 // groupByShard returns the numbers 0 to n-1 in groups of one shard, in the

@@ -12,7 +12,7 @@ import (
 // The commit protocol, for one transaction of up to two attempts on two
 // shards, with shard.Tally as the rule. Any message may be delayed for ever,
 // the gateway may die, and a leader may fall with outcomes that it has not
-// logged. Each field of commitModel but withdraws switches one
+// logged. Each field of commitModel but withdraws and casts switches one
 // guard off.
 type commitModel struct {
 	inquiryLogsNothing bool
@@ -26,9 +26,14 @@ type commitModel struct {
 	withdraws           bool
 	withdrawsHeardVotes bool
 	countsOldVote       bool
+
+	// casts has the last shard asked only once the other has prepared, and commit at once.
+	casts           bool
+	castsWhenUnsure bool
 }
 
 const modelShards, modelAttempts = 2, 2
+const last = modelShards - 1
 
 // participant is one attempt's life on one shard.
 type participant struct {
@@ -54,6 +59,7 @@ type commitWorld struct {
 	gateway   asker
 	recoverer asker
 	told      shard.Status // what the client has been told
+	asked     bool         // the last shard for its vote, or it never will be
 	done      bool         // the gateway has answered or died
 }
 
@@ -61,10 +67,22 @@ func (a asker) tally() shard.Status {
 	return shard.Tally([]shard.Vote{{Status: a.heard[0]}, {Status: a.heard[1]}}).Status
 }
 
-func (w commitWorld) sent(attempt int) commitWorld {
-	w.gateway = asker{attempt: attempt}
-	w.at[attempt][0].onTheWire, w.at[attempt][1].onTheWire = true, true
+func (m commitModel) send(w commitWorld, attempt int) commitWorld {
+	w.gateway, w.asked = asker{attempt: attempt}, !m.casts
+	w.at[attempt][0].onTheWire, w.at[attempt][last].onTheWire = true, w.asked
 	return w
+}
+
+func (m commitModel) explore() explore.Result { return explore.All(m, m.send(commitWorld{}, 0)) }
+
+// castingSteps are those of a gateway that has not asked for the last vote yet.
+func (m commitModel) castingSteps(w commitWorld, visit func(string, commitWorld)) {
+	if next := w; w.gateway.heard[0] == shard.Prepared || m.castsWhenUnsure && w.gateway.heard[0] == shard.Unknown {
+		next.at[w.gateway.attempt][last].onTheWire, next.asked = true, true
+		visit("the gateway asks for the casting vote", next)
+	}
+	w.gateway.heard[last], w.asked = shard.Aborted, true
+	visit("the gateway does without the casting vote", w)
 }
 
 func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
@@ -88,6 +106,9 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 			visit("the gateway asks to withdraw", next)
 		}
 	}
+	if !w.done && !w.asked {
+		m.castingSteps(w, visit)
+	}
 	if next := w; w.recoverer.tally() != shard.Unknown {
 		next.announced[w.recoverer.attempt][w.recoverer.tally()] = true
 		visit("recovery decides", next)
@@ -96,7 +117,7 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 		outcome := w.gateway.tally()
 		next.announced[w.gateway.attempt][outcome] = outcome != shard.Unknown
 		if !m.withdraws && w.gateway.attempt+1 < modelAttempts && (outcome == shard.Aborted || m.retriesWhenUnsure && outcome == shard.Unknown) {
-			visit("the gateway tries again", next.sent(w.gateway.attempt+1))
+			visit("the gateway tries again", m.send(next, w.gateway.attempt+1))
 		}
 		next.told, next.done = outcome, true
 		visit("the gateway answers or dies", next)
@@ -132,7 +153,11 @@ func (m commitModel) shardSteps(w commitWorld, attempt, s int, visit func(string
 	if p.onTheWire {
 		answer("a shard refuses without logging", w, shard.Aborted)
 		if p.record == shard.Unknown && (!p.tooOld || m.noFloor) {
-			answer("a shard prepares", with(func(p *participant) { p.record, p.revocable = shard.Prepared, m.withdraws }), shard.Prepared)
+			if m.casts && s == last {
+				answer("a shard casts its vote", with(func(p *participant) { p.record, p.stored = shard.Committed, true }), shard.Committed)
+			} else {
+				answer("a shard prepares", with(func(p *participant) { p.record, p.revocable = shard.Prepared, m.withdraws }), shard.Prepared)
+			}
 		}
 	}
 	if p.toWithdraw && p.revocable {
@@ -196,10 +221,12 @@ func (commitModel) Broken(w commitWorld) string {
 
 func TestEveryInterleavingOfACommitIsAtomic(t *testing.T) {
 	t.Parallel()
-	explore.All(commitModel{}, commitWorld{}.sent(0)).ExpectSafe(t,
+	commitModel{}.explore().ExpectSafe(t,
 		"recovery decides", "the gateway tries again", "a leader falls", "a record is forgotten")
-	explore.All(commitModel{withdraws: true}, commitWorld{}.sent(0)).ExpectSafe(t,
+	commitModel{withdraws: true}.explore().ExpectSafe(t,
 		"recovery decides", "a vote is withdrawn", "a leader falls", "a record is forgotten")
+	commitModel{casts: true}.explore().ExpectSafe(t,
+		"recovery decides", "a shard casts its vote", "the gateway tries again", "a leader falls", "a record is forgotten")
 }
 
 func TestEachGuardOfTheCommitIsNeeded(t *testing.T) {
@@ -214,7 +241,9 @@ func TestEachGuardOfTheCommitIsNeeded(t *testing.T) {
 		"no attempt is accepted when stale": {commitModel{noFloor: true}, misled},
 		"a vote that was heard stands":      {commitModel{withdraws: true, withdrawsHeardVotes: true}, misled},
 		"a vote that may go is not counted": {commitModel{withdraws: true, countsOldVote: true}, misled},
+		"the casting vote comes last":       {commitModel{casts: true, castsWhenUnsure: true}, byHalves},
+		"no vote is withdrawn after it":     {commitModel{casts: true, withdraws: true}, byHalves},
 	} {
-		t.Run(name, func(t *testing.T) { explore.All(c.model, commitWorld{}.sent(0)).ExpectBroken(t, c.breaks) })
+		t.Run(name, func(t *testing.T) { c.model.explore().ExpectBroken(t, c.breaks) })
 	}
 }

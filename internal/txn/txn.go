@@ -14,6 +14,8 @@
 //     lost the gateway asks what became of it, and never sends it again.
 //  3. A transaction is attempted again only once the last attempt is sure to
 //     abort, and then under a new ID.
+//  4. A casting vote is asked for only when every other shard has prepared, and
+//     none of their votes is withdrawn after that.
 package txn
 
 import (
@@ -143,6 +145,7 @@ type Txn struct {
 	id        shard.ID               // made when first needed
 	locksOn   map[store.ShardID]bool // the shards that may hold its locks
 	reads     readSet
+	forecast  *forecast // that its writes rest on, if any
 }
 
 // Begin starts a transaction, which costs nothing until it is used.
@@ -167,7 +170,7 @@ func (t *Txn) Rollback() {
 	for id := range t.locksOn {
 		t.db.host.Release(t.db.leaderOf(id), id, t.id)
 	}
-	t.id, t.locksOn, t.reads = shard.ID{}, nil, nil
+	t.id, t.locksOn, t.reads, t.forecast = shard.ID{}, nil, nil, nil
 }
 
 // reveal waits until a version of the given time may be shown to a client.

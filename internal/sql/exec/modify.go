@@ -68,7 +68,7 @@ func (m *modifier) write(old *table.Row) ([]datum.Datum, error) {
 	return old.Values, nil
 }
 
-// rewrite tries to run the whole statement on the row's shard, and sets done if it did.
+// rewrite tries to hand the whole statement to the row's shard, and sets done if it did.
 func (m *modifier) rewrite() (_ []datum.Datum, err error) {
 	if !m.node.ByKey || !m.x.Autocommit || m.x.LockTimeout != 0 || len(m.request.Ranges) != 1 {
 		return nil, nil
@@ -92,7 +92,12 @@ func (m *modifier) rewrite() (_ []datum.Datum, err error) {
 		request.Checks = append(request.Checks, folded)
 	}
 	var result table.Rewritten
-	if result, m.done, err = m.x.Statement.Rewrite(env.Context, &request); !result.Matched || !m.done || err != nil {
+	if request.MovesEntries() {
+		result, m.done, err = m.x.Statement.Move(env.Context, &request)
+	} else {
+		result, m.done, err = m.x.Statement.Rewrite(env.Context, &request)
+	}
+	if !result.Matched || !m.done || err != nil {
 		return nil, err
 	}
 	if result.Values == nil {
