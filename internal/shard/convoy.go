@@ -154,7 +154,6 @@ func (l *leader) cast(ctx context.Context, req *CastRequest, p *poll) (*VoteRepl
 	}
 	writes[i].Expect = old.Time
 	c.Writes, l.high = Pack(writes...), max(l.high, req.NotBefore)
-	fault.Reach("shard.cast")
 	castingVotes.Inc()
 	return l.proposeVote(c, nil, p)
 }

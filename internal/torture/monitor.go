@@ -34,7 +34,6 @@ var (
 	racePoints = map[string]string{
 		"table.stale-lease":    "stale-lease",
 		"shard.refused-unseen": "refused-unseen",
-		"shard.cast":           "convoy-commit",
 		"shard.wrong-forecast": "wrong-forecast",
 		"shard.fetch-piece":    "fetch-piece",
 	}
@@ -43,6 +42,7 @@ var (
 // What the variants and the larger clusters are there to reach, and the metric that counts each.
 var reachMetrics = map[string]string{
 	"ledgerline_placement_edits_total":            mapEdit,
+	"ledgerline_shard_casting_votes_total":        castingVote,
 	operator.LeadsMoved:                           "lead-moved-for-load",
 	"ledgerline_courier_bypasses_total":           "courier-bypassed",
 	"ledgerline_lease_lapses_total":               "lease-lapsed",

@@ -46,7 +46,7 @@ type Config struct {
 	Rate     int           // transactions a second
 	Patience time.Duration // for each thing that must happen once the faults are over
 
-	Light, Skew, Moves, Fleet, Rolling bool // see Variants
+	Light, Skew, Crowd, Moves, Fleet, Rolling bool // see Variants
 
 	DSNs []string // of a cluster that someone else runs and harms; or else:
 
@@ -203,6 +203,9 @@ func (r *run) layOut(plan *Plan) supervisor.Options {
 	if plan.Volatile {
 		switches = append([]string{"disk.volatile"}, switches...)
 	}
+	if r.Crowd {
+		switches = append([]string{"shard.eager-convoys"}, switches...)
+	}
 	flags := []string{"--lease", plan.Lease.String(), "--retention", retention.String(), "--memory", "1GB"}
 	if r.Moves || r.Fleet {
 		flags = append(flags, "--dead-after", "1s")
@@ -222,7 +225,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, harm func
 	}
 	clients, err := client.Prepare(ctx, client.Config{
 		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), Patience: cmp.Or(r.Patience, defaultPatience),
-		Light: r.Light, Skew: r.Skew, Numbered: local != nil, Recorder: r.recorder,
+		Light: r.Light, Skew: r.Skew, Crowd: r.Crowd, Numbered: local != nil, Recorder: r.recorder,
 	})
 	if err != nil {
 		return err

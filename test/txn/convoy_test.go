@@ -39,7 +39,7 @@ func TestEachWriteToAHotIndexedRowHasItsOwnAnswerAndTime(t *testing.T) {
 	for deadline := time.Now().Add(testcluster.Patience); cast < enough && !stop.Load() && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		cast = 0
 		for _, node := range cluster.Nodes {
-			cast += node.Point("shard.cast").Hits()
+			cast += int(node.Metric("ledgerline_shard_casting_votes_total"))
 		}
 	}
 	stop.Store(true)

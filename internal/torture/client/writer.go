@@ -41,6 +41,10 @@ func (w *writer) run(ctx context.Context) {
 			sleep(ctx, retryGap)
 			continue
 		}
+		if w.inRush() {
+			w.Recorder.Add(w.execute(w.drawRush()))
+			continue
+		}
 		select {
 		case errand := <-w.errands:
 			w.Recorder.Add(w.execute(w.newPlan(errand(w))))
@@ -54,7 +58,9 @@ func (w *writer) connect(ctx context.Context) error {
 	if w.conn != nil && !w.conn.IsClosed() {
 		return nil
 	}
-	w.level = w.drawLevel()
+	if w.level = w.drawLevel(); w.Crowd && !oneIn(w.random, 4) {
+		w.level = history.ReadCommitted // no other goes in a convoy
+	}
 	ctx, cancel := context.WithTimeout(ctx, briefly)
 	defer cancel()
 	_, err := w.query(ctx, "SET default_transaction_isolation = '"+string(w.level)+"'")
@@ -109,6 +115,20 @@ func (w *writer) draw() *plan {
 	}
 	p.rollBack = p.Block && oneIn(w.random, 20)
 	return p
+}
+
+// A crowd rushes for so long in each period.
+const rush, rushPeriod = 200 * time.Millisecond, time.Second
+
+func (w *writer) inRush() bool { return w.Crowd && w.Recorder.Now()%rushPeriod < rush }
+
+// drawRush writes the row that the others rush at too, as a rule with an UPDATE.
+func (w *writer) drawRush() *plan {
+	t := w.tables[int(w.Recorder.Now()/rushPeriod)%len(w.tables)]
+	if oneIn(w.random, 4) {
+		return w.newPlan(w.write(t, t.hot()[:1], false))
+	}
+	return w.newPlan(w.update(t, t.hot()[0]))
 }
 
 func (w *writer) drawBlockOrNot(p *plan, t *table, keys []int) {
