@@ -12,26 +12,23 @@ import (
 	"ledgerline/internal/wire"
 )
 
-// MovesEntries reports whether r is an UPDATE that could change index entries, but
-// no unique one. Writes that wait for each other's unique values could not go in a convoy.
-func (r *Rewrite) MovesEntries() bool {
+// RewriteInTurn is for an UPDATE that Rewrite has declined, because it changes index
+// entries or has waited too long. As a rule it locks the row and buffers the new one,
+// just as the general path would. But it tells the shard what it means to do. So on a
+// hot row it may be given a forecast, and then commits at once, in a convoy: see
+// package shard. If done is false, the caller takes the general path.
+func (s *Statement) RewriteInTurn(ctx context.Context, r *Rewrite) (result Rewritten, done bool, err error) {
+	// The members of a convoy would wait for each other's unique values.
 	unique := func(index *catalog.Index) bool { return index.Unique && r.assignsTo(index) }
-	return len(r.Set) > 0 && r.changesEntries() && !slices.ContainsFunc(r.Table.Indexes, unique)
-}
-
-// Move is Rewrite for a statement that MovesEntries. As a rule it locks the row and
-// buffers the new one, just as the general path would. But it tells the shard what it
-// means to do. So on a hot row it may be given a forecast, and then commits at once,
-// in a convoy: see package shard.
-func (s *Statement) Move(ctx context.Context, r *Rewrite) (result Rewritten, done bool, err error) {
-	t, program := s.txn, r.program()
-	if !s.isAlone() || t.isolation != txn.ReadCommitted {
+	t := s.txn
+	if !s.isAlone() || t.isolation != txn.ReadCommitted || len(r.Set) == 0 || slices.ContainsFunc(r.Table.Indexes, unique) {
 		return result, false, nil
 	}
 	table, key, err := t.db.target(r)
 	if err != nil {
 		return result, false, err
 	}
+	program := r.program()
 	old, err := s.intend(ctx, key, program)
 	if err != nil || absent(old) {
 		return result, err == nil, err

@@ -91,13 +91,11 @@ func (m *modifier) rewrite() (_ []datum.Datum, err error) {
 		}
 		request.Checks = append(request.Checks, folded)
 	}
-	var result table.Rewritten
-	if request.MovesEntries() {
-		result, m.done, err = m.x.Statement.Move(env.Context, &request)
-	} else {
-		result, m.done, err = m.x.Statement.Rewrite(env.Context, &request)
+	result, done, err := m.x.Statement.Rewrite(env.Context, &request)
+	if !done && err == nil {
+		result, done, err = m.x.Statement.RewriteInTurn(env.Context, &request)
 	}
-	if !result.Matched || !m.done || err != nil {
+	if m.done = done; !result.Matched || !done || err != nil {
 		return nil, err
 	}
 	if result.Values == nil {
