@@ -42,7 +42,7 @@ Every run is in `bench/results/hot-row.txt`, also a second one after the fix, wh
 
 ## What is left, and what we did not build
 
-**The row still takes only about 110 dear writes a second.** They are one request in 5,000, so at this distance the cluster cannot pass 550,000 requests a second,
+[Convoys](178-convoys.md) have since raised this limit. **The row still took only about 110 dear writes a second.** They are one request in 5,000, so at this distance the cluster could not pass 550,000 requests a second,
 however many machines it has. The limit falls in proportion as the round trip grows. A client with one pool of connections loses them all to that line, and the servers cannot help it.
 `workload run --busiest` is there to tell this limit from the processors'.
 

@@ -135,3 +135,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [170](170-processes-that-vanished.md) Processes that vanished
 - [165](165-checking-a-fleet.md) Checking a fleet that changes
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes
+- [178](178-convoys.md) Convoys
