@@ -35,14 +35,24 @@ A rewrite that has waited 200 ms in line used to come back as a transaction. Now
 
 ## Measured
 
-MEASURED
+`bench/strain hot` on six nodes, with 100 connections for the dear writes and more of them offered than the row takes.
+Half are of each kind. Old and new took turns, two runs each; the figures are from the last 5 of 10 s.
+
+| Dear writes a second | Before | After |
+|---|---|---|
+| 1.5 ms added to a round trip | 86, 88 | 145, 144 |
+| 10 ms | 22, 23 | 41, 35 |
+
+That is 1.7 times, as counted. The first run's other rows, hot reads and cheap updates had the same medians either way.
+An earlier series on a starved host is kept with these in `bench/results/convoys.txt`.
 
 ## Checked
 
 - The exploration of the commit has the casting vote. It finds a commit by halves if the vote is asked for before the others are in, or if one of those is withdrawn afterwards.
-- Our first three torture runs passed without forming one convoy, though one waiter was made enough. So `--crowd` sends all writers at one row.
+- Our first three torture runs passed without forming one convoy, though one waiter was made enough. So `--crowd` sends writers at one row.
   With the comparison switched off (`shard.trust-forecasts`), two runs of two then failed, with refused writes that showed and stray entries.
-TORTURE
+- With every writer in the crowd, the search for a linear order gave up on the hot key in two runs: some 40 operations were open at once.
+  A throwaway search that takes reads greedily found both histories linearizable. The crowd is now ten.
 
 ## What is left
 
