@@ -18,9 +18,12 @@ Each had 200 processes and 800 shards on 18 cores, with its disks in memory.
 |---|---|---|--:|--:|--:|---|
 | 16006 | light | 3 s | 52 | 61 | 47,890 | passed |
 | 16101 | light, fleet, rolling | 3 s | 76 | 75 | 75,650 | passed |
+| 16105 | light, fleet | 10 s | 81 | 85 | 80,475 | passed |
 | 16102 | skew, rolling | 10 s | | | | none |
 | 16103 | fleet | 10 s | | | | none |
 | 16104 | light, skew, fleet | 10 s | | | | none |
+
+In 16105 up to eleven nodes suffered at once, and 56 faults hit whom they were aimed at.
 
 Three runs were stopped after 300 s, which was all that a run could have of those cores, and so left no history. Other work took many of the cores
 meanwhile: we saw the nodes get 6 to 13. Seed 16104 had got through its faults and a kill of all, and its jobs were ending again.
