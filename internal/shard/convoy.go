@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -31,6 +32,9 @@ const (
 	// convoyPatience is how long a member waits for those ahead of it. Meanwhile
 	// its entries keep readers waiting, and its gateway holds a schema lease.
 	convoyPatience = 2 * lockPatience
+	// maxAbsence is how long a member keeps its place while it prepares. As a rule
+	// those behind it have given up by then.
+	maxAbsence = 2 * convoyPatience
 
 	// Foreseen stands for the time of a row that is only a forecast. No version has it.
 	Foreseen clock.Timestamp = 1
@@ -57,6 +61,23 @@ func (t lockTable) vacate(txn ID) {
 	if p, ok := t.places[txn]; ok {
 		p.line.leave(p.waiter)
 		delete(t.places, txn)
+	}
+}
+
+// resume notes that a member is back for its vote. It returns the member, or nil if it has no place.
+func (t lockTable) resume(txn ID) *waiter {
+	member := t.places[txn].waiter
+	if member != nil {
+		member.away = time.Time{}
+	}
+	return member
+}
+
+// passOver takes the members that have stayed away too long from the front of a line.
+// If their gateway has died, each would have to be found out as a holder, one by one.
+func (t lockTable) passOver(l *line) {
+	for len(l.waiters) > 0 && !l.waiters[0].away.IsZero() && time.Since(l.waiters[0].away) >= maxAbsence {
+		t.vacate(l.take(0).txn)
 	}
 }
 
@@ -107,7 +128,7 @@ func (l *leader) formConvoy(held *lock, holder ID, waiters []*waiter, rows [][]b
 		if !held.leave(w) {
 			return
 		}
-		member := &waiter{txn: w.txn, since: w.since, granted: make(chan struct{})}
+		member := &waiter{txn: w.txn, since: w.since, away: time.Now(), granted: make(chan struct{})}
 		held.letThrough(member)
 		l.locks.places[w.txn] = place{&held.line, member}
 		w.intent.forecast = rows[i]
@@ -122,9 +143,9 @@ func (l *leader) cast(ctx context.Context, req *CastRequest, p *poll) (*VoteRepl
 	if err := l.awaitLease(ctx, req.ID.Time); err != nil {
 		return nil, err
 	}
-	if place, ok := l.locks.places[req.Txn]; ok {
+	if member := l.locks.resume(req.Txn); member != nil {
 		// If the turn has not come by then, the lock refuses the attempt.
-		if err := l.await(ctx, place.waiter.granted, convoyPatience); err != nil && err != errImpatient {
+		if err := l.await(ctx, member.granted, convoyPatience); err != nil && err != errImpatient {
 			return nil, err
 		}
 	}

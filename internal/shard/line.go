@@ -28,6 +28,7 @@ type waiter struct {
 	brief   bool    // it is a rewrite, which has the lock for no round trip
 	intent  *intent // if it may join a convoy
 	joined  time.Time
+	away    time.Time // when a member of a convoy left with its forecast, until it is back
 	granted chan struct{}
 }
 
@@ -52,7 +53,8 @@ func (l *line) join(w *waiter) (patience time.Duration) {
 	if w.brief {
 		return lockPatience // its gateway holds a schema lease meanwhile
 	}
-	return min(lockPatience*time.Duration(1+turn/shortLine), maxLockPatience)
+	ahead := turn - l.batch // a convoy does not look for a dead holder
+	return min(lockPatience*time.Duration(1+ahead/shortLine), maxLockPatience)
 }
 
 // leave takes a waiter out, and reports whether it was still in line.

@@ -55,7 +55,7 @@ func (t lockTable) release(txn ID) {
 	delete(t.byHolder, txn)
 	for _, key := range h.keys {
 		held := t.byKey[key]
-		if len(held.waiters) == 0 {
+		if t.passOver(&held.line); len(held.waiters) == 0 {
 			delete(t.byKey, key)
 			continue
 		}
