@@ -136,3 +136,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [165](165-checking-a-fleet.md) Checking a fleet that changes
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes
 - [178](178-convoys.md) Convoys
+- [186](186-a-convoy-of-the-dead.md) A convoy of the dead
