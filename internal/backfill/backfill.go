@@ -10,6 +10,8 @@
 //	        them into SST files, and has all replicas ingest those
 //	verify  a replica of the shard reads the stored index back
 //
+// A large shard's task takes as many cores as the pace grants (crew.go).
+//
 // Reading is done by a store.Sweep, which needs the node's memtable flushed.
 // That is why verifying is a phase of its own: all its tasks share one flush.
 //
@@ -43,7 +45,7 @@ import (
 	"ledgerline/internal/txn"
 )
 
-// A task's buffers take between these many bytes. The least is where sorting
+// A worker's buffers take between these many bytes. The least is where sorting
 // stops getting faster; the most lets a very large shard merge in one pass.
 const (
 	leastTaskMemory = 4 << 20
@@ -78,7 +80,7 @@ type Service struct {
 	space      *spool.Space
 	taskMemory int
 	// A sort may wait for a scan, so the two must not wait for the same slots.
-	scanSlots, sortSlots slots
+	scanSlots, sortSlots *slots
 
 	mu         sync.Mutex
 	jobs       map[jobID]*job
@@ -102,8 +104,8 @@ func Open(config Config) (*Service, error) {
 		config:     config,
 		space:      spool.NewSpace(config.Dir, config.Memory/2),
 		taskMemory: min(forTasks/parallel, mostTaskMemory),
-		scanSlots:  make(slots, parallel),
-		sortSlots:  make(slots, parallel),
+		scanSlots:  newSlots(parallel),
+		sortSlots:  newSlots(parallel),
 		jobs:       make(map[jobID]*job),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

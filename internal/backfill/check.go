@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/catalog"
 	"ledgerline/internal/clock"
+	"ledgerline/internal/extsort"
 	"ledgerline/internal/transport"
 )
 
@@ -47,9 +48,14 @@ func (w *worker) compare(scanners []transport.NodeID, r *result) error {
 	if err != nil {
 		return err
 	}
-	return w.withEntries(scanners, func(wanted *distinct) error {
+	return w.withEntries(scanners, func(sorter *extsort.Sorter) error {
+		sorted, err := sorter.Sort()
+		if err != nil {
+			return err
+		}
+		wanted := &distinct{Iterator: sorted}
 		more := wanted.Next()
-		err := stored.read(func(key, value []byte) error {
+		err = stored.read(func(key, value []byte) error {
 			for ; more && bytes.Compare(wanted.Key(), key) < 0; more = wanted.Next() {
 				r.Missing++
 			}

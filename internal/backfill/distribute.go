@@ -64,7 +64,7 @@ func (h *holders) enough() bool {
 
 // survey asks the shard who its replicas are now.
 func (w *worker) survey(have map[transport.NodeID]bool) (*holders, error) {
-	status, err := w.Txns.Status(w.job.ctx, w.shard)
+	status, err := w.Txns.Status(w.ctx, w.shard)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (w *worker) adopt(p piece) (done bool, err error) {
 // recount asks the replicas whether they have a piece.
 func (w *worker) recount(p piece, h *holders) {
 	clear(h.have)
-	holding, _ := w.Shards.Holders(w.job.ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, h.replicas)
+	holding, _ := w.Shards.Holders(w.ctx, p.Shard, p.Index, p.Snapshot, pieceNumber, h.replicas)
 	for _, node := range holding {
 		h.have[node] = true
 	}
@@ -99,7 +99,7 @@ func (w *worker) recount(p piece, h *holders) {
 // distribute has the replicas ingest a piece's files, and then logs it.
 func (w *worker) distribute(p piece, files []string) (err error) {
 	defer addSince(&w.spent.Copying, time.Now())
-	ctx := w.job.ctx
+	ctx := w.ctx
 	have := make(map[transport.NodeID]bool)
 	for range maxDeliveries {
 		var h *holders
@@ -124,13 +124,13 @@ func (w *worker) distribute(p piece, files []string) (err error) {
 // it have left, or lost it, meanwhile.
 func (w *worker) markIngested(p piece, h *holders) error {
 	holding := slices.DeleteFunc(slices.Clone(h.replicas), func(node transport.NodeID) bool { return !h.have[node] })
-	return w.Txns.MarkIngested(w.job.ctx, p.Shard, p.Index, pieceNumber, holding...)
+	return w.Txns.MarkIngested(w.ctx, p.Shard, p.Index, pieceNumber, holding...)
 }
 
 // deliver copies the files to all the replicas that lack them, side by side.
 // It returns nil if enough have them afterwards.
 func (w *worker) deliver(h *holders, p piece, files []string) error {
-	ctx, cancel := context.WithCancel(w.job.ctx)
+	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	began := time.Now()
 	var lacking []transport.NodeID

@@ -184,7 +184,7 @@ func (j *job) start(step step, wanted []assignment, scanners []transport.NodeID)
 func (j *job) run(id taskID, t *task, installed bool, scanners []transport.NodeID) {
 	defer close(t.done)
 	began := time.Now()
-	w := &worker{Config: &j.service.config, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
+	w := &worker{Config: &j.service.config, ctx: j.ctx, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
 	t.err = spool.Explain(w.perform(id.step, t, installed, scanners))
 	w.spent.Took, w.spent.Resting = time.Since(began), w.pace.Rested()
 	t.result.Spent = w.spent

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/clock"
+	"ledgerline/internal/extsort"
 	"ledgerline/internal/fault"
 	"ledgerline/internal/store"
 	"ledgerline/internal/transport"
@@ -34,7 +37,7 @@ func (w *worker) load(scanners []transport.NodeID) (installed bool, err error) {
 	}
 	defer os.RemoveAll(dir)
 	var files []string
-	err = w.withEntries(scanners, func(entries *distinct) (err error) {
+	err = w.withEntries(scanners, func(entries *extsort.Sorter) (err error) {
 		files, err = w.writeFiles(dir, entries)
 		return err
 	})
@@ -45,13 +48,37 @@ func (w *worker) load(scanners []transport.NodeID) (installed bool, err error) {
 	return true, w.distribute(p, files)
 }
 
-// writeFiles writes sorted entries into SST files, stamped with the snapshot.
-func (w *worker) writeFiles(dir string, entries *distinct) (files []string, err error) {
+// writeFiles writes the entries into SST files, stamped with the snapshot. A crew
+// does so, one range of the keys at a time. It returns the files in order.
+func (w *worker) writeFiles(dir string, sorter *extsort.Sorter) ([]string, error) {
+	ranges, err := sorter.Split(w.cores())
+	if err != nil {
+		return nil, err
+	}
+	files := make([][]string, len(ranges))
+	var rangesTaken, filesMade atomic.Int64
+	newPath := func() string { return filePath(dir, int(filesMade.Add(1))) }
+	err = w.withSorter(sorter, func(w *worker, own *extsort.Sorter) (err error) {
+		for err == nil && !w.dismissed() {
+			i := int(rangesTaken.Add(1)) - 1
+			if i >= len(ranges) {
+				break
+			} else if i+1 < len(ranges) {
+				w.recruit()
+			}
+			files[i], err = w.writeRange(&distinct{Iterator: own.Merge(ranges[i])}, newPath)
+		}
+		return err
+	})
+	return slices.Concat(files...), err
+}
+
+func (w *worker) writeRange(entries *distinct, newPath func() string) (files []string, err error) {
 	if fault.On("backfill.lose-entry") {
 		entries.Next()
 	}
 	for more := entries.Next(); more; {
-		files = append(files, filePath(dir, len(files)))
+		files = append(files, newPath())
 		if more, err = w.writeFile(files[len(files)-1], entries); err != nil {
 			return nil, err
 		}

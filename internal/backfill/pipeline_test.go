@@ -72,56 +72,61 @@ func newOrders(t testing.TB, rows int) *worker {
 
 	j := &job{ctx: t.Context(), id: jobID{Index: buyerIndexID, Snapshot: snapshotAt}, primary: ordersID, index: table.Index(buyerIndexID)}
 	j.fullPace.Store(true)
-	return &worker{Config: &Config{Store: s, Placement: oneShard{}}, job: j, pace: pace.NewGovernor(t.Context()).NewWorker()}
+	j.service = &Service{governor: pace.NewGovernor(t.Context())}
+	w := &worker{Config: &Config{Store: s, Placement: oneShard{}}, ctx: t.Context(), job: j, pace: j.service.governor.NewWorker()}
+	must(t, w.occupy(newSlots(4)))
+	return w
 }
 
 // runPipeline does one shard's work without the network and the log, and calls
 // lap after each stage. Every block is delivered the given number of times.
 func runPipeline(t testing.TB, w *worker, memory int64, deliveries int, lap func(stage string)) (derived, stored digest) {
-	read := func(index store.IndexID, visit visitor) {
+	read := func(index store.IndexID, visit visitor) digest {
+		w.found = findings{}
 		sweep := w.Store.NewSweep(0, index, snapshotAt)
 		defer sweep.Close()
 		for sweep.More() {
 			must(t, sweep.Open())
 			must(t, sweep.Read(visit, w.yield))
 		}
+		return w.found.digest
 	}
 	dir := t.TempDir()
 	defer os.RemoveAll(dir)
 	space := spool.NewSpace(dir, memory)
-	entries := newPartition(space, 1, leastTaskMemory)
+	entries := newPartition(space, 1)
 	defer entries.close()
-	var scanned result
-	read(ordersID, w.deriveInto(entries, &scanned))
-	must(t, entries.finish(w.yield))
+	filer := entries.newFiler(leastTaskMemory)
+	derived = read(ordersID, w.deriveInto(filer))
+	must(t, filer.finish(w.yield))
 	lap("scan")
 
-	g := gatherer{worker: w, sorter: extsort.New(extsort.Config{Memory: leastTaskMemory, Space: space, Yield: w.yield})}
-	defer g.sorter.Close()
-	var buffer []byte
-	for _, block := range entries.blocks[0] {
-		data, err := entries.spool.Get(block, &buffer)
+	sorter := extsort.New(extsort.Config{Memory: leastTaskMemory, Space: space, Yield: w.yield})
+	defer sorter.Close()
+	pages := make(chan *page, deliveries*len(entries.blocks[0]))
+	for _, b := range entries.blocks[0] {
+		data, err := entries.spool.Get(b, new([]byte))
 		must(t, err)
 		for range deliveries {
-			must(t, g.unpack(data))
+			pages <- &page{Blocks: []block{{Data: data}}}
 		}
 	}
-	sorted, err := g.sorter.Sort()
-	must(t, err)
+	close(pages)
+	must(t, w.withSorter(sorter, func(w *worker, own *extsort.Sorter) error { return w.sortPages(pages, own) }))
 	lap("sort")
 
-	files, err := w.writeFiles(dir, &distinct{Iterator: sorted})
+	files, err := w.writeFiles(dir, sorter)
 	must(t, err)
 	must(t, w.Store.Ingest(t.Context(), files))
 	lap("write")
 
-	read(w.job.id.Index, w.digestInto(&stored))
+	stored = read(w.job.id.Index, w.digestEntry)
 	lap("verify")
-	return scanned.Digest, stored
+	return derived, stored
 }
 
 func TestEntriesDeliveredTwiceAreStoredOnce(t *testing.T) {
-	const rows = 100_000
+	const rows = 300_000 // enough for several runs and ranges
 	derived, stored := runPipeline(t, newOrders(t, rows), 0, 2, func(string) {})
 	if derived.Count != rows || stored != derived {
 		t.Errorf("derived %+v from %d rows, and stored %+v", derived, rows, stored)
@@ -142,7 +147,8 @@ func TestSampleSpansTheShard(t *testing.T) {
 	}
 }
 
-// BenchmarkPipeline reports what each stage costs for one row. Run it with -cpu 1.
+// BenchmarkPipeline reports what each stage costs for one row. Run it with -cpu 1, or the
+// sort and the writing will have helpers.
 func BenchmarkPipeline(b *testing.B) {
 	const rows = 2_000_000
 	w := newOrders(b, rows)

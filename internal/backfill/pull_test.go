@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"ledgerline/internal/extsort"
 	"ledgerline/internal/pace"
 	"ledgerline/internal/spool"
 	"ledgerline/internal/store"
@@ -31,7 +32,7 @@ type shuffler struct {
 func newShuffler(t *testing.T, entries [4]int) *shuffler {
 	s := &Service{
 		config: Config{Transport: transporttest.NewNetwork(t).Start(1), Placement: fourShards{}},
-		space:  spool.NewSpace(t.TempDir(), 0), taskMemory: leastTaskMemory, sortSlots: make(slots, 1),
+		space:  spool.NewSpace(t.TempDir(), 0), taskMemory: leastTaskMemory, sortSlots: newSlots(1),
 	}
 	n := &shuffler{job: &job{service: s, ctx: t.Context(), tasks: map[taskID]*task{}, exchanges: map[transport.NodeID]*exchange{}}}
 	s.jobs = map[jobID]*job{n.id: n.job}
@@ -43,14 +44,15 @@ func newShuffler(t *testing.T, entries [4]int) *shuffler {
 	})
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, source := range allShards(fourShards{}) {
-		scan := &task{done: make(chan struct{}), entries: newPartition(s.space, len(entries), leastTaskMemory)}
+		scan := &task{done: make(chan struct{}), entries: newPartition(s.space, len(entries))}
+		filer := scan.entries.newFiler(leastTaskMemory)
 		t.Cleanup(scan.entries.close)
 		for destination, count := range entries {
 			for range count {
-				must(t, scan.entries.add(store.ShardID(destination), binary.BigEndian.AppendUint64([]byte{byte(destination)}, random.Uint64()), nil))
+				must(t, filer.add(store.ShardID(destination), binary.BigEndian.AppendUint64([]byte{byte(destination)}, random.Uint64()), nil))
 			}
 		}
-		must(t, scan.entries.finish(t.Context().Err))
+		must(t, filer.finish(t.Context().Err))
 		close(scan.done)
 		n.tasks[taskID{scanStep, source}], n.tasks[taskID{loadStep, source}] = scan, &task{}
 	}
@@ -59,10 +61,13 @@ func newShuffler(t *testing.T, entries [4]int) *shuffler {
 
 // load checks that a destination gets the given number of entries, all its own.
 func (n *shuffler) load(t *testing.T, destination store.ShardID, want int) {
-	w := &worker{Config: &n.service.config, job: n.job, shard: destination, pace: pace.NewGovernor(t.Context()).NewWorker()}
+	w := &worker{Config: &n.service.config, ctx: t.Context(), job: n.job, shard: destination, pace: pace.NewGovernor(t.Context()).NewWorker()}
 	n.fullPace.Store(true)
 	got := 0
-	must(t, w.withEntries([]transport.NodeID{1, 1, 1, 1}, func(entries *distinct) error {
+	must(t, w.withEntries([]transport.NodeID{1, 1, 1, 1}, func(sorter *extsort.Sorter) error {
+		sorted, err := sorter.Sort()
+		must(t, err)
+		entries := distinct{Iterator: sorted}
 		for ; entries.Next(); got++ {
 			if entries.Key()[0] != byte(destination) {
 				t.Fatalf("shard %d got an entry of shard %d", destination, entries.Key()[0])

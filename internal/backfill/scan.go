@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"sync"
+
 	"github.com/minio/minlz"
 
 	"ledgerline/internal/fault"
@@ -29,25 +31,29 @@ func (w *worker) scan(r *result) (*partition, error) {
 		return nil, err
 	}
 	defer w.vacate()
-	entries := newPartition(service.space, w.Placement.Shards(), service.taskMemory)
-	err = table.read(w.deriveInto(entries, r))
-	if err == nil {
-		err = entries.finish(w.yield)
-	}
+	entries := newPartition(service.space, w.Placement.Shards())
+	found, err := table.divide(func(w *worker, read func(visitor) error) error {
+		filer := entries.newFiler(service.taskMemory)
+		if err := read(w.deriveInto(filer)); err != nil {
+			return err
+		}
+		return filer.finish(w.yield)
+	})
 	if err != nil {
 		entries.close()
 		return nil, err
 	}
+	r.Rows, r.Digest = found.rows, found.digest
 	scannedRows.Add(float64(r.Rows))
 	fault.Reach("backfill.scanned")
 	return entries, nil
 }
 
 // deriveInto returns a visitor of the table's rows.
-func (w *worker) deriveInto(entries *partition, r *result) visitor {
+func (w *worker) deriveInto(entries *filer) visitor {
 	if w.job.index.Primary { // the table itself: there is nothing to compare
 		return func(_, _ []byte) error {
-			r.Rows++
+			w.found.rows++
 			return w.count(&w.job.scanned)
 		}
 	}
@@ -57,9 +63,9 @@ func (w *worker) deriveInto(entries *partition, r *result) visitor {
 		if err != nil {
 			return err
 		}
-		if r.Rows++; indexed {
+		if w.found.rows++; indexed {
 			destination := w.Placement.ShardOf(entry.Hash)
-			r.Digest.add(destination, entry.Key, entry.Value)
+			w.found.digest.add(destination, entry.Key, entry.Value)
 			if err := entries.add(destination, entry.Key, entry.Value); err != nil {
 				return err
 			}
@@ -71,61 +77,69 @@ func (w *worker) deriveInto(entries *partition, r *result) visitor {
 // A partition holds the entries derived from one shard, as compressed blocks
 // of records for each destination. All share one spool, and so one file.
 type partition struct {
-	spool  *spool.Spool
+	spool *spool.Spool
+
+	mu     sync.Mutex      // needed until the scan ends; then it is only read
 	blocks [][]spool.Block // by destination
 	bytes  []int           // of those
+}
 
-	// Until finish:
+func newPartition(space *spool.Space, shards int) *partition {
+	return &partition{spool: space.New(), blocks: make([][]spool.Block, shards), bytes: make([]int, shards)}
+}
+
+func (p *partition) put(destination int, data []byte) error {
+	block, err := p.spool.Put(data)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.blocks[destination] = append(p.blocks[destination], block)
+	p.bytes[destination] += len(data)
+	return err
+}
+
+func (p *partition) close() { p.spool.Close() }
+
+// A filer makes one worker's entries into a partition's blocks.
+type filer struct {
+	partition  *partition
 	filling    [][]byte // by destination
 	blockBytes int
 	compressed []byte
 }
 
-func newPartition(space *spool.Space, shards, memory int) *partition {
-	return &partition{
-		spool:      space.New(),
-		blocks:     make([][]spool.Block, shards),
-		bytes:      make([]int, shards),
-		filling:    make([][]byte, shards),
-		blockBytes: min(max(memory/shards, leastBlockBytes), mostBlockBytes),
-	}
+func (p *partition) newFiler(memory int) *filer {
+	shards := len(p.blocks)
+	return &filer{partition: p, filling: make([][]byte, shards), blockBytes: min(max(memory/shards, leastBlockBytes), mostBlockBytes)}
 }
 
-func (p *partition) add(destination store.ShardID, key, value []byte) error {
-	p.filling[destination] = spool.AppendRecord(p.filling[destination], key, value)
-	if len(p.filling[destination]) < p.blockBytes {
+func (f *filer) add(destination store.ShardID, key, value []byte) error {
+	f.filling[destination] = spool.AppendRecord(f.filling[destination], key, value)
+	if len(f.filling[destination]) < f.blockBytes {
 		return nil
 	}
-	return p.seal(int(destination))
+	return f.seal(int(destination))
 }
 
-func (p *partition) seal(destination int) (err error) {
-	if p.compressed, err = minlz.Encode(p.compressed[:cap(p.compressed)], p.filling[destination], minlz.LevelFastest); err != nil {
+func (f *filer) seal(destination int) (err error) {
+	if f.compressed, err = minlz.Encode(f.compressed[:cap(f.compressed)], f.filling[destination], minlz.LevelFastest); err != nil {
 		return err
 	}
-	block, err := p.spool.Put(p.compressed)
-	p.blocks[destination] = append(p.blocks[destination], block)
-	p.bytes[destination] += len(p.compressed)
-	p.filling[destination] = p.filling[destination][:0]
-	return err
+	f.filling[destination] = f.filling[destination][:0]
+	return f.partition.put(destination, f.compressed)
 }
 
 // finish seals the last blocks, which with many shards are all that there are.
-// Afterwards the partition is only read.
-func (p *partition) finish(yield func() error) error {
-	for destination, block := range p.filling {
+func (f *filer) finish(yield func() error) error {
+	for destination, block := range f.filling {
 		if len(block) == 0 {
 			continue
 		}
-		if err := p.seal(destination); err != nil {
+		if err := f.seal(destination); err != nil {
 			return err
 		}
 		if err := yield(); err != nil {
 			return err
 		}
 	}
-	p.filling, p.compressed = nil, nil
 	return nil
 }
-
-func (p *partition) close() { p.spool.Close() }

@@ -29,9 +29,9 @@ const (
 	contactCost = 250 * time.Microsecond
 )
 
-// withEntries gathers the shard's entries from every scan, and hands them to
-// use in order.
-func (w *worker) withEntries(scanners []transport.NodeID, use func(*distinct) error) error {
+// withEntries gathers the shard's entries from every scan, and hands use
+// the sorter that has them.
+func (w *worker) withEntries(scanners []transport.NodeID, use func(*extsort.Sorter) error) error {
 	service := w.job.service
 	if err := w.occupy(service.sortSlots); err != nil {
 		return err
@@ -40,16 +40,12 @@ func (w *worker) withEntries(scanners []transport.NodeID, use func(*distinct) er
 	sorter := extsort.New(extsort.Config{Memory: service.taskMemory, Space: service.space, Yield: w.yield})
 	defer sorter.Close()
 	if len(scanners) > 0 {
-		g := gatherer{worker: w, sorter: sorter, scanners: scanners}
-		if err := g.gather(); err != nil {
+		g := gatherer{worker: w, scanners: scanners}
+		if err := g.gather(sorter); err != nil {
 			return err
 		}
 	}
-	sorted, err := sorter.Sort()
-	if err != nil {
-		return err
-	}
-	return use(&distinct{Iterator: sorted})
+	return use(sorter)
 }
 
 // distinct skips the entries that came twice because a pull broke off and was
@@ -71,18 +67,14 @@ func (d *distinct) Next() bool {
 
 // A gatherer pulls one destination's entries into a sorter.
 type gatherer struct {
+	worker     *worker
 	scanners   []transport.NodeID // by source
 	spareBytes int                // see pullRequest
 	pages      chan *page         // from the pulls
-
-	// Only the worker's goroutine uses these.
-	worker   *worker
-	sorter   *extsort.Sorter
-	unpacked []byte
 }
 
 // gather succeeds only when the sources that it has received tile the table.
-func (g *gatherer) gather() error {
+func (g *gatherer) gather(sorter *extsort.Sorter) error {
 	w := g.worker
 	sources := g.plan(allShards(w.Placement), 0)
 	// In any one order, all destinations would fall on the same node together.
@@ -92,7 +84,7 @@ func (g *gatherer) gather() error {
 	g.spareBytes = min(pageBytes, w.job.service.taskMemory/len(nodes))
 	g.pages = make(chan *page)
 
-	ctx, cancel := context.WithCancel(w.job.ctx)
+	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
 	var failure error
 	go func() {
@@ -104,12 +96,38 @@ func (g *gatherer) gather() error {
 		}
 		failure = pulls.Wait()
 	}()
-	for p := g.nextPage(); p != nil; p = g.nextPage() {
+	if err := w.withSorter(sorter, func(w *worker, own *extsort.Sorter) error { return w.sortPages(g.pages, own) }); err != nil {
+		return err
+	}
+	return failure
+}
+
+// withSorter is withCrew for work on w's sorter, of which each helper gets a fork.
+func (w *worker) withSorter(sorter *extsort.Sorter, shift func(*worker, *extsort.Sorter) error) error {
+	return w.withCrew(func(member *worker) error {
+		if member == w {
+			return shift(w, sorter)
+		}
+		return shift(member, sorter.Fork(member.yield))
+	})
+}
+
+// sortPages is one worker's shift. Entries that fit in one buffer stay there, and get no helper.
+func (w *worker) sortPages(pages <-chan *page, sorter *extsort.Sorter) error {
+	var unpacked []byte
+	for !w.dismissed() {
+		var p *page
+		if w.spent.Pulling += w.pace.Idle(func() { p = <-pages }); p == nil {
+			break
+		}
+		if sorter.Runs() > 0 {
+			w.recruit()
+		}
 		if p.contact {
 			w.pace.Spend(contactCost)
 		}
 		for _, b := range p.Blocks {
-			if err := g.unpack(b.Data); err != nil {
+			if err := w.unpack(b.Data, &unpacked, sorter); err != nil {
 				return err
 			}
 		}
@@ -117,13 +135,10 @@ func (g *gatherer) gather() error {
 			return err
 		}
 	}
-	return failure
-}
-
-// nextPage returns nil once the pulls have ended.
-func (g *gatherer) nextPage() (p *page) {
-	g.worker.spent.Pulling += g.worker.pace.Idle(func() { p = <-g.pages })
-	return p
+	if sorter.Runs() == 0 {
+		return nil
+	}
+	return sorter.Flush()
 }
 
 // plan groups sources by the node to ask after some failures.
@@ -159,7 +174,7 @@ func (g *gatherer) fetch(ctx context.Context, node transport.NodeID, sources []s
 	return others.Wait()
 }
 
-// pull hands the worker one page after another. The worker keeps to the pace,
+// pull hands the crew one page after another. The crew keeps to the pace,
 // and so do the calls.
 func (g *gatherer) pull(ctx context.Context, node transport.NodeID, sources []store.ShardID) error {
 	j := g.worker.job
@@ -187,14 +202,14 @@ func (g *gatherer) pull(ctx context.Context, node transport.NodeID, sources []st
 }
 
 // unpack sorts the entries of a block that seal made.
-func (g *gatherer) unpack(block []byte) (err error) {
-	if g.unpacked, err = minlz.Decode(g.unpacked[:cap(g.unpacked)], block); err != nil {
+func (w *worker) unpack(block []byte, buffer *[]byte, sorter *extsort.Sorter) (err error) {
+	if *buffer, err = minlz.Decode((*buffer)[:cap(*buffer)], block); err != nil {
 		return err
 	}
-	entries, err := g.sorter.AddBlock(g.unpacked)
+	entries, err := sorter.AddBlock(*buffer)
 	if err != nil {
 		return err
 	}
-	g.worker.job.handled.Add(int64(entries))
-	return g.worker.yield()
+	w.job.handled.Add(int64(entries))
+	return w.yield()
 }

@@ -5,7 +5,7 @@ import "ledgerline/internal/fault"
 // verify digests the shard's part of the index as it is stored: the piece, and
 // any live writes from before the snapshot. That checks the shuffle, the sort,
 // the files and the ingest all at once.
-func (w *worker) verify(installed bool) (stored digest, err error) {
+func (w *worker) verify(installed bool) (digest, error) {
 	fault.Reach("backfill.verify")
 	index, err := w.openSource(w.job.id.Index, func() error { return w.completeIndex(installed) })
 	if err != nil {
@@ -15,15 +15,13 @@ func (w *worker) verify(installed bool) (stored digest, err error) {
 		return digest{}, err
 	}
 	defer w.vacate()
-	err = index.read(w.digestInto(&stored))
-	return stored, err
+	found, err := index.divide(func(w *worker, read func(visitor) error) error { return read(w.digestEntry) })
+	return found.digest, err
 }
 
-func (w *worker) digestInto(d *digest) visitor {
-	return func(key, value []byte) error {
-		d.add(w.shard, key, value)
-		return w.count(&w.job.handled)
-	}
+func (w *worker) digestEntry(key, value []byte) error {
+	w.found.digest.add(w.shard, key, value)
+	return w.count(&w.job.handled)
 }
 
 // completeIndex sees to it that the replica stores all that it will ever have
@@ -38,5 +36,5 @@ func (w *worker) completeIndex(installed bool) error {
 	if installed && !held {
 		return errBehind
 	}
-	return w.Shards.Unpark(w.job.ctx, w.shard, id.Index, id.Snapshot)
+	return w.Shards.Unpark(w.ctx, w.shard, id.Index, id.Snapshot)
 }

@@ -14,38 +14,48 @@ import (
 // stride is how many entries a worker handles between looks at the clock.
 const stride = 512
 
-// slots bounds the tasks that hold memory at one time.
-type slots chan struct{}
+// slots bounds the workers that hold memory at one time.
+type slots struct {
+	taken   chan struct{}
+	waiting atomic.Int32
+}
 
-// A worker runs one task, on one goroutine at a time.
+func newSlots(n int) *slots { return &slots{taken: make(chan struct{}, n)} }
+
+// A worker runs one task, or helps with one, on one goroutine at a time.
 type worker struct {
 	*Config
+	ctx    context.Context
 	job    *job
 	shard  store.ShardID
 	pace   *pace.Worker
-	slot   slots // where it holds one, if it does
-	untold int64 // entries not yet added to the job's tally
+	slot   *slots   // where it holds one, if it does
+	crew   *crew    // nil unless it is in one
+	untold int64    // entries not yet added to the job's tally
+	found  findings // by its sweep
 	spent  spent
 
-	// Workers are made together, and each writes untold for every entry. Side by
-	// side in memory, they would take one cache line from each other's cores.
+	// Workers are made together, and each counts every entry. Side by side
+	// in memory, they would take one cache line from each other's cores.
 	_ cpu.CacheLinePad
 }
 
 // occupy waits for a slot. The worker must vacate it.
-func (w *worker) occupy(s slots) error {
+func (w *worker) occupy(s *slots) error {
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
 	select {
-	case s <- struct{}{}:
+	case s.taken <- struct{}{}:
 		w.slot = s
 		return nil
-	case <-w.job.ctx.Done():
-		return context.Cause(w.job.ctx)
+	case <-w.ctx.Done():
+		return context.Cause(w.ctx)
 	}
 }
 
 func (w *worker) vacate() {
 	if w.slot != nil {
-		<-w.slot
+		<-w.slot.taken
 		w.slot = nil
 	}
 }
@@ -61,7 +71,7 @@ func (w *worker) count(progress *atomic.Int64) error {
 }
 
 // yield keeps to the pace, and waits while the job is paused. It fails once the
-// job has ended.
+// task has ended.
 func (w *worker) yield() error {
 	fault.Reach("backfill.stride")
 	w.pace.Yield(w.job.fullPace.Load())
@@ -71,11 +81,11 @@ func (w *worker) yield() error {
 		w.vacate()
 		select {
 		case <-*resumed:
-		case <-w.job.ctx.Done():
+		case <-w.ctx.Done():
 		}
 		if slot != nil {
 			return w.occupy(slot)
 		}
 	}
-	return context.Cause(w.job.ctx)
+	return context.Cause(w.ctx)
 }

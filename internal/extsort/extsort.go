@@ -5,18 +5,22 @@
 // spool as a run, and the runs are merged at the end. Input that fits in the
 // buffer never reaches the spool.
 //
+// Several goroutines can share one sort. Each adds records to a fork of its own,
+// and each then merges a range of the keys.
+//
 // Invariants:
 //
 //   - The order is that of bytes.Compare, and equal keys keep the order in
-//     which they were added.
+//     which they were added, unless they went to different forks.
 //   - A Sorter holds about Config.Memory bytes, plus one record for each run
-//     that it is merging. Nothing is allocated for a single record.
+//     that it is merging. So does each fork. Nothing is allocated for a single record.
 package extsort
 
 import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/spool"
 )
@@ -48,20 +52,54 @@ type Sorter struct {
 	items   []item // one for each record in the buffer
 	scratch []item
 	block   []byte // of the run being written
-	shared  []byte // the prefix of every key in the runs
-	spool   *spool.Spool
-	runs    []run // oldest first
-	work    int   // records handled since the last Yield
-	err     error // from Yield or from the spool; it ends the sort
+	*pile
+	work int   // records handled since the last Yield
+	err  error // from Yield or from the spool; it ends the sort
+}
+
+// A pile holds the runs of a Sorter and its forks.
+type pile struct {
+	spool  *spool.Spool
+	mu     sync.Mutex // needed until the input ends
+	runs   []run      // oldest first
+	shared []byte     // the prefix of every key in them
 }
 
 // A run is a sorted sequence of records.
-type run []spool.Block
+type run []block
+
+type block struct {
+	spool.Block
+	first string // its first key, cut to boundBytes
+}
 
 // New returns an empty Sorter, which the caller must close.
 func New(config Config) *Sorter {
 	config.Memory = min(config.Memory, maxMemory)
-	return &Sorter{config: config, spool: config.Space.New()}
+	return &Sorter{config: config, pile: &pile{spool: config.Space.New()}}
+}
+
+// Fork returns a Sorter for another goroutine, with a buffer of its own. It can
+// add records to s, and must then be flushed before s ends the input. Or it can
+// merge ranges of s. It needs no closing.
+func (s *Sorter) Fork(yield func() error) *Sorter {
+	return &Sorter{config: Config{s.config.Memory, s.config.Space, yield}, pile: s.pile}
+}
+
+// Runs returns how many buffers have been written out, by all forks.
+func (s *Sorter) Runs() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.runs)
+}
+
+// Flush writes the buffer out, and frees it.
+func (s *Sorter) Flush() error {
+	if len(s.items) > 0 {
+		s.err = s.spill()
+	}
+	s.records, s.items, s.scratch = nil, nil, nil
+	return s.err
 }
 
 // Add copies a record into the sorter.
@@ -101,7 +139,7 @@ func (s *Sorter) makeRoom(size int) error {
 
 // bufferBytes is small for as long as the runs can still be merged in one pass.
 func (s *Sorter) bufferBytes() int {
-	if len(s.runs) < s.mergeWidth()/2 {
+	if s.Runs() < s.mergeWidth()/2 {
 		return min(cacheBytes, s.config.Memory)
 	}
 	return s.config.Memory
@@ -120,20 +158,37 @@ func doubled[T any](s []T, n int) []T {
 
 // Sort ends the input, and returns the records in order.
 func (s *Sorter) Sort() (*Iterator, error) {
-	if len(s.runs) == 0 {
-		s.sortBuffer()
-		return &Iterator{sorter: s, items: s.items, at: new(reader)}, s.err
-	}
-	if err := s.spill(); err != nil {
+	ranges, err := s.Split(1)
+	if err != nil {
 		return nil, err
 	}
-	s.records, s.items, s.scratch = nil, nil, nil // the merge needs their memory
+	return s.Merge(ranges[0]), s.err
+}
+
+// Split ends the input, and cuts it into up to n ranges of about one size, in
+// order. If it has all stayed in the buffer there is one, which no fork can merge.
+func (s *Sorter) Split(n int) ([]Range, error) {
+	if len(s.runs) == 0 {
+		s.sortBuffer()
+		return []Range{{}}, s.err
+	}
+	if err := s.Flush(); err != nil { // the merge needs the memory
+		return nil, err
+	}
 	for width := s.mergeWidth(); len(s.runs) > width; {
 		if err := s.mergePass(width); err != nil {
 			return nil, err
 		}
 	}
-	return s.merge(s.runs), s.err
+	return rangesOf(s.runs, n), nil
+}
+
+// Merge returns the records of a range in order.
+func (s *Sorter) Merge(keys Range) *Iterator {
+	if len(s.runs) == 0 {
+		return &Iterator{sorter: s, items: s.items, at: new(reader)}
+	}
+	return s.merge(s.runs, keys)
 }
 
 // Close frees the sorter's runs. Its Iterator must not be used afterwards.
@@ -158,6 +213,8 @@ func (s *Sorter) spill() error {
 		}
 	}
 	sorted, err := w.finish()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.narrowShared()
 	s.runs = append(s.runs, sorted)
 	s.records, s.items = s.records[:0], s.items[:0]
@@ -189,7 +246,7 @@ func (s *Sorter) mergePass(width int) error {
 	var merged []run
 	for group := range slices.Chunk(s.runs, width) {
 		w := s.newRunWriter(next)
-		for records := s.merge(group); records.Next(); {
+		for records := s.merge(group, Range{}); records.Next(); {
 			w.add(records.at.record)
 		}
 		longer, err := w.finish()
@@ -225,9 +282,10 @@ func (w *runWriter) add(record []byte) {
 
 func (w *runWriter) seal() {
 	if len(w.data) > 0 && w.sorter.err == nil {
-		var block spool.Block
-		block, w.sorter.err = w.to.Put(w.data)
-		w.blocks = append(w.blocks, block)
+		key, _, _ := spool.CutRecord(w.data)
+		b := block{first: string(key[:min(len(key), boundBytes)])}
+		b.Block, w.sorter.err = w.to.Put(w.data)
+		w.blocks = append(w.blocks, b)
 	}
 	w.data = w.data[:0]
 }

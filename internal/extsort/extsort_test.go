@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"ledgerline/internal/spool"
@@ -139,5 +140,49 @@ func BenchmarkSort(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/count, "ns/record")
 		})
+	}
+}
+
+func TestForksAndRangesTileTheInput(t *testing.T) {
+	const forks, each, wanted = 3, 4000, 4
+	padding := make([]byte, (wanted+1)*leastRangeBlocks*blockBytes/(forks*each))
+	for shape, newKey := range keyShapes {
+		sorter := New(Config{Memory: 2 << 20, Space: spool.NewSpace(t.TempDir(), 1<<30)})
+		var want []string
+		var adding sync.WaitGroup
+		random := rand.New(rand.NewPCG(1, 2))
+		for range forks {
+			for range each {
+				want = append(want, string(newKey(random)))
+			}
+			fork, keys := sorter.Fork(nil), want[len(want)-each:]
+			adding.Go(func() {
+				for _, key := range keys {
+					_ = fork.Add([]byte(key), padding) // Flush has the error too
+				}
+				if err := fork.Flush(); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		adding.Wait()
+		ranges, err := sorter.Split(wanted)
+		if err != nil || shape == "integers" && len(ranges) != wanted {
+			t.Fatalf("%s: %d ranges, %v", shape, len(ranges), err)
+		}
+		var got []string
+		for _, keys := range ranges {
+			before := len(got)
+			for sorted := sorter.Fork(nil).Merge(keys); sorted.Next(); {
+				got = append(got, string(sorted.Key()))
+			}
+			if before > 0 && len(got) > before && got[before] == got[before-1] {
+				t.Errorf("%s: the key %x is in two ranges", shape, got[before])
+			}
+		}
+		if slices.Sort(want); !slices.Equal(got, want) {
+			t.Errorf("%s: the ranges hold %d keys, which are not the %d in order", shape, len(got), len(want))
+		}
+		sorter.Close()
 	}
 }

@@ -16,6 +16,7 @@ type reader struct {
 	ended      bool
 	rest       []byte // of the current block
 	blocks     run    // not read yet
+	keys       *Range
 	buffer     []byte
 }
 
@@ -30,12 +31,12 @@ func (r *reader) advance(s *Sorter) {
 }
 
 func (r *reader) nextBlock(s *Sorter) bool {
-	if len(r.blocks) == 0 || s.err != nil {
-		return false
+	for len(r.rest) == 0 && len(r.blocks) > 0 && s.err == nil {
+		r.rest, s.err = s.spool.Get(r.blocks[0].Block, &r.buffer)
+		r.blocks = r.blocks[1:]
+		r.rest = r.keys.trim(r.rest, len(r.blocks) == 0)
 	}
-	r.rest, s.err = s.spool.Get(r.blocks[0], &r.buffer)
-	r.blocks = r.blocks[1:]
-	return s.err == nil
+	return len(r.rest) > 0
 }
 
 // A tournament merges runs with a tree of losers (Knuth, volume 3, 5.4.1): one
@@ -53,10 +54,10 @@ type player struct {
 	reader int
 }
 
-func (s *Sorter) merge(runs []run) *Iterator {
+func (s *Sorter) merge(runs []run, keys Range) *Iterator {
 	t := &tournament{sorter: s, readers: make([]reader, len(runs)), losers: make([]player, len(runs)), winner: -1}
 	for i := range t.readers {
-		t.readers[i].blocks = runs[i]
+		t.readers[i].blocks, t.readers[i].keys = keys.blocksOf(runs[i]), &keys
 		t.readers[i].advance(s)
 	}
 	return &Iterator{sorter: s, tournament: t}

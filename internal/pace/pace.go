@@ -119,6 +119,13 @@ func (g *Governor) reconsider(control *controller, scheduler *schedulerWatch, pe
 // Busy reports whether a job has run of late, beside a foreground.
 func (g *Governor) Busy() bool { return g.busy.Load() }
 
+// Share returns how many cores background work may use now. It may be infinite.
+func (g *Governor) Share() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.share
+}
+
 // Worked returns how long background work has run, in all.
 func (g *Governor) Worked() time.Duration {
 	g.mu.Lock()

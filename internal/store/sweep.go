@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -34,8 +35,7 @@ const (
 type Sweep struct {
 	store   *Store
 	at      clock.Timestamp
-	from    []byte // where the next stretch begins
-	end     []byte
+	left    *remainder
 	buffers sstable.BufferPool
 
 	// Of the open stretch:
@@ -44,16 +44,32 @@ type Sweep struct {
 	key       []byte         // scratch
 }
 
+// A remainder is the keys that no stretch has taken yet.
+type remainder struct {
+	mu        sync.Mutex
+	from, end []byte
+}
+
 // NewSweep returns a Sweep with no stretch open. The caller must close it.
 func (s *Store) NewSweep(shard ShardID, index IndexID, at clock.Timestamp) *Sweep {
-	w := &Sweep{store: s, at: at}
-	w.from, w.end = IndexSpan(shard, index)
-	w.buffers.Init(4 * stretchFiles)
-	return w
+	from, end := IndexSpan(shard, index)
+	return (&Sweep{store: s, at: at, left: &remainder{from: from, end: end}}).Fork()
+}
+
+// Fork returns a Sweep for another goroutine, which the caller must close. Each
+// stretch that is left goes to only one of the two.
+func (w *Sweep) Fork() *Sweep {
+	fork := &Sweep{store: w.store, at: w.at, left: w.left}
+	fork.buffers.Init(4 * stretchFiles)
+	return fork
 }
 
 // More reports whether there is a stretch left to open.
-func (w *Sweep) More() bool { return !bytes.Equal(w.from, w.end) }
+func (w *Sweep) More() bool {
+	w.left.mu.Lock()
+	defer w.left.mu.Unlock()
+	return !bytes.Equal(w.left.from, w.left.end)
+}
 
 // Close releases the Sweep.
 func (w *Sweep) Close() {
@@ -68,12 +84,16 @@ func (w *Sweep) closeFiles() {
 	w.files, w.deletions = nil, nil
 }
 
-// Open opens the next stretch, as it is stored now.
+// Open opens the next stretch, as it is stored now. If a fork has taken the last, it is empty.
 func (w *Sweep) Open() error {
+	w.left.mu.Lock()
+	defer w.left.mu.Unlock()
 	var missed pebble.SSTableInfo
 	for {
-		w.closeFiles()
-		levels, err := w.store.SSTables(pebble.WithKeyRangeFilter(w.from, w.end))
+		if w.closeFiles(); bytes.Equal(w.left.from, w.left.end) {
+			return nil
+		}
+		levels, err := w.store.SSTables(pebble.WithKeyRangeFilter(w.left.from, w.left.end))
 		if err != nil {
 			return err
 		}
@@ -81,7 +101,7 @@ func (w *Sweep) Open() error {
 		failed, err := w.openFiles(tables, to)
 		switch {
 		case err == nil:
-			w.from = to
+			w.left.from = to
 			return nil
 		case !errors.Is(err, fs.ErrNotExist):
 			return w.store.noteDamage(err)
@@ -99,24 +119,24 @@ func (w *Sweep) nextStretch(tables []pebble.SSTableInfo) (_ []pebble.SSTableInfo
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(start(a), start(b)) })
 	begun := 0
 	for i, t := range tables {
-		if bytes.Compare(start(t), w.from) <= 0 {
+		if bytes.Compare(start(t), w.left.from) <= 0 {
 			continue
 		}
 		if begun++; begun > stretchFiles {
 			return tables[:i], start(t)
 		}
 	}
-	return tables, w.end
+	return tables, w.left.end
 }
 
 func (w *Sweep) openFiles(tables []pebble.SSTableInfo, to []byte) (failed pebble.SSTableInfo, err error) {
 	for _, table := range tables {
 		f := new(sweptFile)
 		w.files = append(w.files, f)
-		if err := f.open(w.store, table, w.from, to, &w.buffers); err != nil {
+		if err := f.open(w.store, table, w.left.from, to, &w.buffers); err != nil {
 			return table, err
 		}
-		if w.deletions, err = f.appendDeletions(w.deletions, w.from, to); err != nil {
+		if w.deletions, err = f.appendDeletions(w.deletions, w.left.from, to); err != nil {
 			return table, err
 		}
 	}

@@ -15,10 +15,13 @@ import (
 )
 
 // sweepAll returns what a sweep shows, and calls meanwhile around each opening.
+// It takes turns with a fork.
 func sweepAll(s *Store, at clock.Timestamp, meanwhile func()) (rows []string, err error) {
 	sweep := s.NewSweep(1, 5, at)
 	defer sweep.Close()
-	for err == nil && sweep.More() {
+	fork := sweep.Fork()
+	defer fork.Close()
+	for ; err == nil && sweep.More(); sweep, fork = fork, sweep {
 		meanwhile()
 		if err = sweep.Open(); err == nil {
 			meanwhile()
