@@ -38,13 +38,15 @@ type phase struct {
 	step     step
 	scanners []transport.NodeID // see poll
 	outcomes []outcome
-	duties   map[store.ShardID]*duty // those that are not done
-	failure  error                   // a final one
-	changed  chan struct{}           // a task has failed, or the last is done
+	duties   map[store.ShardID]*duty  // those that are not done
+	extra    map[transport.NodeID]int // tasks that a node was given in another's place
+	failure  error                    // a final one
+	changed  chan struct{}            // a task has failed, or the last is done
 }
 
 // A duty is one shard's task, which goes to one replica after another until
 // one finishes it. A replica that lags keeps it, and races the next.
+// The loser is stopped, or it would take from the next phase's pace.
 type duty struct {
 	position  int     // among the outcomes
 	earlier   outcome // of the shard's task in the phase before, if there was one
@@ -59,6 +61,7 @@ type duty struct {
 // A step that builds on another is given that one's outcomes, or else nil.
 func (o *owner) runPhase(ctx context.Context, step step, earlier []outcome) ([]outcome, error) {
 	p := &phase{step: step, outcomes: make([]outcome, len(o.shards)), duties: make(map[store.ShardID]*duty), changed: make(chan struct{}, 1)}
+	p.extra = make(map[transport.NodeID]int)
 	if step.gathers() {
 		p.scanners = scannersOf(earlier)
 	}
@@ -130,6 +133,7 @@ func (o *owner) assign(now time.Time) {
 
 // choose returns the node that should start on a duty now, if any should: the
 // first among those that have failed it least, and neither lag nor are silent.
+// If that is not the best candidate, it is the one that stands in for others least.
 func (o *owner) choose(now time.Time, shard store.ShardID, d *duty) (best transport.NodeID, ok bool) {
 	if now.Before(d.notBefore) {
 		return 0, false
@@ -146,11 +150,16 @@ func (o *owner) choose(now time.Time, shard store.ShardID, d *duty) (best transp
 		}
 		return 2 * d.failures[node]
 	}
-	for _, node := range candidates(o.service.config.Placement, shard, d.earlier.node) {
+	nodes, extra := candidates(o.service.config.Placement, shard, d.earlier.node), o.phase.extra
+	slices.SortStableFunc(nodes[1:], func(a, b transport.NodeID) int { return extra[a] - extra[b] })
+	for _, node := range nodes {
 		running := slices.ContainsFunc(d.running, func(a assignment) bool { return a.Node == node })
 		if !running && (!ok || penalty(node) < penalty(best)) {
 			best, ok = node, true
 		}
+	}
+	if ok && best != nodes[0] {
+		extra[best]++
 	}
 	return best, ok
 }
@@ -170,6 +179,10 @@ func (o *owner) conclude(shard store.ShardID, try uint64, out outcome, err error
 	switch {
 	case err == nil:
 		p.outcomes[d.position] = out
+		for _, loser := range d.running {
+			line := o.lines[loser.Node]
+			line.beaten = append(line.beaten, loser.Try)
+		}
 		o.laggards.finished(time.Now(), out.node)
 		if delete(p.duties, shard); len(p.duties) > 0 {
 			return

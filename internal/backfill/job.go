@@ -30,7 +30,8 @@ import (
 const orphanPatience = 30 * time.Second
 
 var (
-	errNoJob = errors.New("the job is not running on this node")
+	errNoJob  = errors.New("the job is not running on this node")
+	errBeaten = errors.New("another node has finished the task")
 
 	jobsGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_backfill_jobs", Help: "Builds and checks that this node holds work for."})
@@ -79,6 +80,7 @@ type taskID struct {
 // next try.
 type task struct {
 	try     uint64 // the owner's latest; under job.mu
+	cancel  context.CancelCauseFunc
 	done    chan struct{}
 	result  result
 	entries *partition // what a scan made
@@ -171,9 +173,10 @@ func (j *job) start(step step, wanted []assignment, scanners []transport.NodeID)
 		id := taskID{step, a.Shard}
 		t := j.tasks[id]
 		if t == nil || t.ended() && t.err != nil && (a.Try == 0 || a.Try != t.try) {
-			t = &task{done: make(chan struct{})}
+			ctx, cancel := context.WithCancelCause(j.ctx)
+			t = &task{cancel: cancel, done: make(chan struct{})}
 			j.tasks[id] = t
-			go j.run(id, t, a.Installed, scanners)
+			go j.run(ctx, id, t, a.Installed, scanners)
 		}
 		t.try = cmp.Or(a.Try, t.try)
 		tasks[i] = t
@@ -181,14 +184,26 @@ func (j *job) start(step step, wanted []assignment, scanners []transport.NodeID)
 	return tasks, nil
 }
 
-func (j *job) run(id taskID, t *task, installed bool, scanners []transport.NodeID) {
+// abandon stops the tasks of some tries. One that is wanted after all starts again.
+func (j *job) abandon(tries []uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, t := range j.tasks {
+		if slices.Contains(tries, t.try) {
+			t.cancel(errBeaten)
+		}
+	}
+}
+
+func (j *job) run(ctx context.Context, id taskID, t *task, installed bool, scanners []transport.NodeID) {
 	defer close(t.done)
+	defer t.cancel(nil)
 	began := time.Now()
-	w := &worker{Config: &j.service.config, ctx: j.ctx, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
+	w := &worker{Config: &j.service.config, ctx: ctx, job: j, shard: id.shard, pace: j.service.governor.NewWorker()}
 	t.err = spool.Explain(w.perform(id.step, t, installed, scanners))
 	w.spent.Took, w.spent.Resting = time.Since(began), w.pace.Rested()
 	t.result.Spent = w.spent
-	if t.err != nil && j.ctx.Err() == nil && !isRoutine(t.err) {
+	if t.err != nil && ctx.Err() == nil && !isRoutine(t.err) {
 		slog.Warn("backfill: a task failed", "index", j.id.Index, "shard", id.shard, "error", t.err)
 	}
 }

@@ -15,16 +15,17 @@ const laggardGrace = 2 * time.Second
 // one's task to another node saves time; doing so for the second only wastes
 // work. It is handed the time, and guarded by its owner's mutex.
 //
-// A node lags if it still has a task when the phase has lasted twice as long
-// as its first half did, and has done less than half as much work as the
-// median of the nodes that have finished a task.
+// Once half of a phase's tasks are done, they show how much work a node has, and
+// how long one task takes a node that has no other. A node lags if, at its speed
+// so far, it needs longer for the rest of that work than a rival needs to start afresh.
 type laggards struct {
 	known map[transport.NodeID]bool // for the rest of the job
 
 	// Of the current phase:
 	began     time.Time
 	firstHalf time.Duration // how long half of the tasks took, once they are done
-	toHalf    int           // tasks to go until then
+	tasks     int
+	toHalf    int // tasks to go until then
 	before    map[transport.NodeID]tally
 	finishers map[transport.NodeID]bool
 }
@@ -33,7 +34,7 @@ func (l *laggards) begin(now time.Time, tasks int, tallies map[transport.NodeID]
 	if l.known == nil {
 		l.known = make(map[transport.NodeID]bool)
 	}
-	l.began, l.toHalf = now, (tasks+1)/2
+	l.began, l.tasks, l.toHalf = now, tasks, (tasks+1)/2
 	l.before, l.finishers = maps.Clone(tallies), make(map[transport.NodeID]bool)
 }
 
@@ -49,7 +50,8 @@ func (l *laggards) excuse(now time.Time) { l.began = now }
 
 // judge reports whether a node that still has a task lags.
 func (l *laggards) judge(now time.Time, node transport.NodeID, tallies map[transport.NodeID]tally) bool {
-	if l.toHalf > 0 || now.Sub(l.began) < 2*l.firstHalf+laggardGrace {
+	elapsed := now.Sub(l.began)
+	if l.toHalf > 0 || elapsed <= l.firstHalf+laggardGrace {
 		return false
 	}
 	work := func(n transport.NodeID) int64 {
@@ -60,7 +62,9 @@ func (l *laggards) judge(now time.Time, node transport.NodeID, tallies map[trans
 		peers = append(peers, work(peer))
 	}
 	slices.Sort(peers)
-	if 2*work(node) > peers[len(peers)/2] {
+	done, usual := float64(work(node)), float64(peers[len(peers)/2])
+	afresh := l.firstHalf.Seconds() / max(1, float64(l.tasks)/float64(max(1, len(tallies))))
+	if elapsed.Seconds()*(usual-done) < afresh*done {
 		return false
 	}
 	l.known[node] = true

@@ -18,6 +18,9 @@ func TestOnlyASlowNodeLags(t *testing.T) {
 		lags     bool
 	}{
 		{name: "slow", finished: 2, work: 100, after: time.Minute, lags: true},
+		{name: "at a quarter of the speed", finished: 3, work: 300, after: 4 * time.Second, lags: true},
+		{name: "late, but nearly done", finished: 3, work: 900, after: 4 * time.Second},
+		{name: "stuck late", finished: 3, work: 900, after: time.Minute, lags: true},
 		{name: "stuck", finished: 3, work: 0, after: time.Minute, lags: true},
 		{name: "busy with a large shard", finished: 3, work: 5000, after: time.Minute},
 		{name: "briefly slow", finished: 3, work: 100, after: 3 * time.Second},

@@ -81,6 +81,7 @@ type poll struct {
 	// them. It is empty if there are none anywhere.
 	Scanners []transport.NodeID
 	Silent   []transport.NodeID // those whose last poll failed
+	Beaten   []uint64           // tries whose task another node has finished
 	Patience time.Duration      // how long a node waits for its tasks before it answers
 }
 
@@ -90,6 +91,7 @@ func (p *poll) Wire(c *wire.Codec) {
 	wire.Messages(c, &p.Tasks)
 	wire.Slice(c, &p.Scanners, wire.Uint[transport.NodeID])
 	wire.Slice(c, &p.Silent, wire.Uint[transport.NodeID])
+	wire.Slice(c, &p.Beaten, wire.Uint[uint64])
 	wire.Int(c, &p.Patience)
 }
 

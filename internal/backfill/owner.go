@@ -72,6 +72,7 @@ type line struct {
 	group relay.Group
 	// interrupt has the next poll sent now. Tasks outlive the poll that it ends.
 	interrupt context.CancelFunc
+	beaten    []uint64 // see poll; it only grows, by at most two for each shard and phase
 }
 
 // own returns the owner of a job on the given shards, which the caller must stop.
@@ -145,6 +146,7 @@ func (o *owner) poll(l *line) {
 	}
 	o.mu.Lock()
 	l.interrupt, request.Silent = interrupt, slices.Collect(maps.Keys(o.silent))
+	request.Beaten = l.beaten
 	if o.phase != nil {
 		o.phase.fill(&request, l.group)
 	}

@@ -18,6 +18,7 @@ func (s *Service) handlePoll(ctx context.Context, request *poll) (*news, error) 
 	j.polls.Add(1)
 	j.silent.Store(&request.Silent)
 	j.steer(request.Order.Steering)
+	j.abandon(request.Beaten)
 	mine := slices.DeleteFunc(slices.Clone(request.Tasks), func(a assignment) bool { return a.Node != s.config.Transport.Self() })
 	tasks, err := j.start(request.Step, mine, request.Scanners)
 	if err != nil {
