@@ -109,19 +109,22 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64, urgent bool) erro
 	if machine == nil {
 		return errors.New("this replica is not open")
 	}
-	iter, err := h.config.Store.ViewShard(g.shard)
+	view, err := h.config.Store.ViewShard(g.shard)
 	if err != nil {
 		return err
 	}
-	defer iter.Close()
+	defer view.Close()
 	var applied appliedState
-	if key := appliedKey(g.shard); !iter.SeekGE(key) || !slices.Equal(iter.Key(), key) {
-		return errors.Join(errors.New("this replica has been erased"), iter.Error())
-	}
-	if err := wire.Unmarshal(iter.Value(), &applied); err != nil {
+	var gaps [][]byte
+	err = view.Use(func(iter *pebble.Iterator) (err error) {
+		if key := appliedKey(g.shard); !iter.SeekGE(key) || !slices.Equal(iter.Key(), key) {
+			return errors.Join(errors.New("this replica has been erased"), iter.Error())
+		}
+		if err = wire.Unmarshal(iter.Value(), &applied); err == nil {
+			gaps, err = machine.Salvage(h.ctx, to, iter)
+		}
 		return err
-	}
-	gaps, err := machine.Salvage(h.ctx, to, iter)
+	})
 	if err != nil {
 		return err
 	}
@@ -137,7 +140,7 @@ func (g *Group) sendSnapshot(to transport.NodeID, term uint64, urgent bool) erro
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	if err := writeSpan(conn, iter, h.throttleFor(o)); err != nil {
+	if err := writeSpan(conn, view, span(g.shard).Start, h.throttleFor(o)); err != nil {
 		return err
 	}
 	return awaitProceed(conn)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"ledgerline/internal/store"
 	"ledgerline/internal/wire"
 )
 
@@ -70,12 +72,13 @@ func readChunk(r net.Conn, m wire.Message) error {
 	return wire.Unmarshal(body, m)
 }
 
-// writeSpan sends all that an iterator sees.
-func writeSpan(w io.Writer, iter *pebble.Iterator, throttle *throttle) error {
+// writeSpan sends all of a view, whose first key is at or after from.
+func writeSpan(w io.Writer, view *store.View, from []byte, throttle *throttle) error {
 	var chunk pairs
 	var buffer []byte
-	for valid := iter.First(); ; {
-		for chunk, buffer = chunk[:0], buffer[:0]; valid && len(buffer) < chunkBytes; valid = iter.Next() {
+	more := true
+	fill := func(iter *pebble.Iterator) error {
+		for more = more && iter.SeekGE(from); more && len(buffer) < chunkBytes; more = iter.Next() {
 			value, err := iter.ValueAndErr()
 			if err != nil {
 				return err
@@ -85,7 +88,14 @@ func writeSpan(w io.Writer, iter *pebble.Iterator, throttle *throttle) error {
 			chunk = append(chunk, pair{buffer[start:split], buffer[split:]})
 			throttle.pair()
 		}
-		if err := errors.Join(iter.Error(), throttle.chunk(chunk)); err != nil {
+		if more {
+			from = bytes.Clone(iter.Key())
+		}
+		return iter.Error()
+	}
+	for {
+		chunk, buffer = chunk[:0], buffer[:0]
+		if err := errors.Join(view.Use(fill), throttle.chunk(chunk)); err != nil {
 			return err
 		}
 		if err := writeChunk(w, &chunk); err != nil || len(chunk) == 0 {

@@ -178,9 +178,12 @@ func copyShard(_ *vfs.MemFS, s *store.Store) func() lone {
 		defer view.Close()
 		to := must(store.OpenOn(vfs.NewMem(), "", 1<<20))
 		file := must(to.NewTableWriter("copy.sst"))
-		for more := view.First(); more; more = view.Next() {
-			check(file.Set(view.Key(), view.Value()))
-		}
+		check(view.Use(func(iter *pebble.Iterator) error {
+			for more := iter.First(); more; more = iter.Next() {
+				check(file.Set(iter.Key(), iter.Value()))
+			}
+			return iter.Error()
+		}))
 		check(file.Close())
 		lo, hi := store.ShardSpan(0)
 		check(to.Replace(context.Background(), pebble.KeyRange{Start: lo, End: hi}, []string{"copy.sst"}))

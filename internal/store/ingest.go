@@ -35,9 +35,11 @@ func (s *Store) IngestUnless(ctx context.Context, paths []string, late <-chan ti
 	})
 }
 
-// Replace is Ingest, but first empties a span, in the same atomic step.
+// Replace is Ingest, but first empties a span of one shard, in the same atomic step.
 func (s *Store) Replace(ctx context.Context, span pebble.KeyRange, paths []string) error {
 	return s.ingest(nil, func() (bool, error) {
+		s.replacements.note(span)
+		defer s.replacements.note(span)
 		_, err := s.IngestAndExcise(ctx, paths, nil, nil, span)
 		return s.hasQueue(), err
 	})
@@ -94,10 +96,4 @@ func (s *Store) Discard(ctx context.Context, shard ShardID, index IndexID) error
 		return err
 	}
 	return s.Compact(ctx, lo, hi, false)
-}
-
-// ViewShard returns an iterator over one moment of a shard, to copy it from.
-func (s *Store) ViewShard(shard ShardID) (*pebble.Iterator, error) {
-	lo, hi := ShardSpan(shard)
-	return s.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 }

@@ -33,9 +33,10 @@ type Store struct {
 	paced   *pacedFS
 	filing  filing
 
-	depth     depthReading
-	committed Mark
-	files     *fileSet
+	depth        depthReading
+	committed    Mark
+	files        *fileSet
+	replacements *replacements
 
 	ingesting chan struct{} // holds the one turn; see ingest
 }
@@ -79,7 +80,10 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	borders.follow(db)
-	return &Store{DB: db, dir: dir, fs: fs, patient: patient, options: options, borders: borders, paced: paced, files: files, ingesting: make(chan struct{}, 1)}, nil
+	return &Store{
+		DB: db, dir: dir, fs: fs, patient: patient, options: options, borders: borders, paced: paced, files: files,
+		replacements: &replacements{counts: make(map[ShardID]uint64)}, ingesting: make(chan struct{}, 1),
+	}, nil
 }
 
 // Close closes the store. All its Readers must have been closed.

@@ -102,7 +102,7 @@ func (c *churn) any() {
 		check(c.store.DeleteRange(lo, hi, pebble.NoSync))
 	case 8:
 		lo, hi := c.span()
-		check(c.store.Excise(c.Context(), pebble.KeyRange{Start: bareOf(lo), End: hi}))
+		check(c.store.Replace(c.Context(), pebble.KeyRange{Start: bareOf(lo), End: hi}, nil))
 	case 9:
 		c.around(churnTimes)
 	case 10, 11:
@@ -120,8 +120,11 @@ func TestASweepSeesWhatACursorDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := churn{T: t, store: must(OpenOn(vfs.NewMem(), "", 1<<20))}
 		defer c.store.Close()
-		for range 100 {
-			c.any()
+		viewAt := rapid.IntRange(0, 150).Draw(t, "view") // it has files keep what is overwritten
+		for i := range 100 {
+			if c.any(); i == viewAt {
+				defer must(c.store.ViewShard(1)).Close()
+			}
 		}
 		at := clock.Timestamp(rapid.IntRange(1, churnTimes).Draw(t, "at"))
 		var want []string
