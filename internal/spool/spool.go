@@ -109,25 +109,32 @@ type Block struct {
 	onDisk   bool
 }
 
-// Put stores a copy of data.
+// Put stores a copy of data. Copying it, or summing it, needs no lock.
 func (s *Spool) Put(data []byte) (Block, error) {
+	size := int64(len(data))
+	if fault.On("spool.spill") || !s.space.reserve(size) {
+		block, err := s.spill(data, Checksum(data))
+		return block, Explain(err)
+	}
+	data = bytes.Clone(data)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		s.space.free.Add(size)
+		return Block{}, errClosed
+	}
+	s.reserved += size
+	s.memory = append(s.memory, data)
+	heldBytes.Add(size)
+	return Block{position: int64(len(s.memory) - 1)}, nil
+}
+
+func (s *Spool) spill(data []byte, checksum uint32) (_ Block, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
 		return Block{}, errClosed
 	}
-	size := int64(len(data))
-	if fault.On("spool.spill") || !s.space.reserve(size) {
-		block, err := s.spill(data)
-		return block, Explain(err)
-	}
-	s.reserved += size
-	s.memory = append(s.memory, bytes.Clone(data))
-	heldBytes.Add(size)
-	return Block{position: int64(len(s.memory) - 1)}, nil
-}
-
-func (s *Spool) spill(data []byte) (_ Block, err error) {
 	if fault.On("spool.disk-full") {
 		return Block{}, syscall.ENOSPC
 	}
@@ -136,7 +143,7 @@ func (s *Spool) spill(data []byte) (_ Block, err error) {
 			return Block{}, err
 		}
 	}
-	block := Block{position: s.fileBytes, length: uint32(len(data)), checksum: Checksum(data), onDisk: true}
+	block := Block{position: s.fileBytes, length: uint32(len(data)), checksum: checksum, onDisk: true}
 	n, err := s.file.Write(data)
 	s.fileBytes += int64(n)
 	heldBytes.Add(int64(n))
