@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"ledgerline/internal/fault"
 )
 
 // A crew is a task's worker and its helpers, who take parts of its work side by
@@ -65,6 +67,7 @@ func (w *worker) recruit() {
 	helper := &worker{Config: w.Config, ctx: c.ctx, job: w.job, shard: w.shard, pace: w.job.service.governor.NewWorker(), slot: slot, crew: c}
 	c.helpers.Go(func() {
 		defer helper.vacate()
+		fault.Reach("backfill.helper")
 		c.work(helper)
 	})
 }
