@@ -32,4 +32,4 @@ Faults during the pulls are in `test/backfill`, on three nodes; we did not time 
 ## A machine that is only slow
 
 One at half speed still doubles a phase. A replica that took over one of its two tasks when the median ended would finish at 1.5 times the median, by arithmetic.
-That gains a quarter, and the owner cannot tell such a machine from one whose pace has been cut to protect its clients. The race still starts at twice the median and two seconds.
+That gains a quarter, and the owner cannot tell such a machine from one whose pace has been cut to protect its clients. The race still starts at twice the median and two seconds. (Since [175](175-a-slow-machine.md) it starts earlier.)

@@ -51,7 +51,7 @@ A build's temporary files took one to two times the size of the index, on each m
 
 ## Left
 
-- A snapshot still keeps the whole node's replaced files while it is sent. Under heavy writes that needs gigabytes to spare.
+- A snapshot still keeps the whole node's replaced files while it is sent. Under heavy writes that needs gigabytes to spare. (Fixed in [176](176-a-snapshot-that-kept-every-file.md).)
 - The load wrote 80 GB on each machine for 19 GB kept. Keys come only roughly in order, so their files overlap and are compacted.
-- A shard is scanned and sorted by one task. At two shards a machine, an idle build uses about two cores.
+- A shard is scanned and sorted by one task. At two shards a machine, an idle build uses about two cores. (No longer: [174](174-many-cores-for-one-shard.md).)
 - This is 44% of Tallow's rows for a machine. The disks allowed no more.

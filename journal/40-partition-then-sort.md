@@ -49,4 +49,4 @@ connections in all at the target size. We have run this on three nodes only.
 ## Not done
 
 A shard is one task. With fewer shards than cores, or one shard with a third of the
-entries, cores stand idle. Splitting a scan by key range would need no change of protocol.
+entries, cores stand idle. Splitting a scan by key range would need no change of protocol. (Done in [174](174-many-cores-for-one-shard.md).)

@@ -137,3 +137,6 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes
 - [178](178-convoys.md) Convoys
 - [186](186-a-convoy-of-the-dead.md) A convoy of the dead
+- [174](174-many-cores-for-one-shard.md) Many cores for one shard
+- [175](175-a-slow-machine.md) A slow machine
+- [176](176-a-snapshot-that-kept-every-file.md) A snapshot that kept every file
