@@ -25,16 +25,16 @@ A phase of two or three seconds gains nothing from this. That is meant: a hiccup
 
 ## Measured
 
-Six nodes, twelve shards, 48 million narrow rows, no traffic. Each node shared one core with three busy loops, or the slow one with seven. One run each; [the output](../bench/results/helpers.txt) is kept.
+Six nodes, twelve shards, 48 million narrow rows, no traffic. Each node shared one core with three busy loops, or the slow one with seven. [The output](../bench/results/helpers.txt) is kept.
 
 | | Build, s | Scan | Load | Verify |
 |---|--:|--:|--:|--:|
-| None slow, before | 18.1 | 6.1 | 9.8 | 1.7 |
+| None slow, before | 18.1, 18.2 | 6.1, 7.3 | 9.8, 9.1 | 1.7, 1.5 |
 | None slow, now | 20.1 | 7.5 | 10.0 | 2.4 |
-| One slow, before | 39.3 | 14.0 | 18.1 | 5.0 |
-| One slow, now | 28.9 | 9.7 | 15.7 | 3.0 |
+| One slow, before | 39.3, 58.0 | 14.0, 19.5 | 18.1, 33.7 | 5.0, 4.2 |
+| One slow, now | 28.9, 22.7 | 9.7, 9.4 | 15.7, 10.2 | 3.0, 2.7 |
 
-So it costs about 1.5 times, not 2.1. With none slow, both runs pulled the same bytes in the same calls, and we take their difference for noise.
+So it costs 1.25 to 1.6 times, not 2.2 to 3.2. Other work shared the machine, and the runs vary much. With none slow, all pulled the same bytes in the same calls, and we take their difference for noise.
 A slow machine must still receive and ingest the files of all its replicas.
 
 ## The forced flushes stay where they are
