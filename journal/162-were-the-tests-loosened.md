@@ -45,5 +45,10 @@ By someone who wrote none of these.
 | `811ad79` | The skewed table keeps one index for good | Not quite the same: its `lower(b)` index is now built before the faults, and no longer during them. Its other two columns still are, each build is compared twice, and no check changed. But "a divided value was audited" can now be met without a build under faults. |
 | `590239b` | Drains are drawn from the nodes that have joined | As strict. The test was wrong: it drained a node that did not exist yet. No check changed. |
 | `dc68170` | `TestALeaderKnowsWhenItOutrunsAFollower` takes another round if node 1 loses its lead | As strict. One round must still show all three things, with the same sizes. A commit that fails once no longer fails the test, but that was its setting up. |
+| `17f17c7` | The model of a commit learns the casting vote | As strict. Without that switch it has the same steps, and every old case is still there. |
+| `329f8a3`, `96df4c5` | Torture gets `--crowd` | As strict. Without the flag nothing more is drawn. `wrong-forecast` is one more way to meet "reached a rare race". |
+| `fb175ab`, `3384268`, `9569a28` | Tests of `backfill`, `shard` and the sweep follow new interfaces | As strict, with more rows and more cases. The sweep's test now always takes turns with a fork. |
+
+That is every change up to `7b6a02c`.
 
 Our own changes ([163](163-who-may-vouch.md), [164](164-a-second-etcd.md)) only add tests, and that one wait to `TestACrashBetweenASnapshotAndItsLogLosesNothing`.

@@ -60,7 +60,8 @@ and logs the piece only if it has proposed no change of members since it asked. 
 
 ## Runs
 
-`torture --moves --light` passed seeds 15081 to 15083, and 15084 to 15086 with only kills, old and empty disks and isolation; 90 s each. Such runs had passed before the fixes too, so they show only that the new waits end.
+`torture --moves --light` passed seeds 15081 to 15083, and 15084 to 15086 with only kills, old and empty disks and isolation; 90 s each.
+So did 15087 and 15088 with plain `--moves`, and 15089 with `--fleet` and those few faults. Such runs had passed before the fixes too, so they show only that the new waits end.
 
 ## What is still assumed
 
