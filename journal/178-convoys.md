@@ -44,6 +44,8 @@ Half are of each kind. Old and new took turns, two runs each; the figures are fr
 | 10 ms | 22, 23 | 41, 35 |
 
 That is 1.7 times, as counted. The first run's other rows, hot reads and cheap updates had the same medians either way.
+Uncontended updates of an indexed column took a median of 525 µs of CPU before and 512 after, in six turns each that ranged from 438 to 685. So a cost of a few percent would not show.
+The return of a rewrite with its program came after the table's runs, and its gain was not measured.
 An earlier series on a starved host is kept with these in `bench/results/convoys.txt`.
 
 ## Checked
@@ -51,8 +53,10 @@ An earlier series on a starved host is kept with these in `bench/results/convoys
 - The exploration of the commit has the casting vote. It finds a commit by halves if the vote is asked for before the others are in, or if one of those is withdrawn afterwards.
 - Our first three torture runs passed without forming one convoy, though one waiter was made enough. So `--crowd` sends writers at one row.
   With the comparison switched off (`shard.trust-forecasts`), two runs of two then failed, with refused writes that showed and stray entries.
-- With every writer in the crowd, the search for a linear order gave up on the hot key in two runs: some 40 operations were open at once.
-  A throwaway search that takes reads greedily found both histories linearizable. The crowd is now ten.
+- With every writer in the crowd, the search for a linear order gave up on the hot key in four runs: 40 to 60 operations were open at once.
+  A throwaway search that takes reads greedily found all four histories linearizable. The crowd is now ten, and those seeds pass with it.
+- Of seeds 15061 to 15080 with `--crowd`, 18 passed in their last run, of 30 s. 15064 and 15075 have no verdict: the first twice failed to start on a starved host, and then time ran out.
+  On that host 15061 once failed `restart`, for a node that had no lease, and 15062 once timed out in loading. Six of the passes predate the fix for a dead gateway's members.
 
 ## What is left
 
