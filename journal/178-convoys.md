@@ -56,7 +56,7 @@ An earlier series on a starved host is kept with these in `bench/results/convoys
 - With every writer in the crowd, the search for a linear order gave up on the hot key in four runs: 40 to 60 operations were open at once.
   A throwaway search that takes reads greedily found all four histories linearizable. The crowd is now ten, and those seeds pass with it.
 - Of seeds 15061 to 15080 with `--crowd`, 18 passed in their last run, of 30 s. 15064 and 15075 have no verdict: the first twice failed to start on a starved host, and then time ran out.
-  On that host 15061 once failed `restart`, for a node that had no lease, and 15062 once timed out in loading. Six of the passes predate the fix for a dead gateway's members.
+  On that host 15061 once failed `restart`, for a node that had no lease, and 15062 once timed out in loading. Seven of the passes predate the smaller crowd, and the fix for a dead gateway's members.
 
 ## What is left
 
