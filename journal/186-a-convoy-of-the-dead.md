@@ -41,3 +41,7 @@ One cost is real: a casting vote in flight to a shard that loses its majority bl
 
 The same review read the crews and races of a build ([174](174-many-cores-for-one-shard.md), [175](175-a-slow-machine.md)) and the views of
 [176](176-a-snapshot-that-kept-every-file.md), and found nothing. Neither change loosened a test.
+
+Afterwards six seeds of `torture --crowd --duration 60s` passed on `7b6a02c`, the first three with `--light --rolling --moves` (18601 to 18606).
+They had 206 faults, 715 index changes, 2,056 casting votes and 71 wrong forecasts. They say nothing of helpers, which they do not count.
+`test/torture/seeds.sh` does not add `--crowd` by itself: pass it.
