@@ -156,6 +156,10 @@ func (a *Attempt) Size() int { return len(a.Writes) }
 // alone reports whether the attempt commits in one round, on this shard only.
 func (a *Attempt) alone() bool { return len(a.Participants) == 0 }
 
+// IsWide reports whether the attempt has too many participants for all to look into
+// it at once, or for each to recover it by itself.
+func (a *Attempt) IsWide() bool { return len(a.Participants) > watchersPerTurn }
+
 // A Status is what a shard knows of an attempt.
 type Status uint8
 
@@ -179,6 +183,9 @@ func (v *Vote) Wire(c *wire.Codec) {
 	wire.Int(c, &v.Time)
 	c.Bytes(&v.Result)
 }
+
+// IsOutcome reports whether the vote tells how the attempt ended.
+func (v Vote) IsOutcome() bool { return v.Status == Committed || v.Status == Aborted }
 
 // Tally is the commit rule: it returns the outcome that follows from the votes
 // of all the participants, which is Unknown if they do not settle it. A

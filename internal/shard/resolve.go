@@ -96,7 +96,7 @@ const (
 )
 
 // isDue reports whether a shard should look into a prepare now. Any participant
-// can finish an attempt for all, at the cost of a call to each. So they take turns:
+// can have an attempt finished for all. So they take turns:
 // the first few look once a period, the next few once in two periods, and so on.
 // A new leader looks at once, since it alone may have missed the outcome. A shard
 // where somebody waits looks early too: those before it may all have heard.

@@ -49,10 +49,13 @@ type cluster struct {
 }
 
 // staticMap places shard s on node s+1 and the next two.
-type staticMap struct{ nodes transport.NodeID }
+type staticMap struct {
+	nodes  transport.NodeID
+	shards int
+}
 
-func (staticMap) Shards() int                       { return shards }
-func (staticMap) ShardOf(hash uint64) store.ShardID { return store.ShardID(hash % shards) }
+func (m staticMap) Shards() int                       { return m.shards }
+func (m staticMap) ShardOf(hash uint64) store.ShardID { return store.ShardID(hash % uint64(m.shards)) }
 func (m staticMap) Replicas(id store.ShardID) []transport.NodeID {
 	first := transport.NodeID(id)
 	return []transport.NodeID{first%m.nodes + 1, (first+1)%m.nodes + 1, (first+2)%m.nodes + 1}
@@ -73,9 +76,13 @@ func start(t *testing.T) *cluster { return startWith(t, replicatest.Options{}) }
 
 func startWith(t *testing.T, options replicatest.Options) *cluster {
 	t.Parallel()
+	return startAlone(t, options)
+}
+
+func startAlone(t *testing.T, options replicatest.Options) *cluster {
 	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[transport.NodeID]*DB{}}
-	options.Nodes, options.Shards, options.Boot = cmp.Or(options.Nodes, nodes), shards, c.boot
-	c.shardMap = staticMap{transport.NodeID(options.Nodes)}
+	options.Nodes, options.Shards, options.Boot = cmp.Or(options.Nodes, nodes), cmp.Or(options.Shards, shards), c.boot
+	c.shardMap = staticMap{transport.NodeID(options.Nodes), options.Shards}
 	c.Cluster = replicatest.New(t, options)
 	c.settle()
 	return c
@@ -85,7 +92,7 @@ func startWith(t *testing.T, options replicatest.Options) *cluster {
 // until the third has heard from both, it has no replicas to ingest into and
 // could not stand in for either.
 func (c *cluster) settle() {
-	for id := range store.ShardID(shards) {
+	for id := range store.ShardID(c.shardMap.shards) {
 		replicas := c.shardMap.Replicas(id)
 		for _, node := range replicas {
 			c.eventually("every replica is open", func() bool {

@@ -189,12 +189,17 @@ func (db *DB) acknowledge(ctx context.Context, at clock.Timestamp) error {
 func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest) *shard.VoteReply {
 	fault.Reach("txn.before-prepare")
 	id := requests[0].ID
+	var outcome shard.Vote
+	if requests[0].IsWide() {
+		v, _ := db.docket.open(id) // nobody else knows the ID yet
+		defer func() { db.docket.close(v, outcome) }()
+	}
 	replies := db.gather(ctx, requests)
 	if tally(replies).Status == shard.Unknown {
 		db.settle(ctx, requests, replies)
 	}
 	fault.Reach("txn.after-prepare")
-	outcome := tally(replies)
+	outcome = tally(replies)
 	if outcome.Status != shard.Unknown && len(requests) > 1 {
 		db.announce(requests[0].Participants, shard.Outcome{ID: id, Vote: outcome})
 	}

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,9 +27,12 @@ const (
 
 	// maxRecoveries bounds the suspects that are looked into at once.
 	maxRecoveries = 256
-	// maxWideRecoveries bounds those of them that ask more than maxFanOut shards.
+	// maxReferrals bounds the wide ones. They are counted apart, since a referral
+	// lasts as long as a slow commit does.
+	maxReferrals = 4096
+	// maxWidePolls bounds the recoveries that ask more than maxFanOut shards.
 	// Overload makes suspects, so looking into them must not add much to it.
-	maxWideRecoveries = 2
+	maxWidePolls = 2
 )
 
 var recoveries = promauto.NewCounter(prometheus.CounterOpts{
@@ -43,6 +45,9 @@ func (db *DB) Recover(ctx context.Context) {
 	r := &recovery{db: db}
 	r.work.SetLimit(maxRecoveries)
 	defer r.work.Wait()
+	r.referrals.SetLimit(maxReferrals)
+	defer r.referrals.Wait()
+	defer db.stopRefereeing()
 	var successions sync.WaitGroup
 	defer successions.Wait()
 	successions.Go(func() { r.followSuccessions(ctx) })
@@ -53,9 +58,9 @@ func (db *DB) Recover(ctx context.Context) {
 
 // A recovery is the state of Recover.
 type recovery struct {
-	db       *DB
-	work     errgroup.Group
-	underWay sync.Map // of shard.Reference
+	db              *DB
+	work, referrals errgroup.Group
+	underWay        sync.Map // by shard.Reference; a wide attempt by its shard.ID, once for all shards
 }
 
 // followSuccessions surveys early and often after a change of leader. On a busy
@@ -78,7 +83,7 @@ func (r *recovery) survey(ctx context.Context, oldLocks bool) {
 	db := r.db
 	for id, found := range db.host.Lingering(suspiciousPrepareAge, suspiciousLockAge) {
 		for _, attempt := range found.Prepares {
-			r.ifAbandoned(ctx, shard.Reference{Shard: id, ID: attempt.ID}, func() { db.recover(ctx, id, attempt) })
+			r.lookInto(ctx, id, attempt)
 		}
 		holders := found.Inherited
 		if oldLocks {
@@ -90,62 +95,64 @@ func (r *recovery) survey(ctx context.Context, oldLocks bool) {
 	}
 }
 
-func (r *recovery) ifAbandoned(ctx context.Context, ref shard.Reference, finish func()) {
-	if _, busy := r.underWay.LoadOrStore(ref, true); busy {
+func (r *recovery) lookInto(ctx context.Context, own store.ShardID, attempt *shard.Attempt) {
+	if attempt.IsWide() {
+		r.start(&r.referrals, attempt.ID, func() { r.db.refer(ctx, own, attempt) })
 		return
 	}
-	started := r.work.TryGo(func() error {
-		defer r.underWay.Delete(ref)
+	r.ifAbandoned(ctx, shard.Reference{Shard: own, ID: attempt.ID}, func() {
+		if r.db.host.AwaitsOutcome(own, attempt.ID) { // it may have come while the gateway was being asked
+			r.db.recover(ctx, attempt)
+		}
+	})
+}
+
+func (r *recovery) ifAbandoned(ctx context.Context, ref shard.Reference, finish func()) {
+	r.start(&r.work, ref, func() {
 		if _, live := r.db.probe(ctx, ref.ID); !live {
 			finish()
 		}
+	})
+}
+
+// start looks into a suspect, unless that is under way or the group is full.
+func (r *recovery) start(group *errgroup.Group, suspect any, look func()) {
+	if _, busy := r.underWay.LoadOrStore(suspect, true); busy {
+		return
+	}
+	started := group.TryGo(func() error {
+		defer r.underWay.Delete(suspect)
+		look()
 		return nil
 	})
 	if !started {
-		r.underWay.Delete(ref)
+		r.underWay.Delete(suspect)
 	}
 }
 
-// recover works an attempt's outcome out from the votes, as its gateway would
-// have. If they do not settle it, a later round tries again.
-func (db *DB) recover(ctx context.Context, own store.ShardID, attempt *shard.Attempt) {
-	if !db.host.AwaitsOutcome(own, attempt.ID) { // it came while the gateway was being asked
-		return
-	}
-	shards := attempt.Participants
-	if len(shards) > maxFanOut {
-		// As a rule any one of them knows the outcome, or has never seen the attempt.
-		switch vote := db.inquireBriefly(ctx, shards[rand.N(len(shards))], attempt.ID).Vote; vote.Status {
-		case shard.Committed: // so it has been announced, and this shard missed that
-			db.conclude([]store.ShardID{own}, attempt.ID, vote)
-			return
-		case shard.Aborted:
-			db.conclude(shards, attempt.ID, vote)
-			return
-		}
-		if !db.wideRecoveries.TryAcquire(1) {
-			return
-		}
-		defer db.wideRecoveries.Release(1)
-	}
-	votes := make([]shard.Vote, len(shards))
+// recover works an attempt's outcome out from the votes, and announces it, as its
+// gateway would have. If they do not settle it, a later round tries again.
+func (db *DB) recover(ctx context.Context, attempt *shard.Attempt) shard.Vote {
+	votes := make([]shard.Vote, len(attempt.Participants))
 	var settled atomic.Bool
-	inParallel(len(shards), func(i int) {
+	inParallel(len(votes), func(i int) {
 		if settled.Load() {
 			return
 		}
-		if votes[i] = db.inquire(ctx, shards[i], attempt.ID).Vote; votes[i].Status == shard.Committed || votes[i].Status == shard.Aborted {
+		if votes[i] = db.inquire(ctx, attempt.Participants[i], attempt.ID).Vote; votes[i].IsOutcome() {
 			settled.Store(true)
 		}
 	})
-	if outcome := shard.Tally(votes); outcome.Status != shard.Unknown {
-		db.conclude(shards, attempt.ID, outcome)
+	outcome := shard.Tally(votes)
+	if outcome.IsOutcome() {
+		db.conclude(attempt, outcome)
 	}
+	return outcome
 }
 
-func (db *DB) conclude(shards []store.ShardID, attempt shard.ID, outcome shard.Vote) {
+func (db *DB) conclude(attempt *shard.Attempt, outcome shard.Vote) {
 	recoveries.Inc()
-	db.announce(shards, shard.Outcome{ID: attempt, Vote: outcome})
+	db.announce(attempt.Participants, shard.Outcome{ID: attempt.ID, Vote: outcome})
 }
 
 // inquire makes a shard vote on an attempt, against it if it has not seen it.

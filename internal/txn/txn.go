@@ -85,8 +85,12 @@ type DB struct {
 	sequence atomic.Uint64
 	horizon  atomic.Int64
 
-	snapshots      openSnapshots
-	wideRecoveries *semaphore.Weighted
+	snapshots openSnapshots
+
+	docket         docket
+	widePolls      *semaphore.Weighted
+	refereeing     context.Context // ends with Recover
+	stopRefereeing context.CancelFunc
 
 	mu   sync.Mutex
 	live map[shard.ID]shard.ID // this node's lock holders and attempts, each with the transaction that it waits for
@@ -100,10 +104,13 @@ func New(cfg Config) *DB {
 		leaders:     newLeads(cfg.Shards.Shards()),
 		live:        map[shard.ID]shard.ID{},
 
-		wideRecoveries: semaphore.NewWeighted(maxWideRecoveries),
+		docket:    docket{verdicts: map[shard.ID]*verdict{}},
+		widePolls: semaphore.NewWeighted(maxWidePolls),
 	}
+	db.refereeing, db.stopRefereeing = context.WithCancel(context.Background())
 	db.sequence.Store(uint64(rand.Uint32())) // apart from the IDs of this node's last life
 	probeMethod.Handle(db.transport, db.serveProbe)
+	referMethod.Handle(db.transport, db.serveRefer)
 	return db
 }
 
