@@ -33,7 +33,7 @@ and stamps had been built for that already. A courier takes 2% of a core.
 What may be late is stretched by nodes ÷ 100 (`Plane.Spaced`). That has a price: `live` in `ledgerline.nodes` lags by up to 20 s at 400
 nodes and 50 s at 1,000, and so does all that waits for a node to be dead. No safety rests on it, and neither does failover.
 
-A change of etcd's term used to end every session, so all nodes came back at once. Now only a session with a call under way ends.
+A change of etcd's term used to end every session, so all nodes came back at once. Now only a session with a slow call under way ends ([185](185-renewals-while-a-member-leaves.md)).
 gRPC's pings to estimate its window are off. We did not measure these two apart from the rest.
 
 ## The bug

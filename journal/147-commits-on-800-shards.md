@@ -22,6 +22,7 @@ gateways silent, so the remedy fed its own cause. Tests have a dozen shards at m
 - **The participants travel as a bitmap,** 100 bytes instead of 1,500. A part had about 1,100 bytes of rows.
 
 One participant as the only recoverer would be cheaper still. But it may never have got its part, and then nobody would look.
+This was not enough: each recovery still told every node. Now all look, and one recovers ([184](184-one-referee-for-a-wide-commit.md)).
 
 ## Measured
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/client/v3/namespace"
 
 	"ledgerline/internal/control/courier"
+	"ledgerline/internal/control/etcdclient"
 	"ledgerline/internal/transport"
 )
 
@@ -21,13 +22,14 @@ const Routine, Urgent Haste = false, true
 // any OwnTxn. The function that it returns serves other nodes until ctx ends.
 func (p *Plane) UseCouriers(t *transport.Transport) (serve func(ctx context.Context)) {
 	p.courier = courier.New(pb.NewKVClient(p.client), t, p.cluster.LeasePeriod)
-	return p.courier.Run
+	return func(ctx context.Context) { p.courier.Run(etcdclient.Repeatable(ctx)) }
 }
 
 // OwnTxn is Txn for what every node writes again and again, to keys that are its
 // own. It must do no harm if applied twice, or late. Its reply says only whether
 // the conditions held.
 func (p *Plane) OwnTxn(ctx context.Context, haste Haste) clientv3.Txn {
+	ctx = etcdclient.Repeatable(ctx)
 	if p.courier == nil {
 		return p.Txn(ctx)
 	}

@@ -17,8 +17,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -28,8 +30,9 @@ import (
 const (
 	// callTimeout bounds a call, retries included. It outlasts a few elections.
 	callTimeout = 5 * time.Second
-	// retryInterval spaces out the attempts of a call.
-	retryInterval = 50 * time.Millisecond
+	// The pause between a call's attempts doubles. The first is short, since a
+	// handover or a change of member takes a few milliseconds.
+	minRetryPause, maxRetryPause = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // A Client implements grpc.ClientConnInterface, for etcd's generated stubs.
@@ -66,13 +69,14 @@ func (c *Client) Close() {
 }
 
 // Invoke makes a call. It repeats one only if that cannot apply a write twice,
-// so the outcome of a write that fails is unknown.
+// so the outcome of a write that fails is unknown. But see Repeatable.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	bounded, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()
 	request = proto.Clone(request.(proto.Message)) // the caller may send it again
 	sealRequest(request)
-	for {
+	repeatable := isRead(request) || isMarked(metadata.FromOutgoingContext(ctx))
+	for pause := minRetryPause; ; pause = min(2*pause, maxRetryPause) {
 		s, err := c.await(bounded)
 		if err == nil {
 			err = s.invoke(bounded, method, request, reply, options)
@@ -84,10 +88,10 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case bounded.Err() != nil || !isRead(request) && !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader):
+		case bounded.Err() != nil || !repeatable && !wasRefused(err):
 			return pgerr.New(pgerr.CannotConnectNow, "the cluster's control plane is unavailable").WithDetail("etcd: %v", err)
 		}
-		time.Sleep(retryInterval)
+		time.Sleep(pause)
 	}
 }
 
@@ -125,6 +129,12 @@ func isTransient(err error) bool {
 		return true
 	}
 	return false
+}
+
+// wasRefused reports whether a write is sure not to be in any log: its member had no
+// leader, or was the leader and was handing over.
+func wasRefused(err error) bool {
+	return errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) || status.Convert(err).Message() == raft.ErrProposalDropped.Error()
 }
 
 func isRead(request any) bool {

@@ -119,12 +119,12 @@ func TestAnotherEtcdAtTheSameAddressIsNotUsed(t *testing.T) {
 func serve(t *testing.T, member interface {
 	pb.KVServer
 	pb.ClusterServer
-}) string {
+}, options ...grpc.ServerOption) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := grpc.NewServer()
+	server := grpc.NewServer(options...)
 	pb.RegisterKVServer(server, member)
 	pb.RegisterClusterServer(server, member)
 	go server.Serve(l)

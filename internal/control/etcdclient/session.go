@@ -41,7 +41,7 @@ const (
 	headStartDivisor, searchDivisor = 50, 4
 )
 
-// A session is one TCP connection to one member. No call outlasts a Raft term in it.
+// A session is one TCP connection to one member. No slow call outlasts a Raft term in it.
 type session struct {
 	address       string
 	conn          *grpc.ClientConn
@@ -189,15 +189,16 @@ func (c *Client) monitor(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
-		// Only a write that was forwarded to the old leader is lost with a term. With
-		// none under way the session goes on, or every client would come back at once.
-		// A lone member forwards no write. It also counts as caught up before it has
-		// applied anything of its term.
-		term := reply.GetHeader().GetRaftTerm()
-		if term != s.term && s.calls.Load() > 0 && len(reply.GetMembers()) > 1 {
+		// Only a write that was forwarded to the old leader is lost with a term, and it
+		// soon counts as slow. Until one does the session goes on, or it would take sound
+		// writes with it, and every client would come back at once. A lone member forwards
+		// no write. It also counts as caught up before it has applied anything of its term.
+		switch term := reply.GetHeader().GetRaftTerm(); {
+		case s.calls.Load() == 0 || len(reply.GetMembers()) <= 1:
+			s.term = term
+		case term != s.term && s.slowCalls.Load() > 0:
 			return fmt.Errorf("term %d is over", s.term)
 		}
-		s.term = term
 		c.noteVoters(ctx, s, reply)
 	}
 }

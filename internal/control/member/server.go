@@ -156,7 +156,7 @@ func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
 
 // serve answers clients until ctx ends or etcd stops.
 func (s *server) serve(ctx context.Context, l net.Listener) error {
-	clients := v3rpc.Server(s.etcd, nil, nil, grpc.WaitForHandlers(true),
+	clients := v3rpc.Server(s.etcd, nil, etcdclient.EndWithLeader(s.etcd.LeaderChangedNotify), grpc.WaitForHandlers(true),
 		grpc.StaticStreamWindowSize(etcdclient.WindowBytes), grpc.StaticConnWindowSize(etcdclient.WindowBytes))
 	go clients.Serve(l)
 	select {
