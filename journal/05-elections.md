@@ -17,7 +17,7 @@ times less often, which comes to about 220 (arithmetic).
 
 etcd's own client spreads calls over all members, so by our reading a paused member would hold up a share of them. Ours
 keeps to one member, checks it every 200 ms while calls wait, and ends every call when that member goes silent, has no
-leader, or enters a new term.
+leader, or enters a new term while a call is slow ([185](185-renewals-while-a-member-leaves.md)).
 
 The second five nodes now poll as often as the first: see [128](128-roles-apart.md).
 

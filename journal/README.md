@@ -140,3 +140,5 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [174](174-many-cores-for-one-shard.md) Many cores for one shard
 - [175](175-a-slow-machine.md) A slow machine
 - [176](176-a-snapshot-that-kept-every-file.md) A snapshot that kept every file
+- [184](184-one-referee-for-a-wide-commit.md) One referee for a wide commit
+- [185](185-renewals-while-a-member-leaves.md) Renewals while a member of etcd leaves

@@ -47,7 +47,8 @@ func TestAWideAttemptIsRecoveredOnceHoweverManySuspectIt(t *testing.T) {
 
 	c.eventually("the gateway is asked", func() bool { return sent("txn.refer")+sent("txn.probe") >= nodes-1 })
 	time.Sleep(5 * suspiciousPrepareAge)
-	if asked := sent("txn.refer") + sent("txn.probe"); asked > 2*room*nodes {
+	asked := sent("txn.refer") + sent("txn.probe")
+	if asked > 2*room*nodes {
 		t.Errorf("%d nodes asked about a slow gateway %d times", nodes, asked)
 	}
 
@@ -64,7 +65,7 @@ func TestAWideAttemptIsRecoveredOnceHoweverManySuspectIt(t *testing.T) {
 		return true
 	})
 	inquiries, resolves := sent("shard.inquire"), sent("shard.resolve")
-	t.Logf("%d inquiries, %d resolves, %d referrals", inquiries, resolves, sent("txn.refer"))
+	t.Logf("%d questions about the slow gateway; then %d inquiries and %d resolves", asked, inquiries, resolves)
 	if inquiries > room*len(participants) || resolves > room*nodes {
 		t.Errorf("recovery on %d shards of %d nodes took %d inquiries and %d resolves", len(participants), nodes, inquiries, resolves)
 	}

@@ -1,0 +1,44 @@
+# One referee for a wide commit
+
+## Symptom
+
+`torture` on 200 nodes and 800 shards, with commits of about 700 shards each, collapsed twice before any fault (seeds 16102 and 16103). The machine was starved.
+But on 20 sampled nodes, 543 recoveries had sent 106,673 resolves and 6,597 inquiries, against 1,614 prepares.
+
+## Cause
+
+[147](147-commits-on-800-shards.md) made participants take turns at looking. It did not bound how many recover. Each that found the gateway silent, or done, and
+learned of an abort, told all 200 nodes. When those messages are slow, the next turn comes before they arrive. So a commit cost nodes squared, and only under overload.
+One participant's bad connection to the gateway was also enough to abort a commit that was merely slow.
+
+147 measured a load that was no longer overloaded, and its test counts looks, not what follows from them.
+
+## Options
+
+Weighed by argument.
+
+| Option | Against |
+|---|---|
+| A recoverer tells only its own shard | Each then asks up to all the others: still the square, if all have prepared |
+| Longer turns | Any period is too short for some overload, and readers wait for it |
+| One participant alone looks | It may never have got its part |
+| A record of the outcome on one shard | A second round for every wide commit |
+| **All look, and refer to the same node** | Chosen |
+
+A node that suspects an attempt of more than 16 shards makes one call, whichever of its shards suspect it. It goes to the gateway, which answers when it has the
+outcome. So a slow gateway is asked once by each node, and one whose announcement was lost answers from memory. If it cannot be reached, the call goes to the
+home of a participant that the attempt's ID picks, and then to the next. That node asks the gateway itself, polls the shards once, announces once, and remembers the outcome.
+
+Safety does not rest on there being one referee. Nodes that disagree about who can be reached only add another. The turns stay, and so does everything for 16 shards or fewer.
+
+The price: when a gateway is paused, a wide attempt may wait out its silence twice, at the participant and at the referee. We did not measure that.
+
+## Measured
+
+`TestAWideAttemptIsRecoveredOnceHoweverManySuspectIt`, with 28 participants on 8 nodes. "Before" is two runs with no attempt counted as wide.
+
+| | Before | After |
+|---|--:|--:|
+| Questions about a gateway that is slow for a second | 120, 128 | 7 |
+| Inquiries once it is dead | 524, 240 | 24 |
+| Resolves | 132, 48 | 6 |
