@@ -92,7 +92,8 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	h := r.recorder.History()
 	h.Wanted = config.wanted()
 	h.Seed, h.Races, h.Files = config.Seed, r.monitor.races(), r.monitor.total(BulkFiles)
-	return Judge(h), h.Save(filepath.Join(config.Dir, HistoryFile))
+	err := h.Save(filepath.Join(config.Dir, HistoryFile)) // first, in case the judging never ends
+	return Judge(h), err
 }
 
 type run struct {

@@ -27,7 +27,7 @@ func (c *Config) Variants() []Variant {
 	return []Variant{
 		{"light", "no large commits and no TRUNCATE, and so no lulls between builds", &c.Light, nil},
 		{"skew", "a further table, so large and uneven that its indexes divide common values among shards", &c.Skew, []string{client.DividedValue}},
-		{"crowd", "now and then ten writers rush at one row, and even one waiter makes a convoy", &c.Crowd, []string{castingVote}},
+		{"crowd", "now and then all writers rush at one row, and even one waiter makes a convoy", &c.Crowd, []string{castingVote}},
 		{"moves", "drain nodes and undo it all the while, and replace those that are down for seconds", &c.Moves, []string{mapEdit}},
 		{"fleet", "that, and nodes that join, are removed, stay away, are lost for good or lend leads", &c.Fleet, []string{mapEdit, operator.Joined}},
 		{"rolling", "before the faults, restart the nodes in turn, and allow no error on the others", &c.Rolling, []string{operator.Restarted}},

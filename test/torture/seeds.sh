@@ -20,7 +20,8 @@ one() {
 		"--fleet --skew" "--fleet --light --switch net.lossy" "--nodes 50 --shards 100 --fleet --light --rolling"
 		"--moves $disks" "--fleet $disks")
 	local variant=()
-	[[ ${MIX:-} == no ]] || read -ra variant <<<"${mix[seed % ${#mix[@]}]}"
+	local crowd=("" --crowd) # in every other round
+	[[ ${MIX:-} == no ]] || read -ra variant <<<"${mix[seed % ${#mix[@]}]} ${crowd[seed / ${#mix[@]} % 2]}"
 	if "$OUT/ledgerline" torture --seed "$seed" --duration "$DURATION" --dir "$OUT/$seed" "${variant[@]}" "$@" >"$OUT/$seed.txt" 2>&1; then
 		rm -r "${OUT:?}/$seed"
 	fi

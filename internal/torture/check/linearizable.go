@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -9,18 +11,52 @@ import (
 	"ledgerline/internal/torture/history"
 )
 
-// searchLimit bounds the search for one key. Every write names the state that
-// it replaces, so a search takes milliseconds.
+// searchLimit bounds the search for one key. Every write names the state that it
+// replaces, and reads that saw the same go in turn, so a search takes milliseconds.
 const searchLimit = time.Minute
+
+const never = math.MaxInt64
+
+// A view is what a read saw of a key.
+type view struct {
+	log     history.Log
+	present bool // it saw only that there was a row
+}
+
+func (v view) fits(log history.Log) bool {
+	return v.present && log != "" || !v.present && log == v.log
+}
+
+// A state is a key's log, and how many reads of each view have had their turn.
+type state struct {
+	log                    history.Log
+	absent, present, exact int  // exact counts those of this log, which never returns
+	over                   bool // all that has a known outcome has had its turn
+}
+
+func (s *state) turns(v view) *int {
+	switch {
+	case v.present:
+		return &s.present
+	case v.log == "":
+		return &s.absent
+	}
+	return &s.exact
+}
+
+func (s state) becomes(log history.Log) state {
+	s.log, s.exact = log, 0
+	return s
+}
 
 // A transition is an operation on a single key: it returns the key's next
 // state, and whether it could have happened in this one.
-type transition func(state history.Log) (history.Log, bool)
+type transition func(state) (state, bool)
 
 var register = porcupine.Model{
-	Init: func() any { return history.Log("") },
-	Step: func(state, input, _ any) (bool, any) {
-		next, possible := input.(transition)(state.(history.Log))
+	Init: func() any { return state{} },
+	Step: func(s, input, _ any) (bool, any) {
+		next, possible := input.(transition)(s.(state))
 		return possible, next
 	},
 }
@@ -35,32 +71,78 @@ func (c *checker) checkLinearizable() {
 	}
 }
 
+func operation(span history.Span, t transition) porcupine.Operation {
+	return porcupine.Operation{Call: int64(span.Call), Return: int64(span.Return), Input: t}
+}
+
+// operations spares the search from trying every subset of what is open at once. None of its rules changes a verdict:
+//   - Of two reads of one view, one that spans the other can go right beside it. Any others can trade places, so they go in turn.
+//   - A log never returns, so it is not replaced before all its reads have had their turn.
+//   - A delete whose outcome is unknown, and that did nothing, can as well come last.
 func (k *key) operations() []porcupine.Operation {
-	var operations []porcupine.Operation
-	add := func(span history.Span, t transition) {
-		operations = append(operations, porcupine.Operation{Call: int64(span.Call), Return: int64(span.Return), Input: t})
-	}
-	for _, s := range k.sightings {
-		if s.by.AsOf == 0 {
-			add(s.Span, func(state history.Log) (history.Log, bool) {
-				return state, s.present && state != "" || !s.present && state == s.log
-			})
+	reads := k.reads()
+	operations := k.changes(func(s state) bool { return s.log == "" || s.exact == len(reads[view{log: s.log}]) })
+	for v, spans := range reads {
+		for turn, span := range spans {
+			operations = append(operations, operation(span, func(s state) (state, bool) {
+				turns := s.turns(v)
+				*turns++
+				return s, v.fits(s.log) && *turns == turn+1
+			}))
 		}
 	}
+	return append(operations, operation(history.Span{Call: never - 1, Return: never}, func(s state) (state, bool) {
+		s.over = true
+		return s, true
+	}))
+}
+
+func (k *key) reads() map[view][]history.Span {
+	reads := map[view][]history.Span{}
+	for _, s := range k.sightings {
+		if v := (view{s.log, s.present}); s.by.AsOf == 0 {
+			if v.present {
+				v.log = ""
+			}
+			reads[v] = append(reads[v], s.Span)
+		}
+	}
+	for v, spans := range reads {
+		reads[v] = innermost(spans)
+	}
+	return reads
+}
+
+// innermost returns the spans that contain no other, in the order of both their ends.
+func innermost(spans []history.Span) (kept []history.Span) {
+	slices.SortFunc(spans, func(a, b history.Span) int {
+		return cmp.Or(cmp.Compare(a.Return, b.Return), cmp.Compare(b.Call, a.Call))
+	})
+	for _, span := range spans {
+		if len(kept) == 0 || span.Call > kept[len(kept)-1].Call {
+			kept = append(kept, span)
+		}
+	}
+	return kept
+}
+
+func (k *key) changes(replaceable func(state) bool) (operations []porcupine.Operation) {
 	for _, l := range k.lives {
 		var log history.Log
 		for _, w := range l.writes {
 			before, after := log, log+history.Entry(w.step.Token)
-			add(w.span(), func(state history.Log) (history.Log, bool) { return after, state == before })
+			operations = append(operations, operation(w.span(), func(s state) (state, bool) {
+				return s.becomes(after), s.log == before && replaceable(s)
+			}))
 			log = after
 		}
 		for _, w := range l.deletes {
-			add(w.span(), func(state history.Log) (history.Log, bool) {
-				if state == l.log {
-					return "", true
+			operations = append(operations, operation(w.span(), func(s state) (state, bool) {
+				if s.log == l.log {
+					return s.becomes(""), replaceable(s)
 				}
-				return state, w.by.Outcome == history.Unknown
-			})
+				return s, w.by.Outcome == history.Unknown && s.over
+			}))
 		}
 	}
 	return operations
@@ -72,5 +154,5 @@ func (w *write) span() history.Span {
 	if w.by.Outcome == history.Committed {
 		return history.Span{Call: w.step.Call, Return: w.by.Return}
 	}
-	return history.Span{Call: w.step.Call, Return: math.MaxInt64}
+	return history.Span{Call: w.step.Call, Return: never}
 }

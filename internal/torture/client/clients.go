@@ -31,7 +31,7 @@ type Config struct {
 	Rate     int           // transactions a second, from all writers together
 	Patience time.Duration // bounds each wait for what must happen once no fault is in force
 	Light    bool          // no large commits, and no TRUNCATE or DROP TABLE
-	Crowd    bool          // now and then some writers rush at one row
+	Crowd    bool          // now and then all writers rush at one row
 	Skew     bool          // a further table is so large and uneven that its indexes divide common values
 	Numbered bool          // DSNs[i] is node i+1, or will be once it has joined
 	Recorder *history.Recorder

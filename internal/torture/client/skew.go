@@ -18,6 +18,7 @@ const (
 )
 
 // DividedValue is the name under which audits of a divided value are counted.
+// Those of the lasting index are not, since it was built without traffic.
 const DividedValue = "divided-value"
 
 var (
@@ -26,9 +27,12 @@ var (
 	shardsAsked  = regexp.MustCompile(`Shards: (\d+) of (\d+)`)
 )
 
+// lasting is the index that stays, since few builds of this size end between the faults.
+var lasting = form{lead: "upper", key: "(upper(b))", columns: "id, b", conditions: []string{"upper(b) IS NULL OR upper(b) >= ''", "upper(b) = 'AB'"}}
+
 func newSkewedTable(seed uint64) *table {
-	t := &table{name: fmt.Sprintf("torture%d_skewed", seed), skewed: true, ballast: skewedBallast, leads: [][]string{{"a"}, {"b"}}, rest: time.Second / 2}
-	t.readable.Store(lowered.lead, lowered)
+	t := &table{name: fmt.Sprintf("torture%d_skewed", seed), skewed: true, ballast: skewedBallast, leads: [][]string{{"a"}, {"b", "lower"}}, rest: time.Second / 2}
+	t.readable.Store(lasting.lead, lasting)
 	return t
 }
 

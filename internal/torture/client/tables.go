@@ -100,8 +100,8 @@ func (t *table) creation() []string {
 		creation = append(creation, fmt.Sprintf("INSERT INTO %s SELECT %d + n, -1 - n %% %d, n::text, %s, NULL, NULL FROM generate_series(%d, %d) AS n",
 			t.name, firstBallast, t.ballast-1, values, loaded+1, min(loaded+ballastBatch, t.ballast)))
 	}
-	if t.skewed { // One stays, since few builds of this size end between the faults.
-		creation = append(creation, "CREATE "+lowered.definition(t.name+"_lower", t, false))
+	if t.skewed {
+		creation = append(creation, "CREATE "+lasting.definition(t.name+"_upper", t, false))
 	}
 	return creation
 }
@@ -135,8 +135,6 @@ var (
 // Every write moves a row's entry in this index, so a stray entry stays for good.
 var telltale = form{lead: "log", key: "(log)", columns: "id, log", conditions: onLog}
 
-var lowered = form{lead: "lower", key: "(lower(b))", columns: "id, b", conditions: []string{"lower(b) IS NULL OR lower(b) >= ''", "lower(b) = 'ab'"}}
-
 var forms = []form{
 	{lead: "a", key: "(a)", columns: "id, a", conditions: onA},
 	{lead: "a", key: "(a DESC NULLS LAST, b)", columns: "id, a, b", conditions: onA},
@@ -146,7 +144,7 @@ var forms = []form{
 	{lead: "a", key: "(a)", unique: true, duplicates: history.Always, columns: "id, a", conditions: onA},
 	{lead: "b", key: "(b NULLS FIRST) INCLUDE (log)", columns: "id, b, log", conditions: onB},
 	{lead: "b", key: "(b, a) WITH (route_by = 'b, a')", columns: "id, a, b", conditions: onB},
-	lowered,
+	{lead: "lower", key: "(lower(b))", columns: "id, b", conditions: []string{"lower(b) IS NULL OR lower(b) >= ''", "lower(b) = 'ab'"}},
 	telltale,
 	{lead: "log", key: "(log DESC, id)", unique: true, columns: "id, log", conditions: onLog},
 	{lead: "u", key: "(u)", unique: true, columns: "id, u", conditions: onU},

@@ -120,13 +120,7 @@ func (w *writer) draw() *plan {
 // A crowd rushes for so long in each period.
 const rush, rushPeriod = 200 * time.Millisecond, time.Second
 
-// crowdSize bounds the writers that rush. Each that finds no row is a read which may
-// go anywhere among the others, and so doubles the search for a linear order.
-const crowdSize = 10
-
-func (w *writer) inRush() bool {
-	return w.Crowd && w.number < crowdSize && w.Recorder.Now()%rushPeriod < rush
-}
+func (w *writer) inRush() bool { return w.Crowd && w.Recorder.Now()%rushPeriod < rush }
 
 // drawRush writes the row that the others rush at too, as a rule with an UPDATE.
 func (w *writer) drawRush() *plan {
