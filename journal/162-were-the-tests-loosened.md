@@ -52,3 +52,18 @@ By someone who wrote none of these.
 That is every change up to `7b6a02c`.
 
 Our own changes ([163](163-who-may-vouch.md), [164](164-a-second-etcd.md)) only add tests, and that one wait to `TestACrashBetweenASnapshotAndItsLogLosesNothing`.
+
+## A third reading
+
+By someone who wrote none of the above, and has not read the database.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `96df4c5` | The crowd is cut to ten writers, after four runs had failed, and their seeds are run again | **Softer, and undone.** The second reading compared it with having no crowd. Against `329f8a3` it is less load on one row, from four nodes on: ten writers in place of up to 72, all on the first gateways. The fault was the checker's search, which is now mended ([167](167-a-search-that-a-crowd-outgrew.md)). |
+| `dc7586f` | `cut-from-etcd` cuts a node's couriers too, two times in three | Sound. A node that can reach a courier may rightly keep its lease. The first ten nodes have none, so all older plans get the same cut and the same check. In the third case the cut is recorded under another name, and only `ledgerline.nodes` judges the lease. The nemesis works out the couriers by itself. If it gets them wrong, the result is a false alarm, not a miss. |
+| `811ad79` | The skewed table keeps one index for good | **Softer, and restored.** `lower(b)` is built and dropped during the faults again. The index that stays is on `upper(b)`, and its audits do not count as a divided value. |
+| `a5059c3` | `TestACrashBetweenASnapshotAndItsLogLosesNothing` also waits for the node to serve | Stricter. The snapshots are held meanwhile, so the wait cannot let the node catch up, and the crash comes at the same point. |
+| `dc68170` | `TestALeaderKnowsWhenItOutrunsAFollower` takes more rounds | Sound, but it does forgive more: a flag that rose only in some rounds would pass, where once it had to rise in the first. In return it must be up as soon as the commit ends. It is not a test of a promise. |
+| `4fab009` | A prepare that is waited for must be looked into after six periods, not two | Missed by both readings. The design changed, eight minutes after the test was written, and the last shard's turn is still far later. But the test took its bound from the code, and so could not fail if that grew. It now says six. |
+
+Seed 15061 once failed `restart` on a starved host, and was then run again. A later pass does not undo that. It has the symptom of seed 16026, which is listed as open. Its history was not kept.

@@ -25,7 +25,7 @@ Six nodes and three founders always stay.
   transactions hold a lock at that moment. Now two rows that the node leads are kept locked, with a rival waiting. With kills the same
   seed then failed with 40001, five times or more. With clean stops it passed.
 - **Divided values.** The old tables are far too small. One of 100,000 rows had no value divided, and one of 200,000 did. Another of 200,000, a third of them one value, did not.
-  [SQL.md](../docs/SQL.md) names no such limit. The new table has 300,000. Seed 16024 still audited no divided value, on a starved machine, so one such index now stays.
+  [SQL.md](../docs/SQL.md) names no such limit. The new table has 300,000. Seed 16024 still audited no divided value, on a starved machine, so one such index now stays. Its audits do not count toward that ([162](162-were-the-tests-loosened.md#a-third-reading)).
 - **Leases.** A node that is cut off from etcd may renew through its courier. So the cut now takes in the couriers. One time in three it does not, and then only `ledgerline.nodes` says whether it has a lease.
 
 ## The verdict that never came

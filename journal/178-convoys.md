@@ -54,7 +54,7 @@ An earlier series on a starved host is kept with these in `bench/results/convoys
 - Our first three torture runs passed without forming one convoy, though one waiter was made enough. So `--crowd` sends writers at one row.
   With the comparison switched off (`shard.trust-forecasts`), two runs of two then failed, with refused writes that showed and stray entries.
 - With every writer in the crowd, the search for a linear order gave up on the hot key in four runs: 40 to 60 operations were open at once.
-  A throwaway search that takes reads greedily found all four histories linearizable. The crowd is now ten, and those seeds pass with it.
+  A throwaway search that takes reads greedily found all four histories linearizable. We cut the crowd to ten, and those seeds passed with it. That was a gentler workload, and has been undone ([167](167-a-search-that-a-crowd-outgrew.md)).
 - Of seeds 15061 to 15080 with `--crowd`, 18 passed in their last run, of 30 s. 15064 and 15075 have no verdict: the first twice failed to start on a starved host, and then time ran out.
   On that host 15061 once failed `restart`, for a node that had no lease, and 15062 once timed out in loading. Seven of the passes predate the smaller crowd, and the fix for a dead gateway's members.
 

@@ -135,6 +135,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [170](170-processes-that-vanished.md) Processes that vanished
 - [165](165-checking-a-fleet.md) Checking a fleet that changes
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes
+- [167](167-a-search-that-a-crowd-outgrew.md) A search that a crowd outgrew
 - [178](178-convoys.md) Convoys
 - [186](186-a-convoy-of-the-dead.md) A convoy of the dead
 - [174](174-many-cores-for-one-shard.md) Many cores for one shard

@@ -56,7 +56,7 @@ func TestAPrepareThatSomebodyWaitsForIsLookedIntoEarly(t *testing.T) {
 	}
 	c := &claim{Attempt: attempt, since: prepared, prepare: new(prepare)}
 	new(leader).hasten(c)
-	if !c.isDue(799, prepared.Add((lastAwaitedTurn+1)*time.Second), time.Second) {
+	if !c.isDue(799, prepared.Add(6*time.Second), time.Second) {
 		t.Error("the reader is left to wait for the last shard's turn")
 	}
 }
