@@ -142,14 +142,14 @@ func (l *leader) report(_ context.Context, req *ReportRequest) (*Report, error) 
 	return r, l.unlocked(func() (err error) {
 		r.Replicas = l.group.Members()
 		for i, index := range req.Indexes {
-			if r.Indexes[i].Bytes, err = l.host.store.EstimateDiskUsage(store.IndexSpan(l.id, index)); err != nil {
+			if r.Indexes[i].Bytes, err = l.host.store.FileBytes(store.IndexSpan(l.id, index)); err != nil {
 				return err
 			}
 			if r.Indexes[i].Pieces, err = l.pieces(index, s.indexes[index].Snapshot); err != nil {
 				return err
 			}
 		}
-		r.Bytes, err = l.host.store.EstimateDiskUsage(store.ShardSpan(l.id))
+		r.Bytes, err = l.host.store.FileBytes(store.ShardSpan(l.id))
 		return err
 	})
 }

@@ -146,6 +146,16 @@ func (s *Store) RawBytes(shard ShardID, index IndexID) (int64, error) {
 	return int64(total), err
 }
 
+// FileBytes estimates how much of the files lies in [lo, hi). Pebble's own
+// EstimateDiskUsage races with its choice of compactions, as of version 2.1.7.
+func (s *Store) FileBytes(lo, hi []byte) (total uint64, err error) {
+	levels, err := s.SSTables(pebble.WithKeyRangeFilter(lo, hi), pebble.WithApproximateSpanBytes())
+	for _, file := range slices.Concat(levels...) {
+		total += file.ApproximateSpanBytes
+	}
+	return total, err
+}
+
 // IsEmpty reports whether no key lies in [lo, hi).
 func (s *Store) IsEmpty(lo, hi []byte) (bool, error) {
 	iter, err := s.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
