@@ -42,3 +42,13 @@ The price: when a gateway is paused, a wide attempt may wait out its silence twi
 | Questions about a gateway that is slow for a second | 120, 128 | 7 |
 | Inquiries once it is dead | 524, 240 | 24 |
 | Resolves | 132, 48 | 6 |
+
+The two seeds, once each, on 18 cores of a shared machine, with a limit of 300 s ([wide-commits-200.txt](../bench/results/wide-commits-200.txt)).
+The load average was 90-310, against 290-700 when they collapsed. So this is no controlled comparison.
+
+- **16103 passed** in 203 s: 83 faults, 69,277 commits. The 20 sampled nodes made 3 recoveries.
+- **16102 has no verdict.** By mistake it ran without `-tags faults`, and so drew other faults. It was slow, with schema steps of several seconds, but got through the restarts
+  and the faults. Its sampled nodes, which had next to no clients, sent a few dozen resolves. Then it was cut off, two minutes after its last job had ended. We think that it was in the last
+  check, which scans every table through every node, but did not confirm that. It should be run again, for longer.
+
+Six more seeds passed, on 6 or 12 nodes with 48 or 200 shards. Two of them also lacked the tag.
