@@ -20,7 +20,7 @@ CORES = 2
 FIXED_SECONDS = 0.9  # of a build outside its backfill: the sample, the states, fences and pins
 TALLOW_RATE = 750_000
 
-# Left out: 24-first and 24-faults, which are of an earlier commit, and 96-trial.
+# The rungs, all with the same rows and rate for each machine. 24-first is of an earlier commit.
 RUNS = ["6", "24-a", "24-b", "24-c", "24-d", "24-e", "24-f", "54", "96"]
 
 
@@ -55,9 +55,13 @@ def phase(step, name):
     return next(p for p in step["phases"] if p["name"] == name)
 
 
-def read(name):
+def steps_of(name):
     with gzip.open(Path(__file__).parent / "results" / "ladder" / f"{name}.json.gz") as file:
-        steps = json.load(file)
+        return json.load(file)
+
+
+def read(name):
+    steps = steps_of(name)
     ping, peak, tallow = (next(s for s in steps if s["step"] == kind) for kind in ("ping", "peak", "tallow"))
     flat = next(s for s in steps if s["step"] == "traffic" and not s.get("offered_rate") and s["busiest_order_percent"] < 0.5)
     return Run(name, ping["nodes"], ping, peak, tallow, phase(flat, "steady"))
@@ -118,6 +122,8 @@ def report(model, runs):
             compare(f"{r.name}, packets", model.packets(r.machines), r.packets)
             compare(f"{r.name}, core-µs a request", model.core_us(r.machines), r.core_us)
             compare(f"{r.name}, build", model.build_seconds(r.machines, r.rows, CORES), r.tallow["build_seconds"])
+    full = next(s for s in steps_of("66-full") if s["step"] == "tallow")
+    compare("66-full, build", model.build_seconds(full["nodes"], full["rows"] / full["nodes"], CORES), full["build_seconds"])
     compare("results/density, run 3, build", model.build_seconds(3, 100e6 / 3, 8), 107.9)
 
     cost = model.core_us(400)

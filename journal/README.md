@@ -144,3 +144,4 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [184](184-one-referee-for-a-wide-commit.md) One referee for a wide commit
 - [185](185-renewals-while-a-member-leaves.md) Renewals while a member of etcd leaves
 - [171](171-a-race-inside-pebble.md) A race inside Pebble
+- [190](190-the-ladder.md) The ladder, and what showed only there
