@@ -75,4 +75,4 @@ A load is told every shard's scanner by name, in 2 KB. The old list of exception
 Pushing while scanning would hide only the pulls. It would also need a second way for a destination that has moved. The profile in `ledgerline.jobs`
 gives each phase's median and slowest task, so a run on many machines will show what the barriers cost.
 
-**A shard is still one task.** At 30 billion rows a machine with two shards uses two of its 16 cores. At 2 µs a row that is 75 s for each, or 150 s on the pace's floor of one core. (Since [174](174-many-cores-for-one-shard.md) a task has helpers.)
+**A shard was still one task** (until [174](174-many-cores-for-one-shard.md)). At 30 billion rows a machine with two shards uses two of its 16 cores. At 2 µs a row that is 75 s for each, or 150 s on the pace's floor of one core. (Since [174](174-many-cores-for-one-shard.md) a task has helpers.)

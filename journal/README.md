@@ -103,45 +103,45 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [118](118-separate-machines-again.md) On separate machines again
 - [119](119-how-near-the-limit.md) How near the limit
 - [120](120-claims-that-met-every-other.md) Claims that met every other
-- [126](126-a-rolling-restart.md) A rolling restart
-- [127](127-seats-that-move.md) etcd's seats move
-- [128](128-roles-apart.md) Keeping the heavy roles apart
 - [121](121-a-balancer.md) A balancer
 - [122](122-the-map-down-a-tree.md) The map, down a tree
 - [123](123-moving-under-traffic.md) Moving replicas under traffic
-- [141](141-a-build-at-800-shards.md) A build at 800 shards
-- [142](142-losing-machines-in-a-large-build.md) Losing machines in a large build
-- [143](143-the-floor-on-two-cores.md) The floor on two cores
+- [126](126-a-rolling-restart.md) A rolling restart
+- [127](127-seats-that-move.md) etcd's seats move
+- [128](128-roles-apart.md) Keeping the heavy roles apart
 - [131](131-a-large-buyer.md) A large buyer
 - [132](132-a-hot-row.md) A hot row
 - [133](133-leads-by-load.md) Leads by load
+- [136](136-an-idle-node.md) An idle node
+- [137](137-what-every-node-asks-of-one.md) What every node asks of one
+- [138](138-founding-with-hundreds.md) Founding with hundreds
+- [141](141-a-build-at-800-shards.md) A build at 800 shards
+- [142](142-losing-machines-in-a-large-build.md) Losing machines in a large build
+- [143](143-the-floor-on-two-cores.md) The floor on two cores
+- [146](146-loading-from-many-processes.md) Loading from many processes
+- [147](147-commits-on-800-shards.md) Commits on 800 shards
+- [148](148-a-hundred-million-rows.md) A hundred million rows on three machines
 - [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
 - [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
 - [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script
 - [154](154-datagrams-on-quiet-connections.md) Datagrams on quiet connections
 - [155](155-raft-between-distant-peers.md) Raft between distant peers
 - [156](156-looking-for-a-lost-leader.md) Looking for a lost leader
-- [136](136-an-idle-node.md) An idle node
-- [137](137-what-every-node-asks-of-one.md) What every node asks of one
-- [138](138-founding-with-hundreds.md) Founding with hundreds
-- [146](146-loading-from-many-processes.md) Loading from many processes
-- [147](147-commits-on-800-shards.md) Commits on 800 shards
-- [148](148-a-hundred-million-rows.md) A hundred million rows on three machines
 - [160](160-old-disks-after-a-move.md) Old disks after a move
 - [161](161-three-waits-without-an-end.md) A piece, a move and a prepare that could be left waiting
 - [162](162-were-the-tests-loosened.md) Were the tests loosened?
 - [163](163-who-may-vouch.md) Who may vouch
 - [164](164-a-second-etcd.md) A second etcd
-- [170](170-processes-that-vanished.md) Processes that vanished
 - [165](165-checking-a-fleet.md) Checking a fleet that changes
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes
 - [167](167-a-search-that-a-crowd-outgrew.md) A search that a crowd outgrew
-- [178](178-convoys.md) Convoys
-- [186](186-a-convoy-of-the-dead.md) A convoy of the dead
+- [170](170-processes-that-vanished.md) Processes that vanished
+- [171](171-a-race-inside-pebble.md) A race inside Pebble
 - [174](174-many-cores-for-one-shard.md) Many cores for one shard
 - [175](175-a-slow-machine.md) A slow machine
 - [176](176-a-snapshot-that-kept-every-file.md) A snapshot that kept every file
+- [178](178-convoys.md) Convoys
 - [184](184-one-referee-for-a-wide-commit.md) One referee for a wide commit
 - [185](185-renewals-while-a-member-leaves.md) Renewals while a member of etcd leaves
-- [171](171-a-race-inside-pebble.md) A race inside Pebble
+- [186](186-a-convoy-of-the-dead.md) A convoy of the dead
 - [190](190-the-ladder.md) The ladder, and what showed only there
