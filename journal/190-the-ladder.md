@@ -56,3 +56,12 @@ What has not been met at all: more than 256 peers, where this network delays a f
 
 It has seven fitted numbers and eight runs, six of them of one size. So we trust its errors on the other runs more than its shape.
 Our ladder kept the rows for each machine fixed, so that time grows with rows is an assumption. The runs with 6 and 44 times as many bear it out to within 10% and 36%, both on the safe side.
+
+## The checker on twelve machines
+
+The final program (4c828be) ran on twelve two-core VMs for 300 s, with 48 shards, a lease of 3 s and `--dead-after 20s`. A thirteenth ran `torture --dsn`, seed 17501.
+We wrote the timetable ourselves, so this run is less independent than the checker is. All machines lost power four times, two of those just after a drain or its undoing had begun.
+Three lost it alone: one stayed away until its replicas were rebuilt, and one came back empty. There were two partitions, one of them one way,
+a courier paused for 12 s, and 35 s of lost, doubled and reordered packets.
+
+It passed: 562 index changes, 109,696 transactions and 735 audits, with 116 edits of the shard map and 63 snapshots.
