@@ -49,7 +49,7 @@ With 4.5 million rows and 36 replicas on each of 66 machines, two more things sh
 
 ## The 400
 
-We asked for 400 machines REQUESTS times in an hour, and the most on offer was 146. The script has run on 96 machines, and with 200 processes on one.
+We asked for 400 machines six times in an hour. On offer were 146, 71, 145, 85, 17 and 253. We did not take the 253: the budget allows one large run, and we kept it for the full size. The script has run on 96 machines, and with 200 processes on one.
 What has not been met at all: more than 256 peers, where this network delays a first packet, and more than one courier on a real network.
 
 ## The model
