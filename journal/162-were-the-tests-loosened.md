@@ -65,5 +65,8 @@ By someone who wrote none of the above, and has not read the database.
 | `a5059c3` | `TestACrashBetweenASnapshotAndItsLogLosesNothing` also waits for the node to serve | Stricter. The snapshots are held meanwhile, so the wait cannot let the node catch up, and the crash comes at the same point. |
 | `dc68170` | `TestALeaderKnowsWhenItOutrunsAFollower` takes more rounds | Sound, but it does forgive more: a flag that rose only in some rounds would pass, where once it had to rise in the first. In return it must be up as soon as the commit ends. It is not a test of a promise. |
 | `4fab009` | A prepare that is waited for must be looked into after six periods, not two | Missed by both readings. The design changed, eight minutes after the test was written, and the last shard's turn is still far later. But the test took its bound from the code, and so could not fail if that grew. It now says six. |
+| `052dcab`, `5b3e624`, `3bb11a8` | Harnesses in `txn` and `etcdclient` take more options; a test logs more | As strict. The defaults and the assertions are unchanged. |
+
+That is every change up to `4c828be`. Our own, `b5b7ce1`, changes the checker, and no second person has read it.
 
 Seed 15061 once failed `restart` on a starved host, and was then run again. A later pass does not undo that. It has the symptom of seed 16026, which is listed as open. Its history was not kept.

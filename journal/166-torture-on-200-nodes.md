@@ -36,4 +36,4 @@ A commit of a thousand rows or two spans most of the 800 shards. Twenty of the n
 **106,673** messages that resolve: about 200 for each recovery. We infer that every participant of a slow commit recovers it, and tells all the others. That is nodes squared for one commit,
 and it comes just when the cluster is slow.
 
-We did not separate this from the want of cores. It is open.
+We did not separate this from the want of cores. [184](184-one-referee-for-a-wide-commit.md) has what was done about it.

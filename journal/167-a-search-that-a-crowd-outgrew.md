@@ -22,8 +22,8 @@ whose outcome is unknown. After one wrong step, Porcupine tries every subset of 
 2. A log is not replaced until all its reads have had their turn, since it never returns.
 3. A delete of unknown outcome that did nothing comes last.
 
-We first thought that the first rule was enough. It was not: seeds 15065 and 15072 gave up again, with 12 and 16 GB in use.
-With all three, **the same two histories** are judged in 0.9 s each, and pass. We did not measure the last two rules apart.
+We first thought that the first rule was enough. It was not: seeds 15065, 15072 and 15075 gave up again, with up to 16 GB in use.
+With all three, **the same three histories** are judged in under a second each, and pass. We did not measure the last two rules apart.
 A run now saves its history before it judges it.
 
 ## Can it still fail?

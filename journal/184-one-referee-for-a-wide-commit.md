@@ -49,6 +49,6 @@ The load average was 90-310, against 290-700 when they collapsed. So this is no 
 - **16103 passed** in 203 s: 83 faults, 69,277 commits. The 20 sampled nodes made 3 recoveries.
 - **16102 has no verdict.** By mistake it ran without `-tags faults`, and so drew other faults. It was slow, with schema steps of several seconds, but got through the restarts
   and the faults. Its sampled nodes, which had next to no clients, sent a few dozen resolves. Then it was cut off, two minutes after its last job had ended. We think that it was in the last
-  check, which scans every table through every node, but did not confirm that. It should be run again, for longer.
+  check, which scans every table through every node, but did not confirm that. It passed later, in 208 s on 30 cores ([168](168-the-last-check-of-a-fleet.md)).
 
 Six more seeds passed, on 6 or 12 nodes with 48 or 200 shards. Two of them also lacked the tag.

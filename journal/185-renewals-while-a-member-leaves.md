@@ -34,4 +34,4 @@ The cost: a renewal that is under way when etcd is lost for good now fails after
 ## Measured
 
 `TestRestartingEtcdsMembersFailsNoRenewalElsewhere` restarts five members while versions follow each other. Before the fix it failed, with three failed renewals.
-After it, it passed five times of five, and three of three when changed to 14 nodes and a lease of 2 s. Seed 16026 was not run again.
+After it, it passed five times of five, and three of three when changed to 14 nodes and a lease of 2 s. The plan of seed 16026 passed later, on a less busy machine ([168](168-the-last-check-of-a-fleet.md)).

@@ -135,6 +135,7 @@ the wrong guesses. The numbers of the files group them by subject, and have gaps
 - [165](165-checking-a-fleet.md) Checking a fleet that changes
 - [166](166-torture-on-200-nodes.md) Torture on 200 nodes
 - [167](167-a-search-that-a-crowd-outgrew.md) A search that a crowd outgrew
+- [168](168-the-last-check-of-a-fleet.md) The last check of a fleet, and a panic as a seat is lost
 - [170](170-processes-that-vanished.md) Processes that vanished
 - [171](171-a-race-inside-pebble.md) A race inside Pebble
 - [174](174-many-cores-for-one-shard.md) Many cores for one shard
