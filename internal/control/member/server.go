@@ -158,13 +158,18 @@ func (h fatalHook) OnWrite(entry *zapcore.CheckedEntry, _ []zapcore.Field) {
 func (s *server) serve(ctx context.Context, l net.Listener) error {
 	clients := v3rpc.Server(s.etcd, nil, etcdclient.EndWithLeader(s.etcd.LeaderChangedNotify), grpc.WaitForHandlers(true),
 		grpc.StaticStreamWindowSize(etcdclient.WindowBytes), grpc.StaticConnWindowSize(etcdclient.WindowBytes))
-	go clients.Serve(l)
+	defer l.Close() // etcd may have stopped already
+	// A read of a closed database panics. etcd waits for what is attached to it before
+	// it closes its own, also when it stops by itself.
+	s.etcd.GoAttach(func() {
+		go clients.Serve(l)
+		<-s.etcd.StoppingNotify()
+		clients.Stop()
+	})
 	select {
 	case err := <-s.fatal:
 		return err
-	case <-s.etcd.StoppingNotify():
-		clients.Stop()
-		<-s.etcd.StopNotify()
+	case <-s.etcd.StopNotify():
 		return errDismissed
 	case <-ctx.Done():
 	}
