@@ -18,4 +18,9 @@ No directed test has confirmed that.
 **Why earlier runs missed it.** The 52 smaller runs made 265 new seats without it. We suppose that the window is short, and that 200 nodes send a member more reads.
 Other runs on 200 nodes moved seats and passed.
 
-**Fix.** None in `4c828be`.
+**Fix,** in `016629a`, by another hand. We had stopped the clients' server when etcd said that it was stopping, and etcd did not wait for that.
+It does wait for goroutines that are attached to it, so that is now done in one. Recovering from the panic would have hidden the read, not prevented it.
+A directed test holds the clients' server open, and failed before the fix because the database was closed under it. It did not reproduce the panic itself.
+The plan of seed 17053 then passed, once, with seven new seats.
+
+The same reader checked `b5b7ce1` and `370a260`, which the checker had written. Both are as strict as before: the search drops only a read that spans another of the same view, and its other rules only narrow the orders that it tries.
