@@ -41,8 +41,11 @@ if [[ $command == up ]]; then
 	: "${PORT:=5433}" "${CLIENT_PORT:=$((PORT + 1))}" "${LISTEN:=0.0.0.0}"
 	: "${CONNECTIONS:=128}" # of each client
 	: "${SPARED:=0}"        # how many of the last machines run no client, and may be made to fail
-	LEDGERLINE=$(realpath "$LEDGERLINE")
-	declare -p hosts index data LEDGERLINE SHARDS MEMORY NODE_FLAGS PORT CLIENT_PORT LISTEN CONNECTIONS SPARED >"$out/settings"
+	# CERTS turns TLS on. Make it once, and copy it to every machine:
+	#   ledgerline certs init --dir CERTS && ledgerline certs node 127.0.0.1 HOST... --dir CERTS
+	: "${CERTS:=}"
+	LEDGERLINE=$(realpath "$LEDGERLINE") CERTS=${CERTS:+$(realpath "$CERTS")}
+	declare -p hosts index data LEDGERLINE SHARDS MEMORY NODE_FLAGS PORT CLIENT_PORT LISTEN CONNECTIONS SPARED CERTS >"$out/settings"
 fi
 [[ -e $out/settings ]] || fail "$out has no settings: begin with up"
 source "$out/settings"
@@ -52,7 +55,12 @@ clients=$((${#hosts[@]} - SPARED))
 coordinator=$((clients - 1))
 
 list() { local IFS=,; echo "$*"; }
-dsn_of() { echo "postgres://ledgerline@$1:$PORT/ledgerline?sslmode=disable"; }
+tls=sslmode=disable security=(--insecure)
+if [[ $CERTS ]]; then
+	tls="sslmode=verify-full&sslrootcert=$CERTS/ca.crt&sslcert=$CERTS/client.ledgerline.crt&sslkey=$CERTS/client.ledgerline.key"
+	security=(--certs "$CERTS")
+fi
+dsn_of() { echo "postgres://ledgerline@$1:$PORT/ledgerline?$tls"; }
 own_dsn=$(dsn_of "${LISTEN/#0.0.0.0/127.0.0.1}")
 
 # daemon NAME ARGUMENTS... runs ledgerline in the background, unless NAME still runs.
@@ -66,7 +74,7 @@ running() { [[ -e $out/$1.pid ]] && grep -qsaF "$LEDGERLINE" "/proc/$(<"$out/$1.
 
 start_node() {
 	daemon node start --dir "$data/node" --listen "$LISTEN:$PORT" --advertise "${hosts[index]}:$PORT" \
-		--join "$(list "${hosts[@]/%/:$PORT}")" --shards "$SHARDS" --memory "$MEMORY" --insecure $NODE_FLAGS
+		--join "$(list "${hosts[@]/%/:$PORT}")" --shards "$SHARDS" --memory "$MEMORY" "${security[@]}" $NODE_FLAGS
 }
 
 await_cluster() {
@@ -101,7 +109,7 @@ step() {
 	peak=$(latest peak peak_held) ceiling=$(latest ping p99_ceiling_ms)
 	peak=${peak:-$((1000 * ${#hosts[@]}))}
 	[[ $command == peak ]] && peak=${peak%.*} || peak=$((${peak%.*} / 2))
-	local flags=(--rate "$peak" --ceiling "${ceiling:-20}ms" --connections $((CONNECTIONS * clients)) --timeout 4m --patience 10s "$@")
+	local flags=(--rate "$peak" --ceiling "${ceiling:-20}ms" --connections $((CONNECTIONS * clients)) --timeout 4m --client-timeout 10s "$@")
 	{
 		echo "$(date -u +%T) $command ${flags[*]}"
 		"$LEDGERLINE" workload step "$command" --dsn "$own_dsn,$(dsn_of "${hosts[0]}")" \

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Changes a large cluster on one machine, and prints what each change cost: how
-# long it took, the map's edits, and where the nodes heard of them from.
+# long it took, the map's edits, and the replicas that were copied.
 #
 # Needs Linux, Go, curl and Python. Put TMPDIR on a file system in memory.
 set -euo pipefail
@@ -39,7 +39,7 @@ await() {
 	until balanced "$2"; do sleep 1; done
 	echo "$1: balanced after $((SECONDS - began)) s"
 	curl -s "http://127.0.0.1:[$PORT-$((PORT + ${#pids[@]} - 1))]/metrics" |
-		awk '/^ledgerline_(placement_(edits|updates)|replica_snapshots_installed)/ { sum[$1] += $2 } END { for (name in sum) print "   ", name, sum[name] }' | sort || true
+		awk '/^ledgerline_(placement_edits|replica_snapshots_installed)/ { sum[$1] += $2 } END { for (name in sum) print "   ", name, sum[name] }' | sort || true
 }
 
 start "$NODES"

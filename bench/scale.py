@@ -20,7 +20,7 @@ CORES = 2
 FIXED_SECONDS = 0.9  # of a build outside its backfill: the sample, the states, fences and pins
 TALLOW_RATE = 750_000
 
-# The rungs, all with the same rows and rate for each machine. 24-first is of an earlier commit.
+# The runs of the scaling series, all with the same rows and rate for each machine. 24-first is of an earlier commit.
 RUNS = ["6", "24-a", "24-b", "24-c", "24-d", "24-e", "24-f", "54", "96"]
 
 
@@ -67,7 +67,7 @@ def read(name):
     return Run(name, ping["nodes"], ping, peak, tallow, phase(flat, "steady"))
 
 
-def floor(cores):
+def min_share(cores):
     """The share of the cores that a build gets however busy they are. See package pace."""
     return max(0.25, cores / 16)
 
@@ -83,7 +83,7 @@ class Model:
         self.local, self.remote = np.polyfit(1 / n, [r.messages for r in runs], 1)
         self.meeting = np.mean([(r.messages / r.packets - 1) * (r.machines - 1) for r in runs])
         self.packet_us, self.request_us = np.polyfit([r.packets for r in runs], [r.core_us for r in runs], 1)
-        row_us = [1e6 * (r.tallow["build_seconds"] - FIXED_SECONDS) * floor(CORES) / r.rows for r in runs]
+        row_us = [1e6 * (r.tallow["build_seconds"] - FIXED_SECONDS) * min_share(CORES) / r.rows for r in runs]
         self.spread_us, self.row_us = np.polyfit(slowest(n), row_us, 1)
 
     def messages(self, machines):
@@ -96,7 +96,7 @@ class Model:
         return self.request_us + self.packet_us * self.packets(machines)
 
     def build_seconds(self, machines, rows_each, cores):
-        return FIXED_SECONDS + rows_each * (self.row_us + self.spread_us * slowest(machines)) / 1e6 / floor(cores)
+        return FIXED_SECONDS + rows_each * (self.row_us + self.spread_us * slowest(machines)) / 1e6 / min_share(cores)
 
 
 def tabulate(runs):

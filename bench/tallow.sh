@@ -20,10 +20,13 @@ list() { local IFS=,; echo "$*"; }
 : "${CLIENT_CORES:=$SERVER_CORES}" # on a machine with one core
 : "${ROWS:=20000000}" "${RUNS:=3}" "${VARIANT:=plain}"
 : "${MEMORY:=4GB}" # Ledgerline's --memory, PostgreSQL's shared_buffers; for each of the three
-: "${SHARDS:=12}" "${CONNECTIONS:=128}" "${PROCESSES:=2}" "${PORT:=15433}"
-: "${RESULTS:=results/$(date +%Y%m%d-%H%M%S)}"
+: "${SHARDS:=12}" "${CONNECTIONS:=128}" "${MAX_CONNECTIONS:=1024}" "${PROCESSES:=2}" "${PORT:=15433}"
+: "${RESULTS:=bench/results/tallow-$(date +%Y%m%d-%H%M%S)}"
 : "${PG_BIN:=/usr/lib/postgresql/15/bin}"
 : "${LOAD_FLAGS:=}" # for "workload load", such as --index-first
+: "${SECURE:=false}" # true runs Ledgerline with TLS on every connection, and a password
+: "${SERVER:=}" # another ledgerline binary to run as the nodes, such as an older one
+: "${AFTER_LOAD:=true}" # a command to run between the load and the traffic
 
 systems=()
 while (($#)) && [[ $1 != -- ]]; do
@@ -46,8 +49,10 @@ stop_none() { :; }
 trap 'stop_$system; rm -rf "$work"' EXIT
 
 start_ledgerline() {
-	taskset -c "$SERVER_CORES" "$work/ledgerline" dev --nodes 3 --shards "$SHARDS" --memory "$MEMORY" \
-		--dir "$work/data" --port "$PORT" --no-restart >/dev/null &
+	local secure=()
+	[[ $SECURE == false ]] || secure=(--secure="$SECURE") # older versions have no such flag
+	taskset -c "$SERVER_CORES" "${SERVER:-$work/ledgerline}" dev --nodes 3 --shards "$SHARDS" --memory "$MEMORY" \
+		--dir "$work/data" --port "$PORT" --no-restart "${secure[@]}" >/dev/null &
 	dev=$!
 	until [[ -e $work/data/cluster.json ]]; do
 		kill -0 "$dev"
@@ -61,39 +66,7 @@ stop_ledgerline() {
 	cat "$work"/data/n*.log >>"$RESULTS/ledgerline-nodes.log" || true
 }
 
-# PostgreSQL refuses to run as root.
-pg() {
-	local as=()
-	[[ $(id -u) != 0 ]] || as=(runuser -u nobody --)
-	(cd "$work" && taskset -c "$SERVER_CORES" "${as[@]}" "$PG_BIN/$1" "${@:2}")
-}
-
-start_postgres() {
-	mkdir "$work/data"
-	[[ $(id -u) != 0 ]] || chown nobody "$work/data"
-	# Text sorts by bytes, as in Ledgerline.
-	pg initdb -D "$work/data/0" -U postgres -A trust -E UTF8 --locale=C >/dev/null
-	cat >>"$work/data/0/postgresql.conf" <<-END
-		unix_socket_directories = ''
-		max_connections = $((CONNECTIONS + 50))
-		shared_buffers = $MEMORY
-		maintenance_work_mem = 1GB
-		max_wal_size = 16GB
-		random_page_cost = 1.1
-		synchronous_standby_names = 'ANY 1 (*)'
-	END
-	for i in 0 1 2; do
-		((i == 0)) || pg pg_basebackup -h 127.0.0.1 -p "$PORT" -U postgres -D "$work/data/$i" -R -C -S "standby$i" -c fast
-		pg pg_ctl start -s -w -D "$work/data/$i" -l "$work/data/$i.log" -o "-p $((PORT + i))"
-	done
-	dsn="postgres://postgres@127.0.0.1:$PORT/postgres?sslmode=disable"
-}
-
-stop_postgres() {
-	for i in 2 1 0; do
-		pg pg_ctl stop -s -m immediate -D "$work/data/$i" || true
-	done
-}
+source bench/postgres.sh
 
 client() { taskset -c "$CLIENT_CORES" "$work/ledgerline" workload "$@" --dsn "$dsn"; }
 
@@ -101,7 +74,10 @@ field() { grep -m1 "\"$2\"" "$1" | sed 's/.*: //; s/,$//'; }
 
 mkdir -p "$RESULTS"
 go build -o "$work/ledgerline" ./cmd/ledgerline
-echo "Servers on cores $SERVER_CORES, clients on $CLIENT_CORES. Results go to $RESULTS."
+{
+	echo "Commit $(git describe --always --dirty). Servers on cores $SERVER_CORES, clients on $CLIENT_CORES. Results go to $RESULTS."
+	echo "ROWS=$ROWS VARIANT=$VARIANT MEMORY=$MEMORY SHARDS=$SHARDS CONNECTIONS=$CONNECTIONS MAX_CONNECTIONS=$MAX_CONNECTIONS PROCESSES=$PROCESSES SECURE=$SECURE LOAD_FLAGS='$LOAD_FLAGS' -- ${run_flags[*]}"
+} | tee "$RESULTS/settings.txt"
 
 status=0
 summary=$(printf '%-14s %9s %10s %9s %12s' run 'build s' 'offered/s' unharmed 'peak/s/core')
@@ -113,8 +89,8 @@ for run in $(seq "$RUNS"); do
 		printf '\n=== %s\n' "$name"
 		"start_$system"
 		{
-			client load --rows "$ROWS" --seed "$seed" $LOAD_FLAGS &&
-				client run --variant "$VARIANT" --connections "$CONNECTIONS" --processes "$PROCESSES" \
+			client load --rows "$ROWS" --seed "$seed" $LOAD_FLAGS && bash -c "$AFTER_LOAD" &&
+				client run --variant "$VARIANT" --connections "$CONNECTIONS" --max-connections "$MAX_CONNECTIONS" --processes "$PROCESSES" \
 					--out "$RESULTS/$name.json" --plot "$RESULTS/$name.svg" "${run_flags[@]}"
 		} 2>&1 | tee "$RESULTS/$name.txt" || status=1
 		"stop_$system"

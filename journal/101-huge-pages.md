@@ -1,8 +1,10 @@
-# Huge pages under the heap
+# Use huge pages for the first quarter of Go's heap
+
+Status: current.
 
 ## The problem
 
-An allocation took over 200 ns in the profile of [100](100-a-statement-at-the-gateway.md), and much
+An allocation took over 200 ns in the profile of [100](100-fewer-allocations-at-the-gateway.md), and much
 else was as slow for what it did. We suspected the TLB. Our VMs give transparent huge pages only
 when asked (`madvise`), and Go does not ask. Chasing pointers through 512 MB, twice each:
 
@@ -15,7 +17,7 @@ So they are quick to use and, on these VMs, slow to get: 3 to 6 ms each.
 
 ## Measuring through the noise
 
-[47](47-the-request-path.md) tried huge pages for Pebble and could not tell. Runs differ by more than the gain.
+[47](047-row-cache-and-short-time-slices.md) tried huge pages for Pebble and could not tell. Runs differ by more than the gain.
 But the three nodes of one run share their noise. So each node got another setting, and a second
 run moved the settings on by one node. All at 19,000 requests a second, against the node with none:
 

@@ -1,20 +1,22 @@
-# Torture on 200 nodes
+# Aim the faults at busy nodes when torturing 200 nodes
 
-## Making it mean something
+Status: current.
+
+## Making the faults hit something
 
 With 800 shards, the twenty busiest rows have at most twenty leaders. A node picked by chance mostly holds nothing that is being written, and
 one fault at a time is nothing to 200 nodes. So faults are aimed at those rows' leaders and replicas, at the nodes that have writers, at etcd's members and at
-couriers, as well as at the old roles. Five begin together. A run counts the faults that hit whom they were aimed at.
+renewal batchers, as well as at the old roles. Five begin together. A run counts the faults that hit whom they were aimed at.
 
 Three writers and a reader on each node would have spent the machine on the checker. So 24 nodes have them. Audits, index changes and the last reading go through all.
 
-At first the faults of a volley took aim in turn, and 52 fitted into 90 s. Now they aim together.
+At first the five faults of a group chose their targets one after another, and only 52 faults fitted into 90 s. Now they choose at the same time.
 
 ## The runs
 
 Each had 200 processes and 800 shards on 18 cores, with its disks in memory.
 
-| Seed | Variants | Lease | Faults | Index changes | Transactions | Verdict |
+| Seed | Variants | Lease | Faults | Index changes | Transactions | Result |
 |---|---|---|--:|--:|--:|---|
 | 16006 | light | 3 s | 52 | 61 | 47,890 | passed |
 | 16101 | light, fleet, rolling | 3 s | 76 | 75 | 75,650 | passed |
@@ -32,8 +34,8 @@ meanwhile: we saw the nodes get 6 to 13. Seed 16104 had got through its faults a
 
 Seeds 16102 and 16103 had the large commits, and never came as far as their faults. In 16103 nodes lost their leases, and there were nine timekeepers in three minutes.
 
-A commit of a thousand rows or two spans most of the 800 shards. Twenty of the nodes had by then counted 543 recoveries of abandoned commits. They had sent 1,614 prepares, 6,597 inquiries, and
-**106,673** messages that resolve: about 200 for each recovery. We infer that every participant of a slow commit recovers it, and tells all the others. That is nodes squared for one commit,
-and it comes just when the cluster is slow.
+A commit of a thousand rows or two spans most of the 800 shards. Twenty of the nodes had by then counted 543 recoveries of abandoned commits. They had sent 1,614
+prepares, 6,597 queries for prepare results, and **106,673** messages that announce an outcome: about 200 for each recovery. We infer that every participant of a slow
+commit recovers it, and tells all the others. The messages of one commit then grow with the square of the nodes, and they come just when the cluster is slow.
 
-We did not separate this from the want of cores. [184](184-one-referee-for-a-wide-commit.md) has what was done about it.
+We did not separate this from the want of cores. [184](184-one-recovery-coordinator.md) has what was done about it.

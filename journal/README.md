@@ -1,148 +1,375 @@
 # The journal
 
-One file for each design decision or bug: the problem, what was tried, the numbers, and
-the wrong guesses. The numbers of the files group them by subject, and have gaps.
+The journal has one entry for each design decision, important bug or measurement. An entry says what the problem was,
+which options were tried and with what numbers, why one was chosen, what failed, and which guesses were wrong.
+It describes the code as it was when the entry was written. [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes the
+system as it is now, and defines its terms.
 
-- [00](00-the-main-job.md) The main job and its target
-- [01](01-parts.md) Why etcd, etcd/raft and Pebble
-- [02](02-transport.md) Between nodes: our own framing over TCP
-- [03](03-time.md) Time: an interval, and how it changes hands
-- [04](04-etcd-members-that-forget.md) An etcd member that forgets
-- [05](05-elections.md) Elections, and a client that does not hang
-- [10](10-one-log-for-all-shards.md) One log for all of a node's shards
-- [11](11-running-many-groups.md) Running many Raft groups on one node
-- [12](12-old-and-empty-disks.md) A node that comes back with less than it had
-- [13](13-snapshots.md) Snapshots beside Raft, not through it
-- [14](14-placement.md) Where replicas go
-- [16](16-values-and-rows.md) Flat values, and rows that describe themselves
-- [17](17-keys.md) Keys
-- [18](18-expressions.md) One tree for planner, catalog and shard
-- [19](19-checking-against-postgresql.md) Checking expressions against PostgreSQL
-- [20](20-plan-cache.md) Parse once, plan once
-- [21](21-choosing-an-index.md) Choosing an index, and proving the choice harmless
-- [22](22-running-statements.md) Running a statement: pulling, retrying, spilling
-- [24](24-wire-protocol.md) One goroutine per client connection
-- [25](25-benchmark-client.md) A benchmark client that does not measure itself
-- [26](26-checking-every-answer.md) Checking every answer without storing the table
-- [27](27-real-process-tests.md) Tests on real processes
-- [28](28-commit.md) Commit
-- [29](29-ingest-beside-the-log.md) Ingesting beside the log
-- [30](30-leases.md) Schema leases
-- [31](31-jobs.md) Jobs
-- [32](32-waivers.md) Unique builds: waivers instead of seal rounds
-- [33](33-the-ladder-explored.md) Which guard does what
-- [36](36-rows-and-entries.md) Rows, entries and their shards
-- [37](37-entries-at-commit.md) Writes are rows until they commit
-- [38](38-scans.md) Scans over hashed shards
-- [39](39-isolation-and-locks.md) Isolation, locks, and what testing them found
-- [40](40-partition-then-sort.md) Partition at the source, sort at the destination
-- [41](41-what-a-row-costs.md) What a row costs to index
-- [42](42-ingest-without-a-bill.md) Ingesting without handing the traffic a bill
-- [43](43-pacing.md) Pacing
-- [46](46-baseline.md) The baseline
-- [47](47-the-request-path.md) What a request costs
-- [50](50-one-record-for-all-checks.md) What the checker records
-- [51](51-making-the-checker-fail.md) Making the checker fail
-- [52](52-what-the-checker-found.md) What the checker found
-- [53](53-emulated-faults.md) Faults that a test can switch on
-- [54](54-full-disks.md) Full and hung disks
-- [55](55-corrupt-files.md) Corrupt files
-- [56](56-a-cancellation-that-was-not.md) A cancellation that was not
-- [60](60-admission.md) Shedding load
-- [61](61-memory-under-load.md) Memory under load
-- [62](62-twenty-failovers.md) Twenty failovers
-- [63](63-others-pitfalls.md) Going through others' failures
-- [65](65-a-phantom-behind-a-dropped-index.md) A phantom behind a dropped index
-- [66](66-waivers-that-never-overlap.md) Waivers that never overlap
-- [67](67-a-log-that-copied-itself.md) A log that copied itself
-- [68](68-a-floor-that-outlived-its-node.md) A floor that outlived its node
-- [69](69-collecting-a-long-history.md) Collecting a long history
-- [70](70-interval-or-oracle.md) The interval clock against a timestamp oracle
-- [71](71-grpc-or-our-framing.md) gRPC streams against our own framing
-- [72](72-on-separate-machines.md) The first run on separate machines
-- [73](73-counting-messages.md) Counting messages and fsyncs
-- [74](74-feedback-share-or-priority.md) Pacing: feedback, a fixed share, or OS priority
-- [76](76-separate-machines.md) The checker on separate machines
-- [77](77-a-review-of-the-ingest.md) A review of the ingest
-- [78](78-who-builds-the-files.md) Who builds the files
-- [79](79-a-build-that-refused-writes.md) A build that got writes refused
-- [80](80-one-bad-byte-in-etcd.md) One bad byte in etcd
-- [81](81-a-backlog-is-not-overload.md) A backlog is not overload
-- [82](82-a-flood-that-took-the-lease.md) A flood that took the lease
-- [83](83-scenarios-that-wait.md) Scenarios that wait for their race
-- [84](84-a-snapshot-that-crossed-an-ingest.md) A snapshot that crossed an ingest
-- [85](85-two-nodes-from-three.md) Two nodes cut off from three
-- [86](86-large-commits-and-statements.md) Large commits and large statements
-- [87](87-three-flakes.md) Three flaky tests, and two bugs behind them
-- [88](88-an-error-after-the-commit.md) An error after the commit
-- [89](89-rows-that-vanished-from-a-snapshot.md) Rows that vanished from a snapshot
-- [90](90-a-second-reading.md) A second reading
-- [91](91-waking-threads.md) Waking threads
-- [94](94-a-vote-counts-at-commit.md) A vote counts when it is committed
-- [95](95-fewer-frames-and-syncs.md) Fewer frames, and no pause in the log
-- [97](97-columnar-blocks.md) Columnar blocks
-- [98](98-reading-past-the-memtable.md) Reading past the memtable
-- [99](99-the-cost-of-collecting.md) The cost of collecting
-- [100](100-a-statement-at-the-gateway.md) What a statement costs at the gateway
-- [101](101-huge-pages.md) Huge pages under the heap
-- [102](102-sweeping-the-files.md) Sweeping the files
-- [103](103-what-is-left-of-a-row.md) What is left of a row's cost
-- [104](104-parking-live-writes.md) Parking a new index's live writes
-- [105](105-standing-back.md) A pace that stands back
-- [107](107-a-lease-on-its-way.md) A lease on its way, and a check of changed tests
-- [108](108-copy-without-the-memtable.md) COPY without the memtable
-- [109](109-packed-writes.md) Packed writes, and one connection's COPY
-- [110](110-a-reader-that-came-too-early.md) A reader that came too early
-- [111](111-a-log-that-waited-for-a-compaction.md) A log that waited for a compaction
-- [112](112-reading-at-a-follower.md) Reading at a follower: built and removed
-- [113](113-a-flush-with-no-room.md) A flush with no room
-- [114](114-tables-a-block-at-a-time.md) Tables, a block at a time
-- [115](115-following-the-request.md) Following the request further
-- [116](116-checking-large-commits.md) Checking large commits
-- [117](117-a-replica-that-breaks-while-it-applies.md) A replica that breaks while it applies
-- [118](118-separate-machines-again.md) On separate machines again
-- [119](119-how-near-the-limit.md) How near the limit
-- [120](120-claims-that-met-every-other.md) Claims that met every other
-- [121](121-a-balancer.md) A balancer
-- [122](122-the-map-down-a-tree.md) The map, down a tree
-- [123](123-moving-under-traffic.md) Moving replicas under traffic
-- [126](126-a-rolling-restart.md) A rolling restart
-- [127](127-seats-that-move.md) etcd's seats move
-- [128](128-roles-apart.md) Keeping the heavy roles apart
-- [131](131-a-large-buyer.md) A large buyer
-- [132](132-a-hot-row.md) A hot row
-- [133](133-leads-by-load.md) Leads by load
-- [136](136-an-idle-node.md) An idle node
-- [137](137-what-every-node-asks-of-one.md) What every node asks of one
-- [138](138-founding-with-hundreds.md) Founding with hundreds
-- [141](141-a-build-at-800-shards.md) A build at 800 shards
-- [142](142-losing-machines-in-a-large-build.md) Losing machines in a large build
-- [143](143-the-floor-on-two-cores.md) The floor on two cores
-- [146](146-loading-from-many-processes.md) Loading from many processes
-- [147](147-commits-on-800-shards.md) Commits on 800 shards
-- [148](148-a-hundred-million-rows.md) A hundred million rows on three machines
-- [151](151-a-run-in-steps.md) A run in steps, for clients that may fail
-- [152](152-hot-orders-and-the-audit.md) Hot orders and the audit, with 400 clients
-- [153](153-first-rehearsals-of-the-fleet.md) First rehearsals of the fleet script
-- [154](154-datagrams-on-quiet-connections.md) Datagrams on quiet connections
-- [155](155-raft-between-distant-peers.md) Raft between distant peers
-- [156](156-looking-for-a-lost-leader.md) Looking for a lost leader
-- [160](160-old-disks-after-a-move.md) Old disks after a move
-- [161](161-three-waits-without-an-end.md) A piece, a move and a prepare that could be left waiting
-- [162](162-were-the-tests-loosened.md) Were the tests loosened?
-- [163](163-who-may-vouch.md) Who may vouch
-- [164](164-a-second-etcd.md) A second etcd
-- [165](165-checking-a-fleet.md) Checking a fleet that changes
-- [166](166-torture-on-200-nodes.md) Torture on 200 nodes
-- [167](167-a-search-that-a-crowd-outgrew.md) A search that a crowd outgrew
-- [168](168-the-last-check-of-a-fleet.md) The last check of a fleet, and a panic as a seat is lost
-- [170](170-processes-that-vanished.md) Processes that vanished
-- [171](171-a-race-inside-pebble.md) A race inside Pebble
-- [174](174-many-cores-for-one-shard.md) Many cores for one shard
-- [175](175-a-slow-machine.md) A slow machine
-- [176](176-a-snapshot-that-kept-every-file.md) A snapshot that kept every file
-- [178](178-convoys.md) Convoys
-- [184](184-one-referee-for-a-wide-commit.md) One referee for a wide commit
-- [185](185-renewals-while-a-member-leaves.md) Renewals while a member of etcd leaves
-- [186](186-a-convoy-of-the-dead.md) A convoy of the dead
-- [190](190-the-ladder.md) The ladder, and what showed only there
+The line under an entry's title gives its status. A *current* decision still holds. A *superseded* one has been replaced
+by a later entry. A *removed* mechanism is no longer in the code, and its entry is kept for its measurements.
+Numbers only identify entries, and have gaps. Older entries have been reworded to use today's terms, but test names and
+commit hashes are as they were, so an old commit may use another word for the same thing.
+
+Some phrases recur:
+
+- *The design* is the plan that was written before the code. Entries say where we departed from it.
+- *Tallow* is the main benchmark: a marketplace's table of orders under traffic, to which an index on the buyer is added.
+  [0](000-the-main-job.md) says when that traffic counts as *unharmed*.
+- *P1* to *P6* are the promises in the [README](../README.md).
+- The *gateway* is the node that a client is connected to. The *owner* is the elected node that runs schema changes.
+- The *checker*, or `ledgerline torture`, records what clients see while its *nemesis* injects faults, and checks that
+  record against the promises. A *seed* selects the faults of one run.
+
+## Ten entries to read first
+
+1. [0](000-the-main-job.md): **Judge the system by the time to add an index without harming the traffic.**
+   It states the one number that every other decision serves.
+2. [1](001-etcd-raft-and-pebble.md): **Build on etcd, etcd/raft and Pebble.**
+   It says which parts come from libraries, and how MVCC versions are laid out.
+3. [3](003-interval-clock.md): **Take timestamps from a TrueTime-style interval clock.**
+   Reads, commits and leases all depend on this clock and its commit wait.
+4. [28](028-parallel-commits.md): **Use parallel commits: a transaction is committed once all its shards have prepared.**
+   It is the commit protocol, and explains recovery without a coordinator record.
+5. [30](030-schema-leases.md): **Keep F1 schema leases as our own etcd records, with the end time in the key.**
+   It shows how at most two schema versions are in use, with no wait for a timeout while all nodes are healthy.
+6. [37](037-derive-index-entries-at-commit.md): **Derive index entries at commit, from buffered rows.**
+   It explains why an open transaction neither delays an index change nor fails because of one.
+7. [29](029-ingest-outside-the-raft-log.md): **Ingest a backfill's SST files outside the Raft log.**
+   It explains why a backfill needs no transactions, which is where its speed comes from. [224](224-index-files-are-part-of-their-log-entry.md) completes it.
+8. [204](204-objections-instead-of-waivers.md): **A write objects to a new index in its own commit, and waivers are gone.**
+   It shows how a unique index is validated without refusing writes, and what was wrong with our first protocol.
+9. [12](012-ask-peers-after-a-restart.md): **A restarted replica asks its peers what it may have forgotten before it votes.**
+   Raft assumes that a disk never forgets, and this is how we do without that. [200](200-record-voters-before-changing-them.md) extends it to replicas that move.
+10. [50](050-one-history-three-checks.md): **Record one history of append-only lists, and check it in three ways.**
+    It explains how the checker tests the promises from outside, with only what clients see.
+
+## Index by subject
+
+### Goal and foundations
+
+| Entry | Title | Status |
+|--:|---|---|
+| [0](000-the-main-job.md) | Judge the system by the time to add an index without harming the traffic | current |
+| [1](001-etcd-raft-and-pebble.md) | Build on etcd, etcd/raft and Pebble | current |
+| [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | current |
+| [245](245-split-the-shards-leader-and-machine.md) | Give the lock table, the write intents, the row cache and index ingest their own APIs | current |
+| [246](246-a-newcomer-reads-the-tour.md) | Have a newcomer explain the design back, and rename what they had to guess | current |
+| [242](242-every-encoding-carries-its-version.md) | Every encoding carries its version, and a cluster version gates new fields | current |
+
+### Index changes: schema leases, jobs and uniqueness
+
+| Entry | Title | Status |
+|--:|---|---|
+| [30](030-schema-leases.md) | Keep F1 schema leases as our own etcd records, with the end time in the key | current |
+| [31](031-job-steps-from-the-record.md) | Derive a job's next step from its record, and let jobs share schema versions | current |
+| [33](033-model-of-the-index-states.md) | A model shows what each guard of the F1 index states prevents | current, but the deadline's test changed when waivers were removed; see [204](204-objections-instead-of-waivers.md) |
+| [37](037-derive-index-entries-at-commit.md) | Derive index entries at commit, from buffered rows | current |
+| [204](204-objections-instead-of-waivers.md) | A write objects to a new index in its own commit, and waivers are gone | current |
+| [32](032-waivers.md) | Let a write that duplicates a key in an unpublished unique index take a waiver | removed; see [204](204-objections-instead-of-waivers.md) and [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [66](066-ask-for-all-waivers-at-once.md) | Ask for all of a large commit's waivers at once | removed with the waivers; see [204](204-objections-instead-of-waivers.md) and [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [56](056-report-only-recorded-cancellations.md) | Report a build as cancelled only once etcd has recorded the cancellation | current |
+| [63](063-test-other-systems-failures.md) | Test each way in which other systems' online index builds have failed | current |
+| [87](087-three-flaky-tests.md) | Three flaky tests exposed a lagging jobs view and a needless reset of etcd sessions | current |
+| [107](107-wait-for-a-lease-renewal.md) | A statement waits up to 10 s for a lease renewal that may still succeed | current |
+| [205](205-a-slow-commit-takes-its-own-lease.md) | A commit that outlasts its lease takes a longer lease of its own | current |
+| [185](185-retry-lease-renewals-at-once.md) | Retry lease renewals at once when an etcd member stops | current |
+| [222](222-indexes-use-only-reproducible-expressions.md) | An index may use only expressions that every node computes alike | current |
+| [450](450-commit-ddl-at-a-gate.md) | A transaction edits a private schema, and its rows decide the commit of its DDL by closing a gate | current |
+| [451](451-alter-table-builds-hidden-indexes.md) | ALTER TABLE validates and rewrites by building hidden indexes, and old nodes keep the columns that they do not know | current |
+
+### Backfill: scanning, sorting and SST ingestion
+
+| Entry | Title | Status |
+|--:|---|---|
+| [29](029-ingest-outside-the-raft-log.md) | Ingest a backfill's SST files outside the Raft log | current, but [224](224-index-files-are-part-of-their-log-entry.md) replaces when a replica fetches missing files, [42](042-ingest-into-the-last-level.md) and [104](104-side-write-buffer.md) replace the flushes, and SST sets have no numbers since [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [224](224-index-files-are-part-of-their-log-entry.md) | A replica appends the log entry for an SST set only once it has the files | current |
+| [40](040-partition-then-sort.md) | Partition index entries at the source, and sort them at the destination | current, but [141](141-shuffle-at-800-shards.md) replaces the owner's calls and the streams |
+| [41](041-cpu-cost-of-indexing-a-row.md) | Indexing runs at 0.62-0.72 million rows a CPU-second, and reading Pebble costs most | superseded by [102](102-scan-sst-files-directly.md), [103](103-sort-in-small-runs.md) and [114](114-own-sst-block-code.md), which have newer figures |
+| [42](042-ingest-into-the-last-level.md) | Ingest into Pebble's last level, so that a build leaves no compaction debt | current, but [104](104-side-write-buffer.md) replaces the lifting of live writes |
+| [77](077-review-of-sst-ingestion.md) | A review of SST ingestion found four ways to lose entries or stop a shard | superseded in part: [104](104-side-write-buffer.md) replaces the first fix, and [224](224-index-files-are-part-of-their-log-entry.md) the second |
+| [78](078-build-sst-files-on-one-replica.md) | Build a shard's SST files on one replica, and copy them to the others | current |
+| [84](084-decline-a-snapshot-that-erases-an-sst-set.md) | A replica declines a snapshot that would erase its SST set | superseded by [224](224-index-files-are-part-of-their-log-entry.md) |
+| [102](102-scan-sst-files-directly.md) | Scan SST files directly for a build, bypassing Pebble's iterator and cache | current; [251](251-scan-the-memtable-without-a-flush.md) removes the flush |
+| [103](103-sort-in-small-runs.md) | Sort in 2 MB runs: a build reaches about a million rows a CPU-second | current; [114](114-own-sst-block-code.md) has newer figures |
+| [104](104-side-write-buffer.md) | Keep a new index's live writes in a side-write buffer until its files are ingested | removed; see [260](260-backfill-while-absent-and-catch-up.md) |
+| [260](260-backfill-while-absent-and-catch-up.md) | Backfill while the index is absent, and catch up from the GC queue | current |
+| [261](261-look-for-duplicates-among-new-values.md) | Look for duplicates only among the values written since the snapshot | current |
+| [262](262-leave-a-participants-messages-as-they-are.md) | Leave a participant's messages as they are: two ways to cut them saved no CPU | current |
+| [111](111-log-apply-must-not-wait-for-gc.md) | Applying the log must not wait for dropped-index GC or for other shards' ingests | current |
+| [114](114-own-sst-block-code.md) | Write and scan SST blocks with our own column code | current |
+| [141](141-shuffle-at-800-shards.md) | Shuffle with one call for each pair of nodes, and relay the owner's polls | current |
+| [142](142-rescan-only-lost-nodes-shards.md) | Have the job owner name unreachable nodes, and rescan only their shards | current |
+| [148](148-wait-for-a-slow-network.md) | At 100 million rows, make file copies and bulk loads wait for a slow network | current |
+| [282](282-throttle-a-load-by-the-whole-log.md) | Slow a bulk load down by a follower's distance in the node's whole log | current |
+| [283](283-a-slow-leader-is-not-a-missing-one.md) | Count at most a second of each round of a read as time without a leader | current |
+| [412](412-a-returning-node-needs-no-new-mechanism.md) | Add nothing for a paused node's return: it delays requests by 30 ms here, and the failover itself sets p99 | current |
+| [161](161-three-unbounded-waits.md) | End three unbounded waits: for an SST set, a stuck move and a wide prepare | current, but [224](224-index-files-are-part-of-their-log-entry.md) replaces the first fix, and [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) finds the late deadlocks early |
+| [174](174-helpers-within-a-build-task.md) | Let helper goroutines share one shard's build task | current |
+| [175](175-race-a-slow-machines-tasks.md) | Start a slow machine's build tasks on another replica too | current |
+| [251](251-scan-the-memtable-without-a-flush.md) | Copy the memtable into a scan, in place of flushing it | current |
+| [252](252-steal-queued-tasks-and-verify-at-once.md) | Move queued tasks to idle replicas, and verify each shard as soon as it is loaded | current |
+| [253](253-share-a-scan-between-builds.md) | Let builds on one table share a scan, and nothing else | current |
+
+### Pacing a build
+
+| Entry | Title | Status |
+|--:|---|---|
+| [43](043-pace-builds-by-feedback.md) | Pace a build by feedback on the traffic's latency | current; [74](074-keep-feedback-pacing.md) and [105](105-build-workers-sleep-for-others.md) change the controller |
+| [74](074-keep-feedback-pacing.md) | Keep feedback pacing: a fixed share and OS priority both harm the tail | current; [105](105-build-workers-sleep-for-others.md) changes how workers yield; [250](250-bulk-work-in-a-worker-process.md) moves the work to a process at idle priority |
+| [105](105-build-workers-sleep-for-others.md) | Make build workers sleep when others want the core, and use a median baseline | current |
+| [119](119-leave-the-pace-as-it-is.md) | Leave the pace as it is: no setting was shown to avoid harm better | current |
+| [143](143-minimum-share-of-a-quarter-core.md) | Give a build at least a quarter of a core | current |
+| [250](250-bulk-work-in-a-worker-process.md) | Do a build's bulk work in a child process at idle priority | current, but [400](400-confine-the-worker-to-a-few-cores.md) replaces the idle priority |
+| [254](254-a-share-for-each-resource.md) | Give a build's cores, disk writes and copies a share each | current |
+| [255](255-do-not-stagger-garbage-collection-yet.md) | Do not stagger garbage collection yet: it removes a five-second spike, but no run showed a lower p99 | reversed by [401](401-spread-the-work-around-a-build.md) |
+| [400](400-confine-the-worker-to-a-few-cores.md) | Confine the worker process to a few cores at ordinary priority, in place of idle priority on all | current |
+| [401](401-spread-the-work-around-a-build.md) | Pace the catch-up and the planner's sample, and have MVCC garbage collection wait for a build | current |
+| [484](484-keep-the-cap-on-garbage.md) | Keep the cap on the heap's garbage: measured alone, it does not lower the peak | current |
+
+### Time
+
+| Entry | Title | Status |
+|--:|---|---|
+| [3](003-interval-clock.md) | Take timestamps from a TrueTime-style interval clock | current |
+| [70](070-keep-the-interval-clock.md) | Keep the interval clock: a timestamp oracle measured slower | current |
+
+### Transactions, isolation and locks
+
+| Entry | Title | Status |
+|--:|---|---|
+| [28](028-parallel-commits.md) | Use parallel commits: a transaction is committed once all its shards have prepared | current; [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) refines recovery, and [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) deadlock detection |
+| [39](039-isolation-levels-and-row-locks.md) | Match PostgreSQL's isolation levels, with row locks at the shard leader | current, but [220](220-read-committed-chooses-rows-at-the-snapshot.md) replaces the rule that a write by key locks before it filters |
+| [220](220-read-committed-chooses-rows-at-the-snapshot.md) | READ COMMITTED chooses rows at the snapshot, on every path | current |
+| [65](065-validate-reads-of-a-dropped-index.md) | Validate a read through a dropped index against the whole table | superseded by [232](232-validate-a-dropped-index-against-the-rows.md) |
+| [232](232-validate-a-dropped-index-against-the-rows.md) | Validate a read of a dropped index against the changed rows | current |
+| [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | current; superseded in part by [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) |
+| [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) | A healthy shard keeps its write intents only if a lost shard may hold the outcome | current |
+| [88](088-no-pushdown-if-returning-can-fail.md) | Push an UPDATE down only if nothing can fail after its commit | current |
+| [89](089-refuse-snapshots-from-before-truncate.md) | Refuse a snapshot from before a TRUNCATE or a re-created table | current; narrowed by [90](090-check-all-objects-before-ddl.md) |
+| [90](090-check-all-objects-before-ddl.md) | Check all objects before multi-object DDL, and let old snapshots read new tables | current, but its last section's two needless errors are gone; see [232](232-validate-a-dropped-index-against-the-rows.md) |
+| [94](094-send-prepare-results-at-raft-commit.md) | Send the prepare result when Raft commits the entry, before it is applied | current |
+| [120](120-key-summaries-for-write-intents.md) | Compare write intents by a 64-bit key summary first | current |
+| [147](147-stagger-recovery-of-wide-commits.md) | Stagger recovery checks and bound the parts in flight for commits on many shards | current; [184](184-one-recovery-coordinator.md) replaces who recovers an attempt |
+| [184](184-one-recovery-coordinator.md) | Recover a commit on many shards through one recovery coordinator | current |
+| [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) | Check for a deadlock once, early, and ask the leader who waits for whom | current |
+| [460](460-keep-advisory-locks-in-etcd.md) | Keep advisory locks in etcd, under a lease that the shards enforce | current |
+| [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | current |
+| [462](462-a-materialized-view-is-a-table.md) | A materialized view is a table, and REFRESH truncates it | current |
+
+### Hot rows and skew
+
+| Entry | Title | Status |
+|--:|---|---|
+| [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | current |
+| [132](132-back-off-in-long-lock-queues.md) | Back off waiters in a long lock queue, and batch single-shard updates ahead of them | current; extended by [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) and [270](270-release-row-locks-at-the-prepare.md) |
+| [178](178-speculative-updates.md) | Commit a hot row's waiting updates as one speculative batch | replaced by [270](270-release-row-locks-at-the-prepare.md) |
+| [186](186-skip-dead-speculative-updates.md) | Skip a dead gateway's speculative updates when the lock moves on | replaced by [270](270-release-row-locks-at-the-prepare.md) |
+| [270](270-release-row-locks-at-the-prepare.md) | Release row locks at the prepare, with commit dependencies | current; replaces [178](178-speculative-updates.md) and [186](186-skip-dead-speculative-updates.md) |
+| [271](271-lock-timeout-and-hot-keys.md) | Time a lock wait at the shard's leader, and count waits for the 32 hottest keys | current |
+| [272](272-hand-on-at-the-grant-and-decide-chains-at-the-shard.md) | Hand an autocommit update's lock on at the grant, and decide long chains at the row's shard | current |
+| [411](411-shorten-the-run-queue-while-a-lock-has-a-queue.md) | Write a lock holder's messages at once, and keep the run queue short while transactions queue for a lock | current |
+| [391](391-confirm-locks-at-the-end-of-a-statement.md) | Under READ COMMITTED, a statement that has met a newer row confirms its locks | current |
+
+### SQL, values and keys
+
+| Entry | Title | Status |
+|--:|---|---|
+| [16](016-flat-values-and-self-describing-rows.md) | Keep values in a flat struct, and make rows self-describing | current |
+| [17](017-order-preserving-keys.md) | Encode keys so that bytes sort as values do, and equal values have equal bytes | current |
+| [18](018-expressions.md) | Represent an expression as one tree, for the planner, the catalog and the shards | current; [222](222-indexes-use-only-reproducible-expressions.md) closes the problem that it left open |
+| [19](019-check-expressions-against-postgresql.md) | Check expressions against PostgreSQL, with recorded answers and a generator | current |
+| [20](020-cache-generic-plans.md) | Cache generic plans, keyed by the statement without its literals | current, but since [86](086-bound-large-commits-and-statements.md) statement trees count against the memory budget |
+| [21](021-choose-indexes-from-value-sets.md) | Choose indexes from sets of values, with no statistics | current, but there are statistics now; see [301](301-statistics-are-a-sample-on-each-node.md) |
+| [300](300-logical-tree-and-joins.md) | Plan from a logical tree, and look rows up by pushing a batch of keys down as a condition | current |
+| [301](301-statistics-are-a-sample-on-each-node.md) | Statistics are a sample of rows in each node's memory, and a plan that overruns is replaced | current, but [430](430-look-at-a-batch-before-probing.md) catches most of the first runs that doubled, and bounds a sample in bytes |
+| [302](302-estimate-reindex-and-counts-of-reads.md) | Size an index by writing a made-up run of it; REINDEX is a build that becomes a drop; each node keeps its own counts of reads | current |
+| [430](430-look-at-a-batch-before-probing.md) | A lookup join prices each batch by its actual keys, and turns to a plan that was made for the commonest key | current |
+| [431](431-route-by-range.md) | Route by range with a pure function of the key, and keep one record of the buckets in use | current |
+| [440](440-catalogs-from-a-snapshot.md) | Compute the system catalogs from a snapshot for each user, keep it until the next garbage collection, and look rows up by key | current |
+| [441](441-a-regclass-carries-its-name.md) | A regclass carries its name in its value, and a vector is an array with a modifier | current |
+| [22](022-pull-retry-and-spill.md) | Pull rows through operators, retry only unseen statements, and spill sorts | current; [221](221-a-rollback-fails-if-ddl-has-committed.md) adds what a rollback reports after DDL |
+| [24](024-one-goroutine-per-connection.md) | Serve each client connection with one goroutine | current, but since [86](086-bound-large-commits-and-statements.md) large messages count against the memory budget |
+| [36](036-row-and-index-entry-layout.md) | Store whole rows, end index keys with the primary key, and route by key hash | current |
+| [38](038-merge-scans-over-hashed-shards.md) | Merge scans over hashed shards, and fetch for all streams in one round | current |
+| [221](221-a-rollback-fails-if-ddl-has-committed.md) | A rollback fails if DDL has committed part of the transaction | current, for jobs; other DDL is transactional since [450](450-commit-ddl-at-a-gate.md) |
+| [470](470-store-jsonb-as-normalized-text.md) | Store jsonb as its normalized text | current |
+| [471](471-an-enum-value-carries-its-rank-and-label.md) | Store an enum's value as a rank and its first label, so that adding one takes a single version | current |
+| [472](472-setval-publishes-a-version.md) | setval ends other nodes' blocks by publishing a version of the catalog | current |
+| [473](473-a-view-is-its-text-and-its-bindings.md) | Store a view as its text, with what each name in it meant | current |
+
+### Raft and its log
+
+| Entry | Title | Status |
+|--:|---|---|
+| [10](010-one-raft-log-per-node.md) | Share one Raft log among all of a node's shards | current |
+| [11](011-step-raft-under-a-lock.md) | Step each Raft group under its lock, with no goroutine of its own | current |
+| [13](013-install-snapshots-outside-raft.md) | Install snapshots outside Raft, and restart the replica | current |
+| [67](067-do-not-copy-entries-kept-for-a-follower.md) | Do not copy forward log entries that are kept only for a follower | current |
+| [95](095-hold-proposals-during-a-sync.md) | Hold proposals during a log sync, and do not space the syncs out | current, but since [290](290-space-log-syncs-by-the-commit-latency.md) the syncs are spaced out |
+| [290](290-space-log-syncs-by-the-commit-latency.md) | Space the log's syncs by a third of the commit latency, and give a node on shared cores twice its share | current, but for the number of processors; see [410](410-fewer-processors-on-shared-cores.md) |
+| [156](156-one-search-for-a-lost-leader.md) | Let one request search for a lost leader while the others wait | current |
+| [280](280-one-failure-detector.md) | Replace a silent leader after 300 ms, with one failure detector and a read lease that is as short | current |
+| [390](390-large-commits-stall-nodes.md) | Allow a longer silence while large messages stall the nodes, and store a large prepare in pieces | current |
+| [176](176-send-snapshots-without-keeping-files.md) | Send a Raft snapshot from a Pebble snapshot, with a new iterator each second | current |
+
+### Recovery from old, empty, full and corrupt disks
+
+| Entry | Title | Status |
+|--:|---|---|
+| [12](012-ask-peers-after-a-restart.md) | A restarted replica asks its peers what it may have forgotten before it votes | current, but [200](200-record-voters-before-changing-them.md) replaces how a replica learns which peers to ask |
+| [200](200-record-voters-before-changing-them.md) | Record every possible voter in etcd before changing the members | current; [236](236-withhold-a-voters-own-removal.md) removes the stall that it left |
+| [236](236-withhold-a-voters-own-removal.md) | A leader does not send one of three voters its own removal until it has applied it | current |
+| [68](068-ignore-a-removed-nodes-log.md) | A removed node's log no longer sets the minimum log position for a vote | current |
+| [160](160-old-disk-bugs-after-a-move.md) | Recovery from an old disk had four bugs after a replica move | superseded by [163](163-follow-member-changes-through-tombstones.md), and then by [200](200-record-voters-before-changing-them.md) |
+| [163](163-follow-member-changes-through-tombstones.md) | A recovering replica follows changes of members through its peers' tombstones | superseded by [200](200-record-voters-before-changing-them.md) |
+| [54](054-wait-on-a-full-disk.md) | Wait for space on a full disk, and refuse new data early | current |
+| [113](113-fail-flushes-on-a-full-disk.md) | Fail work that needs a flush when the disk is full | current |
+| [55](055-rebuild-a-corrupt-store.md) | Drop a corrupt store whole, and rebuild it from the peers | current, but [233](233-a-damaged-node-decides-shard-by-shard.md) replaces the rule for when dropping is safe |
+| [233](233-a-damaged-node-decides-shard-by-shard.md) | A damaged node decides shard by shard whether it may rebuild | current |
+| [110](110-reused-iterator-missed-a-commit.md) | A reused iterator could miss a commit, and a replica that failed to load blocked elections | removed in part: the reading past the memtable that had the first bug is gone; see [240](240-remove-mechanisms-that-gain-nothing.md). [225](225-a-broken-replica-stays-in-raft-and-retries.md) extends the second fix |
+| [117](117-failed-replica-stays-in-raft.md) | A replica that fails while applying the log stays in Raft | current; superseded in part by [225](225-a-broken-replica-stays-in-raft-and-retries.md) |
+| [225](225-a-broken-replica-stays-in-raft-and-retries.md) | A broken replica stays in Raft, and tries again | current |
+
+### Placement and leadership
+
+| Entry | Title | Status |
+|--:|---|---|
+| [14](014-place-replicas-in-pools.md) | Place replicas in pools of nodes, and treat the shard map as desired placement | current, but since [121](121-one-elected-balancer.md) pools are only a preference |
+| [121](121-one-elected-balancer.md) | Move replicas with one elected balancer that edits the desired placement | current |
+| [122](122-shard-map-tree.md) | Distribute changes of the shard map down a tree of nodes | removed: every node now reads the changes from etcd; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [123](123-throttle-replica-moves.md) | Throttle a move's snapshot by bytes and by CPU | current; [224](224-index-files-are-part-of-their-log-entry.md) replaces the counting of an SST set's holders |
+| [126](126-transfer-locks-with-the-leadership.md) | Transfer row locks with the leadership, and report ready only when caught up | current |
+| [133](133-load-based-leadership-transfer.md) | Transfer leaderships away from a busy node by load | current; measured again, and kept, in [241](241-keep-load-based-leadership-transfer.md) |
+| [241](241-keep-load-based-leadership-transfer.md) | Keep load-based leadership transfer, because it gains 15-31% when one machine is slow | current |
+| [281](281-peers-judge-a-slow-node.md) | Let its peers judge whether a node is slow, and have it shed its leaderships | current |
+| [420](420-split-by-copying-into-new-shards.md) | Split a shard by copying it into new Raft groups, and retire the parent | current |
+| [421](421-founding-a-shard-with-untrusted-disks.md) | Found a new shard as if its first state were an old disk | current |
+| [422](422-balance-bytes-by-swaps.md) | Even out bytes by swapping replicas, after the counts are even | current |
+
+### The control plane: etcd and the elected roles
+
+| Entry | Title | Status |
+|--:|---|---|
+| [4](004-restart-etcd-members-empty.md) | Restart an etcd member empty, and control which members may start | current; extended by [127](127-replace-etcd-members.md) and [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md), which shows that votes can be filtered after all |
+| [5](005-elect-roles-through-etcd.md) | Elect roles by rewriting an etcd key, and leave a silent etcd member quickly | current |
+| [80](080-checksum-etcd-values.md) | Checksum every value in etcd | current |
+| [127](127-replace-etcd-members.md) | Let etcd's leader replace etcd members one step at a time | current; [213](213-a-founder-that-was-once-alone.md), [214](214-a-learner-may-have-been-promoted.md) and [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) close cases that it left open, and [237](237-a-restarted-etcd-member-begins-a-new-term.md) removes a dead voter only after its successor is promoted |
+| [128](128-keep-roles-on-different-nodes.md) | Keep etcd's leader, the timekeeper and the job owner on different nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [137](137-fewer-calls-to-etcd.md) | Make fewer calls to etcd and the timekeeper as the cluster grows | current, but the renewal batchers are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [138](138-found-a-cluster-of-hundreds.md) | Let only five founders poll while a cluster of hundreds is founded | current |
+| [164](164-stop-a-second-etcd-cluster.md) | Stop former etcd members that have formed a second cluster | current; extended by [213](213-a-founder-that-was-once-alone.md) |
+| [168](168-stop-serving-before-etcd-closes.md) | A removed etcd member must stop serving clients before its database closes | current |
+| [212](212-a-quota-that-refuses-only-growth.md) | Bound what is written to etcd, and let its quota refuse only growth | current, but a member no longer clears an alarm that an earlier build raised, since no directory of such a build opens |
+| [213](213-a-founder-that-was-once-alone.md) | A founder that was once etcd's only member waits for the nodes in its --join | current |
+| [214](214-a-learner-may-have-been-promoted.md) | A cold start of etcd counts a learner as a possible voter | superseded by [215](215-one-rule-for-a-restarted-etcd-member.md), which joins it with [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) in one rule |
+| [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) | A restarted etcd member votes for no log below the best that it has heard of | current; [215](215-one-rule-for-a-restarted-etcd-member.md) changes how the minimum is computed |
+| [215](215-one-rule-for-a-restarted-etcd-member.md) | A restarted etcd member takes the membership from the logs, and ranks every log that may be a voter's | current; [237](237-a-restarted-etcd-member-begins-a-new-term.md) closes the cases that it left open, and no longer ranks a learner's log |
+| [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
+| [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
+
+### The storage engine and bulk loads
+
+| Entry | Title | Status |
+|--:|---|---|
+| [69](069-range-delete-long-histories.md) | Collect a key's long history with a range deletion | current |
+| [97](097-columnar-blocks.md) | Use Pebble's columnar blocks with MinLZ compression | current |
+| [98](098-skip-the-memtable.md) | Skip the memtable when a key's last write has been flushed | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [99](099-cheaper-garbage-collection.md) | Delete an overwritten version by its timestamp, and compact less eagerly | current |
+| [108](108-bulk-ingest-large-commits.md) | Store large commits by bulk ingest, bypassing the memtable | current |
+| [109](109-packed-writes.md) | Keep a commit's writes packed in one byte string from gateway to store | current |
+| [146](146-one-shard-per-copy.md) | Load one shard's rows in each COPY, and build the indexes afterwards | current |
+| [171](171-avoid-estimate-disk-usage.md) | Avoid Pebble's EstimateDiskUsage, which has a data race | current |
+
+### The network
+
+| Entry | Title | Status |
+|--:|---|---|
+| [2](002-own-framing-over-tcp.md) | Use our own framing over TCP between nodes | current, but the UDP datagrams that it mentions are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [71](071-keep-our-framing-over-grpc.md) | Keep our own framing: gRPC streams cost 7-11% more CPU | current |
+| [73](073-test-message-and-fsync-counts.md) | Test the counts of messages and fsyncs, and batch idle Raft traffic by peer | current |
+| [154](154-udp-on-quiet-connections.md) | Send small batches by UDP on quiet connections | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [155](155-shared-raft-connection.md) | Share one connection for Raft between a pair of nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+
+### The CPU cost of a request
+
+| Entry | Title | Status |
+|--:|---|---|
+| [47](047-row-cache-and-short-time-slices.md) | Cache rows at the shard leader, and ask the kernel for short time slices | current |
+| [91](091-wake-fewer-threads.md) | Wake fewer threads: write from the sender, and use fewer processors with timer slack | removed, but for the timer slack and the number of processors; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [100](100-fewer-allocations-at-the-gateway.md) | Cut the gateway's allocations for a read by key from 23 to 1 | current |
+| [101](101-huge-pages.md) | Use huge pages for the first quarter of Go's heap | current |
+| [112](112-no-follower-reads.md) | Do not read at followers: it saved no CPU | removed; this entry records the removal |
+| [291](291-coalesce-writes-while-calls-are-slow.md) | Coalesce a node's writes to its peers while its calls are slow | current |
+| [410](410-fewer-processors-on-shared-cores.md) | Give a node on shared cores two processors more than its share, and leave the inline handlers removed | current |
+| [115](115-batch-on-congested-connections.md) | Keep a congested connection on its batching writer; four other changes gained nothing | removed: every write now goes through the batching writer; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [136](136-cheap-idle-nodes.md) | Align tickers and let unused read leases lapse, to make an idle node cheap | current |
+
+### Overload and memory
+
+| Entry | Title | Status |
+|--:|---|---|
+| [60](060-admission-gate.md) | Shed load with an admission gate that ignores statements which only wait | current; [81](081-refuse-only-a-standing-queue.md) and [82](082-yield-by-time.md) change when the gate refuses |
+| [61](061-derive-memory-bounds-from-one-flag.md) | Derive every memory bound from --memory | current; [86](086-bound-large-commits-and-statements.md) and [109](109-packed-writes.md) lower the charge for a write, and [240](240-remove-mechanisms-that-gain-nothing.md) merges the budgets into one quota type |
+| [79](079-bound-a-builds-memory.md) | Bound a build's memory by the free heap, and always admit sixteen statements | current |
+| [81](081-refuse-only-a-standing-queue.md) | Refuse statements only when the admission queue has stood for 5 s of CPU time | current |
+| [82](082-yield-by-time.md) | Make long loops yield by time, so that overload cannot starve lease renewals | current |
+| [86](086-bound-large-commits-and-statements.md) | Send large commits through a window, and charge large statements to memory | current; [217](217-charge-what-sessions-keep.md) charges the statements and portals that it left uncounted |
+| [216](216-meter-every-expression.md) | Evaluate every expression under one meter | current |
+| [217](217-charge-what-sessions-keep.md) | Charge prepared statements and portals, and keep only the text when memory is short | current |
+| [243](243-one-quota-type-for-every-byte-budget.md) | One quota type serves every byte budget | current |
+
+### Security and operations
+
+| Entry | Title | Status |
+|--:|---|---|
+| [330](330-tls-at-the-port.md) | End TLS at the node's port, and check there whether the caller is a node | current |
+| [331](331-check-privileges-on-the-parse-tree.md) | Keep users in the catalog, and check privileges on the parse tree | current |
+| [332](332-status-asks-every-node.md) | Have `status` ask every node about itself, and judge in the client | current |
+| [333](333-a-console-on-the-system-views.md) | Build the console on the system views, in plain JavaScript | current |
+| [334](334-logical-backups.md) | Back up with COPY at one retained snapshot, and restore in recorded batches | current |
+| [335](335-a-pid-names-its-node.md) | Put the node in a session's PID, and the session in a transaction's ID | current |
+
+### Fault tests and the checker
+
+| Entry | Title | Status |
+|--:|---|---|
+| [27](027-test-on-real-processes.md) | Test on real processes, under the supervisor that users run | current |
+| [50](050-one-history-three-checks.md) | Record one history of append-only lists, and check it in three ways | current |
+| [51](051-switch-off-each-safeguard.md) | Switch off each safeguard in turn, to show that the checker can fail | current; [83](083-scenarios-wait-for-their-race.md) rewrites the scenarios |
+| [52](052-first-checker-findings.md) | The checker's first runs found crashes on bad disks and a false cancellation | current |
+| [53](053-emulate-faults-in-process.md) | Emulate power cuts, bad disks and clock drift with switches in the process | current |
+| [76](076-checker-with-real-power-cuts.md) | The checker passes on five machines with real power cuts | current; [118](118-second-run-on-separate-machines.md) repeats the check |
+| [83](083-scenarios-wait-for-their-race.md) | Make each safeguard's scenario wait for its race instead of sleeping | current |
+| [116](116-check-large-commits.md) | Check large commits by letting one key stand for a run of rows | current |
+| [162](162-reviews-of-changed-tests.md) | Independent reviews of changed tests found several eased, and restored them | current; [229](229-restore-the-four-eased-tests.md) restores four more that these reviews missed |
+| [229](229-restore-the-four-eased-tests.md) | Restore the four tests that were eased without a check | current |
+| [235](235-review-of-the-changed-tests.md) | Keep the tests that changed with the new protocols, and repair two | current |
+| [380](380-review-of-the-second-rounds-protocols-and-tests.md) | Keep most changed tests, restore seven, and make an INSERT wait for tentative rows | current |
+| [382](382-check-the-promises-after-the-second-round.md) | Check joins, REINDEX and early lock release under faults, and commit above the snapshot | current |
+| [480](480-review-the-third-round.md) | Keep the new schema features, with eleven fixes that an independent review found where they meet | current |
+| [482](482-check-the-promises-where-features-meet.md) | Check the promises with several features on the same tables, and against a twin that is not migrated | current |
+| [165](165-check-a-changing-fleet.md) | Have the checker add, drain and remove nodes while faults run | current |
+| [166](166-torture-on-200-nodes.md) | Aim the faults at busy nodes when torturing 200 nodes | current |
+| [167](167-prune-the-linearizability-search.md) | Prune the linearizability search instead of reducing the hot-row workload | current |
+| [170](170-supervisor-killed-unrelated-processes.md) | Two bugs in the test supervisor killed unrelated processes | current |
+| [209](209-judge-waits-against-a-concurrent-control.md) | Judge a write's wait against a control table that is written at the same time | current |
+| [249](249-past-checks.md) | Keep the details of past checks here, and only a table in GUARANTEES.md | current |
+| [344](344-check-security-by-attack.md) | Resolve a system name in one place, and fix what else an independent attack found | current |
+| [345](345-simulate-beneath-the-standard-library.md) | Simulate the shipped cluster beneath Go's standard library, with a scheduler of our own | current |
+| [346](346-what-the-simulation-found.md) | Fix what the simulation finds, and keep its seeds | current |
+
+### Benchmarks and runs on separate machines
+
+| Entry | Title | Status |
+|--:|---|---|
+| [25](025-benchmark-client-timing.md) | Time the benchmark client with a timerfd, on two threads | current |
+| [26](026-check-every-benchmark-answer.md) | Check every benchmark answer by computing rows from the seed | current |
+| [46](046-untuned-baseline.md) | The untuned baseline builds an index three times slower than PostgreSQL | current, as the record of the baseline |
+| [62](062-twenty-failovers.md) | In twenty failovers, writes stopped for at most 2.01 s | current; [116](116-check-large-commits.md) repeats the measurement |
+| [72](072-first-run-on-separate-machines.md) | On six small VMs builds gave right answers, but harmed the traffic | current; [118](118-second-run-on-separate-machines.md) repeats the measurement |
+| [118](118-second-run-on-separate-machines.md) | After the rewrites the checker still passes real power cuts, but builds harm small VMs | current |
+| [151](151-benchmark-in-steps.md) | Run the large benchmark in steps, with clients that outlive each step | current |
+| [152](152-shared-hot-orders-and-digest-audit.md) | Share the hot orders among all benchmark clients, and audit by digests | current |
+| [153](153-rehearsals-on-small-vms.md) | Rehearsals on small VMs show no knee in latency, and a costly client | current |
+| [190](190-limits-up-to-96-machines.md) | Up to 96 machines, packets, slow machines and one hot row limit scaling | current, but the datagrams and the shared connection that it kept are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [384](384-measure-on-26-and-64-machines.md) | Keep the side log and the worker process: on 26 and 64 machines a build takes 17 and 8 s, and the tail now limits the rate | current |

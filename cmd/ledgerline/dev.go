@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgerline/internal/demo"
 	"ledgerline/internal/node"
-	"ledgerline/internal/supervisor"
+	"ledgerline/internal/tools/demo"
+	"ledgerline/internal/tools/supervisor"
 )
 
 const defaultDevPort = 5433
@@ -25,7 +25,8 @@ func devCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine, until interrupted",
-		Long: `Run a cluster of node processes on loopback, with no passwords, until interrupted.
+		Long: `Run a cluster of node processes on loopback, until interrupted.
+Without --secure it has no passwords and no TLS.
 Run again on the same directory, it brings the same cluster back.
 DIR/cluster.json says how to reach each node, and how to start it again.`,
 		Args: cobra.NoArgs,
@@ -46,6 +47,7 @@ DIR/cluster.json says how to reach each node, and how to start it again.`,
 	flags.IntVar(&options.Shards, "shards", 0, "the number of shards (default 4 for each node)")
 	flags.StringVar(&options.Dir, "dir", "ledgerline-dev", "the cluster's `directory`")
 	flags.IntVar(&options.Port, "port", 0, fmt.Sprintf("the first node's port; the others take the next ones (default %d)", defaultDevPort))
+	flags.BoolVar(&options.Secure, "secure", false, "make certificates and a password, and require TLS and a login")
 	flags.BoolVar(&noRestart, "no-restart", false, "leave a node that dies dead")
 	flags.AddFlagSet(tuning)
 	return command
@@ -103,7 +105,7 @@ func serve(ctx context.Context, cluster *supervisor.Cluster, restart bool, out i
 	fmt.Fprintf(out, `
   Connect:  psql '%s'
   Status:   ledgerline status --dsn '%s'
-  Metrics:  %s/metrics
+  Console:  %s/
   Nodes:    %s
 
 Press Ctrl-C to stop.

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"ledgerline/internal/base/build"
 )
 
 func main() {
@@ -23,12 +26,17 @@ func main() {
 		Short: "A sharded, replicated SQL database that adds and drops indexes under live traffic",
 		// Usage helps with a wrong flag, but would bury any later error.
 		PersistentPreRun:  func(command *cobra.Command, _ []string) { command.SilenceUsage = true },
+		Version:           build.Read().Version,
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(demoCommand(), devCommand(), startCommand(), statusCommand(), jobsCommand(), nodeCommand(), workloadCommand(), tortureCommand())
+	root.AddCommand(demoCommand(), devCommand(), startCommand(), statusCommand(), jobsCommand(), nodeCommand(), shardsCommand(), certsCommand(),
+		backupCommand(), restoreCommand(), workloadCommand(), tortureCommand(), versionCommand(), workerCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
+		if status, ok := errors.AsType[exitStatus](err); ok {
+			os.Exit(int(status))
+		}
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -36,6 +44,11 @@ func main() {
 		os.Exit(1)
 	}
 }
+
+// An exitStatus ends a command that has said all that there is to say.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 
 func printJSON(w io.Writer, value any) error {
 	encoder := json.NewEncoder(w)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/admin"
+	"ledgerline/internal/tools/admin"
 )
 
 func nodeCommand() *cobra.Command {

@@ -14,9 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgerline/internal/workload"
-	"ledgerline/internal/workload/orders"
-	"ledgerline/internal/workload/report"
+	"ledgerline/internal/resource/tuning"
+	"ledgerline/internal/tools/workload"
+	"ledgerline/internal/tools/workload/orders"
+	"ledgerline/internal/tools/workload/report"
 )
 
 func runCommand() *cobra.Command {
@@ -87,16 +88,18 @@ func addRunFlags(flags *pflag.FlagSet, options *workload.RunOptions, to *outputs
 	flags.SortFlags = false
 	addDSNFlag(flags, &options.DSNs)
 	flags.StringSliceVar(&options.Clients, "clients", nil, "`addresses` at which a \"workload client\" listens")
-	flags.StringVar((*string)(&options.Variant), "variant", string(workload.Plain), "the index to build: plain, unique, duplicates (a unique one that must fail) or empty (on an empty table)")
+	flags.StringVar((*string)(&options.Variant), "variant", string(workload.Plain), "the index to build: plain, unique, duplicates (a unique one that must fail), empty (on an empty table), three (at once) or control (none)")
 	flags.IntVar(&options.Writes, "writes", workload.TallowWrites, "the `percent` of requests that write")
 	flags.Float64Var(&options.Busiest, "busiest", orders.TallowBusiest, "the `percent` of requests that go to the busiest order")
 	flags.IntVar(&options.Connections, "connections", 64, "how many connections, in all")
+	flags.IntVar(&options.MaxConnections, "max-connections", 0, "when sending flat out for the peak, double the connections up to this many, while that raises it")
 	flags.DurationVar(&options.WarmUp, "warm-up", 5*time.Second, "how long to warm up")
-	flags.DurationVar(&options.Before, "before", 15*time.Second, "how long to measure before the build")
+	flags.DurationVar(&options.Before, "before", 30*time.Second, "how long to measure before the build")
 	flags.DurationVar(&options.After, "after", 10*time.Second, "how long to measure after the build")
+	flags.DurationVar(&options.SameMix, "same-mix", 0, "how long to measure between the build and \"after\", with no request that reads the new index")
 	flags.DurationVar(&options.Ceiling, "ceiling", report.DefaultCeiling, "the limit on p99 in every phase")
 	flags.DurationVar(&options.Timeout, "timeout", workload.DefaultTimeout, "when to give up, and report what was measured")
-	flags.DurationVar(&options.Patience, "patience", workload.DefaultPatience, "how long a client may be silent before it is left out")
+	flags.DurationVar(&options.ClientTimeout, "client-timeout", workload.DefaultClientTimeout, "how long a client may be silent before it is left out")
 	flags.BoolVar(&to.asJSON, "json", false, "print JSON instead of a table")
 	flags.StringVar(&to.json, "out", "", "also write the JSON to this `file`")
 	flags.StringVar(&to.plot, "plot", "", "write an SVG of latency over time to this `file`")
@@ -143,7 +146,7 @@ func clientCommand() *cobra.Command {
 It prints the address that it listens at. Anybody who reaches that can steer the benchmark.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			slackenProcess(command.Context())
+			tuning.SetTimerSlack(command.Context(), startAgain)
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
 				return err

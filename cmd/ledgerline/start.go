@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"math"
 	"os"
 	"runtime"
@@ -14,11 +16,15 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/node"
+	"ledgerline/internal/resource/tuning"
 )
 
 func startCommand() *cobra.Command {
-	var config node.Config
+	config := node.Config{Command: os.Args}
+	var logFormat string
+	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "start --dir DIR",
 		Short: "Run one node",
@@ -28,9 +34,19 @@ To found a cluster, give every node the same --join list, which names them all.
 A node that is not in its own list joins the cluster of those that are.
 SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 		Example: `  ledgerline start --dir data
-  ledgerline start --dir data --listen a:5433 --join a:5433,b:5433,c:5433 --insecure`,
+  ledgerline start --dir data --listen a:5433 --join a:5433,b:5433,c:5433 --certs /etc/ledgerline/certs`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runNode(command.Context(), config) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			switch logFormat {
+			case "text":
+				slog.SetLogLoggerLevel(logLevel)
+				return runNode(command.Context(), config)
+			case "json":
+				slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel})))
+				return logFailure(runNode(command.Context(), config))
+			}
+			return fmt.Errorf("--log-format must be text or json, not %q", logFormat)
+		},
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
@@ -39,35 +55,53 @@ SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which other nodes reach this one (default: that of --listen)")
 	flags.StringSliceVar(&config.Join, "join", nil, "the `addresses` of the cluster's founders, or of any of its nodes")
 	flags.StringVar(&config.Zone, "zone", "", "the failure domain; a shard's replicas go to different ones")
-	flags.IntVar(&config.Shards, "shards", 0, "the number of shards, fixed when the cluster is founded")
+	flags.IntVar(&config.Shards, "shards", 0, "the number of shards with which the cluster is founded (default 4 for each founder, and at least 8)")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "`endpoints` of your own etcd, in place of the embedded one")
+	flags.StringVar(&config.Certs, "certs", "", "the `directory` of the node's certificates; with them it speaks only TLS, and clients must log in")
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback, although nothing is encrypted and no password is asked")
-	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "start this node's etcd member without checking its disk against the others, which are gone for good")
+	flags.BoolVar(&config.TrustDisk, "trust-disk", false, "start this node's etcd member and replicas without waiting for silent peers, which are gone for good; what only they have is lost")
 	addTuningFlags(flags, &config)
+	flags.StringVar(&logFormat, "log-format", "text", "text or json; the log goes to standard error")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
 	_ = command.MarkFlagRequired("dir")
 	return command
 }
 
-// Only the first thread carries the request to die with a supervisor, and a
-// restart keeps only the thread that makes it.
+const workerName = "backfill-worker"
+
+// workerCommand is the process that a node starts for the bulk work of its index builds.
+func workerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    workerName + " LIMITS",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE:   func(_ *cobra.Command, args []string) error { return bulk.Main(args[0]) },
+	}
+}
+
+// logFailure makes a node's last words a log record like the others.
+func logFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	slog.Error("the node cannot go on", "error", err)
+	return exitStatus(1)
+}
+
+// The parent-death signal that a supervisor sets belongs to the first thread, and exec keeps only
+// the thread that calls it. So the main goroutine, which restarts the node, stays on that thread.
 func init() { runtime.LockOSThread() }
 
 // runNode runs a node, and gives it a new process when it needs one. The process
 // ID stays, so whatever supervises the node need not know.
 func runNode(ctx context.Context, config node.Config) error {
-	slackenProcess(ctx)
+	tuning.Apply(ctx, config.HeapLimit(), startAgain)
+	config.WorkerCommand = []string{os.Args[0], workerName}
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
 		return err
 	}
 	return errors.Join(err, startAgain())
-}
-
-// slackenProcess gives every thread slack timers, if it can, by starting again.
-func slackenProcess(ctx context.Context) {
-	if slackenTimers() && ctx.Err() == nil {
-		_ = startAgain()
-	}
 }
 
 // startAgain replaces this process, and returns only if it cannot.
@@ -81,12 +115,14 @@ func startAgain() error {
 
 // addTuningFlags adds the flags that dev passes on to its nodes.
 func addTuningFlags(flags *pflag.FlagSet, config *node.Config) {
-	flags.Var((*size)(&config.Memory), "memory", "how much memory a node may use, such as 512MB or 8GB")
+	flags.Var((*size)(&config.Memory), "memory", "how much memory a node may use, such as 512MB or 8GB (default a quarter of the machine's, from 512MB to 16GB)")
 	config.MoveRate = node.DefaultMoveRate
 	flags.Var((*limit)(&config.MoveRate), "move-rate", "how much a node sends and receives in a second to move replicas; 0 for no throttle at all")
+	config.MaxShardBytes = node.DefaultMaxShardBytes
+	flags.Var((*limit)(&config.MaxShardBytes), "max-shard-size", "the size beyond which a shard is split in two; 0 to split only on request")
 	flags.DurationVar(&config.DeadAfter, "dead-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (default 5m)")
 	flags.DurationVar(&config.LeasePeriod, "lease", 0, "how long a schema lease lasts, fixed when the cluster is founded (default 10s)")
-	flags.DurationVar(&config.Retention, "retention", 0, "how long old versions of rows stay readable, fixed when the cluster is founded")
+	flags.DurationVar(&config.Retention, "retention", 0, "how long old versions of rows stay readable, fixed when the cluster is founded (default 1m)")
 }
 
 // A size is a flag's number of bytes. As in PostgreSQL, a MB is 2^20 of them.

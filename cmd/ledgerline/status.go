@@ -1,73 +1,52 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ledgerline/internal/admin"
 	"ledgerline/internal/node"
-	"ledgerline/internal/progress"
-	"ledgerline/internal/supervisor"
+	"ledgerline/internal/tools/admin"
+	"ledgerline/internal/tools/supervisor"
 )
 
 func addDSNFlag(flags *pflag.FlagSet, dsns *[]string) {
-	flags.StringSliceVar(dsns, "dsn", []string{supervisor.DSN(node.DefaultListen)}, "connection strings of one or more nodes, with commas between them")
+	fallback := supervisor.DSN(node.DefaultListen)
+	flags.StringSliceVar(dsns, "dsn", strings.Split(cmp.Or(os.Getenv("LEDGERLINE_DSN"), fallback), ","),
+		"connection strings of one or more nodes, with commas between them; or set LEDGERLINE_DSN")
+	flags.Lookup("dsn").DefValue = fallback // the variable may hold a password
 }
+
+var healthExits = map[admin.Health]error{admin.Degraded: exitStatus(1), admin.NotServing: exitStatus(2)}
 
 func statusCommand() *cobra.Command {
 	var dsns []string
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show a cluster's nodes, shards and active jobs",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := admin.ReadStatus(command.Context(), dsns)
-			if err != nil {
-				return err
+		Short: "Show a cluster's health, and what to do if something is wrong",
+		Long: `Show a cluster's nodes, shards and active jobs, what is wrong, and what to do about it.
+It works during an outage too. The exit status is 0 if the cluster is healthy, 1 if it
+is degraded, and 2 if it is not serving, in whole or in part, or cannot be asked.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if len(dsns) == 0 {
+				return errors.New("--dsn is empty")
 			}
+			status := admin.Diagnose(command.Context(), dsns)
 			if asJSON {
-				return printJSON(command.OutOrStdout(), status)
+				err = printJSON(command.OutOrStdout(), status)
+			} else {
+				status.Print(command.OutOrStdout())
 			}
-			status.Print(command.OutOrStdout())
-			return nil
+			return cmp.Or(err, healthExits[status.Health])
 		},
 	}
 	addDSNFlag(command.Flags(), &dsns)
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	return command
-}
-
-func jobsCommand() *cobra.Command {
-	var dsns []string
-	var asJSON, watch bool
-	command := &cobra.Command{
-		Use:   "jobs",
-		Short: "List index changes, and follow those under way",
-		Long:  "List index changes. On a terminal, first follow those under way with a progress bar.",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, out := command.Context(), command.OutOrStdout()
-			if watch && !asJSON {
-				if err := admin.Watch(ctx, dsns, out, admin.Idle); err != nil || ctx.Err() != nil {
-					return err
-				}
-			}
-			jobs, err := admin.Jobs(ctx, dsns)
-			if err != nil {
-				return err
-			}
-			if asJSON {
-				return printJSON(out, jobs)
-			}
-			admin.PrintJobs(out, jobs)
-			return nil
-		},
-	}
-	addDSNFlag(command.Flags(), &dsns)
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	command.Flags().BoolVar(&watch, "watch", progress.IsTerminal(os.Stdout), "show progress until no job is active")
 	return command
 }

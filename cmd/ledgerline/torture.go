@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/torture"
-	"ledgerline/internal/torture/history"
+	"ledgerline/internal/tools/torture"
+	"ledgerline/internal/tools/torture/history"
 )
 
 func tortureCommand() *cobra.Command {
@@ -20,7 +20,8 @@ func tortureCommand() *cobra.Command {
 		Use:   "torture",
 		Short: "Check the promises against a cluster under load and faults",
 		Long: `Start a cluster, send traffic, change indexes without pause and inject faults drawn
-from the seed. Then check all that the clients saw against docs/GUARANTEES.md.
+from the seed. When it has recovered, time the writes under some builds against a
+control table. Then check all that the clients saw against docs/GUARANTEES.md.
 Exit 1 if the run does not pass, keeping its plan, its history and the nodes' logs.
 
 Partitions, power cuts, drift and bad disks need a binary built with -tags faults.
@@ -61,12 +62,13 @@ duration is over. It replaces four tables whose names begin with tortureSEED_.`,
 	flags.IntVar(&config.Shards, "shards", 0, "the number of shards (default: by the seed)")
 	flags.DurationVar(&config.Lease, "lease", 0, "how long a schema lease lasts (default: by the seed)")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only these kinds of fault, such as kill,old-disk")
-	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of docs/TESTING.md to throw in every node, such as a safeguard's")
+	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of docs/TESTING.md to set in every node, such as a safeguard's")
+	flags.BoolVar(&config.Secure, "secure", false, "run the cluster with TLS and a password")
 	for _, variant := range config.Variants() {
 		flags.BoolVar(variant.On, variant.Name, false, variant.Meaning)
 	}
 	flags.StringVar(&plan, "plan", "", "follow the plan in this `file`, which an earlier run left, instead of a seed")
-	flags.StringVar(&recorded, "history", "", "run nothing, and judge the history in this `file` again")
+	flags.StringVar(&recorded, "history", "", "run nothing, and check the history in this `file` again")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	for _, planned := range []string{"seed", "dsn", "nodes", "shards", "lease", "faults"} {
 		command.MarkFlagsMutuallyExclusive("plan", planned)

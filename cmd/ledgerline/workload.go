@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ledgerline/internal/workload"
+	"ledgerline/internal/tools/workload"
 )
 
 func workloadCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"ledgerline/internal/supervisor"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/supervisor"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // A busy node's allocations land in memory that no cache holds, and bring the
@@ -53,7 +53,8 @@ func TestAReadAllocatesLittle(t *testing.T) {
 		}
 		testcluster.Eventually(t, "few allocations in a read "+read.name, func() error {
 			least := leastAllocations(t, conn.Conn(), request, read.tag)
-			if t.Logf("a read %s allocates %d times", read.name, least); least > read.most {
+			t.Logf("a read %s allocates %d times", read.name, least)
+			if least > read.most {
 				return fmt.Errorf("%d, and %d are allowed", least, read.most)
 			}
 			return nil
@@ -68,15 +69,15 @@ func leastAllocations(t *testing.T, socket net.Conn, request []byte, tag string)
 	var (
 		least         uint64 = math.MaxUint64
 		before, after runtime.MemStats
-		room          = make([]byte, 8<<10)
+		buffer        = make([]byte, 8<<10)
 		ready, _      = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(nil)
 	)
 	for range tries {
 		runtime.ReadMemStats(&before)
 		_, err := socket.Write(request)
-		response := room[:0]
-		for n := 0; err == nil && !bytes.HasSuffix(response, ready); response = room[:len(response)+n] {
-			n, err = socket.Read(room[len(response):])
+		response := buffer[:0]
+		for n := 0; err == nil && !bytes.HasSuffix(response, ready); response = buffer[:len(response)+n] {
+			n, err = socket.Read(buffer[len(response):])
 		}
 		runtime.ReadMemStats(&after)
 		if err != nil {

@@ -9,13 +9,16 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"ledgerline/internal/kv/placement"
 )
 
 const (
 	// DefaultListen keeps clear of a PostgreSQL on the same machine.
 	DefaultListen = "127.0.0.1:5433"
 
-	maxShards = 1 << 14
+	// DefaultMaxShardBytes keeps the move of one replica to a few minutes, at DefaultMoveRate.
+	DefaultMaxShardBytes = 8 << 30
 	// minLeasePeriod leaves time to renew a lease across one of etcd's elections.
 	minLeasePeriod = time.Second
 
@@ -42,6 +45,8 @@ type Config struct {
 	Etcd []string
 	// Memory is the budget of the whole process, in bytes.
 	Memory int64
+	// Certs is the directory of the node's certificates. With them it speaks only TLS, and clients must log in.
+	Certs string
 	// Insecure allows listening beyond loopback, without passwords or TLS.
 	Insecure bool
 	// TrustDisk lets the embedded etcd start on a bare majority of its members,
@@ -53,6 +58,14 @@ type Config struct {
 	// MoveRate bounds the bytes a second of the replicas that move to or from
 	// this node. With 0 they are not throttled in any way.
 	MoveRate int64
+	// MaxShardBytes is the size beyond which this node, as the owner of the jobs, has a shard split. With 0 it has none split.
+	MaxShardBytes int64
+	// WorkerCommand is the arguments with which this binary becomes a backfill's worker process.
+	// Without them that work runs on goroutines of the node.
+	WorkerCommand []string
+
+	// Command is what started the node, for the advice of "ledgerline status".
+	Command []string
 
 	// These are fixed when the cluster is founded.
 	Shards      int
@@ -66,16 +79,22 @@ func (c Config) complete() (Config, error) {
 	c.Memory = cmp.Or(c.Memory, defaultMemory())
 	c.DeadAfter = cmp.Or(c.DeadAfter, defaultDeadAfter)
 	c.Etcd = slices.Clone(c.Etcd)
+	scheme := "http://"
+	if c.Certs != "" {
+		scheme = "https://"
+	}
 	for i, endpoint := range c.Etcd {
-		c.Etcd[i] = strings.TrimSuffix(strings.TrimPrefix(endpoint, "http://"), "/")
+		c.Etcd[i] = strings.TrimSuffix(strings.TrimPrefix(endpoint, scheme), "/")
 	}
 	switch {
 	case c.Dir == "":
 		return c, errors.New("--dir is required")
+	case c.Certs != "" && c.Insecure:
+		return c, errors.New("--certs and --insecure exclude each other")
 	case c.Memory < minMemory:
 		return c, fmt.Errorf("--memory must be at least %d MB", minMemory/1_000_000)
-	case c.Shards < 0 || c.Shards > maxShards:
-		return c, fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	case c.Shards < 0 || c.Shards > placement.MaxShards:
+		return c, fmt.Errorf("--shards must be from 1 to %d", placement.MaxShards)
 	case c.LeasePeriod != 0 && c.LeasePeriod < minLeasePeriod:
 		return c, fmt.Errorf("the lease period must be at least %v", minLeasePeriod)
 	case c.DeadAfter < 0:
@@ -98,8 +117,8 @@ func (c Config) advertised() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("--listen: %w", err)
 	}
-	if !listen.IP.IsLoopback() && !c.Insecure {
-		return "", fmt.Errorf("refusing to listen on %s, beyond loopback: anyone who can reach it could read and change everything. Pass --insecure if the network is trusted", c.Listen)
+	if !listen.IP.IsLoopback() && !c.Insecure && c.Certs == "" {
+		return "", fmt.Errorf("refusing to listen on %s, beyond loopback: anyone who can reach it could read and change everything. Pass --certs, or --insecure if the network is trusted", c.Listen)
 	}
 	if c.Advertise != "" || listen.IP != nil && !listen.IP.IsUnspecified() {
 		return cmp.Or(c.Advertise, c.Listen), nil

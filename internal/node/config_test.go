@@ -37,22 +37,22 @@ func TestNodeOnAllInterfacesAdvertisesItsHostName(t *testing.T) {
 
 func TestDirectoryIsOnlyTakenIfFreeAndOurs(t *testing.T) {
 	dir := t.TempDir()
-	lock, err := lockDirectory(dir)
+	lock, err := lockDirectory(dir, "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := lockDirectory(dir); err == nil || !strings.Contains(err.Error(), "in use") {
+	if _, err := lockDirectory(dir, ""); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("while locked: %v", err)
 	}
 	lock.Close()
-	if lock, err = lockDirectory(dir); err != nil {
+	if lock, err = lockDirectory(dir, ""); err != nil {
 		t.Fatalf("afterwards: %v", err)
 	}
 	lock.Close()
 
 	foreign := t.TempDir()
 	os.Mkdir(filepath.Join(foreign, "etcd"), 0o700)
-	if _, err := lockDirectory(foreign); err == nil || !strings.Contains(err.Error(), "not a node's") {
+	if _, err := lockDirectory(foreign, ""); err == nil || !strings.Contains(err.Error(), "not a node's") {
 		t.Errorf("someone else's: %v", err)
 	}
 }

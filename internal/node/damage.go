@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,20 +17,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/control/inquiry"
-	"ledgerline/internal/store"
-	"ledgerline/internal/transport"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/storage/store"
 )
 
-// There is one cure for a damaged store: the node starts again without it, and
-// its replicas catch up as they would after an empty disk. Two rules keep the
-// cure from doing harm:
+// A node repairs a corrupt store by restarting without it. Its replicas then catch up from their
+// peers, as they would after the loss of a disk. Two rules keep that from losing data:
 //
-//   - A running node takes it only when all its peers are whole. Until then
-//     its votes and its log may be what keeps a shard alive.
-//   - The damaged files are set aside, and deleted only when all its peers are
-//     whole. Until then they may be the only copy.
+//   - A running node drops its store only when all its peers can vote in Raft, and each of its
+//     shards has an intact copy on one of them. Until then a shard may depend on this node's votes,
+//     log or files.
+//   - The corrupt files are moved aside, and deleted only when no peer reports damage. Until then
+//     they may be the only copy.
 
 const (
 	// condemnedFile, in the store's directory, tells the next start to do without it.
@@ -37,105 +40,179 @@ const (
 	healthPath     = "/health"
 	healthTimeout  = time.Second
 	healthInterval = time.Second
+
+	// scrubInterval is how long a damaged node relies on a scrub of its replicas.
+	scrubInterval = time.Minute
 )
 
 // health is what a node tells its peers about its disk.
 type health struct {
-	Node    transport.NodeID
-	Member  bool // its directory has a sound identity
-	Whole   bool // its replicas have caught up
-	Damaged bool // but its store has a bad file
+	Node    base.NodeID
+	Member  bool // its directory has an intact identity
+	Voting  bool // its replicas' logs have caught up, and it is not about to drop them
+	Damaged bool // its store has a bad file
+	// Unrestorable lists the shards that this node could not send to a peer: those whose replica is
+	// broken and, if its store is damaged, those that have not passed a scrub.
+	Unrestorable []base.ShardID
 }
 
 type damage struct {
-	found  atomic.Bool
-	judged sync.Once
+	found    atomic.Bool
+	handled  sync.Once
+	dropping atomic.Bool           // the node means to drop its store now
+	scrub    atomic.Pointer[scrub] // the last, if any
+}
+
+// A scrub records which replicas of a damaged node could be read in full.
+type scrub struct {
+	ended  time.Time
+	passed map[base.ShardID]bool
 }
 
 func (n *node) reportHealth(w http.ResponseWriter, _ *http.Request) {
 	var h health
 	if n.started.Load() {
-		h = health{Node: n.plane.Self(), Whole: n.replicas.Whole(), Damaged: n.damage.found.Load()}
+		h = health{Node: n.plane.Self(), Damaged: n.damage.found.Load()}
+		h.Voting, h.Unrestorable = n.replicas.Condition()
+		h.Voting = h.Voting && !n.damage.dropping.Load()
+		last := n.damage.scrub.Load()
+		for shard := range n.ownShards() {
+			if h.Damaged && (last == nil || !last.passed[shard]) {
+				h.Unrestorable = append(h.Unrestorable, shard)
+			}
+		}
 	}
 	h.Member = control.HasIdentity(n.Dir)
 	json.NewEncoder(w).Encode(h)
 }
 
-// peers returns the other nodes that hold this one's shards. It reports false
-// if some shard is nowhere else.
-func (n *node) peers() (peers []transport.NodeID, redundant bool) {
-	self := n.plane.Self()
-	for shard := range store.ShardID(n.placement.Shards()) {
-		switch nodes := n.placement.Replicas(shard); {
-		case !slices.Contains(nodes, self):
-		case len(nodes) == 1:
-			return nil, false
-		default:
-			peers = append(peers, nodes...)
+// ownShards returns the shards of this node, each with the other nodes that hold it.
+func (n *node) ownShards() map[base.ShardID][]base.NodeID {
+	self, own := n.plane.Self(), map[base.ShardID][]base.NodeID{}
+	for shard := range base.ShardID(n.placement.ShardIDs()) {
+		nodes := n.placement.Replicas(shard)
+		if i := slices.Index(nodes, self); i >= 0 && !n.placement.Gone(shard) {
+			own[shard] = slices.Concat(nodes[:i], nodes[i+1:])
 		}
 	}
-	slices.Sort(peers)
-	return slices.DeleteFunc(slices.Compact(peers), func(id transport.NodeID) bool { return id == self }), true
+	return own
 }
 
-// askPeers reports whether every peer answers that it is whole, and which have
-// a damaged store all the same.
-func (n *node) askPeers(ctx context.Context) (damaged []transport.NodeID, whole bool) {
-	peers, redundant := n.peers()
+// redundant reports whether every shard of this node is meant to be on another too.
+func (n *node) redundant() bool {
+	for _, others := range n.ownShards() {
+		if len(others) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// A peerHealth is what a node has just heard from the others that hold its shards.
+type peerHealth struct {
+	shards  map[base.ShardID][]base.NodeID // as from ownShards
+	answers map[base.NodeID]health
+}
+
+func (n *node) askPeers(ctx context.Context) peerHealth {
+	s := peerHealth{shards: n.ownShards(), answers: map[base.NodeID]health{}}
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
+	peers := slices.Concat(slices.Collect(maps.Values(s.shards))...)
+	slices.Sort(peers)
 	var addresses []string
-	for _, peer := range peers {
+	for _, peer := range slices.Compact(peers) {
 		if address, err := n.plane.Address(ctx, peer); err == nil {
 			addresses = append(addresses, address)
 		}
 	}
-	answers := inquiry.Gather[health](ctx, addresses, healthPath, healthTimeout)
-	whole = redundant && len(answers) == len(peers)
-	for _, peer := range answers {
-		if whole = whole && peer.Whole; peer.Damaged {
-			damaged = append(damaged, peer.Node)
-		}
+	for _, h := range peerhttp.Gather[health](ctx, n.dial, addresses, healthPath, healthTimeout) {
+		s.answers[h.Node] = h
 	}
-	return damaged, whole
+	return s
 }
 
-// storeDamaged is called by each read that meets a bad file. Unless the node
-// must go on with it for now, it never returns, and so nothing sees the error.
+// canRestore reports whether the peers could do without this node's store, and refill an empty one.
+// An empty replica needs a recovery response from all the others, even broken ones, and one of them
+// must be able to send it a snapshot.
+func (s peerHealth) canRestore() bool {
+	for shard, others := range s.shards {
+		silent := slices.ContainsFunc(others, func(id base.NodeID) bool { return !s.answers[id].Voting })
+		intact := slices.ContainsFunc(others, func(id base.NodeID) bool { return !slices.Contains(s.answers[id].Unrestorable, shard) })
+		if silent || !intact {
+			return false
+		}
+	}
+	return true
+}
+
+// any reports whether some peer's answer meets a condition.
+func (s peerHealth) any(condition func(health) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.answers)), condition)
+}
+
+// storeDamaged is called by each read that finds a corrupt file. If the store can be dropped now,
+// the node restarts and the call never returns, so no caller sees the error. Otherwise the node
+// keeps the store, and retries in the background.
 func (n *node) storeDamaged(cause error) {
-	n.damage.judged.Do(func() {
+	n.damage.handled.Do(func() {
 		slog.Error("the store is damaged", "error", cause)
 		n.damage.found.Store(true)
-		if !n.started.Load() {
-			if _, redundant := n.peers(); redundant {
-				n.condemnStore(cause)
-			}
+		if !n.started.Load() && n.redundant() {
+			n.restartWithoutStore(cause)
 		}
 		n.rebuildIfSafe(cause)
-		slog.Error("the store cannot be rebuilt until every shard is whole on other nodes")
+		slog.Error("the store cannot be rebuilt until its peers all vote, and have an intact copy of every shard")
 		go func() {
-			for range time.Tick(healthInterval) {
-				n.rebuildIfSafe(cause)
+			for {
+				time.Sleep(healthInterval/2 + rand.N(healthInterval)) // random, so that two damaged nodes do not keep blocking each other
+				peers := n.rebuildIfSafe(cause)
+				if peers.any(func(h health) bool { return h.Damaged }) {
+					n.scrubReplicas()
+				}
 			}
 		}()
 	})
 }
 
-// rebuildIfSafe lets the lower ID go first, if two nodes are damaged. With more
-// there may be no sound copy to rebuild from.
-func (n *node) rebuildIfSafe(cause error) {
+// rebuildIfSafe drops the store if the peers can restore it. Otherwise it returns their answers.
+//
+// Two replicas of a shard must not be dropped at once. So the node stops saying that it
+// votes, and then asks again. Of two nodes that do so, at least one sees the other.
+func (n *node) rebuildIfSafe(cause error) peerHealth {
 	if !n.started.Load() {
-		return
+		return peerHealth{}
 	}
-	damaged, whole := n.askPeers(context.Background())
-	if whole && (len(damaged) == 0 || len(damaged) == 1 && damaged[0] > n.plane.Self()) {
+	peers := n.askPeers(context.Background())
+	if !peers.canRestore() {
+		return peers
+	}
+	n.damage.dropping.Store(true)
+	defer n.damage.dropping.Store(false)
+	peers = n.askPeers(context.Background())
+	if peers.canRestore() {
 		n.replicas.Resign()
-		n.condemnStore(cause)
+		n.restartWithoutStore(cause)
 	}
+	return peers
 }
 
-// condemnStore returns only if it fails.
-func (n *node) condemnStore(cause error) {
+// scrubReplicas finds out which replicas the damage has spared, since a damaged peer
+// may have no other source for them.
+func (n *node) scrubReplicas() {
+	if last := n.damage.scrub.Load(); last != nil && time.Since(last.ended) < scrubInterval {
+		return
+	}
+	passed := map[base.ShardID]bool{}
+	for shard := range n.ownShards() {
+		passed[shard] = n.shards.Scrub(shard) == nil
+	}
+	n.damage.scrub.Store(&scrub{ended: time.Now(), passed: passed})
+}
+
+// restartWithoutStore marks the store as condemned and restarts the node. It returns only if it
+// cannot write the mark.
+func (n *node) restartWithoutStore(cause error) {
 	if err := os.WriteFile(filepath.Join(n.Dir, storeDir, condemnedFile), nil, 0o600); err != nil {
 		slog.Error("cannot mark the store as damaged", "error", err)
 		return
@@ -143,8 +220,8 @@ func (n *node) condemnStore(cause error) {
 	n.restart(cause)
 }
 
-// openSoundStore opens the store, or else an empty one if its peers can fill it.
-func (n *node) openSoundStore() (*store.Store, error) {
+// openOrReplaceStore opens the store, or else an empty one if its peers can fill it.
+func (n *node) openOrReplaceStore() (*store.Store, error) {
 	dir := filepath.Join(n.Dir, storeDir)
 	if exists(filepath.Join(dir, condemnedFile)) {
 		// The log has what the store had not flushed, and an empty store would reset it.
@@ -154,12 +231,12 @@ func (n *node) openSoundStore() (*store.Store, error) {
 	}
 	existed := exists(dir)
 	s, err := store.Open(dir, n.budget.store, n.storeDamaged)
-	// Whatever else keeps a store from opening, an empty one is the cure.
+	// Any other failure to open an existing store is treated as corruption.
 	if err != nil && existed && !errors.Is(err, fs.ErrPermission) {
-		if _, redundant := n.peers(); !redundant {
+		if !n.redundant() {
 			return nil, fmt.Errorf("%w; no other node has its data, so it is left as it is", err)
 		}
-		n.condemnStore(err)
+		n.restartWithoutStore(err)
 	}
 	return s, err
 }
@@ -175,11 +252,11 @@ func (c Config) canRejoin() bool {
 // node need not be running: after a crash it may be waiting for this one.
 func (n *node) awaitMember(ctx context.Context) bool {
 	member := func(h health) bool { return h.Member }
-	for first := true; !slices.ContainsFunc(inquiry.Gather[health](ctx, n.Join, healthPath, healthTimeout), member); first = false {
+	for first := true; !slices.ContainsFunc(peerhttp.Gather[health](ctx, n.dial, n.Join, healthPath, healthTimeout), member); first = false {
 		if first {
 			slog.Error("this node's identity is damaged, and it keeps its data until another node knows the cluster")
 		}
-		if !control.Sleep(ctx, healthInterval) {
+		if !async.Sleep(ctx, healthInterval) {
 			return false
 		}
 	}
@@ -204,9 +281,10 @@ func (n *node) setAside(names ...string) error {
 // discardDamaged deletes what was set aside, once it is not needed as a copy.
 func (n *node) discardDamaged(ctx context.Context) {
 	dir := filepath.Join(n.Dir, damagedDir)
-	for exists(dir) && control.Sleep(ctx, healthInterval) {
-		if damaged, whole := n.askPeers(ctx); whole && len(damaged) == 0 {
-			slog.Info("deleting damaged files, as other nodes have whole copies", "dir", dir, "error", os.RemoveAll(dir))
+	for exists(dir) && async.Sleep(ctx, healthInterval) {
+		peers := n.askPeers(ctx)
+		if peers.canRestore() && !peers.any(func(h health) bool { return h.Damaged || len(h.Unrestorable) > 0 }) {
+			slog.Info("deleting damaged files, as other nodes have intact copies", "dir", dir, "error", os.RemoveAll(dir))
 			return
 		}
 	}

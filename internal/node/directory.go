@@ -10,8 +10,8 @@ import (
 	"strings"
 	"syscall"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/replica"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/kv/replica"
 )
 
 // lockFile is the first thing that a node puts in its directory.
@@ -19,18 +19,19 @@ const lockFile = "ledgerline.lock"
 
 // lockDirectory creates the directory if need be, and keeps other processes out
 // of it until the file is closed or this one dies.
-func lockDirectory(dir string) (*os.File, error) {
+func lockDirectory(dir, certsDir string) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := checkOurs(dir); err != nil {
+	if err := checkOurs(dir, certsDir); err != nil {
 		return nil, err
 	}
 	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
 		pid, _ := io.ReadAll(lock)
 		err = fmt.Errorf("directory %s is in use by another node (process %s)", dir, strings.TrimSpace(string(pid)))
 	}
@@ -44,12 +45,26 @@ func lockDirectory(dir string) (*os.File, error) {
 	return lock, nil
 }
 
-// checkOurs refuses a directory in which the node would overwrite or delete
-// what something else has put there.
-func checkOurs(dir string) error {
+// checkOurs refuses a directory whose data is of an unknown version, and one that holds something
+// else's files. That is usually a mistyped path, at which the node would begin a new, empty database.
+func checkOurs(dir, certsDir string) error {
 	has := func(name string) bool { return exists(filepath.Join(dir, name)) }
-	if i := slices.IndexFunc(subdirectories, has); i >= 0 && !has(lockFile) && !slices.ContainsFunc(control.IdentityFiles, has) {
-		return fmt.Errorf("directory %s is not a node's, but has a %q of its own", dir, subdirectories[i])
+	if slices.ContainsFunc(control.IdentityFiles, has) {
+		return nil
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// A new file system has a lost+found, and a new home directory has hidden files.
+		harmless := entry.Name() == "lost+found" || strings.HasPrefix(entry.Name(), ".") || filepath.Join(dir, entry.Name()) == filepath.Clean(certsDir)
+		if !harmless && !has(lockFile) {
+			return fmt.Errorf("directory %s is not a node's, and is not empty: it has %q; give a new or an empty directory", dir, entry.Name())
+		}
+	}
+	if has(storeDir) || has(raftDir) { // a node writes its identity before either
+		return fmt.Errorf("directory %s is too old, or has lost %s: it holds data but no version", dir, control.IdentityFiles[0])
 	}
 	return nil
 }
@@ -68,8 +83,6 @@ const (
 	spillDir    = "spill"
 	damagedDir  = "damaged"
 )
-
-var subdirectories = []string{control.EtcdDir, storeDir, raftDir, ingestDir, backfillDir, spillDir, damagedDir}
 
 // temporaryFileBytes measures the files that should be gone once a node is idle.
 func temporaryFileBytes(dir string) (total int64) {

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"ledgerline/internal/fault"
-	"ledgerline/internal/port"
-	"ledgerline/internal/spool"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/net/port"
+	"ledgerline/internal/node/console"
+	"ledgerline/internal/storage/spool"
 )
 
 const (
@@ -30,6 +30,7 @@ func (n *node) serveHTTP() {
 	n.mux = http.NewServeMux()
 	n.mux.HandleFunc("GET /ready", n.reportReadiness)
 	n.mux.HandleFunc("GET "+healthPath, n.reportHealth)
+	n.mux.HandleFunc("GET "+statusPath, n.reportStatus)
 	n.mux.HandleFunc("GET /pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, os.Getpid()) })
 	n.mux.HandleFunc("GET /metrics", n.reportMetrics)
 	n.mux.HandleFunc("/debug/pprof/", pprof.Index)
@@ -37,6 +38,7 @@ func (n *node) serveHTTP() {
 	n.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	n.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	fault.Register(n.mux)
+	console.Register(n.mux, n.forConsole)
 
 	server := &http.Server{
 		Handler:           n.mux,
@@ -46,6 +48,14 @@ func (n *node) serveHTTP() {
 	}
 	go server.Serve(n.port.Listener(port.HTTP))
 	n.onStop(func() { server.Close() })
+	n.serveOutsiders()
+}
+
+func (n *node) forConsole() (console.Node, error) {
+	if !n.started.Load() || n.leaving.Load() {
+		return console.Node{}, n.whyClosed()
+	}
+	return console.Node{Engine: n.engine, Plane: n.plane, Dial: n.dial}, nil
 }
 
 func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
@@ -57,10 +67,18 @@ func (n *node) reportReadiness(w http.ResponseWriter, _ *http.Request) {
 }
 
 var temporaryBytes = promauto.NewGauge(prometheus.GaugeOpts{
-	Name: "ledgerline_temporary_bytes", Help: "What builds, sorts and snapshots hold for now, in memory and on disk.",
+	Name: "ledgerline_temporary_bytes", Help: "Temporary data of index builds, sorts and Raft snapshots, in memory and on disk.",
 })
 
 func (n *node) reportMetrics(w http.ResponseWriter, r *http.Request) {
 	temporaryBytes.Set(float64(spool.Held() + temporaryFileBytes(n.Dir)))
-	promhttp.Handler().ServeHTTP(w, r)
+	if n.readiness() == nil {
+		readyGauge.Set(1)
+	} else {
+		readyGauge.Set(0)
+	}
+	if n.credentials != nil {
+		certificateExpiry.Set(float64(n.credentials.Expires().Unix()))
+	}
+	promauto.Handler().ServeHTTP(w, r)
 }

@@ -9,24 +9,33 @@ import (
 	"path/filepath"
 	"slices"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/backfill"
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/change"
-	"ledgerline/internal/clock"
-	"ledgerline/internal/control"
-	"ledgerline/internal/lease"
-	"ledgerline/internal/pgwire"
-	"ledgerline/internal/placement"
-	"ledgerline/internal/port"
-	"ledgerline/internal/replica"
-	"ledgerline/internal/shard"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/certs"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/jobs/backfill"
+	"ledgerline/internal/jobs/catchup"
+	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/jobs/split"
+	"ledgerline/internal/kv/placement"
+	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/net/port"
+	"ledgerline/internal/net/transport"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/sql"
+	"ledgerline/internal/sql/activity"
+	"ledgerline/internal/sql/advisory"
+	"ledgerline/internal/sql/pgwire"
+	"ledgerline/internal/sql/stats"
 	"ledgerline/internal/sql/system"
-	"ledgerline/internal/store"
+	"ledgerline/internal/sql/usage"
+	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table"
-	"ledgerline/internal/transport"
-	"ledgerline/internal/txn"
 )
 
 // layers holds what the later layers need of the earlier ones.
@@ -42,12 +51,15 @@ type layers struct {
 	replicas  *replica.Host
 	backfill  *backfill.Service
 	jobs      *change.Jobs
+	engine    *sql.Engine
+	work      *quota.Quota // for expressions wherever they run, and for sorts and groups
 }
 
 func (n *node) start(ctx context.Context) error {
 	for _, step := range []func(context.Context) error{
+		n.loadCredentials,
 		n.open,
-		n.awaitRoom,
+		n.awaitDiskSpace,
 		n.joinCluster,
 		n.openStore, // before the transport, so that it outlasts every handler
 		n.connectToPeers,
@@ -69,6 +81,8 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	n.plane, err = control.Join(ctx, control.Config{
 		Dir: n.Dir, Address: n.Advertise, Zone: n.Zone, Join: n.Join, Etcd: n.Etcd,
 		Shards: n.Shards, LeasePeriod: n.LeasePeriod, Retention: n.Retention,
+		Awaiting: func(silent []string) { n.etcdAwaits.Store(&silent) },
+		Dial:     n.dial, DialEtcd: n.dialEtcd, Certs: certs.Dir(n.Certs),
 		TrustDisk: n.TrustDisk, Mux: n.mux, Listen: func() net.Listener { return n.port.Listener(port.GRPC) },
 	})
 	if errors.Is(err, control.ErrIdentityDamaged) && n.canRejoin() {
@@ -91,7 +105,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 }
 
 func (n *node) openStore(context.Context) (err error) {
-	if n.store, err = n.openSoundStore(); err != nil {
+	if n.store, err = n.openOrReplaceStore(); err != nil {
 		return err
 	}
 	n.closeOnStop("the store", n.store.Close)
@@ -99,37 +113,38 @@ func (n *node) openStore(context.Context) (err error) {
 	return nil
 }
 
-// connectToPeers gives the node its peers and the time.
+// connectToPeers starts the transport, the clock, and the updates of the shard map.
 func (n *node) connectToPeers(context.Context) error {
-	n.transport = transport.New(transport.Config{Self: n.plane.Self(), Cluster: n.plane.Cluster().ID, Resolve: n.plane.Address})
+	n.transport = transport.New(transport.Config{Self: n.plane.Self(), Cluster: n.plane.Cluster().ID, Resolve: n.plane.Address, Dial: n.dial})
 	n.onStop(n.transport.Close)
-	n.spawn(n.plane.UseCouriers(n.transport))
 	n.clock = clock.New(n.plane, n.transport)
 	n.transport.Serve(n.port.Listener(port.Peer))
 	n.spawn(n.clock.Run)
-	n.spawn(func(ctx context.Context) { n.placement.Run(ctx, n.transport) })
+	n.spawn(n.placement.Run)
 	return nil
 }
 
-// serveShards starts this node's replicas, and its way in to all the others.
+// serveShards starts this node's replicas, and the transaction layer that reaches all shards.
 func (n *node) serveShards(ctx context.Context) (err error) {
+	n.work = quota.New(n.budget.queries)
 	n.shards, err = shard.NewHost(shard.Config{
 		Store: n.store, Transport: n.transport, Clock: n.clock,
-		Programs: table.Programs{}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
-		Elsewhere: n.placement.Elsewhere,
+		Pushdowns: table.Pushdowns{Work: n.work}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
+		IsChild:   func(id base.ShardID) bool { return int(id) >= n.placement.Layout().Founded() },
+		Elsewhere: n.placement.OtherReplica, Version: n.plane.Version, Retention: n.plane.Cluster().Retention,
 	})
 	if err != nil {
 		return err
 	}
-	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, WindowBytes: n.budget.commits})
+	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Version: n.plane.Version, WindowBytes: n.budget.commits})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
 
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
-		Placement: n.placement, Stamps: placement.Stamps{Plane: n.plane}, TrustDisk: n.TrustDisk,
-		NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
-		Fit: n.fit, Full: n.disk.Full, Usage: new(usageMeter).read,
+		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane},
+		TrustDisk: n.TrustDisk, NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
+		Fit: n.canLead, Full: n.disk.Full, Usage: new(usageMeter).read,
 	})
 	if err != nil {
 		return err
@@ -138,49 +153,78 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.stopOn(n.replicas.Failed())
 	n.spawn(n.shards.Run)
 	balancer := &placement.Balancer{
-		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, Headway: n.replicas.Headway, Full: n.disk.Full,
+		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, CatchUpProgress: n.replicas.CatchUpProgress, Full: n.disk.Full,
+		Sizes: n.txns.Sizes,
 	}
 	n.spawn(balancer.Run)
 	n.spawn(func(ctx context.Context) {
-		n.plane.TendMembers(ctx, func(id transport.NodeID) bool { return n.placement.State(id) != placement.Active })
+		n.plane.ReconcileMembers(ctx, func(id base.NodeID) bool { return n.placement.State(id) != placement.Active })
 	})
+	n.spawn(func(ctx context.Context) { n.plane.FollowVersion(ctx, n.Dir) })
+	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed) })
 	n.spawn(n.txns.Recover)
 	n.onStop(n.replicas.Resign)
-	n.spawn(func(ctx context.Context) { n.txns.Steward(ctx, n.plane, n.leases.OldestSnapshot) })
+	n.spawn(func(ctx context.Context) { n.txns.RunGCCoordinator(ctx, n.plane, n.leases.OldestSnapshot) })
 	return nil
 }
 
-// runJobs has the node take its part in schema changes.
+// runJobs starts the node's services for backfills and splits, and campaigns to own the schema-change jobs.
 func (n *node) runJobs(context.Context) (err error) {
 	n.backfill, err = backfill.Open(backfill.Config{
-		Dir: filepath.Join(n.Dir, backfillDir), Memory: n.budget.backfill,
-		Transport: n.transport, Placement: n.placement, Store: n.store, Shards: n.shards, Txns: n.txns,
+		Dir: filepath.Join(n.Dir, backfillDir), Memory: n.budget.backfill, ExprMemory: n.work,
+		Transport: n.transport, Placement: n.placement, Store: n.store, Shards: n.shards, Txns: n.txns, Version: n.plane.Version,
+		WorkerCommand: n.WorkerCommand,
 	})
 	if err != nil {
 		return err
 	}
 	n.onStop(n.backfill.Close)
-	n.jobs = change.New(change.Config{Plane: n.plane, Transport: n.transport, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill})
+	catchUp := catchup.New(catchup.Config{Transport: n.transport, Shards: n.shards, Txns: n.txns, ExprMemory: n.work, NewPacer: n.backfill.NewPacedWorker})
+	sequences := catalog.NewSequences(n.plane)
+	tables := table.New(table.Config{
+		Txns: n.txns, Clock: n.clock, Leases: n.leases, Version: n.plane.Version, Sequences: sequences,
+		BufferBytes: n.budget.writes, CommitBytes: n.budget.commits, ScanBytes: n.budget.scans, Work: n.work,
+	})
+	n.jobs = change.New(change.Config{
+		Plane: n.plane, Transport: n.transport, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill, CatchUp: catchUp,
+		Placement: n.placement, MaxShardBytes: n.MaxShardBytes,
+		Tables: tables, Sequences: sequences,
+	})
 	n.spawn(n.jobs.Run)
+	splits := &split.Service{Config: split.Config{
+		Placement: n.placement, Shards: n.shards, Txns: n.txns, Store: n.store, Dir: n.Dir, Definitions: n.jobs.Definitions, NewWorker: n.backfill.NewPacedWorker,
+	}}
+	n.spawn(splits.Run)
 	return nil
 }
 
 func (n *node) serveSQL(context.Context) error {
-	engine := sql.New(sql.Config{
+	statistics := stats.NewCache(stats.Config{Shards: n.txns, Plane: n.plane, Leases: n.leases, Bytes: n.budget.statistics})
+	n.spawn(statistics.Run)
+	n.spawn(statistics.Follow)
+	counts := usage.New(usage.Config{Plane: n.plane, Transport: n.transport, Shards: n.shards, Leases: n.leases})
+	n.spawn(counts.Run)
+	n.onStop(counts.Close)
+	advisoryLocks := advisory.New(n.plane, n.clock)
+	n.onStop(advisoryLocks.Close)
+	n.engine = sql.New(sql.Config{
 		Cluster: system.Cluster{
 			Plane: n.plane, Placement: n.placement, Leases: n.leases, Txns: n.txns, Jobs: n.jobs, Backfill: n.backfill,
+			Statistics: statistics, Usage: counts, Store: n.store,
+			Activity: activity.Service{Plane: n.plane, Transport: n.transport}, Advisory: advisoryLocks,
 		},
-		Tables: table.New(table.Config{
-			Txns: n.txns, Clock: n.clock, Leases: n.leases, Referee: n.jobs,
-			BufferBytes: n.budget.writes, CommitBytes: n.budget.commits, ScanBytes: n.budget.scans,
-		}),
-		Sequences:      catalog.NewSequences(n.plane),
+		Tables:         n.jobs.Tables,
+		Sequences:      n.jobs.Sequences,
 		StatementBytes: n.budget.statements,
-		WorkBytes:      n.budget.queries,
+		SessionBytes:   n.budget.sessions,
+		Work:           n.work,
 		SpillDir:       filepath.Join(n.Dir, spillDir),
 	})
 	n.spawn(admission.WatchMemory)
-	n.onStop(pgwire.Serve(n.port.Listener(port.SQL), engine, n.budget.connections, n.budget.messages).Close)
+	server := pgwire.Serve(n.port.Listener(port.SQL), pgwire.Config{
+		Engine: n.engine, Credentials: n.credentials, MaxLogins: n.budget.logins(), SessionBytes: n.budget.connections, MessageBytes: n.budget.messages,
+	})
+	n.onStop(server.Close)
 	n.onStop(n.turnClientsAway)
 	return nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 )
@@ -14,7 +15,8 @@ const (
 	// storeSlack is kept back, or a small node that compacts and builds an index
 	// at once would pass its bound.
 	storeSlack = 10 << 20
-	// maxBacklog keeps a lease's renewal from waiting long behind bulk, however large the node.
+	// maxBacklog keeps a leader lease's renewal from waiting long behind bulk writes in the Raft
+	// log, however much memory the node has.
 	maxBacklog = 128 << 20
 	// fixedMemory is resident whatever the node does: mostly its own code.
 	fixedMemory = 56 << 20
@@ -31,10 +33,10 @@ type budget struct {
 	// Parts of the heap, which also holds messages, Raft's entries and garbage.
 	// They add up to more than it, as they are seldom all in use. When they are,
 	// package admission refuses new work.
-	rows, backfill, writes, queries, scans, connections, messages int64
-	// Trees and plans. While the parser runs, some of this is outside the heap.
+	rows, backfill, writes, queries, scans, connections, sessions, messages, statistics int64
+	// Syntax trees and plans. While the parser runs, some of this is outside the heap.
 	statements int64
-	// Limits on how far Raft's work may pile up in what is left.
+	// Limits on the commits in flight and on the Raft backlog, which use the rest of the heap.
 	commits, backlog int64
 }
 
@@ -49,12 +51,17 @@ func divide(memory int64) budget {
 		queries:     8 * percent,
 		scans:       8 * percent,
 		connections: 30 * percent,
+		sessions:    8 * percent,
 		messages:    14 * percent,
+		statistics:  4 * percent,
 		statements:  30 * percent,
 		commits:     percent,
 		backlog:     min(5*percent, maxBacklog),
 	}
 }
+
+// HeapLimit returns the soft limit that the node's process must set on Go's heap.
+func (c Config) HeapLimit() int64 { return divide(cmp.Or(c.Memory, defaultMemory())).heap }
 
 func defaultMemory() int64 {
 	machine := readNumber("/proc/meminfo", "MemTotal: %d") << 10
@@ -69,4 +76,10 @@ func readNumber(path, format string) (n int64) {
 	text, _ := os.ReadFile(path)
 	fmt.Sscanf(string(text), format, &n)
 	return n
+}
+
+// logins returns how many clients may be connecting and logging in at once.
+func (b budget) logins() int {
+	const loginBytes, maxLogins = 32 << 10, 4000
+	return int(min(b.connections/loginBytes, maxLogins))
 }

@@ -1,7 +1,7 @@
 // Package node wires the layers of Ledgerline into one process.
 //
 // The layers start from the bottom up, and stop in the opposite order.
-// layers.go is the whole of it, and a good place to begin reading.
+// layers.go lists them in that order, and is a good place to begin reading.
 package node
 
 import (
@@ -10,20 +10,22 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/control/member"
-	"ledgerline/internal/disk"
-	"ledgerline/internal/fault"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/port"
-	"ledgerline/internal/raftlog"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/build"
+	"ledgerline/internal/base/certs"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control/member"
+	"ledgerline/internal/net/dial"
+	"ledgerline/internal/net/port"
+	"ledgerline/internal/storage/disk"
+	"ledgerline/internal/storage/raftlog"
 )
 
 const (
@@ -31,12 +33,12 @@ const (
 	// crashed, which loses nothing.
 	stopTimeout = 14 * time.Second
 	// minLifetime spaces out restarts.
-	minLifetime = time.Second
-	roomPoll    = 100 * time.Millisecond
+	minLifetime   = time.Second
+	diskSpacePoll = 100 * time.Millisecond
 )
 
-// ErrRestart says that the node can mend itself, but only in a new process. It
-// has not stopped: the caller must replace the process at once, as in a crash.
+// ErrRestart says that the node can repair itself, but only in a new process. The node has not
+// stopped: the caller must replace the process at once, as in a crash.
 var ErrRestart = errors.New("the node must start again")
 
 // A node is the layers that have started so far.
@@ -44,10 +46,15 @@ type node struct {
 	Config
 	layers
 	budget budget
-	disk   *disk.Watch
+	disk   *disk.Monitor
 	damage damage
 	port   *port.Port
 	mux    *http.ServeMux
+
+	credentials    *certs.Credentials // nil without Certs
+	dial, dialEtcd dial.Func          // to other nodes, and to the operator's etcd
+
+	etcdAwaits atomic.Pointer[[]string] // see selfReport
 
 	started  atomic.Bool             // set once every layer has
 	leaving  atomic.Bool             // set before any layer stops
@@ -64,9 +71,6 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	n := &node{Config: cfg, budget: divide(cfg.Memory), restarts: make(chan error)}
-	useHugePages(n.budget.heap)
-	debug.SetMemoryLimit(n.budget.heap)
-	shortenTimeSlices()
 
 	ended, young := make(chan error, 1), time.After(minLifetime)
 	go func() { ended <- n.run(ctx) }()
@@ -86,11 +90,11 @@ func (n *node) run(ctx context.Context) error {
 	defer fail(nil)
 	n.fail = fail
 	err := n.start(running)
-	if errors.Is(err, member.ErrFailed) && n.disk.Full() {
+	if disk.IsFull(err) || errors.Is(err, member.ErrFailed) && n.disk.Full() { // the next start waits for space
 		n.restart(err)
 	}
 	if err == nil {
-		slog.Info("node started", "id", n.plane.Self(), "address", n.Advertise, "memory", humanize.IBytes(uint64(n.Memory)))
+		slog.Info("node started", "id", n.plane.Self(), "version", build.Read().Version, "address", n.Advertise, "memory", humanize.IBytes(uint64(n.Memory)))
 		<-running.Done()
 		err = context.Cause(running)
 		slog.Info("node stopping", "cause", err)
@@ -101,28 +105,27 @@ func (n *node) run(ctx context.Context) error {
 	return errors.Join(err, n.stop())
 }
 
-// open claims the node's directory and its port.
+// open locks the node's directory and binds its port.
 func (n *node) open(context.Context) error {
-	lock, err := lockDirectory(n.Dir)
+	lock, err := lockDirectory(n.Dir, n.Certs)
 	if err != nil {
 		return err
 	}
 	n.onStop(func() { lock.Close() })
-	if n.port, err = port.Listen(n.Listen); err != nil {
+	if n.port, err = port.Listen(n.Listen, n.credentials, n.budget.logins()); err != nil {
 		return err
 	}
 	n.onStop(n.port.Close)
-	n.disk = disk.NewWatch(disk.FS, n.Dir)
+	n.disk = disk.NewMonitor(disk.FS, n.Dir)
 	n.spawn(n.disk.Run)
 	n.turnClientsAway()
 	n.serveHTTP()
-	n.spawn(spaceCollections)
 	return nil
 }
 
-// awaitRoom keeps a node on a full disk from failing at every start.
-func (n *node) awaitRoom(ctx context.Context) error {
-	for n.disk.Exhausted() && control.Sleep(ctx, roomPoll) {
+// awaitDiskSpace keeps a node on a full disk from failing at every start.
+func (n *node) awaitDiskSpace(ctx context.Context) error {
+	for n.disk.Exhausted() && async.Sleep(ctx, diskSpacePoll) {
 	}
 	return context.Cause(ctx)
 }
@@ -132,13 +135,13 @@ func (n *node) whyClosed() *pgerr.Error {
 	case n.leaving.Load():
 		return errLeaving
 	case n.disk.Exhausted():
-		return errNoRoom
+		return errNoDiskSpace
 	}
 	return errStarting
 }
 
-// readiness returns why the node should get no clients, or nil. A node that has
-// become ready also does its part for its peers, so that the next may be stopped.
+// readiness returns why the node should get no clients, or nil. A ready node's replicas and etcd
+// member have also caught up, so a rolling restart may go on to the next node.
 func (n *node) readiness() error {
 	if !n.started.Load() || n.leaving.Load() {
 		return n.whyClosed()
@@ -150,9 +153,12 @@ func (n *node) readiness() error {
 	return err
 }
 
-// fit reports whether the node should lead shards.
-func (n *node) fit() bool {
-	return n.leases.Check() == nil && !n.leaving.Load() && !n.damage.found.Load() && !fault.On("node.unfit")
+// canLead reports whether the node should lead shards.
+func (n *node) canLead() bool {
+	if fault.On("node.cannot-lead") {
+		return false
+	}
+	return n.leases.Check() == nil && !n.leaving.Load() && !n.damage.found.Load()
 }
 
 // onStop has stop called before the stops of everything that started earlier.
@@ -169,7 +175,7 @@ func (n *node) closeOnStop(what string, closeIt func() error) {
 }
 
 // spawn runs a layer's background work until it is that layer's turn to stop.
-func (n *node) spawn(work func(context.Context)) { n.onStop(control.Spawn(work)) }
+func (n *node) spawn(work func(context.Context)) { n.onStop(async.Spawn(work)) }
 
 // restart has Run return ErrRestart. It never returns.
 func (n *node) restart(cause error) {
@@ -177,8 +183,8 @@ func (n *node) restart(cause error) {
 	select {}
 }
 
-// stopOn stops the node if a layer reports that it has failed. If the next
-// start will mend that, it starts again instead.
+// stopOn stops the node if a layer reports that it has failed. If a restart can repair the failure,
+// it restarts the node instead.
 func (n *node) stopOn(failed <-chan error) {
 	n.spawn(func(ctx context.Context) {
 		select {
@@ -192,8 +198,8 @@ func (n *node) stopOn(failed <-chan error) {
 	})
 }
 
-// stop lets the node's clients finish, and then each layer hands over what it
-// leads while those below still work.
+// stop lets the node's clients finish. Then it stops the layers from the top down, so that each can
+// transfer its leaderships while the layers below it still work.
 func (n *node) stop() error {
 	n.leaving.Store(true)
 	stopped := make(chan struct{})

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"ledgerline/internal/admission"
-	"ledgerline/internal/fault"
-	"ledgerline/internal/pace"
-	"ledgerline/internal/replica"
-	"ledgerline/internal/utilization"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/resource/utilization"
 )
 
 // A usageMeter tells the replicas how busy their node is.

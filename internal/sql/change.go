@@ -7,248 +7,287 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/change"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
-	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/sql/system"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-const (
-	// submitGrace is how long a job may take to be recorded once its statement
-	// is cancelled. Giving up at once could leave a job whose id nobody knows.
-	submitGrace = 5 * time.Second
-	// rollbackPatience is how long a cancelled statement waits for its job to be undone.
-	rollbackPatience = time.Minute
-)
-
-// A schemaChange is a DDL statement that has been checked, as jobs to be run in turn.
-type schemaChange struct {
-	command string
-	jobs    []func(context.Context) (change.JobID, error)
-	skipOn  pgerr.Code // the error that IF EXISTS or IF NOT EXISTS makes a notice of
-}
-
-var jobColumns = []Column{{Name: "job_id", Type: datum.Int8.Type()}}
+var jobColumns = []plan.Column{{Name: "job_id", Type: datum.Int8.Type()}}
 
 func isDetachable(tree *pg.Node) bool {
-	return tree.GetIndexStmt() != nil || tree.GetDropStmt().GetRemoveType() == pg.ObjectType_OBJECT_INDEX
+	return tree.GetIndexStmt() != nil || tree.GetReindexStmt() != nil || tree.GetAlterTableStmt().GetObjtype() == pg.ObjectType_OBJECT_TABLE || tree.GetDropStmt().GetRemoveType() == pg.ObjectType_OBJECT_INDEX
 }
 
-// changeSchema runs DDL. A job cannot be part of a transaction, so what the
-// block has done is committed first: but not for a statement that is plainly wrong.
-func (s *Session) changeSchema(ctx context.Context, p *Portal) (command string, err error) {
-	schema, err := s.schema(ctx)
+// jobs returns the node's jobs, as the session's user may use them.
+func (s *Session) jobs() *change.Jobs {
+	if s.restrictedBy != nil {
+		return s.engine.Jobs.Restricted()
+	}
+	return s.engine.Jobs
+}
+
+// changeSchema runs DDL as jobs of its own. A job cannot be part of a transaction, so the block's
+// work is committed first. The statement is checked before that, so that a mistake commits nothing.
+// alter submits it, if it is an ALTER TABLE.
+func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc) (command string, err error) {
+	q := p.target.query
+	schema, err := s.planner.schema(ctx)
 	if err != nil {
 		return "", err
 	}
-	c, err := (&changePlanner{s, s.engine.Jobs, schema, p.target.query.text}).plan(p.target.query.tree)
-	switch {
-	case err != nil:
-		return "", err
-	case s.block.readOnly:
-		return "", readOnlyError(c.command)
-	case s.block.kind == explicit || s.block.txn != nil:
-		s.noticef("%s is not transactional: the transaction so far is committed first, and ROLLBACK will undo neither", c.command)
+	c := changePlanner{
+		schemaChange: schemaChange{jobs: s.jobs(), notices: s.notices, detach: s.settings.Detach && isDetachable(q.tree)},
+		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
+		cluster: s.engine.Cluster, alter: alter,
 	}
-	if err := s.commitEarly(ctx, p); err != nil {
+	defer c.env.Memory.Close()
+	if err := c.plan(q.tree); err != nil {
 		return "", err
 	}
-	changed := false
-	for i, submit := range c.jobs {
-		switch err := s.runJob(ctx, p, submit); {
-		case err == nil:
-			changed = true
-		case pgerr.Is(err, c.skipOn):
-			s.notice(pgerr.New(c.skipOn, "%v, skipping", err))
-		case changed: // its own code would say that nothing was done
-			return "", pgerr.New(pgerr.CompletionUnknown, "%s stopped after %d of its %d objects: %v", c.command, i, len(c.jobs), err)
-		default:
-			return "", err
+	if err := s.block.checkWritable(c.command); err != nil {
+		return "", err
+	}
+	if s.block.kind == explicit || s.block.txn != nil {
+		s.notices.warn(pgerr.New(pgerr.Warning, "%s is not transactional: the transaction so far is committed first, and ROLLBACK will undo neither", c.command))
+	}
+	if err := s.block.commitEarly(ctx, p, c.command); err != nil {
+		return "", err
+	}
+	changed, err := c.run(ctx, func(id change.JobID) error {
+		// ledgerline.detach may have changed since the client was told whether to expect a row.
+		if p.Statement.Columns != nil {
+			return p.sendRow(s.client, []datum.Datum{datum.NewInt(int64(id))})
 		}
+		if c.detach {
+			s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "job %d has started", id))
+		}
+		return nil
+	})
+	// An unknown outcome is noted only in an explicit block. An implicit one ends with this error, which says as much.
+	if changed && err == nil || s.block.kind == explicit && pgerr.Is(err, pgerr.CompletionUnknown) {
+		s.block.noteCommitted(q.text, err)
 	}
-	if p.Statement.Columns != nil {
-		err = s.announce(p)
+	if err == nil && p.Statement.Columns != nil {
+		err = p.sendHeader(s.client)
 	}
 	return c.command, err
 }
 
-func (s *Session) runJob(ctx context.Context, p *Portal, submit func(context.Context) (change.JobID, error)) error {
-	if err := context.Cause(ctx); err != nil {
-		return err
-	}
-	patient, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	defer cancel(nil)
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(submitGrace, func() { cancel(context.Cause(ctx)) }) })()
-	id, err := submit(patient)
-	if err != nil {
-		return err
-	}
-	detach := s.settings.Detach && isDetachable(p.target.query.tree)
-	if !detach || ctx.Err() != nil {
-		if err := s.awaitJob(ctx, id); err != nil {
-			return err
-		}
-	}
-	// The setting may have changed since the client was told whether a row is coming.
-	if p.Statement.Columns != nil {
-		return s.sendRow(p, []datum.Datum{datum.NewInt(int64(id))})
-	}
-	if detach {
-		s.noticef("job %d has started", id)
-	}
-	return nil
-}
-
-// awaitJob returns a job's outcome. A cancel request or a timeout rolls the job
-// back; whatever else ends the wait, such as a lost connection, leaves it running.
-func (s *Session) awaitJob(ctx context.Context, id change.JobID) error {
-	jobs := s.engine.Jobs
-	err := jobs.Wait(ctx, id)
-	cause := context.Cause(ctx)
-	if err == nil || !pgerr.Is(cause, pgerr.QueryCanceled) {
-		return err
-	}
-	undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackPatience)
-	defer cancel()
-	return jobs.Abandon(undoing, id, pgerr.From(cause))
-}
-
-// A changePlanner checks a DDL statement against a schema.
+// A changePlanner checks a DDL statement against a schema, and fills in its schemaChange.
 type changePlanner struct {
-	session *Session
-	jobs    *change.Jobs
+	schemaChange
+	options plan.Options
 	schema  *catalog.Schema
 	text    string
+	env     *expr.Env
+	user    access.User
+	cluster system.Cluster
+	alter   submitFunc
+
+	roleChanges []catalog.RoleChange // those of its jobs
 }
 
-func (c *changePlanner) options() plan.Options { return c.session.settings.Planner }
-
-func (c *changePlanner) plan(tree *pg.Node) (schemaChange, error) {
+func (c *changePlanner) plan(tree *pg.Node) error {
 	switch statement := tree.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return c.createTable(statement.CreateStmt)
 	case *pg.Node_IndexStmt:
 		return c.createIndex(statement.IndexStmt)
+	case *pg.Node_ReindexStmt:
+		return c.reindex(statement.ReindexStmt)
 	case *pg.Node_DropStmt:
 		return c.drop(statement.DropStmt)
 	case *pg.Node_TruncateStmt:
 		return c.truncate(statement.TruncateStmt)
+	case *pg.Node_CreateRoleStmt:
+		roleChange, err := access.CreateRole(statement.CreateRoleStmt)
+		return c.defineRole("CREATE ROLE", roleChange, err)
+	case *pg.Node_AlterRoleStmt:
+		roleChange, err := access.AlterRole(statement.AlterRoleStmt, c.user)
+		return c.defineRole("ALTER ROLE", roleChange, err)
+	case *pg.Node_DropRoleStmt:
+		return c.dropRoles(statement.DropRoleStmt)
+	case *pg.Node_GrantStmt:
+		return c.grant(statement.GrantStmt)
 	case *pg.Node_AlterTableStmt:
 		if statement.AlterTableStmt.Objtype == pg.ObjectType_OBJECT_INDEX {
 			return c.alterIndex(statement.AlterTableStmt)
 		}
+		if c.alter != nil {
+			c.command = "ALTER TABLE"
+			c.add(c.alter)
+			return nil
+		}
 	}
-	return schemaChange{}, plan.Unsupported(tree)
+	return plan.Unsupported(tree)
 }
 
-func newChange(command string, skip bool, on pgerr.Code) schemaChange {
-	if !skip {
-		on = ""
+// setCommand names the statement. If it has IF EXISTS or IF NOT EXISTS, the given error is skipped.
+func (c *changePlanner) setCommand(command string, conditional bool, skipOn pgerr.Code) {
+	c.command = command
+	if conditional {
+		c.skipOn = skipOn
 	}
-	return schemaChange{command: command, skipOn: on}
 }
 
-func (sc *schemaChange) add(job func(context.Context) (change.JobID, error)) {
-	sc.jobs = append(sc.jobs, job)
-}
+func (c *changePlanner) add(submit submitFunc) { c.submits = append(c.submits, submit) }
 
-func (c *changePlanner) createTable(statement *pg.CreateStmt) (schemaChange, error) {
-	sc := newChange("CREATE TABLE", statement.IfNotExists, pgerr.DuplicateTable)
-	t, primaryKey, err := ddl.Table(statement, c.options().Zone)
-	if err == nil && !c.options().Public(statement.Relation) {
-		err = pgerr.New(pgerr.InvalidSchemaName, `tables can be created only in the schema "public"`)
+func (c *changePlanner) createTable(statement *pg.CreateStmt) error {
+	c.setCommand("CREATE TABLE", statement.IfNotExists, pgerr.DuplicateTable)
+	t, primaryKey, err := (&ddl.Context{Edit: c.schema.Edit(), Env: c.env, Options: c.options}).Table(statement)
+	if err == nil && !c.options.Public(statement.Relation) {
+		err = ddl.ErrNotPublic
 	}
-	sc.add(func(ctx context.Context) (change.JobID, error) { return c.jobs.CreateTable(ctx, c.text, t, primaryKey) })
-	return sc, err
+	c.add(func(ctx context.Context) (change.JobID, error) { return c.jobs.CreateTable(ctx, c.text, t, primaryKey) })
+	return err
 }
 
-func (c *changePlanner) createIndex(statement *pg.IndexStmt) (schemaChange, error) {
-	sc := newChange("CREATE INDEX", statement.IfNotExists, pgerr.DuplicateTable)
-	t, err := c.options().Table(c.schema, statement.Relation)
+func (c *changePlanner) createIndex(statement *pg.IndexStmt) error {
+	c.setCommand("CREATE INDEX", statement.IfNotExists, pgerr.DuplicateTable)
+	t, err := c.options.Table(c.schema, statement.Relation)
 	if err != nil {
-		return sc, err
+		return err
 	}
-	index, err := ddl.Index(statement, t, c.options().Zone)
-	sc.add(func(ctx context.Context) (change.JobID, error) {
-		return c.jobs.CreateIndex(ctx, c.text, t.ID, index, c.session.notice)
+	index, err := ddl.Index(statement, t, ddl.NewBinder(c.env, c.options, c.schema))
+	c.add(func(ctx context.Context) (change.JobID, error) {
+		return c.jobs.CreateIndex(ctx, c.text, t.ID, index, c.notices.notice)
 	})
-	return sc, err
+	return err
+}
+
+// reindex ignores CONCURRENTLY, since it is always online. Of a table it rebuilds the secondary indexes, one after another.
+func (c *changePlanner) reindex(statement *pg.ReindexStmt) error {
+	c.command = "REINDEX"
+	for _, item := range statement.Params {
+		if option := item.GetDefElem().Defname; option != "concurrently" && option != "verbose" {
+			return pgerr.Unsupported("the option %s of REINDEX", option)
+		}
+	}
+	var names []string
+	switch name := statement.Relation; {
+	case name == nil:
+		return pgerr.Unsupported("REINDEX of a schema or a database")
+	case statement.Kind == pg.ReindexObjectType_REINDEX_OBJECT_INDEX && c.options.Public(name):
+		names = []string{name.Relname}
+	default:
+		t, err := c.options.Table(c.schema, name)
+		if err != nil {
+			return err
+		}
+		if t.Alteration != nil { // whose hidden indexes no statement can name
+			return c.schema.CheckIdle(t)
+		}
+		for _, index := range t.Indexes[1:] {
+			if index.Hidden { // its name may be that of another index
+				return catalog.InUse("cannot reindex %q because it is being altered", t.Name)
+			}
+			names = append(names, index.Name)
+		}
+	}
+	for _, name := range names {
+		if err := change.CheckReindex(c.schema, name); err != nil {
+			return err
+		}
+		c.add(func(ctx context.Context) (change.JobID, error) {
+			return c.jobs.Reindex(ctx, c.text, name, c.notices.notice)
+		})
+	}
+	return nil
+}
+
+// warnIfInUse warns of the drop of an index that has been read in the last few minutes. If that cannot be learned quickly, it is silent.
+func (c *changePlanner) warnIfInUse(ctx context.Context, index *catalog.Index) {
+	const recently, timeout = 10 * time.Minute, time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if ago, read := c.cluster.LastRead(ctx, index); read && ago < recently {
+		c.notices.warn(pgerr.New(pgerr.Warning, "index %q was read %s ago", index.Name, ago.Round(time.Second)).
+			WithDetail("The queries that read it may become slow, and building it again takes time.").
+			WithHint("Next time, hide it first: ALTER INDEX %s SET (visible = false) can be undone at once.", expr.QuoteIdentifier(index.Name)))
+	}
 }
 
 // addNamed adds a job on an object that is given by name. A missing object is
-// found now, so that a statement about several does not stop half way.
-func (c *changePlanner) addNamed(sc *schemaChange, kind string, name *pg.RangeVar, job func(context.Context) (change.JobID, error)) error {
-	if _, index := c.schema.Index(name.Relname); c.options().Public(name) && (index != nil || c.schema.Table(name.Relname) != nil) {
-		sc.add(job)
+// reported now, so that a statement about several objects does not stop half way.
+func (c *changePlanner) addNamed(kind string, name *pg.RangeVar, submit submitFunc) error {
+	if _, index := c.schema.Index(name.Relname); c.options.Public(name) && (index != nil || c.schema.Table(name.Relname) != nil) {
+		c.add(submit)
 		return nil
 	}
 	missing := pgerr.New(missingCodes[kind], "%s %q does not exist", kind, name.Relname)
-	if sc.skipOn == "" {
+	if c.skipOn == "" {
 		return missing
 	}
-	sc.add(func(context.Context) (change.JobID, error) { return 0, missing })
+	c.add(func(context.Context) (change.JobID, error) { return 0, missing })
 	return nil
 }
 
 var missingCodes = map[string]pgerr.Code{"table": pgerr.UndefinedTable, "index": pgerr.UndefinedObject}
 
-// drop needs no word on CASCADE: nothing depends on a table but its indexes.
-func (c *changePlanner) drop(statement *pg.DropStmt) (schemaChange, error) {
+// drop ignores CASCADE and RESTRICT, since nothing depends on a table except its indexes.
+func (c *changePlanner) drop(statement *pg.DropStmt) error {
 	object := strings.ReplaceAll(strings.TrimPrefix(statement.RemoveType.String(), "OBJECT_"), "_", " ")
 	kind, drop, check := strings.ToLower(object), c.jobs.DropTable, change.CheckDropTable
-	sc := newChange("DROP "+object, statement.MissingOk, missingCodes[kind])
+	c.setCommand("DROP "+object, statement.MissingOk, missingCodes[kind])
 	if kind == "index" {
 		drop, check = c.jobs.DropIndex, change.CheckDropIndex
 	} else if kind != "table" {
-		return sc, pgerr.Unsupported("%s", sc.command)
+		return pgerr.Unsupported("%s", c.command)
 	}
 	seen := map[string]bool{}
 	for _, item := range statement.Objects {
-		parts := append([]string{"", ""}, syntax.Names(item.GetList().Items)...)
-		name := &pg.RangeVar{Catalogname: parts[len(parts)-3], Schemaname: parts[len(parts)-2], Relname: parts[len(parts)-1]}
+		name := ddl.RelationName(item)
 		if seen[name.Relname] {
 			continue
 		}
 		seen[name.Relname] = true
-		job := func(ctx context.Context) (change.JobID, error) { return drop(ctx, c.text, name.Relname) }
-		if err := c.addNamed(&sc, kind, name, job); err != nil {
-			return sc, err
+		submit := func(ctx context.Context) (change.JobID, error) {
+			if _, index := c.schema.Index(name.Relname); index != nil && !index.Invisible {
+				c.warnIfInUse(ctx, index)
+			}
+			return drop(ctx, c.text, name.Relname)
 		}
-		if err := check(c.schema, name.Relname); err != nil && c.options().Public(name) && !pgerr.Is(err, sc.skipOn) {
-			return sc, err
+		if err := c.addNamed(kind, name, submit); err != nil {
+			return err
+		}
+		if err := check(c.schema, name.Relname); err != nil && c.options.Public(name) && !pgerr.Is(err, c.skipOn) {
+			return err
 		}
 	}
-	return sc, nil
+	return nil
 }
 
-func (c *changePlanner) truncate(statement *pg.TruncateStmt) (schemaChange, error) {
-	sc := schemaChange{command: "TRUNCATE TABLE"}
+// truncate checks every table now, so that a statement about several does not stop half way.
+func (c *changePlanner) truncate(statement *pg.TruncateStmt) error {
+	c.command = "TRUNCATE TABLE"
 	for _, item := range statement.Relations {
-		t, err := c.options().Table(c.schema, item.GetRangeVar())
-		if err == nil { // now, so that a statement about several does not stop half way
+		t, err := c.options.Table(c.schema, item.GetRangeVar())
+		if err == nil {
 			err = change.CheckTruncateTable(c.schema, t.Name)
 		}
 		if err != nil {
-			return sc, err
+			return err
 		}
-		sc.add(func(ctx context.Context) (change.JobID, error) {
+		c.add(func(ctx context.Context) (change.JobID, error) {
 			return c.jobs.TruncateTable(ctx, c.text, t.Name, statement.RestartSeqs)
 		})
 	}
-	return sc, nil
+	return nil
 }
 
-func (c *changePlanner) alterIndex(statement *pg.AlterTableStmt) (schemaChange, error) {
-	sc := newChange("ALTER INDEX", statement.MissingOk, pgerr.UndefinedObject)
+func (c *changePlanner) alterIndex(statement *pg.AlterTableStmt) error {
+	c.setCommand("ALTER INDEX", statement.MissingOk, pgerr.UndefinedObject)
 	visible, err := ddl.Visibility(statement)
 	if err != nil {
-		return sc, err
+		return err
 	}
-	err = c.addNamed(&sc, "index", statement.Relation, func(ctx context.Context) (change.JobID, error) {
+	return c.addNamed("index", statement.Relation, func(ctx context.Context) (change.JobID, error) {
 		return c.jobs.SetVisible(ctx, c.text, statement.Relation.Relname, visible)
 	})
-	return sc, err
 }

@@ -1,29 +1,21 @@
 package sql
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"slices"
 	"time"
 
-	"ledgerline/internal/clock"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
 )
 
-// What a Client needs to know of a COPY.
-type (
-	Copy       = plan.Copy
-	CopyFormat = plan.CopyFormat
-)
-
-// The formats of COPY.
-const (
-	CopyText   = plan.CopyText
-	CopyCSV    = plan.CopyCSV
-	CopyBinary = plan.CopyBinary
-)
+// savedChunkBytes is the size at which a chunk of a copyLoader's saved rows is full.
+const savedChunkBytes = 32 << 10
 
 // A CopyReader parses the data of a COPY FROM.
 type CopyReader interface {
@@ -37,14 +29,37 @@ type CopyReader interface {
 // A CopyWriter prints the data of a COPY TO.
 type CopyWriter interface {
 	Row(row []datum.Datum) error
-	Close() error // ends the data, if all went well
+	Close() error // ends the data; it is not called after an error
 }
 
+// restrictCopy applies ledgerline.copy_shard to a statement, if that is a COPY TO.
+func (s *Session) restrictCopy(q *query, at *table.Statement) error {
+	switch statement := q.tree.GetCopyStmt(); {
+	case s.settings.CopyShards == 0 || statement == nil || statement.IsFrom:
+	case statement.Relation == nil || s.block.txn.WroteSince(table.Savepoint{}):
+		return pgerr.Unsupported("ledgerline.copy_shard for a query, or after a write in the same transaction,")
+	default:
+		at.ScanOnly(hashspace.Part(s.settings.CopyShard, s.settings.CopyShards))
+	}
+	return nil
+}
+
+// rowsPerYield is about a hundred microseconds of a COPY's work.
+const rowsPerYield = 64
+
+// copyOut sends the rows of a started COPY TO.
 func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
+	var paced *pace.Worker
+	if s.settings.CopyPaced {
+		paced = s.engine.Backfill.NewPacedWorker()
+	}
 	c := p.target.plan.Copy
-	p.shown = true
+	p.sent = true
 	writer, err := s.client.CopyOut(c)
 	for count := int64(0); err == nil; count++ {
+		if paced != nil && count%rowsPerYield == 0 {
+			paced.Yield(false)
+		}
 		var row []datum.Datum
 		if row, err = p.run.Next(ctx); err != nil {
 			break
@@ -52,128 +67,128 @@ func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
 		if row == nil {
 			return tagOf(p.target.plan.Plan, count), writer.Close()
 		}
-		err = writer.Row(row[:len(c.Columns)])
+		err = p.run.Deliver(row[:len(c.Columns)], writer.Row)
 	}
 	return Tag{}, err
 }
 
-// copyIn loads the client's rows: as one statement, or with
-// ledgerline.copy_batch_rows as a series of transactions.
-func (s *Session) copyIn(ctx context.Context, p *Portal, autocommit bool) (Tag, error) {
-	f := &feed{client: s.client, copy: p.target.plan.Copy, batchRows: s.settings.CopyBatchRows, keep: autocommit}
-	if f.batchRows > 0 && s.block.kind == explicit {
-		s.noticef("ledgerline.copy_batch_rows does not apply inside a transaction block")
-		f.batchRows = 0
-	}
-	if f.batchRows == 0 || s.block.readOnly {
-		count, err := s.copyBatch(ctx, p, f, autocommit)
-		if err != nil {
-			return Tag{}, f.explain(err, 0)
-		}
-		return tagOf(p.target.plan.Plan, count), nil
-	}
-	if err := s.commitEarly(ctx, p); err != nil {
-		return Tag{}, err
-	}
-	f.keep = true
-	load := batchedCopy{Session: s, portal: p, feed: f}
-	if err := load.run(ctx); err != nil {
-		return Tag{}, f.explain(err, load.committed)
-	}
-	return tagOf(p.target.plan.Plan, load.committed), nil
+// A copyLoader runs one COPY FROM: as a single statement, or with
+// ledgerline.copy_batch_rows as a series of transactions, one for each batch.
+//
+// The client cannot send a row twice, so the loader saves the rows of a batch that
+// may have to be retried. They take less memory than the transaction's writes,
+// which are bounded.
+type copyLoader struct {
+	session    *Session
+	portal     *Portal
+	batchRows  int64 // 0 if all rows are one batch
+	autocommit bool  // each batch commits by itself, and is retried after a conflict
+
+	reader        CopyReader // nil until the first row is wanted
+	ended         bool       // the reader has returned io.EOF
+	read          int64      // rows of this batch that came from the reader
+	onLine        bool       // the current row is the reader's latest, so its line is known
+	saved, replay [][]byte   // chunks of whole rows, so that growing never copies them all
 }
 
-// copyBatch writes the feed's current batch from its beginning.
-func (s *Session) copyBatch(ctx context.Context, p *Portal, f *feed, autocommit bool) (int64, error) {
-	for attempt := 1; ; attempt++ {
-		count, err := s.bufferBatch(ctx, p, f, autocommit)
-		if err == nil && autocommit {
-			err = s.commitWrites(ctx)
+func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
+	s := l.session
+	l.batchRows = s.settings.CopyBatchRows
+	if l.batchRows > 0 && s.block.kind == explicit {
+		s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "ledgerline.copy_batch_rows does not apply inside a transaction block"))
+		l.batchRows = 0
+	}
+	batched := l.batchRows > 0 && !s.block.readOnly
+	l.autocommit = autocommit || batched
+	if batched {
+		if err := s.block.commitEarly(ctx, l.portal, "COPY"); err != nil {
+			return Tag{}, err
 		}
-		if err == nil || !autocommit || !s.prepareRetry(ctx, err, attempt) {
+	}
+	var total int64
+	for !l.ended {
+		count, err := l.writeBatch(ctx)
+		if err != nil {
+			return Tag{}, l.annotate(err, total)
+		}
+		total += count
+	}
+	if batched && total > 0 {
+		s.block.noteCommitted(l.portal.target.query.text, nil)
+	}
+	return tagOf(l.portal.target.plan.Plan, total), nil
+}
+
+// writeBatch writes the next batch, and returns its number of rows.
+func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
+	s, p := l.session, l.portal
+	l.saved, l.read = nil, 0
+	defer func() { p.run.Feed = nil }() // otherwise an idle session would keep the saved rows in memory
+	for attempt := 1; ; attempt++ {
+		if err = s.start(ctx, p, l.autocommit, time.Now()); err == nil {
+			l.replay, p.run.Feed = slices.Clone(l.saved), l.nextRow
+			count, err = s.write(ctx, p, l.autocommit)
+		}
+		if err == nil || !l.autocommit || !retryable(err, attempt) {
 			return count, err
 		}
+		s.block.rollbackWrites()
+		backOff(ctx, attempt)
 	}
 }
 
-// bufferBatch adds the feed's current batch to the session's transaction.
-func (s *Session) bufferBatch(ctx context.Context, p *Portal, f *feed, autocommit bool) (int64, error) {
-	if err := s.start(ctx, p, autocommit, time.Now()); err != nil {
-		return 0, err
-	}
-	f.replay, p.run.Feed = slices.Clone(f.kept), f.next
-	defer func() { p.run.Feed = nil }() // or an idle session would hold the rows
-	return p.run.Drain(ctx, 0)
-}
-
-// A batchedCopy reads each batch while the one before it commits. Commits do not
-// overlap, so what has been committed is always the first so many rows.
-type batchedCopy struct {
-	*Session
-	portal    *Portal
-	feed      *feed
-	committed int64 // rows
-
-	pending chan error // tells how the commit under way has ended; nil if there is none
-	rows    int64      // of that commit
-	kept    [][]byte   // likewise
-	time    clock.Timestamp
-}
-
-func (c *batchedCopy) run(ctx context.Context) error {
-	for !c.feed.ended {
-		c.feed.kept, c.feed.taken = nil, 0
-		rows, err := c.bufferBatch(ctx, c.portal, c.feed, true)
-		crowded := c.pending != nil && pgerr.Is(err, pgerr.OutOfMemory)
-		if earlier := c.awaitCommit(ctx); earlier != nil {
-			return earlier
+// nextRow fills in the batch's next row: first those saved by earlier attempts, then the client's.
+func (l *copyLoader) nextRow(row []datum.Datum) (ok bool, err error) {
+	l.onLine = false
+	if len(l.replay) > 0 {
+		l.replay[0], err = datum.DecodeValues(l.replay[0], row)
+		if len(l.replay[0]) == 0 {
+			l.replay = l.replay[1:]
 		}
-		switch {
-		case err == nil && c.block.txn != nil:
-			c.startCommit(ctx, rows)
-		case err == nil || crowded || c.prepareRetry(ctx, err, 1):
-			c.rollbackWrites()
-			if rows, err = c.copyBatch(ctx, c.portal, c.feed, true); err != nil {
-				return err
-			}
-			c.committed += rows
-		default:
-			return err
+		return true, err
+	}
+	if l.ended || l.batchRows > 0 && l.read == l.batchRows {
+		return false, nil
+	}
+	if l.reader == nil {
+		if l.reader, err = l.session.client.CopyIn(l.portal.target.plan.Copy); err != nil {
+			return false, err
 		}
 	}
-	return c.awaitCommit(ctx)
+	if err := l.reader.Next(row); err != nil {
+		l.ended = err == io.EOF
+		if l.ended {
+			return false, nil
+		}
+		return false, err
+	}
+	if l.autocommit {
+		l.save(row)
+	}
+	l.read++
+	l.onLine = true
+	return true, nil
 }
 
-func (c *batchedCopy) startCommit(ctx context.Context, rows int64) {
-	t, done := c.block.txn, make(chan error, 1)
-	c.block.txn, c.pending, c.rows, c.kept = nil, done, rows, c.feed.kept
-	go func() {
-		var err error
-		defer func() {
-			if failure := recover(); failure != nil {
-				err = panicked(failure)
-			}
-			done <- err
-		}()
-		c.time, err = t.Commit(ctx)
-	}()
+func (l *copyLoader) save(row []datum.Datum) {
+	if len(l.saved) == 0 {
+		l.saved = append(l.saved, nil)
+	} else if len(l.saved[len(l.saved)-1]) >= savedChunkBytes {
+		l.saved = append(l.saved, make([]byte, 0, savedChunkBytes+savedChunkBytes/8)) // a chunk's last row passes the limit
+	}
+	last := &l.saved[len(l.saved)-1]
+	*last = datum.AppendValues(*last, row)
 }
 
-// awaitCommit sees the commit under way through. To try its batch again, it first
-// rolls back the next.
-func (c *batchedCopy) awaitCommit(ctx context.Context) error {
-	if c.pending == nil {
-		return nil
+// annotate adds the line number to an error about one row, and says how many rows were committed.
+func (l *copyLoader) annotate(err error, committed int64) error {
+	annotated := *pgerr.From(err)
+	// A transaction block checks many rows for duplicates at once, so the line of one is not known.
+	if l.onLine && (l.autocommit || annotated.Code != pgerr.UniqueViolation) {
+		annotated.Where = fmt.Sprintf("COPY %s, line %d", l.portal.target.plan.Copy.Table, l.reader.Line())
 	}
-	err := <-c.pending
-	c.pending, c.lastCommit = nil, cmp.Or(c.time, c.lastCommit)
-	if err != nil && c.prepareRetry(ctx, err, 1) {
-		_, err = c.copyBatch(ctx, c.portal, &feed{kept: c.kept, ended: true}, true)
+	if committed > 0 {
+		annotated.Hint = fmt.Sprintf("The first %d rows were committed.", committed)
 	}
-	if err != nil {
-		c.feed.onLine = false
-		return err
-	}
-	c.committed += c.rows
-	return nil
+	return &annotated
 }

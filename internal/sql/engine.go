@@ -1,95 +1,122 @@
-// Package sql runs the statements of client sessions.
+// Package sql is the gateway's SQL layer. It runs the statements of client
+// sessions, with PostgreSQL's rules for transaction blocks, prepared statements
+// and portals.
 //
-// A statement's text is parsed once per node (cache.go) and planned once per
-// schema version (package plan). Each execution takes a schema and a timestamp
-// from package table, checks that its plan is still good for both, and pulls
-// rows from package exec (run.go). Schema changes become jobs (change.go).
+// A node parses a statement's text once, and plans it once for each schema
+// version. Each execution takes a schema and an MVCC read timestamp from package
+// table, checks that its plan is valid for both, and pulls rows from package exec.
+// DDL edits the transaction's private schema (private.go), unless it needs an F1 job of its own.
+//
+// A Session drives each statement (run.go). Its parts own the state:
+//
+//	txnBlock      the transaction block and its savepoints (block.go)
+//	variables     SET, SHOW, and what system functions see of the session (variables.go)
+//	statementSet  the prepared statements (prepared.go)
+//	portalSet     the portals (portal.go)
+//	planner       the choice between a cached plan and a new one (planner.go)
+//
+// The node's sessions share a planCache (plancache.go). A copyLoader (copy.go)
+// or a schemaChange (job.go) lasts for one statement.
 //
 // Invariants:
 //
 //  1. Every statement runs in a transaction block: the client's, or an implicit
 //     one that ends with the query or at Sync.
-//  2. An error fails the block. Nothing more is written in it unless the client
-//     rolls back to a savepoint.
-//  3. A statement that is a transaction by itself is run again after a conflict,
-//     and a write shows the client nothing until it can no longer be run again.
-//  4. A plan never outlives its schema version, and never reads an index that
-//     became readable after the statement's snapshot.
+//  2. An error fails the block. A failed block commits nothing, unless the client
+//     first rolls back to a savepoint.
+//  3. An autocommit statement is retried after a conflict, and a write sends the
+//     client nothing until it can no longer be retried.
+//  4. A plan runs only under the schema version that it was made for, and never
+//     reads an index that became readable after the statement's snapshot.
+//  5. Closing a session's statements and portals returns all the memory that was
+//     charged for them.
+//  6. A statement is planned, and run, only after package access has allowed it under
+//     the schema version that it is planned or run with (role.go).
 package sql
 
 import (
 	"strconv"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/resource/latency"
+	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/exec"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/system"
 	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
 )
 
-// Config lists what an Engine stands on.
+// Config lists an Engine's dependencies and memory limits.
 type Config struct {
 	system.Cluster
 	Tables    *table.DB
 	Sequences *catalog.Sequences
 
-	StatementBytes int64  // for the trees and plans of large statements
-	WorkBytes      int64  // for the sorts and groups of all statements together
-	SpillDir       string // where those go that need more
+	StatementBytes int64        // for the parse trees and plans of large statements
+	SessionBytes   int64        // for the prepared statements and portals of all sessions
+	Work           *quota.Quota // for expressions, sorts and groups
+	SpillDir       string       // where sorts and groups spill when Work is exhausted
 }
 
-// An Engine is what the sessions of a node share.
+// An Engine holds what the sessions of a node share.
 type Engine struct {
 	Config
-	system    *plan.System
-	workspace *exec.Workspace
-	room      *admission.Room
+	ReadLatency, WriteLatency latency.History
 
-	queries, largeQueries cache
+	system        *plan.System
+	rules         access.Rules
+	workspace     *exec.Workspace
+	plans         *planCache
+	largeQuota    *quota.Quota // see largeReservation
+	preparedQuota *quota.Quota // see preparedMemory
 }
 
 // New returns an Engine. It has no goroutines of its own.
 func New(config Config) *Engine {
+	views, rules := config.Cluster.System(config.Sequences)
 	return &Engine{
-		Config:    config,
-		system:    config.Cluster.System(config.Sequences),
-		workspace: exec.NewWorkspace(config.WorkBytes, config.SpillDir),
-		room:      admission.NewRoom("statement", config.StatementBytes),
-
-		queries:      cache{capacity: maxCachedText, heaviest: maxCachedQuery},
-		largeQueries: cache{capacity: config.StatementBytes / 2, heaviest: config.StatementBytes / 2},
+		Config:        config,
+		system:        views,
+		rules:         rules,
+		workspace:     exec.NewWorkspace(config.Work, config.SpillDir),
+		plans:         newPlanCache(config.StatementBytes / 2),
+		largeQuota:    quota.New(config.StatementBytes),
+		preparedQuota: quota.New(config.SessionBytes),
 	}
 }
 
-// A Client is the other end of a session. Slices passed to it are good only
+// A Client receives a session's results. Slices passed to it are valid only
 // during the call. An error from it ends the statement.
 type Client interface {
 	Notice(severity string, notice *pgerr.Error)
 	ParameterStatus(name, value string)
-	Columns(columns []Column) error // only in the simple protocol
+	Columns(columns []plan.Column, origins []plan.Origin) error // called only in the simple protocol
 	Row(row []datum.Datum) error
-	Complete(tag Tag) error // after the commit, if the statement ends a transaction
-	Empty() error           // there was no statement
-	CopyIn(c *Copy) (CopyReader, error)
-	CopyOut(c *Copy) (CopyWriter, error)
+	Complete(tag Tag) error // called after the commit, if the statement ends a transaction
+	Empty() error           // the query held no statement
+	CopyIn(c *plan.Copy) (CopyReader, error)
+	CopyOut(c *plan.Copy) (CopyWriter, error)
+	Terminate(cause *pgerr.Error) // ends the connection; any goroutine may call it
 }
 
-// A Column of a result.
-type Column = plan.Column
-
-// A Tag says what a statement did.
+// A Tag is a command tag, such as UPDATE 3, which says what a statement did.
 type Tag struct {
 	Command string
 	Rows    int64
 	Counted bool // Rows is part of the tag
 }
 
+func tagOf(p *plan.Plan, rows int64) Tag {
+	return Tag{Command: p.Command, Rows: rows, Counted: p.Command != "EXPLAIN"}
+}
+
 // Append appends the tag as PostgreSQL writes it.
 func (t Tag) Append(b []byte) []byte {
-	if b = append(b, t.Command...); t.Counted {
+	b = append(b, t.Command...)
+	if t.Counted {
 		b = strconv.AppendInt(append(b, ' '), t.Rows, 10)
 	}
 	return b

@@ -4,18 +4,20 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"ledgerline/internal/pace"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/resource/pace"
 )
 
 var (
 	parses = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ledgerline_sql_parses_total", Help: "Statements that were not found in the cache."})
+		Name: "ledgerline_sql_parses_total", Help: "Statements that were parsed because the plan cache did not hold them."})
 	plans = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ledgerline_sql_plans_total", Help: "Plans made."})
+		Name: "ledgerline_sql_plans_total", Help: "Plans built, generic or for particular parameter values."})
+	overruns = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_sql_overruns_total", Help: "Statements in which a scan did far more work than the planner had estimated."})
 	retries = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "ledgerline_sql_retries_total", Help: "Autocommit statements run again after a conflict."})
+		Name: "ledgerline_sql_retries_total", Help: "Autocommit statements retried after a conflict."})
 	failures = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ledgerline_sql_errors_total", Help: "Errors returned to clients."}, []string{"sqlstate"})
 	durations = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -24,12 +26,15 @@ var (
 	readDurations, writeDurations = durations.WithLabelValues("read"), durations.WithLabelValues("write")
 )
 
-// observe records how long the client waited. Index builds pace themselves by it.
-func observe(write bool, took time.Duration) {
+// observe records how long the client waited. The pacing of index builds uses these latencies.
+func (e *Engine) observe(write bool, began time.Time) {
+	took := time.Since(began)
 	if write {
+		e.WriteLatency.Observe(began.Add(took), took)
 		pace.Writes.Observe(took)
 		writeDurations.Observe(took.Seconds())
 	} else {
+		e.ReadLatency.Observe(began.Add(took), took)
 		pace.Reads.Observe(took)
 		readDurations.Observe(took.Seconds())
 	}

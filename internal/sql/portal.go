@@ -1,15 +1,20 @@
 package sql
 
 import (
-	"context"
+	"unsafe"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/exec"
+	"ledgerline/internal/value/datum"
 )
 
-// maxPortals bounds the named portals of a transaction, each of which may hold pages of rows.
-const maxPortals = 1000
+const (
+	// maxPortals bounds the named portals of a transaction, each of which may hold pages of rows.
+	maxPortals = 1000
+
+	// fetchedBytes is what the first round of a scan asks for. Package table charges the later rounds.
+	fetchedBytes = 64 << 10
+)
 
 type portalState uint8
 
@@ -20,119 +25,201 @@ const (
 	finished
 )
 
-// A Portal is a statement with its arguments, and how far it has run. It ends with its transaction.
+// A Portal is a statement with its arguments and the state of its execution. It ends with its
+// transaction, unless it is a cursor WITH HOLD.
 type Portal struct {
 	Statement *Statement
 	Formats   []int16 // as given to Bind
 
-	state    portalState
-	target   *Statement // what runs: Statement, or the one that it EXECUTEs
-	args     []datum.Datum
-	announce bool   // the client has yet to be told the columns
-	shown    bool   // the client has been sent something of the result
-	started  uint64 // the session's count of runs when it did
-	run      exec.Execution
+	state       portalState
+	target      *Statement // what runs: Statement, or the one that it EXECUTEs
+	args        []datum.Datum
+	needsHeader bool   // the client has yet to be told the columns
+	sent        bool   // the client has received part of the result, so a retry is impossible
+	sequence    uint64 // its place among the portals that the session has started, or 0
+	choice      choice
+	run         exec.Execution
+	cursor      *cursor // set if DECLARE has made it
+
+	memory  *preparedMemory // set once it has been charged
+	charged int
 }
 
-// bind makes p a new portal. It reuses p's memory: the unnamed one is bound for each request.
+// bind makes p a new portal. It reuses p's memory, because the unnamed portal is bound for each request.
 func (p *Portal) bind(statement *Statement, args []datum.Datum, formats []int16) {
 	p.close()
 	p.Statement, p.Formats = statement, append(p.Formats[:0], formats...)
 	p.state, p.target, p.args = bound, statement, append(p.args[:0], args...)
-	p.announce, p.shown, p.started = false, false, 0
+	p.needsHeader, p.sent, p.sequence = false, false, 0
 }
 
 func (p *Portal) close() {
 	if p.state != closed {
-		p.run.Close()
+		p.endRun()
 		clear(p.args)
-		p.state = closed
+		p.uncharge()
+		if p.cursor != nil && p.cursor.kept != nil {
+			p.cursor.kept.Close()
+		}
+		p.state, p.cursor = closed, nil
 	}
 }
 
-// Bind makes a portal. The arguments have the statement's parameter types.
-func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, formats []int16) (err error) {
-	defer s.conclude(&err)
-	if err := s.block.admits(statement.query.tree); err != nil {
+// endRun closes the portal's execution, if it has one.
+func (p *Portal) endRun() {
+	p.learn()
+	p.run.Close()
+	p.choice = choice{}
+}
+
+func (p *Portal) uncharge() {
+	if p.charged > 0 {
+		p.memory.Shrink(p.charged)
+		p.charged = 0
+	}
+}
+
+// dropPlan lets go of a large statement's tree and plan, unless the portal will go on running.
+func (p *Portal) dropPlan() {
+	if p.state == suspended {
+		return
+	}
+	if p.Statement != nil && p.Statement.adHoc {
+		p.close()
+		p.Statement = nil
+	}
+	p.target, p.run = p.Statement, exec.Execution{}
+}
+
+func (p *Portal) argumentBytes() (bytes int) {
+	for _, arg := range p.args {
+		bytes += arg.Size()
+	}
+	return bytes
+}
+
+// sendRow sends one row of the result.
+func (p *Portal) sendRow(client Client, row []datum.Datum) error {
+	if err := p.sendHeader(client); err != nil {
 		return err
 	}
-	portal := &s.unnamed
+	return p.run.Deliver(row, client.Row)
+}
+
+// sendHeader describes the result's columns, if the client does not know them. It
+// is put off until the first row, because until then the statement can be retried.
+func (p *Portal) sendHeader(client Client) error {
+	p.sent = true
+	if !p.needsHeader {
+		return nil
+	}
+	p.needsHeader = false
+	return client.Columns(p.Statement.Columns, p.Statement.Origins())
+}
+
+// A portalSet holds a session's portals, and charges their memory.
+type portalSet struct {
+	named   map[string]*Portal
+	unnamed Portal
+	memory  *preparedMemory
+	started uint64 // counts the portals that have started
+}
+
+// bind makes a portal. The unnamed one is not charged here: it usually runs at
+// once, while the connection still holds the memory of its Bind message.
+func (set *portalSet) bind(name string, statement *Statement, args []datum.Datum, formats []int16) error {
 	switch {
 	case name == "":
-	case s.portals[name] != nil:
+		set.unnamed.bind(statement, args, formats)
+		return nil
+	case set.named[name] != nil:
 		return pgerr.New(pgerr.DuplicateCursor, "cursor %q already exists", name)
-	case len(s.portals) >= maxPortals:
-		return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can have at most %d portals", maxPortals)
-	default:
-		portal = &Portal{}
-		s.portals[name] = portal
+	case len(set.named) >= maxPortals:
+		return pgerr.New(pgerr.ProgramLimitExceeded, "a session can have at most %d portals", maxPortals)
 	}
-	s.enterBlock()
+	portal := &Portal{}
 	portal.bind(statement, args, formats)
+	if err := set.charge(portal); err != nil {
+		return err
+	}
+	set.named[name] = portal
 	return nil
 }
 
-// Portal returns a portal.
-func (s *Session) Portal(name string) (*Portal, error) {
-	if portal := s.portal(name); portal != nil && portal.state != closed {
-		return portal, nil
+// charge charges a portal for what it holds now. That includes its plan, which
+// stays in memory if the statement is closed, and the rows that it has fetched.
+func (set *portalSet) charge(p *Portal) error {
+	bytes := int(unsafe.Sizeof(*p)) + p.argumentBytes()
+	if !p.target.evicted {
+		bytes += int(p.target.footprint)
 	}
-	s.Fail()
-	return nil, pgerr.New(pgerr.InvalidCursorName, "portal %q does not exist", name)
+	if p.state == suspended && p.target.plan.UsesTables {
+		bytes += fetchedBytes
+	}
+	p.uncharge()
+	if err := set.memory.charge(bytes, "a portal"); err != nil {
+		return err
+	}
+	p.memory, p.charged = set.memory, bytes
+	return nil
 }
 
-func (s *Session) portal(name string) *Portal {
+// get returns a portal, which may be closed, or nil.
+func (set *portalSet) get(name string) *Portal {
 	if name == "" {
-		return &s.unnamed
+		return &set.unnamed
 	}
-	return s.portals[name]
+	return set.named[name]
 }
 
-// ClosePortal closes a portal, if there is one.
-func (s *Session) ClosePortal(name string) {
-	if portal := s.portal(name); portal != nil {
+func (set *portalSet) close(name string) {
+	if portal := set.get(name); portal != nil {
 		portal.close()
-		delete(s.portals, name)
+		delete(set.named, name)
 	}
 }
 
-// closePortals closes those that were the given run or a later one; with 0, all.
-func (s *Session) closePortals(since uint64) {
-	if s.unnamed.started >= since {
-		s.unnamed.close()
+// closeSince closes the portals whose sequence is at least the given one. With 0 it closes all that end with the transaction.
+func (set *portalSet) closeSince(sequence uint64) {
+	if set.unnamed.sequence >= sequence {
+		set.unnamed.close()
 	}
-	for name, portal := range s.portals {
-		if portal.started >= since {
-			s.ClosePortal(name)
+	for name, portal := range set.named {
+		if portal.sequence >= sequence && (portal.cursor == nil || !portal.cursor.held) {
+			set.close(name)
 		}
 	}
 }
 
-func (s *Session) hasSuspendedPortal() bool {
-	for _, portal := range s.portals {
+// closeAllBut closes every portal but one, which may be nil.
+func (set *portalSet) closeAllBut(running *Portal) {
+	for name, portal := range set.named {
+		if portal != running {
+			set.close(name)
+		}
+	}
+	if running != &set.unnamed {
+		set.unnamed.close()
+	}
+}
+
+// closeReaders closes the portals that may still read from a transaction which the running one is about to commit.
+func (set *portalSet) closeReaders(running *Portal) {
+	for name, portal := range set.named {
+		if portal != running && portal.state == suspended {
+			set.close(name)
+		}
+	}
+	if running != &set.unnamed {
+		set.unnamed.close()
+	}
+}
+
+func (set *portalSet) anySuspended() bool {
+	for _, portal := range set.named {
 		if portal.state == suspended {
 			return true
 		}
 	}
-	return s.unnamed.state == suspended
-}
-
-// Execute runs a portal until it ends, or is suspended after maxRows rows (0 for
-// no limit). beforeSync says that Sync comes next, so that a statement which is
-// alone in its transaction can commit as it runs, and be run again after a conflict.
-func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, beforeSync bool) (suspended bool, err error) {
-	defer s.vacate(portal)
-	defer s.conclude(&err)
-	target, err := s.unshelve(ctx, portal.target)
-	if err != nil {
-		return false, err
-	}
-	portal.target = target
-	return s.execute(ctx, portal, maxRows, beforeSync)
-}
-
-// Sync commits the implicit transaction, if there is one.
-func (s *Session) Sync(ctx context.Context) (err error) {
-	defer s.conclude(&err)
-	return s.endImplicit(ctx)
+	return set.unnamed.state == suspended
 }

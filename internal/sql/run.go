@@ -1,47 +1,50 @@
 package sql
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/control"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/advisory"
 	"ledgerline/internal/sql/exec"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/table"
+	"ledgerline/internal/value/expr"
 )
 
 const (
-	// maxAttempts bounds the runs of an autocommit statement. Under READ COMMITTED
-	// it loses only to a deadlock or a lost lock, so it never comes near.
+	// maxAttempts bounds the retries of an autocommit statement. Under READ COMMITTED
+	// only a deadlock or a lost lock causes one, so the bound is never approached.
 	maxAttempts = 200
-	// maxBackoff bounds the random pause before another attempt.
+
+	// maxBackoff bounds the random pause before a retry.
 	maxBackoff = 20 * time.Millisecond
 )
 
-var errStatementTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement due to statement timeout")
-
-// execute runs a portal. If it is the last of its query, or comes before Sync,
-// that ends an implicit transaction.
+// execute runs a portal. last says that it is the last statement of its query, or
+// comes right before Sync, so that an implicit transaction ends with it.
 func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bool) (isSuspended bool, err error) {
 	tree := p.target.query.tree
 	if tree == nil {
 		return false, s.client.Empty()
 	}
-	if err := s.block.admits(tree); err != nil {
+	if err := cmp.Or(s.block.advisory.Check(), s.block.checkAllowed(tree)); err != nil {
 		return false, err
 	}
-	if timeout := s.settings.StatementTimeout; timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errStatementTimeout)
-		defer cancel()
-	}
-	s.enterBlock()
+	ctx, cancel := s.settings.WithStatementTimeout(ctx)
+	defer cancel()
+	s.block.enter()
 	s.block.statements++
-	tag, err := s.advance(ctx, p, maxRows, last)
+
+	tag, err := s.dispatch(ctx, p, maxRows, last)
+	if err == nil && p.state == suspended {
+		err = s.portals.charge(p)
+	}
 	if err != nil {
 		p.close()
 		return false, err
@@ -49,79 +52,69 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 	if p.state == suspended {
 		return true, nil
 	}
-	p.run.Close()
+	p.endRun()
 	clear(p.args) // they may be large, and the portal lasts as long as its transaction
 	if last {
-		if err := s.endImplicit(ctx); err != nil {
+		if err := s.block.endImplicit(ctx); err != nil {
 			return false, err
 		}
 	}
-	if s.block.txn != nil && !s.hasSuspendedPortal() {
-		s.block.txn.Rest()
+	if s.block.txn != nil && !s.portals.anySuspended() {
+		s.block.txn.EndReads()
 	}
 	return false, s.client.Complete(tag)
 }
 
-// advance does the work of execute that depends on the kind of statement.
-func (s *Session) advance(ctx context.Context, p *Portal, maxRows int64, last bool) (Tag, error) {
+// dispatch does the part of execute that depends on the portal's state and the kind of statement.
+func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last bool) (Tag, error) {
 	switch p.state {
 	case suspended:
-		return s.send(ctx, p, maxRows)
+		return s.sendRows(ctx, p, maxRows)
 	case finished:
 		if p.target.plan == nil || p.target.Columns == nil {
 			return Tag{}, pgerr.New(pgerr.NotInPrerequisiteState, "portal cannot be run again")
 		}
 		return tagOf(p.target.plan.Plan, 0), nil
 	}
-	s.runs++
-	p.state, p.started = finished, s.runs
+	s.portals.started++
+	p.state, p.sequence = finished, s.portals.started
 	if p.target.plan == nil && executed(p.target.query.tree) != nil {
-		if err := s.redirect(ctx, p); err != nil {
+		if err := s.resolveExecute(ctx, p); err != nil {
 			return Tag{}, err
 		}
 	}
+	if fetch := p.target.query.tree.GetFetchStmt(); fetch != nil {
+		if maxRows > 0 && !fetch.Ismove && (fetch.HowMany > maxRows || fetch.HowMany < -maxRows) {
+			return Tag{}, pgerr.Unsupported("a limit on the rows of a FETCH")
+		}
+		return s.fetch(ctx, p, fetch)
+	}
 	if p.target.plan == nil {
-		command, err := s.utility(ctx, p, last)
+		command, err := s.runUtility(ctx, p, last)
 		return Tag{Command: command}, err
 	}
-	ticket, err := s.awaitTurn(ctx, p.target.plan.Plan)
+
+	ticket, err := s.block.admit(ctx, p.target.plan.Plan)
 	if err != nil {
 		return Tag{}, err
 	}
 	defer ticket.Leave()
 	autocommit := last && s.block.kind == implicit && s.block.txn == nil
 	if c := p.target.plan.Copy; c != nil && c.In {
-		return s.copyIn(ctx, p, autocommit)
+		return (&copyLoader{session: s, portal: p}).run(ctx, autocommit)
 	}
 	return s.runPlanned(ctx, p, maxRows, autocommit)
-}
-
-// awaitTurn holds back, or refuses, the first statement of a transaction on an
-// overloaded node. What touches no table always runs: an operator needs it most then.
-func (s *Session) awaitTurn(ctx context.Context, planned *plan.Plan) (admission.Ticket, error) {
-	switch {
-	case !planned.UsesTables && planned.Writes == "":
-		return admission.Ticket{}, nil
-	case s.block.admitted:
-		return admission.Continue(), nil
-	}
-	ticket, err := admission.Enter(ctx, &s.turn)
-	s.block.admitted = err == nil
-	return ticket, err
-}
-
-func tagOf(p *plan.Plan, rows int64) Tag {
-	return Tag{Command: p.Command, Rows: rows, Counted: p.Command != "EXPLAIN"}
 }
 
 // runPlanned runs a query or a write. A write is run to its end, and committed
 // if it is a whole transaction, before its rows are sent.
 func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, autocommit bool) (tag Tag, err error) {
-	began, planned := time.Now(), p.target.plan.Plan
+	began, planned, advisoryLocks := time.Now(), p.target.plan.Plan, s.block.advisory.Taken()
 	writes := planned.Writes != "" && planned.Writes != plan.LocksRows
 	for attempt := 1; ; attempt++ {
 		var written int64
-		if err = s.start(ctx, p, autocommit, began); err == nil && writes {
+		err = s.start(ctx, p, autocommit, began)
+		if err == nil && writes {
 			written, err = s.write(ctx, p, autocommit)
 		}
 		switch {
@@ -129,90 +122,124 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		case planned.Copy != nil:
 			tag, err = s.copyOut(ctx, p)
 		case planned.Columns != nil:
-			tag, err = s.send(ctx, p, maxRows)
+			tag, err = s.sendRows(ctx, p, maxRows)
 		default:
 			tag = tagOf(planned, written)
 		}
-		if err == nil || !autocommit || p.shown || !s.prepareRetry(ctx, err, attempt) {
+		// Another attempt would take the session's advisory locks once more, and nobody would unlock them.
+		if err == nil || !autocommit || p.sent || !retryable(err, attempt) || s.block.advisory.Taken() != advisoryLocks {
 			break
 		}
+		s.block.rollbackWrites()
+		backOff(ctx, attempt)
 	}
-	if planned.UsesTables && planned.Copy == nil { // watching a build must not slow it
-		observe(writes, time.Since(began))
+	// Queries of system views are left out, so that watching a build does not slow it.
+	if planned.UsesTables && planned.Copy == nil {
+		s.engine.observe(writes, began)
 	}
 	return tag, err
 }
 
-// start takes a schema and a timestamp, and readies the portal's plan to run under them.
+// start takes a schema and a read timestamp, and opens the portal's plan under them.
 func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began time.Time) error {
-	if writes := p.target.plan.Writes; writes != "" && s.block.readOnly {
-		return readOnlyError(writes)
+	if writes := p.target.plan.Writes; writes != "" {
+		if err := s.block.checkWritable(writes); err != nil {
+			return err
+		}
+	}
+	txn := s.block.transaction(autocommit)
+	txn.SetLockTimeout(s.settings.LockTimeout)
+	if !exec.IsBlindWrite(p.target.plan.Plan) {
+		if err := txn.AwaitDependencies(ctx); err != nil {
+			return err
+		}
 	}
 	for {
-		at, err := s.transaction(autocommit).Statement(ctx)
+		at, err := txn.Statement(ctx)
 		if err != nil {
 			return err
 		}
-		planned, err := s.planFor(p.target, at, p.args)
+		if err := s.authorize(p.target.query, at.Schema()); err != nil {
+			return err
+		}
+		if err := s.block.checkCatalogs(at.Schema()); err != nil {
+			return err
+		}
+		planned, err := s.planner.forExecution(ctx, p.target, at, p.args)
 		if err != nil {
 			return err
 		}
-		if planned.Offline { // for one version, so each wait ends a TRUNCATE or a DROP
+		// TRUNCATE and DROP TABLE take a table offline for one schema version.
+		// So the loop repeats only if another of them follows.
+		if planned.Offline {
 			if err := at.AwaitSchema(ctx); err != nil {
 				return err
 			}
 			continue
 		}
+		if err := s.restrictCopy(p.target.query, at); err != nil {
+			return err
+		}
 		if s.block.began.IsZero() {
 			s.block.began = began
 		}
 		s.block.statement = at
-		p.run.Close()
+		p.endRun()
+		p.choice = planned
 		p.run = exec.Execution{
 			Env: expr.Env{
-				Params: p.args, Zone: s.Location(), Session: (*functions)(s),
+				Params: p.args, Zone: s.Location(), Session: &s.variables,
 				TransactionTime: s.block.began, StatementTime: began,
 			},
 			Statement: at, Workspace: s.engine.workspace, Shards: s.engine.Tables.Shards(),
-			Autocommit: autocommit, LockTimeout: s.settings.LockTimeout,
 		}
-		return p.run.Start(ctx, planned)
+		return p.run.Start(ctx, planned.Plan)
 	}
-}
-
-func readOnlyError(command string) error {
-	return pgerr.New(pgerr.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
 }
 
 // write runs a started write to its end, and returns how many rows it wrote.
 func (s *Session) write(ctx context.Context, p *Portal, autocommit bool) (int64, error) {
-	width := len(p.target.Columns)
-	if c := p.target.plan.Copy; c != nil && !c.In {
-		width = len(c.Columns)
+	before := s.block.txn.Savepoint()
+	count, err := p.run.Drain(ctx)
+	if errors.Is(err, table.ErrDependent) {
+		s.block.txn.RollbackTo(before)
+		if err := s.block.txn.AwaitDependencies(ctx); err != nil {
+			return 0, err
+		}
+		if err := s.start(ctx, p, autocommit, p.run.Env.StatementTime); err != nil {
+			return 0, err
+		}
+		count, err = p.run.Drain(ctx)
 	}
-	count, err := p.run.Drain(ctx, width)
 	if err == nil && autocommit {
-		err = s.commitWrites(ctx)
+		err = s.block.commitWrites(ctx)
+	}
+	// Small writes are left to the background refresh, so that they cost nothing here.
+	const manyRows = 64
+	for i := 0; count >= manyRows && i < len(p.choice.Uses); i++ {
+		if use := p.choice.Uses[i]; use.Access != logical.Selects {
+			s.engine.Statistics.Wrote(use.Table, count)
+		}
 	}
 	return count, err
 }
 
-// prepareRetry reports whether an autocommit statement that failed is to be run
-// again. If so, it has undone the attempt.
-func (s *Session) prepareRetry(ctx context.Context, failure error, attempt int) bool {
-	if attempt == maxAttempts || !pgerr.Is(failure, pgerr.SerializationFailure) && !pgerr.Is(failure, pgerr.DeadlockDetected) {
-		return false
-	}
-	retries.Inc()
-	s.rollbackWrites()
-	if attempt > 1 { // if ctx ends, the next attempt says why
-		control.Sleep(ctx, rand.N(min(time.Duration(attempt)*time.Millisecond, maxBackoff)))
-	}
-	return true
+// retryable reports whether an autocommit statement that has failed should run again.
+func retryable(failure error, attempt int) bool {
+	deadlock := pgerr.Is(failure, pgerr.DeadlockDetected) && !errors.Is(failure, advisory.ErrDeadlock)
+	return attempt < maxAttempts && (deadlock || pgerr.Is(failure, pgerr.SerializationFailure))
 }
 
-// send sends a portal's rows, and suspends it after maxRows of them.
-func (s *Session) send(ctx context.Context, p *Portal, maxRows int64) (Tag, error) {
+// backOff pauses before a retry. If ctx ends meanwhile, the retry reports that.
+func backOff(ctx context.Context, attempt int) {
+	retries.Inc()
+	if attempt > 1 {
+		async.Sleep(ctx, rand.N(min(time.Duration(attempt)*time.Millisecond, maxBackoff)))
+	}
+}
+
+// sendRows sends a portal's rows, and suspends it after maxRows of them.
+func (s *Session) sendRows(ctx context.Context, p *Portal, maxRows int64) (Tag, error) {
 	p.state = finished
 	s.block.statement = p.run.Statement
 	for count := int64(0); count < maxRows || maxRows <= 0; count++ {
@@ -221,29 +248,12 @@ func (s *Session) send(ctx context.Context, p *Portal, maxRows int64) (Tag, erro
 			return Tag{}, err
 		}
 		if row == nil {
-			return tagOf(p.target.plan.Plan, count), s.announce(p)
+			return tagOf(p.target.plan.Plan, count), p.sendHeader(s.client)
 		}
-		if err := s.sendRow(p, row[:len(p.Statement.Columns)]); err != nil {
+		if err := p.sendRow(s.client, row[:len(p.Statement.Columns)]); err != nil {
 			return Tag{}, err
 		}
 	}
 	p.state = suspended
 	return Tag{}, nil
-}
-
-func (s *Session) sendRow(p *Portal, row []datum.Datum) error {
-	if err := s.announce(p); err != nil {
-		return err
-	}
-	return s.client.Row(row)
-}
-
-// announce comes before the first row. It is put off until then, so that a
-// statement can still be run again.
-func (s *Session) announce(p *Portal) error {
-	if p.shown = true; !p.announce {
-		return nil
-	}
-	p.announce = false
-	return s.client.Columns(p.Statement.Columns)
 }

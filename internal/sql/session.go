@@ -6,94 +6,73 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
-	"strings"
 	"time"
 	"unicode/utf8"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/clock"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
-	"ledgerline/internal/table"
 )
 
 // A Session is one client's connection. It serves one goroutine at a time.
 //
-// A method that returns an error has failed the transaction block. The context
-// of a call is not kept. Cancel it with a cause: one with the code QueryCanceled
-// also rolls back the schema change that is being waited for.
+// A method that runs SQL and returns an error has failed the transaction block. No
+// method keeps its context. Cancel a context with a cause: one with the
+// code QueryCanceled also rolls back the schema change that is being waited for.
 type Session struct {
-	engine *Engine
-	client Client
-	user   string
+	engine  *Engine
+	client  Client
+	notices notifier
 
-	settings *settings.Values // in force
-	lasting  *settings.Values // the same, but for SET LOCAL
-	initial  *settings.Values // what RESET goes back to
-	reported *settings.Values // what the client was last told
+	settings   settings.Session
+	block      txnBlock
+	variables  variables
+	planner    planner
+	statements statementSet
+	portals    portalSet
+	memory     preparedMemory // shared by statements and portals
+	large      largeReservation
 
-	block      block
-	firstTxn   table.Txn // room for the block's first
-	turn       admission.Turn
-	lastCommit clock.Timestamp
-
-	statements map[string]*Statement
-	portals    map[string]*Portal // the named ones
-	unnamed    Portal
-	runs       uint64 // counts the portals that have started
-	occupied   int64  // of the engine's room, during a call
+	restrictedBy *catalog.Schema // the schema of the last statement, unless the user was a superuser in it
 }
 
-// Connect starts a session with the parameters of a startup message.
-func (e *Engine) Connect(params map[string]string, client Client) (*Session, error) {
+// Connect starts a session for a client that has logged in, with the parameters of a startup message.
+func (e *Engine) Connect(login Login, params map[string]string, client Client) (_ *Session, err error) {
 	if database := cmp.Or(params["database"], plan.Database); database != plan.Database {
 		return nil, pgerr.New(pgerr.InvalidCatalogName, "database %q does not exist", database).
 			WithHint("The one database is called %q.", plan.Database)
 	}
-	values, err := startupSettings(params)
-	if err != nil {
+	s := &Session{engine: e, client: client}
+	if s.settings, err = settings.NewSession(params, login.Superuser); err != nil {
 		return nil, err
 	}
-	s := &Session{
-		engine: e, client: client, user: params["user"],
-		settings: values, lasting: values, initial: values,
-		statements: map[string]*Statement{}, portals: map[string]*Portal{},
-	}
-	s.reportSettings()
+	s.notices = notifier{client, &s.settings}
+	s.memory = preparedMemory{e.preparedQuota.Account(preparedAllowance), e.preparedQuota}
+	s.statements = statementSet{byName: map[string]*Statement{}, memory: &s.memory}
+	s.portals = portalSet{named: map[string]*Portal{}, memory: &s.memory}
+	s.block = txnBlock{engine: e, pid: login.PID, settings: &s.settings, portals: &s.portals, notices: s.notices, jobs: s.jobs}
+	s.block.advisory = e.Advisory.Session(login.PID, client.Terminate)
+	s.variables = variables{user: login.User, pid: login.PID, settings: &s.settings, block: &s.block, notices: s.notices}
+	s.planner = planner{e, &s.settings, &s.block}
+	s.large = largeReservation{quota: e.largeQuota, settings: &s.settings}
+	s.settings.Report(client)
 	return s, nil
 }
 
-func startupSettings(params map[string]string) (values *settings.Values, err error) {
-	values = settings.Defaults.ForUser(params["user"])
-	// options is a command line: -c name=value or --name=value, with spaces in a value escaped.
-	const escapedSpace = "\x00"
-	for option := range strings.FieldsSeq(strings.ReplaceAll(params["options"], `\ `, escapedSpace)) {
-		if option = strings.TrimPrefix(strings.TrimPrefix(option, "-c"), "--"); option == "" {
-			continue
-		}
-		name, value, ok := strings.Cut(strings.ReplaceAll(option, escapedSpace, " "), "=")
-		if !ok {
-			return nil, pgerr.New(pgerr.SyntaxError, "invalid command-line argument for server process: %s", option)
-		}
-		if values, err = values.With(strings.ReplaceAll(name, "-", "_"), value); err != nil {
-			return nil, err
-		}
+// Close rolls back the open transaction, and releases the session's advisory locks and its memory.
+func (s *Session) Close() {
+	_ = s.block.rollback(nil) // there is no client left to tell
+	s.block.advisory.UnlockAll()
+	s.portals.closeAllBut(nil)
+	s.statements.closeAll()
+	leaked := s.memory.Used()
+	s.memory.Close()
+	if leaked != 0 {
+		invariant.Violated("a closed session is still charged %d bytes", leaked)
 	}
-	for name, value := range params {
-		if name == "user" || name == "database" || name == "options" {
-			continue
-		}
-		if values, err = values.With(name, value); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
 }
-
-// Close rolls back what is open.
-func (s *Session) Close() { s.rollback() }
 
 // Status returns 'I' if the session is idle, 'T' in a transaction, and 'E' in a failed one.
 func (s *Session) Status() byte {
@@ -106,7 +85,10 @@ func (s *Session) Status() byte {
 	return 'I'
 }
 
-// IdleTimeout returns how long the client may now stay silent, or 0 for ever.
+// MayHoldLocks reports whether the session's transaction has run a statement on a table.
+func (s *Session) MayHoldLocks() bool { return s.block.admitted }
+
+// IdleTimeout returns how long the client may now stay silent. Zero means no limit.
 func (s *Session) IdleTimeout() time.Duration {
 	if s.block.kind == explicit {
 		return s.settings.IdleInBlock
@@ -114,65 +96,66 @@ func (s *Session) IdleTimeout() time.Duration {
 	return s.settings.IdleOutOfBlock
 }
 
+// Names returns those of the session's user and application.
+func (s *Session) Names() (user, application string) {
+	return s.variables.user.Name, s.settings.Application
+}
+
 // Location returns the session's time zone.
 func (s *Session) Location() *time.Location { return s.settings.Planner.Zone }
 
-// conclude is deferred by every method that runs SQL. A panic is a bug in one
-// statement, and is no reason to stop a node that holds others' data.
-func (s *Session) conclude(err *error) {
+// ISOIntervals reports whether the session's results have their intervals in the format of ISO 8601.
+func (s *Session) ISOIntervals() bool { return s.settings.ISOIntervals }
+
+// Sync commits the implicit transaction, if there is one.
+func (s *Session) Sync(ctx context.Context) (err error) {
+	defer s.finishCall(&err)
+	return s.block.endImplicit(ctx)
+}
+
+// Fail fails the transaction block for an error, and returns the error to send the client.
+func (s *Session) Fail(err error) error { return s.block.fail(err) }
+
+// finishCall is deferred by every method that runs SQL. It fails the block on an
+// error, and reports changed settings. It also turns a panic into an error: a bug
+// in one statement is no reason to stop a node that holds other clients' data.
+func (s *Session) finishCall(err *error) {
 	if failure := recover(); failure != nil {
-		*err = panicked(failure)
-		s.block.savepoints = nil // its writes cannot be trusted
+		slog.Error("statement panicked", "panic", failure, "stack", string(debug.Stack()))
+		*err = pgerr.New(pgerr.InternalError, "internal error: %v", failure)
+		s.block.dropSavepoints() // the block's writes cannot be trusted
 	}
 	if *err != nil {
-		shown := pgerr.From(*err)
+		shown := pgerr.From(s.Fail(*err))
+		if s.restrictedBy != nil {
+			shown = s.variables.user.Redact(shown, s.restrictedBy)
+		}
 		failures.WithLabelValues(string(shown.Code)).Inc()
 		*err = shown
-		s.Fail()
 	}
-	s.reportSettings()
+	s.settings.Report(s.client)
 }
 
-func panicked(failure any) error {
-	slog.Error("statement panicked", "panic", failure, "stack", string(debug.Stack()))
-	return pgerr.New(pgerr.InternalError, "internal error: %v", failure)
+// A notifier sends a client the notices and warnings that client_min_messages allows.
+type notifier struct {
+	client   Client
+	settings *settings.Session
 }
 
-func (s *Session) reportSettings() {
-	if s.settings != s.reported {
-		s.settings.Report(s.reported, s.client.ParameterStatus)
-		s.reported = s.settings
-	}
-}
-
-func (s *Session) notice(notice *pgerr.Error) {
-	if !s.settings.NoNotices {
-		s.client.Notice("NOTICE", notice)
+func (n notifier) notice(notice *pgerr.Error) {
+	if !n.settings.NoNotices {
+		n.client.Notice("NOTICE", notice)
 	}
 }
 
-func (s *Session) noticef(format string, args ...any) {
-	s.notice(pgerr.New(pgerr.SuccessfulCompletion, format, args...))
-}
-
-func (s *Session) warn(warning *pgerr.Error) {
-	if !s.settings.NoWarnings {
-		s.client.Notice("WARNING", warning)
+func (n notifier) warn(warning *pgerr.Error) {
+	if !n.settings.NoWarnings {
+		n.client.Notice("WARNING", warning)
 	}
 }
 
-// schema returns the node's schema, for what needs no timestamp.
-func (s *Session) schema(ctx context.Context) (*catalog.Schema, error) {
-	hold, err := s.engine.Leases.Hold(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer hold.Release()
-	return hold.Schema, nil
-}
-
-// locate turns an error's position from bytes within a statement into
-// characters within the text, where the statement begins at offset.
+// locate converts an error's position from bytes within a statement to
+// characters within the whole text, in which the statement begins at offset.
 func locate(err error, text string, offset int) error {
 	failure, ok := errors.AsType[*pgerr.Error](err)
 	if !ok || failure.Position == 0 {

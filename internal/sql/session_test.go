@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 )
 
 // statusClient remembers parameters. Any other call panics.
@@ -19,7 +19,7 @@ func (statusClient) Complete(Tag) error                   { return nil }
 func connect(t *testing.T, params map[string]string) (*Session, map[string]string) {
 	t.Helper()
 	client := statusClient{parameters: map[string]string{}}
-	s, err := New(Config{}).Connect(params, client)
+	s, err := New(Config{}).Connect(Login{}, params, client)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,12 +56,12 @@ func TestTheClientIsToldOfSettings(t *testing.T) {
 func TestTheCacheIsBounded(t *testing.T) {
 	e := New(Config{})
 	for i := range 600 {
-		if _, err := e.parse(fmt.Sprintf("SELECT '%01000d'", i), nil); err != nil {
+		if _, err := e.plans.parse(fmt.Sprintf("SELECT '%01000d'", i), nil); err != nil {
 			t.Fatal(err)
 		}
 	}
 	held := 0
-	for key := range e.queries.queries {
+	for key := range e.plans.ordinary.queries {
 		held += len(key.text) + entryOverhead
 	}
 	if held > maxCachedText || held < maxCachedText/2 {

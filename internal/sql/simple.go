@@ -2,14 +2,17 @@ package sql
 
 import (
 	"context"
+	"time"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// An unprepared statement has parsed, as a shape with literals or else as it stands.
-type unprepared struct {
+// A simpleStatement is one parsed statement of the simple query protocol. If it has
+// literals, query is its parameterized form, which similar statements share.
+type simpleStatement struct {
 	syntax.Statement
 	query    *query
 	literals []syntax.Literal
@@ -18,9 +21,9 @@ type unprepared struct {
 // Query runs the statements of a text, as one transaction unless they say
 // otherwise. A syntax error in any of them means that none is run.
 func (s *Session) Query(ctx context.Context, text string) (err error) {
-	defer s.vacate(&s.unnamed)
-	defer s.conclude(&err)
-	s.CloseStatement("")
+	defer s.large.release(&s.portals.unnamed)
+	defer s.finishCall(&err)
+	s.statements.close("")
 	parts, err := syntax.Split(make([]syntax.Statement, 0, 1), text)
 	if err != nil {
 		return err
@@ -29,91 +32,94 @@ func (s *Session) Query(ctx context.Context, text string) (err error) {
 	for _, part := range parts {
 		footprint += part.Footprint()
 	}
-	if err := s.occupy(ctx, footprint); err != nil {
+	if err := s.large.grow(ctx, footprint, s.MayHoldLocks()); err != nil {
 		return err
 	}
-	statements := make([]unprepared, len(parts))
+	statements := make([]simpleStatement, len(parts))
 	for i, part := range parts {
-		if statements[i], err = s.engine.parseUnprepared(part); err != nil {
+		if statements[i], err = parseSimple(s.engine.plans, part); err != nil {
 			return locate(err, text, part.Offset)
 		}
 	}
 	if len(statements) == 0 {
-		if err := s.endImplicit(ctx); err != nil {
+		if err := s.block.endImplicit(ctx); err != nil {
 			return err
 		}
 		return s.client.Empty()
 	}
 	for i := range statements {
-		if err := s.runUnprepared(ctx, &statements[i], i == len(statements)-1); err != nil {
+		if err := s.runSimple(ctx, &statements[i], i == len(statements)-1); err != nil {
 			return locate(err, text, statements[i].Offset)
 		}
 	}
 	return nil
 }
 
-func (e *Engine) parseUnprepared(part syntax.Statement) (u unprepared, err error) {
-	u.Statement = part
+func parseSimple(cache *planCache, part syntax.Statement) (simpleStatement, error) {
 	if len(part.Text) <= maxCachedQuery {
-		if shape, literals := syntax.Lift(part.Text); literals != nil {
+		if text, literals := syntax.Parameterize(part.Text); literals != nil {
 			types := make([]datum.Type, len(literals))
 			for i, literal := range literals {
 				types[i] = literal.Kind.Type()
 			}
-			if u.query, err = e.parse(shape, types); err == nil && !u.query.unfit.Load() {
-				u.literals = literals
-				return u, nil
+			if q, err := cache.parse(text, types); err == nil && !q.unplannable.Load() {
+				return simpleStatement{part, q, literals}, nil
 			}
 		}
 	}
-	u.query, err = e.parse(part.Text, nil)
-	return u, err
+	q, err := cache.parse(part.Text, nil)
+	return simpleStatement{part, q, nil}, err
 }
 
-func (s *Session) runUnprepared(ctx context.Context, u *unprepared, last bool) error {
-	statement, args, err := s.describeUnprepared(ctx, u)
+func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, last bool) error {
+	statement, args, err := s.describeSimple(ctx, simple)
 	if err != nil {
 		return err
 	}
 	if len(statement.Parameters) > len(args) {
 		return pgerr.New(pgerr.UndefinedParameter, "there is no parameter $%d", len(statement.Parameters))
 	}
-	s.unnamed.bind(statement, args, nil)
-	statement.adHoc, s.unnamed.announce = true, true
-	_, err = s.execute(ctx, &s.unnamed, 0, last)
+	p := &s.portals.unnamed
+	p.bind(statement, args, nil)
+	statement.adHoc, p.needsHeader = true, true
+	_, err = s.execute(ctx, p, 0, last)
 	return err
 }
 
-// describeUnprepared tries the shape. If anything is wrong with that, the
-// statement as it stands has the last word, and gives the error if there is one.
-func (s *Session) describeUnprepared(ctx context.Context, u *unprepared) (*Statement, []datum.Datum, error) {
-	if u.literals == nil {
-		statement, err := s.describe(ctx, u.query)
-		return statement, nil, err
-	}
-	statement, shapeErr := s.describe(ctx, u.query)
-	if shapeErr == nil {
-		if args, err := s.parseLiterals(u.literals, statement.Parameters); err == nil {
+// describeSimple tries the parameterized form first. If that fails, it falls back
+// on the original text, so that any error is about what the client wrote.
+func (s *Session) describeSimple(ctx context.Context, simple *simpleStatement) (*Statement, []datum.Datum, error) {
+	statement, firstErr := s.describe(ctx, simple.query)
+	switch {
+	case simple.literals == nil, pgerr.Is(firstErr, pgerr.CannotConnectNow), pgerr.Is(firstErr, pgerr.InsufficientPrivilege), firstErr != nil && expr.Interrupted(firstErr):
+		return statement, nil, firstErr
+	case firstErr == nil && statement.plan != nil: // SELECT INTO has no plan, and takes no parameters
+		if args, err := parseLiterals(simple.literals, statement.Parameters, s.Location()); err == nil {
 			return statement, args, nil
 		}
-	} else if pgerr.Is(shapeErr, pgerr.CannotConnectNow) {
-		return nil, nil, shapeErr
 	}
-	exact, err := s.engine.parse(u.Text, nil)
+	original, err := s.engine.plans.parse(simple.Text, nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	if statement, err = s.describe(ctx, exact); err == nil && shapeErr != nil {
-		u.query.unfit.Store(true)
+	statement, err = s.describe(ctx, original)
+	if err == nil && firstErr != nil {
+		simple.query.unplannable.Store(true)
 	}
 	return statement, nil, err
 }
 
-func (s *Session) parseLiterals(literals []syntax.Literal, types []datum.Type) (args []datum.Datum, err error) {
+// parseLiterals refuses large values. Those are left to the binder, which charges their memory.
+func parseLiterals(literals []syntax.Literal, types []datum.Type, zone *time.Location) (args []datum.Datum, err error) {
 	args = make([]datum.Datum, len(literals))
+	bytes := 0
 	for i, literal := range literals {
-		if args[i], err = datum.ParseText(types[i], literal.Text, s.Location()); err != nil {
+		if args[i], err = datum.ParseText(types[i], literal.Text, zone); err != nil {
 			return nil, err
+		}
+		bytes += len(args[i].Text())
+		if bytes > smallFootprint {
+			return nil, datum.ErrDecodedTooLarge
 		}
 	}
 	return args, nil

@@ -3,10 +3,13 @@ package table
 import (
 	"context"
 	"iter"
+	"slices"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // Aggregate groups a scan's rows and aggregates each group in part, at the
@@ -15,8 +18,12 @@ import (
 func (s *Statement) Aggregate(ctx context.Context, scan *Scan, groupBy []*expr.Expr, aggregates []expr.Aggregate,
 	emit func(group []datum.Datum, partials []byte) error,
 ) error {
+	if s.dependent {
+		return ErrDependent
+	}
 	g := &grouping{groupBy, aggregates}
-	input := Scan{Table: scan.Table, Index: scan.Index, Ranges: scan.Ranges, Filter: scan.Filter, Columns: g.columns()}
+	columns, size := g.measure()
+	input := Scan{Table: scan.Table, Index: scan.Index, Ranges: scan.Ranges, Filter: scan.Filter, Columns: columns}
 	p, err := s.choosePath(&input)
 	if err != nil {
 		return err
@@ -29,7 +36,7 @@ func (s *Statement) Aggregate(ctx context.Context, scan *Scan, groupBy []*expr.E
 		}
 		return emit(group, states)
 	}
-	if p.covered && !p.byKey && p.own == nil {
+	if p.covered && !p.byKey && p.own == nil && size+p.Filter.Size() <= s.maxPushdownBytes(p.Scan) {
 		return s.aggregateAtShards(ctx, p, g, deliver)
 	}
 	return s.aggregateHere(ctx, &input, g, deliver)
@@ -41,8 +48,8 @@ const maxGroupedFanOut = 64
 
 func (s *Statement) aggregateAtShards(ctx context.Context, p path, g *grouping, deliver func([]byte) error) error {
 	reader := p.index.Reader(append(p.Filter.Columns(), p.Columns...))
-	program := wire.Marshal(&scanProgram{width: len(p.table.Columns), reader: reader, filter: p.Filter, grouping: g})
-	partials := s.newMergeSource(p, s.txn.db.spans(p.index, p.Ranges), program)
+	pushdown := wire.Marshal(&scanPushdown{width: len(p.table.Columns), reader: reader, filter: p.Filter, grouping: g})
+	partials := s.newMergeSource(p, s.txn.db.spans(p.index, p.Ranges), pushdown)
 	if len(g.keys) > 0 {
 		partials.fanOut, partials.widest = maxGroupedFanOut, maxGroupedFanOut
 	}
@@ -69,7 +76,7 @@ func (s *Statement) aggregateHere(ctx context.Context, scan *Scan, g *grouping, 
 		row, err := rows.Next(ctx)
 		full := false
 		if row != nil {
-			full, err = grouper.add(row.Values)
+			full, err = grouper.add(s.env(), row.Values)
 		}
 		if err != nil {
 			return err
@@ -98,18 +105,17 @@ func (g *grouping) Wire(c *wire.Codec) {
 	wire.Messages(c, &g.aggregates)
 }
 
-// columns returns the columns that the grouping reads. Some may be repeated.
-func (g *grouping) columns() (slots []int) {
-	for _, key := range g.keys {
-		slots = append(slots, key.Columns()...)
-	}
+// measure returns the columns that the grouping reads, some perhaps repeated, and the
+// sum of expr.Size over its parts.
+func (g *grouping) measure() (columns []int, bytes int) {
+	parts := slices.Clone(g.keys)
 	for _, aggregate := range g.aggregates {
-		slots = append(slots, aggregate.Filter.Columns()...)
-		for _, argument := range aggregate.Args {
-			slots = append(slots, argument.Columns()...)
-		}
+		parts = append(append(parts, aggregate.Filter), aggregate.Args...)
 	}
-	return slots
+	for _, e := range parts {
+		columns, bytes = append(columns, e.Columns()...), bytes+e.Size()
+	}
+	return columns, bytes + 16*len(g.aggregates)
 }
 
 // A grouper aggregates rows by group, in bounded memory.
@@ -128,8 +134,8 @@ type group struct {
 	accumulators []*expr.Accumulator
 }
 
-// maxGrouperBytes is when a grouper hands on what it has and starts afresh.
-// With that many groups, little is saved by going on.
+// maxGrouperBytes is the size at which a grouper emits its partial results and starts
+// afresh. With that many groups, grouping further saves little.
 const maxGrouperBytes = 256 << 10
 
 func newGrouper(g *grouping) *grouper {
@@ -137,22 +143,33 @@ func newGrouper(g *grouping) *grouper {
 }
 
 // add takes in a row, and reports whether the grouper should be drained.
-func (g *grouper) add(row []datum.Datum) (full bool, err error) {
-	g.key = g.key[:0]
-	for i, key := range g.keys {
-		if g.values[i], err = key.Eval(nil, row); err != nil {
-			return false, err
-		}
-		g.key = datum.AppendKey(g.key, g.values[i], datum.Order{})
+func (g *grouper) add(env *expr.Env, row []datum.Datum) (full bool, err error) {
+	if env == nil {
+		env = new(expr.Env)
 	}
+	defer env.ReleaseTo(env.Held())
+	if err := env.EvalRow(g.values, g.keys, row, new(int)); err != nil {
+		return false, err
+	}
+	g.key = g.key[:0]
+	for _, value := range g.values {
+		g.key = datum.AppendKey(g.key, value, datum.Order{})
+	}
+	before := g.bytes
 	target := g.byKey[string(g.key)]
 	if target == nil {
 		target = g.newGroup()
 	}
 	for _, accumulator := range target.accumulators {
-		if err := accumulator.Add(nil, row); err != nil {
+		size := accumulator.Size()
+		if err := accumulator.Add(env, row); err != nil {
 			return false, err
 		}
+		g.bytes += accumulator.Size() - size
+	}
+	// A partial result travels like a row, with its key counted twice above.
+	if g.bytes-before > 2*codec.MaxRowBytes {
+		return false, pgerr.New(pgerr.ProgramLimitExceeded, "a group's keys and aggregates are too large: %d bytes", g.bytes-before)
 	}
 	return g.bytes > maxGrouperBytes, nil
 }

@@ -1,24 +1,31 @@
 package table
 
 import (
-	"ledgerline/internal/clock"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
+	"maps"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/expr"
 )
 
 // A buffer holds a transaction's writes, as rows. It is a log that only grows
 // at its end, so both a savepoint and what a statement sees are just lengths.
 type buffer struct {
+	env *expr.Env // of the statement that is running: see Statement.EvaluateIn
+
 	writes      writeLog
 	lockedReads []lockedRead
 	tables      []*bufferedTable
+	moves       map[int]int // for a row whose primary key has changed: from the position of its deletion to that of its insertion
 
 	payload int // bytes of keys and rows that a commit would send
 	arena   arena
 	scratch []byte
-	budget  *budget
+	memory  *quota.Quota
 	charged int64
 }
 
@@ -31,7 +38,7 @@ type write struct {
 	// The committed row that the transaction replaces, however often it has
 	// written it since. Nil and 0 if there is none.
 	base     []byte
-	baseTime clock.Timestamp
+	baseTime base.Timestamp
 
 	previous   int32 // the position of the row's previous write, or none
 	superseded bool
@@ -44,24 +51,25 @@ const none = -1
 type lockedRead struct {
 	table *bufferedTable
 	key   []byte
-	time  clock.Timestamp
+	time  base.Timestamp
 }
 
 // A bufferedTable finds one table's rows in the log.
 type bufferedTable struct {
 	*codec.Table // as of the first write: its indexes may be out of date
 	latest       rowFinder
-	overlays     map[store.IndexID]*overlay
+	overlays     map[base.IndexID]*overlay
 }
 
-// What a write and a locked read cost beyond their bytes: a slot in a slice
-// that has room to grow, a slot in a map, and at commit a txn.Write for the row
-// and for an entry. A write's bytes are charged for their copies too, in messages,
-// logs and stores: this node holds as much of others' commits as they do of its.
+// The overheads are what a write and a locked read cost beyond their bytes: slots in a
+// slice and a map, and at commit a txn.Write for the row and for an entry. A write's
+// bytes are charged writeCopies times, for their copies in messages, logs and stores.
+// Those are mostly on other nodes, but this node holds as many copies for them.
 const (
 	writeCopies        = 4
 	writeOverhead      = 160
 	lockedReadOverhead = 160
+	moveOverhead       = 48
 )
 
 // find returns the part of the buffer that belongs to a table, or nil.
@@ -104,14 +112,18 @@ func (b *buffer) last(t *bufferedTable, key []byte) int { return b.lookup(t, key
 // write at the given position, if there is one, and inherits its base.
 func (b *buffer) add(w write, previous int) error {
 	payload, memory := b.payload+len(w.key)+len(w.row), writeCopies*(len(w.key)+len(w.row))+writeOverhead
-	if w.previous = int32(previous); previous == none {
+	w.previous = int32(previous)
+	if previous == none {
 		memory += len(w.base)
 	} else {
 		p := b.writes.at(previous)
+		if p.superseded || p.table != w.table {
+			invariant.Violated("a write follows position %d, which is not its row's last write", previous)
+		}
 		w.base, w.baseTime = p.base, p.baseTime
 		payload -= len(p.key) + len(p.row)
 	}
-	if payload > txn.MaxBatchBytes {
+	if payload > maxTransactionBytes {
 		return errTooLarge
 	}
 	if err := b.charge(memory); err != nil {
@@ -126,7 +138,29 @@ func (b *buffer) add(w write, previous int) error {
 	return nil
 }
 
-var errTooLarge = pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: it may write at most %d MB", txn.MaxBatchBytes>>20).
+// rewrite gives a row's only write another base and another new row.
+func (b *buffer) rewrite(position int, base, row []byte) error {
+	w := b.writes.at(position)
+	if w.superseded || w.previous != none {
+		invariant.Violated("the write at position %d is rewritten, but is not its row's only one", position)
+	}
+	if err := b.charge(len(base) + writeCopies*max(len(row)-len(w.row), 0)); err != nil {
+		return err
+	}
+	b.payload += len(row) - len(w.row)
+	w.base, w.row = base, row
+	for _, o := range w.table.overlays {
+		o.seen = min(o.seen, position)
+	}
+	return nil
+}
+
+// maxTransactionBytes bounds a transaction's rows with their entries in readable
+// indexes. The rest of txn.MaxBatchBytes is for indexes that are being built or
+// dropped, so that a change to an index does not lower the limit.
+const maxTransactionBytes = 64 << 20
+
+var errTooLarge = pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: it may write at most %d MB", maxTransactionBytes>>20).
 	WithHint("Commit in smaller pieces. For COPY, set ledgerline.copy_batch_rows.")
 
 // addLockedRead notes that the transaction relies on a row staying as it is.
@@ -151,6 +185,10 @@ func (b *buffer) truncate(to Savepoint) {
 			b.payload += len(p.key) + len(p.row)
 		}
 	}
+	if b.writes.len == 0 && b.payload != 0 {
+		invariant.Violated("an empty buffer counts %d bytes", b.payload)
+	}
+	maps.DeleteFunc(b.moves, func(_, position int) bool { return position >= to.writes })
 	b.lockedReads = b.lockedReads[:min(to.reads, len(b.lockedReads))]
 	for _, t := range b.tables {
 		for _, o := range t.overlays {
@@ -160,7 +198,7 @@ func (b *buffer) truncate(to Savepoint) {
 }
 
 func (b *buffer) charge(bytes int) error {
-	if err := b.budget.take(int64(bytes), b.charged); err != nil {
+	if err := chargeWrites(b.memory, int64(bytes), b.charged); err != nil {
 		return err
 	}
 	b.charged += int64(bytes)
@@ -170,7 +208,7 @@ func (b *buffer) charge(bytes int) error {
 // release empties the buffer and returns its memory to the node.
 func (b *buffer) release() {
 	if b.charged > 0 {
-		b.budget.giveBack(b.charged)
+		b.memory.Release(b.charged)
 	}
-	*b = buffer{budget: b.budget}
+	*b = buffer{memory: b.memory}
 }

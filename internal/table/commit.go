@@ -1,44 +1,33 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
-	"ledgerline/internal/clock"
-	"ledgerline/internal/fault"
-	"ledgerline/internal/lease"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/lease"
+	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
 )
 
-// A Referee stands between writes and an index that is still being built.
-// Such an index may yet be rolled back, so it must not refuse a write: where
-// the two disagree, it is the index that gives way. Each method reports
-// whether it is too late for that, because the index has been published.
-type Referee interface {
-	// Waive lets duplicates into one shard of a unique index until the given
-	// time. The build looks for them afterwards. A time of 0 means that the
-	// build is over, and the caller's schema out of date. needed is how long
-	// the write is likely to take to reach the shard.
-	Waive(ctx context.Context, index store.IndexID, shard store.ShardID, needed time.Duration) (until clock.Timestamp, published bool, err error)
-
-	// Spoil fails the build, because a row's entry cannot be derived.
-	Spoil(ctx context.Context, index store.IndexID, cause *pgerr.Error) (published bool, err error)
-}
-
-// maxDerivations bounds a commit's attempts. Each follows a new schema
-// version, a lock, a round of waivers, or a wait for a wide commit's turn.
+// maxDerivations bounds a commit's attempts. A retry follows a new schema version, a wait
+// for a lock, an objection, a wait for the quota of wide commits, or the validation of a read
+// from a dropped index.
 const maxDerivations = 4096
 
 // Commit makes the transaction's writes durable and visible, and returns their
 // timestamp, or 0 if there are none. It ends the transaction in any case.
-func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
+func (t *Txn) Commit(ctx context.Context) (base.Timestamp, error) {
 	defer t.Rollback()
-	if t.buffer.writes.len == 0 {
-		return t.rewritten, nil
+	// The locks of an autocommit statement end with it, so no client relies on them.
+	if t.buffer.writes.len == 0 && (t.autocommit || len(t.buffer.lockedReads) == 0) {
+		return t.committedAt, nil
 	}
 	c := commit{Txn: t}
 	defer c.endTurn()
@@ -57,72 +46,115 @@ func (t *Txn) Commit(ctx context.Context) (clock.Timestamp, error) {
 // A commit is what one call of Commit remembers from attempt to attempt.
 type commit struct {
 	*Txn
-	hold     lease.Hold  // of the last attempt
-	writes   []txn.Write // likewise
-	turn     int64       // the parts that it has taken of the node's wideParts
-	waivers  map[waiver]clock.Timestamp
-	spoiled  map[store.IndexID]bool
-	foreseen bool // its row rests on a forecast
+	hold   lease.Hold      // of the last attempt
+	schema *catalog.Schema // that of the hold, with the transaction's DDL
+	writes []txn.Write     // likewise
+	ranged []*codec.Index  // likewise: those of its tables' indexes that are routed by range
+	turn   int64           // what it has taken of the node's wideParts
+
+	// These concern a commit that outlasts its lease. See commit_lease.go.
+	heldSince     time.Time     // when the last attempt got its lease
+	overruns      int           // attempts that were refused for a stale lease
+	discarded     int           // derivations that a change to a table made useless (deriveMetered)
+	leaseDuration time.Duration // how long the next attempt's lease must last
+
+	// These concern indexes that are not published. See objection.go.
+	objections map[round][]txn.Write // what to add to an attempt in that round
+	objectedTo []round               // by the last attempt
+	closed     map[base.IndexID]bool // the gates that were found closed
 }
 
-type waiver struct {
-	index store.IndexID
-	shard store.ShardID
-}
+var (
+	errOffline   = errors.New("table: a table is offline")
+	errIndexGone = errors.New("table: the index has been dropped")
+)
 
-var errOffline = errors.New("table: a table is offline")
-
-// attempt derives the transaction's entries under a lease, and offers them to
-// the shards. It waits for room first, since a lease holds up index changes.
-func (c *commit) attempt(ctx context.Context) (clock.Timestamp, error) {
+// attempt derives the transaction's index entries under a schema lease, and tries to
+// commit. It waits for memory first, since a hold on the lease delays index changes.
+func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 	defer c.endTurn()
-	room, err := c.db.commits.enter(ctx, c.buffer.payload)
-	if err != nil {
+	// A large commit is copied several times on its way to three stores, on nodes
+	// that cannot refuse it. So the gateway bounds the bytes that it has under way.
+	if payload := int64(c.buffer.payload); payload > smallTransactionBytes {
+		if err := c.db.commitMemory.Acquire(ctx, payload); err != nil {
+			return 0, err
+		}
+		defer c.db.commitMemory.Release(payload)
+	}
+	defer func() { c.hold.Release() }() // deriveMetered may replace it
+	if err := c.takeHold(ctx); err != nil {
 		return 0, err
 	}
-	if room > 0 {
-		defer c.db.commits.Release(room)
-	}
-	if c.hold, err = c.db.leases.Hold(ctx); err != nil {
-		return 0, err
-	}
-	defer c.hold.Release()
-	if err := c.coverReads(); err != nil {
-		return 0, err
-	}
-	batch, err := c.derive(ctx)
+	batch, err := c.deriveMetered(ctx)
 	if err != nil || len(batch.Writes) == 0 {
 		return 0, err
 	}
 	c.writes = batch.Writes
+	if err := c.coverWrites(ctx, batch); err != nil {
+		return 0, err
+	}
 	if err := c.takeTurn(); err != nil {
 		return 0, err
 	}
 	fault.Reach("table.commit")
-	return c.kv.Commit(ctx, batch)
+	committed, err := c.kv.Commit(ctx, batch)
+	if err == nil {
+		c.noteObjections()
+	}
+	return committed, err
+}
+
+// takeHold sets c.hold, to the zero Hold if it gets no lease.
+func (c *commit) takeHold(ctx context.Context) (err error) {
+	if c.hold, err = c.db.leases.HoldFor(ctx, c.leaseDuration); err != nil {
+		return err
+	}
+	c.heldSince = time.Now()
+	if err := c.adoptSchema(); err != nil {
+		return err
+	}
+	if c.isFenced() { // the shards enforce its deadline as they do the end of the schema lease
+		deadline, err := c.fencing.Deadline(ctx, c.leaseDuration)
+		if err != nil {
+			return err
+		}
+		c.hold.End = min(c.hold.End, cmp.Or(deadline, c.hold.End))
+	}
+	return c.coverReads()
 }
 
 // recover deals with the failure of an attempt, with no lease held. It returns
 // nil if another attempt is in order.
 func (c *commit) recover(ctx context.Context, failure error) error {
+	if len(c.dependencies) > 0 && !pgerr.Is(failure, pgerr.CompletionUnknown) {
+		return c.AwaitDependencies(ctx) // the failure may be about a row that never was
+	}
 	if errors.Is(failure, errOffline) {
 		return c.db.leases.AwaitVersion(ctx, c.hold.Schema.Version+1)
 	}
-	if errors.Is(failure, errCrowded) {
+	if errors.Is(failure, errRewritten) {
+		return c.followRewrites(ctx, c.schema)
+	}
+	if errors.Is(failure, errTooManyWide) {
 		return c.awaitTurn(ctx)
+	}
+	if isAboutForeignKey(failure) {
+		return c.recoverForeignKeys(ctx, failure)
 	}
 	refusal, ok := errors.AsType[*txn.Refusal](failure)
 	if !ok {
 		return failure
 	}
+	if refusal.Key.Index == store.GateIndex && refusal.Reason != txn.StaleLease {
+		return c.recoverAtGate(ctx, refusal)
+	}
 	switch refusal.Reason {
+	case txn.Unvalidated:
+		return c.kv.ValidateFilteredReads(ctx)
 	case txn.StaleLease:
 		fault.Reach("table.stale-lease")
-		if len(c.waivers) > 0 { // it may be one of these that ran out
-			clear(c.waivers)
-			return nil
-		}
-		return c.db.leases.AwaitBetter(ctx, c.hold)
+		c.lengthenLease()
+		return c.db.leases.AwaitNewer(ctx, c.hold)
 	case txn.LockHeld:
 		return c.awaitLock(ctx, refusal)
 	case txn.Exists:
@@ -131,29 +163,33 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 		}
 		return c.index(refusal.Key.Index).Duplicate(refusal.Key.Bytes)
 	case txn.Duplicate:
-		return c.settleDuplicate(ctx, refusal.Key)
-	default:
-		return errConcurrentUpdate
+		return c.settleDuplicate(ctx, refusal)
+	case txn.Changed:
+		if index := c.index(refusal.Key.Index); !index.Primary {
+			delete(c.objections, roundOf(index)) // the row with the same unique value has changed
+			return nil
+		}
 	}
+	return errConcurrentUpdate
 }
 
 var errConcurrentUpdate = pgerr.New(pgerr.SerializationFailure, "could not serialize access due to concurrent update")
 
-// settleDuplicate decides between a write and the unique index that refused
-// it. It returns nil if the write is to go ahead.
-func (c *commit) settleDuplicate(ctx context.Context, key txn.Key) error {
+// settleDuplicate handles a unique index's refusal of a write. It returns nil if the
+// commit is to be retried with an objection.
+func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) error {
+	key := duplicate.Key
 	index := c.index(key.Index)
-	if !index.Published {
-		if published, err := c.waive(ctx, key); !published {
-			return err
-		}
+	if !c.enforces(index) {
+		c.objectToDuplicate(index, duplicate)
+		return nil
 	}
 	if c.upsertSchema == nil {
 		return index.Duplicate(key.Bytes)
 	}
-	// ON CONFLICT would have dealt with the row, had it known of the index or
-	// kept its lock. The gateway runs an autocommit statement again, unseen.
-	if _, known := c.upsertSchema.IndexByID(key.Index); known == nil || !known.Published {
+	// ON CONFLICT would have handled the row, had it known of the index or kept its lock.
+	// After this error the gateway retries an autocommit statement, unseen by the client.
+	if _, known := c.upsertSchema.IndexByID(key.Index); known == nil || !known.Published || known.ForTarget {
 		if err := c.db.leases.AwaitVersion(ctx, c.upsertSchema.Version+1); err != nil {
 			return err
 		}
@@ -161,48 +197,14 @@ func (c *commit) settleDuplicate(ctx context.Context, key txn.Key) error {
 	return errConcurrentUpdate
 }
 
-// waive gets the waivers that the next attempt needs, unless the index has been
-// published. An attempt learns of one clash only, and a large one takes so long
-// that the first waiver would run out before the last was known to be needed.
-// So from the second clash on, it asks for every shard that it writes to.
-func (c *commit) waive(ctx context.Context, clash txn.Key) (published bool, err error) {
-	shards := map[store.ShardID]bool{clash.Shard: true}
-	now, err := c.db.clock.Now()
-	if err != nil {
-		return false, err
-	}
-	took := now.Latest.Sub(c.hold.Now) // the next attempt will be much like the last
-	if c.waivers == nil {
-		c.waivers = map[waiver]clock.Timestamp{}
-	} else {
-		for i := range c.writes {
-			if w := &c.writes[i]; w.Index == clash.Index && w.UniqueLen > 0 {
-				shards[w.Shard] = true
-			}
-		}
-	}
-	for shard := range shards {
-		until, published, err := c.db.referee.Waive(ctx, clash.Index, shard, took)
-		if err != nil || published {
-			return published, err
-		}
-		if until == 0 {
-			return false, c.db.leases.AwaitBetter(ctx, c.hold)
-		}
-		c.waivers[waiver{clash.Index, shard}] = until
-	}
-	fault.Reach("table.waived")
-	return false, nil
-}
-
 // index returns an index that the last attempt wrote to.
-func (c *commit) index(id store.IndexID) *codec.Index {
-	table, _ := c.hold.Schema.IndexByID(id)
+func (c *commit) index(id base.IndexID) *codec.Index {
+	table, _ := c.schema.IndexByID(id)
 	return c.db.compile(table).Index(id)
 }
 
-// awaitLock waits for the lock that a write was refused for. It is not waited
-// for inside the commit, where it would hold up index changes.
+// awaitLock waits for the lock for which a write was refused. The commit has released
+// its schema lease by now, so that the wait does not delay index changes.
 func (t *Txn) awaitLock(ctx context.Context, refusal *txn.Refusal) error {
 	lock := txn.Lock{Key: refusal.Key}
 	if len(refusal.Other) > 0 {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/datum"
 )
 
 // Conflict serves INSERT ... ON CONFLICT. It locks the values' keys in the
@@ -15,11 +15,11 @@ import (
 // locked and in its newest version. If there is none, the values may be
 // inserted. own reports that this very statement wrote the row.
 func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, values []datum.Datum) (row *Row, own bool, err error) {
-	claims, err := s.reserve(ctx, table, arbiters, [][]datum.Datum{values})
+	uniqueKeys, err := s.reserve(ctx, table, arbiters, [][]datum.Datum{values})
 	if err != nil {
 		return nil, false, err
 	}
-	for _, c := range claims {
+	for _, c := range uniqueKeys {
 		holder, own, err := s.holder(ctx, c)
 		if err != nil {
 			return nil, false, err
@@ -34,78 +34,91 @@ func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters
 
 // Reserve takes, in one batch, the locks that Conflict will need for the rows.
 func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) error {
-	if len(s.probes)+len(rows)*len(arbiters) > maxClaims {
-		clear(s.probes)
+	if len(s.lockedKeys)+len(rows)*len(arbiters) > maxUniqueKeys {
+		clear(s.lockedKeys)
 	}
 	_, err := s.reserve(ctx, table, arbiters, rows)
 	return err
 }
 
-// reserve locks the rows' claims, and remembers who holds them.
-func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) ([]claim, error) {
+// reserve locks the rows' unique keys, and remembers the committed entry under each.
+func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) ([]uniqueKey, error) {
+	if s.dependent {
+		return nil, ErrDependent
+	}
 	if s.txn.autocommit {
 		s.txn.upsertSchema = s.schema
 	}
 	table := s.txn.db.compile(definition)
-	claims := make([]claim, 0, len(rows)*len(arbiters))
+	uniqueKeys := make([]uniqueKey, 0, len(rows)*len(arbiters))
 	for _, values := range rows {
 		for _, arbiter := range arbiters {
-			c, ok, err := s.txn.db.claimOf(table, table.Index(arbiter.ID), values)
+			c, ok, err := s.uniqueKeyOf(table, table.Index(arbiter.ID), values)
 			if err != nil {
 				return nil, err
 			}
 			if ok {
-				claims = append(claims, c)
+				uniqueKeys = append(uniqueKeys, c)
 			}
 		}
 	}
-	found, err := s.lockClaims(ctx, claims)
+	found, freed, err := s.lockUniqueKeys(ctx, uniqueKeys)
 	if err != nil {
 		return nil, err
 	}
-	if s.probes == nil || len(s.probes) > maxClaims {
-		s.probes = map[probe]txn.Entry{}
+	// The answer must agree with the snapshot. If a leader had lost some of the statement's locks, it could
+	// otherwise report half of another transaction's deletions: some rows as updated, and some as inserted.
+	if s.txn.isolation != txn.ReadCommitted && freed > s.snapshot {
+		return nil, errConcurrentUpdate
 	}
-	for i, c := range claims {
-		s.probes[c.probe()] = found[i]
+	if s.lockedKeys == nil || len(s.lockedKeys) > maxUniqueKeys {
+		s.lockedKeys = map[keyName]txn.Entry{}
 	}
-	return claims, nil
+	for i, c := range uniqueKeys {
+		s.lockedKeys[c.name()] = found[i]
+	}
+	return uniqueKeys, nil
 }
 
-// claimOf returns a row's claim in a unique index, unless it cannot clash there.
-func (db *DB) claimOf(table *codec.Table, index *codec.Index, values []datum.Datum) (claim, bool, error) {
-	if inside, err := index.Predicate.Holds(nil, values); !inside {
-		return claim{}, false, err
+// uniqueKeyOf returns a row's key in a unique index, unless the row cannot conflict
+// there.
+func (s *Statement) uniqueKeyOf(table *codec.Table, index *codec.Index, values []datum.Datum) (uniqueKey, bool, error) {
+	if inside, err := index.Predicate.Holds(s.env(), values); !inside {
+		return uniqueKey{}, false, err
 	}
-	value, hasNull, err := index.AppendKey(nil, values)
+	value, hasNull, err := index.AppendKey(s.env(), nil, values)
 	if hasNull || err != nil {
-		return claim{}, false, err
+		return uniqueKey{}, false, err
 	}
-	c, err := db.newClaim(table, index, value)
+	c, err := s.txn.db.newUniqueKey(table, index, value)
 	return c, err == nil, err
 }
 
-// holder returns the row that has a reserved claim, which may be absent, and
-// whether the statement wrote it.
-func (s *Statement) holder(ctx context.Context, c claim) (row txn.Entry, own bool, err error) {
+// holder returns the row that has a reserved unique key, which may be absent, and whether
+// the statement wrote it.
+func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own bool, err error) {
 	b := &s.txn.buffer
 	if position, err := b.ownHolder(c); err != nil {
 		return row, false, err
 	} else if position != none {
 		return b.writes.at(position).entry(), position >= s.start, nil
 	}
-	if row = s.probes[c.probe()]; absent(row) {
+	row = s.lockedKeys[c.name()]
+	if absent(row) {
 		return row, false, nil
 	}
-	if counts, err := s.outlivesBuffer(c, row); !counts || err != nil {
+	if counts, err := s.txn.rowIsUnwritten(c, row); !counts || err != nil {
 		return txn.Entry{}, false, err
 	}
 	if !c.index.Primary {
 		if row, err = s.lockRowOf(ctx, c, row); err != nil {
 			return row, false, err
 		}
+		if absent(row) && s.txn.isolation != txn.ReadCommitted {
+			return row, false, errConcurrentUpdate // as in reserve
+		}
 		if absent(row) {
-			s.probes[c.probe()] = row // nobody can take the value while it is locked
+			s.lockedKeys[c.name()] = row // nobody can take the value while it is locked
 			return row, false, nil
 		}
 	}
@@ -115,8 +128,8 @@ func (s *Statement) holder(ctx context.Context, c claim) (row txn.Entry, own boo
 	return row, false, b.addLockedRead(c.table, row)
 }
 
-// ownHolder returns the position of the buffered row that has a claim, or none.
-func (b *buffer) ownHolder(c claim) (int, error) {
+// ownHolder returns the position of the buffered row that has a unique key, or none.
+func (b *buffer) ownHolder(c uniqueKey) (int, error) {
 	t, key := b.find(c.table), c.lock.Bytes
 	if t != nil && !c.index.Primary {
 		holders, err := b.holders(t, c.index, key)
@@ -135,16 +148,16 @@ func (b *buffer) ownHolder(c claim) (int, error) {
 
 // lockRowOf locks the row of a secondary entry. The result is absent if the row
 // has given up the value by the time the lock is granted.
-func (s *Statement) lockRowOf(ctx context.Context, c claim, entry txn.Entry) (txn.Entry, error) {
+func (s *Statement) lockRowOf(ctx context.Context, c uniqueKey, entry txn.Entry) (txn.Entry, error) {
 	key, err := s.txn.db.locateRow(c.table, c.index, entry.Key)
 	if err != nil {
 		return txn.Entry{}, err
 	}
-	rows, err := s.newLocker(c.table, Locking{Wait: txn.Block}, true).acquire(ctx, []txn.Key{key})
+	rows, err := locker{s, c.table, Locking{Wait: txn.Block}, true}.acquire(ctx, []txn.Key{key})
 	if err != nil || absent(rows[0]) {
 		return txn.Entry{}, err
 	}
-	e, ok, err := c.index.NewDeriver().Derive(rows[0].Key, rows[0].Value)
+	e, ok, err := c.index.NewDeriver().Derive(s.env(), rows[0].Key, rows[0].Value)
 	if !ok || !bytes.HasPrefix(e.Key, c.lock.Bytes) {
 		return txn.Entry{}, err
 	}

@@ -1,14 +1,20 @@
 package table
 
 import (
-	"context"
+	"cmp"
 	"iter"
+	"slices"
 
-	"ledgerline/internal/clock"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/table/gate"
+	"ledgerline/internal/value/expr"
 )
 
 // A derivation turns a transaction's rows into the writes of one attempt to
@@ -17,38 +23,77 @@ type derivation struct {
 	*commit
 	batch txn.Batch
 	arena arena
+	// unreadable is how many of the batch's bytes do not count toward maxTransactionBytes.
+	unreadable int
+	// unpublished lists the indexes whose entries are added last, in the bytes that are
+	// left.
+	unpublished []bufferedIndex
+	added       map[keyName]int // the positions in the batch of the writes for foreign keys
 }
 
-func (c *commit) derive(ctx context.Context) (txn.Batch, error) {
+type bufferedIndex struct {
+	*codec.Index
+	rows *bufferedTable
+}
+
+// maxUnpublishedBytes is how large the entries of unpublished indexes may make a
+// commit. It leaves room for an objection to each.
+const maxUnpublishedBytes = txn.MaxBatchBytes - 8<<20
+
+func (c *commit) derive() (txn.Batch, error) {
 	d := derivation{commit: c}
-	d.batch.Lease = txn.Lease{Version: c.hold.Schema.Version, End: c.hold.End}
+	d.batch.Lease = txn.SchemaLease{Version: c.hold.Schema.Version, End: c.hold.End}
+	c.objectedTo, c.ranged = nil, nil
 	for _, buffered := range c.buffer.tables {
-		if err := d.addTable(ctx, buffered); err != nil {
+		if err := d.addTable(buffered); err != nil {
 			return txn.Batch{}, err
 		}
 	}
-	return d.batch, d.addChecks()
+	if err := d.addForeignKeys(); err != nil {
+		return txn.Batch{}, err
+	}
+	if err := d.addChecks(); err != nil {
+		return txn.Batch{}, err
+	}
+	if c.closes() {
+		d.batch.Writes = append(d.batch.Writes, c.db.gate(c.ddl.gate).Closing(0)...)
+	}
+	if size := txn.Charge(d.batch.Writes) - d.unreadable; size > maxTransactionBytes {
+		return txn.Batch{}, pgerr.New(pgerr.ProgramLimitExceeded, "the transaction writes %d bytes of rows and index entries, and the limit is %d", size, maxTransactionBytes)
+	}
+	for _, index := range d.unpublished {
+		d.addUnpublished(index)
+	}
+	// An autocommit statement takes its keys and unique values without locking them first.
+	d.batch.Locked = !c.autocommit || !slices.ContainsFunc(d.batch.Writes, func(w txn.Write) bool { return w.Expect == txn.Absent || w.UniqueLen > 0 })
+	return d.batch, nil
 }
 
 // current returns a table as the attempt's schema has it.
 func (d *derivation) current(buffered *bufferedTable) (*codec.Table, error) {
-	table := d.hold.Schema.TableByID(buffered.ID)
+	table := d.schema.TableByID(buffered.ID)
 	switch {
 	case table == nil:
 		return nil, pgerr.New(pgerr.UndefinedTable, "relation %q was dropped while the transaction was writing to it", buffered.Name)
-	case table.Offline:
+	case d.schema.Offline(table):
 		return nil, errOffline
 	case table.Primary().ID != buffered.Primary.ID:
-		return nil, pgerr.New(pgerr.SerializationFailure, "relation %q was truncated while the transaction was writing to it", buffered.Name)
+		return nil, pgerr.New(pgerr.SerializationFailure, "relation %q was truncated or rewritten while the transaction was writing to it", buffered.Name)
 	}
 	return d.db.compile(table), nil
 }
 
-func (d *derivation) addTable(ctx context.Context, buffered *bufferedTable) error {
-	if buffered.latest.rows == 0 {
+func (d *derivation) addTable(buffered *bufferedTable) error {
+	if d.rewrittenIn(d.schema, buffered) != nil {
+		return errRewritten
+	}
+	if buffered.latest.rows == 0 || d.replacedByItself(buffered.Primary.ID) {
 		return nil
 	}
 	table, err := d.current(buffered)
+	if err == nil {
+		err = cmp.Or(d.awaitProtection(buffered, table), d.bringUpToDate(buffered, table))
+	}
 	if err != nil {
 		return err
 	}
@@ -58,19 +103,67 @@ func (d *derivation) addTable(ctx context.Context, buffered *bufferedTable) erro
 			return err
 		}
 	}
+	if table.Primary.Ranged() {
+		d.ranged = append(d.ranged, table.Primary)
+	}
 	for _, index := range table.Secondary {
-		deriver := index.NewDeriver()
-		for w := range d.buffer.outcome(buffered) {
-			if err := d.addEntries(ctx, index, deriver, w); err != nil {
-				return err
-			}
+		if !index.State.Deletes() {
+			continue
+		}
+		if index.Ranged() {
+			d.ranged = append(d.ranged, index)
+		}
+		if !d.enforces(index) {
+			d.unpublished = append(d.unpublished, bufferedIndex{index, buffered})
+			continue
+		}
+		start := len(d.batch.Writes)
+		if err := d.addIndex(bufferedIndex{index, buffered}, txn.MaxBatchBytes); err != nil {
+			return err
+		}
+		if !index.State.Reads() {
+			d.unreadable += txn.Charge(d.batch.Writes[start:])
 		}
 	}
 	return nil
 }
 
-// addRow adds a row's primary entry. Its expectation is what makes the row's
-// other entries safe: they were derived from the base.
+// addUnpublished adds the entries of an index that must not refuse the commit. If
+// it cannot hold them, the commit goes without them, and fails the build.
+func (d *derivation) addUnpublished(index bufferedIndex) {
+	start := len(d.batch.Writes)
+	objection := d.objections[roundOf(index.Index)]
+	if err := d.addIndex(index, maxUnpublishedBytes-txn.Charge(d.batch.Writes)); err != nil {
+		d.batch.Writes = d.batch.Writes[:start]
+		objection = d.db.gate(index.ID).FailBuild(gate.Failure{Error: pgerr.From(err)})
+	}
+	if objection != nil {
+		d.batch.Writes, d.objectedTo = append(d.batch.Writes, objection...), append(d.objectedTo, roundOf(index.Index))
+	}
+}
+
+// addIndex adds what the transaction does to one secondary index. It fails if
+// that takes more than maxBytes, or if a row's entry cannot be derived.
+func (d *derivation) addIndex(index bufferedIndex, maxBytes int) error {
+	deriver, checked := index.NewDeriver(), index.Unique && d.checksUnique(index.Index)
+	if index.ForTarget {
+		defer d.mergeSharedKeys(len(d.batch.Writes))
+	}
+	for w := range d.buffer.outcome(index.rows) {
+		start := len(d.batch.Writes)
+		if err := d.addEntries(index.Index, deriver, w, checked); err != nil {
+			return err
+		}
+		maxBytes -= txn.Charge(d.batch.Writes[start:])
+		if maxBytes < 0 {
+			return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction is too large with its entries in index %q", index.Name).WithHint("%s", errTooLarge.Hint)
+		}
+	}
+	return nil
+}
+
+// addRow adds a row's primary entry. It expects the base row to be the newest version,
+// which makes the secondary entries safe: they were derived from that row.
 func (d *derivation) addRow(table *codec.Table, w *write) error {
 	key, err := d.db.locate(table.Primary, w.key)
 	out := txn.Write{Key: key, Op: txn.Put, Value: w.row, Expect: w.baseTime}
@@ -85,73 +178,71 @@ func (d *derivation) addRow(table *codec.Table, w *write) error {
 }
 
 // addEntries adds what a write does to one secondary index.
-func (d *derivation) addEntries(ctx context.Context, index *codec.Index, deriver *codec.Deriver, w *write) error {
+func (d *derivation) addEntries(index *codec.Index, deriver *codec.Deriver, w *write, checked bool) error {
+	d.limitWork(index)
 	var before, after *codec.Entry
 	if w.base != nil {
 		// A row whose entry cannot be derived never had one.
-		if e, ok, _ := deriver.Derive(w.key, w.base); ok {
+		e, ok, err := deriver.Derive(d.buffer.env, w.key, w.base)
+		if ok {
 			e.Key, e.Value = d.arena.copy(e.Key), d.arena.copy(e.Value)
 			before = &e
+		} else if expr.Interrupted(err) { // it may have one, which would be left behind
+			return err
 		}
 	}
-	if w.row != nil && index.State.Inserts() {
-		e, ok, err := deriver.Derive(w.key, w.row)
+	// While an index is delete-only on its way up, an entry that keeps its key must stay.
+	if w.row != nil && (index.State.Inserts() || before != nil && !index.Published) {
+		e, ok, err := deriver.Derive(d.buffer.env, w.key, w.row)
 		if ok {
 			after = &e
 		} else if err != nil {
-			if err := d.spoil(ctx, index, err); err != nil {
-				return err
-			}
+			return err
 		}
 	}
-	remove, add := maintain(index.State, before, after)
+	remove, add := Maintain(maintainedState(index), before, after)
 	if remove != nil {
-		key := txn.Key{Shard: d.db.txns.ShardOf(remove.Hash), Index: index.ID, Bytes: remove.Key}
-		d.batch.Writes = append(d.batch.Writes, txn.Write{Key: key, Op: txn.Delete, Early: !index.Published})
+		key := d.db.txns.KeyAt(remove.Hash, index.ID, remove.Key)
+		d.batch.Writes = append(d.batch.Writes, txn.Write{Key: key, Op: txn.Delete, SideWrite: d.isSideWrite(index)})
 	}
 	if add != nil {
-		d.addEntry(index, add, before != nil && remove == nil)
+		d.addEntry(index, add, before != nil && remove == nil, checked)
 	}
 	return nil
 }
 
-func (d *derivation) addEntry(index *codec.Index, e *codec.Entry, replaces bool) {
-	key := txn.Key{Shard: d.db.txns.ShardOf(e.Hash), Index: index.ID, Bytes: d.arena.copy(e.Key)}
-	out := txn.Write{Key: key, Op: txn.Put, Value: d.arena.copy(e.Value), UniqueLen: e.UniqueLen, Replaces: replaces, Early: !index.Published}
-	if until, ok := d.waivers[waiver{index.ID, key.Shard}]; ok && !index.Published {
-		// The shard enforces the lease's end, and so the waiver's.
-		out.Waived, d.batch.Lease.End = true, min(d.batch.Lease.End, until)
+// isSideWrite says whether nodes of version 2 need a write to an index marked. See shard.Write.
+func (d *derivation) isSideWrite(index *codec.Index) bool {
+	return !index.Published && !d.db.reached(wire.V3)
+}
+
+// maintainedState is the index's state, unless a test has switched its maintenance off.
+func maintainedState(index *codec.Index) catalog.State {
+	if fault.On("table.skip-indexes") {
+		return catalog.Absent
+	}
+	if index.State == catalog.DeleteOnly && fault.On("table.skip-delete-only") {
+		return catalog.Absent
+	}
+	return index.State
+}
+
+func (d *derivation) addEntry(index *codec.Index, e *codec.Entry, replaces, checked bool) {
+	key := d.db.txns.KeyAt(e.Hash, index.ID, d.arena.copy(e.Key))
+	out := txn.Write{Key: key, Op: txn.Put, Value: d.arena.copy(e.Value), Replaces: replaces, SideWrite: d.isSideWrite(index)}
+	if checked {
+		out.UniqueLen, out.RefuseIfPending = e.UniqueLen, !d.enforces(index) && index.Round < gate.LastRound
+	}
+	if !index.State.Inserts() {
+		invariant.Violated("an entry is added to index %d, which is %v", index.ID, index.State)
 	}
 	d.batch.Writes = append(d.batch.Writes, out)
-}
-
-// spoil decides between a write and an index that cannot hold its row. It
-// returns nil if the index has given way.
-func (c *commit) spoil(ctx context.Context, index *codec.Index, cause error) error {
-	if index.Published || c.foreseen { // a row that may never be must not fail a build
-		return cause
-	}
-	if c.spoiled[index.ID] {
-		return nil
-	}
-	published, err := c.db.referee.Spoil(ctx, index.ID, pgerr.From(cause))
-	if err != nil {
-		return err
-	}
-	if published {
-		return cause
-	}
-	if c.spoiled == nil {
-		c.spoiled = map[store.IndexID]bool{}
-	}
-	c.spoiled[index.ID] = true
-	return nil
 }
 
 // addChecks makes the commit depend on the rows that were read under a lock.
 // A row that was then written is checked by its write.
 func (d *derivation) addChecks() error {
-	checked := map[probe]clock.Timestamp{}
+	checked := map[keyName]base.Timestamp{}
 	for _, read := range d.buffer.lockedReads {
 		if position := d.buffer.last(read.table, read.key); position != none {
 			if d.buffer.writes.at(position).baseTime != read.time {
@@ -159,10 +250,10 @@ func (d *derivation) addChecks() error {
 			}
 			continue
 		}
-		if table, _ := d.hold.Schema.IndexByID(read.table.Primary.ID); table == nil {
+		if table, _ := d.schema.IndexByID(read.table.Primary.ID); table == nil {
 			continue // dropped or truncated, which no lock prevents
 		}
-		name := probe{read.table.Primary.ID, string(read.key)}
+		name := keyName{read.table.Primary.ID, string(read.key)}
 		if time, ok := checked[name]; ok {
 			if time != read.time {
 				return errConcurrentUpdate

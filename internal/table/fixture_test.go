@@ -7,16 +7,16 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/clock"
-	"ledgerline/internal/control"
-	"ledgerline/internal/control/controltest"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/lease"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/txn"
-	"ledgerline/internal/txn/txntest"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/kv/txn/txntest"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/lease"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A fixture is a DB on real shards, with a real lease from a real etcd.
@@ -30,10 +30,12 @@ type fixture struct {
 
 const testShards = 5
 
-func start(t testing.TB) *fixture {
+func start(t testing.TB) *fixture { return startOn(t, testShards) }
+
+func startOn(t testing.TB, shards int) *fixture {
 	f := &fixture{t: t, ctx: t.Context(), plane: controltest.Start(t).Join(control.Config{})}
 	time := clock.Local()
-	txns := txntest.Start(t, testShards, time, Programs{})
+	txns := txntest.Start(t, shards, time, Pushdowns{})
 	leases := lease.Start(lease.Config{Plane: f.plane, Clock: time})
 	t.Cleanup(leases.Close)
 	f.DB = New(Config{Txns: txns, Clock: time, Leases: leases, BufferBytes: 1 << 30, CommitBytes: 1 << 30, ScanBytes: 1 << 30})
@@ -93,9 +95,13 @@ func newRow(a, b, c int64, d string) []datum.Datum {
 }
 
 func (f *fixture) createTable(indexes ...*catalog.Index) (name string) {
+	return f.createTableWith(&catalog.Index{Keys: keysOn(a, b)}, indexes...)
+}
+
+func (f *fixture) createTableWith(primary *catalog.Index, indexes ...*catalog.Index) (name string) {
 	f.tables++
 	definition := &catalog.Table{Name: fmt.Sprint("t", f.tables), Columns: slices.Clone(testColumns), Indexes: indexes}
-	check(definition.Complete(&catalog.Index{Keys: keysOn(a, b)}))
+	check(definition.Complete(primary))
 	f.publish(func(e *catalog.Edit) { e.AddTable(definition) })
 	return definition.Name
 }

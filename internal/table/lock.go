@@ -1,25 +1,39 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
-	"ledgerline/internal/clock"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/fault"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // Locking says how to lock the rows that a statement has chosen.
 //
-// A row may have changed between the snapshot and the lock. READ COMMITTED
-// then goes on with the new version if it passes Recheck, which must be the
-// whole condition that chose the row. The other levels fail with 40001.
+// As in PostgreSQL, a statement chooses its rows at its snapshot, and waits for
+// no other row. A chosen row may have changed by the time that it is locked.
+// READ COMMITTED then goes on with the new version if that still meets the whole
+// condition, Recheck and Residual. The other levels fail with 40001.
 type Locking struct {
-	Wait    txn.Wait
-	Recheck *expr.Expr
+	Wait     txn.Wait
+	Recheck  *expr.Expr
+	Residual Predicate
+}
+
+// A Predicate is a condition on a row that only the caller can evaluate, because
+// it is volatile or needs the session. Nil passes every row.
+type Predicate func(row []datum.Datum) (bool, error)
+
+func (p Predicate) holds(row []datum.Datum) (bool, error) {
+	if p == nil {
+		return true, nil
+	}
+	return p(row)
 }
 
 // A lockSource locks the rows of a scan.
@@ -37,7 +51,8 @@ func (l *lockSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
 		if err := l.lockRows(ctx, rows); err != nil {
 			return nil, err
 		}
-		if rows = slices.DeleteFunc(rows, absent); len(rows) > 0 {
+		rows = slices.DeleteFunc(rows, absent)
+		if len(rows) > 0 {
 			return rows, nil
 		}
 	}
@@ -51,12 +66,8 @@ type locker struct {
 	ordered bool
 }
 
-func (s *Statement) newLocker(table *codec.Table, how Locking, ordered bool) locker {
-	return locker{s, table, how, ordered}
-}
-
 // skipped is the timestamp of a row that SKIP LOCKED has passed over.
-const skipped clock.Timestamp = -2
+const skipped base.Timestamp = -2
 
 // lockRows locks rows read at the snapshot. It replaces each by the version
 // that the statement is to use, which may be absent.
@@ -89,29 +100,49 @@ func (l locker) reconcile(read, newest txn.Entry) (txn.Entry, error) {
 	case newest.Time == read.Time:
 	case l.txn.isolation != txn.ReadCommitted:
 		return txn.Entry{}, errConcurrentUpdate
-	case absent(newest):
-		return txn.Entry{}, nil
 	default:
-		if ok, err := matches(l.table.Primary, l.how.Recheck, newest, make([]datum.Datum, len(l.table.Columns))); !ok {
+		ok, err := l.stillChosen(newest)
+		if !ok {
 			return txn.Entry{}, err
 		}
 	}
 	return newest, l.txn.buffer.addLockedRead(l.table, newest)
 }
 
-// lockKeys locks rows by primary key without reading them first. It returns
-// the version of each that the statement is to filter and use.
-func (l locker) lockKeys(ctx context.Context, keys []txn.Key, filter *expr.Expr) ([]txn.Entry, error) {
+// stillChosen reports whether READ COMMITTED goes on with a version that was
+// committed after the snapshot. A row that was inserted after the snapshot is not
+// the one that the statement chose, although it has the same key.
+func (l locker) stillChosen(newest txn.Entry) (bool, error) {
+	if absent(newest) || codec.InsertTime(newest.Value, newest.Time) > l.snapshot {
+		return false, nil
+	}
+	values := make([]datum.Datum, len(l.table.Columns))
+	ok, err := matches(l.env(), l.table.Primary, l.how.Recheck, newest, values)
+	if !ok {
+		return false, err
+	}
+	return l.how.Residual.holds(values)
+}
+
+// lockKeys locks rows by primary key without reading them first, which saves a
+// round trip. It is only for keys whose rows the statement chooses whatever they
+// hold. It returns the version of each that the statement is to use.
+func (l locker) lockKeys(ctx context.Context, keys []txn.Key) ([]txn.Entry, error) {
 	return l.overlayRows(l.txn.buffer.find(l.table), keys, func(keys []txn.Key) ([]txn.Entry, error) {
+		l.work.Fetches += int64(len(keys)) // the locks take the place of fetches
 		rows, err := l.acquire(ctx, keys)
 		if err == nil && l.txn.isolation != txn.ReadCommitted {
-			err = l.holdToSnapshot(ctx, keys, rows, filter)
+			err = l.holdToSnapshot(ctx, keys, rows)
 		}
 		for i := 0; i < len(rows) && err == nil; i++ {
-			if rows[i].Time == skipped {
-				rows[i] = txn.Entry{}
-			} else if !absent(rows[i]) {
+			chosen := rows[i].Time != skipped && !absent(rows[i])
+			if rows[i].Time > l.snapshot {
+				chosen, err = l.stillChosen(rows[i])
+			}
+			if chosen && err == nil {
 				err = l.txn.buffer.addLockedRead(l.table, rows[i])
+			} else {
+				rows[i] = txn.Entry{}
 			}
 		}
 		return rows, err
@@ -119,9 +150,9 @@ func (l locker) lockKeys(ctx context.Context, keys []txn.Key, filter *expr.Expr)
 }
 
 // holdToSnapshot deals with locked rows that may not be as the snapshot has
-// them. One that the statement would have chosen there is a conflict; any
-// other is made absent. The read also lets SERIALIZABLE know of the absence.
-func (l locker) holdToSnapshot(ctx context.Context, keys []txn.Key, rows []txn.Entry, filter *expr.Expr) error {
+// them. One that exists at the snapshot is a conflict; any other is made
+// absent. The read also lets SERIALIZABLE know of the absence.
+func (l locker) holdToSnapshot(ctx context.Context, keys []txn.Key, rows []txn.Entry) error {
 	var doubtful []txn.Key
 	for i, row := range rows {
 		if absent(row) || row.Time > l.snapshot {
@@ -135,13 +166,8 @@ func (l locker) holdToSnapshot(ctx context.Context, keys []txn.Key, rows []txn.E
 	if err != nil {
 		return err
 	}
-	values := make([]datum.Datum, len(l.table.Columns))
-	for _, row := range slices.DeleteFunc(seen, absent) {
-		if chosen, err := matches(l.table.Primary, filter, row, values); err != nil {
-			return err
-		} else if chosen {
-			return errConcurrentUpdate
-		}
+	if len(slices.DeleteFunc(seen, absent)) > 0 {
+		return errConcurrentUpdate
 	}
 	return nil
 }
@@ -159,7 +185,8 @@ func (l locker) acquire(ctx context.Context, keys []txn.Key) ([]txn.Entry, error
 			return nil, err
 		}
 		for _, row := range locked {
-			if row.Key = keys[len(rows)].Bytes; row.Skipped {
+			row.Key = keys[len(rows)].Bytes
+			if row.Skipped {
 				row.Time = skipped
 			}
 			rows = append(rows, row.Entry)
@@ -168,26 +195,97 @@ func (l locker) acquire(ctx context.Context, keys []txn.Key) ([]txn.Entry, error
 	return rows, nil
 }
 
-// together returns how many of the next locks to ask for at once. A request
-// takes its locks shard by shard, which keeps two statements from deadlocking.
-// But an application that locks with ORDER BY relies on that very order.
+// together returns how many of the next locks to ask for at once. A request takes its
+// locks shard by shard, which keeps two statements from deadlocking. But an application
+// that locks with ORDER BY relies on its own order, so a request then ends where the two
+// orders differ.
 func (l locker) together(locks []txn.Lock) int {
 	if l.how.Wait != txn.Block || !l.ordered {
 		return len(locks)
 	}
-	n := 1
-	for n < len(locks) && locks[n].Shard >= locks[n-1].Shard {
+	n, layout := 1, l.txn.db.txns.Layout()
+	for n < len(locks) && layout.Compare(locks[n].Shard, locks[n-1].Shard) >= 0 {
 		n++
 	}
 	return n
 }
 
 // lock takes locks, which is also a read of what they cover.
-func (s *Statement) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait) ([]txn.Locked, error) {
+func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait) ([]txn.LockedEntry, error) {
 	fault.Reach("table.lock")
-	locked, err := s.txn.kv.Lock(ctx, locks, wait)
+	locked, err := t.kv.Lock(ctx, locks, wait)
 	if err != nil {
 		return nil, err
 	}
-	return locked, s.txn.db.requireLease(ctx)
+	return locked, t.db.requireLease(ctx)
 }
+
+// lock is Txn.lock for rows and unique values, which ConfirmLocks may have to take again.
+func (s *Statement) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait) ([]txn.LockedEntry, error) {
+	locked, err := s.txn.lock(ctx, locks, wait)
+	if err == nil {
+		s.rememberLocks(locks, locked)
+	}
+	return locked, err
+}
+
+// A grant is a lock that a statement has taken, with the time of the last change that it found under it.
+type grant struct {
+	txn.Lock
+	changed base.Timestamp
+}
+
+// rememberLocks keeps what ConfirmLocks needs. The other isolation levels never use a row that is newer than their snapshot.
+// A grant is not charged to the transaction's memory, because the write or the locked read that goes with it is.
+func (s *Statement) rememberLocks(locks []txn.Lock, locked []txn.LockedEntry) {
+	if s.txn.isolation != txn.ReadCommitted {
+		return
+	}
+	if s.grants == nil {
+		s.grants = s.firstGrant[:0]
+	}
+	for i, entry := range locked {
+		s.passedSnapshot = s.passedSnapshot || entry.Changed > s.snapshot
+		// The holder of a row's lock may change the row's entry in a unique index without locking that.
+		if entry.Skipped || locks[i].Existing && absent(entry.Entry) || locks[i].Prefix && !absent(entry.Entry) {
+			continue
+		}
+		g := grant{locks[i], entry.Changed}
+		if len(s.grants) > 0 {
+			g.Bytes = bytes.Clone(g.Bytes) // so that the grants do not keep a scan's pages alive
+		}
+		s.grants = append(s.grants, g)
+	}
+	s.lockRequests += len(locks)
+}
+
+// ConfirmLocks ends a statement. Under READ COMMITTED, its locks are what keeps it from using some rows
+// as they were before another transaction and others as they are after. A leader that fails loses its
+// locks. So a statement that has met a change from after its snapshot locks everything again, and gets
+// 40001 if any of it has changed. Its commit would fail too, but the client would have seen the rows by then.
+func (s *Statement) ConfirmLocks(ctx context.Context) error {
+	grants, passed := s.grants, s.passedSnapshot
+	s.grants, s.passedSnapshot = nil, false
+	if commitsFirst := s.txn.autocommit && s.txn.buffer.writes.len > 0; !passed || s.lockRequests < 2 || commitsFirst {
+		return nil
+	}
+	for chunk := range slices.Chunk(grants, maxConfirmedLocks) {
+		locks := make([]txn.Lock, len(chunk))
+		for i := range chunk {
+			locks[i] = chunk[i].Lock
+		}
+		locked, err := s.txn.kv.Lock(ctx, locks, txn.Block)
+		if err != nil {
+			return err
+		}
+		for i := range chunk {
+			if stillFree := locks[i].Prefix && absent(locked[i].Entry); locked[i].Changed > chunk[i].changed && !stillFree {
+				return errConcurrentUpdate
+			}
+		}
+	}
+	return nil
+}
+
+// maxConfirmedLocks bounds the rows that ConfirmLocks holds in memory at once.
+const maxConfirmedLocks = 1024

@@ -44,7 +44,7 @@ func (l *writeLog) pop() write {
 // Most loads bring their keys in order, and those need no map.
 type rowFinder struct {
 	rising []int32          // first writes, each with a greater key than the one before
-	others map[string]int32 // all the rest; it has the last word
+	others map[string]int32 // all other writes; it takes precedence over rising
 	rows   int
 }
 
@@ -72,7 +72,8 @@ func (f *rowFinder) rises(log *writeLog, key []byte) bool {
 // add notes the write that is about to be pushed.
 func (f *rowFinder) add(log *writeLog, w *write) {
 	if w.previous == none {
-		if f.rows++; f.rises(log, w.key) {
+		f.rows++
+		if f.rises(log, w.key) {
 			f.rising = append(f.rising, int32(log.len))
 			return
 		}

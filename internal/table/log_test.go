@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"ledgerline/internal/resource/quota"
 )
 
 // Runs of rising keys, long enough to fill chunks, among others and rollbacks.
 func TestTheBufferFindsEachRowsLastWrite(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		b, table := buffer{budget: &budget{limit: 1 << 40}}, new(bufferedTable)
+		b, table := buffer{memory: quota.New(1 << 40)}, new(bufferedTable)
 		keyOf := func(k int) []byte { return []byte{byte(k >> 8), byte(k)} }
 		var written []int
 		for range 8 {

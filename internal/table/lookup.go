@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
 )
 
 // A lookupSource turns a secondary index's entries into their rows.
@@ -14,62 +14,52 @@ type lookupSource struct {
 	statement *Statement
 	path      path
 	entries   source
+	locking   bool // it gets the rows by locking them, and not by reading them at the snapshot
 	sizer     batchSizer
 	keys      []txn.Key
 }
 
-// nextKeys takes a batch of entries, and sets keys to the addresses of their rows.
-func (l *lookupSource) nextKeys(ctx context.Context, limit int) ([]txn.Entry, error) {
-	entries, err := l.entries.next(ctx, l.sizer.size(limit))
+func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
+	for {
+		entries, err := l.entries.next(ctx, l.sizer.size(limit))
+		if len(entries) == 0 {
+			return nil, err
+		}
+		rows, err := l.fetch(ctx, entries)
+		if err != nil {
+			return nil, err
+		}
+		l.sizer.observe(rows, l.statement.txn.db.roundBytes())
+		rows = slices.DeleteFunc(rows, absent)
+		if len(rows) > 0 {
+			return rows, nil
+		}
+	}
+}
+
+// fetch returns the row of each entry. Only a row that was locked may be absent.
+func (l *lookupSource) fetch(ctx context.Context, entries []txn.Entry) ([]txn.Entry, error) {
+	s, p := l.statement, &l.path
 	l.keys = slices.Grow(l.keys[:0], len(entries))
 	for _, e := range entries {
-		key, err := l.statement.txn.db.locateRow(l.path.table, l.path.index, e.Key)
+		key, err := s.txn.db.locateRow(p.table, p.index, e.Key)
 		if err != nil {
 			return nil, err
 		}
 		l.keys = append(l.keys, key)
 	}
-	return entries, err
-}
-
-func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
-	entries, err := l.nextKeys(ctx, limit)
-	if len(entries) == 0 {
-		return nil, err
+	if l.locking {
+		return locker{s, p.table, *p.Lock, p.Ordered}.lockKeys(ctx, l.keys)
 	}
-	rows, err := l.statement.get(ctx, l.path.own, nil, l.keys)
-	if err != nil {
-		return nil, err
-	}
-	// Both reads were at one snapshot. To skip the entry would hide a broken
-	// promise.
+	rows, err := s.get(ctx, p.own, nil, l.keys)
+	// The entry and the row were read at one snapshot, so a missing row means that the
+	// index is corrupt. Skipping the entry would hide that.
 	if i := slices.IndexFunc(rows, absent); i >= 0 {
-		d := l.path.index.Describe(entries[i].Key)
-		return nil, pgerr.New(pgerr.IndexCorrupted, "index %q has an entry without a row", l.path.index.Name).
-			WithDetail("The entry is (%s)=(%s), for (%s)=(%s), at %d.", d.Columns, d.Values, d.PrimaryColumns, d.PrimaryKey, l.statement.snapshot)
+		d := p.index.Describe(entries[i].Key)
+		return nil, pgerr.New(pgerr.IndexCorrupted, "index %q has an entry without a row", p.index.Name).
+			WithDetail("The entry is (%s)=(%s), for (%s)=(%s), at %d.", d.Columns, d.Values, d.PrimaryColumns, d.PrimaryKey, s.snapshot)
 	}
-	l.sizer.observe(rows, l.statement.txn.db.scans.roundBytes())
-	return rows, nil
-}
-
-// A lockingLookup gets the rows of a secondary index's entries by locking them.
-// They may have changed since the snapshot, so the caller must check them again.
-type lockingLookup struct{ lookupSource }
-
-func (l *lockingLookup) next(ctx context.Context, limit int) ([]txn.Entry, error) {
-	for {
-		if entries, err := l.nextKeys(ctx, limit); len(entries) == 0 {
-			return nil, err
-		}
-		rows, err := l.statement.newLocker(l.path.table, *l.path.Lock, l.path.Ordered).lockKeys(ctx, l.keys, nil)
-		if err != nil {
-			return nil, err
-		}
-		l.sizer.observe(rows, l.statement.txn.db.scans.roundBytes())
-		if rows = slices.DeleteFunc(rows, absent); len(rows) > 0 {
-			return rows, nil
-		}
-	}
+	return rows, err
 }
 
 // locateRow returns the address of the row that an entry belongs to.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"ledgerline/internal/catalog"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
 )
 
@@ -41,7 +41,7 @@ func (r modelRow) entry(id int) *codec.Entry {
 
 func (h history) write(state catalog.State, id int, row modelRow) history {
 	h.index = maps.Clone(h.index)
-	remove, add := maintain(state, h.rows[id].entry(id), row.entry(id))
+	remove, add := Maintain(state, h.rows[id].entry(id), row.entry(id))
 	if remove != nil {
 		h.index[string(remove.Key)] = modelVersion{time: h.now}
 	}
@@ -133,7 +133,7 @@ func TestEveryHistoryLeavesTheIndexEqualToTheTable(t *testing.T) {
 		phases []phase
 		sound  bool
 	}{
-		{"the whole ladder", []phase{in(absent, deleteOnly), in(deleteOnly, writeOnly), snapshot(writeOnly), finish}, true},
+		{"every state", []phase{in(absent, deleteOnly), in(deleteOnly, writeOnly), snapshot(writeOnly), finish}, true},
 		{"a second snapshot", []phase{in(absent, deleteOnly), in(deleteOnly, writeOnly), snapshot(writeOnly), {history.ingest, []catalog.State{writeOnly}}, snapshot(writeOnly), finish}, true},
 		{"without delete-only", []phase{in(absent, writeOnly), snapshot(writeOnly), finish}, false},
 		{"with three versions in use", []phase{in(absent, deleteOnly, writeOnly), snapshot(writeOnly), finish}, false},

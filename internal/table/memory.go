@@ -1,89 +1,60 @@
 package table
 
 import (
-	"context"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
-
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/resource/quota"
 )
 
-// A budget bounds the memory of all the node's uncommitted writes.
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// smallTransactionBytes is what a transaction may hold even when the budget is
+// smallTransactionBytes is what a transaction may hold even when the quota is
 // spent, so that a bulk load cannot starve one-row writes. The limit on
 // connections bounds the excess.
 const smallTransactionBytes = 32 << 10
 
-// take charges bytes to a transaction that holds some already. The last quarter
-// is open to each in proportion to what it holds. Otherwise, when many loads
-// compete, newcomers would take what those that are nearly done need, and none
-// would finish.
-func (b *budget) take(bytes, held int64) error {
-	if b.used.Add(bytes) <= min(b.limit, b.limit/4*3+held+bytes) || held+bytes <= writeCopies*smallTransactionBytes {
+// chargeWrites charges bytes of uncommitted writes to a transaction that holds some
+// already. A transaction may use as much of the quota's last quarter as it holds.
+// Otherwise, when many loads compete, new ones would take the memory that nearly finished
+// ones need, and none would finish.
+func chargeWrites(q *quota.Quota, bytes, held int64) error {
+	if held+bytes <= writeCopies*smallTransactionBytes {
+		q.Charge(bytes)
 		return nil
 	}
-	b.used.Add(-bytes)
-	if held+bytes > b.limit {
-		return pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: this node has %d MB of memory for uncommitted writes", b.limit>>20).
+	taken := q.TryAcquireWithin(bytes, q.Limit()/4*3+held+bytes)
+	if taken {
+		return nil
+	}
+	if held+bytes > q.Limit() {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: this node has %d MB of memory for uncommitted writes", q.Limit()>>20).
 			WithHint("%s Or give the node more --memory.", errTooLarge.Hint)
 	}
 	return pgerr.New(pgerr.OutOfMemory, "out of memory").
-		WithDetail("Open transactions hold too much of the %d MB that this node has for uncommitted writes.", b.limit>>20)
+		WithDetail("Open transactions hold too much of the %d MB that this node has for uncommitted writes.", q.Limit()>>20)
 }
 
-func (b *budget) giveBack(bytes int64) { b.used.Add(-bytes) }
+const (
+	// roundsPerScan is what a scan takes of memory, in rounds: the two that it may
+	// hold, the rows that it looks up, and a page's copies on their way to it.
+	roundsPerScan = 4
+	// A long scan, which is one that needs a second round, acquires only the least
+	// that it can work with. The long scans share the rest of their quota equally.
+	minScanBytes = roundsPerScan * minRoundBytes
+)
 
-// A commitRoom bounds the bytes of the large commits that a gateway has under
-// way. Each is copied several times on its way to three stores, on nodes that
-// cannot refuse it. They wait their turn, and one that is larger than the room
-// goes alone.
-type commitRoom struct {
-	bytes int64
-	*semaphore.Weighted
-}
-
-// enter returns what to release afterwards.
-func (r commitRoom) enter(ctx context.Context, payload int) (taken int64, err error) {
-	if payload <= smallTransactionBytes {
-		return 0, nil
-	}
-	if taken = min(int64(payload), r.bytes); r.Acquire(ctx, taken) != nil {
-		return 0, context.Cause(ctx)
-	}
-	return taken, nil
-}
-
-// A scanRoom divides memory among the long scans: those that need a second round.
-type scanRoom struct {
-	bytes int64
-	scans atomic.Int64
-}
-
-// roundsPerScan is what a scan takes of memory, in rounds: the two that it may
-// hold, the rows that it looks up, and a page's copies on their way to it.
-const roundsPerScan = 4
-
-// enter counts a long scan, unless the rounds of all are as small as they can be.
-func (r *scanRoom) enter() error {
-	most := r.bytes / (roundsPerScan * minRoundBytes)
-	if r.scans.Add(1) <= most {
+// admitLongScan acquires minScanBytes, which the caller must release.
+func (db *DB) admitLongScan() error {
+	taken := db.scanMemory.TryAcquire(minScanBytes)
+	if taken {
 		return nil
 	}
-	r.scans.Add(-1)
 	return pgerr.New(pgerr.OutOfMemory, "out of memory for a scan").
-		WithDetail("This node has memory for %d long scans at once.", most).
+		WithDetail("This node has memory for %d long scans at once.", db.scanMemory.Limit()/minScanBytes).
 		WithHint("Try again after a pause, or give the node more --memory.")
 }
 
 // roundBytes returns what a scan may ask for now.
-func (r *scanRoom) roundBytes() int {
-	return int(min(max(r.bytes/(roundsPerScan*max(r.scans.Load(), 1)), minRoundBytes), maxRoundBytes))
+func (db *DB) roundBytes() int {
+	scans := max(db.scanMemory.Used()/minScanBytes, 1)
+	return int(min(max(db.scanMemory.Limit()/(roundsPerScan*scans), minRoundBytes), maxRoundBytes))
 }
 
 // An arena keeps many small byte strings in few allocations.

@@ -6,14 +6,17 @@ import (
 	"context"
 	"slices"
 
-	"ledgerline/internal/fault"
-	"ledgerline/internal/store"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/table/codec"
 )
 
 const (
 	// One round of requests may bring back this much, from however many shards:
-	// the least at first, and then as much as the node's scanRoom allows. A scan
+	// the least at first, and then as much as the node's scanMemory allows. A scan
 	// holds at most two rounds, each page of which may run over its share by one row.
 	minRoundBytes, maxRoundBytes = 64 << 10, 4 << 20
 
@@ -33,6 +36,9 @@ const (
 	// growth is the factor by which pages, batches and fan-out grow when a scan
 	// turns out longer than was hoped.
 	growth = 4
+
+	// minGrownLimit is the number of entries up to which a round grows, however few have been taken.
+	minGrownLimit = 64
 )
 
 // A mergeSource streams an index's stored entries from the shards.
@@ -44,35 +50,42 @@ type mergeSource struct {
 	statement *Statement
 	request   txn.Scan // what the requests have in common
 	ordered   bool
-	spans     []span // not yet in a wave, in the order of the scan
+	spans     []span    // not yet in a wave, in the order of the scan
+	windower  *windower // cuts them further; may be nil
 
 	streams []*stream // of this wave, unfinished; a heap if ordered and primed
 	primed  bool      // every stream has an entry waiting
 	limit   int       // the number of entries hoped for from the next round
+	given   int       // entries so far
 	fanOut  int       // streams in the next round of an unordered scan
 	widest  int       // what fanOut grows to
 	bytes   int       // that the last round was allowed
-	long    bool      // it counts in the node's scanRoom
+	long    bool      // it counts in the node's scanMemory
 
 	out []txn.Entry
 }
 
 // A stream is one span on one shard.
 type stream struct {
-	shard      store.ShardID
+	shard      base.ShardID
 	start, end []byte // what is left to ask for
 	done       bool   // nothing is
+	asked      bool   // at least once
 	entries    []txn.Entry
 	lowWater   int // with no more entries than this, it joins the next round
 }
 
-func (s *Statement) newMergeSource(p path, spans []span, program []byte) *mergeSource {
+func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *mergeSource {
 	m := &mergeSource{
-		statement: s, request: txn.Scan{Index: p.index.ID, Reverse: p.Reverse, Program: program},
+		statement: s, request: txn.Scan{Index: p.index.ID, Reverse: p.Reverse, Pushdown: pushdown},
 		ordered: p.Ordered || p.Reverse, spans: spans, limit: maxRoundEntries, fanOut: maxFanOut, widest: maxFanOut,
+		windower: s.newWindower(p),
+	}
+	m.request.Count = pushdown != nil && s.txn.db.reached(wire.V3)
+	if p.Reverse || m.windower != nil {
+		m.spans = slices.Clone(spans)
 	}
 	if p.Reverse {
-		m.spans = slices.Clone(spans)
 		slices.Reverse(m.spans)
 	}
 	if p.Limit > 0 {
@@ -93,6 +106,7 @@ func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) 
 		if len(m.streams) == 1 && len(m.streams[0].entries) > 0 { // nothing to merge, so nothing to copy
 			taken := m.streams[0].take(limit)
 			m.streams, m.primed = slices.DeleteFunc(m.streams, (*stream).finished), false
+			m.given += len(taken)
 			return taken, nil
 		}
 		if m.ordered {
@@ -101,11 +115,14 @@ func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) 
 			m.takeAny(limit)
 		}
 		if len(m.out) > 0 {
+			m.given += len(m.out)
 			return m.out, nil
 		}
-		if len(m.streams) == 0 && !m.startWave() {
-			m.leaveRoom()
-			return nil, nil
+		if len(m.streams) == 0 {
+			if err := m.startWave(ctx); err != nil || len(m.streams) == 0 {
+				m.releaseMemory()
+				return nil, err
+			}
 		}
 		if err := m.round(ctx); err != nil {
 			return nil, err
@@ -113,20 +130,46 @@ func (m *mergeSource) next(ctx context.Context, limit int) ([]txn.Entry, error) 
 	}
 }
 
-// startWave makes streams of the next spans, and reports whether there are any.
-func (m *mergeSource) startWave() bool {
-	for len(m.spans) > 0 && len(m.streams) < maxStreams {
-		span := take(&m.spans, 1)[0]
-		for _, shard := range span.shards {
-			m.streams = append(m.streams, &stream{shard: shard, start: span.start, end: span.end})
-		}
-		if span.shards == nil {
-			for shard := range store.ShardID(m.statement.txn.db.Shards()) {
-				m.streams = append(m.streams, &stream{shard: shard, start: span.start, end: span.end})
+// startWave makes streams of the next spans, if there are any. A wave ends with a window that is not the last of its span.
+func (m *mergeSource) startWave(ctx context.Context) (err error) {
+	for more := false; !more && len(m.spans) > 0 && len(m.streams) < maxStreams; {
+		span := m.spans[0]
+		if m.windower != nil {
+			if span, more, err = m.windower.cut(ctx, &m.spans[0]); err != nil {
+				return err
 			}
 		}
+		if !more {
+			take(&m.spans, 1)
+		}
+		m.addStreams(span.shards, span.start, span.end)
 	}
-	return len(m.streams) > 0
+	return nil
+}
+
+// addStreams adds a stream on each live shard that has the keys of one of the given shards, or with
+// nil on all of them.
+func (m *mergeSource) addStreams(shards []base.ShardID, start, end []byte) {
+	layout := m.statement.txn.db.txns.Layout()
+	if shards == nil {
+		shards = layout.Live()
+	}
+	for _, shard := range layout.Current(shards) {
+		m.streams = append(m.streams, &stream{shard: shard, start: start, end: end})
+	}
+}
+
+// followSplits ends the streams of the shards that have been split, and lets their children go on
+// from the same key.
+func (m *mergeSource) followSplits() {
+	layout := m.statement.txn.db.txns.Layout()
+	for _, s := range m.streams {
+		if !s.done && layout.IsRetired(s.shard) {
+			s.done = true
+			m.addStreams([]base.ShardID{s.shard}, s.start, s.end)
+		}
+	}
+	m.streams, m.primed = slices.DeleteFunc(m.streams, (*stream).finished), false
 }
 
 // takeAny moves waiting entries to out, stream by stream.
@@ -145,6 +188,9 @@ func (m *mergeSource) takeAny(limit int) {
 func (m *mergeSource) takeInOrder(limit int) {
 	for m.primed && len(m.streams) > 0 && len(m.out) < limit {
 		s := m.streams[0]
+		if invariant.Enabled && len(m.out) > 0 && precedes(s.entries[0].Key, m.out[len(m.out)-1].Key, m.request.Reverse) {
+			invariant.Violated("an ordered scan of index %d is out of order", m.request.Index)
+		}
 		m.out = append(m.out, s.take(1)...)
 		switch {
 		case s.finished():
@@ -170,7 +216,7 @@ func (s *stream) take(limit int) []txn.Entry {
 // round fetches a page for each stream that is running low. Hashing spreads
 // keys evenly, so streams run low together, and one round trip serves most.
 func (m *mergeSource) round(ctx context.Context) error {
-	if err := m.makeRoom(); err != nil {
+	if err := m.sizeRound(); err != nil {
 		return err
 	}
 	var asked []*stream
@@ -183,26 +229,48 @@ func (m *mergeSource) round(ctx context.Context) error {
 	if m.ordered {
 		sharing = len(m.streams)
 	}
+	holding := sharing // how many streams the next entries are likely to come from
+	if m.ordered && m.windower != nil {
+		holding = min(sharing, codec.BucketSlots)
+	}
 	request := m.request
-	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, sharing), max(1, min(m.bytes/sharing, maxPageBytes))
-	requests := make([]txn.Scan, len(asked))
+	if left := m.statement.workLeft(); left < maxRoundEntries { // the shards must not run far past the limit
+		m.limit = min(m.limit, left)
+		if request.Count {
+			request.MaxExamined = left/len(asked) + 1
+		}
+	}
+	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, holding), max(1, min(m.bytes/sharing, maxPageBytes))
+	requests, work := make([]txn.Scan, len(asked)), Work{Calls: 1, Requests: int64(len(asked))}
 	for i, s := range asked {
 		request.Shard, request.Start, request.End = s.shard, s.start, s.end
 		requests[i] = request
+		if !s.asked {
+			s.asked, work.Shards = true, work.Shards+1
+		}
+	}
+	if err := m.statement.addWork(work); err != nil {
+		return err
 	}
 	fault.Reach("table.scan")
 	t := m.statement.txn
-	pages, err := t.readAt(m.statement.snapshot).Scan(ctx, requests)
-	if err != nil {
+	pages, err := m.statement.reads().Scan(ctx, requests)
+	if err == txn.ErrRetired {
+		m.followSplits()
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if err := t.db.requireLease(ctx); err != nil {
 		return err
 	}
 	for i, s := range asked {
+		m.statement.work.Entries += int64(max(pages[i].Examined, len(pages[i].Entries)))
 		s.receive(pages[i], request.Reverse)
 	}
-	m.limit, m.fanOut = min(growth*m.limit, maxRoundEntries), min(growth*m.fanOut, m.widest)
+	// One stream that runs dry causes a round. So pages also keep in step with what has been taken, or they would soon be far ahead of it.
+	m.limit = min(growth*m.limit, max(m.limit, growth*m.given, minGrownLimit), maxRoundEntries)
+	m.fanOut = min(growth*m.fanOut, m.widest)
 	m.streams = slices.DeleteFunc(m.streams, (*stream).finished)
 	m.primed = m.ordered && !slices.ContainsFunc(m.streams, func(s *stream) bool { return len(s.entries) == 0 })
 	if m.primed {
@@ -211,28 +279,29 @@ func (m *mergeSource) round(ctx context.Context) error {
 	return nil
 }
 
-// makeRoom settles the size of the next round.
-func (m *mergeSource) makeRoom() error {
+// sizeRound sets the size of the next round, and admits the scan as a long one at its
+// second.
+func (m *mergeSource) sizeRound() error {
 	t := m.statement.txn
 	if m.bytes == 0 {
 		m.bytes = minRoundBytes
 		return nil
 	}
 	if !m.long {
-		if err := t.db.scans.enter(); err != nil {
+		if err := t.db.admitLongScan(); err != nil {
 			return err
 		}
 		m.long, t.longScans = true, append(t.longScans, m)
 	}
-	m.bytes = min(growth*m.bytes, t.db.scans.roundBytes())
+	m.bytes = min(growth*m.bytes, t.db.roundBytes())
 	return nil
 }
 
-// leaveRoom is called when the scan ends or, as it need not be closed, when
-// its transaction knows that it will not go on.
-func (m *mergeSource) leaveRoom() {
+// releaseMemory gives back a long scan's quota. It is called when the scan ends or, since
+// a scan need not be closed, when its transaction knows that it will not go on.
+func (m *mergeSource) releaseMemory() {
 	if t := m.statement.txn; m.long {
-		t.db.scans.scans.Add(-1)
+		t.db.scanMemory.Release(minScanBytes)
 		m.long, t.longScans = false, slices.DeleteFunc(t.longScans, func(other *mergeSource) bool { return other == m })
 	}
 }

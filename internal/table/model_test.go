@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // modelIndexes has one index of each form. The first is the unique one.
@@ -26,6 +28,16 @@ func modelIndexes() []*catalog.Index {
 		{Keys: keysOn(b), Predicate: compare(c, expr.Greater, datum.NewInt(0))},
 		{Keys: []catalog.Key{{Expr: expr.NewIsNull(column(d))}, {Expr: column(c), Order: datum.Order{NullsFirst: true}}}, Routing: []int{1}},
 	}
+}
+
+// createRangedTable makes a table whose primary key, and most of whose indexes, are routed by range.
+func (f *fixture) createRangedTable(t *rapid.T) string {
+	width := func() int64 { return rapid.SampledFrom([]int64{1, 2, 20, 256, math.MaxInt64}).Draw(t, "width") }
+	indexes := modelIndexes()
+	indexes[0] = &catalog.Index{Keys: keysOn(c, d), Unique: true, BucketWidth: width()}
+	indexes[1].BucketWidth, indexes[3].BucketWidth = width(), width()
+	indexes[3].Heavy = []catalog.HeavyValue{{Hash: codec.Bucket(0).HeavyHash(), Parts: 40}}
+	return f.createTableWith(&catalog.Index{Keys: keysOn(a, b), BucketWidth: width()}, indexes...)
 }
 
 // A model is a table as a map, with a transaction's savepoints as copies of it.
@@ -46,9 +58,9 @@ func keyOf(row []datum.Datum) [2]int64 { return [2]int64{row[a].Int(), row[b].In
 // way and through every index before and after they commit.
 func TestEveryReadAgreesWithAModel(t *testing.T) {
 	t.Parallel()
-	f := start(t)
-	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fixture: f, name: f.createTable(modelIndexes()...), rows: modelTable{}, committed: modelTable{}}
+	few, many := start(t), startOn(t, MaxWindowShards+2) // enough for windows
+	run := func(t *rapid.T, f *fixture, name string) {
+		m := &model{fixture: f, name: name, rows: modelTable{}, committed: modelTable{}}
 		m.begin(t)
 		defer func() { m.txn.Rollback() }()
 		t.Repeat(map[string]func(*rapid.T){
@@ -58,6 +70,12 @@ func TestEveryReadAgreesWithAModel(t *testing.T) {
 		m.commit(t)
 		for range 10 {
 			m.read(t)
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		run(t, few, few.createTable(modelIndexes()...))
+		if rapid.IntRange(0, 3).Draw(t, "by range too") == 3 {
+			run(t, many, many.createRangedTable(t))
 		}
 	})
 }
@@ -110,10 +128,10 @@ func drawRow(t *rapid.T) (row []datum.Datum) {
 
 // write runs a statement that, in the model, leaves the given rows.
 func (m *model) write(t *rapid.T, rows [][]datum.Datum, run func(*Statement, *catalog.Table) error) {
-	after, values, clash := modelTable{}, map[string]bool{}, false
+	after, values, duplicate := modelTable{}, map[string]bool{}, false
 	for _, row := range rows {
 		value := format(row, []int{c, d})
-		clash = clash || after[keyOf(row)] != nil || values[value]
+		duplicate = duplicate || after[keyOf(row)] != nil || values[value]
 		after[keyOf(row)], values[value] = row, !row[c].IsNull() && !row[d].IsNull()
 	}
 	savepoint, s := m.txn.Savepoint(), must(m.txn.Statement(m.ctx))
@@ -122,12 +140,12 @@ func (m *model) write(t *rapid.T, rows [][]datum.Datum, run func(*Statement, *ca
 		err = s.Finish(m.ctx)
 	}
 	switch {
-	case clash && pgerr.Is(err, pgerr.UniqueViolation):
+	case duplicate && pgerr.Is(err, pgerr.UniqueViolation):
 		m.txn.RollbackTo(savepoint)
-	case !clash && err == nil:
+	case !duplicate && err == nil:
 		m.rows = after
 	default:
-		t.Fatalf("the statement ended in %v; a clash: %v", err, clash)
+		t.Fatalf("the statement ended in %v; a duplicate: %v", err, duplicate)
 	}
 }
 
@@ -146,7 +164,7 @@ func (m *model) upsert(t *rapid.T) {
 	rows := rapid.SliceOfN(rapid.Custom(drawRow), 1, 12).Draw(t, "rows")
 	after := slices.Collect(maps.Values(m.rows))
 	for _, row := range rows {
-		if !slices.ContainsFunc(after, func(other []datum.Datum) bool { return clashes(row, other) }) {
+		if !slices.ContainsFunc(after, func(other []datum.Datum) bool { return conflicts(row, other) }) {
 			after = append(after, row)
 		}
 	}
@@ -156,9 +174,10 @@ func (m *model) upsert(t *rapid.T) {
 		}
 		for _, row := range rows {
 			other, own, err := s.Conflict(m.ctx, table, table.Indexes[:2], row)
-			if check(err); other == nil {
+			check(err)
+			if other == nil {
 				check(s.Insert(table, row))
-			} else if !clashes(row, other.Values) || own != (m.rows[keyOf(other.Values)] == nil) {
+			} else if !conflicts(row, other.Values) || own != (m.rows[keyOf(other.Values)] == nil) {
 				t.Fatalf("%v conflicts with %v; own: %v", row, other.Values, own)
 			}
 		}
@@ -166,7 +185,7 @@ func (m *model) upsert(t *rapid.T) {
 	})
 }
 
-func clashes(x, y []datum.Datum) bool {
+func conflicts(x, y []datum.Datum) bool {
 	return keyOf(x) == keyOf(y) || !x[c].IsNull() && !x[d].IsNull() && x[c] == y[c] && x[d] == y[d]
 }
 
@@ -181,7 +200,8 @@ func (m *model) update(t *rapid.T) {
 	shift := slot != d && rapid.Bool().Draw(t, "shift")
 	m.change(t, func(old []datum.Datum) []datum.Datum {
 		row := slices.Clone(old)
-		if row[slot] = source[slot]; shift {
+		row[slot] = source[slot]
+		if shift {
 			row[slot] = datum.NewInt(old[slot].Int() + 1)
 		}
 		return row
@@ -195,7 +215,8 @@ func (m *model) change(t *rapid.T, to func([]datum.Datum) []datum.Datum) {
 	after := maps.Clone(m.rows)
 	var changed [][]datum.Datum
 	for _, row := range m.expect(scan) {
-		if delete(after, keyOf(row)); to(row) != nil {
+		delete(after, keyOf(row))
+		if to(row) != nil {
 			changed = append(changed, to(row))
 		}
 	}
@@ -230,7 +251,8 @@ func (m *model) read(t *rapid.T) {
 	check(s.Aggregate(m.ctx, scan, []*expr.Expr{column(c)}, []expr.Aggregate{count}, func(group []datum.Datum, partials []byte) error {
 		accumulator := count.NewAccumulator()
 		must(accumulator.Merge(partials))
-		if counts[group[0]] -= must(accumulator.Result()).Int(); counts[group[0]] == 0 {
+		counts[group[0]] -= must(accumulator.Result()).Int()
+		if counts[group[0]] == 0 {
 			delete(counts, group[0])
 		}
 		return nil
@@ -293,7 +315,8 @@ func (m *model) expect(scan *Scan) (rows [][]datum.Datum) {
 			rows = append(rows, row)
 		}
 	}
-	if slices.SortFunc(rows, byFields(fields)); scan.Reverse {
+	slices.SortFunc(rows, byFields(fields))
+	if scan.Reverse {
 		slices.Reverse(rows)
 	}
 	return rows

@@ -7,14 +7,14 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"ledgerline/internal/clock"
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/expr"
 )
 
 // uncommitted is the timestamp of an entry that comes from the buffer.
-const uncommitted clock.Timestamp = -1
+const uncommitted base.Timestamp = -1
 
 // An overlay is an index of the buffered rows of a table. It is built when a
 // statement first needs it, and caught up each time after that.
@@ -40,7 +40,7 @@ func (t *bufferedTable) overlay(index *codec.Index) *overlay {
 	if o == nil {
 		o = &overlay{index: index, deriver: index.NewDeriver(), keys: btreemap.New[[]byte, struct{}](overlayDegree, bytes.Compare)}
 		if t.overlays == nil {
-			t.overlays = map[store.IndexID]*overlay{}
+			t.overlays = map[base.IndexID]*overlay{}
 		}
 		t.overlays[index.ID] = o
 	}
@@ -54,8 +54,8 @@ func (b *buffer) catchUp(t *bufferedTable, o *overlay) error {
 		if w.table != t {
 			continue
 		}
-		e, ok, err := o.entry(w)
-		if err != nil && !w.superseded {
+		e, ok, err := o.entry(b.env, w)
+		if err != nil && (!w.superseded || expr.Interrupted(err)) {
 			return err
 		}
 		if !ok || o.keys.Has(e.Key) {
@@ -71,11 +71,11 @@ func (b *buffer) catchUp(t *bufferedTable, o *overlay) error {
 
 // entry returns a write's entry in the overlay's index, if it has one. It is
 // valid until the next call.
-func (o *overlay) entry(w *write) (codec.Entry, bool, error) {
+func (o *overlay) entry(env *expr.Env, w *write) (codec.Entry, bool, error) {
 	if w.row == nil || o.index.Primary {
 		return codec.Entry{Key: w.key, Value: w.row}, w.row != nil, nil
 	}
-	return o.deriver.Derive(w.key, w.row)
+	return o.deriver.Derive(env, w.key, w.row)
 }
 
 // appendEntries appends, in order, the entries that the first n writes have
@@ -98,7 +98,7 @@ func (b *buffer) appendEntries(dst []txn.Entry, t *bufferedTable, index *codec.I
 		if position == none {
 			continue
 		}
-		e, ok, err := o.entry(b.writes.at(position))
+		e, ok, err := o.entry(b.env, b.writes.at(position))
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,7 @@ import (
 	"context"
 	"slices"
 
-	"ledgerline/internal/txn"
+	"ledgerline/internal/kv/txn"
 )
 
 // A pointSource reads, or locks, rows by their primary keys.
@@ -16,7 +16,7 @@ type pointSource struct {
 	keys      []txn.Key // in the order of the scan
 	sizer     batchSizer
 
-	// Room for a single short key, and its row.
+	// Storage for a single short key and its row, which saves allocations.
 	firstRow   [1]txn.Entry
 	firstKey   [1]txn.Key
 	firstBytes [32]byte
@@ -44,13 +44,13 @@ func (p *pointSource) init(s *Statement, path path) error {
 func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, err error) {
 	for len(rows) == 0 && len(p.keys) > 0 && err == nil {
 		keys := take(&p.keys, p.sizer.size(limit))
-		if p.path.Lock == nil {
+		if !p.path.locksUnread() {
 			rows, err = p.statement.get(ctx, p.path.own, p.firstRow[:0], keys)
 		} else {
-			rows, err = p.statement.newLocker(p.path.table, *p.path.Lock, p.path.Ordered).lockKeys(ctx, keys, p.path.Filter)
+			rows, err = locker{p.statement, p.path.table, *p.path.Lock, p.path.Ordered}.lockKeys(ctx, keys)
 		}
 		rows = slices.DeleteFunc(rows, absent)
-		p.sizer.observe(rows, p.statement.txn.db.scans.roundBytes())
+		p.sizer.observe(rows, p.statement.txn.db.roundBytes())
 	}
 	return rows, err
 }
@@ -58,20 +58,23 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 func absent(e txn.Entry) bool { return e.Time == 0 }
 
 // get returns the rows with the given primary keys as the statement sees them,
-// absent ones too. It may put them in room.
-func (s *Statement) get(ctx context.Context, own *bufferedTable, room []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
+// absent ones too. It may put them in dst.
+func (s *Statement) get(ctx context.Context, own *bufferedTable, dst []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
 	if own == nil {
-		return s.getStored(ctx, room, keys)
+		return s.getStored(ctx, dst, keys)
 	}
-	return s.overlayRows(own, keys, func(keys []txn.Key) ([]txn.Entry, error) { return s.getStored(ctx, room, keys) })
+	return s.overlayRows(own, keys, func(keys []txn.Key) ([]txn.Entry, error) { return s.getStored(ctx, dst, keys) })
 }
 
-func (s *Statement) getStored(ctx context.Context, room []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
-	rows, err := s.txn.readAt(s.snapshot).Get(ctx, room, keys)
-	if err == nil {
-		err = s.txn.db.requireLease(ctx)
+func (s *Statement) getStored(ctx context.Context, dst []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
+	if err := s.addWork(Work{Calls: 1, Fetches: int64(len(keys))}); err != nil {
+		return nil, err
 	}
+	rows, err := s.reads().Get(ctx, dst, keys)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.txn.db.requireLease(ctx); err != nil {
 		return nil, err
 	}
 	return rows, nil

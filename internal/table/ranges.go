@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
 )
 
 // A Range is a part of an index: equality on its leading columns, and then
@@ -29,8 +29,8 @@ type Bound struct {
 
 // A span is a Range in bytes, with the shards that can hold its keys.
 type span struct {
-	start, end []byte          // end is exclusive, and nil if open
-	shards     []store.ShardID // nil for all
+	start, end []byte         // end is exclusive, and nil if open
+	shards     []base.ShardID // nil for all
 }
 
 // Every value's key begins with a byte in this range. A NULL's lies outside.
@@ -49,7 +49,9 @@ func (db *DB) spans(index *codec.Index, ranges []Range) []span {
 		if end != nil && bytes.Compare(start, end) >= 0 {
 			continue
 		}
-		if shards, all := db.route(index, r, prefix); all || len(shards) > 0 {
+		if index.Ranged() && len(r.Equal) == 0 {
+			spans = append(spans, span{start, end, db.routeSpan(index, start, end)})
+		} else if shards, all := db.route(index, r, prefix); all || len(shards) > 0 {
 			spans = append(spans, span{start, end, shards})
 		}
 	}
@@ -92,13 +94,19 @@ func (r *Range) bounds(index *codec.Index, prefix []byte) (start, end []byte) {
 	}
 	if len(first.Values) == 0 {
 		start = append(prefix, firstValueByte)
-	} else if start = appendFields(prefix, index, position, first.Values); first.Exclusive {
-		start = successor(start)
+	} else {
+		start = appendFields(prefix, index, position, first.Values)
+		if first.Exclusive {
+			start = successor(start)
+		}
 	}
 	if len(last.Values) == 0 {
 		end = append(prefix, pastValueByte)
-	} else if end = appendFields(prefix, index, position, last.Values); !last.Exclusive {
-		end = successor(end)
+	} else {
+		end = appendFields(prefix, index, position, last.Values)
+		if !last.Exclusive {
+			end = successor(end)
+		}
 	}
 	return start, end
 }
@@ -108,7 +116,7 @@ func (r *Range) bounds(index *codec.Index, prefix []byte) (start, end []byte) {
 const maxEnumeration = 1024
 
 // route returns the shards that can hold a range's keys, or that all can.
-func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []store.ShardID, all bool) {
+func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []base.ShardID, all bool) {
 	position := len(r.Equal)
 	if position >= index.RoutingFields() {
 		shards, routed := db.appendShards(nil, index, prefix)
@@ -130,7 +138,8 @@ func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []store
 		}
 		scratch = datum.AppendKey(append(scratch[:0], prefix...), datum.NewInt(low+offset), field.Order)
 		var routed bool
-		if shards, routed = db.appendShards(shards, index, scratch); !routed {
+		shards, routed = db.appendShards(shards, index, scratch)
+		if !routed {
 			return nil, true
 		}
 	}
@@ -139,7 +148,7 @@ func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []store
 
 // appendShards appends the shards of the keys that begin with a routing value. It
 // returns nil and false for IS NULL: those entries are routed by the primary key.
-func (db *DB) appendShards(shards []store.ShardID, index *codec.Index, prefix []byte) (_ []store.ShardID, routed bool) {
+func (db *DB) appendShards(shards []base.ShardID, index *codec.Index, prefix []byte) (_ []base.ShardID, routed bool) {
 	hashes, err := index.AppendHashes(make([]uint64, 0, 1), prefix)
 	if err != nil {
 		return nil, false
@@ -153,7 +162,7 @@ func (db *DB) appendShards(shards []store.ShardID, index *codec.Index, prefix []
 // excludesFirst reports whether no key with the bound's first value is in range.
 func (b Bound) excludesFirst() bool { return b.Exclusive && len(b.Values) == 1 }
 
-func distinctShards(shards []store.ShardID) []store.ShardID {
+func distinctShards(shards []base.ShardID) []base.ShardID {
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }

@@ -1,17 +1,18 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A Scan asks for rows of a table through one of its indexes. Its expressions
@@ -34,6 +35,10 @@ type Scan struct {
 
 	Whole bool     // read all columns, and give each row a Ref
 	Lock  *Locking // lock each row, and return its newest version; implies Whole
+
+	// Residual is the rest of the condition of a scan with a Lock. A row that
+	// fails it is not locked.
+	Residual Predicate
 }
 
 // A Row has one value for each column of its table.
@@ -64,18 +69,20 @@ func take[T any](queue *[]T, limit int) []T {
 }
 
 // Rows is a scan in progress. It does nothing between calls, so it need not be
-// closed.
+// closed, unless its statement goes on to start many more.
 type Rows struct {
-	source source
-	stint  *admission.Stint
-	format *codec.Index // the index whose entries the source gives
-	filter *expr.Expr   // what the source has left to apply
-	wanted int64        // what is left of the Limit
+	stored       *mergeSource // nil for a read by key
+	source       source
+	statement    *Statement
+	table        *catalog.Table
+	format       *codec.Index // the index whose entries the source gives
+	filter       *expr.Expr   // what the source has left to apply
+	limit, taken int64        // the scan's Limit, and the rows so far
 
 	batch []txn.Entry
 	row   Row
 
-	// Room for all that a read by key needs, in a table of no more than so many columns.
+	// Inline storage, so that a read by key from a narrow table allocates nothing more.
 	points pointSource
 	values [16]datum.Datum
 }
@@ -84,38 +91,56 @@ type Rows struct {
 // values are reused by the next call. The datums themselves stay valid.
 func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 	for {
-		if err := r.stint.Step(ctx); err != nil {
+		if err := r.statement.timeSlice.Step(ctx); err != nil {
 			return nil, err
 		}
 		if len(r.batch) == 0 {
-			if r.batch, err = r.source.next(ctx, r.batchSize()); len(r.batch) == 0 {
+			if err := r.statement.checkNotFollowed(r.table); err != nil {
+				return nil, err
+			}
+			r.batch, err = r.source.next(ctx, r.batchSize())
+			if len(r.batch) == 0 {
 				return nil, err
 			}
 		}
 		e := take(&r.batch, 1)[0]
-		if ok, err := matches(r.format, r.filter, e, r.row.Values); err != nil {
+		if ok, err := matches(r.statement.env(), r.format, r.filter, e, r.row.Values); err != nil {
 			return nil, err
 		} else if ok {
-			r.wanted--
+			r.taken++
 			r.row.Ref = Ref{e}
 			return &r.row, nil
 		}
 	}
 }
 
-func (r *Rows) batchSize() int {
-	if r.wanted > 0 {
-		return int(min(r.wanted, maxBatch))
+// Close gives back the memory of a scan that has not been read to its end.
+func (r *Rows) Close() {
+	if r.stored != nil {
+		r.stored.releaseMemory()
 	}
-	return maxBatch
+}
+
+// Changed reports whether a row that the statement has locked was written after its snapshot.
+func (s *Statement) Changed(ref Ref) bool { return ref.entry.Time > s.snapshot }
+
+// batchSize is what is left of the limit. A scan that goes past that is likely to end soon, so it only doubles what it has taken.
+func (r *Rows) batchSize() int {
+	switch {
+	case r.limit == 0:
+		return maxBatch
+	case r.taken < r.limit:
+		return int(min(r.limit-r.taken, maxBatch))
+	}
+	return int(min(r.taken, maxBatch))
 }
 
 // matches reads an entry into row, and reports whether it passes the filter.
-func matches(index *codec.Index, filter *expr.Expr, e txn.Entry, row []datum.Datum) (bool, error) {
+func matches(env *expr.Env, index *codec.Index, filter *expr.Expr, e txn.Entry, row []datum.Datum) (bool, error) {
 	if err := index.Read(e.Key, e.Value, row); err != nil {
 		return false, err
 	}
-	return filter.Holds(nil, row)
+	return filter.Holds(env, row)
 }
 
 // A path is how a Scan will be carried out.
@@ -131,13 +156,16 @@ type path struct {
 
 func (s *Statement) choosePath(scan *Scan) (path, error) {
 	p := path{Scan: scan, table: s.txn.db.compile(scan.Table)}
-	if p.index = p.table.Index(scan.Index.ID); p.index == nil || !s.CanUse(p.index.Index) {
+	p.index = p.table.Index(scan.Index.ID)
+	if p.index == nil || !s.CanUse(p.index.Index) {
 		return p, fmt.Errorf("table: index %q cannot be read at %d", scan.Index.Name, s.snapshot)
 	}
-	if err := s.checkHistory(scan.Table); err != nil {
+	if err := cmp.Or(s.checkHistory(scan.Table), s.checkNotFollowed(scan.Table)); err != nil {
 		return p, err
 	}
-	s.txn.noteScan(scan.Table, scan.Index)
+	if s.reader == nil {
+		s.txn.noteScan(scan.Table, scan.Index)
+	}
 	if p.index.Primary {
 		p.covered = true
 		p.byKey = !slices.ContainsFunc(scan.Ranges, func(r Range) bool { return len(r.Equal) < len(p.index.Keys) })
@@ -152,68 +180,124 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 
 func (scan *Scan) whole() bool { return scan.Whole || scan.Lock != nil }
 
+// locksUnread reports whether a scan by key locks its row without reading it at
+// the snapshot first. That is right only if the row's values play no part in
+// choosing it. Nor may several keys be locked so: while the statement waits for
+// one, a row could be inserted under another, and it would wait for that as well.
+func (p *path) locksUnread() bool {
+	return p.Lock != nil && p.Filter == nil && p.Residual == nil && len(p.Ranges) == 1
+}
+
+// ScanOnly makes the statement read only the entries with some hashes. It is for a statement that does nothing
+// but scan one whole index, in a transaction that has written nothing.
+func (s *Statement) ScanOnly(hashes hashspace.Range) { s.onlyHashes = &hashes }
+
+// A hashFilter leaves out the entries whose hashes lie outside a range.
+type hashFilter struct {
+	input  source
+	index  *codec.Index
+	hashes hashspace.Range
+}
+
+func (f *hashFilter) next(ctx context.Context, limit int) (kept []txn.Entry, _ error) {
+	for len(kept) == 0 {
+		batch, err := f.input.next(ctx, limit)
+		if len(batch) == 0 {
+			return nil, err
+		}
+		kept = batch[:0]
+		for _, e := range batch {
+			if hash, err := f.index.Hash(e.Key); err != nil {
+				return nil, err
+			} else if f.hashes.Contains(hash) {
+				kept = append(kept, e)
+			}
+		}
+	}
+	return kept, nil
+}
+
 // Scan starts a scan, which must not change while it is in progress.
 func (s *Statement) Scan(scan *Scan) (*Rows, error) {
 	r := new(Rows)
 	return r, r.Open(s, scan)
 }
 
-// Open is Statement.Scan, in a zero Rows that the caller has room for.
+// Open is Statement.Scan, into a zero Rows that the caller provides.
 func (r *Rows) Open(s *Statement, scan *Scan) error {
+	if s.dependent {
+		return ErrDependent
+	}
 	p, err := s.choosePath(scan)
 	if err != nil {
 		return err
 	}
-	r.stint, r.format, r.filter, r.wanted = &s.stint, p.index, scan.Filter, scan.Limit
+	r.statement, r.table, r.format, r.filter, r.limit = s, scan.Table, p.index, scan.Filter, scan.Limit
 	width := len(scan.Table.Columns)
 	r.row.Values = slices.Grow(r.values[:0], width)[:width:width]
 	if p.byKey {
 		r.source = &r.points
-		return r.points.init(s, p)
+		err = r.points.init(s, p)
+	} else {
+		err = r.openEntries(p)
 	}
-	if r.source, r.filter, err = s.entries(p); err != nil {
+	if err != nil || p.byKey && p.locksUnread() {
 		return err
 	}
-	if !p.covered && scan.Lock != nil && r.filter == nil && s.txn.isolation == txn.ReadCommitted {
-		// The entries alone choose the rows, and each is used in its newest version.
-		// So reading it first would only cost a round trip.
-		r.source = &lockingLookup{lookupSource{statement: s, path: p, entries: r.source}}
-		r.format, r.filter = p.table.Primary, scan.Lock.Recheck
-		return nil
-	}
+	filtered := r.filter != nil || scan.Residual != nil
 	if !p.covered {
-		r.source, r.format = &lookupSource{statement: s, path: p, entries: r.source}, p.table.Primary
+		// If the entries alone choose the rows, and each is used in its newest version,
+		// reading a row before locking it would only cost a round trip.
+		locking := scan.Lock != nil && !filtered && s.txn.isolation == txn.ReadCommitted
+		r.source, r.format = &lookupSource{statement: s, path: p, entries: r.source, locking: locking}, p.table.Primary
+		if locking {
+			return nil
+		}
 	}
-	if r.filter != nil && (!p.covered || scan.Lock != nil) {
-		r.source, r.filter = &filterSource{input: r.source, stint: r.stint, format: r.format, filter: r.filter, row: slices.Clone(r.row.Values)}, nil
+	if filtered && (!p.covered || scan.Lock != nil) {
+		r.source = &filterSource{input: r.source, statement: s, format: r.format, filter: r.filter, residual: scan.Residual, row: slices.Clone(r.row.Values)}
+		r.filter = nil
 	}
 	if scan.Lock != nil {
-		r.source = &lockSource{locker: s.newLocker(p.table, *scan.Lock, scan.Ordered), rows: r.source}
+		r.source = &lockSource{locker: locker{s, p.table, *scan.Lock, scan.Ordered}, rows: r.source}
 	}
 	return nil
 }
 
-// entries returns the source of the index's entries, and the part of the
+// openEntries sets the source of the index's entries, and the part of the
 // filter that it does not apply.
-func (s *Statement) entries(p path) (source, *expr.Expr, error) {
+func (r *Rows) openEntries(p path) (err error) {
+	s := r.statement
 	spans := s.txn.db.spans(p.index, p.Ranges)
+	layout := s.txn.db.txns.Layout()
+	if s.onlyHashes != nil {
+		spans[0].shards = layout.Overlapping(*s.onlyHashes)
+	}
 	if p.own == nil {
-		program, rest := p.pushDown()
-		return s.newMergeSource(p, spans, program), rest, nil
+		var pushdown []byte
+		pushdown, r.filter = p.pushDown(s.maxPushdownBytes(p.Scan))
+		r.stored = s.newMergeSource(p, spans, pushdown)
+		r.source = r.stored
+		if only := s.onlyHashes; only != nil && layout.Range(spans[0].shards[0]) != *only {
+			r.source = &hashFilter{r.stored, p.index, *only}
+		}
+		return nil
 	}
 	// Shards are sent no work. They would do it on rows that the transaction
 	// has replaced, and a filter can fail on those.
-	entries, err := s.newOverlaySource(s.newMergeSource(p, spans, nil), p.own, p.index, spans, p.Reverse)
-	return entries, p.Filter, err
+	r.stored = s.newMergeSource(p, spans, nil)
+	r.source, err = s.newOverlaySource(r.stored, p.own, p.index, spans, p.Reverse)
+	return err
 }
 
 // A filterSource applies a filter ahead of a stage that is costly for each row.
 // When rows are rejected it reads further ahead, to save round trips.
 type filterSource struct {
-	input  source
-	stint  *admission.Stint
-	format *codec.Index
-	filter *expr.Expr
+	input     source
+	statement *Statement
+	format    *codec.Index
+	filter    *expr.Expr
+	residual  Predicate
 
 	row    []datum.Datum
 	passed []txn.Entry
@@ -227,12 +311,17 @@ func (f *filterSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 			return nil, err
 		}
 		for _, e := range batch {
-			if err := f.stint.Step(ctx); err != nil {
+			if err := f.statement.timeSlice.Step(ctx); err != nil {
 				return nil, err
 			}
-			if ok, err := matches(f.format, f.filter, e, f.row); err != nil {
+			ok, err := matches(f.statement.env(), f.format, f.filter, e, f.row)
+			if ok {
+				ok, err = f.residual.holds(f.row)
+			}
+			if err != nil {
 				return nil, err
-			} else if ok {
+			}
+			if ok {
 				f.passed = append(f.passed, e)
 			}
 		}
@@ -246,24 +335,29 @@ func (f *filterSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 // Access describes how a scan reads, for EXPLAIN.
 type Access struct {
 	Shards    int  // how many are asked for the index's entries
+	AtFirst   bool // more are asked if those do not have enough rows for the limit
 	IndexOnly bool // a secondary index answers without the table
 }
 
-// Explain says how a scan would read.
-func (s *Statement) Explain(scan *Scan) Access {
+// Explain says how a scan would read. It may read an occupancy record.
+func (s *Statement) Explain(ctx context.Context, scan *Scan) (Access, error) {
 	p, err := s.choosePath(scan)
 	if err != nil {
-		return Access{}
+		return Access{}, nil
 	}
 	access := Access{IndexOnly: p.covered && !p.index.Primary}
-	var shards []store.ShardID
-	for _, span := range s.txn.db.spans(p.index, scan.Ranges) {
-		if span.shards == nil {
-			access.Shards = s.txn.db.Shards()
-			return access
+	var shards []base.ShardID
+	m := s.newMergeSource(p, s.txn.db.spans(p.index, scan.Ranges), nil)
+	for len(m.spans) > 0 && !access.AtFirst && len(shards) < s.txn.db.Shards() {
+		if err := m.startWave(ctx); err != nil {
+			return access, err
 		}
-		shards = append(shards, span.shards...)
+		for _, stream := range m.streams {
+			shards = append(shards, stream.shard)
+		}
+		shards, m.streams = distinctShards(shards), nil
+		access.AtFirst = m.windower != nil && m.windower.limited && len(m.spans) > 0
 	}
-	access.Shards = len(distinctShards(shards))
-	return access
+	access.Shards = len(shards)
+	return access, nil
 }

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/datum"
 )
 
 func integers(values ...int64) (datums []datum.Datum) {
@@ -37,7 +37,7 @@ func TestOnlyTheShardsThatCanHoldARangeAreAsked(t *testing.T) {
 		"a local index":        {local, Range{Equal: integers(1)}, testShards},
 		"the same, with a row": {local, Range{Equal: integers(1, 2)}, 1},
 	} {
-		if got := f.statement().Explain(&Scan{Table: table, Index: want.index, Ranges: []Range{want.in}}).Shards; got != want.shards {
+		if got := must(f.statement().Explain(f.ctx, &Scan{Table: table, Index: want.index, Ranges: []Range{want.in}})).Shards; got != want.shards {
 			t.Errorf("%s: %d shards, want %d", name, got, want.shards)
 		}
 	}
@@ -51,7 +51,7 @@ func TestAnEntryWithoutItsRowIsAnError(t *testing.T) {
 	table := f.table(name)
 	primary := f.compile(table).Primary
 	vandal := txn.Write{Key: must(f.locate(primary, appendFields(nil, primary, 0, integers(1, 1)))), Op: txn.Delete}
-	lease := txn.Lease{Version: f.statement().Schema().Version, End: math.MaxInt64}
+	lease := txn.SchemaLease{Version: f.statement().Schema().Version, End: math.MaxInt64}
 	must(f.txns.Begin(txn.ReadCommitted).Commit(f.ctx, txn.Batch{Lease: lease, Writes: []txn.Write{vandal}}))
 
 	_, err := must(f.statement().Scan(&Scan{Table: table, Index: table.Indexes[1], Ranges: []Range{{}}, Whole: true})).Next(f.ctx)

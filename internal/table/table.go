@@ -1,5 +1,6 @@
-// Package table is everything between rows and the bytes that package txn
-// stores. It is all that SQL uses to read and write data.
+// Package table maps SQL rows and secondary indexes onto the MVCC key-value
+// transactions of package txn. It maintains indexes by the rules of F1's online
+// schema change: start with maintain.go. SQL reads and writes data only through it.
 //
 //	t := db.Begin(txn.ReadCommitted, false)
 //	s, _ := t.Statement(ctx)         // a schema and a timestamp
@@ -10,22 +11,26 @@
 //
 // Invariants:
 //
-//  1. A statement's timestamp lies inside the lease that gave it its schema,
-//     so its plan is right however long it runs. It holds no lease meanwhile,
-//     and stops if the node has none.
-//  2. Writes are buffered as rows. Index entries are derived from them at
-//     commit, under the lease held then (maintain.go), so an open transaction
-//     neither delays an index change nor is aborted by one.
-//  3. A buffered write keeps the whole row that it replaces, and commits only
-//     if that row is still the newest. Locks buy fairness, never safety.
-//  4. Every read, through any index, sees the writes of the transaction's
-//     earlier statements, and none of its own statement's.
-//  5. An index that is not yet published never refuses a write (Referee).
+//  1. A statement's timestamp lies inside the schema lease that gave it its schema,
+//     so its plan is right however long it runs. It keeps no hold on the lease
+//     meanwhile, and stops if the node has no lease.
+//  2. Writes are buffered as rows. Index entries are derived from them at commit,
+//     under the lease held then (derive.go), so an open transaction neither delays
+//     an index change nor is aborted by one.
+//  3. A buffered write keeps the whole row that it replaces, and commits only if
+//     that row is still the newest. Row locks order the writers, but safety does not
+//     depend on them, since a change of leader can lose them.
+//  4. Every read, through any index, sees the writes of the transaction's earlier
+//     statements, and none of its own statement's.
+//  5. An index that is not yet published never refuses a write (objection.go).
+//  6. A client learns nothing from a row whose writer may yet abort (dependency.go).
+//  7. No commit leaves a row without the parent that a foreign key requires (reference.go).
 //
-// Reading goes from ranges (ranges.go) to a pipeline of sources (scan.go):
-// stored entries (points.go, merge.go), the transaction's own (overlay.go),
-// their rows (lookup.go), a filter, and locks (lock.go). Work is sent to the
-// shards as programs (program.go, aggregate.go, rewrite.go).
+// A read turns ranges (ranges.go) into a pipeline of sources (scan.go): stored
+// entries (points.go, merge.go), the transaction's own (overlay.go), their rows
+// (lookup.go), a filter, and locks (lock.go). Filters, aggregates and one-row
+// updates are pushed down to the shards (pushdown.go, aggregate.go, update.go). An index
+// that is routed by range is read in windows (window.go), which its writers make possible (cover.go).
 package table
 
 import (
@@ -33,58 +38,67 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/clock"
-	"ledgerline/internal/lease"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
 )
 
-// Config lists what a DB stands on.
+// Config lists what a DB needs.
 type Config struct {
-	Txns    *txn.DB
-	Clock   *clock.Clock
-	Leases  *lease.Holder
-	Referee Referee
+	Txns      *txn.DB
+	Clock     *clock.Clock
+	Leases    *lease.Holder
+	Sequences *catalog.Sequences  // for the serial column that an ALTER TABLE adds
+	Version   func() wire.Version // of the cluster; nil means the oldest
 
 	// These bound the memory of all the node's transactions together.
 	BufferBytes int64 // uncommitted writes
 	CommitBytes int64 // those of them that are on their way to the shards
 	ScanBytes   int64 // pages that scans have fetched
+
+	Work *quota.Quota // for the expressions of indexes, at commit
 }
 
 // A DB is one node's gateway to the cluster's tables.
 type DB struct {
-	txns    *txn.DB
-	clock   *clock.Clock
-	leases  *lease.Holder
-	referee Referee
-	budget  budget
-	commits commitRoom
-	scans   scanRoom
+	txns      *txn.DB
+	clock     *clock.Clock
+	leases    *lease.Holder
+	work      *quota.Quota
+	version   func() wire.Version
+	sequences *catalog.Sequences
 
-	wideParts *semaphore.Weighted
+	writeMemory, commitMemory, scanMemory *quota.Quota // see Config
+	wideParts                             *quota.Quota
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
 	compilations atomic.Int64
+	lostRounds   sync.Map // the set of rounds to which this node has committed an objection
+	records      sync.Map // base.IndexID to *occupancy.Record
 }
 
 // New returns a DB. It has no goroutines of its own.
 func New(config Config) *DB {
 	return &DB{
-		txns: config.Txns, clock: config.Clock, leases: config.Leases, referee: config.Referee,
-		budget:  budget{limit: config.BufferBytes},
-		commits: commitRoom{config.CommitBytes, semaphore.NewWeighted(config.CommitBytes)},
-		scans:   scanRoom{bytes: config.ScanBytes},
+		txns: config.Txns, clock: config.Clock, leases: config.Leases, version: config.Version, sequences: config.Sequences,
+		writeMemory:  quota.New(config.BufferBytes),
+		commitMemory: quota.New(config.CommitBytes),
+		scanMemory:   quota.New(config.ScanBytes),
+		work:         config.Work,
 
-		wideParts: semaphore.NewWeighted(maxWideParts),
+		wideParts: quota.New(maxWideParts),
 	}
 }
 
 // Shards returns the number of shards in the cluster.
 func (db *DB) Shards() int { return db.txns.Shards() }
+
+// reached reports whether every node understands a format version.
+func (db *DB) reached(v wire.Version) bool { return db.version != nil && db.version() >= v }
 
 // maxCompiled bounds the cache of compiled tables. Every change to a table
 // leaves a dead entry behind, so the cache is emptied when it is full.
@@ -96,6 +110,8 @@ func (db *DB) compile(definition *catalog.Table) *codec.Table {
 	}
 	if db.compilations.Add(1)%maxCompiled == 0 {
 		db.compiled.Clear()
+		db.lostRounds.Clear() // each comes with a change to a table, so this bounds them too
+		db.records.Clear()
 	}
 	t := codec.NewTable(definition)
 	db.compiled.Store(definition, t)
@@ -105,11 +121,11 @@ func (db *DB) compile(definition *catalog.Table) *codec.Table {
 // locate returns the address of an index's entry, or of a unique value.
 func (db *DB) locate(index *codec.Index, key []byte) (txn.Key, error) {
 	hash, err := index.Hash(key)
-	return txn.Key{Shard: db.txns.ShardOf(hash), Index: index.ID, Bytes: key}, err
+	return db.txns.KeyAt(hash, index.ID, key), err
 }
 
-// requireLease fails unless the node has a lease, or gets one in a moment. It
-// follows every read, since a pause can come at any point before that.
+// requireLease fails unless the node has a schema lease, or soon gets one. It follows
+// every read, since the node may have been paused at any point before the read returned.
 func (db *DB) requireLease(ctx context.Context) error {
 	if db.leases.Check() == nil {
 		return nil

@@ -4,42 +4,57 @@ import (
 	"context"
 	"time"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/clock"
-	"ledgerline/internal/fault"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/expr"
 )
 
 // A Txn is a transaction. It serves one goroutine at a time, and must end in
 // Commit or Rollback.
 type Txn struct {
-	db         *DB
-	isolation  txn.Isolation
-	autocommit bool
+	db          *DB
+	isolation   txn.Isolation
+	autocommit  bool
+	lockTimeout time.Duration
+	session     uint32
+	fencing     Fencing // may be nil
 
-	kv       *txn.Txn        // nil before the first statement
-	kvRoom   txn.Txn         // what kv points to
-	snapshot clock.Timestamp // the one that kv reads at
-	imported bool            // snapshot was chosen by SetSnapshot
-	first    Statement       // most transactions have no other
+	kv        *txn.Txn       // nil before the first statement
+	kvStorage txn.Txn        // what kv points to
+	snapshot  base.Timestamp // the one that kv reads at
+	imported  bool           // snapshot was chosen by SetSnapshot
+	first     Statement      // most transactions have no other
 
-	longScans []*mergeSource
-	buffer    buffer
-	scanned   []scanned
-	rewritten clock.Timestamp // set if Rewrite has committed the transaction
+	longScans    []*mergeSource
+	buffer       buffer
+	scanned      []scanned
+	dependencies []dependency   // see dependency.go
+	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
 
 	// upsertSchema is the schema under which an autocommit statement looked
 	// for conflicts, if it did.
 	upsertSchema *catalog.Schema
+
+	references *referenceState // nil until a foreign key needs it
+	deferral   *deferral       // nil until SET CONSTRAINTS
+
+	followed []base.IndexID // the primary indexes that its rows have left for rewritten ones: see rewritten.go
+
+	ddl          *privateDDL          // nil unless it has run DDL
+	newSequences []catalog.SequenceID // that its DDL has made, and that end with it
+	zone         *time.Location       // of its last statement
 }
 
 // Begin starts a transaction. An autocommit transaction is one statement that
 // Commit follows at once, so its inserts need no locks and no checks before.
 func (db *DB) Begin(isolation txn.Isolation, autocommit bool) *Txn {
-	return &Txn{db: db, isolation: isolation, autocommit: autocommit, buffer: buffer{budget: &db.budget}}
+	return &Txn{db: db, isolation: isolation, autocommit: autocommit, buffer: buffer{memory: db.writeMemory}}
 }
 
 // SetIsolation changes the isolation level, before the first statement.
@@ -51,21 +66,42 @@ func (t *Txn) SetIsolation(isolation txn.Isolation) error {
 	return nil
 }
 
-// maxSnapshotLead is how far an imported snapshot may be ahead of this node's
-// time. One from another node can be ahead by the width of that node's clock.
-const maxSnapshotLead = clock.Timestamp(time.Second)
+// SetLockTimeout bounds each wait for a lock from now on, at the commit too, unless it is 0.
+func (t *Txn) SetLockTimeout(timeout time.Duration) {
+	t.lockTimeout = timeout
+	if t.kv != nil {
+		t.kv.SetLockTimeout(timeout)
+	}
+}
+
+// SetSession is txn.Txn.SetSession. It must come before the first statement.
+func (t *Txn) SetSession(number uint32) { t.session = number }
+
+// Fencing stands for locks that a session holds under a lease. Its transactions must not commit once
+// another session may have those locks.
+type Fencing interface {
+	HoldsAny() bool
+	// Deadline returns the latest timestamp that a commit may have, or 0 for any. needed is how long the
+	// commit expects to take, or 0 if that is short.
+	Deadline(ctx context.Context, needed time.Duration) (base.Timestamp, error)
+}
+
+// SetFencing gives the transaction its session's Fencing.
+func (t *Txn) SetFencing(fencing Fencing) { t.fencing = fencing }
+
+func (t *Txn) isFenced() bool { return t.fencing != nil && t.fencing.HoldsAny() }
 
 // SetSnapshot makes every statement read at the given timestamp.
-func (t *Txn) SetSnapshot(snapshot clock.Timestamp) error {
+func (t *Txn) SetSnapshot(snapshot base.Timestamp) error {
 	now, err := t.db.clock.Now()
 	switch {
 	case err != nil:
 		return err
 	case t.kv != nil:
 		return pgerr.New(pgerr.ActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query")
-	case snapshot > now.Latest+maxSnapshotLead:
+	case snapshot > now.Latest.Add(clock.MaxLead): // no node can have exported it
 		return pgerr.New(pgerr.InvalidParameterValue, "snapshot %d is in the future", snapshot)
-	case snapshot <= 0 || snapshot < t.db.txns.Horizon():
+	case snapshot <= 0 || snapshot < t.db.txns.SafePoint():
 		return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old").WithDetail("Versions as of %d are no longer retained.", snapshot)
 	}
 	t.open()
@@ -76,13 +112,18 @@ func (t *Txn) SetSnapshot(snapshot clock.Timestamp) error {
 
 // open begins the underlying transaction, which fixes the isolation level.
 func (t *Txn) open() {
-	t.kvRoom = *t.db.txns.Begin(t.isolation)
-	t.kv = &t.kvRoom
+	t.kvStorage = *t.db.txns.Begin(t.isolation)
+	t.kv = &t.kvStorage
+	t.kv.SetSession(t.session)
+	if !t.autocommit {
+		t.kv.SetInteractive()
+	}
+	t.kv.SetLockTimeout(t.lockTimeout)
 }
 
 // readAt returns the underlying transaction, set to read at the snapshot.
 // Statements of one transaction can be read from in turn, through portals.
-func (t *Txn) readAt(snapshot clock.Timestamp) *txn.Txn {
+func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {
 	if snapshot != t.snapshot {
 		t.snapshot = snapshot
 		t.kv.SetSnapshot(snapshot)
@@ -90,10 +131,9 @@ func (t *Txn) readAt(snapshot clock.Timestamp) *txn.Txn {
 	return t.kv
 }
 
-// Rest says that no statement so far will read again. Under READ COMMITTED the
-// transaction then keeps no old versions from being collected, however long it
-// stays open.
-func (t *Txn) Rest() {
+// EndReads says that no statement so far will read again. Under READ COMMITTED the
+// transaction then does not hold back garbage collection, however long it stays open.
+func (t *Txn) EndReads() {
 	t.abandonScans()
 	if t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(0)
@@ -102,21 +142,40 @@ func (t *Txn) Rest() {
 
 func (t *Txn) abandonScans() {
 	for len(t.longScans) > 0 {
-		t.longScans[0].leaveRoom()
+		t.longScans[0].releaseMemory()
 	}
 }
 
 // A Savepoint is a position in a transaction's writes.
-type Savepoint struct{ writes, reads int }
+type Savepoint struct {
+	writes, reads int
+	ddl           *privateDDL
+	deferral      *deferral
+}
 
 // Savepoint returns the current position.
 func (t *Txn) Savepoint() Savepoint {
-	return Savepoint{t.buffer.writes.len, len(t.buffer.lockedReads)}
+	return Savepoint{t.buffer.writes.len, len(t.buffer.lockedReads), t.ddl, t.deferral}
 }
 
-// RollbackTo undoes the writes made since the savepoint. Their locks are kept
+// WroteSince reports whether the transaction has written, or run DDL, since a savepoint. The
+// zero Savepoint is its beginning.
+func (t *Txn) WroteSince(savepoint Savepoint) bool {
+	return t.buffer.writes.len > savepoint.writes || t.ddl != savepoint.ddl
+}
+
+// RollbackTo undoes the writes and the DDL since the savepoint. Their locks are kept
 // until the transaction ends.
-func (t *Txn) RollbackTo(savepoint Savepoint) { t.buffer.truncate(savepoint) }
+func (t *Txn) RollbackTo(savepoint Savepoint) {
+	t.buffer.truncate(savepoint)
+	t.ddl, t.deferral = savepoint.ddl, savepoint.deferral
+	t.forgetSearches(savepoint.writes)
+	for i := range t.dependencies {
+		if d := &t.dependencies[i]; d.position >= savepoint.writes {
+			d.position = none // later statements must still see the commits that it has waited for
+		}
+	}
+}
 
 // Rollback ends the transaction. It does nothing to one that has ended.
 func (t *Txn) Rollback() {
@@ -125,20 +184,37 @@ func (t *Txn) Rollback() {
 	}
 	t.abandonScans()
 	t.buffer.release()
+	t.dependencies, t.ddl, t.references = nil, nil, nil
+	if len(t.newSequences) > 0 {
+		t.db.sequences.Forget(t.newSequences)
+		t.newSequences = nil
+	}
 }
 
 // A Statement reads at one timestamp, under one schema. It sees the writes of
 // the transaction's earlier statements and never its own, so it cannot meet a
 // row again that it has moved.
 type Statement struct {
-	txn      *Txn
-	schema   *catalog.Schema
-	snapshot clock.Timestamp
-	start    int             // the number of buffered writes that it sees
-	stint    admission.Stint // shared by its scans, which may be many and small
+	txn       *Txn
+	schema    *catalog.Schema
+	snapshot  base.Timestamp
+	start     int                 // the number of buffered writes that it sees
+	timeSlice admission.TimeSlice // shared by its scans, which may be many and small
+	dependent bool                // it began while the transaction had commit dependencies
+	work      Work
+	workLimit float64
 
-	moved  []movedRow          // waiting for Finish
-	probes map[probe]txn.Entry // keys that it has locked, and what it found there
+	reader     *txn.Txn         // if set, it reads in place of the transaction: see presentStatement
+	onlyHashes *hashspace.Range // see ScanOnly
+
+	moved      []movedRow            // waiting for Finish
+	lockedKeys map[keyName]txn.Entry // keys that it has locked, and what it found there
+
+	// These serve ConfirmLocks.
+	grants         []grant
+	firstGrant     [1]grant // storage for grants, which saves most statements an allocation
+	lockRequests   int
+	passedSnapshot bool // something that it asked to lock had changed since the snapshot
 }
 
 // Statement starts a statement. If the statement fails, its writes remain
@@ -163,27 +239,45 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	if t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(hold.Now)
 	}
-	*s = Statement{txn: t, schema: hold.Schema, snapshot: t.snapshot, start: t.buffer.writes.len}
+	*s = Statement{txn: t, snapshot: t.snapshot, start: t.buffer.writes.len, dependent: len(t.dependencies) > 0}
 	hold.Release()
 	fault.Reach("table.statement")
-	return s, nil
+	if s.schema, err = t.Schema(hold.Schema); err != nil {
+		return nil, err
+	}
+	return s, t.followRewrites(ctx, s.schema)
 }
+
+// reads returns what the statement reads through.
+func (s *Statement) reads() *txn.Txn {
+	if s.reader != nil {
+		return s.reader
+	}
+	return s.txn.readAt(s.snapshot)
+}
+
+// EvaluateIn has the transaction's filters and index expressions evaluated in
+// env, until the next call. Without one, only cheap ones succeed.
+func (s *Statement) EvaluateIn(env *expr.Env) { s.txn.buffer.env, s.txn.zone = env, env.Zone }
+
+func (s *Statement) env() *expr.Env { return s.txn.buffer.env }
 
 // Schema returns the schema to plan under.
 func (s *Statement) Schema() *catalog.Schema { return s.schema }
 
 // Snapshot returns the timestamp that the statement reads at.
-func (s *Statement) Snapshot() clock.Timestamp { return s.snapshot }
+func (s *Statement) Snapshot() base.Timestamp { return s.snapshot }
 
 // ShardOf returns the shard of the row with an encoded primary key.
-func (s *Statement) ShardOf(table *catalog.Table, primaryKey []byte) (store.ShardID, error) {
+func (s *Statement) ShardOf(table *catalog.Table, primaryKey []byte) (base.ShardID, error) {
 	key, err := s.txn.db.locate(s.txn.db.compile(table).Primary, primaryKey)
 	return key.Shard, err
 }
 
 // CanUse reports whether the statement may read an index of its schema.
+// A table that is being rewritten has a second primary index, which is hidden and may lack rows.
 func (s *Statement) CanUse(index *catalog.Index) bool {
-	return index.Primary || index.UsableAt(s.snapshot)
+	return index.Primary && !index.Hidden || index.UsableAt(s.snapshot)
 }
 
 // checkHistory refuses a fixed snapshot that is older than the table's rows.
@@ -192,6 +286,8 @@ func (s *Statement) checkHistory(table *catalog.Table) error {
 	code := pgerr.SerializationFailure
 	switch {
 	case table.Primary().UsableAt(s.snapshot):
+		return nil
+	case s.reader != nil:
 		return nil
 	case s.txn.imported:
 		code = pgerr.SnapshotTooOld // another try would not help

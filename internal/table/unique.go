@@ -4,45 +4,47 @@ import (
 	"bytes"
 	"context"
 
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/expr"
 )
 
-// A claim is a statement's wish for a primary key or a unique value.
-type claim struct {
+// A uniqueKey is a primary key or a unique value that a statement wants to take, with its
+// lock.
+type uniqueKey struct {
 	table *codec.Table
 	index *codec.Index
 	lock  txn.Lock
 }
 
-func (db *DB) newClaim(table *codec.Table, index *codec.Index, value []byte) (claim, error) {
+func (db *DB) newUniqueKey(table *codec.Table, index *codec.Index, value []byte) (uniqueKey, error) {
 	key, err := db.locate(index, value)
-	return claim{table, index, txn.Lock{Key: key, Prefix: !index.Primary}}, err
+	return uniqueKey{table, index, txn.Lock{Key: key, Prefix: !index.Primary}}, err
 }
 
-// A probe names a key or a unique value in a map.
-type probe struct {
-	index store.IndexID
+// A keyName identifies a key or a unique value in a map.
+type keyName struct {
+	index base.IndexID
 	key   string
 }
 
-func (c claim) probe() probe { return probe{c.lock.Index, string(c.lock.Bytes)} }
+func (c uniqueKey) name() keyName { return keyName{c.lock.Index, string(c.lock.Bytes)} }
 
-// maxClaims bounds the claims that are locked by one request, and those whose
+// maxUniqueKeys bounds the unique keys that are locked by one request, and those whose
 // results a statement remembers.
-const maxClaims = 8192
+const maxUniqueKeys = 8192
 
-// checkUnique locks the keys and unique values that the statement has written,
-// and fails if one is taken. The commit checks again. This is so that the error
-// comes from the statement, and so that rivals wait their turn.
+// checkUnique locks the keys and unique values that the statement has written, and fails
+// if one is taken. The commit checks again. Checking here makes the error come from the
+// statement, and makes competing transactions wait.
 func (s *Statement) checkUnique(ctx context.Context) error {
 	b := &s.txn.buffer
 	var (
-		claims   []claim
-		buffered *bufferedTable
-		table    *codec.Table
-		err      error
+		uniqueKeys []uniqueKey
+		buffered   *bufferedTable
+		table      *codec.Table
+		err        error
 	)
 	for i := s.start; i < b.writes.len; i++ {
 		w := b.writes.at(i)
@@ -52,35 +54,35 @@ func (s *Statement) checkUnique(ctx context.Context) error {
 		if w.table != buffered {
 			buffered, table = w.table, s.txn.db.compile(s.schema.TableByID(w.table.ID))
 		}
-		if claims, err = s.appendClaims(claims, table, w); err != nil {
+		if uniqueKeys, err = s.appendUniqueKeys(ctx, uniqueKeys, table, w); err != nil {
 			return err
 		}
-		if len(claims) >= maxClaims {
-			if err := s.requireFree(ctx, claims); err != nil {
+		if len(uniqueKeys) >= maxUniqueKeys {
+			if err := s.requireFree(ctx, uniqueKeys); err != nil {
 				return err
 			}
-			claims = claims[:0]
+			uniqueKeys = uniqueKeys[:0]
 		}
 	}
-	return s.requireFree(ctx, claims)
+	return s.requireFree(ctx, uniqueKeys)
 }
 
-// appendClaims appends what a write needs that its row did not have before the
-// statement. It fails if another of the transaction's rows has it, or if a
+// appendUniqueKeys appends the unique keys that a write takes and its row did not have
+// before the statement. It fails if another of the transaction's rows has one, or if a
 // published index cannot hold the row.
-func (s *Statement) appendClaims(claims []claim, table *codec.Table, w *write) ([]claim, error) {
+func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, table *codec.Table, w *write) ([]uniqueKey, error) {
 	b, before := &s.txn.buffer, w.base
 	if earlier := s.ownWrite(w.table, w.key); earlier != nil {
 		before = earlier.row
 	} else if before == nil {
-		c, err := s.txn.db.newClaim(table, table.Primary, w.key)
+		c, err := s.txn.db.newUniqueKey(table, table.Primary, w.key)
 		if err != nil {
 			return nil, err
 		}
-		claims = append(claims, c)
+		uniqueKeys = append(uniqueKeys, c)
 	}
 	for _, index := range table.Secondary {
-		if !index.Published || !index.State.Inserts() {
+		if !index.Published || !index.State.Inserts() || index.ForTarget {
 			continue
 		}
 		value, err := b.newUniqueValue(w, index, before)
@@ -90,31 +92,39 @@ func (s *Statement) appendClaims(claims []claim, table *codec.Table, w *write) (
 		if value == nil {
 			continue
 		}
+		// The transaction's own rows count in place of their committed entries, so none may be tentative.
+		if err := s.txn.awaitDependenciesIn(ctx, table); err != nil {
+			return nil, err
+		}
 		if holders, err := b.holders(w.table, index, value); err != nil {
 			return nil, err
 		} else if len(holders) > 1 {
 			return nil, index.Duplicate(value)
 		}
-		c, err := s.txn.db.newClaim(table, index, value)
+		c, err := s.txn.db.newUniqueKey(table, index, value)
 		if err != nil {
 			return nil, err
 		}
-		claims = append(claims, c)
+		uniqueKeys = append(uniqueKeys, c)
 	}
-	return claims, nil
+	return uniqueKeys, nil
 }
 
 // newUniqueValue returns the value that a write takes in an index, or nil if it
 // takes none or had it before.
 func (b *buffer) newUniqueValue(w *write, index *codec.Index, before []byte) ([]byte, error) {
 	deriver := w.table.overlay(index).deriver
-	e, ok, err := deriver.Derive(w.key, w.row)
+	e, ok, err := deriver.Derive(b.env, w.key, w.row)
 	if !ok || e.UniqueLen == 0 {
 		return nil, err
 	}
 	value := bytes.Clone(e.Key[:e.UniqueLen])
 	if before != nil {
-		if old, ok, _ := deriver.Derive(w.key, before); ok && bytes.HasPrefix(old.Key, value) {
+		old, ok, err := deriver.Derive(b.env, w.key, before)
+		if expr.Interrupted(err) {
+			return nil, err
+		}
+		if ok && bytes.HasPrefix(old.Key, value) {
 			return nil, nil
 		}
 	}
@@ -126,18 +136,24 @@ func (b *buffer) holders(t *bufferedTable, index *codec.Index, value []byte) ([]
 	return b.appendEntries(nil, t, index, value, successor(value), b.writes.len)
 }
 
-// requireFree locks claims, and fails if a committed row has one of them.
-func (s *Statement) requireFree(ctx context.Context, claims []claim) error {
-	found, err := s.lockClaims(ctx, claims)
+// requireFree locks unique keys, and fails if a committed row has one of them.
+func (s *Statement) requireFree(ctx context.Context, uniqueKeys []uniqueKey) error {
+	found, _, err := s.lockUniqueKeys(ctx, uniqueKeys)
 	if err != nil {
 		return err
 	}
-	for i, c := range claims {
+	for i, c := range uniqueKeys {
 		taken := !absent(found[i])
 		if taken && !c.index.Primary {
-			if taken, err = s.outlivesBuffer(c, found[i]); err != nil {
+			if taken, err = s.txn.rowIsUnwritten(c, found[i]); err != nil {
 				return err
 			}
+		}
+		if taken && len(s.txn.dependencies) > 0 { // one of them may be about to free the value
+			if err := s.txn.AwaitDependencies(ctx); err != nil {
+				return err
+			}
+			return s.requireFree(ctx, uniqueKeys)
 		}
 		if taken {
 			return c.index.Duplicate(c.lock.Bytes)
@@ -146,35 +162,42 @@ func (s *Statement) requireFree(ctx context.Context, claims []claim) error {
 	return nil
 }
 
-// outlivesBuffer reports whether a committed entry's row is one that the
-// transaction has left alone. If it is not, the buffer has the last word.
-func (s *Statement) outlivesBuffer(c claim, e txn.Entry) (bool, error) {
+// rowIsUnwritten reports whether the transaction has not written a committed entry's row.
+// If it has, the buffered row counts instead of the entry.
+func (t *Txn) rowIsUnwritten(c uniqueKey, e txn.Entry) (bool, error) {
 	_, primaryKey, _, err := c.index.Split(e.Key)
-	b := &s.txn.buffer
+	b := &t.buffer
 	return b.last(b.find(c.table), primaryKey) == none, err
 }
 
-// lockClaims returns the committed entry that holds each claim, which may be
-// absent. It locks those that the statement does not remember locking.
-func (s *Statement) lockClaims(ctx context.Context, claims []claim) (_ []txn.Entry, err error) {
-	locks := make([]txn.Lock, 0, len(claims))
-	for _, c := range claims {
-		if _, known := s.probes[c.probe()]; !known {
+// lockUniqueKeys returns the committed entry under each unique key, which may be absent.
+// It locks those that the statement does not remember locking. freed is the latest time at
+// which one of those was deleted.
+func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey) (_ []txn.Entry, freed base.Timestamp, err error) {
+	locks := make([]txn.Lock, 0, len(uniqueKeys))
+	for _, c := range uniqueKeys {
+		if _, known := s.lockedKeys[c.name()]; !known {
 			locks = append(locks, c.lock)
 		}
 	}
-	var locked []txn.Locked
+	var locked []txn.LockedEntry
 	if len(locks) > 0 {
 		if locked, err = s.lock(ctx, locks, txn.Block); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	found := make([]txn.Entry, len(claims))
-	for i, c := range claims {
+	for _, e := range locked {
+		if absent(e.Entry) {
+			freed = max(freed, e.Changed)
+		}
+	}
+	found := make([]txn.Entry, len(uniqueKeys))
+	for i, c := range uniqueKeys {
 		var known bool
-		if found[i], known = s.probes[c.probe()]; !known {
+		found[i], known = s.lockedKeys[c.name()]
+		if !known {
 			found[i] = take(&locked, 1)[0].Entry
 		}
 	}
-	return found, nil
+	return found, freed, nil
 }

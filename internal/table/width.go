@@ -4,27 +4,28 @@ import (
 	"context"
 	"errors"
 
-	"ledgerline/internal/fault"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/kv/txn"
 )
 
-// Every gateway's wide commits meet on every shard, which holds only so many, and
-// one refusal wastes all the parts of a commit. So a gateway has at most maxWideParts
-// parts of wide commits under way, and the others wait their turn. With two shards
-// for each node, that is half of what a shard accepts.
+// A commit on more than maxNarrowShards shards is wide, and each of its prepares is a
+// part. A shard accepts only so many write intents, from all gateways together, and one
+// refusal wastes all the parts of a commit. So a gateway has at most maxWideParts parts
+// of wide commits in flight, and other wide commits wait. With two shards for each node,
+// that is half of what a shard accepts.
 const (
 	maxNarrowShards = 64
 	maxWideParts    = 2048
 )
 
-var errCrowded = errors.New("table: too many wide commits are under way")
+var errTooManyWide = errors.New("table: too many wide commits are under way")
 
 // widthOf returns how many of maxWideParts some writes take.
 func (db *DB) widthOf(writes []txn.Write) (parts int64) {
 	if min(len(writes), db.Shards()) <= maxNarrowShards {
 		return 0
 	}
-	seen := make([]bool, db.Shards())
+	seen := make([]bool, db.txns.Layout().IDBound())
 	for i := range writes {
 		if !seen[writes[i].Shard] {
 			seen[writes[i].Shard] = true
@@ -37,26 +38,26 @@ func (db *DB) widthOf(writes []txn.Write) (parts int64) {
 	return min(parts, maxWideParts)
 }
 
-// takeTurn makes sure that the attempt may go, or returns errCrowded. The width
-// is known only under a lease, which must not be held while waiting.
+// takeTurn acquires the attempt's parts, or returns errTooManyWide. It does not wait: the
+// parts are known only under a hold on the lease, and waiting would delay index changes.
 func (c *commit) takeTurn() error {
 	if c.turn > 0 {
 		return nil
 	}
 	parts := c.db.widthOf(c.writes)
 	if parts > 0 && !c.db.wideParts.TryAcquire(parts) {
-		return errCrowded
+		return errTooManyWide
 	}
 	c.turn = parts
 	return nil
 }
 
-// awaitTurn gets one for the next attempt.
+// awaitTurn waits for the parts that the next attempt will need.
 func (c *commit) awaitTurn(ctx context.Context) error {
-	fault.Reach("table.crowded")
+	fault.Reach("table.wide-commit-waits")
 	parts := c.db.widthOf(c.writes)
-	if c.db.wideParts.Acquire(ctx, parts) != nil {
-		return context.Cause(ctx)
+	if err := c.db.wideParts.Acquire(ctx, parts); err != nil {
+		return err
 	}
 	c.turn = parts
 	return nil

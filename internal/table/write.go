@@ -4,17 +4,19 @@ import (
 	"bytes"
 	"context"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
 )
 
 // Insert adds a row. The caller has applied defaults, NOT NULL and CHECK.
-// Clashes with committed rows are reported by Finish or by Commit.
+// Conflicts with committed rows are reported by Finish or by Commit.
 func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) error {
 	b := &s.txn.buffer
-	t := b.open(s.txn.db.compile(table))
-	key, row, err := b.encode(t.Table, values)
+	format := s.txn.db.compile(table)
+	t := b.open(format)
+	key, row, err := b.encode(format, values, txn.Entry{})
 	if err != nil {
 		return err
 	}
@@ -25,8 +27,9 @@ func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) error {
 // statement has written that row before.
 func (s *Statement) Update(table *catalog.Table, old Ref, values []datum.Datum) (bool, error) {
 	b := &s.txn.buffer
-	t := b.open(s.txn.db.compile(table))
-	key, row, err := b.encode(t.Table, values)
+	format := s.txn.db.compile(table)
+	t := b.open(format)
+	key, row, err := b.encode(format, values, old.entry)
 	if err != nil {
 		return false, err
 	}
@@ -36,8 +39,8 @@ func (s *Statement) Update(table *catalog.Table, old Ref, values []datum.Datum) 
 	if done, err := s.replace(t, old, nil); !done {
 		return false, err
 	}
-	s.moved = append(s.moved, movedRow{t, key, row})
-	return true, b.charge(len(key) + len(row))
+	s.moved = append(s.moved, movedRow{t, key, row, b.writes.len - 1})
+	return true, b.charge(len(key) + len(row) + moveOverhead)
 }
 
 // A movedRow has a new primary key. The row that is there now may be about to
@@ -45,6 +48,7 @@ func (s *Statement) Update(table *catalog.Table, old Ref, values []datum.Datum) 
 type movedRow struct {
 	table    *bufferedTable
 	key, row []byte
+	deletion int // its position
 }
 
 // Delete removes a locked row. It reports false, and does nothing, if the
@@ -54,18 +58,35 @@ func (s *Statement) Delete(table *catalog.Table, old Ref) (bool, error) {
 }
 
 // Finish ends a statement that has written. As the SQL standard has it, keys
-// must be unique now, not after each row.
+// must be unique, and foreign keys must hold, now and not after each row.
 func (s *Statement) Finish(ctx context.Context) error {
+	err := s.insertMoved()
+	if err == nil && s.schema.HasForeignKeys() {
+		err = s.runActions(ctx, s.start)
+	}
+	// The commit checks the same, without a call of its own.
+	if err == nil && (!s.txn.autocommit || s.txn.upsertSchema != nil) {
+		err = s.checkUnique(ctx)
+	}
+	if err == nil && !s.txn.autocommit && s.schema.HasForeignKeys() {
+		err = s.checkImmediateKeys(ctx)
+	}
+	return err
+}
+
+func (s *Statement) insertMoved() error {
+	b := &s.txn.buffer
 	for _, m := range s.moved {
-		if err := s.txn.buffer.insert(m.table, m.key, m.row); err != nil {
+		if err := b.insert(m.table, m.key, m.row); err != nil {
 			return err
 		}
+		if b.moves == nil {
+			b.moves = map[int]int{}
+		}
+		b.moves[m.deletion] = b.writes.len - 1
 	}
 	s.moved = nil
-	if s.txn.autocommit && s.txn.upsertSchema == nil {
-		return nil // the commit checks the same, without a call of its own
-	}
-	return s.checkUnique(ctx)
+	return nil
 }
 
 func (s *Statement) replace(t *bufferedTable, old Ref, row []byte) (bool, error) {
@@ -87,18 +108,23 @@ func (b *buffer) insert(t *bufferedTable, key, row []byte) error {
 	return b.add(write{table: t, key: key, row: row}, previous)
 }
 
-// encode returns a row's primary entry.
-func (b *buffer) encode(t *codec.Table, values []datum.Datum) (key, row []byte, err error) {
+// encode returns a row's primary entry. old is the version that an UPDATE replaces.
+func (b *buffer) encode(t *codec.Table, values []datum.Datum, old txn.Entry) (key, row []byte, err error) {
 	if b.scratch == nil {
 		b.scratch = make([]byte, 0, minChunkBytes)
 	}
-	if key, _, err = t.Primary.AppendKey(b.scratch[:0], values); err != nil {
+	if key, _, err = t.Primary.AppendKey(b.env, b.scratch[:0], values); err != nil {
 		return nil, nil, err
 	}
 	n := len(key)
 	if b.scratch, err = t.AppendRow(key, values); err != nil {
 		return nil, nil, err
 	}
+	remainder := codec.RemainderOf(old.Value, len(t.Columns), old.Time)
+	if !bytes.Equal(key, old.Key) {
+		remainder.Inserted = 0 // the row is new under its key
+	}
+	b.scratch = remainder.AppendTo(b.scratch, len(t.Columns))
 	both := b.arena.copy(b.scratch)
 	return both[:n:n], both[n:], nil
 }

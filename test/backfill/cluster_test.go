@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const (
@@ -29,6 +29,17 @@ func start(t *testing.T, shards int, faults ...string) (*cluster, *testcluster.C
 	t.Parallel()
 	c := &cluster{t: t, Cluster: testcluster.Start(t, testcluster.Options{
 		Shards: shards, Faults: faults, Flags: []string{"--lease", "2s", "--retention", "1s", "--memory", "128MB"},
+	})}
+	conn := c.Nodes[0].Connect()
+	traffic.Load(conn, rows)
+	return c, conn
+}
+
+// startLarge is start with enough memory for worker processes.
+func startLarge(t *testing.T, nodes, shards int) (*cluster, *testcluster.Conn) {
+	t.Parallel()
+	c := &cluster{t: t, Cluster: testcluster.Start(t, testcluster.Options{
+		Nodes: nodes, Shards: shards, Flags: []string{"--lease", "2s", "--retention", "1s", "--memory", "512MB"},
 	})}
 	conn := c.Nodes[0].Connect()
 	traffic.Load(conn, rows)
@@ -100,14 +111,14 @@ func (c *cluster) release(point string) {
 // other returns the node after n.
 func (c *cluster) other(n *testcluster.Node) *testcluster.Node { return c.Nodes[n.ID%len(c.Nodes)] }
 
-// awaitHorizon returns once everything written so far is old enough to have
+// awaitSafePoint returns once everything written so far is old enough to have
 // been collected, but for a pin. The second round gives the shards a whole
 // retention period to act on the first.
-func (c *cluster) awaitHorizon(conn *testcluster.Conn) {
+func (c *cluster) awaitSafePoint(conn *testcluster.Conn) {
 	c.t.Helper()
 	for range 2 {
 		setSnapshot := fmt.Sprintf("SET TRANSACTION SNAPSHOT '%d'", conn.Int("SELECT ledgerline.snapshot()"))
-		c.eventually("the horizon to pass", func() bool {
+		c.eventually("the GC safe point to pass", func() bool {
 			conn.Do("BEGIN ISOLATION LEVEL REPEATABLE READ")
 			defer conn.Do("ROLLBACK")
 			return testcluster.Code(conn.Try(setSnapshot)) == pgerr.SnapshotTooOld
@@ -130,7 +141,7 @@ func (c *cluster) checkReplica(leader *testcluster.Node) {
 	leader.AwaitReady()
 	for _, n := range c.Nodes {
 		if n.Running() {
-			n.SetFault("node.unfit", n != leader)
+			n.SetFault("node.cannot-lead", n != leader)
 		}
 	}
 	conn := leader.Connect()

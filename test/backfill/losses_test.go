@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 // One build loses two disks, one after the other. The second is the owner's,
@@ -21,7 +21,7 @@ func TestBuildOutlastsTwoLostDisks(t *testing.T) {
 	conn = c.replaceDisk(first)
 	first.Point("backfill.written").Hold()
 	clients.AwaitWrites(50)
-	c.awaitHorizon(conn)
+	c.awaitSafePoint(conn)
 	c.release("backfill.scanned")
 
 	c.awaitHeld("backfill.written")
@@ -36,7 +36,7 @@ func TestBuildOutlastsTwoLostDisks(t *testing.T) {
 	})
 	conn = c.replaceDisk(second)
 	clients.AwaitWrites(50)
-	c.awaitHorizon(conn)
+	c.awaitSafePoint(conn)
 	c.release("backfill.written")
 
 	c.awaitJob(conn, job, "done")
@@ -54,11 +54,11 @@ func (c *cluster) replaceDisk(lost *testcluster.Node) *testcluster.Conn {
 	lost.WipeDisk()
 	lost.Restart()
 	for _, n := range c.Nodes {
-		n.SetFault("node.unfit", n != lost)
+		n.SetFault("node.cannot-lead", n != lost)
 	}
 	conn := lost.Connect()
 	c.awaitLeaders(conn, fmt.Sprint("leader = ", lost.ID))
-	c.setFault("node.unfit", false)
+	c.setFault("node.cannot-lead", false)
 	return conn
 }
 

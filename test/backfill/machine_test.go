@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 // A machine is lost at each stage of a build, and stays away until it is done.
@@ -22,7 +22,7 @@ func TestMachineLostDuringBuild(t *testing.T) {
 		"paused while shuffling":      {"backfill.shuffle", pause},
 		"owner killed after scanning": {"backfill.between-phases", kill},
 		"killed before ingesting":     {"backfill.ingest", kill},
-		"killed while ingesting":      {"shard.unpark", kill},
+		"killed while ingesting":      {"shard.ingested", kill},
 		"wiped before logging":        {"backfill.ingested", wipe},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,7 +53,7 @@ func TestMachineLostDuringBuild(t *testing.T) {
 			clients.AwaitWrites(50)
 			clients.Stop(conn)
 			c.checkReplica(victim)
-			if loss.point != "backfill.shuffle" { // a sleeper keeps its part until it counts as orphaned
+			if loss.point != "backfill.shuffle" { // a paused node keeps its temporary data until that counts as orphaned
 				c.auditLeaks()
 			}
 		})
@@ -78,7 +78,7 @@ func TestSlowMachineIsOvertaken(t *testing.T) {
 
 // The owner dies when every shard has its entries. Its successor verifies them,
 // and writes none again.
-func TestSuccessorKeepsIngestedPieces(t *testing.T) {
+func TestSuccessorKeepsIngestedSSTs(t *testing.T) {
 	c, conn := start(t, 3)
 	c.hold("change.built")
 	job := detach(conn)

@@ -5,14 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
-// The race: rows are inserted, deleted, reinserted and changed between the
-// snapshot and the scan, and between the scan and the ingest, and each time
-// grow old enough to be collected.
+// This is the race between a backfill and live writes. Rows are inserted, deleted, reinserted
+// and changed between the snapshot and the scan, and between the scan and the ingest, and each
+// time grow old enough to be collected.
 func TestTheRace(t *testing.T) {
 	c, conn := start(t, 4)
 	clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes})
@@ -26,15 +26,15 @@ func TestTheRace(t *testing.T) {
 	for _, point := range stops {
 		c.awaitHeld(point)
 		clients.AwaitWrites(200)
-		c.awaitHorizon(conn)
+		c.awaitSafePoint(conn)
 		c.release(point)
 	}
 	c.awaitJob(conn, job, "done")
-	c.awaitHorizon(conn) // the tombstones of the build go now
+	c.awaitSafePoint(conn) // the tombstones of the build go now
 
-	keeper := c.Nodes[1].Connect()
-	keeper.Do("BEGIN ISOLATION LEVEL REPEATABLE READ")
-	snapshots := []int64{keeper.Int("SELECT ledgerline.snapshot()")}
+	holder := c.Nodes[1].Connect()
+	holder.Do("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	snapshots := []int64{holder.Int("SELECT ledgerline.snapshot()")}
 	for range 20 {
 		clients.AwaitWrites(10)
 		snapshots = append(snapshots, conn.Int("SELECT ledgerline.snapshot()"))
@@ -42,7 +42,7 @@ func TestTheRace(t *testing.T) {
 	for _, snapshot := range snapshots {
 		traffic.Compare(t, conn, "by_buyer", byBuyer, snapshot)
 	}
-	keeper.Do("COMMIT")
+	holder.Do("COMMIT")
 	clients.Stop(conn)
 	for _, n := range c.Nodes {
 		c.checkReplica(n)
@@ -51,15 +51,18 @@ func TestTheRace(t *testing.T) {
 }
 
 // Rows are deleted after they were scanned, and their entries arrive once the
-// tombstones are old. Only the pin keeps those tombstones: without it, the rows
+// tombstones are old. Only the pin keeps those tombstones, and the side log: without it, the rows
 // come back to life in the index, and the hash at the snapshot sees nothing.
 func TestPinKeepsTombstones(t *testing.T) {
 	for name, want := range map[string]struct {
-		faults []string
-		extra  int64
+		faults  []string
+		extra   int64
+		garbage int // what each deletion leaves: a row's version and tombstone, and perhaps its entry's tombstone
 	}{
-		"pinned":   {},
-		"unpinned": {[]string{"shard.no-pin"}, rows / 2},
+		"pinned":                       {},
+		"unpinned":                     {[]string{"shard.no-pin"}, rows / 2, 2},
+		"pinned, without a side log":   {faults: []string{"change.no-side-log"}},
+		"unpinned, without a side log": {[]string{"shard.no-pin", "change.no-side-log"}, rows / 2, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, conn := start(t, 2, want.faults...)
@@ -67,10 +70,10 @@ func TestPinKeepsTombstones(t *testing.T) {
 			job := detach(conn)
 			c.awaitHeld("backfill.between-phases")
 			conn.Do("DELETE FROM orders WHERE id % 2 = 0")
-			c.awaitHorizon(conn)
-			if want.extra > 0 { // a row's version and tombstone, and its entry's tombstone, on each replica
+			c.awaitSafePoint(conn)
+			if want.extra > 0 {
 				c.eventually("the tombstones to go", func() bool {
-					return c.metric("ledgerline_shard_versions_collected_total") >= 3*len(c.Nodes)*int(want.extra)
+					return c.metric("ledgerline_shard_versions_collected_total") >= want.garbage*len(c.Nodes)*int(want.extra)
 				})
 			}
 			c.release("backfill.between-phases")
@@ -87,22 +90,22 @@ func TestPinKeepsTombstones(t *testing.T) {
 // and has applied neither the deletion nor the pin.
 func TestTrapLaggingFollowerScans(t *testing.T) {
 	c, conn := start(t, 3)
-	laggard := c.Nodes[2]
-	laggard.SetFault("node.unfit", true)
-	c.awaitLeaders(conn, fmt.Sprint("leader <> ", laggard.ID))
-	laggard.Point("shard.apply").Hold()
+	straggler := c.Nodes[2]
+	straggler.SetFault("node.cannot-lead", true)
+	c.awaitLeaders(conn, fmt.Sprint("leader <> ", straggler.ID))
+	straggler.Point("shard.apply").Hold()
 	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
 
 	c.hold("backfill.between-phases")
 	job := detach(conn)
 	c.awaitHeld("backfill.between-phases")
-	if asked, scanned := laggard.Point("backfill.scan").Hits(), laggard.Point("backfill.scanned").Hits(); asked == 0 || scanned > 0 {
-		t.Errorf("the laggard was asked for %d scans, and made %d", asked, scanned)
+	if asked, scanned := straggler.Point("backfill.scan").Hits(), straggler.Point("backfill.scanned").Hits(); asked == 0 || scanned > 0 {
+		t.Errorf("the straggler was asked for %d scans, and made %d", asked, scanned)
 	}
-	laggard.Point("shard.apply").Release()
+	straggler.Point("shard.apply").Release()
 	c.release("backfill.between-phases")
 	c.awaitJob(conn, job, "done")
-	c.checkReplica(laggard)
+	c.checkReplica(straggler)
 }
 
 // Trap: a slow machine ingests after the job has ended and the tombstones are
@@ -110,7 +113,7 @@ func TestTrapLaggingFollowerScans(t *testing.T) {
 func TestTrapLateIngest(t *testing.T) {
 	c, conn := start(t, 1)
 	slow := c.Nodes[2] // never the preferred leader of the only shard
-	slow.SetFault("node.unfit", true)
+	slow.SetFault("node.cannot-lead", true)
 	c.awaitLeaders(conn, fmt.Sprint("leader <> ", slow.ID))
 	ingest := slow.Point("shard.before-ingest") // past the first look at the pin
 	ingest.Hold()
@@ -172,13 +175,12 @@ func TestCheckIndexCountsExactly(t *testing.T) {
 	c.auditLeaks()
 }
 
-// An entry whose row was deleted below the snapshot is in no piece. It is a
-// live write that the replica has parked, and the verification must see it all
-// the same, even on a shard that gets no piece.
+// An entry whose row was deleted below the snapshot is in no backfilled SST. It is a live
+// write, and the verification must still see it, even on a shard that gets no SST.
 func TestVerificationSeesLiveWrites(t *testing.T) {
-	for name, deleted := range map[string]string{"beside a piece": "id = -1", "alone": "true"} {
+	for name, deleted := range map[string]string{"beside an SST": "id = -1", "alone": "true"} {
 		t.Run(name, func(t *testing.T) {
-			c, conn := start(t, 2)
+			c, conn := start(t, 2, "change.no-side-log") // or no write would come before the snapshot
 			c.hold("change.settled")
 			job := detach(conn)
 			c.awaitHeld("change.settled")

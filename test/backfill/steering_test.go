@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 func TestEveryNodeWorksAndSpills(t *testing.T) {
@@ -52,7 +52,7 @@ func TestFailuresLeaveNothing(t *testing.T) {
 
 func TestCancelAtEachStageLeavesNothing(t *testing.T) {
 	c, conn := start(t, 4, "spool.spill")
-	for _, point := range []string{"backfill.stride", "backfill.shuffle", "backfill.written", "backfill.ingest", "backfill.verify"} {
+	for _, point := range []string{"backfill.yield", "backfill.shuffle", "backfill.written", "backfill.ingest", "backfill.verify"} {
 		t.Log(point)
 		c.hold("change.pinned") // the sample before it has strides too
 		job := detach(conn)

@@ -1,3 +1,3 @@
-// Package balance tests, on real processes, that leads follow the load and that a
-// hot row leaves its neighbours alone.
+// Package balance tests, on real processes, load-based leadership transfer, and that a hot row
+// does not delay other rows.
 package balance

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const (
@@ -62,13 +62,13 @@ func (f *fixture) findRoles() {
 	f.admin = f.bystander.Connect()
 }
 
-// calmTraffic fails the test on any error at all.
-func (f *fixture) calmTraffic() *traffic.Traffic {
+// strictTraffic fails the test on any error at all.
+func (f *fixture) strictTraffic() *traffic.Traffic {
 	return traffic.Start(f, traffic.Options{Rows: loadedRows, Nodes: f.Nodes})
 }
 
-// roughTraffic puts up with nodes that are down or have no lease.
-func (f *fixture) roughTraffic(nodes ...*testcluster.Node) *traffic.Traffic {
+// tolerantTraffic tolerates nodes that are down or have no lease.
+func (f *fixture) tolerantTraffic(nodes ...*testcluster.Node) *traffic.Traffic {
 	return traffic.Start(f, traffic.Options{Rows: loadedRows, Nodes: nodes, Faults: true})
 }
 

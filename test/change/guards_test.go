@@ -3,13 +3,13 @@ package change
 import (
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
-// withAndWithout plays one story twice. With the guard nothing may go wrong.
-// Without it, something must. The story calls unguard at the point from which
-// the guard is to be off, if it is.
+// withAndWithout runs one scenario twice. With the guard nothing may go wrong. Without it,
+// something must. The scenario calls unguard at the point from which the guard is to be off,
+// in the run without it.
 func withAndWithout(t *testing.T, guard string, with, without testcluster.Options, goesWrong func(f *fixture, unguard func()) bool) {
 	t.Parallel()
 	t.Run("with", func(t *testing.T) {
@@ -25,7 +25,7 @@ func withAndWithout(t *testing.T, guard string, with, without testcluster.Option
 			}
 		}
 		if !goesWrong(f, unguard) {
-			t.Error("nothing went wrong, so this story does not test the guard")
+			t.Error("nothing went wrong, so this scenario does not test the guard")
 		}
 	})
 }
@@ -53,28 +53,25 @@ func TestGrantGuard(t *testing.T) {
 	})
 }
 
-// A duplicate gets a waiver, is delayed until the index has been published, and
-// then arrives. Its version is only one behind, so the fence lets it by.
+// An insert is delayed until its lease has run out and its table has been truncated,
+// and then arrives. No shard has been fenced, so only the deadline keeps it from
+// committing after the truncation, into the rows that nobody reads any more.
 func TestDeadlineGuard(t *testing.T) {
-	withAndWithout(t, "shard.no-deadline", testcluster.Options{}, testcluster.Options{}, func(f *fixture, unguard func()) bool {
+	options := testcluster.Options{Flags: withShortLease}
+	withAndWithout(t, "shard.no-deadline", options, options, func(f *fixture, unguard func()) bool {
 		unguard()
-		publishing, waived, commit := f.hold("change.publishing"), f.victim.Point("table.waived"), f.victim.Point("table.commit")
-		id := f.detach(f.bystander, createCode)
-		publishing.AwaitHeld()
-		waived.Hold()
-		written := f.victim.Connect().Go(insert, free, 1)
-		waived.AwaitHeld()
+		writer, commit := f.victim.Connect(), f.victim.Point("table.commit")
 		commit.Hold()
-		waived.Release()
+		written := writer.Go(insert, free, free)
 		commit.AwaitHeld()
-		publishing.Release()
-		f.eventually("publication", func() bool { return f.job(id, "index_state") == "readable" })
+		f.admin.Do("TRUNCATE orders")
 		commit.Release()
-		if err := <-written; err != nil && testcluster.Code(err) != pgerr.UniqueViolation {
+		if err := <-written; testcluster.Code(err) == pgerr.SerializationFailure {
+			return false
+		} else if err != nil {
 			f.Fatal(err)
 		}
-		f.awaitEnd(id, "done")
-		return f.admin.Int("SELECT count(*) FROM orders WHERE code = 1") > 1
+		return f.admin.Int("SELECT count(*) FROM orders") != 1
 	})
 }
 

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 // longText is too long for a key, even compressed.
@@ -21,7 +21,7 @@ func longText() string {
 
 func TestBadInput(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	f.admin.Do("INSERT INTO orders VALUES ($1, 0, $1, $2)", free, longText())
 	for statement, code := range map[string]pgerr.Code{
 		"CREATE INDEX bad ON orders (seller)":                             pgerr.UndefinedColumn,
@@ -51,7 +51,7 @@ func TestBadInput(t *testing.T) {
 // The trap: a half-built index fails a user's write. It must fail the job instead.
 func TestTrapUnderivableEntryFailsTheJobAndNotTheWrite(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load, writer := f.calmTraffic(), f.victim.Connect()
+	load, writer := f.strictTraffic(), f.victim.Connect()
 	for _, c := range []struct {
 		key, note string
 		code      pgerr.Code
@@ -79,7 +79,7 @@ func TestTrapUnderivableEntryFailsTheJobAndNotTheWrite(t *testing.T) {
 
 func TestOtherChangesDuringABuild(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	pinned := f.hold("change.pinned")
 	id := f.detach(f.victim, createBuyer)
 	pinned.AwaitHeld()
@@ -152,9 +152,8 @@ func TestEveryPairOfChanges(t *testing.T) {
 	}
 }
 
-// Each object has a job of its own. A refusal of the second must not follow the
-// loss of the first; if it does, the error must not say that nothing was done.
-func TestAChangeToSeveralObjectsDoesNotStopHalfWayUnsaid(t *testing.T) {
+// A statement about several objects changes all of them or none.
+func TestAChangeToSeveralObjectsDoesNotStopHalfWay(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	f.admin.Do("CREATE TABLE first (a int); CREATE INDEX by_a ON first (a); INSERT INTO first VALUES (1)")
 	pinned := f.hold("change.pinned")
@@ -173,12 +172,23 @@ func TestAChangeToSeveralObjectsDoesNotStopHalfWayUnsaid(t *testing.T) {
 	pinned.Release()
 	f.awaitEnd(id, "done")
 
+	queued := f.owner.Point("change.queued")
+	queued.HoldNext()
+	truncated := f.victim.Connect().Go("TRUNCATE first, orders")
+	queued.AwaitHeld()
+	f.admin.Do("DROP TABLE orders")
+	queued.Release()
+	f.want("the code", testcluster.Code(<-truncated), pgerr.UndefinedTable)
+	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(1))
+
+	f.admin.Do("CREATE TABLE orders (a int); INSERT INTO orders VALUES (1)")
 	offline := f.owner.Point("change.table")
 	offline.HoldNext()
-	truncated := f.victim.Connect().Go("TRUNCATE first, orders")
+	truncated = f.victim.Connect().Go("TRUNCATE first, orders")
 	offline.AwaitHeld()
-	f.admin.Do("DROP TABLE orders")
+	dropped := f.owner.Connect().Go("DROP TABLE orders")
 	offline.Release()
-	f.want("the code", testcluster.Code(<-truncated), pgerr.CompletionUnknown)
+	f.must(<-truncated)
+	f.must(<-dropped)
 	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(0))
 }

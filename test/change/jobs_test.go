@@ -8,14 +8,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 // The points that a build passes while it can still be undone, and those of a drop.
 var (
-	buildPoints = []string{"queued", "up.delete-only", "up.write-only", "fenced", "pinned", "built", "up.backfilled", "publishing"}
+	buildPoints = []string{"queued", "up.absent", "logging", "pinned", "built", "up.delete-only", "up.write-only", "fenced", "caught-up", "up.backfilled", "publishing"}
 	dropPoints  = []string{"down.write-only", "down.delete-only", "down.absent"}
 )
 
@@ -37,10 +37,10 @@ func (f *fixture) killOwnerAt(point, statement, wantStatus string) {
 
 func TestOwnerKilledInEveryState(t *testing.T) {
 	t.Parallel()
-	for name, points := range map[string][]string{"early": buildPoints[:4], "late": append(buildPoints[4:], "up.readable")} {
+	for name, points := range map[string][]string{"early": buildPoints[:6], "late": append(buildPoints[6:], "up.readable")} {
 		t.Run("build/"+name, func(t *testing.T) {
 			f := start(t, testcluster.Options{Flags: withShortLease})
-			load := f.roughTraffic(f.Nodes...)
+			load := f.tolerantTraffic(f.Nodes...)
 			for _, point := range points {
 				f.killOwnerAt(point, createCode, "done")
 				traffic.CheckIndex(t, f.admin, "by_code", traffic.ByCode)
@@ -52,7 +52,7 @@ func TestOwnerKilledInEveryState(t *testing.T) {
 	}
 	t.Run("drop, rollback and truncate", func(t *testing.T) {
 		f := start(t, testcluster.Options{Flags: withShortLease})
-		load := f.roughTraffic(f.Nodes...)
+		load := f.tolerantTraffic(f.Nodes...)
 		for _, point := range dropPoints {
 			f.admin.Do(createBuyer)
 			f.killOwnerAt(point, "DROP INDEX by_buyer", "done")
@@ -71,8 +71,8 @@ func TestOwnerKilledInEveryState(t *testing.T) {
 // whose name has been used again. It must change nothing.
 func TestDeposedOwner(t *testing.T) {
 	f := start(t, testcluster.Options{Flags: withShortLease})
-	load := f.roughTraffic(f.Nodes...)
-	for _, point := range []string{"fenced", "pinned", "publishing"} {
+	load := f.tolerantTraffic(f.Nodes...)
+	for _, point := range []string{"logging", "pinned", "fenced", "publishing"} {
 		p := f.hold("change." + point)
 		id := f.detach(f.bystander, createCode)
 		p.AwaitHeld()
@@ -107,7 +107,7 @@ func TestOwnerWithoutALeaseResigns(t *testing.T) {
 func TestLargeCatalog(t *testing.T) {
 	const creators, tablesEach, columns = 10, 40, 100
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	definition := "id int PRIMARY KEY"
 	for i := range columns {
 		definition += fmt.Sprintf(", column_%d text DEFAULT 'none'", i)
@@ -137,7 +137,7 @@ func TestLargeCatalog(t *testing.T) {
 // A job is cancelled again at each step of the rollback that a duplicate began.
 func TestCancelledDuringARollback(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	for _, point := range []string{"down.backfilled", "down.delete-only", "down.absent"} {
 		p := f.hold("change." + point)
 		id := f.detach(f.victim, "CREATE UNIQUE INDEX by_buyer ON orders (buyer)")
@@ -157,7 +157,7 @@ func TestCancelledDuringARollback(t *testing.T) {
 
 func TestCancelledInEveryState(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	const cancel = "SELECT ledgerline.cancel_job($1)"
 	for i, point := range buildPoints {
 		t.Log("cancelling at", point)
@@ -261,8 +261,8 @@ func TestCancelRequestRollsBackButLostConnectionDoesNot(t *testing.T) {
 // A paused job stays where it is, and is in nobody's way.
 func TestPauseAndResume(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
-	for point, state := range map[string]string{"up.delete-only": "delete-only", "pinned": "write-only", "publishing": "backfilled"} {
+	load := f.strictTraffic()
+	for point, state := range map[string]string{"pinned": "absent", "up.delete-only": "delete-only", "fenced": "write-only", "publishing": "backfilled"} {
 		p := f.hold("change." + point)
 		id := f.detach(f.victim, createCode)
 		p.AwaitHeld()
@@ -288,7 +288,7 @@ func TestPauseAndResume(t *testing.T) {
 // Jobs that are ready together share a version.
 func TestManyJobsAtOnce(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	const jobs, versionsPerBuild = 12, 4
 	before, queued := version(f.owner), f.hold("change.queued")
 	var results []<-chan error

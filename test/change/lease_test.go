@@ -9,23 +9,23 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
-const sleepersPause = 40 * time.Second
+const longPause = 40 * time.Second
 
 // A node is paused after it has checked its lease and before its commit has
 // left. An index is built meanwhile. The write must not commit as it was derived.
 func TestSleeperWriter(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.roughTraffic(f.owner, f.bystander)
-	sleeper := f.victim.Connect()
+	load := f.tolerantTraffic(f.owner, f.bystander)
+	paused := f.victim.Connect()
 	f.victim.Point("txn.before-prepare").PauseNode()
-	written := sleeper.Go(insert, free, free)
+	written := paused.Go(insert, free, free)
 	f.victim.AwaitPaused()
-	wake := time.After(sleepersPause)
+	wake := time.After(longPause)
 
 	f.doOnceServing(createBuyer)
 	<-wake
@@ -37,7 +37,7 @@ func TestSleeperWriter(t *testing.T) {
 	case testcluster.Code(err) == pgerr.CannotConnectNow && rows == 0:
 	case testcluster.Code(err) == pgerr.CompletionUnknown && rows == 0:
 	default:
-		t.Errorf("the sleeper's write gave %v and left %d rows", err, rows)
+		t.Errorf("the paused node's write gave %v and left %d rows", err, rows)
 	}
 	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
 	load.Stop(f.admin)
@@ -78,10 +78,10 @@ var countMarked = fmt.Sprintf("SELECT count(*) FROM orders WHERE buyer >= %d", t
 // its keys are removed. The reader may fail, but must not return a part of the rows.
 func TestSleeperReader(t *testing.T) {
 	f := start(t, testcluster.Options{Flags: append(withShortLease, "--retention", "1s")})
-	sleeper := f.markRows(f.victim)
-	load := f.roughTraffic(f.owner, f.bystander)
+	paused := f.markRows(f.victim)
+	load := f.tolerantTraffic(f.owner, f.bystander)
 	f.victim.Point("table.scan").PauseNode()
-	result := count(t, sleeper, countMarked)
+	result := count(t, paused, countMarked)
 	f.victim.AwaitPaused()
 
 	f.doOnceServing("DROP INDEX by_buyer")
@@ -91,10 +91,10 @@ func TestSleeperReader(t *testing.T) {
 	f.victim.Resume()
 	rows, err := result()
 	if code := testcluster.Code(err); code != pgerr.SnapshotTooOld && code != pgerr.CannotConnectNow {
-		t.Errorf("the sleeper read %d rows of a removed index, with error %v", rows, err)
+		t.Errorf("the paused node read %d rows of a removed index, with error %v", rows, err)
 	}
 	f.awaitServing()
-	f.want("rows once it has woken", sleeper.Int(countMarked), int64(markedRows))
+	f.want("rows once it has woken", paused.Int(countMarked), int64(markedRows))
 	load.Stop(f.admin)
 }
 
@@ -108,7 +108,7 @@ func TestTrapDroppedKeysOutlastTheirReaders(t *testing.T) {
 	result := count(t, reader, countMarked)
 	scan.AwaitHeld()
 	f.admin.Do("DROP INDEX by_buyer")
-	time.Sleep(6 * time.Second) // the retention, a renewal and a sweep, with room to spare
+	time.Sleep(6 * time.Second) // the retention, a renewal and a dropped-index GC, with time to spare
 	f.want("indexes removed under a reader", f.removals(), 0)
 	scan.Release()
 	rows, err := result()
@@ -123,7 +123,7 @@ func TestStraggler(t *testing.T) {
 	for _, paused := range []bool{true, false} {
 		t.Run(map[bool]string{true: "paused", false: "alive"}[paused], func(t *testing.T) {
 			f := start(t, testcluster.Options{})
-			load := f.roughTraffic(f.Nodes...)
+			load := f.tolerantTraffic(f.Nodes...)
 			straggler, queued := f.victim.Connect(), f.hold("change.queued")
 			id := f.detach(f.bystander, createCode)
 			if paused {
@@ -170,7 +170,7 @@ func (f *fixture) leasesWaitedFor(id int64, n *testcluster.Node) map[string]bool
 
 // With every watch silent, renewals and rereading alone must move a change on.
 func TestLostNotificationsOnlyCostTime(t *testing.T) {
-	f := start(t, testcluster.Options{Flags: withShortLease, Faults: []string{"catalog.deaf", "lease.deaf-census", "change.deaf-owner"}})
+	f := start(t, testcluster.Options{Flags: withShortLease, Faults: []string{"catalog.deaf", "lease.deaf-tracker", "change.deaf-owner"}})
 	f.admin.Do(createBuyer)
 	traffic.CheckIndex(t, f.victim.Connect(), "by_buyer", traffic.ByBuyer)
 }
@@ -200,7 +200,7 @@ func TestAnIndexIsNeverBehindItsJob(t *testing.T) {
 func TestLongOpenTransaction(t *testing.T) {
 	f := start(t, testcluster.Options{Flags: append(withShortLease, "--retention", "1s")})
 	f.admin.Do(createCode)
-	load := f.roughTraffic(f.Nodes...)
+	load := f.tolerantTraffic(f.Nodes...)
 	var open []*testcluster.Conn
 	for i, level := range []pgx.TxIsoLevel{pgx.ReadCommitted, pgx.RepeatableRead, pgx.Serializable} {
 		id, c := free+10*int64(i), f.Nodes[i].Connect()

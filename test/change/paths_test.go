@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 // writePaths has one statement for each way in which a row can be written. The
@@ -36,7 +36,8 @@ func TestEveryWritePathHeldAcrossABuild(t *testing.T) {
 		for i, path := range writePaths {
 			table := fmt.Sprintf("%s_%d", point[:strings.Index(point, ".")], i)
 			f.admin.Do(fmt.Sprintf("CREATE TABLE %s (k int PRIMARY KEY, v int)", table))
-			if tables = append(tables, table); path.before != "" {
+			tables = append(tables, table)
+			if path.before != "" {
 				f.admin.Do(fmt.Sprintf("INSERT INTO %s VALUES %s", table, path.before))
 			}
 		}
@@ -104,9 +105,9 @@ func TestCopyUnderWayMeetsANewIndex(t *testing.T) {
 	}
 }
 
-// A TRUNCATE fails the commit of a COPY's first batch, when the second has been
-// read already. Both are written again.
-func TestBatchedCopyRetriesABatchThatItHasReadPast(t *testing.T) {
+// A TRUNCATE fails the commit of a COPY's first batch. The batch is written again,
+// although the client cannot send its rows twice.
+func TestBatchedCopyRetriesABatchWhoseCommitFails(t *testing.T) {
 	f := start(t, testcluster.Options{Flags: withShortLease})
 	f.admin.Do("CREATE TABLE t (k int PRIMARY KEY, v int); CREATE INDEX t_v ON t (v)")
 	c := f.victim.Connect()
@@ -164,7 +165,7 @@ func TestPreparedStatementsFollowEveryState(t *testing.T) {
 		use("after " + statement)
 	}
 	use("at first")
-	through("CREATE INDEX t_v ON t (v)", []string{"up.delete-only", "up.write-only", "pinned", "built", "up.backfilled"})
+	through("CREATE INDEX t_v ON t (v)", []string{"up.absent", "pinned", "built", "up.delete-only", "up.write-only", "fenced", "caught-up", "up.backfilled"})
 	traffic.CheckIndex(t, f.admin, "t_v", "SELECT v, k FROM t WHERE v >= 0")
 	through("DROP INDEX t_v", dropPoints)
 }

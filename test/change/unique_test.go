@@ -6,16 +6,16 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 // Rows with one code are spread over the shards by their ids, and meet only in
 // the index. Three pairs are tried, in case one should share a shard.
 func TestFarDuplicate(t *testing.T) {
 	f := start(t, testcluster.Options{Shards: 12})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	f.admin.Do(insert, free, free)
 	for attempt := 1; attempt <= 3; attempt++ {
 		other := free + int64(attempt)
@@ -41,15 +41,15 @@ func TestFarDuplicate(t *testing.T) {
 	load.Stop(f.admin)
 }
 
-// A duplicate is written at each moment of a build. It is never refused, and it
-// always fails the build, unless it is taken back in time. Those before "built"
-// are the trap in which a write clashes with an entry that is not ingested yet.
+// A duplicate is written at each moment of a build. It is never refused, and it always fails
+// the build, unless it is taken back in time. Those before "caught-up" are the trap in which a
+// write duplicates an entry that is not stored yet.
 func TestTrapDuplicateAtEveryMoment(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load := f.calmTraffic()
+	load := f.strictTraffic()
 	writer := f.victim.Connect()
 	writer.Do(insert, free, free)
-	for _, moment := range []string{"up.delete-only", "up.write-only", "fenced", "pinned", "built", "up.backfilled", "publishing"} {
+	for _, moment := range []string{"pinned", "built", "up.delete-only", "up.write-only", "fenced", "caught-up", "up.backfilled", "publishing"} {
 		for _, takenBack := range []bool{false, true} {
 			t.Logf("at %s, taken back: %v", moment, takenBack)
 			point := f.hold("change." + moment)
@@ -73,20 +73,20 @@ func TestTrapDuplicateAtEveryMoment(t *testing.T) {
 	load.Stop(f.admin)
 }
 
-// A duplicate that asks for its waiver just after publication gets 23505, though
+// A duplicate that objects just after publication gets 23505, though
 // its node had not heard that the index exists for good.
 func TestLastMomentDuplicateLosesTheRace(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	publishing, waiving := f.hold("change.publishing"), f.victim.Point("change.waiving")
+	publishing, objecting := f.hold("change.publishing"), f.victim.Point("table.objecting")
 	id := f.detach(f.bystander, createCode)
 	publishing.AwaitHeld()
-	waiving.Hold()
+	objecting.Hold()
 	written := f.victim.Connect().Go(insert, free, 1)
-	waiving.AwaitHeld()
+	objecting.AwaitHeld()
 	finishing := f.hold("change.up.readable")
 	publishing.Release()
 	finishing.AwaitHeld()
-	waiving.Release()
+	objecting.Release()
 	f.want("the write's error", testcluster.Code(<-written), pgerr.UniqueViolation)
 	finishing.Release()
 	f.awaitEnd(id, "done")
@@ -120,11 +120,11 @@ func TestUniquenessOnTheWayDown(t *testing.T) {
 	f.awaitEnd(id, "failed")
 }
 
-// Codes pass from row to row, in the traffic one statement after another, and
-// here within a transaction. They never clash, so nothing may fail.
+// Codes pass from row to row, in the traffic one statement after another, and here within a
+// transaction. No two rows ever have the same code, so nothing may fail.
 func TestMovingValues(t *testing.T) {
 	f := start(t, testcluster.Options{})
-	load, mover := f.calmTraffic(), f.victim.Connect()
+	load, mover := f.strictTraffic(), f.victim.Connect()
 	const ring = 8
 	for i := range int64(ring) {
 		mover.Do("INSERT INTO orders VALUES ($1, 0, NULL, 'test')", free+i)
@@ -167,12 +167,12 @@ func TestTrapTwoRowsRaceForOneValue(t *testing.T) {
 	}
 }
 
-// The trap: a write is checked before the ingest, stays prepared, and commits
+// The trap: a write is accepted before the index is complete, stays prepared, and commits
 // above the scan for duplicates. The write and the build must not both succeed.
 //
 // A gateway prepares the shards that it leads last, and is held before those. So
 // each value is written through every node: two of the three do not lead the
-// value's entry, which is then checked early. The third checks it after the ingest.
+// value's entry, which is then checked early. The third checks it once the index is complete.
 func TestTrapPreparedDuplicateOutlastsTheIngest(t *testing.T) {
 	f := start(t, testcluster.Options{Flags: withShortLease, Shards: 12})
 	var others []string // rows for every node
@@ -181,14 +181,14 @@ func TestTrapPreparedDuplicateOutlastsTheIngest(t *testing.T) {
 	}
 	for attempt := range 2 * len(f.Nodes) {
 		gateway, taken := f.Nodes[attempt%len(f.Nodes)], 1+attempt/len(f.Nodes)
-		pinned, prepared := f.hold("change.pinned"), gateway.Point("txn.between-prepares")
+		fenced, prepared := f.hold("change.fenced"), gateway.Point("txn.between-prepares")
 		id := f.detach(f.bystander, createCode)
-		pinned.AwaitHeld()
+		fenced.AwaitHeld()
 		prepared.HoldNext()
 		written := gateway.Connect().Go(fmt.Sprintf("INSERT INTO orders VALUES %s, (%d, 0, %d, 'test')", strings.Join(others, ","), free+100, taken))
 		prepared.AwaitHeld()
 		backfilled := f.hold("change.up.backfilled")
-		pinned.Release()
+		fenced.Release()
 		backfilled.AwaitHeld()
 		backfilled.Release()
 		f.eventually("the job to wait for the write, or get past it", func() bool {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/supervisor"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/supervisor"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // run runs ledgerline to its end, and returns what it printed on each stream.
@@ -116,7 +116,7 @@ func dsnAt(port int) string { return supervisor.DSN(fmt.Sprint("127.0.0.1:", por
 
 // try runs statements on a new connection, and returns the last value of the last.
 func try(dsn, statements string) (value string, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), testcluster.Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
 	defer cancel()
 	conn, err := pgx.Connect(ctx, dsn)
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgerline/internal/admin"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/admin"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // A manifestNode spells out the names that outside scripts depend on.
@@ -35,7 +35,8 @@ func awaitManifest(t *testing.T, dir string, condition func([]manifestNode) bool
 		if err != nil {
 			return err
 		}
-		if nodes = decode[map[string][]manifestNode](t, string(text))["nodes"]; condition != nil && !condition(nodes) {
+		nodes = decode[map[string][]manifestNode](t, string(text))["nodes"]
+		if condition != nil && !condition(nodes) {
 			return errors.New(string(text))
 		}
 		return nil

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"testing"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const loadedOrders = "SELECT count(*), min(order_id), max(order_id) FROM orders"

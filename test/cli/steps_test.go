@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/supervisor"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/workload/report"
+	"ledgerline/internal/tools/supervisor"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/workload/report"
 )
 
 // startClient returns a client of the benchmark, and where it listens.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/workload/report"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/workload/report"
 )
 
 // shortRun returns the arguments of a run that is too short to say anything

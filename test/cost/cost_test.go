@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/scrape"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/scrape"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const (
@@ -17,6 +17,7 @@ const (
 	allEntries  = "ledgerline_shard_log_entries_total"
 	raftFrames  = allMessages + `{method="raft"}`
 	renewals    = allEntries + `{kind="renewal"}`
+	logSyncs    = "ledgerline_raftlog_sync_seconds"
 )
 
 // counts are metrics, summed over a cluster's nodes.
@@ -50,8 +51,8 @@ func (c counts) calls() float64 {
 
 func (c counts) entries() float64 { return c[allEntries] - c[renewals] }
 
-// A change of leader adds to a count, and nothing takes from one. So one round
-// within its bounds shows what a statement costs, and these tests wait for one.
+// A change of leader can raise a count, but nothing can lower one. So a single round within
+// the bounds shows what a statement costs, and these tests retry until they get one.
 
 func TestAStatementOnOneRowCostsOneCall(t *testing.T) {
 	t.Parallel()
@@ -127,25 +128,6 @@ func TestAnIdleClusterSendsRaftFramesByPeer(t *testing.T) {
 		t.Logf("%.0f frames a second from each node to each peer, with %v renewals", rate, spent[renewals])
 		if spent[renewals] < shards || rate > maxFramesPerSecond {
 			return fmt.Errorf("%.0f frames a second, with %v renewals", rate, spent[renewals])
-		}
-		return nil
-	})
-}
-
-// A node that cannot have its UDP port still works, so no other test would notice.
-func TestQuietConnectionsSendDatagrams(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
-	conn := c.Node(1).Connect()
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
-	testcluster.Eventually(t, "most writes to sockets are datagrams", func() error {
-		spent := spentOn(t, c, func() {
-			for id := range rows / 10 { // few, or the connections would be busy
-				conn.Do("SELECT id FROM t WHERE id = $1", id)
-			}
-		})
-		if datagrams, writes := spent["ledgerline_transport_datagrams_total"], spent["ledgerline_transport_writes_total"]; 2*datagrams <= writes {
-			return fmt.Errorf("%v of %v were", datagrams, writes)
 		}
 		return nil
 	})

@@ -1,4 +1,4 @@
-// Package cost holds real processes to the counts of calls, log entries and
-// frames that the design allows. Between machines these decide the speed, and
-// unlike a speed they can be asserted.
+// Package cost checks, on real processes, that statements and idle clusters use no more RPCs,
+// Raft log entries and Raft frames than the design allows. Between machines these counts
+// decide the speed, and unlike a speed they can be asserted.
 package cost

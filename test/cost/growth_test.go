@@ -1,18 +1,16 @@
 package cost
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"testing"
 	"time"
 
-	"ledgerline/internal/scrape"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/scrape"
+	"ledgerline/internal/tools/testcluster"
 )
 
-// stepCounts are what a schema step costs, and the most of each that a node
-// spends in a second anyway.
+// stepCounts are what a schema step costs, each with the most that an idle node spends in a second.
 var stepCounts = map[string]float64{
 	"grpc_server_started_total":                 20,
 	"etcd_network_client_grpc_sent_bytes_total": 4000,
@@ -51,7 +49,7 @@ func fewestFiles(t *testing.T, c *testcluster.Cluster) float64 {
 }
 
 // Whatever grew as the square of the nodes would be three times as much for each
-// node of the larger cluster. That one is large enough to have a courier.
+// node of the larger cluster.
 func TestANodeCostsNoMoreInALargerCluster(t *testing.T) {
 	t.Parallel()
 	var small counts
@@ -72,9 +70,6 @@ func TestANodeCostsNoMoreInALargerCluster(t *testing.T) {
 				if allowed := small[name] + anyway*took.Seconds(); large[name] == 0 || large[name] > allowed {
 					return fmt.Errorf("%s rose by %.0f for each node, and by %.0f in the small cluster", name, large[name], small[name])
 				}
-			}
-			if large[allMessages+`{method="courier.write"}`] == 0 {
-				return errors.New("no write went by a courier")
 			}
 			return nil
 		})

@@ -2,13 +2,14 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const (
@@ -27,7 +28,7 @@ func flushRows(c *testcluster.Cluster) {
 	c.Node(1).Connect().Do("CREATE INDEX by_buyer ON orders (buyer)")
 }
 
-func TestANodeMendsWhatIsCorruptWhenItStarts(t *testing.T) {
+func TestANodeRepairsWhatIsCorruptWhenItStarts(t *testing.T) {
 	for _, damage := range []struct {
 		name, pattern  string
 		offset, length int64
@@ -37,27 +38,28 @@ func TestANodeMendsWhatIsCorruptWhenItStarts(t *testing.T) {
 		{"tables", tables, 10, 64, setAside},
 		{"manifest", "store/MANIFEST-*", 100, 8, setAside},
 		{"etcd's log", "etcd/member/wal/*.wal", 500, 64, "etcd's files are damaged"},
-		{"etcd's database", "etcd/member/snap/db", 8192, theRest, "etcd's files are damaged"},
+		{"etcd's database", "etcd/member/snap/db", 8192, theRest, "node started"},
+		{"etcd's checkpoint", "etcd/checkpoint-*", 8192, theRest, "etcd's files are damaged"},
 		{"identity", "identity.json", 30, 4, "node started"},
 		{"both identities", "identity*.json", 30, 4, setAside},
 	} {
 		t.Run(damage.name, func(t *testing.T) {
 			c := startLoaded(t, 3)
 			flushRows(c)
-			load, sick := startTraffic(t, c.Nodes...), c.Node(1)
+			load, faulty := startTraffic(t, c.Nodes...), c.Node(1)
 			// All are killed, so that etcd has no leader to simply copy from.
 			for _, n := range c.Nodes {
 				n.Kill()
 			}
-			corrupt(t, sick, damage.pattern, damage.offset, damage.length)
+			corrupt(t, faulty, damage.pattern, damage.offset, damage.length)
 			for _, n := range c.Nodes {
 				n.Start()
 			}
-			awaitLog(t, sick, damage.says)
-			awaitLeading(t, sick, true)
+			awaitLog(t, faulty, damage.says)
+			awaitLeading(t, faulty, true)
 			load.AwaitWrites(200)
-			load.Stop(sick.Connect())
-			awaitDiscarded(t, sick)
+			load.Stop(faulty.Connect())
+			awaitDiscarded(t, faulty)
 		})
 	}
 }
@@ -91,17 +93,17 @@ func TestNoClientSeesCorruptionThatIsFoundWhileRunning(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startLoaded(t, 3)
-			sick, conn := c.Node(1), c.Node(2).Connect()
-			coldRows(t, c, sick)
-			damage(t, sick)
+			faulty, conn := c.Node(1), c.Node(2).Connect()
+			coldRows(t, c, faulty)
+			damage(t, faulty)
 			if n := conn.Int(scan); n != rows {
 				t.Fatalf("%d rows", n)
 			}
-			awaitLog(t, sick, setAside)
+			awaitLog(t, faulty, setAside)
 			load := startTraffic(t, c.Nodes...)
-			awaitLeading(t, sick, true)
-			load.Stop(sick.Connect())
-			awaitDiscarded(t, sick)
+			awaitLeading(t, faulty, true)
+			load.Stop(faulty.Connect())
+			awaitDiscarded(t, faulty)
 		})
 	}
 }
@@ -109,39 +111,82 @@ func TestNoClientSeesCorruptionThatIsFoundWhileRunning(t *testing.T) {
 // A running node reads its log only for a follower that is behind.
 func TestALeaderThatCannotReadItsLogStartsAgain(t *testing.T) {
 	c := startLoaded(t, 3)
-	sick, load := c.Node(1), startTraffic(t, c.Nodes[:2]...)
-	awaitLeading(t, sick, true)
+	faulty, load := c.Node(1), startTraffic(t, c.Nodes[:2]...)
+	awaitLeading(t, faulty, true)
 	c.Node(3).Stop()
 	load.AwaitWrites(400)
-	corrupt(t, sick, "raft/log/*.log", 2000, theRest)
+	corrupt(t, faulty, "raft/log/*.log", 2000, theRest)
 	c.Node(3).Start()
-	awaitLog(t, sick, "setting the log aside")
-	awaitLeading(t, sick, true)
+	awaitLog(t, faulty, "setting the log aside")
+	awaitLeading(t, faulty, true)
 	awaitLeading(t, c.Node(3), true)
-	load.Stop(sick.Connect())
+	load.Stop(faulty.Connect())
 }
 
 // With a peer down, the damaged node's vote is all that keeps its shards alive.
 func TestADamagedNodeKeepsVotingUntilItsPeersAreWhole(t *testing.T) {
 	c := startLoaded(t, 3)
-	sick, conn := c.Node(1), c.Node(2).Connect()
-	coldRows(t, c, sick)
+	faulty, conn := c.Node(1), c.Node(2).Connect()
+	coldRows(t, c, faulty)
 	awaitLeading(t, c.Node(2), true)
 	c.Node(3).Stop()
-	corrupt(t, sick, tables, 10, theRest)
+	corrupt(t, faulty, tables, 10, theRest)
 	if n := conn.Int(scan); n != rows {
 		t.Fatalf("%d rows", n)
 	}
-	awaitLog(t, sick, "cannot be rebuilt until")
+	awaitLog(t, faulty, "cannot be rebuilt until")
 	load := startTraffic(t, c.Node(2))
 	load.AwaitWrites(200)
-	if strings.Contains(sick.Log(), setAside) {
+	if strings.Contains(faulty.Log(), setAside) {
 		t.Fatal("the node gave up its store while a peer was down")
 	}
 	c.Node(3).Start()
-	awaitLog(t, sick, setAside)
-	awaitLeading(t, sick, true)
-	load.Stop(sick.Connect())
+	awaitLog(t, faulty, setAside)
+	awaitLeading(t, faulty, true)
+	load.Stop(faulty.Connect())
+}
+
+// Two nodes are damaged and their replicas are broken, so neither is whole. The
+// third has a sound copy of everything, and both must rebuild from it in turn.
+func TestTwoDamagedNodesWithBrokenReplicasBothRebuild(t *testing.T) {
+	c := startLoaded(t, 3)
+	faulty, sound := c.Nodes[:2], c.Node(3)
+	coldRows(t, c, faulty[0])
+	faulty[1].Restart()
+	awaitLeading(t, faulty[1], true)
+	awaitLeading(t, sound, true)
+	sound.Stop() // so that neither rebuilds before both are broken
+	for _, n := range faulty {
+		corrupt(t, n, tables, 10, theRest)
+	}
+	conn := faulty[0].Connect()
+	conn.Do("SET statement_timeout = '2s'")
+	testcluster.Eventually(t, "both nodes to find their damage", func() error {
+		err := conn.Try(scan)
+		for _, n := range faulty {
+			if !strings.Contains(n.Log(), "cannot be rebuilt until") {
+				return fmt.Errorf("node %d has not; the scan gave %v", n.ID, err)
+			}
+		}
+		return nil
+	})
+	for _, n := range faulty {
+		n.SetFault("shard.fail-apply", true) // until it restarts
+	}
+	for _, n := range faulty {
+		awaitLog(t, n, "a test has made applying fail")
+	}
+	sound.Start()
+	for _, n := range faulty {
+		awaitLog(t, n, setAside)
+	}
+	for _, n := range faulty {
+		awaitLeading(t, n, true)
+		awaitDiscarded(t, n)
+	}
+	if n := sound.Connect().Int(scan); n != rows {
+		t.Fatalf("%d rows", n)
+	}
 }
 
 // Each node takes the others for sound, and none is. What they set aside must
@@ -197,7 +242,7 @@ func TestTheOnlyCopyIsKept(t *testing.T) {
 	corrupt(t, n, tables, 10, theRest)
 	n.Connect().Fails(pgerr.DataCorrupted, scan)
 
-	for _, pattern := range []string{"store/MANIFEST-*", "etcd/member/wal/*.wal", "raft/log/*.log", "identity*.json"} {
+	for _, pattern := range []string{"store/MANIFEST-*", "etcd/member/wal/*.wal", "etcd/checkpoint-*", "raft/log/*.log", "identity*.json"} {
 		n.Kill()
 		n.RestoreDisk(sound)
 		corrupt(t, n, pattern, 10, 8)

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const rows = 2000
@@ -36,10 +36,10 @@ func awaitLeading(t *testing.T, n *testcluster.Node, want bool) {
 			return err
 		}
 		defer conn.Close(t.Context())
-		var leads int
-		err = conn.QueryRow(t.Context(), "SELECT count(*) FROM ledgerline.shards WHERE leader = $1 OR leader IS NULL", n.ID).Scan(&leads)
-		if err == nil && (leads > 0) != want {
-			err = fmt.Errorf("it leads %d shards", leads)
+		var shardsLed int
+		err = conn.QueryRow(t.Context(), "SELECT count(*) FROM ledgerline.shards WHERE leader = $1 OR leader IS NULL", n.ID).Scan(&shardsLed)
+		if err == nil && (shardsLed > 0) != want {
+			err = fmt.Errorf("it leads %d shards", shardsLed)
 		}
 		return err
 	})

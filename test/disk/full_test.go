@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const touch = "UPDATE orders SET note = 'touched' WHERE id <= 40"
@@ -14,19 +14,19 @@ func TestOthersCarryOnWithoutAFullOrHungDisk(t *testing.T) {
 	for _, fault := range []string{"disk.full", "disk.hung"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startLoaded(t, 3)
-			load, sick := startTraffic(t, c.Nodes...), c.Node(1)
-			awaitLeading(t, sick, true)
-			sick.SetFault(fault, true)
-			awaitLeading(t, sick, false)
+			load, faulty := startTraffic(t, c.Nodes...), c.Node(1)
+			awaitLeading(t, faulty, true)
+			faulty.SetFault(fault, true)
+			awaitLeading(t, faulty, false)
 			load.AwaitWrites(200)
-			sick.SetFault(fault, false)
-			awaitLeading(t, sick, true)
-			load.Stop(sick.Connect())
+			faulty.SetFault(fault, false)
+			awaitLeading(t, faulty, true)
+			load.Stop(faulty.Connect())
 		})
 	}
 }
 
-func TestWithoutAMajorityThatHasRoomWritesAreRefused(t *testing.T) {
+func TestWithoutAMajorityThatHasFreeSpaceWritesAreRefused(t *testing.T) {
 	c := startLoaded(t, 3)
 	conn := c.Node(1).Connect()
 	for _, full := range [][]*testcluster.Node{c.Nodes[1:], c.Nodes} {
@@ -34,7 +34,7 @@ func TestWithoutAMajorityThatHasRoomWritesAreRefused(t *testing.T) {
 		for _, n := range full {
 			n.SetFault("disk.full", true)
 		}
-		// A write that came before the news would wait for the space.
+		// A write that arrived before the leader learned of the full disks would wait for space.
 		awaitCode(t, conn, pgerr.DiskFull, "SELECT count(*) FROM orders")
 		conn.Fails(pgerr.DiskFull, "INSERT INTO orders VALUES (0, 0, 0, 'refused')")
 		conn.Fails(pgerr.DiskFull, "UPDATE orders SET note = 'refused' WHERE id = 1")
@@ -48,8 +48,8 @@ func TestWithoutAMajorityThatHasRoomWritesAreRefused(t *testing.T) {
 	}
 }
 
-// Checks and builds read the store's files, and so need room for a flush. Without
-// any they must say so, and not wait for space.
+// Checks and builds read the store's files, and sometimes need free space for a flush. Without any
+// they must say so, and not wait for space. A check that needs no flush must succeed.
 func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
 	c := startLoaded(t, 1)
 	n := c.Node(1)
@@ -67,6 +67,16 @@ func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
 	scan := n.Point("backfill.scan")
 	scan.Hold()
 	checked := n.Connect().Go(check)
+	fillAt(scan)
+	if err := <-checked; err != nil {
+		t.Fatalf("without a flush, the check ended with %v", err)
+	}
+	n.SetFault("disk.full", false)
+	awaitCode(t, conn, "", touch)
+
+	n.SetFault("store.flush-scans", true)
+	scan.Hold()
+	checked = n.Connect().Go(check)
 	fillAt(scan)
 	if err := <-checked; testcluster.Code(err) != pgerr.DiskFull {
 		t.Fatalf("the check ended with %v", err)

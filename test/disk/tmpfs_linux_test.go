@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // moveToSmallDisk restarts a node on a file system of its own.
@@ -40,7 +40,7 @@ func fill(t *testing.T, n *testcluster.Node) {
 
 func empty(t *testing.T, n *testcluster.Node) { must(t, os.Remove(filepath.Join(n.Dir, "filler"))) }
 
-func TestDropMakesRoomOnADiskThatTheDatabaseFilled(t *testing.T) {
+func TestDropFreesSpaceOnADiskThatTheDatabaseFilled(t *testing.T) {
 	c := startLoaded(t, 1, "--retention", "1s", "--memory", "256MB")
 	moveToSmallDisk(t, c.Node(1))
 	conn := c.Node(1).Connect()
@@ -98,20 +98,20 @@ func TestALoneNodeOutlastsADiskThatSomethingElseFilled(t *testing.T) {
 // With not a byte left, the log waits, and the node's member of etcd fails.
 func TestANodeReturnsFromADiskWithNothingLeft(t *testing.T) {
 	c := startLoaded(t, 3)
-	sick := c.Node(1)
-	moveToSmallDisk(t, sick)
+	faulty := c.Node(1)
+	moveToSmallDisk(t, faulty)
 	load, conn := startTraffic(t, c.Nodes[1:]...), c.Node(2).Connect()
-	awaitLeading(t, sick, true)
+	awaitLeading(t, faulty, true)
 	testcluster.Eventually(t, "etcd to run out of space", func() error {
-		fill(t, sick) // again and again, to take the ballast too
+		fill(t, faulty) // again and again, to take the ballast too
 		conn.Do("CREATE TABLE t" + rand.Text() + " (id int PRIMARY KEY)")
-		if !strings.Contains(sick.Log(), "the embedded etcd has failed") {
+		if !strings.Contains(faulty.Log(), "the embedded etcd has failed") {
 			return errors.New("it has not")
 		}
 		return nil
 	})
 	load.AwaitWrites(200)
-	empty(t, sick)
-	awaitLeading(t, sick, true)
-	load.Stop(sick.Connect())
+	empty(t, faulty)
+	awaitLeading(t, faulty, true)
+	load.Stop(faulty.Connect())
 }

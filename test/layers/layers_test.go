@@ -10,51 +10,18 @@ import (
 	"testing"
 )
 
-// The directories of internal, bottom first. One may import only from those
-// on earlier lines of its own list, from those of shared, and from itself.
-var (
-	shared = []string{
-		"wire fault pulse",
-		"pgerr",
-	}
-	database = []string{
-		"disk socket",
-		"admission rawtime pace spool datum explore utilization",
-		"extsort raftlog transport expr",
-		"port control relay",
-		"clock tablefile",
-		"store",
-		"replica catalog",
-		"shard placement lease",
-		"txn",
-		"table",
-		"backfill",
-		"change",
-		"sql",
-		"pgwire",
-		"node",
-	}
-	// The tools know the database only as a user does, over SQL and HTTP.
-	tools = []string{
-		"flood progress scrape supervisor",
-		"admin testcluster",
-		"workload torture",
-		"demo",
-	}
-)
+// serverLayers are the directories of internal, bottom first. A package may import
+// from its own layer and from those before it.
+var serverLayers = []string{"base", "resource", "value", "net", "cluster", "storage", "kv", "schema", "table", "jobs", "sql", "node"}
 
-// below returns what a directory may import, and whether it has a place at all.
-func below(dir string) (allowed []string, placed bool) {
-	for _, stack := range [][]string{database, tools} {
-		allowed = []string{dir}
-		for _, line := range slices.Concat(shared, stack) {
-			if slices.Contains(strings.Fields(line), dir) {
-				return allowed, true
-			}
-			allowed = append(allowed, strings.Fields(line)...)
-		}
+// importable returns the layers that a layer may import, or nil if it is unknown.
+func importable(layer string) []string {
+	if layer == "tools" {
+		// The tools know the database only as a user does, over SQL and HTTP. They
+		// share its error codes, and the benchmark's client shares its timer settings.
+		return []string{"base", "resource", "tools"}
 	}
-	return nil, false
+	return serverLayers[:slices.Index(serverLayers, layer)+1]
 }
 
 func TestImportsPointDownward(t *testing.T) {
@@ -63,10 +30,10 @@ func TestImportsPointDownward(t *testing.T) {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
 		}
-		dir, _, _ := strings.Cut(path, "/")
-		allowed, placed := below(dir)
-		if !placed {
-			t.Errorf("internal/%s has no place among the layers: give it one in this test", dir)
+		layer, _, _ := strings.Cut(path, "/")
+		allowed := importable(layer)
+		if len(allowed) == 0 {
+			t.Errorf("internal/%s has no place among the layers: give it one in this test", layer)
 			return fs.SkipDir
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), "../../internal/"+path, nil, parser.ImportsOnly)
@@ -75,7 +42,8 @@ func TestImportsPointDownward(t *testing.T) {
 		}
 		for _, spec := range file.Imports {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), "ledgerline/internal/")
-			if top, _, _ := strings.Cut(imported, "/"); ours && !slices.Contains(allowed, top) {
+			top, _, _ := strings.Cut(imported, "/")
+			if ours && !slices.Contains(allowed, top) {
 				t.Errorf("internal/%s imports %s, which is not below it", path, imported)
 			}
 		}

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func TestEtcdsLeaderComesBackWhateverItsDisk(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const etcdVoter = `ledgerline_role{role="etcd-voter"}`
@@ -125,21 +125,21 @@ func TestEveryFounderIsReplaced(t *testing.T) {
 	dead, drained, removed := c.Node(1), c.Node(2), c.Node(3)
 	traffic.Load(dead.Connect(), rows)
 	old := drained.CopyDisk()
-	heir := add(c, dead, flags...) // each is told only of the founder that it succeeds
-	load := traffic.Start(t, traffic.Options{Rows: rows, Nodes: []*testcluster.Node{heir, heir, removed}, Faults: true})
+	successor := add(c, dead, flags...) // each is told only of the founder that it succeeds
+	load := traffic.Start(t, traffic.Options{Rows: rows, Nodes: []*testcluster.Node{successor, successor, removed}, Faults: true})
 	settle := func() {
 		t.Helper()
 		awaitVoters(t, c, running(c)...)
 		awaitCopies(t, c)
 		load.AwaitWrites(20)
-		l.write(heir)
+		l.write(successor)
 	}
 	awaitCopies(t, c)
 	dead.Kill()
 	settle()
 
 	add(c, drained, flags...)
-	if node := runNode(t, heir, "drain", drained.ID); node.Etcd {
+	if node := runNode(t, successor, "drain", drained.ID); node.Etcd {
 		t.Errorf("after a drain: %+v", node)
 	}
 	drained.Stop()
@@ -148,11 +148,11 @@ func TestEveryFounderIsReplaced(t *testing.T) {
 	add(c, removed, flags...)
 	awaitCopies(t, c)
 	removed.Kill()
-	tell(t, heir, "SELECT ledgerline.remove_node($1)", removed.ID)
+	tell(t, successor, "SELECT ledgerline.remove_node($1)", removed.ID)
 	settle()
 
-	heirs := running(c)
-	crashAndRestart(heirs...)
+	successors := running(c)
+	crashAndRestart(successors...)
 	settle()
 
 	// The first knows no address at which anyone answers.
@@ -165,16 +165,20 @@ func TestEveryFounderIsReplaced(t *testing.T) {
 	dead.RestoreDisk(stale)
 	drained.RestoreDisk(old)
 	crashAndRestart(dead, drained, removed)
-	l.write(heir)
+	l.write(successor)
 	dead.Kill()
 	dead.WipeDisk()
 	dead.Restart()
 	for _, n := range c.Nodes {
-		if l.check(n); n.Metric("ledgerline_clock_contradictions_total") > 0 {
+		l.check(n)
+		if n.Metric("ledgerline_clock_contradictions_total") > 0 {
 			t.Errorf("node %d has heard of a second timekeeper", n.ID)
 		}
 	}
 	load.Stop(dead.Connect())
+	for _, n := range successors {
+		holder(t, []*testcluster.Node{n}, etcdVoter)
+	}
 }
 
 // The founders cannot tell these disks from their own, and know of no other node.
@@ -186,14 +190,14 @@ func TestTrapASecondClusterEndsWhenTheFirstCalls(t *testing.T) {
 	for _, n := range founders {
 		old = append(old, n.CopyDisk())
 	}
-	heirs := []*testcluster.Node{add(c, founders[0]), add(c, founders[0]), add(c, founders[0])}
+	successors := []*testcluster.Node{add(c, founders[0]), add(c, founders[0]), add(c, founders[0])}
 	for _, n := range founders {
-		runNode(t, heirs[0], "drain", n.ID)
+		runNode(t, successors[0], "drain", n.ID)
 	}
-	awaitVoters(t, c, heirs...)
-	l.write(heirs[0])
+	awaitVoters(t, c, successors...)
+	l.write(successors[0])
 
-	for _, n := range heirs {
+	for _, n := range successors {
 		n.Pause()
 	}
 	for i, n := range founders {
@@ -201,31 +205,33 @@ func TestTrapASecondClusterEndsWhenTheFirstCalls(t *testing.T) {
 		n.RestoreDisk(old[i])
 	}
 	crashAndRestart(founders...)
-	for _, n := range heirs {
+	for _, n := range successors {
 		n.Resume()
 	}
 	// The last may be left without a majority before it has found out.
 	var ended []*testcluster.Node
 	testcluster.Eventually(t, "the second cluster to end", func() error {
-		if ended = slices.DeleteFunc(slices.Clone(founders), (*testcluster.Node).Running); len(ended) < 2 {
+		ended = slices.DeleteFunc(slices.Clone(founders), (*testcluster.Node).Running)
+		if len(ended) < 2 {
 			return errors.New("most of it runs")
 		}
 		return nil
 	})
 	ended[0].Start()
-	if ended[0].AwaitExit(); !strings.Contains(ended[0].LogTail(3), "second cluster") {
+	ended[0].AwaitExit()
+	if !strings.Contains(ended[0].LogTail(3), "second cluster") {
 		t.Errorf("it did not say why it stays down:\n%s", ended[0].LogTail(3))
 	}
 	for _, n := range founders {
 		n.Kill()
 	}
-	l.write(heirs[1])
-	l.check(heirs[2])
+	l.write(successors[1])
+	l.check(successors[2])
 }
 
 func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {
 	t.Parallel()
-	for _, step := range []string{"member.added", "member.enlisted", "member.dismissing", "member.promoting", "member.promoted"} {
+	for _, step := range []string{"member.added", "member.starting-learner", "member.removing", "member.promoting", "member.promoted"} {
 		t.Run(step, func(t *testing.T) {
 			t.Parallel()
 			c, l := start(t, testcluster.Options{Shards: 1})
@@ -246,7 +252,7 @@ func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {
 				n.Kill()
 			}
 			c.Node(4).WipeDisk()
-			c.Node(3).Start() // until it has been dismissed, the others wait to hear from it
+			c.Node(3).Start() // until it has been removed from etcd, the others wait to hear from it
 			crashAndRestart(rest...)
 			c.Node(3).Kill()
 			awaitVoters(t, c, rest...)

@@ -3,7 +3,7 @@ package membership
 import (
 	"testing"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func TestServiceOutlastsANodeThatLeadsEtcdAndKeepsTheTime(t *testing.T) {

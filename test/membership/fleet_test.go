@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/admin"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/admin"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const fleetRows = 2000
@@ -195,7 +195,7 @@ func TestReplicasMoveInEachPhaseOfABuild(t *testing.T) {
 	f.awaitReplicas(4, 4, 0, 4)
 	for _, leader := range []int{1, 2, 4} { // check_index reads the leaders' replicas
 		for _, n := range f.Nodes {
-			n.SetFault("node.unfit", n.ID != leader)
+			n.SetFault("node.cannot-lead", n.ID != leader)
 		}
 		f.await("SELECT DISTINCT leader FROM ledgerline.shards", fmt.Sprint(leader))
 		f.checkIndex("by_code")
@@ -220,4 +220,16 @@ func TestAGatewayWithAStaleMapFindsAShardThatHasLeftEveryNodeItKnows(t *testing.
 	if got := gateway.Connect().Int("SELECT count(*) FROM orders"); len(first) != 3 || got != fleetRows {
 		t.Fatalf("%d rows, after %d nodes were drained", got, len(first))
 	}
+}
+
+// Copying a shard may take hours, and no majority needs the copy meanwhile.
+func TestANodeIsReadyWhileItsNewReplicasAreStillCopied(t *testing.T) {
+	f := startFleet(t, testcluster.Options{})
+	for _, n := range f.Nodes {
+		n.Point("replica.send-snapshot").Hold()
+	}
+	newcomer := f.join()
+	f.await("SELECT count(*) > 0 FROM ledgerline.shards WHERE 4 = ANY (replicas)", "t")
+	newcomer.Kill()
+	newcomer.Restart()
 }

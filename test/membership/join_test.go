@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/control/controltest"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func TestNodesJoinAndKeepTheirIDs(t *testing.T) {

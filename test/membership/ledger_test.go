@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const (
@@ -51,7 +51,7 @@ func (l *ledger) check(n *testcluster.Node) {
 // retry runs a statement until it gets an answer other than "not now".
 func (l *ledger) retry(c *testcluster.Conn, sql string, results ...any) {
 	l.t.Helper()
-	ctx, cancel := context.WithTimeout(l.t.Context(), testcluster.Patience)
+	ctx, cancel := context.WithTimeout(l.t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	for {
 		var err error
@@ -105,7 +105,7 @@ func makeEtcdLeader(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
 	t.Helper()
 	awaitMembers(t, c.Nodes)
 	for leader := holder(t, c.Nodes, etcdLeader); leader != n; leader = holder(t, c.Nodes, etcdLeader) {
-		if response, err := http.Post(fmt.Sprintf("%s/etcd/make-way?to=%s", leader.HTTP, n.Address()), "", nil); err == nil {
+		if response, err := http.Post(fmt.Sprintf("%s/etcd/transfer-leadership?to=%s", leader.HTTP, n.Address()), "", nil); err == nil {
 			response.Body.Close()
 		}
 	}

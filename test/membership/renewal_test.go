@@ -3,7 +3,7 @@ package membership
 import (
 	"testing"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // Each new version makes every node renew its lease, so with versions following
@@ -11,7 +11,7 @@ import (
 func TestRestartingEtcdsMembersFailsNoRenewalElsewhere(t *testing.T) {
 	t.Parallel()
 	const failures = "ledgerline_lease_failed_renewals_total"
-	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Faults: onlyHandovers})
+	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Faults: onlyTransfers})
 	c.Node(1).Connect().Do("CREATE TABLE versions (id int PRIMARY KEY, n int)")
 	for _, n := range c.Nodes {
 		before := map[*testcluster.Node]float64{}

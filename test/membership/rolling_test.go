@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
-// With these faults no shard replaces its leader for half a minute. A lead that
-// is not handed over then fails requests, and a slow machine does not.
-var onlyHandovers = []string{"replica.patient"}
+// With this switch no shard holds an election for half a minute. So requests fail if a node
+// stops without transferring its leadership, but not because the machine is slow.
+var onlyTransfers = []string{"replica.long-election-timeout"}
 
 const accounts = 12
 
@@ -45,7 +45,7 @@ func restart(t *testing.T, n *testcluster.Node) {
 // fails the test.
 func keepDoing(t *testing.T, n *testcluster.Node, name string, step func(*testcluster.Conn) error) (stop func()) {
 	c := n.Connect()
-	stop = control.Spawn(func(ctx context.Context) {
+	stop = async.Spawn(func(ctx context.Context) {
 		var slowest time.Duration
 		for ctx.Err() == nil {
 			began := time.Now()
@@ -75,7 +75,7 @@ func TestARollingRestartFailsNothingOnTheOtherNodes(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()
 			const rows = 3000
-			c := testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: 2 * nodes, Faults: onlyHandovers})
+			c := testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: 2 * nodes, Faults: onlyTransfers})
 			setup := c.Node(1).Connect()
 			traffic.Load(setup, rows)
 			openAccounts(setup)
@@ -120,7 +120,7 @@ func TestARollingRestartFailsNothingOnTheOtherNodes(t *testing.T) {
 
 func TestRowLocksOutlastTheirLeaders(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 6, Faults: onlyHandovers})
+	c := testcluster.Start(t, testcluster.Options{Shards: 6, Faults: onlyTransfers})
 	holder, rival := c.Node(1).Connect(), c.Node(1).Connect()
 	openAccounts(holder)
 	holder.Do("BEGIN")
@@ -142,7 +142,7 @@ func TestRowLocksOutlastTheirLeaders(t *testing.T) {
 
 func TestAStoppingNodeLetsTransactionsFinish(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Faults: []string{"pgwire.patient"}})
+	c := testcluster.Start(t, testcluster.Options{Faults: []string{"pgwire.no-drain-timeout"}})
 	n := c.Node(1)
 	busy, idle := n.Connect(), n.Connect()
 	openAccounts(busy)

@@ -10,51 +10,51 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/flood"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/overload"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const (
-	rows = 10_000
-	// crowd is several times the places of a node with one core.
-	crowd = 300
+	rows = 20_000
+	// manyClients is several times the number of statements that a node with one core admits at once.
+	manyClients = 300
 )
 
 // start starts a loaded cluster whose nodes each take the machine to have one core.
-func start(t *testing.T, options testcluster.Options) (*testcluster.Cluster, *flood.Table) {
+func start(t *testing.T, options testcluster.Options) (*testcluster.Cluster, *overload.Table) {
 	t.Setenv("GOMAXPROCS", "1")
 	cluster := testcluster.Start(t, options)
-	table, err := flood.Load(t.Context(), cluster.Nodes[0].Connect().Conn, rows)
+	table, err := overload.Load(t.Context(), cluster.Nodes[0].Connect().Conn, rows)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return cluster, table
 }
 
-// A siege is a flood, with what has become of its requests so far.
-type siege struct {
-	*flood.Flood
+// An overloadRun is a set of overload clients, with their answers and errors so far.
+type overloadRun struct {
+	*overload.Clients
 	t        *testing.T
 	answered int
 	errors   map[pgerr.Code]int
 }
 
-func besiege(t *testing.T, dsns []string, connections int, request flood.Request) *siege {
-	f := flood.Start(t.Context(), flood.Options{DSNs: dsns, Connections: connections, Request: request})
-	return &siege{Flood: f, t: t, errors: map[pgerr.Code]int{}}
+func startOverload(t *testing.T, dsns []string, connections int, request overload.Request) *overloadRun {
+	f := overload.Start(t.Context(), overload.Options{DSNs: dsns, Connections: connections, Request: request})
+	return &overloadRun{Clients: f, t: t, errors: map[pgerr.Code]int{}}
 }
 
-func (s *siege) count() {
-	tally := s.Take()
-	s.answered += tally.Answered
-	for failure, count := range tally.Errors {
+func (s *overloadRun) count() {
+	stats := s.Take()
+	s.answered += stats.Answered
+	for failure, count := range stats.Errors {
 		s.errors[failure.Code] += count
 	}
 }
 
 // await waits for so many more answers, and for each code to have been seen.
-func (s *siege) await(answers int, codes ...pgerr.Code) {
+func (s *overloadRun) await(answers int, codes ...pgerr.Code) {
 	s.t.Helper()
 	s.count()
 	answers += s.answered
@@ -71,8 +71,8 @@ func (s *siege) await(answers int, codes ...pgerr.Code) {
 	})
 }
 
-// end stops the flood, and fails the test for any error outside the given class.
-func (s *siege) end(class string) {
+// end stops the clients, and fails the test for any error outside the given class.
+func (s *overloadRun) end(class string) {
 	s.t.Helper()
 	s.Stop()
 	s.count()
@@ -84,8 +84,8 @@ func (s *siege) end(class string) {
 	}
 }
 
-// leisurely makes a light load, which would yet form a long line if it were held up.
-func leisurely(request flood.Request) flood.Request {
+// throttled makes a light load, which would still form a long queue if the node stalled.
+func throttled(request overload.Request) overload.Request {
 	return func(ctx context.Context, conn *pgx.Conn) error {
 		time.Sleep(rand.N(2 * time.Second))
 		return request(ctx, conn)
@@ -93,14 +93,14 @@ func leisurely(request flood.Request) flood.Request {
 }
 
 // checkRows checks that every insert that failed wrote nothing.
-func checkRows(t *testing.T, conn *testcluster.Conn, table *flood.Table) {
+func checkRows(t *testing.T, conn *testcluster.Conn, table *overload.Table) {
 	t.Helper()
 	if got, want := conn.Int("SELECT count(*) FROM items"), rows+table.Inserted.Load(); got != want {
 		t.Errorf("the table has %d rows, but %d were acknowledged", got, want)
 	}
 }
 
-// The clients of the flood would keep one core busy for seconds between them.
+// The overload clients would keep one core busy for seconds between them.
 func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
 	cluster, table := start(t, testcluster.Options{Nodes: 1})
 	node := cluster.Nodes[0]
@@ -114,9 +114,9 @@ func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
 		}
 		return err
 	}
-	s := besiege(t, cluster.DSNs(), 2*crowd, costly)
-	s.await(20, pgerr.InsufficientResources)
-	for id := 2; id <= 3; id++ {
+	s := startOverload(t, cluster.DSNs(), 3*manyClients, costly)
+	s.await(100, pgerr.InsufficientResources)
+	for id := 2; id <= 5; id++ {
 		open.Do("UPDATE items SET count = 1 WHERE id = $1", id)
 		operator.Do("SELECT * FROM ledgerline.jobs")
 	}
@@ -124,7 +124,7 @@ func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
 	s.end("53")
 
 	checkRows(t, operator, table)
-	if got := operator.Int("SELECT sum(count)::bigint FROM items"); got != 3 {
+	if got := operator.Int("SELECT sum(count)::bigint FROM items"); got != 5 {
 		t.Errorf("the open transaction changed %d rows", got)
 	}
 }
@@ -140,11 +140,11 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	const memory = 320 << 20
 	cluster, table := start(t, testcluster.Options{Shards: 6, Flags: []string{"--memory", "320MiB"}})
-	s := besiege(t, cluster.DSNs(), crowd, flood.Mix(
-		flood.Share{Weight: 3, Request: table.Copy(10_000)},
-		flood.Share{Weight: 2, Request: table.CopyWide(40, 100_000)},
-		flood.Share{Weight: 2, Request: table.Scan},
-		flood.Share{Weight: 1, Request: table.Sort},
+	s := startOverload(t, cluster.DSNs(), manyClients, overload.Mix(
+		overload.Share{Weight: 2, Request: table.Copy(10_000)},
+		overload.Share{Weight: 2, Request: table.CopyWide(40, 100_000)},
+		overload.Share{Weight: 2, Request: table.Scan},
+		overload.Share{Weight: 1, Request: table.Sort},
 	))
 	s.await(30, pgerr.OutOfMemory)
 	s.end("53")
@@ -155,7 +155,7 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 		}
 		// Whatever was refused or abandoned has given its memory back.
 		conn := node.Connect()
-		for _, request := range []flood.Request{table.Copy(20_000), table.Sort} {
+		for _, request := range []overload.Request{table.Copy(25_000), table.Sort} {
 			if err := request(t.Context(), conn.Conn); err != nil {
 				t.Errorf("node %d, afterwards: %v", node.ID, err)
 			}
@@ -166,8 +166,11 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 
 func TestConnectionsFollowMemory(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--memory", "128MB"}})
-	s := besiege(t, cluster.DSNs(), 2*crowd, leisurely(func(ctx context.Context, conn *pgx.Conn) error { return conn.Ping(ctx) }))
-	s.await(crowd, pgerr.TooManyConnections)
+	s := startOverload(t, cluster.DSNs(), 2*manyClients, func(ctx context.Context, conn *pgx.Conn) error {
+		time.Sleep(100 * time.Millisecond)
+		return conn.Ping(ctx)
+	})
+	s.await(manyClients, pgerr.TooManyConnections)
 	s.end(string(pgerr.TooManyConnections))
 }
 
@@ -179,14 +182,14 @@ func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
 	locks := node.Point("table.lock")
 	before := locks.Hits()
 	var waiters []<-chan error
-	for i := range crowd { // one at a time, or they would be an overload of their own
+	for i := range manyClients { // one at a time, or they would be an overload of their own
 		waiters = append(waiters, node.Connect().Go("BEGIN; UPDATE items SET count = count + 1 WHERE id = 1; COMMIT"))
 		for locks.Hits() <= before+i && len(waiters[i]) == 0 {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	s := besiege(t, cluster.DSNs(), crowd, leisurely(table.Insert))
-	s.await(2 * crowd)
+	s := startOverload(t, cluster.DSNs(), manyClients, throttled(table.Insert))
+	s.await(2 * manyClients)
 	s.end("")
 
 	holder.Do("COMMIT")
@@ -200,10 +203,10 @@ func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
 // Until a paused node is given up on, every statement that needs it just hangs.
 func TestNothingIsRefusedWhileANodeFailsOver(t *testing.T) {
 	cluster, table := start(t, testcluster.Options{Shards: 6})
-	s := besiege(t, cluster.DSNs()[:1], crowd, leisurely(table.Insert))
-	s.await(crowd)
+	s := startOverload(t, cluster.DSNs()[:1], manyClients, throttled(table.Insert))
+	s.await(manyClients)
 	cluster.Nodes[2].Pause()
-	s.await(3 * crowd)
+	s.await(3 * manyClients)
 	s.end("")
 	checkRows(t, cluster.Nodes[0].Connect(), table)
 }

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/testcluster/traffic"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const (
@@ -27,15 +27,15 @@ func startBusy(t *testing.T, nodes int) (*testcluster.Cluster, *traffic.Traffic)
 	return c, traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes[:3], Faults: true})
 }
 
-// awaitLeads waits until a node leads a shard, as it does only once it has
+// awaitLeading waits until a node leads a shard, as it does only once it has
 // caught up on it.
-func awaitLeads(t *testing.T, n *testcluster.Node) {
+func awaitLeading(t *testing.T, n *testcluster.Node) {
 	t.Helper()
 	conn := n.Connect()
-	testcluster.Eventually(t, "the lead to return", func() error {
-		var leads int
-		err := conn.QueryRow(t.Context(), "SELECT count(*) FROM ledgerline.shards WHERE leader = $1", n.ID).Scan(&leads)
-		if err == nil && leads == 0 {
+	testcluster.Eventually(t, "the node to lead a shard", func() error {
+		var shardsLed int
+		err := conn.QueryRow(t.Context(), "SELECT count(*) FROM ledgerline.shards WHERE leader = $1", n.ID).Scan(&shardsLed)
+		if err == nil && shardsLed == 0 {
 			err = fmt.Errorf("node %d leads no shard", n.ID)
 		}
 		return err
@@ -58,7 +58,7 @@ func TestANodeCatchesUpWhateverItsDisk(t *testing.T) {
 			n.WipeDisk()
 		}
 		n.Restart()
-		awaitLeads(t, n)
+		awaitLeading(t, n)
 	}
 	load.Stop(c.Node(2).Connect())
 }
@@ -71,7 +71,7 @@ func TestAPausedLeaderIsReplacedAndReturns(t *testing.T) {
 	})
 	c.Node(1).Resume()
 	c.Node(1).AwaitReady()
-	awaitLeads(t, c.Node(1))
+	awaitLeading(t, c.Node(1))
 	load.Stop(c.Node(1).Connect())
 }
 
@@ -111,7 +111,7 @@ func TestACrashBetweenASnapshotAndItsLogLosesNothing(t *testing.T) {
 	c.Node(2).Point("replica.send-snapshot").Release()
 	n.AwaitExit()
 	n.Restart()
-	awaitLeads(t, n)
+	awaitLeading(t, n)
 	load.Stop(n.Connect())
 }
 

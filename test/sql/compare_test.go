@@ -10,12 +10,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 var (
-	seed    = flag.Uint64("seed", 1, "of TestIndexPlansEqualTableScans")
-	queries = flag.Int("queries", 1500, "that TestIndexPlansEqualTableScans makes")
+	seed    = flag.Uint64("seed", 1, "of the tests that make random queries")
+	queries = flag.Int("queries", 1500, "that TestIndexPlansEqualTableScans makes; TestNestedQueries makes a fifth as many")
 )
 
 // A term is a column or an indexed expression, with values that it may hold,

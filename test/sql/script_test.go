@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 var postgres = flag.String("postgres", "", "DSN of an empty PostgreSQL 15 database with the C collation, to run the portable scripts on")
@@ -40,7 +40,7 @@ func TestPortableScriptsOnPostgres(t *testing.T) {
 
 func runScripts(t *testing.T, dir string, dsns []string) {
 	datadriven.Walk(t, dir, func(t *testing.T, path string) {
-		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 		defer cancel()
 		s := &script{t: t, ctx: ctx}
 		for _, dsn := range dsns {
@@ -72,6 +72,11 @@ func (s *script) connect(dsn string) {
 	s.conns = append(s.conns, conn)
 }
 
+const dropEverything = `
+	SELECT format('DROP %s IF EXISTS %I CASCADE', CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' WHEN 'm' THEN 'MATERIALIZED VIEW' ELSE 'SEQUENCE' END, relname)
+	FROM (SELECT * FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm', 'S') ORDER BY relkind DESC) r
+	UNION ALL SELECT format('DROP TYPE %I', typname) FROM pg_type WHERE typtype = 'e'`
+
 func (s *script) cleanUp() {
 	first := s.conns[0]
 	for _, conn := range s.conns[1:] {
@@ -81,7 +86,7 @@ func (s *script) cleanUp() {
 	s.query(first, "ROLLBACK", false)
 	tables, err := first.Exec(s.ctx, "DISCARD ALL").ReadAll()
 	if err == nil {
-		tables, err = first.Exec(s.ctx, "SELECT 'DROP TABLE ' || tablename FROM pg_tables WHERE schemaname = 'public'").ReadAll()
+		tables, err = first.Exec(s.ctx, dropEverything).ReadAll()
 	}
 	if err != nil {
 		s.t.Fatal(err)

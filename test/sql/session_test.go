@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func wantRows(t *testing.T, got []string, want ...string) {
@@ -32,6 +33,9 @@ func TestSessions(t *testing.T) {
 		{"RowsLockedThroughAnIndexAreRechecked", rowsLockedThroughAnIndexAreRechecked},
 		{"AutocommitNeverSeesAConflict", autocommitNeverSeesAConflict},
 		{"ABatchIsOneTransaction", aBatchIsOneTransaction},
+		{"AFailedBatchSaysWhatItsDDLCommitted", aFailedBatchSaysWhatItsDDLCommitted},
+		{"ADumpFailsIfNamesAreSwappedBeneathIt", aDumpFailsIfNamesAreSwappedBeneathIt},
+		{"TheStartupZoneIsReadAsBySet", theStartupZoneIsReadAsBySet},
 		{"SnapshotsTravelBetweenNodes", snapshotsTravelBetweenNodes},
 		{"LookAlikesShareAPlan", lookAlikesShareAPlan},
 		{"PreparedStatementsFollowIndexChanges", preparedStatementsFollowIndexChanges},
@@ -41,9 +45,61 @@ func TestSessions(t *testing.T) {
 	} {
 		c.Nodes[0].Connect().Do(`DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, v int);
 			INSERT INTO t SELECT g, 0 FROM generate_series(1, 10) g`)
-		if t.Log(test.name); !t.Failed() {
+		t.Log(test.name)
+		if !t.Failed() {
 			test.run(t, c)
 		}
+	}
+}
+
+func aFailedBatchSaysWhatItsDDLCommitted(t *testing.T, c *testcluster.Cluster) {
+	conn := c.Nodes[0].Connect()
+	for name, failing := range map[string]func(*pgconn.Batch){
+		"in a statement": func(b *pgconn.Batch) { b.ExecParams("SELECT 1 / (id - id) FROM t", nil, nil, nil, nil) },
+		"in a parameter": func(b *pgconn.Batch) { b.ExecParams("SELECT $1::int", [][]byte{[]byte("x")}, nil, nil, nil) },
+		"in a name":      func(b *pgconn.Batch) { b.ExecPrepared("missing", nil, nil, nil) },
+	} {
+		var batch pgconn.Batch
+		batch.ExecParams("UPDATE t SET v = v + 1", nil, nil, nil, nil)
+		batch.ExecParams("CREATE INDEX other ON t (v)", nil, nil, nil, nil)
+		failing(&batch)
+		_, err := conn.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
+		if want := "already committed: the writes before CREATE INDEX; CREATE INDEX other ON t (v)"; !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("an error %s: %v", name, err)
+		}
+		conn.Do("DROP INDEX other")
+	}
+	wantRows(t, conn.Rows("SELECT DISTINCT v FROM t"), "3")
+
+	// 40001 would have the client run the whole block again.
+	conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t WHERE id = 1; CREATE INDEX other ON t (v)")
+	conn.Do("INSERT INTO t SELECT 100, sum(v) FROM t")
+	c.Nodes[1].Connect().Do("UPDATE t SET v = 0")
+	conn.Fails(pgerr.InvalidTransactionTermination, "COMMIT")
+	conn.Do("DROP INDEX other")
+}
+
+func aDumpFailsIfNamesAreSwappedBeneathIt(t *testing.T, c *testcluster.Cluster) {
+	dump, migration := c.Node(1).Connect(), c.Node(2).Connect()
+	migration.Do("CREATE TABLE dumped (a int, b int); CREATE TABLE also_dumped (a int, b int)")
+	for _, swap := range []string{
+		"ALTER TABLE dumped RENAME a TO c; ALTER TABLE dumped RENAME b TO a; ALTER TABLE dumped RENAME c TO b",
+		"ALTER TABLE dumped RENAME TO aside; ALTER TABLE also_dumped RENAME TO dumped; ALTER TABLE aside RENAME TO also_dumped",
+	} {
+		dump.Do("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+		dump.Do("SELECT count(*) FROM pg_class")
+		migration.Do(swap)
+		dump.Fails(pgerr.SerializationFailure, "SELECT a, b FROM dumped")
+		dump.Do("ROLLBACK")
+	}
+}
+
+func theStartupZoneIsReadAsBySet(t *testing.T, c *testcluster.Cluster) {
+	for zone, want := range map[string]string{"-8": "<-08>+08", "asia/tokyo": "Asia/Tokyo", "utc-3": "UTC-3"} {
+		conn := testcluster.Connect(t, c.Nodes[0].DSN+"&timezone="+zone)
+		wantRows(t, []string{conn.PgConn().ParameterStatus("TimeZone")}, want)
+		conn.Do("SET TIME ZONE 5; RESET timezone")
+		wantRows(t, conn.Rows("SHOW timezone"), want)
 	}
 }
 
@@ -231,11 +287,17 @@ func onlyACancelRollsABuildBack(t *testing.T, c *testcluster.Cluster) {
 	cancelledResult := cancelled.Go("CREATE INDEX cancelled ON t (v)")
 	// Not through pgx, which sends a cancel request when it loses a connection.
 	lost.PgConn().Exec(t.Context(), "CREATE INDEX lost ON t (v)")
-	// A job is running from the moment it is recorded, while its index is still absent.
-	awaitJob("cancelled", "running|write-only")
-	awaitJob("lost", "running|write-only")
 	const indexes = "SELECT name, state FROM ledgerline.indexes ORDER BY name"
-	wantRows(t, watcher.Rows(indexes), "cancelled|write-only", "lost|write-only", "t_pkey|readable")
+	// A job is running from the moment it is recorded, before its index is in the catalog.
+	testcluster.Eventually(t, "both indexes to be listed", func() error {
+		if got := watcher.Rows(indexes); len(got) < 3 {
+			return fmt.Errorf("there are %v", got)
+		}
+		return nil
+	})
+	awaitJob("cancelled", "running|absent")
+	awaitJob("lost", "running|absent")
+	wantRows(t, watcher.Rows(indexes), "cancelled|absent", "lost|absent", "t_pkey|readable")
 	lost.PgConn().Conn().Close()
 	if err := cancelled.PgConn().CancelRequest(t.Context()); err != nil {
 		t.Fatal(err)
@@ -243,7 +305,7 @@ func onlyACancelRollsABuildBack(t *testing.T, c *testcluster.Cluster) {
 	if err := <-cancelledResult; testcluster.Code(err) != pgerr.QueryCanceled {
 		t.Fatalf("the cancelled build: %v", err)
 	}
-	wantRows(t, watcher.Rows(indexes), "lost|write-only", "t_pkey|readable")
+	wantRows(t, watcher.Rows(indexes), "lost|absent", "t_pkey|readable")
 	release()
 	awaitJob("lost", "done|readable")
 }
@@ -252,17 +314,58 @@ func deepNestingIsRefused(t *testing.T, c *testcluster.Cluster) {
 	conn := c.Nodes[0].Connect()
 	conn.Fails(pgerr.StatementTooComplex, "SELECT 1"+strings.Repeat("+1", 200000))
 	wantRows(t, conn.Rows("SELECT count(*) FROM t WHERE v"+strings.Repeat("+1", 900)+" = 900"), "10")
+
+	// These texts are flat, and only their plans are deep.
+	wantRows(t, conn.Rows(chainOfQueries(500, "SELECT n FROM c%d LIMIT 1")), "1")
+	conn.Fails(pgerr.StatementTooComplex, chainOfQueries(3000, "SELECT n FROM c%d LIMIT 1"))
+	conn.Fails(pgerr.StatementTooComplex, chainOfQueries(3000, "SELECT (SELECT n FROM c%d) AS n"))
+	conn.Fails(pgerr.StatementTooComplex, chainOfQueries(600, "SELECT z.n FROM c0 a, c0 b, c0 c, c0 d, c0 e, c0 f, c0 g, c0 h, c0 i, c%d z"))
+}
+
+// chainOfQueries returns a list of WITH queries, each of which is made from the number of the one before.
+func chainOfQueries(length int, format string) string {
+	var text strings.Builder
+	text.WriteString("WITH c0 AS (SELECT 1 AS n)")
+	for i := range length {
+		fmt.Fprintf(&text, ", c%d AS (%s)", i+1, fmt.Sprintf(format, i))
+	}
+	return fmt.Sprintf("%s SELECT n FROM c%d", &text, length)
+}
+
+func TestExplainChargesItsIndentation(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "128MB"}}).Nodes[0].Connect()
+	deep := chainOfQueries(1000, "SELECT DISTINCT n FROM c%d LIMIT 1")
+	wantRows(t, conn.Rows(deep), "1")
+	conn.Fails(pgerr.OutOfMemory, "EXPLAIN "+deep)
 }
 
 // TestLargeSortsAndGroupsSpill asks a node with the least memory for more than it may keep.
 func TestLargeSortsAndGroupsSpill(t *testing.T) {
 	t.Parallel()
-	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "128MB"}}).Nodes[0].Connect()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "128MB"}}).Nodes[0]
+	conn := node.Connect()
 	const wide = "(SELECT lpad((g * 7919 % 50000)::text, 200, '0') AS k, g FROM generate_series(0::bigint, 99999) g) wide"
 	wantRows(t, conn.Rows("SELECT k::int FROM "+wide+" ORDER BY k DESC OFFSET 99995"), "2", "1", "1", "0", "0")
 	wantRows(t, conn.Rows("SELECT k::int FROM "+wide+" ORDER BY k LIMIT 3 OFFSET 20000"), "10000", "10000", "10001")
 	wantRows(t, conn.Rows("SELECT count(*), min(n), max(n), sum(s) FROM (SELECT count(*) n, sum(g) s FROM "+wide+" GROUP BY k) groups"),
 		"50000|2|2|4999950000")
+	const other = "(SELECT lpad(g::text, 200, '0') AS k FROM generate_series(40000, 99999) g) other"
+	before := node.Metric("ledgerline_spool_spilled_bytes_total")
+	for query, want := range map[string]string{
+		"SELECT count(*), count(g), count(other.k) FROM " + wide + " FULL JOIN " + other + " USING (k)":                  "150000|100000|70000",
+		"SELECT count(*) FROM " + other + " WHERE k NOT IN (SELECT k FROM " + wide + ")":                                 "50000",
+		"SELECT count(*) FROM (SELECT k FROM " + wide + " EXCEPT ALL SELECT k FROM " + other + ") s":                     "90000",
+		"WITH w AS (SELECT * FROM " + wide + ") SELECT count(k), (SELECT sum(g) FROM w) FROM w":                          "100000|4999950000",
+		"SELECT count(*) FROM (SELECT k, lead(k, 50000) OVER (ORDER BY g) AS later FROM " + wide + ") s WHERE k = later": "50000",
+	} {
+		wantRows(t, conn.Rows(query), want)
+		after := node.Metric("ledgerline_spool_spilled_bytes_total")
+		if after == before {
+			t.Errorf("%s did not spill", query)
+		}
+		before = after
+	}
 	for range 3 { // were memory not given back, the sort would fail too
 		conn.Fails(pgerr.OutOfMemory, "SELECT count(DISTINCT k) FROM "+wide)
 		conn.Do("SELECT k FROM " + wide + " ORDER BY k OFFSET 99999")

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/torture"
-	"ledgerline/internal/torture/operator"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/torture"
+	"ledgerline/internal/tools/torture/operator"
 )
 
 // This is short, to keep CI cheap. seeds.sh runs the variants at their full length.

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/scrape"
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/torture"
-	"ledgerline/internal/torture/client"
-	"ledgerline/internal/torture/nemesis"
+	"ledgerline/internal/tools/scrape"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/torture"
+	"ledgerline/internal/tools/torture/client"
+	"ledgerline/internal/tools/torture/nemesis"
 )
 
 // The other runs that CI makes have light traffic, to keep them cheap.
@@ -25,19 +25,20 @@ func TestLargeCommitsSurviveAPowerCut(t *testing.T) {
 	}
 }
 
-// cutPowerAfterFiles kills all nodes just after one has made a file from a large
-// commit, and waits for the next such file. A build would keep it from making any.
+// cutPowerAfterFiles kills all nodes just after one has applied a large commit by bulk ingest,
+// and waits for the next bulk ingest. It holds off builds, during which nodes do not use bulk
+// ingest.
 func cutPowerAfterFiles(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	filed := func() bool {
+	madeSST := func() bool {
 		metrics, _ := scrape.Metrics(ctx, n.Nodes[0].HTTP)
 		return metrics[torture.BulkFiles] > 0
 	}
 	clients.Build(ctx, func(_, _ func()) {
-		nemesis.Await(ctx, filed)
+		nemesis.Await(ctx, madeSST)
 		n.KillAll()
 		for _, node := range n.Nodes {
-			node.Revive()
+			node.EnsureRunning()
 		}
-		nemesis.Await(ctx, filed)
+		nemesis.Await(ctx, madeSST)
 	})
 }

@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/torture"
-	"ledgerline/internal/torture/check"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/torture"
+	"ledgerline/internal/tools/torture/check"
 )
 
 var keepSafeguards = flag.Bool("keep-safeguards", false, "play the scenarios with every safeguard on, and require them to pass")
 
-// mostAttempts bounds the runs in which a missing safeguard must show. A
+// maxAttempts bounds the runs in which a missing safeguard must show. A
 // scenario opens the window for a race, but the traffic has to run into it.
-const mostAttempts = 2
+const maxAttempts = 2
 
 const (
 	shards = 3
@@ -33,26 +33,28 @@ const (
 var lossChecks = []string{"snapshot", "linearizable", "lost-write"}
 
 var safeguards = []struct {
-	name      string
-	switches  []string
-	scenario  scenario
-	caughtBy  []string
-	lease     time.Duration // short, unless it is set
-	retention time.Duration // likewise
-	wrecks    bool          // replicas may diverge, so the cluster need not recover
+	name          string
+	switches      []string
+	scenario      scenario
+	caughtBy      []string
+	lease         time.Duration // short, unless it is set
+	retention     time.Duration // likewise
+	mayNotRecover bool          // replicas may diverge, so the cluster need not recover
 }{
-	{name: "delete-only state", switches: []string{"table.skip-delete-only"}, scenario: lagBehind, caughtBy: []string{"index"}, lease: longLease},
+	// A catch-up covers the delete-only state: it replays the removals that a node has missed.
+	{name: "delete-only state", switches: []string{"table.skip-delete-only", "change.no-side-log"}, scenario: lagBehind, caughtBy: []string{"index"}, lease: longLease},
+	{name: "catch-up", switches: []string{"catchup.skip"}, scenario: loadLate, caughtBy: []string{"index"}},
 	{name: "two-version wait", scenario: skipVersions, caughtBy: []string{"two-versions"}, lease: longLease},
 	{name: "deadline", switches: []string{"shard.no-deadline"}, scenario: commitWithoutLease, caughtBy: []string{"lease"}, retention: longRetention},
 	// The deadline covers the fence: it refuses the same writes, by their time.
 	{name: "deadline and fence", switches: []string{"shard.no-deadline", "shard.no-fence"}, scenario: commitLate, caughtBy: []string{"index"}, retention: longRetention},
-	{name: "stamping at the snapshot", switches: []string{"backfill.stamp-late"}, scenario: loadLate, caughtBy: []string{"index"}},
+	{name: "backfill at the snapshot timestamp", switches: []string{"backfill.late-timestamp"}, scenario: loadLate, caughtBy: []string{"index"}},
 	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate, caughtBy: []string{"index"}},
 	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
-	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: longLease, wrecks: true},
-	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks, wrecks: true},
-	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: duelOnSlowDisks, caughtBy: []string{"unique"}, lease: longLease},
-	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks, wrecks: true},
+	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: longLease, mayNotRecover: true},
+	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks, mayNotRecover: true},
+	{name: "lock on a unique value", switches: []string{"shard.no-unique-lock"}, scenario: raceOnSlowDisks, caughtBy: []string{"unique"}, lease: longLease},
+	{name: "old-disk check", switches: []string{"replica.trust-disk"}, scenario: voteWithOldDisk, caughtBy: lossChecks, mayNotRecover: true},
 }
 
 func TestCatchesMissingSafeguard(t *testing.T) {
@@ -70,20 +72,20 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 				}
 				return
 			}
-			if safeguard.wrecks {
-				config.Patience = 5 * time.Second
+			if safeguard.mayNotRecover {
+				config.WaitTimeout = 5 * time.Second
 			}
 			config.Switches = safeguard.switches
-			for ; config.Seed <= mostAttempts; config.Seed++ {
+			for ; config.Seed <= maxAttempts; config.Seed++ {
 				report := run(t, config)
-				if !safeguard.wrecks && slices.ContainsFunc(report.Violations, isLeak) {
+				if !safeguard.mayNotRecover && slices.ContainsFunc(report.Violations, isLeak) {
 					t.Error("the missing safeguard is no excuse for a leak")
 				}
 				if slices.ContainsFunc(report.Violations, func(v check.Violation) bool { return slices.Contains(safeguard.caughtBy, v.Check) }) {
 					return
 				}
 			}
-			t.Errorf("none of %v noticed, in %d runs", safeguard.caughtBy, mostAttempts)
+			t.Errorf("none of %v noticed, in %d runs", safeguard.caughtBy, maxAttempts)
 		})
 	}
 }

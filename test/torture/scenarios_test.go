@@ -8,51 +8,51 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/scrape"
-	"ledgerline/internal/torture/client"
-	"ledgerline/internal/torture/history"
-	"ledgerline/internal/torture/nemesis"
+	"ledgerline/internal/tools/scrape"
+	"ledgerline/internal/tools/torture/client"
+	"ledgerline/internal/tools/torture/history"
+	"ledgerline/internal/tools/torture/nemesis"
 )
 
-// A scenario is faults that are aimed at one safeguard, on three nodes. It holds
-// the window of a race open until so much traffic has gone through it, so a slow
-// machine makes it longer and no less sure. It judges nothing: a switch that
-// cannot be thrown only makes it miss, which the test reports.
+// A scenario is a set of faults aimed at one safeguard, on three nodes. It holds the window of
+// a race open until a given amount of traffic has gone through it, so a slow machine makes it
+// longer but no less effective. It checks nothing itself: if a switch cannot be set, the
+// checker finds no violation, and the test reports that.
 type scenario = func(context.Context, *nemesis.Nemesis, *client.Clients)
 
 // lagBehind keeps one node on the version in which new indexes are delete-only,
 // while the others add entries to them.
 func lagBehind(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	laggard := n.Nodes[0]
+	straggler := n.Nodes[0]
 	clients.Build(ctx, func(begin, _ func()) {
-		before := leasedVersion(ctx, laggard)
+		before := leasedVersion(ctx, straggler)
 		release := n.Hold("change.up.delete-only")
 		begin()
-		nemesis.Await(ctx, func() bool { return leasedVersion(ctx, laggard) > before })
+		nemesis.Await(ctx, func() bool { return leasedVersion(ctx, straggler) > before })
 		clients.AwaitWrites(ctx, 10)
-		_ = laggard.On("lease.never-adopt")
-		defer laggard.Off("lease.never-adopt")
+		_ = straggler.On("lease.never-adopt")
+		defer straggler.Off("lease.never-adopt")
 		release()
-		awaitLead(ctx, n.Nodes[1], laggard, 1)
-		clients.AwaitWritesThrough(ctx, laggard.ID, 60)
+		awaitVersionGap(ctx, n.Nodes[1], straggler, 1)
+		clients.AwaitWritesThrough(ctx, straggler.ID, 60)
 	})
 }
 
-// skipVersions keeps one node on its version while indexes are built. It throws
-// its safeguard's switch by itself, and late: without the wait for old leases,
-// the tables cannot even be loaded.
+// skipVersions keeps one node on its version while indexes are built. It sets its safeguard's
+// switch by itself, and late: without the wait for old leases, the tables cannot even be
+// loaded.
 func skipVersions(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	laggard := n.Nodes[0]
+	straggler := n.Nodes[0]
 	clients.Build(ctx, func(begin, _ func()) {
 		for _, node := range n.Nodes {
 			if !*keepSafeguards {
 				_ = node.On("lease.no-grant-guard")
 			}
 		}
-		_ = laggard.On("lease.never-adopt")
-		defer laggard.Off("lease.never-adopt")
+		_ = straggler.On("lease.never-adopt")
+		defer straggler.Off("lease.never-adopt")
 		begin()
-		unlessRefused(ctx, func(ctx context.Context) { awaitLead(ctx, n.Nodes[1], laggard, 2) })
+		unlessRefused(ctx, func(ctx context.Context) { awaitVersionGap(ctx, n.Nodes[1], straggler, 2) })
 		clients.AwaitReads(ctx, 100) // for the nodes to be listed meanwhile
 	})
 }
@@ -100,7 +100,7 @@ func loadLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) 
 // ingestLate lets rows change before a build's files are ingested, and then waits
 // until the tombstones of those changes could have been collected.
 func ingestLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
-	// The horizon moves four times in a retention period, so these span two.
+	// The GC safe point advances four times in a retention period, so these span two.
 	const collections = 8
 	holdBuild(ctx, n, clients, "backfill.ingest", func() {
 		clients.AwaitWrites(ctx, 20)
@@ -116,8 +116,8 @@ func ingestLate(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients
 // widenClock makes one node unsure of the time, so that its timestamps run ahead.
 func widenClock(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	unsure := n.Nodes[0]
-	_ = unsure.On("clock.vast")
-	defer unsure.Off("clock.vast")
+	_ = unsure.On("clock.very-wide")
+	defer unsure.Off("clock.very-wide")
 	clients.AwaitWritesThrough(ctx, unsure.ID, 15)
 }
 
@@ -146,19 +146,19 @@ func cutPower(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) 
 	clients.AwaitWrites(ctx, 50)
 	n.KillAll()
 	for _, node := range n.Nodes {
-		node.Revive()
+		node.EnsureRunning()
 	}
 	clients.AwaitReads(ctx, 50)
 }
 
-// duelOnSlowDisks makes claims to one unique value overlap.
-func duelOnSlowDisks(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
+// raceOnSlowDisks makes writes of one unique value overlap.
+func raceOnSlowDisks(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 	for _, node := range n.Nodes {
 		_ = node.On("disk.slow")
 		defer node.Off("disk.slow")
 	}
 	for range 5 {
-		clients.Duel(ctx)
+		clients.RaceForUniqueValue(ctx)
 	}
 }
 
@@ -168,7 +168,7 @@ func voteWithOldDisk(ctx context.Context, n *nemesis.Nemesis, clients *client.Cl
 	clients.AwaitWrites(ctx, 10)
 	absent := bystander(ctx, n)
 	others := slices.DeleteFunc(slices.Clone(n.Nodes), func(node *nemesis.Node) bool { return node == absent })
-	keeper, forgetful := others[0], others[1]
+	upToDate, forgetful := others[0], others[1]
 	copied := filepath.Join(n.Scratch, "copy")
 	defer os.RemoveAll(copied)
 	readmit := isolate(n, absent)
@@ -178,10 +178,10 @@ func voteWithOldDisk(ctx context.Context, n *nemesis.Nemesis, clients *client.Cl
 	}
 	clients.AwaitWrites(ctx, 30)
 
-	defer isolate(n, keeper)()
+	defer isolate(n, upToDate)()
 	forgetful.Crash()
 	_ = forgetful.RestoreDisk(copied)
-	forgetful.Revive()
+	forgetful.EnsureRunning()
 	readmit()
 	unlessRefused(ctx, func(ctx context.Context) {
 		clients.AwaitWritesThrough(ctx, forgetful.ID, 1)
@@ -192,11 +192,11 @@ func voteWithOldDisk(ctx context.Context, n *nemesis.Nemesis, clients *client.Cl
 // unlessRefused waits for something that the safeguard forbids. With the
 // safeguard on, it gives that a good while to happen all the same.
 func unlessRefused(ctx context.Context, await func(context.Context)) {
-	patience := 30 * time.Second
+	timeout := 30 * time.Second
 	if *keepSafeguards {
-		patience = 10 * time.Second
+		timeout = 10 * time.Second
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	await(ctx)
 }
@@ -229,22 +229,21 @@ func holdCommits(ctx context.Context, clients *client.Clients, node *nemesis.Nod
 	return answered
 }
 
-// isolate cuts a node off from its peers, and from etcd, lest it go on being the
-// one who keeps their time.
+// isolate cuts a node off from its peers, and from etcd, so that it cannot remain their timekeeper.
 func isolate(n *nemesis.Nemesis, node *nemesis.Node) (readmit func()) {
 	cuts := n.Cuts([]*nemesis.Node{node}, "cut-to", "cut-from", history.CutEtcd)
 	_ = node.On(cuts...)
 	return func() { node.Off(cuts...) }
 }
 
-// bystander returns a node that neither keeps the time nor drives the jobs.
+// bystander returns a node that is neither the timekeeper nor the owner of the jobs.
 func bystander(ctx context.Context, n *nemesis.Nemesis) *nemesis.Node {
 	busy := []*nemesis.Node{n.Holder(ctx, nemesis.Timekeeper, nil), n.Holder(ctx, nemesis.Owner, nil)}
 	return n.Nodes[slices.IndexFunc(n.Nodes, func(node *nemesis.Node) bool { return !slices.Contains(busy, node) })]
 }
 
-// awaitLead waits until one node is so many schema versions ahead of another.
-func awaitLead(ctx context.Context, ahead, behind *nemesis.Node, versions float64) {
+// awaitVersionGap waits until one node is so many schema versions ahead of another.
+func awaitVersionGap(ctx context.Context, ahead, behind *nemesis.Node, versions float64) {
 	nemesis.Await(ctx, func() bool { return leasedVersion(ctx, ahead) >= leasedVersion(ctx, behind)+versions })
 }
 

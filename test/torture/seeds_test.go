@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/testcluster"
-	"ledgerline/internal/torture"
-	"ledgerline/internal/torture/check"
-	"ledgerline/internal/torture/client"
-	"ledgerline/internal/torture/nemesis"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/torture"
+	"ledgerline/internal/tools/torture/check"
+	"ledgerline/internal/tools/torture/client"
+	"ledgerline/internal/tools/torture/nemesis"
 )
 
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, at its full length")
@@ -27,14 +27,14 @@ const (
 	corruptStore = "a node with a corrupt file in its store panicked at every start"
 	lostLeader   = "a replica that could not load its store left Raft, and its shard never elected another leader"
 	briefLease   = "the checker took a lease that a clean stop had cut short for none at all"
-	slowHandover = "on a starved machine, a clean stop of etcd's leader cost another node its lease"
+	slowTransfer = "on a starved machine, a clean stop of etcd's leader cost another node its lease"
 	earlyDrain   = "the checker drained a node that had not yet joined, and took the refusal for a bug"
 	noTime       = "on a starved machine, the nodes did not agree on the time again"
 )
 
-// seeds are all that ever failed, each as the plan in testdata that it stood for
-// then. Those marked early failed before more kinds of fault were added, and
-// again afterwards, on another plan.
+// seeds lists every seed that ever failed, each with the plan in testdata that it produced
+// then. Those marked early failed before more kinds of fault were added, and again afterwards,
+// on another plan.
 var seeds = []struct {
 	plan  string
 	found string
@@ -64,7 +64,7 @@ var seeds = []struct {
 	{plan: "2002", found: changedValue},
 	{plan: "9103", found: lostLeader},
 	{plan: "11029", found: briefLease},
-	{plan: "16026", found: slowHandover},
+	{plan: "16026", found: slowTransfer},
 	{plan: "16034", found: earlyDrain},
 	{plan: "16035", found: noTime},
 }
@@ -107,7 +107,8 @@ func TestClusterOfSomeoneElse(t *testing.T) {
 	victim.Kill()
 	victim.WipeDisk()
 	victim.Start()
-	if running.Wait(); err != nil || len(report.Violations) > 0 {
+	running.Wait()
+	if err != nil || len(report.Violations) > 0 {
 		t.Fatal(report, err)
 	}
 }
@@ -117,7 +118,7 @@ func TestAClusterThatNeverComesBackFails(t *testing.T) {
 	t.Parallel()
 	testcluster.AwaitTurn(t)
 	report := run(t, torture.Config{
-		Seed: 1, Nodes: 3, Shards: shards, Light: true, Duration: longestScenario, Patience: time.Second,
+		Seed: 1, Nodes: 3, Shards: shards, Light: true, Duration: longestScenario, WaitTimeout: time.Second,
 		Scenario: func(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {
 			clients.AwaitWrites(ctx, 10)
 			for _, node := range n.Nodes {

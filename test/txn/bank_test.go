@@ -13,8 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const (
@@ -66,8 +66,9 @@ func (b *bank) repeat(stopped context.Context, node *testcluster.Node, work func
 	for stopped.Err() == nil {
 		conn, err := node.Dial(stopped)
 		for err == nil && stopped.Err() == nil {
-			ctx, cancel := context.WithTimeout(context.Background(), testcluster.Patience)
-			if err = work(ctx, conn); isConflict(err) {
+			ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
+			err = work(ctx, conn)
+			if isConflict(err) {
 				err = nil
 			}
 			cancel()
@@ -139,7 +140,8 @@ func (b *bank) audit(ctx context.Context, conn *pgx.Conn) error {
 	if err := conn.QueryRow(ctx, query, args...).Scan(&count, &total); err != nil {
 		return err
 	}
-	if b.audits.Add(1); count != accounts || total != accounts*openingBalance {
+	b.audits.Add(1)
+	if count != accounts || total != accounts*openingBalance {
 		b.t.Errorf("%s: %d accounts hold %d", query, count, total)
 	}
 	time.Sleep(2 * time.Millisecond)

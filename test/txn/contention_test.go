@@ -10,12 +10,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
-// crowd runs two clients on each node, each of which does work so many times.
-func crowd(t *testing.T, cluster *testcluster.Cluster, times int, work func(*testcluster.Conn) error) {
+// runConcurrently runs two clients on each node, each of which does work so many times.
+func runConcurrently(t *testing.T, cluster *testcluster.Cluster, times int, work func(*testcluster.Conn) error) {
 	var clients sync.WaitGroup
 	for _, conn := range append(connectAll(cluster), connectAll(cluster)...) {
 		conn.Do("set enable_seqscan = off")
@@ -40,7 +40,7 @@ func TestSerializableKeepsAnInvariantThatNoConstraintKnows(t *testing.T) {
 	conn := cluster.Nodes[0].Connect()
 	conn.Do("create table seats (id serial primary key, room int); create index on seats (room)")
 	conn.Do("insert into seats (room) values (0), (1)")
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	toggle := func(tx pgx.Tx) error {
 		room := rand.IntN(2)
@@ -57,7 +57,7 @@ func TestSerializableKeepsAnInvariantThatNoConstraintKnows(t *testing.T) {
 		}
 		return err
 	}
-	crowd(t, cluster, 30, func(conn *testcluster.Conn) error {
+	runConcurrently(t, cluster, 30, func(conn *testcluster.Conn) error {
 		for {
 			if err := pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.Serializable}, toggle); !isConflict(err) {
 				return err
@@ -66,14 +66,14 @@ func TestSerializableKeepsAnInvariantThatNoConstraintKnows(t *testing.T) {
 	})
 }
 
-// Few rows fight for few values, by every path that can write one.
+// A few rows contend for a few values, by every path that can write one.
 func TestAUniqueValueNeverHasTwoRows(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 8})
 	cluster.Nodes[0].Connect().Do("create table names (id int primary key, name int unique)")
 	statements := []struct {
-		text     string
-		mayClash bool
+		text        string
+		mayConflict bool
 	}{
 		{"insert into names values (%d, %d)", true},
 		{"update names set name = %[2]d where id = %[1]d", true},
@@ -83,12 +83,12 @@ func TestAUniqueValueNeverHasTwoRows(t *testing.T) {
 		{"delete from names where id = %d or name = %d", false},
 		{"delete from names where name = %[2]d; insert into names values (%[1]d, %[2]d)", true},
 	}
-	crowd(t, cluster, 150, func(conn *testcluster.Conn) error {
+	runConcurrently(t, cluster, 150, func(conn *testcluster.Conn) error {
 		chosen := statements[rand.IntN(len(statements))]
 		text := fmt.Sprintf(chosen.text, rand.IntN(8), rand.IntN(5))
 		err := conn.Try(text)
 		code, isBlock := testcluster.Code(err), strings.Contains(text, ";")
-		if err != nil && !(code == pgerr.UniqueViolation && chosen.mayClash) && !(code == pgerr.DeadlockDetected && isBlock) {
+		if err != nil && !(code == pgerr.UniqueViolation && chosen.mayConflict) && !(code == pgerr.DeadlockDetected && isBlock) {
 			return fmt.Errorf("%s: %w", text, err)
 		}
 		var rows, names int

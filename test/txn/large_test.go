@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // insertOf returns an INSERT of so many rows, whose ids follow on base.
@@ -78,7 +78,8 @@ func TestLargeStatementsTakeTurns(t *testing.T) {
 		t.Errorf("%d rows, and %d were acknowledged", got, inserted)
 	}
 	peak := node.Memory("VmHWM")
-	if t.Logf("peak: %d MB", peak/megabyte); peak > memory {
+	t.Logf("peak: %d MB", peak/megabyte)
+	if peak > memory {
 		t.Errorf("the node passed its %d MB", memory/megabyte)
 	}
 }

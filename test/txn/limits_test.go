@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const megabyte = 1 << 20
@@ -74,7 +74,8 @@ func TestAScanLargerThanMemoryStaysInsideIt(t *testing.T) {
 		var position, count int
 		var text []byte
 		_, err := pgx.ForEachRow(result, []any{&position, &text}, func() error {
-			if count++; len(text) != rowBytes || ordered && position != count-1 {
+			count++
+			if len(text) != rowBytes || ordered && position != count-1 {
 				return fmt.Errorf("row %d is at %d, with %d bytes", count, position, len(text))
 			}
 			return nil
@@ -84,7 +85,8 @@ func TestAScanLargerThanMemoryStaysInsideIt(t *testing.T) {
 		}
 	}
 	peak := node.Memory("VmHWM")
-	if t.Logf("peak: %d MB", peak/megabyte); peak > memory {
+	t.Logf("peak: %d MB", peak/megabyte)
+	if peak > memory {
 		t.Errorf("scans of %d MB took the node past its %d MB", rows*rowBytes/megabyte, memory/megabyte)
 	}
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,26 +11,87 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 var levels = []string{"read committed", "repeatable read", "serializable"}
 
-// TestScripts plays each script in testdata at each isolation level.
+var postgres = flag.String("postgres", "", "DSN of an empty PostgreSQL 15 database, to play the scripts on")
+
+// TestScripts plays each script in testdata at each isolation level: on one shard
+// and on several, and with and without an index on the column that changes.
 //
 // A script begins with "== name", and starts with test (id, value) holding
 // (1, 10) and (2, 20). A step is a session's name and a statement. Sessions are
 // on different nodes. After "=>" comes what the statement must give: rows, a
 // command tag, an error's SQLSTATE, or "blocks". A session's name alone
 // collects its blocked statement. Three answers between slashes are for the
-// three levels, and "-" leaves the step out at that level.
+// three levels, and "-" leaves the step out at that level. "starts" goes on as
+// soon as the statement has ended or has queued for a lock, and it too is
+// collected later.
 func TestScripts(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 8})
+	for _, shards := range []int{1, 8} {
+		for _, indexed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("shards=%d,indexed=%t", shards, indexed), func(t *testing.T) {
+				t.Parallel()
+				cluster := testcluster.Start(t, testcluster.Options{Shards: shards})
+				playAll(t, indexed, func(i int) *session { return ledgerlineSession(cluster, i) })
+			})
+		}
+	}
+}
+
+// TestScriptsOnPostgres checks the scripts' answers against their source.
+func TestScriptsOnPostgres(t *testing.T) {
+	if *postgres == "" {
+		t.Skip("needs -postgres")
+	}
+	defer testcluster.Connect(t, *postgres).Do("drop table test")
+	for _, indexed := range []bool{false, true} {
+		playAll(t, indexed, postgresSessions(t))
+	}
+}
+
+func postgresSessions(t *testing.T) func(int) *session {
+	observer := testcluster.Connect(t, *postgres)
+	return func(int) *session {
+		conn := testcluster.Connect(t, *postgres)
+		waits := func() int64 {
+			return observer.Int("select cardinality(pg_blocking_pids($1))::bigint", conn.PgConn().PID())
+		}
+		return &session{conn: conn, lockRequests: waits, lockWaits: waits}
+	}
+}
+
+func ledgerlineSession(cluster *testcluster.Cluster, i int) *session {
+	node := cluster.Nodes[i]
+	return &session{
+		conn:         node.Connect(),
+		lockRequests: func() int64 { return int64(node.Point("table.lock").Hits()) },
+		lockWaits: func() (waits int64) {
+			for _, n := range cluster.Nodes {
+				waits += int64(n.Point("shard.lock-wait").Hits())
+			}
+			return waits
+		},
+	}
+}
+
+func playAll(t *testing.T, indexed bool, connect func(i int) *session) {
 	files, _ := filepath.Glob("testdata/*.txt")
 	if len(files) == 0 {
 		t.Fatal("no scripts")
 	}
+	admin := connect(0)
+	defer admin.close()
+	createTable := func() {
+		admin.conn.Do("drop table if exists test; create table test (id int primary key, value int)")
+		if indexed {
+			admin.conn.Do("create index by_value on test (value)")
+		}
+	}
+	createTable()
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {
@@ -38,37 +100,43 @@ func TestScripts(t *testing.T) {
 		for _, script := range strings.Split(string(text), "\n== ")[1:] {
 			name, steps, _ := strings.Cut(script, "\n")
 			for level := range levels {
-				if err := play(cluster, level, steps); err != nil {
-					t.Errorf("%s, %s: %v", name, levels[level], err)
+				if err := play(connect, level, indexed, steps); err != nil {
+					t.Errorf("%s, %s, indexed=%t: %v", name, levels[level], indexed, err)
+				}
+				if strings.Contains(steps, "index on test") { // DDL is slow, so the others share a table
+					createTable()
 				}
 			}
 		}
 	}
 }
 
-func play(cluster *testcluster.Cluster, level int, script string) error {
+func play(connect func(i int) *session, level int, indexed bool, script string) error {
 	sessions := map[string]*session{}
 	for i, name := range []string{"A", "B", "C"} {
-		s := &session{node: cluster.Nodes[i], conn: cluster.Nodes[i].Connect()}
+		s := connect(i)
 		defer s.close()
 		s.conn.Do("set session characteristics as transaction isolation level " + levels[level])
+		s.conn.Do(fmt.Sprint("set enable_seqscan = ", !indexed))
 		sessions[name] = s
 	}
-	sessions["A"].conn.Do(`drop table if exists test; create table test (id int primary key, value int);
+	sessions["A"].conn.Do(`begin isolation level read committed; delete from test; commit;
 		insert into test values (1, 10), (2, 20)`)
 	for line := range strings.Lines(script) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		step, want, checked := strings.Cut(line, " => ")
 		if answers := strings.Split(want, " / "); len(answers) == len(levels) {
 			want = answers[level]
 		}
-		if want = strings.TrimSpace(want); want == "-" {
+		want = strings.TrimSpace(want)
+		if want == "-" {
 			continue
 		}
 		name, statement, _ := strings.Cut(step, " ")
-		got := sessions[name].step(strings.TrimSpace(statement), want == "blocks")
+		got := sessions[name].step(strings.TrimSpace(statement), want)
 		if checked && got != want || !checked && strings.HasPrefix(got, "ERROR") {
 			return fmt.Errorf("%s: got %q, want %q", step, got, want)
 		}
@@ -77,27 +145,39 @@ func play(cluster *testcluster.Cluster, level int, script string) error {
 }
 
 type session struct {
-	node    *testcluster.Node
 	conn    *testcluster.Conn
 	pending chan string // the answer to a blocked statement
 	cancel  func()
+
+	// These rise when the session asks for a lock, and when a request queues for one.
+	lockRequests, lockWaits func() int64
 }
 
 // blockedFor is how long a statement that should block is given to show that
 // it does not. On a slow machine that makes the check weaker, never wrong.
 const blockedFor = 30 * time.Millisecond
 
-func (s *session) step(statement string, blocks bool) string {
-	locking := s.node.Point("table.lock")
-	before := locking.Hits()
+func (s *session) step(statement, want string) string {
+	progress := s.lockRequests
+	if want == "starts" {
+		progress = s.lockWaits
+	}
+	before := progress()
 	if statement != "" {
-		ctx, cancel := context.WithTimeout(context.Background(), testcluster.Patience)
+		ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
 		s.pending, s.cancel = make(chan string, 1), cancel
 		go func() { s.pending <- s.run(ctx, statement) }()
 	}
-	for blocks && len(s.pending) == 0 {
-		reached := locking.Hits() > before
-		if time.Sleep(blockedFor); reached && len(s.pending) == 0 {
+	if want == "starts" {
+		for len(s.pending) == 0 && progress() == before {
+			time.Sleep(time.Millisecond)
+		}
+		return want
+	}
+	for want == "blocks" && len(s.pending) == 0 {
+		reached := progress() > before
+		time.Sleep(blockedFor)
+		if reached && len(s.pending) == 0 {
 			return "blocks"
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"testing"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func connectAll(cluster *testcluster.Cluster) (conns []*testcluster.Conn) {
@@ -92,7 +92,8 @@ func TestADeadlockCostsExactlyOneTransaction(t *testing.T) {
 		}()
 	}
 	got := []pgerr.Code{<-outcomes, <-outcomes, <-outcomes}
-	if slices.Sort(got); !slices.Equal(got, []pgerr.Code{"", "", pgerr.DeadlockDetected}) {
+	slices.Sort(got)
+	if !slices.Equal(got, []pgerr.Code{"", "", pgerr.DeadlockDetected}) {
 		t.Errorf("the three transactions ended in %q", got)
 	}
 	if total := conns[0].Int("select sum(n) from ring"); total != 4 {
@@ -159,6 +160,74 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 	}
 }
 
+// Locks are lost with their leader. A transaction that wrote nothing must learn at
+// its commit whether another has made use of that.
+func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, n int)")
+	conn.Do("insert into items values (1, 0), (2, 0), (3, 0), (4, 0)")
+	leader := cluster.Node(int(conn.Int("select leader from ledgerline.shards")))
+	survivor := cluster.Nodes[leader.ID%3]
+	updated, deleted, undone, untouched, rival := survivor.Connect(), survivor.Connect(), survivor.Connect(), survivor.Connect(), survivor.Connect()
+	updated.Do("begin; select * from items where id = 1 for update")
+	deleted.Do("begin isolation level repeatable read; select * from items where id = 2 for update")
+	undone.Do("begin; select * from items where id = 3 for update; insert into items values (5, 0); delete from items where id = 5")
+	untouched.Do("begin isolation level serializable; select * from items; select * from items where id = 4 for update")
+	leader.Kill()
+	testcluster.Eventually(t, "a new leader", func() error { return rival.Try("update items set n = 1 where id in (1, 3)") })
+	rival.Do("delete from items where id = 2")
+	updated.Fails(pgerr.SerializationFailure, "commit")
+	deleted.Fails(pgerr.SerializationFailure, "commit")
+	undone.Fails(pgerr.SerializationFailure, "commit")
+	untouched.Do("commit")
+}
+
+// The statement locks one row and waits for another. Meanwhile it loses the first lock, and the
+// holder of the second changes both rows.
+func TestAStatementThatLostALockDoesNotShowHalfOfAChange(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 6})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, n int)")
+	conn.Do("insert into items select id, 0 from generate_series(1, 30) id")
+	var first, second, doomed, survivor int
+	testcluster.Eventually(t, "two rows with different leaders", func() error {
+		conn.Do("begin; select * from items for update")
+		defer conn.Do("rollback")
+		const rows = "(select btrim(key, '(id)=')::int id, leader from pg_locks join ledgerline.shards s on s.id = shard)"
+		pair := conn.Rows("select a.id, b.id, a.leader, b.leader from " + rows + " a join " + rows + " b on a.id < b.id and a.leader <> b.leader limit 1")
+		_, err := fmt.Sscanf(strings.Join(pair, ""), "%d|%d|%d|%d", &first, &second, &doomed, &survivor)
+		return err
+	})
+	reader, rival := cluster.Node(survivor).Connect(), cluster.Node(survivor).Connect()
+	rival.Do("begin")
+	rival.Do("update items set n = 1 where id = $1", second)
+	var seen []string
+	done := make(chan error)
+	go func() {
+		var err error
+		seen, err = reader.TryRows("select n from items where id in ($1, $2) order by id for update", first, second)
+		done <- err
+	}()
+	testcluster.Eventually(t, "the reader waits", func() error {
+		if conn.Int("select count(*) from pg_locks where not granted") == 0 {
+			return errors.New("nobody waits")
+		}
+		return nil
+	})
+	cluster.Node(doomed).Kill()
+	// If the leadership had moved before the kill, the lock is not lost, and the two deadlock.
+	if rival.Try("update items set n = 1 where id = $1", first) == nil {
+		_ = rival.Try("commit")
+	}
+	rival.Do("rollback")
+	if err := <-done; err == nil && seen[0] != seen[1] {
+		t.Errorf("the statement returned %v", seen)
+	}
+}
+
 func TestSnapshotsTravelBetweenNodesUntilTheyAreCollected(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}})
@@ -200,6 +269,9 @@ func TestSnapshotsTravelBetweenNodesUntilTheyAreCollected(t *testing.T) {
 	exporter.Do("commit")
 	awaitCollection(held)
 	idler.Do("commit")
+	// A node whose last probe of the clock was slow exports such a snapshot.
+	ahead := importer.Text("select (ledgerline.snapshot() + 3000000000)::text")
+	importer.Do(fmt.Sprintf("begin isolation level repeatable read; set transaction snapshot '%s'; rollback", ahead))
 	if err := readAt("9000000000000000000"); testcluster.Code(err) != pgerr.InvalidParameterValue {
 		t.Errorf("a snapshot in the future: %v", err)
 	}

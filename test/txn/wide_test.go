@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // Each insert has a few rows for each of more shards than a gateway calls at once.
@@ -28,7 +28,7 @@ func TestWideCommits(t *testing.T) {
 	expect := func(batch int, wants ...int64) {
 		t.Helper()
 		const query = "select count(*) from wide where batch = $1"
-		for began := time.Now(); testcluster.Code(reader.Try(query, batch)) == pgerr.CannotConnectNow && time.Since(began) < testcluster.Patience; {
+		for began := time.Now(); testcluster.Code(reader.Try(query, batch)) == pgerr.CannotConnectNow && time.Since(began) < testcluster.WaitTimeout; {
 			t.Log("a third of the shards have just lost their leader")
 		}
 		if got := reader.Int(query, batch); !slices.Contains(wants, got) {
@@ -44,7 +44,7 @@ func TestWideCommits(t *testing.T) {
 	for batch := range batches {
 		inserts = append(inserts, insertWide(gateway.Connect(), batch))
 	}
-	gateway.Point("table.crowded").AwaitHits(1)
+	gateway.Point("table.wide-commit-waits").AwaitHits(1)
 	sending.Release()
 	for batch, insert := range inserts {
 		if err := <-insert; err != nil {
@@ -53,7 +53,7 @@ func TestWideCommits(t *testing.T) {
 		expect(batch, wideRows)
 	}
 
-	// The gateway dies with a few parts sent. The shards take them back.
+	// The gateway dies with a few parts sent. The shards abort them.
 	gateway.Point("txn.between-prepares").KillNode()
 	<-insertWide(gateway.Connect(), batches)
 	gateway.AwaitExit()
@@ -61,7 +61,7 @@ func TestWideCommits(t *testing.T) {
 	gateway.AwaitReady()
 	expect(batches, 0)
 
-	// It dies before it has told anybody the outcome. The shards work that out.
+	// It dies before it has told anybody the outcome. The shards recover the outcome.
 	gateway.Point("txn.after-prepare").KillNode()
 	<-insertWide(gateway.Connect(), batches+1)
 	gateway.AwaitExit()

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"ledgerline/internal/pgwire"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/sql/pgwire"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func TestBytesThatCannotBeFramedEndTheConnection(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"ledgerline/internal/pgwire"
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/sql/pgwire"
+	"ledgerline/internal/tools/testcluster"
 )
 
 const created = "CREATE_TABLE Ready(I)"
@@ -84,6 +84,21 @@ func TestExtendedQueries(t *testing.T) {
 	c.exchange("ParseComplete BindComplete NoData EmptyQueryResponse Ready(I)", parse("", ""), bind("", ""), describe('P', ""), execute("", 0), sync)
 	c.exchange("ERROR(42P05) Ready(I)", parse("put", "SELECT 1"), sync)
 	c.exchange("CloseComplete ParseComplete Ready(I)", &pgproto3.Close{ObjectType: 'S', Name: "put"}, parse("put", "SELECT 1"), sync)
+}
+
+// psycopg's named cursors, which Django iterates with, are declared with parameters and then described as portals.
+func TestACursorIsAPortal(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.exchange("ParseComplete BindComplete DECLARE_CURSOR Ready(I)",
+		parse("", "DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT generate_series(1, $1::int)"), bind("", "", "3"), execute("", 0), sync)
+	c.exchange("RowDescription Ready(I)", &pgproto3.Describe{ObjectType: 'P', Name: "c"}, sync)
+	inBinary := bind("", "")
+	inBinary.ResultFormatCodes = []int16{1}
+	c.exchange(`ParseComplete BindComplete RowDescription Row["\x00\x00\x00\x01"] FETCH_1 Ready(I)`,
+		parse("", "FETCH 1 FROM c"), inBinary, &pgproto3.Describe{ObjectType: 'P'}, execute("", 0), sync)
+	c.exchange("ERROR(0A000) Ready(I)", execute("c", 1), sync)
+	c.exchange("CloseComplete Ready(I)", &pgproto3.Close{ObjectType: 'P', Name: "c"}, sync)
+	c.exchange("ERROR(34000) Ready(I)", query("FETCH c"))
 }
 
 // cancelUntilAnswered repeats a cancel request, since one that arrives before

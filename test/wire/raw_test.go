@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"ledgerline/internal/testcluster"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func startNode(t *testing.T) *testcluster.Node {
@@ -33,7 +33,7 @@ func dial(t *testing.T, node *testcluster.Node) *rawClient {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { socket.Close() })
-	_ = socket.SetDeadline(time.Now().Add(testcluster.Patience))
+	_ = socket.SetDeadline(time.Now().Add(testcluster.WaitTimeout))
 	return &rawClient{t: t, socket: socket.(*net.TCPConn), frontend: pgproto3.NewFrontend(socket, socket)}
 }
 
@@ -84,7 +84,8 @@ func (c *rawClient) exchange(want string, messages ...message) {
 	c.send(messages...)
 	var got []string
 	for _, wanted := range strings.Fields(want) {
-		if got = append(got, c.receive()); got[len(got)-1] != wanted {
+		got = append(got, c.receive())
+		if got[len(got)-1] != wanted {
 			c.t.Fatalf("got  %s\nwant %s", strings.Join(got, " "), want)
 		}
 	}

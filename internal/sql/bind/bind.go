@@ -1,4 +1,4 @@
-// Package bind turns the parser's expressions into typed ones: it resolves
+// Package bind does semantic analysis of expressions. It resolves
 // column names, picks operators and functions, adds the casts that are implied,
 // and infers the types of quoted literals and parameters.
 //
@@ -15,9 +15,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 const (
@@ -28,6 +29,13 @@ const (
 	maxRepeatedNodes = 1 << 20
 	// maxParams is the most that the protocol can supply.
 	maxParams = 65535
+
+	// nodeBytes is the memory of one node of an expression, with a pointer to it.
+	nodeBytes = 128
+	// bindWork is what it costs to bind a node, in the units of expr.Meter.
+	bindWork = 2000
+	// CompareWork is what it costs to tell two expressions apart, in the same units.
+	CompareWork = 32
 )
 
 var errTooComplex = pgerr.New(pgerr.StatementTooComplex, "stack depth limit exceeded").WithHint("The expression is too complex.")
@@ -41,25 +49,49 @@ type Binder struct {
 	NoParams bool
 	// Zone is the time zone in which literals are read. Nil is UTC.
 	Zone *time.Location
+	// OnLiteral, unless it is nil, is told how each quoted literal has been read, and where in the statement it stands.
+	OnLiteral func(location int32, text string, value *expr.Expr)
 	// Functions adds those that need a session, by name. SQL's keywords, such
 	// as CURRENT_USER, are looked up in lower case.
 	Functions map[string][]*expr.Func
-	// Subquery binds a subquery. If it is nil, they are refused.
-	Subquery func(*pg.SubLink, Scope) (*expr.Expr, error)
-	// Aggregates collects the distinct aggregate calls. See Grouped.
-	Aggregates []expr.Aggregate
+	// Enums, unless it is nil, finds an enum by its name, which may be qualified. It returns nil if there is none.
+	Enums func(name *pg.RangeVar) *datum.EnumType
+	// Version, unless it is 0, is the cluster's. Types and functions that a node of that version lacks are refused.
+	Version wire.Version
+	// Meter, unless it is nil, stops a binding that is cancelled. It is charged for
+	// what grows faster than the statement's text: stars, repeated subtrees, and
+	// literals such as 1e100000.
+	Meter *expr.Meter
+	// Queries binds what only a query can hold. If it is nil, such things are refused.
+	Queries Queries
+	// Level is the query that is being bound, or nil outside any.
+	Level *Level
+	// Columns describes each column that NewColumn has made, by its ID.
+	Columns []ColumnInfo
 
 	depth, repeatedNodes int
 }
 
 // A Clause is a place where an expression stands.
 type Clause struct {
-	Name       string // such as "WHERE"
-	Aggregates bool   // whether they are allowed
+	Name string // such as "WHERE"
+	// These say which kinds of function may be called there: aggregates, window
+	// functions, and functions that return sets.
+	Aggregates, Windows, Sets bool
 }
 
-// A site is a Binder at work in one clause.
-type site struct {
+// Queries is the part of binding that needs to know about whole queries.
+type Queries interface {
+	// SubLink binds a subquery, which has one column unless the caller wants a row.
+	// For ANY and ALL, left is what its rows are compared with.
+	SubLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, s Scope, c Clause) ([]*expr.Expr, error)
+	// Call binds a call of a window function or of a function that returns a set.
+	// For any other call it returns nil.
+	Call(n *pg.FuncCall, s Scope, c Clause) (*expr.Expr, error)
+}
+
+// A clauseBinder binds the expressions of one clause.
+type clauseBinder struct {
 	*Binder
 	scope  Scope
 	clause Clause
@@ -67,12 +99,12 @@ type site struct {
 
 // Untyped binds n. A bare literal or parameter is left with the type Unknown.
 func (b *Binder) Untyped(n *pg.Node, s Scope, c Clause) (*expr.Expr, error) {
-	return site{b, s, c}.bind(n)
+	return clauseBinder{b, s, c}.bind(n)
 }
 
 // Expr binds n where any type will do. What is left unknown becomes text.
 func (b *Binder) Expr(n *pg.Node, s Scope, c Clause) (*expr.Expr, error) {
-	return site{b, s, c}.bindKnown(n)
+	return clauseBinder{b, s, c}.bindKnown(n)
 }
 
 // Condition binds n as a boolean. A nil n gives nil.
@@ -85,16 +117,21 @@ func (b *Binder) Condition(n *pg.Node, s Scope, c Clause) (*expr.Expr, error) {
 
 // Typed binds n where the clause needs the type t, as LIMIT does.
 func (b *Binder) Typed(n *pg.Node, s Scope, c Clause, t datum.Type) (*expr.Expr, error) {
-	return site{b, s, c}.bindAs(n, t, c.Name)
+	return clauseBinder{b, s, c}.bindAs(n, t, c.Name)
 }
 
 // Common binds nodes and gives them all one type, as a column of VALUES has.
 func (b *Binder) Common(nodes []*pg.Node, s Scope, c Clause) ([]*expr.Expr, error) {
-	list, err := site{b, s, c}.bindAll(nodes)
+	list, err := clauseBinder{b, s, c}.bindAll(nodes)
 	if err == nil {
-		_, err = b.unify(list, c.Name)
+		_, err = b.Unify(list, c.Name)
 	}
 	return list, err
+}
+
+// Row binds a row constructor or a subquery, and returns its fields.
+func (b *Binder) Row(n *pg.Node, s Scope, c Clause) ([]*expr.Expr, error) {
+	return clauseBinder{b, s, c}.row(n)
 }
 
 // Assign binds n as the value to store in a column of type t.
@@ -109,7 +146,8 @@ func (b *Binder) Assign(n *pg.Node, s Scope, c Clause, column string, t datum.Ty
 
 // AssignExpr converts e for storing in a column of type t.
 func (b *Binder) AssignExpr(e *expr.Expr, column string, t datum.Type) (*expr.Expr, error) {
-	if e = b.refresh(e); expr.CoercionOf(e.Type, t) > expr.Assignment {
+	e = b.refresh(e)
+	if expr.CoercionOf(e.Type, t) > expr.Assignment {
 		return nil, pgerr.New(pgerr.DatatypeMismatch, `column "%s" is of type %s but expression is of type %s`,
 			column, t.Base(), e.Type.Base()).WithHint("You will need to rewrite or cast the expression.")
 	}
@@ -158,27 +196,46 @@ func contents(n *pg.Node) proto.Message {
 	return nil
 }
 
-func (s site) bind(n *pg.Node) (*expr.Expr, error) {
+func (s clauseBinder) bind(n *pg.Node) (*expr.Expr, error) {
 	if s.depth >= maxDepth {
 		return nil, errTooComplex
+	}
+	if err := s.Meter.Step(bindWork); err != nil {
+		return nil, err
 	}
 	s.depth++
 	e, err := s.dispatch(n)
 	s.depth--
+	if err == nil {
+		err = s.checkVersion(e.Type, e.Func)
+	}
 	if err != nil {
 		return nil, atNode(err, n)
 	}
 	return e, nil
 }
 
-func (s site) dispatch(n *pg.Node) (*expr.Expr, error) {
+// checkVersion refuses a type, or a function that may be nil, which some node could not evaluate.
+func (b *Binder) checkVersion(t datum.Type, f *expr.Func) error {
+	const format = "%s cannot be used until every node has been upgraded"
+	switch {
+	case b.Version == 0:
+	case t.Since() > b.Version:
+		return pgerr.New(pgerr.NotInPrerequisiteState, format, "the type "+t.String())
+	case f != nil && f.Since > b.Version:
+		return pgerr.New(pgerr.NotInPrerequisiteState, format, f.Name)
+	}
+	return nil
+}
+
+func (s clauseBinder) dispatch(n *pg.Node) (*expr.Expr, error) {
 	switch node := n.GetNode().(type) {
 	case *pg.Node_AConst:
-		return constant(node.AConst)
+		return s.constant(node.AConst)
 	case *pg.Node_ParamRef:
 		return s.param(int(node.ParamRef.Number))
 	case *pg.Node_ColumnRef:
-		return s.scope.column(node.ColumnRef)
+		return s.column(node.ColumnRef)
 	case *pg.Node_TypeCast:
 		return s.cast(node.TypeCast)
 	case *pg.Node_AExpr:
@@ -190,8 +247,16 @@ func (s site) dispatch(n *pg.Node) (*expr.Expr, error) {
 	case *pg.Node_BooleanTest:
 		return s.booleanTest(node.BooleanTest)
 	case *pg.Node_CaseExpr:
+		s.clause = s.clause.withoutSets("CASE")
 		return s.cases(node.CaseExpr)
+	case *pg.Node_SubLink:
+		fields, err := s.subLink(node.SubLink, false)
+		if err != nil {
+			return nil, err
+		}
+		return fields[0], nil
 	case *pg.Node_CoalesceExpr:
+		s.clause = s.clause.withoutSets("COALESCE")
 		return s.ofOneType(expr.Expr{Op: expr.Coalesce}, "COALESCE", node.CoalesceExpr.Args)
 	case *pg.Node_MinMaxExpr:
 		name := extremeName(node.MinMaxExpr)
@@ -206,17 +271,34 @@ func (s site) dispatch(n *pg.Node) (*expr.Expr, error) {
 		return s.keywordCall(node.SqlvalueFunction)
 	case *pg.Node_CollateClause:
 		return s.collate(node.CollateClause)
-	case *pg.Node_SubLink:
-		if s.Subquery != nil {
-			return s.Subquery(node.SubLink, s.scope)
-		}
 	case *pg.Node_SetToDefault:
 		return nil, pgerr.New(pgerr.SyntaxError, "DEFAULT is not allowed in this context")
 	}
 	return nil, unsupportedNode(n)
 }
 
-func (s site) bindAll(nodes []*pg.Node) ([]*expr.Expr, error) {
+// withoutSets returns the clause inside a construct that may skip its arguments.
+func (c Clause) withoutSets(construct string) Clause {
+	if c.Sets {
+		c.Name, c.Sets = construct, false
+	}
+	return c
+}
+
+func (s clauseBinder) subLink(n *pg.SubLink, wantRow bool) (_ []*expr.Expr, err error) {
+	if s.Queries == nil {
+		return nil, pgerr.New(pgerr.FeatureNotSupported, "cannot use subquery in %s", s.clause.Name)
+	}
+	var left tuple
+	if n.Testexpr != nil {
+		if left, err = s.tuple(n.Testexpr); err != nil {
+			return nil, err
+		}
+	}
+	return s.Queries.SubLink(n, left, wantRow, s.scope, s.clause)
+}
+
+func (s clauseBinder) bindAll(nodes []*pg.Node) ([]*expr.Expr, error) {
 	list := make([]*expr.Expr, len(nodes))
 	for i, n := range nodes {
 		var err error
@@ -227,7 +309,7 @@ func (s site) bindAll(nodes []*pg.Node) ([]*expr.Expr, error) {
 	return list, nil
 }
 
-func (s site) bindKnown(n *pg.Node) (*expr.Expr, error) {
+func (s clauseBinder) bindKnown(n *pg.Node) (*expr.Expr, error) {
 	e, err := s.bind(n)
 	if err != nil || !e.Type.Is(datum.Unknown) {
 		return e, err
@@ -236,7 +318,7 @@ func (s site) bindKnown(n *pg.Node) (*expr.Expr, error) {
 }
 
 // bindAs binds the argument of a construct that needs the type t.
-func (s site) bindAs(n *pg.Node, t datum.Type, construct string) (*expr.Expr, error) {
+func (s clauseBinder) bindAs(n *pg.Node, t datum.Type, construct string) (*expr.Expr, error) {
 	e, err := s.bind(n)
 	if err != nil {
 		return nil, err
@@ -249,6 +331,7 @@ func (s site) bindAs(n *pg.Node, t datum.Type, construct string) (*expr.Expr, er
 
 // repeat accounts for one more use of some subtrees.
 func (b *Binder) repeat(subtrees []*expr.Expr) error {
+	before := b.repeatedNodes
 	for _, e := range subtrees {
 		e.Walk(func(*expr.Expr) bool {
 			b.repeatedNodes++
@@ -258,16 +341,40 @@ func (b *Binder) repeat(subtrees []*expr.Expr) error {
 	if b.repeatedNodes > maxRepeatedNodes {
 		return errTooComplex
 	}
-	return nil
+	// A repeated subtree is shared, until folding rebuilds each use of it above its leaves.
+	return b.Meter.Reserve(max(b.repeatedNodes-before-len(subtrees), 0) * nodeBytes / 2)
 }
 
-// builtinName joins a qualified name, less the schema that is always searched.
-func builtinName(parts []*pg.Node) string {
-	name := parts[len(parts)-1].GetString_().GetSval()
-	if len(parts) > 1 {
-		if schema := parts[len(parts)-2].GetString_().GetSval(); schema != "pg_catalog" {
-			return schema + "." + name
-		}
+// literal reads the text of a constant.
+func (b *Binder) literal(t datum.Type, text string) (*expr.Expr, error) {
+	d, err := datum.ParseText(t, text, b.Zone)
+	if err == nil {
+		err = b.Meter.Step(d.Work())
 	}
-	return name
+	if err == nil {
+		err = b.Meter.Reserve(max(len(d.Text())-len(text), 0))
+	}
+	return expr.NewConst(d, t), err
+}
+
+// SystemName returns the key under which a built-in or system object is looked up: its name, after
+// its schema unless that is the one that is always searched. The binder, the planner and the check
+// of privileges all use it, so they cannot disagree about what a spelling means.
+func SystemName(schema, name string) string {
+	if strings.Contains(name, ".") { // "a.b" in quotes is not b in the schema a
+		name = expr.QuoteIdentifier(name)
+	}
+	if schema == "" || schema == "pg_catalog" {
+		return name
+	}
+	return schema + "." + name
+}
+
+// BuiltinName is SystemName for the dotted name of a function, an operator, a type or a collation.
+func BuiltinName(parts []*pg.Node) string {
+	var schema string
+	if len(parts) > 1 {
+		schema = parts[len(parts)-2].GetString_().GetSval()
+	}
+	return SystemName(schema, parts[len(parts)-1].GetString_().GetSval())
 }

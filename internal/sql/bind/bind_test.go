@@ -6,9 +6,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 func parseExpression(text string) *pg.Node {
@@ -79,10 +79,8 @@ func TestErrorsNameTheProblemAndItsPlace(t *testing.T) {
 		{"i4 = 'x'", "'x'", pgerr.InvalidTextRepresentation, `invalid input syntax for type integer: "x"`},
 		{"t.s = 1", "= 1", pgerr.UndefinedFunction, "operator does not exist: text = integer"},
 		{"1 + upper(1)", "upper", pgerr.UndefinedFunction, "function upper(integer) does not exist"},
-		{"'{}'::jsonb", "jsonb", pgerr.FeatureNotSupported, "the type jsonb is not supported"},
-		{"stddev(i4)", "stddev", pgerr.FeatureNotSupported, "the function stddev is not supported"},
-		{"sum(i4) OVER ()", "sum", pgerr.FeatureNotSupported, "a window function is not supported"},
-		{"1 + (SELECT 1)", "(SELECT", pgerr.FeatureNotSupported, "a subquery is not supported"},
+		{"'{}'::xml", "xml", pgerr.FeatureNotSupported, "the type xml is not supported"},
+		{"corr(i4, i4)", "corr", pgerr.FeatureNotSupported, "the function corr is not supported"},
 		{`v COLLATE "de_DE"`, "COLLATE", pgerr.FeatureNotSupported, `the collation "de_DE" is not supported`},
 	} {
 		query := "SELECT " + c.text
@@ -90,20 +88,6 @@ func TestErrorsNameTheProblemAndItsPlace(t *testing.T) {
 		if got := pgerr.From(err); got.Code != c.code || got.Message != c.message || int(got.Position) != strings.Index(query, c.at)+1 {
 			t.Errorf("%s: got %+v", c.text, *got)
 		}
-	}
-}
-
-func TestGroupedReadsKeysThenAggregates(t *testing.T) {
-	var b Binder
-	scope, clause := newExaminer(t).scope, Clause{Aggregates: true}
-	bound := func(text string) *expr.Expr { return must(b.Expr(parseExpression(text), scope, clause)) }
-	keys := []*expr.Expr{bound("i4"), bound("lower(s)")}
-	grouped := must(Grouped(bound("length(lower(s)) + count(*) * sum(i2) - count(*)"), keys, scope))
-	if want := "((length(column1) + (column2 * column3)) - column2)"; grouped.String() != want {
-		t.Errorf("got %s, want %s", grouped, want)
-	}
-	if _, err := Grouped(bound("upper(s)"), keys, scope); !pgerr.Is(err, pgerr.GroupingError) {
-		t.Errorf("a column outside the keys gave %v", err)
 	}
 }
 
@@ -133,7 +117,7 @@ func TestHostileNestingIsRefused(t *testing.T) {
 	}
 }
 
-// FuzzExpression looks for SQL that panics, or fails the examiner's checks.
+// FuzzExpression looks for SQL that panics, or fails the evaluator's checks.
 func FuzzExpression(f *testing.F) {
 	g := newGenerator(f)
 	for range 200 {

@@ -2,27 +2,33 @@ package bind
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-func (s site) call(n *pg.FuncCall) (*expr.Expr, error) {
-	name := builtinName(n.Funcname)
+func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
+	name := BuiltinName(n.Funcname)
 	switch {
-	case n.Over != nil:
-		return nil, pgerr.Unsupported("a window function")
 	case n.AggWithinGroup:
 		return nil, pgerr.Unsupported("WITHIN GROUP")
 	case n.FuncVariadic:
 		return nil, pgerr.Unsupported("VARIADIC")
-	case expr.AggregateSignatures(name) != nil:
+	case s.Queries != nil:
+		if e, err := s.Queries.Call(n, s.scope, s.clause); e != nil || err != nil {
+			return e, err
+		}
+	case n.Over != nil:
+		return nil, pgerr.New(pgerr.WindowingError, "window functions are not allowed in %s", s.clause.Name)
+	}
+	if expr.AggregateSignatures(name) != nil {
 		return s.aggregate(name, n)
 	}
-	args, err := s.bindAll(n.Args)
+	args, err := s.arguments(name, n.Args)
 	if err != nil {
 		return nil, err
 	}
@@ -37,20 +43,25 @@ func (b *Binder) function(name string, args []*expr.Expr) (*expr.Expr, error) {
 	overloads := slices.Concat(b.Functions[name], expr.Builtins(name))
 	kind, namesType := datum.KindNamed(name)
 	switch {
-	case len(overloads) == 0 && absentFunctions.MatchString(name):
+	case len(overloads) == 0 && !namesType && name != "row_to_json" && absentFunctions.MatchString(name):
 		return nil, pgerr.Unsupported("the function %s", name)
-	case namesType && kind != datum.Unknown && len(args) == 1 && expr.CoercionOf(args[0].Type, kind.Type()) <= expr.Explicit:
+	case name == "row_to_json" && len(args) == 1:
+		return args[0], nil // see rowsAsJSON
+	case namesType && kind != datum.Enum && kind != datum.Unknown && len(args) == 1 && expr.CoercionOf(args[0].Type, kind.Type()) <= expr.Explicit:
 		return b.coerce(args[0], kind.Type(), expr.Explicit)
 	case name == "age" && len(args) == 1:
 		args = []*expr.Expr{expr.NewCall(expr.Builtins("current_date")[0]), args[0]}
 	case name == "to_char" && len(args) > 0 && (implicit(args[0].Type, datum.Float8.Type()) || args[0].Type.Is(datum.Interval)):
 		return nil, pgerr.Unsupported("to_char of a number or an interval")
 	}
-	return b.apply(name, overloads, args)
+	return b.Apply(name, overloads, args)
 }
 
 // keywordCall binds a function that SQL writes without parentheses.
 func (b *Binder) keywordCall(n *pg.SQLValueFunction) (*expr.Expr, error) {
+	if name := keywordName(n); b.Functions[name] == nil && expr.Builtins(name) == nil {
+		return nil, pgerr.Unsupported("%s in this place", strings.ToUpper(name))
+	}
 	e, err := b.function(keywordName(n), nil)
 	if err != nil || n.Typmod < 0 {
 		return e, err
@@ -62,40 +73,86 @@ func (b *Binder) keywordCall(n *pg.SQLValueFunction) (*expr.Expr, error) {
 	return b.coerce(e, rounded, expr.Explicit)
 }
 
-// aggregate adds a call to the Binder's Aggregates, unless it is there already.
-func (s site) aggregate(name string, n *pg.FuncCall) (*expr.Expr, error) {
-	if !s.clause.Aggregates {
-		return nil, pgerr.New(pgerr.GroupingError, "aggregate functions are not allowed in %s", s.clause.Name)
-	}
-	s.clause = Clause{Name: "a call of another aggregate function"}
-	args, err := s.bindAll(n.Args)
+// InAggregate names the clause in which the arguments of an aggregate stand.
+const InAggregate = "a call of another aggregate function"
+
+// aggregate adds a call to the Aggregates of its query, unless it is there already, and
+// returns the column of its result.
+func (s clauseBinder) aggregate(name string, n *pg.FuncCall) (*expr.Expr, error) {
+	a, err := s.AggregateCall(n, s.scope, Clause{Name: InAggregate})
 	if err != nil {
 		return nil, err
 	}
-	call, err := s.apply(name, expr.AggregateSignatures(name), args)
-	switch {
-	case name == "array_agg" && len(args) == 1 && args[0].Type.Array:
-		return nil, datum.ErrManyDimensions
-	case err != nil:
-		return nil, err
-	case len(args) == 0 && !n.AggStar:
-		return nil, pgerr.New(pgerr.WrongObjectType, "%s(*) must be used to call a parameterless aggregate function", name)
+	level, clause := s.owner(&a)
+	if !clause.Aggregates {
+		return nil, pgerr.New(pgerr.GroupingError, "aggregate functions are not allowed in %s", clause.Name)
 	}
-	a := expr.Aggregate{Name: name, Args: args, Distinct: n.AggDistinct, Type: call.Type}
-	if a.OrderBy, err = s.aggregateOrder(&a, n.AggOrder); err != nil {
+	if err := s.Meter.Step(len(level.Aggregates) * CompareWork); err != nil {
 		return nil, err
 	}
-	if a.Filter, err = s.Condition(n.AggFilter, s.scope, Clause{Name: "FILTER"}); err != nil {
-		return nil, err
+	for _, other := range level.Aggregates {
+		if a.Equal(&other.Aggregate) {
+			return expr.NewColumn(other.ID, a.Type), nil
+		}
+		if slices.ContainsFunc(a.Exprs(), func(e *expr.Expr) bool { return slices.Contains(e.Columns(), other.ID) }) {
+			return nil, pgerr.New(pgerr.GroupingError, "aggregate function calls cannot be nested")
+		}
 	}
-	index := slices.IndexFunc(s.Aggregates, func(other expr.Aggregate) bool { return a.Equal(&other) })
-	if index < 0 {
-		index, s.Aggregates = len(s.Aggregates), append(s.Aggregates, a)
-	}
-	return &expr.Expr{Op: expr.AggregateRef, Type: a.Type, Index: index}, nil
+	id := s.NewColumn("", name, a.Type)
+	s.Columns[id].Level = level
+	level.Aggregates = append(level.Aggregates, Aggregate{a, id})
+	return expr.NewColumn(id, a.Type), nil
 }
 
-func (s site) aggregateOrder(a *expr.Aggregate, terms []*pg.Node) (keys []expr.SortKey, err error) {
+// owner returns the query that computes an aggregate, and the clause of it that holds the
+// call. As the SQL standard has it, that is the innermost query whose columns the call reads.
+func (s clauseBinder) owner(a *expr.Aggregate) (*Level, Clause) {
+	level, clause := s.Level, s.clause
+	if level == nil || level.Outer == nil {
+		return level, clause
+	}
+	read := map[*Level]bool{}
+	for _, e := range a.Exprs() {
+		for _, id := range e.Columns() {
+			read[s.Columns[id].Level] = true
+		}
+	}
+	for len(read) > 0 && !read[level] && level.Outer != nil {
+		level, clause = level.Outer, level.Clause
+	}
+	return level, clause
+}
+
+// AggregateCall binds a call of an aggregate function, whose arguments stand in the given clause.
+func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a expr.Aggregate, err error) {
+	s, name := clauseBinder{b, scope, arguments}, BuiltinName(n.Funcname)
+	args, err := s.arguments(name, n.Args)
+	if err != nil {
+		return a, err
+	}
+	call, err := s.Apply(name, expr.AggregateSignatures(name), args)
+	switch {
+	case name == "array_agg" && len(args) == 1 && args[0].Type.Array:
+		return a, datum.ErrManyDimensions
+	case err != nil:
+		return a, err
+	case len(args) == 0 && !n.AggStar:
+		return a, pgerr.New(pgerr.WrongObjectType, "%s(*) must be used to call a parameterless aggregate function", name)
+	}
+	a = expr.Aggregate{Name: name, Args: args, Distinct: n.AggDistinct, Type: call.Type}
+	if a.Distinct {
+		if err := CheckComparable(args[0].Type); err != nil {
+			return a, err
+		}
+	}
+	if a.OrderBy, err = s.aggregateOrder(&a, n.AggOrder); err != nil {
+		return a, err
+	}
+	a.Filter, err = s.Condition(n.AggFilter, scope, Clause{Name: "FILTER"})
+	return a, err
+}
+
+func (s clauseBinder) aggregateOrder(a *expr.Aggregate, terms []*pg.Node) (keys []expr.SortKey, err error) {
 	for _, n := range terms {
 		term := n.GetSortBy()
 		key, err := s.bindKnown(term.Node)

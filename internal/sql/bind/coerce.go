@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A category is a family of types that may stand in for each other.
@@ -21,6 +21,7 @@ const (
 	dateCategory
 	intervalCategory
 	arrayCategory
+	networkCategory
 )
 
 // categoryOf also reports whether t is the type that its category prefers.
@@ -40,6 +41,11 @@ func categoryOf(t datum.Type) (c category, preferred bool) {
 		return dateCategory, t.Kind == datum.TimestampTZ
 	case datum.Interval:
 		return intervalCategory, true
+	case datum.Inet, datum.Cidr:
+		return networkCategory, t.Kind == datum.Inet
+	}
+	if t.Kind.IsReg() {
+		return numberCategory, false
 	}
 	return otherCategory, false
 }
@@ -49,16 +55,30 @@ func implicit(from, to datum.Type) bool { return expr.CoercionOf(from, to) == ex
 // refresh gives a parameter the type that was inferred for it since it was met.
 func (b *Binder) refresh(e *expr.Expr) *expr.Expr {
 	if e.Op == expr.Param && e.Type.Is(datum.Unknown) && !b.Params[e.Index].Is(datum.Unknown) {
-		return expr.NewParam(e.Index, b.Params[e.Index])
+		return b.typedParam(e.Index)
 	}
 	return e
 }
 
+// Coerce converts e to t, by an implicit cast.
+func (b *Binder) Coerce(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
+	return b.coerce(e, t, expr.Implicit)
+}
+
 // coerce converts e to t, by a cast that the place allows.
 func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.Expr, error) {
-	if e = b.refresh(e); e.Type.Is(datum.Unknown) {
+	e = b.refresh(e)
+	switch {
+	case t.Kind.IsReg():
+		return b.coerceToReg(e, t, place)
+	case t.IsVector() && e.Type.Is(datum.Unknown):
+		return b.resolveVector(e, t)
+	case e.Type.ZeroBased() && e.Type.Base() == t && place == expr.Explicit:
+		t = t.AsZeroBasedArray()
+	}
+	if e.Type.Is(datum.Unknown) {
 		var err error
-		if e, err = b.settle(e, t.Base()); err != nil {
+		if e, err = b.resolveUnknown(e, t.Base()); err != nil {
 			return nil, err
 		}
 	}
@@ -84,8 +104,13 @@ func (b *Binder) coerceAll(list []*expr.Expr, t datum.Type, place expr.Coercion)
 // adds no cast that would leave the value as it is, so a column stays a column,
 // which the planner can match to an index.
 func (b *Binder) operand(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
+	// A dump spells these casts out, and its indexes must match the queries that do not.
+	if e.Op == expr.Cast && e.Type == textType && t == textType && e.Args[0].Type.Is(datum.Varchar) {
+		return e.Args[0], nil
+	}
 	from := e.Type.Elem()
-	if e.Op != expr.Const && (from.IsInteger() && t.Elem().IsInteger() || t.Kind == datum.Text && (from.Is(datum.Varchar) || from.Is(datum.Name))) {
+	if e.Op != expr.Const && (from.IsInteger() && t.Elem().IsInteger() || t.Kind == datum.Text && (from.Is(datum.Varchar) || from.Is(datum.Name)) ||
+		t.Kind == datum.Inet && from.Is(datum.Cidr)) {
 		return e, nil
 	}
 	return b.coerce(e, t, expr.Implicit)
@@ -93,8 +118,8 @@ func (b *Binder) operand(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 
 var relativeDate = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
 
-// settle gives a type to a literal or a parameter that had none.
-func (b *Binder) settle(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
+// resolveUnknown gives a type to a literal or a parameter that had none.
+func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 	text := e.Value.Text()
 	switch c, _ := categoryOf(t); {
 	case e.Op == expr.Param:
@@ -108,11 +133,14 @@ func (b *Binder) settle(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 		// The plan may be cached, so the word is read when it runs.
 		return b.coerce(expr.NewConst(e.Value, textType), t, expr.Explicit)
 	}
-	d, err := datum.ParseText(t, text, b.Zone)
-	return expr.NewConst(d, t), At(err, int32(e.Index))
+	literal, err := b.literal(t, text)
+	if err == nil && b.OnLiteral != nil {
+		b.OnLiteral(int32(e.Index), text, literal)
+	}
+	return literal, At(err, int32(e.Index))
 }
 
-// foldIfConstant computes a cast or an array of constants at once. If that
+// foldIfConstant computes a cast or an array of constants at once, if that is cheap. If it
 // fails, the error is left for evaluation, which may never reach it.
 func foldIfConstant(e *expr.Expr) *expr.Expr {
 	for _, arg := range e.Args {
@@ -120,7 +148,7 @@ func foldIfConstant(e *expr.Expr) *expr.Expr {
 			return e
 		}
 	}
-	if folded, err := e.Fold(nil); err == nil {
+	if folded, err := e.Simplify(nil); err == nil {
 		return folded
 	}
 	return e
@@ -128,7 +156,7 @@ func foldIfConstant(e *expr.Expr) *expr.Expr {
 
 // commonType picks the type for values that must share one. It keeps a modifier
 // only if all have it. If two cannot be matched, it returns both.
-func commonType(types []datum.Type) (common, clashing datum.Type, ok bool) {
+func commonType(types []datum.Type) (common, conflicting datum.Type, ok bool) {
 	for _, t := range types {
 		have, preferred := categoryOf(common)
 		switch c, _ := categoryOf(t); {
@@ -158,11 +186,11 @@ func typesOf(list []*expr.Expr) []datum.Type {
 	return types
 }
 
-// unify converts the results of a construct, such as CASE, to their common type.
-func (b *Binder) unify(list []*expr.Expr, construct string) (datum.Type, error) {
-	common, clashing, ok := commonType(typesOf(list))
+// Unify converts the results of a construct, such as CASE, to their common type.
+func (b *Binder) Unify(list []*expr.Expr, construct string) (datum.Type, error) {
+	common, conflicting, ok := commonType(typesOf(list))
 	if !ok {
-		return common, pgerr.New(pgerr.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, clashing)
+		return common, pgerr.New(pgerr.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, conflicting)
 	}
 	return common, b.coerceAll(list, common, expr.Implicit)
 }

@@ -6,14 +6,18 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // comparedAs returns the types to which the sides of a comparison convert. They
 // differ only where PostgreSQL has an operator for the mixed pair.
 func comparedAs(left, right datum.Type) (l, r datum.Type, ok bool) {
+	if vector := cmp.Or(left, right); vector.IsVector() && (left.Is(datum.Unknown) || right.Is(datum.Unknown)) {
+		return vector, vector, true
+	}
+	left, right = withoutAlias(left), withoutAlias(right)
 	left, right = cmp.Or(left, right, textType).Base(), cmp.Or(right, left, textType).Base()
 	isFloat := func(t datum.Type) bool { return t.Is(datum.Float4) || t.Is(datum.Float8) }
 	either := func(k datum.Kind) bool { return left.Is(k) || right.Is(k) }
@@ -24,7 +28,7 @@ func comparedAs(left, right datum.Type) (l, r datum.Type, ok bool) {
 		}
 		return textType, textType, true
 	case left == right, left.IsInteger() && right.IsInteger(), isFloat(left) && isFloat(right):
-		return left, right, !either(datum.Void)
+		return left, right, !either(datum.Void) && left.Kind != datum.JSON
 	case left.Array || right.Array:
 		return left, right, false
 	case isFloat(left):
@@ -37,8 +41,8 @@ func comparedAs(left, right datum.Type) (l, r datum.Type, ok bool) {
 	return left, left, implicit(right, left)
 }
 
-// comparable converts two values so that they can be compared.
-func (b *Binder) comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr, err error) {
+// Comparable converts two values so that they can be compared.
+func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr, err error) {
 	left, right = b.refresh(left), b.refresh(right)
 	l, r, ok := comparedAs(left.Type, right.Type)
 	if !ok {
@@ -53,7 +57,7 @@ func (b *Binder) comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr
 // A tuple is a side of a comparison: one value, or the fields of a row.
 type tuple []*expr.Expr
 
-func (s site) tuple(n *pg.Node) (tuple, error) {
+func (s clauseBinder) tuple(n *pg.Node) (tuple, error) {
 	if row := n.GetRowExpr(); len(row.GetArgs()) > 0 {
 		return s.bindAll(row.Args)
 	}
@@ -61,16 +65,29 @@ func (s site) tuple(n *pg.Node) (tuple, error) {
 	return tuple{e}, err
 }
 
+// row is tuple where a subquery may give several fields.
+func (s clauseBinder) row(n *pg.Node) (tuple, error) {
+	if link := n.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+		return s.subLink(link, true)
+	}
+	return s.tuple(n)
+}
+
 // compare binds the right side of a comparison or a Distinct.
-func (s site) compare(op expr.Op, left tuple, rightNode *pg.Node) (*expr.Expr, error) {
-	right, err := s.tuple(rightNode)
+func (s clauseBinder) compare(op expr.Op, left tuple, rightNode *pg.Node) (*expr.Expr, error) {
+	bindRight := s.tuple
+	if len(left) > 1 {
+		bindRight = s.row
+	}
+	right, err := bindRight(rightNode)
 	if err != nil {
 		return nil, err
 	}
-	return s.compareTuples(op, left, right)
+	return s.CompareRows(op, left, right)
 }
 
-func (b *Binder) compareTuples(op expr.Op, left, right tuple) (*expr.Expr, error) {
+// CompareRows compares two rows of one or more fields.
+func (b *Binder) CompareRows(op expr.Op, left, right []*expr.Expr) (*expr.Expr, error) {
 	width := len(left)
 	if len(right) != width {
 		return nil, pgerr.New(pgerr.SyntaxError, "unequal number of entries in row expressions")
@@ -78,7 +95,7 @@ func (b *Binder) compareTuples(op expr.Op, left, right tuple) (*expr.Expr, error
 	fields, pairs := slices.Concat(left, right), make([]*expr.Expr, width)
 	for i := range pairs {
 		var err error
-		if fields[i], fields[width+i], err = b.comparable(op, left[i], right[i]); err != nil {
+		if fields[i], fields[width+i], err = b.Comparable(op, left[i], right[i]); err != nil {
 			return nil, err
 		}
 		pairs[i] = expr.NewCompare(op, fields[i], fields[width+i])
@@ -95,7 +112,7 @@ func (b *Binder) compareTuples(op expr.Op, left, right tuple) (*expr.Expr, error
 }
 
 // between compares with each bound. SYMMETRIC also tries them swapped.
-func (s site) between(value tuple, bounds []*pg.Node, negated, symmetric bool) (*expr.Expr, error) {
+func (s clauseBinder) between(value tuple, bounds []*pg.Node, negated, symmetric bool) (*expr.Expr, error) {
 	low, err := s.tuple(bounds[0])
 	if err != nil {
 		return nil, err
@@ -109,11 +126,11 @@ func (s site) between(value tuple, bounds []*pg.Node, negated, symmetric bool) (
 		lowOp, highOp, both, either = expr.Less, expr.Greater, expr.NewOr, expr.NewAnd
 	}
 	within := func(low, high tuple) (*expr.Expr, error) {
-		first, err := s.compareTuples(lowOp, value, low)
+		first, err := s.CompareRows(lowOp, value, low)
 		if err != nil {
 			return nil, err
 		}
-		second, err := s.compareTuples(highOp, value, high)
+		second, err := s.CompareRows(highOp, value, high)
 		return both(first, second), cmp.Or(err, s.repeat(value))
 	}
 	e, err := within(low, high)
@@ -126,7 +143,7 @@ func (s site) between(value tuple, bounds []*pg.Node, negated, symmetric bool) (
 
 // in makes one list of the items that read no column, if they and the value
 // have a common type. Each of the others is compared on its own.
-func (s site) in(value tuple, items []*pg.Node) (*expr.Expr, error) {
+func (s clauseBinder) in(value tuple, items []*pg.Node) (*expr.Expr, error) {
 	var list []*expr.Expr
 	var others []tuple
 	for _, n := range items {
@@ -148,7 +165,7 @@ func (s site) in(value tuple, items []*pg.Node) (*expr.Expr, error) {
 	}
 	alternatives := []*expr.Expr{in}
 	for i := 0; i < len(others) && err == nil; i++ {
-		in, err = s.compareTuples(expr.Equal, value, others[i])
+		in, err = s.CompareRows(expr.Equal, value, others[i])
 		alternatives, err = append(alternatives, in), cmp.Or(err, s.repeat(value))
 	}
 	return expr.NewOr(alternatives...), err
@@ -164,21 +181,25 @@ func (b *Binder) inList(value *expr.Expr, list []*expr.Expr) (*expr.Expr, error)
 	err := b.coerceAll(list, common.Base(), expr.Implicit)
 	left := value
 	for i := 0; i < len(list) && err == nil; i++ {
-		left, list[i], err = b.comparable(expr.Equal, value, list[i])
+		left, list[i], err = b.Comparable(expr.Equal, value, list[i])
 	}
 	return &expr.Expr{Op: expr.In, Type: boolType, Args: append([]*expr.Expr{left}, list...)}, err
 }
 
 // quantified binds value op ANY (array), or ALL.
-func (s site) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, error) {
-	symbol := builtinName(n.Name)
-	op, ok := expr.ComparisonNamed(symbol)
-	if !ok {
+func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, error) {
+	symbol := BuiltinName(n.Name)
+	op, isComparison := expr.ComparisonNamed(symbol)
+	matchers := expr.Builtins(expr.QuantifiedName(symbol, quantifier))
+	if !isComparison && matchers == nil {
 		return nil, pgerr.Unsupported("the operator %s with ANY or ALL", symbol)
 	}
 	args, err := s.bindAll([]*pg.Node{n.Lexpr, n.Rexpr})
 	if err != nil {
 		return nil, err
+	}
+	if !isComparison {
+		return s.Apply(symbol, matchers, args)
 	}
 	value, array := s.refresh(args[0]), args[1]
 	if !array.Type.Array && !array.Type.Is(datum.Unknown) {
@@ -189,7 +210,7 @@ func (s site) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, error) {
 		return nil, unresolved(symbol, []datum.Type{value.Type, array.Type.Elem()}, false)
 	}
 	if args[0], err = s.operand(value, l); err == nil {
-		args[1], err = s.operand(array, r.Kind.ArrayType())
+		args[1], err = s.operand(array, r.ArrayOf())
 	}
 	return &expr.Expr{Op: quantifier, Compare: op, Type: boolType, Args: args}, err
 }

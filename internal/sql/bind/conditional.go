@@ -5,11 +5,11 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-func (s site) logic(n *pg.BoolExpr) (*expr.Expr, error) {
+func (s clauseBinder) logic(n *pg.BoolExpr) (*expr.Expr, error) {
 	args := make([]*expr.Expr, len(n.Args))
 	for i, arg := range n.Args {
 		var err error
@@ -28,7 +28,7 @@ func (s site) logic(n *pg.BoolExpr) (*expr.Expr, error) {
 
 // nullTest holds of a row if it holds of every field. It tells nothing about
 // the type of a parameter.
-func (s site) nullTest(n *pg.NullTest) (*expr.Expr, error) {
+func (s clauseBinder) nullTest(n *pg.NullTest) (*expr.Expr, error) {
 	fields, err := s.tuple(n.Arg)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func (s site) nullTest(n *pg.NullTest) (*expr.Expr, error) {
 	return expr.NewAnd(fields...), nil
 }
 
-func (s site) booleanTest(n *pg.BooleanTest) (*expr.Expr, error) {
+func (s clauseBinder) booleanTest(n *pg.BooleanTest) (*expr.Expr, error) {
 	test := strings.ReplaceAll(n.Booltesttype.String(), "_", " ") // such as IS NOT TRUE
 	e, err := s.bindAs(n.Arg, boolType, test)
 	negated := strings.Contains(test, "NOT")
@@ -54,14 +54,14 @@ func (s site) booleanTest(n *pg.BooleanTest) (*expr.Expr, error) {
 }
 
 // ofOneType completes a node whose arguments and result share a type.
-func (s site) ofOneType(e expr.Expr, construct string, args []*pg.Node) (_ *expr.Expr, err error) {
+func (s clauseBinder) ofOneType(e expr.Expr, construct string, args []*pg.Node) (_ *expr.Expr, err error) {
 	if e.Args, err = s.bindAll(args); err == nil {
-		e.Type, err = s.unify(e.Args, construct)
+		e.Type, err = s.Unify(e.Args, construct)
 	}
 	return &e, err
 }
 
-func (s site) cases(n *pg.CaseExpr) (_ *expr.Expr, err error) {
+func (s clauseBinder) cases(n *pg.CaseExpr) (_ *expr.Expr, err error) {
 	e := &expr.Expr{Op: expr.Case}
 	var value *expr.Expr
 	if n.Arg != nil {
@@ -84,12 +84,14 @@ func (s site) cases(n *pg.CaseExpr) (_ *expr.Expr, err error) {
 			return nil, err
 		}
 	}
-	if results[0] = expr.NewConst(datum.Null, datum.Unknown.Type()); n.Defresult != nil {
+	results[0] = expr.NewConst(datum.Null, datum.Unknown.Type())
+	if n.Defresult != nil {
 		if results[0], err = s.bind(n.Defresult); err != nil {
 			return nil, err
 		}
 	}
-	if e.Type, err = s.unify(results, "CASE"); err == nil && value != nil {
+	e.Type, err = s.Unify(results, "CASE")
+	if err == nil && value != nil {
 		err = s.makeSwitch(e, value, tests)
 	}
 	for i, test := range tests {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 var (
@@ -19,7 +19,7 @@ var (
 )
 
 // TestGeneratedExpressions puts random expressions, not all well typed, through
-// the examiner's checks: nothing panics, and folding, encoding and printing keep
+// the evaluator's checks: nothing panics, and folding, encoding and printing keep
 // the meaning. With -postgres it also compares each answer with PostgreSQL's.
 func TestGeneratedExpressions(t *testing.T) {
 	x, g := newExaminer(t), newGenerator(t)
@@ -41,7 +41,8 @@ func TestGeneratedExpressions(t *testing.T) {
 			t.Errorf("%s in %s: %s\n got %.300s\nwant %.300s", q.verb, q.zone, q.text, got, want)
 		}
 	}
-	if t.Logf("%d of %d gave errors", failures, *generatedCount); 2*failures > *generatedCount {
+	t.Logf("%d of %d gave errors", failures, *generatedCount)
+	if 2*failures > *generatedCount {
 		t.Error("too few expressions had a value to check")
 	}
 }
@@ -96,7 +97,8 @@ func pick[T any](g *generator, choices []T) T { return choices[g.IntN(len(choice
 
 func (g *generator) question() question {
 	q := question{verb: pick(g, []string{"scan", "scan", "scan", "describe"}), zone: pick(g, []string{"UTC", "America/New_York"})}
-	if g.params = -1; q.verb == "describe" {
+	g.params = -1
+	if q.verb == "describe" {
 		g.params = 0
 	}
 	t := pick(g, append(g.kinds, datum.Bool, datum.Bool, datum.Numeric, datum.Text, datum.Int4)).Type()

@@ -8,10 +8,10 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // sampleTable is the table t that questions may refer to, a column to a line:
@@ -75,20 +75,21 @@ func (q question) show(name string, t string, params []string, values [][]byte) 
 	return t + ": " + strings.Join(texts, " | ")
 }
 
-// An examiner answers questions with this package and those under it.
-type examiner struct {
+// An evaluator answers questions with this package and those under it.
+type evaluator struct {
 	testing.TB
 	scope Scope
 	rows  [][]datum.Datum
 }
 
-func newExaminer(t testing.TB) examiner {
-	x := examiner{TB: t, scope: Scope{{Name: "t"}}, rows: make([][]datum.Datum, sampleRows)}
+func newExaminer(t testing.TB) evaluator {
+	x := evaluator{TB: t, scope: Scope{{Name: "t"}}, rows: make([][]datum.Datum, sampleRows)}
 	for slot, column := range sampleTable {
-		typ := must(TypeName(must(parseTargets("SELECT NULL::" + column[1]))[0].GetResTarget().Val.GetTypeCast().TypeName))
+		typ := must(new(Binder).TypeName(must(parseTargets("SELECT NULL::" + column[1]))[0].GetResTarget().Val.GetTypeCast().TypeName))
 		x.scope[0].Columns = append(x.scope[0].Columns, Column{Name: column[0], Type: typ, Slot: slot})
 		for i := range x.rows {
-			if x.rows[i] = append(x.rows[i], datum.Null); 2+i < len(column) {
+			x.rows[i] = append(x.rows[i], datum.Null)
+			if 2+i < len(column) {
 				x.rows[i][slot] = must(datum.ParseText(typ, column[2+i], nil))
 			}
 		}
@@ -111,11 +112,12 @@ func parseTargets(query string) ([]*pg.Node, error) {
 	return tree.Stmts[0].Stmt.GetSelectStmt().TargetList, nil
 }
 
-func (x examiner) bind(b *Binder, query string) (Target, error) {
+func (x evaluator) bind(b *Binder, query string) (Target, error) {
 	list, err := parseTargets(query)
 	if err != nil {
 		return Target{}, err
 	}
+	b.Level, b.Columns = new(Level), make([]ColumnInfo, len(sampleTable))
 	targets, err := b.Targets(list, x.scope, Clause{Name: "SELECT", Aggregates: true})
 	if err != nil {
 		return Target{}, err
@@ -123,7 +125,7 @@ func (x examiner) bind(b *Binder, query string) (Target, error) {
 	return targets[0], b.Finish()
 }
 
-func (x examiner) answer(q question) string {
+func (x evaluator) answer(q question) string {
 	answer, err := x.try(q)
 	if err == nil {
 		return answer
@@ -135,7 +137,7 @@ func (x examiner) answer(q question) string {
 	return "error " + string(code)
 }
 
-func (x examiner) try(q question) (string, error) {
+func (x evaluator) try(q question) (string, error) {
 	b := Binder{Zone: must(datum.LoadZone(q.zone)), NoParams: q.verb != "describe"}
 	target, err := x.bind(&b, q.query())
 	if err != nil {
@@ -153,15 +155,20 @@ func (x examiner) try(q question) (string, error) {
 	if q.verb != "scan" {
 		rows = rows[:1]
 	}
-	if len(b.Aggregates) > 0 {
-		if e, err = Grouped(e, nil, x.scope); err == nil {
-			rows, err = aggregateInParts(b.Aggregates, env, rows)
+	var calls []expr.Aggregate
+	for _, call := range b.Level.Aggregates {
+		calls = append(calls, call.Aggregate)
+	}
+	if len(calls) > 0 {
+		if e.Columns()[0] < len(sampleTable) {
+			return "", pgerr.New(pgerr.GroupingError, "a column outside an aggregate")
 		}
-		if err != nil {
+		if rows, err = aggregateInParts(calls, env, rows); err != nil {
 			return "", err
 		}
+		rows[0] = append(make([]datum.Datum, len(sampleTable)), rows[0]...) // the aggregates' IDs follow the columns'
 	}
-	values, err := x.evaluate(e, env, rows, len(b.Aggregates) == 0)
+	values, err := x.evaluate(e, env, rows, len(calls) == 0)
 	formatted := make([][]byte, len(values))
 	for i, d := range values {
 		if !d.IsNull() && q.verb == "binary" {
@@ -175,7 +182,7 @@ func (x examiner) try(q question) (string, error) {
 
 // evaluate computes e as a shard would: folded, encoded, and with no session.
 // It checks that e as it was bound, and as it prints, gives the same values.
-func (x examiner) evaluate(e *expr.Expr, env *expr.Env, rows [][]datum.Datum, printable bool) (values []datum.Datum, err error) {
+func (x evaluator) evaluate(e *expr.Expr, env *expr.Env, rows [][]datum.Datum, printable bool) (values []datum.Datum, err error) {
 	folded, err := e.Fold(env)
 	if err != nil {
 		return nil, err
@@ -232,7 +239,8 @@ func aggregateInParts(aggregates []expr.Aggregate, env *expr.Env, rows [][]datum
 			}
 		}
 		d, err := whole.Result()
-		if results = append(results, d); err != nil {
+		results = append(results, d)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -5,13 +5,14 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // operator binds all that the parser treats as an operator, IN and BETWEEN too.
-func (s site) operator(n *pg.A_Expr) (*expr.Expr, error) {
-	symbol := builtinName(n.Name)
+func (s clauseBinder) operator(n *pg.A_Expr) (*expr.Expr, error) {
+	symbol := BuiltinName(n.Name)
 	op, isComparison := expr.ComparisonNamed(symbol)
 	switch n.Kind {
 	case pg.A_Expr_Kind_AEXPR_OP_ANY:
@@ -49,7 +50,10 @@ func negateIf(negate bool, e *expr.Expr) *expr.Expr {
 	return e
 }
 
-func (s site) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, error) {
+func (s clauseBinder) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, error) {
+	if symbol == "@?" || symbol == "@@" {
+		return nil, pgerr.Unsupported("the operator %s, of jsonpath and text search,", symbol)
+	}
 	nodes := []*pg.Node{n.Lexpr, n.Rexpr}
 	if n.Lexpr == nil {
 		nodes = nodes[1:]
@@ -61,18 +65,18 @@ func (s site) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.apply(symbol, expr.Builtins(symbol), args)
+	return s.Apply(symbol, expr.Builtins(symbol), args)
 }
 
 // prepareConcatenation lets a scalar of any type join a string, as its text. A
-// literal beside an array or a bytea is another such.
+// literal beside an array, a bytea or a jsonb takes that type instead.
 func (b *Binder) prepareConcatenation(args []*expr.Expr) (err error) {
 	for i := 0; i < len(args) && err == nil; i++ {
 		switch this, other := args[i].Type, args[1-i].Type; {
-		case this.Is(datum.Unknown) && (other.Array || other.Is(datum.Bytea)):
+		case this.Is(datum.Unknown) && (other.Array || other.Is(datum.Bytea) || other.Is(datum.JSONB)):
 			args[i], err = b.coerce(args[i], other.Base(), expr.Implicit)
 		case this.Array || this.IsString() || this.Is(datum.Unknown):
-		case other.IsString() || other.Is(datum.Unknown) && !this.Is(datum.Bytea):
+		case other.IsString() || other.Is(datum.Unknown) && !this.Is(datum.Bytea) && !this.Is(datum.JSONB):
 			args[i], err = b.coerce(args[i], textType, expr.Explicit)
 		}
 	}
@@ -80,17 +84,18 @@ func (b *Binder) prepareConcatenation(args []*expr.Expr) (err error) {
 }
 
 // nullIf has the type that its first argument is compared as.
-func (s site) nullIf(n *pg.A_Expr) (*expr.Expr, error) {
+func (s clauseBinder) nullIf(n *pg.A_Expr) (*expr.Expr, error) {
 	args, err := s.bindAll([]*pg.Node{n.Lexpr, n.Rexpr})
 	if err != nil {
 		return nil, err
 	}
 	first := args[0].Type
 	e := expr.NewCall(expr.Builtins("nullif")[0], args...)
-	if e.Type, _, _ = comparedAs(first, args[1].Type); e.Type == first.Base() {
+	e.Type, _, _ = comparedAs(first, args[1].Type)
+	if e.Type == first.Base() {
 		e.Type = first
 	}
-	if args[0], args[1], err = s.comparable(expr.Equal, args[0], args[1]); err != nil {
+	if args[0], args[1], err = s.Comparable(expr.Equal, args[0], args[1]); err != nil {
 		return nil, err
 	}
 	if first.Is(datum.Date) || first.Is(datum.Timestamp) {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // resolve returns the overloads that best fit the types of some arguments: none
@@ -32,7 +32,7 @@ func resolve(overloads []*expr.Func, args []datum.Type) []*expr.Func {
 func declaredAt(f *expr.Func, i int) datum.Type { return f.Args[min(i, len(f.Args)-1)] }
 
 func isPseudo(t datum.Type) bool {
-	return t == expr.AnyElement || t == expr.AnyArray || t == expr.AnyType
+	return t == expr.AnyElement || t == expr.AnyArray || t == expr.AnyType || t == expr.AnyEnum
 }
 
 // exactMatch takes an unknown side of an operator to have the other's type.
@@ -56,7 +56,8 @@ func accepting(overloads []*expr.Func, args []datum.Type) []*expr.Func {
 		}
 		element, ok := elementType(f, args)
 		for i, arg := range args {
-			ok = ok && implicit(arg, instantiate(declaredAt(f, i), element, arg))
+			declared := declaredAt(f, i)
+			ok = ok && implicit(arg, instantiate(declared, element, arg)) && (declared != expr.AnyEnum || element.Is(datum.Enum))
 		}
 		return !ok
 	})
@@ -66,7 +67,7 @@ func accepting(overloads []*expr.Func, args []datum.Type) []*expr.Func {
 func elementType(f *expr.Func, args []datum.Type) (element datum.Type, ok bool) {
 	var elements []datum.Type
 	for i, arg := range args {
-		if declared := declaredAt(f, i); declared == expr.AnyElement || declared == expr.AnyArray {
+		if declared := declaredAt(f, i); isPseudo(declared) && declared != expr.AnyType {
 			elements = append(elements, arg.Elem())
 		}
 	}
@@ -77,10 +78,10 @@ func elementType(f *expr.Func, args []datum.Type) (element datum.Type, ok bool) 
 // instantiate replaces a pseudo-type, given the element type and the argument.
 func instantiate(declared, element, arg datum.Type) datum.Type {
 	switch declared {
-	case expr.AnyElement:
+	case expr.AnyElement, expr.AnyEnum:
 		return element.Base()
 	case expr.AnyArray:
-		return element.Kind.ArrayType()
+		return element.ArrayOf()
 	case expr.AnyType:
 		return cmp.Or(arg, textType)
 	}
@@ -136,7 +137,8 @@ func likelyAt(overloads []*expr.Func, i int) []*expr.Func {
 	var chosen category
 	for _, f := range overloads {
 		c, preferred := categoryOf(declaredAt(f, i))
-		if all[c], chosen = append(all[c], f), c; preferred {
+		all[c], chosen = append(all[c], f), c
+		if preferred {
 			preferring[c] = append(preferring[c], f)
 		}
 	}
@@ -151,8 +153,8 @@ func likelyAt(overloads []*expr.Func, i int) []*expr.Func {
 	return all[chosen]
 }
 
-// apply calls the overload that fits args, which it converts in place.
-func (b *Binder) apply(name string, overloads []*expr.Func, args []*expr.Expr) (*expr.Expr, error) {
+// Apply calls the overload that fits args, which it converts in place.
+func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (*expr.Expr, error) {
 	for i := range args {
 		args[i] = b.refresh(args[i])
 	}
@@ -174,7 +176,7 @@ func (b *Binder) apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	}
 	e := expr.NewCall(f, args...)
 	e.Type = instantiate(f.Result, element, datum.Type{})
-	return e, nil
+	return e, b.checkVersion(e.Type, f)
 }
 
 // unresolved returns the error for a call that fits no overload, or several.

@@ -5,107 +5,168 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// A Scope holds the relations whose columns an expression may name.
+// A Scope holds the relations of one query whose columns an expression may name.
 type Scope []Relation
 
 // A Relation is a table, or anything else with columns, under its alias.
 type Relation struct {
-	Name          string
-	Columns       []Column
-	QualifiedOnly bool // its columns are found only by way of its name
+	Name    string // empty for a join without an alias
+	Columns []Column
+	// Joined says that the relation is part of a join, which is in the scope too and
+	// offers the columns itself. Only a qualified name finds them here.
+	Joined bool
+	// Nullable says that an outer join may extend the relation with NULLs.
+	Nullable bool
+	// Scalar says that it is a function with one column, for which the relation's name also stands.
+	Scalar bool
+	// Forbidden, if it is set, says why the relation may not be referred to from here.
+	Forbidden error
 }
 
-// A Column says in which slot of the row a name's value will be.
+// A Column says where a name's value will be.
 type Column struct {
-	Name   string
-	Type   datum.Type
-	Slot   int
-	Hidden bool // left out of *
+	Name    string
+	Type    datum.Type
+	NotNull bool // unless its relation is Nullable
+	// Slot is the column's ID in a query. In the definition of a table or an index it is
+	// the column's position in the row.
+	Slot int
+	// Merged, if it is set, is the value instead. A column in USING has one.
+	Merged *expr.Expr
+	// System says that a star leaves the column out, as it does tableoid.
+	System bool
 }
 
-// qualified returns the relations that a reference looks in.
-func (s Scope) qualified(ref *pg.ColumnRef) (Scope, error) {
-	if len(ref.Fields) == 1 {
-		return slices.DeleteFunc(slices.Clone(s), func(r Relation) bool { return r.QualifiedOnly }), nil
+// Expr returns the column's value.
+func (c Column) Expr() *expr.Expr {
+	if c.Merged != nil {
+		return c.Merged
 	}
+	return expr.NewColumn(c.Slot, c.Type)
+}
+
+// A Level is one query among those that are nested in a statement.
+type Level struct {
+	Outer  *Level
+	Scope  Scope  // the relations of Outer that this query may refer to
+	Clause Clause // of Outer, in which this query stands
+
+	Aggregates []Aggregate // the distinct calls that this query computes
+}
+
+// An Aggregate is a call, with the ID of the column that has its result.
+type Aggregate struct {
+	expr.Aggregate
+	ID int
+}
+
+// ColumnInfo describes a column of a statement: of a table that it reads, or one that it computes.
+type ColumnInfo struct {
+	Relation, Name string
+	Type           datum.Type
+	Level          *Level   // the query that has it
+	Fields         []Column // if it holds records
+}
+
+// NewColumn returns the ID of a new column of the current query.
+func (b *Binder) NewColumn(relation, name string, t datum.Type) int {
+	b.Columns = append(b.Columns, ColumnInfo{Relation: relation, Name: name, Type: t, Level: b.Level})
+	return len(b.Columns) - 1
+}
+
+// scopes yields the scope of the clause, and then that of each query around it.
+func (s clauseBinder) scopes(yield func(Scope) bool) {
+	more := yield(s.scope)
+	for level := s.Level; more && level != nil; level = level.Outer {
+		more = yield(level.Scope)
+	}
+}
+
+// qualified returns the relation that a qualified reference looks in.
+func (s clauseBinder) qualified(ref *pg.ColumnRef) (Scope, error) {
 	name := ref.Fields[len(ref.Fields)-2].GetString_().GetSval()
-	for i := range s {
-		if s[i].Name == name {
-			return s[i : i+1], nil
+	for scope := range s.scopes {
+		if i := scope.Find(name); i >= 0 {
+			return scope[i : i+1], scope[i].Forbidden
 		}
 	}
 	return nil, pgerr.New(pgerr.UndefinedTable, `missing FROM-clause entry for table "%s"`, name)
+}
+
+// Find returns the position of the relation with a name, or -1.
+func (s Scope) Find(name string) int {
+	return slices.IndexFunc(s, func(r Relation) bool { return r.Name == name })
 }
 
 func isStar(ref *pg.ColumnRef) bool {
 	return ref != nil && ref.Fields[len(ref.Fields)-1].GetAStar() != nil
 }
 
-func (s Scope) column(ref *pg.ColumnRef) (*expr.Expr, error) {
-	relations, err := s.qualified(ref)
-	if err != nil {
-		return nil, err
-	}
+var errWholeRow = pgerr.Unsupported("a whole row as a value")
+
+func (s clauseBinder) column(ref *pg.ColumnRef) (*expr.Expr, error) {
 	name := ref.Fields[len(ref.Fields)-1].GetString_().GetSval()
-	var found *expr.Expr
-	for _, relation := range relations {
-		for _, c := range relation.Columns {
-			if c.Name != name {
-				continue
-			}
-			if found != nil {
-				return nil, pgerr.New(pgerr.AmbiguousColumn, `column reference "%s" is ambiguous`, name)
-			}
-			found = expr.NewColumn(c.Slot, c.Type)
+	if len(ref.Fields) > 1 {
+		relation, err := s.qualified(ref)
+		if err != nil {
+			return nil, err
+		}
+		if isStar(ref) {
+			return nil, errWholeRow
+		}
+		if found, err := relation.lookUp(name, true, s.Meter); found != nil || err != nil {
+			return found, err
+		}
+		return nil, missingColumn(name, pgerr.New(pgerr.UndefinedColumn, "column %s.%s does not exist", relation[0].Name, name))
+	}
+	namesRelation := isStar(ref)
+	for scope := range s.scopes {
+		if found, err := scope.lookUp(name, false, s.Meter); found != nil || err != nil {
+			return found, err
+		}
+		namesRelation = namesRelation || scope.Find(name) >= 0
+	}
+	for scope := range s.scopes {
+		if i := scope.Find(name); i >= 0 && scope[i].Scalar {
+			return scope[i].Columns[0].Expr(), scope[i].Forbidden
 		}
 	}
-	switch {
-	case found != nil:
-		return found, nil
-	case len(ref.Fields) > 1 && !isStar(ref):
-		return nil, pgerr.New(pgerr.UndefinedColumn, "column %s.%s does not exist", relations[0].Name, name)
-	case isStar(ref) || slices.ContainsFunc(s, func(r Relation) bool { return r.Name == name }):
-		return nil, pgerr.Unsupported("a whole row as a value")
+	if namesRelation {
+		return nil, errWholeRow
 	}
-	return nil, pgerr.New(pgerr.UndefinedColumn, `column "%s" does not exist`, name)
+	return nil, missingColumn(name, pgerr.New(pgerr.UndefinedColumn, `column "%s" does not exist`, name))
 }
 
-// nameOf returns the qualified name of the column in a slot.
-func (s Scope) nameOf(slot int) string {
+// lookUp returns the column with a name, or nil.
+func (s Scope) lookUp(name string, qualified bool, meter *expr.Meter) (found *expr.Expr, err error) {
+	searched := 0
 	for _, relation := range s {
+		if relation.Joined && !qualified {
+			continue
+		}
+		searched += len(relation.Columns)
 		for _, c := range relation.Columns {
-			if c.Slot == slot {
-				return relation.Name + "." + c.Name
+			switch {
+			case c.Name != name:
+			case found != nil:
+				return nil, pgerr.New(pgerr.AmbiguousColumn, `column reference "%s" is ambiguous`, name)
+			case relation.Forbidden != nil:
+				return nil, relation.Forbidden
+			default:
+				found = c.Expr()
 			}
 		}
 	}
-	return anonymous
+	return found, meter.Step(searched)
 }
 
-// Grouped rewrites e, which was bound over s, to read the row of a group. That
-// row has the keys, and then the results of the Binder's Aggregates.
-func Grouped(e *expr.Expr, keys []*expr.Expr, s Scope) (*expr.Expr, error) {
-	var err error
-	grouped := e.Rewrite(func(node *expr.Expr) *expr.Expr {
-		if node.Op == expr.Const {
-			return node
-		}
-		if i := slices.IndexFunc(keys, node.Equal); i >= 0 {
-			return expr.NewColumn(i, node.Type)
-		}
-		if node.Op == expr.AggregateRef {
-			return expr.NewColumn(len(keys)+node.Index, node.Type)
-		}
-		if node.Op == expr.Column && err == nil {
-			err = pgerr.New(pgerr.GroupingError,
-				`column "%s" must appear in the GROUP BY clause or be used in an aggregate function`, s.nameOf(node.Index))
-		}
-		return nil
-	})
-	return grouped, err
+// HasColumn reports whether an unqualified name is that of a column in s.
+func (s Scope) HasColumn(name string) bool {
+	found, err := s.lookUp(name, false, nil)
+	return found != nil || err != nil
 }

@@ -6,15 +6,17 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/expr"
 )
 
-const (
-	anonymous = "?column?"
-	// maxTargets is PostgreSQL's limit. The protocol counts columns in 16 bits.
-	maxTargets = 1664
-)
+const anonymous = "?column?"
+
+// MaxTargets is PostgreSQL's limit on a result's columns. The protocol counts them in 16 bits.
+const MaxTargets = 1664
+
+// ErrTooManyTargets refuses a list that is longer than MaxTargets.
+var ErrTooManyTargets = pgerr.New(pgerr.TooManyColumns, "target lists can have at most %d entries", MaxTargets)
 
 // A Target is a column of a result.
 type Target struct {
@@ -28,7 +30,10 @@ func (b *Binder) Targets(list []*pg.Node, s Scope, c Clause) ([]Target, error) {
 	for _, n := range list {
 		item := n.GetResTarget()
 		if ref := item.Val.GetColumnRef(); isStar(ref) {
-			columns, err := s.expand(ref)
+			columns, err := clauseBinder{b, s, c}.expand(ref)
+			if err == nil {
+				err = b.Meter.Reserve(len(columns) * nodeBytes)
+			}
 			if err != nil {
 				return nil, At(err, ref.Location)
 			}
@@ -40,22 +45,24 @@ func (b *Binder) Targets(list []*pg.Node, s Scope, c Clause) ([]Target, error) {
 			}
 			targets = append(targets, Target{cmp.Or(item.Name, ColumnName(item.Val)), e})
 		}
-		if len(targets) > maxTargets {
-			return nil, pgerr.New(pgerr.TooManyColumns, "target lists can have at most %d entries", maxTargets)
+		if len(targets) > MaxTargets {
+			return nil, ErrTooManyTargets
 		}
 	}
 	return targets, nil
 }
 
-func (s Scope) expand(star *pg.ColumnRef) (targets []Target, err error) {
-	relations, err := s.qualified(star)
-	if err == nil && len(relations) == 0 {
+func (s clauseBinder) expand(star *pg.ColumnRef) (targets []Target, err error) {
+	relations := s.scope
+	if len(star.Fields) > 1 {
+		relations, err = s.qualified(star)
+	} else if len(relations) == 0 {
 		err = pgerr.New(pgerr.SyntaxError, "SELECT * with no tables specified is not valid")
 	}
 	for _, relation := range relations {
 		for _, c := range relation.Columns {
-			if !c.Hidden {
-				targets = append(targets, Target{c.Name, expr.NewColumn(c.Slot, c.Type)})
+			if !c.System && (!relation.Joined || len(star.Fields) > 1) {
+				targets = append(targets, Target{c.Name, c.Expr()})
 			}
 		}
 	}
@@ -91,6 +98,8 @@ func columnName(n *pg.Node) (name string, good bool) {
 		return "coalesce", true
 	case *pg.Node_AArrayExpr:
 		return "array", true
+	case *pg.Node_SubLink:
+		return subqueryName(node.SubLink)
 	case *pg.Node_AExpr:
 		if node.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
 			return "nullif", true
@@ -102,7 +111,30 @@ func columnName(n *pg.Node) (name string, good bool) {
 	case *pg.Node_CollateClause:
 		return columnName(node.CollateClause.Arg)
 	case *pg.Node_AIndirection:
+		if field := last(node.AIndirection.Indirection); field != "" {
+			return field, true
+		}
 		return columnName(node.AIndirection.Arg)
+	}
+	return anonymous, false
+}
+
+func subqueryName(link *pg.SubLink) (name string, good bool) {
+	switch link.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		return "exists", true
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		return "array", true
+	case pg.SubLinkType_EXPR_SUBLINK:
+		query := link.Subselect.GetSelectStmt()
+		for query.Larg != nil {
+			query = query.Larg
+		}
+		if len(query.TargetList) == 0 {
+			return "column1", true
+		}
+		first := query.TargetList[0].GetResTarget()
+		return cmp.Or(first.Name, ColumnName(first.Val), anonymous), true
 	}
 	return anonymous, false
 }

@@ -7,27 +7,26 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 )
 
 // These match what PostgreSQL has and Ledgerline lacks, so that a user is told
 // that it is unsupported, not that it is misspelt.
 var (
 	absentTypes = anyOf(`
-		jsonb? jsonpath xml money inet cidr macaddr8? bit varbit timetz char tid xid8? cid pg_lsn record
-		tsvector tsquery point line lseg box path polygon circle oidvector int2vector
-		reg(class|type|proc|procedure|oper|operator|role|namespace|config|dictionary|collation)
+		jsonpath xml money macaddr8? bit varbit timetz tid xid8? cid pg_lsn record
+		tsvector tsquery point line lseg box path polygon circle
+		reg(oper|operator|config|dictionary|collation)
 		(int4|int8|num|ts|tstz|date)(multi)?range`)
 	absentFunctions = anyOf(`
 		.*json.* .*xml.* xpath.* pg_.* txid_.* lo_.* has_.*_privilege .*_description ts_.* .*ts(vector|query)
-		generate_series generate_subscripts unnest string_to_table regexp_.* array_.* trim_array
-		stddev.* var_pop var_samp variance corr covar_.* regr_.* bit_(and|or|xor|count) percentile_.* mode
-		row_number rank dense_rank lag lead ntile first_value last_value nth_value
-		nextval currval setval lastval setseed current_time timetz timeofday overlaps
+		regexp_.* array_.*
+		corr covar_.* regr_.* bit_count percentile_.* mode
+		currval setval lastval setseed current_time timetz timeofday overlaps
 		to_(date|number|ascii|reg.*) make_(interval|time|timestamptz) justify_.* date_bin
-		hash.* gcd lcm factorial width_bucket min_scale cotd? a?(sin|cos|tan)[dh] atan2d
-		normalize is_normalized unistr quote_nullable parse_ident convert sha(224|384) [gs]et_(bit|byte)
-		format_type inet_.* (int4|int8|num|ts|tstz|date)range`)
+		hash.* gcd lcm factorial width_bucket min_scale cotd a?(sin|cos|tan)[dh] atan2d
+		normalize is_normalized unistr parse_ident convert [gs]et_(bit|byte)
+		format_type inet_.* abbrev (int4|int8|num|ts|tstz|date)range`)
 )
 
 func anyOf(patterns string) *regexp.Regexp {
@@ -36,8 +35,6 @@ func anyOf(patterns string) *regexp.Regexp {
 
 func unsupportedNode(n *pg.Node) error {
 	switch n.GetNode().(type) {
-	case *pg.Node_SubLink:
-		return pgerr.Unsupported("a subquery")
 	case *pg.Node_RowExpr:
 		return pgerr.Unsupported("a row outside a comparison")
 	case *pg.Node_NamedArgExpr:

@@ -8,9 +8,10 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 var (
@@ -20,7 +21,7 @@ var (
 
 // constant gives a number the narrowest of integer, bigint and numeric. A string
 // stays Unknown, and until it is read as some type its Index has its location.
-func constant(c *pg.A_Const) (*expr.Expr, error) {
+func (b *Binder) constant(c *pg.A_Const) (*expr.Expr, error) {
 	switch value := c.Val.(type) {
 	case *pg.A_Const_Sval:
 		return &expr.Expr{Op: expr.Const, Value: datum.NewText(value.Sval.GetSval()), Index: int(c.Location)}, nil
@@ -32,8 +33,7 @@ func constant(c *pg.A_Const) (*expr.Expr, error) {
 		n, err := strconv.ParseInt(value.Fval.Fval, 10, 64)
 		switch {
 		case err != nil:
-			d, err := datum.ParseText(datum.Numeric.Type(), value.Fval.Fval, nil)
-			return expr.NewConst(d, datum.Numeric.Type()), err
+			return b.literal(datum.Numeric.Type(), value.Fval.Fval)
 		case n == math.MinInt32:
 			return expr.NewConst(datum.NewInt(n), datum.Int4.Type()), nil
 		}
@@ -51,30 +51,59 @@ func (b *Binder) param(number int) (*expr.Expr, error) {
 	for len(b.Params) < number {
 		b.Params = append(b.Params, datum.Unknown.Type())
 	}
-	return expr.NewParam(number-1, b.Params[number-1]), nil
+	return b.typedParam(number - 1), nil
+}
+
+// typedParam returns a parameter with the type that it has so far.
+func (b *Binder) typedParam(index int) *expr.Expr {
+	e := expr.NewParam(index, b.Params[index])
+	if e.Type.Kind.IsReg() {
+		return b.lookUpReg(e)
+	}
+	return e
 }
 
 // TypeName resolves the name of a type.
-func TypeName(n *pg.TypeName) (datum.Type, error) {
-	t, err := typeName(n)
+func (b *Binder) TypeName(n *pg.TypeName) (datum.Type, error) {
+	t, err := b.typeName(n)
+	if err == nil {
+		err = b.checkVersion(t, nil)
+	}
 	return t, At(err, n.Location)
 }
 
-func typeName(n *pg.TypeName) (datum.Type, error) {
-	name := builtinName(n.Names)
+// RelationName returns a dotted name in the form that the parser gives to a table's.
+func RelationName(parts []*pg.Node) *pg.RangeVar {
+	names := append([]string{"", ""}, syntax.Names(parts)...)
+	return &pg.RangeVar{Catalogname: names[len(names)-3], Schemaname: names[len(names)-2], Relname: names[len(names)-1], Inh: true, Location: -1}
+}
+
+func (b *Binder) typeName(n *pg.TypeName) (datum.Type, error) {
+	name := BuiltinName(n.Names)
 	kind, ok := datum.KindNamed(name)
 	t := datum.Type{Kind: kind, Array: len(n.ArrayBounds) > 0}
+	if vector, isVector := datum.VectorNamed(name); isVector && !t.Array {
+		return vector, nil
+	}
+	if !ok && b.Enums != nil {
+		t.Enum = b.Enums(RelationName(n.Names))
+		if t.Enum != nil {
+			t.Kind, ok = datum.Enum, true
+		}
+	}
 	switch {
-	case absentTypes.MatchString(name):
+	case t.Enum == nil && absentTypes.MatchString(name):
 		return t, pgerr.Unsupported("the type %s", name)
 	case !ok || t.OID() == 0:
 		return t, pgerr.New(pgerr.UndefinedObject, `type "%s" does not exist`, name)
-	case n.Setof || kind == datum.Unknown:
+	case n.Setof || t.Kind == datum.Unknown || kind == datum.Enum:
 		return t, pgerr.Unsupported("a pseudo-type")
 	case len(n.Typmods) == 0:
 		return t, nil
+	case kind == datum.Interval && len(n.Typmods) == 2 && n.Typmods[0].GetAConst().GetIval().GetIval() == datum.AllIntervalFields:
+		return t.WithModifier(int(n.Typmods[1].GetAConst().GetIval().GetIval()))
 	case kind == datum.Interval:
-		return t, pgerr.Unsupported("an interval with fields or a precision")
+		return t, pgerr.Unsupported("an interval with fields")
 	}
 	numbers := make([]int, len(n.Typmods))
 	for i, modifier := range n.Typmods {
@@ -87,11 +116,11 @@ func typeName(n *pg.TypeName) (datum.Type, error) {
 	return t.WithModifier(numbers...)
 }
 
-func (s site) cast(c *pg.TypeCast) (*expr.Expr, error) {
+func (s clauseBinder) cast(c *pg.TypeCast) (*expr.Expr, error) {
 	if text, ok := intervalOfUnit(c); ok {
 		return s.coerce(expr.NewConst(datum.NewText(text), datum.Unknown.Type()), datum.Interval.Type(), expr.Explicit)
 	}
-	t, err := TypeName(c.TypeName)
+	t, err := s.TypeName(c.TypeName)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +139,7 @@ var intervalUnits = map[int32]string{1 << 1: "month", 1 << 2: "year", 1 << 3: "d
 
 // intervalOfUnit rewrites the standard's INTERVAL '3' DAY as '3 day'.
 func intervalOfUnit(c *pg.TypeCast) (text string, ok bool) {
-	if len(c.TypeName.Typmods) != 1 || len(c.TypeName.ArrayBounds) > 0 || builtinName(c.TypeName.Names) != "interval" {
+	if len(c.TypeName.Typmods) != 1 || len(c.TypeName.ArrayBounds) > 0 || BuiltinName(c.TypeName.Names) != "interval" {
 		return "", false
 	}
 	number, unit := c.Arg.GetAConst().GetSval().GetSval(), intervalUnits[c.TypeName.Typmods[0].GetAConst().GetIval().GetIval()]
@@ -119,7 +148,7 @@ func intervalOfUnit(c *pg.TypeCast) (text string, ok bool) {
 }
 
 // array binds ARRAY[...], which is being cast to t if that is an array type.
-func (s site) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error) {
+func (s clauseBinder) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error) {
 	elements, err := s.bindAll(a.Elements)
 	switch {
 	case err != nil:
@@ -130,7 +159,7 @@ func (s site) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error) {
 	case len(elements) == 0:
 		err = pgerr.New(pgerr.IndeterminateDatatype, "cannot determine type of empty array")
 	default:
-		t, err = s.unify(elements, "ARRAY")
+		t, err = s.Unify(elements, "ARRAY")
 		t.Array = true
 	}
 	if err != nil {
@@ -139,21 +168,27 @@ func (s site) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error) {
 	return foldIfConstant(&expr.Expr{Op: expr.Array, Type: t, Args: elements}), nil
 }
 
-func (s site) subscript(n *pg.A_Indirection) (*expr.Expr, error) {
+func (s clauseBinder) subscript(n *pg.A_Indirection) (*expr.Expr, error) {
 	array, err := s.bind(n.Arg)
 	if err != nil {
 		return nil, err
 	}
 	indices := n.Indirection[0].GetAIndices()
 	switch {
+	case n.Indirection[0].GetString_() != nil && len(n.Indirection) == 1:
+		return s.field(array, n.Indirection[0].GetString_().Sval)
+	case array.Type.Is(datum.JSONB):
+		return s.jsonSubscripts(array, n.Indirection)
 	case indices == nil:
 		return nil, pgerr.Unsupported("selecting a field of a value")
+	case array.Type.Is(datum.Name) && !indices.IsSlice:
+		return s.nameSubscript(array, indices.Uidx)
 	case !array.Type.Array:
 		return nil, pgerr.New(pgerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", array.Type.Base())
-	case indices.IsSlice:
-		return nil, pgerr.Unsupported("a slice of an array")
 	case len(n.Indirection) > 1:
 		return nil, datum.ErrManyDimensions
+	case indices.IsSlice:
+		return s.slice(array, indices)
 	}
 	index, err := s.bindAs(indices.Uidx, datum.Int4.Type(), "a subscript")
 	e := expr.NewCall(expr.Builtins(expr.Subscript)[0], array, index)
@@ -161,10 +196,29 @@ func (s site) subscript(n *pg.A_Indirection) (*expr.Expr, error) {
 	return e, err
 }
 
-// collate accepts only the collations that sort by bytes, as all text here does.
-func (s site) collate(c *pg.CollateClause) (*expr.Expr, error) {
-	if name := builtinName(c.Collname); name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic" {
-		return nil, pgerr.Unsupported(`the collation "%s"`, name)
+func (s clauseBinder) slice(array *expr.Expr, indices *pg.A_Indices) (_ *expr.Expr, err error) {
+	integer := datum.Int4.Type()
+	e := expr.NewCall(expr.Builtins(expr.Slice)[0], array, expr.NewConst(datum.NewInt(0), integer), expr.NewConst(datum.NewInt(math.MaxInt32), integer))
+	e.Type = array.Type
+	if e.Type.ZeroBased() {
+		e.Type = e.Type.Base()
+	}
+	for i, bound := range []*pg.Node{indices.Lidx, indices.Uidx} {
+		if bound != nil && err == nil {
+			e.Args[1+i], err = s.bindAs(bound, integer, "a subscript")
+		}
+	}
+	return e, err
+}
+
+// SortsByBytes reports whether a collation orders text as Ledgerline does. No other is accepted.
+func SortsByBytes(collation []*pg.Node) bool {
+	return slices.Contains([]string{"default", "C", "POSIX", "ucs_basic"}, BuiltinName(collation))
+}
+
+func (s clauseBinder) collate(c *pg.CollateClause) (*expr.Expr, error) {
+	if !SortsByBytes(c.Collname) {
+		return nil, pgerr.Unsupported(`the collation "%s"`, BuiltinName(c.Collname))
 	}
 	e, err := s.bind(c.Arg)
 	if err == nil && !e.Type.Elem().IsString() && !e.Type.Is(datum.Unknown) {

@@ -1,20 +1,19 @@
 package ddl
 
 import (
-	"time"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 )
 
 var errNullsNotDistinct = pgerr.Unsupported("NULLS NOT DISTINCT")
 
 // Index returns the index on t that s defines.
-func Index(s *pg.IndexStmt, t *catalog.Table, zone *time.Location) (_ *catalog.Index, err error) {
+func Index(s *pg.IndexStmt, t *catalog.Table, binder *bind.Binder) (_ *catalog.Index, err error) {
 	switch {
 	case s.AccessMethod != "btree":
 		return nil, pgerr.Unsupported("the index access method %q", s.AccessMethod)
@@ -23,10 +22,10 @@ func Index(s *pg.IndexStmt, t *catalog.Table, zone *time.Location) (_ *catalog.I
 	case s.TableSpace != "":
 		return nil, pgerr.Unsupported("a tablespace")
 	}
-	binder, scope := newBinder(zone), bind.Scope{plan.TableRelation(t)}
+	scope := bind.Scope{logical.TableRelation(t)}
 	index := &catalog.Index{Name: s.Idxname, Unique: s.Unique}
 	for _, element := range s.IndexParams {
-		key, err := plan.IndexKey(binder, element.GetIndexElem(), scope)
+		key, err := logical.IndexKey(binder, element.GetIndexElem(), scope)
 		if err != nil {
 			return nil, err
 		}
@@ -67,6 +66,43 @@ func setOptions(t *catalog.Table, index *catalog.Index, options []*pg.Node) erro
 			return err
 		}
 	}
+	return nil
+}
+
+// createIndex adds an index in a transaction. Its caller uses a job instead, unless the table is empty or the transaction's own.
+func (c *Context) createIndex(s *pg.IndexStmt) error {
+	t, err := c.Options.Table(c.Schema(), s.Relation)
+	if err != nil {
+		return err
+	}
+	if err := c.Schema().CheckFree(s.Idxname); err != nil {
+		return c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
+	}
+	index, err := Index(s, t, c.newBinder())
+	if err == nil && !c.Schema().Drafts(t.ID) && c.Schema().CheckIdle(t) != nil {
+		return ErrNeedsJob // which can build beside another
+	}
+	if err != nil {
+		return err
+	}
+	a := c.newAlterer(t)
+	a.table.Indexes = append(a.table.Indexes, index)
+	return a.finish()
+}
+
+func (c *Context) alterIndex(s *pg.AlterTableStmt) error {
+	visible, err := Visibility(s)
+	if err != nil {
+		return err
+	}
+	t, ix, err := c.index(s.Relation)
+	if err != nil {
+		return c.skipIf(s.MissingOk, pgerr.UndefinedObject, err)
+	}
+	if ix.Primary {
+		return pgerr.New(pgerr.WrongObjectType, "cannot alter index %q because it holds the rows of table %q", ix.Name, t.Name)
+	}
+	c.Edit.SetIndex(ix.ID, func(ix *catalog.Index) { ix.Invisible = !visible })
 	return nil
 }
 

@@ -1,31 +1,36 @@
-// Package ddl turns the parse trees of CREATE TABLE and CREATE INDEX into
-// definitions for the catalog. It refuses, by name, each clause that has a
-// meaning which Ledgerline could not keep.
+// Package ddl applies DDL statements to a transaction's private schema: start with apply.go. It
+// reads no row and calls no other node. It refuses, by name, each clause whose semantics
+// Ledgerline does not implement.
 package ddl
 
 import (
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// A tableBuilder gathers the parts of a CREATE TABLE.
+// maxConstraints bounds the time to choose their names, which is quadratic.
+const maxConstraints = 2000
+
+// A tableBuilder gathers the parts of a CREATE TABLE, or those that an ALTER TABLE adds.
 type tableBuilder struct {
+	*Context
 	binder     *bind.Binder
 	table      *catalog.Table
 	primaryKey *catalog.Index
-	deferred   []constraint // they may name any column, so they wait for all
+	previous   constraint   // the last that was added
+	deferred   []constraint // they may name any column, so they are added after all columns
 }
 
 // A constraint is of the table, or of the column that it was written on.
@@ -34,15 +39,20 @@ type constraint struct {
 	column string
 }
 
-// newBinder knows no session functions: what it binds is stored, and runs on any node.
-func newBinder(zone *time.Location) *bind.Binder { return &bind.Binder{NoParams: true, Zone: zone} }
+// NewBinder returns a binder without session functions, because the catalog stores
+// what it binds and any node may evaluate it.
+func NewBinder(env *expr.Env, options plan.Options, schema *catalog.Schema) *bind.Binder {
+	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Enums: options.Enums(schema)}
+}
+
+func (c *Context) newBinder() *bind.Binder { return NewBinder(c.Env, c.Options, c.Schema()) }
 
 // Table returns the table that s defines, and its primary key if it has one.
-func Table(s *pg.CreateStmt, zone *time.Location) (*catalog.Table, *catalog.Index, error) {
+func (c *Context) Table(s *pg.CreateStmt) (*catalog.Table, *catalog.Index, error) {
 	if err := checkTable(s); err != nil {
 		return nil, nil, err
 	}
-	b := &tableBuilder{binder: newBinder(zone), table: &catalog.Table{Name: s.Relation.Relname}}
+	b := &tableBuilder{Context: c, binder: c.newBinder(), table: &catalog.Table{Name: s.Relation.Relname}}
 	for _, element := range s.TableElts {
 		switch element := element.Node.(type) {
 		case *pg.Node_ColumnDef:
@@ -51,16 +61,30 @@ func Table(s *pg.CreateStmt, zone *time.Location) (*catalog.Table, *catalog.Inde
 			}
 		case *pg.Node_Constraint:
 			b.deferred = append(b.deferred, constraint{Constraint: element.Constraint})
-		default:
-			return nil, nil, pgerr.Unsupported("CREATE TABLE ... LIKE")
+		case *pg.Node_TableLikeClause:
+			if b.Env.Version < wire.V3 {
+				return nil, nil, pgerr.Unsupported("CREATE TABLE ... LIKE before every node has been upgraded")
+			}
+			if err := b.addLike(element.TableLikeClause); err != nil {
+				return nil, nil, err
+			}
 		}
+	}
+	err := b.addDeferred()
+	return b.table, b.primaryKey, err
+}
+
+func (b *tableBuilder) addDeferred() error {
+	if len(b.deferred) > maxConstraints {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "tables can have at most %d constraints", maxConstraints)
 	}
 	for _, c := range b.deferred {
 		if err := b.addConstraint(c); err != nil {
-			return nil, nil, bind.At(err, c.Location)
+			return bind.At(err, c.Location)
 		}
 	}
-	return b.table, b.primaryKey, nil
+	b.deferred = nil
+	return nil
 }
 
 func checkTable(s *pg.CreateStmt) error {
@@ -76,7 +100,11 @@ func checkTable(s *pg.CreateStmt) error {
 	case s.Tablespacename != "", s.AccessMethod != "" && s.AccessMethod != "heap":
 		return pgerr.Unsupported("a tablespace or table access method")
 	}
-	for _, option := range s.Options {
+	return checkStorageAdvice(s.Options)
+}
+
+func checkStorageAdvice(options []*pg.Node) error {
+	for _, option := range options {
 		if name := option.GetDefElem().Defname; !isStorageAdvice(name) {
 			return pgerr.Unsupported("the table option %s", name)
 		}
@@ -95,20 +123,17 @@ var serialKinds = map[string]datum.Kind{
 }
 
 func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
+	if err := b.binder.Meter.Step(len(b.table.Columns) * bind.CompareWork); err != nil {
+		return err
+	}
 	column := catalog.Column{Name: def.Colname}
 	if _, taken := b.table.Column(column.Name); taken {
 		return pgerr.New(pgerr.DuplicateColumn, "column %q specified more than once", column.Name)
 	}
-	if def.CollClause != nil && !slices.Contains([]string{"C", "POSIX"}, strings.Join(syntax.Names(def.CollClause.Collname), ".")) {
-		return pgerr.Unsupported("COLLATE").WithHint("Text sorts by bytes.")
-	}
 	if kind, ok := serialKinds[strings.Join(syntax.Names(def.TypeName.Names), ".")]; ok && len(def.TypeName.ArrayBounds) == 0 {
 		column.Type, column.NotNull, column.Sequence = kind.Type(), true, &catalog.Sequence{Start: 1, Increment: 1}
-	} else if column.Type, err = bind.TypeName(def.TypeName); err != nil {
+	} else if column.Type, err = b.columnType(def, column.Name); err != nil {
 		return err
-	}
-	if column.Type.Is(datum.Void) || column.Type.Is(datum.Unknown) {
-		return pgerr.New(pgerr.InvalidTableDefinition, "column %q has pseudo-type %s", column.Name, column.Type)
 	}
 	nullable := false
 	for _, item := range def.Constraints {
@@ -132,59 +157,58 @@ func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
 	return nil
 }
 
+func (b *tableBuilder) columnType(def *pg.ColumnDef, name string) (datum.Type, error) {
+	if def.CollClause != nil && !bind.SortsByBytes(def.CollClause.Collname) {
+		return datum.Type{}, pgerr.Unsupported("COLLATE").WithHint("Text sorts by bytes.")
+	}
+	t, err := b.binder.TypeName(def.TypeName)
+	if err == nil && (t.Is(datum.Void) || t.Is(datum.Unknown)) {
+		err = pgerr.New(pgerr.InvalidTableDefinition, "column %q has pseudo-type %s", name, t)
+	}
+	if err == nil && t.IsSystem() {
+		err = pgerr.Unsupported("a column of type %s", t)
+	}
+	return t, err
+}
+
+var errIdentityType = pgerr.New(pgerr.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
+
 func (b *tableBuilder) setDefault(column *catalog.Column, c *pg.Constraint) (err error) {
 	if column.Default != nil || column.Sequence != nil {
 		return pgerr.New(pgerr.SyntaxError, "multiple default values specified for column %q of table %q", column.Name, b.table.Name)
 	}
 	if c.Contype == pg.ConstrType_CONSTR_DEFAULT {
 		column.Default, err = b.binder.Assign(c.RawExpr, nil, bind.Clause{Name: "DEFAULT expressions"}, column.Name, column.Type)
+		if err == nil {
+			column.Default, err = b.withSequences(column.Default)
+		}
 		return err
 	}
 	if !column.Type.IsInteger() {
-		return pgerr.New(pgerr.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
+		return errIdentityType
 	}
-	if column.NotNull, column.Identity = true, catalog.IdentityByDefault; c.GeneratedWhen == "a" {
+	column.NotNull, column.Identity = true, catalog.IdentityByDefault
+	if c.GeneratedWhen == "a" {
 		column.Identity = catalog.IdentityAlways
 	}
-	column.Sequence, err = sequence(c.Options)
+	column.Sequence, err = b.identitySequence(column.Type, c.Options)
 	return err
 }
 
-func sequence(options []*pg.Node) (*catalog.Sequence, error) {
-	numbers := map[string]int64{"increment": 1}
-	for _, item := range options {
-		switch option := item.GetDefElem(); {
-		case option.Defname == "start", option.Defname == "increment", option.Defname == "cache":
-			n, err := strconv.ParseInt(plan.TextOption(option), 10, 64)
-			if err != nil || n == 0 && option.Defname != "start" {
-				return nil, pgerr.New(pgerr.InvalidParameterValue, "invalid %s of a sequence", strings.ToUpper(option.Defname))
-			}
-			numbers[option.Defname] = n
-		case option.Arg != nil && plan.TextOption(option) != "false": // but for NO MINVALUE, NO CYCLE
-			return nil, pgerr.Unsupported("the sequence option %s", strings.ToUpper(option.Defname))
-		}
-	}
-	s := &catalog.Sequence{Start: 1, Increment: numbers["increment"]}
-	if start, given := numbers["start"]; given {
-		s.Start = start
-	} else if s.Increment < 0 {
-		s.Start = -1
-	}
-	return s, nil
-}
-
 func (b *tableBuilder) addConstraint(c constraint) error {
+	if c.Contype >= pg.ConstrType_CONSTR_ATTR_DEFERRABLE && c.Contype <= pg.ConstrType_CONSTR_ATTR_IMMEDIATE {
+		return b.addAttribute(c)
+	}
+	b.previous = c
 	switch c.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
-		condition, err := b.binder.Condition(c.RawExpr, bind.Scope{plan.TableRelation(b.table)}, bind.Clause{Name: "check constraints"})
-		b.table.Checks = append(b.table.Checks, catalog.Check{Name: c.Conname, Expr: condition})
+		condition, err := b.binder.Condition(c.RawExpr, bind.Scope{logical.TableRelation(b.table)}, bind.Clause{Name: "check constraints"})
+		b.table.Checks = append(b.table.Checks, catalog.Check{Name: c.Conname, Expr: condition, State: b.stateOf(c)})
 		return err
 	case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE:
 		return b.addKey(c)
-	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
-		return nil
 	case pg.ConstrType_CONSTR_FOREIGN:
-		return pgerr.Unsupported("a foreign key")
+		return b.addForeignKey(c)
 	case pg.ConstrType_CONSTR_GENERATED:
 		return pgerr.Unsupported("a generated column")
 	case pg.ConstrType_CONSTR_EXCLUSION:
@@ -193,7 +217,15 @@ func (b *tableBuilder) addConstraint(c constraint) error {
 	return errDeferrable
 }
 
-var errDeferrable = pgerr.Unsupported("a deferrable constraint")
+// stateOf returns the state that a new constraint is to have. NOT VALID means nothing in a new table, which has no id yet.
+func (b *tableBuilder) stateOf(c constraint) catalog.ConstraintState {
+	if c.SkipValidation && b.table.ID != 0 {
+		return catalog.NotValid
+	}
+	return catalog.Valid
+}
+
+var errDeferrable = pgerr.Unsupported("a deferrable constraint that is not a foreign key")
 
 func (b *tableBuilder) addKey(c constraint) error {
 	switch {
@@ -201,8 +233,10 @@ func (b *tableBuilder) addKey(c constraint) error {
 		return errDeferrable
 	case c.NullsNotDistinct:
 		return errNullsNotDistinct
-	case c.Indexname != "", c.Indexspace != "":
-		return pgerr.Unsupported("USING INDEX")
+	case c.Indexname != "":
+		return pgerr.New(pgerr.FeatureNotSupported, "cannot use an existing index in CREATE TABLE")
+	case c.Indexspace != "":
+		return pgerr.Unsupported("a tablespace")
 	}
 	names := syntax.Names(c.Keys)
 	if c.column != "" {
@@ -225,15 +259,23 @@ func (b *tableBuilder) addKey(c constraint) error {
 	if err := setOptions(b.table, index, c.Options); err != nil {
 		return err
 	}
-	switch {
-	case !index.Primary:
-		b.table.Indexes = append(b.table.Indexes, index)
-	case b.primaryKey != nil:
-		return pgerr.New(pgerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
-	default:
-		b.primaryKey, index.Include = index, nil // it holds every column anyway
+	if index.Primary {
+		return b.setPrimaryKey(index)
 	}
+	b.table.Indexes = append(b.table.Indexes, index)
 	return nil
+}
+
+func (b *tableBuilder) setPrimaryKey(index *catalog.Index) error {
+	if b.primaryKey != nil {
+		return errSecondPrimaryKey(b.table)
+	}
+	b.primaryKey, index.Include = index, nil // it holds every column anyway
+	return nil
+}
+
+func errSecondPrimaryKey(t *catalog.Table) error {
+	return pgerr.New(pgerr.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", t.Name)
 }
 
 func slotsOf(t *catalog.Table, names []string) (slots []int, err error) {

@@ -3,9 +3,9 @@ package exec
 import (
 	"bytes"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 type group struct {
@@ -29,24 +29,24 @@ func (g *group) merge(partials []byte) (err error) {
 	return nil
 }
 
-// A grouper gathers groups in a hash table. When that outgrows its share of
-// memory, it empties the table into a sorter as partial states, and in the end
-// merges the neighbours that have one key.
+// A grouper gathers groups in a hash table. When that passes its spill
+// threshold, it empties the table into a sorter as partial states, and in the end
+// merges adjacent states with the same key.
 type grouper struct {
-	x      *Execution
-	node   *plan.Aggregate
-	byKey  map[string]*group
-	groups []*group // in the order of arrival
-	held   int      // bytes charged to the execution
-	share  int      // how many of those it takes before it spills
-	spill  *sorter
-	key    []byte
-	row    []datum.Datum
+	x              *Execution
+	node           *plan.Aggregate
+	byKey          map[string]*group
+	groups         []*group // in the order of arrival
+	held           int      // bytes charged to the execution
+	spillThreshold int      // how many of those it takes before it spills
+	spill          *sorter
+	key            []byte
+	row            []datum.Datum
 }
 
 func (x *Execution) aggregate(node *plan.Aggregate) (operator, error) {
 	g := &grouper{
-		x: x, node: node, byKey: map[string]*group{}, share: max(x.Workspace.share(), allowance),
+		x: x, node: node, byKey: map[string]*group{}, spillThreshold: x.spillThreshold(),
 		row: make([]datum.Datum, len(node.Keys)+len(node.Aggregates)),
 	}
 	if len(node.Keys) == 0 { // there is one group even if there are no rows
@@ -73,17 +73,19 @@ func (x *Execution) aggregate(node *plan.Aggregate) (operator, error) {
 }
 
 func (g *grouper) gatherRows() error {
-	values := make([]datum.Datum, len(g.node.Keys))
+	env, values, held := &g.x.Env, make([]datum.Datum, len(g.node.Keys)), 0
 	return g.x.each(g.node.Input, func(row []datum.Datum) error {
-		if err := g.x.evalAll(values, g.node.Keys, row); err != nil {
+		if err := env.EvalRow(values, g.node.Keys, row, &held); err != nil {
 			return err
 		}
 		group, charged := g.find(values)
+		mark := env.Held()
 		for _, state := range group.states {
-			if err := state.Add(&g.x.Env, row); err != nil {
+			if err := state.Add(env, row); err != nil {
 				return err
 			}
 		}
+		env.ReleaseTo(mark)
 		return g.charge(group.stateBytes() - charged)
 	})
 }
@@ -93,6 +95,9 @@ func (g *grouper) gatherPartials() error {
 	s, err := g.x.newScanner(g.node.Input.(*plan.Scan), 0)
 	if err != nil {
 		return err
+	}
+	if s.late != nil {
+		return g.gatherRows()
 	}
 	keys, aggregates := make([]*expr.Expr, len(g.node.Keys)), make([]expr.Aggregate, len(g.node.Aggregates))
 	for i, key := range g.node.Keys {
@@ -104,6 +109,9 @@ func (g *grouper) gatherPartials() error {
 		if aggregates[i], err = call.Map(func(e *expr.Expr) (*expr.Expr, error) { return e.Fold(env) }); err != nil {
 			return err
 		}
+	}
+	if s.node != nil {
+		defer s.charge(g.x.work())
 	}
 	return g.x.Statement.Aggregate(env.Context, &s.request, keys, aggregates, func(values []datum.Datum, partials []byte) error {
 		group, charged := g.find(values)
@@ -126,7 +134,7 @@ func (g *grouper) newGroup(values []datum.Datum) *group {
 }
 
 // find returns the group with the given values, and how much of its states has
-// been charged: for a new group, less than nothing.
+// been charged. For a new group that is negative, so the caller also charges its key.
 func (g *grouper) find(values []datum.Datum) (_ *group, charged int) {
 	g.key = appendKeys(g.key[:0], values)
 	if found := g.byKey[string(g.key)]; found != nil {
@@ -142,9 +150,9 @@ func (g *grouper) find(values []datum.Datum) (_ *group, charged int) {
 }
 
 func (g *grouper) charge(bytes int) error {
-	if g.node.Mergeable && g.held+bytes > g.share || !g.x.memory.tryGrow(bytes) {
+	if g.node.Mergeable && g.held+bytes > g.spillThreshold || !g.x.Env.Memory.TryGrow(bytes) {
 		if !g.node.Mergeable {
-			return g.x.memory.exhausted("grouping")
+			return g.x.Env.Memory.Exhausted("grouping")
 		}
 		return g.spillGroups()
 	}
@@ -156,7 +164,7 @@ func (g *grouper) spillGroups() error {
 	if g.spill == nil {
 		g.spill = g.x.newSorter(0)
 	}
-	g.x.memory.shrink(g.held)
+	g.x.Env.Memory.Shrink(g.held)
 	var value []byte
 	for _, group := range g.groups {
 		g.key, value = appendKeys(g.key[:0], group.values), datum.AppendValues(value[:0], group.values)
@@ -211,5 +219,5 @@ func (g *grouper) result(group *group) (_ []datum.Datum, err error) {
 			return nil, err
 		}
 	}
-	return g.row, g.x.tick()
+	return g.row, g.x.checkpoint()
 }

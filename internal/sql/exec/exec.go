@@ -1,23 +1,28 @@
-// Package exec runs plans. Each node of a plan becomes an operator, from which
-// its parent pulls rows one at a time, so results stream and a portal can be
-// suspended between any two rows. Nothing runs between calls.
+// Package exec is the gateway's Volcano-style executor. Each node of a plan becomes
+// an operator, from which its parent pulls rows one at a time. So results stream,
+// and a portal can be suspended between any two rows. Nothing runs between calls.
 //
-//   - A row, and the strings in it, are good until the operator's next call.
-//   - What an operator keeps is charged to the node's Workspace. Sorts and
-//     most groupings spill to disk; the rest fail with 53200.
+// Invariants:
+//
+//   - A row, and the strings in it, are valid until the operator's next call.
+//   - What an operator keeps, and the values that expressions compute, are charged
+//     to the statement's account in the node's Workspace. Sorts, joins, windows, CTEs
+//     and most groupings spill to disk; the rest fail with 53200.
+//   - An operator is opened once. What has to run again, such as a correlated subquery,
+//     runs in an Execution of its own, which is closed and opened anew (nested.go).
 package exec
 
 import (
 	"context"
 	"fmt"
-	"time"
+	"slices"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // An operator returns its next row, or nil at the end. A row without columns is empty, not nil.
@@ -32,41 +37,107 @@ func (f operatorFunc) next() ([]datum.Datum, error) { return f() }
 
 // An Execution is one run of a plan. Set the exported fields, Start it, and Close it.
 type Execution struct {
-	Env         expr.Env // its Context is set by each call
-	Statement   *table.Statement
-	Workspace   *Workspace
-	Shards      int // of the cluster
-	Autocommit  bool
-	LockTimeout time.Duration
-	Feed        func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
+	Env       expr.Env // its Context is set by each call
+	Statement *table.Statement
+	Workspace *Workspace
+	Shards    int                                          // of the cluster
+	Feed      func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
 
-	root    operator
-	returns bool // somebody looks at the rows of a write
-	memory  account
-	sorters []*sorter
-	counts  map[plan.Node]*int64 // of rows, for EXPLAIN ANALYZE
-	stint   admission.Stint
+	root        operator
+	returns     bool          // the write has a RETURNING clause
+	assigned    int           // bytes reserved for the values of the last row updated
+	columns     []plan.Column // that the client is sent
+	drainedText int           // bytes that Drain has reserved for printing any of its rows
+	owned       []closer
+	timeSlice   admission.TimeSlice
 
-	firstScanner scanner // most plans have no other
+	plan       *plan.Plan
+	parent     *Execution // of a run
+	shared     *shared    // see share
+	ctes       map[*logical.CTE]*cte
+	subqueries map[int]*subquery
+	probeKeys  int         // if it is one of many runs for outer rows, how many keys this one is for
+	hedged     *hedgedJoin // if it runs that operator's first plan
+
+	firstScanner scanner // storage for the first scanner, which saves an allocation
 }
 
-// Start prepares to run p. It reads and writes nothing yet.
+// A closer holds memory, files or scans until its Execution is closed.
+type closer interface{ close() }
+
+func (x *Execution) own(c closer) { x.owned = append(x.owned, c) }
+
+// Start prepares to run p. It may already run the subqueries that scans depend on.
 func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
-	x.Env.Context, x.memory.workspace = ctx, x.Workspace
-	x.returns = p.Columns != nil || p.Copy != nil
-	x.root, err = x.open(p.Root, 0)
+	x.Env.Context, x.Env.Memory = ctx, x.Workspace.Account()
+	x.Statement.EvaluateIn(&x.Env)
+	if err := x.Env.Reserve(p.Bytes); err != nil {
+		return err
+	}
+	x.returns, x.columns = p.Columns != nil || p.Copy != nil, p.Columns
+	if p.Copy != nil && !p.Copy.In {
+		x.columns = p.Copy.Columns
+	}
+	x.plan, x.Env.Subqueries = p, x
+	if len(p.InnerParams) > 0 {
+		x.Env.Params = append(slices.Clip(x.Env.Params[:len(p.Parameters)]), make([]datum.Datum, len(p.InnerParams))...)
+	}
+	x.root, err = x.open(p.Root, demand{})
 	return err
+}
+
+// IsBlindWrite reports whether a plan is likely to write without reading at its snapshot. It can
+// then start while its transaction has commit dependencies: see table.ErrDependent.
+func IsBlindWrite(p *plan.Plan) bool {
+	switch root := p.Root.(type) {
+	case *plan.Modify:
+		return root.ByKey && len(root.Set) > 0
+	case *plan.Insert:
+		_, values := root.Input.(*plan.Values)
+		return values && root.Conflict == nil && len(p.Subplans) == 0
+	}
+	return false
 }
 
 // Next returns the next row, or nil at the end.
 func (x *Execution) Next(ctx context.Context) ([]datum.Datum, error) {
 	x.Env.Context = ctx
-	return x.root.next()
+	x.Statement.EvaluateIn(&x.Env)
+	row, err := x.root.next()
+	if row == nil && err == nil && x.parent == nil {
+		err = x.Statement.ConfirmLocks(ctx)
+	}
+	return row, err
 }
 
-// Drain runs to the end and counts the rows. Next then returns them, cut to the
-// given width. That lets a write finish, and commit, before any row is shown.
-func (x *Execution) Drain(ctx context.Context, width int) (count int64, err error) {
+// Deliver passes a row to send, which prints it.
+func (x *Execution) Deliver(row []datum.Datum, send func([]datum.Datum) error) error {
+	defer x.Env.ReleaseTo(x.Env.Held())
+	if err := x.reserveArrayText(row); err != nil {
+		return err
+	}
+	return send(row)
+}
+
+// reserveArrayText charges the printing of a row's arrays, whose text can be
+// thousands of times as long as they are. It reuses what Drain has reserved.
+func (x *Execution) reserveArrayText(row []datum.Datum) error {
+	bytes := -x.drainedText
+	for i := range x.columns {
+		if t := x.columns[i].Type; t.Array {
+			bytes += datum.MaxTextBytes(t, row[i])
+		}
+	}
+	if bytes <= 0 {
+		return nil
+	}
+	return x.Env.Reserve(bytes)
+}
+
+// Drain runs to the end and counts the rows. Next then returns them from memory.
+// That lets a write finish, and commit, before any row is sent to the client.
+func (x *Execution) Drain(ctx context.Context) (count int64, err error) {
+	width := len(x.columns)
 	var kept []byte
 	for ; ; count++ {
 		row, err := x.Next(ctx)
@@ -76,12 +147,17 @@ func (x *Execution) Drain(ctx context.Context, width int) (count int64, err erro
 		if row == nil {
 			break
 		}
+		held := x.Env.Held()
+		if err := x.reserveArrayText(row); err != nil { // after the commit it would be too late to refuse
+			return 0, err
+		}
+		x.drainedText += x.Env.Held() - held
 		before := cap(kept)
 		kept = datum.AppendValues(kept, row[:width])
 		if count == 0 {
-			continue // the first row is free: if it is from a write in one call, it is too late to refuse
+			continue // the first row is not charged: a pushed-down update has committed, so it must not fail now
 		}
-		if err := x.memory.grow(cap(kept)-before, "RETURNING"); err != nil {
+		if err := x.Env.Memory.Grow(cap(kept)-before, "RETURNING"); err != nil {
 			return 0, err
 		}
 	}
@@ -105,62 +181,92 @@ func replay(rows []byte, width int) operatorFunc {
 // Close frees what the execution holds, and makes it a zero value again.
 func (x *Execution) Close() {
 	if x.Statement == nil {
-		return // it is one already
+		return // it was never started, or is closed already
 	}
-	for _, s := range x.sorters {
-		s.close()
+	for _, c := range x.owned {
+		c.close()
 	}
-	x.memory.close()
+	x.Env.Memory.Close()
 	*x = Execution{}
 }
 
-// open makes the operator for a node. If limit is not 0, no more rows than that will be taken from it.
-func (x *Execution) open(node plan.Node, limit int64) (operator, error) {
-	op, err := x.operatorFor(node, limit)
-	if err != nil || x.counts == nil {
+// A demand says how many rows will be taken from an operator. The zero value is all of them.
+type demand struct {
+	rows   int64 // 0 if it is not known
+	atMost bool  // no more will be taken, so a sort may drop the others; otherwise rows only sizes batches
+}
+
+// expected returns the demand on the input of an operator that may drop rows.
+func (d demand) expected() demand { return demand{rows: d.rows} }
+
+// A rowCount is what EXPLAIN ANALYZE reports of a node.
+type rowCount struct{ rows, runs int64 }
+
+// open makes the operator for a node.
+func (x *Execution) open(node plan.Node, want demand) (operator, error) {
+	op, err := x.operatorFor(node, want)
+	if err != nil || x.shared == nil || x.shared.counts == nil {
 		return op, err
 	}
-	count := new(int64)
-	x.counts[node] = count
+	count := x.shared.counts[node]
+	if count == nil {
+		count = new(rowCount)
+		x.shared.counts[node] = count
+	}
+	count.runs++
 	return operatorFunc(func() ([]datum.Datum, error) {
 		row, err := op.next()
 		if row != nil {
-			*count++
+			count.rows++
 		}
 		return row, err
 	}), nil
 }
 
-func (x *Execution) operatorFor(node plan.Node, limit int64) (operator, error) {
+func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {
 	switch node := node.(type) {
 	case *plan.Scan:
-		return x.scan(node, limit)
+		return x.scan(node, want)
 	case *plan.Values:
 		return x.values(node), nil
-	case *plan.Series:
-		return x.series(node)
-	case *plan.Call:
-		return x.call(node), nil
+	case *plan.Function:
+		return deferred(func() (operator, error) { return x.function(node) }), nil
 	case *plan.Feed:
 		return x.feed(node), nil
 	case *plan.Filter:
-		return x.filter(node)
+		return x.filter(node, want)
 	case *plan.Project:
-		return x.project(node, limit)
+		return x.project(node, want)
+	case *plan.Join:
+		return x.join(node, want)
+	case *plan.Hedge:
+		return x.hedge(node, want)
 	case *plan.Aggregate:
 		return deferred(func() (operator, error) { return x.aggregate(node) }), nil
+	case *plan.Window:
+		return deferred(func() (operator, error) { return x.window(node) }), nil
 	case *plan.Distinct:
-		return x.distinct(node)
+		return x.distinct(node, want)
 	case *plan.Sort:
-		return deferred(func() (operator, error) { return x.sort(node, limit) }), nil
-	case *plan.Lock:
-		return x.lock(node)
+		return deferred(func() (operator, error) { return x.sort(node, want) }), nil
 	case *plan.Limit:
 		return x.limit(node)
+	case *plan.Append:
+		return x.append(node, want)
+	case *plan.With:
+		return x.with(node, want)
+	case *plan.CTEScan:
+		return x.cteScan(node), nil
+	case *plan.Recursion:
+		return x.recursion(node)
+	case *plan.Lock:
+		return x.lock(node, want)
 	case *plan.Insert:
 		return x.insert(node)
 	case *plan.Modify:
 		return x.modify(node)
+	case *plan.ModifyJoined:
+		return x.modifyJoined(node)
 	case *plan.Explain:
 		return deferred(func() (operator, error) { return x.explain(node) }), nil
 	}
@@ -182,10 +288,11 @@ func deferred(start func() (operator, error)) operatorFunc {
 
 // each calls visit with every row of a node.
 func (x *Execution) each(node plan.Node, visit func(row []datum.Datum) error) error {
-	input, err := x.open(node, 0)
+	input, err := x.open(node, demand{})
 	for err == nil {
 		var row []datum.Datum
-		if row, err = input.next(); row == nil || err != nil {
+		row, err = input.next()
+		if row == nil || err != nil {
 			break
 		}
 		err = visit(row)
@@ -193,26 +300,6 @@ func (x *Execution) each(node plan.Node, visit func(row []datum.Datum) error) er
 	return err
 }
 
-// tick is called for each row that is made, not read from a table. It notices a
-// cancellation soon enough, and has a long statement give way on a crowded node.
-func (x *Execution) tick() error { return x.stint.Step(x.Env.Context) }
-
-// evalAll evaluates exprs into the start of dst.
-func (x *Execution) evalAll(dst []datum.Datum, exprs []*expr.Expr, row []datum.Datum) (err error) {
-	for i, e := range exprs {
-		if dst[i], err = e.Eval(&x.Env, row); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
-
-// locking returns the context for a call that may wait for locks.
-func (x *Execution) locking() (context.Context, context.CancelFunc) {
-	if x.LockTimeout == 0 {
-		return x.Env.Context, func() {}
-	}
-	return context.WithTimeoutCause(x.Env.Context, x.LockTimeout, errLockTimeout)
-}
+// checkpoint is called for each row that the gateway produces without reading a table.
+// It notices cancellation, and makes a long statement yield the CPU on a busy node.
+func (x *Execution) checkpoint() error { return x.timeSlice.Step(x.Env.Context) }

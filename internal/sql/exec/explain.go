@@ -1,14 +1,19 @@
 package exec
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A step is a node as EXPLAIN shows it.
@@ -17,23 +22,43 @@ type step struct {
 	details []string
 	slots   []string // how to print a reference to each slot of its rows
 	inputs  []*step
+	label   bool // it is no node, but says what its input is
+}
+
+// An explainer describes the plan of an Execution.
+type explainer struct {
+	*Execution
+	node    *plan.Explain
+	qualify bool         // columns are shown with their tables
+	shown   map[int]bool // the subplans that have been described
+	pending []int        // those that the current step has mentioned
+	err     error        // why it has stopped printing expressions
 }
 
 func (x *Execution) explain(node *plan.Explain) (operator, error) {
 	began := time.Now()
 	if node.Analyze {
-		x.counts = map[plan.Node]*int64{}
-		x.Autocommit = false // no write in one call: making the lines can still fail
+		x.share().counts = map[plan.Node]*rowCount{}
 		if err := x.each(node.Input, func([]datum.Datum) error { return nil }); err != nil {
 			return nil, err
 		}
 	}
-	took := time.Since(began)
-	top, err := x.describe(node.Input)
-	if err != nil {
+	took, work := time.Since(began), x.Statement.Work()
+	// Without these, folding leaves the subqueries and the parameters that operators set as they are.
+	x.Env.Subqueries, x.Env.Params = nil, x.Env.Params[:len(x.plan.Parameters)]
+	e := &explainer{Execution: x, node: node, qualify: len(x.plan.Uses) > 1, shown: map[int]bool{}}
+	top, err := e.describe(node.Input)
+	if err := cmp.Or(err, e.err); err != nil {
+		return nil, err
+	}
+	if err := x.Env.Reserve(top.indentation(0)); err != nil {
 		return nil, err
 	}
 	lines := top.appendLines(nil, "", "")
+	if node.Analyze && node.Costs {
+		lines = append(lines, fmt.Sprintf("Work: cost=%.0f calls=%d requests=%d entries=%d fetches=%d shards=%d",
+			work.Cost(), work.Calls, work.Requests, work.Entries, work.Fetches, work.Shards))
+	}
 	if node.Analyze {
 		lines = append(lines, fmt.Sprintf("Execution Time: %.3f ms", took.Seconds()*1000))
 	}
@@ -41,69 +66,211 @@ func (x *Execution) explain(node *plan.Explain) (operator, error) {
 	for i, line := range lines {
 		rows[i] = []datum.Datum{datum.NewText(line)}
 	}
-	return listed(rows), nil
+	return fromRows(rows), nil
 }
 
-func (x *Execution) describe(node plan.Node) (s *step, err error) {
+// stepBytes is about what a step takes.
+const stepBytes = 1 << 10
+
+func (x *explainer) describe(node plan.Node) (s *step, err error) {
 	s = &step{}
-	for _, node := range plan.Inputs(node) {
+	for _, node := range node.Inputs() {
 		input, err := x.describe(node)
 		if err != nil {
 			return nil, err
 		}
-		s.inputs, s.slots = append(s.inputs, input), append(s.slots, input.slots...)
+		s.inputs = append(s.inputs, input)
 	}
+	if len(s.inputs) > 0 {
+		s.slots = s.inputs[0].slots
+	}
+	if err := cmp.Or(x.Env.Reserve(stepBytes), x.describeNode(s, node)); err != nil {
+		return nil, err
+	}
+	if s.title != "" {
+		s.title += x.figures(node)
+	}
+	pending := x.pending
+	x.pending = nil
+	for _, index := range pending {
+		sub, err := x.describe(x.plan.Subplans[index].Root)
+		if err != nil {
+			return nil, err
+		}
+		s.inputs = append(s.inputs, &step{title: fmt.Sprint("SubPlan ", index+1), inputs: []*step{sub}, label: true})
+	}
+	return s, nil
+}
+
+// figures returns what was expected of a node, and what it did.
+func (x *explainer) figures(node plan.Node) (text string) {
+	if e := node.Estimated(); x.node.Costs {
+		text = fmt.Sprintf("  (cost=%.2f..%.2f rows=%.0f)", e.Startup, e.Cost, e.Rows)
+	}
+	switch count := x.share().counts[node]; {
+	case count == nil:
+	case count.runs > 1:
+		text += fmt.Sprintf(" (actual rows=%d loops=%d)", (count.rows+count.runs/2)/count.runs, count.runs)
+	default:
+		text += fmt.Sprintf(" (actual rows=%d)", count.rows)
+	}
+	return text
+}
+
+func (x *explainer) describeNode(s *step, node plan.Node) error {
 	switch node := node.(type) {
 	case *plan.Scan:
-		err = x.describeScan(s, node)
+		return x.describeScan(s, node)
 	case *plan.Values:
-		s.title = "Values Scan"
-		for i := range node.Rows[0] {
-			s.slots = append(s.slots, fmt.Sprint("column", i+1))
-		}
-		if len(node.Rows) == 1 {
-			s.title = "Result"
-		}
-	case *plan.Series:
-		s.title, s.slots = "Function Scan on generate_series", []string{"generate_series"}
-	case *plan.Call:
-		s.title = "Function Scan on " + node.Source.Name
-		for _, column := range node.Source.Columns {
-			s.slots = append(s.slots, column.Name)
-		}
+		x.describeValues(s, node)
+	case *plan.Function:
+		describeFunction(s, node)
+	case *plan.CTEScan:
+		s.title, s.slots = "CTE Scan on "+expr.QuoteIdentifier(node.Of.Name), namesOf(expr.QuoteIdentifier(node.Of.Name)+".", node.Of.Columns)
 	case *plan.Filter:
 		s.title = "Filter"
 		s.detail("Filter", x.show(s.slots, node.Condition)...)
 	case *plan.Project:
 		s.slots = x.show(s.slots, node.Exprs...)
+	case *plan.Join:
+		x.describeJoin(s, node)
+	case *plan.Hedge:
+		if first := s.inputs[0].shown(); x.share().counts[node.Fallback] != nil {
+			first.inputs = append(first.inputs, &step{title: "Fell back on", inputs: s.inputs[1:], label: true})
+		}
+		s.inputs = s.inputs[:1:1]
 	case *plan.Aggregate:
 		x.describeAggregate(s, node)
+	case *plan.Window:
+		s.title, s.slots = "WindowAgg", slices.Clip(s.slots)
+		for _, call := range node.Definition.Calls {
+			s.slots = append(s.slots, call.Name+"() OVER (?)")
+		}
 	case *plan.Distinct:
 		s.title = "Unique"
 	case *plan.Sort:
 		s.title = "Sort"
 		s.detail("Sort Key", x.showOrder(s.slots, node.Keys)...)
-	case *plan.Lock:
-		s.title = "LockRows"
 	case *plan.Limit:
 		s.title = "Limit"
+	case *plan.Append:
+		s.title, s.slots = "Append", s.slots[:node.Width]
+	case *plan.Recursion:
+		s.title = "Recursive Union"
+	case *plan.With:
+		main := s.inputs[0].shown()
+		for i, cte := range node.CTEs {
+			main.inputs = append(main.inputs, &step{title: "CTE " + expr.QuoteIdentifier(cte.Of.Name), inputs: s.inputs[i+1 : i+2], label: true})
+		}
+		s.inputs = s.inputs[:1:1]
+	case *plan.Lock:
+		s.title = "LockRows"
 	case *plan.Insert:
 		describeInsert(s, node)
 	case *plan.Modify:
-		if s.title = "Update on "; len(node.Set) == 0 {
-			s.title = "Delete on "
-		}
-		s.title += expr.QuoteIdentifier(node.Scan.Table.Name)
+		x.describeModify(s, node.Scan.Table, node.Set)
 		s.detail("Filter", x.show(s.slots, node.Condition)...)
+	case *plan.ModifyJoined:
+		x.describeModify(s, node.Input.Targets[0].Table, node.Set)
 	}
-	if count := x.counts[node]; count != nil && s.title != "" {
-		s.title += fmt.Sprintf(" (actual rows=%d)", *count)
+	return nil
+}
+
+// shown returns the first step from s down that has a line.
+func (s *step) shown() *step {
+	for s.title == "" && len(s.inputs) > 0 {
+		s = s.inputs[0]
 	}
-	return s, err
+	return s
+}
+
+func (x *explainer) describeValues(s *step, node *plan.Values) {
+	s.title = "Values Scan"
+	for i := range node.Lists[0] {
+		s.slots = append(s.slots, fmt.Sprint("column", i+1))
+	}
+	if len(node.Lists) == 1 {
+		s.title = "Result"
+	}
+}
+
+func describeFunction(s *step, node *plan.Function) {
+	s.title = "Function Scan on " + node.Calls[0].Name
+	for _, call := range node.Calls {
+		s.slots = append(s.slots, namesOf("", call.Columns)...)
+	}
+	if node.Ordinality {
+		s.slots = append(s.slots, "ordinality")
+	}
+}
+
+func namesOf(prefix string, columns []plan.Column) (names []string) {
+	for _, column := range columns {
+		names = append(names, prefix+column.Name)
+	}
+	return names
+}
+
+func (x *explainer) describeModify(s *step, t *catalog.Table, set []logical.Assignment) {
+	s.title = "Update on "
+	if len(set) == 0 {
+		s.title = "Delete on "
+	}
+	s.title += expr.QuoteIdentifier(t.Name)
+	for _, assignment := range set {
+		x.noteSubplans(assignment.Value)
+	}
+}
+
+var joinKinds = [...]string{
+	logical.InnerJoin: "", logical.LeftJoin: " Left", logical.FullJoin: " Full", logical.RightJoin: " Right",
+	logical.SemiJoin: " Semi", logical.AntiJoin: " Anti",
+}
+
+// describeJoin leaves out the plan that a join turns to when its probes cost too much, unless it did.
+func (x *explainer) describeJoin(s *step, node *plan.Join) {
+	method, label := "Hash", "Hash Cond"
+	switch {
+	case node.Batched:
+		method, label = "Lookup", "Lookup Cond"
+	case node.Probe != nil || len(node.OuterKeys) == 0:
+		method, label = "Nested Loop", "Join Cond"
+	}
+	s.title = method + joinKinds[node.Kind] + " Join"
+	outer, inner := s.inputs[0].slots[:node.OuterWidth], s.inputs[1].slots[:node.InnerWidth]
+	s.slots = slices.Concat(outer, inner)
+	keys := x.show(outer, node.OuterKeys...)
+	for i, key := range x.show(inner, node.InnerKeys...) {
+		keys[i] = "(" + keys[i] + " = " + key + ")"
+	}
+	s.detail(label, keys...)
+	s.detail("Join Filter", x.show(s.slots, node.Condition)...)
+	if len(s.inputs) == 3 {
+		s.inputs[2] = &step{title: "Switched to a hash join with", inputs: []*step{s.inputs[2]}, label: true}
+		if x.share().counts[node.Inner] == nil {
+			s.inputs = s.inputs[:2]
+		}
+	}
+}
+
+// indentation returns at least the bytes of blanks that appendLines makes for s and its inputs. They
+// grow with the square of the plan's height.
+func (s *step) indentation(indent int) (bytes int) {
+	if s.title != "" {
+		indent += len("->  ") + 2
+		bytes = indent * (2 + len(s.details))
+	}
+	for _, input := range s.inputs {
+		bytes += input.indentation(indent)
+	}
+	return bytes
 }
 
 // appendLines prints s and its inputs. arrow is empty for the topmost step that is shown.
 func (s *step) appendLines(lines []string, indent, arrow string) []string {
+	if s.label {
+		arrow = ""
+	}
 	if s.title != "" {
 		lines = append(lines, indent+arrow+s.title)
 		indent, arrow = indent+strings.Repeat(" ", len(arrow)+2), "->  "
@@ -123,13 +290,25 @@ func (s *step) detail(label string, items ...string) {
 	}
 }
 
-func (x *Execution) describeScan(s *step, node *plan.Scan) error {
-	scanner, err := x.newScanner(node, 0)
+func (x *explainer) describeScan(s *step, node *plan.Scan) (err error) {
+	// Which shards are asked is not known if the keys come from a join or a subquery.
+	keysKnown := node.IsFull() || !node.Where.Contains(func(e *expr.Expr) bool {
+		return e.Op == expr.Subquery || e.Op == expr.Param && e.Index >= len(x.Env.Params)
+	})
+	request := table.Scan{Table: node.Table, Index: node.Index, Columns: node.Columns, Filter: node.Filter}
+	if keysKnown {
+		scanner, err := x.newScanner(node, 0)
+		if err != nil {
+			return err
+		}
+		request = scanner.request
+	}
+	request.Whole = node.Whole || node.Locks
+	request.Limit = int64(min(node.Limit, math.MaxInt32))
+	access, err := x.Statement.Explain(x.Env.Context, &request)
 	if err != nil {
 		return err
 	}
-	scanner.request.Whole = node.Whole || node.Locks
-	access := x.Statement.Explain(&scanner.request)
 	switch index := expr.QuoteIdentifier(node.Index.Name); {
 	case node.Index.Primary && node.IsFull() && !node.Ordered:
 		s.title = "Seq Scan"
@@ -139,14 +318,42 @@ func (x *Execution) describeScan(s *step, node *plan.Scan) error {
 		s.title = "Index Scan using " + index
 	}
 	s.title += " on " + expr.QuoteIdentifier(node.Table.Name)
+	if node.Alias != node.Table.Name {
+		s.title += " " + expr.QuoteIdentifier(node.Alias)
+	}
 	s.slots = columnNames(node.Table)
 	s.detail("Index Cond", x.show(s.slots, expr.NewAnd(node.Conditions...))...)
-	s.detail("Filter", x.show(s.slots, scanner.request.Filter)...)
+	s.detail("Filter", x.show(s.slots, request.Filter)...)
 	if node.Reverse {
 		s.detail("Direction", "backward")
 	}
-	s.detail("Shards", fmt.Sprintf("%d of %d", access.Shards, x.Shards))
+	if keysKnown {
+		describeShards(s, node, access, x.Shards)
+	}
+	if node.Fallback != nil {
+		s.inputs[0] = &step{title: "Fell back on", inputs: []*step{s.inputs[0]}, label: true}
+		if x.share().counts[node.Fallback] == nil {
+			s.inputs = nil
+		}
+	}
+	for slot := 0; slot < len(s.slots) && x.qualify; slot++ {
+		s.slots[slot] = expr.QuoteIdentifier(node.Alias) + "." + s.slots[slot]
+	}
 	return nil
+}
+
+// describeShards also suggests routing by range, for a short ordered scan that asks many shards.
+func describeShards(s *step, node *plan.Scan, access table.Access, all int) {
+	text := fmt.Sprintf("%d of %d", access.Shards, all)
+	if access.AtFirst {
+		text += " at first"
+	}
+	s.detail("Shards", text)
+	index := node.Index
+	short := node.Ordered && node.Limit > 0 && node.Limit <= catalog.BucketEntries
+	if short && access.Shards > table.MaxWindowShards && index.CanRange() && !index.Ranged() && !index.Local && !node.FixesFirstKey() {
+		s.detail("Hint", fmt.Sprintf("%s would make this ask %d shards", index.RangeOption(node.Table), table.MaxWindowShards))
+	}
 }
 
 func columnNames(t *catalog.Table) []string {
@@ -157,8 +364,9 @@ func columnNames(t *catalog.Table) []string {
 	return names
 }
 
-func (x *Execution) describeAggregate(s *step, node *plan.Aggregate) {
-	if s.title = "HashAggregate"; len(node.Keys) == 0 {
+func (x *explainer) describeAggregate(s *step, node *plan.Aggregate) {
+	s.title = "HashAggregate"
+	if len(node.Keys) == 0 {
 		s.title = "Aggregate"
 	}
 	keys := x.show(s.slots, node.Keys...)
@@ -167,7 +375,11 @@ func (x *Execution) describeAggregate(s *step, node *plan.Aggregate) {
 		s.detail("Partial", "on the shards")
 	}
 	for _, call := range node.Aggregates {
-		keys = append(keys, withSlots(s.slots, call.SQL))
+		_, _ = call.Map(func(e *expr.Expr) (*expr.Expr, error) {
+			x.reserveText(s.slots, e)
+			return e, nil
+		})
+		keys = append(keys, x.withSlots(s.slots, call.SQL))
 	}
 	s.slots = keys
 }
@@ -190,35 +402,58 @@ func describeInsert(s *step, node *plan.Insert) {
 }
 
 // show prints the expressions that are not nil, with the values of their parameters.
-func (x *Execution) show(slots []string, exprs ...*expr.Expr) (texts []string) {
+func (x *explainer) show(slots []string, exprs ...*expr.Expr) (texts []string) {
+	slots = slices.Concat(slots, x.plan.InnerParams)
 	for _, e := range exprs {
 		if folded, err := e.Fold(&x.Env); err == nil {
 			e = folded
 		}
 		if e != nil {
-			texts = append(texts, withSlots(slots, e.SQL))
+			x.noteSubplans(e)
+			e = e.Rewrite(func(part *expr.Expr) *expr.Expr {
+				if part.Op != expr.Param || part.Index < len(x.Env.Params) {
+					return nil
+				}
+				return expr.NewColumn(len(slots)-len(x.plan.InnerParams)+part.Index-len(x.Env.Params), part.Type)
+			})
+			x.reserveText(slots, e)
+			texts = append(texts, x.withSlots(slots, e.SQL))
 		}
 	}
 	return texts
 }
 
-func (x *Execution) showOrder(slots []string, keys []plan.SortKey) (texts []string) {
+// noteSubplans has the subplans in e shown under the current step, unless they are shown elsewhere.
+func (x *explainer) noteSubplans(e *expr.Expr) {
+	e.Walk(func(part *expr.Expr) bool {
+		if part.Op == expr.Subquery && !x.shown[part.Index] {
+			x.shown[part.Index], x.pending = true, append(x.pending, part.Index)
+		}
+		return true
+	})
+}
+
+func (x *explainer) showOrder(slots []string, keys []expr.SortKey) (texts []string) {
 	for _, key := range keys {
-		text := x.show(slots, key.Expr)[0]
-		if key.Order.Desc {
-			text += " DESC"
-		}
-		if key.Order.NullsFirst != key.Order.Desc {
-			text += map[bool]string{true: " NULLS FIRST", false: " NULLS LAST"}[key.Order.NullsFirst]
-		}
-		texts = append(texts, text)
+		texts = append(texts, x.show(slots, key.Expr)[0]+key.Order.String())
 	}
 	return texts
+}
+
+// reserveText charges the printing of e. A slot stands for the text of an
+// expression, so the text can double with each subquery.
+func (x *explainer) reserveText(slots []string, e *expr.Expr) {
+	if e != nil && x.err == nil {
+		x.err = x.Env.Reserve(e.PrintCost(func(slot int) int { return len(slots[slot]) }))
+	}
 }
 
 // withSlots prints an expression whose slots stand for SQL text. The printer
 // quotes what it takes for names, so it is given markers to be replaced.
-func withSlots(slots []string, print func(name func(slot int) string) string) string {
+func (x *explainer) withSlots(slots []string, print func(name func(slot int) string) string) string {
+	if x.err != nil {
+		return ""
+	}
 	var pairs []string
 	text := print(func(slot int) string {
 		marker := fmt.Sprint("\x00", slot)

@@ -3,9 +3,9 @@ package exec
 import (
 	"slices"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
 )
 
 // ON CONFLICT locks its rows in batches, of at most this many rows or bytes.
@@ -20,12 +20,13 @@ type inserter struct {
 	node    *plan.Insert
 	input   operator
 	row     []datum.Datum
+	held    int             // bytes reserved for row
 	batch   [][]datum.Datum // proposed rows whose locks are held
 	drained bool
 }
 
 func (x *Execution) insert(node *plan.Insert) (operator, error) {
-	input, err := x.open(node.Input, 0)
+	input, err := x.open(node.Input, demand{})
 	return &inserter{x: x, node: node, input: input, row: make([]datum.Datum, len(node.Row))}, err
 }
 
@@ -38,7 +39,8 @@ func (in *inserter) next() ([]datum.Datum, error) {
 		case row == nil:
 			return nil, in.x.finishWrites()
 		}
-		if row, err = in.write(row); row != nil || err != nil {
+		row, err = in.write(row)
+		if row != nil || err != nil {
 			return row, err
 		}
 	}
@@ -50,13 +52,14 @@ func (in *inserter) propose() ([]datum.Datum, error) {
 		return nil, nil
 	}
 	given, err := in.input.next()
-	if in.drained = given == nil; in.drained || err != nil {
+	in.drained = given == nil
+	if in.drained || err != nil {
 		return nil, err
 	}
-	if err := in.x.evalAll(in.row, in.node.Row, given); err != nil {
+	if err := in.x.Env.EvalRow(in.row, in.node.Row, given, &in.held); err != nil {
 		return nil, err
 	}
-	return in.row, in.x.checkRow(in.node.Table, in.row)
+	return in.row, in.node.Table.CheckRow(&in.x.Env, in.row, nil)
 }
 
 func (in *inserter) nextProposed() (row []datum.Datum, err error) {
@@ -81,19 +84,12 @@ func (in *inserter) fillBatch() error {
 		if row == nil {
 			break
 		}
-		kept := make([]datum.Datum, len(row))
-		for i, value := range row {
-			kept[i] = value.Clone()
-			bytes += value.Size()
-		}
-		in.batch = append(in.batch, kept)
+		in.batch, bytes = append(in.batch, cloneRow(row)), bytes+sizeOf(row)
 	}
 	if len(in.batch) < 2 {
 		return nil
 	}
-	ctx, cancel := in.x.locking()
-	defer cancel()
-	return in.x.Statement.Reserve(ctx, in.node.Table, in.node.Conflict.Arbiters, in.batch)
+	return in.x.Statement.Reserve(in.x.Env.Context, in.node.Table, in.node.Conflict.Arbiters, in.batch)
 }
 
 // write returns the row that RETURNING reads, or nil if nothing was written.
@@ -102,9 +98,7 @@ func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	if conflict == nil {
 		return row, in.x.Statement.Insert(t, row)
 	}
-	ctx, cancel := in.x.locking()
-	defer cancel()
-	old, own, err := in.x.Statement.Conflict(ctx, t, conflict.Arbiters, row)
+	old, own, err := in.x.Statement.Conflict(in.x.Env.Context, t, conflict.Arbiters, row)
 	switch {
 	case err != nil:
 		return nil, err

@@ -1,73 +1,147 @@
 package exec
 
 import (
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"strings"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// A scanner is the operator of a plan.Scan. It has room for all that a read by key needs.
+// A scanner is the operator of a plan.Scan. Its arrays let a point read run without allocating.
 type scanner struct {
 	x       *Execution
 	request table.Scan
 	rows    table.Rows
 	ranges  [1]table.Range
 	key     [2]datum.Datum
+	// late is a filter that the gateway applies, because a subquery in it has failed. As in
+	// PostgreSQL, that is an error only if the subquery's value is needed for some row.
+	late *expr.Expr
+
+	node  *plan.Scan // nil if its work is not watched
+	spent float64
+	tally *tally
 }
+
+func (s *scanner) close() { s.rows.Close() }
 
 // newScanner turns a node into a request, with this execution's parameters.
 func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err error) {
-	if s = &x.firstScanner; s.x != nil {
+	s = &x.firstScanner
+	if s.x != nil {
 		s = new(scanner)
 	}
 	s.x, s.request = x, table.Scan{
 		Table: node.Table, Index: node.Index, Columns: node.Columns,
 		Ordered: node.Ordered, Reverse: node.Reverse, Whole: node.Whole, Limit: limit,
 	}
+	if node.Expected > 0 {
+		s.node = node
+	}
 	if s.request.Ranges, err = node.AppendRanges(s.ranges[:0], s.key[:0], &x.Env); err != nil {
 		return nil, err
 	}
-	if s.request.Filter, err = node.Filter.Fold(&x.Env); err != nil {
+	if err := x.reserveKeys(s.request.Ranges); err != nil {
 		return nil, err
 	}
+	if s.request.Filter, err = node.Filter.Fold(&x.Env); err != nil {
+		if !mayBeUnneeded(node.Filter, err) {
+			return nil, err
+		}
+		s.late = node.Filter
+	}
+	if x.parent != nil {
+		x.own(s)
+	}
 	if filter := s.request.Filter; filter != nil && filter.Op == expr.Const {
-		if s.request.Filter = nil; !filter.Value.Bool() {
+		s.request.Filter = nil
+		if !filter.Value.Bool() {
 			s.request.Ranges = nil
 		}
 	}
 	return s, nil
 }
 
-func (x *Execution) scan(node *plan.Scan, limit int64) (operator, error) {
-	s, err := x.newScanner(node, limit)
+// mayBeUnneeded reports whether folding e may have failed in a subquery that no row would have reached.
+func mayBeUnneeded(e *expr.Expr, err error) bool {
+	code := pgerr.From(err).Code
+	return logical.HasSubquery(e) && (code == pgerr.CardinalityViolation || strings.HasPrefix(string(code), "22"))
+}
+
+// reserveKeys charges the long keys that ranges will be encoded as. Thousands of
+// ranges can share one large value.
+func (x *Execution) reserveKeys(ranges []table.Range) error {
+	const shortKey = 256
+	for i := range ranges {
+		r, bytes := &ranges[i], 0
+		for _, values := range [...][]datum.Datum{r.Equal, r.Low.Values, r.High.Values} {
+			for _, value := range values {
+				bytes += len(value.Text())
+			}
+		}
+		if bytes <= shortKey {
+			continue
+		}
+		copies := 3
+		if bytes > codec.MaxKeyBytes { // each shard may be sent one
+			copies += x.Shards
+		}
+		if err := x.Env.Reserve(copies * bytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
+	s, err := x.newScanner(node, want.rows)
 	if err != nil {
 		return nil, err
 	}
-	return s, s.start(node)
+	if s.late != nil && !node.Locks {
+		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Holds(&x.Env, row) }), s.start(node, nil)
+	}
+	if node.Fallback != nil {
+		return s.hedged(node, want), s.start(node, nil)
+	}
+	return s, s.start(node, nil)
 }
 
-func (s *scanner) start(node *plan.Scan) (err error) {
+// start opens the scan. If it locks rows, residual is the part of their condition
+// that is not in the node.
+func (s *scanner) start(node *plan.Scan, residual *expr.Expr) (err error) {
 	if node.Locks {
-		if s.request.Lock, err = s.x.lockingOf(node); err != nil {
+		if s.request.Lock, err = s.locking(node, residual); err != nil {
 			return err
 		}
+		s.request.Residual = s.request.Lock.Residual
 	}
 	return s.rows.Open(s.x.Statement, &s.request)
 }
 
-func (x *Execution) lockingOf(node *plan.Scan) (*table.Locking, error) {
-	recheck, err := node.Where.Fold(&x.Env)
-	return &table.Locking{Wait: node.Wait, Recheck: recheck}, err
+func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking, error) {
+	x, where := s.x, node.Where
+	if s.late != nil {
+		where, residual = nil, expr.NewAnd(where, residual)
+	}
+	recheck, err := where.Fold(&x.Env)
+	locking := &table.Locking{Wait: node.Wait, Recheck: recheck}
+	if residual != nil {
+		locking.Residual = func(row []datum.Datum) (bool, error) { return residual.Holds(&x.Env, row) }
+	}
+	return locking, err
 }
 
 func (s *scanner) nextRow() (*table.Row, error) {
-	if s.request.Lock == nil {
-		return s.rows.Next(s.x.Env.Context)
+	if s.node != nil {
+		defer s.charge(s.x.work())
 	}
-	ctx, cancel := s.x.locking()
-	defer cancel()
-	return s.rows.Next(ctx)
+	return s.rows.Next(s.x.Env.Context)
 }
 
 func (s *scanner) next() ([]datum.Datum, error) {
@@ -76,37 +150,4 @@ func (s *scanner) next() ([]datum.Datum, error) {
 		return nil, err
 	}
 	return row.Values, nil
-}
-
-// lock finds each row again by its primary key. That way nothing but values has
-// to survive a sort, and no row is locked before it is wanted.
-func (x *Execution) lock(node *plan.Lock) (operator, error) {
-	input, err := x.open(node.Input, 0)
-	if err != nil {
-		return nil, err
-	}
-	locking, err := x.lockingOf(node.Scan)
-	primary := node.Scan.Table.Primary()
-	return operatorFunc(func() ([]datum.Datum, error) {
-		for {
-			row, err := input.next()
-			if row == nil || err != nil {
-				return nil, err
-			}
-			var key table.Range
-			for _, part := range primary.Keys {
-				key.Equal = append(key.Equal, row[part.Expr.Index])
-			}
-			s := &scanner{x: x, request: table.Scan{
-				Table: node.Scan.Table, Index: primary, Ranges: []table.Range{key},
-				Filter: locking.Recheck, Lock: locking, // a row locked by key is not read first, so only filtered
-			}}
-			if err := s.rows.Open(x.Statement, &s.request); err != nil {
-				return nil, err
-			}
-			if row, err = s.next(); row != nil || err != nil {
-				return row, err
-			}
-		}
-	}), err
 }

@@ -4,26 +4,34 @@ import (
 	"bytes"
 	"slices"
 
-	"ledgerline/internal/admission"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/extsort"
+	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/storage/extsort"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-func (x *Execution) sort(node *plan.Sort, limit int64) (operator, error) {
+func (x *Execution) sort(node *plan.Sort, want demand) (operator, error) {
+	var limit int64
+	if want.atMost {
+		limit = want.rows
+	}
 	var (
-		sorter     = x.newSorter(limit)
-		key, value []byte
-		width      int
+		sorter      = x.newSorter(limit)
+		key, value  []byte
+		width, held int
 	)
+	exprs, parts := make([]*expr.Expr, len(node.Keys)), make([]datum.Datum, len(node.Keys))
+	for i, by := range node.Keys {
+		exprs[i] = by.Expr
+	}
 	err := x.each(node.Input, func(row []datum.Datum) error {
+		if err := x.Env.EvalRow(parts, exprs, row, &held); err != nil {
+			return err
+		}
 		key = key[:0]
-		for _, by := range node.Keys {
-			part, err := by.Expr.Eval(&x.Env, row)
-			if err != nil {
-				return err
-			}
-			key = datum.AppendKey(key, part, by.Order)
+		for i, by := range node.Keys {
+			key = datum.AppendKey(key, parts[i], by.Order)
 		}
 		if sorter.isBeyondLimit(key) {
 			return nil
@@ -46,12 +54,12 @@ func (x *Execution) sort(node *plan.Sort, limit int64) (operator, error) {
 }
 
 const (
-	// smallSort is how much a sorter keeps by itself. Most sorts are smaller,
+	// smallSort is how many bytes a sorter sorts without an external sorter. Most sorts are smaller,
 	// and must not each set aside the memory of an external one.
 	smallSort = 1 << 20
-	// leastSortMemory is what an external sort cannot do without.
-	leastSortMemory = 512 << 10
-	recordBytes     = 48 // of a record's two slice headers
+	// minSortMemory is the least memory that an external sort needs.
+	minSortMemory = 512 << 10
+	recordBytes   = 48 // of a record's two slice headers
 )
 
 type record struct{ key, value []byte }
@@ -59,7 +67,7 @@ type record struct{ key, value []byte }
 func (r record) size() int { return len(r.key) + len(r.value) + recordBytes }
 
 // A sorter sorts records by key, stably. If only the first few are wanted, it
-// keeps few more than that.
+// is a top-N sort, and keeps at most twice that many.
 type sorter struct {
 	x        *Execution
 	limit    int    // 0 = all
@@ -72,7 +80,7 @@ type sorter struct {
 
 func (x *Execution) newSorter(limit int64) *sorter {
 	s := &sorter{x: x, limit: int(limit)}
-	x.sorters = append(x.sorters, s)
+	x.own(s)
 	return s
 }
 
@@ -81,7 +89,7 @@ func (s *sorter) isBeyondLimit(key []byte) bool {
 }
 
 func (s *sorter) add(key, value []byte) error {
-	if size := (record{key, value}).size(); s.external == nil && s.held+size <= smallSort && s.x.memory.tryGrow(size) {
+	if size := (record{key, value}).size(); s.external == nil && s.held+size <= smallSort && s.x.Env.Memory.TryGrow(size) {
 		both := slices.Concat(key, value)
 		s.records, s.held = append(s.records, record{both[:len(key)], both[len(key):]}), s.held+size
 		if s.limit > 0 && len(s.records) > 2*s.limit {
@@ -103,22 +111,22 @@ func (s *sorter) prune() {
 	s.sortRecords()
 	for _, r := range s.records[s.limit:] {
 		s.held -= r.size()
-		s.x.memory.shrink(r.size())
+		s.x.Env.Memory.Shrink(r.size())
 	}
 	s.records = slices.Delete(s.records, s.limit, len(s.records))
 	s.cutoff = s.records[s.limit-1].key
 }
 
-// goExternal hands the records to an external sorter, with what memory there is.
+// goExternal hands the records to an external sorter, with as much memory as is available.
 func (s *sorter) goExternal() error {
 	if s.external != nil {
 		return nil
 	}
-	s.x.memory.shrink(s.held)
-	for s.held = max(s.x.Workspace.share(), leastSortMemory); !s.x.memory.tryGrow(s.held); s.held /= 2 {
-		if s.held/2 < leastSortMemory {
+	s.x.Env.Memory.Shrink(s.held)
+	for s.held = max(s.x.Workspace.spillThreshold(), minSortMemory); !s.x.Env.Memory.TryGrow(s.held); s.held /= 2 {
+		if s.held/2 < minSortMemory {
 			s.held = 0
-			return s.x.memory.exhausted("a sort")
+			return s.x.Env.Memory.Exhausted("a sort")
 		}
 	}
 	s.external = extsort.New(extsort.Config{
@@ -135,7 +143,7 @@ func (s *sorter) goExternal() error {
 	return nil
 }
 
-// finish comes between the last add and the first next.
+// finish must be called between the last add and the first next.
 func (s *sorter) finish() (err error) {
 	if s.external == nil {
 		s.sortRecords()
@@ -145,7 +153,7 @@ func (s *sorter) finish() (err error) {
 	return err
 }
 
-// next returns a record that is good until the next call.
+// next returns a record that is valid until the next call.
 func (s *sorter) next() (r record, ok bool, err error) {
 	switch {
 	case len(s.records) > 0:
@@ -157,7 +165,7 @@ func (s *sorter) next() (r record, ok bool, err error) {
 	default:
 		return r, false, s.sorted.Err()
 	}
-	err = s.x.tick()
+	err = s.x.checkpoint()
 	return r, err == nil, err
 }
 
@@ -165,4 +173,6 @@ func (s *sorter) close() {
 	if s.external != nil {
 		s.external.Close()
 	}
+	s.x.Env.Memory.Shrink(s.held)
+	*s = sorter{x: s.x}
 }

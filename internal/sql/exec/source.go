@@ -1,28 +1,35 @@
 package exec
 
 import (
-	"slices"
-
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-func (x *Execution) values(node *plan.Values) operatorFunc {
-	lists, row := node.Rows, make([]datum.Datum, len(node.Rows[0]))
-	return func() ([]datum.Datum, error) {
-		if len(lists) == 0 {
-			return nil, nil
-		}
-		list := lists[0]
-		lists = lists[1:]
-		return row, x.evalAll(row, list, nil)
-	}
+// A valueLister is the operator of a plan.Values.
+type valueLister struct {
+	x     *Execution
+	lists [][]*expr.Expr // those that are left
+	row   []datum.Datum
+	held  int // bytes reserved for row
 }
 
-// listed yields rows that are already in memory.
-func listed(rows [][]datum.Datum) operatorFunc {
+func (x *Execution) values(node *plan.Values) operator {
+	return &valueLister{x: x, lists: node.Lists, row: make([]datum.Datum, len(node.Lists[0]))}
+}
+
+func (v *valueLister) next() ([]datum.Datum, error) {
+	if len(v.lists) == 0 {
+		return nil, nil
+	}
+	list := v.lists[0]
+	v.lists = v.lists[1:]
+	return v.row, v.x.Env.EvalRow(v.row, list, nil, &v.held)
+}
+
+// fromRows yields rows that are already in memory.
+func fromRows(rows [][]datum.Datum) operatorFunc {
 	return func() (row []datum.Datum, _ error) {
 		if len(rows) > 0 {
 			row, rows = rows[0], rows[1:]
@@ -31,15 +38,59 @@ func listed(rows [][]datum.Datum) operatorFunc {
 	}
 }
 
-func (x *Execution) call(node *plan.Call) operator {
-	return deferred(func() (operator, error) {
-		args := make([]datum.Datum, len(node.Args))
-		if err := x.evalAll(args, node.Args, nil); err != nil || slices.ContainsFunc(args, datum.Datum.IsNull) {
-			return listed(nil), err
+func (x *Execution) function(node *plan.Function) (operator, error) {
+	width, iterators := 0, make([]logical.Iterator, len(node.Calls))
+	for i := range node.Calls {
+		var err error
+		if iterators[i], err = x.call(&node.Calls[i]); err != nil {
+			return nil, err
 		}
-		rows, err := node.Source.Rows(&x.Env, args)
-		return listed(rows), err
-	})
+		width += len(node.Calls[i].Columns)
+	}
+	row, number := make([]datum.Datum, width, width+1), int64(0)
+	return operatorFunc(func() ([]datum.Datum, error) {
+		clear(row)
+		rest, found := row, false
+		for i, next := range iterators {
+			if next != nil {
+				ok, err := next(rest[:len(node.Calls[i].Columns)])
+				if err != nil {
+					return nil, err
+				}
+				if !ok {
+					iterators[i] = nil
+					clear(rest[:len(node.Calls[i].Columns)])
+				}
+				found = found || ok
+			}
+			rest = rest[len(node.Calls[i].Columns):]
+		}
+		number++
+		switch {
+		case !found:
+			return nil, nil
+		case node.Ordinality:
+			return append(row, datum.NewInt(number)), x.checkpoint()
+		}
+		return row, x.checkpoint()
+	}), nil
+}
+
+// call starts a function, or a read of a virtual table.
+func (x *Execution) call(call *logical.Call) (logical.Iterator, error) {
+	args := make([]datum.Datum, len(call.Args))
+	if err := x.Env.EvalRow(args, call.Args, nil, new(int)); err != nil {
+		return nil, err
+	}
+	if call.Table == nil {
+		return call.Open(&x.Env, args)
+	}
+	table, err := x.virtualTable(call.Table)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := table.find(&x.Env, call, args)
+	return logical.Iterate(rows), err
 }
 
 func (x *Execution) feed(node *plan.Feed) operatorFunc {
@@ -48,33 +99,6 @@ func (x *Execution) feed(node *plan.Feed) operatorFunc {
 		if ok, err := x.Feed(row); !ok || err != nil {
 			return nil, err
 		}
-		return row, x.tick()
+		return row, x.checkpoint()
 	}
-}
-
-func (x *Execution) series(node *plan.Series) (operator, error) {
-	args := make([]datum.Datum, 3)
-	err := x.evalAll(args, []*expr.Expr{node.Start, node.Step, node.Stop}, nil)
-	if err != nil || slices.ContainsFunc(args, datum.Datum.IsNull) {
-		return listed(nil), err
-	}
-	// args[0] is the next item, and NULL once that would overflow.
-	row, stop := make([]datum.Datum, 1), args[2]
-	zero, err := datum.ParseText(node.Step.Type.Base(), "0", nil)
-	if err != nil {
-		return nil, err
-	}
-	direction := datum.Compare(args[1], zero)
-	if direction == 0 {
-		return nil, pgerr.New(pgerr.InvalidParameterValue, "step size cannot equal zero")
-	}
-	return operatorFunc(func() ([]datum.Datum, error) {
-		if row[0] = args[0]; row[0].IsNull() || datum.Compare(row[0], stop)*direction > 0 {
-			return nil, nil
-		}
-		if args[0], err = node.Advance.Eval(&x.Env, args); err != nil {
-			args[0] = datum.Null
-		}
-		return row, x.tick()
-	}), nil
 }

@@ -1,16 +1,17 @@
 package exec
 
 import (
+	"bytes"
 	"math"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// keeping yields the rows of input that keep accepts.
-func keeping(input operator, keep func(row []datum.Datum) (bool, error)) operatorFunc {
+// filterRows yields the rows of input that keep accepts.
+func filterRows(input operator, keep func(row []datum.Datum) (bool, error)) operatorFunc {
 	return func() ([]datum.Datum, error) {
 		for {
 			row, err := input.next()
@@ -24,40 +25,44 @@ func keeping(input operator, keep func(row []datum.Datum) (bool, error)) operato
 	}
 }
 
-func (x *Execution) filter(node *plan.Filter) (operator, error) {
-	input, err := x.open(node.Input, 0)
-	return keeping(input, func(row []datum.Datum) (bool, error) { return node.Condition.Holds(&x.Env, row) }), err
+func (x *Execution) filter(node *plan.Filter, want demand) (operator, error) {
+	input, err := x.open(node.Input, want.expected())
+	return filterRows(input, func(row []datum.Datum) (bool, error) { return node.Condition.Holds(&x.Env, row) }), err
 }
 
-func (x *Execution) project(node *plan.Project, limit int64) (operator, error) {
-	input, err := x.open(node.Input, limit)
-	out := make([]datum.Datum, len(node.Exprs))
-	return operatorFunc(func() ([]datum.Datum, error) {
-		row, err := input.next()
-		if row == nil || err != nil {
-			return nil, err
-		}
-		return out, x.evalAll(out, node.Exprs, row)
-	}), err
+// A projector is the operator of a plan.Project.
+type projector struct {
+	x     *Execution
+	exprs []*expr.Expr
+	input operator
+	out   []datum.Datum
+	held  int // bytes reserved for out
+}
+
+func (x *Execution) project(node *plan.Project, want demand) (operator, error) {
+	input, err := x.open(node.Input, want)
+	return &projector{x: x, exprs: node.Exprs, input: input, out: make([]datum.Datum, len(node.Exprs))}, err
+}
+
+func (p *projector) next() ([]datum.Datum, error) {
+	row, err := p.input.next()
+	if row == nil || err != nil {
+		return nil, err
+	}
+	return p.out, p.x.Env.EvalRow(p.out, p.exprs, row, &p.held)
 }
 
 // mapEntryBytes is what a map takes for an entry, beside the bytes of its key.
 const mapEntryBytes = 64
 
-func (x *Execution) distinct(node *plan.Distinct) (operator, error) {
-	input, err := x.open(node.Input, 0)
-	seen, values := map[string]struct{}{}, make([]datum.Datum, len(node.Keys))
-	var key []byte
-	return keeping(input, func(row []datum.Datum) (bool, error) {
-		if err := x.evalAll(values, node.Keys, row); err != nil {
+func (x *Execution) distinct(node *plan.Distinct, want demand) (operator, error) {
+	input, err := x.open(node.Input, want.expected())
+	seen, values, held := keySet{x: x, what: "DISTINCT"}, make([]datum.Datum, len(node.Keys)), 0
+	return filterRows(input, func(row []datum.Datum) (bool, error) {
+		if err := x.Env.EvalRow(values, node.Keys, row, &held); err != nil {
 			return false, err
 		}
-		key = appendKeys(key[:0], values)
-		if _, ok := seen[string(key)]; ok {
-			return false, nil
-		}
-		seen[string(key)] = struct{}{}
-		return true, x.memory.grow(len(key)+mapEntryBytes, "DISTINCT")
+		return seen.add(values)
 	}), err
 }
 
@@ -78,11 +83,14 @@ func (x *Execution) limit(node *plan.Limit) (operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	var needed int64
+	var want demand
 	if count < math.MaxInt32 && offset < math.MaxInt32 {
-		needed = count + offset
+		want = demand{rows: count + offset, atMost: len(node.Ties) == 0}
 	}
-	input, err := x.open(node.Input, needed)
+	input, err := x.open(node.Input, want)
+	if len(node.Ties) > 0 {
+		return x.withTies(input, node.Ties, offset, count), err
+	}
 	return operatorFunc(func() ([]datum.Datum, error) {
 		if count == 0 {
 			return nil, nil
@@ -94,6 +102,28 @@ func (x *Execution) limit(node *plan.Limit) (operator, error) {
 		}
 		return input.next()
 	}), err
+}
+
+// withTies is a limit that goes on while the rows tie with its last.
+func (x *Execution) withTies(input operator, keys []*expr.Expr, offset, count int64) operatorFunc {
+	key := keyMaker{exprs: keys}
+	var last []byte
+	return func() ([]datum.Datum, error) {
+		for ; ; offset-- {
+			row, err := input.next()
+			if row == nil || err != nil {
+				return nil, err
+			}
+			if offset > 0 {
+				continue
+			}
+			if _, err := key.make(&x.Env, row); err != nil || count <= 0 && !bytes.Equal(key.bytes, last) {
+				return nil, err
+			}
+			count, last = count-1, append(last[:0], key.bytes...)
+			return row, nil
+		}
+	}
 }
 
 // rowCount evaluates a LIMIT or an OFFSET. NULL is the same as none.

@@ -4,81 +4,119 @@ import (
 	"cmp"
 	"slices"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/value/expr"
 )
 
-// Guesses, in place of statistics. Only their ratios matter. They lean towards
-// an index that fits the conditions: on a large table that errs on the cheap side.
-const (
-	tableRows    = 1e6
-	limitRows    = 20   // what a LIMIT lets through
-	partialRows  = 0.1  // of a table, that a partial index holds
-	booleanRows  = 0.1  // that have one value of a boolean
-	localPenalty = 10   // an index is made local when it has few values, and asks every shard
-	lookupCost   = 4.0  // of fetching a row by key; reading one in a scan costs 1
-	entryCost    = 0.9  // of reading an entry of a secondary index
-	sortCost     = 2.0  // for each row
-	disableCost  = 1e10 // of what the session has turned off
-)
+// conditionWork is what it costs to try one condition, in the units of expr.Meter.
+const conditionWork = 1000
 
-var selectivity = [...]float64{onePoint: 1e-4, points: 5e-4, bounded: 2e-3, from: 0.1, upTo: 0.1, wide: 0.95}
-
-// A demand is what a statement wants of a table.
-type demand struct {
+// A requirement says which rows and columns a statement needs from a table, and in what order.
+type requirement struct {
+	scan    int // the ID of the table's first column, which tells this mention of it from others
+	alias   string
+	mayDrop bool         // operators above may drop rows, so limit is only a guess
 	where   []*expr.Expr // pushable conjuncts
 	columns []int
-	order   []SortKey
-	limited bool // only the first few rows in that order are wanted
-	whole   bool // the rows themselves, to lock them
+	order   []expr.SortKey
+	limit   float64 // how many rows in that order are wanted; 0 for all
+	whole   bool    // the rows themselves, to lock them
 }
 
-// A path is one way to meet a demand.
+// A path is an access path: one way to meet a requirement.
 type path struct {
-	scan     *Scan
-	rows     float64 // in its ranges
-	sorted   bool    // it needs no sort
-	covering bool    // it needs no lookups
-	single   bool    // it finds one row at most
+	scan      *Scan
+	predicate []*expr.Expr // of a partial index
+	sorted    bool         // it needs no sort
+	covering  bool         // it needs no lookups
+	single    bool         // it finds one row at most
+
+	flow
+	Estimate
+	// These are what it costs to meet the requirement, with a sort if that is needed. They differ
+	// for a path that is cheap only if it soon finds enough rows for a limit.
+	expected, worst float64
 }
 
 // access chooses the cheapest path through a table.
-func (p *planner) access(t *catalog.Table, d demand) path {
-	d = p.concrete(d)
-	paths := []path{{scan: newScan(t, t.Primary(), d, d.where), rows: tableRows, sorted: len(d.order) == 0, covering: true}}
+func (p *planner) access(t *catalog.Table, d requirement) path {
+	d = p.withValues(d)
+	paths := []path{{scan: newScan(t, t.Primary(), d, d.where), sorted: len(d.order) == 0, covering: true}}
 	sensitive := false
 	for _, index := range t.Indexes {
-		if !p.mayRead(index) {
+		// Once the statement is cancelled, Build discards the plan.
+		if !p.mayRead(index) || p.Env.Step(len(d.where)*conditionWork) != nil {
 			continue
 		}
-		sensitive = sensitive || dependsOnValues(index, d)
+		sensitive = sensitive || p.dependsOnValues(index, d)
 		if path, ok := p.pathThrough(t, index, d); ok {
 			paths = append(paths, path)
 		}
 	}
-	matches := slices.MinFunc(paths, func(a, b path) int { return cmp.Compare(a.rows, b.rows) }).rows
-	best := slices.MinFunc(paths, func(a, b path) int {
-		return cmp.Compare(p.cost(a, d, matches), p.cost(b, d, matches))
-	})
-	if !best.scan.Index.Primary {
-		p.plan.Indexes = append(p.plan.Indexes, best.scan.Index)
+	// A read by a unique key needs no statistics, and so its plan never changes with them.
+	var f *profile
+	if slices.ContainsFunc(paths, func(path path) bool { return path.single }) {
+		paths = slices.DeleteFunc(paths, func(path path) bool { return !path.single })
+	} else if len(paths) > 1 || p.estimatesRows {
+		f = p.profileOf(t)
 	}
+	p.estimateFlows(f, paths, d)
+	scale := 1.0
+	if f != nil && f.Table != nil {
+		scale = max(1, minRows/f.Rows)
+		p.guardConditions(f, d.where)
+	}
+	probe := paths[0].scan.Where.Contains(func(e *expr.Expr) bool { return e.Op == expr.Param && !p.isParameter(e) })
+	for i := range paths {
+		paths[i].scan.ID = PathID{d.scan, paths[i].scan.Index.ID, probe}
+		p.price(&paths[i], d, scale)
+		if f == nil {
+			paths[i].scan.Expected = 0
+		}
+	}
+	best := p.choose(paths, d)
 	p.plan.Sensitive = p.plan.Sensitive || sensitive && !best.single
 	return best
 }
 
-// concrete puts the values of the parameters into a demand, if they are known.
-func (p *planner) concrete(d demand) demand {
+// choose returns the path that is expected to cost least. If that is a bet on finding rows early, and could cost
+// far more than another path, the other becomes its fallback. Then it never costs much more than twice the better of them.
+func (p *planner) choose(paths []path, d requirement) path {
+	best := slices.MinFunc(paths, func(a, b path) int { return cmp.Compare(a.expected, b.expected) })
+	safe := slices.MinFunc(paths, func(a, b path) int { return cmp.Compare(a.worst, b.worst) })
+	const worthABet, worthAFallback = 1.5, 1.5
+	switch {
+	case best.worst < worthAFallback*safe.worst:
+		return best
+	case safe.worst < worthABet*best.expected:
+		return safe
+	case d.whole: // rows that are locked already could be missed, or locked out of order
+		return best
+	}
+	columns := union(d.columns, best.scan.Table.Primary().Columns())
+	best.scan.Columns, safe.scan.Columns = columns, columns
+	fallback := relation{Estimate: safe.Estimate}.with(safe.scan)
+	if !safe.sorted {
+		safe.scan.Columns = union(columns, logical.ColumnsOf(logical.SortExprs(d.order)))
+		fallback = fallback.with(&Sort{Input: safe.scan, Keys: d.order})
+	}
+	const share = 0.9 // of the fallback's reads, which may be overestimated a little
+	best.scan.Fallback, best.scan.Budget = fallback.node, share*min(safe.worst, safe.Cost)
+	return best
+}
+
+// withValues puts the values of the parameters into a requirement, if they are known.
+func (p *planner) withValues(d requirement) requirement {
 	substitute := func(e *expr.Expr) *expr.Expr {
-		if e.Op != expr.Param || p.Values == nil {
+		if e.Op != expr.Param || e.Index >= len(p.Values) {
 			return nil
 		}
 		return expr.NewConst(p.Values[e.Index], e.Type)
 	}
-	d.where, d.order = simplify(expr.NewAnd(d.where...).Rewrite(substitute)).Conjuncts(), slices.Clone(d.order)
+	d.where, d.order = p.simplify(expr.NewAnd(d.where...).Rewrite(substitute)).Conjuncts(), slices.Clone(d.order)
 	for i, key := range d.order {
-		d.order[i].Expr = simplify(key.Expr.Rewrite(substitute))
+		d.order[i].Expr = p.simplify(key.Expr.Rewrite(substitute))
 	}
 	return d
 }
@@ -92,31 +130,31 @@ func (p *planner) mayRead(index *catalog.Index) bool {
 
 // dependsOnValues reports whether it takes the value of a parameter to tell if
 // an index fits: to match a constant in its definition, or to see how a pattern starts.
-func dependsOnValues(index *catalog.Index, d demand) bool {
+func (p *planner) dependsOnValues(index *catalog.Index, d requirement) bool {
 	var definition []*expr.Expr
-	if !implies(d.where, simplify(index.Predicate)) {
+	if !implies(d.where, p.simplify(index.Predicate)) {
 		definition = append(definition, index.Predicate)
 	}
 	for _, key := range index.Keys {
-		if contains(key.Expr, func(e *expr.Expr) bool { return e.Op == expr.Const }) {
+		if key.Expr.Contains(func(e *expr.Expr) bool { return e.Op == expr.Const }) {
 			definition = append(definition, key.Expr)
 		}
 	}
 	return slices.ContainsFunc(d.exprs(), func(e *expr.Expr) bool {
-		return contains(e, func(e *expr.Expr) bool { return e.Op == expr.Param }) &&
-			(overlap(e.Columns(), columnsOf(definition)) || contains(e, isLike) && overlap(e.Columns(), index.Columns()))
+		return e.Contains(p.isParameter) &&
+			(overlap(e.Columns(), logical.ColumnsOf(definition)) || e.Contains(isLike) && overlap(e.Columns(), index.Columns()))
 	})
 }
 
-func (d demand) exprs() []*expr.Expr { return append(sortExprs(d.order), d.where...) }
+func (d requirement) exprs() []*expr.Expr { return append(logical.SortExprs(d.order), d.where...) }
 
-func newScan(t *catalog.Table, index *catalog.Index, d demand, filter []*expr.Expr) *Scan {
-	return &Scan{Table: t, Index: index, Columns: d.columns, Where: expr.NewAnd(d.where...), Filter: expr.NewAnd(filter...)}
+func newScan(t *catalog.Table, index *catalog.Index, d requirement, filter []*expr.Expr) *Scan {
+	return &Scan{Table: t, Alias: d.alias, Index: index, Columns: d.columns, Where: expr.NewAnd(d.where...), Filter: expr.NewAnd(filter...)}
 }
 
 // pathThrough returns the path through an index, if that is correct and of any use.
-func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d demand) (path, bool) {
-	predicate := simplify(index.Predicate)
+func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d requirement) (path, bool) {
+	predicate := p.simplify(index.Predicate)
 	if !implies(d.where, predicate) {
 		return path{}, false
 	}
@@ -125,7 +163,7 @@ func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d demand) 
 	})
 	keys := slices.Clone(index.Keys)
 	for i := range keys {
-		keys[i].Expr = simplify(keys[i].Expr)
+		keys[i].Expr = p.simplify(keys[i].Expr)
 	}
 	if !index.Primary {
 		keys = append(keys, t.Primary().Keys...)
@@ -135,25 +173,27 @@ func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d demand) 
 
 	scan := newScan(t, index, d, filter)
 	scan.arms, scan.Conditions, scan.Whole = arms, used, p.NoIndexOnlyScan && !index.Primary
-	path := path{scan: scan, rows: estimate(index, arms)}
+	path := path{scan: scan, predicate: predicate.Conjuncts()}
 	path.single = index.Unique && len(arms) == 1 && len(arms[0].equal) >= len(index.Keys)
 	path.covering = index.Primary || !d.whole && !scan.Whole && covers(t, index, append(scan.Filter.Columns(), d.columns...))
-	if path.sorted = path.single || len(d.order) == 0; !path.sorted {
+	path.sorted = path.single || len(d.order) == 0
+	if !path.sorted {
 		scan.Ordered, scan.Reverse = ordering(t, keys, d)
 		path.sorted = scan.Ordered
 	}
 	fits := !scan.IsFull() || scan.Ordered || predicate != nil
-	forced := p.NoSeqScan && !index.Primary && (path.covering || overlap(index.Columns(), columnsOf(d.exprs())))
+	forced := p.NoSeqScan && !index.Primary && (path.covering || overlap(index.Columns(), logical.ColumnsOf(d.exprs())))
 	return path, fits || forced
 }
 
 // armsOf returns the ranges of an index that hold all the rows wanted: those of
 // each arm of an OR, if that narrows them, or else those of the conditions as they stand.
 func armsOf(keys []catalog.Key, conditions []*expr.Expr) (arms []bounds, used, consumed []*expr.Expr) {
-	const maxTries = 8 // each goes through all the conditions for each arm
+	// Each try goes through all the conditions for each arm, so both are bounded.
+	const maxTries, maxPairs = 8, 64 << 10
 	plain, tries := boundsOf(keys, conditions), 0
 	for i, condition := range conditions {
-		if condition.Op != expr.Or || slices.Contains(plain.consumed, condition) || tries == maxTries {
+		if condition.Op != expr.Or || tries == maxTries || len(condition.Args)*(len(conditions)-1) > maxPairs || slices.Contains(plain.consumed, condition) {
 			continue
 		}
 		tries++
@@ -173,61 +213,6 @@ func armsOf(keys []catalog.Key, conditions []*expr.Expr) (arms []bounds, used, c
 	return []bounds{plain}, plain.used, plain.consumed
 }
 
-// estimate guesses how many rows lie in the given ranges.
-func estimate(index *catalog.Index, arms []bounds) float64 {
-	all := tableRows
-	if index.Predicate != nil {
-		all *= partialRows
-	}
-	if len(arms) == 0 {
-		return all
-	}
-	total := 0.0
-	for _, arm := range arms {
-		share := 1.0
-		for i, key := range arm.keys {
-			if i < len(index.Keys) && index.Keys[i].Expr.Type.Is(datum.Bool) {
-				share *= max(selectivity[key.shape], booleanRows)
-			} else {
-				share *= selectivity[key.shape]
-			}
-		}
-		if index.Local && arm.keys[0].shape <= points {
-			share *= localPenalty
-		}
-		switch last := arm.keys[len(arm.keys)-1]; {
-		case index.Unique && len(arm.equal) >= len(index.Keys):
-			total += 0.5 // below any guess
-		case index.Unique && len(arm.keys) == len(index.Keys) && last.shape == points:
-			total += min(5, 1+all*share)
-		default:
-			total += 1 + all*share
-		}
-	}
-	return total
-}
-
-// cost prices a path, given how many rows are thought to match.
-func (p *planner) cost(path path, d demand, matches float64) float64 {
-	cost := path.rows
-	if !path.scan.Index.Primary {
-		cost *= entryCost
-	}
-	if !path.covering {
-		cost += path.rows * lookupCost
-	}
-	switch {
-	case !path.sorted:
-		cost += matches * sortCost
-	case d.limited && len(d.order) > 0:
-		cost *= min(1, limitRows/matches)
-	}
-	if p.NoSeqScan && path.scan.Index.Primary && path.scan.IsFull() {
-		cost += disableCost
-	}
-	return cost
-}
-
 // covers reports whether the entries of a secondary index hold the given columns.
 func covers(t *catalog.Table, index *catalog.Index, columns []int) bool {
 	held := slices.Concat(index.Include, t.Primary().Columns())
@@ -239,23 +224,6 @@ func covers(t *catalog.Table, index *catalog.Index, columns []int) bool {
 	return every(columns, func(column int) bool { return slices.Contains(held, column) })
 }
 
-// columnsOf returns the slots that the expressions read, in order.
-func columnsOf(exprs []*expr.Expr) (slots []int) {
-	for _, e := range exprs {
-		slots = append(slots, e.Columns()...)
-	}
-	slices.Sort(slots)
-	return slices.Compact(slots)
-}
-
 func overlap(a, b []int) bool {
 	return slices.ContainsFunc(a, func(slot int) bool { return slices.Contains(b, slot) })
-}
-
-func contains(e *expr.Expr, matches func(*expr.Expr) bool) (found bool) {
-	e.Walk(func(part *expr.Expr) bool {
-		found = found || matches(part)
-		return !found
-	})
-	return found
 }

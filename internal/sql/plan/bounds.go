@@ -3,15 +3,20 @@ package plan
 import (
 	"slices"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // maxRanges bounds the product of the lists in a IN (...) AND b IN (...).
 // Beyond it, the later column is left to the filter.
 const maxRanges = 4096
+
+// maxConstraints bounds the conditions that narrow one key, since to combine
+// them takes quadratic time. The others are left to the filter.
+const maxConstraints = 256
 
 // bounds is what a conjunction demands of the leading keys of an index.
 type bounds struct {
@@ -33,6 +38,9 @@ func boundsOf(keys []catalog.Key, conditions []*expr.Expr) (b bounds) {
 	for i, key := range keys {
 		var parts []*constraint
 		for _, condition := range conditions {
+			if len(parts) == maxConstraints {
+				break
+			}
 			part := constrain(key.Expr, condition)
 			if part == nil {
 				continue
@@ -57,7 +65,8 @@ func boundsOf(keys []catalog.Key, conditions []*expr.Expr) (b bounds) {
 		onePrefix = onePrefix && c.shape == onePoint
 	}
 	for _, c := range b.keys {
-		if b.equal = append(b.equal, c.equal); c.equal == nil {
+		b.equal = append(b.equal, c.equal)
+		if c.equal == nil {
 			b.equal = nil
 			break
 		}
@@ -72,7 +81,7 @@ func tuplesOf(keys []catalog.Key, conditions []*expr.Expr) (tuples []tuple) {
 		}
 		left, right := condition.Args[:len(condition.Args)/2], condition.Args[len(condition.Args)/2:]
 		n := 0
-		for n < min(len(left), len(keys)) && left[n].Equal(keys[n].Expr) && invariant(right[n]) &&
+		for n < min(len(left), len(keys)) && left[n].Equal(keys[n].Expr) && isRowIndependent(right[n]) &&
 			keys[n].Order.Desc == keys[0].Order.Desc {
 			n++
 		}
@@ -90,15 +99,15 @@ func tuplesOf(keys []catalog.Key, conditions []*expr.Expr) (tuples []tuple) {
 func (s *Scan) IsFull() bool { return len(s.arms) == 0 }
 
 // AppendRanges appends the parts of the index that s must read. The values of
-// the first may be put in room.
-func (s *Scan) AppendRanges(dst []table.Range, room []datum.Datum, env *expr.Env) (_ []table.Range, err error) {
+// the first may be stored in buffer.
+func (s *Scan) AppendRanges(dst []table.Range, buffer []datum.Datum, env *expr.Env) (_ []table.Range, err error) {
 	if s.IsFull() {
 		return append(dst, table.Range{}), nil
 	}
 	for i := range s.arms {
 		if arm := &s.arms[i]; arm.equal != nil {
-			dst, err = arm.appendPoint(dst, room, env)
-			room = nil
+			dst, err = arm.appendPoint(dst, buffer, env)
+			buffer = nil
 		} else {
 			dst, err = arm.appendRanges(dst, env)
 		}
@@ -109,17 +118,17 @@ func (s *Scan) AppendRanges(dst []table.Range, room []datum.Datum, env *expr.Env
 	return dst, nil
 }
 
-// appendPoint is the short way for a read by key.
-func (b *bounds) appendPoint(dst []table.Range, room []datum.Datum, env *expr.Env) ([]table.Range, error) {
-	point, err := evalUntilNull(room, b.equal, env)
+// appendPoint is the fast path for a point read.
+func (b *bounds) appendPoint(dst []table.Range, buffer []datum.Datum, env *expr.Env) ([]table.Range, error) {
+	point, err := evalUntilNull(buffer, b.equal, env)
 	if err != nil || len(point) < len(b.equal) {
 		return dst, err
 	}
 	return append(dst, table.Range{Equal: point}), nil
 }
 
-func evalUntilNull(room []datum.Datum, exprs []*expr.Expr, env *expr.Env) ([]datum.Datum, error) {
-	values := slices.Grow(room, len(exprs))
+func evalUntilNull(buffer []datum.Datum, exprs []*expr.Expr, env *expr.Env) ([]datum.Datum, error) {
+	values := slices.Grow(buffer, len(exprs))
 	for _, e := range exprs {
 		value, err := e.Eval(env, nil)
 		if err != nil || value.IsNull() {
@@ -131,11 +140,17 @@ func evalUntilNull(room []datum.Datum, exprs []*expr.Expr, env *expr.Env) ([]dat
 }
 
 func (b *bounds) appendRanges(dst []table.Range, env *expr.Env) ([]table.Range, error) {
-	prefixes := [][]datum.Datum{nil}
-	for _, key := range b.keys {
+	prefixes, done, err := b.parallelPrefixes(env)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range b.keys[done:] {
 		set, err := key.values(env)
 		if err != nil {
 			return nil, err
+		}
+		if invariant.Enabled && !set.isNormalized() {
+			invariant.Violated("the intervals of an index key are empty, unordered or overlapping")
 		}
 		if len(prefixes) > 1 && set.size() > 1 && len(prefixes)*set.size() > maxRanges {
 			break
@@ -156,6 +171,54 @@ func (b *bounds) appendRanges(dst []table.Range, env *expr.Env) ([]table.Range, 
 		dst = append(dst, table.Range{Equal: prefix})
 	}
 	return dst, nil
+}
+
+// parallelPrefixes returns the prefixes for the leading keys, and how many keys they cover. That is
+// none unless several are matched against one batch of a join. Then it is one prefix for each row
+// of the batch, where the product of the keys' values would be far too many.
+func (b *bounds) parallelPrefixes(env *expr.Env) (prefixes [][]datum.Datum, keys int, err error) {
+	group, parallel := 0, 0
+	for _, key := range b.keys {
+		if key.equal == nil && (key.parallel == nil || group != 0 && key.parallel.Index != group) {
+			break
+		}
+		keys++
+		if key.parallel != nil {
+			group, parallel = key.parallel.Index, parallel+1
+		}
+	}
+	prefixes = [][]datum.Datum{nil}
+	if parallel < 2 {
+		return prefixes, 0, nil
+	}
+	for _, key := range b.keys[:keys] {
+		prefixes, err = key.extendInParallel(prefixes, env)
+		if err != nil || len(prefixes) == 0 {
+			return nil, len(b.keys), err
+		}
+	}
+	return prefixes, keys, env.Reserve(len(prefixes) * keys * rangeBytes)
+}
+
+// extendInParallel gives each prefix the key's value. A lone prefix stands for as many as there are values.
+func (c *constraint) extendInParallel(prefixes [][]datum.Datum, env *expr.Env) (longer [][]datum.Datum, err error) {
+	source := c.equal
+	if source == nil {
+		source = c.parallel.Args[1]
+	}
+	value, err := source.Eval(env, nil)
+	switch {
+	case err != nil || value.IsNull():
+	case c.equal != nil:
+		for _, prefix := range prefixes {
+			longer = append(longer, extended(prefix, value))
+		}
+	default:
+		for element := range value.Elements() {
+			longer = append(longer, extended(prefixes[min(len(longer), len(prefixes)-1)], element))
+		}
+	}
+	return longer, err
 }
 
 func extended(prefix []datum.Datum, value datum.Datum) []datum.Datum {

@@ -1,17 +1,21 @@
 package plan
 
 import (
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"errors"
+
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A constraint is a condition seen as the set of values that it allows one key.
 // The set is known only at execution; its shape is known to the planner.
 type constraint struct {
-	values func(*expr.Env) (valueSet, error)
-	shape  shape
-	exact  bool       // the condition holds for every value of the set
-	equal  *expr.Expr // if the condition is key = equal, and no more
+	values   func(*expr.Env) (valueSet, error)
+	shape    shape
+	count    float64    // about how many values it allows, if its shape is onePoint or points
+	exact    bool       // the condition holds for every value of the set
+	equal    *expr.Expr // if the condition is key = equal, and no more
+	parallel *expr.Expr // if the condition is an expr.ParallelAny of the key, and no more
 }
 
 // A shape is what the planner knows of a set, narrowest first.
@@ -23,7 +27,7 @@ const (
 	bounded
 	from // has a lower bound
 	upTo // has an upper bound
-	wide // lacks a value or two
+	wide // excludes only a few values
 )
 
 var (
@@ -53,13 +57,14 @@ func constrain(key, condition *expr.Expr) *constraint {
 	case op == expr.In:
 		options := make([]*constraint, len(args)-1)
 		for i, value := range args[1:] {
-			if options[i] = comparison(key, args[0], expr.Equal, value); options[i] == nil {
+			options[i] = comparison(key, args[0], expr.Equal, value)
+			if options[i] == nil {
 				return nil
 			}
 		}
 		return anyOf(options)
 	case op == expr.Any && condition.Compare == expr.Equal:
-		return membership(key, args[0], args[1])
+		return membership(key, condition)
 	case op == expr.RowCompare:
 		return inexact(comparison(key, args[0], orEqual(condition.Compare), args[len(args)/2]))
 	case isLike(condition):
@@ -77,7 +82,7 @@ func constrainEach(key *expr.Expr, conditions []*expr.Expr) []*constraint {
 }
 
 func fixed(set valueSet, shape shape) *constraint {
-	return &constraint{values: func(*expr.Env) (valueSet, error) { return set, nil }, shape: shape, exact: true}
+	return &constraint{values: func(*expr.Env) (valueSet, error) { return set, nil }, shape: shape, count: 1, exact: true}
 }
 
 func inexact(c *constraint) *constraint {
@@ -115,10 +120,10 @@ var comparisonShapes = map[expr.Op]shape{
 // comparison is the constraint of "subject op value".
 func comparison(key, subject *expr.Expr, op expr.Op, value *expr.Expr) *constraint {
 	via, ok := conversionOf(key, subject)
-	if !ok || !invariant(value) {
+	if !ok || !isRowIndependent(value) {
 		return nil
 	}
-	c := &constraint{shape: max(comparisonShapes[op], via.narrowest), exact: via.exact}
+	c := &constraint{shape: max(comparisonShapes[op], via.narrowest), count: 1, exact: via.exact}
 	if op == expr.Equal && subject.Equal(key) {
 		c.equal = value
 	}
@@ -132,10 +137,17 @@ func comparison(key, subject *expr.Expr, op expr.Op, value *expr.Expr) *constrai
 	return c
 }
 
+// rangeBytes is about what one value of a list takes, as a range and as a key.
+const rangeBytes = 160
+
+// errTooManyValues ends an attempt to prove something, while planning, about a long array.
+var errTooManyValues = errors.New("plan: too many values")
+
 // membership is the constraint of "subject = ANY(array)".
-func membership(key, subject, array *expr.Expr) *constraint {
+func membership(key, condition *expr.Expr) *constraint {
+	subject, array := condition.Args[0], condition.Args[1]
 	via, ok := conversionOf(key, subject)
-	if !ok || !invariant(array) {
+	if !ok || !isRowIndependent(array) {
 		return nil
 	}
 	values := func(env *expr.Env) (set valueSet, err error) {
@@ -143,13 +155,31 @@ func membership(key, subject, array *expr.Expr) *constraint {
 		if err != nil || v.IsNull() {
 			return set, err
 		}
-		for _, element := range v.Elements() {
+		if env == nil && v.Len() > maxRanges {
+			return set, errTooManyValues
+		}
+		if env != nil {
+			if err := env.Reserve(v.Len() * rangeBytes); err != nil {
+				return set, err
+			}
+		}
+		for element := range v.Elements() {
 			set.include(compared(expr.Equal, element))
 		}
 		set.normalize()
 		return via.preimage(set), nil
 	}
-	return &constraint{values: values, shape: max(points, via.narrowest), exact: via.exact}
+	c := &constraint{values: values, shape: max(points, via.narrowest), count: unknownList, exact: via.exact}
+	if array.Op == expr.Const {
+		c.count = float64(array.Value.Len())
+	}
+	if condition.Index > 0 {
+		c.count = 1 // a probe is estimated for one key of its batch
+		if subject.Equal(key) {
+			c.parallel = condition
+		}
+	}
+	return c
 }
 
 func isLike(e *expr.Expr) bool { return e.Op == expr.Call && e.Func.Name == "~~" }
@@ -168,11 +198,13 @@ func like(key, condition *expr.Expr) *constraint {
 func allOf(parts []*constraint) *constraint {
 	var all *constraint
 	exact := true
-	for _, part := range parts {
+	for i, part := range parts {
 		exact = exact && part != nil && part.exact
 		switch {
 		case all == nil:
 			all = part
+		case i >= maxConstraints:
+			exact = false
 		case part != nil:
 			all = both(all, part)
 		}
@@ -180,11 +212,14 @@ func allOf(parts []*constraint) *constraint {
 	if all == nil || all.exact == exact {
 		return all
 	}
-	return &constraint{values: all.values, shape: all.shape}
+	return &constraint{values: all.values, shape: all.shape, count: all.count}
 }
 
 func both(a, b *constraint) *constraint {
-	c := &constraint{shape: min(a.shape, b.shape), exact: a.exact && b.exact}
+	c := &constraint{shape: min(a.shape, b.shape), count: a.count, exact: a.exact && b.exact}
+	if b.shape < a.shape {
+		c.count = b.count
+	}
 	if c.shape == from && max(a.shape, b.shape) == upTo {
 		c.shape = bounded
 	}
@@ -194,6 +229,9 @@ func both(a, b *constraint) *constraint {
 			return first, err
 		}
 		second, err := b.values(env)
+		if err == nil && env != nil {
+			err = env.Step((first.size() + second.size()) * rangeBytes)
+		}
 		return first.intersect(second), err
 	}
 	return c
@@ -209,7 +247,7 @@ func anyOf(options []*constraint) *constraint {
 		if option == nil {
 			return nil
 		}
-		c.shape, c.exact = max(c.shape, option.shape), c.exact && option.exact
+		c.shape, c.count, c.exact = max(c.shape, option.shape), c.count+option.count, c.exact && option.exact
 	}
 	c.values = func(env *expr.Env) (set valueSet, err error) {
 		for _, option := range options {

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A conversion stands between a key and the value that it is compared with,

@@ -7,10 +7,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
 )
 
@@ -58,24 +57,13 @@ func (p *planner) copyIn(s *pg.CopyStmt, c *Copy) (Node, error) {
 	if s.WhereClause != nil {
 		return nil, pgerr.Unsupported("COPY FROM with WHERE")
 	}
-	target, err := p.tableSource(s.Relation)
+	builder := logical.NewBuilder(&p.binder, &p.Input)
+	insert, err := builder.CopyIn(s.Relation, syntax.Names(s.Attlist))
 	if err != nil {
 		return nil, err
 	}
-	var named []*pg.ResTarget
-	for _, name := range syntax.Names(s.Attlist) {
-		named = append(named, &pg.ResTarget{Name: name, Location: -1})
-	}
-	columns, err := targetColumns(target.table, named)
-	if err != nil {
-		return nil, err
-	}
-	given := map[*catalog.Column]*expr.Expr{}
-	for slot, column := range columns {
-		given[column] = expr.NewColumn(slot, column.Type)
-	}
-	c.Columns, p.plan.Writes = described(columns), "COPY FROM"
-	return p.newInsert(target.table, &Feed{Width: len(columns)}, given)
+	c.Columns = insert.Columns
+	return p.optimize(builder, logical.Result{Node: insert.Node})
 }
 
 func (p *planner) copyOut(s *pg.CopyStmt, c *Copy) (Node, error) {
@@ -86,15 +74,16 @@ func (p *planner) copyOut(s *pg.CopyStmt, c *Copy) (Node, error) {
 			FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: s.Relation}}},
 		}
 		for _, name := range syntax.Names(s.Attlist) {
-			query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(columnRef(name), -1))
+			query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(logical.ColumnRef(name), -1))
 		}
 		if len(query.TargetList) == 0 {
-			query.TargetList = []*pg.Node{starTarget}
+			query.TargetList = []*pg.Node{logical.StarTarget}
 		}
 		statement = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 	}
 	node, err := p.statement(statement)
-	if c.Columns = p.plan.Columns; err == nil && c.Columns == nil {
+	c.Columns = p.plan.Columns
+	if err == nil && c.Columns == nil {
 		return nil, pgerr.New(pgerr.FeatureNotSupported, "COPY query must have a RETURNING clause")
 	}
 	return node, err
@@ -156,12 +145,13 @@ func (c *Copy) setOption(option *pg.DefElem) (err error) {
 	case "null":
 		c.Null = value
 	case "header":
-		if c.MatchHeader = strings.EqualFold(value, "match") && c.In; c.MatchHeader {
+		c.MatchHeader = strings.EqualFold(value, "match") && c.In
+		if c.MatchHeader {
 			c.Header = true
 			return nil
 		}
 		c.Header, err = BoolOption(option)
-	case "freeze": // advice about vacuum, which there is none of
+	case "freeze": // it only concerns VACUUM, so it has no effect
 		_, err = BoolOption(option)
 	case "encoding":
 		if !strings.EqualFold(strings.ReplaceAll(value, "-", ""), "utf8") {

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"ledgerline/internal/expr"
+	"ledgerline/internal/value/expr"
 )
 
 // implies reports whether goal is true of every row of which all the facts are.
@@ -18,7 +18,9 @@ func implies(facts []*expr.Expr, goal *expr.Expr) bool {
 type prover struct{ steps int }
 
 func (p *prover) prove(facts []*expr.Expr, goal *expr.Expr) bool {
-	if p.steps--; p.steps < 0 {
+	const factsPerStep = 32
+	p.steps -= 1 + len(facts)/factsPerStep
+	if p.steps < 0 {
 		return false
 	}
 	proven := func(part *expr.Expr) bool { return p.prove(facts, part) }
@@ -48,7 +50,7 @@ func provedByValues(facts []*expr.Expr, goal *expr.Expr) bool {
 		return false
 	}
 	possible := valueSet{intervals: notNull.intervals, null: true}
-	for _, fact := range facts {
+	for _, fact := range facts[:min(len(facts), maxConstraints)] {
 		if rejectsNull(fact, subject) {
 			possible.null = false
 		}
@@ -67,7 +69,7 @@ func subjectOf(condition *expr.Expr) *expr.Expr {
 	switch op := condition.Op; {
 	case op == expr.And, op == expr.Or, op == expr.Not:
 		return subjectOf(condition.Args[0])
-	case op.IsComparison() && invariant(condition.Args[0]):
+	case op.IsComparison() && isRowIndependent(condition.Args[0]):
 		return condition.Args[1]
 	case op.IsComparison(), op == expr.In, op == expr.Any, op == expr.IsNull:
 		return condition.Args[0]
@@ -92,8 +94,8 @@ func rejectsNull(condition, subject *expr.Expr) bool {
 
 // simplify computes the parts of e that are constant, so that two spellings of
 // one expression compare equal. If that fails, it is left to fail at execution.
-func simplify(e *expr.Expr) *expr.Expr {
-	if folded, err := e.Fold(nil); err == nil {
+func (p *planner) simplify(e *expr.Expr) *expr.Expr {
+	if folded, err := e.Simplify(p.Env); err == nil {
 		return folded
 	}
 	return e

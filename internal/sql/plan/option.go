@@ -5,9 +5,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
 )
 
 // TextOption returns the value of an option, such as (format csv), as it was written.

@@ -3,17 +3,17 @@ package plan
 import (
 	"slices"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/expr"
 )
 
 // ordering reports whether entries in the order of keys, or in its reverse, are
-// in the order demanded. The keys end with the primary key, so they leave no ties.
-func ordering(t *catalog.Table, keys []catalog.Key, d demand) (ordered, reverse bool) {
+// in the required order. The keys end with the primary key, so they leave no ties.
+func ordering(t *catalog.Table, keys []catalog.Key, d requirement) (ordered, reverse bool) {
 	var settled []*expr.Expr // among rows that tie so far, each has one value
 	isSettled := func(e *expr.Expr) bool {
 		c := allOf(constrainEach(e, d.where))
-		return c != nil && c.shape == onePoint || invariant(e) || slices.ContainsFunc(settled, e.Equal)
+		return c != nil && c.shape == onePoint || isRowIndependent(e) || slices.ContainsFunc(settled, e.Equal)
 	}
 	for _, wanted := range d.order {
 		for len(keys) > 0 && isSettled(keys[0].Expr) {
@@ -39,15 +39,7 @@ func ordering(t *catalog.Table, keys []catalog.Key, d demand) (ordered, reverse 
 
 func neverNull(t *catalog.Table, key catalog.Key, where []*expr.Expr) bool {
 	column, ok := key.Column()
-	return ok && t.Columns[column].NotNull || implies(where, isNotNull(key.Expr))
+	return ok && t.Columns[column].NotNull && !t.Columns[column].HadNulls || implies(where, isNotNull(key.Expr))
 }
 
 func isNotNull(e *expr.Expr) *expr.Expr { return expr.NewNot(expr.NewIsNull(e)) }
-
-func sortExprs(keys []SortKey) []*expr.Expr {
-	exprs := make([]*expr.Expr, len(keys))
-	for i, key := range keys {
-		exprs[i] = key.Expr
-	}
-	return exprs
-}

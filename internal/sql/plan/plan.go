@@ -1,44 +1,68 @@
-// Package plan turns the parse tree of a query or a write into a tree of Nodes.
+// Package plan is the query optimizer. It has package logical build the tree of a statement,
+// and turns that into a tree of physical Nodes. It chooses indexes, the order and the methods of
+// joins, and what is pushed down to the shards.
+//
+// The planner goes down the logical tree with a need: the columns, conditions, order and number of
+// rows that the nodes above want. It comes back up with a relation: a Node, the slot of each column
+// in its rows, and an Estimate (build.go). A tree of joins is first flattened (graph.go), and then
+// ordered (join.go). A subquery gets the outer columns that it reads as parameters, so to the
+// scans in it they are constants, and a shard never sees a subquery.
 //
 // A Plan is immutable and generic: it holds expressions where the statement has
 // parameters, and key ranges are worked out at each execution. So one plan
-// serves every session of a node, for as long as the schema stands.
+// serves every session of a node, until the schema version changes.
 //
-// There are no statistics. The choice of an index rests on the shape of the
-// conditions (access.go), and can cost time but never change an answer:
+// Estimates come from samples of the tables (estimate.go, cost.go). A statement whose best plan depends
+// on its parameters gets one for each class of their values (guard.go).
+//
+// A bad estimate costs time, but never changes a result:
 //
 //   - a condition leaves the filter only if the ranges, or the predicate of a
-//     partial index, say exactly the same;
+//     partial index, imply it exactly;
 //   - a sort is left out only if the index gives that order, NULLs included.
 package plan
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/stats"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// A Column of a result.
-type Column struct {
-	Name string
-	Type datum.Type
-}
+// These are part of what a Plan and a System are made of.
+type (
+	Column = logical.Column
+	Source = logical.Source
+)
 
 // A Plan says how to run one statement.
 type Plan struct {
 	Root       Node
 	Columns    []Column // the first slots of Root's rows; nil if the statement returns none
+	Origins    []Origin // of Columns; nil if none has one
 	Parameters []datum.Type
 	Command    string // as in the command tag
 	Writes     string // what a read-only transaction must refuse, or ""
 	Copy       *Copy  // set for COPY, which takes or gives its rows in a format of its own
+
+	// Subplans has the plan of each subquery in an expression, by its number. One that became a join is nil.
+	Subplans []*Subplan
+	// InnerParams names the parameters that joins and subqueries set. They follow Parameters.
+	InnerParams []string
+	// Uses lists every relation that the statement reads or writes, and how.
+	Uses []logical.Use
+
+	// Bytes estimates the memory that the plan takes beyond what its text accounts for.
+	Bytes int
 
 	// Indexes are the secondary indexes that Root reads.
 	Indexes []*catalog.Index
@@ -48,10 +72,22 @@ type Plan struct {
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.
 	Sensitive bool
+
+	// Statistics are those that its choices rest on.
+	Statistics []*stats.Handle
+	guards     []guard
+	peeks      bool
+}
+
+// An Origin is the table's column that a column of a result is, by the numbers that pg_attribute gives it; or zero.
+// Drivers look its name and nullability up.
+type Origin struct {
+	Table  catalog.TableID
+	Number int
 }
 
 // LocksRows is the Writes of a plan that only locks.
-const LocksRows = "SELECT FOR UPDATE"
+const LocksRows = logical.LocksRows
 
 // Options are the settings of a session that shape a plan.
 type Options struct {
@@ -63,31 +99,62 @@ type Options struct {
 // System is what a node offers beside the tables.
 type System struct {
 	Functions map[string][]*expr.Func
-	Views     map[string]*Source // by name, qualified unless in pg_catalog
-	Sets      map[string]*Source // functions that return rows, likewise
-	Sequences *catalog.Sequences
+	Views     map[string]*Source       // virtual tables by name, qualified unless in pg_catalog
+	Queries   map[string]*logical.View // views that are defined in SQL, likewise
+	Sets      map[string]*Source       // functions that return rows, likewise
 }
 
 // Input is all that a plan depends on, beside its statement.
 type Input struct {
 	Options
+	Env        *expr.Env // planning is charged to its Meter, and stops with its context; may be nil
 	System     *System
 	Schema     *catalog.Schema
 	Usable     func(*catalog.Index) bool // at the statement's snapshot; nil allows all
 	Parameters []datum.Type              // Unknown where they are to be inferred
-	Values     []datum.Datum             // if set, the plan is good for these values only
+	Values     []datum.Datum             // if set, the plan is valid only for these values
+
+	// These shape the estimates. The plan is right whatever they say.
+	Shards     int
+	Statistics func(*catalog.Table) (*stats.Handle, *stats.Table) // nil if there are none
+	Peek       []datum.Datum                                      // values of the parameters
+	Observed   map[PathID]float64                                 // the least that some paths will cost
 }
 
 type planner struct {
 	Input
-	binder bind.Binder
-	plan   Plan
+	binder     bind.Binder
+	plan       Plan
+	subqueries []*logical.Subquery
+	hasWith    bool
+
+	outer    map[int]int // the parameter of each column that comes from outside the node being planned
+	origins  map[int]origin
+	profiles map[*catalog.Table]*profile
+	knowns   map[*expr.Expr]*expr.Expr
+	// estimatesRows says that the numbers of rows matter beyond the choice of an index: to joins, or to EXPLAIN.
+	estimatesRows bool
+	guessedLimits int  // see guessingLimit
+	commonestKeys bool // joins are planned for outer rows that include the commonest key of the inner side
+	cteRows       map[*logical.CTE]float64
+	builds        int   // the nodes planned so far, discarded ones too
+	err           error // once it is set, the planner only unwinds
 }
+
+func (p *planner) fail(err error) {
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+var errMisplacedColumn = pgerr.Unsupported("a set-returning function in this place")
 
 // Plannable reports whether Build takes the statement.
 func Plannable(statement *pg.Node) bool {
 	switch statement.Node.(type) {
-	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
+	case *pg.Node_SelectStmt:
+		return statement.GetSelectStmt().IntoClause == nil
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
 		*pg.Node_CopyStmt, *pg.Node_ExplainStmt:
 		return true
 	}
@@ -96,45 +163,114 @@ func Plannable(statement *pg.Node) bool {
 
 // Build plans a statement. It does not change the tree.
 func Build(statement *pg.Node, in Input) (*Plan, error) {
-	p := &planner{Input: in}
+	p := &planner{
+		Input: in, origins: map[int]origin{}, cteRows: map[*logical.CTE]float64{},
+		profiles: map[*catalog.Table]*profile{}, knowns: map[*expr.Expr]*expr.Expr{},
+	}
+	if p.Env == nil {
+		p.Env = new(expr.Env)
+	}
+	mark := p.Env.Held()
+	defer p.Env.ReleaseTo(mark)
 	p.binder = bind.Binder{
 		Params:    append([]datum.Type(nil), in.Parameters...),
 		Zone:      in.Zone,
+		Version:   p.Env.Version,
 		Functions: in.System.Functions,
+		Enums:     in.Enums(in.Schema),
+		Meter:     &p.Env.Meter,
+	}
+	for i, t := range in.Parameters {
+		p.binder.Params[i] = in.Schema.Link(t)
 	}
 	root, err := p.statement(statement)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.binder.Finish(); err != nil {
+	if err := p.Env.Err(); err != nil {
 		return nil, err
 	}
+	p.noteIndexes(root)
+	for _, sub := range p.plan.Subplans {
+		if sub != nil {
+			p.noteIndexes(sub.Root)
+		}
+	}
 	plan := p.plan // a copy, so that the cache does not keep the planner
-	plan.Root, plan.Parameters = root, p.binder.Params
+	plan.Root, plan.Parameters, plan.Bytes = root, p.binder.Params, p.Env.Held()-mark
 	return &plan, nil
 }
 
 func (p *planner) statement(statement *pg.Node) (Node, error) {
 	switch s := statement.Node.(type) {
 	case *pg.Node_SelectStmt:
-		result, err := p.query(s.SelectStmt, nil)
-		p.plan.Command, p.plan.Columns = "SELECT", result.columns
-		return result.node, err
+		p.plan.Command = "SELECT"
 	case *pg.Node_InsertStmt:
-		p.plan.Command, p.plan.Writes = "INSERT 0", "INSERT"
-		return p.insert(s.InsertStmt)
+		p.plan.Command = "INSERT 0"
 	case *pg.Node_UpdateStmt:
-		p.plan.Command, p.plan.Writes = "UPDATE", "UPDATE"
-		return p.update(s.UpdateStmt)
+		p.plan.Command = "UPDATE"
 	case *pg.Node_DeleteStmt:
-		p.plan.Command, p.plan.Writes = "DELETE", "DELETE"
-		return p.delete(s.DeleteStmt)
+		p.plan.Command = "DELETE"
 	case *pg.Node_CopyStmt:
 		return p.copy(s.CopyStmt)
 	case *pg.Node_ExplainStmt:
 		return p.explain(s.ExplainStmt)
+	default:
+		return nil, Unsupported(statement)
 	}
-	return nil, Unsupported(statement)
+	builder := logical.NewBuilder(&p.binder, &p.Input)
+	result, err := builder.Statement(statement)
+	if err != nil {
+		return nil, err
+	}
+	p.plan.Columns = result.Columns
+	root, err := p.optimize(builder, result)
+	p.noteResultOrigins(result.IDs[:len(result.Columns)])
+	return root, err
+}
+
+func (p *planner) noteResultOrigins(ids []int) {
+	for i, id := range ids {
+		if from, ok := p.origins[id]; ok && !from.cast {
+			if p.plan.Origins == nil {
+				p.plan.Origins = make([]Origin, len(ids))
+			}
+			p.plan.Origins[i] = Origin{from.table.ID, from.slot + 1}
+		}
+	}
+}
+
+// optimize plans the tree that a builder has made.
+func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Node, error) {
+	if err := p.binder.Finish(); err != nil {
+		return nil, err
+	}
+	p.plan.Writes, p.plan.Uses = builder.Writes, builder.Uses
+	for _, use := range builder.Uses {
+		if use.Table == nil {
+			continue
+		}
+		if use.Table.Unpopulated {
+			return nil, pgerr.New(pgerr.NotInPrerequisiteState, "materialized view %q has not been populated", use.Table.Name).
+				WithHint("Use the REFRESH MATERIALIZED VIEW command.")
+		}
+		p.plan.UsesTables, p.plan.Offline = true, p.plan.Offline || p.Schema.Offline(use.Table)
+	}
+	p.subqueries, p.plan.Subplans = builder.Subqueries, make([]*Subplan, len(builder.Subqueries))
+	_, p.hasWith = result.Node.(*logical.With)
+	root := p.result(result).node
+	p.checkReturning(root, result)
+	return root, p.err
+}
+
+// noteIndexes adds the secondary indexes that a tree reads to the plan's.
+func (p *planner) noteIndexes(node Node) {
+	if scan, ok := node.(*Scan); ok && !scan.Index.Primary && !slices.Contains(p.plan.Indexes, scan.Index) {
+		p.plan.Indexes = append(p.plan.Indexes, scan.Index)
+	}
+	for _, input := range node.Inputs() {
+		p.noteIndexes(input)
+	}
 }
 
 // Unsupported returns the error for a kind of statement that Ledgerline lacks.
@@ -150,26 +286,28 @@ func Unsupported(statement *pg.Node) error {
 }
 
 var statementNames = map[string]string{
-	"VIEW": "CREATE VIEW", "CREATE TRIG": "CREATE TRIGGER", "CREATE SEQ": "CREATE SEQUENCE",
+	"VIEW": "CREATE VIEW", "CREATE TRIG": "CREATE TRIGGER", "CREATE SEQ": "CREATE SEQUENCE", "ALTER ENUM": "ALTER TYPE",
 	"ALTER SEQ": "ALTER SEQUENCE", "CREATEDB": "CREATE DATABASE", "DROPDB": "DROP DATABASE",
-	"RENAME": "ALTER ... RENAME", "CREATE ENUM": "CREATE TYPE", "COMPOSITE TYPE": "CREATE TYPE",
+	"RENAME": "ALTER ... RENAME", "CREATE ENUM": "CREATE TYPE", "COMPOSITE TYPE": "a composite type", "DO": "a DO block",
 	"RULE": "CREATE RULE", "LOCK": "LOCK TABLE", "CONSTRAINTS SET": "SET CONSTRAINTS",
 	"CLOSE PORTAL": "CLOSE", "CREATE STATS": "CREATE STATISTICS", "DEFINE": "CREATE of this kind of object",
 }
 
 // ExplainColumns are the columns of EXPLAIN.
-var ExplainColumns = []Column{{"QUERY PLAN", datum.Text.Type()}}
+var ExplainColumns = []Column{{Name: "QUERY PLAN", Type: datum.Text.Type()}}
 
 func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
-	explain := &Explain{}
+	explain := &Explain{Costs: true}
 	for _, node := range s.Options {
 		option := node.GetDefElem()
 		var err error
 		switch option.Defname {
 		case "analyze":
 			explain.Analyze, err = BoolOption(option)
-		case "verbose", "costs", "buffers", "timing", "summary", "settings", "wal":
-			_, err = BoolOption(option) // there is nothing more to show, or to hide
+		case "costs":
+			explain.Costs, err = BoolOption(option)
+		case "verbose", "buffers", "timing", "summary", "settings", "wal":
+			_, err = BoolOption(option) // they are accepted, and change nothing
 		case "format":
 			if format := TextOption(option); format != "text" {
 				err = pgerr.Unsupported("EXPLAIN (FORMAT %s)", strings.ToUpper(format))
@@ -181,11 +319,12 @@ func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
 			return nil, bind.At(err, option.Location)
 		}
 	}
+	p.estimatesRows = explain.Costs
 	var err error
 	explain.Input, err = p.statement(s.Query)
 	if !explain.Analyze {
 		p.plan.Writes = ""
 	}
-	p.plan.Command, p.plan.Columns = "EXPLAIN", ExplainColumns
+	p.plan.Command, p.plan.Columns, p.plan.Origins = "EXPLAIN", ExplainColumns, nil
 	return explain, err
 }

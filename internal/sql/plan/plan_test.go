@@ -8,14 +8,15 @@ import (
 	"github.com/cockroachdb/datadriven"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // TestPaths runs the scripts in testdata; -rewrite refreshes their answers.
@@ -57,14 +58,14 @@ func define(schema *catalog.Schema, tree *pg.Node) (*catalog.Schema, error) {
 		if err != nil {
 			return nil, err
 		}
-		index, err := ddl.Index(create, t, nil)
+		index, err := ddl.Index(create, t, new(bind.Binder))
 		if err != nil {
 			return nil, err
 		}
 		edit.AddIndex(t.ID, index, catalog.Readable)
 		return edit.Schema(), nil
 	}
-	t, primaryKey, err := ddl.Table(tree.GetCreateStmt(), nil)
+	t, primaryKey, err := (&ddl.Context{Edit: catalog.Empty().Edit(), Env: new(expr.Env)}).Table(tree.GetCreateStmt())
 	if err == nil {
 		err = t.Complete(primaryKey)
 	}
@@ -171,7 +172,7 @@ func schemaOf(t testing.TB, statements ...string) *catalog.Schema {
 
 // FuzzFrontEnd takes any text as far as it goes without a cluster: through the
 // lexer, the parser, the planner and the making of ranges. Nothing may panic or
-// be an internal error, and a statement's shape must have the statement's columns.
+// be an internal error, and a statement's parameterized form must have the same columns.
 func FuzzFrontEnd(f *testing.F) {
 	schema := schemaOf(f, fuzzSchema...)
 	f.Add(strings.Join(fuzzSchema, ";"))
@@ -192,7 +193,7 @@ func FuzzFrontEnd(f *testing.F) {
 			if err != nil && pgerr.From(err).Code == pgerr.InternalError {
 				t.Fatalf("%s: %v", statement.Text, err)
 			}
-			shape, literals := syntax.Lift(statement.Text)
+			text, literals := syntax.Parameterize(statement.Text)
 			if literals == nil || err != nil {
 				continue
 			}
@@ -200,8 +201,8 @@ func FuzzFrontEnd(f *testing.F) {
 			for _, literal := range literals {
 				types = append(types, literal.Kind.Type())
 			}
-			if lifted, err := frontEnd(schema, shape, types); err == nil && fmt.Sprint(lifted.Columns) != fmt.Sprint(exact.Columns) {
-				t.Fatalf("%s has the columns %v, but its shape has %v", statement.Text, exact.Columns, lifted.Columns)
+			if parameterized, err := frontEnd(schema, text, types); err == nil && fmt.Sprint(parameterized.Columns) != fmt.Sprint(exact.Columns) {
+				t.Fatalf("%s has the columns %v, but its parameterized form has %v", statement.Text, exact.Columns, parameterized.Columns)
 			}
 		}
 	})

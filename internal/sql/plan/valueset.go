@@ -3,8 +3,8 @@ package plan
 import (
 	"slices"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A valueSet is a set of values of one type.
@@ -15,7 +15,7 @@ type valueSet struct {
 
 type interval struct{ low, high edge }
 
-// An edge ends an interval. With a NULL value, the interval is endless there.
+// An edge ends an interval. With a NULL value, the interval is unbounded there.
 type edge struct {
 	value     datum.Datum
 	exclusive bool
@@ -112,6 +112,15 @@ func (s *valueSet) normalize() {
 		}
 	}
 	s.intervals = merged
+}
+
+func (s valueSet) isNormalized() bool {
+	for n, i := range s.intervals {
+		if i.isEmpty() || n > 0 && !(interval{i.low, s.intervals[n-1].high}).isEmpty() {
+			return false
+		}
+	}
+	return true
 }
 
 func (s valueSet) intersect(other valueSet) valueSet {

@@ -3,156 +3,203 @@ package plan
 import (
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/value/expr"
 )
 
-func (p *planner) update(s *pg.UpdateStmt) (Node, error) {
-	if s.WithClause != nil || len(s.FromClause) > 0 {
-		return nil, pgerr.Unsupported("UPDATE with WITH or FROM")
+// lockableScan returns the table of a node whose rows the scan itself can lock, and its conditions.
+func (p *planner) lockableScan(node logical.Node) (*logical.Scan, []*expr.Expr) {
+	scan, where := tableOf(node)
+	if slices.ContainsFunc(where, p.isJoinable) {
+		return nil, nil
 	}
-	target, modify, err := p.modify(s.Relation, s.WhereClause)
-	if err != nil {
-		return nil, err
-	}
-	if modify.Set, err = p.assignments(target.table, s.TargetList, target.scope); err != nil {
-		return nil, err
-	}
-	modify.ByKey = modify.ByKey && every(modify.Set, func(a Assignment) bool { return pushable(a.Value) })
-	return p.returning(modify, s.ReturningList, target.scope)
+	return scan, where
 }
 
-func (p *planner) delete(s *pg.DeleteStmt) (Node, error) {
-	if s.WithClause != nil || len(s.UsingClause) > 0 {
-		return nil, pgerr.Unsupported("DELETE with WITH or USING")
+// lock plans FOR UPDATE. A scan locks the rows as it reads them, if it yields just the rows that are wanted, in their order.
+func (p *planner) lock(node *logical.Lock, n need) relation {
+	input, order := node.Input, []expr.SortKey(nil)
+	if sort, ok := input.(*logical.Sort); ok {
+		input, order = sort.Input, sort.Keys
 	}
-	target, modify, err := p.modify(s.Relation, s.WhereClause)
-	if err != nil {
-		return nil, err
+	if scan, where := p.lockableScan(input); scan != nil {
+		r, path, kept := p.scanPath(scan, need{columns: n.columns, where: where, order: order, limit: n.limit}, true)
+		if r.sorted && len(kept) == 0 {
+			path.scan.Locks, path.scan.Wait, r.sorted = true, node.Targets[0].Wait, false
+			return r
+		}
 	}
-	return p.returning(modify, s.ReturningList, target.scope)
+	return p.lockJoined(input, order, node.Targets, n)
 }
 
-func (p *planner) modify(name *pg.RangeVar, condition *pg.Node) (source, *Modify, error) {
-	target, err := p.tableSource(name)
-	if err != nil {
-		return target, nil, err
-	}
-	where, err := p.binder.Condition(condition, target.scope, bind.Clause{Name: "WHERE"})
-	if err != nil {
-		return target, nil, err
-	}
-	d := demand{whole: true}
-	for slot := range target.table.Columns {
-		d.columns = append(d.columns, slot)
-	}
-	path, rest := p.scan(target.table, where, d)
-	path.scan.Locks = true
-	return target, &Modify{Scan: path.scan, Condition: rest, ByKey: path.single && path.scan.Index.Primary && rest == nil}, nil
-}
-
-func (p *planner) returning(write Node, list []*pg.Node, scope bind.Scope) (Node, error) {
-	if len(list) == 0 {
-		return write, nil
-	}
-	targets, err := p.binder.Targets(list, scope, bind.Clause{Name: "RETURNING"})
-	if err != nil {
-		return nil, err
-	}
-	project := &Project{Input: write}
+// lockJoined chooses rows at the snapshot, sorts them, and then locks them by their primary keys.
+func (p *planner) lockJoined(input logical.Node, order []expr.SortKey, targets []logical.LockTarget, n need) relation {
+	below, rechecks := need{columns: n.columns, limit: n.limit}, rechecksOf(nil, input)
 	for _, target := range targets {
-		project.Exprs = append(project.Exprs, target.Expr)
-		p.plan.Columns = append(p.plan.Columns, Column{target.Name, target.Expr.Type})
-	}
-	// A write in one call has committed before its row gets here, and by then nothing may fail.
-	if modify, ok := write.(*Modify); ok {
-		modify.ByKey = modify.ByKey && every(project.Exprs, cannotFail)
-	}
-	return project, nil
-}
-
-func cannotFail(e *expr.Expr) bool {
-	return e.Op == expr.Column || e.Op == expr.Const || e.Op == expr.Param
-}
-
-// slotOf finds the column that is the target of an assignment or an insert.
-func slotOf(t *catalog.Table, target *pg.ResTarget) (int, error) {
-	slot, ok := t.Column(target.Name)
-	switch {
-	case !ok:
-		err := pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", target.Name, t.Name)
-		return 0, bind.At(err, target.Location)
-	case len(target.Indirection) > 0:
-		return 0, bind.At(pgerr.Unsupported("assignment to a part of a column"), target.Location)
-	}
-	return slot, nil
-}
-
-func (p *planner) assignments(t *catalog.Table, list []*pg.Node, scope bind.Scope) ([]Assignment, error) {
-	var set []Assignment
-	for _, item := range list {
-		target := item.GetResTarget()
-		slot, err := slotOf(t, target)
-		if err != nil {
-			return nil, err
+		for _, slot := range target.Scan.Table.Primary().Columns() {
+			below = below.reading(p.column(target.Scan.IDs[slot]))
 		}
-		if slices.ContainsFunc(set, func(a Assignment) bool { return a.Slot == slot }) {
-			return nil, pgerr.New(pgerr.SyntaxError, "multiple assignments to same column %q", target.Name)
-		}
-		source := target.Val
-		if several := source.GetMultiAssignRef(); several != nil { // SET (a, b) = (1, 2)
-			row := several.Source.GetRowExpr()
-			if row == nil {
-				return nil, pgerr.Unsupported("assignment of several columns from anything but a list")
+	}
+	for _, recheck := range rechecks {
+		below = below.reading(recheck.condition)
+	}
+	r := p.narrow(p.sorted(input, order, below), below.columns)
+	lock := &Lock{Input: r.node, Width: r.width, Ordered: len(order) > 0}
+	for _, target := range targets {
+		slots := slices.Repeat([]int{-1}, len(target.Scan.IDs))
+		for column, id := range target.Scan.IDs {
+			if slot, ok := r.slots[id]; ok {
+				slots[column] = slot
 			}
-			if len(row.Args) != int(several.Ncolumns) {
-				return nil, pgerr.New(pgerr.SyntaxError, "number of columns does not match number of values")
+		}
+		lock.Targets = append(lock.Targets, LockTarget{target.Scan.Table, target.Wait, slots})
+	}
+	for _, recheck := range rechecks {
+		lowered := Recheck{Condition: p.lower(recheck.condition, r.slots), Outer: recheck.nullable != nil}
+		for id := range recheck.nullable {
+			if slot, ok := r.slots[id]; ok {
+				lowered.Nullable = append(lowered.Nullable, slot)
 			}
-			source = row.Args[several.Colno-1]
 		}
-		column := &t.Columns[slot]
-		if column.Identity == catalog.IdentityAlways && source.GetSetToDefault() == nil {
-			return nil, alwaysGenerated("column %q can only be updated to DEFAULT", column)
-		}
-		value, err := p.columnValue(column, source, scope, "UPDATE")
-		if err != nil {
-			return nil, err
-		}
-		set = append(set, Assignment{slot, value})
+		lock.Rechecks = append(lock.Rechecks, lowered)
 	}
-	return set, nil
+	r.Cost, r.sorted = r.Cost+r.Rows*float64(len(targets))*lookupCost, false
+	return r.with(lock)
 }
 
-func alwaysGenerated(format string, column *catalog.Column) error {
-	return pgerr.New(pgerr.GeneratedAlways, format, column.Name).
-		WithDetail("Column %q is an identity column defined as GENERATED ALWAYS.", column.Name)
+type recheck struct {
+	condition *expr.Expr
+	nullable  map[int]bool // for a left join, the columns of its right side
 }
 
-// columnValue binds what is to be stored in a column, which may be DEFAULT.
-func (p *planner) columnValue(column *catalog.Column, n *pg.Node, scope bind.Scope, clause string) (*expr.Expr, error) {
-	if n.GetSetToDefault() != nil {
-		return p.defaultOf(column)
+// rechecksOf appends the conditions of a FROM and its WHERE, in the order in which they apply.
+// No locked table is on the nullable side of a join, so the conditions inside that side cannot change.
+func rechecksOf(list []recheck, node logical.Node) []recheck {
+	switch node := node.(type) {
+	case *logical.Filter:
+		return append(rechecksOf(list, node.Input), recheck{condition: node.Condition})
+	case *logical.Join:
+		switch node.Kind {
+		case logical.InnerJoin:
+			return append(rechecksOf(rechecksOf(list, node.Left), node.Right), recheck{condition: node.On})
+		case logical.LeftJoin:
+			return append(rechecksOf(list, node.Left), recheck{node.On, logical.Describe(node.Right).Defines})
+		}
 	}
-	return p.binder.Assign(n, scope, bind.Clause{Name: clause}, column.Name, column.Type)
+	return list
 }
 
-func (p *planner) defaultOf(column *catalog.Column) (*expr.Expr, error) {
-	if column.Default != nil {
-		return column.Default, nil
+func (p *planner) modify(node *logical.Modify, n need) relation {
+	scan, where := p.lockableScan(node.Input)
+	if scan == nil {
+		below := need{columns: n.columns}.reading(logical.Assigned(node.Set)...)
+		r := p.lockJoined(node.Input, nil, []logical.LockTarget{{Scan: node.Target}}, below)
+		return r.with(&ModifyJoined{Input: r.node.(*Lock), Set: p.lowerAssignments(node.Set, r.slots)})
 	}
-	if column.Sequence == nil {
-		return expr.NewConst(datum.Null, column.Type), nil
+	r, path, kept := p.scanPath(scan, need{columns: scan.IDs, where: where}, true)
+	path.scan.Locks, r.sorted = true, false
+	modify := &Modify{Scan: path.scan, Condition: p.lower(expr.NewAnd(kept...), r.slots), Set: p.lowerAssignments(node.Set, r.slots)}
+	// A pushed-down update commits by itself, so it must be all that the statement does.
+	modify.ByKey = path.single && path.scan.Index.Primary && len(kept) == 0 && every(logical.Assigned(modify.Set), pushable) &&
+		len(p.subqueries) == 0 && !p.hasWith
+	return r.with(modify)
+}
+
+func (p *planner) lowerAssignments(set []logical.Assignment, slots layout) []logical.Assignment {
+	set = slices.Clone(set)
+	for i := range set {
+		set[i].Value = p.lower(set[i].Value, slots)
 	}
-	sequences, sequence := p.System.Sequences, column.Sequence
-	next := &expr.Func{Name: "nextval", Result: datum.Int8.Type(), Volatility: expr.Volatile}
-	next.Eval = func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
-		value, err := sequences.Next(env.Context, sequence)
-		return datum.NewInt(value), err
+	return set
+}
+
+// checkReturning keeps an update from being pushed down if its RETURNING could fail, since it would have committed by then.
+func (p *planner) checkReturning(root Node, result logical.Result) {
+	var returned []*expr.Expr
+	for slot, column := range result.Columns {
+		returned = append(returned, expr.NewColumn(slot, column.Type))
 	}
-	return p.binder.AssignExpr(expr.NewCall(next), column.Name, column.Type)
+	if project, ok := root.(*Project); ok {
+		root, returned = project.Input, project.Exprs
+	}
+	if modify, ok := root.(*Modify); ok {
+		modify.ByKey = modify.ByKey && cannotFail(returned)
+	}
+}
+
+// cannotFail reports whether a list computes nothing, and needs no memory beyond
+// the row's. A repeated column needs a copy, and an array is charged for its text.
+func cannotFail(list []*expr.Expr) bool {
+	returned := map[int]bool{}
+	return every(list, func(e *expr.Expr) bool {
+		if size := e.Type.Size(); 0 < size && size <= 8 {
+			return e.Op == expr.Column || e.Op == expr.Const || e.Op == expr.Param
+		}
+		repeated := returned[e.Index]
+		returned[e.Index] = true
+		return e.Op == expr.Column && !e.Type.Array && !repeated
+	})
+}
+
+func (p *planner) insert(node *logical.Insert) relation {
+	input := p.build(node.Input, need{}.reading(node.Row...))
+	insert := &Insert{Input: input.node, Table: node.Target.Table, Row: p.lowerAll(node.Row, input.slots)}
+	if c := node.Conflict; c != nil {
+		slots := layoutOf(slices.Concat(node.Target.IDs, c.Excluded))
+		arbiters, err := p.arbiters(insert.Table, c)
+		p.fail(err)
+		insert.Conflict = &Conflict{arbiters, p.lowerAssignments(c.Set, slots), p.lower(c.Where, slots)}
+	}
+	return newRelation(insert, node.Target.IDs, input.Estimate)
+}
+
+// arbiters returns the unique indexes that an ON CONFLICT clause is about.
+func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.Index, error) {
+	// An index that is being built never refuses a write. One that is being dropped does, until it is delete-only.
+	enforced := slices.DeleteFunc(slices.Clone(t.Indexes), func(index *catalog.Index) bool {
+		return !index.Unique || !index.Published || index.ForTarget || !index.State.Inserts()
+	})
+	if c.Constraint != "" {
+		at := slices.IndexFunc(enforced, func(index *catalog.Index) bool { return index.Constraint && index.Name == c.Constraint })
+		if at < 0 {
+			return nil, pgerr.New(pgerr.UndefinedObject, "constraint %q for table %q does not exist", c.Constraint, t.Name)
+		}
+		// During a REINDEX two indexes enforce the constraint, and a row that meets one meets the other.
+		named := enforced[at]
+		return slices.DeleteFunc(enforced, func(index *catalog.Index) bool {
+			return index != named && (index.Predicate != nil || !p.hasKeys(index, p.keysOf(named)))
+		}), nil
+	}
+	if len(c.Keys) == 0 {
+		return enforced, nil
+	}
+	var keys []*expr.Expr
+	for _, key := range c.Keys {
+		keys = append(keys, p.simplify(key))
+	}
+	enforced = slices.DeleteFunc(enforced, func(index *catalog.Index) bool {
+		return !p.hasKeys(index, keys) || !implies(p.simplify(c.Predicate).Conjuncts(), p.simplify(index.Predicate))
+	})
+	if len(enforced) == 0 {
+		return nil, pgerr.New(pgerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+	}
+	return enforced, nil
+}
+
+func (p *planner) keysOf(index *catalog.Index) (keys []*expr.Expr) {
+	for _, key := range index.Keys {
+		keys = append(keys, p.simplify(key.Expr))
+	}
+	return keys
+}
+
+// hasKeys reports whether an index has just the given keys, in any order.
+func (p *planner) hasKeys(index *catalog.Index, wanted []*expr.Expr) bool {
+	keys := p.keysOf(index)
+	within := func(a, b []*expr.Expr) bool {
+		return every(a, func(e *expr.Expr) bool { return slices.ContainsFunc(b, e.Equal) })
+	}
+	return within(keys, wanted) && within(wanted, keys)
 }

@@ -10,10 +10,10 @@ import (
 	"time"
 	"unicode"
 
-	"ledgerline/internal/datum"
+	"ledgerline/internal/value/datum"
 )
 
-// ServerVersion is the PostgreSQL that clients should take us for: they choose their SQL by it.
+// ServerVersion is the PostgreSQL version that Ledgerline reports. Drivers choose their SQL by it.
 const ServerVersion = "15.0"
 
 var known = []setting{
@@ -23,12 +23,20 @@ var known = []setting{
 	{name: "integer_datetimes", initial: "on", reported: true},
 	{name: "is_superuser", initial: "on", reported: true},
 	{name: "in_hot_standby", initial: "off", reported: true},
-	{name: "session_authorization", reported: true},
+	{name: "session_authorization", apply: ownName, reported: true},
 	{name: "max_identifier_length", initial: "63"},
+	{name: "max_connections", initial: "2000"}, // of a node that has the memory for them
+	{name: "max_index_keys", initial: "32"},
+	{name: "max_function_args", initial: "100"},
+	{name: "max_prepared_transactions", initial: "0"},
+	{name: "block_size", initial: "8192"},
 	{name: "lc_collate", initial: "C"},
 	{name: "lc_ctype", initial: "C"},
+	{name: "lc_monetary", initial: "C"},
+	{name: "lc_numeric", initial: "C"},
+	{name: "lc_time", initial: "C"},
 
-	{name: "application_name", apply: anything, reported: true},
+	{name: "application_name", apply: applicationName, reported: true},
 	{name: "TimeZone", initial: "UTC", apply: timeZone, reported: true},
 	{name: "search_path", initial: `"$user", public`, apply: searchPath},
 	{name: "client_min_messages", initial: "notice", apply: minMessages},
@@ -43,31 +51,46 @@ var known = []setting{
 	{name: "enable_indexonlyscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoIndexOnlyScan = !on })},
 	{name: "ledgerline.detach", initial: "off", apply: flag(func(v *Values, on bool) { v.Detach = on })},
 	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
+	{name: "ledgerline.copy_shard", apply: copyShard},
+	{name: "ledgerline.copy_paced", initial: "off", apply: flag(func(v *Values, on bool) { v.CopyPaced = on })},
 
-	// These have one behaviour, which clients like to ask for by name.
+	// These have one supported behaviour. They exist because drivers set them.
 	{name: "client_encoding", initial: "UTF8", apply: clientEncoding, reported: true},
 	{name: "DateStyle", initial: "ISO, MDY", apply: dateStyle, reported: true},
-	{name: "IntervalStyle", initial: "postgres", apply: only("postgres"), reported: true},
+	{name: "IntervalStyle", initial: "postgres", apply: intervalStyle, reported: true},
 	{name: "standard_conforming_strings", initial: "on", apply: only("on", "true"), reported: true},
 	{name: "extra_float_digits", initial: "1", apply: only("1", "2", "3")},
 	{name: "bytea_output", initial: "hex", apply: only("hex")},
 	{name: "transaction_timeout", initial: "0", apply: only("0")},
-	{name: "default_transaction_deferrable", initial: "off", apply: only("off", "false")},
+	{name: "backslash_quote", initial: "safe_encoding", apply: only("safe_encoding")},
 	{name: "default_tablespace", apply: only("")},
 	{name: "default_table_access_method", initial: "heap", apply: only("heap")},
-	{name: "role", initial: "none", apply: only("none")},
+	{name: "password_encryption", initial: "scram-sha-256", apply: only("scram-sha-256")},
+	{name: "session_replication_role", initial: "origin", apply: only("origin")},
+	{name: "default_with_oids", initial: "off", apply: only("off", "false")},
+	{name: "array_nulls", initial: "on", apply: only("on", "true")},
+	{name: "transform_null_equals", initial: "off", apply: only("off", "false")},
+	{name: "quote_all_identifiers", initial: "off", apply: only("off", "false")},
+	{name: "lc_messages", initial: "C", apply: anything}, // there are no translations
+	{name: "role", initial: "none", apply: role},
 
-	// Advice.
+	// These tune parts of PostgreSQL that Ledgerline lacks. They are accepted and ignored.
 	{name: "enable_bitmapscan", initial: "on", apply: advisoryFlag},
 	{name: "enable_sort", initial: "on", apply: advisoryFlag},
 	{name: "enable_incremental_sort", initial: "on", apply: advisoryFlag},
 	{name: "enable_hashagg", initial: "on", apply: advisoryFlag},
 	{name: "enable_tidscan", initial: "on", apply: advisoryFlag},
+	{name: "enable_nestloop", initial: "on", apply: advisoryFlag},
+	{name: "enable_hashjoin", initial: "on", apply: advisoryFlag},
+	{name: "enable_mergejoin", initial: "on", apply: advisoryFlag},
+	{name: "enable_material", initial: "on", apply: advisoryFlag},
+	{name: "synchronize_seqscans", initial: "on", apply: advisoryFlag},
+	{name: "default_transaction_deferrable", initial: "off", apply: advisoryFlag}, // a read-only transaction is never refused
 	{name: "jit", initial: "off", apply: advisoryFlag},
 	{name: "check_function_bodies", initial: "on", apply: advisoryFlag},
 	{name: "escape_string_warning", initial: "on", apply: advisoryFlag},
 	{name: "row_security", initial: "on", apply: advisoryFlag},
-	{name: "synchronous_commit", initial: "on", apply: anything}, // no value asks for more than every commit gets
+	{name: "synchronous_commit", initial: "on", apply: anything}, // every commit is synchronous and replicated
 	{name: "plan_cache_mode", initial: "auto", apply: anything},
 	{name: "random_page_cost", initial: "4", apply: anything},
 	{name: "deadlock_timeout", initial: "1s", apply: anything},
@@ -75,6 +98,17 @@ var known = []setting{
 	{name: "maintenance_work_mem", initial: "64MB", apply: anything},
 	{name: "max_parallel_workers_per_gather", initial: "0", apply: anything},
 	{name: "max_parallel_maintenance_workers", initial: "0", apply: anything},
+	{name: "temp_buffers", initial: "8MB", apply: anything},
+	{name: "effective_cache_size", initial: "4GB", apply: anything},
+	{name: "seq_page_cost", initial: "1", apply: anything},
+	{name: "default_statistics_target", initial: "100", apply: anything},
+	{name: "default_toast_compression", initial: "pglz", apply: anything},
+	{name: "constraint_exclusion", initial: "partition", apply: anything},
+	{name: "log_statement", initial: "none", apply: anything},
+	{name: "log_min_duration_statement", initial: "-1", apply: anything},
+	{name: "tcp_keepalives_idle", initial: "0", apply: anything},
+	{name: "tcp_keepalives_interval", initial: "0", apply: anything},
+	{name: "tcp_keepalives_count", initial: "0", apply: anything},
 	{name: "xmloption", initial: "content", apply: anything},
 }
 
@@ -90,7 +124,8 @@ func anything(_ *Values, value string) (string, error) { return value, nil }
 
 func only(allowed ...string) applier {
 	return func(_ *Values, value string) (string, error) {
-		if value = strings.ToLower(value); !slices.Contains(allowed, value) {
+		value = strings.ToLower(value)
+		if !slices.Contains(allowed, value) {
 			return "", errUnsupported
 		}
 		return strings.Replace(strings.Replace(value, "true", "on", 1), "false", "off", 1), nil
@@ -128,21 +163,29 @@ var units = []unit{
 	{"ms", time.Millisecond}, {"us", time.Microsecond}, {"", time.Millisecond},
 }
 
+func parseDuration(value string) (time.Duration, error) {
+	value = strings.TrimSpace(value)
+	digits := strings.TrimRightFunc(value, unicode.IsLetter)
+	amount, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	given := slices.IndexFunc(units, func(u unit) bool { return u.name == value[len(digits):] })
+	if err != nil || given < 0 {
+		return 0, errInvalid
+	}
+	milliseconds := math.Round(amount * float64(units[given].size) / float64(time.Millisecond))
+	if milliseconds < 0 || milliseconds > math.MaxInt32 {
+		return 0, errInvalid
+	}
+	return time.Duration(milliseconds) * time.Millisecond, nil
+}
+
 func duration(field func(*Values) *time.Duration) applier {
 	return func(v *Values, value string) (string, error) {
-		value = strings.TrimSpace(value)
-		digits := strings.TrimRightFunc(value, unicode.IsLetter)
-		amount, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
-		given := slices.IndexFunc(units, func(u unit) bool { return u.name == value[len(digits):] })
-		if err != nil || given < 0 {
-			return "", errInvalid
+		d, err := parseDuration(value)
+		if err != nil {
+			return "", err
 		}
-		milliseconds := math.Round(amount * float64(units[given].size) / float64(time.Millisecond))
-		if milliseconds < 0 || milliseconds > math.MaxInt32 {
-			return "", errInvalid
-		}
-		d := time.Duration(milliseconds) * time.Millisecond
-		if *field(v) = d; d == 0 {
+		*field(v) = d
+		if d == 0 {
 			return "0", nil
 		}
 		shown := units[slices.IndexFunc(units, func(u unit) bool { return d%u.size == 0 })]
@@ -158,16 +201,39 @@ func isolation(v *Values, value string) (string, error) {
 	return v.Isolation, nil
 }
 
+// applicationName keeps as much of the name for pg_stat_activity as PostgreSQL does.
+func applicationName(v *Values, value string) (string, error) {
+	const maxShownBytes = 63
+	v.Application = value[:min(len(value), maxShownBytes)]
+	return value, nil
+}
+
+// copyShard takes "SHARD/SHARDS", or nothing for all shards. With their number in it, a client that
+// copies shard after shard cannot miss rows because that number has changed meanwhile.
+func copyShard(v *Values, value string) (string, error) {
+	v.CopyShard, v.CopyShards = 0, 0
+	if value == "" {
+		return "", nil
+	}
+	if _, err := fmt.Sscanf(value, "%d/%d", &v.CopyShard, &v.CopyShards); err != nil || v.CopyShard < 0 || v.CopyShard >= v.CopyShards {
+		return "", errInvalid
+	}
+	return fmt.Sprintf("%d/%d", v.CopyShard, v.CopyShards), nil
+}
+
 func copyBatchRows(v *Values, value string) (_ string, err error) {
-	if v.CopyBatchRows, err = strconv.ParseInt(strings.TrimSpace(value), 10, 64); err != nil || v.CopyBatchRows < 0 {
+	v.CopyBatchRows, err = strconv.ParseInt(strings.TrimSpace(value), 10, 64)
+	if err != nil || v.CopyBatchRows < 0 {
 		return "", errInvalid
 	}
 	return strconv.FormatInt(v.CopyBatchRows, 10), nil
 }
 
 func timeZone(v *Values, value string) (_ string, err error) {
-	v.Planner.Zone, err = datum.LoadZone(value)
-	return value, err
+	if v.Planner.Zone, err = datum.LoadZone(value); err != nil {
+		return "", err
+	}
+	return v.Planner.Zone.String(), nil
 }
 
 func minMessages(v *Values, value string) (string, error) {
@@ -202,6 +268,27 @@ func dateStyle(_ *Values, value string) (string, error) {
 		}
 	}
 	return "ISO, " + order, nil
+}
+
+// ownName lets a session become the user that it is already, as tools do to undo what a script may have set.
+func ownName(v *Values, value string) (string, error) {
+	if value != v.text["session_authorization"] {
+		return "", errUnsupported
+	}
+	return value, nil
+}
+
+func role(v *Values, value string) (string, error) {
+	if value == "none" {
+		return value, nil
+	}
+	return ownName(v, value)
+}
+
+func intervalStyle(v *Values, value string) (string, error) {
+	value, err := only("postgres", "iso_8601")(v, value)
+	v.ISOIntervals = value == "iso_8601"
+	return value, err
 }
 
 // clientEncoding allows what needs no conversion.

@@ -1,20 +1,20 @@
-// Package settings holds what SET changes and SHOW shows.
+// Package settings holds a session's configuration parameters, which SET changes and SHOW shows.
 //
-// A Values never changes: With returns a new one. So a transaction or a
-// savepoint remembers the settings by keeping a pointer, and sessions that have
-// set nothing share Defaults.
+// A Values is immutable: With returns a changed copy. So a Session can save its
+// settings for a transaction or a savepoint by keeping a pointer.
 //
-// A setting is accepted only if it is obeyed, or if it is advice about machinery
-// that Ledgerline lacks and cannot change an answer.
+// A setting is accepted only if Ledgerline obeys it, or if it tunes a part of
+// PostgreSQL that Ledgerline lacks and so cannot change a result.
 package settings
 
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 )
 
@@ -31,17 +31,21 @@ const maxSettings = 1000
 
 // Values are the settings of a session. The fields are those that statements read.
 type Values struct {
-	Planner          plan.Options
-	StatementTimeout time.Duration
-	LockTimeout      time.Duration
-	IdleInBlock      time.Duration
-	IdleOutOfBlock   time.Duration
-	Isolation        string // of new transactions
-	ReadOnly         bool   // likewise
-	Detach           bool
-	CopyBatchRows    int64
-	NoNotices        bool
-	NoWarnings       bool
+	Planner               plan.Options
+	StatementTimeout      time.Duration
+	LockTimeout           time.Duration
+	IdleInBlock           time.Duration
+	IdleOutOfBlock        time.Duration
+	Isolation             string // of new transactions
+	ReadOnly              bool   // likewise
+	Detach                bool
+	CopyBatchRows         int64
+	CopyShard, CopyShards int // COPY TO gives only this one of so many equal ranges of hashes, unless that is 0
+	Application           string
+	CopyPaced             bool
+	ISOIntervals          bool
+	NoNotices             bool
+	NoWarnings            bool
 
 	text map[string]string // by name in lower case
 }
@@ -56,19 +60,19 @@ type setting struct {
 
 var (
 	byName = map[string]*setting{}
-	// Defaults are the settings of a session that has set nothing.
-	Defaults = &Values{text: map[string]string{}}
+	// defaults are the settings of a session that has set nothing.
+	defaults = &Values{text: map[string]string{}}
 )
 
 func init() {
 	for i := range known {
 		s := &known[i]
 		byName[strings.ToLower(s.name)] = s
-		Defaults.text[strings.ToLower(s.name)] = s.initial
+		defaults.text[strings.ToLower(s.name)] = s.initial
 		if s.apply == nil {
 			continue
 		}
-		if _, err := s.apply(Defaults, s.initial); err != nil {
+		if _, err := s.apply(defaults, s.initial); err != nil {
 			panic(err)
 		}
 	}
@@ -92,11 +96,23 @@ func (v *Values) Get(name string) (string, error) {
 	return value, nil
 }
 
+// maxSettingBytes bounds the names and values of one session's settings.
+const maxSettingBytes = 128 << 10
+
+func (v *Values) bytes() (n int) {
+	for name, value := range v.text {
+		n += len(name) + len(value)
+	}
+	return n
+}
+
 // With returns v with one setting changed.
 func (v *Values) With(name, value string) (*Values, error) {
 	name = strings.ToLower(name)
 	changed := *v
 	switch s := byName[name]; {
+	case v.bytes()-len(v.text[name])+len(name)+len(value) > maxSettingBytes:
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "the settings of a session can take at most %d KB", maxSettingBytes>>10)
 	case s == nil && !isCustom(name):
 		return nil, unrecognized(name)
 	case s == nil && len(v.text) >= maxSettings:
@@ -120,30 +136,36 @@ func (v *Values) With(name, value string) (*Values, error) {
 	return &changed, nil
 }
 
-// ForUser returns v for a session of the given user.
-func (v *Values) ForUser(user string) *Values {
-	changed := *v
-	changed.text = maps.Clone(v.text)
-	changed.text["session_authorization"] = user
-	return &changed
-}
-
-// Report calls tell for each setting that a client is told of, if it differs
-// from its value in before, which may be nil.
-func (v *Values) Report(before *Values, tell func(name, value string)) {
-	for _, s := range known {
-		if key := strings.ToLower(s.name); s.reported && (before == nil || before.text[key] != v.text[key]) {
-			tell(s.name, v.text[key])
-		}
-	}
-}
-
 // Name returns the name of a setting as SHOW heads its column.
 func Name(name string) string {
 	if s := byName[strings.ToLower(name)]; s != nil {
 		return s.name
 	}
 	return name
+}
+
+// A Description is what pg_settings says of a setting.
+type Description struct {
+	Value, Default string // in Unit, if there is one
+	Unit, Type     string
+	Fixed          bool
+}
+
+// Describe describes a known setting that has the given value.
+func Describe(name, value string) Description {
+	s := byName[strings.ToLower(name)]
+	d := Description{Value: value, Default: s.initial, Type: "string", Fixed: s.apply == nil}
+	_, notNumber := strconv.Atoi(s.initial)
+	switch {
+	case s.initial == "on" || s.initial == "off":
+		d.Type = "bool"
+	case notNumber == nil:
+		d.Type = "integer"
+	}
+	if length, err := parseDuration(value); err == nil && s.initial == "0" && strings.HasSuffix(s.name, "_timeout") {
+		d.Value, d.Unit = strconv.FormatInt(length.Milliseconds(), 10), "ms"
+	}
+	return d
 }
 
 // Names lists the known settings.

@@ -7,7 +7,7 @@ type tokenKind uint8
 const (
 	end       tokenKind = iota
 	word                // a keyword or a bare identifier
-	number              // digits, and whatever clings to them
+	number              // digits, with any letters and points that follow
 	plainText           // 'a string' in one piece, without backslash escapes
 	parameter           // $1
 	symbol              // one byte of punctuation or of an operator
@@ -35,7 +35,7 @@ func (t token) isAny(texts ...string) bool {
 }
 
 // A lexer agrees with PostgreSQL's on where comments and quoted things end, and
-// is careless about the rest. It leaves all errors to the parser.
+// only approximates the rest. It leaves all errors to the parser.
 type lexer struct {
 	text string
 	at   int

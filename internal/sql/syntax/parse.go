@@ -1,20 +1,24 @@
 // Package syntax turns SQL text into parse trees, with PostgreSQL's own parser.
 //
-// That parser is C: it recurses without checking its stack, and it is slow
-// beside a read by key. So a small lexer runs first. Split cuts a text into
-// statements and refuses any that is too deep or too large, and Lift takes the
-// literals out of a statement, so that its look-alikes share one tree and plan.
+// That parser is written in C. It recurses without checking its stack, and it is
+// slow compared with a point read. So a small lexer runs first. Split cuts a text
+// into statements, and refuses any that is too deep or too large. Parameterize
+// replaces a statement's literals with parameters, so that statements which differ
+// only in their literals share one tree and one plan.
 //
-// Only a Statement from Split, or the shape that Lift made of one, may be parsed.
+// Parse may be given only the text of a Statement from Split, or its parameterized form.
 package syntax
 
 import (
 	"errors"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 )
 
 // Parse returns the tree of one statement. An error's position counts bytes,
@@ -23,6 +27,9 @@ func Parse(text string) (*pg.Node, error) {
 	result, err := pg.Parse(text)
 	if failure, ok := errors.AsType[*parser.Error](err); ok {
 		syntaxError := pgerr.New(pgerr.SyntaxError, "%s", failure.Message)
+		if strings.HasPrefix(failure.Message, "frame ") { // the parser does not pass its codes on
+			syntaxError.Code = pgerr.WindowingError
+		}
 		syntaxError.Position = bytePosition(text, failure.Cursorpos)
 		return nil, syntaxError
 	}
@@ -41,7 +48,8 @@ func bytePosition(text string, characters int) int32 {
 		return 0
 	}
 	for offset := range text {
-		if characters--; characters == 0 {
+		characters--
+		if characters == 0 {
 			return int32(offset + 1)
 		}
 	}
@@ -55,4 +63,43 @@ func Names(parts []*pg.Node) []string {
 		names[i] = part.GetString_().GetSval()
 	}
 	return names
+}
+
+// Contains reports whether a tree has a node of the type T that matches.
+func Contains[T proto.Message](tree proto.Message, matches func(T) bool) (found bool) {
+	if node, ok := tree.(T); ok && matches(node) {
+		return true
+	}
+	tree.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for i := 0; i < value.List().Len() && !found; i++ {
+				found = Contains(value.List().Get(i).Message().Interface(), matches)
+			}
+		default:
+			found = Contains(value.Message().Interface(), matches)
+		}
+		return !found
+	})
+	return found
+}
+
+// Each visits every node of the type T in a tree. It may change the node.
+func Each[T proto.Message](tree proto.Message, visit func(T)) {
+	Contains(tree, func(node T) bool {
+		visit(node)
+		return false
+	})
+}
+
+// Deparse returns the text of a tree that Parse has returned, or one like it.
+func Deparse(tree *pg.Node) (string, error) {
+	result, _ := pg.Parse("") // for the version of the trees
+	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
+	text, err := pg.Deparse(result)
+	if err != nil {
+		return "", pgerr.Unsupported("storing this query").WithDetail("%v", err)
+	}
+	return text, nil
 }

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 )
 
 const (
@@ -38,7 +38,7 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 	}
 	var (
 		lexer       = lexer{text: text}
-		gauge       gauge
+		depth       depthEstimator
 		start, stop = -1, 0
 		first       int // the number of the token at start
 	)
@@ -49,7 +49,7 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 				start, first = t.start, n
 			}
 			stop = lexer.at
-			if len(text) > maxDepth && gauge.add(t) > maxDepth {
+			if len(text) > maxDepth && depth.add(t) > maxDepth {
 				return nil, pgerr.New(pgerr.StatementTooComplex, "statement is nested too deeply").
 					WithDetail("The limit is about %d levels.", maxDepth/2)
 			}
@@ -62,15 +62,15 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 			return dst, nil
 		}
 		start = -1
-		gauge.reset()
+		depth.reset()
 	}
 	return nil, pgerr.New(pgerr.ProgramLimitExceeded, "query has more than %d tokens", maxTokens).
 		WithHint("Send it in parts, or use COPY.")
 }
 
-// A gauge gives an upper bound on the height of a statement's tree from its
-// tokens. Every token may add a level, but the items of a list lie side by side.
-type gauge struct {
+// A depthEstimator gives an upper bound on the height of a statement's tree from its
+// tokens. Every token may add a level, but the items of a list are siblings.
+type depthEstimator struct {
 	level
 	outer    []level
 	afterDot bool // a keyword here is only a name
@@ -88,11 +88,11 @@ type level struct {
 
 func (l *level) height() int { return l.chained + max(l.highest, l.tokens+l.inner) }
 
-func (g *gauge) reset() { *g = gauge{outer: g.outer[:0]} }
+func (g *depthEstimator) reset() { *g = depthEstimator{outer: g.outer[:0]} }
 
 // add returns the height of what has been seen of the current level, plus the
 // number of levels around it.
-func (g *gauge) add(t token) int {
+func (g *depthEstimator) add(t token) int {
 	isName := g.afterDot
 	g.afterDot = t.is(".")
 	switch {
@@ -123,7 +123,7 @@ func (g *gauge) add(t token) int {
 	return g.height() + len(g.outer)
 }
 
-func (g *gauge) close() {
+func (g *depthEstimator) close() {
 	if len(g.outer) == 0 {
 		return
 	}

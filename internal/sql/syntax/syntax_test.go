@@ -8,7 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
 )
 
 var splits = map[string][]string{
@@ -76,23 +76,26 @@ func FuzzLexer(f *testing.F) {
 // TestDepth grows each shape of tree until Split refuses it. The largest that
 // passes must not crash the parser, as a sum of 32,000 terms does.
 func TestDepth(t *testing.T) {
-	for _, shape := range [][2]string{
+	for _, parameterized := range [][2]string{
 		{"(", ")"}, {"", "+1"}, {"", "::int"}, {"NOT ", ""}, {"- ", ""}, {"f(1,", ")"}, {"ARRAY[", "]"},
 		{"(SELECT ", ")"}, {"CASE WHEN a THEN ", " END"}, {"", ",1 UNION SELECT 1"}, {"", " BETWEEN 1 AND 2 IS TRUE"},
 		{"", "+t.or"}, {"(", "+1+1+1+1+1+1+1+1+1 OR a)"}, {"(SELECT 1 AS case,", ")"},
 	} {
-		text := func(n int) string { return "SELECT " + strings.Repeat(shape[0], n) + "1" + strings.Repeat(shape[1], n) }
+		text := func(n int) string {
+			return "SELECT " + strings.Repeat(parameterized[0], n) + "1" + strings.Repeat(parameterized[1], n)
+		}
 		passing := 0
 		for n := 16; ; n += n / 4 {
 			if _, err := Split(nil, text(n)); pgerr.Is(err, pgerr.StatementTooComplex) {
 				break
 			}
-			if passing = n; n > 2*maxDepth {
-				t.Fatalf("%q passes at a depth of %d", shape, n)
+			passing = n
+			if n > 2*maxDepth {
+				t.Fatalf("%q passes at a depth of %d", parameterized, n)
 			}
 		}
 		if _, err := Parse(text(passing)); err != nil {
-			t.Errorf("%q at a depth of %d: %v", shape, passing, err)
+			t.Errorf("%q at a depth of %d: %v", parameterized, passing, err)
 		}
 	}
 }
@@ -108,7 +111,7 @@ func TestLongListsAreNotDeep(t *testing.T) {
 	}
 }
 
-func TestLift(t *testing.T) {
+func TestParameterize(t *testing.T) {
 	for text, want := range map[string]string{
 		"SELECT a1 FROM t WHERE a=5 AND b<>'it''s'":           "SELECT a1 FROM t WHERE a= $1 AND b<> $2 | integer 5, unknown it's",
 		"insert into t values (-1, 1.50, 3000000000)":         "insert into t values (- $1 , $2 , $3 ) | integer 1, numeric 1.50, bigint 3000000000",
@@ -122,15 +125,15 @@ func TestLift(t *testing.T) {
 		"SET a = 1":                                           "",
 	} {
 		var got string
-		if shape, literals := Lift(text); literals != nil {
+		if parameterized, literals := Parameterize(text); literals != nil {
 			var listed []string
 			for _, literal := range literals {
 				listed = append(listed, fmt.Sprint(literal.Kind.Type(), " ", literal.Text))
 			}
-			got = strings.Join(strings.Fields(shape), " ") + " | " + strings.Join(listed, ", ")
+			got = strings.Join(strings.Fields(parameterized), " ") + " | " + strings.Join(listed, ", ")
 		}
 		if got != want {
-			t.Errorf("Lift(%q)\n got %s\nwant %s", text, got, want)
+			t.Errorf("Parameterize(%q)\n got %s\nwant %s", text, got, want)
 		}
 	}
 }
@@ -143,9 +146,9 @@ func BenchmarkParse(b *testing.B) {
 	}
 }
 
-func BenchmarkSplitAndLift(b *testing.B) {
+func BenchmarkSplitAndParameterize(b *testing.B) {
 	for b.Loop() {
 		Split(nil, pointQuery)
-		Lift(pointQuery)
+		Parameterize(pointQuery)
 	}
 }

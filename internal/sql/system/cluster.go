@@ -5,19 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/lease"
-	"ledgerline/internal/shard"
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/sql/plan"
-	"ledgerline/internal/store"
-	"ledgerline/internal/transport"
+	"ledgerline/internal/storage/store"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 func (c Cluster) nodesView() *plan.Source {
 	return &plan.Source{
 		Name:    "ledgerline.nodes",
-		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int, etcd bool"),
+		Columns: columns("id int, address text, zone text, live bool, schema_version bigint, lease_expires timestamptz, state text, replicas int, moving int, etcd bool, binary_version int, cluster_version int"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			nodes, err := c.Plane.Nodes(env.Context)
 			if err != nil {
@@ -27,7 +27,7 @@ func (c Cluster) nodesView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			newest := map[transport.NodeID]lease.Record{}
+			newest := map[base.NodeID]lease.Record{}
 			for _, record := range records { // in order of version
 				newest[record.Node] = record
 			}
@@ -35,7 +35,7 @@ func (c Cluster) nodesView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			holdings, err := c.Placement.Holdings(env.Context)
+			statuses, err := c.Placement.NodeStatuses(env.Context)
 			if err != nil {
 				return nil, err
 			}
@@ -44,15 +44,16 @@ func (c Cluster) nodesView() *plan.Source {
 				if record, ok := newest[node.ID]; ok {
 					version, expires = integer(record.Version), onWall(record.End)
 				}
-				held := holdings[node.ID]
-				state := held.State.String()
+				status := statuses[node.ID]
+				state := status.State.String()
 				votes := slices.Contains(c.Plane.Members(), node.Address)
-				if held.Drained() && !votes {
+				if status.Drained() && !votes {
 					state = "drained"
 				}
 				rows = append(rows, row{
 					integer(node.ID), text(node.Address), text(node.Zone), datum.NewBool(node.Live), version, expires,
-					text(state), integer(held.Replicas), integer(held.Moving), datum.NewBool(votes),
+					text(state), integer(status.Replicas), integer(status.Moving), datum.NewBool(votes),
+					integer(int(node.Version)), integer(int(c.Plane.Version())),
 				})
 			}
 			return rows, nil
@@ -62,9 +63,9 @@ func (c Cluster) nodesView() *plan.Source {
 
 // nodeFunctions returns the functions that change a node's state.
 func (c Cluster) nodeFunctions() []*expr.Func {
-	declare := func(name string, do func(context.Context, transport.NodeID) error) *expr.Func {
-		return action("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return datum.NewBool(true), do(env.Context, transport.NodeID(args.At(0).Int()))
+	declare := func(name string, do func(context.Context, base.NodeID) error) *expr.Func {
+		return volatileFunction("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return datum.NewBool(true), do(env.Context, base.NodeID(args.At(0).Int()))
 		}, datum.Int4)
 	}
 	return []*expr.Func{
@@ -72,15 +73,16 @@ func (c Cluster) nodeFunctions() []*expr.Func {
 	}
 }
 
-// reportPatience is how long a view waits for a shard's leader. People look at
+// shardReportTimeout is how long a view waits for a shard's leader. People look at
 // these views when something is down, so a silent shard must not hide the others.
-const reportPatience = 3 * time.Second
+const shardReportTimeout = 3 * time.Second
 
-// reports returns each shard's report, or nil for one that gave none.
-func (c Cluster) reports(ctx context.Context, indexes ...store.IndexID) ([]*shard.Report, error) {
-	limited, cancel := context.WithTimeout(ctx, reportPatience)
+// reports returns the live shards, and each one's report, or nil for one that gave none.
+func (c Cluster) reports(ctx context.Context, indexes ...base.IndexID) ([]base.ShardID, []*shard.Report, error) {
+	limited, cancel := context.WithTimeout(ctx, shardReportTimeout)
 	defer cancel()
-	return c.Txns.Statuses(limited, indexes...), context.Cause(ctx)
+	shards, reports := c.Txns.StatusesByShard(limited, indexes...)
+	return shards, reports, context.Cause(ctx)
 }
 
 func (c Cluster) shardsView() *plan.Source {
@@ -88,10 +90,11 @@ func (c Cluster) shardsView() *plan.Source {
 		Name:    "ledgerline.shards",
 		Columns: columns("id int, leader int, replicas int[], bytes bigint"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
-			reports, err := c.reports(env.Context)
-			for id, report := range reports {
+			shards, reports, err := c.reports(env.Context, store.GateIndex) // any index, to get sizes
+			for i, report := range reports {
+				id := shards[i]
 				if report == nil {
-					rows = append(rows, row{integer(id), datum.Null, nodeList(c.Placement.Replicas(store.ShardID(id))), datum.Null})
+					rows = append(rows, row{integer(id), datum.Null, nodeList(c.Placement.Replicas(id)), datum.Null})
 				} else {
 					rows = append(rows, row{integer(id), integer(report.Node), nodeList(report.Replicas), integer(report.Bytes)})
 				}
@@ -101,7 +104,7 @@ func (c Cluster) shardsView() *plan.Source {
 	}
 }
 
-func nodeList(nodes []transport.NodeID) datum.Datum {
+func nodeList(nodes []base.NodeID) datum.Datum {
 	var ids []datum.Datum
 	for _, node := range slices.Sorted(slices.Values(nodes)) {
 		ids = append(ids, integer(node))

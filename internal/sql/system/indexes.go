@@ -1,18 +1,20 @@
 package system
 
 import (
+	"context"
 	"strings"
+	"time"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/shard"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
-	"ledgerline/internal/store"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// indexesOf leaves out the index on a hidden row id, which nobody asked for.
+// indexesOf leaves out the index on a hidden row id, which the user did not define.
 func indexesOf(t *catalog.Table) []*catalog.Index {
 	if !t.Primary().Constraint {
 		return t.Indexes[1:]
@@ -25,8 +27,10 @@ var pgTables = &plan.Source{
 	Columns: columns("schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool, hastriggers bool, rowsecurity bool"),
 	Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 		no := datum.NewBool(false)
-		for _, t := range schemaOf(env).Tables() {
-			rows = append(rows, row{text("public"), text(t.Name), text(plan.Database), datum.Null, datum.NewBool(len(indexesOf(t)) > 0), no, no, no})
+		for _, t := range visibleTables(env) {
+			if t.Materialized == nil {
+				rows = append(rows, row{text("public"), text(t.Name), text(schemaOf(env).OwnerOf(t).Name), datum.Null, datum.NewBool(len(indexesOf(t)) > 0), no, datum.NewBool(len(t.ForeignKeys) > 0 || schemaOf(env).IsReferenced(t.ID)), no})
+			}
 		}
 		return rows, nil
 	},
@@ -36,7 +40,7 @@ var pgIndexes = &plan.Source{
 	Name:    "pg_indexes",
 	Columns: columns("schemaname name, tablename name, indexname name, tablespace name, indexdef text"),
 	Rows: func(env *expr.Env, _ row) (rows []row, err error) {
-		for _, t := range schemaOf(env).Tables() {
+		for _, t := range visibleTables(env) {
 			for _, index := range indexesOf(t) {
 				if index.State.Reads() {
 					rows = append(rows, row{text("public"), text(t.Name), text(index.Name), datum.Null, text(index.Definition(t))})
@@ -47,19 +51,21 @@ var pgIndexes = &plan.Source{
 	},
 }
 
+// unusedAfter is how long an index must go without a read to count as unused again.
+const unusedAfter = 7 * 24 * time.Hour
+
 func (c Cluster) indexesView() *plan.Source {
 	return &plan.Source{
 		Name:    "ledgerline.indexes",
-		Columns: columns("name text, table_name text, state text, visible bool, bytes bigint, reads bigint, last_read timestamptz"),
+		Columns: columns("name text, table_name text, state text, visible bool, bytes bigint, reads bigint, last_read timestamptz, unused bool, redundant_with text"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
-			var ids []store.IndexID
+			var ids []base.IndexID
 			for _, t := range schemaOf(env).Tables() {
 				for _, index := range indexesOf(t) {
 					ids = append(ids, index.ID)
-					rows = append(rows, row{text(index.Name), text(t.Name), text(index.State.String()), datum.NewBool(!index.Invisible)})
 				}
 			}
-			reports, err := c.reports(env.Context, ids...)
+			uses, err := c.usesOf(env.Context, ids)
 			if err != nil {
 				return nil, err
 			}
@@ -67,13 +73,80 @@ func (c Cluster) indexesView() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			for i := range rows {
-				use := sumOf(reports, i)
-				rows[i] = append(rows[i], integer(use.Bytes), integer(use.Reads), orNull(use.LastRead, onWall))
+			for i, id := range ids {
+				t, index := schemaOf(env).IndexByID(id)
+				use, lastRead := uses[i], orNull(uses[i].LastRead, onWall)
+				// A unique index is in use whenever a row is written.
+				unused := index.State.Reads() && !index.Unique && (lastRead.IsNull() || time.Since(lastRead.Time()) > unusedAfter)
+				rows = append(rows, row{
+					text(index.Name), text(t.Name), text(index.State.String()), datum.NewBool(!index.Invisible),
+					integer(use.Bytes), integer(use.Reads), lastRead, datum.NewBool(unused), orNull(redundantWith(t, index), text),
+				})
+				if err := env.Step(len(t.Indexes) * comparisonWork); err != nil {
+					return nil, err
+				}
 			}
 			return rows, nil
 		},
 	}
+}
+
+// comparisonWork is what it costs to compare two indexes, in the units of expr.Meter.
+const comparisonWork = 200
+
+// usesOf returns the size of each index, and its reads.
+func (c Cluster) usesOf(ctx context.Context, ids []base.IndexID) ([]shard.IndexReport, error) {
+	_, reports, err := c.reports(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	uses := make([]shard.IndexReport, len(ids))
+	for i := range ids {
+		uses[i] = sumOf(reports, i)
+	}
+	if !c.Usage.Enabled() {
+		return uses, nil
+	}
+	counts, err := c.Usage.Sums(ctx)
+	for i, id := range ids {
+		uses[i].Reads, uses[i].LastRead = counts[id].Reads, counts[id].LastRead
+	}
+	return uses, err
+}
+
+// IndexBytes implements pgcatalog.Storage.
+func (c Cluster) IndexBytes(ctx context.Context, ids []base.IndexID) (total int64, err error) {
+	if len(ids) == 0 {
+		return 0, nil
+	}
+	_, reports, err := c.reports(ctx, ids...)
+	for i := range ids {
+		total += int64(sumOf(reports, i).Bytes)
+	}
+	return total, err
+}
+
+// IndexReads implements pgcatalog.Storage.
+func (c Cluster) IndexReads(ctx context.Context, ids []base.IndexID) (reads []int64, err error) {
+	uses, err := c.usesOf(ctx, ids)
+	for _, use := range uses {
+		reads = append(reads, int64(use.Reads))
+	}
+	return reads, err
+}
+
+// LastRead returns how long ago an index was last read, if that is known.
+func (c Cluster) LastRead(ctx context.Context, index *catalog.Index) (ago time.Duration, read bool) {
+	if !c.Usage.Enabled() {
+		return 0, false
+	}
+	hold, err := c.Leases.Hold(ctx)
+	if err != nil {
+		return 0, false
+	}
+	hold.Release()
+	counts, _ := c.Usage.Sums(ctx) // a part of them will do
+	return max(time.Duration(hold.Now-counts[index.ID].LastRead), 0), counts[index.ID].Reads > 0
 }
 
 // sumOf adds up what the shards that answered said of one index.
@@ -101,7 +174,11 @@ func (c Cluster) checkIndex() *plan.Source {
 				return nil, pgerr.New(pgerr.NotInPrerequisiteState, "index %q is not readable at this snapshot", name)
 			}
 			report, err := c.Backfill.Check(env.Context, t, index, at.Snapshot())
-			return []row{{integer(report.Rows), integer(report.Missing), integer(report.Extra)}}, err
+			if err != nil {
+				return nil, err
+			}
+			uncovered, err := at.CountUncovered(env.Context, t, index) // a scan could miss those too
+			return []row{{integer(report.Rows), integer(report.Missing + uncovered), integer(report.Extra)}}, err
 		},
 	}
 }

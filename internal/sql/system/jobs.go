@@ -3,18 +3,19 @@ package system
 import (
 	"context"
 
-	"ledgerline/internal/change"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/backfill"
+	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 func (c Cluster) jobsView() *plan.Source {
 	return &plan.Source{
 		Name: "ledgerline.jobs",
 		Columns: columns(`id bigint, statement text, index_name text, status text, index_state text, rows_done bigint,
-			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz, profile text`),
+			rows_total bigint, seconds_left float, waiting_for text, error text, started_at timestamptz, finished_at timestamptz, profile text, pace text`),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			jobs, err := c.Jobs.List(env.Context)
 			for _, job := range jobs {
@@ -25,8 +26,28 @@ func (c Cluster) jobsView() *plan.Source {
 				rows = append(rows, row{
 					integer(job.ID), text(job.Statement), orNull(job.IndexName, text), text(job.Status), orNull(job.IndexState, text),
 					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, errorText),
-					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp), orNull(job.Profile, text),
+					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp), orNull(job.Profile, text), orNull(job.Pace, text),
 				})
+			}
+			return rows, err
+		},
+	}
+}
+
+var shardStates = map[backfill.ShardProgress]string{backfill.ShardWorking: "working", backfill.ShardDelayed: "delayed", backfill.ShardDone: "done"}
+
+// jobShardsView has a row for each shard of each build that is in its backfill.
+func (c Cluster) jobShardsView() *plan.Source {
+	return &plan.Source{
+		Name: "ledgerline.job_shards", Columns: columns("job_id bigint, shard int, phase text, state text"),
+		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
+			jobs, err := c.Jobs.List(env.Context)
+			for _, job := range jobs {
+				for shard, state := range []byte(job.Shards) {
+					if state := backfill.ShardProgress(state); state != backfill.NoShard {
+						rows = append(rows, row{integer(job.ID), integer(shard), text(job.Task), text(shardStates[state])})
+					}
+				}
 			}
 			return rows, err
 		},
@@ -67,11 +88,11 @@ func (c Cluster) progressView() *plan.Source {
 
 func jobID(arg datum.Datum) change.JobID { return change.JobID(arg.Int()) }
 
-// steering returns the functions that act on a job. Each fails if it cannot;
+// jobFunctions returns the functions that act on a job. Each fails if it cannot;
 // wait_job fails as the job's statement would have, had it not been detached.
-func (c Cluster) steering() []*expr.Func {
+func (c Cluster) jobFunctions() []*expr.Func {
 	onJob := func(name string, do func(context.Context, change.JobID) error) *expr.Func {
-		return action("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		return volatileFunction("ledgerline."+name, datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return datum.NewBool(true), do(env.Context, jobID(args.At(0)))
 		}, datum.Int8)
 	}
@@ -79,10 +100,14 @@ func (c Cluster) steering() []*expr.Func {
 		onJob("pause_job", c.Jobs.Pause),
 		onJob("resume_job", c.Jobs.Resume),
 		onJob("cancel_job", c.Jobs.Cancel),
-		action("ledgerline.wait_job", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		volatileFunction("ledgerline.wait_job", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return text("done"), c.Jobs.Wait(env.Context, jobID(args.At(0)))
 		}, datum.Int8),
-		action("ledgerline.set_pace", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		volatileFunction("ledgerline.split_shards", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			id, err := c.Jobs.SplitShards(env.Context, int(args.At(0).Int()))
+			return integer(id), err
+		}, datum.Int4),
+		volatileFunction("ledgerline.set_pace", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return datum.NewBool(true), c.Jobs.SetPace(env.Context, jobID(args.At(0)), args.At(1).Text())
 		}, datum.Int8, datum.Text),
 	}

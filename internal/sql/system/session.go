@@ -6,22 +6,22 @@ import (
 	"strconv"
 	"time"
 
-	"ledgerline/internal/control"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// fact returns a function of the session that takes no arguments.
-func fact(name string, result datum.Kind, of func(Session) datum.Datum) *expr.Func {
+// stableFunction returns a function of the session that takes no arguments.
+func stableFunction(name string, result datum.Kind, of func(Session) datum.Datum) *expr.Func {
 	return &expr.Func{
 		Name: name, Result: result.Type(), Volatility: expr.Stable,
 		Eval: func(env *expr.Env, _ expr.Args) (datum.Datum, error) { return of(sessionOf(env)), nil },
 	}
 }
 
-func action(name string, result datum.Kind, eval func(*expr.Env, expr.Args) (datum.Datum, error), args ...datum.Kind) *expr.Func {
+func volatileFunction(name string, result datum.Kind, eval func(*expr.Env, expr.Args) (datum.Datum, error), args ...datum.Kind) *expr.Func {
 	f := &expr.Func{Name: name, Result: result.Type(), Volatility: expr.Volatile, Eval: eval}
 	for _, arg := range args {
 		f.Args = append(f.Args, arg.Type())
@@ -30,29 +30,29 @@ func action(name string, result datum.Kind, eval func(*expr.Env, expr.Args) (dat
 }
 
 func sessionFunctions() []*expr.Func {
-	user := func(s Session) datum.Datum { return text(s.User()) }
+	user := func(s Session) datum.Datum { return text(s.User().Name) }
 	database := func(Session) datum.Datum { return text(plan.Database) }
 	return []*expr.Func{
-		fact("version", datum.Text, func(Session) datum.Datum { return text("PostgreSQL " + settings.ServerVersion + " (Ledgerline)") }),
-		fact("current_user", datum.Name, user),
-		fact("current_role", datum.Name, user),
-		fact("session_user", datum.Name, user),
-		fact("user", datum.Name, user),
-		fact("current_database", datum.Name, database),
-		fact("current_catalog", datum.Name, database),
-		fact("current_schema", datum.Name, func(s Session) datum.Datum {
+		stableFunction("version", datum.Text, func(Session) datum.Datum { return text("PostgreSQL " + settings.ServerVersion + " (Ledgerline)") }),
+		stableFunction("current_user", datum.Name, user),
+		stableFunction("current_role", datum.Name, user),
+		stableFunction("session_user", datum.Name, user),
+		stableFunction("user", datum.Name, user),
+		stableFunction("current_database", datum.Name, database),
+		stableFunction("current_catalog", datum.Name, database),
+		stableFunction("current_schema", datum.Name, func(s Session) datum.Datum {
 			return orNull(s.SeesPublic(), func(bool) datum.Datum { return text("public") })
 		}),
-		fact("pg_is_in_recovery", datum.Bool, func(Session) datum.Datum { return datum.NewBool(false) }),
-		fact("ledgerline.snapshot", datum.Int8, func(s Session) datum.Datum { return integer(s.Statement().Snapshot()) }),
-		fact("ledgerline.last_commit", datum.Int8, func(s Session) datum.Datum { return orNull(s.LastCommit(), integer) }),
-		fact("pg_export_snapshot", datum.Text, func(s Session) datum.Datum {
+		stableFunction("pg_is_in_recovery", datum.Bool, func(Session) datum.Datum { return datum.NewBool(false) }),
+		stableFunction("ledgerline.snapshot", datum.Int8, func(s Session) datum.Datum { return integer(s.Statement().Snapshot()) }),
+		stableFunction("ledgerline.last_commit", datum.Int8, func(s Session) datum.Datum { return orNull(s.LastCommit(), integer) }),
+		stableFunction("pg_export_snapshot", datum.Text, func(s Session) datum.Datum {
 			return text(strconv.FormatInt(int64(s.Statement().Snapshot()), 10))
 		}),
-		action("current_setting", datum.Text, currentSetting, datum.Text),
-		action("current_setting", datum.Text, currentSetting, datum.Text, datum.Bool),
-		action("set_config", datum.Text, setConfig, datum.Text, datum.Text, datum.Bool),
-		action("pg_sleep", datum.Void, sleep, datum.Float8),
+		volatileFunction("current_setting", datum.Text, currentSetting, datum.Text),
+		volatileFunction("current_setting", datum.Text, currentSetting, datum.Text, datum.Bool),
+		volatileFunction("set_config", datum.Text, setConfig, datum.Text, datum.Text, datum.Bool),
+		volatileFunction("pg_sleep", datum.Void, sleep, datum.Float8),
 	}
 }
 
@@ -75,21 +75,7 @@ func setConfig(env *expr.Env, args expr.Args) (datum.Datum, error) {
 
 func sleep(env *expr.Env, args expr.Args) (datum.Datum, error) {
 	if seconds := args.At(0).Float(); seconds > 0 {
-		control.Sleep(env.Context, time.Duration(min(seconds, math.MaxInt32)*float64(time.Second)))
+		async.Sleep(env.Context, time.Duration(min(seconds, math.MaxInt32)*float64(time.Second)))
 	}
 	return text(""), context.Cause(env.Context)
-}
-
-var pgSettings = &plan.Source{
-	Name: "pg_settings", Columns: columns("name text, setting text"),
-	Rows: func(env *expr.Env, _ row) (rows []row, err error) {
-		for _, name := range settings.Names() {
-			value, err := sessionOf(env).Setting(name)
-			if err != nil {
-				return nil, err
-			}
-			rows = append(rows, row{text(name), text(value)})
-		}
-		return rows, nil
-	},
 }

@@ -3,16 +3,16 @@ package system
 import (
 	"strings"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// shardOf is the function that says where a row lives, or would: it takes a table
-// and the values of its primary key. A client that loads each shard's rows by
-// themselves never commits on more than one.
+// shardOf returns the function that maps a table and the values of a primary key to a
+// shard. A client can use it to group the rows of a bulk load, so that each of its
+// commits involves one shard.
 func shardOf() *expr.Func {
-	f := action("ledgerline.shard_of", datum.Int4, evalShardOf, datum.Text)
+	f := volatileFunction("ledgerline.shard_of", datum.Int4, evalShardOf, datum.Text)
 	f.Args, f.Variadic = append(f.Args, expr.AnyType), true
 	return f
 }
@@ -20,7 +20,7 @@ func shardOf() *expr.Func {
 func evalShardOf(env *expr.Env, args expr.Args) (datum.Datum, error) {
 	statement, name := sessionOf(env).Statement(), args.At(0).Text()
 	t := statement.Schema().Table(strings.TrimPrefix(name, "public."))
-	if t == nil {
+	if !isVisible(env, t) {
 		return datum.Null, pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", name)
 	}
 	primary := t.Primary()

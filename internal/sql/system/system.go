@@ -1,8 +1,7 @@
-// Package system holds the views and functions through which SQL sees the
-// session and the cluster, and steers jobs. The ordinary executor queries them.
+// Package system implements the system views and functions, through which SQL
+// inspects the session and the cluster and controls jobs. The ordinary executor queries them.
 //
-// A function that takes arguments must be volatile. That keeps it on the
-// gateway, where the session is; one without arguments is folded to a constant first.
+// A shard has no session, so these functions run only at the gateway. Package pgcatalog adds PostgreSQL's catalogs to them.
 package system
 
 import (
@@ -10,56 +9,78 @@ import (
 	"strings"
 	"time"
 
-	"ledgerline/internal/backfill"
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/change"
-	"ledgerline/internal/clock"
-	"ledgerline/internal/control"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/lease"
-	"ledgerline/internal/placement"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/jobs/backfill"
+	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/kv/placement"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/lease"
+	"ledgerline/internal/sql/access"
+	"ledgerline/internal/sql/activity"
+	"ledgerline/internal/sql/advisory"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/stats"
+	"ledgerline/internal/sql/system/pgcatalog"
+	"ledgerline/internal/sql/usage"
+	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table"
-	"ledgerline/internal/txn"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // A Cluster is a node's handles on the rest of the system.
 type Cluster struct {
-	Plane     *control.Plane
-	Placement *placement.Map
-	Leases    *lease.Holder
-	Txns      *txn.DB
-	Jobs      *change.Jobs
-	Backfill  *backfill.Service
+	Plane      *control.Plane
+	Placement  *placement.Map
+	Leases     *lease.Holder
+	Txns       *txn.DB
+	Jobs       *change.Jobs
+	Backfill   *backfill.Service
+	Statistics *stats.Cache
+	Usage      *usage.Counter
+	Store      *store.Store
+	Activity   activity.Service
+	Advisory   *advisory.Service
 }
 
 // A Session is what expr.Env.Session must be.
 type Session interface {
-	User() string
+	pgcatalog.Session
+	Schema() *catalog.Schema // of the running statement
+	PID() activity.PID
+	Waits() *Waits
+	Drawn() *Drawn
+	CheckWritable(command string) error
+	AdvisoryLocks() *advisory.Session
+	LockTimeout() time.Duration
+	Notice(*pgerr.Error)
+	Warn(*pgerr.Error)
 	Statement() *table.Statement
-	LastCommit() clock.Timestamp // 0 if there was none
-	SeesPublic() bool
-	Setting(name string) (string, error)
+	LastCommit() base.Timestamp // 0 if there was none
 	Set(name, value string, local bool) error
 }
 
 func sessionOf(env *expr.Env) Session { return env.Session.(Session) }
 
-func schemaOf(env *expr.Env) *catalog.Schema { return sessionOf(env).Statement().Schema() }
+func schemaOf(env *expr.Env) *catalog.Schema { return sessionOf(env).Schema() }
 
-// System returns the views and functions, for the planner.
-func (c Cluster) System(sequences *catalog.Sequences) *plan.System {
+// System returns the views and functions, for the planner, and says who may use them.
+func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rules) {
 	system := &plan.System{
 		Functions: map[string][]*expr.Func{},
-		Views:     byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgSettings),
-		Sets:      byName(c.checkIndex(), c.duplicates()),
-		Sequences: sequences,
+		Views: byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
+			c.activityView(), c.locksView(), c.jobShardsView(), definitionsView(sequences), c.hotKeysView()),
+		Sets:    byName(c.checkIndex(), c.estimate(), c.duplicates()),
+		Queries: map[string]*logical.View{},
 	}
-	for _, f := range slices.Concat(sessionFunctions(), c.steering(), c.nodeFunctions(), []*expr.Func{shardOf()}) {
+	for _, f := range slices.Concat(sessionFunctions(), advisoryFunctions(), c.jobFunctions(), c.nodeFunctions(), c.activityFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}
-	return system
+	return system, rules(system, pgcatalog.AddTo(system, c, sequences))
 }
 
 func byName(sources ...*plan.Source) map[string]*plan.Source {
@@ -101,13 +122,13 @@ func orNull[T comparable](value T, convert func(T) datum.Datum) datum.Datum {
 }
 
 // wallClock returns a function that shows cluster times as timestamptz. The two
-// clocks need not agree, so it goes by the distance from now.
-func (c Cluster) wallClock(env *expr.Env) (func(clock.Timestamp) datum.Datum, error) {
+// clocks need not agree, so it converts by the distance from the current time.
+func (c Cluster) wallClock(env *expr.Env) (func(base.Timestamp) datum.Datum, error) {
 	hold, err := c.Leases.Hold(env.Context)
 	if err != nil {
 		return nil, err
 	}
 	defer hold.Release()
 	now := time.Now()
-	return func(t clock.Timestamp) datum.Datum { return datum.NewTimestamp(now.Add(time.Duration(t - hold.Now))) }, nil
+	return func(t base.Timestamp) datum.Datum { return datum.NewTimestamp(now.Add(time.Duration(t - hold.Now))) }, nil
 }

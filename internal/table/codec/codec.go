@@ -1,6 +1,6 @@
-// Package codec turns rows into the entries of their table's indexes, and
-// entries back into rows. It is pure: the write path and the backfill both
-// derive entries here, so they cannot disagree about one.
+// Package codec is the key-value encoding of tables: it turns rows into index entries,
+// and entries back into rows. It is pure, and both the write path and the backfill derive
+// their entries with it, so they cannot disagree about one.
 //
 //	index      key                          value
 //	primary    primary key                  the whole row
@@ -19,10 +19,10 @@ package codec
 import (
 	"slices"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/store"
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/datum"
 )
 
 const (
@@ -41,7 +41,11 @@ type Table struct {
 	Primary   *Index
 	Secondary []*Index // in any state
 
+	// Target is what the table's Alteration makes of it, or nil.
+	Target *Table
+
 	layout datum.Layout
+	source *Table // of a Target: the table whose rows are converted
 }
 
 // An Index is an index's definition, compiled for encoding. It is immutable.
@@ -53,6 +57,7 @@ type Index struct {
 	Fields []catalog.Key
 
 	table   *Table
+	rows    *Index       // the primary index whose key ends an entry's key
 	inputs  datum.Layout // the columns that an entry is derived from
 	stored  []int        // the columns in an entry's value
 	value   datum.Layout // the same, for encoding
@@ -66,18 +71,49 @@ func NewTable(definition *catalog.Table) *Table {
 	for slot := range all {
 		all[slot] = slot
 	}
-	t := &Table{Table: definition, layout: WholeLayout(len(all))}
+	t := &Table{Table: definition}
+	t.layout = t.LayoutOf(all)
 	primary := definition.Primary()
 	t.Primary = &Index{Index: primary, Fields: primary.Keys, table: t, stored: all, covered: all}
+	t.Primary.rows = t.Primary
 	t.Primary.reader = t.Primary.Reader(all)
+	if definition.Alteration != nil {
+		t.Target = newTarget(t)
+	}
 	for _, index := range definition.Indexes[1:] {
 		t.Secondary = append(t.Secondary, t.compile(index))
 	}
 	return t
 }
 
+// newTarget compiles the target of a table's Alteration, without its secondary indexes. Its layout
+// decodes the table's own rows, which still have to be converted.
+func newTarget(source *Table) *Table {
+	definition := *source.Alteration.Target.Clone()
+	for _, fixed := range source.Alteration.Defaults {
+		definition.Columns[fixed.Slot].Default = fixed.Value
+	}
+	definition.Indexes = definition.Indexes[:1]
+	t := NewTable(&definition)
+	t.source = source
+	copy(t.layout, source.layout)
+	return t
+}
+
 func (t *Table) compile(definition *catalog.Index) *Index {
-	x := &Index{Index: definition, Fields: slices.Concat(definition.Keys, t.Primary.Keys), table: t}
+	if definition.ForTarget && t.Target != nil {
+		return t.Target.compile(definition)
+	}
+	if definition.Primary { // of a target, whose rows are the entries of a secondary index for now
+		x := *t.Primary
+		x.Index = definition
+		return &x
+	}
+	x := &Index{Index: definition, table: t, rows: t.Primary}
+	if t.source != nil && t.source.Alteration.Target.Index(definition.ID) == nil {
+		x.rows = t.source.Primary // the target will not keep the index, and its own keys may not be unique yet
+	}
+	x.Fields = slices.Concat(definition.Keys, x.rows.Keys)
 	stored, covered := slices.Clone(x.Include), slices.Clone(x.Include)
 	for _, field := range x.Fields {
 		slot, plain := field.Column()
@@ -90,14 +126,14 @@ func (t *Table) compile(definition *catalog.Index) *Index {
 		}
 	}
 	x.stored, x.covered = distinct(stored), distinct(covered)
-	x.value = LayoutOf(x.stored)
-	x.inputs = LayoutOf(slices.Concat(x.Columns(), x.stored))
+	x.value = t.LayoutOf(x.stored)
+	x.inputs = t.LayoutOf(slices.Concat(x.Columns(), x.stored))
 	x.reader = x.Reader(x.covered)
 	return x
 }
 
 // Index returns the table's index with the given id, or nil.
-func (t *Table) Index(id store.IndexID) *Index {
+func (t *Table) Index(id base.IndexID) *Index {
 	if id == t.Primary.ID {
 		return t.Primary
 	}
@@ -111,9 +147,21 @@ func (t *Table) Index(id store.IndexID) *Index {
 
 // AppendRow appends the value of a row's primary entry.
 func (t *Table) AppendRow(dst []byte, row []datum.Datum) ([]byte, error) {
-	start := len(dst)
-	dst = t.layout.Append(dst, row)
-	if size := len(dst) - start; size > MaxRowBytes {
+	return AppendRow(dst, t.layout, row)
+}
+
+// AppendRow appends a row in a layout, unless it is too large to be stored.
+func AppendRow(dst []byte, layout datum.Layout, row []datum.Datum) ([]byte, error) {
+	// The size is checked first too, since every column can hold the same large value.
+	start, size := len(dst), 0
+	for i := range row {
+		size += len(row[i].Text())
+	}
+	if size <= MaxRowBytes {
+		dst = layout.Append(dst, row)
+		size = len(dst) - start
+	}
+	if size > MaxRowBytes {
 		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", size, MaxRowBytes)
 	}
 	return dst, nil
@@ -126,10 +174,14 @@ func (t *Table) Decode(stored []byte, row []datum.Datum) error {
 
 // LayoutOf returns the layout of the given columns of a table. A column's
 // slot in a row is also the id that it is stored under.
-func LayoutOf(slots []int) datum.Layout {
+func (t *Table) LayoutOf(slots []int) datum.Layout {
 	fields := make([]datum.Field, 0, len(slots))
 	for _, slot := range distinct(slices.Clone(slots)) {
-		fields = append(fields, datum.Field{ID: datum.ColumnID(slot), Slot: slot})
+		field := datum.Field{ID: datum.ColumnID(slot), Slot: slot}
+		if missing := t.Columns[slot].Missing; missing != nil {
+			field.Missing = &missing.Value
+		}
+		fields = append(fields, field)
 	}
 	return datum.NewLayout(fields...)
 }

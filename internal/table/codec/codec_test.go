@@ -9,11 +9,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"ledgerline/internal/catalog"
-	"ledgerline/internal/datum"
-	"ledgerline/internal/expr"
-	"ledgerline/internal/pgerr"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // The columns of the test's table, whose primary key is (tenant, id).
@@ -35,7 +35,8 @@ func keys(slots ...int) (keys []catalog.Key) {
 
 // compileIndex returns the only secondary index of a new table.
 func compileIndex(index catalog.Index) *Index {
-	if index.ID, index.Name = 2, "secondary"; !index.Routed() {
+	index.ID, index.Name = 2, "secondary"
+	if !index.Routed() {
 		index.Routing = []int{0}
 	}
 	primary := &catalog.Index{ID: 1, Name: "primary", Keys: keys(tenant, id), Primary: true, Unique: true, Routing: []int{0}}
@@ -47,13 +48,14 @@ func newRow(buyerValue datum.Datum, noteText string) []datum.Datum {
 }
 
 func primaryEntry(x *Index, row []datum.Datum) (key, stored []byte) {
-	key, _, _ = x.table.Primary.AppendKey(nil, row)
+	key, _, _ = x.table.Primary.AppendKey(nil, nil, row)
 	stored, _ = x.table.AppendRow(nil, row)
 	return key, stored
 }
 
 func derive(x *Index, row []datum.Datum) (Entry, bool, error) {
-	return x.NewDeriver().Derive(primaryEntry(x, row))
+	key, value := primaryEntry(x, row)
+	return x.NewDeriver().Derive(new(expr.Env), key, value)
 }
 
 func drawRow(t *rapid.T) []datum.Datum {
@@ -74,7 +76,8 @@ func drawIndex(t *rapid.T) *Index {
 	for i := range index.Keys {
 		index.Keys[i].Order = datum.Order{Desc: rapid.Bool().Draw(t, "desc"), NullsFirst: rapid.Bool().Draw(t, "nulls first")}
 	}
-	if index.Local = !index.Unique && rapid.Bool().Draw(t, "local"); !index.Local {
+	index.Local = !index.Unique && rapid.Bool().Draw(t, "local")
+	if !index.Local {
 		index.Routing = rapid.SliceOfNDistinct(rapid.IntRange(0, len(index.Keys)-1), 1, -1, rapid.ID).Draw(t, "routing")
 	}
 	return compileIndex(index)
@@ -92,7 +95,7 @@ func TestAnEntryGivesBackItsRow(t *testing.T) {
 		if err != nil || !bytes.Equal(primaryKey, rowKey) {
 			t.Fatalf("the key %x ends in %x, not in %x: %v", e.Key, primaryKey, rowKey, err)
 		}
-		if claims := x.Unique && !hasNull; claims && e.UniqueLen != len(value) || !claims && e.UniqueLen != 0 {
+		if unique := x.Unique && !hasNull; unique && e.UniqueLen != len(value) || !unique && e.UniqueLen != 0 {
 			t.Fatalf("UniqueLen is %d for the value %x", e.UniqueLen, value)
 		}
 		wanted := rapid.SliceOf(rapid.SampledFrom(x.covered)).Draw(t, "wanted")
@@ -179,8 +182,8 @@ func TestDescribe(t *testing.T) {
 func TestDerivingDoesNotAllocate(t *testing.T) {
 	x := compileIndex(catalog.Index{Keys: keys(buyer, note), Include: []int{price}})
 	key, stored := primaryEntry(x, newRow(datum.NewInt(5), "note"))
-	d := x.NewDeriver()
-	if n := testing.AllocsPerRun(100, func() { _, _, _ = d.Derive(key, stored) }); n != 0 {
+	d, env := x.NewDeriver(), new(expr.Env)
+	if n := testing.AllocsPerRun(100, func() { _, _, _ = d.Derive(env, key, stored) }); n != 0 {
 		t.Errorf("%v allocations for each row", n)
 	}
 }
@@ -188,9 +191,9 @@ func TestDerivingDoesNotAllocate(t *testing.T) {
 func BenchmarkDerive(b *testing.B) {
 	x := compileIndex(catalog.Index{Keys: keys(buyer)})
 	key, stored := primaryEntry(x, newRow(datum.NewInt(123456), strings.Repeat("n", 100)))
-	d := x.NewDeriver()
+	d, env := x.NewDeriver(), new(expr.Env)
 	for b.Loop() {
-		_, _, _ = d.Derive(key, stored)
+		_, _, _ = d.Derive(env, key, stored)
 	}
 }
 

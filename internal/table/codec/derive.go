@@ -1,8 +1,10 @@
 package codec
 
 import (
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // An Entry is what one row contributes to one secondary index.
@@ -20,56 +22,129 @@ type Entry struct {
 type Deriver struct {
 	index      *Index
 	row        []datum.Datum
+	source     []datum.Datum // the row before its conversion, for an index of a target
 	key, value []byte
+	primaryKey []byte
 }
 
 // NewDeriver returns a Deriver for a secondary index.
 func (x *Index) NewDeriver() *Deriver {
-	return &Deriver{index: x, row: make([]datum.Datum, len(x.table.Columns))}
+	d := &Deriver{index: x, row: make([]datum.Datum, len(x.table.Columns))}
+	if x.ForTarget {
+		d.source = make([]datum.Datum, len(d.row))
+	}
+	return d
 }
 
 // Derive returns the entry of the row that has the given primary entry, or
 // false if the row lies outside a partial index. The entry is valid until the
-// next call.
-func (d *Deriver) Derive(primaryKey, stored []byte) (Entry, bool, error) {
+// next call. An error that is expr.Interrupted does not mean that the row has
+// no entry.
+func (d *Deriver) Derive(env *expr.Env, primaryKey, stored []byte) (e Entry, indexed bool, err error) {
+	indexed, err = d.DeriveInto(&e, env, primaryKey, stored)
+	if !indexed {
+		return Entry{}, false, err
+	}
+	return e, true, nil
+}
+
+// DeriveInto is Derive for a loop over many rows, in which copying each Entry would take a tenth of
+// the time. It leaves e undefined unless it reports true.
+func (d *Deriver) DeriveInto(e *Entry, env *expr.Env, primaryKey, stored []byte) (bool, error) {
+	if d.source != nil {
+		return d.deriveForTarget(e, env, primaryKey, stored)
+	}
+	if err := d.index.inputs.Decode(stored, d.row); err != nil {
+		return false, err
+	}
+	return d.entry(e, env, primaryKey)
+}
+
+// deriveForTarget derives the entry that a row will have once its table's Alteration is done.
+func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []byte) (_ bool, err error) {
+	x, t := d.index, d.index.table
+	if env != nil {
+		defer env.ReleaseTo(env.Held())
+	}
+	if err := t.Decode(stored, d.source); err != nil {
+		return false, err
+	}
+	if err := t.source.Alteration.Convert(env, d.row, d.source); err != nil {
+		return false, err
+	}
+	if err := t.Enforce(env, x.Asserts, d.row); err != nil {
+		return false, err
+	}
+	if x.rows != t.Primary {
+		return d.entry(e, env, primaryKey)
+	}
+	if d.primaryKey, _, err = t.Primary.AppendKey(env, d.primaryKey[:0], d.row); err != nil {
+		return false, err
+	}
+	if !x.Primary {
+		return d.entry(e, env, d.primaryKey)
+	}
+	if d.value, err = t.AppendRow(d.value[:0], d.row); err != nil {
+		return false, err
+	}
+	hash, err := x.Hash(d.primaryKey)
+	*e = Entry{Key: d.primaryKey, Value: d.value, Hash: hash}
+	return err == nil, err
+}
+
+// entry sets e to the entry of d.row.
+func (d *Deriver) entry(e *Entry, env *expr.Env, primaryKey []byte) (bool, error) {
 	x := d.index
-	if err := x.inputs.Decode(stored, d.row); err != nil {
-		return Entry{}, false, err
+	if inside, err := x.Predicate.Holds(env, d.row); !inside || err != nil {
+		return false, err
 	}
-	if inside, err := x.Predicate.Holds(nil, d.row); !inside || err != nil {
-		return Entry{}, false, err
-	}
-	key, hasNull, err := x.AppendKey(d.key[:0], d.row)
+	key, hasNull, err := x.AppendKey(env, d.key[:0], d.row)
 	if err != nil {
-		return Entry{}, false, err
+		return false, err
 	}
 	uniqueLen := 0
 	if x.Unique && !hasNull {
 		uniqueLen = len(key)
 	}
 	d.key = append(key, primaryKey...)
+	if invariant.Enabled {
+		if _, rest, _, err := x.Split(d.key); err != nil || len(rest) != len(primaryKey) {
+			invariant.Violated("an entry of index %q does not give back its primary key", x.Name)
+		}
+	}
 	if len(x.stored) > 0 {
 		d.value = x.value.Append(d.value[:0], d.row)
 	}
 	hash, err := x.Hash(d.key)
-	return Entry{Key: d.key, Value: d.value, Hash: hash, UniqueLen: uniqueLen}, err == nil, err
+	e.Key, e.Value, e.Hash, e.UniqueLen = d.key, d.value, hash, uniqueLen
+	return err == nil, err
 }
 
 // AppendKey appends the index's own key columns of a row. For the primary
 // index that is the whole key.
-func (x *Index) AppendKey(dst []byte, row []datum.Datum) (key []byte, hasNull bool, err error) {
+func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []byte, hasNull bool, err error) {
+	if env != nil {
+		defer env.ReleaseTo(env.Held())
+	}
 	start := len(dst)
 	for _, field := range x.Keys {
-		value, err := field.Expr.Eval(nil, row)
+		value, err := field.Expr.Eval(env, row)
 		if err != nil {
 			return nil, false, err
 		}
+		if size := len(value.Text()); size > MaxRowBytes {
+			return nil, false, x.keyTooLong(size)
+		}
 		hasNull = hasNull || value.IsNull()
 		dst = datum.AppendKey(dst, value, field.Order)
-	}
-	if size := len(dst) - start; size > MaxKeyBytes {
-		err := pgerr.New(pgerr.ProgramLimitExceeded, "index row size %d exceeds maximum %d for index %q", size, MaxKeyBytes, x.Name)
-		return nil, false, err.WithHint("Consider an index on an MD5 hash of the value.")
+		if size := len(dst) - start; size > MaxKeyBytes {
+			return nil, false, x.keyTooLong(size)
+		}
 	}
 	return dst, hasNull, nil
+}
+
+func (x *Index) keyTooLong(size int) error {
+	return pgerr.New(pgerr.ProgramLimitExceeded, "index row size %d exceeds maximum %d for index %q", size, MaxKeyBytes, x.Name).
+		WithHint("Consider an index on an MD5 hash of the value.")
 }

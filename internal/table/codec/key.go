@@ -7,8 +7,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/pgerr"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
 )
 
 // Split cuts a key into the index's own columns and the primary key. In the
@@ -44,7 +44,12 @@ func (x *Index) Hash(key []byte) (uint64, error) {
 	if parts <= 1 || err != nil {
 		return hash, err
 	}
-	if x.Unique { // equal values must meet on one shard to be found equal
+	switch {
+	case x.Primary: // a part of a key would have another hash
+		for i, rest := 0, key; i < len(x.Keys) && err == nil; i++ {
+			rest, err = datum.SkipKey(rest, x.Keys[i].Order)
+		}
+	case x.Unique: // equal values must meet on one shard to be found equal
 		key, _, _, err = x.Split(key)
 	}
 	return partHash(hash, xxhash.Sum64(key)%uint64(parts)), err
@@ -66,8 +71,9 @@ func (x *Index) AppendHashes(dst []uint64, prefix []byte) ([]uint64, error) {
 	return dst, err
 }
 
-// partHash steps round the hash space by the golden ratio. However many parts
-// there are, they lie far apart, and in no rhythm that the nodes could share.
+// partHash steps round the hash space by the golden ratio. However many parts there are,
+// they lie far apart, and their spacing has no period that could put them on the same
+// nodes.
 func partHash(hash, part uint64) uint64 { return hash + part*0x9e3779b97f4a7c15 }
 
 // route returns the hash of a key's routing value, and the number of its parts.
@@ -75,6 +81,9 @@ func (x *Index) route(key []byte) (hash uint64, parts int, err error) {
 	if x.Local {
 		hash, err = x.rowHash(key)
 		return hash, 1, err
+	}
+	if x.Ranged() {
+		return x.routeByRange(key)
 	}
 	rest := key
 	for position, field := range x.Keys[:x.RoutingFields()] {
@@ -101,14 +110,14 @@ func (x *Index) rowHash(key []byte) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return x.table.Primary.Hash(primaryKey)
+	return x.rows.Hash(primaryKey)
 }
 
 // RoutingFields returns how many of a key's leading Fields decide its shard or,
-// for a heavy value, its few shards.
+// for a heavy value or a bucket, its few shards.
 func (x *Index) RoutingFields() int {
 	if x.Local {
-		return len(x.Keys) + x.table.Primary.RoutingFields()
+		return len(x.Keys) + x.rows.RoutingFields()
 	}
 	return slices.Max(x.Routing) + 1
 }
@@ -125,12 +134,13 @@ func (x *Index) Describe(key []byte) Description {
 	for _, field := range x.Fields {
 		text := "?"
 		value, rest, err := datum.DecodeKey(key, field.Expr.Type, field.Order)
-		if key = rest; err == nil {
+		key = rest
+		if err == nil {
 			text = datum.Format(field.Expr.Type, value)
 		}
 		names, values = append(names, field.Expr.SQL(x.table.ColumnName)), append(values, text)
 	}
-	own, primary := len(x.Keys), len(x.Fields)-len(x.table.Primary.Keys)
+	own, primary := len(x.Keys), len(x.Fields)-len(x.rows.Keys)
 	return Description{
 		Columns: strings.Join(names[:own], ", "), Values: strings.Join(values[:own], ", "),
 		PrimaryColumns: strings.Join(names[primary:], ", "), PrimaryKey: strings.Join(values[primary:], ", "),

@@ -3,8 +3,8 @@ package codec
 import (
 	"slices"
 
-	"ledgerline/internal/datum"
-	"ledgerline/internal/wire"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/value/datum"
 )
 
 // Covers reports whether the index's entries give back all the given columns.
@@ -47,7 +47,7 @@ func (x *Index) Reader(slots []int) *Reader {
 			inKey = append(inKey, slot)
 		}
 	}
-	r := &Reader{value: LayoutOf(inValue)}
+	r := &Reader{value: x.table.LayoutOf(inValue)}
 	for _, field := range x.Fields {
 		if len(inKey) == 0 {
 			break

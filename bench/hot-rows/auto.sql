@@ -1,0 +1,1 @@
+UPDATE br SET b = b + 1 WHERE id = 1;

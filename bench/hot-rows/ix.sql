@@ -1,0 +1,1 @@
+UPDATE ix SET b = b + 1 WHERE id = 1;

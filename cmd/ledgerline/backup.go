@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"ledgerline/internal/tools/backup"
+)
+
+func backupCommand() *cobra.Command {
+	var options backup.Options
+	command := copyingCommand(&options, "Backed up", backup.Backup)
+	command.Use, command.Short = "backup --to DIR", "Copy one consistent snapshot of a running cluster to a directory"
+	command.Long = `Copy one consistent snapshot of a running cluster to a directory: its tables, indexes,
+sequences and users. All nodes send rows at once, and yield to the traffic as an index build does.
+If it is interrupted, the same command goes on from there.`
+	flags := command.Flags()
+	flags.StringVar(&options.Dir, "to", "", "a new or empty `directory`")
+	flags.BoolVar(&options.FullPace, "full-pace", false, "do not yield to the traffic")
+	flags.DurationVar(&options.ResumeFor, "resume-for", backup.DefaultResumeFor, "how long the cluster keeps the snapshot, and so all later versions of rows, after an interruption")
+	_ = command.MarkFlagRequired("to")
+	return command
+}
+
+func restoreCommand() *cobra.Command {
+	var options backup.Options
+	var verifyOnly bool
+	command := copyingCommand(&options, "Restored", backup.Restore)
+	command.Use, command.Short = "restore --from DIR", "Load a backup into an empty cluster of any size"
+	command.Long = `Load a backup into an empty cluster of any size. A damaged or unfinished backup is refused
+before anything is written. If it is interrupted, the same command goes on from there.`
+	restore := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if !verifyOnly {
+			return restore(command, args)
+		}
+		return summarize(command, "Verified", func(ctx context.Context) (backup.Summary, error) { return backup.Verify(ctx, options.Dir) })
+	}
+	command.Flags().StringVar(&options.Dir, "from", "", "the backup's `directory`")
+	command.Flags().BoolVar(&verifyOnly, "verify-only", false, "check the backup's files, and connect to nothing")
+	_ = command.MarkFlagRequired("from")
+	return command
+}
+
+// copyingCommand returns a command with the flags that backup and restore share.
+func copyingCommand(options *backup.Options, did string, run func(context.Context, backup.Options) (backup.Summary, error)) *cobra.Command {
+	command := &cobra.Command{Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		options.Progress = command.ErrOrStderr()
+		return summarize(command, did, func(ctx context.Context) (backup.Summary, error) { return run(ctx, *options) })
+	}}
+	flags := command.Flags()
+	addDSNFlag(flags, &options.DSNs)
+	flags.IntVar(&options.Streams, "streams", 0, "how many connections copy at once (default a few for each node)")
+	flags.DurationVar(&options.RetryTimeout, "give-up-after", backup.DefaultRetryTimeout, "how long to keep trying a step that fails")
+	flags.Bool("json", false, "print JSON")
+	return command
+}
+
+func summarize(command *cobra.Command, did string, run func(context.Context) (backup.Summary, error)) error {
+	began := time.Now()
+	s, err := run(command.Context())
+	if err != nil {
+		return err
+	}
+	if asJSON, _ := command.Flags().GetBool("json"); asJSON {
+		return printJSON(command.OutOrStdout(), s)
+	}
+	seconds := time.Since(began).Seconds()
+	_, err = fmt.Fprintf(command.OutOrStdout(), "%s %s rows of %d tables in %.1f s (%s rows a second). The backup takes %s, and is as of %s.\n",
+		did, humanize.Comma(s.Rows), s.Tables, seconds, humanize.Comma(int64(float64(s.Rows)/seconds)), humanize.Bytes(uint64(s.Bytes)), s.TakenAt.Format(time.RFC3339))
+	return err
+}

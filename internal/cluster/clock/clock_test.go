@@ -1,0 +1,186 @@
+package clock
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/net/transport/transporttest"
+)
+
+// A cluster is three real clocks, each of whose readings is checked against
+// all that were made before it.
+type cluster struct {
+	t       *testing.T
+	network *transporttest.Network
+	planes  []*control.Plane
+	clocks  [3]*Clock
+	stops   [3]func()
+
+	passed, highest base.Timestamp
+}
+
+func startCluster(t *testing.T) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, network: transporttest.NewNetwork(t), planes: controltest.Start(t).Found(3, control.Config{})}
+	c.start(0)
+	c.await(0, 1) // so node 1 is the timekeeper
+	c.start(1)
+	c.start(2)
+	c.await(1, 1)
+	c.await(2, 1)
+	return c
+}
+
+func (c *cluster) start(i int) {
+	t := c.network.Start(c.planes[i].Self())
+	c.clocks[i] = New(c.planes[i], t)
+	stop := async.Spawn(c.clocks[i].Run)
+	c.stops[i] = func() { stop(); t.Close() }
+	c.t.Cleanup(stop)
+}
+
+// await reads all clocks until node i has its time from at least the given term.
+func (c *cluster) await(i int, term uint64) Interval {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		reached := c.term(i) >= term
+		for j, clock := range c.clocks {
+			if clock == nil {
+				continue
+			}
+			now, err := clock.Now()
+			if err != nil {
+				continue
+			}
+			if now.Latest < c.passed {
+				c.t.Fatalf("node %d is %v behind a time that has passed", j+1, c.passed.Sub(now.Latest))
+			}
+			c.passed, c.highest = max(c.passed, now.Earliest), max(c.highest, now.Latest)
+			if j == i && reached {
+				return now
+			}
+		}
+	}
+	c.t.Fatalf("node %d has no time from term %d", i+1, term)
+	return Interval{}
+}
+
+func (c *cluster) term(i int) uint64 { return c.clocks[i].follower.Load().sample.term }
+
+// A deposed timekeeper must not go on answering. Here it is cut off only from etcd, so the other
+// nodes can still probe it.
+func TestTrapDeposedTimekeeperIsReplaced(t *testing.T) {
+	c := startCluster(t)
+	next := c.term(0) + 1
+	c.planes[0].Close()
+	c.await(1, next)
+	c.await(2, next)
+	if r, _ := c.clocks[0].answerProbe(t.Context(), 2, nil); r.term != 0 {
+		t.Errorf("the deposed timekeeper answered %v", r)
+	}
+}
+
+func TestRestartedNodeTakesTheTimeOfAnother(t *testing.T) {
+	c := startCluster(t)
+	next := c.term(0) + 1
+	// Only node 1 will be able to win, and it will have forgotten the time.
+	c.planes[1].Close()
+	c.planes[2].Close()
+	c.stops[0]()
+	c.start(0)
+	c.await(0, next)
+}
+
+func TestColdStartBeginsAboveEveryTimestamp(t *testing.T) {
+	c := startCluster(t)
+	for range 2 { // the second time, the wall clock is behind
+		next, before := c.term(0)+1, c.highest
+		for i := range c.clocks {
+			c.stops[i]()
+			c.clocks[i] = nil
+		}
+		for i := range c.clocks {
+			c.start(i)
+		}
+		if now := c.await(0, next); now.Earliest <= before {
+			t.Fatalf("began %v too early", before.Sub(now.Earliest))
+		}
+	}
+}
+
+func TestColdStartWaitsOutANodeItCannotAsk(t *testing.T) {
+	c := startCluster(t)
+	next := c.term(0) + 1
+	c.network.Isolate(3, true)
+	c.planes[2].Close()
+	c.stops[1]()
+	c.stops[0]()
+	c.clocks[1] = nil
+	c.start(0)
+	c.await(0, next)
+	if now, err := c.clocks[2].Now(); err != ErrNoTime {
+		t.Errorf("the isolated node still has the time %v", now)
+	}
+}
+
+func TestContradictedTimekeeperResigns(t *testing.T) {
+	c := startCluster(t)
+	next := c.term(0) + 1
+	now := c.await(0, 1)
+	if !c.clocks[0].CheckTimestamp(int64(now.Earliest)) {
+		t.Fatal("rejected a timestamp that has passed")
+	}
+	if c.clocks[0].CheckTimestamp(int64(now.Latest.Add(time.Hour))) {
+		t.Fatal("accepted a timestamp that is an hour ahead")
+	}
+	c.await(0, next)
+}
+
+func TestWaitPast(t *testing.T) {
+	clock := Local()
+	var early atomic.Int32
+	done := make(chan struct{})
+	for i := range 40 { // more at once than there are kernel timers
+		go func() {
+			start, _ := clock.Now()
+			target := start.Latest.Add(time.Duration(i) * 100 * time.Microsecond)
+			err := clock.WaitPast(t.Context(), target)
+			if now, _ := clock.Now(); err != nil || now.Earliest <= target {
+				early.Add(1)
+			}
+			done <- struct{}{}
+		}()
+	}
+	for range 40 {
+		<-done
+	}
+	if early.Load() > 0 {
+		t.Errorf("%d waits ended early", early.Load())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if err := clock.WaitPast(ctx, 1<<63-1); err != context.DeadlineExceeded {
+		t.Errorf("got %v", err)
+	}
+}
+
+func BenchmarkNow(b *testing.B) {
+	clock := Local()
+	for b.Loop() {
+		clock.Now()
+	}
+}
+
+func BenchmarkWaitPast200Microseconds(b *testing.B) {
+	clock := Local()
+	for b.Loop() {
+		now, _ := clock.Now()
+		clock.WaitPast(b.Context(), now.Latest.Add(200*time.Microsecond))
+	}
+}

@@ -1,0 +1,102 @@
+package clock
+
+import (
+	"context"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/net/transport"
+)
+
+const (
+	// The interval widens by 100 µs in minProbeInterval. Larger clusters probe
+	// less often, to spare the timekeeper.
+	minProbeInterval     = 250 * time.Millisecond
+	maxProbeInterval     = time.Second
+	probeIntervalPerNode = 4 * time.Millisecond
+	// probesPerRound probes are sent one after the other, because the first has to wake threads at
+	// both ends and so has a longer round trip. In a large cluster the timekeeper is seldom idle,
+	// and a round has one probe.
+	probesPerRound = 2
+	// searchInterval is the pause after a round that failed. It is longer in a large cluster.
+	searchInterval = 100 * time.Millisecond
+)
+
+var (
+	probeMethod    = transport.NewMethod[wire.Empty, reading](1, "clock.probe").FailFast()
+	intervalMethod = transport.NewMethod[intervalRequest, reading](2, "clock.interval")
+)
+
+// follow probes the timekeeper until ctx ends. It asks etcd who that is only
+// when the one it knows does not answer.
+func (c *Clock) follow(ctx context.Context) {
+	interval, probes := minProbeInterval, probesPerRound
+	if large := time.Duration(c.plane.Size()) * probeIntervalPerNode; large > interval {
+		interval, probes = min(large, maxProbeInterval), 1
+	}
+	var source base.NodeID
+	for {
+		pause := interval
+		if !c.probe(ctx, source, probes) {
+			source, _ = c.plane.Leader(ctx, Role)
+			if !c.probe(ctx, source, probes) {
+				pause = min(c.plane.ScaleInterval(searchInterval), maxProbeInterval/2)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.probeNow:
+		case <-time.After(control.Jitter(pause)):
+		}
+	}
+}
+
+func (c *Clock) requestProbe() {
+	select {
+	case c.probeNow <- struct{}{}:
+	default:
+	}
+}
+
+// probe sends one round of probes, and reports whether the node answered as timekeeper.
+func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool {
+	if source == 0 {
+		return false
+	}
+	for range probes {
+		sent := rawtime.Now()
+		r, err := probeMethod.Call(ctx, c.transport, source, &wire.Empty{})
+		received := rawtime.Now()
+		if err != nil || r.term == 0 {
+			return false
+		}
+		c.mu.Lock()
+		last := c.follower.Load()
+		next := last.learn(*r, sent, received)
+		if last.sample.term != 0 {
+			c.longestSilence = max(c.longestSilence, sampleLifetime+received.Sub(last.sample.expires))
+			silence.Set(c.longestSilence.Seconds())
+		}
+		c.follower.Store(&next)
+		c.mu.Unlock()
+		width.Set(next.sample.Latest.Sub(next.sample.Earliest).Seconds())
+	}
+	return true
+}
+
+// An intervalRequest is how the timekeeper of a new term asks a node for its interval.
+type intervalRequest struct{ term uint64 }
+
+func (s *intervalRequest) Wire(c *wire.Codec) { wire.Uint(c, &s.term) }
+
+func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *intervalRequest) (*reading, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next, r := c.follower.Load().answerNewTerm(s.term, rawtime.Now())
+	c.follower.Store(&next)
+	return &r, nil
+}

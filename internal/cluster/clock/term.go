@@ -1,0 +1,186 @@
+package clock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control"
+)
+
+const (
+	// Role names the timekeeper's election.
+	Role     = "timekeeper"
+	limitKey = "clock/limit"
+
+	limitInterval = limitHeadroom / 3
+	// retryInterval is the pause before asking silent nodes again, or retrying a write to etcd.
+	retryInterval = 100 * time.Millisecond
+	// maxIntervalRequests bounds the nodes that are being asked at one time.
+	maxIntervalRequests = 64
+	// A slow timekeeper resigns at most once in resignInterval, in case no other node takes the role.
+	resignInterval = 30 * time.Second
+)
+
+// A timekeeperTerm is a timekeeper together with the election term that it serves.
+type timekeeperTerm struct {
+	timekeeper
+	term   control.Term
+	resign context.CancelFunc
+}
+
+func (c *Clock) answerProbe(context.Context, base.NodeID, *wire.Empty) (*reading, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var r reading
+	if c.timekeeperTerm != nil {
+		r = c.timekeeperTerm.read(rawtime.Now(), c.timekeeperTerm.term.Until())
+	}
+	return &r, nil
+}
+
+// keepTime serves one term as timekeeper, and keeps raising the timestamp limit. The election
+// guarantees that the previous term has ended.
+func (c *Clock) keepTime(ctx context.Context, term control.Term) {
+	ctx, resign := context.WithCancel(ctx)
+	defer resign()
+	stored, err := c.loadLimit(ctx)
+	if err != nil {
+		slog.Warn("the timekeeper cannot read the timestamp limit", "error", err)
+		return
+	}
+	k, err := c.takeOver(ctx, term.Number, stored)
+	if err != nil {
+		return
+	}
+	o := &timekeeperTerm{timekeeper: k, term: term, resign: resign}
+	c.setTimekeeperTerm(o)
+	defer c.setTimekeeperTerm(nil)
+	isTimekeeper.Inc()
+	defer isTimekeeper.Dec()
+
+	for pause := time.Duration(0); async.Sleep(ctx, pause); {
+		stored = max(stored, k.nextLimit(rawtime.Now()))
+		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(raiseLimit(stored)).Commit()
+		if err != nil {
+			pause = retryInterval
+			continue
+		}
+		if !reply.Succeeded {
+			return
+		}
+		c.mu.Lock()
+		o.limit = stored
+		c.mu.Unlock()
+		c.requestProbe()
+		pause = limitInterval
+		// Every node's interval is as wide as its round trip to the timekeeper, and so is every commit wait.
+		if c.transport.Slow() && time.Since(c.resignedAt) > resignInterval {
+			slog.Warn("this node is slow, and resigns as the timekeeper")
+			c.resignedAt = time.Now()
+			return
+		}
+	}
+}
+
+func (c *Clock) setTimekeeperTerm(o *timekeeperTerm) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if o != nil && c.timekeeperTerm != nil {
+		invariant.Violated("timekeeper term %d began during term %d", o.term.Number, c.timekeeperTerm.term.Number)
+	}
+	c.timekeeperTerm = o
+}
+
+// raiseLimit returns a write that never lowers the timestamp limit, because a write that timed out
+// may be applied after a later one. The digits are padded, since etcd compares values as text.
+func raiseLimit(limit base.Timestamp) clientv3.Op {
+	value := fmt.Sprintf("%019d", limit)
+	higher := clientv3.Compare(clientv3.Value(limitKey), ">", value)
+	return clientv3.OpTxn([]clientv3.Cmp{higher}, nil, []clientv3.Op{clientv3.OpPut(limitKey, value)})
+}
+
+// loadLimit returns 0 if no timekeeper has ever answered a probe.
+func (c *Clock) loadLimit(ctx context.Context) (base.Timestamp, error) {
+	reply, err := c.plane.Get(ctx, limitKey)
+	if err != nil || len(reply.Kvs) == 0 {
+		return 0, err
+	}
+	limit, err := strconv.ParseInt(string(reply.Kvs[0].Value), 10, 64)
+	return base.Timestamp(limit), err
+}
+
+// takeOver returns the timekeeper of a new term, which continues from any node's valid interval. It
+// makes a cold start only when no node can have one: no timekeeper has ever answered, or all nodes
+// have said that they have none, or sampleLifetime has passed.
+func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp) (timekeeper, error) {
+	expiry := rawtime.Now().Add(atMost(sampleLifetime))
+	unasked := []base.NodeID{c.plane.Self()}
+	listed := false
+	for limit != 0 && rawtime.Now() < expiry {
+		var found *sample
+		found, unasked = c.collectSample(ctx, term, unasked)
+		if found != nil {
+			now := rawtime.Now()
+			return newTimekeeper(term, found.at(now), now), nil
+		}
+		if listed && len(unasked) == 0 {
+			break
+		}
+		if !listed {
+			// A node that registers after this read cannot have a sample of an earlier term.
+			nodes, err := c.plane.Nodes(ctx)
+			for _, node := range nodes {
+				unasked = append(unasked, node.ID)
+			}
+			listed = err == nil
+			if listed {
+				continue
+			}
+		}
+		if !async.Sleep(ctx, retryInterval) {
+			return timekeeper{}, context.Cause(ctx)
+		}
+	}
+	return newTimekeeper(term, coldStart(limit, base.Timestamp(time.Now().UnixNano())), rawtime.Now()), nil
+}
+
+var errFound = errors.New("a node has the time")
+
+// collectSample asks nodes for their intervals. It returns the first sample that it gets, or else
+// the nodes that did not answer.
+func (c *Clock) collectSample(ctx context.Context, term uint64, nodes []base.NodeID) (found *sample, silent []base.NodeID) {
+	var mu sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxIntervalRequests)
+	for _, node := range nodes {
+		calls.Go(func() error {
+			sent := rawtime.Now()
+			r, err := intervalMethod.Call(ctx, c.transport, node, &intervalRequest{term})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				silent = append(silent, node)
+			} else if r.term != 0 {
+				f := newSample(*r, sent, rawtime.Now())
+				found = &f
+				return errFound
+			}
+			return nil
+		})
+	}
+	calls.Wait()
+	return found, silent
+}

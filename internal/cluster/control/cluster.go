@@ -1,0 +1,113 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+	"unicode"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/wire"
+)
+
+const (
+	clusterKey = "cluster"
+
+	// By default a cluster has a few shards for each founder, so that load
+	// can be evened out, and enough to grow into.
+	defaultShardsPerFounder = 4
+	minDefaultShards        = 8
+	defaultLeasePeriod      = 10 * time.Second
+	defaultRetention        = time.Minute
+)
+
+// A Cluster holds what is fixed at founding.
+type Cluster struct {
+	ID          uint64 `json:",string"`
+	Shards      int
+	Founders    []string      // their addresses; founder i is node i+1
+	LeasePeriod time.Duration // of an F1 schema lease
+	Retention   time.Duration // of old MVCC versions
+	// Unicode is the version of the tables behind lower, upper and ILIKE, which come
+	// with the Go toolchain. Index entries depend on them, so every node must have it.
+	Unicode string
+}
+
+// loadCluster reads the cluster's record, and checks the node's disk and
+// settings against it. The first bootstrapper to find none writes it.
+func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, founders []string) error {
+	for {
+		found, err := p.getJSON(ctx, clusterKey, &p.cluster)
+		switch {
+		case err != nil:
+			return err
+		case found:
+			return p.cluster.admit(cfg, disk)
+		case disk.Cluster != 0:
+			return fmt.Errorf("directory %s belongs to a cluster that etcd knows nothing of", cfg.Dir)
+		case !slices.Contains(bootstrappers(founders), cfg.Address):
+			async.Sleep(ctx, scaleInterval(retryInterval, len(founders)))
+		default:
+			absent := clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)
+			record, version := putJSON(clusterKey, newCluster(cfg, founders)), putJSON(versionKey, wire.Supported().Newest)
+			reply, err := p.Txn(ctx).If(absent).Then(record, version).Commit()
+			if err != nil {
+				return err
+			}
+			if reply.Succeeded {
+				slog.Info("founded a new, empty cluster", "dir", cfg.Dir, "founders", len(founders))
+			}
+		}
+	}
+}
+
+func newCluster(cfg Config, founders []string) Cluster {
+	return Cluster{
+		ID:          rand.Uint64() | 1,
+		Shards:      cmp.Or(cfg.Shards, max(minDefaultShards, defaultShardsPerFounder*len(founders))),
+		Founders:    founders,
+		LeasePeriod: cmp.Or(cfg.LeasePeriod, defaultLeasePeriod),
+		Retention:   cmp.Or(cfg.Retention, defaultRetention),
+		Unicode:     unicode.Version,
+	}
+}
+
+func (c Cluster) admit(cfg Config, disk identity) error {
+	if disk.Cluster != 0 && disk.Cluster != c.ID {
+		return fmt.Errorf("directory %s belongs to another cluster (%016x, not %016x)", cfg.Dir, disk.Cluster, c.ID)
+	}
+	if cfg.Shards != 0 && cfg.Shards != c.Shards {
+		return fmt.Errorf("the cluster was founded with %d shards, not %d: `ledgerline shards split` raises their number", c.Shards, cfg.Shards)
+	}
+	if c.Unicode != unicode.Version {
+		return fmt.Errorf("the cluster was founded with Unicode %s and this binary has %s, so it could compute other index entries: "+
+			"build it with a Go release that has Unicode %[1]s", c.Unicode, unicode.Version)
+	}
+	return nil
+}
+
+// getJSON decodes a key's value into v, and reports whether there was one.
+func (p *Plane) getJSON(ctx context.Context, key string, v any, options ...clientv3.OpOption) (found bool, err error) {
+	reply, err := p.Get(ctx, key, options...)
+	if err != nil || len(reply.Kvs) == 0 {
+		return false, err
+	}
+	return true, json.Unmarshal(reply.Kvs[0].Value, v)
+}
+
+func putJSON(key string, v any) clientv3.Op { return clientv3.OpPut(key, encode(v)) }
+
+func encode(v any) string {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only this package's plain records come here
+	}
+	return string(data)
+}

@@ -1,0 +1,131 @@
+package control
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/wire"
+)
+
+// IdentityFiles and EtcdDir are what this package keeps in a node's directory.
+var IdentityFiles = []string{"identity.json", "identity.copy.json"}
+
+// EtcdDir holds the embedded etcd's files.
+const EtcdDir = "etcd"
+
+// An identity records which cluster and node a directory belongs to. It is first written when the
+// node has joined, before any data. A new directory's identity has no Cluster.
+type identity struct {
+	Format   wire.Version // the cluster version, as last heard of
+	Cluster  uint64       `json:",string"`
+	Node     base.NodeID
+	Address  string
+	Founders []string
+	Join     []string // as last given, and found to lead to this cluster
+	Members  []string `json:",omitempty"` // of the embedded etcd, as last heard of
+	Checksum uint32
+}
+
+// ErrIdentityDamaged reports that neither copy of a directory's identity is intact.
+var ErrIdentityDamaged = errors.New("the node's identity is damaged, so it cannot tell which node the directory belongs to")
+
+func (id identity) checksum() uint32 {
+	id.Checksum = 0
+	return crc32.ChecksumIEEE([]byte(encode(id)))
+}
+
+// HasIdentity reports whether a directory says which cluster it belongs to.
+func HasIdentity(dir string) bool {
+	id, _ := readIdentity(dir)
+	return id.Cluster != 0
+}
+
+// KnownNodes returns the addresses of the founders and of etcd's members, as a directory has them.
+func KnownNodes(dir string) []string {
+	id, _ := readIdentity(dir)
+	return append(id.Founders, id.Members...)
+}
+
+// readIdentity returns the first intact copy of the directory's identity.
+func readIdentity(dir string) (_ identity, problem error) {
+	for _, name := range IdentityFiles {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return identity{}, err
+		}
+		var id identity
+		err = json.Unmarshal(data, &id)
+		// Check the version before the checksum, which covers fields that differ between versions.
+		switch unsupported := wire.Supported().Check("directory "+dir, id.Format); {
+		case id.Format != 0 && unsupported != nil:
+			problem = unsupported
+		case err == nil && id.Checksum == id.checksum():
+			return id, nil
+		default:
+			problem = cmp.Or(problem, fmt.Errorf("%s: %w", dir, ErrIdentityDamaged))
+		}
+	}
+	return identity{}, problem
+}
+
+// write replaces each copy of the directory's identity, atomically and durably.
+func (id identity) write(dir string) error {
+	id.Checksum = id.checksum()
+	data, err := json.MarshalIndent(id, "", "  ")
+	if err != nil {
+		return err
+	}
+	for _, name := range IdentityFiles {
+		path := filepath.Join(dir, name)
+		draft := path + ".new"
+		if err := errors.Join(os.WriteFile(draft, data, 0o600), syncPath(draft)); err != nil {
+			return err
+		}
+		if err := os.Rename(draft, path); err != nil {
+			return err
+		}
+	}
+	return syncPath(dir)
+}
+
+// updateIdentity changes the node's identity in memory, and also on disk once the node has joined.
+func (p *Plane) updateIdentity(dir string, update func(*identity)) error {
+	p.identityMu.Lock()
+	defer p.identityMu.Unlock()
+	old, wasJoined := p.identity.Load(), p.joined
+	id := *old
+	update(&id)
+	if wasJoined && (id.Cluster != old.Cluster || id.Node != old.Node || id.Format < old.Format) {
+		invariant.Violated("the identity of a node that has joined changed from %+v to %+v", *old, id)
+	}
+	defer p.identity.Store(&id)
+	if !p.joined {
+		return nil
+	}
+	return id.write(dir)
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+// isLoneFounder reports whether the node founded a cluster by itself, and has the
+// only etcd. Only such a node may change its address.
+func (id identity) isLoneFounder() bool {
+	return id.Node == 1 && len(id.Founders) == 1 && len(id.Members) <= 1
+}

@@ -1,0 +1,175 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
+
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control/etcdclient"
+	"ledgerline/internal/cluster/control/member"
+	"ledgerline/internal/cluster/control/peerhttp"
+)
+
+const (
+	identityPath = "/identity"
+	// A starting node asks up to maxAsked others who they are, in each round.
+	maxAsked   = 5
+	askTimeout = 500 * time.Millisecond
+	// warningInterval spaces out the log lines that say why a node waits.
+	warningInterval = 5 * time.Second
+)
+
+// Join founds the cluster, joins it or returns to it. It waits for as long as
+// that takes.
+func Join(ctx context.Context, cfg Config) (*Plane, error) {
+	disk, err := readIdentity(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if disk.Cluster != 0 && disk.Address != cfg.Address && !disk.isLoneFounder() {
+		return nil, fmt.Errorf("directory %s belongs to node %d at %s, not to the node at %s", cfg.Dir, disk.Node, disk.Address, cfg.Address)
+	}
+	if err := member.Forked(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
+	p := &Plane{failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
+	p.identity.Store(&disk)
+	cfg.Mux.HandleFunc("GET "+identityPath, func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(p.identity.Load())
+	})
+	known, err := findCluster(ctx, cfg, disk)
+	if err != nil {
+		return nil, err
+	}
+
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	p.connect(cfg, known, abort)
+	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
+		err = p.updateIdentity(cfg.Dir, func(id *identity) {
+			p.joined = true
+			*id = identity{Format: id.Format, Cluster: p.cluster.ID, Node: p.self.ID, Address: cfg.Address,
+				Founders: p.cluster.Founders, Join: cfg.Join, Members: id.Members}
+		})
+	}
+	if err != nil {
+		p.Close()
+		return nil, err
+	}
+	p.stopLive = async.Spawn(p.stayLive)
+	return p, nil
+}
+
+// peers returns the other nodes in Join.
+func (cfg Config) peers() []string {
+	return slices.DeleteFunc(slices.Clone(cfg.Join), func(address string) bool { return address == cfg.Address })
+}
+
+// findCluster returns the Founders of the cluster that the node is to join, and etcd's Members if
+// they are known. What the nodes of an existing cluster report takes precedence over --join.
+func findCluster(ctx context.Context, cfg Config, disk identity) (identity, error) {
+	others := cfg.peers()
+	known := disk
+	if disk.isLoneFounder() || disk.Cluster == 0 && len(others) == 0 {
+		known = identity{Founders: []string{cfg.Address}}
+	}
+	if len(others) == 0 || disk.Cluster != 0 && slices.Equal(cfg.Join, disk.Join) {
+		return known, nil
+	}
+	if len(cfg.Etcd) > 0 {
+		return identity{Founders: cfg.Join}, nil // needed only for founding; etcd tells the rest
+	}
+	warnings := time.NewTicker(warningInterval)
+	defer warnings.Stop()
+	for {
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		answers := peerhttp.Gather[identity](ctx, cfg.Dial, others[:min(len(others), maxAsked)], identityPath, askTimeout)
+		answers = slices.DeleteFunc(answers, func(peer identity) bool { return peer.Cluster == 0 || len(peer.Founders) == 0 })
+		switch {
+		case disk.Cluster == 0 && len(answers) > 0:
+			return answers[0], nil
+		case disk.Cluster == 0 && slices.Contains(cfg.Join, cfg.Address):
+			return identity{Founders: cfg.Join}, nil
+		case slices.ContainsFunc(answers, func(peer identity) bool { return peer.Cluster == disk.Cluster }):
+			return known, nil
+		case len(answers) > 0:
+			return identity{}, fmt.Errorf("directory %s belongs to another cluster than the one at %s", cfg.Dir, answers[0].Address)
+		}
+		select {
+		case <-ctx.Done():
+			return identity{}, context.Cause(ctx)
+		case <-warnings.C:
+			slog.Warn("no node in --join is in a cluster yet; to found one, list this node under its advertised address, with an empty directory",
+				"join", cfg.Join, "advertised", cfg.Address)
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+// connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
+// does not wait for that member, because the client can use any.
+func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
+	members, via, embedded := cfg.Etcd, cfg.DialEtcd, len(cfg.Etcd) == 0
+	if embedded {
+		members, via = known.Members, cfg.Dial
+		if len(members) == 0 {
+			members = member.InitialVoters(known.Founders)
+		}
+	}
+	p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)))
+	p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
+	if !embedded {
+		return
+	}
+	self := *p.identity.Load()
+	self.Members = members
+	p.identity.Store(&self)
+	var firstMember string
+	if first := member.InitialVoters(known.Founders); len(first) == 1 {
+		firstMember = first[0]
+	}
+	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
+		FirstMember: firstMember, Peers: cfg.peers(),
+		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting})
+	p.stopMember = async.Spawn(func(ctx context.Context) {
+		defer async.Spawn(func(ctx context.Context) {
+			p.followMembers(ctx, cfg, scaleInterval(searchInterval, len(known.Founders)))
+		})()
+		if err := p.member.Run(ctx); err != nil {
+			abort(err)
+			p.failed <- err
+		}
+	})
+}
+
+// enter learns the cluster's settings and this node's ID, and registers it.
+func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders []string) error {
+	for began := time.Now(); ; {
+		err := p.loadCluster(ctx, cfg, disk, founders)
+		if err == nil {
+			err = p.register(ctx, cfg, disk)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !pgerr.Is(err, pgerr.CannotConnectNow) {
+			return err
+		}
+		if time.Since(began) >= warningInterval {
+			slog.Warn("waiting to join the cluster", "reason", err, "detail", pgerr.From(err).Detail)
+		}
+		async.Sleep(ctx, retryInterval)
+	}
+}

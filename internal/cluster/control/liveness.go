@@ -1,0 +1,69 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base/async"
+)
+
+const (
+	livePrefix = "live/"
+
+	// A node counts as live for livePeriod after each heartbeat. A heartbeat renews an etcd lease,
+	// which costs etcd no disk write. A large cluster lengthens both durations.
+	livePeriod        = 5 * time.Second
+	heartbeatInterval = 1500 * time.Millisecond
+	// beatsPerCheck is how often a node checks that its live key is still on its lease.
+	beatsPerCheck = 4
+	// shutdownTimeout bounds each write by which a stopping node releases a role or its live key.
+	shutdownTimeout = 300 * time.Millisecond
+)
+
+// stayLive keeps the node's live key in etcd until ctx ends.
+func (p *Plane) stayLive(ctx context.Context) {
+	leases := pb.NewLeaseClient(p.client)
+	key := nodeKey(livePrefix, p.self.ID)
+	for ctx.Err() == nil {
+		lease, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(p.ScaleInterval(livePeriod) / time.Second)})
+		if err == nil {
+			_, err = p.Put(ctx, key, "", clientv3.WithLease(clientv3.LeaseID(lease.ID)))
+		}
+		if err != nil {
+			async.Sleep(ctx, p.ScaleInterval(retryInterval))
+			continue
+		}
+		for beat := 1; async.Sleep(ctx, Jitter(p.ScaleInterval(heartbeatInterval))); beat++ {
+			if heartbeat(ctx, leases, lease.ID) || beat%beatsPerCheck == 0 && p.hasLostKey(ctx, key, lease.ID) {
+				break
+			}
+		}
+	}
+	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	p.Delete(shutdown, key)
+}
+
+// hasLostKey reports whether the live key is gone, or on another lease. An earlier write that timed
+// out may have been applied since, and then no heartbeat keeps the key. A stale answer costs a new lease.
+func (p *Plane) hasLostKey(ctx context.Context, key string, lease int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	defer cancel()
+	reply, err := p.Get(ctx, key, clientv3.WithSerializable())
+	return err == nil && (len(reply.Kvs) == 0 || reply.Kvs[0].Lease != lease)
+}
+
+// heartbeat renews an etcd lease, and reports whether etcd says that it has already expired.
+func heartbeat(ctx context.Context, leases pb.LeaseClient, id int64) (expired bool) {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+	defer cancel()
+	stream, err := leases.LeaseKeepAlive(ctx)
+	if err != nil || stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
+		return false
+	}
+	reply, err := stream.Recv()
+	return err == nil && reply.TTL <= 0
+}

@@ -1,0 +1,316 @@
+package member
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// etcd's database file has no checksums, so one flipped bit could hide a record without a trace.
+// A member therefore never starts from that file. It starts from a checkpoint, which is a copy of
+// the database with a checksum of the whole, and replays the log from there. The log has checksums
+// of its own. This file holds the checkpoints on disk, and checkpointer.go takes them.
+
+const (
+	// checkpointName holds the applied index, the origin and the checksum.
+	checkpointName = "checkpoint-%016x-%s-%08x"
+	// A local checkpoint is a copy of this member's database. A received one is a leader's snapshot,
+	// which counts only once Raft has accepted it and has recorded that in the log.
+	local, received = "here", "sent"
+	// appliedName is a file with a recent applied index. A log that ends before that index has lost
+	// its end, which etcd would take for a torn write. The file is not synced, so it may be behind.
+	appliedName = "applied"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A checkpoint is a file with etcd's database as of one log entry. The zero value is the empty
+// database before the first entry.
+type checkpoint struct {
+	path     string
+	origin   string
+	checksum uint32
+	summary  // only the index is known until the file has been inspected
+}
+
+// copyDatabase writes a database to a temporary file in dir, and inspects it. The caller must
+// commit or remove the file.
+func copyDatabase(dir, origin string, source io.WriterTo) (c checkpoint, err error) {
+	file, err := os.Create(filepath.Join(dir, origin+".tmp"))
+	if err != nil {
+		return c, err
+	}
+	hash := crc32.New(castagnoli)
+	_, err = source.WriteTo(io.MultiWriter(file, hash))
+	c = checkpoint{path: file.Name(), origin: origin, checksum: hash.Sum32()}
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		c.summary, err = inspectDatabase(c.path)
+	}
+	if err != nil {
+		os.Remove(c.path)
+	}
+	return c, err
+}
+
+// commit durably gives a temporary file its name as a checkpoint.
+func (c *checkpoint) commit() error {
+	dir := filepath.Dir(c.path)
+	path := filepath.Join(dir, fmt.Sprintf(checkpointName, c.applied.Index, c.origin, c.checksum))
+	if err := os.Rename(c.path, path); err != nil {
+		return err
+	}
+	c.path = path
+	return syncDir(dir)
+}
+
+func syncDir(dir string) error {
+	file, err := fileutil.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileutil.Fsync(file), file.Close())
+}
+
+// listCheckpoints returns the checkpoints in a directory, the newest first.
+func listCheckpoints(dir string) (all []checkpoint) {
+	entries, _ := os.ReadDir(dir) // a directory that cannot be read has none
+	for _, entry := range slices.Backward(entries) {
+		c := checkpoint{path: filepath.Join(dir, entry.Name())}
+		if _, err := fmt.Sscanf(entry.Name(), "checkpoint-%16x-%4s-%8x", &c.applied.Index, &c.origin, &c.checksum); err == nil {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+// readStoppedMember verifies a stopped member's files, and fills in its status from them. It returns the
+// checkpoint to start from, and the log after it.
+func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, err error) {
+	// This finds the member's IDs and term even if its checkpoint is damaged.
+	whole, err := readLog(dir, state)
+	if err != nil || state.Cluster == 0 {
+		return c, tail, err
+	}
+	end := max(state.Log.Index, whole.storedCommit, readApplied(dir))
+	if err := cmp.Or(checkLogEnd(dir), adoptDatabase(dir)); err != nil {
+		return c, tail, err
+	}
+	if c, err = newestCheckpoint(dir); err != nil {
+		return c, tail, err
+	}
+	if tail, err = readLogFrom(dir, c.record(), state); err != nil {
+		return c, tail, err
+	}
+	if state.Log.Index < end {
+		return c, tail, fmt.Errorf("the checkpoint and the log end at entry %d, but the member had entry %d", state.Log.Index, end)
+	}
+	state.Membership = newMembership(c.applied.Index, c.members, state.ID, state.Address)
+	return c, tail, nil
+}
+
+// checkLogEnd fails if a whole record follows the last one that etcd can read. The length before each
+// record has no checksum, and etcd takes a damaged one for a torn write.
+func checkLogEnd(dir string) error {
+	const lengthBytes, sectorBytes = 8, 512
+	names, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	file, err := os.Open(names[len(names)-1])
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	var checksum uint32 // each record's covers all the data before it too
+	for record := new(walpb.Record); decoder.Decode(record) == nil; checksum = record.GetCrc() {
+		if record.GetType() == wal.CrcType {
+			decoder.UpdateCRC(record.GetCrc())
+		}
+	}
+	if decoder.LastOffset()%lengthBytes != 0 { // a length also says how much padding aligns the next
+		return fmt.Errorf("the length of the record before byte %d of %s is damaged", decoder.LastOffset(), file.Name())
+	}
+	rest, err := io.ReadAll(io.NewSectionReader(file, decoder.LastOffset(), math.MaxInt32))
+	if err != nil || len(rest) < lengthBytes {
+		return err
+	}
+	if binary.LittleEndian.Uint64(rest) == 0 && (decoder.LastOffset()+lengthBytes)%sectorBytes == 0 {
+		return nil // a torn write may have stored the record's sector and not the length's
+	}
+	var record walpb.Record // its type, checksum and data
+	err = proto.Unmarshal(leadingFields(rest[lengthBytes:], 3), &record)
+	if err == nil && len(record.Data) > 0 && crc32.Update(checksum, castagnoli, record.Data) == record.GetCrc() {
+		return fmt.Errorf("the length of the record at byte %d of %s is damaged", decoder.LastOffset(), file.Name())
+	}
+	return nil
+}
+
+// leadingFields returns up to n whole fields from the start of a protocol buffer.
+func leadingFields(encoded []byte, n int) []byte {
+	end := 0
+	for range n {
+		_, _, length := protowire.ConsumeField(encoded[end:])
+		end += max(length, 0)
+	}
+	return encoded[:end]
+}
+
+// adoptDatabase makes the first checkpoint of a directory that was written before there were any.
+func adoptDatabase(dir string) error {
+	if fileutil.Exist(filepath.Join(dir, appliedName)) || len(listCheckpoints(dir)) > 0 {
+		return nil
+	}
+	database, err := os.Open(datadir.ToBackendFileName(dir))
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	c, err := copyDatabase(dir, local, database)
+	if err != nil {
+		return err
+	}
+	return c.commit()
+}
+
+// newestCheckpoint returns the newest checkpoint that counts, once it has passed its checksum.
+func newestCheckpoint(dir string) (c checkpoint, err error) {
+	records, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
+	if err != nil {
+		return c, err
+	}
+	for _, c := range listCheckpoints(dir) {
+		isRecord := func(r *walpb.Snapshot) bool { return r.GetIndex() == c.applied.Index }
+		if c.origin == received && !slices.ContainsFunc(records, isRecord) {
+			continue
+		}
+		if err := c.copyTo(io.Discard); err != nil {
+			return c, err
+		}
+		c.summary, err = inspectDatabase(c.path)
+		return c, err
+	}
+	return checkpoint{}, nil
+}
+
+// copyTo writes the checkpoint's database to w, and fails if it does not match its checksum.
+func (c checkpoint) copyTo(w io.Writer) error {
+	file, err := os.Open(c.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := crc32.New(castagnoli)
+	if _, err := io.Copy(io.MultiWriter(w, hash), file); err != nil {
+		return err
+	}
+	if hash.Sum32() != c.checksum {
+		return fmt.Errorf("%s fails its checksum", c.path)
+	}
+	return nil
+}
+
+// record returns the snapshot record that makes etcd read its log from the checkpoint on.
+func (c checkpoint) record() *walpb.Snapshot {
+	members := new(raftpb.ConfState)
+	for _, m := range c.members {
+		if m.IsLearner {
+			members.Learners = append(members.Learners, uint64(m.ID))
+		} else {
+			members.Voters = append(members.Voters, uint64(m.ID))
+		}
+	}
+	return &walpb.Snapshot{Index: &c.applied.Index, Term: &c.applied.Term, ConfState: members}
+}
+
+// restore replaces a stopped member's database with the checkpoint, and has etcd replay the log from
+// there to the given commit index at least. It may be interrupted and repeated.
+func (c checkpoint) restore(dir string, commit uint64) error {
+	if err := os.RemoveAll(datadir.ToSnapDir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(datadir.ToSnapDir(dir), fileutil.PrivateDirMode); err != nil {
+		return err
+	}
+	if c.path != "" {
+		database, err := os.OpenFile(datadir.ToBackendFileName(dir), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(c.copyTo(database), database.Close()); err != nil {
+			return err
+		}
+	}
+	// etcd starts from the last snapshot record in its log, whatever index the earlier ones have.
+	return appendToLog(dir, c.record(), func(h *raftpb.HardState) { h.Commit = new(max(h.GetCommit(), commit, c.applied.Index)) })
+}
+
+// removeBefore deletes the checkpoints and log files that a start from c does not need.
+func (c checkpoint) removeBefore(dir string) error {
+	for _, older := range listCheckpoints(dir) {
+		if older.applied.Index < c.applied.Index {
+			os.Remove(older.path)
+		}
+	}
+	walDir := datadir.ToWALDir(dir)
+	record, err := lastSnapshot(walDir) // a running member's log is read from there
+	if err != nil {
+		return err
+	}
+	names, err := fileutil.ReadDir(walDir, fileutil.WithExt(".wal"))
+	for i := 1; i < len(names) && err == nil; i++ {
+		var sequence, first uint64
+		_, err = fmt.Sscanf(names[i], "%016x-%016x.wal", &sequence, &first)
+		if err != nil || first >= min(c.applied.Index, record.GetIndex()) {
+			break
+		}
+		// The directory is synced after each file, because etcd cannot read a log with a gap.
+		err = cmp.Or(os.Remove(filepath.Join(walDir, names[i-1])), syncDir(walDir))
+	}
+	return err
+}
+
+// createApplied durably creates the file of the applied index. It comes before the log, so that
+// adoptDatabase can tell an older directory by its absence.
+func createApplied(dir string) error {
+	if err := os.MkdirAll(dir, fileutil.PrivateDirMode); err != nil {
+		return err
+	}
+	return cmp.Or(writeApplied(dir, readApplied(dir)), syncDir(dir))
+}
+
+func writeApplied(dir string, index uint64) error {
+	file, err := os.OpenFile(filepath.Join(dir, appliedName), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
+	if err != nil {
+		return err
+	}
+	encoded := binary.BigEndian.AppendUint64(nil, index)
+	_, err = file.Write(binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoli)))
+	return errors.Join(err, file.Close())
+}
+
+// readApplied returns the recorded applied index, or 0 if there is none or it is damaged.
+func readApplied(dir string) uint64 {
+	encoded, _ := os.ReadFile(filepath.Join(dir, appliedName))
+	if len(encoded) != 12 || crc32.Checksum(encoded[:8], castagnoli) != binary.BigEndian.Uint32(encoded[8:]) {
+		return 0
+	}
+	return binary.BigEndian.Uint64(encoded)
+}

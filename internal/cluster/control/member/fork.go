@@ -1,0 +1,116 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/cluster/control/peerhttp"
+)
+
+// Former members that all start on old disks cannot tell that from a restart of the whole
+// cluster, and form a second etcd cluster: a fork. The true leader calls every node that is not
+// live, so they soon hear of it. Indexes and terms do not show which cluster is the true one,
+// since both advance. But the removal of a member is permanent, and a cluster that has had
+// several voters never has just one again.
+
+const (
+	removedPath = "/etcd/removed"
+	// forkPoll is how often a running member looks at who has called it.
+	forkPoll = 100 * time.Millisecond
+	// forkedFile, in Config.Dir, keeps a node that has been in a fork from starting again.
+	forkedFile = "forked"
+	// maxPadding bounds the entries that forceSnapshot has under way.
+	maxPadding = 64
+)
+
+// errForked is final. The node's replicas may have gone on from the old disks too,
+// and would bring entries into their shards that the others never had.
+var errForked = errors.New("this node has run in a second cluster, formed by former members of etcd on old or empty disks; the first cluster has none of what was written to it; empty its directory")
+
+func (s *server) serveRemoved(w http.ResponseWriter, r *http.Request) {
+	member, err := strconv.ParseUint(r.FormValue("member"), 10, 64)
+	json.NewEncoder(w).Encode(err == nil && s.etcd.IsIDRemoved(member))
+}
+
+// watchForFork fails a server that is part of a fork. A caller's etcd must contradict
+// this member's view of the membership, and after that its own etcd must confirm the
+// view. A member that has only fallen behind gets no such confirmation.
+func (m *Member) watchForFork(ctx context.Context, s *server) {
+	member := uint64(s.etcd.MemberID())
+	for removed, outgrown := false, false; sleep(ctx, forkPoll) && !s.isStopping(); {
+		if callers := m.callers(); len(callers) > 0 {
+			m.forgetCallers()
+			removed = removed || slices.Contains(peerhttp.Gather[bool](ctx, m.Dial, callers, fmt.Sprint(removedPath, "?member=", member), statusTimeout), true)
+			outgrown = outgrown || m.isOutgrown(ctx, callers)
+		}
+		if !removed && !outgrown {
+			continue
+		}
+		voters := len(s.confirmedMembership(ctx, m.Address).voters())
+		outgrown = outgrown && voters <= 1
+		if voters > 0 && (removed || outgrown) {
+			select {
+			case s.fatal <- errors.Join(errForked, os.WriteFile(filepath.Join(m.Dir, forkedFile), nil, 0o600)):
+			default:
+			}
+			return
+		}
+	}
+}
+
+// isOutgrown reports whether this member believes that it is the only voter, while a caller knows of
+// more.
+func (m *Member) isOutgrown(ctx context.Context, callers []string) bool {
+	return len(m.status().Membership.voters()) == 1 &&
+		slices.ContainsFunc(peerhttp.Gather[status](ctx, m.Dial, callers, statusPath, statusTimeout), func(s status) bool { return s.hasOutgrown(m.Address) })
+}
+
+// confirmedMembership returns the membership by a linearizable read. It is empty if the read fails, or
+// if this member is not in it.
+func (s *server) confirmedMembership(ctx context.Context, address string) membership {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	members, err := s.etcd.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+	if err != nil || !slices.ContainsFunc(members, func(m *etcdmember.Member) bool { return m.ID == s.etcd.MemberID() }) {
+		return membership{}
+	}
+	return newMembership(s.etcd.AppliedIndex(), members, uint64(s.etcd.MemberID()), address)
+}
+
+// Forked returns an error if a member's directory has been part of a fork.
+func Forked(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, forkedFile)); err == nil {
+		return errForked
+	}
+	return nil
+}
+
+// forceSnapshot has a sole member truncate the start of its log before it gets a peer. A founder that
+// later rejoined by replaying that start would for a moment be the only voter again, and could elect
+// itself. After the truncation it is sent a snapshot instead.
+func (s *server) forceSnapshot(ctx context.Context) error {
+	padding, ctx := errgroup.WithContext(ctx)
+	padding.SetLimit(maxPadding)
+	for index := s.etcd.AppliedIndex(); index <= snapshotEvery && ctx.Err() == nil; index++ {
+		padding.Go(func() error {
+			_, err := s.etcd.Put(ctx, &pb.PutRequest{Key: []byte(barrierKey)})
+			return err
+		})
+	}
+	if err := padding.Wait(); err != nil {
+		return err
+	}
+	return s.checkpoint(1) // a restart would otherwise bring that start back
+}

@@ -1,0 +1,72 @@
+package member
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// A heldListener's Close, which is the first thing that stopping the clients'
+// server does, lasts until the test lets it go on.
+type heldListener struct {
+	net.Listener
+	once            sync.Once
+	closing, resume chan struct{}
+}
+
+func (l *heldListener) Close() error {
+	l.once.Do(func() { close(l.closing) })
+	<-l.resume
+	return l.Listener.Close()
+}
+
+// A member that is removed stops by itself. A read that then met its closed
+// database took the whole node down.
+func TestAMemberThatStopsItselfKeepsItsDatabaseOpenForItsClients(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &heldListener{Listener: inner, closing: make(chan struct{}), resume: make(chan struct{})}
+	address := l.Addr().String()
+	s, err := newServer(Config{Dir: t.TempDir(), Address: address}, unconfirmedMembership([]string{address}), true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan error)
+	go func() { ended <- s.serve(context.Background(), l) }()
+
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	kv, key := pb.NewKVClient(conn), []byte(barrierKey)
+	<-s.etcd.ReadyNotify()
+	if _, err := kv.Put(t.Context(), &pb.PutRequest{Key: key}); err != nil {
+		t.Fatal(err)
+	}
+
+	go s.etcd.HardStop()
+	<-l.closing
+	const reads = 2000 // they last far longer than etcd takes to close
+	for range reads {
+		if _, err := kv.Range(t.Context(), &pb.RangeRequest{Key: key, Serializable: true}); err != nil {
+			break // to be refused is fine
+		}
+	}
+	select {
+	case <-s.etcd.StopNotify():
+		t.Error("etcd closed its database while clients could still call")
+	default:
+	}
+	close(l.resume)
+	if err := <-ended; err != errRemoved {
+		t.Errorf("serving ended with %v", err)
+	}
+}

@@ -1,0 +1,60 @@
+package bulk
+
+import (
+	"encoding/json"
+	"io"
+	"slices"
+	"time"
+
+	"ledgerline/internal/resource/child"
+	"ledgerline/internal/resource/quota"
+)
+
+// processOverhead is about the private memory that a worker process takes before any work.
+const processOverhead = 12 << 20
+
+// processMemory leaves out expressions, which the node charges to its own quota as they are reported.
+func (l Limits) processMemory() int64 {
+	return processOverhead + int64(l.Sessions)*int64(l.Memory) + l.SpoolMemory
+}
+
+// affordsProcess is false on a node with so little memory that a process would take most of a
+// build's share before it did anything.
+func (l Limits) affordsProcess() bool { return l.processMemory() >= 3*processOverhead }
+
+func startProcess(command []string, limits Limits) (*child.Process, error) {
+	argument, err := json.Marshal(limits)
+	if err != nil {
+		return nil, err
+	}
+	return child.Start(append(slices.Clone(command), string(argument)))
+}
+
+// Main is the worker process. It returns when the node has gone.
+func Main(argument string) error {
+	var limits Limits
+	if err := json.Unmarshal([]byte(argument), &limits); err != nil {
+		return err
+	}
+	s := newServer(limits, quota.New(limits.ExprMemory))
+	s.ownProcess = true
+	return child.Serve(limits.processMemory(), limits.Sessions, func(socket io.ReadWriteCloser) {
+		s.serve(socket, &threadPacer{began: time.Now(), cpuBegan: child.ThreadTime()})
+	})
+}
+
+// A threadPacer serves a session that has a thread of its own in the worker process. It never yields:
+// the process is confined to its cores, and the node delays its answers to keep it within its share.
+type threadPacer struct {
+	began    time.Time
+	cpuBegan time.Duration
+}
+
+func (*threadPacer) yield(bool) {}
+
+func (p *threadPacer) pause(wait func(worked, throttled time.Duration)) {
+	cpu := child.ThreadTime()
+	worked := cpu - p.cpuBegan
+	wait(worked, max(0, time.Since(p.began)-worked))
+	p.began, p.cpuBegan = time.Now(), cpu
+}

@@ -1,0 +1,152 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minlz"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/storage/disk"
+	"ledgerline/internal/storage/extsort"
+	"ledgerline/internal/storage/store"
+)
+
+// fileBytes is how much key and value goes into one SST file. Compactions work
+// on whole files, so large ones would make for long compactions later.
+const fileBytes = 32 << 20
+
+// A sharedSort is the sort of one session and its forks.
+type sharedSort struct {
+	original *extsort.Sorter
+	ranges   []extsort.Range // set before any fork asks for one
+}
+
+// A sorting is one session's part in a sort.
+type sorting struct {
+	*sharedSort
+	sorter   *extsort.Sorter // the original, or a fork of it
+	unpacked []byte
+	wanted   *distinct // see compare
+}
+
+func (s *servedSession) beginSort(number uint64) {
+	sorter := extsort.New(extsort.Config{Memory: s.limits.Memory, Space: s.space, Yield: s.yield})
+	s.Sort, s.sorting = number, &sorting{sharedSort: &sharedSort{original: sorter}, sorter: sorter}
+	s.sorts.Store(number, s.sorting.sharedSort)
+}
+
+func (s *servedSession) joinSort() error {
+	if s.Sort == 0 {
+		return nil
+	}
+	found, ok := s.sorts.Load(s.Sort)
+	if !ok {
+		return errors.New("the sort has ended")
+	}
+	shared := found.(*sharedSort)
+	s.sorting = &sorting{sharedSort: shared, sorter: shared.original.Fork(s.yield)}
+	return nil
+}
+
+func (s *servedSession) closeSort() {
+	if s.sorting != nil && s.sorting.sorter == s.sorting.original {
+		s.sorts.Delete(s.Sort)
+		s.sorting.original.Close()
+	}
+}
+
+func (s *servedSession) add(blocks [][]byte) (err error) {
+	own := s.sorting
+	for _, block := range blocks {
+		if own.unpacked, err = minlz.Decode(own.unpacked[:cap(own.unpacked)], block); err != nil {
+			return err
+		}
+		entries, err := own.sorter.AddBlock(own.unpacked)
+		if err != nil {
+			return err
+		}
+		s.progress.Entries += int64(entries)
+		if err := s.yield(); err != nil {
+			return err
+		}
+	}
+	s.result.Runs = own.sorter.Runs()
+	return nil
+}
+
+func (s *servedSession) split(n int) (err error) {
+	s.sorting.ranges, err = s.sorting.sorter.Split(n)
+	s.result.Ranges = len(s.sorting.ranges)
+	return err
+}
+
+// distinct skips the entries that came twice because a pull broke off and was
+// made again. Every key ends in its row's primary key, so it skips no others.
+type distinct struct {
+	*extsort.Iterator
+	valid    bool
+	previous []byte // no entry has an empty key
+}
+
+func (d *distinct) next() {
+	for d.valid = d.Next(); d.valid && bytes.Equal(d.Key(), d.previous); {
+		d.valid = d.Next()
+	}
+	if d.valid {
+		d.previous = append(d.previous[:0], d.Key()...)
+	}
+}
+
+func (s *servedSession) writeRange(number int, dir string) error {
+	entries := &distinct{Iterator: s.sorting.sorter.Merge(s.sorting.ranges[number])}
+	if fault.On("backfill.lose-entry") {
+		entries.next()
+	}
+	s.result.Files, s.result.Written = nil, 0
+	for entries.next(); entries.valid; {
+		path := filepath.Join(dir, fmt.Sprintf("%d-%d.sst", number, len(s.result.Files)))
+		s.result.Files = append(s.result.Files, path)
+		if err := s.writeFile(path, entries); err != nil {
+			return err
+		}
+	}
+	return entries.Err()
+}
+
+// writeFile starts with the current entry.
+func (s *servedSession) writeFile(path string, entries *distinct) error {
+	at := s.Targets[0].Snapshot
+	if fault.On("backfill.late-timestamp") {
+		at += base.Timestamp(s.JobAge)
+	}
+	file, err := store.CreateTable(disk.FS, path)
+	if err != nil {
+		return err
+	}
+	writer := store.NewVersionWriter(countedFile{file, &s.progress.Written}, s.Shard, s.Targets[0].Index, at)
+	for size := 0; entries.valid && size < fileBytes && err == nil; entries.next() {
+		key, value := entries.Key(), entries.Value()
+		size += len(key) + len(value) + store.VersionOverhead
+		s.result.Written++
+		if err = writer.Add(key, value); err == nil {
+			err = s.countEntry()
+		}
+	}
+	return errors.Join(err, writer.Close())
+}
+
+// A countedFile adds up the bytes that are written to it.
+type countedFile struct {
+	vfs.File
+	written *int64
+}
+
+func (f countedFile) Write(data []byte) (int, error) {
+	*f.written += int64(len(data))
+	return f.File.Write(data)
+}

@@ -1,0 +1,58 @@
+package backfill
+
+import (
+	"context"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/storage/disk"
+)
+
+const (
+	// diskSpaceFactor allows each replica twice the size of its index. The second half is for
+	// entries in transit, and later for the compaction that rewrites the files.
+	diskSpaceFactor = 2
+	// reserveBytes of disk stay free for the log, however large the index.
+	reserveBytes = 64 << 20
+)
+
+// A diskSpaceRequest fails unless the node has enough free disk space for its part of an index.
+type diskSpaceRequest struct{ IndexBytes int64 }
+
+func (r *diskSpaceRequest) Wire(c *wire.Codec) { wire.Int(c, &r.IndexBytes) }
+
+func (s *Service) checkDiskSpace(ctx context.Context, indexBytes int64) error {
+	nodes := hosts(s.config.Placement, allShards(s.config.Placement))
+	for _, answer := range diskSpaceMethod.CallAll(ctx, s.config.Transport, nodes, &diskSpaceRequest{indexBytes}) {
+		if pgerr.Is(answer.Err, pgerr.DiskFull) {
+			return answer.Err
+		}
+	}
+	return nil
+}
+
+func (s *Service) handleDiskSpace(_ context.Context, request *diskSpaceRequest) (*wire.Empty, error) {
+	usage, err := disk.FS.GetDiskUsage(s.config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if fault.On("backfill.small-disk") {
+		usage.AvailBytes = reserveBytes
+	}
+	placement, self := s.config.Placement, s.config.Transport.Self()
+	layout, share := placement.Layout(), 0.0
+	for _, shard := range layout.Live() {
+		if slices.Contains(placement.Replicas(shard), self) {
+			share += layout.Range(shard).Share()
+		}
+	}
+	if need := uint64(diskSpaceFactor*float64(request.IndexBytes)*share + reserveBytes); usage.AvailBytes < need {
+		return nil, pgerr.New(pgerr.DiskFull, "not enough disk space to build the index").
+			WithDetail("Node %d needs about %s, and has %s free.", self, humanize.IBytes(need), humanize.IBytes(usage.AvailBytes))
+	}
+	return &wire.Empty{}, nil
+}

@@ -1,0 +1,178 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
+)
+
+const (
+	// maxDeliveries is how many times a load tries to copy its files to the replicas. Then the
+	// task fails, and its next try writes the files again.
+	maxDeliveries = 20
+	// Once enough replicas have the files, the copies to the others get a grace period: as long as
+	// the copying has taken so far, and at least minCopyGrace. It is renewed while they receive a
+	// file in each period. That is worth the wait, because a replica that misses the files must
+	// fetch the entries later, which takes several times as long, and appends nothing to its log
+	// meanwhile.
+	minCopyGrace = 3 * time.Second
+)
+
+var errTooFewHolders = errors.New("too few replicas have the entries")
+
+// An sstSet names the SST files that hold one build's entries for one shard. A replica ingests them atomically.
+type sstSet struct {
+	Shard    base.ShardID
+	Index    base.IndexID
+	Snapshot base.Timestamp
+}
+
+func (p *sstSet) Wire(c *wire.Codec) {
+	wire.Uint(c, &p.Shard)
+	wire.Uint(c, &p.Index)
+	wire.Int(c, &p.Snapshot)
+}
+
+// holders records which replicas of a shard have ingested an SST set.
+type holders struct {
+	self, leader base.NodeID
+	replicas     []base.NodeID
+	have         map[base.NodeID]bool
+}
+
+// enough reports whether the SST set may now be recorded in the Raft log. The leader must have it,
+// or it refuses the entry. A majority must have it, or the shard's writes would wait while they
+// fetched it. And this node must have it, because it is the likeliest to verify it.
+func (h *holders) enough() bool {
+	count := 0
+	for _, node := range h.replicas {
+		if h.have[node] {
+			count++
+		}
+	}
+	return count > len(h.replicas)/2 && h.have[h.leader] && h.have[h.self]
+}
+
+// findReplicas asks the shard who its replicas are now.
+func (w *worker) findReplicas(have map[base.NodeID]bool) (*holders, error) {
+	status, err := w.Txns.Status(w.ctx, w.shard)
+	if err != nil {
+		return nil, err
+	}
+	return &holders{self: w.Transport.Self(), leader: status.Node, replicas: status.Replicas, have: have}, nil
+}
+
+// reuseSSTSet records in the Raft log an SST set that an earlier try has already copied to enough
+// replicas, and reports whether there was one.
+func (w *worker) reuseSSTSet(p sstSet) (done bool, err error) {
+	if held, err := w.Shards.HasSSTSet(p.Shard, p.Index, p.Snapshot); !held {
+		return false, err
+	}
+	h, err := w.findReplicas(make(map[base.NodeID]bool))
+	if err != nil {
+		return false, err
+	}
+	w.refreshHolders(p, h, h.replicas)
+	if !h.enough() {
+		return false, nil
+	}
+	return true, w.Txns.MarkIngested(w.ctx, p.Shard, p.Index)
+}
+
+// refreshHolders asks the nodes whether they have an SST set, and counts only those that say so.
+func (w *worker) refreshHolders(p sstSet, h *holders, nodes []base.NodeID) {
+	clear(h.have)
+	for _, node := range w.Shards.SSTSetHolders(w.ctx, p.Shard, p.Index, p.Snapshot, nodes) {
+		h.have[node] = true
+	}
+}
+
+// distribute has the replicas ingest the files of an SST set, and then records it in the Raft log.
+func (w *worker) distribute(p sstSet, files []string) (err error) {
+	defer addSince(&w.times.Copying, time.Now())
+	ctx := w.ctx
+	have := make(map[base.NodeID]bool)
+	for range maxDeliveries {
+		var h *holders
+		if h, err = w.findReplicas(have); err != nil {
+			return err
+		}
+		if err = w.deliver(h, p, files); err == nil {
+			fault.Reach("backfill.ingested")
+			err = w.markIngested(p, h)
+		}
+		if err == nil || isPermanent(err) || ctx.Err() != nil {
+			break
+		}
+		async.Sleep(ctx, retryPause)
+	}
+	return err
+}
+
+// markIngested records an SST set in the Raft log. It fails if too many replicas have lost the set
+// since they ingested it, with their disks or to a Raft snapshot.
+func (w *worker) markIngested(p sstSet, h *holders) error {
+	holding := slices.DeleteFunc(slices.Clone(h.replicas), func(node base.NodeID) bool { return !h.have[node] })
+	w.refreshHolders(p, h, holding)
+	if !h.enough() {
+		return errTooFewHolders
+	}
+	return w.Txns.MarkIngested(w.ctx, p.Shard, p.Index)
+}
+
+// deliver copies the files to all the replicas that lack them, side by side.
+// It returns nil if enough have them afterwards.
+func (w *worker) deliver(h *holders, p sstSet, files []string) error {
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	began := time.Now()
+	var lacking []base.NodeID
+	for _, node := range h.replicas {
+		if !h.have[node] {
+			lacking = append(lacking, node)
+		}
+	}
+	var copies sync.WaitGroup
+	var filesSent atomic.Int64
+	var mu sync.Mutex
+	failure := errTooFewHolders
+	for _, node := range lacking {
+		copies.Go(func() {
+			err := w.copyTo(ctx, node, p, files, &filesSent)
+			mu.Lock()
+			defer mu.Unlock()
+			h.have[node] = err == nil
+			if err != nil && !isPermanent(failure) {
+				failure = fmt.Errorf("copying entries to node %d: %w", node, err)
+			}
+			if isPermanent(err) {
+				cancel()
+			} else if h.enough() {
+				go cancelWhenStalled(ctx, cancel, &filesSent, max(time.Since(began), minCopyGrace))
+			}
+		})
+	}
+	copies.Wait()
+	if h.enough() && !isPermanent(failure) {
+		return nil
+	}
+	return failure
+}
+
+// cancelWhenStalled ends ctx after the first period in which progress does not change.
+func cancelWhenStalled(ctx context.Context, cancel func(), progress *atomic.Int64, period time.Duration) {
+	defer cancel()
+	for seen := int64(-1); ctx.Err() == nil && progress.Load() != seen; {
+		seen = progress.Load()
+		async.Sleep(ctx, period)
+	}
+}

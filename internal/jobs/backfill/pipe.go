@@ -1,0 +1,119 @@
+package backfill
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/storage/spool"
+)
+
+const (
+	frameHeaderBytes = 8 // the length and the checksum
+	// maxFrameBytes leaves room for a chunk of a file, or for an error.
+	maxFrameBytes = 8 * chunkBytes
+)
+
+var errCorruptFrame = errors.New("a frame failed its checksum")
+
+// A pipe carries checksummed messages over a bulk stream. One goroutine may
+// use it at a time.
+type pipe struct {
+	conn   io.ReadWriter
+	buffer []byte
+}
+
+func (p *pipe) send(m wire.Message) error {
+	p.buffer = wire.Append(append(p.buffer[:0], make([]byte, frameHeaderBytes)...), m)
+	payload := p.buffer[frameHeaderBytes:]
+	binary.BigEndian.PutUint32(p.buffer, uint32(len(payload)))
+	binary.BigEndian.PutUint32(p.buffer[4:], spool.Checksum(payload))
+	_, err := p.conn.Write(p.buffer)
+	return err
+}
+
+// receive fills m, whose bytes are valid until the pipe is next used.
+func (p *pipe) receive(m wire.Message) error {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(p.conn, header[:]); err != nil {
+		return err
+	}
+	length := binary.BigEndian.Uint32(header[:])
+	if length > maxFrameBytes {
+		return errCorruptFrame
+	}
+	p.buffer = slices.Grow(p.buffer[:0], int(length))[:length]
+	if _, err := io.ReadFull(p.conn, p.buffer); err != nil {
+		return err
+	}
+	if spool.Checksum(p.buffer) != binary.BigEndian.Uint32(header[4:]) {
+		return errCorruptFrame
+	}
+	return wire.Unmarshal(p.buffer, m)
+}
+
+// A chunk is one part of a series of bytes. An empty chunk ends the series, so
+// that a broken stream never passes for a short one.
+type chunk struct {
+	Data  []byte
+	Error *pgerr.Error // the series failed, and another try would too
+}
+
+func (k *chunk) Wire(c *wire.Codec) {
+	c.Bytes(&k.Data)
+	wire.Optional(c, &k.Error)
+}
+
+func (p *pipe) endSeries() error { return p.send(&chunk{}) }
+
+// receiveSeries hands each chunk's data to take, up to the end of the series.
+func (p *pipe) receiveSeries(take func(data []byte) error) error {
+	for {
+		var k chunk
+		if err := p.receive(&k); err != nil {
+			return err
+		}
+		if k.Error != nil {
+			return k.Error
+		}
+		if len(k.Data) == 0 {
+			return nil
+		}
+		if err := take(k.Data); err != nil {
+			return err
+		}
+	}
+}
+
+// fail sends the peer an error if it is permanent. After any other error the peer sees the stream
+// close, and tries again.
+func (p *pipe) fail(err error) {
+	if err == nil {
+		return
+	}
+	slog.Debug("backfill: a stream ended early", "error", err)
+	err = spool.Explain(err)
+	if isPermanent(err) && p.send(&chunk{Error: pgerr.From(err)}) == nil {
+		// A peer that is still sending reads nothing until it has finished.
+		_, _ = io.Copy(io.Discard, p.conn)
+	}
+}
+
+// isPermanent reports whether an error would recur on any replica at any time. A full
+// disk counts as permanent, so that a build fails and frees its space instead of waiting.
+func isPermanent(err error) bool {
+	e, ok := errors.AsType[*pgerr.Error](err)
+	if !ok {
+		return false
+	}
+	switch e.Code {
+	case pgerr.CannotConnectNow, pgerr.AdminShutdown, pgerr.QueryCanceled, pgerr.SerializationFailure, pgerr.CompletionUnknown,
+		pgerr.InsufficientResources:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,84 @@
+package backfill
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+)
+
+// handlePoll starts this node's tasks, and answers once all are done, one has failed, or MaxWait has passed.
+func (s *Service) handlePoll(ctx context.Context, request *pollRequest) (*pollReply, error) {
+	local, err := s.join(ctx, &request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	local.polls.Add(1)
+	local.unreachable.Store(&request.Unreachable)
+	local.setControls(request.Spec.Controls)
+	var companions []jobID
+	for i := range request.Companions {
+		if c, err := s.join(ctx, &request.Companions[i]); err == nil {
+			companions = append(companions, c.id)
+		}
+	}
+	local.companions.Store(&companions)
+	if len(companions) > 0 {
+		fault.Reach("backfill.companions")
+	}
+	local.abandon(request.Superseded)
+	mine := slices.DeleteFunc(slices.Clone(request.Tasks), func(a assignment) bool { return a.Node != s.config.Transport.Self() })
+	tasks, err := local.start(request.Kind, mine, request.Scanners)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, request.MaxWait)
+	defer cancel()
+	var waits sync.WaitGroup
+	for _, t := range tasks {
+		waits.Go(func() {
+			if t.wait(ctx) != nil {
+				cancel()
+			}
+		})
+	}
+	waits.Wait()
+
+	answer := &pollReply{Counters: local.counters()}
+	for i, t := range tasks {
+		if t.ended() {
+			answer.Ended = append(answer.Ended, t.report(mine[i], request.V3))
+		} else if request.V3 && t.queued.Load() {
+			answer.Queued = append(answer.Queued, mine[i].Try)
+		} else if request.V3 && t.delivering.Load() {
+			answer.Delivering = append(answer.Delivering, mine[i].Try)
+		}
+	}
+	return answer, nil
+}
+
+func (t *task) report(a assignment, v3 bool) taskReport {
+	e := taskReport{Shard: a.Shard, Try: a.Try}
+	switch {
+	case t.err == nil:
+		e.Result = new(t.result)
+		if !v3 {
+			e.Result.Times.Queued = 0
+		}
+	case isPermanent(t.err):
+		e.Final = pgerr.From(t.err)
+	default:
+		e.Problem = t.err.Error()
+	}
+	return e
+}
+
+func (local *localWork) counters() counters {
+	return counters{
+		Scanned: local.scanned.Load(), Handled: local.handled.Load(),
+		Worked: local.service.governor.Worked() - local.workedBefore, Polls: local.polls.Load(), Pulls: local.pulls.Load(),
+		PulledBytes: local.pulledBytes.Load(), CopiedBytes: local.copiedBytes.Load(),
+	}
+}

@@ -1,0 +1,92 @@
+package change
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/catchup"
+)
+
+const (
+	// maxLag is how far behind the writes an index may be when they begin to maintain it. Replaying
+	// that much takes about a second, so a short build makes only one pass, in the write-only state.
+	maxLag = 30 * time.Second
+	// maxPassSpan bounds the work that a failure of the owner or of a node can waste.
+	maxPassSpan = time.Minute
+)
+
+// catchUp replays the side logs while writes still ignore the index. It stops when little is left,
+// or when the writes keep it from halving the lag. So it always ends: from write-only on, the writes
+// add nothing to what the job must replay.
+func (r *run) catchUp(ctx context.Context, j job) error {
+	for previous := time.Duration(math.MaxInt64); ; {
+		now, err := r.Clock.Now()
+		if err != nil {
+			return err
+		}
+		lag := now.Earliest.Sub(r.current().CaughtUp)
+		if fault.On("change.eager-catch-up") {
+			lag += maxLag
+		}
+		if lag <= maxLag || lag > previous/2 {
+			break
+		}
+		if err := r.replay(ctx, j, now.Earliest); err != nil {
+			return err
+		}
+		previous = lag
+	}
+	return r.retryWithLatest(ctx, func(j job) error { return r.propose(ctx, j) })
+}
+
+// finalCatchUp replays the side logs up to the last write that did not maintain the index.
+func (r *run) finalCatchUp(ctx context.Context, j job) error {
+	fence, err := r.fenceAtWriteOnly(ctx, j)
+	if err != nil {
+		return err
+	}
+	if err := r.replay(ctx, j, fence); err != nil {
+		return err
+	}
+	fault.Reach("change.caught-up")
+	return r.retryWithLatest(ctx, func(j job) error { return r.propose(ctx, j) })
+}
+
+// replay adds the entries of the writes up to a timestamp, and records that in the job. If one of
+// those writes can have no entry, it fails the job and returns errStale.
+func (r *run) replay(ctx context.Context, j job, through base.Timestamp) error {
+	t, ix, err := r.definition(ctx, j)
+	if err != nil {
+		return err
+	}
+	defer r.waiting.set(nil)
+	defer r.times.end("catch-up")
+	for j = r.current(); j.CaughtUp < through; j = r.current() {
+		pass := catchup.Pass{Table: t, Index: ix.ID, Snapshot: j.Snapshot, After: j.CaughtUp, Through: min(through, j.CaughtUp.Add(maxPassSpan))}
+		pass.FullPace = j.FullPace
+		err := r.CatchUp.Run(ctx, pass, func(shards []base.ShardID) {
+			r.waiting.setText(listFirst(shards, func(id base.ShardID) string { return fmt.Sprintf("shard %d: has yet to replay its side log", id) }))
+		})
+		if ctx.Err() != nil {
+			return errStale
+		} else if cause, permanent := errors.AsType[*pgerr.Error](err); permanent {
+			return errors.Join(errStale, r.fail(ctx, cause))
+		} else if err != nil {
+			return err
+		}
+		err = r.retryWithLatest(ctx, func(j job) error {
+			j.CaughtUp = max(j.CaughtUp, pass.Through)
+			return r.save(ctx, j)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package change
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/schema/catalog"
+)
+
+// A foreign key is added to a live table much as a unique index is validated (validate.go):
+//
+//  1. One version has commits take notice of the key. Those that violate it object at a gate.
+//  2. The job fences out the commits of earlier versions. Those left no reference marks, so it also
+//     has the shards refuse the searches for children that they may have overtaken.
+//  3. It scans the table for orphans. Any later one comes with an objection.
+//  4. It closes the gate, unless there is an objection. From then on the key refuses writes and runs
+//     its actions, and the job can no longer be cancelled.
+//
+// VALIDATE CONSTRAINT needs no gate, since a key that is NOT VALID already refuses writes.
+
+// claimParents makes a transaction conflict with the job if it has changed one of the new keys' parents
+// without knowing of them. A key that is validated needs no protection of its parent at the end.
+func (j *job) claimParents(e *catalog.Edit, old *catalog.Table, a *catalog.Alteration) {
+	allValidated := !slices.ContainsFunc(a.Target.ForeignKeys, func(fk catalog.ForeignKey) bool {
+		return old.ForeignKey(fk.ID) == nil && !slices.Contains(a.References, fk.ID)
+	})
+	j.Changes = slices.Clone(j.Changes)
+	for i, c := range j.Changes {
+		if c.Touch && c.Needs&catalog.Protected != 0 {
+			e.Install(c, 0, new(catalog.Garbage))
+		}
+		if allValidated {
+			j.Changes[i].Needs &^= catalog.Protected
+		}
+	}
+}
+
+// addsUnvalidatedKey reports whether a change gives a table that others write a key that is NOT VALID.
+func addsUnvalidatedKey(s *catalog.Schema, c catalog.Change) bool {
+	old := s.TableByID(c.ID)
+	return old != nil && c.New != nil && slices.ContainsFunc(c.New.ForeignKeys, func(fk catalog.ForeignKey) bool {
+		return fk.State == catalog.NotValid && old.ForeignKey(fk.ID) == nil
+	})
+}
+
+// enforceKeys returns once no commit can leave an orphan unnoticed, under the keys of a settled version.
+func (r *run) enforceKeys(ctx context.Context, version uint64) error {
+	unmarked, err := r.fence(ctx, version, &r.waiting)
+	if err != nil {
+		return err
+	}
+	if fault.On("change.keep-searches") {
+		return nil
+	}
+	last, err := r.aboveEarlierCommits(ctx, shardCommand{Op: shard.ExpireSearches, Snapshot: unmarked}, &r.waiting)
+	if err != nil {
+		return err
+	}
+	return r.Clock.WaitPast(ctx, last)
+}
+
+// validateReferences looks for rows that violate the alteration's foreign keys, and closes their gate.
+func (r *run) validateReferences(ctx context.Context, j job) error {
+	t, err := r.alteredTable(ctx, j)
+	if err != nil {
+		return err
+	}
+	if !j.Closing {
+		return r.scanForOrphans(ctx, j, t)
+	}
+	if t.Alteration.Gate != 0 {
+		switch state, err := r.gate(t.Alteration.Gate).Close(ctx, 0); {
+		case err != nil:
+			return err
+		case state.Failure != nil:
+			return r.fail(ctx, state.Failure.Error)
+		case !state.Closed:
+			return errStale
+		}
+	}
+	j.Phase = building
+	return r.save(ctx, j)
+}
+
+func (r *run) scanForOrphans(ctx context.Context, j job, t *catalog.Table) error {
+	if err := r.enforceKeys(ctx, j.Version); err != nil {
+		return err
+	}
+	if err := r.Leases.AwaitVersion(ctx, j.Version); err != nil {
+		return err
+	}
+	for _, key := range t.Alteration.References {
+		group, scanning := errgroup.WithContext(ctx)
+		group.SetLimit(maxFills)
+		count := r.countRows(scanning, "validating a foreign key")
+		layout := r.Txns.Layout()
+		for _, id := range layout.Live() {
+			group.Go(func() error {
+				paced := r.Backfill.NewPacedWorker()
+				return r.Tables.ValidateReference(scanning, t, key, layout.Range(id), func(rows int) error {
+					paced.Yield(r.current().FullPace)
+					return count(rows)
+				})
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return r.failForRows(ctx, err)
+		}
+	}
+	r.times.end("validate")
+	fault.Reach("change.keys-scanned")
+	return r.retryWithLatest(ctx, func(j job) error {
+		j.Closing = true
+		return r.save(ctx, j)
+	})
+}
+
+// checkUnreferenced refuses to drop an index in which a foreign key looks up its values.
+func checkUnreferenced(s *catalog.Schema, t *catalog.Table, ix *catalog.Index) error {
+	for _, r := range s.Dependents(t.ID) {
+		if r.Uses(t, ix) {
+			return pgerr.New(pgerr.DependentObjectsStillExist, "cannot drop index %s because other objects depend on it", ix.Name).
+				WithDetail("constraint %s on table %s depends on index %s", r.Name, r.Child.Name, ix.Name).
+				WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package change
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control/etcdclient"
+	"ledgerline/internal/schema/catalog"
+)
+
+// maxTransitionsPerVersion keeps a transaction within etcd's 128 operations.
+const maxTransitionsPerVersion = 24
+
+// A publisher is the only writer of catalog versions. Each version must wait until the cluster has
+// settled on the last, so it carries the transitions of all the jobs that are ready by then. Many
+// jobs thus need no more versions than one, and none is starved.
+type publisher struct {
+	*owner
+	proposals chan *proposal
+	left      *proposal // it did not fit in the last version
+	waiting   waitReason
+	schema    *catalog.Schema // the current version; nil after an error, when it must be read again
+}
+
+// A proposal asks for a job's next transition to be published.
+type proposal struct {
+	ctx     context.Context
+	job     job // becomes the record after the transition
+	outcome chan error
+}
+
+func newPublisher(o *owner) *publisher {
+	return &publisher{owner: o, proposals: make(chan *proposal)}
+}
+
+// propose publishes j's next transition, if its record is unchanged, and returns the new record.
+func (p *publisher) propose(ctx context.Context, j job) (job, error) {
+	proposed := &proposal{ctx: ctx, job: j, outcome: make(chan error, 1)}
+	select {
+	case p.proposals <- proposed:
+	case <-ctx.Done():
+		return j, context.Cause(ctx)
+	}
+	select {
+	case err := <-proposed.outcome:
+		return proposed.job, err
+	case <-ctx.Done():
+		return j, context.Cause(ctx)
+	}
+}
+
+func (p *publisher) run(ctx context.Context) {
+	for limit := maxTransitionsPerVersion; ; {
+		if p.left == nil {
+			select {
+			case p.left = <-p.proposals:
+			case <-ctx.Done():
+				return
+			}
+		}
+		batch := []*proposal{p.left}
+		p.left = nil
+		for err := p.prepare(ctx); err != nil; err = p.prepare(ctx) {
+			p.waiting.setText(err.Error())
+			if !async.Sleep(ctx, maxRetryDelay) {
+				return
+			}
+		}
+		moved, err := p.publish(ctx, p.gather(batch, limit))
+		for _, m := range moved {
+			m.outcome <- err
+		}
+		// One job's failed condition, or sheer size, fails the whole batch. So
+		// after a failure the next job goes alone.
+		limit = maxTransitionsPerVersion
+		if err != nil {
+			p.schema, limit = nil, 1
+		}
+	}
+}
+
+// prepare waits until the cluster has settled on the current version, so that the next may be
+// published. This is what keeps at most two versions in use.
+func (p *publisher) prepare(ctx context.Context) error {
+	if p.schema == nil {
+		schema, err := p.Leases.Newest(ctx)
+		if err != nil {
+			return err
+		}
+		p.schema = schema
+	}
+	return p.settle(ctx, p.schema.Version, &p.waiting)
+}
+
+// gather adds the waiting proposals to the batch, in order of arrival.
+func (p *publisher) gather(batch []*proposal, limit int) []*proposal {
+	size, ops := batch[0].job.transitionBytes(p.schema), 1+batch[0].job.transitionOps()
+	for more := true; more && len(batch) < limit && size < batchBytes; {
+		select {
+		case next := <-p.proposals:
+			size, ops = size+next.job.transitionBytes(p.schema), ops+next.job.transitionOps()
+			more = ops <= etcdclient.MaxTxnOps
+			if more {
+				batch = append(batch, next)
+			} else {
+				p.left = next
+			}
+		default:
+			more = false
+		}
+	}
+	return slices.DeleteFunc(batch, func(m *proposal) bool { return m.ctx.Err() != nil })
+}
+
+// checkCurrent fails if a job has moved on since its proposal's record, as when the reply to its last version was lost.
+// The publication would fail too. But a transition takes the schema to be as the job's record left it, and must not run on a later one.
+func (p *publisher) checkCurrent(ctx context.Context, batch []*proposal) error {
+	var conditions []clientv3.Cmp
+	for _, m := range batch {
+		if m.job.started() {
+			conditions = append(conditions, m.job.unchanged())
+		}
+	}
+	if len(conditions) == 0 {
+		return nil
+	}
+	_, err := p.write(ctx, conditions)
+	return err
+}
+
+// publish commits one version together with the records of the jobs that made it. It answers the
+// proposals that are stale or must wait, and returns the others.
+func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*proposal, err error) {
+	if err := p.checkCurrent(ctx, batch); err != nil {
+		return batch, err
+	}
+	now, err := p.Clock.Now()
+	if err != nil {
+		return batch, err
+	}
+	edit := p.schema.Edit()
+	conditions := []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}
+	var ops []clientv3.Op
+	for _, m := range batch {
+		dropped, err := m.job.transition(edit, now.Latest)
+		if refusal, ok := errors.AsType[*pgerr.Error](err); ok {
+			m.job.Error = refusal
+		} else if err != nil {
+			m.outcome <- err
+			continue
+		}
+		if dropped != nil && dropped.ReadUntil != 0 && p.Plane.Version() >= wire.V3 {
+			dropped.keepDefinitions(p.schema)
+		}
+		moved = append(moved, m)
+		conditions = append(conditions, m.job.unchanged())
+		ops = slices.Concat(ops, dropped.ops(&m.job), []clientv3.Op{m.job.put()})
+	}
+	if edit.Changed() {
+		version, err := edit.Ops()
+		if err != nil {
+			return moved, err
+		}
+		ops, p.schema = append(ops, version...), edit.Schema()
+	}
+	// With no ops at all, this still finds out whether the schema was stale.
+	revision, err := p.write(ctx, conditions, ops...)
+	for _, m := range moved {
+		m.job.revision = revision
+	}
+	return moved, err
+}

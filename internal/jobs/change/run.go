@@ -1,0 +1,288 @@
+package change
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/backfill"
+	"ledgerline/internal/schema/catalog"
+)
+
+// A step that fails is tried again for as long as it takes, at these intervals.
+const (
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+// A run takes one job through its steps.
+type run struct {
+	*owner
+	waiting      waitReason
+	reported     *backfill.Progress // the last progress written to etcd; only owner.report uses it
+	times        stepTimes
+	search       atomic.Pointer[search] // the last one for duplicates
+	awaitsBuilds atomic.Bool            // it would split shards, but for the builds
+
+	mu        sync.Mutex
+	job       job  // the newest record seen
+	step      step // the one under way
+	interrupt context.CancelFunc
+	built     backfill.Progress
+}
+
+func (r *run) drive(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer r.stopSearch()
+	r.working.Go(func() { r.watchGate(ctx) })
+	// The record that began the run may be an old one, of a job that has ended.
+	for err, delay := errStale, time.Duration(0); ctx.Err() == nil; {
+		if err != nil {
+			err = r.reload(ctx)
+		}
+		if j := r.current(); j.ended() || pgerr.Is(err, pgerr.UndefinedObject) {
+			return
+		}
+		before := r.current().revision
+		if err == nil {
+			err = r.takeStep(ctx)
+		}
+		if err == nil || r.current().revision != before {
+			delay = 0
+			continue
+		}
+		if !errors.Is(err, errStale) {
+			r.waiting.setText(err.Error())
+		}
+		delay = min(max(2*delay, minRetryDelay), maxRetryDelay)
+		async.Sleep(ctx, delay)
+	}
+}
+
+// takeStep does the job's next step. It is interrupted if a newer record calls for a different step.
+func (r *run) takeStep(ctx context.Context) error {
+	ctx, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	r.mu.Lock()
+	j := r.job
+	r.step, r.interrupt = j.next(), interrupt
+	r.mu.Unlock()
+
+	var err error
+	fault.Reach(j.faultPoint())
+	switch j.next() {
+	case stepTransition:
+		err = r.transition(ctx, j)
+	case stepSnapshot:
+		err = r.chooseSnapshot(ctx, j)
+	case stepBackfill:
+		err = r.backfill(ctx, j)
+	case stepCatchUp:
+		err = r.catchUp(ctx, j)
+	case stepFinalCatchUp:
+		err = r.finalCatchUp(ctx, j)
+	case stepValidate:
+		err = r.validate(ctx, j)
+	case stepPublish:
+		err = r.closeGate(ctx, j)
+	case stepPrepare:
+		err = r.prepare(ctx, j)
+	case stepDecide:
+		err = r.decide(ctx, j)
+	case stepFill:
+		err = r.fill(ctx, j)
+	case stepReferences:
+		err = r.validateReferences(ctx, j)
+	case stepPaused:
+		r.waiting.set(nil)
+		<-ctx.Done()
+	case stepSplit:
+		err = r.splitShards(ctx)
+	case stepFinish:
+		err = r.finish(ctx, j)
+	}
+	if err != nil && ctx.Err() != nil {
+		return errStale
+	}
+	return err
+}
+
+// faultPoint names where the job stands, such as "change.up.write-only".
+func (j *job) faultPoint() string {
+	switch {
+	case j.Kind == splitShards:
+		return "change.split"
+	case !j.started():
+		return "change.queued"
+	case !j.concernsIndex():
+		return "change.table"
+	case j.Closing && j.Error == nil:
+		return "change.closing"
+	case j.Kind == createIndex && j.Error == nil:
+		return "change.up." + j.State.String()
+	default:
+		return "change.down." + j.State.String()
+	}
+}
+
+func (r *run) transition(ctx context.Context, j job) error {
+	if j.Kind == createIndex && !j.started() {
+		r.yieldToSplits(ctx)
+	}
+	if j.Error != nil && j.Snapshot != 0 && j.State == j.backfillState() {
+		r.Backfill.Discard(ctx, j.Index)
+	}
+	return r.propose(ctx, j)
+}
+
+// transitionName names the transition that the job has just made.
+func (j *job) transitionName() string {
+	if j.concernsIndex() {
+		return j.State.String()
+	}
+	return "publish"
+}
+
+// propose publishes the job's next transition.
+func (r *run) propose(ctx context.Context, j job) error {
+	if j.Kind == createIndex && j.Error == nil && j.State >= catalog.WriteOnly && j.Snapshot == 0 {
+		invariant.Violated("job %d would leave the state %s without a backfill snapshot", j.ID, j.State)
+	}
+	r.waiting.set(r.publisher.waiting.String)
+	defer r.waiting.set(nil)
+	moved, err := r.publisher.propose(ctx, j)
+	if err == nil {
+		r.observe(moved)
+	}
+	// The watch may have reported the transition first, and so interrupted the proposal.
+	if now := r.current(); now.Version != j.Version {
+		r.times.end(now.transitionName())
+	}
+	return err
+}
+
+// save changes the job's record without publishing a version.
+func (r *run) save(ctx context.Context, j job, also ...clientv3.Op) (err error) {
+	if j.revision, err = r.write(ctx, []clientv3.Cmp{j.unchanged()}, append(also, j.put())...); err == nil {
+		r.observe(j)
+	}
+	return err
+}
+
+// retryWithLatest records the end of a long step. It calls end with the newest record until that
+// succeeds, so that a change of pace or a slow etcd does not waste the step's work. It stops if
+// the record calls for another step, which cancels ctx.
+func (r *run) retryWithLatest(ctx context.Context, end func(job) error) error {
+	for {
+		j := r.current()
+		if ctx.Err() != nil {
+			return errStale
+		}
+		if end(j) == nil {
+			return nil
+		}
+		for async.Sleep(ctx, minRetryDelay) && r.reload(ctx) != nil {
+		}
+	}
+}
+
+// fail has the job rolled back, unless that is under way for another cause.
+func (r *run) fail(ctx context.Context, cause *pgerr.Error, also ...clientv3.Op) error {
+	return r.retryWithLatest(ctx, func(j job) error {
+		if j.Error != nil {
+			return nil
+		}
+		j.Error = catalog.OfExistingRow(cause)
+		return r.save(ctx, j, also...)
+	})
+}
+
+// finish reports the job as ended, once that is true on every node.
+func (r *run) finish(ctx context.Context, j job) error {
+	if err := r.settle(ctx, j.Version, &r.waiting); err != nil {
+		return err
+	}
+	if j.EnforcesKeys {
+		if err := r.enforceKeys(ctx, j.Version); err != nil {
+			return err
+		}
+	}
+	// Commit wait: a transaction that begins after the client is told must get a snapshot at which
+	// the index is readable.
+	if err := r.Clock.WaitPast(ctx, j.ReadableAt); err != nil {
+		return err
+	}
+	ops, err := r.awaitSearch(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := r.Clock.Now()
+	if err != nil {
+		return err
+	}
+	r.times.end("settle")
+	j.Profile = r.times.after(j.Profile)
+	j.FinishedAt, j.NewTable, j.NewIndex, j.Changes, j.Roles, j.Alteration = now.Latest.Time(), nil, nil, nil, nil, nil
+	ops = append(ops,
+		clientv3.OpDelete(j.ID.key(activePrefix)),
+		clientv3.OpDelete(j.ID.key(progressPrefix)),
+		j.putAt(endedPrefix))
+	if j.revision, err = r.write(ctx, []clientv3.Cmp{j.unchanged()}, ops...); err != nil {
+		return err
+	}
+	r.observe(j)
+	r.stopSearch()
+	wake(r.gcNow)
+	slog.Info("schema change ended", "job", j.ID, "kind", j.Kind, "name", j.Name, "status", j.status(), "took", j.FinishedAt.Sub(j.StartedAt), "profile", j.Profile)
+	return nil
+}
+
+func (r *run) reload(ctx context.Context) error {
+	j, err := r.load(ctx, r.current().ID)
+	if err == nil && j.Snapshot != 0 { // a new owner may not have seen the last split before the build
+		err = r.Placement.Refresh(ctx)
+	}
+	if err == nil {
+		r.observe(j)
+	}
+	return err
+}
+
+// observe adopts a record if it is newer than the one that the run has, and interrupts a step that
+// no longer applies.
+func (r *run) observe(j job) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if j.revision <= r.job.revision {
+		return
+	}
+	r.job = j
+	if r.interrupt != nil && (j.next() != r.step || j.ended()) {
+		r.interrupt()
+	}
+}
+
+func (r *run) current() job {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.job
+}
+
+func (r *run) progress() backfill.Progress {
+	r.mu.Lock()
+	progress := r.built
+	r.mu.Unlock()
+	progress.WaitingFor = clip(cmp.Or(r.waiting.String(), progress.WaitingFor), maxTextBytes)
+	return progress
+}

@@ -1,0 +1,314 @@
+package split
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/placement"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/storage/disk"
+	"ledgerline/internal/storage/store"
+	"ledgerline/internal/table/codec"
+)
+
+const (
+	// A driver reads pageBytes between two yields, and sends batchBytes at a time.
+	pageBytes, batchBytes = 16 << 10, 512 << 10
+	// saveInterval bounds the work that a change of the parent's leader wastes.
+	saveInterval = time.Second
+
+	// The parent is sealed once a pass over its side log has taken less than shortPass, since requests wait for
+	// one more. If the traffic keeps that from happening, the passes after pacedPasses no longer yield to it, and
+	// each may take shortPass longer than the one before, up to longestPass.
+	shortPass, longestPass = 100 * time.Millisecond, time.Second
+	pacedPasses            = 4
+	// drainPause follows a seal that has failed, since each try may hold up the shard's writes.
+	drainPause = time.Second
+
+	// A split is rolled back if its children elect no leaders in foundingTimeout, or do not take over in
+	// sealedTimeout. The second is half of the time for which a request waits for a shard.
+	foundingTimeout, sealedTimeout = 30 * time.Second, 5 * time.Second
+
+	// A node needs diskSpaceFactor times the parent's size free, for the children and their compactions.
+	diskSpaceFactor, reserveBytes = 2, 64 << 20
+)
+
+var (
+	copiedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_split_copied_bytes_total", Help: "Bytes of versions that this node has copied from shards to their children."})
+	sealedSeconds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_split_switch_seconds_total", Help: "Time for which requests have waited for the switches that this node has completed."})
+)
+
+// A failure is an error for which a split is rolled back.
+type failure struct{ cause *pgerr.Error }
+
+func (f failure) Error() string { return f.cause.Error() }
+
+// A driver takes one split through its steps, on the node that leads the parent.
+type driver struct {
+	*Service
+	hashspace.Split
+	worker *pace.Worker
+	began  time.Time
+	sealed time.Time // when it first found the parent sealed, or began to seal it
+
+	definitions Definitions                   // as last read
+	indexes     map[base.IndexID]*codec.Index // those that it has met; nil for one that nobody can read
+
+	parent   *shard.Parent
+	paced    bool
+	buffered shard.Replays // by child
+	bytes    int           // of those
+	copied   uint64        // by this driver
+}
+
+func (d *driver) record() placement.Split {
+	record, _ := d.Placement.SplitInto(d.FirstChild)
+	return record
+}
+
+// try goes on from the parent's state, until the split is switched or a step fails.
+func (d *driver) try(ctx context.Context) (err error) {
+	if d.parent, err = d.Shards.OpenParent(ctx, d.Parent); err != nil {
+		return err
+	}
+	d.buffered, d.bytes = nil, 0
+	for _, step := range []func(context.Context) error{d.awaitChildren, d.copySnapshot, d.catchUpAndSeal, d.handOver} {
+		if err := step(ctx); err != nil {
+			d.parent.Describe(err.Error())
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitChildren ends the phase Founding.
+func (d *driver) awaitChildren(ctx context.Context) error {
+	if d.record().Phase != placement.Founding {
+		return nil
+	}
+	if err := d.checkDiskSpace(); err != nil {
+		return err
+	}
+	d.parent.Describe("its new shards have yet to elect their leaders")
+	for _, child := range d.Children() {
+		if _, err := d.Txns.Status(ctx, child); err != nil && time.Since(d.began) > foundingTimeout {
+			return failure{pgerr.New(pgerr.NotInPrerequisiteState, "the new shards for shard %d have elected no leaders in %v", d.Parent, foundingTimeout)}
+		} else if err != nil {
+			return err
+		}
+	}
+	fault.Reach("split.founded")
+	return d.Placement.EditSplit(ctx, d.FirstChild, func(s *placement.Split) { s.Phase = placement.Copying }, placement.Founding)
+}
+
+func (d *driver) checkDiskSpace() error {
+	size, err := d.Store.FileBytes(store.ShardSpan(d.Parent))
+	if err != nil {
+		return err
+	}
+	usage, err := disk.FS.GetDiskUsage(d.Dir)
+	if need := diskSpaceFactor*size + reserveBytes; err == nil && usage.AvailBytes < need {
+		return failure{pgerr.New(pgerr.DiskFull, "not enough disk space to split shard %d", d.Parent).
+			WithDetail("Node %d needs about %s, and has %s free.", d.Txns.Self(), humanize.IBytes(need), humanize.IBytes(usage.AvailBytes))}
+	}
+	return err
+}
+
+func (d *driver) copySnapshot(ctx context.Context) error {
+	if err := d.parent.Begin(ctx, d.FirstChild); err != nil {
+		return err
+	}
+	fault.Reach("split.begun")
+	page := pageBytes
+	if fault.On("split.small-pages") {
+		page = 200
+	}
+	d.paced = true
+	for saved, from := time.Now(), d.parent.State.Resume; from != nil; {
+		versions, next, err := d.parent.ReadSnapshot(*from, page)
+		if err == nil {
+			err = d.add(ctx, versions)
+		}
+		if err == nil && (next == nil || time.Since(saved) > saveInterval || page < pageBytes) {
+			err, saved = d.save(ctx, d.parent.State.CaughtUp, next), time.Now()
+		}
+		if err != nil {
+			return err
+		}
+		from = next
+	}
+	fault.Reach("split.copied")
+	return nil
+}
+
+// save sends what is buffered, and then records that the children have it.
+func (d *driver) save(ctx context.Context, caughtUp base.Timestamp, resume *store.Position) error {
+	if err := d.flush(ctx); err != nil {
+		return err
+	}
+	fault.Reach("split.saving")
+	d.parent.Describe(fmt.Sprintf("it is being copied; its leader has sent %s", humanize.IBytes(d.copied)))
+	return d.parent.SaveProgress(ctx, caughtUp, resume)
+}
+
+func (d *driver) copyChanges(ctx context.Context) (through base.Timestamp, err error) {
+	through, err = d.parent.ReadChanges(ctx, func(versions []shard.Copied) error { return d.add(ctx, versions) })
+	if err != nil {
+		return 0, err
+	}
+	return through, d.flush(ctx)
+}
+
+func (d *driver) catchUpAndSeal(ctx context.Context) error {
+	if d.parent.State.SealedAt != 0 {
+		return nil
+	}
+	for pass, short := 0, false; !short; pass++ {
+		if err := d.awaitResumed(ctx); err != nil {
+			return err
+		}
+		began := time.Now()
+		d.paced = pass < pacedPasses
+		through, err := d.copyChanges(ctx)
+		short = time.Since(began) < min(shortPass*time.Duration(max(1, pass-pacedPasses)), longestPass)
+		if err == nil {
+			err = d.save(ctx, through, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	fault.Reach("split.sealing")
+	if fault.On("split.late-seal") { // so that a test's thin traffic leaves something for the last pass
+		async.Sleep(ctx, 4*shortPass)
+	}
+	d.sealed = time.Now()
+	if err := d.parent.Seal(ctx); err != nil {
+		d.sealed = time.Time{}
+		d.backOffUnlessSealed(ctx)
+		return fmt.Errorf("its commits in flight have not ended: %w", err)
+	}
+	return nil
+}
+
+// backOffUnlessSealed pauses after a seal that was never proposed. One that was only slow to commit has stopped the shard.
+func (d *driver) backOffUnlessSealed(ctx context.Context) {
+	if !d.parent.MayBeSealed() {
+		async.Sleep(ctx, drainPause)
+	}
+}
+
+// handOver takes the split from the seal to the switch. Requests are waiting, so it does not yield or pause.
+func (d *driver) handOver(ctx context.Context) error {
+	if d.sealed.IsZero() {
+		d.sealed = time.Now()
+	}
+	fault.Reach("split.sealed")
+	limited, cancel := context.WithDeadline(ctx, d.sealed.Add(sealedTimeout))
+	defer cancel()
+	if err := d.activateChildren(limited); err != nil && ctx.Err() == nil && limited.Err() != nil {
+		return failure{pgerr.New(pgerr.NotInPrerequisiteState, "the new shards for shard %d did not take over in %v", d.Parent, sealedTimeout)}
+	} else if err != nil {
+		return err
+	}
+	fault.Reach("split.activated")
+	sealedAt := d.parent.State.SealedAt
+	err := d.Placement.EditSplit(ctx, d.FirstChild, func(s *placement.Split) { s.Phase, s.SealedAt = placement.Switched, sealedAt }, placement.Copying)
+	if record := d.record(); record.Phase == placement.Switched {
+		sealedSeconds.Add(time.Since(d.sealed).Seconds())
+		slog.Info("a shard is split", "shard", d.Parent, "into", d.Children(), "took", time.Since(d.began), "requests_waited", time.Since(d.sealed))
+		return nil
+	}
+	return err
+}
+
+func (d *driver) activateChildren(ctx context.Context) error {
+	d.paced = false
+	if !fault.On("split.no-last-pass") {
+		if _, err := d.copyChanges(ctx); err != nil {
+			return err
+		}
+	}
+	inherited, err := d.parent.Inheritance()
+	if err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	for _, child := range d.Children() {
+		calls.Go(func() error { return d.Txns.Activate(ctx, child, inherited) })
+	}
+	return calls.Wait()
+}
+
+// add buffers versions for the children that own them, and sends the buffer when it is full.
+func (d *driver) add(ctx context.Context, versions []shard.Copied) error {
+	if d.buffered == nil {
+		d.buffered = make(shard.Replays, len(d.Cuts)+1)
+	}
+	for i := range versions {
+		v := &versions[i]
+		hash, readable, err := d.hash(ctx, v.Index, v.Bytes)
+		if err != nil {
+			return err
+		} else if readable {
+			d.buffered[d.ChildOf(hash)-d.FirstChild].Add(&v.Write, v.Time)
+			d.bytes += v.Size()
+		}
+	}
+	if d.paced {
+		d.worker.Yield(d.record().FullPace)
+		if err := d.awaitResumed(ctx); err != nil {
+			return err
+		}
+	}
+	if d.bytes < batchBytes {
+		return context.Cause(ctx)
+	}
+	return d.flush(ctx)
+}
+
+func (d *driver) awaitResumed(ctx context.Context) error {
+	for d.record().Paused && async.Sleep(ctx, pollInterval) {
+	}
+	return context.Cause(ctx)
+}
+
+// flush returns once all that is buffered is in the children's Raft logs.
+func (d *driver) flush(ctx context.Context) (err error) {
+	var replays shard.Replays
+	for i, r := range d.buffered {
+		if len(r.Times) > 0 {
+			r.Shard, r.Index = d.FirstChild+base.ShardID(i), shard.FromParent
+			replays = append(replays, r)
+		}
+	}
+	sent := d.bytes
+	d.buffered, d.bytes = nil, 0
+	d.worker.Idle(func() { err = d.Txns.Replay(ctx, replays) })
+	if pgerr.Is(err, pgerr.DiskFull) {
+		return failure{pgerr.From(err)}
+	} else if err != nil {
+		return err
+	}
+	d.copied += uint64(sent)
+	copiedBytes.Add(float64(sent))
+	if d.paced {
+		d.worker.Account(pace.Use{Written: 2 * int64(sent)}, d.record().FullPace) // to the Raft log, and to the store
+	}
+	return nil
+}

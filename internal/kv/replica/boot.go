@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/storage/disk"
+	"ledgerline/internal/storage/raftlog"
+)
+
+const (
+	// epochInterval is how often a node that is writing advances its disk epoch. A copy of its disk that
+	// is older than this is recognized as stale.
+	epochInterval = 5 * time.Second
+	// cleanShutdownTimeout bounds the wait to record a clean shutdown in etcd, which may be stopping too.
+	// Without that record, the next start is treated as one after a crash.
+	cleanShutdownTimeout = 500 * time.Millisecond
+
+	segmentsPerLog = 8
+
+	trustHint = "--trust-disk goes on without what was lost"
+)
+
+// A DiskEpoch is a counter that a node increments on its disk, and then reports to etcd. A disk whose
+// epoch is behind the node's last report is an old copy, or empty.
+type DiskEpoch struct {
+	Number uint64 // 0 until the node first starts
+	Clean  bool   // the node shut down cleanly, and cast no vote or acknowledgement after it
+}
+
+// DiskEpochStore keeps one node's last report somewhere other than on its disk. Both
+// methods try until ctx ends.
+type DiskEpochStore interface {
+	Load(ctx context.Context) (DiskEpoch, error)
+	// Report records an epoch, unless a higher one is recorded already.
+	Report(ctx context.Context, epoch DiskEpoch) error
+}
+
+// boot finds out whether the disk is current, and advances its epoch. Only then does it start the
+// replicas, or their recovery.
+func (h *Host) boot(ctx context.Context) error {
+	reported, err := h.config.DiskEpochs.Load(ctx)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(h.clearSnapshots(), h.openLog()); err != nil {
+		return err
+	}
+	onDisk := h.log.DiskEpoch()
+	var (
+		first   = reported.Number == 0 && onDisk == 0
+		current = first || reported.Clean && onDisk == reported.Number
+		old     = onDisk < reported.Number
+	)
+	if first {
+		if err := h.bootstrap(); err != nil {
+			return err
+		}
+	} else if old {
+		slog.Warn("this disk is empty or an old copy: its replicas will catch up from their peers", "epoch", onDisk, "reported", reported.Number)
+	}
+	var groups []*Group
+	for shard := range base.ShardID(h.config.Placement.ShardIDs()) {
+		g, err := h.loadGroup(shard, first, old)
+		if err != nil {
+			return err
+		} else if g != nil {
+			groups = append(groups, g)
+		}
+	}
+	h.peers.startEpoch = max(onDisk, reported.Number) + 1
+	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.peers.startEpoch}); err != nil {
+		return err
+	}
+	trustTicks := 0
+	if h.config.TrustDisk {
+		trustTicks = startTicks
+	}
+	for _, g := range groups {
+		g.mu.Lock()
+		g.beginCatchUp()
+		trusted := current && !g.state.LostData && !slices.Contains(h.config.Placement.Unfounded(), g.shard)
+		if fault.On("replica.trust-disk") {
+			trusted = true
+		}
+		if trusted {
+			g.start()
+		} else {
+			g.beginRecovery(false, trustTicks)
+		}
+		g.mu.Unlock()
+	}
+	return nil
+}
+
+// openLog opens the log. A corrupt log is set aside. The new one has no epoch, which makes the disk count
+// as old.
+func (h *Host) openLog() (err error) {
+	fs := h.config.FS
+	config := raftlog.Config{
+		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, "log"),
+		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: h.config.BacklogBytes / cacheDivisor,
+		SyncInterval: h.commitLatency.syncInterval,
+		Synced:       h.onLogSynced, Failed: h.fail,
+	}
+	h.log, err = raftlog.Open(config)
+	if !errors.Is(err, raftlog.ErrCorrupt) {
+		return err
+	}
+	for shard := range h.shards {
+		if h.isSoleReplica(shard) && !h.config.TrustDisk {
+			return fmt.Errorf("%w, and no other node has shard %d; %s", err, shard, trustHint)
+		}
+	}
+	aside := config.Dir + ".corrupt"
+	slog.Error("setting the log aside", "error", err, "to", aside)
+	if err := errors.Join(fs.RemoveAll(aside), fs.Rename(config.Dir, aside)); err != nil {
+		return err
+	}
+	h.log, err = raftlog.Open(config)
+	return err
+}
+
+func (h *Host) isSoleReplica(shard base.ShardID) bool {
+	return slices.Equal(h.config.Placement.Replicas(shard), []base.NodeID{h.self})
+}
+
+// bootstrap creates the replicas of which this node is a founder. That is safe only because no epoch was
+// ever reported, which proves that the node has never sent a Raft message.
+func (h *Host) bootstrap() error {
+	for shard := range h.shards {
+		if slices.Contains(h.config.Placement.Founders(shard), h.self) {
+			if err := h.storeInitialState(shard); err != nil {
+				return err
+			}
+		}
+	}
+	return h.config.Store.Flush()
+}
+
+// loadGroup reconciles the log and the store of a shard. It returns nil if the
+// shard has no replica here, and needs none.
+func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
+	if h.config.Placement.Gone(shard) {
+		return nil, h.eraseAtStart(shard)
+	}
+	applied, err := loadApplied(h.config.Store, appliedKey(shard))
+	if err != nil {
+		return nil, err
+	}
+	log := h.log.Group(raftlog.GroupID(shard))
+	state, logged := log.State()
+	if applied.blank() && !logged && !slices.Contains(h.config.Placement.Replicas(shard), h.self) {
+		return nil, nil
+	}
+	unfounded := slices.Contains(h.config.Placement.Unfounded(), shard)
+	if applied.blank() && unfounded {
+		return nil, nil // foundShards creates it
+	}
+	// A store that ends before the log's first entry is an older copy than the log.
+	firstIndex, _ := log.FirstIndex()
+	state.LostData = state.LostData || old || applied.blank() || !logged && !first || applied.index+1 < firstIndex
+	state.LostData = state.LostData && !unfounded
+	if state.LostData && h.isSoleReplica(shard) {
+		if applied.blank() {
+			return nil, fmt.Errorf("the disk has been emptied, and no other node has shard %d", shard)
+		}
+		if !h.config.TrustDisk {
+			return nil, fmt.Errorf("the disk is an old copy, and no other node has shard %d; %s", shard, trustHint)
+		}
+	}
+	g := h.group(shard)
+	if g == nil { // it is gone by now
+		return nil, h.eraseAtStart(shard)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.applied, g.state = applied, state
+	g.alignLog()
+	g.log.Append(g.state, nil)
+	return g, g.readLogMembers()
+}
+
+func (h *Host) advanceEpoch(ctx context.Context, epoch DiskEpoch) error {
+	if err := h.log.SetDiskEpoch(epoch.Number); err != nil {
+		return err
+	}
+	return h.config.DiskEpochs.Report(ctx, epoch)
+}
+
+// keepAdvancingEpoch advances the disk epoch while the log is being written to.
+func (h *Host) keepAdvancingEpoch() {
+	for lastEnd := h.log.End(); async.Sleep(h.ctx, epochInterval); {
+		if h.log.End() == lastEnd {
+			continue
+		}
+		if h.advanceEpoch(h.ctx, DiskEpoch{Number: h.log.DiskEpoch() + 1}) != nil {
+			return // the host is closing, or its log has failed
+		}
+		lastEnd = h.log.End()
+	}
+}
+
+// recordCleanShutdown proves which copy of the disk is the last, so that the next start needs no
+// recovery.
+func (h *Host) recordCleanShutdown() {
+	ctx, cancel := context.WithTimeout(context.Background(), cleanShutdownTimeout)
+	defer cancel()
+	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.log.DiskEpoch() + 1, Clean: true}); err != nil {
+		slog.Debug("the clean shutdown was not recorded", "error", err)
+	}
+}

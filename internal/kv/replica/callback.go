@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"ledgerline/internal/base/invariant"
+)
+
+// A write of the log that has already taken promptWrite is not worth waiting for.
+const promptWrite = 2 * time.Millisecond
+
+// A CommitCallback is called once. Its argument is true if the command has committed, and false if the
+// replica lost its leadership or broke first, which leaves the outcome unknown. It must not block, nor
+// call the Group.
+type CommitCallback func(committed bool)
+
+// A pendingCallback waits for the entry at an index.
+type pendingCallback struct {
+	CommitCallback
+	index     uint64
+	proposed  time.Time
+	committed bool // set when it is queued
+}
+
+// A callbackQueue holds the callbacks that are due, so that they run outside any group's lock.
+type callbackQueue struct {
+	filled atomic.Bool
+	mu     sync.Mutex
+	due    []pendingCallback
+}
+
+func (q *callbackQueue) add(callbacks []pendingCallback, committed bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, r := range callbacks {
+		r.committed = committed
+		q.due = append(q.due, r)
+		q.filled.Store(true)
+	}
+}
+
+func (q *callbackQueue) deliver() {
+	if !q.filled.Load() {
+		return
+	}
+	q.mu.Lock()
+	due := q.due
+	q.due = nil
+	q.filled.Store(false)
+	q.mu.Unlock()
+	for _, r := range due {
+		r.CommitCallback(r.committed)
+	}
+}
+
+// commitCallbacks holds the callbacks of one leader's proposals until their outcome is
+// known, and then moves them to the node's queue. The group's lock guards it.
+type commitCallbacks struct {
+	queue   *callbackQueue
+	latency *commitLatency    // nil if no client waits for these proposals
+	pending []pendingCallback // in log order
+}
+
+func (c *commitCallbacks) add(index uint64, callback CommitCallback) {
+	if n := len(c.pending); n > 0 && index < c.pending[n-1].index {
+		invariant.Violated("a commit callback for entry %d follows one for entry %d", index, c.pending[n-1].index)
+	}
+	c.pending = append(c.pending, pendingCallback{CommitCallback: callback, index: index, proposed: time.Now()})
+}
+
+// commitThrough reports the entries up to an index as committed.
+func (c *commitCallbacks) commitThrough(index uint64) {
+	n := 0
+	for n < len(c.pending) && c.pending[n].index <= index {
+		n++
+	}
+	if n > 0 {
+		if c.latency != nil {
+			c.latency.observe(time.Since(c.pending[n-1].proposed))
+		}
+		c.queue.add(c.pending[:n], true)
+		c.pending = slices.Delete(c.pending, 0, n)
+	}
+}
+
+// abandon reports the outcome of all pending entries as unknown.
+func (c *commitCallbacks) abandon() {
+	c.queue.add(c.pending, false)
+	c.pending = nil
+}
+
+// Commit is Propose for a caller that waits for the command to commit, not to apply. Unless Commit fails,
+// the callback will be called. So that commands can share a frame, this one is sent no sooner than the
+// next Flush, and no later than the end of the log's current write.
+func (g *Group) Commit(term uint64, command []byte, callback CommitCallback) error {
+	return g.commit(term, command, &g.callbacks, callback)
+}
+
+// CommitRenewal is Commit for the renewal of a lease, whose callback is not held back while applying lags.
+func (g *Group) CommitRenewal(term uint64, command []byte, callback CommitCallback) error {
+	return g.commit(term, command, &g.renewals, callback)
+}
+
+func (g *Group) commit(term uint64, command []byte, list *commitCallbacks, callback CommitCallback) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err := g.propose(term, raftpb.EntryNormal, command, g.host.commitUrgency()); err != nil {
+		return err
+	}
+	list.add(g.logEnd().index, callback)
+	g.releaseCallbacks()
+	return nil
+}
+
+// Flush sends the urgent messages of all this node's groups.
+func (g *Group) Flush() { g.host.flush() }
+
+// releaseCallbacks queues the callbacks of committed entries. While more than a batch waits to be
+// applied, it holds them back, so that proposers cannot outrun the store. It needs g.mu.
+func (g *Group) releaseCallbacks() {
+	g.renewals.commitThrough(g.state.Commit)
+	if len(g.callbacks.pending) == 0 {
+		return
+	}
+	through := g.state.Commit
+	if g.unappliedBytes() > g.host.batchBytes() {
+		through = g.applied.index
+	}
+	g.callbacks.commitThrough(through)
+}
+
+// abandonCallbacks needs g.mu.
+func (g *Group) abandonCallbacks() {
+	g.callbacks.abandon()
+	g.renewals.abandon()
+}
+
+// commitUrgency lets an entry share a frame with the acknowledgements that the log's current write will
+// release. The entry's own write cannot begin before then either.
+func (h *Host) commitUrgency() urgency {
+	if took, writing := h.log.Writing(); writing && took < promptWrite {
+		return bySync
+	}
+	return atOnce
+}

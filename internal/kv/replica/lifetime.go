@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/storage/raftlog"
+)
+
+// Splits make shards after the cluster was founded, and end others.
+//
+// A founder cannot know that it has not created its replica of a new shard before, on a disk that it has
+// lost since. So it creates the replica in the state in which every shard begins, and treats that as it would
+// an old copy of its disk: it recovers before it votes. It does not count as having lost data, or the
+// founders would wait for each other for ever. That is safe because it happens only while the placement lists
+// the shard as unfounded, and nothing of value is stored in the shard until it no longer does. This node has
+// read the placement since it started, so whatever it has forgotten was acknowledged before then.
+
+// foundShards creates this node's replicas of the new shards.
+func (h *Host) foundShards() {
+	for _, shard := range h.config.Placement.Unfounded() {
+		if slices.Contains(h.config.Placement.Founders(shard), h.self) {
+			h.withGroup(shard, (*Group).found)
+		}
+	}
+}
+
+// found needs g.mu.
+func (g *Group) found() {
+	if !g.applied.blank() || g.phase != dormant && g.phase != recovering {
+		return
+	}
+	g.startRebuild(func() error {
+		if err := g.host.storeInitialState(g.shard); err != nil {
+			return err
+		}
+		return g.host.config.Store.Flush()
+	}, func() {
+		g.state = raftlog.State{Term: max(g.state.Term, g.applied.term), Vote: g.state.Vote, Commit: g.applied.index}
+		g.log.Reset(g.state, g.applied.index, g.applied.term)
+		g.beginRecovery(false, 0)
+	})
+}
+
+func (h *Host) storeInitialState(shard base.ShardID) error {
+	return h.config.Store.Set(appliedKey(shard), wire.Marshal(new(initialState(h.config.Placement.Founders(shard)))), pebble.NoSync)
+}
+
+// eraseIfGone erases the replica of a shard that nobody needs any more. It needs g.mu.
+func (g *Group) eraseIfGone() {
+	if (g.phase == running || g.phase == recovering) && g.host.config.Placement.Gone(g.shard) {
+		slog.Info("erasing a replica that a split has left over", "shard", g.shard)
+		g.startRebuild(func() error { return g.host.erase(g.shard) }, g.becomeDormant)
+	}
+}
+
+// hasLeft reports whether the shard is gone, and this replica has stopped taking part in it. It then stays
+// silent. If it answered a recovery request as a blank replica, a peer whose placement is stale could go on
+// without the entries that it once had. It needs g.mu.
+func (g *Group) hasLeft() bool { return g.phase != running && g.host.config.Placement.Gone(g.shard) }
+
+func (h *Host) erase(shard base.ShardID) error {
+	return h.config.Store.Replace(h.ctx, span(shard), nil)
+}
+
+// eraseAtStart removes what the disk still has of a shard that is gone.
+func (h *Host) eraseAtStart(shard base.ShardID) error {
+	log := h.log.Group(raftlog.GroupID(shard))
+	if _, logged := log.State(); logged {
+		log.Drop()
+	}
+	if empty, err := h.config.Store.IsEmpty(span(shard).Start, span(shard).End); err != nil || empty {
+		return err
+	}
+	return h.erase(shard)
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"ledgerline/internal/base"
+)
+
+// maxUsefulSnapshots allows a learner one snapshot that fails, one that log truncation overtakes, and one
+// more. Further snapshots do not count as progress.
+const maxUsefulSnapshots = 3
+
+// CatchUpProgress is a leader's report to the balancer on a replica move.
+type CatchUpProgress struct {
+	// Settled says that the members are exactly the nodes asked about, that all are voters, that no
+	// membership change is under way, and that the voter record agrees.
+	Settled bool
+	// Stalled is how long a learner has failed to catch up. Time spent sending it a snapshot does not
+	// count, because a large shard may take arbitrarily long. Nor does time in which it has caught up, and
+	// its promotion waits for the voter record.
+	Stalled time.Duration
+}
+
+// CatchUpProgress reports on a shard's move to the given nodes. It returns the zero value if this node
+// does not lead the shard.
+func (h *Host) CatchUpProgress(shard base.ShardID, nodes []base.NodeID) (progress CatchUpProgress) {
+	g := h.Group(shard)
+	if g == nil {
+		return progress
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case !g.leading() || g.applied.index < g.leadership.changeIndex:
+	case len(g.applied.learners) == 0:
+		voters := union(g.applied.voters)
+		progress.Settled = slices.Equal(voters, union(nodes)) && slices.Equal(voters, g.leadership.record.Nodes)
+	case slices.Contains(nodes, g.applied.learners[0]):
+		progress.Stalled = time.Duration(h.ticks.Load()-g.leadership.progressAt) * tickInterval
+	}
+	return progress
+}
+
+// noteLearnerProgress is called at each tick of a leader.
+func (l *leadership) noteLearnerProgress(now int64) {
+	g := l.group
+	copying := func(node base.NodeID) bool { return g.snapshotsTo[node] && l.snapshots <= maxUsefulSnapshots }
+	blameless := func(node base.NodeID) bool { return copying(node) || l.keepsUp(node, now) }
+	if len(g.applied.learners) == 0 || slices.ContainsFunc(g.applied.learners, blameless) {
+		l.progressAt = now
+	}
+}

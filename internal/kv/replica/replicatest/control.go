@@ -1,0 +1,117 @@
+package replicatest
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/replica"
+)
+
+// A Placement is a shard map that a test edits by hand.
+type Placement struct {
+	founders [][]base.NodeID
+	layout   *hashspace.Layout
+	moved    sync.Map // base.ShardID to []base.NodeID
+	removed  sync.Map // of base.NodeID
+}
+
+func newPlacement(nodes, shards int) *Placement {
+	p := &Placement{founders: make([][]base.NodeID, shards), layout: hashspace.Even(shards)}
+	for shard := range shards {
+		for i := range min(3, nodes) {
+			p.founders[shard] = append(p.founders[shard], base.NodeID((shard+i)%nodes+1))
+		}
+	}
+	return p
+}
+
+// Layout returns the shards, which are never split.
+func (p *Placement) Layout() *hashspace.Layout { return p.layout }
+
+// ShardIDs implements replica.Placement.
+func (p *Placement) ShardIDs() int { return len(p.founders) }
+
+// Unfounded implements replica.Placement.
+func (p *Placement) Unfounded() []base.ShardID { return nil }
+
+// Gone implements replica.Placement.
+func (p *Placement) Gone(base.ShardID) bool { return false }
+
+// ShardOf returns the shard that owns a hash.
+func (p *Placement) ShardOf(hash uint64) base.ShardID {
+	return p.layout.ShardOf(hash)
+}
+
+// Founders implements replica.Placement.
+func (p *Placement) Founders(shard base.ShardID) []base.NodeID { return p.founders[shard] }
+
+// Replicas implements replica.Placement.
+func (p *Placement) Replicas(shard base.ShardID) []base.NodeID {
+	if nodes, ok := p.moved.Load(shard); ok {
+		return nodes.([]base.NodeID)
+	}
+	return p.founders[shard]
+}
+
+// Move says where a shard should be, its preferred leader first.
+func (p *Placement) Move(shard base.ShardID, nodes ...base.NodeID) { p.moved.Store(shard, nodes) }
+
+// Removed implements replica.Placement.
+func (p *Placement) Removed(node base.NodeID) bool {
+	_, removed := p.removed.Load(node)
+	return removed
+}
+
+// Remove declares a node gone for good.
+func (p *Placement) Remove(node base.NodeID) { p.removed.Store(node, nil) }
+
+// Voters implements replica.VoterStore.
+type Voters struct {
+	ReadOnly atomic.Bool // makes every write fail
+
+	mu      sync.Mutex
+	records map[base.ShardID]replica.VoterRecord
+}
+
+func newVoters() *Voters { return &Voters{records: map[base.ShardID]replica.VoterRecord{}} }
+
+// Load implements replica.VoterStore.
+func (v *Voters) Load(_ context.Context, shard base.ShardID) (replica.VoterRecord, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.records[shard], nil
+}
+
+// Replace implements replica.VoterStore.
+func (v *Voters) Replace(_ context.Context, shard base.ShardID, version int64, nodes []base.NodeID) (int64, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ReadOnly.Load() || v.records[shard].Version != version {
+		return 0, errors.New("the write was refused")
+	}
+	v.records[shard] = replica.VoterRecord{Nodes: nodes, Version: version + 1}
+	return version + 1, nil
+}
+
+// epochStore implements replica.DiskEpochStore.
+type epochStore struct {
+	last        atomic.Value
+	unreachable atomic.Bool
+}
+
+func (s *epochStore) Load(context.Context) (replica.DiskEpoch, error) {
+	epoch, _ := s.last.Load().(replica.DiskEpoch)
+	return epoch, nil
+}
+
+func (s *epochStore) Report(_ context.Context, epoch replica.DiskEpoch) error {
+	if s.unreachable.Load() {
+		return errors.New("the control plane is out of reach")
+	}
+	s.last.Store(epoch)
+	return nil
+}

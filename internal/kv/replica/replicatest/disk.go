@@ -1,0 +1,35 @@
+package replicatest
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base"
+)
+
+// A Disk is all of a node's files.
+type Disk struct {
+	fs  vfs.FS
+	dir string
+}
+
+// Wipe gives a stopped node an empty disk.
+func (c *Cluster) Wipe(id base.NodeID) {
+	if c.options.PowerLoss {
+		c.Restore(id, Disk{vfs.NewCrashableMem(), "/"})
+	} else {
+		c.Restore(id, Disk{vfs.Default, c.t.TempDir()})
+	}
+}
+
+// CopyDisk returns what a node has synced so far. It needs Options.PowerLoss.
+func (c *Cluster) CopyDisk(id base.NodeID) Disk {
+	disk := c.slots[id].disk
+	return Disk{disk.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), disk.dir}
+}
+
+// Restore gives a stopped node another disk.
+func (c *Cluster) Restore(id base.NodeID, disk Disk) { c.slots[id].disk = disk }
+
+// LoseEpochReports makes a node's reports of its disk epoch fail until it restarts, so
+// that copies of its disk made from now on will pass for current.
+func (c *Cluster) LoseEpochReports(id base.NodeID) { c.slots[id].epochs.unreachable.Store(true) }

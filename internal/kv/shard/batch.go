@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"context"
+	"sync/atomic"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/resource/pace"
+)
+
+// A prepareBatch tracks the prepares of one call while Raft commits them. No goroutine
+// waits for it: whichever learns that the last of them is committed sends the reply.
+type prepareBatch struct {
+	pending atomic.Int32   // the prepares, and one more until the batch is sealed
+	group   *replica.Group // of any of them
+	answer  func()
+}
+
+func newPrepareBatch() *prepareBatch {
+	pace.NoteRequest()
+	b := new(prepareBatch)
+	b.pending.Store(1)
+	return b
+}
+
+// propose adds a prepare to the batch. If l is deposed before the entry commits, the result
+// in reply becomes Unknown. The entry may apply a little late, unless its intent is expedited.
+func (b *prepareBatch) propose(l *leader, cmd *command, reply *PrepareReply, onApply func()) error {
+	b.pending.Add(1)
+	b.group = l.group
+	onCommit := func(committed bool) {
+		if !committed {
+			reply.PrepareResult = PrepareResult{Status: Unknown}
+		}
+		b.done()
+	}
+	err := l.propose(func(term uint64, data []byte) error { return l.group.Commit(term, data, onCommit) }, cmd, onApply)
+	if err != nil {
+		b.done()
+	}
+	return err
+}
+
+// await makes the batch wait for one more event. The function that it returns reports the event.
+func (b *prepareBatch) await() (done func()) {
+	b.pending.Add(1)
+	return b.done
+}
+
+// seal says that no more prepares will be added, and what to do once all are committed.
+func (b *prepareBatch) seal(answer func()) {
+	b.answer = answer
+	if b.group != nil {
+		b.group.Flush()
+	}
+	b.done()
+}
+
+func (b *prepareBatch) done() {
+	if b.pending.Add(-1) == 0 {
+		fault.Then("shard.after-prepare", b.answer)
+	}
+}
+
+func (h *Host) servePrepares(ctx context.Context, requests *PrepareRequests, answer func(*PrepareReplies, error)) {
+	h.serveBatch(len(*requests), answer, func(i int, batch *prepareBatch) (*PrepareReply, error) {
+		req := &(*requests)[i]
+		return atLeader(h, req.Shard, func(l *leader) (*PrepareReply, error) { return asReply(l.prepareAttempt(ctx, req, batch)) })
+	})
+}
+
+// serveBatch proposes the n parts of a call, and answers once all are committed.
+func (h *Host) serveBatch(n int, answer func(*PrepareReplies, error), propose func(int, *prepareBatch) (*PrepareReply, error)) {
+	batch, replies := newPrepareBatch(), make([]*PrepareReply, n)
+	for i := range n {
+		reply, err := propose(i, batch)
+		if err != nil {
+			batch.seal(func() { answer(nil, err) })
+			return
+		}
+		replies[i] = reply
+	}
+	batch.seal(func() {
+		all := make(PrepareReplies, len(replies))
+		for i, reply := range replies {
+			all[i] = *reply
+		}
+		answer(&all, nil)
+	})
+}
+
+func (h *Host) servePushedUpdate(ctx context.Context, req *PushedUpdateRequest, answer func(*PrepareReply, error)) {
+	batch := newPrepareBatch()
+	reply, err := atLeader(h, req.Key.Shard, func(l *leader) (*PrepareReply, error) { return l.pushedUpdate(ctx, req, batch) })
+	batch.seal(func() { answer(reply, err) })
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"context"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/net/transport"
+	"ledgerline/internal/storage/store"
+)
+
+// A shard that a split has made begins empty, and is filling until it is activated. Meanwhile it serves
+// nothing and collects no garbage, and takes its parent's versions as Replays with the Index FromParent. Those
+// have their original timestamps, so they may arrive in any order and any number of times. Once it is
+// activated it ignores them, since a late one could outlive the tombstone that must hide it.
+
+// FromParent is the Index of a Replay that holds versions of any index, from a parent's copy.
+const FromParent base.IndexID = 0
+
+// ActivateMethod belongs to format version 3. It is safe to repeat.
+var ActivateMethod = transport.NewMethod[ActivateRequest, Redirect](240, "shard.activate").FailFast()
+
+// An Inheritance is a sealed parent's state, apart from its versions.
+type Inheritance struct {
+	marks
+	indexes []indexTransition
+	locks   []locktable.Held[ID] // all of the parent's; nobody asks a child for those that are its sibling's
+}
+
+// Wire implements wire.Message.
+func (i *Inheritance) Wire(c *wire.Codec) {
+	i.marks.Wire(c)
+	wire.Messages(c, &i.indexes)
+	wire.Messages(c, &i.locks)
+}
+
+// An ActivateRequest tells a child that it has all its versions.
+type ActivateRequest struct {
+	Shard base.ShardID
+	Inheritance
+}
+
+// Wire implements wire.Message.
+func (r *ActivateRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.Inheritance.Wire(c)
+}
+
+func activeKey(shard base.ShardID) []byte { return store.RecordKey(shard, activeKind, nil) }
+
+func (l *leader) activate(ctx context.Context, inherited *Inheritance) error {
+	if !l.state.filling {
+		return nil
+	}
+	l.highest, l.fence = max(l.highest, inherited.ReadLeaseEnd, inherited.SafePoint), max(l.fence, inherited.Fence)
+	l.oldestAccepted, l.searchesFrom = max(l.oldestAccepted, inherited.OldestAccepted), l.highest
+	l.locks = locktable.New(inherited.locks) // a child that is filling grants none of its own
+	if err := l.proposeAndWait(ctx, &command{Activation: inherited}); err != nil {
+		return err
+	}
+	l.host.noteTakeover()
+	return nil
+}
+
+func (a *applier) applyActivation(inherited *Inheritance) {
+	if !a.next.filling {
+		return
+	}
+	s := &a.next
+	s.filling, a.transferredLocks, a.notable = false, inherited.locks, true
+	a.setRecord(activeKey(a.id), new(wire.Empty))
+	s.ReadLeaseEnd, s.Fence, s.SafePoint = max(s.ReadLeaseEnd, inherited.ReadLeaseEnd), inherited.Fence, inherited.SafePoint
+	s.OldestAccepted = max(s.OldestAccepted, inherited.OldestAccepted)
+	for i := range inherited.indexes {
+		a.applyIndexTransition(&inherited.indexes[i])
+	}
+}

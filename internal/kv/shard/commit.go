@@ -1,0 +1,252 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/storage/store"
+)
+
+// prepareAttempt checks an attempt and proposes it: as committed if this is its only
+// shard and it depends on no other attempt, and otherwise as prepared. An error, which may be a
+// Refusal, means that it was not proposed and never will be.
+func (l *leader) prepareAttempt(ctx context.Context, req *PrepareRequest, batch *prepareBatch) (*PrepareReply, error) {
+	a := &req.Attempt
+	if err := l.awaitBacklog(ctx, a.Size()); err != nil {
+		return nil, err
+	}
+	var in *intent
+	_ = l.runUnlocking(func() error { in = newIntent(a); return nil })
+	// A deposed leader could not commit the attempt, but it could refuse it because of stale data.
+	if err := l.awaitReadLease(ctx, a.ID.Time); err != nil {
+		return nil, err
+	}
+	if err := l.requireValidations(req); err != nil {
+		return nil, err
+	}
+	if err := l.awaitTurns(ctx, in, req.Tentative); err != nil {
+		return nil, err
+	}
+	if err := l.latch(ctx, in); err != nil {
+		return nil, err
+	}
+	in.releasesEarly = req.ReleaseEarly && len(a.Reads)+len(req.Filtered) == 0
+	err := l.checkTentativeUnlocking(in, req.Tentative)
+	if err == nil {
+		err = l.runUnlocking(func() error { return l.machine.check(in) })
+	}
+	if err == nil && len(req.Filtered) > 0 {
+		err = l.finishValidations(ctx, in, req.Filtered)
+	}
+	if err != nil {
+		l.end(in)
+		return nil, err
+	}
+	return l.proposePrepare(in, nil, batch)
+}
+
+// admit makes the checks that need no data, of an attempt that is about to be proposed at
+// the given timestamp. They see the watermarks as the attempt will find them in the log.
+func (l *leader) admit(a *Attempt, at base.Timestamp) error {
+	expired, fenced := at > a.SchemaLease.End, a.SchemaLease.Version < l.fence
+	if fault.On("shard.no-deadline") {
+		expired = false
+	}
+	if fault.On("shard.no-fence") {
+		fenced = false
+	}
+	switch {
+	case a.ID.Time < max(l.oldestAccepted, l.refusedBefore):
+		return &Refusal{Reason: Busy}
+	case expired || fenced:
+		return &Refusal{Reason: StaleLease}
+	case l.group.OutOfSpace() && a.Writes.contains(func(w Write) bool { return w.Op == Put && w.Index != store.GateIndex }):
+		return errDiskFull
+	}
+	return nil
+}
+
+// proposePrepare gives a checked intent its timestamp, and proposes it. The reply must
+// not be read until the batch is complete.
+func (l *leader) proposePrepare(in *intent, updateResult []byte, batch *prepareBatch) (*PrepareReply, error) {
+	// The attempt's own timestamp lies above every commit that was acknowledged before it
+	// began. The leader's clock keeps an attempt that was long delayed from committing in
+	// the past, inside a schema lease that has since expired.
+	now, _ := l.host.clock.Now() // zero if the clock is not synchronized, which is still safe
+	result := PrepareResult{Status: Prepared, Time: max(in.ID.Time, l.highest+1, now.Earliest), Result: updateResult}
+	after, err := in.dependencies()
+	onePhase := in.isSingleShard() && len(after) == 0
+	if onePhase {
+		result.Status = Committed
+	}
+	reply := &PrepareReply{PrepareResult: result}
+	if err == nil {
+		err = cmp.Or(l.admit(in.Attempt, result.Time), l.admitSearches(in))
+	}
+	if err == nil {
+		err = batch.propose(l, &command{Logged: &loggedAttempt{result, in.Attempt, after}}, reply, func() {
+			if onePhase {
+				in.committed = result.Time
+				l.end(in)
+			} else {
+				in.prepare = l.prepares[in.ID]
+				in.progressed.broadcast()
+				l.advance(in)
+			}
+		})
+	}
+	if err != nil {
+		l.end(in)
+		return nil, err
+	}
+	l.assertProposed(in, result.Time)
+	in.time, l.highest, in.revocable, in.result = result.Time, result.Time, !onePhase, updateResult
+	l.fence = fenceAfter(l.fence, in.SchemaLease.Version)
+	in.stack()
+	if len(after) > 0 {
+		reply = l.holdReply(in, batch)
+	}
+	in.progressed.broadcast()
+	if in.releasesEarly {
+		l.locks.ReleasePrepared(in.Txn)
+	}
+	if onePhase {
+		l.locks.Release(in.Txn) // from here on the intent's latches protect the rows
+	}
+	return reply, nil
+}
+
+// assertProposed asserts that an intent's versions will lie above the GC safe point, and
+// that its latches have held (invariant 3).
+func (l *leader) assertProposed(in *intent, at base.Timestamp) {
+	if fault.On("shard.no-leader-lease") {
+		return
+	}
+	if at <= l.state.SafePoint {
+		invariant.Violated("shard %d proposes a commit at %d, at or below the GC safe point %d", l.id, at, l.state.SafePoint)
+	}
+	if invariant.Enabled {
+		if other := l.intents.first(func(o *intent) bool {
+			return o != in && !o.acceptsSuccessors() && o.changesKeyLatchedBy(in)
+		}); other != nil {
+			invariant.Violated("shard %d: attempt %v changes a key that %v has latched", l.id, other.ID, in.ID)
+		}
+	}
+}
+
+// finalizeOrAbort returns a prepare result that will never change, so that anybody may decide the
+// attempt's outcome from it. If the shard has prepared the attempt, it finalizes the prepare
+// before it answers: it logs that the prepare is irrevocable, so that neither this leader nor a
+// later one will withdraw it. If the shard has never seen the attempt, it aborts it for good.
+func (l *leader) finalizeOrAbort(ctx context.Context, id ID) (PrepareResult, error) {
+	for {
+		result, err := l.statusOrAbort(ctx, id)
+		if err != nil || result.Status != Prepared {
+			return result, err
+		}
+		// If there is no intent, the outcome is on its way through the log, ahead of this entry.
+		if in := l.intents.find(id); in != nil {
+			if in.prepare.irrevocable.Load() {
+				return result, nil
+			}
+			in.revocable = false
+		}
+		if err := l.proposeAndWait(ctx, &command{Irrevocable: &id}); err != nil {
+			return PrepareResult{}, err
+		}
+	}
+}
+
+// statusOrAbort returns the shard's present prepare result for an attempt, and aborts an attempt
+// that the shard has never seen. To abort it, the shard logs that it accepts no more attempts as
+// old as that one, so the answer stays true however late the attempt arrives. Other attempts that
+// this refuses are retried.
+//
+// A result of Prepared may still be withdrawn, like the reply to the prepare itself. Only the
+// attempt's gateway may rely on it, and only if it has not asked for a withdrawal.
+func (l *leader) statusOrAbort(ctx context.Context, id ID) (PrepareResult, error) {
+	for in := l.intents.find(id); in != nil; in = l.intents.find(id) {
+		if in.committed != 0 {
+			return PrepareResult{Committed, in.committed, in.result}, nil
+		}
+		if in.prepare != nil && !in.withdrawn && !in.hasUndecidedDependency() {
+			return PrepareResult{Status: Prepared, Time: in.time}, nil
+		}
+		if err := l.awaitProgress(ctx, in, maxWait); err != nil {
+			return PrepareResult{}, err
+		}
+	}
+	if i := slices.IndexFunc(l.unlogged, func(o Outcome) bool { return o.ID == id && o.IsOutcome() }); i >= 0 {
+		return l.unlogged[i].PrepareResult, nil
+	}
+	result, found, err := l.storedResult(id)
+	if err == nil && result.Status == Prepared {
+		// It has no intent, so its outcome is on its way through the log. That may be an abort
+		// which only this shard knows of, so the prepare must not be reported.
+		if err := l.proposeAndWait(ctx, &command{}); err != nil {
+			return PrepareResult{}, err
+		}
+		result, found, err = l.storedResult(id)
+	}
+	if err != nil || found {
+		return result, err
+	}
+	if id.Time < l.state.ResolvedBefore {
+		return PrepareResult{Status: Unknown}, nil
+	}
+	fault.Reach("shard.refused-unseen")
+	l.refusedBefore = max(l.refusedBefore, id.Time+1)
+	return PrepareResult{Status: Aborted}, l.proposeAndWait(ctx, &command{RefuseBefore: id.Time + 1})
+}
+
+// withdraw aborts a prepare at the request of its gateway, provided that it is still revocable:
+// nobody but the gateway can have heard of it. Unlike other outcomes, this abort takes effect only
+// once it is logged. Whether or not it aborts, withdraw returns a prepare result that will never
+// change. The gateway must rely on that result, and on no earlier answer from this shard.
+func (l *leader) withdraw(ctx context.Context, id ID) (PrepareResult, error) {
+	if in := l.intents.find(id); in != nil && in.revocable {
+		if err := l.proposeWithdrawal(in); err != nil {
+			return PrepareResult{}, err
+		}
+	}
+	return l.finalizeOrAbort(ctx, id)
+}
+
+// proposeWithdrawal proposes one entry that aborts a prepare and all that depend on it.
+func (l *leader) proposeWithdrawal(in *intent) error {
+	known, doomed := l.unlogged, in.withAllDependents()
+	for _, in := range doomed {
+		l.unlogged = append(l.unlogged, Outcome{in.ID, PrepareResult{Status: Aborted}})
+	}
+	if err := l.propose(l.group.Propose, &command{}, nil); err != nil {
+		l.unlogged = known
+		return err
+	}
+	for _, in := range doomed {
+		in.revocable, in.withdrawn = false, true
+	}
+	l.group.ApplyUrgently()
+	return nil
+}
+
+func refusedReply(reason Reason) PrepareReply {
+	return PrepareReply{PrepareResult: PrepareResult{Status: Aborted}, Refusal: &Refusal{Reason: reason}}
+}
+
+// asReply turns an error that proves that an attempt was not proposed into a reply of Aborted.
+func asReply(reply *PrepareReply, err error) (*PrepareReply, error) {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		refusals.WithLabelValues(refusal.Reason.String()).Inc()
+		return &PrepareReply{PrepareResult: PrepareResult{Status: Aborted}, Refusal: refusal}, nil
+	}
+	if failure, ok := errors.AsType[*pgerr.Error](err); ok {
+		return &PrepareReply{PrepareResult: PrepareResult{Status: Aborted}, Error: failure}, nil
+	}
+	return reply, err
+}

@@ -1,0 +1,250 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/net/transport"
+	"ledgerline/internal/storage/store"
+)
+
+const (
+	// fetchPageBytes keeps a page small enough to share a connection with requests.
+	fetchPageBytes = 128 << 10
+	// fetchFileBytes is the size at which a fetch starts another file.
+	fetchFileBytes = 64 << 20
+	// fetchRetryPause separates rounds of asking every peer for an SST set.
+	fetchRetryPause = 200 * time.Millisecond
+	// holdsTimeout is how long a node has to say that it holds an SST set.
+	holdsTimeout = 3 * time.Second
+)
+
+var errLacksSSTSet = errors.New("the peer lacks the SST set")
+
+var (
+	fetchMethod = transport.NewMethod[fetchRequest, fetchReply](39, "shard.fetch")
+	holdsMethod = transport.NewMethod[fetchRequest, fetchReply](64, "shard.holds") // its reply sets only Held
+)
+
+type fetchRequest struct {
+	Shard  base.ShardID
+	SSTSet sstSet
+	From   []byte
+}
+
+func (r *fetchRequest) Wire(c *wire.Codec) {
+	wire.Uint(c, &r.Shard)
+	r.SSTSet.Wire(c)
+	c.Bytes(&r.From)
+}
+
+type fetchReply struct {
+	Removed bool // the index has been removed, so the set is no longer needed
+	Held    bool // the peer had the set when it read this page
+	Page
+}
+
+func (r *fetchReply) Wire(c *wire.Codec) {
+	c.Bool(&r.Removed)
+	c.Bool(&r.Held)
+	r.Page.Wire(c)
+}
+
+// Holds implements replica.Machine.
+func (m *machine) Holds(entry []byte) bool {
+	set, err := sstSetOf(entry)
+	return err == nil && m.ingester.mayAppend(set)
+}
+
+// Fetch implements replica.Machine.
+func (m *machine) Fetch(ctx context.Context, entry []byte) error {
+	set, err := sstSetOf(entry)
+	if err != nil {
+		return err
+	}
+	if !m.enter() {
+		return ErrNoReplica
+	}
+	defer m.workers.Done()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.ctx, cancel)()
+	return m.ingester.secure(ctx, set)
+}
+
+// sstSetOf returns the SST set that a sideloaded command refers to.
+func sstSetOf(entry []byte) (sstSet, error) {
+	var cmd command
+	if err := wire.Unmarshal(entry, &cmd); err != nil || cmd.SSTSet == nil {
+		return sstSet{}, wire.ErrMalformed
+	}
+	return *cmd.SSTSet, nil
+}
+
+// secure makes one try at fetching a set, if this replica needs it.
+func (g *ingester) secure(ctx context.Context, set sstSet) error {
+	g.mu.Lock()
+	needed, err := g.needsLocked(set)
+	g.mu.Unlock()
+	if err != nil || !needed {
+		return err
+	}
+	return g.fetchFromAnyPeer(ctx, set)
+}
+
+// obtain returns once this replica holds the set whose entry it is applying. Normally it has
+// held the set since before it logged the entry. But a data directory may have been restored
+// with a store that is older than its log, and would then serve an index that lacks entries.
+func (g *ingester) obtain(ctx context.Context, set sstSet) error {
+	for {
+		if held, err := g.holds(set); err != nil || held {
+			return err
+		}
+		err := g.fetchFromAnyPeer(ctx, set)
+		if err == nil {
+			return nil
+		}
+		slog.Debug("cannot fetch backfilled entries", "shard", g.shard, "error", err)
+		select {
+		case <-time.After(fetchRetryPause):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// fetchFromAnyPeer asks each peer once. The leader is sure to have the set, but it comes
+// last because it has the shard's traffic to serve.
+func (g *ingester) fetchFromAnyPeer(ctx context.Context, set sstSet) error {
+	fault.Reach("shard.fetch-sst-set")
+	leader := g.group.Leader()
+	peers := slices.DeleteFunc(g.group.Peers(), func(peer base.NodeID) bool { return peer == leader })
+	if leader != 0 && leader != g.host.transport.Self() {
+		peers = append(peers, leader)
+	}
+	err := errLacksSSTSet
+	for _, peer := range peers {
+		err = g.fetch(ctx, peer, set)
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// fetch copies all of a build's entries that a peer holds. The peer's GC may have removed
+// some, but only those under later versions, which this replica's log will bring too.
+func (g *ingester) fetch(ctx context.Context, peer base.NodeID, set sstSet) error {
+	files := sstFiles{host: g.host}
+	defer files.discard()
+	var key []byte
+	for req := (fetchRequest{Shard: g.shard, SSTSet: set}); ; {
+		reply, err := fetchMethod.Call(ctx, g.host.transport, peer, &req)
+		if err != nil {
+			return err
+		}
+		if reply.Removed {
+			// The index's removal is committed, so nobody will read it here either. The
+			// marker alone lets this replica's log go on to that entry.
+			files.discard()
+			return g.ingestFetched(ctx, set, &files)
+		}
+		if !reply.Held {
+			return errLacksSSTSet
+		}
+		for _, e := range reply.Entries {
+			key = store.VersionKey(key[:0], g.shard, set.Index, e.Key, set.Snapshot)
+			if err := files.set(key, e.Value); err != nil {
+				return err
+			}
+		}
+		if reply.Resume == nil || files.size > fetchFileBytes {
+			if err := files.finishFile(); err != nil {
+				return err
+			}
+		}
+		if reply.Resume == nil {
+			return g.ingestFetched(ctx, set, &files)
+		}
+		req.From = reply.Resume
+	}
+}
+
+func (g *ingester) ingestFetched(ctx context.Context, set sstSet, files *sstFiles) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// The backfill may have delivered the set's files meanwhile.
+	if needed, err := g.needsLocked(set); err != nil || !needed {
+		return err
+	}
+	return g.ingestLocked(ctx, set, files)
+}
+
+// readPage fills a reply with the entries of a set from a key on, for a peer's fetch.
+func (g *ingester) readPage(set sstSet, from []byte, reply *fetchReply) (err error) {
+	if reply.Held, err = g.holds(set); err != nil {
+		return err
+	}
+	reader, err := g.host.store.NewReader(g.shard)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	reply.Removed = g.state().indexes[set.Index].Phase == removed
+	cursor := reader.Scan(set.Index, from, nil, set.Snapshot, false)
+	for size := 0; cursor.Step(); size += len(cursor.Key) + len(cursor.Value) {
+		if size > fetchPageBytes {
+			reply.Resume = bytes.Clone(cursor.Key)
+			break
+		}
+		if cursor.Live && cursor.Time == set.Snapshot {
+			reply.Entries = append(reply.Entries, Entry{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value)})
+		}
+	}
+	return cursor.Err()
+}
+
+func (h *Host) serveFetch(_ context.Context, _ base.NodeID, req *fetchRequest) (*fetchReply, error) {
+	reply := new(fetchReply)
+	err := h.withReplica(req.Shard, func(m *machine) error { return m.ingester.readPage(req.SSTSet, req.From, reply) })
+	if err == ErrNoReplica {
+		err = nil
+	}
+	return reply, err
+}
+
+func (h *Host) serveHolds(_ context.Context, _ base.NodeID, req *fetchRequest) (*fetchReply, error) {
+	held, err := h.HasSSTSet(req.Shard, req.SSTSet.Index, req.SSTSet.Snapshot)
+	if err == ErrNoReplica {
+		err = nil
+	}
+	return &fetchReply{Held: held}, err
+}
+
+// SSTSetHolders returns those of some nodes that say that they hold an SST set durably.
+func (h *Host) SSTSetHolders(ctx context.Context, shard base.ShardID, index base.IndexID, snapshot base.Timestamp, nodes []base.NodeID) (holders []base.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, holdsTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	for _, node := range nodes {
+		calls.Go(func() {
+			reply, err := holdsMethod.Call(ctx, h.transport, node, &fetchRequest{Shard: shard, SSTSet: sstSet{index, snapshot}})
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && reply.Held {
+				holders = append(holders, node)
+			}
+		})
+	}
+	calls.Wait()
+	return holders
+}

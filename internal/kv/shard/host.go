@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/ticker"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/net/transport"
+	"ledgerline/internal/storage/store"
+)
+
+// Config is what a Host needs.
+type Config struct {
+	Store      *store.Store
+	Transport  *transport.Transport
+	Clock      *clock.Clock
+	Pushdowns  Pushdowns
+	CacheBytes int64  // for the row caches of all the shards that the node leads
+	ScratchDir string // on the store's file system; emptied at start
+	// Retention is the cluster's retention period. It sets only how often obsolete records are deleted.
+	Retention time.Duration
+	// Elsewhere, if not nil, names a node to try for a shard that has no replica here, or
+	// returns 0. A gateway with a stale shard map may know of no node that has one.
+	Elsewhere func(base.ShardID) base.NodeID
+	// IsChild, if not nil, reports whether a split has made a shard. The answer must be the same on every node.
+	IsChild func(base.ShardID) bool
+	// Version returns the cluster version. If it is nil, that is the newest.
+	Version func() wire.Version
+}
+
+// A Host serves the shard replicas of one node.
+type Host struct {
+	store     *store.Store
+	transport *transport.Transport
+	clock     *clock.Clock
+	pushdowns Pushdowns
+	elsewhere func(base.ShardID) base.NodeID
+	isChild   func(base.ShardID) bool
+	version   func() wire.Version
+
+	machines     sync.Map // base.ShardID to *machine
+	latestLimits atomic.Pointer[GCLimits]
+	trimPeriod   time.Duration
+	cacheBytes   int64
+	leading      atomic.Int64 // how many shards
+	takeovers    chan struct{}
+	scratchDir   string
+	scratchFiles atomic.Uint64
+}
+
+// NewHost returns a Host that answers on the transport. It has no replicas until package replica
+// calls NewMachine.
+func NewHost(cfg Config) (*Host, error) {
+	if err := errors.Join(os.RemoveAll(cfg.ScratchDir), os.MkdirAll(cfg.ScratchDir, 0o700)); err != nil {
+		return nil, err
+	}
+	h := &Host{
+		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, pushdowns: cfg.Pushdowns, elsewhere: cfg.Elsewhere,
+		isChild: cfg.IsChild, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir,
+		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
+		takeovers:  make(chan struct{}, 1), version: cfg.Version,
+	}
+	if h.version == nil {
+		h.version = func() wire.Version { return wire.Newest }
+	}
+	h.SetGCLimits(GCLimits{})
+	h.handleRequests()
+	return h, nil
+}
+
+// NewMachine loads the state machine of a group from the store.
+func (h *Host) NewMachine(group *replica.Group) (replica.Machine, error) {
+	m, err := loadMachine(h, group, group.ID())
+	if err != nil {
+		return nil, fmt.Errorf("load shard %d: %w", group.ID(), err)
+	}
+	m.workers.Go(m.collectLoop)
+	h.machines.Store(m.id, m)
+	return m, nil
+}
+
+// Run renews the read leases of the shards that this node leads, until ctx ends. It renews them
+// together, so that they share their messages and one fsync.
+func (h *Host) Run(ctx context.Context) {
+	for range ticker.Every(ctx, renewalPeriod) {
+		var pins, locks, attempts int
+		var hot []HotKey
+		var group *replica.Group // any one, since Flush sends the messages of all
+		h.eachLeader(func(l *leader) {
+			l.renewIfWanted()
+			group = l.group
+			l.locks.Age(renewalPeriod)
+			hot = append(hot, l.hotKeys()...)
+			pins, locks, attempts = pins+l.state.pins, locks+l.locks.Len(), attempts+l.intents.len()
+		})
+		if group != nil {
+			group.Flush()
+		}
+		exportHotKeys(hot)
+		pinsHeld.Set(float64(pins))
+		locksHeld.Set(float64(locks))
+		attemptsOpen.Set(float64(attempts))
+	}
+}
+
+// SetGCLimits tells the shards what they may collect and forget.
+func (h *Host) SetGCLimits(limits GCLimits) { h.latestLimits.Store(&limits) }
+
+func (h *Host) limits() GCLimits { return *h.latestLimits.Load() }
+
+// cacheShare returns the budget of one leader's row cache.
+func (h *Host) cacheShare() int64 { return h.cacheBytes / max(1, h.leading.Load()) }
+
+// Lifetime returns a context that ends before this node's replica of a shard is
+// removed, or replaced by a snapshot.
+func (h *Host) Lifetime(shard base.ShardID) (lifetime context.Context, err error) {
+	err = h.withReplica(shard, func(m *machine) error { lifetime = m.ctx; return nil })
+	return lifetime, err
+}
+
+// Scrub reads all of this node's replica of a shard, and returns the first error.
+func (h *Host) Scrub(shard base.ShardID) error {
+	return h.withReplica(shard, func(m *machine) error { return h.store.Scrub(m.ctx, shard) })
+}
+
+// withReplica calls use with this node's replica of a shard, which cannot be closed meanwhile.
+func (h *Host) withReplica(shard base.ShardID, use func(*machine) error) error {
+	found, _ := h.machines.Load(shard)
+	m, _ := found.(*machine)
+	if m == nil || !m.enter() {
+		return ErrNoReplica
+	}
+	defer m.workers.Done()
+	return use(m)
+}
+
+// ifLeader calls visit with the shard's mutex held, if this node leads it. The store may be
+// closed at any time, so visit must not use it.
+func (h *Host) ifLeader(shard base.ShardID, visit func(*leader)) {
+	if m, ok := h.machines.Load(shard); ok {
+		m.(*machine).ifLeader(visit)
+	}
+}
+
+func (h *Host) eachLeader(visit func(*leader)) {
+	for _, m := range h.machines.Range {
+		m.(*machine).ifLeader(visit)
+	}
+}

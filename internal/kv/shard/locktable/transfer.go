@@ -1,0 +1,76 @@
+package locktable
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"ledgerline/internal/base/wire"
+)
+
+// maxTransferredLocks bounds a lock transfer. The largest holders are left out. They
+// are usually bulk loads, of keys that nobody else wants.
+const maxTransferredLocks = 16 << 10
+
+// Held is the locks of one transaction, as one leader transfers them to the next.
+// To be encoded, *T must be a wire.Message.
+type Held[T comparable] struct {
+	holder T
+	keys   []lockKey
+}
+
+// Wire implements wire.Message.
+func (h *Held[T]) Wire(c *wire.Codec) {
+	any(&h.holder).(wire.Message).Wire(c)
+	wire.Messages(c, &h.keys)
+}
+
+func (k *lockKey) Wire(c *wire.Codec) {
+	wire.Uint(c, &k.index)
+	c.String(&k.key)
+}
+
+// Transfer returns the confirmed locks, for the next leader to pass to New. Waiters
+// are left out: they ask that leader again, and their Since keeps them in order.
+//
+// The result lists the holders of a lock in their order. So a transaction appears once more for
+// each lock in which it is not the first.
+func (t *Table[T]) Transfer() (transferred []Held[T]) {
+	left := maxTransferredLocks
+	var behind [maxHolders][]Held[T] // by position among a lock's holders
+	smallestFirst := func(a, b *holding[T]) int { return cmp.Compare(len(a.locks), len(b.locks)) }
+	for _, h := range slices.SortedFunc(maps.Values(t.byHolder), smallestFirst) {
+		if !h.confirmed || len(h.locks) > left {
+			continue
+		}
+		left -= len(h.locks)
+		first := Held[T]{holder: h.txn}
+		for _, l := range h.locks {
+			if i := l.position(h.txn); i > 0 {
+				behind[i] = append(behind[i], Held[T]{h.txn, []lockKey{l.key}})
+			} else {
+				first.keys = append(first.keys, l.key)
+			}
+		}
+		transferred = append(transferred, first)
+	}
+	return append(transferred, slices.Concat(behind[:]...)...)
+}
+
+// New returns a table that holds the transferred locks, if any. None of them is released early.
+func New[T comparable](transferred []Held[T]) *Table[T] {
+	t := &Table[T]{byKey: map[lockKey]*lock[T]{}, byHolder: map[T]*holding[T]{}, waiting: map[T]*Waiter[T]{}, shares: map[lockKey][]*lock[T]{}, hot: hotKeys{}}
+	for _, held := range transferred {
+		for _, key := range held.keys {
+			l := t.byKey[key]
+			if l == nil {
+				l = t.add(key)
+			}
+			t.grant(l, held.holder)
+		}
+	}
+	for _, h := range t.byHolder {
+		h.confirmed, h.transferred = true, true
+	}
+	return t
+}

@@ -1,0 +1,366 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/net/transport"
+)
+
+// MaxBatchBytes bounds the keys and values of one commit, so that they fit in one
+// message even if all go to one shard. Each key counts for writeCharge more, so
+// that their number is bounded too.
+const (
+	MaxBatchBytes = transport.MaxMessageBytes - 8<<20
+	writeCharge   = 24
+)
+
+// Charge returns how much some writes count toward MaxBatchBytes.
+func Charge(writes []Write) (bytes int) {
+	for i := range writes {
+		bytes += len(writes[i].Bytes) + len(writes[i].Value) + writeCharge
+	}
+	return bytes
+}
+
+// The reasons for which Commit and PushUpdate return a Refusal.
+const (
+	StaleLease  = shard.StaleLease
+	Changed     = shard.Changed
+	Exists      = shard.Exists
+	Duplicate   = shard.Duplicate
+	LockHeld    = shard.LockHeld
+	Unvalidated = shard.Unvalidated
+	Missing     = shard.Missing
+)
+
+var (
+	commits = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerline_txn_commits_total", Help: "Transactions that this gateway committed, by how many shards they spanned.",
+	}, []string{"shards"})
+	oneShardCommits, manyShardCommits = commits.WithLabelValues("one"), commits.WithLabelValues("several")
+
+	errUnknownOutcome = pgerr.New(pgerr.CompletionUnknown, "contact was lost during the commit, and its outcome could not be learned").
+				WithDetail("The transaction was either committed in full or not at all.")
+	errReadChanged = pgerr.New(pgerr.SerializationFailure, "could not serialize access due to read/write dependencies among transactions").
+			WithHint("The transaction might succeed if retried.")
+	errContention = pgerr.New(pgerr.SerializationFailure, "could not serialize access: other commits kept getting in the way").
+			WithHint("The transaction might succeed if retried.")
+)
+
+// A Batch is everything that a transaction writes, as derived under one schema lease.
+type Batch struct {
+	Lease  SchemaLease
+	Writes []Write // one for each key, in any order
+	// Locked says that the transaction holds the lock of every row and unique value that it
+	// writes. Another attempt would then have to wait for nobody, so it may release them early.
+	Locked bool
+}
+
+// Commit makes a batch durable and visible everywhere, and ends the
+// transaction. If it returns a *Refusal, nothing was written and the
+// transaction is still open, with its locks, to try another batch. After any
+// other error but 40003, nothing was written either.
+func (t *Txn) Commit(ctx context.Context, batch Batch) (base.Timestamp, error) {
+	if !slices.ContainsFunc(batch.Writes, func(w Write) bool { return w.Op != Check }) {
+		return 0, t.commitChecks(ctx, batch.Writes)
+	}
+	layout := t.db.Layout()
+	requests, err := t.divide(batch, layout)
+	if err == nil {
+		err = t.identify()
+	}
+	if err != nil {
+		return 0, err
+	}
+	result, err := t.retryAttempts(ctx, func(ctx context.Context, id shard.ID) *shard.PrepareReply {
+		if current := t.db.Layout(); current.Splits() != layout.Splits() {
+			divided, err := t.divide(batch, current)
+			if err != nil {
+				return failedForGood(err)
+			}
+			layout, requests = current, divided
+		}
+		for i := range requests {
+			requests[i].ID, requests[i].Txn = id, t.id
+		}
+		return t.db.attempt(ctx, slices.Clone(requests), t.chained)
+	})
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		restoreHash(refusal, batch.Writes)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, req := range requests {
+		delete(t.locksOn, req.Shard) // the commit has released them
+	}
+	t.Rollback()
+	return result.Time, nil
+}
+
+// maxChecksPerRead bounds the rows that commitChecks holds at once.
+const maxChecksPerRead = 256
+
+// commitChecks commits a transaction that writes nothing, but expects some keys to
+// have certain versions. With nothing to make atomic, a read of the present is enough.
+func (t *Txn) commitChecks(ctx context.Context, checks []Write) error {
+	for chunk := range slices.Chunk(checks, maxChecksPerRead) {
+		now, err := t.db.clock.Now()
+		if err != nil {
+			return err
+		}
+		keys, newest := make([]Key, len(chunk)), make([]Entry, len(chunk))
+		for i := range chunk {
+			keys[i] = chunk[i].Key
+		}
+		if err := t.db.get(ctx, now.Latest, keys, newest); err != nil {
+			return err
+		}
+		for i, check := range chunk {
+			if check.Expect != cmp.Or(newest[i].Time, Absent) {
+				return &Refusal{Reason: Changed, Key: check.Key}
+			}
+		}
+	}
+	t.Rollback()
+	return nil
+}
+
+// PushUpdate runs a whole transaction in one call: the row's shard evaluates the pushdown
+// on the row, and commits the result. The time is 0 if the row was left alone.
+func (t *Txn) PushUpdate(ctx context.Context, lease SchemaLease, key Key, pushdown []byte) (result []byte, at base.Timestamp, err error) {
+	outcome, err := t.retryAttempts(ctx, func(ctx context.Context, id shard.ID) *shard.PrepareReply {
+		fault.Reach("txn.before-prepare")
+		if err := reroute(t.db.Layout(), &key); err != nil {
+			return failedForGood(err)
+		}
+		req := &shard.PushedUpdateRequest{ID: id, SchemaLease: lease, Key: key, Pushdown: pushdown}
+		reply := t.db.sendPushedUpdate(ctx, req)
+		if reply.Status == shard.Committed {
+			oneShardCommits.Inc()
+		}
+		return reply
+	})
+	if outcome.Status == shard.Committed {
+		at = outcome.Time
+	}
+	return outcome.Result, at, err
+}
+
+// divide divides a batch, and what the transaction read, among the live shards.
+func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequest, error) {
+	if size := Charge(batch.Writes); size > MaxBatchBytes {
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "the transaction writes %d bytes of rows and index entries, and the limit is %d", size, MaxBatchBytes)
+	}
+	for i := 0; i < len(batch.Writes) && layout.Splits() > 0; i++ {
+		if err := reroute(layout, &batch.Writes[i].Key); err != nil {
+			return nil, err
+		}
+	}
+	t.followSplits(layout)
+	requests := pack(batch.Writes)
+	// A shard that only validates reads is a participant like any other. Otherwise
+	// recovery could commit an attempt that this shard had refused.
+	for id, spans := range t.reads {
+		i, found := slices.BinarySearchFunc(requests, id, func(r shard.PrepareRequest, id base.ShardID) int { return cmp.Compare(r.Shard, id) })
+		if !found {
+			requests = slices.Insert(requests, i, shard.PrepareRequest{Shard: id})
+		}
+		requests[i].Reads, requests[i].Filtered, requests[i].Snapshot = spans, t.filtered, t.snapshot
+	}
+	var participants []base.ShardID
+	for i := 0; i < len(requests) && len(requests) > 1; i++ {
+		participants = append(participants, requests[i].Shard)
+	}
+	// A transaction whose reads are still to be validated is too likely to abort.
+	early := batch.Locked && len(t.reads) == 0 && t.db.atVersion(wire.V3)
+	for i := range requests {
+		r := &requests[i]
+		r.SchemaLease, r.Participants, r.ReleaseEarly = batch.Lease, participants, early && t.locksOn[r.Shard]
+		for _, row := range t.tentative {
+			if row.Shard == r.Shard {
+				r.Tentative = append(r.Tentative, row)
+			}
+		}
+	}
+	return requests, nil
+}
+
+// retryAttempts makes attempts, each under a new ID, until one commits or fails for a
+// reason that the caller must handle.
+func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, shard.ID) *shard.PrepareReply) (shard.PrepareResult, error) {
+	db := t.db
+	// Cancellation does not stop an attempt in flight, or its outcome would be unknown.
+	steady := context.WithoutCancel(ctx)
+	for s := (retries{}); ; {
+		// An attempt commits at or above its ID's time. The clock's Latest may have stepped
+		// back since the snapshot was taken, and a commit must not precede its own snapshot.
+		id, err := db.newIDAbove(t.session, t.snapshot)
+		if err != nil {
+			return shard.PrepareResult{}, err
+		}
+		reply := attempt(steady, id)
+		db.retire(id)
+		if reply.Refusal != nil && reply.Status != shard.Aborted {
+			invariant.Violated("attempt %v would be retried in status %d", id, reply.Status)
+		}
+		switch {
+		case reply.Status == shard.Unknown:
+			return shard.PrepareResult{}, errUnknownOutcome
+		case reply.Error != nil:
+			return shard.PrepareResult{}, reply.Error
+		case reply.Refusal == nil:
+			return reply.PrepareResult, db.acknowledge(steady, reply.Time)
+		case reply.Refusal.Reason == shard.ReadChanged:
+			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(errReadChanged))
+		case reply.Refusal.Reason == shard.Leaderless: // wait for a leader, now that the attempt blocks no keys
+			if _, err := db.Status(ctx, reply.Refusal.Key.Shard); err != nil && err != ErrRetired {
+				return shard.PrepareResult{}, err
+			}
+		case reply.Refusal.Reason != shard.Busy:
+			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(reply.Refusal))
+		}
+		if err := db.pause(ctx, &s, 0); err != nil {
+			return shard.PrepareResult{}, cmp.Or(context.Cause(ctx), error(errContention))
+		}
+	}
+}
+
+// acknowledge does the commit wait of this gateway's own commit. A node whose clock has
+// lost synchronization cannot finish it, and must report the outcome as unknown.
+func (db *DB) acknowledge(ctx context.Context, at base.Timestamp) error {
+	if now, err := db.clock.Now(); err == nil && now.Earliest > at {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	if db.commitWait(ctx, at) != nil {
+		return errUnknownOutcome
+	}
+	return nil
+}
+
+// attempt runs one commit attempt, and tells the participants its outcome.
+func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest, chained *base.ShardID) *shard.PrepareReply {
+	fault.Reach("txn.before-prepare")
+	id, participants := requests[0].ID, requests[0].Participants
+	var outcome shard.PrepareResult
+	if requests[0].IsWide() { // this node is the attempt's first recovery coordinator
+		search, _ := db.outcomes.open(id) // nobody else knows the ID yet
+		defer func() { db.outcomes.close(search, outcome) }()
+	}
+	counter := oneShardCommits
+	if len(requests) > 1 {
+		counter = manyShardCommits
+	}
+	reply := db.commitInParallel(ctx, requests, chained)
+	fault.Reach("txn.after-prepare")
+	outcome = reply.PrepareResult
+	if outcome.IsOutcome() && len(participants) > 0 {
+		db.outcomes.add(id, outcome)
+		db.announce(participants, shard.Outcome{ID: id, PrepareResult: outcome})
+	}
+	if outcome.Status == shard.Committed {
+		counter.Inc()
+	}
+	return reply
+}
+
+// commitInParallel sends every participant its prepare at once. The attempt is
+// committed as soon as all have logged theirs. A sole participant commits in one phase.
+func (db *DB) commitInParallel(ctx context.Context, requests []shard.PrepareRequest, chained *base.ShardID) *shard.PrepareReply {
+	replies, irrevocable := db.prepareChained(ctx, requests, chained)
+	if outcomeOf(replies).Status == shard.Unknown && !irrevocable {
+		db.resolveDoubt(ctx, requests, replies)
+	}
+	outcome := outcomeOf(replies)
+	if outcome.Status == shard.Aborted {
+		return cause(replies)
+	}
+	return &shard.PrepareReply{PrepareResult: outcome}
+}
+
+// sendPushedUpdate has a shard commit or abort an update by itself. If the reply
+// is lost, it queries the shard for the result and does not send the request again.
+func (db *DB) sendPushedUpdate(ctx context.Context, req *shard.PushedUpdateRequest) *shard.PrepareReply {
+	reply, err := route(ctx, db, req.Key.Shard, shard.PushedUpdateMethod, req, routeOptions{})
+	if err != nil {
+		reply = failedPrepare(req.Key.Shard, err)
+	}
+	if reply.Status == shard.Unknown {
+		return db.finalizeOrAbort(ctx, req.Key.Shard, req.ID)
+	}
+	return reply
+}
+
+// failedPrepare returns the prepare result that follows from an error of route. A
+// request that had no effect counts as a logged refusal, since it is never sent again.
+func failedPrepare(id base.ShardID, err error) *shard.PrepareReply {
+	switch {
+	case errors.Is(err, errUnsure):
+		return &shard.PrepareReply{}
+	case err == errLeaderless:
+		return refused(shard.Leaderless, id)
+	case err == ErrRetired:
+		return refused(shard.Busy, id)
+	}
+	return failedForGood(err)
+}
+
+// failedForGood returns the reply for an attempt that is aborted, and is not to be made again.
+func failedForGood(err error) *shard.PrepareReply {
+	return &shard.PrepareReply{PrepareResult: shard.PrepareResult{Status: shard.Aborted}, Error: pgerr.From(err)}
+}
+
+// refused returns the reply for an attempt that is aborted without a reason from the shard.
+func refused(reason shard.Reason, id base.ShardID) *shard.PrepareReply {
+	return &shard.PrepareReply{PrepareResult: shard.PrepareResult{Status: shard.Aborted}, Refusal: &Refusal{Reason: reason, Key: Key{Shard: id}}}
+}
+
+func outcomeOf(replies []*shard.PrepareReply) shard.PrepareResult {
+	results := make([]shard.PrepareResult, len(replies))
+	for i, reply := range replies {
+		results[i] = reply.PrepareResult
+	}
+	return shard.DecideOutcome(results)
+}
+
+// precedence ranks the reasons for refusal, lowest first. When shards refuse one attempt for
+// different reasons, the gateway acts on the highest, because it may have caused the others. For
+// example, an index entry that was derived from a row that has since Changed, or under a
+// StaleLease, can be refused as a Duplicate although a retry would succeed.
+var precedence = []shard.Reason{shard.Missing, shard.Duplicate, shard.Busy, shard.Leaderless, shard.LockHeld, shard.Exists, shard.Changed, shard.Unvalidated, shard.ReadChanged, shard.StaleLease}
+
+// cause picks the reply that best explains why an attempt was aborted. Among
+// duplicates it is that of the oldest index, the likeliest to be published.
+func cause(replies []*shard.PrepareReply) (best *shard.PrepareReply) {
+	for _, reply := range replies {
+		if reply.Error != nil {
+			return reply
+		}
+		if r := reply.Refusal; r != nil && (best == nil || outranks(r, best.Refusal)) {
+			best = reply
+		}
+	}
+	return best
+}
+
+func outranks(a, b *Refusal) bool {
+	if a.Reason == b.Reason {
+		return a.Key.Index < b.Key.Index
+	}
+	return slices.Index(precedence, a.Reason) > slices.Index(precedence, b.Reason)
+}

@@ -1,0 +1,308 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/net/transport"
+	"ledgerline/internal/resource/admission"
+)
+
+const (
+	// maxLocksPerCall bounds how long one call keeps a leader busy.
+	maxLocksPerCall = 1024
+	// maxWaitChain bounds the walk that looks for a deadlock.
+	maxWaitChain = 1024
+	// blockerTimeout bounds that walk's wait for a leader. During the walk the
+	// transaction is not in the queue for its own lock, which may be on a healthy shard.
+	blockerTimeout = time.Second
+	// longLockWait is how long a call for locks may take before this node favors the holders of locks.
+	longLockWait = 100 * time.Millisecond
+)
+
+// Lock takes exclusive locks, which last until the transaction ends, and
+// returns the newest committed entry under each, whatever the snapshot.
+//
+// It goes from shard to shard in order, so that it waits for one holder at a
+// time, and two statements that lock the same rows do not deadlock.
+func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry, error) {
+	if err := t.beginLocking(); err != nil {
+		return nil, err
+	}
+	order := make([]int, len(locks))
+	for i := range order {
+		order[i] = i
+	}
+	results := make([]LockedEntry, len(locks))
+	var seen base.Timestamp
+	for splits := -1; len(order) > 0; {
+		if layout := t.db.Layout(); layout.Splits() != splits {
+			if err := sortByShard(layout, locks, order); err != nil {
+				return nil, err
+			}
+			splits = layout.Splits()
+		}
+		id, n := locks[order[0]].Shard, 1
+		for n < min(len(order), maxLocksPerCall) && locks[order[n]].Shard == id {
+			n++
+		}
+		req := shard.LockRequest{Shard: id, Txn: t.id, Wait: wait, Locks: make([]Lock, n)}
+		for j, i := range order[:n] {
+			req.Locks[j] = locks[i]
+		}
+		locked, err := t.lockOnShard(ctx, req)
+		if err == ErrRetired {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for j, i := range order[:n] {
+			results[i], seen = locked[j], max(seen, locked[j].Changed)
+			if locks[i].Mode == shard.Exclusive { // what the other modes learn, the commit checks in its own way
+				t.noteRead(id, shard.PrefixSpan(locks[i].Index, locks[i].Bytes))
+			}
+		}
+		order = order[n:]
+	}
+	return results, t.db.commitWait(ctx, seen)
+}
+
+// sortByShard puts the positions of some locks in the order of the live shards that own them.
+func sortByShard(layout *hashspace.Layout, locks []Lock, positions []int) error {
+	for _, i := range positions {
+		if err := reroute(layout, &locks[i].Key); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(positions, func(a, b int) int { return layout.Compare(locks[a].Shard, locks[b].Shard) })
+	return nil
+}
+
+var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
+
+// SetLockTimeout bounds each of the transaction's waits for a lock from now on, unless it is 0.
+func (t *Txn) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
+
+// LockEarly locks a row, if it exists, without waiting for the outcomes of holders that have
+// prepared. The entry's Time may then be Tentative. The row certainly exists, but its value may
+// never commit, and reads may not yet see the rest of the transaction that wrote it.
+//
+// A write that replaces such a row expects Tentative, and commits only on top of that value.
+// Lock waits for the earlier holders, and returns the row as they have left it.
+//
+// If the transaction will commit one update of the row and nothing else, onlyUpdate is its
+// pushdown. The lock is then handed on at once.
+func (t *Txn) LockEarly(ctx context.Context, key Key, onlyUpdate []byte) (Entry, error) {
+	if err := t.beginLocking(); err != nil {
+		return Entry{}, err
+	}
+	if err := reroute(t.db.Layout(), &key); err != nil {
+		return Entry{}, err
+	}
+	req := shard.LockRequest{Shard: key.Shard, Txn: t.id, Locks: []Lock{{Key: key, Existing: true}}}
+	if t.db.atVersion(wire.V3) {
+		req.Early, req.Pushdown = true, onlyUpdate
+	}
+	locked, err := t.lockOnShard(ctx, req)
+	if err == ErrRetired {
+		return t.LockEarly(ctx, key, onlyUpdate)
+	} else if err != nil {
+		return Entry{}, err
+	}
+	if locked[0].Time == Tentative {
+		if locked[0].Ahead >= longChain {
+			t.chained = &key.Shard
+		}
+		t.tentative = slices.DeleteFunc(t.tentative, func(d shard.RowDigest) bool { return d.Index == key.Index && bytes.Equal(d.Bytes, key.Bytes) })
+		t.tentative = append(t.tentative, shard.DigestOf(key, locked[0].Value))
+	}
+	return locked[0].Entry, t.db.commitWait(ctx, locked[0].Changed)
+}
+
+// ForgetTentative says that no write will expect Tentative of the rows locked so far.
+func (t *Txn) ForgetTentative() { t.tentative, t.chained = nil, nil }
+
+func (t *Txn) beginLocking() error {
+	if t.locksOn == nil {
+		t.locksOn = map[base.ShardID]bool{}
+	}
+	return t.identify()
+}
+
+func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []LockedEntry, err error) {
+	req.MayDeadlock = len(t.locksOn) > 0
+	t.locksOn[req.Shard] = true
+	defer t.db.setWaiting(t.id, lockWait{})
+	var holder shard.ID
+	began := time.Now() // the wait for the first of req.Locks
+	for len(req.Locks) > 0 {
+		now, err := t.db.clock.Now()
+		if err != nil {
+			return nil, err
+		}
+		req.At = now.Latest
+		if req.Since == 0 {
+			req.Since = req.At
+		}
+		if t.lockTimeout != 0 && t.db.atVersion(wire.V3) {
+			req.Timeout = max(t.lockTimeout-time.Since(began), 1)
+		}
+		t.db.setWaiting(t.id, lockWait{Holder: holder, Calling: true, Shard: req.Shard})
+		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &req)
+		if err != nil {
+			return nil, err
+		}
+		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
+		holder, req.MayDeadlock = reply.Holder, true
+		if time.Since(began) > longLockWait {
+			admission.FavorLockHolders()
+		}
+		if len(reply.Locked) > 0 {
+			began = time.Now()
+		} else if t.lockTimeout != 0 && holder != (shard.ID{}) && req.Wait == Block && time.Since(began) >= t.lockTimeout {
+			return nil, errLockTimeout
+		}
+		if holder != (shard.ID{}) {
+			t.db.setWaiting(t.id, lockWait{Holder: holder})
+			req.MayDeadlock, err = t.contend(ctx, &req, holder)
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return locked, nil
+}
+
+// contend decides whether to go on asking for a lock that holder has, and reports
+// whether that wait may still be part of a deadlock.
+//
+// It follows the waits-for graph. Only a transaction that holds a lock and begins to wait
+// can close a cycle, and a leader soon returns each such request to its gateway, which
+// calls contend. The youngest in the cycle aborts. If that is another transaction, this
+// one interrupts its wait, so that it finds the cycle too.
+func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.ID) (mayDeadlock bool, err error) {
+	gateway := t.db.probe(ctx, holder)
+	if !gateway.Live {
+		t.db.host.Release(t.db.leaderOf(req.Shard), req.Shard, holder)
+		return req.MayDeadlock, nil
+	}
+	if req.Wait == NoWait {
+		return false, pgerr.New(pgerr.LockNotAvailable, "could not obtain lock on row")
+	}
+	chain := map[shard.ID]lockWait{}
+	youngest, wait := t.id, gateway.Wait
+	for next := holder; ; {
+		chain[next] = wait
+		if next.Compare(youngest) > 0 {
+			youngest = next
+		}
+		next, err = t.db.blocker(ctx, next, wait, false)
+		if err != nil {
+			return true, nil // a leader is unreachable, so look again later
+		}
+		if next == t.id {
+			break
+		}
+		if _, seen := chain[next]; seen || next == (shard.ID{}) || len(chain) == maxWaitChain {
+			return false, nil
+		}
+		wait = t.db.probe(ctx, next).Wait
+	}
+	if youngest == t.id {
+		return false, pgerr.New(pgerr.DeadlockDetected, "deadlock detected").
+			WithDetail("%d transactions wait for each other's row locks.", len(chain)+1)
+	}
+	_, _ = t.db.blocker(ctx, youngest, chain[youngest], true) // repeated for as long as the cycle stands
+	return true, nil
+}
+
+// A lockWait is what a gateway knows of a transaction's wait for a lock.
+type lockWait struct {
+	Holder  shard.ID // as of the leader's last reply
+	Calling bool     // a call for locks is under way, to the leader of Shard
+	Shard   base.ShardID
+}
+
+// blocker returns the transaction that txn waits for, or the zero ID, and can
+// interrupt that wait. While txn is in a lock queue only the shard's leader
+// knows, since the lock may have changed hands.
+func (db *DB) blocker(ctx context.Context, txn shard.ID, wait lockWait, interrupt bool) (shard.ID, error) {
+	if !wait.Calling {
+		return wait.Holder, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockerTimeout)
+	defer cancel()
+	req := shard.WaitRequest{Reference: shard.Reference{Shard: wait.Shard, ID: txn}, Interrupt: interrupt}
+	reply, err := ask(ctx, db, wait.Shard, shard.WaitMethod, &req)
+	if err != nil {
+		return shard.ID{}, err
+	}
+	return cmp.Or(reply.Holder, wait.Holder), nil
+}
+
+var probeMethod = transport.NewMethod[shard.ID, probeReply](50, "txn.probe").FailFast()
+
+type probeReply struct {
+	Live    bool
+	Wait    lockWait
+	Outcome shard.PrepareResult // of an attempt; Unknown unless the gateway remembers it
+}
+
+func (r *probeReply) Wire(c *wire.Codec) {
+	c.Bool(&r.Live)
+	r.Wait.Holder.Wire(c)
+	c.Bool(&r.Wait.Calling)
+	wire.Uint(c, &r.Wait.Shard)
+	r.Outcome.Wire(c)
+}
+
+// probe asks a transaction's or an attempt's gateway about it. One that cannot
+// be reached counts as gone: breaking a lock, or recovering an attempt, is
+// safe even if that is wrong.
+func (db *DB) probe(ctx context.Context, id shard.ID) *probeReply {
+	reply, err := probeMethod.Call(ctx, db.transport, id.Gateway, &id)
+	if err != nil {
+		return &probeReply{Live: ctx.Err() != nil}
+	}
+	return reply
+}
+
+func (db *DB) serveProbe(_ context.Context, _ base.NodeID, id *shard.ID) (*probeReply, error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	wait, live := db.live[*id]
+	return &probeReply{Live: live, Wait: wait, Outcome: db.outcomes.find(*id)}, nil
+}
+
+func (db *DB) setWaiting(id shard.ID, wait lockWait) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.live[id] = wait
+}
+
+// Locks returns, by shard ID, what each leader reports of its locks: its hot keys, and with list also
+// its holders and waiters. The report of a shard that is not live, or does not answer before ctx ends, is empty.
+func (db *DB) Locks(ctx context.Context, list bool) ([]shard.LocksReply, error) {
+	if !db.atVersion(wire.V3) {
+		return nil, pgerr.Unsupported("listing locks before every node has been upgraded")
+	}
+	shards, reports := askLive(db, func(id base.ShardID) (report shard.LocksReply) {
+		if reply, err := ask(ctx, db, id, shard.LocksMethod, &shard.LocksRequest{Shard: id, List: list}); err == nil {
+			report = *reply
+		}
+		return report
+	})
+	byID := make([]shard.LocksReply, slices.Max(shards)+1)
+	for i, id := range shards {
+		byID[id] = reports[i]
+	}
+	return byID, nil
+}

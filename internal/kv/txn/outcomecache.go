@@ -1,0 +1,89 @@
+package txn
+
+import (
+	"sync"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shard"
+)
+
+// maxCachedOutcomes covers an election at tens of thousands of commits a second, in 4 MB.
+const maxCachedOutcomes = 1 << 17
+
+// An outcomeCache holds the outcomes of the latest multi-shard attempts that this node
+// has decided, as their gateway or their recovery coordinator. Losing one costs only time.
+//
+// A leader logs an outcome only with its next entry, so its successor may find a prepare
+// that was decided long ago. Recovering that needs every participant, and one of them may
+// have been lost in the same failure. So the successor asks the gateway's cache first.
+type outcomeCache struct {
+	mu       sync.Mutex
+	searches map[shard.ID]*outcomeSearch      // for wide attempts that are being decided
+	slots    [maxCachedOutcomes]cachedOutcome // by the attempt's sequence number
+}
+
+// A cachedOutcome is an attempt's ID and outcome, packed into 32 bytes.
+type cachedOutcome struct {
+	began, committed base.Timestamp
+	sequence         uint64
+	gateway          base.NodeID
+	status           shard.Status
+}
+
+// An outcomeSearch lets many callers wait while one finds an attempt's outcome.
+type outcomeSearch struct {
+	attempt shard.ID
+	reached chan struct{}
+	outcome shard.PrepareResult // set before reached is closed; it may be Unknown
+}
+
+func (c *outcomeCache) add(id shard.ID, outcome shard.PrepareResult) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slots[id.Sequence%maxCachedOutcomes] = cachedOutcome{id.Time, outcome.Time, id.Sequence, id.Gateway, outcome.Status}
+}
+
+// find returns an attempt's outcome, which is Unknown if it is not cached.
+func (c *outcomeCache) find(id shard.ID) shard.PrepareResult {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.findLocked(id)
+}
+
+func (c *outcomeCache) findLocked(id shard.ID) shard.PrepareResult {
+	slot := c.slots[id.Sequence%maxCachedOutcomes]
+	if id != (shard.ID{Time: slot.began, Gateway: slot.gateway, Sequence: slot.sequence}) {
+		return shard.PrepareResult{}
+	}
+	return shard.PrepareResult{Status: slot.status, Time: slot.committed}
+}
+
+// open returns the search for an attempt's outcome, which has already ended if the
+// outcome is cached. If opened is true, the caller must do the search and close it.
+func (c *outcomeCache) open(attempt shard.ID) (s *outcomeSearch, opened bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.searches[attempt]; s != nil {
+		return s, false
+	}
+	s = &outcomeSearch{attempt: attempt, reached: make(chan struct{}), outcome: c.findLocked(attempt)}
+	if s.outcome.IsOutcome() {
+		close(s.reached)
+		return s, false
+	}
+	c.searches[attempt] = s
+	return s, true
+}
+
+// close gives the outcome to those who wait. If it is Unknown, the next caller of
+// open begins a new search.
+func (c *outcomeCache) close(s *outcomeSearch, outcome shard.PrepareResult) {
+	if outcome.IsOutcome() {
+		c.add(s.attempt, outcome)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.searches, s.attempt)
+	s.outcome = outcome
+	close(s.reached)
+}

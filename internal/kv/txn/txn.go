@@ -1,0 +1,265 @@
+// Package txn is the gateway's side of distributed transactions: parallel commits
+// over MVCC, with commit wait on a TrueTime-style clock.
+//
+// A transaction reads at a snapshot timestamp, may take row locks, and hands all its
+// writes to Commit. Each shard that it touches logs a prepare with a timestamp, and the
+// transaction is committed, at the largest of them, as soon as all have. There is no
+// coordinator record and no timestamp oracle. If the gateway dies, any participant
+// recovers the outcome by querying the others (recover.go).
+//
+// One try at committing, under one ID, is an attempt. There are three commit paths:
+//
+//   - Parallel commit (commitInParallel) is the general one, described above. On a
+//     single shard it is a one-phase commit.
+//   - A pushed-down update (Txn.PushUpdate) has one shard read, change and commit a row
+//     in one call.
+//   - A transaction that locked rows and wrote none (commitChecks) only reads their
+//     versions again, and logs nothing.
+//
+// On all of them a hot row's writers overlap, by early lock release: see package shard.
+//
+// Invariants:
+//
+//  1. Commit wait: a client sees nothing, be it a row, a refusal or its own commit,
+//     until the timestamp of the version behind it has passed on every clock. So
+//     whatever the client does next, on any node, gets a later timestamp.
+//  2. An attempt reaches each shard's log at most once. When a reply is lost, the
+//     gateway queries the result and never sends the prepare again.
+//  3. A transaction is attempted again only when its last attempt is certain to
+//     abort, and then under a new ID.
+//  4. Nothing about a tentative row (Txn.LockEarly) is shown to a client, but that it exists.
+//  5. Once a gateway has told a shard that the other participants have prepared, it withdraws
+//     no prepare of that attempt (chain.go).
+package txn
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/net/transport"
+	"ledgerline/internal/resource/quota"
+)
+
+// The types that transactions share with shards.
+type (
+	Key         = shard.Key
+	Entry       = shard.Entry
+	Scan        = shard.Scan
+	Page        = shard.Page
+	Lock        = shard.Lock
+	LockedEntry = shard.LockedEntry
+	Wait        = shard.Wait
+	Write       = shard.Write
+	SchemaLease = shard.SchemaLease
+	Refusal     = shard.Refusal
+)
+
+// See package shard.
+const (
+	Put, Delete, Check        = shard.Put, shard.Delete, shard.Check
+	Absent, Tentative         = shard.Absent, shard.Tentative
+	Present                   = shard.Present
+	KeyShare, KeyRemove, Peek = shard.KeyShare, shard.KeyRemove, shard.Peek
+	Block, NoWait, SkipLocked = shard.Block, shard.NoWait, shard.SkipLocked
+)
+
+// A ShardMap says where shards live. *placement.Map is one.
+type ShardMap interface {
+	Layout() *hashspace.Layout
+	ShardOf(hash uint64) base.ShardID
+	// Replicas returns nothing for a shard that is too new for this node's copy of the map.
+	Replicas(base.ShardID) []base.NodeID
+}
+
+// Config is what a DB needs.
+type Config struct {
+	Transport *transport.Transport
+	Clock     *clock.Clock
+	Shards    ShardMap
+	Host      *shard.Host // this node's replicas
+
+	// Version returns the cluster version. If it is nil, the version is the newest.
+	Version func() wire.Version
+
+	WindowBytes int64 // bounds one commit's prepares in flight; 0 for the maximum
+}
+
+// A DB is one node's client for all the shards.
+//
+// Of the mutexes in it, mu may be held while that of outcomes is taken. The one in
+// snapshots is never held with another.
+type DB struct {
+	ShardMap
+	transport *transport.Transport
+	clock     *clock.Clock
+	host      *shard.Host
+	version   func() wire.Version
+
+	windowBytes int
+
+	leaders                   leaderHints
+	sequence                  atomic.Uint64
+	safePoint, resolvedBefore atomic.Int64
+
+	snapshots openSnapshots
+
+	outcomes         outcomeCache
+	wideRecoveries   *quota.Quota
+	coordinating     context.Context // of this node's work as a recovery coordinator; ends with Recover
+	stopCoordinating context.CancelFunc
+
+	mu   sync.Mutex
+	live map[shard.ID]lockWait // this node's lock holders and attempts, each with what it waits for
+}
+
+// New returns a DB. The node must also run Recover and RunGCCoordinator.
+func New(cfg Config) *DB {
+	db := &DB{
+		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host, version: cfg.Version,
+		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
+		live:        map[shard.ID]lockWait{},
+
+		outcomes:       outcomeCache{searches: map[shard.ID]*outcomeSearch{}},
+		wideRecoveries: quota.New(maxWideRecoveries),
+	}
+	db.coordinating, db.stopCoordinating = context.WithCancel(context.Background())
+	db.sequence.Store(uint64(rand.Uint32())) // to differ from the IDs made before a restart
+	probeMethod.Handle(db.transport, db.serveProbe)
+	recoverMethod.Handle(db.transport, db.serveRecover)
+	return db
+}
+
+// atVersion reports whether the cluster version has reached v.
+func (db *DB) atVersion(v wire.Version) bool { return db.version == nil || db.version() >= v }
+
+// The Sequence of an ID is a counter, with the number of the transaction's session above it. So
+// whoever lists a shard's locks can tell whose they are, and no node keeps a table for that.
+const counterBits = 40
+
+// SetSession gives the number, on this node, of the session that runs the transaction.
+func (t *Txn) SetSession(number uint32) { t.session = number }
+
+// SessionOf returns the number that was given to SetSession, or 0.
+func SessionOf(id shard.ID) uint32 { return uint32(id.Sequence >> counterBits) }
+
+// newID returns an ID that has never been used. Until it is retired, this node tells
+// those who probe it that the ID is live.
+func (db *DB) newID(session uint32) (shard.ID, error) { return db.newIDAbove(session, 0) }
+
+// newIDAbove is newID for an ID whose time must also be above a timestamp.
+func (db *DB) newIDAbove(session uint32, above base.Timestamp) (shard.ID, error) {
+	now, err := db.clock.Now()
+	if err != nil {
+		return shard.ID{}, err
+	}
+	id := shard.ID{Time: max(now.Latest, above+1), Gateway: db.transport.Self(), Sequence: uint64(session)<<counterBits | db.sequence.Add(1)%(1<<counterBits)}
+	db.setWaiting(id, lockWait{})
+	return id, nil
+}
+
+func (db *DB) retire(id shard.ID) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	delete(db.live, id)
+}
+
+// Isolation is one of SQL's levels. Only Serializable changes what this
+// package does; the other two differ in how the caller moves the snapshot.
+type Isolation uint8
+
+const (
+	ReadCommitted Isolation = iota
+	RepeatableRead
+	Serializable
+)
+
+// A Txn is one transaction. It is used by one goroutine at a time, and must be
+// ended by Commit or Rollback.
+type Txn struct {
+	db          *DB
+	isolation   Isolation
+	snapshot    base.Timestamp
+	slot        int                   // among the open snapshots, while it has one
+	id          shard.ID              // made when first needed
+	locksOn     map[base.ShardID]bool // the shards that may hold its locks or validations
+	reads       readSet
+	filtered    []shard.FilteredRead
+	validated   int // the calls of ValidateFilteredReads
+	lockTimeout time.Duration
+	chained     *base.ShardID // a shard where it is at the end of a long chain of dependencies
+	session     uint32
+	interactive bool              // see SetInteractive
+	tentative   []shard.RowDigest // of the tentative rows that LockEarly has returned
+}
+
+// Begin starts a transaction, which costs nothing until it is used.
+func (db *DB) Begin(isolation Isolation) *Txn { return &Txn{db: db, isolation: isolation} }
+
+// identify gives the transaction its ID, if it has none.
+func (t *Txn) identify() (err error) {
+	if t.id == (shard.ID{}) {
+		t.id, err = t.db.newID(t.session)
+	}
+	return err
+}
+
+// Rollback ends the transaction, if it has not ended.
+func (t *Txn) Rollback() {
+	t.SetSnapshot(0)
+	if t.id == (shard.ID{}) {
+		return
+	}
+	// If a message is lost, whoever next wants the lock finds its holder gone.
+	t.db.retire(t.id)
+	t.followSplits(t.db.Layout())
+	var told []base.NodeID
+	for id := range t.locksOn {
+		node := t.db.leaderOf(id)
+		t.db.host.Release(node, id, t.id)
+		if t.interactive && node != t.db.Self() && !slices.Contains(told, node) {
+			told = append(told, node)
+		}
+	}
+	t.db.awaitDelivery(told)
+	t.id, t.locksOn, t.reads, t.filtered, t.validated = shard.ID{}, nil, nil, nil, 0
+	t.ForgetTentative()
+}
+
+// SetInteractive says that a client holds the transaction open. Rollback then waits until the leaders have
+// released its locks, so that SKIP LOCKED passes over none of them once the client has its answer.
+func (t *Txn) SetInteractive() { t.interactive = true }
+
+// awaitDelivery returns when some nodes have handled the one-way messages that were sent to them, or are
+// suspected. Any call shows that, since a node takes a connection's frames in order.
+func (db *DB) awaitDelivery(nodes []base.NodeID) {
+	if len(nodes) == 0 {
+		return
+	}
+	slices.Sort(nodes)
+	ctx, cancel := context.WithTimeout(context.Background(), blockerTimeout)
+	defer cancel()
+	inParallel(len(nodes), func(i int) { _, _ = probeMethod.Call(ctx, db.transport, nodes[i], new(shard.ID)) })
+}
+
+// commitWait waits until a timestamp has passed on every clock, after which a client may
+// see a version that has it.
+func (db *DB) commitWait(ctx context.Context, at base.Timestamp) error {
+	if fault.On("txn.no-commit-wait") {
+		return nil
+	}
+	if at == 0 {
+		return nil
+	}
+	return db.clock.WaitPast(ctx, at)
+}

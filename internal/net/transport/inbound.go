@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/base/wire"
+)
+
+// maxCallsInProgress bounds the handlers that one peer may have running.
+const maxCallsInProgress = 1 << 14
+
+var (
+	errNoHandler    = errors.New("the peer does not serve that method yet")
+	errTooManyCalls = errors.New("the peer has too many calls in progress")
+)
+
+// An inbound is a connection on which a peer sends calls and one-way messages.
+type inbound struct {
+	t      *Transport
+	link   *link
+	outbox *outbox
+	sent   atomic.Bool // something was queued since the last tick
+
+	mu    sync.Mutex
+	calls map[uint64]context.CancelFunc
+}
+
+// A request is a call that has arrived and not been answered. It is its
+// handler's context.
+type request struct {
+	context.Context
+	in      *inbound
+	number  uint64
+	handler *handler
+	message []byte
+}
+
+func (t *Transport) serveInbound(l *link) error {
+	in := &inbound{t: t, link: l, outbox: newOutbox(l.ctx, &t.patience), calls: map[uint64]context.CancelFunc{}}
+	t.mu.Lock()
+	t.inbound[in] = struct{}{}
+	t.mu.Unlock()
+	t.running.Go(func() { in.outbox.write(l) })
+
+	err := in.read()
+
+	// Closed first, so that the caller never takes the error of a cancelled
+	// handler for its answer.
+	l.Close()
+	t.mu.Lock()
+	delete(t.inbound, in)
+	t.mu.Unlock()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, cancel := range in.calls {
+		cancel()
+	}
+	return err
+}
+
+// read delivers the peer's frames, and returns the error that ends the connection.
+func (in *inbound) read() error {
+	for frames := bufio.NewReaderSize(in.link, readBufferBytes); ; {
+		h, message, err := in.t.nextFrame(frames)
+		if err == nil {
+			err = in.deliver(h, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (in *inbound) deliver(h header, message []byte) error {
+	switch handler := in.t.handlers[h.method].Load(); h.kind {
+	case kindCall:
+		r, refusal := in.begin(h.number, handler, message)
+		if refusal != nil {
+			_, err := in.outbox.offer(header{kind: kindRefusal, number: h.number}, newFailure(refusal))
+			return err
+		}
+		in.t.workers.start(r)
+	case kindOneWay:
+		if handler != nil && handler.oneWay != nil {
+			return handler.oneWay(in.link.peer, message)
+		}
+	case kindCancel:
+		in.end(h.number)
+	case kindPing:
+		in.pong(in.echo(h))
+	default:
+		return fmt.Errorf("unexpected frame of kind %d", h.kind)
+	}
+	return nil
+}
+
+// begin records a call, or says why it is refused.
+func (in *inbound) begin(number uint64, handler *handler, message []byte) (*request, error) {
+	if handler == nil || handler.call == nil {
+		return nil, errNoHandler
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.calls) >= maxCallsInProgress || in.calls[number] != nil {
+		return nil, errTooManyCalls
+	}
+	r := &request{in: in, number: number, handler: handler, message: message}
+	r.Context, in.calls[number] = context.WithCancel(context.Background())
+	return r, nil
+}
+
+// end cancels a call's context and forgets the call.
+func (in *inbound) end(number uint64) {
+	in.mu.Lock()
+	cancel := in.calls[number]
+	delete(in.calls, number)
+	in.mu.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// serve runs the handler and queues its answer.
+func (r *request) serve() {
+	if reply, err := r.handler.call(r, r.in.link.peer, r.message); err != errAsyncReply {
+		r.finish(reply, err)
+	}
+}
+
+func (r *request) finish(reply wire.Message, err error) {
+	defer r.in.end(r.number)
+	if err == nil {
+		err = r.answer(kindReply, reply)
+	}
+	if err != nil {
+		r.answer(kindFailure, newFailure(err))
+	}
+}
+
+func (r *request) answer(k kind, m wire.Message) error {
+	if r.Err() != nil {
+		return nil // nobody is listening
+	}
+	r.in.sent.Store(true)
+	repliesSent.Inc()
+	_, err := r.in.outbox.put(r, header{kind: k, number: r.number}, m)
+	return err
+}
+
+func (in *inbound) pong(number uint64) {
+	in.sent.Store(true)
+	in.outbox.signal(header{kind: kindPong, number: number})
+}
+
+// tick sends a pong to a peer whose bytes are arriving, because that peer's pings may be stuck
+// behind a large frame.
+func (in *inbound) tick() {
+	if in.link.received.Swap(false) && !in.sent.Load() {
+		in.pong(0)
+	}
+	in.sent.Store(false)
+}

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+)
+
+const (
+	// cutPollInterval is how soon traffic resumes after a test heals a partition.
+	cutPollInterval = 5 * time.Millisecond
+	// maxDelay is the most that a test holds up one write. A frame may wait for
+	// the write before its own too.
+	maxDelay = 25 * time.Millisecond
+)
+
+// A link is a socket to a peer that counts its bytes and can be cut by a test.
+// It closes when its context ends.
+type link struct {
+	net.Conn
+	t        *Transport
+	peer     base.NodeID
+	ctx      context.Context
+	cancel   context.CancelFunc
+	received atomic.Bool // set by each read, cleared by the connection's tick
+}
+
+func (t *Transport) newLink(ctx context.Context, conn net.Conn, peer base.NodeID) *link {
+	l := &link{Conn: conn, t: t, peer: peer}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	context.AfterFunc(l.ctx, func() { conn.Close() })
+	return l
+}
+
+func (l *link) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if err := l.stallWhileCut(l.peer, l.t.cfg.Self); err != nil {
+		return 0, err
+	}
+	l.received.Store(true)
+	bytesReceived.Add(float64(n))
+	return n, err
+}
+
+func (l *link) Write(p []byte) (int, error) {
+	if err := l.stallWhileCut(l.t.cfg.Self, l.peer); err != nil {
+		return 0, err
+	}
+	if fault.On("net.delay") {
+		time.Sleep(rand.N(maxDelay))
+	}
+	n, err := l.Conn.Write(p)
+	writes.Inc()
+	bytesSent.Add(float64(n))
+	return n, err
+}
+
+func (l *link) Close() error {
+	defer l.cancel()
+	return l.Conn.Close()
+}
+
+// stallWhileCut holds bytes back rather than dropping them, as TCP does across
+// a real partition.
+func (l *link) stallWhileCut(from, to base.NodeID) error {
+	for l.t.isCut(from, to) {
+		select {
+		case <-l.ctx.Done():
+			return net.ErrClosed
+		case <-time.After(cutPollInterval):
+		}
+	}
+	return nil
+}
+
+func (t *Transport) isCut(from, to base.NodeID) bool {
+	switch {
+	case from == to:
+		return false
+	case t.cfg.Cut != nil:
+		return t.cfg.Cut(from, to)
+	case from == t.cfg.Self:
+		return fault.Enabled && fault.On(fmt.Sprint("cut-to/", to))
+	default:
+		return fault.Enabled && fault.On(fmt.Sprint("cut-from/", from))
+	}
+}

@@ -1,0 +1,70 @@
+// Package transporttest connects real transports within one test process.
+package transporttest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/net/transport"
+)
+
+// A Network is a set of nodes on loopback that can be cut off from each other.
+type Network struct {
+	// Cluster is random, as a port that one test lets go may pass to another.
+	Cluster uint64
+	t       testing.TB
+
+	mu        sync.RWMutex
+	addresses map[base.NodeID]string
+	isolated  map[base.NodeID]bool
+}
+
+// NewNetwork returns a network with no nodes.
+func NewNetwork(t testing.TB) *Network {
+	return &Network{Cluster: rand.Uint64(), t: t, addresses: map[base.NodeID]string{}, isolated: map[base.NodeID]bool{}}
+}
+
+// Start returns a serving transport for the node. Closing it stops the node,
+// and Start then restarts it. It is closed when the test ends.
+func (n *Network) Start(id base.NodeID) *transport.Transport {
+	n.t.Helper()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.addresses[id] = l.Addr().String()
+	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut})
+	t.Serve(l)
+	n.t.Cleanup(t.Close)
+	return t
+}
+
+// Isolate silences all traffic to and from the node, or lets it flow again.
+func (n *Network) Isolate(id base.NodeID, isolated bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.isolated[id] = isolated
+}
+
+// Resolve returns the address at which the node was last started.
+func (n *Network) Resolve(_ context.Context, id base.NodeID) (string, error) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if address, ok := n.addresses[id]; ok {
+		return address, nil
+	}
+	return "", fmt.Errorf("node %d was never started", id)
+}
+
+func (n *Network) isCut(from, to base.NodeID) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.isolated[from] || n.isolated[to]
+}

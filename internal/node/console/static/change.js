@@ -1,0 +1,83 @@
+// The card of a schema change that is under way.
+
+import {cells, count, duration, h, largest, legend, pill} from './dom.js';
+
+// What writes and reads do with an index in each of F1's states.
+const meanings = {
+  'absent': 'Statements do not touch it',
+  'delete-only': 'Writes remove entries',
+  'write-only': 'Writes add entries too',
+  'backfilled': 'Every row has its entry',
+  'readable': 'Queries use it',
+};
+const phases = {scan: 'Scanning the table', load: 'Loading the index', verify: 'Verifying the index'};
+
+// Beyond this many nodes, their schema versions are shown as counts.
+const maxNamedNodes = 12;
+
+export const isActive = job => job.status === 'running' || job.status === 'paused';
+
+export const isBuild = job => job.pace != null;
+
+export function changeCard(job, shards, nodes) {
+  const rollingBack = job.error != null;
+  return h('section.card.change', {'data-job': job.id},
+    h('header',
+      h('div.title',
+        h('div.eyebrow', `Job ${job.id}`, rollingBack ? pill('bad', 'rolling back') : pill(job.status === 'paused' ? 'warn' : 'busy', job.status)),
+        h('h2.statement', job.statement)),
+      job.index_state && !rollingBack && controls(job)),
+    job.index_state && ladder(job, isBuild(job) && !rollingBack),
+    rollingBack && h('p.notice.bad', job.error),
+    job.waiting_for && h('p.notice.warn', h('b', 'Waiting for '), job.waiting_for),
+    h('div.split', isBuild(job) && !rollingBack && progress(job, shards), versions(nodes)));
+}
+
+function controls(job) {
+  const button = (kind, action, text, more) => h('button' + kind, {'data-action': action, ...more}, text);
+  const pace = (value, text, title) => button('', value, text, {'aria-pressed': String(job.pace === value), title});
+  return h('div.controls',
+    isBuild(job) && h('div.segments', {role: 'group', 'aria-label': 'Pace'},
+      pace('auto', 'Yield to traffic', 'Use only the CPU that the traffic leaves'), pace('full', 'Full speed', 'Take every core')),
+    job.status === 'paused' ? button('.primary', 'resume', 'Resume') : button('', 'pause', 'Pause'),
+    isBuild(job) && button('.danger', 'cancel', 'Cancel'));
+}
+
+function ladder(job, rising) {
+  const all = Object.keys(meanings);
+  const states = rising ? all : all.reverse().filter(state => state !== 'backfilled' || state === job.index_state);
+  const present = states.indexOf(job.index_state);
+  const meaning = state => rising && state === 'absent' ? 'Built while writes ignore it' : meanings[state];
+  return h('ol.ladder', states.map((state, i) =>
+    h(`li.${i < present ? 'passed' : i === present ? 'present' : 'ahead'}`, h('i'), h('b', state), h('span', meaning(state)))));
+}
+
+function progress(job, shards) {
+  const share = job.rows_total ? job.rows_done / job.rows_total : 0;
+  const figure = (value, label) => h('div.figure', h('b', value), h('span', label));
+  const done = shards.filter(shard => shard.state === 'done').length;
+  return h('div.progress',
+    h('div.figures',
+      figure(`${Math.floor(100 * share)}%`, `${count(job.rows_done)} of ${count(job.rows_total)} rows`),
+      figure(duration(Math.max((job.now_ms - job.started_at) / 1000, 1)), 'so far'),
+      figure(job.seconds_left == null ? '–' : duration(Math.max(job.seconds_left, 1)), 'left')),
+    h('div.bar', {role: 'progressbar', 'aria-valuenow': Math.floor(100 * share)}, h('i', {style: `width: ${(100 * share).toFixed(1)}%`})),
+    shards.length > 0 && [
+      h('div.caption', h('h3', phases[shards[0].phase] ?? shards[0].phase, h('small', `${count(done)} of ${count(shards.length)} shards`)),
+        legend([['done', 'done'], ['working', 'to do'], ['delayed', 'delayed']])),
+      cells(shards, shard => h(`i.${shard.state}`, {title: `Shard ${shard.shard}: ${shard.state}`}))]);
+}
+
+function versions(all) {
+  const nodes = all.filter(node => node.state !== 'removed'), newest = largest(nodes, node => node.schema_version);
+  const tone = version => version == null ? 'none' : version === newest ? 'newest' : 'behind';
+  const chip = (name, version) => h(`div.lease.${tone(version)}`, h('span', name), h('b', version == null ? 'no lease' : `v${version}`));
+  const groups = [...Map.groupBy(nodes, node => node.schema_version)].sort(([a], [b]) => b - a);
+  const name = group => group.length <= 3 ? `Node ${group.map(node => node.id).join(', ')}` : `${group.length} nodes`;
+  return h('div.versions',
+    h('h3', 'Schema version on each node'),
+    h('div.leases', nodes.length <= maxNamedNodes
+      ? nodes.map(node => chip(`Node ${node.id}`, node.schema_version))
+      : groups.map(([version, group]) => chip(name(group), version))),
+    h('p.hint', 'The index moves on only when no node leases an older version.'));
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/cluster/control"
+)
+
+const (
+	statusPath = "/status"
+	// resolveTimeout bounds the wait for etcd to name the address of a node that is not a founder.
+	resolveTimeout = 200 * time.Millisecond
+)
+
+var readyGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "ledgerline_ready", Help: "1 while /ready answers 200."})
+
+// A selfReport is what a node can say of itself without a lease, the time or a quorum. The command
+// "ledgerline status" gathers these, and works out what is wrong with the cluster.
+type selfReport struct {
+	Address  string   `json:"address"`
+	Joined   bool     `json:"joined"`  // its directory belongs to a cluster
+	Serving  bool     `json:"serving"` // it holds a schema lease
+	NotReady string   `json:"not_ready,omitempty"`
+	Peers    []string `json:"peers"` // some other nodes, for a caller that cannot list them through SQL
+
+	// The silent nodes that its member of etcd, and its replicas, must hear from after a restart.
+	EtcdAwaits    []string `json:"etcd_awaits,omitempty"`
+	ReplicasAwait []string `json:"replicas_await,omitempty"`
+
+	DiskFull           bool      `json:"disk_full,omitempty"`
+	Damaged            bool      `json:"damaged,omitempty"`
+	BrokenReplicas     int       `json:"broken_replicas,omitempty"`
+	TrustsDisk         bool      `json:"trusts_disk,omitempty"`
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+	Command            []string  `json:"command,omitempty"` // is not shown to a caller that has not logged in
+}
+
+func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
+	report := selfReport{
+		Address: n.Advertise, Joined: control.HasIdentity(n.Dir),
+		Peers:    slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Join, control.KnownNodes(n.Dir))))),
+		DiskFull: n.disk.Full(), Damaged: n.damage.found.Load(), TrustsDisk: n.TrustDisk,
+	}
+	if err := n.readiness(); err != nil {
+		report.NotReady = err.Error()
+	}
+	if n.credentials != nil {
+		report.CertificateExpires = n.credentials.Expires()
+	}
+	if !isAnonymous(r) {
+		report.Command = n.Command
+	}
+	if n.started.Load() && !n.leaving.Load() {
+		_, broken := n.replicas.Condition()
+		report.Serving, report.BrokenReplicas = n.leases.Check() == nil, len(broken)
+		report.ReplicasAwait = n.addressesOf(r.Context(), n.replicas.Awaited())
+	}
+	if silent := n.etcdAwaits.Load(); silent != nil && !report.Serving {
+		report.EtcdAwaits = *silent
+	}
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(report)
+}
+
+func (n *node) addressesOf(ctx context.Context, nodes map[base.NodeID]bool) (addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		if address, err := n.plane.Address(ctx, id); err == nil {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,264 @@
+package child
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// controlDescriptor is the child's end of a socket over which the parent passes it one socket for
+// each connection. The child exits when the parent's end closes.
+const controlDescriptor = 3
+
+// gcPercent lets the child's heap, which is mostly large buffers, grow fivefold within its limit.
+const gcPercent = 400
+
+// The child's memory is taken off the parent's limit in steps of that limit divided by reserveDivisor,
+// and is not given back until the child ends. That keeps changes rare. Each stops all of the parent's
+// goroutines, for as long as the slowest takes to stop, which is long if its virtual core is not running.
+const reserveDivisor = 12
+
+// A Process is the parent's handle on a child.
+type Process struct {
+	command *exec.Cmd
+	step    int64 // see reserveDivisor
+
+	mu       sync.Mutex
+	control  *os.File
+	sockets  map[*connection]bool // the open ones
+	reserved int64                // of the parent's limit on its heap
+	killed   bool
+	cores    unix.CPUSet // to which it was last confined
+}
+
+func socketPair() (near, far *os.File, err error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The parent's end goes through Go's poller. The other blocks its thread.
+	err = unix.SetNonblock(ends[0], true)
+	near, far = os.NewFile(uintptr(ends[0]), "child"), os.NewFile(uintptr(ends[1]), "parent")
+	if err != nil {
+		return nil, nil, errors.Join(err, near.Close(), far.Close())
+	}
+	return near, far, nil
+}
+
+// Start runs this binary with the given arguments, which must lead it to call Serve.
+func Start(arguments []string) (*Process, error) {
+	control, far, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer far.Close()
+	p := &Process{step: max(1, debug.SetMemoryLimit(-1)/reserveDivisor), control: control, sockets: make(map[*connection]bool)}
+	// This names this process's binary even if an upgrade has replaced the file.
+	p.command = &exec.Cmd{Path: "/proc/self/exe", Args: arguments, Stderr: os.Stderr, ExtraFiles: []*os.File{far}}
+	if err := p.command.Start(); err != nil {
+		return nil, errors.Join(err, control.Close())
+	}
+	return p, nil
+}
+
+// Confine limits the child to the last of the parent's cores: to the given part of them, rounded
+// down, but at least to one. A sandbox may refuse that, and the child then still works.
+func (p *Process) Confine(part float64) {
+	var cores unix.CPUSet
+	if unix.SchedGetaffinity(os.Getpid(), &cores) != nil {
+		return
+	}
+	cores = lastCores(cores, part)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if cores != p.cores && !p.killed {
+		p.cores = cores
+		_ = forEachThread(p.command.Process.Pid, func(thread int) { _ = unix.SchedSetaffinity(thread, &cores) })
+	}
+}
+
+func lastCores(cores unix.CPUSet, part float64) unix.CPUSet {
+	const roundingError = 1e-6
+	keep := max(1, int(min(part, 1)*float64(cores.Count())+roundingError))
+	for core := 0; cores.Count() > keep; core++ {
+		cores.Clear(core)
+	}
+	return cores
+}
+
+// Dial opens a connection to the child.
+func (p *Process) Dial() (io.ReadWriteCloser, error) {
+	near, far, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer far.Close()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	control, err := p.control.SyscallConn()
+	if err == nil {
+		var sendErr error
+		err = control.Control(func(fd uintptr) {
+			sendErr = unix.Sendmsg(int(fd), []byte{0}, unix.UnixRights(int(far.Fd())), nil, unix.MSG_NOSIGNAL)
+		})
+		err = errors.Join(err, sendErr)
+	}
+	if err != nil {
+		return nil, errors.Join(err, near.Close())
+	}
+	socket := &connection{File: near, process: p}
+	p.sockets[socket] = true
+	return socket, nil
+}
+
+type connection struct {
+	*os.File
+	process *Process
+}
+
+func (s *connection) Close() error {
+	s.process.mu.Lock()
+	defer s.process.mu.Unlock()
+	delete(s.process.sockets, s)
+	return s.File.Close()
+}
+
+// Kill ends the child and its connections, and must be called once. It does not wait, because
+// a process that is stuck in the kernel may take any time to exit.
+func (p *Process) Kill() {
+	_ = p.command.Process.Kill()
+	go func() { _ = p.command.Wait() }()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.reserve(0)
+	p.killed = true
+	_ = p.control.Close()
+	for socket := range p.sockets {
+		_ = socket.SetDeadline(time.Unix(1, 0))
+	}
+}
+
+// Check returns how long the child has run, and whether it is alive. It also takes the child's
+// memory off the parent's limit, so call it a few times a second.
+func (p *Process) Check() (time.Duration, bool) {
+	proc, err := procfs.NewProc(p.command.Process.Pid)
+	if err != nil {
+		return 0, false
+	}
+	if status, err := proc.NewStatus(); err == nil {
+		p.mu.Lock()
+		p.reserve(max(p.reserved, (int64(status.RssAnon)/p.step+1)*p.step))
+		p.mu.Unlock()
+	}
+	stat, err := proc.Stat()
+	return time.Duration(stat.CPUTime() * float64(time.Second)), err == nil && stat.State != "Z"
+}
+
+// reserve needs p.mu.
+func (p *Process) reserve(bytes int64) {
+	if bytes != p.reserved && !p.killed {
+		debug.SetMemoryLimit(debug.SetMemoryLimit(-1) + p.reserved - bytes)
+		p.reserved = bytes
+	}
+}
+
+// WantsCPU reports whether some thread of the process is running, waits for a core, or has been stopped.
+func (p *Process) WantsCPU() bool {
+	threads, _ := procfs.AllThreads(p.command.Process.Pid)
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "R" || stat.State == "T")
+	})
+}
+
+// Serve is the child. It calls serve for each connection, on a thread of its own, and returns when
+// the parent has gone. Up to the given number of those threads can run at once, and memory is
+// the soft limit on its heap.
+func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
+	// A terminal's signals reach both processes, and the parent decides when this one ends.
+	signal.Ignore(unix.SIGINT, unix.SIGTERM)
+	// If memory runs out, the kernel should end this process and not the parent.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	debug.SetMemoryLimit(memory)
+	debug.SetGCPercent(gcPercent)
+	// With a thread for each connection, the kernel does all the scheduling.
+	runtime.GOMAXPROCS(threads + 1)
+	if err := forEachThread(os.Getpid(), lowerPriority); err != nil {
+		return err
+	}
+	for {
+		socket, err := accept()
+		if socket == nil {
+			return err
+		}
+		go func() {
+			runtime.LockOSThread() // so that the thread's clock is the connection's
+			defer runtime.UnlockOSThread()
+			serve(socket)
+		}()
+	}
+}
+
+// accept returns nil when the parent has gone.
+func accept() (*os.File, error) {
+	rights := make([]byte, unix.CmsgSpace(4))
+	n, rightsLength, _, _, err := unix.Recvmsg(controlDescriptor, make([]byte, 1), rights, 0)
+	if err == unix.EINTR {
+		return accept()
+	} else if err != nil || n == 0 {
+		return nil, err
+	}
+	messages, err := unix.ParseSocketControlMessage(rights[:rightsLength])
+	if err != nil || len(messages) != 1 {
+		return nil, errors.Join(err, errors.New("the parent has sent no socket"))
+	}
+	descriptors, err := unix.ParseUnixRights(&messages[0])
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptors[0]), "parent"), nil
+}
+
+// forEachThread changes a setting of every thread of a process. Later threads inherit it.
+func forEachThread(pid int, change func(thread int)) error {
+	for done := make(map[int]bool); ; {
+		threads, err := procfs.AllThreads(pid)
+		threads = slices.DeleteFunc(threads, func(t procfs.Proc) bool { return done[t.PID] })
+		if len(threads) == 0 {
+			return err
+		}
+		for _, thread := range threads {
+			done[thread.PID] = true
+			change(thread.PID)
+		}
+	}
+}
+
+// lowerPriority gives a thread the policy SCHED_BATCH, under which it has its fair share of a core
+// but preempts nobody when it wakes. Its disk writes get the lowest ordinary class: not the idle one,
+// because the parent's fsync may have to wait for them. A sandbox may refuse either call, and the
+// child then still works.
+func lowerPriority(thread int) {
+	const ioPriorityOfThread, lowestBestEffort = 1, 2<<13 | 7
+	if inherited, err := unix.SchedGetAttr(thread, 0); err == nil {
+		_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: inherited.Nice}, 0)
+	}
+	_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, uintptr(thread), lowestBestEffort)
+}
+
+// ThreadTime returns how much CPU time the calling thread has had.
+func ThreadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+	return time.Duration(t.Nano())
+}

@@ -1,0 +1,22 @@
+//go:build !linux
+
+package child
+
+import (
+	"errors"
+	"io"
+	"time"
+)
+
+// A Process cannot exist here. See child_linux.go for what these functions do.
+type Process struct{}
+
+func Start([]string) (*Process, error)                 { return nil, errors.ErrUnsupported }
+func Serve(int64, int, func(io.ReadWriteCloser)) error { return errors.ErrUnsupported }
+func ThreadTime() time.Duration                        { return 0 }
+
+func (*Process) Dial() (io.ReadWriteCloser, error) { return nil, errors.ErrUnsupported }
+func (*Process) Confine(float64)                   {}
+func (*Process) Kill()                             {}
+func (*Process) Check() (time.Duration, bool)      { return 0, false }
+func (*Process) WantsCPU() bool                    { return false }

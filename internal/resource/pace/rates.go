@@ -1,0 +1,156 @@
+package pace
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ledgerline/internal/base/machine"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/resource/utilization"
+)
+
+const (
+	// The worker process gets at least the cores divided by leastWorkerDivisor. Beyond that it gets
+	// at most sparePart of those that the foreground leaves idle, which are measured at sparePeriod.
+	// Latency alone would find that limit only by passing it, again and again.
+	leastWorkerDivisor = 8
+	sparePart          = 0.6
+	sparePeriod        = 500 * time.Millisecond
+
+	// The other shares are in bytes a second. A small node's disk and network are not slower in
+	// proportion, so they rise with the cores only from baseCores on.
+	baseCores = 8
+	// A job's disk writes delay the Raft log's fsync, and their share follows only that signal.
+	leastDiskRate, initialDiskRate, mostDiskRate = 48e6, 160e6, 1e9
+	// The files that it copies between nodes delay every message on the same network.
+	leastCopyRate, initialCopyRate, mostCopyRate = 56e6, 80e6, 1e9
+	// Deleting a file delays an fsync too, if the file system discards its blocks. It is charged as
+	// writing its size divided by deletionDivisor.
+	deletionDivisor = 8
+)
+
+var (
+	workerShareGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_pace_worker_share_cores", Help: "Cores that a build's worker process may use now."})
+	diskShareGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_pace_disk_bytes_per_second", Help: "How fast builds may write to disk now."})
+	copyShareGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_pace_copy_bytes_per_second", Help: "How fast builds may copy files to this node now."})
+)
+
+// A rate is the share of a resource that is charged after it has been used. Governor.mu guards it.
+type rate struct {
+	control *controller
+	share   float64 // units a second; it may be infinite
+	used    float64 // units since the last tick
+	next    virtualClock
+}
+
+func newWorkerCPURate(cores float64) rate {
+	least := max(cores/leastWorkerDivisor, smallestMinShare)
+	return rate{control: newControllerWithin(least, least, least), share: cores}
+}
+
+// A spareMeter measures the cores that the foreground leaves to the worker process. Those that the
+// workers of other nodes use count as taken, so that several do not all claim the same ones.
+type spareMeter struct {
+	utilization.Meter
+	since      time.Time
+	workerTime time.Duration // the governor's, at that time
+}
+
+// measureSpare bounds the worker process's share by the spare cores. A job starts at that bound.
+func (g *Governor) measureSpare(m *spareMeter) {
+	elapsed := time.Since(m.since)
+	if elapsed < sparePeriod || !g.hasForeground.Load() {
+		return
+	}
+	cores := float64(machine.Current().Cores())
+	idle := (1 - m.Read()) * cores // this reads a file, so g.mu is not held
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.workerCPU.control.bound(sparePart * min(cores, idle+float64(g.workerTime-m.workerTime)/float64(elapsed)))
+	m.since, m.workerTime = time.Now(), g.workerTime
+}
+
+func newDiskRate(cores float64) rate {
+	return newByteRate(cores, leastDiskRate, initialDiskRate, mostDiskRate)
+}
+
+func newCopyRate(cores float64) rate {
+	return newByteRate(cores, leastCopyRate, initialCopyRate, mostCopyRate)
+}
+
+func newByteRate(cores, least, initial, most float64) rate {
+	scale := max(1, cores/baseCores)
+	return rate{control: newControllerWithin(least*scale, initial*scale, most*scale), share: most * scale}
+}
+
+// stepRates needs g.mu.
+func (g *Governor) stepRates(signals reading, period time.Duration) {
+	g.workerCPU.step(signals, period)
+	g.copies.step(signals, period)
+	syncs := reading{building: signals.building, requested: g.workerCPU.control.idle == 0}
+	syncs.latencies[syncSignal] = signals.latencies[syncSignal]
+	g.disk.step(syncs, period)
+	workerShareGauge.Set(min(g.workerCPU.share, g.workerCPU.control.most))
+	diskShareGauge.Set(min(g.disk.share, g.disk.control.most))
+	copyShareGauge.Set(min(g.copies.share, g.copies.control.most))
+}
+
+func (r *rate) step(signals reading, period time.Duration) {
+	signals.used, r.used = r.used/period.Seconds(), 0
+	r.share = r.control.step(&signals)
+}
+
+// charge returns how long the user of some units must wait.
+func (r *rate) charge(now time.Time, units float64) time.Duration {
+	if units == 0 {
+		return 0
+	}
+	r.used += units
+	return r.next.add(now, time.Duration(units/r.share*float64(time.Second)), 1)
+}
+
+// Use is work that a job has caused outside its goroutine's time slices.
+type Use struct {
+	CPU       time.Duration // of the node's own process
+	WorkerCPU time.Duration // of the worker process
+	Written   int64         // bytes, to disk
+	Copied    int64         // bytes of files, from another node
+}
+
+// Account charges a job's work, and waits until the worker may cause more. At full pace it does not wait.
+func (w *Worker) Account(use Use, full bool) {
+	g, now := w.governor, time.Now()
+	var wait time.Duration
+	if use.CPU > 0 && !full {
+		wait, _ = g.charge(now, use.CPU, pacedJob, false)
+	}
+	g.mu.Lock()
+	g.workerTime, g.building = g.workerTime+use.WorkerCPU, true
+	if !full {
+		wait = max(wait, g.workerCPU.charge(now, use.WorkerCPU.Seconds()), g.disk.charge(now, float64(use.Written)), g.copies.charge(now, float64(use.Copied)))
+	}
+	g.mu.Unlock()
+	if wait > 0 {
+		time.Sleep(wait)
+		w.throttled += wait
+	}
+}
+
+// AccountDeletion charges the deletion of a file, and waits until the next may follow.
+func (g *Governor) AccountDeletion(bytes int64) {
+	g.mu.Lock()
+	wait := g.disk.charge(time.Now(), float64(bytes/deletionDivisor))
+	g.mu.Unlock()
+	time.Sleep(wait)
+}
+
+// WorkerShare returns how many cores the worker process may use now. It may be infinite.
+func (g *Governor) WorkerShare() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.workerCPU.share
+}

@@ -1,0 +1,71 @@
+package tuning
+
+import (
+	"os"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Only the heap's first half gets huge pages, within these bounds. Go fills its
+// heap from the bottom, and spaceCollections keeps the traffic's garbage about that small.
+// A small node has none: it must give memory back in smaller pieces.
+const minHugeBytes, maxHugeBytes = 512 << 20, 2 << 30
+
+// The first idleBytes of the heap keep small pages, so that an idle node stays small.
+const idleBytes = 28 << 20
+
+// useHugePages asks for huge pages under a heap with the given limit. Many
+// kernels give them only when asked, and Go does not ask. With small pages most
+// touches of the heap also miss the TLB, which is costly in a virtual machine.
+//
+// The advice belongs to addresses, and Go never gives those up. So it is enough
+// to grow the heap once, by an object that is never touched and takes no memory.
+// It is only a hint, so errors are ignored.
+func useHugePages(heapLimit int64) {
+	if bytes := min(heapLimit/2, maxHugeBytes); bytes >= minHugeBytes {
+		_ = unix.Madvise(make([]byte, bytes)[idleBytes:], unix.MADV_HUGEPAGE)
+		debug.FreeOSMemory()
+	}
+}
+
+// timeSlice is how long one of our threads may keep a core that another wants.
+// Linux's default is about 3 ms. A request is handed from thread to thread
+// several times, and each time may wait out the slice of a backfill or a
+// compaction, in this process or in another node's on the same machine.
+const timeSlice = 200 * time.Microsecond
+
+// shortenTimeSlices asks for that slice for every thread; later ones inherit it.
+// It is only a hint, which kernels before 6.12 ignore, so errors are too.
+func shortenTimeSlices() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if attributes, err := unix.SchedGetAttr(id, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+			attributes.Runtime = uint64(timeSlice)
+			_ = unix.SchedSetAttr(id, attributes, 0)
+		}
+	}
+}
+
+// timerSlack is how late the kernel may end a thread's sleep. Its default is 50 µs.
+//
+// Go's runtime takes two short naps: its monitor for 20 µs at a time whenever a
+// system call blocks, as the log's fsync always does, and an idle thread for 3 µs
+// before it takes another's goroutine. Each costs a busy node two trips through
+// the kernel's scheduler. And while the idle thread naps, no other is woken.
+// Nothing of ours sleeps for less than a millisecond but the commit wait, whose
+// timer has no slack.
+const timerSlack = 500 * time.Microsecond
+
+// raiseTimerSlack gives this thread that slack, and reports whether it had less.
+// Only root may change another thread's, but a thread inherits its creator's.
+func raiseTimerSlack() bool {
+	enough := func() bool {
+		slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+		return err == nil && time.Duration(slack) >= timerSlack
+	}
+	return !enough() && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil && enough()
+}

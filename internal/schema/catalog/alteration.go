@@ -1,0 +1,232 @@
+package catalog
+
+import (
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// An Alteration is an ALTER TABLE that has to visit every row before it can take effect.
+//
+// Apart from giving rows their volatile defaults, all its work is done by building hidden indexes on
+// the table as it is, so it needs no states of its own:
+//
+//   - A new UNIQUE constraint is an index.
+//   - A new CHECK or NOT NULL is an index that has no entries, and that cannot be built
+//     if a row violates it (Index.Asserts).
+//   - A rewritten table is an index whose entries are the new rows, and one for each
+//     secondary index that changes with them.
+//
+// When all are built, Target is installed like any other Change.
+type Alteration struct {
+	Target      *Table
+	Conversions []Conversion   `json:",omitempty"`
+	Defaults    []Conversion   `json:",omitempty"` // the volatile defaults of Target's new columns, with the statement's time and time zone
+	Asserts     []Check        `json:",omitempty"` // what Target requires of its rows, and is not known to hold
+	References  []base.IndexID `json:",omitempty"` // the foreign keys of Target that are not known to hold
+	// Gate is set once writes are to take notice of the foreign keys that Target adds. See Reference.
+	Gate base.IndexID `json:",omitzero"`
+}
+
+// A Conversion gives a column of a rewritten row its value, computed from the old row.
+type Conversion struct {
+	Slot  int
+	Value *expr.Expr
+}
+
+// Rewrites reports whether the rows of t move to a new primary index.
+func (a *Alteration) Rewrites(t *Table) bool { return a.Target.Primary().ID != t.Primary().ID }
+
+// Rekeys reports whether the rows of t get new primary keys, or move to other shards. Either changes the entries of every index.
+func (a *Alteration) Rekeys(t *Table) bool {
+	from, to := t.Primary(), a.Target.Primary()
+	return !slices.Equal(from.Routing, to.Routing) || from.BucketWidth != to.BucketWidth || !slices.EqualFunc(from.Keys, to.Keys, func(old, key Key) bool {
+		return old.Expr.Index == key.Expr.Index && !a.Converts(key.Expr.Index)
+	})
+}
+
+// Converts reports whether a column gets new values.
+func (a *Alteration) Converts(slot int) bool {
+	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot })
+}
+
+// Fills reports whether each row of t must be given a volatile default.
+func (a *Alteration) Fills(t *Table) bool {
+	return slices.ContainsFunc(a.Target.Columns[len(t.Columns):], func(c Column) bool { return c.Filled })
+}
+
+// Scans reports whether there is anything to do to the rows of t.
+func (a *Alteration) Scans(t *Table) bool {
+	return a.Fills(t) || len(a.Builds(t, 0)) > 0 || len(a.References) > 0
+}
+
+// Fold fixes the statement's time and time zone in the expressions, so that any node can evaluate them.
+// t is the table as it was.
+func (a *Alteration) Fold(env *expr.Env, t *Table) (err error) {
+	for slot := len(t.Columns); slot < len(a.Target.Columns) && err == nil; slot++ {
+		if column := &a.Target.Columns[slot]; column.Filled && column.Default != nil {
+			a.Defaults = append(a.Defaults, Conversion{Slot: slot})
+			a.Defaults[len(a.Defaults)-1].Value, err = column.Default.Fold(env)
+		}
+	}
+	for i := 0; i < len(a.Conversions) && err == nil; i++ {
+		a.Conversions[i].Value, err = a.Conversions[i].Value.Fold(env)
+	}
+	for i := 0; i < len(a.Asserts) && err == nil; i++ {
+		a.Asserts[i].Expr, err = a.Asserts[i].Expr.Fold(env)
+	}
+	return err
+}
+
+// MakeOnline readies the alteration of t for a job, or returns why none can carry it out.
+func (a *Alteration) MakeOnline(t *Table) error {
+	if a.Rewrites(t) && len(a.References) > 0 {
+		return pgerr.Unsupported("validating a foreign key in a statement that rewrites a table with rows").WithHint("Use two statements.")
+	}
+	// A write finds a row's new entries by converting it again, so that must always give the same values.
+	// A volatile one is therefore first stored in the row, as the default of a column that nobody sees.
+	for i, c := range a.Conversions {
+		if c.Value.Volatility() != expr.Volatile {
+			continue
+		}
+		if len(c.Value.Columns()) > 0 {
+			return pgerr.Unsupported("a USING expression that is volatile and reads a column, on a table that has rows,")
+		}
+		slot := len(a.Target.Columns)
+		a.Target.Columns = append(a.Target.Columns, Column{Type: c.Value.Type, Missing: expr.NewConst(datum.Null, c.Value.Type)})
+		a.Target.DropColumn(slot)
+		a.Target.Columns[slot].Default, a.Target.Columns[slot].Filled = c.Value, true
+		a.Conversions[i].Value = expr.NewColumn(slot, c.Value.Type)
+	}
+	return a.Target.CheckColumns()
+}
+
+// Begin returns t as it is while a job carries the alteration out.
+func (a *Alteration) Begin(t *Table) *Table {
+	t = t.Clone()
+	t.Alteration = a
+	return t
+}
+
+// withGate returns t with another Gate in its Alteration.
+func (t *Table) withGate(gate base.IndexID) *Table {
+	a := *t.Alteration
+	a.Gate = gate
+	return a.Begin(t)
+}
+
+// BeginValidation has writes take notice of the foreign keys that a table's Alteration adds. A key that
+// the table has already, as NOT VALID, needs no gate: it refuses writes.
+func (e *Edit) BeginValidation(id TableID) {
+	t, gate := e.next.tables[id], base.IndexID(0)
+	for _, key := range t.Alteration.References {
+		if t.ForeignKey(key) == nil {
+			gate = key
+		}
+	}
+	e.Put(t.withGate(gate))
+}
+
+// Builds returns the hidden indexes to build on t, in order. spare is an id for one that Target will not keep.
+func (a *Alteration) Builds(t *Table, spare base.IndexID) (builds []*Index) {
+	add := func(ix Index) {
+		ix.Hidden, ix.ForTarget, ix.State, ix.Published, ix.ReadableAt, ix.Round = true, true, Absent, false, 0, 0
+		builds = append(builds, &ix)
+	}
+	if primary := a.Target.Primary(); a.Rekeys(t) && primary.Constraint {
+		// Two rows with one new key would be one entry in the new primary index, so that cannot
+		// find them. An ordinary unique index must do so first.
+		add(Index{ID: spare, Name: primary.Name, Keys: primary.Keys, Routing: primary.Routing, Unique: true})
+	}
+	for _, ix := range a.Target.Indexes {
+		if t.Index(ix.ID) == nil {
+			add(*ix)
+			builds[len(builds)-1].Unique = ix.Unique && !ix.Primary
+		}
+	}
+	if len(a.Asserts) == 0 {
+		return builds
+	}
+	if len(builds) == 0 {
+		add(*EmptyIndex(spare))
+	}
+	builds[0].Asserts = a.Asserts
+	return builds
+}
+
+// EmptyIndex returns an index that no row is in.
+func EmptyIndex(id base.IndexID) *Index {
+	never := expr.NewConst(datum.NewBool(false), datum.Bool.Type())
+	return &Index{ID: id, Keys: []Key{{Expr: never}}, Routing: []int{0}, Predicate: never}
+}
+
+// Convert turns a row of the table, with the target's new columns, into a row of the target.
+func (a *Alteration) Convert(env *expr.Env, dst, row []datum.Datum) (err error) {
+	copy(dst, row)
+	for _, c := range a.Conversions {
+		if dst[c.Slot], err = c.Value.Eval(env, row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A Rewrite is what an open transaction needs to convert the rows that it wrote before an Alteration.
+type Rewrite struct {
+	From        base.IndexID   // the old primary index; 0 if the rows have new keys, or volatile values
+	Snapshot    base.Timestamp // at which they were copied
+	Conversions []Conversion   `json:",omitempty"`
+	Missing     []*expr.Expr   `json:",omitempty"` // for each conversion, its column's before
+}
+
+// Result returns the definition that takes the place of t, once a job has done all the alteration's work.
+// snapshot is that of the new primary index's backfill, if there is one.
+func (a *Alteration) Result(t *Table, snapshot base.Timestamp) *Table {
+	result := a.Target.Clone()
+	if !a.Rewrites(t) {
+		return result
+	}
+	result.Rewritten = new(Rewrite)
+	followable := !a.Rekeys(t)
+	for slot, column := range result.Columns {
+		if column.Dropped && column.Filled { // see MakeOnline
+			result.DropColumn(slot)
+			followable = false
+		}
+	}
+	if followable {
+		result.Rewritten = &Rewrite{From: t.Primary().ID, Snapshot: snapshot, Conversions: a.Conversions}
+		for _, c := range a.Conversions {
+			result.Rewritten.Missing = append(result.Rewritten.Missing, t.Columns[c.Slot].Missing)
+		}
+	}
+	return result
+}
+
+// BeforeRewrite returns a definition by which to decode the rows that t had before it was Rewritten.
+func (t *Table) BeforeRewrite() *Table {
+	old := t.Clone()
+	old.Alteration, old.Indexes = nil, old.Indexes[:1]
+	for i, c := range t.Rewritten.Conversions {
+		old.Columns[c.Slot].Missing = t.Rewritten.Missing[i]
+	}
+	return old
+}
+
+// abandonAlteration ends a failed Alteration. If rows may have been given values for its new columns,
+// those stay as dropped columns, so that a column which is added later does not inherit the values.
+func (t *Table) abandonAlteration(garbage *Garbage) {
+	a := t.Alteration
+	t.Alteration = nil
+	garbage.AddLost(&Table{Columns: a.Target.Columns}, t)
+	if !a.Fills(t) {
+		return
+	}
+	for _, column := range a.Target.Columns[len(t.Columns):] {
+		t.Columns = append(t.Columns, column)
+		t.DropColumn(len(t.Columns) - 1)
+	}
+}

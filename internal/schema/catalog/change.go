@@ -1,0 +1,341 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/expr"
+)
+
+// A Change is what a transaction's DDL does to one object.
+//
+// Most changes are safe beside the definition that they replace, and are installed in one version
+// while statements go on:
+//
+//   - A node that does not know of a column keeps its values when it updates a row.
+//   - What a node may rely on is given up in F1's steps. A dropped index becomes hidden and
+//     write-only. NOT NULL, or the range of an integer, stays as a check in the state Dropping.
+//     Retire takes both further down.
+//
+// The others need their table Offline. Schema.Changes says which.
+type Change struct {
+	ID    TableID
+	Base  uint64 `json:",omitzero"`  // the fingerprint of the definition that it replaces; 0 if there is none
+	New   *Table `json:",omitempty"` // nil if the object is dropped or only touched
+	Touch bool   `json:",omitzero"`
+	Needs Needs  `json:",omitzero"`
+}
+
+// Interrupts reports whether the change makes statements wait on a table that keeps its rows.
+func (c Change) Interrupts(s *Schema) bool {
+	old := s.tables[c.ID]
+	return c.Needs != 0 && (c.Touch || c.New != nil && old != nil && old.IsTable() && old.Primary().ID == c.New.Primary().ID)
+}
+
+// Fingerprint returns a hash of a definition, or 0 for nil.
+func (t *Table) Fingerprint() uint64 {
+	if t == nil {
+		return 0
+	}
+	value, _ := json.Marshal(t) // it was decoded from JSON
+	return xxhash.Sum64(value) | 1
+}
+
+// Changes returns the differences between a private schema and its published one, such that a name
+// is given up no later than it is taken. wrote says whether the transaction has written a table.
+func (s *Schema) Changes(wrote func(TableID) bool) (changes []Change) {
+	for _, id := range slices.Sorted(maps.Keys(s.drafted)) {
+		old, t := s.published.tables[id], s.tables[id]
+		c := Change{ID: id, Base: old.Fingerprint(), New: t, Needs: s.drafted[id]}
+		switch {
+		case old == nil && t == nil:
+			continue
+		case old == nil:
+			c.Needs = 0
+		case old == t:
+			c.New, c.Touch = nil, true
+		case t == nil, c.Needs&MustBeEmpty != 0, s.passesName(old, t), old.IsTable() && !safeTogether(old, t, wrote(id)):
+			c.Needs |= Offline
+		}
+		changes = append(changes, c)
+	}
+	rank := func(c Change) int {
+		switch {
+		case c.New == nil && !c.Touch:
+			return 0
+		case c.Needs&Offline != 0:
+			return 1
+		case c.Base == 0 && !c.New.IsTable(): // such as an enum, which a table that stays online may come to use
+			return 2
+		case c.Base == 0:
+			return 4
+		}
+		return 3
+	}
+	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(rank(a), rank(b)) })
+	return changes
+}
+
+// passesName reports whether the name of an object or of one of its columns now means another. Two
+// nodes would then give different answers to one statement.
+func (s *Schema) passesName(old, t *Table) bool {
+	if heir := s.Object(old.Name); heir != nil && heir.ID != old.ID {
+		return true
+	}
+	for slot, column := range old.Columns {
+		if heir, ok := t.Column(column.Name); ok && heir != slot {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckNamesOf returns 40001 if a name that an earlier schema gave to an object or a column now means another.
+func (s *Schema) CheckNamesOf(earlier *Schema) error {
+	for _, id := range slices.Sorted(maps.Keys(earlier.tables)) {
+		if old, t := earlier.tables[id], s.tables[id]; old != t && s.passesName(old, cmp.Or(t, old)) {
+			return ErrConflict(old.Name)
+		}
+	}
+	return nil
+}
+
+// safeTogether reports whether nodes can serve a table under either definition. The rows of the
+// transaction itself commit while every node has the old one, so they must be right under that.
+func safeTogether(old, t *Table, wrote bool) bool {
+	if old.Primary().ID != t.Primary().ID {
+		return false
+	}
+	lostIndex := slices.ContainsFunc(old.Indexes, func(ix *Index) bool { return !ix.Hidden && t.Index(ix.ID) == nil })
+	return !wrote || !lostIndex && len(relaxedChecks(old, t)) == 0
+}
+
+// relaxedChecks returns the checks that hold a table to what statements under the old definition assume of its columns.
+func relaxedChecks(old, t *Table) (checks []Check) {
+	for slot, was := range old.Columns {
+		column := t.Columns[slot]
+		if was.NotNull && !column.NotNull && !column.Dropped {
+			checks = append(checks, t.NotNullCheck(slot))
+		}
+		if was.Type.Elem().IsInteger() && was.Type != column.Type {
+			// The cast fails, as an assignment did, if the value is out of range.
+			value := expr.NewColumn(slot, column.Type)
+			narrowed := &expr.Expr{Op: expr.Cast, Type: was.Type, Args: []*expr.Expr{value}}
+			checks = append(checks, Check{Expr: expr.NewCompare(expr.Equal, narrowed, value)})
+		}
+	}
+	for i := range checks {
+		checks[i].State = Dropping
+	}
+	return checks
+}
+
+// A Reservation keeps other schema changes off some objects and names, from the version before a
+// job installs its Changes until it has done so or given up.
+type Reservation struct {
+	Job   int64
+	Needs map[TableID]Needs
+	Names []string `json:",omitempty"` // that the changes will take
+}
+
+// maxReserved bounds the objects and names of all reservations, which are stored in one key.
+const maxReserved = 6000
+
+// Offline reports whether statements on a table must wait for a later version.
+func (s *Schema) Offline(t *Table) bool { return t.Offline || s.needs(t.ID)&Offline != 0 }
+
+// Protected reports whether a commit that removes a unique key of a table must wait for a later version.
+func (s *Schema) Protected(id TableID) bool { return s.needs(id)&Protected != 0 }
+
+func (s *Schema) needs(id TableID) (needs Needs) {
+	for i := range s.reservations {
+		needs |= s.reservations[i].Needs[id]
+	}
+	return needs
+}
+
+// Reserved reports whether any of the objects or names is reserved.
+func (s *Schema) Reserved(ids []TableID, names []string) bool {
+	return slices.ContainsFunc(s.reservations, func(r Reservation) bool {
+		return slices.ContainsFunc(ids, func(id TableID) bool { _, found := r.Needs[id]; return found }) ||
+			slices.ContainsFunc(names, func(name string) bool { return slices.Contains(r.Names, name) })
+	})
+}
+
+// HasReservation reports whether a job has a reservation.
+func (s *Schema) HasReservation(job int64) bool {
+	return slices.ContainsFunc(s.reservations, func(r Reservation) bool { return r.Job == job })
+}
+
+// Reservers returns the jobs that have reservations.
+func (s *Schema) Reservers() (jobs []int64) {
+	for _, r := range s.reservations {
+		jobs = append(jobs, r.Job)
+	}
+	return jobs
+}
+
+// Admit returns the reservation that some changes need, or why they cannot be installed on s. That
+// is ErrBusy if another job's reservation is in the way.
+func (s *Schema) Admit(job int64, changes []Change, roles []RoleChange) (Reservation, error) {
+	r := Reservation{Job: job, Needs: map[TableID]Needs{}}
+	for _, c := range changes {
+		r.Needs[c.ID] = c.Needs
+		if c.New != nil {
+			r.Names = append(r.Names, slices.DeleteFunc(c.New.Names(), func(name string) bool { return s.byName[name] != nil && s.byName[name].ID == c.ID })...)
+		}
+	}
+	if len(roles) > 0 {
+		r.Names = append(r.Names, AllRoles)
+	}
+	size := len(r.Needs) + len(r.Names)
+	if size > maxReserved {
+		return r, pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can change at most %d objects and names", maxReserved)
+	}
+	for _, other := range s.reservations {
+		size += len(other.Needs) + len(other.Names)
+	}
+	if size > maxReserved || s.Reserved(slices.Collect(maps.Keys(r.Needs)), r.Names) {
+		return r, ErrBusy
+	}
+	return r, s.checkChanges(changes, roles)
+}
+
+// checkChanges tries the changes on a copy of s.
+func (s *Schema) checkChanges(changes []Change, roles []RoleChange) error {
+	trial, grows := s.successor(), false
+	for _, c := range changes {
+		if old := s.tables[c.ID]; old.Fingerprint() != c.Base {
+			return ErrConflict(cmp.Or(old, c.New, &Table{Name: "a dropped object"}).Name)
+		}
+		if !c.Touch {
+			trial.remove(c.ID)
+		}
+	}
+	for _, c := range changes {
+		if c.New != nil {
+			if err := trial.CheckFree(c.New.Names()...); err != nil {
+				return err
+			}
+			trial.put(c.New)
+			trial.sizes[c.ID] = c.New.encodedSize()
+			grows = grows || trial.sizes[c.ID] > s.sizes[c.ID]
+		}
+	}
+	if err := trial.changeRoles(roles); err != nil || !grows {
+		return err
+	}
+	return trial.checkTotals()
+}
+
+// Reserve adds a reservation that Admit has returned.
+func (e *Edit) Reserve(r Reservation) {
+	e.next.reservations, e.head = append(slices.Clip(e.next.reservations), r), true
+}
+
+// Release removes a job's reservation, if it has one.
+func (e *Edit) Release(job int64) {
+	e.next.release(job)
+	e.head = true
+}
+
+func (s *Schema) release(job int64) {
+	s.reservations = slices.DeleteFunc(slices.Clone(s.reservations), func(r Reservation) bool { return r.Job == job })
+}
+
+// Garbage lists what the catalog no longer refers to, and is to be deleted from the shards and from etcd.
+type Garbage struct {
+	Indexes   []base.IndexID
+	Sequences []SequenceID `json:",omitempty"`
+}
+
+// AddLost adds what one definition has and another lacks. Either may be nil.
+func (g *Garbage) AddLost(from, to *Table) {
+	from, to = cmp.Or(from, new(Table)), cmp.Or(to, new(Table))
+	for _, ix := range from.Indexes {
+		if to.Index(ix.ID) == nil {
+			g.Indexes = append(g.Indexes, ix.ID)
+		}
+	}
+	if a := from.Alteration; a != nil && a.Gate != 0 && (to.Alteration == nil || to.Alteration.Gate == 0) {
+		g.Indexes = append(g.Indexes, a.Gate)
+	}
+	kept := to.SequenceIDs()
+	g.Sequences = append(g.Sequences, slices.DeleteFunc(from.SequenceIDs(), func(id SequenceID) bool { return slices.Contains(kept, id) })...)
+}
+
+// Install makes a change that Admit has accepted. now is above every snapshot that has seen an offline table.
+func (e *Edit) Install(c Change, now base.Timestamp, garbage *Garbage) {
+	old := e.next.tables[c.ID]
+	if c.New == nil && !c.Touch {
+		garbage.AddLost(old, nil)
+		e.RemoveTable(c.ID, now)
+		return
+	}
+	t := cmp.Or(c.New, old).Clone()
+	switch {
+	case old == nil && t.IsTable():
+		t.ChangeIndex(t.Primary().ID, func(ix *Index) { ix.ReadableAt = e.next.nameFreeSince(t.Name) })
+	case old != nil:
+		t.Revision = old.Revision + 1
+		t.succeed(old, c.Needs&Offline != 0, now)
+	}
+	garbage.AddLost(old, t)
+	e.Put(t)
+}
+
+// succeed adds to a table's new definition what it must keep of the old one.
+func (t *Table) succeed(old *Table, offline bool, now base.Timestamp) {
+	for _, ix := range t.Indexes {
+		readableAt := now
+		if built := old.Index(ix.ID); built != nil {
+			readableAt = max(built.ReadableAt, ix.ReadableAt)
+		}
+		t.ChangeIndex(ix.ID, func(ix *Index) { ix.ReadableAt = readableAt })
+	}
+	if offline || !t.IsTable() {
+		return
+	}
+	for _, ix := range old.Indexes {
+		if t.Index(ix.ID) == nil && !ix.Hidden {
+			dropped := *ix
+			dropped.Hidden, dropped.Constraint, dropped.State = true, false, ix.State.Down()
+			t.Indexes = append(t.Indexes, &dropped)
+		}
+	}
+	t.Checks = append(t.Checks, relaxedChecks(old, t)...)
+}
+
+// IsRetiring reports whether Retire has anything left to do.
+func (t *Table) IsRetiring() bool {
+	return t.Alteration != nil || len(t.ConstraintsIn(Dropping)) > 0 || slices.ContainsFunc(t.Indexes, func(ix *Index) bool { return ix.Hidden })
+}
+
+// Retire moves a table's hidden indexes and Dropping checks one state toward absent. With the last
+// of the indexes goes its Alteration, if that has failed.
+func (e *Edit) Retire(id TableID, garbage *Garbage) {
+	old := e.next.tables[id]
+	t := old.Clone()
+	if t.Alteration != nil {
+		t = t.withGate(0)
+	}
+	t.Checks = slices.DeleteFunc(t.Checks, func(check Check) bool { return check.State == Dropping })
+	for _, ix := range old.Indexes {
+		if ix.Hidden && ix.State.Down() == Absent {
+			t.RemoveIndex(ix.ID)
+		} else if ix.Hidden {
+			t.ChangeIndex(ix.ID, func(ix *Index) { ix.State = ix.State.Down() })
+		}
+	}
+	if t.Alteration != nil && !slices.ContainsFunc(t.Indexes, func(ix *Index) bool { return ix.Hidden }) {
+		t.abandonAlteration(garbage)
+	}
+	garbage.AddLost(old, t)
+	e.Put(t)
+}

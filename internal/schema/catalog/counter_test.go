@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"context"
+	"testing"
+
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/controltest"
+)
+
+func TestCounters(t *testing.T) {
+	plane := controltest.Start(t).Join(control.Config{})
+	version := wire.First
+	node := func() *Sequences {
+		s := NewSequences(plane)
+		s.version = func() wire.Version { return version }
+		return s
+	}
+	a, b := node(), node()
+	draw := func(from *Sequences, sequence *Sequence, want int64) {
+		t.Helper()
+		if got, err := from.Next(t.Context(), sequence); got != want || err != nil {
+			t.Fatalf("drew %d, %v; want %d", got, err, want)
+		}
+	}
+	set := func(from *Sequences, sequence *Sequence, value int64, wantOthers bool) {
+		t.Helper()
+		others := false
+		err := from.Set(t.Context(), sequence, value, true, func(v Setval) (err error) {
+			others = true
+			_, err = plane.Do(t.Context(), v.write())
+			return err
+		})
+		if others != wantOthers || err != nil {
+			t.Fatalf("setval gave %v, %v", others, err)
+		}
+	}
+
+	// A node of version 2 must be able to read the counter, and to go on from it.
+	old := &Sequence{ID: 1, Start: 10, Increment: 5}
+	draw(a, old, 10)
+	draw(b, old, 10+5*minBlock)
+	if reply, err := plane.Get(t.Context(), old.ID.key()); err != nil || string(reply.Kvs[0].Value) != "64" {
+		t.Fatalf("the counter is %v, %v", reply, err)
+	}
+	version = wire.V3
+	draw(node(), old, 10+2*5*minBlock)
+
+	// The version that follows a setval ends the blocks of that sequence, and of no other.
+	other := &Sequence{ID: 2, Start: 1, Increment: 1}
+	draw(b, other, 1)
+	set(a, old, 1000, true)
+	edit := Empty().Edit()
+	edit.Setval(&Setval{Sequence: old.ID})
+	b.Observe(edit.Schema())
+	draw(b, old, 1005)
+	draw(b, other, 2)
+
+	// A setval whose version is not published has no effect on any node.
+	if err := a.Set(t.Context(), old, 10, true, func(Setval) error { return context.Canceled }); err == nil {
+		t.Error("setval succeeded without its version")
+	}
+	draw(b, old, 1010)
+	if got, err := a.Next(t.Context(), old); got <= 1010 || err != nil {
+		t.Errorf("drew %d, %v", got, err)
+	}
+
+	// A node that is the only one to have drawn needs no version.
+	set(b, other, 7, false)
+	draw(b, other, 8)
+	set(a, other, 7, true)
+
+	// One node does not take all of a few values.
+	few := &Sequence{ID: 3, Start: 1, Increment: 1, Max: new(int64(3)), Cycle: true}
+	for i, from := range []*Sequences{a, b, a, b} {
+		draw(from, few, int64(i%3+1))
+	}
+}

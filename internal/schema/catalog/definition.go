@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+var serialNames = map[datum.Kind]string{datum.Int2: "smallserial", datum.Int4: "serial", datum.Int8: "bigserial"}
+
+// Definition returns the CREATE TABLE that makes t again, with its valid constraints but not its other indexes.
+func (t *Table) Definition() string {
+	var parts []string
+	for _, column := range t.Columns {
+		if !column.Hidden {
+			parts = append(parts, column.definition())
+		}
+	}
+	for _, ix := range t.Indexes {
+		if ix.Constraint && ix.State.Reads() {
+			parts = append(parts, ix.constraintDefinition(t))
+		}
+	}
+	for _, check := range t.Checks {
+		if check.State == Valid {
+			parts = append(parts, "CONSTRAINT "+expr.QuoteIdentifier(check.Name)+" "+check.Definition(t))
+		}
+	}
+	return fmt.Sprintf("CREATE TABLE public.%s (\n    %s\n)", expr.QuoteIdentifier(t.Name), strings.Join(parts, ",\n    "))
+}
+
+func (column Column) definition() string {
+	name := expr.QuoteIdentifier(column.Name)
+	text := name + " " + column.Type.String()
+	switch {
+	case column.Identity != NoIdentity:
+		when := map[Identity]string{IdentityByDefault: "BY DEFAULT", IdentityAlways: "ALWAYS"}[column.Identity]
+		options := column.Sequence.ofColumn(column.Type).Options()
+		if column.Sequence.Name != "" {
+			options = "SEQUENCE NAME " + expr.QuoteIdentifier(column.Sequence.Name) + " " + options
+		}
+		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (%s)", text, when, options)
+	case column.Sequence != nil:
+		return name + " " + serialNames[column.Type.Kind]
+	case column.Default != nil:
+		text += " DEFAULT (" + column.Default.SQL(nil) + ")"
+	}
+	if column.NotNull {
+		text += " NOT NULL"
+	}
+	return text
+}
+
+func (ix *Index) constraintDefinition(t *Table) string {
+	kind := "UNIQUE"
+	if ix.Primary {
+		kind = "PRIMARY KEY"
+	}
+	return "CONSTRAINT " + expr.QuoteIdentifier(ix.Name) + " " + kind + " " + ix.keysDefinition(t)
+}
+
+// Keyword returns what statements call an object of t's kind.
+func (t *Table) Keyword() string {
+	switch {
+	case t.Materialized != nil:
+		return "MATERIALIZED VIEW"
+	case t.View != nil:
+		return "VIEW"
+	case t.Enum != nil:
+		return "TYPE"
+	case t.Sequence != nil:
+		return "SEQUENCE"
+	}
+	return "TABLE"
+}
+
+// Comments returns the COMMENT statements for an object and its parts.
+func (s *Schema) Comments(t *Table) (statements []string) {
+	name := "public." + expr.QuoteIdentifier(t.Name)
+	add := func(object, comment string) {
+		if comment != "" {
+			statements = append(statements, "COMMENT ON "+object+" IS '"+strings.ReplaceAll(comment, "'", "''")+"'")
+		}
+	}
+	add(t.Keyword()+" "+name, t.Comment)
+	for found := range s.sequencesOf(t) {
+		add("SEQUENCE public."+expr.QuoteIdentifier(found.Name), found.Comment)
+	}
+	for _, column := range t.Columns {
+		if !column.Hidden {
+			add("COLUMN "+name+"."+expr.QuoteIdentifier(column.Name), column.Comment)
+		}
+	}
+	for _, ix := range t.Indexes {
+		if ix.State.Reads() && (ix.Constraint || !ix.Primary) {
+			add("INDEX public."+expr.QuoteIdentifier(ix.Name), ix.Comment)
+			add("CONSTRAINT "+expr.QuoteIdentifier(ix.Name)+" ON "+name, ix.ConstraintComment)
+		}
+	}
+	for _, c := range t.constraints() {
+		if c.State.Public() {
+			add("CONSTRAINT "+expr.QuoteIdentifier(*c.Name)+" ON "+name, *c.Comment)
+		}
+	}
+	return statements
+}
+
+// IsSerial reports whether the word serial says all that there is to say about a column's sequence.
+func (t *Table) IsSerial(slot int) bool {
+	column, never := t.Columns[slot], func(string) bool { return false }
+	sequence, plain := t.sequenceAt(slot, never), Sequence{Start: 1, Increment: 1, Kind: column.Type.Kind}
+	return column.NotNull && column.Type.IsInteger() && sequence.Type() == column.Type &&
+		sequence.Name == chooseName(t.Name+"_"+column.Name, "seq", never) && sequence.Options() == plain.Options()
+}

@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/value/datum"
+)
+
+// A backup has only what ledgerline.definitions prints. So whoever adds something to the catalog
+// must print it there (see Table.Definition and sql/system/backup.go), or else decide that a
+// restored cluster does not need it, and then list it here.
+func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
+	for typ, known := range map[reflect.Type]string{
+		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges children enums setvals",
+		reflect.TypeFor[Table]():    "ID Name Columns Indexes Checks Offline Revision Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View",
+		reflect.TypeFor[Column]():   "Name Type NotNull Default Sequence Identity Hidden HadNulls Dropped Missing Filled Comment",
+		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
+		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment",
+		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Renamed Barrier",
+		reflect.TypeFor[Enum]():     "Values",
+		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round RoutedBy Replaces Hidden ForTarget Asserts Comment ConstraintComment",
+		reflect.TypeFor[Key]():      "Expr Order Class",
+		reflect.TypeFor[Role]():     "ID Name Superuser Login Verifier Grants",
+	} {
+		for field := range typ.Fields() {
+			if !slices.Contains(strings.Fields(known), field.Name) {
+				t.Errorf("a backup may lose %s.%s", typ.Name(), field.Name)
+			}
+		}
+	}
+}
+
+// A restore would refuse the limits of a bigint for an integer column.
+func TestAnIdentityOfVersion2HasTheLimitsOfItsColumn(t *testing.T) {
+	column := Column{Name: "id", Type: datum.Int4.Type(), Identity: IdentityAlways, Sequence: &Sequence{Start: 1, Increment: 1}}
+	if got := column.definition(); !strings.Contains(got, "MAXVALUE 2147483647 ") {
+		t.Error(got)
+	}
+}

@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"ledgerline/internal/base/pgerr"
+)
+
+// Users and their privileges are part of the catalog. So a change to them reaches the nodes as any
+// other version does: once its job has ended, no node can serve a statement under the old rules.
+
+const (
+	// Administrator is the superuser that every cluster has. It cannot be dropped or demoted.
+	Administrator = "ledgerline"
+	// Everyone is the role PUBLIC. It cannot log in, and every user has its privileges.
+	Everyone = "public"
+
+	maxRoles = 1000
+	// maxGrants bounds the pairs of a role and a table on which it has privileges.
+	maxGrants = 200_000
+)
+
+// Privileges are what a role may do with a table.
+type Privileges uint8
+
+// The privileges. They are stored, so their values are fixed.
+const (
+	Select Privileges = 1 << iota
+	Insert
+	Update
+	Delete
+	Truncate
+
+	AllPrivileges = Select | Insert | Update | Delete | Truncate
+)
+
+// PrivilegeNames gives each privilege its name in GRANT.
+var PrivilegeNames = map[string]Privileges{"select": Select, "insert": Insert, "update": Update, "delete": Delete, "truncate": Truncate}
+
+// A Role is a user, if it may log in.
+type Role struct {
+	ID        uint32 // tells it from an earlier role of the same name; 0 for the two built-in roles
+	Name      string
+	Superuser bool                   `json:",omitempty"`
+	Login     bool                   `json:",omitempty"`
+	Verifier  string                 `json:",omitempty"` // of its password, if it has one, in PostgreSQL's SCRAM form
+	Grants    map[TableID]Privileges `json:",omitempty"` // may name tables that have since been dropped
+}
+
+// builtInRoles exist before anything has been stored for them.
+func builtInRoles() map[string]*Role {
+	return map[string]*Role{Administrator: {Name: Administrator, Superuser: true, Login: true}, Everyone: {Name: Everyone}}
+}
+
+// Role returns the role of that name, or nil.
+func (s *Schema) Role(name string) *Role { return s.roles[name] }
+
+// Roles returns every role by name, Everyone included.
+func (s *Schema) Roles() (roles []*Role) {
+	for _, name := range slices.Sorted(maps.Keys(s.roles)) {
+		roles = append(roles, s.roles[name])
+	}
+	return roles
+}
+
+// OwnerOf returns the role that owns an object.
+func (s *Schema) OwnerOf(t *Table) *Role {
+	if t.Owner != 0 {
+		for _, role := range s.roles {
+			if role.ID == t.Owner {
+				return role
+			}
+		}
+	}
+	return s.roles[Administrator]
+}
+
+// Privileges returns what a role may do with a table.
+func (s *Schema) Privileges(role *Role, table TableID) Privileges {
+	if t := s.tables[table]; role.Superuser || t != nil && t.Owner != 0 && t.Owner == role.ID {
+		return AllPrivileges
+	}
+	return role.Grants[table] | s.roles[Everyone].Grants[table]
+}
+
+// A RoleChange is one statement's effect on one role. Nil fields are left as they are.
+type RoleChange struct {
+	Name             string
+	ID               uint32     `json:",omitempty"` // if it is set, a later role of the same name is not meant
+	Create, Drop     bool       `json:",omitempty"`
+	Superuser, Login *bool      `json:",omitempty"`
+	Verifier         *string    `json:",omitempty"`
+	Tables           []TableID  `json:",omitempty"`
+	Grant, Revoke    Privileges `json:",omitempty"` // on those tables
+}
+
+// ChangeRole makes a change, or returns why it cannot and leaves the edit as it is.
+func (e *Edit) ChangeRole(change RoleChange) error {
+	s := e.next
+	if err := s.checkRoleChange(change); err != nil {
+		return err
+	}
+	if change.Drop {
+		delete(s.roles, change.Name)
+	} else {
+		role, err := s.changedRole(change)
+		if err != nil {
+			return err
+		}
+		if change.Create {
+			if change.ID == 0 { // a transaction's change is made again later, and other objects may have the id by then
+				change.ID = e.NewID()
+			}
+			role.ID = change.ID
+		}
+		s.roles[change.Name] = role
+	}
+	if s.IsPrivate() {
+		s.roleChanges = append(slices.Clip(s.roleChanges), change)
+	}
+	if !slices.Contains(e.roles, change.Name) {
+		e.roles = append(e.roles, change.Name)
+	}
+	return nil
+}
+
+// RoleChanges returns what a private schema's transaction has done to roles, in order.
+func (s *Schema) RoleChanges() []RoleChange { return s.roleChanges }
+
+// AllRoles is the name that a transaction reserves if it changes any role. No object can have it.
+const AllRoles = "\x00roles"
+
+// changeRoles makes the changes in a schema that nobody has seen yet.
+func (s *Schema) changeRoles(changes []RoleChange) error {
+	edit := Edit{next: s}
+	for _, change := range changes {
+		if err := edit.ChangeRole(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Schema) checkRoleChange(change RoleChange) error {
+	exists := s.roles[change.Name] != nil
+	demotes := change.Drop || change.Superuser != nil && !*change.Superuser || change.Login != nil && !*change.Login
+	switch {
+	case change.Name == Everyone && change.Grant|change.Revoke == 0:
+		return pgerr.New(pgerr.ReservedName, "role name %q is reserved", change.Name)
+	case change.Create && exists:
+		return pgerr.New(pgerr.DuplicateObject, "role %q already exists", change.Name)
+	case change.Create && len(s.roles) >= maxRoles:
+		return pgerr.New(pgerr.ProgramLimitExceeded, "a cluster can have at most %d roles", maxRoles)
+	case !change.Create && !exists, exists && change.ID != 0 && change.ID != s.roles[change.Name].ID:
+		return pgerr.New(pgerr.UndefinedObject, "role %q does not exist", change.Name)
+	case change.Name == Administrator && demotes:
+		return pgerr.New(pgerr.InsufficientPrivilege, "role %q must remain a superuser that can log in", Administrator)
+	}
+	return nil
+}
+
+func (s *Schema) changedRole(change RoleChange) (*Role, error) {
+	role := Role{Name: change.Name}
+	if !change.Create {
+		role = *s.roles[change.Name]
+	}
+	setIfGiven(&role.Superuser, change.Superuser)
+	setIfGiven(&role.Login, change.Login)
+	setIfGiven(&role.Verifier, change.Verifier)
+
+	grants := map[TableID]Privileges{}
+	maps.Copy(grants, role.Grants)
+	for _, table := range change.Tables {
+		grants[table] = (grants[table] | change.Grant) &^ change.Revoke
+	}
+	maps.DeleteFunc(grants, func(table TableID, held Privileges) bool { return held == 0 || s.tables[table] == nil })
+	total := len(grants) - len(role.Grants)
+	for _, other := range s.roles {
+		total += len(other.Grants)
+	}
+	if change.Grant != 0 && total > maxGrants {
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "all roles together can have privileges on at most %d tables", maxGrants)
+	}
+	role.Grants = grants
+	return &role, nil
+}
+
+func setIfGiven[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}

@@ -1,0 +1,221 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// maxColumns is PostgreSQL's limit, which clients' column numbers assume.
+const maxColumns = 1600
+
+// rowIDName names the key of a table that was given none.
+const rowIDName = "ledgerline.row_id"
+
+// A TableID identifies a table for its whole life. TRUNCATE keeps it, and gives the
+// indexes new ids.
+type TableID uint32
+
+// A Table is a list of columns and the indexes that store them. The catalog's other named
+// objects are Tables too, without indexes, so that they are stored and changed in the same way.
+type Table struct {
+	ID   TableID
+	Name string
+	// A column's position is its id in stored rows and its slot in the
+	// catalog's expressions, so columns are never removed or reordered.
+	Columns     []Column
+	Indexes     []*Index     // the primary index first
+	Checks      []Check      `json:",omitempty"`
+	ForeignKeys []ForeignKey `json:",omitempty"`
+	// Offline is how a cluster of version 2 takes a table offline. See Schema.Offline.
+	Offline bool `json:",omitempty"`
+
+	Comment string `json:",omitzero"`
+	// Owner is the id of a role that has all privileges on the object. If it is 0, or that role has been dropped, the administrator owns it.
+	Owner uint32 `json:",omitzero"`
+
+	// Revision counts the transactions that have changed the object or come to depend on it.
+	Revision   uint64      `json:",omitzero"`
+	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE
+	Rewritten  *Rewrite    `json:",omitempty"` // how its rows came to be in its primary index, if a job put them there
+
+	// Materialized is the query of a materialized view, which is otherwise a table. It cannot be read while it is Unpopulated.
+	Materialized *View `json:",omitempty"`
+	Unpopulated  bool  `json:",omitzero"`
+
+	// One of these is set if the object is not a table.
+	Sequence *Sequence `json:",omitempty"`
+	Enum     *Enum     `json:",omitempty"`
+	View     *View     `json:",omitempty"`
+}
+
+// A Column is one attribute of a table.
+type Column struct {
+	Name     string
+	Type     datum.Type
+	NotNull  bool       `json:",omitempty"`
+	Default  *expr.Expr `json:",omitempty"`
+	Sequence *Sequence  `json:",omitempty"` // gives the default, in place of Default
+	Identity Identity   `json:",omitempty"`
+	Hidden   bool       `json:",omitempty"` // no statement can name it: it is the row id, or Dropped
+	Dropped  bool       `json:",omitzero"`
+	Comment  string     `json:",omitzero"`
+	HadNulls bool       `json:",omitzero"` // NotNull was set later, so an older snapshot may still find a NULL
+
+	// A stored row lacks the columns that were added after it was written. Such a column has a
+	// constant, Missing, to stand in for its value. If it is also Filled, its default is volatile,
+	// and a job has stored a value in every row. A commit does so for a row that it finds without.
+	Missing *expr.Expr `json:",omitempty"`
+	Filled  bool       `json:",omitzero"`
+}
+
+// Identity says whether a column is GENERATED ... AS IDENTITY.
+type Identity uint8
+
+// The kinds of identity.
+const (
+	NoIdentity Identity = iota
+	IdentityByDefault
+	IdentityAlways
+)
+
+// IsTable reports whether t has rows, unlike the catalog's other objects.
+func (t *Table) IsTable() bool { return len(t.Indexes) > 0 }
+
+// SequenceIDs returns the sequences whose counters last as long as they are part of t.
+func (t *Table) SequenceIDs() (ids []SequenceID) {
+	if t.Sequence != nil {
+		ids = append(ids, t.Sequence.ID)
+	}
+	for _, c := range t.Columns {
+		if c.Sequence != nil {
+			ids = append(ids, c.Sequence.ID)
+		}
+	}
+	return ids
+}
+
+// Primary returns the index that holds the table's rows.
+func (t *Table) Primary() *Index { return t.Indexes[0] }
+
+// Index returns the table's index with that id, or nil.
+func (t *Table) Index(id base.IndexID) *Index {
+	for _, ix := range t.Indexes {
+		if ix.ID == id {
+			return ix
+		}
+	}
+	return nil
+}
+
+// Column returns the position of the column of that name.
+func (t *Table) Column(name string) (position int, ok bool) {
+	position = slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name && !c.Hidden })
+	return position, position >= 0
+}
+
+// ColumnName returns the name of the column at a position.
+func (t *Table) ColumnName(position int) string { return t.Columns[position].Name }
+
+// Complete checks what CREATE TABLE said and makes a full definition of it,
+// but for ids and the names of indexes. t.Indexes holds the UNIQUE
+// constraints. Without a primary key, the table gets a hidden row id.
+func (t *Table) Complete(primaryKey *Index) error {
+	if err := t.CheckColumns(); err != nil {
+		return err
+	}
+	if primaryKey == nil {
+		primaryKey = t.AddRowID()
+	} else {
+		primaryKey.Constraint = true
+	}
+	primaryKey.Primary, primaryKey.Unique = true, true
+	for _, key := range primaryKey.Keys {
+		position, ok := key.Column()
+		if !ok {
+			return pgerr.New(pgerr.InvalidTableDefinition, "primary keys cannot be expressions")
+		}
+		t.Columns[position].NotNull = true
+	}
+	t.Indexes = slices.Insert(t.Indexes, 0, primaryKey)
+	for _, ix := range t.Indexes {
+		if err := ix.Validate(); err != nil {
+			return err
+		}
+		ix.RouteByDefault()
+	}
+	return t.NameConstraints()
+}
+
+// CheckColumns returns an error if t has too many columns, or two of one name.
+func (t *Table) CheckColumns() error {
+	if len(t.Columns) > maxColumns {
+		return pgerr.New(pgerr.TooManyColumns, "tables can have at most %d columns", maxColumns)
+	}
+	seen := map[string]bool{}
+	for _, c := range t.Columns {
+		if seen[c.Name] && !c.Dropped {
+			return pgerr.New(pgerr.DuplicateColumn, "column %q specified more than once", c.Name)
+		}
+		seen[c.Name] = true
+	}
+	return nil
+}
+
+// AddRowID adds a hidden column that numbers the rows, and returns an index on it.
+func (t *Table) AddRowID() *Index {
+	bigint := datum.Int8.Type()
+	key := Key{Expr: expr.NewColumn(len(t.Columns), bigint)}
+	t.Columns = append(t.Columns, Column{Name: rowIDName, Type: bigint, Hidden: true, Sequence: &Sequence{Start: 1, Increment: 1}})
+	return &Index{Keys: []Key{key}}
+}
+
+// DropColumn hides a column for good. Its slot stays, as do the values in stored rows.
+func (t *Table) DropColumn(slot int) {
+	old := t.Columns[slot]
+	t.Columns[slot] = Column{Name: fmt.Sprintf("........pg.dropped.%d........", slot+1), Type: old.Type, Hidden: true, Dropped: true, Missing: old.Missing}
+}
+
+// Clone returns a copy of t whose fields and lists may be changed. It shares the indexes themselves.
+func (t *Table) Clone() *Table {
+	c := *t
+	c.Columns, c.Indexes, c.Checks = slices.Clone(t.Columns), slices.Clone(t.Indexes), slices.Clone(t.Checks)
+	c.ForeignKeys = slices.Clone(t.ForeignKeys)
+	return &c
+}
+
+// ChangeIndex replaces one of t's indexes by a changed copy. t must be a Clone.
+func (t *Table) ChangeIndex(id base.IndexID, change func(*Index)) {
+	i := slices.Index(t.Indexes, t.Index(id))
+	ix := *t.Indexes[i]
+	change(&ix)
+	t.Indexes[i] = &ix
+}
+
+// RemoveIndex removes one of t's indexes. t must be a Clone.
+func (t *Table) RemoveIndex(id base.IndexID) {
+	t.Indexes = slices.DeleteFunc(t.Indexes, func(ix *Index) bool { return ix.ID == id })
+}
+
+// Names returns the names that t, its indexes and its sequences take in the catalog's one namespace.
+func (t *Table) Names() []string {
+	names := []string{t.Name}
+	for _, ix := range t.Indexes {
+		if !ix.Hidden {
+			names = append(names, ix.Name)
+		}
+	}
+	for _, c := range t.Columns {
+		if c.Sequence != nil && c.Sequence.Name != "" {
+			names = append(names, c.Sequence.Name)
+		}
+	}
+	if t.Alteration != nil {
+		names = append(names, t.Alteration.Target.Names()...)
+	}
+	return names
+}

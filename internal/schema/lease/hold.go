@@ -1,0 +1,159 @@
+package lease
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/schema/catalog"
+)
+
+const (
+	// gapTimeout is how long a statement waits for a lease that is on its way, as
+	// after a pause or from a slow etcd. It waits as long for a shard's leader.
+	gapTimeout = 10 * time.Second
+	// outageDelay is how long renewals must go on failing before statements stop waiting
+	// for a lease. The first renewal after a stall often fails, and the next does not. A
+	// node that is cut off passes this delay before a lease of the default length ends.
+	outageDelay = 2 * time.Second
+	// gapPoll is how often a waiting statement looks whether the lease has lapsed.
+	gapPoll = 50 * time.Millisecond
+)
+
+var errNoLease = pgerr.New(pgerr.CannotConnectNow, "this node has no schema lease").
+	WithHint("Try another node. This one serves again by itself once it reaches the control plane.")
+
+// A grant is this node's lease on one version.
+type grant struct {
+	schema   *catalog.Schema
+	serial   uint64 // 0, unless the lease is a single commit's (HoldFor)
+	end      atomic.Int64
+	holds    atomic.Int64
+	lastRead atomic.Int64 // the highest Hold.Now; a clock's `latest` can step back
+	retired  atomic.Bool  // it gives no more holds
+	idle     chan struct{}
+}
+
+func newGrant(schema *catalog.Schema) *grant {
+	return &grant{schema: schema, idle: make(chan struct{}, 1)}
+}
+
+func (g *grant) endsAt() base.Timestamp { return base.Timestamp(g.end.Load()) }
+
+// A Hold is a reference count that keeps the node from releasing a lease early. A
+// statement has one while it takes its schema and timestamp, and a commit while it runs.
+// A hold that lasted through a wait for a client or a lock would delay every schema
+// change.
+type Hold struct {
+	Schema *catalog.Schema
+	End    base.Timestamp
+	Now    base.Timestamp // `latest`, below End: the timestamp to read at
+
+	grant *grant
+}
+
+// Release ends the hold. It must be called once. It does nothing to the zero Hold.
+func (h Hold) Release() {
+	if h.grant != nil {
+		h.grant.release()
+	}
+}
+
+func (g *grant) release() {
+	holds := g.holds.Add(-1)
+	if holds < 0 { // the lease could be given back while another hold uses it
+		invariant.Violated("a hold on schema version %d was released twice", g.schema.Version)
+	}
+	if holds == 0 && g.retired.Load() {
+		signal(g.idle)
+	}
+}
+
+// Hold returns a hold on the node's lease, or 57P03 if it has none.
+func (h *Holder) Hold(ctx context.Context) (Hold, error) {
+	for {
+		g := h.current.Load()
+		// The count rises before retired is read, and retired is set before the
+		// count is read, so either this hold fails or the release waits for it.
+		g.holds.Add(1)
+		now, err := h.clock.Now()
+		if end := g.endsAt(); err == nil && Usable(end, now) && !g.retired.Load() {
+			raise(&g.lastRead, int64(now.Latest))
+			return Hold{Schema: g.schema, End: end, Now: now.Latest, grant: g}, nil
+		}
+		g.release()
+		if err := h.await(ctx, func(*grant) bool { return true }); err != nil {
+			return Hold{}, err
+		}
+	}
+}
+
+// Check returns 57P03 if the node has no lease at this moment.
+func (h *Holder) Check() error { return h.check(h.current.Load()) }
+
+func (h *Holder) check(g *grant) error {
+	now, err := h.clock.Now()
+	if err == nil && !Usable(g.endsAt(), now) {
+		return errNoLease
+	}
+	return err
+}
+
+// AwaitVersion waits until the node leases that version or a later one. The
+// caller must have no hold, which could keep the version from being published.
+func (h *Holder) AwaitVersion(ctx context.Context, version uint64) error {
+	return h.await(ctx, func(g *grant) bool { return g.schema.Version >= version })
+}
+
+// AwaitNewer waits until the node has a later lease than that of a released
+// hold, under which a shard refused a write.
+func (h *Holder) AwaitNewer(ctx context.Context, stale Hold) error {
+	better := func(g *grant) bool { return g != stale.grant || g.endsAt() > stale.End }
+	if !better(h.current.Load()) {
+		signal(h.renewNow)
+	}
+	return h.await(ctx, better)
+}
+
+// await waits for a usable lease that is wanted. It gives up when the node has
+// had none for gapTimeout, or at once in an outage.
+func (h *Holder) await(ctx context.Context, wanted func(*grant) bool) error {
+	poll := time.NewTicker(gapPoll)
+	defer poll.Stop()
+	for lapses := time.Duration(0); ; {
+		renewed, g := h.renewed.Next(), h.current.Load()
+		err := h.check(g)
+		switch {
+		case err == nil && wanted(g):
+			return nil
+		case err == nil:
+			lapses = 0
+		case h.inOutage() || lapses*gapPoll >= gapTimeout:
+			return err
+		default:
+			signal(h.renewNow)
+		}
+		select {
+		case <-renewed:
+		case <-poll.C:
+			lapses++
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// inOutage reports whether renewals have been failing for outageDelay.
+func (h *Holder) inOutage() bool {
+	return h.failing.Load() && int64(rawtime.Now()) >= h.outageAt.Load()
+}
+
+func raise(value *atomic.Int64, to int64) {
+	for old := value.Load(); old < to && !value.CompareAndSwap(old, to); {
+		old = value.Load()
+	}
+}

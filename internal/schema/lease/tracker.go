@@ -1,0 +1,126 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/cluster/control"
+)
+
+const (
+	// rereadInterval is the fallback for a release that the watch fails to report.
+	rereadInterval = 500 * time.Millisecond
+	// pausePerRecord spaces out the reads while many leases are left. A read for each
+	// release would cost etcd the square of their number.
+	pausePerRecord = 25 * time.Microsecond
+)
+
+// Records returns the cluster's unexpired leases, by version.
+func (h *Holder) Records(ctx context.Context) ([]Record, error) {
+	records, now, err := h.read(ctx, clientv3.GetPrefixRangeEnd(prefix))
+	return slices.DeleteFunc(records, func(r Record) bool { return r.Expired(now) || r.Version == PlaceholderVersion }), err
+}
+
+// OldestSnapshot returns a timestamp at or below every snapshot that a node
+// with a lease has open or will take.
+func (h *Holder) OldestSnapshot(ctx context.Context) (base.Timestamp, error) {
+	records, err := h.Records(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if len(records) == 0 {
+		return 0, errNoLease
+	}
+	return slices.MinFunc(records, func(a, b Record) int { return cmp.Compare(a.OldestSnapshot, b.OldestSnapshot) }).OldestSnapshot, nil
+}
+
+// read returns the leases with keys below end, and a time from before it read
+// them. A lease that had expired by then had not been renewed either.
+func (h *Holder) read(ctx context.Context, end string) ([]Record, clock.Interval, error) {
+	now, err := h.clock.Now()
+	if err != nil {
+		return nil, now, err
+	}
+	reply, err := h.plane.Get(ctx, prefix, clientv3.WithRange(end))
+	if err != nil {
+		return nil, now, err
+	}
+	records := make([]Record, len(reply.Kvs))
+	for i, kv := range reply.Kvs {
+		if records[i], err = parseRecord(kv.Key, kv.Value); err != nil {
+			return nil, now, err
+		}
+	}
+	return records, now, nil
+}
+
+// A Tracker tells the publisher of schema versions when no older lease is left. It
+// decides by linearizable reads alone, and uses a watch only to know when to read.
+type Tracker struct {
+	holder  *Holder
+	removed broadcast
+	settled atomic.Int64 // a version that no lease can delay any more
+	running sync.WaitGroup
+}
+
+// Track starts a Tracker, which runs until ctx ends.
+func (h *Holder) Track(ctx context.Context) *Tracker {
+	c := &Tracker{holder: h}
+	c.running.Go(func() {
+		h.plane.Watch(ctx, prefix, func(control.Update) {
+			if !fault.On("lease.deaf-tracker") {
+				c.removed.Notify()
+			}
+		})
+	})
+	return c
+}
+
+// Wait returns once the tracker has stopped.
+func (c *Tracker) Wait() { c.running.Wait() }
+
+// AwaitSettled waits until no lease below version is left. The version must have been
+// published. Meanwhile it calls waiting with the leases that remain.
+func (c *Tracker) AwaitSettled(ctx context.Context, version uint64, waiting func([]Record)) error {
+	for uint64(c.settled.Load()) < version {
+		if fault.On("lease.no-grant-guard") {
+			return nil
+		}
+		removed := c.removed.Next()
+		records, now, err := c.holder.read(ctx, versionPrefix(version))
+		if err != nil {
+			return err
+		}
+		delaying := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !r.Delays(version, now) })
+		if len(delaying) == 0 {
+			raise(&c.settled, int64(version))
+			if len(records) > 0 { // all expired: dead nodes left them behind
+				_, err = c.holder.plane.Delete(ctx, prefix, clientv3.WithRange(versionPrefix(version)))
+			}
+			return err
+		}
+		waiting(delaying)
+		timeout := rereadInterval
+		for _, r := range delaying {
+			timeout = min(timeout, time.Duration(r.End-now.Earliest)+time.Millisecond)
+		}
+		async.Sleep(ctx, pausePerRecord*time.Duration(len(delaying)-1))
+		select {
+		case <-removed:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}

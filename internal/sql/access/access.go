@@ -1,0 +1,165 @@
+// Package access decides whether a user may run a statement.
+//
+// It works from the parse tree, and not from the plan. So it runs before the planner can say
+// anything about a table in an error, and no rewrite or cached plan can hide a table from it.
+// It fails closed: a kind of statement, a system view or a system function that nobody has listed
+// as open to all users is for superusers only.
+//
+// The price is that it sometimes asks for more than PostgreSQL does. A WITH query that has the
+// name of a table needs the privileges of that table. And an UPDATE or DELETE that names any
+// column, of whichever table, needs SELECT on its target.
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+)
+
+// A User is who a session runs as.
+type User struct {
+	Name string
+	// ID is that of the role that logged in. A later role of the same name is another user.
+	ID uint32
+	// Unverified says that the node asks for no passwords, so the name is only the client's claim.
+	// A name that is no role's then stands for the administrator.
+	Unverified bool
+}
+
+// nobody is the role of a user that has been dropped.
+var nobody = new(catalog.Role)
+
+// Role returns the user's role under a schema.
+func (u User) Role(schema *catalog.Schema) *catalog.Role {
+	role := schema.Role(u.Name)
+	switch {
+	case role == nil && u.Unverified:
+		return schema.Role(catalog.Administrator)
+	case role == nil, role.ID != u.ID && !u.Unverified:
+		return nobody
+	}
+	return role
+}
+
+// Privileges returns what the user may do with a table.
+func (u User) Privileges(schema *catalog.Schema, t *catalog.Table) catalog.Privileges {
+	role := u.Role(schema)
+	if role == nobody || t == nil && !role.Superuser {
+		return 0
+	}
+	if t == nil {
+		return catalog.AllPrivileges
+	}
+	return schema.Privileges(role, t.ID)
+}
+
+// Rules say which system views and functions are open to all users. Their keys are from bind.SystemName.
+type Rules struct {
+	views      map[string]bool // true if it is open
+	restricted map[string]bool // true for a function that is not open
+}
+
+// NewRules returns the rules for the given system views and functions, of which only those in open
+// are for all users.
+func NewRules(views, functions, open []string) Rules {
+	r := Rules{views: map[string]bool{}, restricted: map[string]bool{}}
+	for _, name := range views {
+		r.views[name] = slices.Contains(open, name)
+	}
+	for _, name := range functions {
+		r.restricted[name] = !slices.Contains(open, name)
+	}
+	return r
+}
+
+// Check returns an error unless the user meets the needs of a statement. The caller has found that
+// the user is not a superuser.
+func (r Rules) Check(needs *Needs, user User, schema *catalog.Schema) error {
+	if user.Role(schema) == nobody {
+		return denied("role %q has been dropped", user.Name)
+	}
+	if needs.superuser && (needs.ownPassword == nil || !needs.ownPassword.is(user)) {
+		return denied("permission denied: only a superuser may run this statement")
+	}
+	if err := r.checkFunctions(needs.functions); err != nil {
+		return err
+	}
+	for _, use := range needs.relations {
+		if err := r.checkRelation(use, needs, user, schema); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *catalog.Schema) error {
+	name := use.name
+	open, isView := r.views[bind.SystemName(name.Schemaname, name.Relname)]
+	sequence, isSequence := schema.Sequence(name.Relname)
+	switch {
+	case isView && !open:
+		return denied("permission denied for view %s", name.Relname)
+	case isView && name.Schemaname != "":
+		return nil
+	case isSequence && !isView:
+		return user.CheckSequence(schema, sequence)
+	case schema.Has(name.Relname):
+		t := schema.Object(name.Relname)
+		if user.Privileges(schema, t)&use.privileges != use.privileges {
+			return denied("permission denied for table %s", name.Relname)
+		}
+		return r.checkView(t, schema)
+	case isView, name.Schemaname == "" && use.privileges&^catalog.Update == catalog.Select && slices.Contains(needs.withQueries, name.Relname):
+		return nil
+	}
+	full := strings.TrimPrefix(name.Schemaname+"."+name.Relname, ".")
+	return bind.At(pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", full), name.Location)
+}
+
+// checkView checks the functions of a view, if t is one. As in PostgreSQL, a view reads relations with the rights
+// of its creator, who is a superuser, but calls functions with those of its reader.
+func (r Rules) checkView(t *catalog.Table, schema *catalog.Schema) error {
+	if t.View == nil {
+		return nil
+	}
+	for _, view := range append(schema.ViewsUnder(t), t) {
+		if err := r.checkFunctions(view.Query().Functions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r Rules) checkFunctions(names []string) error {
+	for _, name := range names {
+		if r.restricted[name] {
+			return denied("permission denied for function %s", name)
+		}
+	}
+	return nil
+}
+
+// CheckSequence lets a user read and draw from a sequence that no column owns, or one whose table the user may write.
+func (u User) CheckSequence(schema *catalog.Schema, sequence catalog.NamedSequence) error {
+	if sequence.Owner != nil && u.Privileges(schema, sequence.Owner)&(catalog.Insert|catalog.Update) == 0 {
+		return denied("permission denied for sequence %s", sequence.Name)
+	}
+	return nil
+}
+
+func denied(format string, args ...any) error {
+	return pgerr.New(pgerr.InsufficientPrivilege, format, args...)
+}
+
+// Redact removes the values of a row from a constraint's error, unless the user could read them
+// anyway. Otherwise a user that may only update a table could have it print any row.
+func (u User) Redact(err *pgerr.Error, schema *catalog.Schema) *pgerr.Error {
+	const constraintClass = "23"
+	if !strings.HasPrefix(string(err.Code), constraintClass) || u.Privileges(schema, schema.Table(err.Table))&catalog.Select != 0 {
+		return err
+	}
+	return err.WithDetail("")
+}

@@ -1,0 +1,149 @@
+package access
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+)
+
+// Needs are what a statement asks of its user. They depend on nothing but the statement's text.
+type Needs struct {
+	superuser   bool
+	ownPassword *roleSpec // the role that may run it although it is no superuser
+	relations   []relationUse
+	functions   []string // by bind.BuiltinName
+	withQueries []string
+
+	columnRefs int // counts them as the tree is walked
+}
+
+type relationUse struct {
+	name       *pg.RangeVar
+	privileges catalog.Privileges
+}
+
+type roleSpec struct{ *pg.RoleSpec }
+
+func (r roleSpec) is(user User) bool { return RoleName(r.RoleSpec, user) == user.Name }
+
+// SessionOnly reports whether a statement concerns only its own session, so that anyone may run it.
+// What PREPARE and EXECUTE name is checked when it is planned, and again whenever it runs.
+func SessionOnly(statement *pg.Node) bool {
+	switch statement.Node.(type) {
+	case *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt, *pg.Node_ConstraintsSetStmt,
+		*pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_DiscardStmt, *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt:
+		return true
+	}
+	return false
+}
+
+// NeedsOf walks a statement.
+func NeedsOf(statement *pg.Node) *Needs {
+	n := new(Needs)
+	switch s := statement.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_CopyStmt, *pg.Node_LockStmt:
+		n.walk(statement, catalog.Select)
+	case *pg.Node_ExplainStmt:
+		return NeedsOf(s.ExplainStmt.Query)
+	case *pg.Node_DeclareCursorStmt:
+		return NeedsOf(s.DeclareCursorStmt.Query)
+	case *pg.Node_TruncateStmt:
+		n.superuser = s.TruncateStmt.RestartSeqs || s.TruncateStmt.Behavior == pg.DropBehavior_DROP_CASCADE
+		n.walk(statement, catalog.Truncate)
+	case *pg.Node_AlterRoleStmt:
+		n.superuser = true
+		if options := s.AlterRoleStmt.Options; len(options) == 1 && options[0].GetDefElem().GetDefname() == "password" {
+			n.ownPassword = &roleSpec{s.AlterRoleStmt.Role}
+		}
+	default:
+		n.superuser = true
+	}
+	return n
+}
+
+// walk notes what a part of a statement needs. Each relation that it names needs the given privileges.
+func (n *Needs) walk(part proto.Message, privileges catalog.Privileges) {
+	switch node := part.(type) {
+	case *pg.A_Const, *pg.ParamRef, *pg.LockingClause: // the last names relations that FROM names too
+		return
+	case *pg.RangeVar:
+		n.relations = append(n.relations, relationUse{node, privileges})
+	case *pg.ColumnRef:
+		n.columnRefs++
+	case *pg.FuncCall:
+		if name := bind.BuiltinName(node.Funcname); !slices.Contains(n.functions, name) {
+			n.functions = append(n.functions, name)
+		}
+	case *pg.CommonTableExpr:
+		n.withQueries = append(n.withQueries, node.Ctename)
+	case *pg.IntoClause, *pg.MergeStmt:
+		n.superuser = true
+	case *pg.SelectStmt:
+		if node.LockingClause != nil { // PostgreSQL asks this only of the tables that are locked
+			privileges |= catalog.Update
+		}
+	case *pg.InsertStmt:
+		n.insert(node)
+		return
+	case *pg.UpdateStmt:
+		n.write(node, node.Relation, catalog.Update, nil)
+		return
+	case *pg.DeleteStmt:
+		n.write(node, node.Relation, catalog.Delete, nil)
+		return
+	case *pg.CopyStmt:
+		if node.IsFrom {
+			n.write(node, node.Relation, catalog.Insert, nil)
+			return
+		}
+	}
+	eachChild(part, func(child proto.Message) { n.walk(child, privileges) })
+}
+
+func (n *Needs) insert(statement *pg.InsertStmt) {
+	privileges := catalog.Insert
+	if statement.OnConflictClause.GetInfer() != nil {
+		privileges |= catalog.Select
+	}
+	if statement.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE {
+		privileges |= catalog.Update
+	}
+	n.write(statement, statement.Relation, privileges, statement.SelectStmt)
+}
+
+// write walks a statement that writes to a target. The statement also reads the target if it names
+// a column anywhere but in its source, which cannot see the target.
+func (n *Needs) write(statement proto.Message, target *pg.RangeVar, privileges catalog.Privileges, source *pg.Node) {
+	eachChild(statement, func(child proto.Message) {
+		if child == proto.Message(target) {
+			return
+		}
+		before := n.columnRefs
+		n.walk(child, catalog.Select)
+		if n.columnRefs > before && child != proto.Message(source) {
+			privileges |= catalog.Select
+		}
+	})
+	n.relations = append(n.relations, relationUse{target, privileges})
+}
+
+// eachChild goes by reflection, so that it misses no clause, however new or rare.
+func eachChild(parent proto.Message, visit func(proto.Message)) {
+	parent.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for i := range value.List().Len() {
+				visit(value.List().Get(i).Message().Interface())
+			}
+		default:
+			visit(value.Message().Interface())
+		}
+		return true
+	})
+}

@@ -1,0 +1,157 @@
+package access
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access/password"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/syntax"
+)
+
+// RoleName returns the name of the role that a statement of the user refers to.
+func RoleName(spec *pg.RoleSpec, user User) string {
+	switch spec.Roletype {
+	case pg.RoleSpecType_ROLESPEC_CSTRING:
+		return spec.Rolename
+	case pg.RoleSpecType_ROLESPEC_PUBLIC:
+		return catalog.Everyone
+	}
+	return user.Name
+}
+
+// CreateRole translates CREATE ROLE and CREATE USER.
+func CreateRole(statement *pg.CreateRoleStmt) (catalog.RoleChange, error) {
+	change := catalog.RoleChange{Name: statement.Role, Create: true, Login: new(statement.StmtType == pg.RoleStmtType_ROLESTMT_USER)}
+	if strings.HasPrefix(change.Name, "pg_") {
+		return change, pgerr.New(pgerr.ReservedName, "role name %q is reserved", change.Name)
+	}
+	return withOptions(change, statement.Options)
+}
+
+// AlterRole translates ALTER ROLE and ALTER USER. A change to the user's own role carries its ID. By
+// the time that the job runs, the name may be that of a new role, whose password is not this user's to set.
+func AlterRole(statement *pg.AlterRoleStmt, user User) (catalog.RoleChange, error) {
+	change := catalog.RoleChange{Name: RoleName(statement.Role, user)}
+	if change.Name == user.Name {
+		change.ID = user.ID
+	}
+	return withOptions(change, statement.Options)
+}
+
+// fixedAttributes are those of PostgreSQL's roles that have one value here.
+var fixedAttributes = map[string]bool{"inherit": true, "createdb": false, "createrole": false, "isreplication": false, "bypassrls": false}
+
+func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleChange, error) {
+	for _, item := range options {
+		option := item.GetDefElem()
+		on := option.Arg.GetBoolean().GetBoolval()
+		switch option.Defname {
+		case "superuser":
+			change.Superuser = &on
+		case "canlogin":
+			change.Login = &on
+		case "password":
+			verifier, err := password.Verifier(option.Arg.GetString_().GetSval())
+			if err != nil {
+				return change, err
+			}
+			change.Verifier = &verifier
+		default:
+			if value, fixed := fixedAttributes[option.Defname]; !fixed || value != on {
+				return change, pgerr.Unsupported("the role option %s", strings.ToUpper(option.Defname))
+			}
+		}
+	}
+	return change, nil
+}
+
+// Grant translates GRANT and REVOKE into a change for each grantee.
+func Grant(statement *pg.GrantStmt, user User, schema *catalog.Schema, options plan.Options) (changes []catalog.RoleChange, err error) {
+	if statement.GrantOption {
+		return nil, pgerr.Unsupported("GRANT OPTION")
+	}
+	var change catalog.RoleChange
+	privileges := catalog.AllPrivileges
+	if statement.Objtype == pg.ObjectType_OBJECT_TABLE {
+		if privileges, err = privilegesOf(statement.Privileges); err == nil {
+			change.Tables, err = tablesOf(statement, schema, options)
+		}
+	} else {
+		err = checkAlwaysHeld(statement)
+	}
+	if statement.IsGrant {
+		change.Grant = privileges
+	} else {
+		change.Revoke = privileges
+	}
+	for _, grantee := range statement.Grantees {
+		change.Name = RoleName(grantee.GetRoleSpec(), user)
+		changes = append(changes, change)
+	}
+	return changes, err
+}
+
+// alwaysHeld are the privileges that every user has, on the one database, the one schema and the
+// sequences (see CheckSequence) and types. Scripts written for PostgreSQL grant them.
+var alwaysHeld = map[pg.ObjectType][]string{
+	pg.ObjectType_OBJECT_DATABASE: {"connect"}, pg.ObjectType_OBJECT_SCHEMA: {"usage"}, pg.ObjectType_OBJECT_SEQUENCE: {"usage", "select"}, pg.ObjectType_OBJECT_TYPE: {"usage"},
+}
+
+func checkAlwaysHeld(statement *pg.GrantStmt) error {
+	isOther := func(n *pg.Node) bool {
+		return !slices.Contains(alwaysHeld[statement.Objtype], n.GetAccessPriv().PrivName)
+	}
+	if statement.IsGrant && len(statement.Privileges) > 0 && !slices.ContainsFunc(statement.Privileges, isOther) {
+		return nil
+	}
+	return pgerr.Unsupported("this privilege on a %s", strings.ToLower(strings.TrimPrefix(statement.Objtype.String(), "OBJECT_"))).
+		WithHint("Privileges are granted on tables. Only a superuser can create or change one.")
+}
+
+func privilegesOf(list []*pg.Node) (all catalog.Privileges, err error) {
+	if len(list) == 0 {
+		return catalog.AllPrivileges, nil
+	}
+	for _, item := range list {
+		privilege := item.GetAccessPriv()
+		if len(privilege.Cols) > 0 {
+			return 0, pgerr.Unsupported("a privilege on a column")
+		}
+		one, known := catalog.PrivilegeNames[privilege.PrivName]
+		if !known {
+			return 0, pgerr.Unsupported("the privilege %s on a table", strings.ToUpper(privilege.PrivName))
+		}
+		all |= one
+	}
+	return all, nil
+}
+
+func tablesOf(statement *pg.GrantStmt, schema *catalog.Schema, options plan.Options) (ids []catalog.TableID, err error) {
+	if statement.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA {
+		for _, name := range syntax.Names(statement.Objects) {
+			if name != "public" {
+				return nil, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", name)
+			}
+		}
+		for _, t := range append(schema.Tables(), schema.Views()...) {
+			ids = append(ids, t.ID)
+		}
+		return ids, nil
+	}
+	for _, item := range statement.Objects {
+		t, err := options.Table(schema, item.GetRangeVar())
+		if view := schema.Object(item.GetRangeVar().Relname); pgerr.Is(err, pgerr.WrongObjectType) && view != nil && view.View != nil {
+			t, err = view, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, t.ID)
+	}
+	return ids, nil
+}

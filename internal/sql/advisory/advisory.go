@@ -1,0 +1,113 @@
+// Package advisory implements PostgreSQL's advisory locks for the whole cluster.
+//
+// The locks are kept in etcd, so they survive the failure of any node but the holder's own. A
+// session has one record for each lock that it holds or waits for. etcd orders a lock's records by
+// their creation, which makes them a queue, and queue.go says which of them are granted. Taking a
+// lock again, or in a weaker mode, only changes counts in the session's memory (session.go).
+//
+// Every record belongs to a lease of its session's node (lease.go). A node has such a lease only
+// while its sessions use advisory locks.
+//
+// Invariants:
+//
+//  1. A record is disregarded only after its lease's key has been deleted. Other nodes delete that
+//     key only when the lease has ended by every clock, and it is never written again.
+//  2. A node ends the sessions that hold locks under a lease before that lease ends by any clock.
+//     A node that is paused cannot, so their commits carry the lease's end as a deadline, which the
+//     shards enforce. Nothing that such a session writes commits after another has its lock.
+//  3. A write of a record whose outcome is unknown cannot take effect later. Each write requires
+//     that the lease's key is unchanged, and the node renews the lease before it goes on.
+package advisory
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/resource/quota"
+)
+
+// These bound the locks that are held or waited for. One session cannot use up its node's.
+const (
+	maxSessionLocks = 1024
+	maxNodeLocks    = 4096
+)
+
+// A Key names a lock. As in PostgreSQL, one bigint and two integers are different locks.
+type Key struct {
+	Value int64
+	Pair  bool // Value has the first integer in its upper half, and the second in its lower
+}
+
+// A Mode says whom a lock keeps out. A stronger mode is greater.
+type Mode uint8
+
+// The modes.
+const (
+	Shared Mode = iota + 1
+	Exclusive
+)
+
+// String returns the mode's name in pg_locks.
+func (m Mode) String() string {
+	if m == Shared {
+		return "ShareLock"
+	}
+	return "ExclusiveLock"
+}
+
+// A Service is one node's access to the advisory locks.
+type Service struct {
+	plane *control.Plane
+	kv    clientv3.KV // the plane's, unless a test puts faults in between
+	clock *clock.Clock
+	slots *quota.Quota // counts this node's records
+
+	open    context.Context // ends with Close
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	lease *lease // the one for new records, or nil
+}
+
+// New returns a Service, which must be closed after all its sessions.
+func New(plane *control.Plane, clock *clock.Clock) *Service {
+	s := &Service{plane: plane, kv: plane.KV, clock: clock, slots: quota.New(maxNodeLocks)}
+	s.open, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Close gives the node's lease back.
+func (s *Service) Close() {
+	s.stop()
+	s.running.Wait()
+}
+
+// reserve accounts for one more record of a session that has some already.
+func (s *Service) reserve(ctx context.Context, held int) error {
+	if s.plane.Version() < wire.V3 {
+		return pgerr.Unsupported("an advisory lock before every node has been upgraded")
+	}
+	if held >= maxSessionLocks {
+		return errTooMany(fmt.Sprintf("A session may hold %d.", maxSessionLocks))
+	}
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	reserved := s.slots.TryAcquire(1)
+	if !reserved {
+		return errTooMany(fmt.Sprintf("The sessions of one node may hold or wait for %d.", maxNodeLocks))
+	}
+	return nil
+}
+
+func errTooMany(detail string) error {
+	return pgerr.New(pgerr.OutOfMemory, "too many advisory locks").WithDetail("%s", detail)
+}

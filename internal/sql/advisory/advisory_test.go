@@ -1,0 +1,232 @@
+package advisory
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/sql/activity"
+)
+
+// A cable stands between a node and etcd. It can hold the next transaction back, and fail its call.
+type cable struct {
+	clientv3.KV
+	cut       atomic.Bool
+	delayNext atomic.Bool
+	delayed   clientv3.Txn
+	after     atomic.Pointer[func()] // is called after the next transaction
+}
+
+type cabledTxn struct {
+	clientv3.Txn
+	cable *cable
+}
+
+func (c *cable) Txn(ctx context.Context) clientv3.Txn { return cabledTxn{c.KV.Txn(ctx), c} }
+
+func (t cabledTxn) If(c ...clientv3.Cmp) clientv3.Txn  { return cabledTxn{t.Txn.If(c...), t.cable} }
+func (t cabledTxn) Then(o ...clientv3.Op) clientv3.Txn { return cabledTxn{t.Txn.Then(o...), t.cable} }
+func (t cabledTxn) Else(o ...clientv3.Op) clientv3.Txn { return cabledTxn{t.Txn.Else(o...), t.cable} }
+
+func (t cabledTxn) Commit() (*clientv3.TxnResponse, error) {
+	if after := t.cable.after.Swap(nil); after != nil {
+		defer (*after)()
+	}
+	if t.cable.delayNext.CompareAndSwap(true, false) {
+		t.cable.delayed = t.Txn
+	} else if !t.cable.cut.Load() {
+		return t.Txn.Commit()
+	}
+	return nil, errors.New("no answer")
+}
+
+type cluster struct {
+	*testing.T
+	nodes  []*Service
+	cables []*cable
+	pids   activity.PID
+}
+
+func newCluster(t *testing.T, period time.Duration) *cluster {
+	t.Parallel()
+	c, etcd, now := &cluster{T: t}, controltest.Start(t), clock.Local()
+	for range 2 {
+		plane := etcd.Join(control.Config{LeasePeriod: period})
+		link := &cable{KV: plane.KV}
+		node := New(plane, now)
+		node.kv = link
+		t.Cleanup(node.Close)
+		c.nodes, c.cables = append(c.nodes, node), append(c.cables, link)
+	}
+	return c
+}
+
+func (c *cluster) session(node int) (*Session, *atomic.Bool) {
+	c.pids++
+	ended := new(atomic.Bool)
+	return new(c.nodes[node].Session(c.pids, func(*pgerr.Error) { ended.Store(true) })), ended
+}
+
+func (c *cluster) lock(s *Session, key int64, mode Mode) {
+	c.Helper()
+	if _, err := s.Lock(c.Context(), Request{Key: Key{Value: key}, Mode: mode}); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// wait starts a request, and returns once it is in the queue.
+func (c *cluster) wait(ctx context.Context, s *Session, key int64, mode Mode) <-chan error {
+	done := make(chan error, 1)
+	go func() {
+		_, err := s.Lock(ctx, Request{Key: Key{Value: key}, Mode: mode})
+		done <- err
+	}()
+	for len(done) == 0 {
+		entries, _ := c.nodes[0].List(c.Context())
+		for _, entry := range entries {
+			if entry.PID == s.pid && len(entry.Blockers) > 0 {
+				return done
+			}
+		}
+	}
+	return done
+}
+
+func (c *cluster) expectNoRecords() {
+	c.Helper()
+	if reply, err := c.nodes[1].plane.Get(c.Context(), lockPrefix, clientv3.WithPrefix()); err != nil || reply.Count != 0 {
+		c.Errorf("records are left: %v, %v", reply, err)
+	}
+}
+
+func TestRandomRequestsNeverShareAnExclusiveLock(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	var mu sync.Mutex
+	held := map[*Session]Mode{}
+	note := func(s *Session, mode Mode) {
+		mu.Lock()
+		defer mu.Unlock()
+		held[s] = mode
+		for other, theirs := range held {
+			if other != s && min(mode, theirs) > 0 && max(mode, theirs) == Exclusive {
+				t.Errorf("session %d has the lock as %v, and session %d as %v", s.pid, mode, other.pid, theirs)
+			}
+		}
+	}
+	var running sync.WaitGroup
+	for i := range 5 {
+		s, _ := c.session(i % 2)
+		running.Go(func() {
+			var has [Exclusive + 1]Mode
+			for range 60 {
+				mode := Shared + Mode(rand.N(3)/2)
+				if has[mode] != 0 {
+					has[mode] = 0
+					note(s, max(has[Shared], has[Exclusive]))
+					s.Unlock(Key{}, mode)
+				} else if granted, _ := s.Lock(t.Context(), Request{Mode: mode, Try: rand.N(2) == 0, Timeout: 20 * time.Millisecond}); granted {
+					has[mode] = mode
+					note(s, max(has[Shared], has[Exclusive]))
+				}
+			}
+			note(s, 0)
+			s.UnlockAll()
+		})
+	}
+	running.Wait()
+	c.expectNoRecords()
+}
+
+func TestATryToUpgradeNoticesAWaiterThatLeaves(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	upgrader, _ := c.session(1)
+	writer, _ := c.session(0)
+	reader, _ := c.session(0)
+	c.lock(upgrader, 1, Shared)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.wait(ctx, writer, 1, Exclusive)
+	read := c.wait(t.Context(), reader, 1, Shared)
+	c.cables[1].after.Store(new(func() { // the try has read the queue
+		cancel()
+		<-read
+	}))
+	if granted, err := upgrader.Lock(t.Context(), Request{Key: Key{Value: 1}, Mode: Exclusive, Try: true}); granted || err != nil {
+		t.Errorf("got %t and %v, while another session shares the lock", granted, err)
+	}
+}
+
+func TestQueue(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	a, _ := c.session(0)
+	b, _ := c.session(1)
+
+	// An upgrade passes a request that waits for the upgrader, and a cancelled request leaves the queue.
+	c.lock(a, 1, Shared)
+	ctx, cancel := context.WithCancel(t.Context())
+	waiting := c.wait(ctx, b, 1, Exclusive)
+	c.lock(a, 1, Exclusive)
+	cancel()
+	if err := <-waiting; !errors.Is(err, context.Canceled) || b.HoldsAny() {
+		t.Fatalf("a cancelled wait: %v", err)
+	}
+
+	// Of a cycle, only the last to wait gives up.
+	c.lock(b, 2, Exclusive)
+	first := c.wait(t.Context(), a, 2, Shared)
+	if err := <-c.wait(t.Context(), b, 1, Shared); err != ErrDeadlock {
+		t.Fatalf("a deadlock: %v", err)
+	}
+	b.UnlockAll()
+	if err := <-first; err != nil {
+		t.Fatal(err)
+	}
+	a.UnlockAll()
+
+	c.nodes[0].slots.Charge(maxNodeLocks)
+	if _, err := a.Lock(t.Context(), Request{Mode: Shared}); !pgerr.Is(err, pgerr.OutOfMemory) {
+		t.Errorf("a lock beyond the node's limit: %v", err)
+	}
+	c.expectNoRecords()
+}
+
+func TestAWriteThatArrivesLateTakesNoLock(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	s, _ := c.session(0)
+	// A lease without its goroutines, so that the next transaction is certainly the request's.
+	l := &lease{Service: c.nodes[0], id: 1, alive: t.Context(), lose: func() {}}
+	if err := l.renew(t.Context(), time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes[0].lease = l
+	c.cables[0].delayNext.Store(true)
+	c.lock(s, 1, Exclusive)
+	s.UnlockAll()
+	if _, err := c.cables[0].delayed.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	c.expectNoRecords()
+}
+
+func TestASessionThatIsCutOffEndsBeforeAnotherHasItsLock(t *testing.T) {
+	c := newCluster(t, 5*time.Second)
+	holder, ended := c.session(0)
+	next, _ := c.session(1)
+	c.lock(holder, 1, Exclusive)
+	c.cables[0].cut.Store(true)
+	c.lock(next, 1, Exclusive)
+	deadline, err := holder.Deadline(t.Context(), 0)
+	if now, _ := c.nodes[1].clock.Now(); err == nil || !ended.Load() || deadline >= now.Earliest {
+		t.Errorf("the first holder may commit until %d, at %d: %v", deadline, now.Earliest, err)
+	}
+}

@@ -1,0 +1,134 @@
+package bind
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// There is no type for rows. But applications mostly use a whole row in order to turn it into JSON, so
+// as an argument of these functions a row is bound as the object that it would become.
+var rowsAsJSON = []string{
+	"row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg",
+	"json_build_array", "jsonb_build_array", "json_build_object", "jsonb_build_object",
+}
+
+// arguments binds those of a function or an aggregate.
+func (s clauseBinder) arguments(function string, nodes []*pg.Node) (args []*expr.Expr, err error) {
+	if takesSequence(function) && len(nodes) > 0 {
+		return s.sequenceArguments(nodes)
+	}
+	if !slices.Contains(rowsAsJSON, function) {
+		return s.bindAll(nodes)
+	}
+	args = make([]*expr.Expr, len(nodes))
+	for i, n := range nodes {
+		args[i], err = s.rowAsJSON(n)
+		switch {
+		case err != nil:
+			return nil, err
+		case args[i] != nil:
+		case function == "row_to_json":
+			return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row")
+		default:
+			if args[i], err = s.bind(n); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return args, nil
+}
+
+// rowAsJSON returns nil if n is not a row.
+func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
+	object := expr.NewCall(expr.Builtins(expr.RowToJSON)[0])
+	add := func(name string, value *expr.Expr) {
+		object.Args = append(object.Args, expr.NewConst(datum.NewText(name), textType), value)
+	}
+	for i, field := range n.GetRowExpr().GetArgs() {
+		value, err := s.bindKnown(field)
+		if err != nil {
+			return nil, err
+		}
+		add("f"+strconv.Itoa(i+1), value)
+	}
+	var relation Relation
+	if ref := n.GetColumnRef(); ref != nil {
+		relation = s.wholeRow(ref)
+	}
+	for _, column := range relation.Columns {
+		if !column.System {
+			add(column.Name, column.Expr())
+		}
+	}
+	if len(object.Args) == 0 {
+		return nil, nil
+	}
+	if err := s.Meter.Reserve(len(object.Args) * nodeBytes); err != nil || !relation.Nullable {
+		return object, err
+	}
+	// Where an outer join has found no row, the whole is NULL.
+	witness := slices.IndexFunc(relation.Columns, func(c Column) bool { return c.NotNull })
+	if witness < 0 {
+		return nil, pgerr.Unsupported("a whole row from an outer join, unless it is of a table with a NOT NULL column,")
+	}
+	args := []*expr.Expr{expr.NewIsNull(relation.Columns[witness].Expr()), expr.NewConst(datum.Null, object.Type), object}
+	return &expr.Expr{Op: expr.Case, Type: object.Type, Args: args}, nil
+}
+
+// wholeRow returns the relation that t or t.* stands for, or one without columns.
+func (s clauseBinder) wholeRow(ref *pg.ColumnRef) Relation {
+	name := ref.Fields[0].GetString_().GetSval()
+	if name == "" || len(ref.Fields) > 1 && !(len(ref.Fields) == 2 && isStar(ref)) {
+		return Relation{}
+	}
+	for scope := range s.scopes {
+		if !isStar(ref) && scope.HasColumn(name) {
+			return Relation{}
+		}
+	}
+	for scope := range s.scopes {
+		if i := scope.Find(name); i >= 0 && scope[i].Forbidden == nil && !scope[i].Scalar {
+			return scope[i]
+		} else if i >= 0 {
+			break
+		}
+	}
+	return Relation{}
+}
+
+// jsonSubscripts binds value['key'][0] as a path.
+func (s clauseBinder) jsonSubscripts(value *expr.Expr, subscripts []*pg.Node) (*expr.Expr, error) {
+	args := []*expr.Expr{value}
+	for _, n := range subscripts {
+		indices := n.GetAIndices()
+		if indices == nil || indices.IsSlice {
+			return nil, pgerr.New(pgerr.DatatypeMismatch, "jsonb subscript does not support slices or fields")
+		}
+		step, err := s.bindKnown(indices.Uidx)
+		if err == nil && !step.Type.IsString() && !step.Type.Is(datum.Int4) && !step.Type.Is(datum.Int2) {
+			err = pgerr.New(pgerr.DatatypeMismatch, "subscript type %s is not supported", step.Type)
+		}
+		if err == nil {
+			step, err = s.coerce(step, textType, expr.Assignment)
+		}
+		if err != nil {
+			return nil, err
+		}
+		args = append(args, step)
+	}
+	return s.function("jsonb_extract_path", args)
+}
+
+// CheckComparable refuses to sort, group or index by json, which has no equality.
+func CheckComparable(t datum.Type) error {
+	if t.Kind == datum.JSON {
+		return pgerr.New(pgerr.UndefinedFunction, "could not identify an equality or ordering operator for type %s", t).WithHint("Cast the value to jsonb.")
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package bind
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// takesSequence reports whether a function's first argument is a regclass in PostgreSQL. Here it is the
+// sequence's name, as text, so that a default can be stored with it.
+func takesSequence(function string) bool {
+	return function == "nextval" || function == "currval" || function == "setval"
+}
+
+// sequenceArguments binds the arguments of such a function.
+func (s clauseBinder) sequenceArguments(nodes []*pg.Node) ([]*expr.Expr, error) {
+	first := nodes[0]
+	if cast := first.GetTypeCast(); cast != nil && BuiltinName(cast.TypeName.Names) == "regclass" && isText(cast.Arg) {
+		first = cast.Arg
+	}
+	args, err := s.bindAll(append([]*pg.Node{first}, nodes[1:]...))
+	if err != nil {
+		return nil, err
+	}
+	if t := args[0].Type; t.IsInteger() || t.Is(datum.OID) {
+		args[0], err = s.coerce(args[0], datum.RegClass.Type(), expr.Implicit)
+	}
+	if err == nil && args[0].Type.Is(datum.RegClass) {
+		args[0], err = s.coerce(args[0], textType, expr.Explicit)
+	}
+	return args, err
+}
+
+// isText recognizes a quoted literal, with or without a cast to text.
+func isText(n *pg.Node) bool {
+	if cast := n.GetTypeCast(); cast != nil && BuiltinName(cast.TypeName.Names) == "text" {
+		n = cast.Arg
+	}
+	return n.GetAConst().GetSval() != nil
+}

@@ -1,0 +1,411 @@
+package sql
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/activity"
+	"ledgerline/internal/sql/advisory"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/settings"
+	"ledgerline/internal/table"
+)
+
+// maxSavepoints bounds the savepoints that a transaction has not released.
+const maxSavepoints = 100000
+
+type blockKind uint8
+
+const (
+	none     blockKind = iota
+	implicit           // it ends with the query, or at Sync
+	explicit           // it began with BEGIN
+)
+
+// A txnBlock is a session's transaction as the client sees it. Its reads and
+// writes go to one table.Txn, unless a schema-change job or a batched COPY commits some of them
+// early. When it ends or rolls back, it closes portals and restores settings.
+type txnBlock struct {
+	blockState
+
+	engine   *Engine
+	pid      activity.PID
+	settings *settings.Session
+	portals  *portalSet
+	notices  notifier
+	jobs     func() *change.Jobs
+	advisory advisory.Session // the session's locks, some of which end with the block
+
+	firstTxn   table.Txn // storage for each block's first table.Txn, which saves an allocation
+	credit     admission.Credit
+	lastCommit base.Timestamp
+}
+
+// blockState is the part of a txnBlock that is cleared when the block ends.
+type blockState struct {
+	kind       blockKind
+	failed     bool
+	admitted   bool // a statement has passed admission control, so no later one is refused for overload
+	isolation  string
+	readOnly   bool
+	began      time.Time
+	catalogs   *catalog.Schema // see variables.CatalogSchema
+	statements int
+	before     settings.Snapshot // what a rollback restores
+	savepoints []savepoint
+	committed  committedWork
+	ddlText    string // of the DDL that txn has run
+
+	txn       *table.Txn       // nil until it is needed
+	usedFirst bool             // firstTxn has been handed out
+	statement *table.Statement // the one that is running
+}
+
+type savepoint struct {
+	name      string
+	writes    table.Savepoint
+	settings  settings.Snapshot
+	readOnly  bool
+	advisory  int           // see advisory.Session.Savepoint
+	portals   uint64        // how many portals the session had started
+	committed committedWork // what was committed since the savepoint was set
+}
+
+var (
+	errInFailedBlock = pgerr.New(pgerr.InFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	errNoBlock       = pgerr.New(pgerr.NoActiveTransaction, "there is no transaction in progress")
+)
+
+// checkAllowed refuses every statement in a failed block, except those that end the failure.
+func (b *txnBlock) checkAllowed(tree *pg.Node) error {
+	if !b.failed || tree == nil {
+		return nil
+	}
+	switch tree.GetTransactionStmt().GetKind() {
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return nil
+	}
+	return errInFailedBlock
+}
+
+// checkWritable refuses a command that writes, if the block is read-only.
+func (b *txnBlock) checkWritable(command string) error {
+	if b.readOnly {
+		return pgerr.New(pgerr.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
+	}
+	return nil
+}
+
+// enter opens an implicit block, unless a block is open already.
+func (b *txnBlock) enter() {
+	if b.kind == none {
+		b.blockState = blockState{kind: implicit, isolation: b.settings.Isolation, readOnly: b.settings.ReadOnly, before: b.settings.Snapshot()}
+	}
+}
+
+// admit applies admission control: an overloaded node delays or refuses the first
+// statement of a transaction. A statement that touches no table always runs,
+// because an operator needs the system views most when the node is overloaded.
+func (b *txnBlock) admit(ctx context.Context, planned *plan.Plan) (admission.Ticket, error) {
+	switch {
+	case !planned.UsesTables && planned.Writes == "":
+		return admission.Ticket{}, nil
+	case b.admitted:
+		return admission.Continue(), nil
+	}
+	ticket, err := admission.Enter(ctx, &b.credit)
+	b.admitted = err == nil
+	return ticket, err
+}
+
+func isolationLevel(name string) txn.Isolation {
+	switch name {
+	case settings.Serializable:
+		return txn.Serializable
+	case settings.RepeatableRead:
+		return txn.RepeatableRead
+	}
+	return txn.ReadCommitted
+}
+
+// transaction returns the block's table.Txn, and begins one if there is none.
+func (b *txnBlock) transaction(autocommit bool) *table.Txn {
+	if b.txn != nil {
+		return b.txn
+	}
+	if b.kind == none {
+		invariant.Violated("a transaction begins outside a transaction block")
+	}
+	// The previous block's portals have closed, so nothing refers to firstTxn.
+	// Within a block it cannot be reused: the portal that committed it may still.
+	b.txn = &b.firstTxn
+	if b.usedFirst {
+		b.txn = new(table.Txn)
+	}
+	*b.txn, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
+	b.txn.SetSession(b.pid.Number())
+	b.txn.SetFencing(&b.advisory)
+	return b.txn
+}
+
+// commitWrites commits what the block has done so far. The block stays open.
+func (b *txnBlock) commitWrites(ctx context.Context) error {
+	t := b.txn
+	if t == nil {
+		return nil
+	}
+	if b.failed {
+		invariant.Violated("a failed transaction block commits")
+	}
+	text := b.ddlText
+	b.txn, b.ddlText = nil, ""
+	if t.HasDDL() {
+		return b.commitDDL(ctx, t, text)
+	}
+	committed, err := t.Commit(ctx)
+	if committed != 0 {
+		b.lastCommit = committed
+	}
+	if pgerr.Is(err, pgerr.CompletionUnknown) {
+		b.advisory.AwaitDeadline()
+	}
+	return err
+}
+
+// rollbackWrites discards what the block has not committed. The block stays open.
+func (b *txnBlock) rollbackWrites() {
+	if b.txn != nil {
+		b.txn.Rollback()
+		b.txn, b.ddlText = nil, ""
+	}
+}
+
+// commit ends the block, whether or not it succeeds.
+func (b *txnBlock) commit(ctx context.Context) error {
+	if err := b.completeHeldCursors(ctx); err != nil {
+		return b.rollback(err)
+	}
+	if err := b.commitWrites(ctx); err != nil {
+		return b.rollback(err)
+	}
+	b.portals.holdCursors()
+	b.settings.DropLocal()
+	b.leave()
+	return nil
+}
+
+// rollback ends the block, if there is one, and returns what to tell the client.
+// cause is the failure that ends it, or nil.
+func (b *txnBlock) rollback(cause error) error {
+	if b.kind == none {
+		return cause
+	}
+	committed := b.committed
+	b.rollbackWrites()
+	b.settings.Restore(b.before)
+	b.leave()
+	return committed.rollbackError(cause)
+}
+
+func (b *txnBlock) leave() {
+	b.portals.closeSince(0)
+	b.advisory.RollbackTo(0)
+	b.blockState = blockState{}
+}
+
+func (b *txnBlock) endImplicit(ctx context.Context) error {
+	if b.kind != implicit {
+		return nil
+	}
+	return b.commit(ctx)
+}
+
+// commitEarly commits the block's writes before a command that cannot be part of
+// a transaction. The block goes on, but its savepoints can undo only later writes.
+func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command string) error {
+	b.portals.closeReaders(running)
+	t, writes := b.txn, "the writes before "+command
+	if t == nil {
+		return nil
+	}
+	if b.ddlText != "" {
+		writes = "the statements before " + command
+	}
+	wrote := t.WroteSince(table.Savepoint{})
+	for i := range b.savepoints {
+		if point := &b.savepoints[i]; t.WroteSince(point.writes) {
+			point.committed.add(writes)
+		}
+	}
+	if err := b.commitWrites(ctx); err != nil {
+		if pgerr.Is(err, pgerr.CompletionUnknown) {
+			b.committed.add("possibly " + writes)
+		}
+		b.dropSavepoints()
+		return err
+	}
+	if wrote {
+		b.committed.add(writes)
+	}
+	for i := range b.savepoints {
+		b.savepoints[i].writes = b.transaction(false).Savepoint()
+	}
+	return nil
+}
+
+// fail records an error, and returns the error to send the client. An implicit
+// block is rolled back. An explicit one stays failed until the client rolls back.
+func (b *txnBlock) fail(err error) error {
+	if b.kind != explicit {
+		return b.rollback(err)
+	}
+	b.failed = true
+	if len(b.savepoints) == 0 {
+		b.rollbackWrites() // no write can be rescued, so release the locks now
+		b.portals.closeSince(0)
+		b.advisory.RollbackTo(0)
+	} else {
+		b.advisory.RollbackTo(b.savepoints[len(b.savepoints)-1].advisory)
+	}
+	return err
+}
+
+// dropSavepoints leaves the client no way to recover from the block's next failure.
+func (b *txnBlock) dropSavepoints() { b.savepoints = nil }
+
+// control runs BEGIN, COMMIT, ROLLBACK and the savepoint statements, and returns the command tag.
+func (b *txnBlock) control(ctx context.Context, statement *pg.TransactionStmt) (command string, err error) {
+	switch statement.Kind {
+	case pg.TransactionStmtKind_TRANS_STMT_BEGIN:
+		return "BEGIN", b.begin(statement.Options)
+	case pg.TransactionStmtKind_TRANS_STMT_START:
+		return "START TRANSACTION", b.begin(statement.Options)
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT:
+		return b.end(ctx, !b.failed, statement.Chain)
+	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		return b.end(ctx, false, statement.Chain)
+	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
+		return "SAVEPOINT", b.addSavepoint(statement.SavepointName)
+	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
+		at, err := b.findSavepoint("RELEASE SAVEPOINT", statement.SavepointName)
+		if err == nil {
+			b.savepoints = b.savepoints[:at]
+		}
+		return "RELEASE", err
+	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return "ROLLBACK", b.rollbackTo(statement.SavepointName)
+	}
+	return "", pgerr.Unsupported("PREPARE TRANSACTION")
+}
+
+func (b *txnBlock) begin(options []*pg.Node) error {
+	if b.kind == explicit {
+		b.notices.warn(pgerr.New(pgerr.ActiveTransaction, "there is already a transaction in progress"))
+	}
+	b.kind = explicit
+	if b.began.IsZero() {
+		b.began = time.Now()
+	}
+	return eachMode(options, b.setMode)
+}
+
+func (b *txnBlock) end(ctx context.Context, commit, chain bool) (command string, err error) {
+	ended := b.blockState
+	if ended.kind != explicit {
+		if chain {
+			return "", onlyInBlock("AND CHAIN")
+		}
+		b.notices.warn(errNoBlock)
+	}
+	if commit {
+		began := time.Now()
+		command, err = "COMMIT", b.commit(ctx)
+		if ended.txn != nil {
+			b.engine.observe(true, began)
+		}
+	} else {
+		command, err = "ROLLBACK", b.rollback(nil)
+	}
+	if chain && err == nil {
+		b.blockState = blockState{kind: explicit, isolation: ended.isolation, readOnly: ended.readOnly, began: time.Now(), before: b.settings.Snapshot()}
+	}
+	return command, err
+}
+
+// setMode sets the block's isolation level or read-only mode.
+func (b *txnBlock) setMode(name, value string) error {
+	if name == modeDeferrable { // a read-only transaction never fails to serialize, so it has nothing to wait for
+		return nil
+	}
+	checked, err := b.settings.With("default_"+name, value)
+	switch {
+	case err != nil:
+		return err
+	case name == modeIsolation:
+		if b.txn != nil {
+			if err := b.txn.SetIsolation(isolationLevel(checked.Isolation)); err != nil {
+				return err
+			}
+		}
+		b.isolation = checked.Isolation
+	case b.readOnly && !checked.ReadOnly && b.txn != nil:
+		return pgerr.New(pgerr.ActiveTransaction, "transaction read-write mode must be set before any query")
+	default:
+		b.readOnly = checked.ReadOnly
+	}
+	return nil
+}
+
+func onlyInBlock(command string) *pgerr.Error {
+	return pgerr.New(pgerr.NoActiveTransaction, "%s can only be used in transaction blocks", command)
+}
+
+func (b *txnBlock) addSavepoint(name string) error {
+	switch {
+	case b.kind != explicit:
+		return onlyInBlock("SAVEPOINT")
+	case len(b.savepoints) == maxSavepoints:
+		return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxSavepoints)
+	}
+	b.savepoints = append(b.savepoints, savepoint{
+		name: name, writes: b.transaction(false).Savepoint(),
+		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(),
+	})
+	return nil
+}
+
+func (b *txnBlock) findSavepoint(command, name string) (int, error) {
+	if b.kind != explicit {
+		return 0, onlyInBlock(command)
+	}
+	for at, savepoint := range slices.Backward(b.savepoints) {
+		if savepoint.name == name {
+			return at, nil
+		}
+	}
+	return 0, pgerr.New(pgerr.InvalidSavepoint, "savepoint %q does not exist", name)
+}
+
+func (b *txnBlock) rollbackTo(name string) error {
+	at, err := b.findSavepoint("ROLLBACK TO SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	to := b.savepoints[at]
+	b.portals.closeSince(to.portals + 1)
+	b.txn.RollbackTo(to.writes)
+	b.advisory.RollbackTo(to.advisory)
+	b.settings.Restore(to.settings)
+	b.savepoints, b.readOnly, b.failed = b.savepoints[:at+1], to.readOnly, false
+	return to.committed.rollbackError(nil)
+}

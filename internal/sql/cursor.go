@@ -1,0 +1,256 @@
+package sql
+
+import (
+	"context"
+	"math"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/exec"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+)
+
+// The bits of a DECLARE's options, as the parser sets them.
+const (
+	declaredBinary   = 1 << 0
+	declaredScroll   = 1 << 1
+	declaredNoScroll = 1 << 2
+	declaredHold     = 1 << 5
+)
+
+// A cursor is what a portal that DECLARE has made has besides. It computes rows as they are fetched,
+// at the snapshot of its DECLARE. With SCROLL it keeps them. With HOLD it computes and keeps the rest
+// before its transaction commits, and from then on needs no snapshot.
+//
+// Rows are numbered from 1. The position 0 is before the first, and count+1 after the last.
+type cursor struct {
+	scroll, hold bool
+	held         bool // its transaction has committed
+
+	position int64
+	count    int64 // of the rows computed so far
+	complete bool  // there are no more
+
+	kept      *exec.KeptRows // nil until it keeps rows
+	discarded int64          // how many rows came before the first that is kept
+}
+
+// cursorQuery returns the query of a DECLARE.
+func cursorQuery(q *query, parameters []datum.Type) *query {
+	return &query{text: q.text, tree: q.tree.GetDeclareCursorStmt().Query, declared: parameters}
+}
+
+func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareCursorStmt, alone bool) error {
+	c := &cursor{scroll: statement.Options&declaredScroll != 0, hold: statement.Options&declaredHold != 0}
+	switch {
+	case statement.Options&declaredBinary != 0:
+		return pgerr.Unsupported("a BINARY cursor").WithHint("Ask for the binary format in the Bind message of the FETCH.")
+	case c.scroll && statement.Options&declaredNoScroll != 0:
+		return pgerr.New(pgerr.InvalidCursorDefinition, "cannot specify both SCROLL and NO SCROLL")
+	case alone && !c.hold:
+		return onlyInBlock("DECLARE CURSOR")
+	}
+	target, err := s.describe(ctx, cursorQuery(p.target.query, p.target.Parameters))
+	if err != nil {
+		return err
+	}
+	if writes := target.plan.Writes; writes != "" && (writes != plan.LocksRows || c.scroll || c.hold) {
+		return pgerr.Unsupported("%s in this kind of cursor", writes)
+	}
+	parts, err := syntax.Split(nil, target.query.text)
+	if err != nil {
+		return err
+	}
+	target.footprint = parts[0].Footprint() + int64(target.plan.Bytes)
+	if err := s.portals.bind(statement.Portalname, target, p.args, nil); err != nil {
+		return err
+	}
+	if err := s.open(ctx, s.portals.get(statement.Portalname), c); err != nil {
+		s.portals.close(statement.Portalname)
+		return err
+	}
+	return nil
+}
+
+// open starts a new portal as a cursor, and leaves it suspended before its first row.
+func (s *Session) open(ctx context.Context, p *Portal, c *cursor) error {
+	s.portals.started++
+	p.state, p.sequence, p.cursor = suspended, s.portals.started, c
+	if c.scroll {
+		c.kept = s.engine.workspace.NewKeptRows(p.Statement.Columns)
+	}
+	ticket, err := s.block.admit(ctx, p.target.plan.Plan)
+	if err != nil {
+		return err
+	}
+	defer ticket.Leave()
+	if err := s.start(ctx, p, false, time.Now()); err != nil {
+		return err
+	}
+	return s.portals.charge(p)
+}
+
+// cursor returns the portal of an open cursor.
+func (set *portalSet) cursor(name string) (*Portal, error) {
+	if p := set.named[name]; p != nil && p.cursor != nil {
+		return p, nil
+	}
+	return nil, pgerr.New(pgerr.InvalidCursorName, "cursor %q does not exist", name)
+}
+
+// fetchColumns returns the columns of a FETCH, which are those of the cursor that now has the name.
+func (set *portalSet) fetchColumns(statement *pg.FetchStmt) []plan.Column {
+	if p, err := set.cursor(statement.Portalname); err == nil && !statement.Ismove {
+		return p.Statement.Columns
+	}
+	return nil
+}
+
+func (set *portalSet) closeCursor(name string, running *Portal) (command string, err error) {
+	if name == "" {
+		set.closeAllBut(running)
+		return "CLOSE CURSOR ALL", nil
+	}
+	_, err = set.cursor(name)
+	if err == nil {
+		set.close(name)
+	}
+	return "CLOSE CURSOR", err
+}
+
+// fetch runs FETCH and MOVE.
+func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt) (tag Tag, err error) {
+	source, err := s.portals.cursor(statement.Portalname)
+	if err != nil {
+		return tag, err
+	}
+	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
+		return tag, pgerr.ErrResultChanged
+	}
+	tag = Tag{Command: "MOVE", Counted: true}
+	var send func([]datum.Datum) error
+	if !statement.Ismove {
+		if err := p.sendHeader(s.client); err != nil {
+			return tag, err
+		}
+		tag.Command, send = "FETCH", s.client.Row
+	}
+	s.block.statement = source.run.Statement
+	tag.Rows, err = source.move(ctx, statement.Direction, statement.HowMany, send)
+	if err != nil && !source.cursor.complete { // its operators cannot go on after an error
+		s.portals.close(statement.Portalname)
+	}
+	return tag, err
+}
+
+// move counts the rows that a FETCH returns, and passes them to send unless that is nil.
+func (p *Portal) move(ctx context.Context, direction pg.FetchDirection, distance int64, send func([]datum.Datum) error) (rows int64, err error) {
+	c, step, visits := p.cursor, int64(0), int64(1)
+	first := c.position
+	distance = max(min(distance, math.MaxInt64/2), -math.MaxInt64/2) // ALL is the largest number
+	switch direction {
+	case pg.FetchDirection_FETCH_ABSOLUTE:
+		first = distance
+		if distance < 0 {
+			err = c.checkScrolls()
+			if err == nil {
+				_, err = p.visit(ctx, math.MaxInt64, nil)
+			}
+			first += c.count + 1
+		}
+	case pg.FetchDirection_FETCH_RELATIVE:
+		first += distance
+	case pg.FetchDirection_FETCH_BACKWARD:
+		distance = -distance
+		fallthrough
+	default:
+		if distance != 0 {
+			visits = max(distance, -distance)
+			step = distance / visits
+		}
+		first += step
+	}
+	if onRow := c.position > 0 && c.position <= c.count; err == nil && (step < 0 || first < c.position || first == c.position && onRow && send != nil) {
+		err = c.checkScrolls()
+	}
+	for found := true; err == nil && found && rows < visits; first += step {
+		found, err = p.visit(ctx, first, send)
+		if found {
+			rows++
+		}
+	}
+	return rows, err
+}
+
+func (c *cursor) checkScrolls() error {
+	if c.scroll {
+		return nil
+	}
+	return pgerr.New(pgerr.NotInPrerequisiteState, "cursor can only scan forward").WithHint("Declare it with SCROLL option to enable backward scan.")
+}
+
+// visit puts a cursor on a row, or beyond the end that is nearest to it, and reports whether there is such a row.
+func (p *Portal) visit(ctx context.Context, number int64, send func([]datum.Datum) error) (found bool, err error) {
+	c := p.cursor
+	row, err := p.computeUpTo(ctx, number)
+	c.position = max(min(number, c.count+1), 0)
+	switch {
+	case err != nil || number < 1 || number > c.count:
+		return false, err
+	case send == nil:
+		return true, nil
+	case c.kept != nil:
+		return true, c.kept.Deliver(ctx, int(number-c.discarded-1), send)
+	}
+	return true, p.run.Deliver(row, send)
+}
+
+// computeUpTo returns the last row that it has computed.
+func (p *Portal) computeUpTo(ctx context.Context, number int64) (row []datum.Datum, err error) {
+	for c := p.cursor; c.count < number && !c.complete && err == nil; {
+		row, err = p.run.Next(ctx)
+		switch {
+		case err != nil:
+		case row == nil:
+			c.complete, p.state = true, finished
+			p.endRun()
+		default:
+			c.count, row = c.count+1, row[:len(p.Statement.Columns)]
+			if c.kept != nil {
+				err = c.kept.Add(row)
+			}
+		}
+	}
+	return row, err
+}
+
+// completeHeldCursors computes the rest of each cursor WITH HOLD, while its transaction can still read.
+func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
+	for _, p := range b.portals.named {
+		c := p.cursor
+		if c == nil || !c.hold || c.complete {
+			continue
+		}
+		if c.kept == nil {
+			c.kept, c.discarded = b.engine.workspace.NewKeptRows(p.Statement.Columns), c.count
+		}
+		b.statement = p.run.Statement
+		if _, err := p.computeUpTo(ctx, math.MaxInt64); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holdCursors lets the cursors WITH HOLD outlive the transaction, which has committed.
+func (set *portalSet) holdCursors() {
+	for _, p := range set.named {
+		if p.cursor != nil {
+			p.cursor.held = p.cursor.hold
+		}
+	}
+}

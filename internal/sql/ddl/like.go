@@ -1,0 +1,81 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/expr"
+)
+
+// The options of LIKE, as PostgreSQL's parser numbers them.
+const likeConstraints, likeDefaults, likeIdentity, likeIndexes = 1 << 2, 1 << 3, 1 << 5, 1 << 6
+
+// addLike copies another table's columns, and what else the clause includes.
+func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
+	source, err := b.Options.Table(b.Schema(), clause.Relation)
+	if err != nil {
+		return err
+	}
+	t, slots := b.table, make([]int, len(source.Columns))
+	for slot, column := range source.Columns {
+		if !column.Hidden {
+			slots[slot], t.Columns = len(t.Columns), append(t.Columns, b.likeColumn(source, slot, clause.Options))
+		}
+	}
+	moved := func(e *expr.Expr) *expr.Expr {
+		return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+			if part.Op == expr.Column {
+				return expr.NewColumn(slots[part.Index], part.Type)
+			}
+			return nil
+		})
+	}
+	for _, check := range source.Checks {
+		if clause.Options&likeConstraints != 0 && check.State.Public() {
+			t.Checks = append(t.Checks, catalog.Check{Name: check.Name, Expr: moved(check.Expr)})
+		}
+	}
+	for _, ix := range source.Indexes {
+		if clause.Options&likeIndexes == 0 || !ix.State.Reads() || ix.Primary && !ix.Constraint {
+			continue
+		}
+		copied := &catalog.Index{
+			Keys: slices.Clone(ix.Keys), Predicate: moved(ix.Predicate), Unique: ix.Unique, Constraint: ix.Constraint,
+			Routing: ix.Routing, BucketWidth: ix.BucketWidth,
+		}
+		for i := range copied.Keys {
+			copied.Keys[i].Expr = moved(copied.Keys[i].Expr)
+		}
+		for _, slot := range ix.Include {
+			copied.Include = append(copied.Include, slots[slot])
+		}
+		if !ix.Primary {
+			t.Indexes = append(t.Indexes, copied)
+		} else if err := b.setPrimaryKey(copied); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBuilder) likeColumn(source *catalog.Table, slot int, options uint32) catalog.Column {
+	from := source.Columns[slot]
+	column := catalog.Column{Name: from.Name, Type: from.Type, NotNull: from.NotNull}
+	switch {
+	case from.Identity != catalog.NoIdentity && options&likeIdentity != 0:
+		sequence := *from.Sequence
+		sequence.ID, sequence.Name = 0, ""
+		column.Identity, column.Sequence = from.Identity, &sequence
+	case from.Identity != catalog.NoIdentity, options&likeDefaults == 0:
+	case from.Sequence != nil: // the two tables share it
+		detached := source.Clone()
+		detached.DetachSequence(slot)
+		column.Default = detached.Columns[slot].Default
+		b.Edit.Touch(source.ID)
+	default:
+		column.Default = from.Default
+	}
+	return column
+}

@@ -1,0 +1,111 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+)
+
+// This file has the tables that a query fills. A materialized view is such a table that also keeps its
+// query, and that no statement can write. REFRESH truncates it and fills it again, in one transaction.
+
+func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err error) {
+	into, materialized := s.Into, s.Objtype == pg.ObjectType_OBJECT_MATVIEW
+	command = "CREATE TABLE AS"
+	if materialized {
+		command = "CREATE MATERIALIZED VIEW"
+	}
+	err = checkTable(&pg.CreateStmt{
+		Relation: into.Rel, Oncommit: into.OnCommit, Tablespacename: into.TableSpaceName, AccessMethod: into.AccessMethod, Options: into.Options,
+	})
+	switch {
+	case err != nil:
+		return "", err
+	case !c.Options.Public(into.Rel):
+		return "", ErrNotPublic
+	case s.Query.GetSelectStmt() == nil:
+		return "", pgerr.Unsupported("%s with EXECUTE", command)
+	}
+	if err := c.Schema().CheckFree(into.Rel.Relname); err != nil {
+		return command, c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
+	}
+	t := &catalog.Table{Name: into.Rel.Relname}
+	if materialized {
+		err = c.defineView(t, &pg.ViewStmt{Query: s.Query, Aliases: into.ColNames})
+		t.View, t.Materialized, t.Unpopulated = nil, t.View, into.SkipData
+	} else {
+		_, _, err = c.bindColumns(t, c.Schema(), c.newBinder(), s.Query, into.ColNames)
+	}
+	if err == nil {
+		err = t.Complete(nil)
+	}
+	if err != nil {
+		return "", err
+	}
+	c.Edit.AddTable(t)
+	if !into.SkipData {
+		c.Fill = logical.Fill(t.Name, s.Query.GetSelectStmt())
+	}
+	return command, nil
+}
+
+// selectInto runs SELECT INTO, which is another way to write CREATE TABLE AS.
+func (c *Context) selectInto(tree *pg.Node) (command string, err error) {
+	query := proto.CloneOf(tree)
+	query.GetSelectStmt().IntoClause = nil
+	return c.createTableAs(&pg.CreateTableAsStmt{Query: query, Into: tree.GetSelectStmt().IntoClause, Objtype: pg.ObjectType_OBJECT_TABLE})
+}
+
+// materializedView finds one by name.
+func (c *Context) materializedView(name *pg.RangeVar) (*catalog.Table, error) {
+	switch t := c.Schema().Object(name.Relname); {
+	case !c.Options.Public(name), !c.Schema().Has(name.Relname):
+		return nil, pgerr.New(pgerr.UndefinedTable, "materialized view %q does not exist", name.Relname)
+	case t == nil, t.Materialized == nil:
+		return nil, pgerr.New(pgerr.WrongObjectType, "%q is not a materialized view", name.Relname)
+	default:
+		return t, nil
+	}
+}
+
+// refresh ignores CONCURRENTLY, since readers wait only for the commit.
+func (c *Context) refresh(s *pg.RefreshMatViewStmt) error {
+	t, err := c.materializedView(s.Relation)
+	if err != nil {
+		return err
+	}
+	t = t.Clone()
+	t.Unpopulated = s.SkipData
+	c.Edit.Put(t)
+	c.Edit.Truncate(t.ID, false, 0)
+	if s.SkipData {
+		return nil
+	}
+	view, err := logical.StoredView(c.Schema(), t, &c.Env.Meter)
+	c.Fill = logical.Fill(t.Name, view.Query)
+	return err
+}
+
+func (c *Context) dropMaterializedViews(s *pg.DropStmt) error {
+	for _, item := range s.Objects {
+		t, err := c.materializedView(RelationName(item))
+		if err == nil {
+			c.Edit.Remove(t.ID)
+		} else if err := c.skipIf(s.MissingOk, pgerr.UndefinedTable, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ordinaryTable finds a table that is not a materialized view.
+func (c *Context) ordinaryTable(name *pg.RangeVar) (*catalog.Table, error) {
+	t, err := c.Options.Table(c.Schema(), name)
+	if err != nil {
+		return nil, err
+	}
+	return t, checkKind(t, pg.ObjectType_OBJECT_TABLE)
+}

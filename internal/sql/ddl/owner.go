@@ -1,0 +1,70 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
+)
+
+// owner returns the id of the role that OWNER TO names.
+func (c *Context) owner(spec *pg.RoleSpec) (uint32, error) {
+	role := c.User.Role(c.Schema())
+	if name := access.RoleName(spec, c.User); name != c.User.Name {
+		role = c.Schema().Role(name)
+		if role == nil || name == catalog.Everyone {
+			return 0, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name)
+		}
+	}
+	return role.ID, nil
+}
+
+// onlyChangesOwner reports whether an ALTER of a relation is a lone OWNER TO, which takes a view or a sequence too.
+func onlyChangesOwner(s *pg.AlterTableStmt) bool {
+	return len(s.Cmds) == 1 && s.Cmds[0].GetAlterTableCmd().Subtype == pg.AlterTableType_AT_ChangeOwner && s.Objtype != pg.ObjectType_OBJECT_INDEX
+}
+
+// alterRelationOwner takes ALTER TABLE for any kind of relation, as PostgreSQL does.
+func (c *Context) alterRelationOwner(s *pg.AlterTableStmt) error {
+	owner, err := c.owner(s.Cmds[0].GetAlterTableCmd().Newowner)
+	if err != nil {
+		return err
+	}
+	found, err := c.sequence(s.Relation)
+	switch {
+	case err != nil && s.Objtype == pg.ObjectType_OBJECT_SEQUENCE:
+		return err
+	case err != nil || s.Objtype == pg.ObjectType_OBJECT_VIEW:
+		return c.changeRelation(s.Relation, func(t *catalog.Table) error {
+			t.Owner = owner
+			if s.Objtype == pg.ObjectType_OBJECT_TABLE {
+				return nil
+			}
+			return checkKind(t, s.Objtype)
+		})
+	case found.Owner == nil:
+		t := found.Record.Clone()
+		t.Owner = owner
+		c.Edit.Put(t)
+	case c.Schema().OwnerOf(found.Owner).ID != owner:
+		return pgerr.New(pgerr.FeatureNotSupported, "cannot change owner of sequence %q", found.Name).
+			WithDetail("Sequence %q is linked to table %q.", found.Name, found.Owner.Name)
+	}
+	return nil
+}
+
+// alterOwner runs OWNER TO on what is not a relation.
+func (c *Context) alterOwner(s *pg.AlterOwnerStmt) error {
+	owner, err := c.owner(s.Newowner)
+	if err != nil {
+		return err
+	}
+	switch s.ObjectType {
+	case pg.ObjectType_OBJECT_TYPE:
+		return c.changeEnum(s.Object.GetList().Items, func(t *catalog.Table) { t.Owner = owner })
+	case pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_DATABASE:
+		return c.ignoreOnBuiltIn(s.ObjectType, s.Object, "an owner")
+	}
+	return pgerr.Unsupported("ALTER %s ... OWNER TO", kindOf(s.ObjectType))
+}

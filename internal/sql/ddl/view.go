@@ -1,0 +1,212 @@
+package ddl
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+func (c *Context) createView(s *pg.ViewStmt) error {
+	switch {
+	case s.View.Relpersistence == "t":
+		return pgerr.Unsupported("a temporary view")
+	case s.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
+		return pgerr.Unsupported("WITH CHECK OPTION")
+	case !c.Options.Public(s.View):
+		return ErrNotPublic
+	}
+	view := &catalog.Table{Name: s.View.Relname}
+	if err := c.defineView(view, s); err != nil {
+		return err
+	}
+	old := c.Schema().Object(view.Name)
+	if old == nil || !s.Replace {
+		return c.addObject(view)
+	}
+	if err := c.checkReplacement(old, view); err != nil {
+		return err
+	}
+	replaced := old.Clone()
+	replaced.View, replaced.Columns = view.View, append(replaced.Columns, view.Columns[len(old.Columns):]...)
+	c.Edit.Put(replaced)
+	return nil
+}
+
+// defineView binds the query, and records what each name in it stands for.
+func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
+	view.View = &catalog.View{Renamed: len(s.Aliases) > 0}
+	for _, item := range s.Options {
+		option := item.GetDefElem()
+		if option.Defname != "security_barrier" {
+			return pgerr.Unsupported("the option %s of a view", option.Defname)
+		}
+		if view.View.Barrier, err = plan.BoolOption(option); err != nil {
+			return err
+		}
+	}
+	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
+	binder, instants := c.newBinder(), zonedLiterals{}
+	binder.OnLiteral = instants.note
+	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
+	if err != nil {
+		return err
+	}
+	instants.spellOut(query)
+	if builder.Writes != "" {
+		return pgerr.Unsupported("%s in a view", builder.Writes)
+	}
+	read := builder.Reads(root)
+	if err := c.bindRelations(view.View, builder.Uses, read); err != nil {
+		return err
+	}
+	c.bindTypesAndFunctions(view.View, query)
+	view.View.Enums = enumsOf(binder, read, view.View)
+	if view.View.Query, err = syntax.Deparse(query); err != nil {
+		return err
+	}
+	return view.CheckColumns()
+}
+
+// zonedLiterals has the literals of a query that are read as timestamptz, each in a form that says its time zone.
+// A view stores that form, so that the literal does not mean another instant to a reader in another zone.
+type zonedLiterals map[writtenLiteral]string
+
+// A writtenLiteral includes the text, because the views that a query reads have locations of their own.
+type writtenLiteral struct {
+	location int32
+	text     string
+}
+
+func (z zonedLiterals) note(location int32, text string, value *expr.Expr) {
+	if value.Type.Elem().Is(datum.TimestampTZ) {
+		z[writtenLiteral{location, text}] = string(datum.AppendText(nil, value.Type, value.Value, time.UTC))
+	}
+}
+
+func (z zonedLiterals) spellOut(query *pg.Node) {
+	syntax.Each(query, func(constant *pg.A_Const) {
+		if zoned, found := z[writtenLiteral{constant.Location, constant.GetSval().GetSval()}]; found {
+			constant.GetSval().Sval = zoned
+		}
+	})
+}
+
+// bindColumns gives t the columns of a query's result.
+func (c *Context) bindColumns(t *catalog.Table, schema *catalog.Schema, binder *bind.Binder, query *pg.Node, aliases []*pg.Node) (*logical.Builder, logical.Node, error) {
+	binder.Functions = c.System.Functions
+	builder := logical.NewBuilder(binder, &plan.Input{Options: c.Options, Env: c.Env, System: c.System, Schema: schema})
+	result, err := builder.Statement(query)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(aliases) > len(result.Columns) {
+		return nil, nil, pgerr.New(pgerr.SyntaxError, "more column names are given than the query has columns")
+	}
+	for _, column := range result.Columns {
+		t.Columns = append(t.Columns, catalog.Column{Name: column.Name, Type: column.Type})
+	}
+	for i, name := range syntax.Names(aliases) {
+		t.Columns[i].Name = name
+	}
+	return builder, result.Node, nil
+}
+
+// bindRelations qualifies the names of the tables and views that a query itself mentions.
+func (c *Context) bindRelations(view *catalog.View, uses []logical.Use, read map[int]bool) error {
+	bindings := map[string]catalog.Binding{}
+	for _, use := range uses {
+		if use.Via != nil || use.Name == nil || c.System.Has(use.Name) {
+			continue
+		}
+		t := c.Schema().Object(use.Name.Relname)
+		if t == nil || t.Sequence != nil {
+			return pgerr.Unsupported("a view of a sequence")
+		}
+		use.Name.Catalogname, use.Name.Schemaname = "", "public"
+		binding, seen := bindings[t.Name]
+		if !seen {
+			binding = catalog.Binding{Name: t.Name, ID: t.ID, Columns: make([]string, len(t.Columns)), Reads: map[int]datum.Type{}}
+			bindings[t.Name] = binding
+			c.Edit.Touch(t.ID)
+		}
+		for slot, column := range t.Columns {
+			if !column.Hidden {
+				binding.Columns[slot] = column.Name
+			}
+			if use.Table != nil && read[use.IDs[slot]] { // the columns of a view can be neither dropped nor retyped
+				binding.Reads[slot] = column.Type
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(bindings)) {
+		view.Relations = append(view.Relations, bindings[name])
+	}
+	return nil
+}
+
+func (c *Context) bindTypesAndFunctions(view *catalog.View, query *pg.Node) {
+	binder := c.newBinder()
+	syntax.Each(query, func(name *pg.TypeName) {
+		t, err := binder.TypeName(name)
+		if err != nil || t.Enum == nil {
+			return
+		}
+		enum := c.Schema().ObjectByID(catalog.TableID(t.Enum.ID))
+		name.Names = []*pg.Node{pg.MakeStrNode("public"), pg.MakeStrNode(enum.Name)}
+		if !slices.ContainsFunc(view.Types, func(b catalog.Binding) bool { return b.ID == enum.ID }) {
+			view.Types = append(view.Types, catalog.Binding{Name: enum.Name, ID: enum.ID})
+		}
+	})
+	syntax.Each(query, func(call *pg.FuncCall) { view.Functions = append(view.Functions, bind.BuiltinName(call.Funcname)) })
+	slices.Sort(view.Functions)
+	view.Functions = slices.Compact(view.Functions)
+}
+
+func enumsOf(binder *bind.Binder, read map[int]bool, view *catalog.View) (ids []catalog.TableID) {
+	for id := range read {
+		if enum := binder.Columns[id].Type.Enum; enum != nil {
+			ids = append(ids, catalog.TableID(enum.ID))
+		}
+	}
+	for _, named := range view.Types {
+		ids = append(ids, named.ID)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// checkReplacement lets a new query add columns at the end, and nothing else, since other views may read the old ones.
+func (c *Context) checkReplacement(old, view *catalog.Table) error {
+	switch {
+	case old.View == nil:
+		return pgerr.New(pgerr.WrongObjectType, "%q is not a view", old.Name)
+	case len(view.Columns) < len(old.Columns):
+		return pgerr.New(pgerr.InvalidTableDefinition, "cannot drop columns from view")
+	case slices.Contains(c.Schema().ViewsUnder(view), old):
+		return pgerr.New(pgerr.InvalidObjectDefinition, "view %q would be defined by itself", old.Name)
+	}
+	for i, was := range old.Columns {
+		switch column := view.Columns[i]; {
+		case column.Name != was.Name:
+			return pgerr.New(pgerr.InvalidTableDefinition, "cannot change name of view column %q to %q", was.Name, column.Name)
+		case column.Type != was.Type:
+			return pgerr.New(pgerr.InvalidTableDefinition, "cannot change data type of view column %q from %s to %s", was.Name, was.Type, column.Type)
+		}
+	}
+	for _, inner := range c.Schema().ViewsUnder(view) { // so that two transactions cannot close a circle between them
+		c.Edit.Touch(inner.ID)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package exec
+
+import (
+	"slices"
+
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+)
+
+// lockBatchRows is how many rows are locked at once, if all of them are wanted and in no order.
+const lockBatchRows = 256
+
+// A locker is the operator of a plan.Lock. It finds each row again by its primary key. That way only
+// values have to pass through joins and sorts, and no row is locked before it is about to be returned.
+type locker struct {
+	x       *Execution
+	node    *plan.Lock
+	input   operator
+	most    int // rows in a batch
+	batch   []lockedRow
+	drained bool
+}
+
+type lockedRow struct {
+	values  []datum.Datum
+	target  *table.Row // of the last target that was locked
+	changed bool
+}
+
+func (x *Execution) lock(node *plan.Lock, want demand) (_ *locker, err error) {
+	l := &locker{x: x, node: node, most: lockBatchRows}
+	if node.Ordered || want.rows > 0 {
+		l.most = 1
+	}
+	l.input, err = x.open(node.Input, want.expected())
+	return l, err
+}
+
+func (l *locker) next() ([]datum.Datum, error) {
+	row, err := l.nextLocked()
+	return row.values, err
+}
+
+func (l *locker) nextLocked() (lockedRow, error) {
+	for len(l.batch) > 0 || !l.drained {
+		if len(l.batch) == 0 {
+			if err := l.fill(); err != nil {
+				return lockedRow{}, err
+			}
+			continue
+		}
+		row := l.batch[0]
+		l.batch = l.batch[1:]
+		if ok, err := l.recheck(row); ok || err != nil {
+			return row, err
+		}
+	}
+	return lockedRow{}, nil
+}
+
+func (l *locker) fill() error {
+	for bytes := 0; len(l.batch) < l.most && bytes < allowance; {
+		row, err := l.input.next()
+		if err != nil {
+			return err
+		}
+		l.drained = row == nil
+		if l.drained {
+			break
+		}
+		l.batch, bytes = append(l.batch, lockedRow{values: cloneRow(row[:l.node.Width])}), bytes+sizeOf(row)
+	}
+	for i := 0; i < len(l.node.Targets) && len(l.batch) > 0; i++ {
+		if err := l.lockTarget(&l.node.Targets[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockTarget locks the batch's rows of one table, and drops those that are gone or were skipped.
+func (l *locker) lockTarget(target *plan.LockTarget) error {
+	primary := target.Table.Primary()
+	keyOf := func(value func(column int) datum.Datum) (key []datum.Datum) {
+		for _, part := range primary.Keys {
+			key = append(key, value(part.Expr.Index))
+		}
+		return key
+	}
+	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Wait: target.Wait}}}
+	waiting := map[string][]*lockedRow{}
+	for i := range l.batch {
+		row := &l.batch[i]
+		key := keyOf(func(column int) datum.Datum { return row.values[target.Slots[column]] })
+		name := string(appendKeys(nil, key))
+		row.target, waiting[name], s.request.Ranges = nil, append(waiting[name], row), append(s.request.Ranges, table.Range{Equal: key})
+	}
+	err := s.rows.Open(l.x.Statement, &s.request)
+	for err == nil {
+		var found *table.Row
+		found, err = s.nextRow()
+		if found == nil || err != nil {
+			break
+		}
+		locked := &table.Row{Values: slices.Clone(found.Values), Ref: found.Ref}
+		for _, row := range waiting[string(appendKeys(nil, keyOf(func(column int) datum.Datum { return locked.Values[column] })))] {
+			row.target, row.changed = locked, row.changed || l.x.Statement.Changed(locked.Ref)
+			place(row.values, target.Slots, locked.Values)
+		}
+	}
+	l.batch = slices.DeleteFunc(l.batch, func(row lockedRow) bool { return row.target == nil })
+	return err
+}
+
+// place puts the values of a table's row into those slots of a joined row that have them.
+func place(joined []datum.Datum, slots []int, values []datum.Datum) {
+	for column, slot := range slots {
+		if slot >= 0 {
+			joined[slot] = values[column]
+		}
+	}
+}
+
+// recheck reports whether a row still qualifies. As in PostgreSQL, a row that has changed is
+// tested with the same rows of the other tables that it was joined with at the snapshot.
+func (l *locker) recheck(row lockedRow) (bool, error) {
+	if !row.changed {
+		return true, nil
+	}
+	for _, recheck := range l.node.Rechecks {
+		ok, err := recheck.Condition.Holds(&l.x.Env, row.values)
+		if err != nil || !ok && !recheck.Outer {
+			return false, err
+		}
+		if !ok {
+			for _, slot := range recheck.Nullable {
+				row.values[slot] = datum.Null
+			}
+		}
+	}
+	return true, nil
+}
+
+func (x *Execution) modifyJoined(node *plan.ModifyJoined) (operator, error) {
+	l, err := x.lock(node.Input, demand{})
+	target := &node.Input.Targets[0]
+	updated := make([]datum.Datum, len(target.Slots))
+	return operatorFunc(func() ([]datum.Datum, error) {
+		for {
+			row, err := l.nextLocked()
+			if err != nil {
+				return nil, err
+			}
+			if row.values == nil {
+				return nil, x.finishWrites()
+			}
+			written, err := x.write(target.Table, row.target, node.Set, row.values, updated)
+			if err != nil {
+				return nil, err
+			}
+			if written != nil {
+				place(row.values, target.Slots, written)
+				return row.values, nil
+			}
+		}
+	}), err
+}

@@ -1,0 +1,190 @@
+package sql
+
+import (
+	"context"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+)
+
+// This file has the calls of PostgreSQL's extended query protocol.
+
+// Prepare makes a statement. The type of a parameter whose OID is 0, or is not given, is inferred.
+func (s *Session) Prepare(ctx context.Context, name, text string, parameterOIDs []uint32) (err error) {
+	defer s.large.release(nil)
+	defer s.finishCall(&err)
+	if name == "" {
+		s.statements.close("")
+	}
+	declared := make([]datum.Type, len(parameterOIDs))
+	for i, oid := range parameterOIDs {
+		if declared[i], err = s.typeOfOID(ctx, oid); err != nil {
+			return err
+		}
+	}
+	parts, err := syntax.Split(make([]syntax.Statement, 0, 1), text)
+	switch {
+	case err != nil:
+		return err
+	case len(parts) > 1:
+		return pgerr.New(pgerr.SyntaxError, "cannot insert multiple commands into a prepared statement")
+	case len(parts) == 0:
+		return s.addStatement(ctx, name, &query{declared: declared}, 0)
+	}
+
+	var q *query
+	part, footprint := parts[0], parts[0].Footprint()
+	if err := s.large.grow(ctx, footprint, s.MayHoldLocks()); err != nil {
+		return err
+	}
+	if footprint > smallFootprint {
+		q, err = s.engine.plans.parseLarge(part.Text, declared, footprint)
+	} else {
+		q, err = s.engine.plans.parse(part.Text, declared)
+	}
+	if err == nil {
+		err = s.addStatement(ctx, name, q, footprint)
+	}
+	return locate(err, text, part.Offset)
+}
+
+func (s *Session) addStatement(ctx context.Context, name string, q *query, footprint int64) error {
+	statement, err := s.describe(ctx, q)
+	if err != nil {
+		return err
+	}
+	return s.statements.add(name, statement, footprint)
+}
+
+// describe works out the types of a query's parameters and columns.
+func (s *Session) describe(ctx context.Context, q *query) (*Statement, error) {
+	return s.describeOnce(ctx, q, false)
+}
+
+func (s *Session) describeOnce(ctx context.Context, q *query, waited bool) (_ *Statement, err error) {
+	if err := s.block.checkAllowed(q.tree); err != nil {
+		return nil, err
+	}
+	statement := &Statement{query: q, Parameters: q.declared}
+	if q.tree.GetDeclareCursorStmt() != nil {
+		inner, err := s.describe(ctx, cursorQuery(q, q.declared))
+		if err != nil {
+			return nil, err
+		}
+		statement.Parameters = inner.Parameters
+		return statement, nil
+	}
+	if q.tree == nil || !plan.Plannable(q.tree) || executed(q.tree) != nil {
+		statement.Columns, err = s.utilityColumns(ctx, q.tree)
+		return statement, err
+	}
+	schema, err := s.planner.schema(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.authorize(q, schema); err != nil {
+		return nil, err
+	}
+	statement.plan, err = s.planner.generic(ctx, q, schema)
+	if !waited && mayPrecedeInstall(err, schema) {
+		if err := s.planner.awaitInstalls(ctx, schema); err != nil {
+			return nil, err
+		}
+		return s.describeOnce(ctx, q, true)
+	}
+	if err != nil {
+		return nil, err
+	}
+	statement.Parameters, statement.Columns = statement.plan.Parameters, statement.plan.Columns
+	return statement, nil
+}
+
+// reload returns a statement that can run. For an evicted one, that is a copy
+// with a tree and a plan, whose memory is reserved until the end of the call.
+func (s *Session) reload(ctx context.Context, statement *Statement) (*Statement, error) {
+	if !statement.evicted {
+		return statement, nil
+	}
+	if err := s.large.grow(ctx, statement.footprint, s.MayHoldLocks()); err != nil {
+		return nil, err
+	}
+	q, err := s.engine.plans.parseLarge(statement.query.text, statement.query.declared, statement.footprint)
+	if err != nil {
+		return nil, err
+	}
+	if prepare := q.tree.GetPrepareStmt(); prepare != nil { // the text is that of SQL's PREPARE
+		q = &query{text: q.text, tree: prepare.Query, declared: q.declared}
+	}
+	if err := s.block.checkAllowed(q.tree); err != nil {
+		return nil, err
+	}
+	schema, err := s.planner.schema(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.authorize(q, schema); err != nil {
+		return nil, err
+	}
+	loaded := &Statement{Parameters: statement.Parameters, Columns: statement.Columns, query: q, footprint: statement.footprint}
+	return loaded, s.planner.replan(ctx, loaded, schema)
+}
+
+// Statement returns a prepared statement. It runs no SQL, so on an error the caller must call Fail.
+func (s *Session) Statement(ctx context.Context, name string) (*Statement, error) {
+	statement, err := s.statements.get(name)
+	if err != nil {
+		return nil, err
+	}
+	return statement, s.refresh(ctx, statement)
+}
+
+// CloseStatement forgets a prepared statement, if there is one. Its portals stay open.
+func (s *Session) CloseStatement(name string) { s.statements.close(name) }
+
+// Bind makes a portal. The arguments have the statement's parameter types.
+func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, formats []int16) (err error) {
+	defer s.finishCall(&err)
+	if err := s.block.checkAllowed(statement.query.tree); err != nil {
+		return err
+	}
+	s.block.enter()
+	return s.portals.bind(name, statement, args, formats)
+}
+
+// ChargeUnnamedPortal is called when a connection releases the memory of a Bind
+// message whose portal may not have run yet. A portal that does not fit is closed.
+func (s *Session) ChargeUnnamedPortal() {
+	if p := &s.portals.unnamed; p.state == bound && s.portals.charge(p) != nil {
+		p.close()
+	}
+}
+
+// Portal returns an open portal. On an error the caller must call Fail.
+func (s *Session) Portal(name string) (*Portal, error) {
+	if portal := s.portals.get(name); portal != nil && portal.state != closed {
+		return portal, nil
+	}
+	return nil, pgerr.New(pgerr.InvalidCursorName, "portal %q does not exist", name)
+}
+
+// ClosePortal closes a portal, if there is one.
+func (s *Session) ClosePortal(name string) { s.portals.close(name) }
+
+// Execute runs a portal until it ends, or is suspended after maxRows rows (0 for
+// no limit). beforeSync says that Sync comes next, so that a statement which is
+// alone in its transaction can commit as it runs, and be retried after a conflict.
+func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, beforeSync bool) (suspended bool, err error) {
+	defer s.large.release(portal)
+	defer s.finishCall(&err)
+	if portal.cursor != nil {
+		return false, pgerr.Unsupported("an Execute message for a cursor").WithHint("Use FETCH.")
+	}
+	target, err := s.reload(ctx, portal.target)
+	if err != nil {
+		return false, err
+	}
+	portal.target = target
+	return s.execute(ctx, portal, maxRows, beforeSync)
+}

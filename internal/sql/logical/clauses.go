@@ -1,0 +1,412 @@
+package logical
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// clauses is a SELECT with its names resolved. Its expressions read the source's rows.
+type clauses struct {
+	source
+	statement *pg.SelectStmt
+	untyped   bool // see untypedQuery
+	recursive bool // it reads the previous rows of a recursive query
+
+	columns       []Column
+	targets       []*expr.Expr // the columns, then what only ORDER BY and DISTINCT ON need
+	where, having *expr.Expr
+	groupBy       []*expr.Expr
+	windows       []*Window
+	windowCalls   int
+	sets          []targetSet
+	distinct      []int // positions in targets
+	orderBy       []sortItem
+	count, offset *expr.Expr
+	locks         []LockTarget
+}
+
+type sortItem struct {
+	target int
+	order  datum.Order
+}
+
+func (c *clauses) grouped(b *Builder) bool {
+	return len(c.groupBy) > 0 || len(b.binder.Level.Aggregates) > 0 || c.having != nil
+}
+
+var errOrderUsing = pgerr.Unsupported("ORDER BY ... USING")
+
+// resolve binds the clauses of s.
+func (b *Builder) resolve(c *clauses, s *pg.SelectStmt) error {
+	switch {
+	case s.IntoClause != nil:
+		return pgerr.Unsupported("SELECT INTO")
+	case slices.ContainsFunc(s.GroupClause, func(n *pg.Node) bool { return n.GetGroupingSet() != nil }):
+		return pgerr.Unsupported("GROUPING SETS, ROLLUP or CUBE")
+	}
+	for _, resolve := range [...]func(*Builder, *clauses, *pg.SelectStmt) error{
+		(*Builder).resolveSource, (*Builder).resolveTargets, (*Builder).resolveConditions, (*Builder).resolveOrder, (*Builder).resolveGroups,
+		(*Builder).resolveDistinct, (*Builder).resolveLimit, (*Builder).checkWindows, (*Builder).resolveLocking,
+	} {
+		if err := resolve(b, c, s); err != nil {
+			return err
+		}
+	}
+	if c.recursive && len(b.binder.Level.Aggregates) > 0 {
+		return pgerr.New(pgerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
+	}
+	return nil
+}
+
+// resolveSource takes VALUES and a set operation for the source of a SELECT *.
+func (b *Builder) resolveSource(c *clauses, s *pg.SelectStmt) (err error) {
+	var inner Result
+	name := ""
+	switch {
+	case isSetOperation(s):
+		inner, err = b.setOperation(s)
+	case len(s.ValuesLists) > 0:
+		name = "*VALUES*"
+		inner, err = b.values(s.ValuesLists)
+	default:
+		c.source, err = b.from(source{}, s.FromClause, func(before bind.Scope) bind.Scope { return before })
+		return err
+	}
+	if err == nil {
+		c.source, err = b.derived(inner, name, nil)
+	}
+	return err
+}
+
+// StarTarget is the parse tree of * in a select list.
+var StarTarget = pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{pg.MakeAStarNode()}, -1), -1)
+
+// outputClause returns a clause that is computed along with the select list.
+func outputClause(name string) bind.Clause {
+	return bind.Clause{Name: name, Aggregates: true, Windows: true, Sets: true}
+}
+
+func (b *Builder) resolveTargets(c *clauses, s *pg.SelectStmt) error {
+	list, clause := s.TargetList, outputClause("SELECT")
+	if isSetOperation(s) || len(s.ValuesLists) > 0 {
+		list = []*pg.Node{StarTarget}
+	}
+	c.columns = make([]Column, 0, len(list))
+	for i, item := range list {
+		var (
+			targets []bind.Target
+			err     error
+		)
+		if value := item.GetResTarget().Val; c.untyped && mayLackType(value) {
+			targets = []bind.Target{{Name: cmp.Or(item.GetResTarget().Name, bind.ColumnName(value))}}
+			targets[0].Expr, err = b.binder.Untyped(value, c.scope, clause)
+		} else {
+			targets, err = b.binder.Targets(list[i:i+1], c.scope, clause)
+		}
+		if err != nil {
+			return err
+		}
+		for _, target := range targets {
+			c.targets = append(c.targets, target.Expr)
+			c.columns = append(c.columns, Column{target.Name, target.Expr.Type})
+		}
+		if len(c.targets) > bind.MaxTargets {
+			return bind.ErrTooManyTargets
+		}
+	}
+	return nil
+}
+
+// settle makes a target text if it still lacks a type. Rows cannot be compared by it otherwise.
+func (b *Builder) settle(c *clauses, position int) (err error) {
+	if c.targets[position].Type.Is(datum.Unknown) {
+		c.columns[position].Type = datum.Text.Type()
+		c.targets[position], err = b.binder.Coerce(c.targets[position], datum.Text.Type())
+	}
+	return err
+}
+
+func (b *Builder) resolveConditions(c *clauses, s *pg.SelectStmt) (err error) {
+	if c.where, err = b.binder.Condition(s.WhereClause, c.scope, bind.Clause{Name: "WHERE"}); err == nil {
+		c.having, err = b.binder.Condition(s.HavingClause, c.scope, bind.Clause{Name: "HAVING", Aggregates: true})
+	}
+	return err
+}
+
+func mayLackType(n *pg.Node) bool {
+	return n.GetParamRef() != nil || n.GetAConst().GetIsnull() || n.GetAConst().GetSval() != nil
+}
+
+// bareName returns the name in an unqualified column reference, or "".
+func bareName(n *pg.Node) string {
+	if fields := n.GetColumnRef().GetFields(); len(fields) == 1 {
+		return fields[0].GetString_().GetSval()
+	}
+	return ""
+}
+
+// output returns the column that n refers to by number or by name, or -1.
+func (c *clauses) output(n *pg.Node, clause string) (int, error) {
+	if constant := n.GetAConst(); constant != nil {
+		position := int(constant.GetIval().GetIval())
+		switch {
+		case constant.GetIval() == nil:
+			return 0, bind.At(pgerr.New(pgerr.SyntaxError, "non-integer constant in %s", clause), constant.Location)
+		case position < 1 || position > len(c.columns):
+			err := pgerr.New(pgerr.InvalidColumnReference, "%s position %d is not in select list", clause, position)
+			return 0, bind.At(err, constant.Location)
+		}
+		return position - 1, nil
+	}
+	found, name := -1, bareName(n)
+	for i, column := range c.columns {
+		if name == "" || column.Name != name {
+			continue
+		}
+		if found >= 0 && !c.targets[found].Equal(c.targets[i]) {
+			return 0, bind.At(pgerr.New(pgerr.AmbiguousColumn, "%s %q is ambiguous", clause, name), n.GetColumnRef().Location)
+		}
+		found = i
+	}
+	return found, nil
+}
+
+// target returns the position of n among the targets, adding it if need be.
+func (b *Builder) target(c *clauses, n *pg.Node, clause string) (int, error) {
+	switch position, err := c.output(n, clause); {
+	case err != nil:
+		return 0, err
+	case position >= 0:
+		return position, b.settle(c, position)
+	}
+	e, err := b.binder.Expr(n, c.scope, outputClause(clause))
+	if err != nil {
+		return 0, err
+	}
+	if isSetOperation(c.statement) {
+		return 0, pgerr.New(pgerr.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
+			WithDetail("Only result column names can be used, not expressions or functions.")
+	}
+	if err := b.binder.Meter.Step(len(c.targets) * bind.CompareWork); err != nil {
+		return 0, err
+	}
+	if position := slices.IndexFunc(c.targets, e.Equal); position >= 0 {
+		return position, nil
+	}
+	if len(c.targets) == bind.MaxTargets {
+		return 0, bind.ErrTooManyTargets
+	}
+	c.targets = append(c.targets, e)
+	return len(c.targets) - 1, nil
+}
+
+func (b *Builder) resolveOrder(c *clauses, s *pg.SelectStmt) error {
+	for _, item := range s.SortClause {
+		by := item.GetSortBy()
+		if by.SortbyDir == pg.SortByDir_SORTBY_USING {
+			return errOrderUsing
+		}
+		target, err := b.target(c, by.Node, "ORDER BY")
+		if err != nil {
+			return err
+		}
+		// A second key on one target could never break a tie.
+		if !slices.ContainsFunc(c.orderBy, func(item sortItem) bool { return item.target == target }) {
+			c.orderBy = append(c.orderBy, sortItem{target, bind.SortOrder(by.SortbyDir, by.SortbyNulls)})
+		}
+	}
+	return nil
+}
+
+func (b *Builder) resolveGroups(c *clauses, s *pg.SelectStmt) error {
+	for _, item := range s.GroupClause {
+		items := []*pg.Node{item}
+		if row := item.GetRowExpr(); row != nil {
+			items = row.Args
+		}
+		for _, item := range items {
+			key, err := b.groupKey(c, item)
+			if err != nil {
+				return err
+			}
+			if err := b.binder.Meter.Step(len(c.groupBy) * bind.CompareWork); err != nil {
+				return err
+			}
+			switch {
+			case slices.ContainsFunc(c.groupBy, key.Equal):
+			case len(c.groupBy) == bind.MaxTargets:
+				return bind.ErrTooManyTargets
+			default:
+				c.groupBy = append(c.groupBy, key)
+			}
+		}
+	}
+	return nil
+}
+
+// groupKey differs from target in that a column of the source outranks one of the result.
+func (b *Builder) groupKey(c *clauses, n *pg.Node) (*expr.Expr, error) {
+	if name := bareName(n); name == "" || !c.scope.HasColumn(name) {
+		switch position, err := c.output(n, "GROUP BY"); {
+		case err != nil:
+			return nil, err
+		case position >= 0:
+			if err := b.settle(c, position); err != nil {
+				return nil, err
+			}
+			return c.targets[position], b.checkGroupKey(c, c.targets[position])
+		}
+	}
+	return b.binder.Expr(n, c.scope, bind.Clause{Name: "GROUP BY", Sets: true})
+}
+
+// checkGroupKey refuses a target that is computed after the grouping.
+func (b *Builder) checkGroupKey(c *clauses, key *expr.Expr) error {
+	read := key.Columns()
+	for _, set := range slices.Backward(c.sets) {
+		if slices.Contains(read, set.id) {
+			read = append(read, ColumnsOf(set.Args)...)
+		}
+	}
+	if slices.ContainsFunc(b.binder.Level.Aggregates, func(call bind.Aggregate) bool { return slices.Contains(read, call.ID) }) {
+		return pgerr.New(pgerr.GroupingError, "aggregate functions are not allowed in GROUP BY")
+	}
+	for _, window := range c.windows {
+		if slices.ContainsFunc(window.Calls, func(call WindowCall) bool { return slices.Contains(read, call.ID) }) {
+			return pgerr.New(pgerr.WindowingError, "window functions are not allowed in GROUP BY")
+		}
+	}
+	return nil
+}
+
+func (b *Builder) resolveDistinct(c *clauses, s *pg.SelectStmt) error {
+	if len(s.DistinctClause) == 0 {
+		return nil
+	}
+	if s.DistinctClause[0].GetNode() == nil { // plain DISTINCT
+		if len(c.targets) > len(c.columns) {
+			return pgerr.New(pgerr.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+		}
+		for i := range c.columns {
+			if err := b.settle(c, i); err != nil {
+				return err
+			}
+			c.distinct = append(c.distinct, i)
+		}
+		return nil
+	}
+	for _, item := range s.DistinctClause {
+		target, err := b.target(c, item, "DISTINCT ON")
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(c.distinct, target) {
+			c.distinct = append(c.distinct, target)
+		}
+	}
+	unsorted := slices.Clone(c.distinct)
+	for _, item := range c.orderBy {
+		if len(unsorted) > 0 && !slices.Contains(c.distinct, item.target) {
+			return pgerr.New(pgerr.InvalidColumnReference, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+		}
+		unsorted = slices.DeleteFunc(unsorted, func(target int) bool { return target == item.target })
+	}
+	return nil
+}
+
+func (b *Builder) resolveLimit(c *clauses, s *pg.SelectStmt) (err error) {
+	if s.LimitOffset != nil {
+		c.offset, err = b.constantOf(s.LimitOffset, c.scope, "OFFSET")
+	}
+	if s.LimitCount != nil && err == nil {
+		c.count, err = b.constantOf(s.LimitCount, c.scope, "LIMIT")
+	}
+	return err
+}
+
+// constantOf binds a bigint that has one value for all rows of the current query.
+func (b *Builder) constantOf(n *pg.Node, scope bind.Scope, clause string) (*expr.Expr, error) {
+	e, err := b.binder.Typed(n, scope, bind.Clause{Name: clause}, datum.Int8.Type())
+	if err != nil {
+		return nil, err
+	}
+	return e, b.checkConstant(e, clause)
+}
+
+func (b *Builder) checkConstant(e *expr.Expr, clause string) error {
+	if slices.ContainsFunc(e.Columns(), func(id int) bool { return b.binder.Columns[id].Level == b.binder.Level }) {
+		return pgerr.New(pgerr.InvalidColumnReference, "argument of %s must not contain variables", clause)
+	}
+	return nil
+}
+
+func (b *Builder) resolveLocking(c *clauses, s *pg.SelectStmt) error {
+	for _, item := range s.LockingClause {
+		clause := item.GetLockingClause()
+		switch {
+		case clause.Strength == pg.LockClauseStrength_LCS_FORSHARE, clause.Strength == pg.LockClauseStrength_LCS_FORKEYSHARE:
+			return pgerr.Unsupported("FOR SHARE")
+		case isSetOperation(s):
+			return errLockedSetOperation
+		case c.grouped(b), len(c.distinct)+len(c.windows)+len(c.sets)+len(s.ValuesLists) > 0:
+			return pgerr.New(pgerr.FeatureNotSupported, "FOR UPDATE is not allowed with DISTINCT, GROUP BY, VALUES, or aggregate, window or set-returning functions")
+		}
+		items, err := c.lockedItems(clause.LockedRels)
+		if err != nil {
+			return err
+		}
+		for _, item := range items {
+			if err := b.lockItem(c, item, clause.WaitPolicy, len(clause.LockedRels) > 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *clauses) lockedItems(names []*pg.Node) (items []fromItem, err error) {
+	if len(names) == 0 {
+		return c.items, nil
+	}
+	for _, of := range names {
+		name := of.GetRangeVar()
+		i := slices.IndexFunc(c.items, func(item fromItem) bool { return item.name == name.Relname })
+		if i < 0 {
+			return nil, bind.At(pgerr.New(pgerr.UndefinedTable, "relation %q in FOR UPDATE clause not found in FROM clause", name.Relname), name.Location)
+		}
+		items = append(items, c.items[i])
+	}
+	return items, nil
+}
+
+func (b *Builder) lockItem(c *clauses, item fromItem, policy pg.LockWaitPolicy, named bool) error {
+	switch {
+	case item.derived, item.scan == nil && named:
+		return pgerr.Unsupported("FOR UPDATE of anything but a table")
+	case item.scan == nil:
+		return nil
+	case item.nullable:
+		return pgerr.New(pgerr.FeatureNotSupported, "FOR UPDATE cannot be applied to the nullable side of an outer join")
+	}
+	i := slices.IndexFunc(c.locks, func(target LockTarget) bool { return target.Scan == item.scan })
+	if i < 0 {
+		i, c.locks = len(c.locks), append(c.locks, LockTarget{Scan: item.scan})
+		b.Uses[item.use].Access |= Updates
+		b.Writes = cmp.Or(b.Writes, LocksRows)
+	}
+	switch target := &c.locks[i]; {
+	case policy == pg.LockWaitPolicy_LockWaitError:
+		target.Wait = txn.NoWait
+	case policy == pg.LockWaitPolicy_LockWaitSkip && target.Wait != txn.NoWait:
+		target.Wait = txn.SkipLocked
+	}
+	return nil
+}

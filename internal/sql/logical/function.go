@@ -1,0 +1,442 @@
+package logical
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// functionName returns "" if there is no call.
+func functionName(call *pg.FuncCall) string {
+	if call == nil {
+		return ""
+	}
+	return bind.BuiltinName(call.Funcname)
+}
+
+// builtinSet returns what binds a call of a built-in function that returns rows, or nil.
+func (b *Builder) builtinSet(name string) func(args []*expr.Expr) (Call, error) {
+	switch name {
+	case "generate_series":
+		return b.series
+	case "unnest":
+		return b.unnest
+	case "generate_subscripts":
+		return b.subscripts
+	case expandArray:
+		return b.numberedElements
+	}
+	if expr.SetFunctions(name) != nil {
+		return func(args []*expr.Expr) (Call, error) { return b.listed(name, args) }
+	}
+	return nil
+}
+
+func (b *Builder) returnsSet(name string) bool {
+	return b.builtinSet(name) != nil || b.catalog.Set(name) != nil
+}
+
+func (b *Builder) arguments(n *pg.FuncCall, scope bind.Scope, clause bind.Clause) (args []*expr.Expr, err error) {
+	args = make([]*expr.Expr, len(n.Args))
+	for i := 0; i < len(args) && err == nil; i++ {
+		args[i], err = b.binder.Untyped(n.Args[i], scope, clause)
+	}
+	return args, err
+}
+
+// setCall binds a call of a function that returns rows.
+func (b *Builder) setCall(name string, args []*expr.Expr) (Call, error) {
+	if builtin := b.builtinSet(name); builtin != nil {
+		return builtin(args)
+	}
+	source := b.catalog.Set(name)
+	b.use(Relation{Source: source}, Selects)
+	_, err := b.binder.Apply(name, []*expr.Func{{Name: name, Args: source.Args}}, args)
+	return Call{Name: name, Args: args, Columns: source.Columns, Open: strict(func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		rows, err := source.Rows(env, args)
+		return Iterate(rows), err
+	})}, err
+}
+
+// Iterate returns an iterator over rows that are in memory.
+func Iterate(rows [][]datum.Datum) Iterator {
+	return func(row []datum.Datum) (bool, error) {
+		if len(rows) == 0 {
+			return false, nil
+		}
+		copy(row, rows[0])
+		rows = rows[1:]
+		return true, nil
+	}
+}
+
+type opener = func(env *expr.Env, args []datum.Datum) (Iterator, error)
+
+// strict makes a function return no rows if an argument is NULL.
+func strict(open opener) opener {
+	return func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		if slices.ContainsFunc(args, datum.Datum.IsNull) {
+			return Iterate(nil), nil
+		}
+		return open(env, args)
+	}
+}
+
+var seriesSignatures = func() (signatures []*expr.Func) {
+	declare := func(args ...datum.Type) {
+		signatures = append(signatures, &expr.Func{Name: "generate_series", Args: args, Result: args[0]})
+	}
+	for _, kind := range []datum.Kind{datum.Int4, datum.Int8, datum.Numeric} {
+		declare(kind.Type(), kind.Type())
+		declare(kind.Type(), kind.Type(), kind.Type())
+	}
+	for _, kind := range []datum.Kind{datum.Timestamp, datum.TimestampTZ} {
+		declare(kind.Type(), kind.Type(), datum.Interval.Type())
+	}
+	return signatures
+}()
+
+func (b *Builder) series(args []*expr.Expr) (Call, error) {
+	resolved, err := b.binder.Apply("generate_series", seriesSignatures, args)
+	if err != nil {
+		return Call{}, err
+	}
+	item := resolved.Type
+	if len(args) == 2 {
+		one, _ := datum.ParseText(item, "1", nil)
+		args = append(args, expr.NewConst(one, item))
+	}
+	step := resolved.Func.Args[len(resolved.Func.Args)-1]
+	zero, _ := datum.ParseText(step, "0", nil)
+	advance, err := b.binder.Apply("+", expr.Builtins("+"), []*expr.Expr{expr.NewColumn(0, item), expr.NewColumn(2, step)})
+	open := func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		direction := datum.Compare(args[2], zero)
+		if direction == 0 {
+			return nil, pgerr.New(pgerr.InvalidParameterValue, "step size cannot equal zero")
+		}
+		// args[0] is the next item, and NULL once that would overflow.
+		return func(row []datum.Datum) (_ bool, err error) {
+			row[0] = args[0]
+			if row[0].IsNull() || datum.Compare(row[0], args[1])*direction > 0 {
+				return false, nil
+			}
+			defer env.ReleaseTo(env.Held())
+			args[0], err = advance.Eval(env, args)
+			if err != nil && expr.Interrupted(err) { // any other error is an overflow
+				return false, err
+			}
+			return true, nil
+		}, nil
+	}
+	return Call{Name: "generate_series", Args: args, Columns: []Column{{"generate_series", item}}, Open: strict(open)}, err
+}
+
+// elementBytes is what an element of an array takes once it is decoded.
+const elementBytes = 32
+
+// rowsOf yields the elements of an array, as many to a row as a row holds.
+func rowsOf(env *expr.Env, array datum.Datum) (Iterator, error) {
+	if err := env.Reserve(array.Len() * elementBytes); err != nil {
+		return nil, err
+	}
+	left := slices.AppendSeq(make([]datum.Datum, 0, array.Len()), array.Elements())
+	return func(row []datum.Datum) (bool, error) {
+		taken := copy(row, left)
+		left = left[taken:]
+		return taken > 0, nil
+	}, nil
+}
+
+func (b *Builder) unnest(args []*expr.Expr) (Call, error) {
+	if len(args) == 1 && args[0].Type.Is(datum.Unknown) {
+		return Call{}, pgerr.New(pgerr.AmbiguousFunction, "function unnest(unknown) is not unique").WithHint("You might need to add explicit type casts.")
+	}
+	if _, err := b.binder.Apply("unnest", []*expr.Func{{Name: "unnest", Args: []datum.Type{expr.AnyArray}}}, args); err != nil {
+		return Call{}, err
+	}
+	open := func(env *expr.Env, args []datum.Datum) (Iterator, error) { return rowsOf(env, args[0]) }
+	return Call{Name: "unnest", Args: args, Columns: []Column{{"unnest", args[0].Type.Elem()}}, Open: open}, nil
+}
+
+// expandArray is a helper of PostgreSQL's information_schema, which its JDBC driver calls too.
+const expandArray = "information_schema._pg_expandarray"
+
+// numberedElements yields each element of an array as x, with its position as n.
+func (b *Builder) numberedElements(args []*expr.Expr) (Call, error) {
+	elements, err := b.unnest(args)
+	if err != nil {
+		return Call{}, err
+	}
+	open := func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		next, err := elements.Open(env, args)
+		var position int64
+		return func(row []datum.Datum) (bool, error) {
+			position++
+			row[1] = datum.NewInt(position)
+			return next(row[:1])
+		}, err
+	}
+	return Call{Name: expandArray, Args: elements.Args, Columns: []Column{{"x", elements.Columns[0].Type}, {"n", datum.Int4.Type()}}, Open: open}, nil
+}
+
+// listed binds a call of one of expr.SetFunctions.
+func (b *Builder) listed(name string, args []*expr.Expr) (Call, error) {
+	resolved, err := b.binder.Apply(name, expr.SetFunctions(name), args)
+	if err != nil {
+		return Call{}, err
+	}
+	list, columns := expr.NewCall(resolved.Func), []Column{{name, resolved.Type}}
+	for slot, arg := range args {
+		list.Args = append(list.Args, expr.NewColumn(slot, arg.Type))
+	}
+	switch {
+	case strings.Contains(name, "_each"):
+		columns = []Column{{"key", datum.Text.Type()}, {"value", resolved.Type}}
+	case strings.Contains(name, "_array_elements"):
+		columns[0].Name = "value"
+	}
+	return Call{Name: name, Args: args, Columns: columns, Open: func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		values, err := list.Eval(env, args)
+		if err != nil {
+			return nil, err
+		}
+		return rowsOf(env, values)
+	}}, nil
+}
+
+func (b *Builder) subscripts(args []*expr.Expr) (Call, error) {
+	const name = "generate_subscripts"
+	last, err := b.binder.Apply(name, expr.Builtins("array_upper"), args)
+	if err != nil {
+		return Call{}, err
+	}
+	call, err := b.series([]*expr.Expr{expr.NewConst(datum.NewInt(int64(args[0].Type.FirstIndex())), datum.Int4.Type()), last})
+	call.Name, call.Columns = name, []Column{{name, datum.Int4.Type()}}
+	return call, err
+}
+
+// recordFunctions take their columns from the query. Each has the type of its argument.
+var recordFunctions = map[string]datum.Kind{
+	"json_to_record": datum.JSON, "json_to_recordset": datum.JSON, "jsonb_to_record": datum.JSONB, "jsonb_to_recordset": datum.JSONB,
+}
+
+func (b *Builder) records(name string, args []*expr.Expr, definitions []*pg.Node) (Call, error) {
+	if _, err := b.binder.Apply(name, []*expr.Func{{Name: name, Args: []datum.Type{recordFunctions[name].Type()}}}, args); err != nil {
+		return Call{}, err
+	}
+	call := Call{Name: name, Args: args}
+	var names []string
+	var types []datum.Type
+	for _, n := range definitions {
+		column := n.GetColumnDef()
+		t, err := b.binder.TypeName(column.TypeName)
+		switch {
+		case err != nil:
+			return Call{}, err
+		case len(names) == maxRecordColumns:
+			return Call{}, pgerr.New(pgerr.TooManyColumns, "column definition lists can have at most %d entries", maxRecordColumns)
+		case slices.Contains(names, column.Colname):
+			return Call{}, pgerr.New(pgerr.DuplicateColumn, "column name %q specified more than once", column.Colname)
+		case t.Kind.IsReg():
+			return Call{}, pgerr.Unsupported("a column of type %s in %s", t, name)
+		}
+		call.Columns, names, types = append(call.Columns, Column{column.Colname, t}), append(names, column.Colname), append(types, t)
+	}
+	many := strings.HasSuffix(name, "set")
+	call.Open = func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		if args[0].IsNull() && many {
+			return Iterate(nil), nil
+		}
+		values, err := expr.RecordsOfJSON(env, cmp.Or(args[0].Text(), "{}"), many, names, types)
+		if err != nil {
+			return nil, err
+		}
+		return rowsOf(env, values)
+	}
+	return call, nil
+}
+
+const maxRecordColumns = 1600
+
+// functionItem builds a function in FROM, or ROWS FROM with several.
+func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Result, string, error) {
+	function := &Function{Ordinality: item.Ordinality}
+	var columns []Column
+	for _, entry := range item.Functions {
+		parts := entry.GetList().Items
+		calls, err := b.callsInFrom(parts[0], slices.Concat(item.Coldeflist, parts[1].GetList().GetItems()), lateral)
+		if err != nil {
+			return Result{}, "", bind.At(err, parts[0].GetFuncCall().GetLocation())
+		}
+		for _, call := range calls {
+			function.Calls, columns = append(function.Calls, call), append(columns, call.Columns...)
+		}
+	}
+	if len(columns) == 1 && item.Alias != nil && len(item.Coldeflist) == 0 && columns[0].Name == function.Calls[0].Name { // unless the function names its column
+		columns[0].Name = item.Alias.Aliasname
+	}
+	if item.Ordinality {
+		columns = append(columns, Column{"ordinality", datum.Int8.Type()})
+	}
+	result := b.newColumns("", columns)
+	function.IDs, result.Node = result.IDs, function
+	return result, bind.ColumnName(item.Functions[0].GetList().Items[0]), nil
+}
+
+// callsInFrom binds a call as a source of rows. An ordinary function gives one row,
+// and unnest of several arrays stands for a call on each.
+func (b *Builder) callsInFrom(n *pg.Node, definitions []*pg.Node, lateral bind.Scope) (calls []Call, err error) {
+	clause, name := bind.Clause{Name: "functions in FROM"}, functionName(n.GetFuncCall())
+	switch _, returnsRecord := recordFunctions[name]; {
+	case returnsRecord != (len(definitions) > 0):
+		return nil, pgerr.New(pgerr.SyntaxError, `a column definition list is required for functions returning "record", and allowed only for them`)
+	case !returnsRecord && !b.returnsSet(name):
+		value, err := b.binder.Expr(n, lateral, clause)
+		if err != nil {
+			return nil, err
+		}
+		open := func(_ *expr.Env, args []datum.Datum) (Iterator, error) { return Iterate([][]datum.Datum{args}), nil }
+		return []Call{{Name: bind.ColumnName(n), Args: []*expr.Expr{value}, Columns: []Column{{bind.ColumnName(n), value.Type}}, Open: open}}, nil
+	}
+	args, err := b.arguments(n.GetFuncCall(), lateral, clause)
+	if err != nil {
+		return nil, err
+	}
+	if len(definitions) > 0 {
+		call, err := b.records(name, args, definitions)
+		return []Call{call}, err
+	}
+	lists := [][]*expr.Expr{args}
+	if name == "unnest" && len(args) > 1 {
+		lists = slices.Collect(slices.Chunk(args, 1))
+	}
+	for _, args := range lists {
+		call, err := b.setCall(name, args)
+		if err != nil {
+			return nil, err
+		}
+		calls = append(calls, call)
+	}
+	return calls, nil
+}
+
+// A targetSet is a call in a select list of a function that returns rows.
+type targetSet struct {
+	Call
+	id    int
+	depth int // how many such calls are nested in its arguments
+}
+
+// setInTargets adds a call to its query, unless it is there already, and returns the column of its result.
+func (b *Builder) setInTargets(n *pg.FuncCall, scope bind.Scope, clause bind.Clause) (*expr.Expr, error) {
+	if !clause.Sets {
+		return nil, pgerr.New(pgerr.FeatureNotSupported, "set-returning functions are not allowed in %s", clause.Name)
+	}
+	args, err := b.arguments(n, scope, clause)
+	if err != nil {
+		return nil, err
+	}
+	call, err := b.setCall(functionName(n), args)
+	if err != nil {
+		return nil, err
+	}
+	var fields []bind.Column
+	if len(call.Columns) > 1 {
+		for _, column := range call.Columns {
+			fields = append(fields, bind.Column{Name: column.Name, Type: column.Type})
+		}
+		call = asRecords(call)
+	}
+	c, set := b.clauses, targetSet{Call: call}
+	if len(c.sets) == bind.MaxTargets {
+		return nil, bind.ErrTooManyTargets
+	}
+	read := ColumnsOf(call.Args)
+	for _, other := range c.sets {
+		if other.Name == call.Name && slices.EqualFunc(other.Args, call.Args, (*expr.Expr).Equal) {
+			return b.column(other.id), nil
+		}
+		if slices.Contains(read, other.id) {
+			set.depth = max(set.depth, other.depth+1)
+		}
+	}
+	set.id = b.binder.NewColumn("", call.Name, call.Columns[0].Type)
+	b.binder.Columns[set.id].Fields = fields
+	c.sets = append(c.sets, set)
+	return b.column(set.id), nil
+}
+
+// takeSets removes and returns the calls that exprs read, directly or through other calls.
+func (c *clauses) takeSets(exprs []*expr.Expr) (taken []targetSet) {
+	read := ColumnsOf(exprs)
+	for i, set := range slices.Backward(c.sets) { // a call comes after those in its arguments
+		if slices.Contains(read, set.id) {
+			read, taken, c.sets = append(read, ColumnsOf(set.Args)...), append(taken, set), slices.Delete(c.sets, i, i+1)
+		}
+	}
+	return taken
+}
+
+// joinSets repeats each row for the results of the calls. As in PostgreSQL, calls of one depth run side by side.
+func joinSets(input Node, sets []targetSet) Node {
+	for depth := 0; len(sets) > 0; depth++ {
+		function := &Function{}
+		sets = slices.DeleteFunc(sets, func(set targetSet) bool {
+			if set.depth == depth {
+				function.Calls, function.IDs = append(function.Calls, set.Call), append(function.IDs, set.id)
+			}
+			return set.depth == depth
+		})
+		if len(function.Calls) > 0 {
+			input = &Expand{input, function}
+		}
+	}
+	return input
+}
+
+// asRecords prints each row of a call as PostgreSQL prints a record.
+func asRecords(call Call) Call {
+	records := Call{Name: call.Name, Args: call.Args, Columns: []Column{{call.Name, datum.Text.Type()}}}
+	records.Open = func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+		next, err := call.Open(env, args)
+		values, fields := make([]datum.Datum, len(call.Columns)), make([]string, len(call.Columns))
+		return func(row []datum.Datum) (bool, error) {
+			if ok, err := next(values); !ok {
+				return false, err
+			}
+			for i, value := range values {
+				fields[i] = recordField(env, call.Columns[i].Type, value)
+			}
+			row[0] = datum.NewText("(" + strings.Join(fields, ",") + ")")
+			return true, nil
+		}, err
+	}
+	return records
+}
+
+func recordField(env *expr.Env, t datum.Type, value datum.Datum) string {
+	if value.IsNull() {
+		return ""
+	}
+	text := string(datum.AppendText(nil, t, value, env.Zone))
+	if text == "" || strings.ContainsAny(text, "\"\\(), \t\r\n") {
+		return `"` + strings.NewReplacer(`"`, `""`, `\`, `\\`).Replace(text) + `"`
+	}
+	return text
+}
+
+// ColumnsOf returns the columns that the expressions read, in order.
+func ColumnsOf(exprs []*expr.Expr) (ids []int) {
+	for _, e := range exprs {
+		ids = append(ids, e.Columns()...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

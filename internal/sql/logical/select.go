@@ -1,0 +1,232 @@
+package logical
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// query builds a SELECT, a VALUES or a set operation. For scope and clause, see nested.
+func (b *Builder) query(s *pg.SelectStmt, scope bind.Scope, clause bind.Clause) (Result, error) {
+	return b.untypedQuery(s, scope, clause, false)
+}
+
+// untypedQuery is query for a caller that may have a type to give to the bare literals and
+// parameters among the columns. If it says so, they are left Unknown, and it must call convert.
+func (b *Builder) untypedQuery(s *pg.SelectStmt, scope bind.Scope, clause bind.Clause, untyped bool) (Result, error) {
+	return b.nested(scope, clause, func() (Result, error) {
+		return b.with(s.WithClause, func() (Result, error) { return b.queryBody(s, untyped) })
+	})
+}
+
+func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
+	if isSetOperation(s) && len(s.SortClause)+len(s.LockingClause) == 0 && s.LimitCount == nil && s.LimitOffset == nil {
+		return b.setOperation(s)
+	}
+	c := &clauses{statement: s, untyped: untyped}
+	b.clauses = c
+	if err := b.resolve(c, s); err != nil {
+		return Result{}, err
+	}
+	if err := c.checkComparable(); err != nil {
+		return Result{}, err
+	}
+	node := b.where(c.node, c.where)
+	if c.grouped(b) {
+		var err error
+		if node, err = b.group(c, node); err != nil {
+			return Result{}, err
+		}
+	}
+	if len(c.locks) > 0 {
+		return b.lockedRows(c, node), nil
+	}
+	for _, window := range c.windows {
+		window.Input, node = node, window
+	}
+	node = joinSets(node, c.sets)
+	if c.sortsFirst() {
+		return b.projected(c, &Sort{node, c.order(c.targets)}), nil
+	}
+	return b.finish(c, node), nil
+}
+
+// checkComparable checks the types of what the query sorts and groups by.
+func (c *clauses) checkComparable() (err error) {
+	for _, key := range slices.Concat(c.groupBy, SortExprs(c.order(c.targets))) {
+		err = cmp.Or(err, bind.CheckComparable(key.Type))
+	}
+	for _, target := range c.distinct {
+		err = cmp.Or(err, bind.CheckComparable(c.targets[target].Type))
+	}
+	return err
+}
+
+// sortsFirst reports whether the targets are computed after the sort. As in PostgreSQL, a subquery or
+// a volatile function among them then runs only for the rows that a limit lets through, and in their order.
+func (c *clauses) sortsFirst() bool {
+	costly := func(e *expr.Expr) bool { return HasSubquery(e) || e.Volatility() == expr.Volatile }
+	return len(c.orderBy) > 0 && len(c.distinct) == 0 && slices.ContainsFunc(c.targets, costly) && !slices.ContainsFunc(SortExprs(c.order(c.targets)), costly)
+}
+
+// projected computes the targets from rows that are in their final order, and applies the limit.
+func (b *Builder) projected(c *clauses, node Node) Result {
+	project := b.project(node, c.targets)
+	return c.result(project, project, c.order(b.columns(project.IDs)))
+}
+
+// finish computes the targets, and then sorts them, drops duplicates and applies the limit.
+func (b *Builder) finish(c *clauses, node Node) Result {
+	project := b.project(node, c.targets)
+	node, outputs := project, b.columns(project.IDs)
+	// DISTINCT becomes a grouping, which runs on the shards and can spill. A query with
+	// LIMIT is the exception, since a streaming DISTINCT can stop early.
+	if len(c.distinct) > 0 && c.count == nil && len(c.distinct) == len(c.targets) {
+		node, c.distinct = &Aggregate{Input: node, Keys: outputs, IDs: project.IDs}, nil
+	}
+	order := c.order(outputs)
+	if len(order) > 0 {
+		node = &Sort{node, order}
+	}
+	if len(c.distinct) > 0 {
+		distinct := &Distinct{Input: node}
+		for _, target := range c.distinct {
+			distinct.Keys = append(distinct.Keys, outputs[target])
+		}
+		node = distinct
+	}
+	return c.result(node, project, order)
+}
+
+func (c *clauses) order(targets []*expr.Expr) (keys []expr.SortKey) {
+	for _, item := range c.orderBy {
+		keys = append(keys, expr.SortKey{Expr: targets[item.target], Order: item.order})
+	}
+	return keys
+}
+
+func (c *clauses) result(node Node, targets *Project, order []expr.SortKey) Result {
+	if c.count != nil || c.offset != nil {
+		limit := &Limit{Input: node, Count: c.count, Offset: c.offset}
+		if c.statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+			limit.Ties = SortExprs(order)
+		}
+		node = limit
+	}
+	return Result{node, c.columns, targets.IDs[:len(c.columns)], targets}
+}
+
+// lockedRows builds FOR UPDATE. Only rows that are returned may be locked, and
+// in the order that was asked for: people rely on it to avoid deadlocks.
+func (b *Builder) lockedRows(c *clauses, node Node) Result {
+	if len(c.orderBy) > 0 {
+		node = &Sort{node, c.order(c.targets)}
+	}
+	return b.projected(c, &Lock{node, c.locks})
+}
+
+// group builds grouping and HAVING, and makes all that comes after them read the groups.
+func (b *Builder) group(c *clauses, input Node) (Node, error) {
+	g := grouping{Builder: b, node: &Aggregate{Input: joinSets(input, c.takeSets(c.groupBy))}, computed: map[int]bool{}}
+	for _, key := range c.groupBy {
+		g.addKey(key)
+	}
+	for _, item := range c.items {
+		if item.scan != nil && g.hasPrimaryKey(item.scan) {
+			g.dependent = append(g.dependent, item.scan.IDs...)
+		}
+	}
+	aggregates := b.binder.Level.Aggregates
+	for _, call := range aggregates {
+		g.computed[call.ID] = true
+	}
+	for _, window := range c.windows {
+		window.Rewrite(g.rewrite)
+		for _, call := range window.Calls {
+			g.computed[call.ID] = true
+		}
+	}
+	for _, set := range c.sets {
+		g.rewriteAll(set.Args)
+		g.computed[set.id] = true
+	}
+	g.rewriteAll(c.targets)
+	having := g.rewrite(c.having)
+	for _, call := range aggregates {
+		g.node.Aggregates, g.node.IDs = append(g.node.Aggregates, call.Aggregate), append(g.node.IDs, call.ID)
+	}
+	return filtered(g.node, having), g.err
+}
+
+// A grouping rewrites the expressions of a query to read its groups.
+type grouping struct {
+	*Builder
+	node      *Aggregate
+	computed  map[int]bool // the columns that are computed from the groups
+	dependent []int        // the columns of tables that are grouped by their primary keys
+	err       error
+}
+
+func (g *grouping) addKey(key *expr.Expr) {
+	id := key.Index
+	if key.Op != expr.Column || g.binder.Columns[id].Level != g.binder.Level {
+		id = g.binder.NewColumn("", "", key.Type)
+	}
+	g.node.Keys, g.node.IDs = append(g.node.Keys, key), append(g.node.IDs, id)
+}
+
+func (g *grouping) hasPrimaryKey(scan *Scan) bool {
+	return every(scan.Table.Primary().Columns(), func(slot int) bool { return slices.Contains(g.node.IDs, scan.IDs[slot]) })
+}
+
+func (g *grouping) rewriteAll(exprs []*expr.Expr) {
+	for i, e := range exprs {
+		exprs[i] = g.rewrite(e)
+	}
+}
+
+func (g *grouping) rewrite(e *expr.Expr) *expr.Expr {
+	return e.Rewrite(func(node *expr.Expr) *expr.Expr {
+		if g.err == nil {
+			g.err = g.binder.Meter.Step(len(g.node.Keys) * bind.CompareWork)
+		}
+		if node.Op == expr.Const || g.err != nil {
+			return node
+		}
+		if i := slices.IndexFunc(g.node.Keys, node.Equal); i >= 0 {
+			return expr.NewColumn(g.node.IDs[i], node.Type)
+		}
+		if node.Op != expr.Column {
+			return nil
+		}
+		switch column := g.binder.Columns[node.Index]; {
+		case column.Level != g.binder.Level || g.computed[node.Index]:
+		case slices.Contains(g.dependent, node.Index):
+			g.addKey(node)
+		default:
+			g.err = pgerr.New(pgerr.GroupingError,
+				`column "%s.%s" must appear in the GROUP BY clause or be used in an aggregate function`, column.Relation, column.Name)
+		}
+		return node
+	})
+}
+
+// convert returns column i of a result in the form that to gives it. If the column is a bare
+// literal or parameter, it is converted where it is computed, since only there is it known as one.
+func (b *Builder) convert(r *Result, i int, to func(*expr.Expr) (*expr.Expr, error)) (*expr.Expr, error) {
+	if !r.Columns[i].Type.Is(datum.Unknown) {
+		return to(b.column(r.IDs[i]))
+	}
+	e, err := to(r.targets.Exprs[i])
+	if err != nil {
+		return nil, err
+	}
+	r.targets.Exprs[i], r.Columns[i].Type, b.binder.Columns[r.IDs[i]].Type = e, e.Type, e.Type
+	return b.column(r.IDs[i]), nil
+}

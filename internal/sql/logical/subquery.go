@@ -1,0 +1,186 @@
+package logical
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// A SubqueryKind says what value a subquery's rows become.
+type SubqueryKind uint8
+
+// The kinds of subquery. x op ALL (...) is the negation of an Any.
+const (
+	Scalar SubqueryKind = iota // a column of its only row
+	Exists
+	Array
+	Any // whether Test holds for some row
+)
+
+// A Subquery is a query in an expression. The Args of that expression are the values to
+// compare, if it is an Any, and then those of the Free columns.
+type Subquery struct {
+	Kind SubqueryKind
+	Result
+	Free     []int
+	Volatile bool
+
+	// Test reads a row that has the values to compare, and then the subquery's columns.
+	Test     *expr.Expr
+	Equality bool // Test says that each value equals its column
+}
+
+// SubLink implements bind.Queries.
+func (b *Builder) SubLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope bind.Scope, clause bind.Clause) ([]*expr.Expr, error) {
+	leave := b.enterBarrier("a subquery")
+	result, err := b.query(n.Subselect.GetSelectStmt(), scope, clause)
+	leave()
+	if err != nil {
+		return nil, err
+	}
+	sub := &Subquery{Result: result}
+	switch kind := n.SubLinkType; {
+	case kind == pg.SubLinkType_EXISTS_SUBLINK:
+		sub.Kind, sub.Result = Exists, Result{Node: existence(result.Node)}
+		return []*expr.Expr{b.addSubquery(sub, datum.Bool.Type(), nil)}, nil
+	case left != nil:
+		e, err := b.quantified(n, left, sub)
+		return []*expr.Expr{e}, err
+	case len(result.Columns) == 0, len(result.Columns) > 1 && !wantRow:
+		return nil, pgerr.New(pgerr.SyntaxError, "subquery must return only one column")
+	case kind == pg.SubLinkType_ARRAY_SUBLINK:
+		t := result.Columns[0].Type
+		if t.Array {
+			return nil, datum.ErrManyDimensions
+		}
+		sub.Kind, t.Array = Array, true
+		return []*expr.Expr{b.addSubquery(sub, t, nil)}, nil
+	}
+	first := b.addSubquery(sub, datum.Type{}, nil)
+	fields := make([]*expr.Expr, len(result.Columns))
+	for i, column := range result.Columns {
+		field := *first
+		field.Type, field.Value = column.Type, datum.NewInt(int64(i))
+		fields[i] = &field
+	}
+	return fields, nil
+}
+
+// existence strips from a query what has no bearing on whether it has rows.
+func existence(node Node) Node {
+	switch n := node.(type) {
+	case *Project:
+		return existence(n.Input)
+	case *Sort:
+		return existence(n.Input)
+	case *Distinct:
+		return existence(n.Input)
+	case *Limit:
+		if n.Offset == nil && n.Count.Op == expr.Const && n.Count.Value.Int() > 0 {
+			return existence(n.Input)
+		}
+	}
+	return node
+}
+
+func (b *Builder) addSubquery(sub *Subquery, t datum.Type, compared []*expr.Expr) *expr.Expr {
+	d := Describe(sub.Node)
+	sub.Free, sub.Volatile = d.Free, d.Volatile
+	b.Subqueries = append(b.Subqueries, sub)
+	f := &expr.Func{Name: fmt.Sprint("SubPlan ", len(b.Subqueries)), Volatility: expr.Stable}
+	if d.Volatile && len(d.Free) > 0 { // one that is not correlated runs only once
+		f.Volatility = expr.Volatile
+	}
+	return &expr.Expr{Op: expr.Subquery, Type: t, Index: len(b.Subqueries) - 1, Func: f, Args: append(compared, b.columns(d.Free)...)}
+}
+
+// quantified builds left op ANY (subquery), or ALL, or IN.
+func (b *Builder) quantified(n *pg.SubLink, left []*expr.Expr, sub *Subquery) (_ *expr.Expr, err error) {
+	switch {
+	case len(left) < len(sub.Columns):
+		return nil, pgerr.New(pgerr.SyntaxError, "subquery has too many columns")
+	case len(left) > len(sub.Columns):
+		return nil, pgerr.New(pgerr.SyntaxError, "subquery has too few columns")
+	}
+	symbol := "="
+	if names := syntax.Names(n.OperName); len(names) > 0 {
+		symbol = names[len(names)-1]
+	}
+	op, isComparison := expr.ComparisonNamed(symbol)
+	right, width := b.columns(sub.IDs), len(left)
+	slots := make([]*expr.Expr, 2*width)
+	for i := range left {
+		if left[i], right[i], err = b.operands(symbol, left[i], right[i]); err != nil {
+			return nil, err
+		}
+		slots[i], slots[width+i] = expr.NewColumn(i, left[i].Type), expr.NewColumn(width+i, right[i].Type)
+	}
+	if isComparison {
+		sub.Test, err = b.binder.CompareRows(op, slots[:width], slots[width:])
+	} else {
+		sub.Test, err = b.binder.Apply(symbol, expr.Builtins(symbol), slots)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !sub.Test.Type.Is(datum.Bool) {
+		return nil, pgerr.New(pgerr.DatatypeMismatch, "row comparison operator must yield type boolean, not type %s", sub.Test.Type)
+	}
+	converted := b.project(sub.Node, right)
+	sub.Kind, sub.Node, sub.IDs = Any, converted, converted.IDs
+	if n.SubLinkType == pg.SubLinkType_ANY_SUBLINK {
+		sub.Equality = isComparison && op == expr.Equal
+		return b.addSubquery(sub, datum.Bool.Type(), left), nil
+	}
+	sub.Test, sub.Equality = expr.NewNot(sub.Test), isComparison && op == expr.NotEqual
+	return expr.NewNot(b.addSubquery(sub, datum.Bool.Type(), left)), nil
+}
+
+// operands converts two values to the types that an operator takes.
+func (b *Builder) operands(symbol string, left, right *expr.Expr) (_, _ *expr.Expr, err error) {
+	if op, ok := expr.ComparisonNamed(symbol); ok {
+		return b.binder.Comparable(op, left, right)
+	}
+	pair := []*expr.Expr{left, right}
+	_, err = b.binder.Apply(symbol, expr.Builtins(symbol), pair)
+	return pair[0], pair[1], err
+}
+
+// where applies a condition. It makes each conjunct x IN (uncorrelated subquery) a join with the
+// subquery's distinct rows, so that either side can be looked up from the other. A query that
+// is correlated keeps the subquery, whose rows are then computed once for all of its runs.
+func (b *Builder) where(input Node, condition *expr.Expr) Node {
+	if len(b.Subqueries) == 0 || !every(condition.Columns(), func(id int) bool { return b.binder.Columns[id].Level == b.binder.Level }) {
+		return filtered(input, condition)
+	}
+	var rest []*expr.Expr
+	for _, e := range condition.Conjuncts() {
+		if e.Op != expr.Subquery || e.Volatility() == expr.Volatile || len(e.Columns()) == 0 {
+			rest = append(rest, e)
+			continue
+		}
+		sub := b.Subqueries[e.Index]
+		if !sub.Equality || len(sub.Free) > 0 || slices.ContainsFunc(e.Args, HasSubquery) {
+			rest = append(rest, e)
+			continue
+		}
+		join := &Join{Left: input, Right: b.groupBy(sub.Node, sub.IDs)}
+		for i, id := range sub.IDs {
+			join.On = expr.NewAnd(join.On, expr.NewCompare(expr.Equal, e.Args[i], b.column(id)))
+		}
+		input = join
+	}
+	return filtered(input, expr.NewAnd(rest...))
+}
+
+// HasSubquery reports whether there is a subquery anywhere in e.
+func HasSubquery(e *expr.Expr) bool {
+	return e.Contains(func(part *expr.Expr) bool { return part.Op == expr.Subquery })
+}

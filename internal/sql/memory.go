@@ -1,0 +1,80 @@
+package sql
+
+import (
+	"context"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/sql/settings"
+)
+
+const (
+	// smallFootprint is the memory that a statement's tree and plan may take without a reservation.
+	smallFootprint = 128 << 10
+
+	// preparedAllowance is what a session may hold without drawing on the node's
+	// quota, so that an ordinary session works however much the others hold.
+	preparedAllowance = 32 << 10
+)
+
+// A largeReservation is the memory that a session holds for large statements
+// during one call. A statement's tree and plan take about a hundred times the memory
+// of its text. So a large one waits for its share of a quota before it is parsed,
+// and no session keeps its tree between calls: see Statement.evict.
+type largeReservation struct {
+	quota    *quota.Quota
+	settings *settings.Session
+	bytes    int64
+}
+
+// grow waits for memory, if the footprint is large. A session that may hold locks
+// or already holds memory has priority, since others may be waiting for it.
+func (r *largeReservation) grow(ctx context.Context, footprint int64, mayHoldLocks bool) error {
+	if footprint <= smallFootprint {
+		return nil
+	}
+	ctx, cancel := r.settings.WithStatementTimeout(ctx)
+	defer cancel()
+	err := admission.Reserve(ctx, r.quota, "statement", footprint, mayHoldLocks || r.bytes > 0)
+	if err == nil {
+		r.bytes += footprint
+	}
+	return err
+}
+
+// release ends a call that may have reserved memory. p is the portal that it ran, or nil.
+func (r *largeReservation) release(p *Portal) {
+	if r.bytes == 0 {
+		return
+	}
+	if p != nil {
+		p.dropPlan()
+	}
+	r.quota.Release(r.bytes)
+	r.bytes = 0
+}
+
+// preparedMemory is a session's account for its prepared statements and portals,
+// which outlast the call that made them. The node's sessions share its quota.
+type preparedMemory struct {
+	quota.Account
+	quota *quota.Quota
+}
+
+// fitsPlan reports whether the session may keep a tree and a plan of the given size.
+// Those may fill only half of the quota, because they can be made again. The other
+// half is for statements' texts and for portals, which cannot.
+func (m *preparedMemory) fitsPlan(footprint int64) bool {
+	return m.Used()+int(footprint) <= preparedAllowance || m.quota.Free()-footprint >= m.quota.Limit()/2
+}
+
+// charge adds to the account, or fails with 53200.
+func (m *preparedMemory) charge(bytes int, what string) error {
+	if m.TryGrow(bytes) {
+		return nil
+	}
+	return pgerr.New(pgerr.OutOfMemory, "out of memory for %s", what).
+		WithDetail("The prepared statements and open portals of this node may use %d MB together.", m.quota.Limit()>>20).
+		WithHint("Close some of them, or start the node with a larger --memory.")
+}

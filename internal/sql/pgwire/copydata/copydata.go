@@ -1,0 +1,67 @@
+// Package copydata reads and writes the three formats of COPY: text, CSV and
+// binary, as PostgreSQL defines them.
+//
+// A reader holds one row at a time, of bounded size. Its errors say on which
+// line they arose, and it reports the end only once its source has ended, so
+// that a client can still abort a COPY after the last row.
+package copydata
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"time"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql"
+	"ledgerline/internal/sql/plan"
+)
+
+const (
+	// maxRowBytes bounds a row as it is sent. It is far above any row that can
+	// be stored, and stops a file with no line ends or an unclosed quote.
+	maxRowBytes = 64 << 20
+
+	bufferBytes = 64 << 10
+	quotedBytes = 100 // how much of a bad line an error repeats
+)
+
+var errRowTooLong = pgerr.New(pgerr.ProgramLimitExceeded, "row is longer than %d MB", maxRowBytes>>20)
+
+// NewReader returns a reader of the rows in source. Times that name no zone
+// are taken to be in zone.
+func NewReader(source io.Reader, options *plan.Copy, zone *time.Location) sql.CopyReader {
+	in := input{source: bufio.NewReaderSize(source, bufferBytes), options: options}
+	if options.Format == plan.CopyBinary {
+		return &binaryReader{input: in}
+	}
+	return &lineReader{input: in, zone: zone}
+}
+
+// input is the state that the readers of all formats share.
+type input struct {
+	source  *bufio.Reader
+	options *plan.Copy
+	line    int64 // the last that was begun; in the binary format, a row
+}
+
+// Line implements sql.CopyReader.
+func (in *input) Line() int64 { return in.line }
+
+// locate returns err with the current line, followed by more, as its context.
+func (in *input) locate(err error, more string) error {
+	located := *pgerr.From(err)
+	located.Where = fmt.Sprintf("COPY %s, line %d%s", in.options.Table, in.line, more)
+	return &located
+}
+
+func excerpt(text string) string {
+	if len(text) > quotedBytes {
+		text = text[:quotedBytes] + "..."
+	}
+	return `: "` + text + `"`
+}
+
+func malformed(format string, args ...any) *pgerr.Error {
+	return pgerr.New(pgerr.BadCopyFileFormat, format, args...)
+}

@@ -1,0 +1,214 @@
+package pgwire
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql"
+	"ledgerline/internal/value/datum"
+)
+
+// formats says which values are binary. It has an entry for each, one for
+// all, or none if all are text.
+type formats []int16
+
+func (f formats) of(i int) int16 {
+	switch len(f) {
+	case 0:
+		return pgproto3.TextFormat
+	case 1:
+		return f[0]
+	}
+	return f[i]
+}
+
+func (f formats) check(what string, count int) error {
+	if len(f) > 1 && len(f) != count {
+		return violation("bind message has %d formats but there are %d %s", len(f), count, what)
+	}
+	for _, code := range f {
+		if code != pgproto3.TextFormat && code != pgproto3.BinaryFormat {
+			return pgerr.New(pgerr.InvalidParameterValue, "unsupported format code: %d", code)
+		}
+	}
+	return nil
+}
+
+// extended handles a message of the extended protocol. If it returns an
+// error, it has failed the transaction.
+func (c *conn) extended(ctx context.Context, f frame) (err error) {
+	switch f.kind {
+	case typeParse:
+		err = c.parse(ctx, f)
+	case typeBind:
+		err = c.bind(ctx, f)
+	case typeDescribe:
+		err = c.describe(ctx, f)
+	case typeExecute:
+		err = c.execute(ctx, f)
+	case typeClose:
+		err = c.close(f)
+	}
+	if err != nil {
+		return c.session.Fail(err)
+	}
+	return c.flushIfFull()
+}
+
+func (c *conn) parse(ctx context.Context, f frame) error {
+	var parse pgproto3.Parse
+	if err := f.check(parse.Decode(f.body)); err != nil {
+		return err
+	}
+	if err := c.session.Prepare(ctx, parse.Name, parse.Query, parse.ParameterOIDs); err != nil {
+		return err
+	}
+	c.send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (c *conn) bind(ctx context.Context, f frame) error {
+	bind := &c.binding
+	defer bind.reset()
+	if err := f.check(bind.decode(f.body)); err != nil {
+		return err
+	}
+	statement, err := c.session.Statement(ctx, bind.statement)
+	if err != nil {
+		return err
+	}
+	if statement.Columns != nil {
+		if err := bind.resultFormats.check("result columns", len(statement.Columns)); err != nil {
+			return err
+		}
+	}
+	// The values may be large, and the session has its own copy.
+	defer func() { clear(c.arguments) }()
+	if err := c.decodeArguments(bind, statement.Parameters); err != nil {
+		return err
+	}
+	if err := c.session.Bind(strings.Clone(bind.portal), statement, c.arguments, bind.resultFormats); err != nil {
+		return err
+	}
+	c.send(&pgproto3.BindComplete{})
+	return nil
+}
+
+func (c *conn) decodeArguments(bind *bindMessage, types []datum.Type) (err error) {
+	if len(bind.parameters) != len(types) {
+		return violation("bind message supplies %d parameters, but prepared statement %q requires %d",
+			len(bind.parameters), bind.statement, len(types))
+	}
+	formats := bind.parameterFormats
+	if err := formats.check("parameters", len(types)); err != nil {
+		return err
+	}
+	c.arguments = c.arguments[:0]
+	sent, decoded := 0, 0
+	for i, data := range bind.parameters {
+		var value datum.Datum
+		switch {
+		case data == nil:
+		case formats.of(i) == pgproto3.BinaryFormat:
+			value, err = datum.ParseBinary(types[i], data)
+		default:
+			value, err = datum.ParseText(types[i], string(data), c.session.Location())
+		}
+		sent, decoded = sent+len(data), decoded+len(value.Text())
+		if err == nil && decoded > datum.MaxDecodedBytes(sent) {
+			err = datum.ErrDecodedTooLarge
+		}
+		if err != nil {
+			failure := *pgerr.From(err)
+			failure.Where = fmt.Sprintf("parameter $%d", i+1)
+			return &failure
+		}
+		c.arguments = append(c.arguments, value)
+	}
+	return nil
+}
+
+func (c *conn) describe(ctx context.Context, f frame) error {
+	body := fields{rest: f.body}
+	object, name := body.bytes(1), body.name()
+	if err := f.check(body.end()); err != nil {
+		return err
+	}
+	switch object[0] {
+	case 'S':
+		statement, err := c.session.Statement(ctx, name)
+		if err != nil {
+			return err
+		}
+		var parameters pgproto3.ParameterDescription
+		for _, parameter := range statement.Parameters {
+			parameters.ParameterOIDs = append(parameters.ParameterOIDs, parameter.OID())
+		}
+		c.send(&parameters)
+		c.describeResult(statement, nil)
+	case 'P':
+		portal, err := c.session.Portal(name)
+		if err != nil {
+			return err
+		}
+		c.describeResult(portal.Statement, portal.Formats)
+	default:
+		return violation("invalid DESCRIBE message subtype %d", object[0])
+	}
+	return nil
+}
+
+func (c *conn) describeResult(statement *sql.Statement, formats formats) {
+	if statement.Columns == nil {
+		c.send(&pgproto3.NoData{})
+		return
+	}
+	c.sendRowDescription(statement.Columns, statement.Origins(), formats)
+}
+
+func (c *conn) execute(ctx context.Context, f frame) error {
+	body := fields{rest: f.body}
+	name, maxRows := body.name(), max(0, int64(body.int32()))
+	if err := f.check(body.end()); err != nil {
+		return err
+	}
+	portal, err := c.session.Portal(name)
+	if err != nil {
+		return err
+	}
+	// A statement known to be the last before Sync can commit as it runs,
+	// and be retried. A client gets no answer until it has sent Sync or
+	// Flush, so looking ahead cannot deadlock with the client.
+	next, err := c.in.Peek(1)
+	if err != nil {
+		return c.readFailed(err)
+	}
+	c.noteQuery(portal.Statement.Text())
+	c.columns, c.formats = portal.Statement.Columns, portal.Formats
+	suspended, err := c.session.Execute(ctx, portal, maxRows, next[0] == typeSync)
+	if err == nil && suspended {
+		c.send(&pgproto3.PortalSuspended{})
+	}
+	return err
+}
+
+func (c *conn) close(f frame) error {
+	var request pgproto3.Close
+	if err := f.check(request.Decode(f.body)); err != nil {
+		return err
+	}
+	switch request.ObjectType {
+	case 'S':
+		c.session.CloseStatement(request.Name)
+	case 'P':
+		c.session.ClosePortal(request.Name)
+	default:
+		return violation("invalid CLOSE message subtype %d", request.ObjectType)
+	}
+	c.send(&pgproto3.CloseComplete{})
+	return nil
+}

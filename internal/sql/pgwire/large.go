@@ -1,0 +1,56 @@
+package pgwire
+
+import (
+	"context"
+	"time"
+
+	"ledgerline/internal/resource/admission"
+)
+
+const (
+	// messageCopies is the number of copies of a message in memory: as read, and as decoded.
+	messageCopies = 2
+	// A client that has been granted memory for a message must keep sending it, at
+	// least bodyStep in every bodyStepTimeout. Others may be waiting for that memory.
+	bodyStep        = 64 << 10
+	bodyStepTimeout = 10 * time.Second
+)
+
+// readLargeBody reads the body of a frame that next has left unread, once its memory
+// is reserved. Until then the body stays in the socket, which applies backpressure to the client.
+func (c *conn) readLargeBody(ctx context.Context, f *frame) error {
+	c.releaseMessageMemory() // waiting for memory while holding some could deadlock
+	length := c.in.unread
+	if length > MaxMessageBytes {
+		return errOversize
+	}
+	bytes := messageCopies * int64(length)
+	if length > smallMessageBytes {
+		if err := admission.Reserve(ctx, c.server.messages, "message", bytes, c.session.MayHoldLocks()); err != nil {
+			return err
+		}
+		c.reserved = bytes
+		defer c.setReadTimeout(0)
+	}
+	f.body = make([]byte, length)
+	for rest := f.body; len(rest) > 0; {
+		if c.reserved > 0 {
+			c.setReadTimeout(bodyStepTimeout)
+		}
+		step := rest[:min(len(rest), bodyStep)]
+		if err := c.in.fill(step); err != nil {
+			return c.terminate(errConnectionLost)
+		}
+		rest = rest[len(step):]
+	}
+	return nil
+}
+
+// releaseMessageMemory releases the reservation for the last large message.
+func (c *conn) releaseMessageMemory() {
+	if c.reserved > 0 {
+		c.session.ChargeUnnamedPortal()
+		c.server.messages.Release(c.reserved)
+		c.reserved = 0
+	}
+}

@@ -1,0 +1,67 @@
+package plan
+
+import (
+	"strings"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// A SequenceSession is what expr.Env.Session must be for a plan that uses a sequence.
+type SequenceSession interface {
+	// Draw returns a sequence's next value. If visible is set, currval and lastval then return it.
+	Draw(env *expr.Env, sequence *catalog.Sequence, visible bool) (int64, error)
+	LastValue(env *expr.Env, sequence *catalog.Sequence) (value int64, called bool, err error)
+}
+
+// Next implements logical.Catalog.
+func (in *Input) Next(column *catalog.Column) *expr.Expr {
+	sequence, visible := column.Sequence, !column.Hidden
+	next := &expr.Func{Name: "nextval", Result: datum.Int8.Type(), Volatility: expr.Volatile}
+	next.Eval = func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
+		value, err := env.Session.(SequenceSession).Draw(env, sequence, visible)
+		return datum.NewInt(value), err
+	}
+	return expr.NewCall(next)
+}
+
+// FindSequence finds the sequence whose name a function was given. It ignores search_path, because
+// the name may be that in a column's default.
+func FindSequence(schema *catalog.Schema, text string) (found catalog.NamedSequence, err error) {
+	parts, err := syntax.SplitName(text)
+	if err != nil {
+		return found, err
+	}
+	name := parts[len(parts)-1]
+	switch qualifier := strings.Join(parts[:len(parts)-1], "."); qualifier {
+	case "", "public", Database + ".public":
+	default:
+		return found, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", qualifier)
+	}
+	return SequenceNamed(schema, name)
+}
+
+// SequenceNamed is FindSequence for a name without quotes or a schema.
+func SequenceNamed(schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
+	found, ok := schema.Sequence(name)
+	switch {
+	case ok:
+		return found, nil
+	case schema.Has(name):
+		return found, pgerr.New(pgerr.WrongObjectType, "%q is not a sequence", name)
+	}
+	return found, pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", name)
+}
+
+var sequenceColumns = []Column{{Name: "last_value", Type: datum.Int8.Type()}, {Name: "log_cnt", Type: datum.Int8.Type()}, {Name: "is_called", Type: datum.Bool.Type()}}
+
+// sequenceSource returns a sequence as a relation of one row.
+func sequenceSource(found catalog.NamedSequence) *Source {
+	return &Source{Name: found.Name, Columns: sequenceColumns, Rows: func(env *expr.Env, _ []datum.Datum) ([][]datum.Datum, error) {
+		value, called, err := env.Session.(SequenceSession).LastValue(env, found.Sequence)
+		return [][]datum.Datum{{datum.NewInt(value), datum.NewInt(0), datum.NewBool(called)}}, err
+	}}
+}

@@ -1,0 +1,134 @@
+package sql
+
+import (
+	"context"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/xdg-go/scram"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
+	"ledgerline/internal/sql/access/password"
+	"ledgerline/internal/sql/activity"
+)
+
+// A Login is what the catalog says of a name under which a client tries to log in.
+type Login struct {
+	User      access.User
+	PID       activity.PID // of the session; the caller sets it
+	Allowed   bool         // the role exists, and may log in
+	Superuser bool
+	Keys      scram.StoredCredentials // made up, unless the role has a password
+}
+
+// Login looks a name up under the node's schema lease. So a password stops working on every node
+// before the statement that changes it returns.
+func (e *Engine) Login(ctx context.Context, name string) (Login, error) {
+	schema, err := planner{engine: e}.schema(ctx)
+	if err != nil {
+		return Login{}, err
+	}
+	role := schema.Role(name)
+	if role == nil {
+		role = new(catalog.Role)
+	}
+	return Login{
+		User: access.User{Name: name, ID: role.ID}, Allowed: role.Login, Superuser: role.Superuser,
+		Keys: password.Keys(role.Verifier, name, e.Plane.Cluster().ID),
+	}, nil
+}
+
+// authorize returns an error unless the session's user may run a query under a schema. It is called
+// before a query is planned, and again before each execution, under that execution's schema.
+func (s *Session) authorize(q *query, schema *catalog.Schema) error {
+	user := s.variables.user
+	s.restrictedBy = nil
+	if user.Role(schema).Superuser {
+		return nil
+	}
+	s.restrictedBy = schema
+	needs := q.needs.Load()
+	if needs == nil {
+		needs = access.NeedsOf(q.tree)
+		q.needs.Store(needs)
+	}
+	return s.engine.rules.Check(needs, user, schema)
+}
+
+// authorizeUtility is authorize for a statement that has no plan.
+func (s *Session) authorizeUtility(ctx context.Context, q *query) error {
+	if access.SessionOnly(q.tree) {
+		return nil
+	}
+	schema, err := s.planner.schema(ctx)
+	if err != nil {
+		return err
+	}
+	return s.authorize(q, schema)
+}
+
+// changeRoles applies a statement about roles to a private schema.
+func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pgerr.Error)) (command string, err error) {
+	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user}
+	if err := c.plan(tree); err != nil {
+		return "", err
+	}
+	for _, roleChange := range c.roleChanges {
+		if err := edit.ChangeRole(roleChange); pgerr.Is(err, c.skipOn) {
+			notice(pgerr.New(c.skipOn, "%v, skipping", err))
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return c.command, nil
+}
+
+// addRoleChanges adds a job for each change. It tries them all first, so that a statement about
+// several roles does not stop half way.
+func (c *changePlanner) addRoleChanges(text string, changes ...catalog.RoleChange) error {
+	for _, roleChange := range changes {
+		if err := c.schema.Edit().ChangeRole(roleChange); err != nil && !pgerr.Is(err, c.skipOn) {
+			return err
+		}
+		c.roleChanges = append(c.roleChanges, roleChange)
+		c.add(func(ctx context.Context) (change.JobID, error) { return c.jobs.ChangeRole(ctx, text, roleChange) })
+	}
+	return nil
+}
+
+// defineRole records only the command and the role's name as the job's statement, because the rest
+// may hold a password.
+func (c *changePlanner) defineRole(command string, roleChange catalog.RoleChange, err error) error {
+	c.command = command
+	if err != nil {
+		return err
+	}
+	return c.addRoleChanges(command+" "+roleChange.Name, roleChange)
+}
+
+func (c *changePlanner) dropRoles(statement *pg.DropRoleStmt) error {
+	c.setCommand("DROP ROLE", statement.MissingOk, pgerr.UndefinedObject)
+	var changes []catalog.RoleChange
+	for _, item := range statement.Roles {
+		name := access.RoleName(item.GetRoleSpec(), c.user)
+		if name == c.user.Name {
+			return pgerr.New(pgerr.ObjectInUse, "current user cannot be dropped")
+		}
+		changes = append(changes, catalog.RoleChange{Name: name, Drop: true})
+	}
+	return c.addRoleChanges(c.text, changes...)
+}
+
+func (c *changePlanner) grant(statement *pg.GrantStmt) error {
+	c.command = "REVOKE"
+	if statement.IsGrant {
+		c.command = "GRANT"
+	}
+	changes, err := access.Grant(statement, c.user, c.schema, c.options)
+	if err != nil {
+		return err
+	}
+	return c.addRoleChanges(c.text, changes...)
+}

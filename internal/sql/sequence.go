@@ -1,0 +1,50 @@
+package sql
+
+import (
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/system"
+	"ledgerline/internal/value/expr"
+)
+
+// These methods implement expr.Sequences and plan.SequenceSession.
+
+func (v *variables) NextValue(env *expr.Env, name string) (int64, error) {
+	if err := v.CheckWritable("nextval()"); err != nil {
+		return 0, err
+	}
+	schema, err := v.schemaOf(env)
+	if err != nil {
+		return 0, err
+	}
+	found, err := system.SequenceFor(env, schema, name)
+	if err != nil {
+		return 0, err
+	}
+	return v.Draw(env, found.Sequence, true)
+}
+
+func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool) (int64, error) {
+	schema, err := v.schemaOf(env)
+	if err != nil {
+		return 0, err
+	}
+	sequences := v.block.engine.Sequences
+	sequences.Observe(schema)
+	value, err := sequences.Next(env.Context, sequence)
+	if err == nil && visible {
+		v.drawn.Note(sequence.ID, value)
+	}
+	return value, err
+}
+
+func (v *variables) LastValue(env *expr.Env, sequence *catalog.Sequence) (value int64, called bool, err error) {
+	return v.block.engine.Sequences.Last(env.Context, sequence)
+}
+
+// schemaOf returns the schema of the running statement. DDL has no statement, and uses the transaction's schema.
+func (v *variables) schemaOf(env *expr.Env) (*catalog.Schema, error) {
+	if v.block.statement != nil {
+		return v.block.statement.Schema(), nil
+	}
+	return planner{v.block.engine, v.settings, v.block}.schema(env.Context)
+}

@@ -1,0 +1,114 @@
+package settings
+
+import (
+	"context"
+	"maps"
+	"strings"
+
+	"ledgerline/internal/base/pgerr"
+)
+
+// A Session tracks the settings of one connection.
+type Session struct {
+	*Values          // those in force
+	lasting  *Values // those in force, without the effects of SET LOCAL
+	initial  *Values // what RESET restores
+	reported *Values // what the client was last told
+}
+
+// NewSession applies the parameters of a startup message to the defaults.
+func NewSession(params map[string]string, superuser bool) (s Session, err error) {
+	values := new(*defaults)
+	values.text = maps.Clone(defaults.text)
+	values.text["session_authorization"] = params["user"]
+	values.text["is_superuser"] = OnOff(superuser)
+
+	// options is a command line: -c name=value or --name=value, with spaces in a value escaped.
+	const escapedSpace = "\x00"
+	for option := range strings.FieldsSeq(strings.ReplaceAll(params["options"], `\ `, escapedSpace)) {
+		option = strings.TrimPrefix(strings.TrimPrefix(option, "-c"), "--")
+		if option == "" {
+			continue
+		}
+		name, value, ok := strings.Cut(strings.ReplaceAll(option, escapedSpace, " "), "=")
+		if !ok {
+			return s, pgerr.New(pgerr.SyntaxError, "invalid command-line argument for server process: %s", option)
+		}
+		if values, err = values.With(strings.ReplaceAll(name, "-", "_"), value); err != nil {
+			return s, err
+		}
+	}
+	for name, value := range params {
+		if name == "user" || name == "database" || name == "options" {
+			continue
+		}
+		if values, err = values.With(name, value); err != nil {
+			return s, err
+		}
+	}
+	return Session{Values: values, lasting: values, initial: values}, nil
+}
+
+// Set changes a setting. If local is true, the change lasts only until DropLocal.
+func (s *Session) Set(name, value string, local bool) error {
+	changed, err := s.With(name, value)
+	switch {
+	case err != nil:
+		return err
+	case local:
+	case s.lasting == s.Values:
+		s.lasting = changed
+	default:
+		lasting, err := s.lasting.With(name, value)
+		if err != nil {
+			return err
+		}
+		s.lasting = lasting
+	}
+	s.Values = changed
+	return nil
+}
+
+// Initial returns the value that RESET gives a setting. It is "" if the setting
+// did not exist when the session began.
+func (s *Session) Initial(name string) string { return s.initial.text[name] }
+
+// ResetAll restores the settings with which the session began.
+func (s *Session) ResetAll() { s.Values, s.lasting = s.initial, s.initial }
+
+// DropLocal undoes SET LOCAL, as the end of a transaction must.
+func (s *Session) DropLocal() { s.Values = s.lasting }
+
+// A Snapshot holds the settings at the start of a transaction or at a savepoint.
+type Snapshot struct{ current, lasting *Values }
+
+// Snapshot returns the settings as they are now.
+func (s *Session) Snapshot() Snapshot { return Snapshot{s.Values, s.lasting} }
+
+// Restore undoes every change since the snapshot was taken.
+func (s *Session) Restore(to Snapshot) { s.Values, s.lasting = to.current, to.lasting }
+
+// Report tells a client of each reported setting that has changed since the last call.
+func (s *Session) Report(client interface{ ParameterStatus(name, value string) }) {
+	if s.Values == s.reported {
+		return
+	}
+	for _, setting := range known {
+		key := strings.ToLower(setting.name)
+		if setting.reported && (s.reported == nil || s.reported.text[key] != s.text[key]) {
+			client.ParameterStatus(setting.name, s.text[key])
+		}
+	}
+	s.reported = s.Values
+}
+
+var errStatementTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement due to statement timeout")
+
+// WithStatementTimeout applies statement_timeout to a context. It bounds each of
+// three phases: the wait for memory to parse a large statement, planning, and execution.
+func (v *Values) WithStatementTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if v.StatementTimeout > 0 {
+		return context.WithTimeoutCause(ctx, v.StatementTimeout, errStatementTimeout)
+	}
+	return ctx, func() {}
+}

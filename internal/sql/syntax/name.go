@@ -1,0 +1,42 @@
+package syntax
+
+import (
+	"regexp"
+	"strings"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+)
+
+var (
+	// ErrInvalidName refuses text that is not a name.
+	ErrInvalidName = pgerr.New(pgerr.InvalidName, "invalid name syntax")
+	namePart       = regexp.MustCompile(`^\s*(?:"((?:[^"]|"")+)"|([^\s."]+))\s*`)
+)
+
+// MaxNameBytes bounds the text of a qualified name or a type.
+const MaxNameBytes = 1000
+
+// SplitName splits a name such as public."Order", and puts its unquoted parts in lower case.
+func SplitName(text string) (parts []string, err error) {
+	for more := len(text) <= MaxNameBytes; more; text, more = strings.CutPrefix(text, ".") {
+		match := namePart.FindStringSubmatch(text)
+		if match == nil {
+			return nil, ErrInvalidName
+		}
+		part := strings.ReplaceAll(match[1], `""`, `"`) + strings.Map(lowerASCII, match[2])
+		truncated, _ := datum.ParseText(datum.Name.Type(), part, nil)
+		parts, text = append(parts, truncated.Text()), text[len(match[0]):]
+	}
+	if text != "" {
+		return nil, ErrInvalidName
+	}
+	return parts, nil
+}
+
+func lowerASCII(r rune) rune {
+	if 'A' <= r && r <= 'Z' {
+		return r - 'A' + 'a'
+	}
+	return r
+}

@@ -1,0 +1,277 @@
+package system
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// This file has what "ledgerline backup" and "restore" need beyond COPY.
+
+// definitionsView lists the statements that make the schema and the users again, in the order in
+// which to run them. The tables' rows belong between the last of the kind "table" and the next.
+// A backup has only what is listed here.
+func definitionsView(sequences *catalog.Sequences) *plan.Source {
+	return &plan.Source{
+		Name: "ledgerline.definitions", Columns: columns("kind text, name text, statement text, has_primary_key bool"),
+		Rows: func(env *expr.Env, _ row) ([]row, error) {
+			var d definitions
+			schema := schemaOf(env)
+			if len(schema.Reservers()) > 0 { // the snapshot may have a transaction's rows, whose definitions are still to come
+				return nil, pgerr.New(pgerr.SerializationFailure, "could not list the definitions while a schema change is committing")
+			}
+			apart := d.addTables(schema)
+			d.addIndexes(ordinaryTables(schema)...)
+			d.addUnvalidated(schema)
+			d.addForeignKeys(schema)
+			err := cmp.Or(d.addSequences(env.Context, schema, apart, sequences), d.addViews(schema))
+			d.addRefreshes(schema)
+			d.addRoles(schema)
+			return d, err
+		},
+	}
+}
+
+type definitions []row
+
+func (d *definitions) add(kind, name, format string, args ...any) {
+	*d = append(*d, row{text(kind), text(name), text(fmt.Sprintf(format, args...)), datum.NewBool(false)})
+}
+
+func literal(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
+
+// addIndexes leaves out those that are being built or dropped.
+func (d *definitions) addIndexes(tables ...*catalog.Table) {
+	var invisible []string
+	for _, t := range tables {
+		for _, index := range indexesOf(t) {
+			if index.State.Reads() && !index.Constraint {
+				d.add("index", index.Name, "%s", portable(index, t).Definition(t))
+			}
+			if index.State.Reads() && index.Invisible {
+				invisible = append(invisible, index.Name)
+			}
+		}
+	}
+	for _, name := range invisible {
+		d.add("option", name, "ALTER INDEX public.%s SET (visible = false)", expr.QuoteIdentifier(name))
+	}
+}
+
+// addUnvalidated adds the checks that some rows may violate, and that therefore come after the rows.
+func (d *definitions) addUnvalidated(schema *catalog.Schema) {
+	for _, t := range schema.Tables() {
+		for _, check := range t.Checks {
+			if check.State == catalog.NotValid {
+				d.add("constraint", check.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(check.Name), check.Definition(t))
+			}
+		}
+	}
+}
+
+// addForeignKeys come after the rows, which are restored in any order, and after the indexes that they refer to.
+func (d *definitions) addForeignKeys(schema *catalog.Schema) {
+	for _, t := range schema.Tables() {
+		for _, fk := range t.ForeignKeys {
+			if parent := schema.TableByID(fk.Parent); parent != nil {
+				d.add("constraint", fk.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(fk.Name), fk.Definition(t, parent, "public."))
+			}
+		}
+	}
+}
+
+// portable deals with an index that lies beside its rows in a table that has no primary key. No
+// statement can name the hidden row id, so the index is left to be placed by a new sample.
+func portable(index *catalog.Index, t *catalog.Table) *catalog.Index {
+	if !index.Local || t.Primary().Constraint {
+		return index
+	}
+	unrouted := *index
+	unrouted.Local, unrouted.Routing = false, []int{0}
+	return &unrouted
+}
+
+// addTables adds the tables, after the enums and the sequences that they use. It returns the sequences that are
+// made apart from their columns: all but those of identity columns, and those that the word serial describes.
+func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSequence) {
+	drawnFrom := map[string]bool{}
+	for _, t := range schema.Objects() {
+		if t.Enum != nil {
+			d.add("type", t.Name, "CREATE TYPE %s %s", qualified(t.Name), t.Enum.Definition())
+		}
+		for _, column := range t.Columns {
+			column.Default.Walk(func(e *expr.Expr) bool {
+				name, _ := e.Sequence()
+				drawnFrom[name] = true
+				return true
+			})
+		}
+	}
+	tables := map[catalog.TableID]*catalog.Table{}
+	for _, found := range schema.Sequences() {
+		if t := found.Record; found.InColumn() {
+			if t.Columns[found.Slot].Identity != catalog.NoIdentity || t.IsSerial(found.Slot) && !drawnFrom[expr.QuoteIdentifier(found.Name)] {
+				continue
+			}
+			tables[t.ID] = cmp.Or(tables[t.ID], t.Clone())
+			tables[t.ID].DetachSequence(found.Slot)
+		}
+		d.add("sequence", found.Name, "CREATE SEQUENCE %s AS %s %s", qualified(found.Name), found.Type(), found.Options())
+		apart = append(apart, found)
+	}
+	for _, t := range ordinaryTables(schema) {
+		*d = append(*d, row{text("table"), text(t.Name), text(cmp.Or(tables[t.ID], t).Definition()), datum.NewBool(t.Primary().Constraint)})
+	}
+	return apart
+}
+
+func ordinaryTables(schema *catalog.Schema) []*catalog.Table {
+	return slices.DeleteFunc(schema.Tables(), func(t *catalog.Table) bool { return t.Materialized != nil })
+}
+
+func qualified(name string) string { return "public." + expr.QuoteIdentifier(name) }
+
+// addSequences reads the counters after the statement's snapshot, so they are beyond every value in it.
+func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, apart []catalog.NamedSequence, sequences *catalog.Sequences) error {
+	for _, found := range apart {
+		if owner := found.Owner; owner != nil {
+			d.add("sequence", found.Name, "ALTER SEQUENCE %s OWNED BY %s.%s", qualified(found.Name), qualified(owner.Name), expr.QuoteIdentifier(owner.ColumnName(found.Slot)))
+		}
+	}
+	for _, found := range schema.Sequences() {
+		value, called, err := sequences.Last(ctx, found.Sequence)
+		if err != nil {
+			return err
+		}
+		name := literal(qualified(found.Name))
+		if found.InColumn() && found.Owner.Columns[found.Slot].Sequence.Name == "" { // it is of version 2, and its derived name need not be unique
+			name = fmt.Sprintf("pg_get_serial_sequence(%s, %s)", literal(qualified(found.Owner.Name)), literal(found.Owner.ColumnName(found.Slot)))
+		}
+		if called || value != found.Start {
+			d.add("sequence", found.Name, "SELECT setval(%s, %d, %t)", name, value, called)
+		}
+	}
+	return nil
+}
+
+// addViews has the rows of materialized views computed again, as pg_dump does.
+func (d *definitions) addViews(schema *catalog.Schema) error {
+	for _, view := range schema.Views() {
+		query, err := logical.ViewQuery(schema, view)
+		if err != nil {
+			return err
+		}
+		if view.Materialized == nil {
+			d.add("view", view.Name, "CREATE VIEW %s WITH (security_barrier = %t) AS %s", qualified(view.Name), view.View.Barrier, query)
+			continue
+		}
+		d.add("view", view.Name, "CREATE MATERIALIZED VIEW %s AS %s WITH NO DATA", qualified(view.Name), query)
+		d.addIndexes(view)
+	}
+	return nil
+}
+
+// addRefreshes leaves out the materialized views that are unpopulated, or that read one which is.
+func (d *definitions) addRefreshes(schema *catalog.Schema) {
+	for _, view := range schema.Views() {
+		if view.Materialized != nil && !slices.ContainsFunc(append(schema.ViewsUnder(view), view), func(t *catalog.Table) bool { return t.Unpopulated }) {
+			d.add("refresh", view.Name, "REFRESH MATERIALIZED VIEW %s", qualified(view.Name))
+		}
+	}
+}
+
+// addRoles leaves out the administrator's password, which belongs to the cluster and not to its
+// data. Attributes come last, because they may take away the rights of the user that restores.
+func (d *definitions) addRoles(schema *catalog.Schema) {
+	users := slices.DeleteFunc(schema.Roles(), func(role *catalog.Role) bool { return role.ID == 0 })
+	for _, role := range users {
+		d.add("role", role.Name, "CREATE ROLE %s", expr.QuoteIdentifier(role.Name))
+	}
+	names := slices.Sorted(maps.Keys(catalog.PrivilegeNames))
+	for _, role := range schema.Roles() {
+		tables := map[catalog.Privileges][]string{}
+		for _, t := range schema.Objects() {
+			if held := role.Grants[t.ID]; held != 0 {
+				tables[held] = append(tables[held], "public."+expr.QuoteIdentifier(t.Name))
+			}
+		}
+		for _, held := range slices.Sorted(maps.Keys(tables)) {
+			granted := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return held&catalog.PrivilegeNames[name] == 0 })
+			d.add("grant", role.Name, "GRANT %s ON %s TO %s",
+				strings.ToUpper(strings.Join(granted, ", ")), strings.Join(slices.Sorted(slices.Values(tables[held])), ", "), expr.QuoteIdentifier(role.Name))
+		}
+	}
+	d.addOwnersAndComments(schema)
+	negated := map[bool]string{false: "NO"}
+	for _, role := range users {
+		d.add("option", role.Name, "ALTER ROLE %s %sSUPERUSER %sLOGIN PASSWORD %s",
+			expr.QuoteIdentifier(role.Name), negated[role.Superuser], negated[role.Login], literal(role.Verifier))
+	}
+}
+
+// layoutOf returns a text that stays the same for as long as COPY gives the same columns of the same table.
+// A COPY at an old snapshot has today's columns, so a backup must check that they are still those of its definitions.
+func layoutOf(t *catalog.Table) string {
+	if t == nil {
+		return ""
+	}
+	hash := xxhash.New()
+	for slot, column := range t.Columns {
+		if !column.Hidden {
+			fmt.Fprintln(hash, slot, column.Type.OID())
+		}
+	}
+	return fmt.Sprintf("%d-%x", t.ID, hash.Sum64())
+}
+
+// addOwnersAndComments sends one text for each object, so that a restore takes one schema version for it.
+func (d *definitions) addOwnersAndComments(schema *catalog.Schema) {
+	for _, t := range schema.Objects() {
+		statements := schema.Comments(t)
+		if owner := schema.OwnerOf(t); owner.Name != catalog.Administrator && (t.Sequence == nil || t.Sequence.OwnedBy == nil) {
+			statements = append(statements, fmt.Sprintf("ALTER %s %s OWNER TO %s", t.Keyword(), qualified(t.Name), expr.QuoteIdentifier(owner.Name)))
+		}
+		if len(statements) > 0 {
+			d.add("option", t.Name, "%s", strings.Join(statements, ";\n"))
+		}
+	}
+}
+
+func (c Cluster) backupFunctions(sequences *catalog.Sequences) []*expr.Func {
+	return []*expr.Func{
+		stableFunction("ledgerline.cluster_id", datum.Text, func(Session) datum.Datum { return text(strconv.FormatUint(c.Plane.Cluster().ID, 16)) }),
+		volatileFunction("ledgerline.layout", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return text(layoutOf(schemaOf(env).Table(args.At(0).Text()))), nil
+		}, datum.Text),
+		volatileFunction("ledgerline.retain_snapshot", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			seconds := time.Duration(args.At(1).Int()) * time.Second
+			return datum.NewBool(true), txn.Retention{DB: c.Txns, Plane: c.Plane}.Retain(env.Context, base.Timestamp(args.At(0).Int()), seconds)
+		}, datum.Int8, datum.Int4),
+		// A backup of version 2 says how many values of a column's sequence had been reserved.
+		volatileFunction("ledgerline.skip_sequence", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			if t := schemaOf(env).Table(args.At(0).Text()); t != nil {
+				if position, ok := t.Column(args.At(1).Text()); ok && t.Columns[position].Sequence != nil {
+					found := catalog.NamedSequence{Sequence: t.Columns[position].Sequence, Name: t.Name}
+					return datum.NewBool(true), c.setval(env, sequences, found, found.Nth(max(args.At(2).Int(), 1)-1), true)
+				}
+			}
+			return datum.Null, pgerr.New(pgerr.UndefinedObject, "there is no such serial or identity column")
+		}, datum.Text, datum.Text, datum.Int8),
+	}
+}

@@ -1,0 +1,152 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"fmt"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// This file describes the schema's sequences, enums and views.
+
+// addObjects comes after the tables have been added. Every user sees every enum, as in PostgreSQL.
+func (s *snapshot) addObjects() {
+	for _, t := range s.schema.Objects() {
+		switch {
+		case t.Enum != nil:
+			s.addEnum(t)
+		case t.View != nil && s.user.Privileges(s.schema, t) != 0:
+			s.deriveOID(ruleKey(s.addOwned(t, relation{oid: uint32(t.ID), name: t.Name, kind: viewKind, comment: t.Comment, columns: t.Columns})))
+		}
+	}
+	for _, found := range s.schema.Sequences() {
+		r := relation{oid: uint32(found.Record.ID), name: found.Name, kind: sequenceKind, comment: found.Comment, columns: sequenceColumns, sequence: found.Sequence}
+		if found.InColumn() {
+			r.oid = uint32(found.ID)
+		}
+		if found.Owner != nil {
+			r.column = found.Slot + 1
+		}
+		if found.Owner == nil || s.byOID[uint32(found.Owner.ID)] != nil {
+			s.addOwned(cmp.Or(found.Owner, found.Record), r)
+		}
+	}
+}
+
+func (s *snapshot) addEnum(t *catalog.Table) {
+	enum := s.schema.Enum(t.Name).Type()
+	described := &sqlType{
+		Type: enum, oid: enum.OID(), namespace: publicNamespace, owner: s.ownerOf(t), name: t.Name, comment: t.Comment, kind: "e", category: "E",
+		length: int(enum.Size()), array: enum.ArrayOf().OID(), functions: "enum_",
+	}
+	s.addType(described)
+	s.addType(described.arrayType())
+	for _, value := range enum.Enum.Values {
+		s.deriveOID(labelKey(described, value))
+	}
+}
+
+func labelKey(t *sqlType, value datum.EnumValue) string {
+	return fmt.Sprint("label ", t.oid, value.Stored)
+}
+func ruleKey(view *relation) string { return fmt.Sprint("rule ", view.oid) }
+
+func (s *snapshot) fillEnums(w *writer) {
+	add := w.columns("oid enumtypid enumsortorder enumlabel")
+	for _, t := range s.types {
+		if !t.Is(datum.Enum) {
+			continue
+		}
+		for i, value := range t.Enum.Values {
+			add(s.derived[labelKey(t, value)], t.oid, datum.NewFloat(float64(i+1)), value.Label)
+		}
+	}
+}
+
+func (s *snapshot) fillSequences(w *writer) {
+	add := w.columns("seqrelid seqtypid seqstart seqincrement seqmax seqmin seqcache seqcycle")
+	for _, r := range s.relations {
+		if sequence := r.sequence; sequence != nil {
+			least, greatest := sequence.Limits()
+			add(r.oid, sequence.Type().OID(), sequence.Start, sequence.Increment, greatest, least, max(sequence.Cache, 1), sequence.Cycle)
+		}
+	}
+}
+
+// isStoredView is false of the system's own views.
+func (r *relation) isStoredView() bool {
+	return r.kind == viewKind && r.table != nil || r.kind == materializedKind
+}
+
+// fillRules lists the rule that PostgreSQL keeps a view's query in. Dependencies of a view are those of its rule.
+func (s *snapshot) fillRules(w *writer) {
+	add := w.columns("oid ev_class")
+	for _, r := range s.relations {
+		if r.isStoredView() {
+			add(s.derived[ruleKey(r)], r.oid)
+		}
+	}
+}
+
+// addObjectDependencies adds those of a table or a view on sequences, enums and other relations.
+func (s *snapshot) addObjectDependencies(r *relation, add func(...any)) {
+	if r.sequence != nil {
+		return
+	}
+	for _, id := range r.table.Enums() {
+		add(relationClass, r.oid, 0, typeClass, uint32(id), 0, normalDependency)
+	}
+	for i, column := range r.attributes {
+		for _, sequence := range s.drawnFrom(column) {
+			add(defaultClass, s.derived[defaultKey(r, i)], 0, relationClass, sequence.oid, 0, normalDependency)
+		}
+	}
+	if !r.isStoredView() {
+		return
+	}
+	rule := s.derived[ruleKey(r)]
+	add(rewriteClass, rule, 0, relationClass, r.oid, 0, internalDependency)
+	for _, binding := range r.table.Query().Relations {
+		if s.byOID[uint32(binding.ID)] != nil {
+			add(rewriteClass, rule, 0, relationClass, uint32(binding.ID), 0, normalDependency)
+		}
+	}
+}
+
+// drawnFrom returns the visible sequences that a column's default names.
+func (s *snapshot) drawnFrom(column *catalog.Column) (sequences []*relation) {
+	column.Default.Walk(func(e *expr.Expr) bool {
+		if name, ok := e.Sequence(); ok {
+			if r := s.byName[qualifiedName{publicNamespace, expr.UnquoteIdentifier(name)}]; r != nil {
+				sequences = append(sequences, r)
+			}
+		}
+		return true
+	})
+	return sequences
+}
+
+func viewDefinition(c call) (any, error) {
+	r, err := c.relation(0)
+	if r == nil || !r.isStoredView() {
+		return nil, err
+	}
+	query, err := logical.ViewQuery(c.schema, r.table)
+	return " " + query + ";", err
+}
+
+// lastValue is pg_sequence_last_value. It gives NULL for a sequence that has not been used, or that the user may not read.
+func lastValue(c call) (any, error) {
+	r := c.byOID[c.oid(0)]
+	if r == nil || r.sequence == nil {
+		return nil, nil
+	}
+	if found, _ := c.schema.Sequence(r.name); c.user.CheckSequence(c.schema, found) != nil {
+		return nil, nil
+	}
+	value, called, err := c.node.sequences.Last(c.env.Context, r.sequence)
+	return choose[any](called, value, nil), err
+}

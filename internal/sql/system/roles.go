@@ -1,0 +1,44 @@
+package system
+
+import (
+	"maps"
+	"slices"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/expr"
+)
+
+// openToAll lists the views and functions that any user may use. All others are for superusers.
+// Whatever is listed here must show a user nothing of another's sessions, or of a table on which
+// the user has no privilege (see visibleTables).
+var openToAll = []string{
+	"pg_tables", "pg_indexes",
+	"version", "current_user", "current_role", "session_user", "user", "current_database", "current_catalog", "current_schema",
+	"pg_is_in_recovery", "pg_export_snapshot", "current_setting", "set_config", "pg_sleep", "currval", "lastval",
+	"pg_stat_activity", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend",
+	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of",
+}
+
+// rules says which of a System's views and functions are for superusers only.
+func rules(system *plan.System, alsoOpen []string) access.Rules {
+	functions := slices.AppendSeq(slices.Collect(maps.Keys(system.Functions)), maps.Keys(system.Sets))
+	views := slices.AppendSeq(slices.Collect(maps.Keys(system.Views)), maps.Keys(system.Queries))
+	open := slices.Concat(openToAll, alsoOpen)
+	for _, f := range advisoryFunctions() {
+		open = append(open, f.Name)
+	}
+	return access.NewRules(views, functions, open)
+}
+
+func isSuperuser(env *expr.Env) bool { return sessionOf(env).User().Role(schemaOf(env)).Superuser }
+
+func isVisible(env *expr.Env, t *catalog.Table) bool {
+	return t != nil && sessionOf(env).User().Privileges(schemaOf(env), t) != 0
+}
+
+// visibleTables returns the tables on which the session's user has some privilege.
+func visibleTables(env *expr.Env) []*catalog.Table {
+	return slices.DeleteFunc(schemaOf(env).Tables(), func(t *catalog.Table) bool { return !isVisible(env, t) })
+}

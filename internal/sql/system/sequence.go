@@ -1,0 +1,102 @@
+package system
+
+import (
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// maxDrawn bounds the sequences whose values a session remembers. Each that it has seen restarted counts again.
+const maxDrawn = 50_000
+
+// Drawn is what a session remembers for currval and lastval. The zero value is ready.
+type Drawn struct {
+	last    catalog.SequenceID // 0 before the first value
+	value   int64              // of that one, so that inserts into one table touch no map
+	earlier map[catalog.SequenceID]int64
+}
+
+// Note remembers a value that nextval has returned.
+func (d *Drawn) Note(id catalog.SequenceID, value int64) {
+	if d.last != id && d.last != 0 {
+		d.keep(d.last, d.value)
+	}
+	d.last, d.value = id, value
+}
+
+func (d *Drawn) keep(id catalog.SequenceID, value int64) {
+	if d.earlier == nil || len(d.earlier) == maxDrawn {
+		d.earlier = map[catalog.SequenceID]int64{}
+	}
+	d.earlier[id] = value
+}
+
+// SequenceFor finds a sequence by the name that a function was given, if the session's user may draw from it.
+func SequenceFor(env *expr.Env, schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
+	found, err := plan.FindSequence(schema, name)
+	if err == nil {
+		err = sessionOf(env).User().CheckSequence(schema, found)
+	}
+	return found, err
+}
+
+func (c Cluster) sequenceFunctions(sequences *catalog.Sequences) []*expr.Func {
+	setval := func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
+		if err == nil {
+			err = c.setval(env, sequences, found, args.At(1).Int(), args.Len() == 2 || args.At(2).Bool())
+		}
+		return args.At(1), err
+	}
+	return []*expr.Func{
+		volatileFunction("setval", datum.Int8, setval, datum.Text, datum.Int8),
+		volatileFunction("setval", datum.Int8, setval, datum.Text, datum.Int8, datum.Bool),
+		volatileFunction("currval", datum.Int8, currval, datum.Text),
+		volatileFunction("lastval", datum.Int8, func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
+			if drawn := sessionOf(env).Drawn(); drawn.last != 0 {
+				return integer(drawn.value), nil
+			}
+			return datum.Null, pgerr.New(pgerr.NotInPrerequisiteState, "lastval is not yet defined in this session")
+		}),
+	}
+}
+
+func currval(env *expr.Env, args expr.Args) (datum.Datum, error) {
+	found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
+	if err != nil {
+		return datum.Null, err
+	}
+	drawn := sessionOf(env).Drawn()
+	if drawn.last == found.ID {
+		return integer(drawn.value), nil
+	}
+	if value, ok := drawn.earlier[found.ID]; ok {
+		return integer(value), nil
+	}
+	return datum.Null, pgerr.New(pgerr.NotInPrerequisiteState, "currval of sequence %q is not yet defined in this session", found.Name)
+}
+
+// setval returns once it has taken effect on every node. As in PostgreSQL, no rollback undoes it.
+func (c Cluster) setval(env *expr.Env, sequences *catalog.Sequences, found catalog.NamedSequence, value int64, called bool) error {
+	if err := sessionOf(env).CheckWritable("setval()"); err != nil {
+		return err
+	}
+	switch least, greatest := found.Limits(); {
+	case c.Plane.Version() < wire.V3:
+		return pgerr.New(pgerr.NotInPrerequisiteState, "setval cannot be used until every node has been upgraded")
+	case value < least || value > greatest:
+		return pgerr.New(pgerr.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (%d..%d)", value, found.Name, least, greatest)
+	}
+	err := sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return c.Jobs.Setval(env.Context, found.Name, v) })
+	switch drawn := sessionOf(env).Drawn(); {
+	case err != nil || !called:
+	case drawn.last == found.ID:
+		drawn.value = value
+	default:
+		drawn.keep(found.ID, value)
+	}
+	return err
+}

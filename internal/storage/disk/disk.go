@@ -1,0 +1,33 @@
+// Package disk is the file system under a node's directory, and its handling of a full
+// disk. Every file that a node writes goes through FS, except its identity and the files
+// of the embedded etcd.
+//
+// A disk that fills up meets three defences in turn:
+//
+//  1. Once less than a reserve is free, a Monitor says so, and shards refuse
+//     writes that add data. The reserve is left for flushes, deletes and DROP.
+//  2. When the reserve is gone too, the Monitor frees a ballast file. That is for disks
+//     that another program has filled: leases and DROP need a little space.
+//  3. After that, a RetryingFS makes the writes that must not fail wait for space.
+package disk
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base/fault"
+)
+
+// FS is the operating system's file system. In a build with faults, a test can make it slow or
+// full, or have it lose unsynced writes.
+var FS = func() vfs.FS {
+	if fault.Enabled {
+		return faultyFS{vfs.Default}
+	}
+	return vfs.Default
+}()
+
+// IsFull reports whether an error is for lack of space.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

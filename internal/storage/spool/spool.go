@@ -1,0 +1,202 @@
+// Package spool keeps blocks of temporary data: in memory while a shared
+// budget lasts, and on disk after that.
+//
+// Invariants:
+//
+//   - The spools of one Space together hold no more memory than its budget.
+//   - A spool's file is unlinked as soon as it is made, so no crash leaves one
+//     behind.
+//   - A block that comes back from disk has passed its checksum.
+//   - Files are written back as they grow. A large burst of dirty pages would
+//     hold up the Raft log's fsync on the same disk.
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/machine"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/storage/disk"
+)
+
+// WritebackBytes is how much of a temporary file may be dirty before it is
+// sent to the disk.
+const WritebackBytes = 512 << 10
+
+var (
+	heldBytes    machine.Local[atomic.Int64]
+	spilledBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_spool_spilled_bytes_total", Help: "Temporary data written to disk."})
+
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errClosed  = errors.New("spool: closed")
+)
+
+// Held returns the bytes that all spools hold, in memory and on disk.
+func Held() int64 { return heldBytes.Get().Load() }
+
+// A Space is a directory and a memory budget that spools share.
+type Space struct {
+	dir     string
+	memory  *quota.Quota
+	files   atomic.Int64 // made so far, to name the next
+	spilled atomic.Int64
+}
+
+// NewSpace returns a space that keeps up to memory bytes off the disk. It
+// makes dir when it first needs it.
+func NewSpace(dir string, memory int64) *Space {
+	return &Space{dir: dir, memory: quota.New(memory)}
+}
+
+// Spilled returns how many bytes the space has written to disk, in all.
+func (s *Space) Spilled() int64 { return s.spilled.Load() }
+
+// New returns an empty spool, which the caller must close.
+func (s *Space) New() *Spool { return &Spool{space: s} }
+
+func (s *Space) createFile() (vfs.File, error) {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, err
+	}
+	path := disk.FS.PathJoin(s.dir, fmt.Sprintf("spool-%p-%d", s, s.files.Add(1)))
+	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: WritebackBytes, NoSyncOnClose: true}), nil
+}
+
+// A Spool is a set of blocks that are freed together. It is safe for
+// concurrent use.
+type Spool struct {
+	space *Space
+
+	mu        sync.RWMutex
+	memory    [][]byte
+	reserved  int64
+	file      vfs.File // nil until a block does not fit in memory
+	fileBytes int64
+	closed    bool
+}
+
+// A Block says where in its spool some data is.
+type Block struct {
+	position int64 // an index into memory, or an offset in the file
+	length   uint32
+	checksum uint32
+	onDisk   bool
+}
+
+// DiskBytes returns how much of the spool's file the block takes.
+func (b Block) DiskBytes() int64 { return int64(b.length) }
+
+// Put stores a copy of data. Copying it, or summing it, needs no lock.
+func (s *Spool) Put(data []byte) (Block, error) {
+	size := int64(len(data))
+	spill := fault.On("spool.spill")
+	spill = spill || !s.space.memory.TryAcquire(size)
+	if spill {
+		block, err := s.spill(data, Checksum(data))
+		return block, Explain(err)
+	}
+	data = bytes.Clone(data)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		s.space.memory.Release(size)
+		return Block{}, errClosed
+	}
+	s.reserved += size
+	s.memory = append(s.memory, data)
+	heldBytes.Get().Add(size)
+	return Block{position: int64(len(s.memory) - 1)}, nil
+}
+
+func (s *Spool) spill(data []byte, checksum uint32) (_ Block, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return Block{}, errClosed
+	}
+	if fault.On("spool.disk-full") {
+		return Block{}, syscall.ENOSPC
+	}
+	if s.file == nil {
+		if s.file, err = s.space.createFile(); err != nil {
+			return Block{}, err
+		}
+	}
+	block := Block{position: s.fileBytes, length: uint32(len(data)), checksum: checksum, onDisk: true}
+	n, err := s.file.Write(data)
+	s.fileBytes += int64(n)
+	heldBytes.Get().Add(int64(n))
+	spilledBytes.Add(float64(n))
+	s.space.spilled.Add(int64(n))
+	return block, err
+}
+
+// Get returns a block's data, which the caller must not change. A block on
+// disk is read into *buffer, which grows if need be.
+func (s *Spool) Get(b Block, buffer *[]byte) ([]byte, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closed {
+		return nil, errClosed
+	}
+	if !b.onDisk {
+		return s.memory[b.position], nil
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(b.length))[:b.length]
+	if _, err := s.file.ReadAt(*buffer, b.position); err != nil {
+		return nil, err
+	}
+	if Checksum(*buffer) != b.checksum {
+		return nil, errors.New("spool: a temporary file is corrupt")
+	}
+	return *buffer, nil
+}
+
+// Close frees every block. Later calls of Put and Get fail.
+func (s *Spool) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return
+	}
+	s.closed, s.memory = true, nil
+	s.space.memory.Release(s.reserved)
+	heldBytes.Get().Add(-s.reserved - s.fileBytes)
+	if s.file != nil {
+		_ = s.file.Close() // nothing in it is wanted any more
+	}
+}
+
+// Checksum returns the CRC-32C of data.
+func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Explain turns the error of a full disk into the one a client should see, and
+// returns any other as it is.
+func Explain(err error) error {
+	if disk.IsFull(err) {
+		return pgerr.New(pgerr.DiskFull, "could not write a temporary file: no space left on device")
+	}
+	return err
+}

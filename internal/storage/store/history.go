@@ -1,0 +1,53 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+)
+
+// A Position is a place among all the versions of a shard, which are in order of index, key and falling time.
+// The zero Position is before the first.
+type Position struct {
+	Index base.IndexID
+	Key   []byte
+	Time  base.Timestamp
+}
+
+// Wire implements wire.Message.
+func (p *Position) Wire(c *wire.Codec) {
+	wire.Uint(c, &p.Index)
+	c.Bytes(&p.Key)
+	wire.Int(c, &p.Time)
+}
+
+// History shows visit the versions of all the shard's indexes that a read between safePoint and until
+// could see, from a position on. Which those are does not depend on how far garbage collection has come.
+// It stops once it has passed about maxBytes, and returns where to go on, or nil at the end.
+func (r *Reader) History(from Position, safePoint, until base.Timestamp, maxBytes int, visit func(base.IndexID, Version)) (*Position, error) {
+	_, end := RecordSpan(r.shard, versionKind)
+	r.iter.SetBounds(VersionKey(nil, r.shard, from.Index, from.Key, from.Time), end)
+	r.bounded = true
+	for more := r.iter.First(); more; {
+		index := base.IndexID(binary.BigEndian.Uint32(r.iter.Key()[recordHeaderLen:]))
+		v, err := r.version()
+		if err != nil {
+			return nil, err
+		}
+		if maxBytes <= 0 {
+			return &Position{index, bytes.Clone(v.Key), v.Time}, nil
+		}
+		maxBytes -= len(v.Key) + len(v.Value) + VersionOverhead
+		if v.Time <= until && (v.Live || v.Time > safePoint) {
+			visit(index, v)
+		}
+		if v.Time > safePoint {
+			more = r.iter.Next()
+		} else {
+			more = r.iter.NextPrefix() // this version hides the rest
+		}
+	}
+	return nil, r.iter.Error()
+}

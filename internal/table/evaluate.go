@@ -1,0 +1,119 @@
+package table
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/lease"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/expr"
+)
+
+const (
+	// commitAllowance is what the index expressions of a commit may use even
+	// when the node's pool is spent.
+	commitAllowance = 256 << 10
+	// maxEvaluationHold is how long those expressions may run under a hold on
+	// the schema lease, which keeps every index change in the cluster waiting.
+	maxEvaluationHold = 100 * time.Millisecond
+	// maxDiscarded is how many derivations a commit discards because its tables changed
+	// meanwhile, before it keeps its hold and makes the changes wait. One index change
+	// has fewer steps, so only a series of them is ever delayed.
+	maxDiscarded = 8
+	// maxUnpublishedWork is what one row may spend on the expressions of an index
+	// that is being built: about a second. Beyond that the build fails, and the write goes on.
+	maxUnpublishedWork = 1 << 30
+)
+
+// A commitEvaluation is the Env in which a commit evaluates its index expressions.
+type commitEvaluation struct {
+	env        expr.Env
+	hold       lease.Hold
+	firstYield time.Time
+	released   bool         // the expressions were slow, and the hold has been released
+	keepsHold  bool         // it is not to be released
+	yieldFunc  func() error // the method yield, bound once
+}
+
+var commitEvaluations = sync.Pool{New: func() any {
+	e := new(commitEvaluation)
+	e.yieldFunc = e.yield
+	return e
+}}
+
+func (e *commitEvaluation) yield() error {
+	if e.firstYield.IsZero() {
+		e.firstYield = time.Now()
+	}
+	if !e.released && !e.keepsHold && time.Since(e.firstYield) > maxEvaluationHold {
+		e.hold.Release()
+		e.released = true
+	}
+	return admission.Yield(e.env.Context)
+}
+
+// deriveMetered is derive, with the index expressions charged to the node's
+// memory and stopped by ctx. If they are slow it lets go of c.hold meanwhile, and
+// takes a new one afterwards. The entries are good under that one too, unless the
+// definition of a table that the transaction writes has changed.
+func (c *commit) deriveMetered(ctx context.Context) (txn.Batch, error) {
+	for {
+		schema := c.schema
+		batch, released, err := c.deriveOnce(ctx)
+		if ctx.Err() != nil {
+			// The cancellation may have been taken for a fault of an unpublished index.
+			return txn.Batch{}, context.Cause(ctx)
+		}
+		if !released {
+			return batch, err
+		}
+		if err := c.takeHold(ctx); err != nil {
+			return txn.Batch{}, err
+		}
+		if c.sameTablesAs(schema) {
+			batch.Lease = txn.SchemaLease{Version: c.hold.Schema.Version, End: c.hold.End}
+			return batch, err
+		}
+		c.discarded++
+	}
+}
+
+// deriveOnce reports whether it has released c.hold, which is then the zero Hold.
+func (c *commit) deriveOnce(ctx context.Context) (_ txn.Batch, released bool, _ error) {
+	e, statementEnv := commitEvaluations.Get().(*commitEvaluation), c.buffer.env
+	e.env.Meter = expr.Meter{Context: ctx, Memory: c.db.work.Account(commitAllowance), Yield: e.yieldFunc}
+	e.hold, c.buffer.env = c.hold, &e.env
+	e.keepsHold = c.discarded >= maxDiscarded
+	defer func() {
+		if e.released {
+			c.hold = lease.Hold{}
+		}
+		e.env.Memory.Close()
+		*e, c.buffer.env = commitEvaluation{yieldFunc: e.yieldFunc}, statementEnv
+		commitEvaluations.Put(e)
+	}()
+	batch, err := c.derive()
+	return batch, e.released, err
+}
+
+// limitWork sets the bound on expression work for one row's entries in one index.
+func (c *commit) limitWork(index *codec.Index) {
+	limit := maxUnpublishedWork
+	if c.enforces(index) {
+		limit = 0
+	}
+	c.buffer.env.LimitWork(limit)
+}
+
+// sameTablesAs reports whether an earlier schema defines the tables that the
+// transaction writes just as the held one does.
+func (c *commit) sameTablesAs(earlier *catalog.Schema) bool {
+	return !slices.ContainsFunc(c.buffer.tables, func(t *bufferedTable) bool {
+		return earlier.TableByID(t.ID) != c.schema.TableByID(t.ID) || c.schema.Offline(t.Table.Table) || !sameReferences(earlier, c.schema, t.ID)
+	})
+}

@@ -1,0 +1,90 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+)
+
+// A batch of a fill holds its rows' locks for one commit, so it is kept small.
+const fillBatchRows, fillBatchBytes = 256, 256 << 10
+
+// Fill gives the stored rows in a range of hashes the volatile defaults of their table's Alteration. Every
+// commit must be doing so already for the rows that it writes. Fill only writes the other rows
+// again as they are, in small transactions, so it can be repeated and run twice at once. It calls
+// step between batches with the number of rows that it has passed, and stops if that fails.
+func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.Range, step func(rows int) error) error {
+	reading := db.Begin(txn.ReadCommitted, false)
+	defer reading.Rollback()
+	s, err := reading.Statement(ctx)
+	if err != nil {
+		return err
+	}
+	s.ScanOnly(hashes)
+	rows, err := s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Whole: true})
+	for more := err == nil; more; {
+		var keys []txn.Key
+		passed := 0
+		for size := 0; more && passed < fillBatchRows && size < fillBatchBytes; passed++ {
+			row, err := rows.Next(ctx)
+			if err != nil {
+				return err
+			}
+			if row == nil {
+				more = false
+				break
+			}
+			if e := row.Ref.entry; lacksDefaults(table.Alteration.Target, codec.RemainderOf(e.Value, 0, 0).Columns) {
+				key, err := db.locate(db.compile(table).Primary, slices.Clone(e.Key))
+				if err != nil {
+					return err
+				}
+				keys, size = append(keys, key), size+len(e.Value)
+			}
+		}
+		if err := db.fillBatch(ctx, table, keys); err != nil {
+			return err
+		}
+		if err := step(passed); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// fillBatch never waits for a lock while it holds one, so it cannot deadlock with a client.
+func (db *DB) fillBatch(ctx context.Context, table *catalog.Table, keys []txn.Key) error {
+	locked, err := db.rewriteRows(ctx, table, keys, txn.SkipLocked)
+	for i := 0; i < len(locked) && err == nil; i++ {
+		_, err = db.rewriteRows(ctx, table, locked[i:i+1], txn.Block)
+	}
+	return err
+}
+
+// rewriteRows commits rows again as they are, and returns the keys of those that it has skipped.
+func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.Key, wait txn.Wait) (left []txn.Key, err error) {
+	t := db.Begin(txn.ReadCommitted, false)
+	defer t.Rollback()
+	s, err := t.Statement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	format := db.compile(table)
+	rows, err := locker{s, format, Locking{Wait: wait}, false}.acquire(ctx, keys)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		row := rows[i]
+		if row.Time == skipped {
+			left = append(left, keys[i])
+		} else if old := codec.RemainderOf(row.Value, 0, row.Time); !absent(row) && lacksDefaults(table.Alteration.Target, old.Columns) {
+			_, err = s.replace(t.buffer.open(format), Ref{row}, old.AppendTo(nil, 0))
+		}
+	}
+	if err == nil {
+		_, err = t.Commit(ctx)
+	}
+	return left, err
+}

@@ -1,0 +1,145 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+)
+
+// A transaction that has run DDL has a private schema (catalog/private.go). Its statements and its
+// commit see that, based on whichever version the node leases at the time. Package change commits it.
+
+// A privateDDL is the state of a transaction's DDL. Each statement makes a new one.
+type privateDDL struct {
+	schema   *catalog.Schema
+	replaced []base.IndexID // the primary indexes that it has used, and then dropped
+
+	// These are set while a job installs the DDL.
+	job  int64
+	gate base.IndexID
+}
+
+// Schema returns a published schema as the transaction sees it, with its own DDL.
+func (t *Txn) Schema(published *catalog.Schema) (*catalog.Schema, error) {
+	if t.ddl == nil {
+		return published, nil
+	}
+	rebased, err := t.ddl.schema.Rebase(published, t.ddl.job)
+	if err == nil {
+		t.ddl.schema = rebased
+	}
+	return rebased, err
+}
+
+// SetSchema makes a private schema the transaction's, after a DDL statement.
+func (t *Txn) SetSchema(private *catalog.Schema) error {
+	for _, buffered := range t.buffer.tables {
+		// The commit does not check the rows of a table that the transaction has altered. So another
+		// must not have altered it since they were written.
+		published := private.Published().TableByID(buffered.ID)
+		if buffered.latest.rows > 0 && private.Drafts(buffered.ID) && published != nil && published.Revision != buffered.Revision {
+			return catalog.ErrConflict(buffered.Name)
+		}
+	}
+	next, before := &privateDDL{schema: private}, private.Published()
+	if t.ddl != nil {
+		next.replaced, before = slices.Clip(t.ddl.replaced), t.ddl.schema
+	}
+	note := func(primary base.IndexID) {
+		was, _ := before.IndexByID(primary)
+		if is, _ := private.IndexByID(primary); was != nil && is == nil {
+			next.replaced = append(next.replaced, primary)
+		}
+	}
+	for _, buffered := range t.buffer.tables {
+		note(buffered.Primary.ID)
+	}
+	for _, s := range t.scanned {
+		note(s.table.Primary().ID)
+	}
+	t.ddl, t.newSequences = next, slices.Compact(slices.Sorted(slices.Values(append(t.newSequences, private.NewSequences()...))))
+	t.exemptEarlierWrites(before, private)
+	return nil
+}
+
+// HasDDL reports whether the transaction has changed its private schema.
+func (t *Txn) HasDDL() bool { return t.ddl != nil }
+
+// Changes returns what the transaction's DDL does to the catalog. The caller takes over the sequences in them.
+func (t *Txn) Changes() ([]catalog.Change, []catalog.RoleChange) {
+	kept := t.ddl.schema.NewSequences()
+	t.newSequences = slices.DeleteFunc(t.newSequences, func(id catalog.SequenceID) bool { return slices.Contains(kept, id) })
+	return t.ddl.schema.Changes(func(id catalog.TableID) bool {
+		return slices.ContainsFunc(t.buffer.tables, func(b *bufferedTable) bool { return b.ID == id && b.latest.rows > 0 })
+	}), t.ddl.schema.RoleChanges()
+}
+
+// Payload returns about how many bytes a commit would send, and false if it would do nothing.
+func (t *Txn) Payload() (bytes int, commits bool) {
+	return t.buffer.payload, t.buffer.writes.len > 0 || len(t.buffer.lockedReads) > 0
+}
+
+// CommitClosing is Commit for a transaction with DDL. It also closes a gate, which tells the job
+// that holds the DDL's reservation to install it. It fails if the job has objected there first.
+func (t *Txn) CommitClosing(ctx context.Context, job int64, gate base.IndexID) (base.Timestamp, error) {
+	t.ddl.job, t.ddl.gate = job, gate
+	return t.Commit(ctx)
+}
+
+// ErrAbandoned is the outcome of a transaction with DDL whose job has given up waiting for its commit.
+var ErrAbandoned = pgerr.New(pgerr.SerializationFailure, "the transaction's schema changes were rolled back, because its commit did not arrive in time")
+
+func (c *commit) closes() bool { return c.ddl != nil && c.ddl.job != 0 }
+
+// adoptSchema sets c.schema for the attempt's lease.
+func (c *commit) adoptSchema() (err error) {
+	// Once the reservation is gone the gate is removed, and would then look open.
+	if c.closes() && !c.hold.Schema.HasReservation(c.ddl.job) {
+		return ErrAbandoned
+	}
+	c.schema, err = c.Schema(c.hold.Schema)
+	return err
+}
+
+// replacedByItself reports whether the transaction's own DDL has dropped, truncated or rewritten the table that had a primary index.
+func (t *Txn) replacedByItself(primary base.IndexID) bool {
+	return t.ddl != nil && slices.Contains(t.ddl.replaced, primary)
+}
+
+// IsEmpty reports whether a table has no committed row at present.
+func (db *DB) IsEmpty(ctx context.Context, table *catalog.Table) (bool, error) {
+	return db.isEmptyAt(ctx, table, 0)
+}
+
+// IsEmpty is DB.IsEmpty, and also looks at the transaction's snapshot, if it keeps to one.
+func (t *Txn) IsEmpty(ctx context.Context, table *catalog.Table) (bool, error) {
+	empty, err := t.db.isEmptyAt(ctx, table, 0)
+	if !empty || t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
+		return empty, err
+	}
+	return t.db.isEmptyAt(ctx, table, t.snapshot)
+}
+
+func (db *DB) isEmptyAt(ctx context.Context, table *catalog.Table, snapshot base.Timestamp) (bool, error) {
+	t := db.Begin(txn.ReadCommitted, false)
+	defer t.Rollback()
+	if snapshot != 0 {
+		if err := t.SetSnapshot(snapshot); err != nil {
+			return false, err
+		}
+	}
+	s, err := t.Statement(ctx)
+	if err != nil {
+		return false, err
+	}
+	rows, err := s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Limit: 1})
+	if err != nil {
+		return false, err
+	}
+	row, err := rows.Next(ctx)
+	return row == nil && err == nil, err
+}

@@ -1,0 +1,306 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/storage/store"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+)
+
+// A foreign key is enforced at the commit, like a unique index, under the schema of that moment and
+// at one shard: the one that has the parent's key. See reference_commit.go.
+//
+//   - A commit that makes a row refer to a key expects the key to be present. It also leaves a
+//     timestamp on the key's reference mark.
+//   - A commit that removes a key has looked for rows that refer to it, at some timestamp. It expects
+//     that the mark is no newer than that.
+//
+// So of a child's commit and a remover's, whichever reaches that shard second is refused. Its gateway
+// then does the statement's work again, and either reports a violation or tries once more. The work
+// at the end of a statement (reference_child.go, reference_parent.go) runs the actions, reports errors
+// early, and takes the locks that make the two wait for each other. Safety rests on none of that.
+//
+// A transaction that has written the parent's row itself needs no mark. A remover expects the version
+// of the row that it read, and looks for children only after that.
+
+// A foreignKey is a foreign key compiled under one schema.
+type foreignKey struct {
+	catalog.Reference
+	child, parent *codec.Table
+	index         *codec.Index // the parent's, in which keys are looked up
+
+	row []datum.Datum // scratch space, wide enough for either table
+}
+
+// A keyValue is the values of a foreign key's columns, in the constraint's order. It is nil for a row
+// that is absent or has a NULL there.
+type keyValue []datum.Datum
+
+// compileKey returns errOffline if the other table cannot be read now.
+func (db *DB) compileKey(schema *catalog.Schema, reference catalog.Reference) (*foreignKey, error) {
+	parent := schema.TableByID(reference.Parent)
+	if reference.Parent == reference.Child.ID {
+		parent = reference.Child
+	}
+	switch missing := parent == nil || parent.KeyOn(reference.ParentColumns) == nil; {
+	case missing && len(schema.Reservers()) == 0: // a large change is installed over several versions
+		return nil, fmt.Errorf("table: foreign key %q has no index to refer to", reference.Name)
+	case missing, schema.Offline(parent), schema.Offline(reference.Child):
+		return nil, errOffline
+	}
+	fk := &foreignKey{Reference: reference, child: db.compile(reference.Child), parent: db.compile(parent)}
+	fk.index = fk.parent.Index(parent.KeyOn(fk.ParentColumns).ID)
+	fk.row = make([]datum.Datum, max(len(parent.Columns), len(fk.child.Columns)))
+	return fk, nil
+}
+
+func pick(row []datum.Datum, slots []int) keyValue {
+	values := make(keyValue, len(slots))
+	for i, slot := range slots {
+		values[i] = row[slot]
+	}
+	return values
+}
+
+func (v keyValue) hasNull() bool { return slices.ContainsFunc(v, datum.Datum.IsNull) }
+
+// columnsOf returns some columns of a stored row, NULLs too, or nil for no row.
+func (fk *foreignKey) columnsOf(t *codec.Table, slots []int, stored []byte) (keyValue, error) {
+	if stored == nil {
+		return nil, nil
+	}
+	row := fk.row[:len(t.Columns)]
+	err := t.Decode(stored, row)
+	return pick(row, slots), err
+}
+
+// encode returns a value as a key of one of the parent's indexes, or nil if it refers to nothing.
+func (fk *foreignKey) encode(index *codec.Index, value keyValue) (key []byte) {
+	if value == nil || value.hasNull() {
+		return nil
+	}
+	for _, field := range index.Keys {
+		key = datum.AppendKey(key, value[slices.Index(fk.ParentColumns, field.Expr.Index)], field.Order)
+	}
+	return key
+}
+
+// parentKey locates an encoded value in the parent's index.
+func (db *DB) parentKey(fk *foreignKey, encoded []byte) (uniqueKey, error) {
+	return db.newUniqueKey(fk.parent, fk.index, encoded)
+}
+
+// markOf returns the reference mark of a value in one of the parent's indexes, which lies on the same shard.
+func (db *DB) markOf(index *codec.Index, encoded []byte) (txn.Key, error) {
+	hash, err := index.Hash(encoded)
+	name := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(make([]byte, 0, 12+len(encoded)), hash), uint32(index.ID))
+	return db.txns.KeyAt(hash, store.ReferenceIndex, append(name, encoded...)), err
+}
+
+// marksOf returns every mark that a child may have left for a value. A node of a neighbouring version
+// may look the value up in another index, as during a REINDEX.
+func (db *DB) marksOf(fk *foreignKey, value keyValue) (marks []txn.Key, err error) {
+	for _, index := range fk.parent.Indexes {
+		if index.State >= catalog.WriteOnly && !index.ForTarget && index.IsKeyOn(fk.ParentColumns) {
+			compiled := fk.parent.Index(index.ID)
+			mark, err := db.markOf(compiled, fk.encode(compiled, value))
+			if err != nil {
+				return nil, err
+			}
+			marks = append(marks, mark)
+		}
+	}
+	return marks, nil
+}
+
+// holdsKey reports whether one of the transaction's own rows of the parent has a key now.
+func (t *Txn) holdsKey(fk *foreignKey, encoded []byte) (bool, error) {
+	position, err := t.buffer.ownHolder(uniqueKey{fk.parent, fk.index, txn.Lock{Key: txn.Key{Bytes: encoded}}})
+	return position != none, err
+}
+
+// referenceState is what a transaction remembers for its foreign keys. Most have none.
+type referenceState struct {
+	searches map[searchName]search
+	// since has, for a key that the transaction itself has added as NOT VALID, its first write that must meet it.
+	since   map[base.IndexID]int
+	parents map[keyName]txn.Entry // committed keys that it has found, and shares the lock of
+}
+
+// A searchName identifies the search for one key's children. It includes the tables' definitions,
+// because a search counts only while the same indexes have the marks and the same rows the children.
+type searchName struct {
+	child, parent *catalog.Table
+	key           base.IndexID
+	encoded       string
+}
+
+// A search found no committed row that refers to a key, but those that the transaction has since written.
+type search struct {
+	at     base.Timestamp
+	writes int // how many the transaction had made before it
+}
+
+func (fk *foreignKey) searchName(encoded []byte) searchName {
+	return searchName{fk.child.Table, fk.parent.Table, fk.ID, string(encoded)}
+}
+
+func (t *Txn) referenceState() *referenceState {
+	if t.references == nil {
+		t.references = &referenceState{searches: map[searchName]search{}, since: map[base.IndexID]int{}, parents: map[keyName]txn.Entry{}}
+	}
+	return t.references
+}
+
+// exemptEarlierWrites is called after a DDL statement, with the transaction's schemas before and after it. As in
+// PostgreSQL, a key that the statement has added as NOT VALID does not apply to the writes so far.
+func (t *Txn) exemptEarlierWrites(before, after *catalog.Schema) {
+	for _, r := range t.writtenReferences(after) {
+		child := before.TableByID(r.Child.ID)
+		if isNew := child == nil || child.ForeignKey(r.ID) == nil; isNew && r.State == catalog.NotValid && after.Drafts(r.Child.ID) {
+			t.referenceState().since[r.ID] = t.buffer.writes.len
+		}
+	}
+}
+
+// finalWrites yields the last write of each of a table's rows that must meet a key, with its position.
+func (t *Txn) finalWrites(fk *foreignKey, table *codec.Table) iter.Seq2[int, *write] {
+	return func(yield func(int, *write) bool) {
+		b, position := &t.buffer, 0
+		if t.references != nil && fk.State == catalog.NotValid {
+			position = t.references.since[fk.ID]
+		}
+		for rows := b.find(table); rows != nil && position < b.writes.len; position++ {
+			if w := b.writes.at(position); w.table == rows && !w.superseded && !yield(position, w) {
+				return
+			}
+		}
+	}
+}
+
+// forgetSearches is called when the transaction goes back to having made that many writes.
+func (t *Txn) forgetSearches(writes int) {
+	if t.references != nil {
+		maps.DeleteFunc(t.references.searches, func(_ searchName, s search) bool { return s.writes >= writes })
+	}
+}
+
+// changedKey returns the encoded value that one row has in some columns and another has not, or nil.
+func (fk *foreignKey) changedKey(value, other keyValue) []byte {
+	encoded := fk.encode(fk.index, value)
+	if bytes.Equal(encoded, fk.encode(fk.index, other)) {
+		return nil
+	}
+	return encoded
+}
+
+func describeKey(t *codec.Table, slots []int, value keyValue) string {
+	names, values := make([]string, len(slots)), make([]string, len(slots))
+	for i, slot := range slots {
+		names[i], values[i] = t.ColumnName(slot), datum.Format(t.Columns[slot].Type, value[i])
+	}
+	return fmt.Sprintf("Key (%s)=(%s)", strings.Join(names, ", "), strings.Join(values, ", "))
+}
+
+func (fk *foreignKey) violation(message, detail string) error {
+	err := pgerr.New(pgerr.ForeignKeyViolation, "%s", message)
+	err.Table, err.Constraint, err.Detail = fk.child.Name, fk.Name, detail
+	return err
+}
+
+// errNoParent is the error for a child's value that the parent lacks, or that MATCH FULL does not allow.
+func (fk *foreignKey) errNoParent(value keyValue) error {
+	detail := "MATCH FULL does not allow mixing of null and nonnull key values."
+	if !value.hasNull() {
+		detail = fmt.Sprintf("%s is not present in table %q.", describeKey(fk.child, fk.Columns, value), fk.parent.Name)
+	}
+	return fk.violation(fmt.Sprintf("insert or update on table %q violates foreign key constraint %q", fk.child.Name, fk.Name), detail)
+}
+
+func (fk *foreignKey) errStillReferenced(value keyValue) error {
+	return fk.violation(
+		fmt.Sprintf("update or delete on table %q violates foreign key constraint %q on table %q", fk.parent.Name, fk.Name, fk.child.Name),
+		fmt.Sprintf("%s is still referenced from table %q.", describeKey(fk.parent, fk.ParentColumns, value), fk.child.Name))
+}
+
+// checkNulls checks a child's value that has a NULL.
+func (fk *foreignKey) checkNulls(value keyValue) error {
+	if fk.MatchFull && slices.ContainsFunc(value, func(d datum.Datum) bool { return !d.IsNull() }) {
+		return fk.errNoParent(value)
+	}
+	return nil
+}
+
+// newReference returns what a write makes a child row refer to, unless that is nothing or the row did so before.
+func (fk *foreignKey) newReference(before, after []byte) (keyValue, error) {
+	value, err := fk.columnsOf(fk.child, fk.Columns, after)
+	if value == nil || err != nil {
+		return nil, err
+	}
+	if value.hasNull() {
+		return nil, fk.checkNulls(value)
+	}
+	old, err := fk.columnsOf(fk.child, fk.Columns, before)
+	if err != nil || fk.changedKey(value, old) == nil {
+		return nil, err
+	}
+	return value, nil
+}
+
+// A removal is a key that a write has taken from a row of the parent.
+type removal struct {
+	encoded   []byte
+	old, next keyValue // next is what the row has in its place, or nil if the row is deleted
+	position  int      // of the write
+}
+
+func (fk *foreignKey) actionFor(r removal) catalog.Action {
+	if r.next == nil {
+		return fk.OnDelete
+	}
+	return fk.OnUpdate
+}
+
+// removalBy returns the key that the write at a position takes from an earlier version of its row. Its
+// encoded is nil if there is none.
+func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r removal, _ error) {
+	after := b.writes.at(position).row
+	if before == nil || after != nil && fk.index.Primary {
+		return r, nil
+	}
+	if to, moved := b.moves[position]; moved {
+		after = b.writes.at(to).row
+	}
+	old, errOld := fk.columnsOf(fk.parent, fk.ParentColumns, before)
+	next, errNext := fk.columnsOf(fk.parent, fk.ParentColumns, after)
+	if err := cmp.Or(errOld, errNext); err != nil {
+		return r, err
+	}
+	return removal{fk.changedKey(old, next), old, next, position}, nil
+}
+
+// touchesForeignKey reports whether an update could change what a row refers to, or delete a row that is referred to.
+// The other ways to remove a key change an index entry.
+func (r *PushedUpdate) touchesForeignKey(schema *catalog.Schema) bool {
+	if len(r.Set) == 0 {
+		return schema.IsReferenced(r.Table.ID) || schema.Protected(r.Table.ID)
+	}
+	return slices.ContainsFunc(r.Table.ForeignKeys, func(fk catalog.ForeignKey) bool {
+		return slices.ContainsFunc(r.Set, func(a Assignment) bool { return slices.Contains(fk.Columns, a.Slot) })
+	})
+}
+
+// HashOfMark returns the hash that picks the shard of a reference mark.
+func HashOfMark(key []byte) uint64 { return binary.BigEndian.Uint64(key) }

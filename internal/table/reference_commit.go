@@ -1,0 +1,411 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/storage/store"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/gate"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// errUnsearched says that a transaction removes a key whose children it has not looked for.
+var errUnsearched = errors.New("table: a removed key's children have not been searched for")
+
+// writtenReferences returns the foreign keys whose child or parent the transaction has written.
+func (t *Txn) writtenReferences(schema *catalog.Schema) (references []catalog.Reference) {
+	for _, buffered := range t.buffer.tables {
+		table := schema.TableByID(buffered.ID)
+		if table == nil || buffered.latest.rows == 0 {
+			continue
+		}
+		for _, r := range slices.Concat(schema.ReferencesTo(table.ID), table.References()) {
+			if !slices.Contains(references, r) {
+				references = append(references, r)
+			}
+		}
+	}
+	return references
+}
+
+// removedKeys lists the committed keys that none of the parent's rows will have after the commit.
+func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, _ error) {
+	for position, w := range t.finalWrites(fk, fk.parent) {
+		r, err := t.buffer.removalBy(fk, position, w.base)
+		if err != nil {
+			return nil, err
+		}
+		if r.encoded != nil {
+			removals = append(removals, r)
+		}
+	}
+	return t.withoutHeldKeys(fk, removals)
+}
+
+// searchFor returns when the transaction looked for the children of a removed key, or 0 if it has not
+// done so since it read the key's row.
+func (t *Txn) searchFor(fk *foreignKey, r removal) base.Timestamp {
+	if found := t.referenceState().searches[fk.searchName(r.encoded)]; found.writes > r.position {
+		return found.at
+	}
+	return 0
+}
+
+// checkOwnChildren fails if one of the transaction's own rows refers to a key that it removes. The
+// shards would not notice, since they check against what is stored. With onlyNew it passes
+// over the rows that did so before the transaction, which an action may yet change.
+func (t *Txn) checkOwnChildren(fk *foreignKey, removals []removal, onlyNew bool) error {
+	if len(removals) == 0 {
+		return nil
+	}
+	removed := make(map[string]bool, len(removals))
+	for _, r := range removals {
+		removed[string(r.encoded)] = true
+	}
+	for _, w := range t.finalWrites(fk, fk.child) {
+		value, err := fk.columnsOf(fk.child, fk.Columns, w.row)
+		if onlyNew {
+			value, err = fk.newReference(w.base, w.row)
+		}
+		if err != nil {
+			return err
+		}
+		if removed[string(fk.encode(fk.index, value))] {
+			return fk.errStillReferenced(value)
+		}
+	}
+	return nil
+}
+
+// addForeignKeys adds the writes by which the shards enforce the foreign keys.
+func (d *derivation) addForeignKeys() error {
+	if !d.schema.HasForeignKeys() {
+		return nil
+	}
+	var gates []base.IndexID // that the attempt objects at
+	for _, reference := range d.writtenReferences(d.schema) {
+		fk, err := d.db.compileKey(d.schema, reference)
+		if errors.Is(err, errOffline) && !d.affects(reference) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if !d.objectsTo(reference) {
+			if err := d.objectIfPending(reference, d.addForeignKey(fk)); err != nil {
+				return err
+			}
+		}
+		if d.objectsTo(reference) && !slices.Contains(gates, reference.Gate) {
+			d.batch.Writes, gates = append(d.batch.Writes, d.objections[round{index: reference.Gate}]...), append(gates, reference.Gate)
+		}
+	}
+	return nil
+}
+
+// affects reports whether the transaction has written a key's child, or replaced a row of its parent.
+func (d *derivation) affects(reference catalog.Reference) bool {
+	for position := range d.buffer.writes.len {
+		if w := d.buffer.writes.at(position); w.table.ID == reference.Child.ID || w.table.ID == reference.Parent && w.base != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *derivation) addForeignKey(fk *foreignKey) error {
+	removals, err := d.removedKeys(fk)
+	if err == nil {
+		err = d.addRemovals(fk, removals)
+	}
+	if err == nil {
+		err = d.checkOwnChildren(fk, removals, false)
+	}
+	if err != nil {
+		return err
+	}
+	for _, w := range d.finalWrites(fk, fk.child) {
+		value, err := fk.newReference(w.base, w.row)
+		if value != nil {
+			err = d.addReference(fk, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *derivation) addRemovals(fk *foreignKey, removals []removal) error {
+	for _, r := range removals {
+		searched := d.searchFor(fk, r)
+		if searched == 0 {
+			return errUnsearched
+		}
+		if fault.On("table.ignore-marks") {
+			continue
+		}
+		marks, err := d.db.marksOf(fk, r.old)
+		if err != nil {
+			return err
+		}
+		for _, mark := range marks {
+			w := d.addOnce(txn.Write{Key: mark, Op: txn.Check, Expect: searched, Unchanged: true})
+			w.Expect = min(w.Expect, searched)
+		}
+	}
+	return nil
+}
+
+func (d *derivation) addReference(fk *foreignKey, value keyValue) error {
+	encoded := fk.encode(fk.index, value)
+	if _, added := d.added[keyName{fk.index.ID, string(encoded)}]; added {
+		return nil
+	}
+	if held, err := d.holdsKey(fk, encoded); held || err != nil {
+		return err
+	}
+	if len(encoded) > codec.MaxKeyBytes {
+		return fk.errNoParent(value)
+	}
+	key, err := d.db.parentKey(fk, encoded)
+	if err != nil {
+		return err
+	}
+	mark, err := d.db.markOf(fk.index, encoded)
+	d.addOnce(txn.Write{Key: key.lock.Key, Op: txn.Check, Expect: txn.Present})
+	d.addOnce(txn.Write{Key: mark, Op: txn.Delete})
+	return err
+}
+
+// addOnce adds a write, unless another foreign key has added one for its key. It returns the one in the batch.
+func (d *derivation) addOnce(w txn.Write) *txn.Write {
+	name := keyName{w.Index, string(w.Bytes)}
+	if d.added == nil {
+		d.added = map[keyName]int{}
+	}
+	if _, added := d.added[name]; !added {
+		d.added[name], d.batch.Writes = len(d.batch.Writes), append(d.batch.Writes, w)
+	}
+	return &d.batch.Writes[d.added[name]]
+}
+
+// awaitProtection returns errOffline if a table is about to get a child, and the transaction removes one of its keys.
+func (d *derivation) awaitProtection(rows *bufferedTable, table *codec.Table) error {
+	if !d.schema.Protected(table.ID) {
+		return nil
+	}
+	if removes, err := d.buffer.removesUniqueKey(rows, table); !removes {
+		return err
+	}
+	return errOffline
+}
+
+// sameReferences reports whether two schemas have the same foreign keys on both sides of a table.
+func sameReferences(a, b *catalog.Schema, id catalog.TableID) bool {
+	if a.Protected(id) != b.Protected(id) || !slices.Equal(a.ReferencesTo(id), b.ReferencesTo(id)) {
+		return false
+	}
+	return !slices.ContainsFunc(cmp.Or(b.TableByID(id), new(catalog.Table)).References(), func(r catalog.Reference) bool {
+		parent := b.TableByID(r.Parent)
+		return parent == nil || parent != a.TableByID(r.Parent) || b.Offline(parent)
+	})
+}
+
+// removesUniqueKey reports whether the transaction takes any unique key from a table's committed rows.
+func (b *buffer) removesUniqueKey(rows *bufferedTable, table *codec.Table) (bool, error) {
+	before, after := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
+	for w := range b.outcome(rows) {
+		if w.base == nil {
+			continue
+		}
+		if w.row == nil {
+			return true, nil
+		}
+		if err := errors.Join(table.Decode(w.base, before), table.Decode(w.row, after)); err != nil {
+			return false, err
+		}
+		differs := func(slot int) bool {
+			return !bytes.Equal(datum.AppendKey(nil, before[slot], datum.Order{}), datum.AppendKey(nil, after[slot], datum.Order{}))
+		}
+		for _, index := range table.Secondary {
+			if index.Unique && !index.ForTarget && slices.ContainsFunc(index.Columns(), differs) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// enforcesKey is enforces for a foreign key.
+func (c *commit) enforcesKey(r catalog.Reference) bool { return !r.Pending || c.closed[r.Gate] }
+
+// objectsTo reports whether the commit is known to violate a pending key, or another with the same gate.
+func (c *commit) objectsTo(r catalog.Reference) bool {
+	return !c.enforcesKey(r) && c.objections[round{index: r.Gate}] != nil
+}
+
+// objectIfPending turns the violation of a key that may not refuse the commit into an objection. It returns any other error.
+func (c *commit) objectIfPending(r catalog.Reference, err error) error {
+	if c.enforcesKey(r) || !pgerr.Is(err, pgerr.ForeignKeyViolation) {
+		return err
+	}
+	if c.objections == nil {
+		c.objections = map[round][]txn.Write{}
+	}
+	c.objections[round{index: r.Gate}] = c.db.gate(r.Gate).FailBuild(gate.Failure{Error: pgerr.From(err)})
+	fault.Reach("table.objecting")
+	return nil
+}
+
+// isAboutForeignKey reports whether an attempt has failed for what addForeignKeys did.
+func isAboutForeignKey(failure error) bool {
+	refusal, refused := errors.AsType[*txn.Refusal](failure)
+	return errors.Is(failure, errUnsearched) || refused && (refusal.Reason == txn.Missing || refusal.Key.Index == store.ReferenceIndex)
+}
+
+// recoverForeignKeys does what the statements would have done, had they run now. It returns nil if another attempt is in order.
+func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
+	refusal, refused := errors.AsType[*txn.Refusal](failure)
+	if refused && refusal.Reason == txn.LockHeld {
+		return c.lockMark(ctx, refusal.Key)
+	}
+	if refused {
+		fault.Reach("table.reference-refused")
+		clear(c.referenceState().parents)
+		if refusal.Reason == txn.Changed {
+			clear(c.references.searches)
+		}
+	}
+	return c.withOwnEnv(ctx, func(s *Statement) error {
+		for _, reference := range c.writtenReferences(s.schema) {
+			if c.objectsTo(reference) {
+				continue
+			}
+			fk, err := c.db.compileKey(s.schema, reference)
+			if err == nil {
+				err = s.checkTransaction(ctx, fk, c.enforcesKey(reference), refused && refusal.Reason == txn.Missing)
+			}
+			if err := c.objectIfPending(reference, err); err != nil && !errors.Is(err, errOffline) { // the next attempt waits for that
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// lockMark waits for the transaction that has locked a mark of the last attempt.
+func (c *commit) lockMark(ctx context.Context, mark txn.Key) error {
+	w := c.writes[slices.IndexFunc(c.writes, func(w txn.Write) bool { return w.Index == mark.Index && bytes.Equal(w.Bytes, mark.Bytes) })]
+	lock := txn.Lock{Key: w.Key, Mode: txn.KeyShare}
+	if w.Unchanged {
+		lock.Mode = txn.KeyRemove
+	}
+	_, err := c.lock(ctx, []txn.Lock{lock}, txn.Block)
+	return err
+}
+
+// withOwnEnv runs work that belongs to none of the client's statements.
+func (t *Txn) withOwnEnv(ctx context.Context, work func(*Statement) error) error {
+	s, err := t.presentStatement(ctx)
+	if err != nil {
+		return err
+	}
+	s.reader.Rollback() // each search has its own
+	now, outer := time.Now(), t.buffer.env
+	t.buffer.env = &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}, Zone: t.zone, TransactionTime: now, StatementTime: now}
+	defer func() {
+		t.buffer.env.Memory.Close()
+		t.buffer.env = outer
+	}()
+	return work(s)
+}
+
+// checkTransaction checks all the transaction's writes against one key. It searches for the children of
+// the removed keys where that is still to do, and with parents also looks up the new references.
+func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforced, parents bool) error {
+	t, from := s.txn, s.txn.buffer.writes.len
+	removals, err := t.removedKeys(fk)
+	if err == nil {
+		err = t.checkOwnChildren(fk, removals, true)
+	}
+	if err != nil {
+		return err
+	}
+	mode := observe
+	if enforced {
+		mode = applyAction
+	}
+	unsearched := slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return t.searchFor(fk, r) != 0 })
+	if err := t.searchChildren(ctx, fk, unsearched, mode); err != nil {
+		return err
+	}
+	if err := s.runActions(ctx, from); err != nil {
+		return err
+	}
+	if parents {
+		if err := t.checkAllReferences(ctx, fk, enforced); err != nil {
+			return err
+		}
+	}
+	return t.checkOwnChildren(fk, removals, false)
+}
+
+// A deferral is what SET CONSTRAINTS has said in a transaction. It is immutable, so that a savepoint can keep it.
+type deferral struct {
+	all, deferAll bool // whether ALL has been set, and to what
+	byKey         map[base.IndexID]bool
+}
+
+// defers reports whether a key is checked at the commit only.
+func (t *Txn) defers(fk *catalog.ForeignKey) bool {
+	if d := t.deferral; d != nil && fk.Deferrable {
+		if deferred, named := d.byKey[fk.ID]; named {
+			return deferred
+		} else if d.all {
+			return d.deferAll
+		}
+	}
+	return fk.InitiallyDeferred
+}
+
+// SetConstraints runs SET CONSTRAINTS, for some foreign keys or, if keys is nil, for all. One that
+// becomes immediate is checked now.
+func (t *Txn) SetConstraints(ctx context.Context, keys []base.IndexID, deferred bool) error {
+	next := deferral{all: true, deferAll: deferred}
+	if keys != nil {
+		next = deferral{byKey: map[base.IndexID]bool{}}
+		if old := t.deferral; old != nil {
+			next.all, next.deferAll = old.all, old.deferAll
+			maps.Copy(next.byKey, old.byKey)
+		}
+		for _, id := range keys {
+			next.byKey[id] = deferred
+		}
+	}
+	if !deferred && t.buffer.writes.len > 0 {
+		err := t.withOwnEnv(ctx, func(s *Statement) error {
+			pending := slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
+				return !t.defers(r.ForeignKey) || keys != nil && !slices.Contains(keys, r.ID)
+			})
+			return s.eachKey(ctx, pending, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, true) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	t.deferral = &next
+	return nil
+}

@@ -1,0 +1,377 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// searchOverhead is what the record of one key's search costs beyond the key's bytes.
+const searchOverhead = 160
+
+// eachKey visits the foreign keys that statements enforce. One that is pending is left to the commit.
+//
+// If a key's other table is offline, it waits for the next version. A key that is gone by then is skipped.
+func (s *Statement) eachKey(ctx context.Context, references []catalog.Reference, visit func(*foreignKey) error) error {
+	for _, reference := range references {
+		if reference.Pending {
+			continue
+		}
+		fk, err := s.txn.db.compileKey(s.schema, reference)
+		if errors.Is(err, errOffline) {
+			var current *Statement
+			current, fk, err = s.txn.beginSearch(ctx, reference.Child.ID, reference.ID)
+			if current != nil {
+				current.reader.Rollback()
+			}
+		}
+		if fk != nil {
+			err = visit(fk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// presentStatement starts a statement that reads the present, whatever the transaction's isolation
+// level, and whose reads the commit does not validate. The caller must roll its reader back.
+func (t *Txn) presentStatement(ctx context.Context) (*Statement, error) {
+	hold, err := t.db.leases.Hold(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer hold.Release()
+	schema, err := t.Schema(hold.Schema)
+	if err != nil {
+		return nil, err
+	}
+	s := &Statement{txn: t, schema: schema, snapshot: hold.Now, start: t.buffer.writes.len, reader: t.db.txns.Begin(txn.ReadCommitted)}
+	s.reader.SetSnapshot(s.snapshot)
+	return s, nil
+}
+
+// beginSearch is presentStatement, at a time when both of a key's tables are online. It returns a key as that statement's schema has it, or two
+// nils if the key is gone.
+func (t *Txn) beginSearch(ctx context.Context, child catalog.TableID, key base.IndexID) (*Statement, *foreignKey, error) {
+	for {
+		s, err := t.presentStatement(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		var fk *foreignKey
+		for _, reference := range cmp.Or(s.schema.TableByID(child), new(catalog.Table)).References() {
+			if reference.ID == key {
+				fk, err = t.db.compileKey(s.schema, reference)
+			}
+		}
+		if fk != nil {
+			if err = t.checkFollowed(s.schema, fk); err == nil {
+				return s, fk, nil
+			}
+		}
+		s.reader.Rollback()
+		if !errors.Is(err, errOffline) {
+			return nil, nil, err
+		}
+		if err := s.AwaitSchema(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// removalsIn lists the keys that the writes between two positions have taken from the parent's rows.
+func (b *buffer) removalsIn(fk *foreignKey, from, to int, wanted func(catalog.Action) bool) (removals []removal, _ error) {
+	for rows := b.find(fk.parent); from < to; from++ {
+		w := b.writes.at(from)
+		if w.table != rows {
+			continue
+		}
+		before := w.base
+		if w.previous != none {
+			before = b.writes.at(int(w.previous)).row
+		}
+		r, err := b.removalBy(fk, from, before)
+		if err != nil {
+			return nil, err
+		}
+		if r.encoded != nil && wanted(fk.actionFor(r)) {
+			removals = append(removals, r)
+		}
+	}
+	return removals, nil
+}
+
+// runActions runs the actions for the writes from a position on, then those for the writes that
+// they have made, and so on. It ends because each round writes, and a transaction's size is bounded.
+func (s *Statement) runActions(ctx context.Context, from int) error {
+	b := &s.txn.buffer
+	for from < b.writes.len {
+		if err := s.checkActions(from); err != nil {
+			return err
+		}
+		to := b.writes.len
+		var references []catalog.Reference
+		for _, t := range s.writtenTables(from) {
+			references = append(references, s.schema.ReferencesTo(t.ID)...)
+		}
+		references = slices.DeleteFunc(references, func(r catalog.Reference) bool {
+			return r.OnDelete == catalog.NoAction && r.OnUpdate == catalog.NoAction
+		})
+		slices.SortStableFunc(references, func(a, b catalog.Reference) int { return restricts(a) - restricts(b) })
+		var done []*foreignKey
+		err := s.eachKey(ctx, references, func(fk *foreignKey) error {
+			removals, err := b.removalsIn(fk, from, to, func(action catalog.Action) bool { return action != catalog.NoAction })
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(done, fk.cascadesLike) { // if 1 became 2 and 2 became 3, the children of 1 would now move on to 3
+				removals = slices.DeleteFunc(removals, func(r removal) bool { return r.next != nil })
+			}
+			done = append(done, fk)
+			return s.txn.searchChildren(ctx, fk, removals, applyAction)
+		})
+		if err != nil {
+			return err
+		}
+		from = to
+	}
+	return nil
+}
+
+// cascadesLike reports whether two keys both have ON UPDATE CASCADE between the same columns, as while one replaces the other.
+func (fk *foreignKey) cascadesLike(other *foreignKey) bool {
+	same := fk.OnUpdate == catalog.Cascade && other.OnUpdate == catalog.Cascade &&
+		fk.child.ID == other.child.ID && fk.Parent == other.Parent && len(fk.Columns) == len(other.Columns)
+	for i := 0; same && i < len(fk.Columns); i++ {
+		at := slices.Index(other.Columns, fk.Columns[i])
+		same = at >= 0 && other.ParentColumns[at] == fk.ParentColumns[i]
+	}
+	return same
+}
+
+// restricts puts RESTRICT last in a round, so that it does not refuse for a row that another key's action removes.
+func restricts(r catalog.Reference) int {
+	if r.OnDelete == catalog.Restrict {
+		return 1
+	}
+	return 0
+}
+
+// refuseOrphans is NO ACTION: it fails if a row refers to a key that the statement has removed, and that no row has now.
+// A row can also be left so by SET DEFAULT.
+func (s *Statement) refuseOrphans(ctx context.Context, fk *foreignKey) error {
+	b := &s.txn.buffer
+	removals, err := b.removalsIn(fk, s.start, b.writes.len, func(a catalog.Action) bool { return a == catalog.NoAction || a == catalog.SetDefault })
+	if err == nil {
+		removals, err = s.txn.withoutHeldKeys(fk, removals)
+	}
+	if err != nil {
+		return err
+	}
+	return s.txn.searchChildren(ctx, fk, removals, refuse)
+}
+
+func (t *Txn) withoutHeldKeys(fk *foreignKey, removals []removal) (left []removal, _ error) {
+	for _, r := range removals {
+		if held, err := t.holdsKey(fk, r.encoded); err != nil {
+			return nil, err
+		} else if !held {
+			left = append(left, r)
+		}
+	}
+	return left, nil
+}
+
+// A searchMode says what a search does with a row that refers to a removed key.
+type searchMode uint8
+
+const (
+	applyAction searchMode = iota
+	refuse                 // whatever the key's action is
+	observe                // like refuse, but it takes no locks, and so waits for no transaction
+)
+
+// searchChildren deals with the rows that refer to some removed keys, and records the search for the commit.
+func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []removal, mode searchMode) error {
+	if len(removals) == 0 {
+		return nil
+	}
+	if err := t.AwaitDependencies(ctx); err != nil {
+		return err
+	}
+	if mode != observe && locksKeys() {
+		if err := t.lockRemovals(ctx, fk, removals); err != nil {
+			return err
+		}
+	}
+	s, fk, err := t.beginSearch(ctx, fk.child.ID, fk.ID)
+	if s == nil {
+		return err
+	}
+	defer s.reader.Rollback()
+	byKey := make(map[string]*removal, len(removals))
+	for i := range removals {
+		r := &removals[i]
+		r.encoded = fk.encode(fk.index, r.old) // the index may be another by now
+		byKey[string(r.encoded)] = r
+	}
+	if err := s.visitChildren(ctx, fk, removals, byKey, mode); err != nil {
+		return err
+	}
+	fault.Reach("table.searched")
+	for _, r := range removals {
+		if err := t.buffer.charge(len(r.encoded) + searchOverhead); err != nil {
+			return err
+		}
+		t.referenceState().searches[fk.searchName(r.encoded)] = search{s.snapshot, s.start}
+	}
+	return s.insertMoved()
+}
+
+// lockRemovals waits for the transactions that have come to refer to some keys, and keeps others from doing so.
+func (t *Txn) lockRemovals(ctx context.Context, fk *foreignKey, removals []removal) error {
+	for some := range slices.Chunk(removals, maxUniqueKeys) {
+		var locks []txn.Lock
+		for _, r := range some {
+			marks, err := t.db.marksOf(fk, r.old)
+			if err != nil {
+				return err
+			}
+			for _, mark := range marks {
+				locks = append(locks, txn.Lock{Key: mark, Mode: txn.KeyRemove})
+			}
+		}
+		if _, err := t.lock(ctx, locks, txn.Block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Statement) visitChildren(ctx context.Context, fk *foreignKey, removals []removal, byKey map[string]*removal, mode searchMode) error {
+	removalOf := func(row []datum.Datum) *removal { return byKey[string(fk.encode(fk.index, pick(row, fk.Columns)))] }
+	scan, err := s.childScan(fk, removals)
+	if err != nil {
+		return err
+	}
+	if mode != observe { // a row that is being deleted or moved is waited for
+		scan.Residual = func(row []datum.Datum) (bool, error) { return removalOf(row) != nil, nil }
+		scan.Lock = &Locking{Wait: txn.Block, Residual: scan.Residual}
+	}
+	if mode != applyAction || !slices.ContainsFunc(removals, func(r removal) bool { return changesChildren(fk.actionFor(r)) }) {
+		scan.Limit = 1
+	}
+	rows, err := s.Scan(scan)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for {
+		row, err := rows.Next(ctx)
+		if row == nil {
+			return err
+		}
+		switch r := removalOf(row.Values); {
+		case r == nil:
+		case mode != applyAction || !changesChildren(fk.actionFor(*r)):
+			return fk.errStillReferenced(r.old)
+		default:
+			if err := s.actOn(fk, r, row); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func changesChildren(action catalog.Action) bool {
+	return action != catalog.NoAction && action != catalog.Restrict
+}
+
+// childScan returns a scan that finds at least the rows that refer to some keys. It uses the index
+// with the most leading columns of the foreign key, and otherwise has the shards filter the table.
+func (s *Statement) childScan(fk *foreignKey, removals []removal) (_ *Scan, err error) {
+	scan := &Scan{Table: fk.child.Table, Index: fk.child.Primary.Index, Columns: fk.Columns, Ranges: []Range{{}}}
+	var leading []int // positions in the foreign key
+	for _, index := range fk.child.Indexes {
+		if matched := fk.leadingColumns(index); len(matched) > len(leading) && s.CanUse(index) && !index.Invisible && index.Predicate == nil {
+			scan.Index, leading = index, matched
+		}
+	}
+	if len(leading) > 0 {
+		scan.Ranges = make([]Range, len(removals))
+		for i, r := range removals {
+			scan.Ranges[i].Equal = pick(r.old, leading)
+		}
+	}
+	for i := 0; i < len(fk.Columns) && len(removals) <= maxUniqueKeys; i++ {
+		own, referred := fk.child.Columns[fk.Columns[i]].Type, fk.parent.Columns[fk.ParentColumns[i]].Type
+		if slices.Contains(leading, i) || own.Is(datum.Char) != referred.Is(datum.Char) {
+			continue
+		}
+		in := &expr.Expr{Op: expr.In, Type: datum.Bool.Type(), Args: []*expr.Expr{expr.NewColumn(fk.Columns[i], own)}}
+		for _, r := range removals {
+			in.Args = append(in.Args, expr.NewConst(r.old[i], referred))
+		}
+		scan.Filter, err = in.Fold(s.env())
+		break
+	}
+	return scan, err
+}
+
+func (fk *foreignKey) leadingColumns(index *catalog.Index) (positions []int) {
+	for _, key := range index.Keys {
+		slot, plain := key.Column()
+		if !plain || !slices.Contains(fk.Columns, slot) {
+			break
+		}
+		positions = append(positions, slices.Index(fk.Columns, slot))
+	}
+	return positions
+}
+
+// actOn applies CASCADE, SET NULL or SET DEFAULT to a locked row.
+func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
+	if s.txn.isolation != txn.ReadCommitted && row.Ref.entry.Time > s.txn.snapshot {
+		return errConcurrentUpdate
+	}
+	action, child, env := fk.actionFor(*r), fk.child.Table, s.env()
+	if action == catalog.Cascade && r.next == nil {
+		_, err := s.Delete(child, row.Ref)
+		return err
+	}
+	defer env.ReleaseTo(env.Held())
+	values := slices.Clone(row.Values)
+	for i, slot := range fk.Columns {
+		switch column := &child.Columns[slot]; {
+		case r.next == nil && len(fk.Cleared) > 0 && !slices.Contains(fk.Cleared, slot):
+		case action == catalog.Cascade:
+			next := expr.NewConst(r.next[i], fk.parent.Columns[fk.ParentColumns[i]].Type)
+			values[slot], err = (&expr.Expr{Op: expr.Cast, Type: column.Type, Args: []*expr.Expr{next}}).Eval(env, nil)
+		case action == catalog.SetDefault && column.Sequence != nil:
+			err = pgerr.Unsupported("SET DEFAULT of a serial or identity column")
+		case action == catalog.SetDefault && column.Default != nil:
+			values[slot], err = column.Default.Eval(env, nil)
+		default:
+			values[slot] = datum.Null
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := child.CheckRow(env, values, row.Values); err != nil {
+		return err
+	}
+	_, err = s.Update(child, row.Ref, values)
+	return err
+}

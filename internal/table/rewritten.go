@@ -1,0 +1,203 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// An ALTER TABLE that rewrites a table waits for no open transaction. One that has written or locked
+// rows in the old primary index follows them to the new one, at its next statement or at its commit.
+// It fails with 40001 if the rows have new keys, or if another transaction has got to one of them first.
+
+var errRewritten = errors.New("table: a table has been rewritten")
+
+// rewrittenIn returns a table's definition if another transaction has rewritten it since this one wrote or locked rows of it.
+func (t *Txn) rewrittenIn(schema *catalog.Schema, buffered *bufferedTable) *catalog.Table {
+	table := schema.TableByID(buffered.ID)
+	if table == nil || table.Rewritten == nil || table.Primary().ID == buffered.Primary.ID || t.replacedByItself(buffered.Primary.ID) {
+		return nil
+	}
+	if buffered.latest.rows == 0 && !slices.ContainsFunc(t.buffer.lockedReads, func(r lockedRead) bool { return r.table == buffered }) {
+		return nil
+	}
+	return table
+}
+
+func errCannotFollow(table *catalog.Table) error {
+	return pgerr.New(pgerr.SerializationFailure, "relation %q was rewritten while the transaction was writing to it", table.Name)
+}
+
+// checkFollowed fails if a later schema than the statement's has rewritten one of a key's tables, so that the transaction's
+// own rows would not be found there. They cannot follow in the middle of a statement, which may still be using them.
+func (t *Txn) checkFollowed(schema *catalog.Schema, fk *foreignKey) error {
+	for _, buffered := range t.buffer.tables {
+		if buffered.ID != fk.child.ID && buffered.ID != fk.parent.ID {
+			continue
+		}
+		if table := t.rewrittenIn(schema, buffered); table != nil {
+			return errCannotFollow(table)
+		}
+	}
+	return nil
+}
+
+// checkActions fails if an action, which runs under the newest schema, has written from a position on to a table that has
+// been rewritten since the statement began. The statement would not find those rows, to check them and to run their actions.
+func (s *Statement) checkActions(from int) error {
+	var last *bufferedTable
+	for b := &s.txn.buffer; from < b.writes.len; from++ {
+		if w := b.writes.at(from); w.table != last {
+			last = w.table
+			if table := s.schema.TableByID(last.ID); table != nil && table.Primary().ID != last.Primary.ID {
+				return errCannotFollow(table)
+			}
+		}
+	}
+	return nil
+}
+
+// followRewrites may wait for locks, so the caller must have no hold on the schema lease.
+func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error {
+	for _, buffered := range t.buffer.tables {
+		table := t.rewrittenIn(schema, buffered)
+		if table == nil {
+			continue
+		}
+		format := t.db.compile(table)
+		if table.Rewritten.From != buffered.Primary.ID || t.buffer.find(format) != nil {
+			return errCannotFollow(table)
+		}
+		if err := t.AwaitDependencies(ctx); err != nil {
+			return err
+		}
+		adoptVersions, err := t.moveLocks(ctx, buffered, format)
+		if err == nil {
+			err = t.convertRows(ctx, buffered, format)
+		}
+		if err != nil {
+			return err
+		}
+		adoptVersions()
+		t.followed = append(t.followed, buffered.Primary.ID)
+		buffered.Table, buffered.overlays = format, nil
+	}
+	return nil
+}
+
+// checkNotFollowed refuses a read by a cursor or a portal that began before its transaction followed a rewrite.
+// It would miss the transaction's own rows, or read them with the wrong types.
+func (s *Statement) checkNotFollowed(table *catalog.Table) error {
+	if s.start > 0 && len(s.txn.followed) > 0 && slices.Contains(s.txn.followed, table.Primary().ID) {
+		return pgerr.New(pgerr.SerializationFailure, "relation %q was rewritten while a cursor was reading it", table.Name)
+	}
+	return nil
+}
+
+// moveLocks locks in a table's new primary index the rows that the transaction relies on. It returns
+// a function that makes the commit expect their versions there.
+func (t *Txn) moveLocks(ctx context.Context, buffered *bufferedTable, table *codec.Table) (adopt func(), _ error) {
+	var locks []txn.Lock
+	var times []*base.Timestamp
+	var failure error
+	add := func(key []byte, time *base.Timestamp) {
+		for _, index := range []*codec.Index{buffered.Primary, table.Primary} {
+			located, err := t.db.locate(index, key)
+			locks, failure = append(locks, txn.Lock{Key: located}), errors.Join(failure, err)
+		}
+		times = append(times, time)
+	}
+	for i := range t.buffer.writes.len {
+		if w := t.buffer.writes.at(i); w.table == buffered && w.base != nil {
+			add(w.key, &w.baseTime)
+		}
+	}
+	for i := range t.buffer.lockedReads {
+		if read := &t.buffer.lockedReads[i]; read.table == buffered {
+			add(read.key, &read.time)
+		}
+	}
+	moved := make([]base.Timestamp, 0, len(times))
+	for len(locks) > 0 && failure == nil {
+		rows, err := t.kv.Lock(ctx, take(&locks, maxBatch), txn.Block)
+		if err != nil {
+			return nil, err
+		}
+		for pair := range slices.Chunk(rows, 2) {
+			// A copy has the timestamp of its row's version, or else of the backfill. A later one is another's write.
+			was, old, copied := *times[len(moved)], pair[0].Entry, pair[1].Entry
+			if old.Time != was || absent(copied) || copied.Time > max(was, table.Rewritten.Snapshot) {
+				return nil, errConcurrentUpdate
+			}
+			moved = append(moved, copied.Time)
+		}
+	}
+	return func() {
+		for i, time := range moved {
+			*times[i] = time
+		}
+	}, failure
+}
+
+// convertRows converts every version of a table's buffered rows, since a savepoint may bring an earlier one back.
+func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *codec.Table) error {
+	env := &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}}
+	defer env.Memory.Close()
+	t.setTime(env)
+	source, alteration := codec.NewTable(table.BeforeRewrite()), catalog.Alteration{Conversions: table.Rewritten.Conversions}
+	stored, row := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
+	convert := func(old []byte, check bool) (converted []byte, err error) {
+		if old == nil {
+			return nil, nil
+		}
+		env.Reset()
+		err = t.db.decodeFilled(env, source, old, stored)
+		if err == nil {
+			err = alteration.Convert(env, row, stored)
+		}
+		if err == nil && check {
+			err = table.CheckRow(env, row, nil)
+		}
+		if err == nil {
+			converted, err = table.AppendRow(nil, row)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// Without its time of insertion, an updated row would look new to a statement that is waiting for its lock, and be skipped.
+		converted = codec.Remainder{Inserted: codec.InsertTime(old, 0)}.AppendTo(converted, len(table.Columns))
+		return converted, t.buffer.charge(len(converted))
+	}
+	// Nothing changes until all have been converted: after an error, a savepoint may yet rescue the transaction.
+	var converted []write
+	for i := range t.buffer.writes.len {
+		if w := *t.buffer.writes.at(i); w.table == buffered {
+			var rowErr, baseErr error
+			w.row, rowErr = convert(w.row, true)
+			w.base, baseErr = convert(w.base, false)
+			if err := cmp.Or(rowErr, baseErr); err != nil {
+				return err
+			}
+			converted = append(converted, w)
+		}
+	}
+	for i := range t.buffer.writes.len {
+		if w := t.buffer.writes.at(i); w.table == buffered {
+			next := take(&converted, 1)[0]
+			if !w.superseded {
+				t.buffer.payload += len(next.row) - len(w.row)
+			}
+			w.row, w.base = next.row, next.base
+		}
+	}
+	return nil
+}

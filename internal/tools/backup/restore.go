@@ -1,0 +1,280 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pgx/v5"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"ledgerline/internal/base/pgerr"
+)
+
+// A restore may lose a connection during a commit, and may be killed and run again. So it records each
+// batch in a table of the cluster. The table is made first and dropped last, so it also marks the
+// cluster as half restored, and its name says from which backup.
+const markerPrefix = "ledgerline_restore_"
+
+const (
+	// A file is always cut into the same batches, which must fit a transaction on the smallest node.
+	batchBytes, batchRows = 1 << 20, 8192
+	// maxLineBytes is ample for the text of the largest row.
+	maxLineBytes = 128 << 20
+
+	restoreStreamsPerNode = 3
+	// definitionsAtOnce bounds the tables that are made, and the indexes that are built, at the same time.
+	definitionsAtOnce = 4
+)
+
+type restore struct {
+	*cluster
+	*manifest
+	marker     string // the table's name
+	committed  map[batchID]bool
+	rowsLoaded atomic.Int64
+	// unrefreshed says why materialized views could not be computed. A view's query may fail on rows that were
+	// written after its last refresh, and that must not keep the rest of the backup from being restored.
+	unrefreshed error
+}
+
+type batchID struct{ Part, Batch int }
+
+// Restore loads a backup into a cluster that has no tables, or finishes a restore of the same backup there.
+func Restore(ctx context.Context, options Options) (Summary, error) {
+	m, err := openVerified(ctx, options.Dir)
+	if err != nil {
+		return Summary{}, fmt.Errorf("%w; nothing has been written", err)
+	}
+	c, _, err := open(ctx, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer c.close()
+	r := &restore{cluster: c, manifest: m, marker: fmt.Sprint(markerPrefix, m.Snapshot)}
+	tables := m.Definitions // with the enums and the sequences that come before them
+	for len(tables) > 0 && tables[len(tables)-1].Kind != "table" {
+		tables = tables[:len(tables)-1]
+	}
+	for _, stage := range []func(context.Context) error{
+		r.begin,
+		func(ctx context.Context) error { return r.define(ctx, tables) },
+		r.load,
+		r.countRows,
+		func(ctx context.Context) error { return r.define(ctx, m.Definitions[len(tables):]) },
+		func(ctx context.Context) error { return r.exec(ctx, "DROP TABLE IF EXISTS "+r.marker) },
+	} {
+		if err := stage(ctx); err != nil {
+			return Summary{}, err
+		}
+	}
+	if r.unrefreshed != nil {
+		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
+	}
+	return m.summary(), nil
+}
+
+// begin claims the cluster, and finds out which batches an earlier run has committed.
+func (r *restore) begin(ctx context.Context) error {
+	return r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		tables, err := collect[struct{ Name string }](ctx, conn, "SELECT tablename::text FROM pg_tables")
+		if err != nil {
+			return err
+		}
+		if len(tables) > 0 && !slices.Contains(tables, struct{ Name string }{r.marker}) {
+			return permanent{fmt.Errorf("the cluster is not empty: it has the table %q; nothing has been written", tables[0].Name)}
+		}
+		if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS "+r.marker+" (part int, batch int, PRIMARY KEY (part, batch))"); err != nil {
+			return err
+		}
+		batches, err := collect[batchID](ctx, conn, "SELECT part, batch FROM "+r.marker)
+		r.committed = map[batchID]bool{}
+		for _, id := range batches {
+			r.committed[id] = true
+		}
+		return err
+	})
+}
+
+// define runs statements. Tables do not depend on each other, and nor do indexes.
+func (r *restore) define(ctx context.Context, definitions []definition) error {
+	for len(definitions) > 0 {
+		kind := definitions[0].Kind
+		end := slices.IndexFunc(definitions, func(d definition) bool { return d.Kind != kind })
+		if end < 0 {
+			end = len(definitions)
+		}
+		statements, ctx := errgroup.WithContext(ctx)
+		statements.SetLimit(1)
+		if kind == "table" || kind == "index" {
+			statements.SetLimit(definitionsAtOnce)
+		}
+		for i, d := range definitions[:end] {
+			statements.Go(func() error {
+				if err := r.do(ctx, 0, d.run); err != nil && kind == "refresh" && ctx.Err() == nil {
+					r.unrefreshed = errors.Join(r.unrefreshed, fmt.Errorf("%s: %w", d.Name, err))
+				} else if err != nil {
+					return fmt.Errorf("restoring the %s %q: %w", d.Kind, d.Name, err)
+				}
+				return nil
+			})
+			if kind == "index" {
+				r.board.Show("indexes", int64(i), int64(end), "building "+d.Name)
+			}
+		}
+		if err := statements.Wait(); err != nil {
+			return err
+		}
+		definitions = definitions[end:]
+	}
+	return nil
+}
+
+// run takes an object that exists already for the work of an earlier try.
+func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
+	err := conn.PgConn().Exec(ctx, d.Statement).Close()
+	if !hasCode(err, pgerr.DuplicateTable) && !hasCode(err, pgerr.DuplicateObject) {
+		return err
+	}
+	if d.Kind != "index" {
+		return nil
+	}
+	// The earlier try may still be building it, and may yet be rolled back.
+	var job int64
+	err = conn.QueryRow(ctx, "SELECT max(id) FROM ledgerline.jobs WHERE index_name = $1 AND status IN ('running', 'paused')", d.Name).Scan(&job)
+	if err == nil {
+		_, _ = conn.Exec(ctx, "SELECT ledgerline.wait_job($1)", job)
+	}
+	return conn.QueryRow(ctx, "SELECT 1 FROM pg_indexes WHERE indexname = $1", d.Name).Scan(nil)
+}
+
+// A batch is some rows of a part.
+type batch struct {
+	batchID
+	table string
+	keyed bool // the table has a primary key
+	data  []byte
+	rows  int64
+}
+
+// load reads several files at once. The batches of one are committed side by side too, so the speed
+// does not depend on how many shards the backup came from.
+func (r *restore) load(ctx context.Context) error {
+	total, streams := r.summary().Rows, r.streams(restoreStreamsPerNode)
+	defer r.board.Remove("restore")
+	defer report(func() {
+		r.board.Show("restore", r.rowsLoaded.Load(), total, fmt.Sprintf("%s of %s rows", humanize.Comma(r.rowsLoaded.Load()), humanize.Comma(total)))
+	})()
+	all, ctx := errgroup.WithContext(ctx)
+	batches := make(chan batch)
+	for range streams {
+		all.Go(func() error {
+			for b := range batches {
+				if err := r.commit(ctx, b); err != nil {
+					return fmt.Errorf("restoring the rows of %q: %w", b.table, err)
+				}
+			}
+			return nil
+		})
+	}
+	all.Go(func() error {
+		defer close(batches)
+		readers, ctx := errgroup.WithContext(ctx)
+		readers.SetLimit(streams)
+		for i := range r.Parts {
+			readers.Go(func() error { return r.cut(ctx, i, batches) })
+		}
+		return readers.Wait()
+	})
+	return all.Wait()
+}
+
+// cut sends the batches of one part.
+func (r *restore) cut(ctx context.Context, index int, to chan<- batch) error {
+	p := r.Parts[index]
+	file, err := os.Open(filepath.Join(r.Dir, p.File))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	text, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer text.Close()
+	lines := bufio.NewScanner(text)
+	lines.Buffer(nil, maxLineBytes)
+	keyed := slices.ContainsFunc(r.Definitions, func(d definition) bool { return d.Name == p.Table && d.HasPrimaryKey })
+	for id := (batchID{Part: index}); ; id.Batch++ {
+		b := batch{batchID: id, table: p.Table, keyed: keyed}
+		for b.rows < batchRows && len(b.data) < batchBytes && lines.Scan() {
+			b.data, b.rows = append(append(b.data, lines.Bytes()...), '\n'), b.rows+1
+		}
+		if lines.Err() != nil {
+			return fmt.Errorf("reading %s: %w", file.Name(), lines.Err())
+		} else if b.rows == 0 {
+			return nil
+		}
+		select {
+		case to <- b:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// commit sends a batch until it has committed, or fails with a duplicate key because an earlier try has.
+// If that key were someone else's instead, countRows would find the batch missing.
+//
+// Without a primary key, only the marker can be that duplicate, so it must be in the batch's
+// transaction. With one, the COPY goes alone, because it then takes no locks and is much faster.
+func (r *restore) commit(ctx context.Context, b batch) error {
+	defer r.rowsLoaded.Add(b.rows)
+	if r.committed[b.batchID] {
+		return nil
+	}
+	mark := fmt.Sprintf("INSERT INTO %s VALUES (%d, %d)", r.marker, b.Part, b.Batch)
+	before, after := "BEGIN; "+mark, "COMMIT"
+	if b.keyed {
+		before, after = "", mark
+	}
+	err := r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		err := conn.PgConn().Exec(ctx, before).Close()
+		if err == nil {
+			_, err = conn.PgConn().CopyFrom(ctx, bytes.NewReader(b.data), "COPY "+quoted(b.table)+" FROM STDIN")
+		}
+		if err == nil {
+			err = conn.PgConn().Exec(ctx, after).Close()
+		}
+		return err
+	})
+	if hasCode(err, pgerr.UniqueViolation) {
+		return nil
+	}
+	return err
+}
+
+func (r *restore) countRows(ctx context.Context) error {
+	want := map[string]int64{}
+	for _, p := range r.Parts {
+		want[p.Table] += p.Rows
+	}
+	for table, rows := range want {
+		var got int64
+		if err := r.scan(ctx, "SELECT count(*) FROM "+quoted(table), &got); err != nil {
+			return err
+		}
+		if got != rows {
+			return fmt.Errorf("the table %q has %d rows, and the backup has %d: something else writes to it", table, got, rows)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package testcluster
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+)
+
+// Binary returns the path of a ledgerline built with fault points, and with
+// the race detector if the test has it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := buildOnce()
+	check(t, err)
+	return path
+}
+
+// buildOnce builds to a path that is the same for every test process of a
+// checkout. The go command then links only when the sources have changed.
+var buildOnce = sync.OnceValues(func() (string, error) {
+	output, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(output)))
+	if err := dependOnSources(root); err != nil {
+		return "", err
+	}
+	args := []string{"build", "-tags=faults,invariants", "-buildvcs=false"}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		args = append(args, "-race")
+	}
+	name := fmt.Sprintf("ledgerline-%.6x", sha256.Sum256(fmt.Append(nil, root, args)))
+
+	lock, err := lockShared(name+".lock", syscall.LOCK_EX)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	path := filepath.Join(sharedDir(), name)
+	build := exec.Command("go", append(args, "-o", path, "./cmd/ledgerline")...)
+	build.Dir = root
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building ledgerline: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// dependOnSources lists the directories of the server's code. The go command
+// reuses a test's result until a file that the test looked at changes, and
+// would otherwise not know that these matter.
+func dependOnSources(root string) error {
+	for _, dir := range []string{"cmd", "internal"} {
+		visit := func(_ string, _ fs.DirEntry, err error) error { return err }
+		if err := filepath.WalkDir(filepath.Join(root, dir), visit); err != nil {
+			return err
+		}
+	}
+	_, err := os.Stat(filepath.Join(root, "go.mod"))
+	return err
+}

@@ -1,0 +1,133 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/tools/scrape"
+	"ledgerline/internal/tools/supervisor"
+)
+
+// A Node is one node of a Cluster. Kill, Stop, Running, Paused, Ready, PID
+// and Log are those of the supervisor's node.
+type Node struct {
+	*supervisor.Node
+	t testing.TB
+}
+
+// Start starts a dead node, without waiting for it to be ready.
+func (n *Node) Start() {
+	n.t.Helper()
+	check(n.t, n.Node.Start())
+}
+
+// Restart kills the node if it is running, starts it, and waits until it is ready.
+func (n *Node) Restart() {
+	n.t.Helper()
+	n.Kill()
+	n.Start()
+	n.AwaitReady()
+}
+
+// Pause stops the node's process, and returns once it has stopped.
+func (n *Node) Pause() {
+	n.t.Helper()
+	n.Signal(syscall.SIGSTOP)
+	n.AwaitPaused()
+}
+
+// Resume lets a paused node go on.
+func (n *Node) Resume() { n.Signal(syscall.SIGCONT) }
+
+// AwaitServing waits until the node serves SQL. It may have yet to catch up.
+func (n *Node) AwaitServing() {
+	n.t.Helper()
+	n.awaitAlive("serve", n.Serves)
+}
+
+// AwaitReady waits until the node serves SQL and has caught up.
+func (n *Node) AwaitReady() {
+	n.t.Helper()
+	n.awaitAlive("be ready", n.Ready)
+}
+
+// AwaitPaused waits until the node's process has stopped.
+func (n *Node) AwaitPaused() {
+	n.t.Helper()
+	n.awaitAlive("pause", n.Paused)
+}
+
+// AwaitExit waits until the node's process has ended.
+func (n *Node) AwaitExit() {
+	n.t.Helper()
+	n.await("exit", func() bool { return !n.Running() })
+}
+
+func (n *Node) await(what string, done func() bool) {
+	n.t.Helper()
+	Eventually(n.t, fmt.Sprintf("node %d to %s", n.ID, what), func() error {
+		if !done() {
+			return errors.New("it never did")
+		}
+		return nil
+	})
+}
+
+// awaitAlive is await, but fails at once if the node exits.
+func (n *Node) awaitAlive(what string, done func() bool) {
+	n.t.Helper()
+	n.await(what, func() bool { return !n.Running() || done() })
+	if !n.Running() {
+		n.t.Fatalf("node %d was to %s, but it has exited", n.ID, what)
+	}
+}
+
+// Metric returns a metric's value, summed over its labels.
+func (n *Node) Metric(name string) float64 {
+	n.t.Helper()
+	metrics, err := scrape.Metrics(n.t.Context(), n.DSN)
+	check(n.t, err)
+	return metrics[name]
+}
+
+func (n *Node) request(method, path string) []byte {
+	n.t.Helper()
+	body, err := n.Request(method, path, WaitTimeout)
+	check(n.t, err)
+	return body
+}
+
+// A Disk is a copy of a node's directory.
+type Disk struct{ dir string }
+
+// CopyDisk copies the node's directory as a crash at this moment would leave
+// it. A running node is paused meanwhile.
+func (n *Node) CopyDisk() Disk {
+	n.t.Helper()
+	if n.Running() && !n.Paused() {
+		n.Pause()
+		defer n.Resume()
+	}
+	disk := Disk{dir: n.t.TempDir()}
+	check(n.t, os.CopyFS(disk.dir, os.DirFS(n.Dir)))
+	return disk
+}
+
+// WipeDisk leaves a dead node with no directory.
+func (n *Node) WipeDisk() {
+	n.t.Helper()
+	if n.Running() {
+		n.t.Fatalf("node %d must be dead before its disk is changed", n.ID)
+	}
+	check(n.t, os.RemoveAll(n.Dir))
+}
+
+// RestoreDisk replaces a dead node's directory with a copy.
+func (n *Node) RestoreDisk(disk Disk) {
+	n.t.Helper()
+	n.WipeDisk()
+	check(n.t, os.CopyFS(n.Dir, os.DirFS(disk.dir)))
+}

@@ -1,0 +1,58 @@
+package testcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// A cluster under test mostly waits, for leases and elections, so even the
+// smallest machine runs a few side by side.
+const (
+	coresPerCluster = 2
+	minClusters     = 3
+)
+
+// AwaitTurn waits until the machine has a free slot for another cluster, and holds the slot
+// until the test ends. Start calls it; so should a test that starts nodes in some other way. A
+// slot is a file lock, which is released even if the test process is killed.
+func AwaitTurn(t testing.TB) {
+	t.Helper()
+	for {
+		for turn := range max(minClusters, runtime.NumCPU()/coresPerCluster) {
+			lock, err := lockShared(fmt.Sprintf("turn-%d.lock", turn), syscall.LOCK_EX|syscall.LOCK_NB)
+			if errors.Is(err, syscall.EWOULDBLOCK) {
+				continue
+			}
+			check(t, err)
+			t.Cleanup(func() { _ = lock.Close() })
+			return
+		}
+		time.Sleep(5 * pollInterval)
+	}
+}
+
+// sharedDir holds the locks and binaries that one user's test processes share.
+func sharedDir() string {
+	return filepath.Join(os.TempDir(), fmt.Sprintf("ledgerline-tests-%d", os.Getuid()))
+}
+
+// lockShared locks the named file in sharedDir, until it is closed.
+func lockShared(name string, how int) (*os.File, error) {
+	if err := os.MkdirAll(sharedDir(), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(sharedDir(), name), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), how); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"ledgerline/internal/tools/torture/history"
+)
+
+// leaseSlack allows for a renewal that was under way when a node was cut off,
+// and for the drift of its clock.
+const leaseSlack = 100 * time.Millisecond
+
+func (c *checker) checkLeases() {
+	slices.SortFunc(c.LeaseReadings, func(a, b *history.LeaseReading) int { return cmp.Compare(a.Call, b.Call) })
+	for _, reading := range c.LeaseReadings {
+		versions := slices.Collect(maps.Values(reading.Versions))
+		if len(versions) > 0 && slices.Max(versions)-slices.Min(versions) > 1 {
+			c.report("two-versions", "%v the nodes held leases on %v", reading.Span, reading.Versions)
+		}
+	}
+	for _, fault := range c.Faults {
+		if fault.Kind == history.CutEtcd {
+			c.checkCut(fault)
+		}
+	}
+	for _, t := range c.Transactions {
+		for _, step := range t.Steps {
+			if step.Answered {
+				c.checkAgainstReadings(t, step)
+			}
+		}
+	}
+}
+
+// checkCut does not rely on what the cluster reports. A node that has been cut off from etcd
+// for a whole lease period has no schema lease. From then on it must not answer a new
+// statement, and none of its writes may commit, however long ago it was sent.
+func (c *checker) checkCut(cut *history.Fault) {
+	ended := cut.Call + c.Lease + leaseSlack
+	late := int64(math.MaxInt64) // a timestamp from after the lease
+	for _, t := range c.Transactions {
+		for _, step := range t.Steps {
+			if t.Call > ended && t.AsOf == 0 && step.Snapshot != 0 {
+				late = min(late, step.Snapshot)
+			}
+		}
+	}
+	for _, t := range c.Transactions {
+		// A restart would end the cut. An older connection shows that there was none.
+		if !slices.Contains(cut.Nodes, t.Node) || t.Connected > cut.Call {
+			continue
+		}
+		served := t.Commit > late && t.Return < cut.Return
+		for _, step := range t.Steps {
+			served = served || step.Answered && step.Call > ended && step.Return < cut.Return
+		}
+		if served {
+			c.report("lease", "%v was served by a node that was cut off from etcd during %v", t, cut.Span)
+		}
+	}
+}
+
+// checkAgainstReadings compares an answer with its node's lease, as the cluster reported it
+// just before and just after.
+func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Step) {
+	next := sort.Search(len(c.LeaseReadings), func(i int) bool { return step.Before(c.LeaseReadings[i].Span) })
+	if next == len(c.LeaseReadings) {
+		return
+	}
+	after := c.LeaseReadings[next]
+	if !slices.Contains(after.Unleased, t.Node) {
+		return
+	}
+	// A whole lease cannot begin and end between two readings that are this close. The
+	// exception is a lease that a clean stop then released early. A reading must have seen that lease,
+	// or the node must have logged that etcd granted it, after the reading and before the answer.
+	for i := next - 1; i >= 0 && after.Return-c.LeaseReadings[i].Call < c.Lease/2; i-- {
+		_, leased := c.LeaseReadings[i].Versions[t.Node]
+		leased = leased || c.leaseStartedBetween(t.Node, c.LeaseReadings[i].Call, step.Return)
+		if leased && c.stoppedBetween(t.Node, c.LeaseReadings[i].Call, after.Return+c.Lease) {
+			return
+		}
+		if slices.Contains(c.LeaseReadings[i].Unleased, t.Node) && c.LeaseReadings[i].Before(step.Span) {
+			c.report("lease", "%v was answered by a node that had no lease at %v, nor at %v", t, c.LeaseReadings[i].Span, after.Span)
+			return
+		}
+	}
+}
+
+func (c *checker) leaseStartedBetween(node int, from, to time.Duration) bool {
+	return slices.ContainsFunc(c.LeaseStarts, func(start *history.LeaseStart) bool {
+		return start.Node == node && from < start.At && start.At < to
+	})
+}
+
+// stoppedBetween reports whether a clean stop of the node was complete in that time.
+func (c *checker) stoppedBetween(node int, from, to time.Duration) bool {
+	return slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		return fault.Kind == history.CleanStop && slices.Contains(fault.Nodes, node) && from < fault.Call && fault.Call < to
+	})
+}

@@ -1,0 +1,230 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/tools/workload/orders"
+)
+
+// maxReadingClients is the most clients for which each reads its share of the table in the
+// audit. With more, the audit compares digests that the shards compute.
+const maxReadingClients = 4
+
+// maxFindings keeps a report readable when every share is wrong.
+const maxFindings = 5
+
+// useTable keeps the planner from every index.
+const useTable = "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off"
+
+// A Finding is the result of a client's audit of its share, with the traffic stopped.
+type Finding struct {
+	Wrong  string        // a discrepancy
+	Digest orders.Digest // what the share must add up to, if it was not read
+}
+
+// Audit checks the client's share against every write that was acknowledged to it.
+func (s *Session) Audit(summed bool, finding *Finding) (err error) {
+	s.mu.Lock()
+	model := s.model
+	s.mu.Unlock()
+	switch {
+	case model == nil:
+		return errNoShare
+	case summed:
+		finding.Digest, err = model.Digest(s.fetch, now())
+	default:
+		err = model.Audit(s.scan(model.Share), now())
+	}
+	if errors.Is(err, orders.ErrWrong) {
+		finding.Wrong, err = err.Error(), nil
+	}
+	return err
+}
+
+// auditedIndexes returns those that are readable now.
+func (c *coordinator) auditedIndexes(ctx context.Context) (indexes []index, err error) {
+	err = c.findIndexes(ctx)
+	for _, i := range []index{sellerIndex, promoIndex, variants[Plain], variants[Unique]} {
+		if c.has(i) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes, err
+}
+
+// audit checks the table and each index. Whichever checks end are reported.
+func (c *coordinator) audit(ctx context.Context) error {
+	fmt.Fprintln(c.out, "Auditing the table and its indexes.")
+	indexes, err := c.auditedIndexes(ctx)
+	if err = errors.Join(err, execute(ctx, c.DSNs, deletePlanted)); err != nil {
+		return err
+	}
+	summed := c.server.nodes != nil && c.Processes > maxReadingClients
+	found, errs := make([]string, 1+len(indexes)), make([]error, 1+len(indexes))
+	var auditing sync.WaitGroup
+	auditing.Go(func() { found[0], errs[0] = c.auditTable(ctx, summed) })
+	for n, index := range indexes {
+		auditing.Go(func() { found[1+n], errs[1+n] = index.audit(ctx, c.DSNs, summed) })
+	}
+	auditing.Wait()
+	for n := range found {
+		if errors.Is(errs[n], orders.ErrWrong) {
+			c.result.Errors, errs[n] = append(c.result.Errors, errs[n].Error()), nil
+		} else if found[n] != "" {
+			c.result.Audited = append(c.result.Audited, found[n])
+		}
+	}
+	return errors.Join(errs...)
+}
+
+var wholeRows = orders.DigestSQL(strings.Split(orders.Columns, ", "))
+
+func (c *coordinator) auditTable(ctx context.Context, summed bool) (string, error) {
+	var stored []orders.Digest
+	var err error
+	var summing sync.WaitGroup
+	if summed {
+		summing.Go(func() {
+			stored, err = collect(ctx, c.DSNs, "SELECT "+wholeRows+" FROM orders", pgx.RowToStructByPos[orders.Digest])
+		})
+	}
+	findings := make(map[*remote]*Finding)
+	var expected orders.Digest
+	call(c.clients, "Audit", timeLeft(ctx)/2, same(summed), func(r *remote, f *Finding) {
+		findings[r] = f
+		expected.Add(f.Digest)
+	})
+	summing.Wait()
+	if err == nil && summed && stored[0] != expected {
+		err = c.compareShares(ctx, findings)
+	}
+	var wrongs []error
+	for r, f := range findings {
+		if f.Wrong != "" {
+			wrongs = append(wrongs, fmt.Errorf("%s: %s", r.address, f.Wrong))
+		}
+	}
+	const assertion = "the table holds every acknowledged write, and nothing else"
+	switch {
+	case len(wrongs) > 0:
+		return "", fmt.Errorf("%w in %d of %d shares:\n%w", orders.ErrWrong, len(wrongs), c.Processes, errors.Join(wrongs[:min(len(wrongs), maxFindings)]...))
+	case err != nil:
+		return "", err
+	case len(findings) < c.Processes:
+		return fmt.Sprintf("in %d of %d shares, %s", len(findings), c.Processes, assertion), errors.New("some shares could not be audited")
+	}
+	return assertion, nil
+}
+
+// compareShares finds out which shares make the table's digest differ: a wrong
+// one, or only those of clients that were left out. Grouping asks fewer shards at
+// once, so this takes longer than the one digest did.
+func (c *coordinator) compareShares(ctx context.Context, findings map[*remote]*Finding) error {
+	type share struct {
+		Part int
+		orders.Digest
+	}
+	query := fmt.Sprintf("SELECT seller_id %% %d, %s FROM orders GROUP BY 1", c.Processes, wholeRows)
+	shares, err := collect(ctx, c.DSNs, query, pgx.RowToStructByPos[share])
+	if err != nil {
+		return err
+	}
+	stored := make(map[int]orders.Digest)
+	for _, s := range shares {
+		stored[s.Part] = s.Digest
+		if s.Part < 0 {
+			return fmt.Errorf("%w: %d orders are of no seller", orders.ErrWrong, s.Rows)
+		}
+	}
+	for r, f := range findings {
+		if got := stored[r.part]; f.Wrong == "" && got != f.Digest {
+			f.Wrong = fmt.Sprintf("its share should have %d rows that sum to %d, and has %d that sum to %d", f.Digest.Rows, f.Digest.Sum, got.Rows, got.Sum)
+		}
+	}
+	return nil
+}
+
+// audit compares the index with the table by reading both, as any client could. Nothing may
+// write meanwhile. It returns a sentence that says what was verified.
+func (i index) audit(ctx context.Context, dsns []string, summed bool) (string, error) {
+	conn, err := connect(ctx, dsns, 0)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close(ctx)
+	columns := "order_id, " + strings.ReplaceAll(i.columns, " DESC", "")
+	if summed {
+		columns = orders.DigestSQL(strings.Split(columns, ", "))
+	}
+	query := "SELECT " + columns + " FROM orders"
+
+	ofTable, ofIndex := reading{conn: conn, summed: summed}, reading{conn: conn, summed: summed}
+	if err := ofTable.read(ctx, useTable, query, "Seq Scan on orders"); err != nil {
+		return "", err
+	}
+	for _, condition := range i.covers {
+		if err := ofIndex.read(ctx, "RESET ALL; SET enable_seqscan = off", query+" WHERE "+condition, i.name+" "); err != nil {
+			return "", err
+		}
+	}
+	if ofIndex != ofTable {
+		return "", fmt.Errorf("%w: index %s, with %d rows, differs from the table, with %d", orders.ErrWrong, i.name, ofIndex.Rows, ofTable.Rows)
+	}
+	return fmt.Sprintf("index %s equals the table, in all %s rows", i.name, humanize.Comma(ofTable.Rows)), nil
+}
+
+// A reading is the digest of what some queries return.
+type reading struct {
+	orders.Digest
+	conn   *pgx.Conn
+	summed bool // each returns a digest, not its rows
+}
+
+// read adds a query's rows, having made sure that its plan is the one wanted.
+func (r *reading) read(ctx context.Context, settings, query, wantedInPlan string) error {
+	if _, err := r.conn.Exec(ctx, settings); err != nil {
+		return err
+	}
+	rows, _ := r.conn.Query(ctx, "EXPLAIN "+query)
+	lines, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	if plan := strings.Join(lines, "\n"); !strings.Contains(plan, wantedInPlan) {
+		return fmt.Errorf("the plan of %q lacks %q:\n%s", query, wantedInPlan, plan)
+	}
+	if r.summed {
+		var part orders.Digest
+		err := r.conn.QueryRow(ctx, query).Scan(&part.Rows, &part.Sum)
+		r.Add(part)
+		return err
+	}
+	var encoded []byte
+	return eachRow(r.conn.PgConn().ExecParams(ctx, query, nil, nil, nil, allBinary), func(row [][]byte) error {
+		encoded = appendRow(encoded[:0], row)
+		r.Add(orders.Digest{Rows: 1, Sum: xxhash.Sum64(encoded)})
+		return nil
+	})
+}
+
+// checkIndexes asks Ledgerline to compare each index with the table, entry by
+// entry. That also finds one on the wrong shard, and costs about a build.
+func (c *coordinator) checkIndexes(ctx context.Context) error {
+	indexes, err := c.auditedIndexes(ctx)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		type outcome struct{ Rows, Missing, Extra int64 }
+		var o []outcome
+		if o, err = collect(ctx, c.DSNs, "SELECT * FROM ledgerline.check_index('"+indexes[i].name+"')", pgx.RowToStructByPos[outcome]); err == nil {
+			c.expect(o[0].Missing+o[0].Extra == 0, fmt.Sprintf("check_index finds %s whole: %+v", indexes[i].name, o[0]))
+		}
+	}
+	return err
+}

@@ -1,0 +1,357 @@
+package expr
+
+import (
+	"errors"
+	"hash/maphash"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
+)
+
+// Regular expressions are Go's. They agree with PostgreSQL's except in lacking
+// back references and lookaround. A search takes time in proportion to the
+// length of the text times the size of the program, and both can be large.
+//
+// Compiled ones are kept in fixed tables, where a new entry evicts the one in
+// its slot. So a scan compiles its pattern once, and takes no lock.
+var (
+	smallRegexps [64]atomic.Pointer[compiledRegexp]
+	largeRegexps [2]atomic.Pointer[compiledRegexp]
+	regexpSeed   = maphash.MakeSeed()
+
+	wordEdges = strings.NewReplacer(`\\`, `\\`, `\m`, `\b`, `\M`, `\b`, `\y`, `\b`, `\Y`, `\B`, `\Z`, `\z`)
+	reluctant = regexp.MustCompile(`[*+?}]\?`)
+	// To ignore case, the parser visits every character of such a range.
+	wideRange = regexp.MustCompile(`-(\\x|[^\x00-\x7F])`)
+
+	errRegexpTooComplex = pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: regular expression is too complex")
+)
+
+// Compiling cannot be interrupted, so these bound its time. They also bound the
+// memory of the tables above.
+const (
+	maxRegexpBytes   = 32 << 10
+	maxWideRanges    = 64
+	maxInstructions  = 64 << 10
+	smallRegexpLimit = 1 << 10 // instructions
+
+	instructionBytes  = 128      // while compiling
+	unicodeClassBytes = 16 << 10 // for each \p
+)
+
+type compiledRegexp struct {
+	*regexp.Regexp
+	pattern, flags string
+	instructions   int
+	// afterCharacter matches any character and then the pattern, as its first
+	// group. It is nil unless a match can depend on the character before it.
+	afterCharacter func() (*regexp.Regexp, error)
+}
+
+func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
+	hash := maphash.Comparable(regexpSeed, [2]string{pattern, flags})
+	small, large := &smallRegexps[hash%uint64(len(smallRegexps))], &largeRegexps[hash%uint64(len(largeRegexps))]
+	for _, cached := range [...]*compiledRegexp{small.Load(), large.Load()} {
+		if cached != nil && cached.pattern == pattern && cached.flags == flags {
+			return cached, nil
+		}
+	}
+	source, tree, err := parseRegexp(env, pattern, flags)
+	if err != nil {
+		return nil, err
+	}
+	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), instructions: instructionsOf(tree)}
+	if r.instructions > maxInstructions {
+		return nil, errRegexpTooComplex
+	}
+	env.reserve(r.instructions * instructionBytes)
+	longest := !reluctant.MatchString(pattern)
+	compile := func(source string) (*regexp.Regexp, error) {
+		compiled, err := regexp.Compile(source)
+		if err != nil {
+			return nil, errRegexpTooComplex // it has parsed before
+		}
+		if longest {
+			compiled.Longest()
+		}
+		return compiled, nil
+	}
+	if r.Regexp, err = compile(source); err != nil {
+		return nil, err
+	}
+	if looksBehind(tree) {
+		r.afterCharacter = sync.OnceValues(func() (*regexp.Regexp, error) { return compile("(?s:.)(" + tree.String() + ")") })
+	}
+	if r.instructions <= smallRegexpLimit {
+		small.Store(r)
+	} else {
+		large.Store(r)
+	}
+	return r, nil
+}
+
+// parseRegexp also returns the pattern in Go's syntax.
+func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.Regexp, err error) {
+	const maxFlags = 64
+	if len(pattern) > maxRegexpBytes || len(flags) > maxFlags || len(wideRange.FindAllStringIndex(pattern, maxWideRanges+1)) > maxWideRanges {
+		return "", nil, errRegexpTooComplex
+	}
+	modes := "(?s)"
+	for _, flag := range flags {
+		mode, ok := map[rune]string{'i': "(?i)", 'c': "(?-i)", 'n': "(?m-s)", 'm': "(?m-s)", 's': "(?s-m)"}[flag]
+		if !ok {
+			return "", nil, pgerr.New(pgerr.InvalidParameterValue, `invalid regular expression option: "%c"`, flag)
+		}
+		modes += mode
+	}
+	env.reserve(len(pattern)*2*instructionBytes + (strings.Count(pattern, `\p`)+strings.Count(pattern, `\P`))*unicodeClassBytes)
+	source = modes + wordEdges.Replace(pattern)
+	tree, err = syntax.Parse(source, syntax.Perl)
+	if problem, ok := errors.AsType[*syntax.Error](err); ok {
+		if problem.Code == syntax.ErrInvalidPerlOp || problem.Code == syntax.ErrInvalidNamedCapture || strings.IndexAny(problem.Expr, "123456789") == 1 {
+			return "", nil, pgerr.Unsupported("%s in a regular expression", problem.Expr)
+		}
+		return "", nil, pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: %s", problem.Code)
+	}
+	return source, tree, err
+}
+
+// instructionsOf estimates the size of a tree's program. A count such as {1000} multiplies it.
+func instructionsOf(tree *syntax.Regexp) int {
+	size := 1
+	switch tree.Op {
+	case syntax.OpLiteral:
+		size = len(tree.Rune)
+	case syntax.OpCharClass:
+		size += len(tree.Rune) / 32
+	}
+	for _, sub := range tree.Sub {
+		size += instructionsOf(sub)
+	}
+	if tree.Op == syntax.OpRepeat {
+		size *= max(tree.Min, tree.Max, 1)
+	}
+	return size
+}
+
+func looksBehind(tree *syntax.Regexp) bool {
+	switch tree.Op {
+	case syntax.OpBeginLine, syntax.OpBeginText, syntax.OpWordBoundary, syntax.OpNoWordBoundary:
+		return true
+	}
+	return slices.ContainsFunc(tree.Sub, looksBehind)
+}
+
+// A meteredText feeds a search one character at a time, and counts the work
+// that each may cause. That is how a long search is stopped.
+type meteredText struct {
+	strings.Reader
+	meter *Meter
+	work  int
+}
+
+func (t *meteredText) ReadRune() (rune, int, error) {
+	t.meter.step(t.work)
+	return t.Reader.ReadRune()
+}
+
+// meter charges for a search of s that keeps track of so many groups. It returns
+// nil if the search is sure to be short, and so may use the faster methods on strings.
+func (r *compiledRegexp) meter(env *Env, s string, groups int) *meteredText {
+	// A search has up to two threads for each instruction, each with its own bounds of the groups.
+	threadBytes := 32 + 16*groups
+	env.reserve(2 * r.instructions * threadBytes)
+	work := r.instructions * threadBytes / 8
+	if total := work * (len(s) + 1); total <= 8*checkInterval {
+		env.step(total / 8) // few searches come near their worst case
+		return nil
+	}
+	return &meteredText{*strings.NewReader(s), &env.Meter, work}
+}
+
+// find returns the bounds of the first match at or after an offset, and of its groups.
+func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err error) {
+	defer env.ReleaseTo(env.held)
+	program := r.Regexp
+	if offset > 0 && r.afterCharacter != nil {
+		if program, err = r.afterCharacter(); err != nil {
+			return nil, err
+		}
+		offset-- // the last byte of a longer character is no newline and no letter either
+	}
+	if text := r.meter(env, s[offset:], program.NumSubexp()+1); text != nil {
+		bounds = program.FindReaderSubmatchIndex(text)
+	} else {
+		bounds = program.FindStringSubmatchIndex(s[offset:])
+	}
+	if bounds != nil && program != r.Regexp {
+		bounds = bounds[2:]
+	}
+	for i := range bounds {
+		if bounds[i] >= 0 {
+			bounds[i] += offset
+		}
+	}
+	return bounds, nil
+}
+
+func matchRegexp(env *Env, s, pattern, flags string) (bool, error) {
+	r, err := compileRegexp(env, pattern, flags)
+	if err != nil {
+		return false, err
+	}
+	if text := r.meter(env, s, r.NumSubexp()); text != nil {
+		return r.MatchReader(text), nil
+	}
+	return r.MatchString(s), nil
+}
+
+// regexpMatch returns the groups of the first match, or all of it if it has none.
+func regexpMatch(env *Env, a Args) (datum.Datum, error) {
+	s := a.At(0).Text()
+	r, err := compileRegexp(env, a.At(1).Text(), a.or(2, datum.Null).Text())
+	if err != nil {
+		return datum.Null, err
+	}
+	bounds, err := r.find(env, s, 0)
+	if bounds == nil {
+		return datum.Null, err
+	}
+	return groupsOf(env, s, bounds)
+}
+
+func groupsOf(env *Env, s string, bounds []int) (datum.Datum, error) {
+	var groups arrayBuilder
+	for bounds := range slices.Chunk(bounds[min(2, len(bounds)-2):], 2) {
+		group := datum.Null
+		if bounds[0] >= 0 {
+			group = datum.NewText(s[bounds[0]:bounds[1]])
+		}
+		if err := groups.add(env, group); err != nil {
+			return datum.Null, err
+		}
+	}
+	return groups.result(), nil
+}
+
+var regexpFunctions = []builtin{
+	{"regexp_split_to_array(text, text, ?text) text[] copies=0", regexpSplit},
+	{"regexp_count(text, text) int4", func(env *Env, a Args) (datum.Datum, error) {
+		var count int64
+		err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), "g", func([]int) error { count++; return nil })
+		return datum.NewInt(count), err
+	}},
+	{"regexp_substr(text, text) text copies=0", func(env *Env, a Args) (found datum.Datum, err error) {
+		s := a.At(0).Text()
+		err = eachMatch(env, s, a.At(1).Text(), "", func(bounds []int) error { found = datum.NewText(s[bounds[0]:bounds[1]]); return nil })
+		return found, err
+	}},
+}
+
+// eachMatch visits the bounds of the first match, or with the flag g of every match.
+func eachMatch(env *Env, s, pattern, flags string, visit func(bounds []int) error) error {
+	r, err := compileRegexp(env, pattern, strings.ReplaceAll(flags, "g", ""))
+	for offset := 0; err == nil && offset <= len(s); {
+		var bounds []int
+		bounds, err = r.find(env, s, offset)
+		if bounds == nil {
+			break
+		}
+		err = visit(bounds)
+		if !strings.Contains(flags, "g") {
+			break
+		}
+		offset = bounds[1]
+		if bounds[0] == bounds[1] {
+			offset += max(skipCharacters(s[offset:], 1), 1)
+		}
+	}
+	return err
+}
+
+func regexpMatches(env *Env, a Args) (datum.Datum, error) {
+	var matches arrayBuilder
+	err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), a.or(2, datum.Null).Text(), func(bounds []int) error {
+		groups, err := groupsOf(env, a.At(0).Text(), bounds)
+		if err != nil {
+			return err
+		}
+		return matches.add(env, groups)
+	})
+	return matches.result(), err
+}
+
+// regexpSplit ignores an empty match at either end of the text, or right after another match.
+func regexpSplit(env *Env, a Args) (datum.Datum, error) {
+	s, flags := a.At(0).Text(), a.or(2, datum.Null).Text()
+	if strings.Contains(flags, "g") {
+		return datum.Null, pgerr.New(pgerr.InvalidParameterValue, `splitting by a regular expression does not support the "global" option`)
+	}
+	var parts arrayBuilder
+	taken := 0
+	err := eachMatch(env, s, a.At(1).Text(), flags+"g", func(bounds []int) error {
+		if bounds[0] == len(s) || bounds[1] == taken {
+			return nil
+		}
+		part := s[taken:bounds[0]]
+		taken = bounds[1]
+		return parts.add(env, datum.NewText(part))
+	})
+	if err == nil {
+		err = parts.add(env, datum.NewText(s[taken:]))
+	}
+	return parts.result(), err
+}
+
+func regexpReplace(env *Env, a Args) (datum.Datum, error) {
+	s, replacement := a.At(0).Text(), a.At(2).Text()
+	var out joiner
+	copied, first := 0, true
+	err := eachMatch(env, s, a.At(1).Text(), a.or(3, datum.Null).Text(), func(bounds []int) error {
+		if !first && bounds[1] == copied { // an empty match right after another does not count
+			return nil
+		}
+		if err := out.addText(env, s[copied:bounds[0]]); err != nil {
+			return err
+		}
+		copied, first = bounds[1], false
+		return expand(env, &out, replacement, s, bounds)
+	})
+	if err == nil {
+		err = out.addText(env, s[copied:])
+	}
+	return out.result(), err
+}
+
+// expand adds a replacement, in which \1 to \9 stand for groups and \& for the whole match.
+func expand(env *Env, out *joiner, replacement, s string, bounds []int) error {
+	for rest := replacement; rest != ""; {
+		part, length := rest, len(rest)
+		switch at := strings.IndexByte(rest, '\\'); {
+		case at > 0:
+			part, length = rest[:at], at
+		case at < 0 || len(rest) == 1:
+		case rest[1] == '\\':
+			part, length = `\`, 2
+		default:
+			part, length = `\`, 1
+			if group := strings.IndexByte("&123456789", rest[1]); group >= 0 {
+				part, length = "", 2
+				if 2*group < len(bounds) && bounds[2*group] >= 0 {
+					part = s[bounds[2*group]:bounds[2*group+1]]
+				}
+			}
+		}
+		if err := out.addText(env, part); err != nil {
+			return err
+		}
+		rest = rest[length:]
+	}
+	return nil
+}

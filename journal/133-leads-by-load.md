@@ -1,69 +1,0 @@
-# Leads by load
-
-## The problem
-
-The shard map gives each node the same number of leads. Shards are not equally busy, and machines are not equally fast: those that we can rent differ by a factor of two.
-A client's request may touch any shard, so the busiest machine sets everybody's p99.
-
-## Who decides
-
-| | Cost at 1,000 nodes |
-|---|---|
-| The elected balancer, from reports of load | a report from every node every few seconds, and a map update to every node for each move |
-| Each node, with its Raft peers | a few bytes on replies to heartbeats |
-
-A lead can only go to one of the shard's two other replicas, so a central party would know nothing more that it could use. We chose the second.
-
-A moved lead is a *loan*. The message that starts the borrower's election says so, and the borrower then does not hand it home as it otherwise would.
-The loan lasts for that term. After a crash or an election it is forgotten, and there is no state to clean up.
-We tried on paper to do without the mark, by "stay while the home is busier". A good move leaves the two about equal, so that rule undoes it.
-
-## What is measured
-
-**How little the processors idle**, from `/proc/stat`, or the process's own use of its threads if that is more. The process's time alone would not do:
-on two-core machines we saw it take half a core while the kernel and the client took nearly one. Nodes that share their cores all read the same, and move nothing.
-
-**A lead's cost** is guessed as its part of the node's requests and statements. The peer's own figures say what a request costs there, within a factor of two.
-
-## Not flapping
-
-- A node lends only above 60%, and only if the peer would end ten points below where the lender was. A lead returns if its home would stay under 40%.
-- A node judges itself by the lower of its last two readings, two seconds apart, and tells its peers the higher.
-- A node whose leads have changed, or that builds an index or takes a bulk load, has no figure until it has two clean readings. Without one it neither lends nor borrows.
-
-`TestLeadsComeToRest` plays three machines of random speeds with random steady traffic. It passed 300,000 cases.
-
-## What a handover costs
-
-A gateway sends a commit's outcome to the leader that it knows. After a handover that is the old one, and the new one learnt it at its next
-survey of old prepares, up to 200 ms later. Readers of those rows waited. A new leader that inherits prepares or locks now surveys after 1, 2, 4 ms and so on.
-
-Six nodes, a read taking 2.2 ms, 13,000 requests a second, 800 of them on one row. That row's node was made to give up its two leads and take them back, three times in 18 s.
-No request failed. The slowest request of each five seconds with handovers, in ms, from one run each on a busy host:
-
-| | Other reads | Other writes | Reads of the hot row |
-|---|---|---|---|
-| Before | 17-49 | 46-91 | 38-67 |
-| With the early survey | 15-36 | 16-38 | 16-36 |
-| Periods without a handover, both runs | 9-27 | 32-73 | 30-56 |
-
-So a handover is now lost in the host's noise. We expected stalls of 200 ms before the change, and saw none above 104. The new leader also begins with an empty row cache. The table here was small, so that cost is not in these figures.
-
-## A slow machine
-
-Six nodes, five with two cores and one with one, at 26,000 requests a second. The small node lent one of its two leads, and nothing else moved. One run:
-
-| | Its core | Reads, p99 | Writes, p99 |
-|---|---|---|---|
-| The two periods before | 0.75 | 9.9, 8.5 ms | 17.9, 15.0 ms |
-| The two after | 0.68 | 4.1, 4.2 ms | 8.7, 8.8 ms |
-
-## Even load, and a build
-
-Six nodes with two cores each did the Tallow run on 4 million rows: 25 s flat out, a build at half of that, and 15 s flat out again. No lead moved under the traffic or the build.
-One moved as the traffic ended, for nothing: the node's load was from before, and the shard's rate from after. A lead must now cost at least one point to be lent.
-
-## Limits
-
-Only the lead moves. A node's work as a gateway and as a follower stays, and that is most of it. Three slow machines in one pool cannot help each other:
-that would take moving replicas by load, which we do not do. A container's CPU quota is seen only through the number of threads that Go gives the process.

@@ -1,14 +1,0 @@
-# A build that got writes refused
-
-**Symptom.** Under the race detector, three backfill tests failed: with `--memory 128MB`, a client's
-one-row write got 53200 during a build. That breaks P4.
-
-**Cause.** Two things together. Of such a node's 44 MB heap limit, the runtime and etcd take over 30
-before any work, and a build was promised 14. And once the heap was full, admission refused every new
-statement, even if it was the only one, which frees nothing.
-
-**Fix.** A build gets at most half of what the idle heap leaves. A full heap holds back only a crowd:
-sixteen statements may always run. The tests were not changed.
-
-**Why tests missed it.** The backfill tests were written before admission control, and passed with it
-at normal speed. The race detector makes a build last long enough for the 500 ms of patience to run out.

@@ -1,0 +1,189 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+var screenshots = flag.String("screenshots", "", "write pictures of the console to this `directory`")
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func need(t *testing.T, tools ...string) {
+	t.Helper()
+	for _, tool := range tools {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Fatalf("this test needs %s: %v", tool, err)
+		}
+	}
+}
+
+// A browser is one tab of a headless Chromium.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openConsole(t *testing.T, n *testcluster.Node) browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.NoSandbox,
+		chromedp.IgnoreCertErrors, chromedp.WindowSize(1320, 900), chromedp.WSURLReadTimeout(testcluster.WaitTimeout))
+	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(closeBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	b, login := browser{t, ctx}, must(pgx.ParseConfig(n.DSN))
+	b.run(chromedp.Navigate("https://" + url.UserPassword(login.User, login.Password).String() + "@" + n.Address()))
+	b.run(chromedp.Evaluate[chromedp.Void](`window.failures = []; window.confirm = () => true;
+		for (const kind of ['error', 'unhandledrejection', 'securitypolicyviolation']) addEventListener(kind, e => failures.push(e.message ?? String(e.reason ?? kind)))`))
+	return b
+}
+
+func (b browser) run(action chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, action); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func evaluate[T any](b browser, script string) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](script))
+	if err != nil {
+		b.t.Fatalf("%s: %v", script, err)
+	}
+	return value
+}
+
+// shows waits until the elements that a selector finds have a phrase in their text.
+func (b browser) shows(selector, phrase string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf("[...document.querySelectorAll(%q)].some(e => e.textContent.includes(%q))", selector, phrase))
+}
+
+func (b browser) holds(condition string) {
+	b.t.Helper()
+	testcluster.Eventually(b.t, condition, func() error {
+		if failures := evaluate[[]string](b, "failures"); len(failures) > 0 {
+			b.t.Fatalf("the page has failed: %v", failures)
+		}
+		if !evaluate[bool](b, condition) {
+			return fmt.Errorf("the page says:\n%s", evaluate[string](b, "document.body.innerText"))
+		}
+		return nil
+	})
+}
+
+func (b browser) click(action string) {
+	b.t.Helper()
+	selector := fmt.Sprintf("[data-action=%s]", action)
+	b.shows(selector, "")
+	b.run(chromedp.Click(chromedp.CSS(selector)))
+}
+
+func (b browser) photograph(name string) {
+	if *screenshots != "" {
+		picture := must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))
+		must(0, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+	}
+}
+
+func TestTheConsoleShowsAndSteersABuild(t *testing.T) {
+	t.Parallel()
+	need(t, "chromium")
+	const shards = 800
+	c := testcluster.Start(t, testcluster.Options{Shards: shards, Secure: true})
+	conn := c.Node(1).Connect()
+	conn.Do(`CREATE TABLE orders (id int PRIMARY KEY, buyer int); CREATE TABLE "<img src=x onerror=failures.push('script')>" (id int PRIMARY KEY)`)
+	conn.Do("INSERT INTO orders SELECT n, n % 100 FROM generate_series(1, 5000) AS n")
+	conn.Do("SET ledgerline.detach = on")
+	b := openConsole(t, c.Node(2))
+	b.shows("nav", "Healthy")
+	b.shows("#indexes", "<img src=x")
+	b.holds(fmt.Sprint("document.querySelectorAll('#shards .cells i.whole').length == ", shards))
+
+	// The build cannot end while no node may scan.
+	hold := func(do func(*testcluster.Point)) {
+		for _, n := range c.Nodes {
+			do(n.Point("backfill.scan"))
+		}
+	}
+	hold((*testcluster.Point).Hold)
+	job := conn.Text("CREATE INDEX by_buyer ON orders (buyer)")
+	is := func(column, want string) {
+		t.Helper()
+		testcluster.Eventually(t, column+" to be "+want, func() error {
+			if got := conn.Text("SELECT " + column + " FROM ledgerline.jobs WHERE id = " + job); got != want {
+				return fmt.Errorf("it is %s", got)
+			}
+			return nil
+		})
+	}
+	b.holds(fmt.Sprint("document.querySelectorAll('.change .cells i').length == ", shards))
+	b.shows(".ladder .present", conn.Text("SELECT index_state FROM ledgerline.jobs WHERE id = "+job))
+	b.shows(".versions", "Node 3v"+conn.Text("SELECT schema_version FROM ledgerline.nodes WHERE id = 3"))
+	b.shows(".chart .mark", "Building by_buyer")
+	conn.Do("SELECT * FROM orders WHERE id = 1")
+	b.holds("!!document.querySelector('.series.reads').getAttribute('d')") // the statement ran on another node
+	b.click("pause")
+	is("status", "paused")
+	b.click("full")
+	is("pace", "full")
+	b.shows(".change [aria-pressed=true]", "Full speed")
+	b.photograph("paused")
+	b.click("resume")
+	is("status", "running")
+	b.click("cancel")
+	hold((*testcluster.Point).Release)
+	is("status", "cancelled")
+	b.shows("#jobs", "cancelled")
+
+	holder := c.Node(3).Connect()
+	holder.Do("BEGIN; UPDATE orders SET buyer = 0 WHERE id = 7")
+	conn.Do("SET lock_timeout = 200")
+	for range 20 {
+		conn.Fails(pgerr.LockNotAvailable, "UPDATE orders SET buyer = 1 WHERE id = 7")
+	}
+	b.shows("#hot_keys", "(id)=(7)")
+
+	c.Node(3).Kill()
+	b.shows("#nodes", "down")
+	b.shows("nav", "Degraded")
+	b.photograph("degraded")
+	c.Node(1).Kill()
+	b.shows("nav", "Not serving")
+}
+
+func TestAnotherSiteCannotSteerTheConsole(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	for site, want := range map[string]int{"same-origin": http.StatusNotFound, "cross-site": http.StatusForbidden} {
+		request := must(http.NewRequest(http.MethodPost, n.HTTP+"/api/jobs/99/cancel", strings.NewReader("")))
+		request.Header.Set("Sec-Fetch-Site", site)
+		response := must(http.DefaultClient.Do(request))
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("a %s request gets %s", site, response.Status)
+		}
+	}
+}

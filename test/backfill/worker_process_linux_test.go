@@ -1,0 +1,83 @@
+package backfill
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
+)
+
+// findProcess returns a live process that meets a condition, or 0.
+func findProcess(condition func(procfs.ProcStat) bool) int {
+	all, _ := procfs.AllProcs()
+	i := slices.IndexFunc(all, func(p procfs.Proc) bool {
+		stat, err := p.Stat()
+		return err == nil && stat.State != "Z" && condition(stat)
+	})
+	if i < 0 {
+		return 0
+	}
+	return all[i].PID
+}
+
+func workerOf(n *testcluster.Node) int {
+	return findProcess(func(stat procfs.ProcStat) bool { return stat.PPID == n.PID() })
+}
+
+// The worker is lost in the middle of each stage. One that is stopped stands for one that gets no CPU.
+func TestLosingTheWorkerProcessCostsARetry(t *testing.T) {
+	for name, loss := range map[string]struct {
+		after  string
+		signal syscall.Signal
+	}{
+		"killed while scanning":  {"backfill.scan", syscall.SIGKILL},
+		"killed while sorting":   {"backfill.shuffle", syscall.SIGKILL},
+		"killed while verifying": {"backfill.verify", syscall.SIGKILL},
+		"starved":                {"backfill.shuffle", syscall.SIGSTOP},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, conn := startLarge(t, 1, 1)
+			node, pid := c.Nodes[0], c.Nodes[0].PID()
+			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes})
+			c.hold(loss.after)
+			job := detach(conn)
+			c.awaitHeld(loss.after)
+			c.hold("backfill.yield")
+			c.release(loss.after)
+			c.awaitHeld("backfill.yield")
+
+			worker := workerOf(node)
+			if attributes, err := unix.SchedGetAttr(worker, 0); worker == 0 || err != nil || attributes.Policy != unix.SCHED_BATCH {
+				t.Fatalf("the worker process %d is scheduled as %+v (%v)", worker, attributes, err)
+			}
+			if err := syscall.Kill(worker, loss.signal); err != nil {
+				t.Fatal(err)
+			}
+			c.release("backfill.yield")
+			c.awaitJob(conn, job, "done")
+			clients.Stop(conn)
+			traffic.CheckIndex(t, conn, "by_buyer", byBuyer)
+			c.auditLeaks()
+			if workerOf(node) == worker || node.PID() != pid {
+				t.Errorf("the worker is %d and was %d; the node is %d and was %d", workerOf(node), worker, node.PID(), pid)
+			}
+		})
+	}
+}
+
+func TestTheWorkerProcessDiesWithItsNode(t *testing.T) {
+	c, conn := startLarge(t, 1, 1)
+	c.hold("backfill.shuffle")
+	detach(conn)
+	worker := workerOf(c.awaitHeld("backfill.shuffle"))
+	if worker == 0 {
+		t.Fatal("there is no worker process")
+	}
+	c.Nodes[0].Kill()
+	c.eventually("the worker to exit", func() bool { return findProcess(func(stat procfs.ProcStat) bool { return stat.PID == worker }) == 0 })
+}

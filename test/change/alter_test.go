@@ -1,0 +1,294 @@
+package change
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
+)
+
+// The cases share one cluster, and each has a table t of its own.
+func TestAlterTable(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 2})
+	for name, run := range map[string]func(*fixture){
+		"writes go on":                  alterUnderTraffic,
+		"open transactions":             alterBesideOpenTransactions,
+		"open transactions and rewrite": rewriteBesideOpenTransactions,
+		"a wait for a rewritten row":    waitForARewrittenRow,
+		"a cursor and a rewrite":        cursorBesideARewrite,
+		"a child gets a new key":        rekeyAChild,
+		"rows before definitions":       rowsPrecedeDefinitions,
+		"an action meets a rewrite":     actOnARewrittenChild,
+		"a node one version behind":     alterBesideAStaleNode,
+		"an unfinished constraint":      unfinishedConstraintRefusesNothing,
+		"progress and cancel":           alterIsCancelled,
+		"two migrations":                migrationsConflict,
+		"many tables":                   migrationOfManyTables,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := *f
+			f.T, f.admin = t, testcluster.Connect(t, f.bystander.DSN)
+			f.admin.Do("DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)")
+			run(&f)
+		})
+	}
+}
+
+func (f *fixture) wantRows(query, want string) {
+	f.Helper()
+	f.want(query, strings.Join(f.admin.Rows(query), " "), want)
+}
+
+func alterUnderTraffic(f *fixture) {
+	f.admin.Do(createBuyer)
+	load := f.strictTraffic()
+	for _, commands := range []string{
+		"ADD extra int NOT NULL DEFAULT 5", "ADD n bigserial", "ADD CHECK (buyer >= 0), ALTER buyer SET NOT NULL",
+		"ALTER extra TYPE text", "DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (n), ADD UNIQUE (id)", "ALTER buyer DROP NOT NULL, DROP extra",
+	} {
+		load.AwaitWrites(20)
+		f.admin.Do("ALTER TABLE orders " + commands)
+	}
+	load.AwaitWrites(20)
+	load.Stop(f.admin)
+	traffic.CheckIndex(f, f.admin, "by_buyer", traffic.ByBuyer)
+	f.wantNoLeak()
+}
+
+func alterBesideOpenTransactions(f *fixture) {
+	good, bad := f.victim.Connect(), f.owner.Connect()
+	good.Do("BEGIN; INSERT INTO t VALUES (4, 4)")
+	bad.Do("BEGIN; UPDATE t SET a = NULL WHERE id = 1")
+	f.admin.Do("ALTER TABLE t ALTER a SET NOT NULL, ADD b int DEFAULT 7")
+	bad.Fails(pgerr.NotNullViolation, "COMMIT")
+	f.admin.Do("ALTER TABLE t ADD c serial")
+	good.Do("COMMIT")
+	f.wantRows("SELECT count(DISTINCT c), sum(a), sum(b) FROM t", "4|10|28")
+}
+
+func rewriteBesideOpenTransactions(f *fixture) {
+	writer, late, locker := f.victim.Connect(), f.owner.Connect(), f.victim.Connect()
+	writer.Do("BEGIN; UPDATE t SET a = 10 WHERE id = 1; SAVEPOINT s; UPDATE t SET a = 11 WHERE id = 1")
+	late.Do("BEGIN; UPDATE t SET a = 20 WHERE id = 2; INSERT INTO t VALUES (4, 40)")
+	locker.Do("BEGIN; SELECT * FROM t WHERE id = 3 FOR UPDATE")
+	f.admin.Do("ALTER TABLE t ALTER a TYPE text USING 'v' || a")
+	f.want("its own write", writer.Text("SELECT a FROM t WHERE id = 1"), "v11")
+	writer.Do("ROLLBACK TO s; COMMIT")
+	late.Do("COMMIT")
+	f.admin.Do("UPDATE t SET a = 'other' WHERE id = 3") // the lock is on the old row
+	locker.Fails(pgerr.SerializationFailure, "UPDATE t SET a = 'lost update' WHERE id = 3")
+	locker.Do("ROLLBACK")
+	f.wantRows("SELECT a FROM t ORDER BY id", "v10 v20 other v40")
+}
+
+// waitForARewrittenRow checks that a row which has followed a rewrite is still the row that a waiter has chosen.
+func waitForARewrittenRow(f *fixture) {
+	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	holder.Do("BEGIN; UPDATE t SET a = a + 10 WHERE id = 1")
+	f.admin.Do("ALTER TABLE t ALTER a TYPE numeric")
+	holder.Do("SELECT 1 FROM t") // moves its lock to the new primary index
+	updated := waiter.Go("UPDATE t SET a = a + 100 WHERE a < 20")
+	f.awaitLockWait()
+	holder.Do("COMMIT")
+	if err := <-updated; err != nil {
+		f.Fatal(err)
+	}
+	f.wantRows("SELECT a FROM t ORDER BY id", "111 102 103")
+}
+
+func cursorBesideARewrite(f *fixture) {
+	conn := testcluster.Connect(f.T, f.bystander.DSN)
+	conn.Do("BEGIN; DECLARE early CURSOR FOR SELECT a FROM t WHERE id = 1; UPDATE t SET a = 10 WHERE id = 1; DECLARE late CURSOR FOR SELECT a FROM t WHERE id = 1")
+	f.admin.Do("ALTER TABLE t ALTER a TYPE text")
+	conn.Do("SELECT 1 FROM t") // converts its row
+	f.want("the row before the update", conn.Text("FETCH early"), "1")
+	conn.Fails(pgerr.SerializationFailure, "FETCH late")
+}
+
+// rekeyAChild deletes parents while the child's new primary index, which begins with the foreign key, is still empty.
+func rekeyAChild(f *fixture) {
+	f.admin.Do("CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1, 1), (2, 2)")
+	unique := f.hold("change.closed") // the first build only checks that the new keys are unique
+	altered := f.owner.Connect().Go("ALTER TABLE child DROP CONSTRAINT child_pkey, ADD PRIMARY KEY (parent, id)")
+	unique.AwaitHeld()
+	point := f.hold("change.settled")
+	unique.Release()
+	point.AwaitHeld()
+	f.admin.Fails(pgerr.ObjectInUse, "REINDEX TABLE child")
+	f.admin.Do("DELETE FROM t WHERE id = 1")
+	f.wantRows("SELECT id FROM child", "2")
+	point.Release()
+	f.must(<-altered)
+	f.wantRows("SELECT id FROM child", "2")
+	f.admin.Do("DROP TABLE child")
+}
+
+// rowsPrecedeDefinitions checks that no node can back up a migration's rows without its tables, also one that was slow to learn of it.
+func rowsPrecedeDefinitions(f *fixture) {
+	stale, committed := f.victim.Point("table.commit"), f.owner.Point("change.committed")
+	stale.HoldNext()
+	committed.HoldNext()
+	written := f.victim.Connect().Go("UPDATE t SET a = 0 WHERE id = 3") // it holds the old version
+	stale.AwaitHeld()
+	migrated := f.owner.Connect().Go("BEGIN; CREATE TABLE migrated (); INSERT INTO t VALUES (4, 4); COMMIT")
+	testcluster.Eventually(f.T, "the migration to wait", func() error {
+		return f.admin.Try("SELECT 1 / count(*) FROM ledgerline.jobs WHERE statement LIKE '%migrated%' AND waiting_for <> ''")
+	})
+	f.wantRows("SELECT count(*) FROM t", "3")
+	stale.Release()
+	committed.AwaitHeld()
+	f.admin.Do("BEGIN")
+	f.admin.Fails(pgerr.SerializationFailure, "SELECT count(*) FROM ledgerline.definitions")
+	committed.Release()
+	f.must(<-written)
+	f.must(<-migrated)
+	f.admin.Do("ROLLBACK")
+	f.admin.Do("DROP TABLE migrated")
+}
+
+// actOnARewrittenChild has a child rewritten in the middle of a statement on its parent. The
+// action must reach a row that is not yet committed, or else one that is.
+func actOnARewrittenChild(f *fixture) {
+	f.admin.Do("CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t ON DELETE SET NULL, b int); INSERT INTO child VALUES (2, 2)")
+	holder, deleter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	for parent, begin := range map[int]string{1: "BEGIN; INSERT INTO child VALUES (1, 1)", 2: "BEGIN"} {
+		holder.Do("BEGIN; UPDATE t SET a = 0")
+		deleter.Do(begin)
+		deleted := deleter.Go("DELETE FROM t WHERE id = $1", parent)
+		f.awaitLockWait()
+		f.admin.Do("ALTER TABLE child ALTER b TYPE int USING b + 1")
+		holder.Do("COMMIT")
+		f.want(begin, testcluster.Code(<-deleted), pgerr.SerializationFailure)
+		deleter.Do("ROLLBACK")
+	}
+	f.admin.Do("DROP TABLE child")
+}
+
+func (f *fixture) awaitLockWait() {
+	testcluster.Eventually(f.T, "a statement to wait for a lock", func() error {
+		return f.admin.Try("SELECT 1 / count(*) FROM pg_locks WHERE NOT granted")
+	})
+}
+
+func alterBesideAStaleNode(f *fixture) {
+	stale, fresh := f.victim.Connect(), f.owner.Connect()
+	whileStale := func(statement string, meanwhile func()) {
+		before := version(f.owner)
+		paused := f.victim.Point("table.commit")
+		paused.HoldNext()
+		written := stale.Go("UPDATE t SET a = a + 10 WHERE id = 1") // it holds the old version, and runs at the shard
+		paused.AwaitHeld()
+		altered := f.admin.Go(statement)
+		f.awaitVersion(f.owner, before+1)
+		meanwhile()
+		paused.Release()
+		f.must(<-written)
+		f.must(<-altered)
+	}
+	whileStale("ALTER TABLE t ADD b text DEFAULT 'old'", func() { fresh.Do("UPDATE t SET b = 'new' WHERE id = 1") })
+	f.wantRows("SELECT a, b FROM t WHERE id = 1", "11|new")
+	// The stale node takes the column for an integer, so nobody may store more in it yet.
+	whileStale("ALTER TABLE t ALTER a TYPE bigint", func() { fresh.Fails(pgerr.NumericValueOutOfRange, "UPDATE t SET a = 5000000000 WHERE id = 2") })
+	fresh.Do("UPDATE t SET a = 5000000000 WHERE id = 2")
+}
+
+func unfinishedConstraintRefusesNothing(f *fixture) {
+	for commands, code := range map[string]pgerr.Code{
+		"ADD CHECK (a IS NOT NULL)": pgerr.CheckViolation, "ALTER a SET NOT NULL": pgerr.NotNullViolation, "ALTER a TYPE int USING 1 / coalesce(a, 0)": pgerr.DivisionByZero,
+	} {
+		point := f.hold("change.publishing")
+		altered := f.owner.Connect().Go("ALTER TABLE t ADD b int, " + commands)
+		point.AwaitHeld()
+		f.victim.Connect().Do("UPDATE t SET a = NULL WHERE id = 1")
+		f.admin.Fails(pgerr.ObjectInUse, "ALTER TABLE t ADD c int")
+		point.Release()
+		f.want(commands, testcluster.Code(<-altered), code)
+		f.admin.Do("UPDATE t SET a = 1 WHERE id = 1")
+		f.wantRows("SELECT * FROM t ORDER BY id", "1|1 2|2 3|3")
+	}
+	f.wantRows("SELECT name FROM ledgerline.indexes WHERE table_name = 't'", "t_pkey")
+	f.wantNoLeak()
+}
+
+func alterIsCancelled(f *fixture) {
+	for _, point := range []string{"filling", "pinned", "up.write-only", "publishing"} {
+		held := f.hold("change." + point)
+		id := f.detach(f.victim, "ALTER TABLE t ADD n serial UNIQUE, ALTER a TYPE text")
+		held.AwaitHeld()
+		f.want("status", f.job(id, "status"), "running")
+		f.admin.Do("SELECT ledgerline.cancel_job($1)", id)
+		held.Release()
+		f.awaitEnd(id, "cancelled")
+		f.wantRows("SELECT t.*, a + 1 FROM t ORDER BY id", "1|1|2 2|2|3 3|3|4")
+	}
+	f.wantRows("SELECT name FROM ledgerline.indexes WHERE table_name = 't'", "t_pkey")
+	id := f.detach(f.victim, "ALTER TABLE t ADD n int, ALTER a TYPE text")
+	f.awaitEnd(id, "done")
+	f.want("rows", f.job(id, "rows_done"), "3")
+	f.wantRows("SELECT count(n) FROM t", "0")
+	f.wantNoLeak()
+}
+
+func migrationsConflict(f *fixture) {
+	first, second := f.victim.Connect(), f.owner.Connect()
+	for statement, code := range map[string]pgerr.Code{
+		"ALTER TABLE t ADD IF NOT EXISTS b int": pgerr.SerializationFailure, "CREATE TABLE twice (a int)": pgerr.DuplicateTable,
+	} {
+		first.Do("BEGIN; " + statement)
+		second.Do("BEGIN; INSERT INTO t VALUES (9); " + statement)
+		first.Do("COMMIT")
+		second.Fails(code, "COMMIT")
+		f.wantRows("SELECT count(*) FROM t", "3")
+	}
+	// The table was empty when its constraint was added, but is not at the commit.
+	first.Do("BEGIN; INSERT INTO t VALUES (9); ALTER TABLE twice ALTER a SET NOT NULL")
+	second.Do("INSERT INTO twice VALUES (NULL)")
+	first.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.wantRows("SELECT count(*) FROM t", "3")
+	second.Do("INSERT INTO twice VALUES (NULL); DROP TABLE twice")
+}
+
+// They take several versions to install, and are compressed in the job's record.
+func migrationOfManyTables(f *fixture) {
+	var create strings.Builder
+	var names []string
+	for i := range 150 {
+		names = append(names, fmt.Sprint("many", i))
+		fmt.Fprintf(&create, "CREATE TABLE many%d (id int PRIMARY KEY, a text UNIQUE); CREATE INDEX ON many%[1]d (a, id);", i)
+	}
+	f.admin.Do(create.String() + "INSERT INTO many149 VALUES (1)")
+	f.want("rows", f.victim.Connect().Int("SELECT count(*) FROM many0 RIGHT JOIN many149 USING (id)"), int64(1))
+	f.admin.Do("DROP TABLE " + strings.Join(names, ", "))
+	f.wantRows("SELECT count(*) FROM pg_tables WHERE tablename LIKE 'many%'", "0")
+}
+
+// A migration is all or nothing, whichever of its two nodes dies. An ALTER TABLE resumes.
+func TestCrashesDuringMigrations(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 2, Flags: withShortLease})
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	const migration = "BEGIN; TRUNCATE t; INSERT INTO t VALUES (2); CREATE TABLE u (a int); UPDATE orders SET note = 'migrated' WHERE id = 1; COMMIT"
+	crash := func(point, wantStatus string) {
+		held := f.owner.Point(point) // the owner is the gateway too, so that neither survives
+		held.Hold()
+		f.owner.Connect().Go(migration)
+		held.AwaitHeld()
+		id := f.admin.Int("SELECT max(id) FROM ledgerline.jobs")
+		f.owner.Kill()
+		f.awaitEnd(id, wantStatus)
+		f.owner.Restart()
+		f.awaitServing()
+		f.findRoles()
+	}
+	const state = "SELECT t.id, note, (SELECT count(*) FROM pg_tables WHERE tablename = 'u') FROM t, orders WHERE orders.id = 1"
+	crash("change.ready", "failed")
+	f.wantRows(state, "1|loaded|0")
+	crash("change.committed", "done")
+	f.wantRows(state, "2|migrated|1")
+
+	f.killOwnerAt("filling", "ALTER TABLE orders ADD n serial, ALTER code TYPE text", "done")
+	f.wantRows("SELECT count(DISTINCT n), max(code) FROM orders", fmt.Sprint(loadedRows, "|999"))
+	f.wantNoLeak()
+}

@@ -1,0 +1,142 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// A grown cluster began with one member of etcd, on node 1, and has three by now.
+type grown struct {
+	*testcluster.Cluster
+	*ledger
+	founder *testcluster.Node
+	others  []*testcluster.Node
+	// forget gives the dead founder a disk that says that it is the only member.
+	forget func()
+}
+
+// withGrownClusters runs a test with each kind of disk that the founder may return with.
+func withGrownClusters(t *testing.T, founders int, test func(*testing.T, grown)) {
+	t.Parallel()
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			c, l := start(t, testcluster.Options{Nodes: founders, Shards: 1})
+			g := grown{Cluster: c, ledger: l, founder: c.Node(1), forget: c.Node(1).WipeDisk}
+			if disk == "old" {
+				alone := g.founder.CopyDisk()
+				g.forget = func() { g.founder.RestoreDisk(alone) }
+			}
+			for len(c.Nodes) < 3 {
+				add(c, g.founder)
+			}
+			g.others = slices.Clone(c.Nodes[1:])
+			awaitVoters(t, c, c.Nodes...)
+			awaitCopies(t, c)
+			l.write(c.Node(2))
+			test(t, g)
+		})
+	}
+}
+
+// startsAndWaits starts the founder, and fails if it serves before it has said why it waits.
+func (g grown) startsAndWaits(t *testing.T) {
+	logged := len(g.founder.Log())
+	g.founder.Start()
+	var refusal error
+	testcluster.Eventually(t, "the founder to serve, or to say that it waits", func() error {
+		_, refusal = g.founder.Dial(t.Context())
+		if refusal != nil && !strings.Contains(g.founder.Log()[logged:], " WARN ") {
+			return refusal
+		}
+		return nil
+	})
+	if testcluster.Code(refusal) != pgerr.CannotConnectNow {
+		t.Fatalf("a client of the founder got %v", refusal)
+	}
+}
+
+// waitsWhileCutOff restarts the founder while no other node can be heard.
+func (g grown) waitsWhileCutOff(t *testing.T) {
+	g.founder.Kill()
+	g.forget()
+	for _, n := range g.others {
+		n.Pause()
+	}
+	g.startsAndWaits(t)
+	for _, n := range g.others {
+		n.Resume()
+	}
+	g.founder.AwaitReady()
+	g.write(g.founder)
+	g.check(g.Node(2))
+}
+
+// The trap: the founder's --join is what its old disk remembers, so it asked nobody.
+func TestTrapTheFirstOfTwoFoundersWaitsForTheSecond(t *testing.T) {
+	withGrownClusters(t, 2, func(t *testing.T, g grown) { g.waitsWhileCutOff(t) })
+}
+
+func TestALoneFounderWaitsOnceItsJoinNamesOthers(t *testing.T) {
+	withGrownClusters(t, 1, func(t *testing.T, g grown) {
+		awaitLog(t, g.founder, "set this node's --join")
+		g.founder.Argv = append(g.founder.Argv, "--join", fmt.Sprint(g.Node(2).Address(), ",", g.Node(3).Address()))
+		g.waitsWhileCutOff(t)
+	})
+}
+
+// The trap: members that are waiting to start dial nobody through Raft.
+func TestTrapALoneFounderHearsFromMembersThatWaitToStart(t *testing.T) {
+	withGrownClusters(t, 1, func(t *testing.T, g grown) {
+		for _, n := range g.Nodes {
+			n.Kill()
+		}
+		g.forget()
+		g.Node(2).Start()
+		awaitLog(t, g.Node(2), "etcd waits for its other members")
+		g.startsAndWaits(t)
+		g.Node(3).Start()
+		g.founder.AwaitReady()
+		g.check(g.founder)
+	})
+}
+
+// The trap: Raft does not dial a node that is not an etcd member, and etcd's leader called it
+// only once it had been absent for five seconds.
+func TestTrapALoneFounderThatIsNoLongerAnEtcdMemberIsCalled(t *testing.T) {
+	withGrownClusters(t, 1, func(t *testing.T, g grown) {
+		successors := append(g.others, add(g.Cluster, g.founder))
+		runNode(t, successors[0], "drain", g.founder.ID)
+		awaitVoters(t, g.Cluster, successors...)
+		g.founder.Kill()
+		g.forget()
+		g.founder.Restart()
+		g.check(g.founder)
+	})
+}
+
+// With no other node in its --join and none to be heard, the founder cannot tell
+// that it is not a whole database. It must not go on once it can.
+func TestALoneFounderThatStartedUnheardStopsWhenItIsCalled(t *testing.T) {
+	withGrownClusters(t, 1, func(t *testing.T, g grown) {
+		for _, n := range g.others {
+			n.Pause()
+		}
+		g.founder.Kill()
+		g.forget()
+		g.founder.Restart()
+		for _, n := range g.others {
+			n.Resume()
+		}
+		g.founder.AwaitExit()
+		awaitLog(t, g.founder, "second cluster")
+		g.founder.WipeDisk()
+		g.founder.Restart()
+		g.write(g.founder)
+	})
+}

@@ -1,0 +1,146 @@
+package sql
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// noticesOf runs a statement on a connection of its own, and returns the notices and warnings that it gave.
+func noticesOf(t *testing.T, dsn, sql string) (notices []string) {
+	config, err := pgconn.ParseConfig(dsn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) {
+		notices = append(notices, n.Severity+": "+n.Message+" "+n.Hint)
+	}
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	if err == nil {
+		defer conn.Close(t.Context())
+		err = conn.Exec(t.Context(), sql).Close()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return notices
+}
+
+// TestAdviceOnIndexes covers ledgerline.estimate, REINDEX, and what tells an operator whether an index is needed.
+func TestAdviceOnIndexes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 8})
+	conn, dsn := cluster.Nodes[0].Connect(), cluster.DSNs()[0]
+	conn.Do(skewedTables)
+	conn.Do("CREATE INDEX by_seller ON o (seller, created)")
+
+	t.Run("estimate", func(t *testing.T) {
+		jobs := conn.Int("SELECT count(*) FROM ledgerline.jobs")
+		const columns = "round(rows, -3), round(extra_shards_per_write::numeric, 2), round(most_common_share::numeric, 1), duplicates_seen, coalesce(redundant_with, '-')"
+		for index, want := range map[string]string{
+			"INDEX ON o (buyer)":                         "20000|1.00|0.3|t|-",
+			"INDEX ON o (status)":                        "20000|0.00|1.0|t|-",
+			"INDEX ON o (seller DESC)":                   "20000|1.00|0.0|t|by_seller",
+			"UNIQUE INDEX ON o (seller, created, id)":    "20000|1.00|0.0|f|-",
+			"UNIQUE INDEX ON o (id)":                     "20000|1.00|0.0|f|o_pkey",
+			"INDEX ON o (created) WHERE status = 'open'": "0|0.01|0.0|t|-",
+		} {
+			wantRows(t, conn.Rows("SELECT "+columns+" FROM ledgerline.estimate($1)", "CREATE "+index), want)
+		}
+		conn.Fails(pgerr.InvalidParameterValue, "SELECT * FROM ledgerline.estimate('DROP TABLE o')")
+		conn.Fails(pgerr.UndefinedColumn, "SELECT * FROM ledgerline.estimate('CREATE INDEX ON o (nothing)')")
+		conn.Fails(pgerr.DivisionByZero, "SELECT * FROM ledgerline.estimate('CREATE INDEX ON o ((1 / country))')")
+		if conn.Int("SELECT count(*) FROM ledgerline.jobs") != jobs {
+			t.Error("an estimate made a job")
+		}
+	})
+
+	t.Run("REINDEX routes by today's skew, unless the user chose the routing", func(t *testing.T) {
+		conn.Do("CREATE TABLE r (id int PRIMARY KEY, a int, b int, u int UNIQUE); CREATE INDEX r_a ON r (a); CREATE INDEX r_b ON r (b) WITH (route_by = 'b')")
+		conn.Do("INSERT INTO r SELECT g, g / 4900, g / 4900, g FROM generate_series(1, 5000) g")
+		conn.Do("REINDEX TABLE r")
+		wantRows(t, conn.Rows("SELECT indexname, indexdef LIKE '%route_by%' FROM pg_indexes WHERE tablename = 'r' ORDER BY 1"), "r_a|t", "r_b|f", "r_pkey|f", "r_u_key|f")
+		wantRows(t, conn.Rows("SELECT c.* FROM unnest('{r_a,r_b,r_u_key}'::text[]) i, ledgerline.check_index(i) c"), "5000|0|0", "5000|0|0", "5000|0|0")
+		conn.Fails(pgerr.DependentObjectsStillExist, "DROP INDEX r_u_key")
+		conn.Fails(pgerr.FeatureNotSupported, "REINDEX INDEX r_pkey")
+		conn.Fails(pgerr.UndefinedTable, "REINDEX INDEX nothing")
+	})
+
+	t.Run("at each step of a REINDEX the index is there, and refuses duplicates", func(t *testing.T) {
+		steps := []string{"change.up.absent", "change.up.write-only", "change.up.backfilled", "change.up.readable", "change.down.write-only", "change.down.delete-only"}
+		for _, node := range cluster.Nodes {
+			for _, step := range steps {
+				node.Point(step).Hold()
+			}
+		}
+		done := cluster.Nodes[1].Connect().Go("REINDEX INDEX r_u_key")
+		for i, step := range steps {
+			owner := awaitBlocked(t, cluster, step)
+			conn.Do("INSERT INTO r (id, u) VALUES ($1, $1)", 6000+i)
+			conn.Fails(pgerr.UniqueViolation, "INSERT INTO r (id, u) VALUES (7000, 1)")
+			conn.Do("INSERT INTO r (id, u) VALUES (7000, 1) ON CONFLICT ON CONSTRAINT r_u_key DO UPDATE SET a = r.a + 1")
+			if plan := conn.Rows("EXPLAIN SELECT * FROM r WHERE u = 7")[0]; !strings.Contains(plan, "using r_u_key") {
+				t.Errorf("at %s: %s", step, plan)
+			}
+			if strings.HasPrefix(step, "change.up") {
+				conn.Fails(pgerr.ObjectInUse, "REINDEX INDEX r_u_key")
+				conn.Fails(pgerr.ObjectInUse, "TRUNCATE r")
+			}
+			owner.Point(step).Release()
+		}
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+		for _, node := range cluster.Nodes {
+			for _, step := range steps {
+				node.Point(step).Release()
+			}
+		}
+		wantRows(t, conn.Rows("SELECT name, (SELECT a FROM r WHERE u = 1), c.* FROM ledgerline.indexes, ledgerline.check_index(name) c WHERE name LIKE 'r_u%'"), "r_u_key|6|5006|0|0")
+	})
+
+	t.Run("marks, warnings and durable counts", func(t *testing.T) {
+		conn.Do("CREATE INDEX by_seller_alone ON o (seller); CREATE INDEX by_cents ON o (cents); CREATE INDEX by_cents_again ON o (cents DESC)")
+		conn.Do("ALTER INDEX by_seller_alone SET (visible = false); ALTER INDEX by_cents_again SET (visible = false)")
+		for seller := range 20 {
+			conn.Do("SELECT count(*) FROM o WHERE seller = $1", seller)
+		}
+		const view = "SELECT name, reads, unused, coalesce(redundant_with, '-') FROM ledgerline.indexes WHERE name LIKE 'by%' ORDER BY 1"
+		want := []string{"by_cents|0|t|-", "by_cents_again|0|t|by_cents", "by_seller|20|f|-", "by_seller_alone|0|t|by_seller"}
+		wantRows(t, conn.Rows(view), want...)
+		cluster.Nodes[2].Kill()
+		wantRows(t, conn.Rows(view), want...)
+		for _, node := range cluster.Nodes[:2] {
+			node.Kill()
+		}
+		for _, node := range cluster.Nodes {
+			node.Start()
+		}
+		for _, node := range cluster.Nodes {
+			node.AwaitReady()
+		}
+		wantRows(t, cluster.Nodes[2].Connect().Rows(view), want...)
+		wantRows(t, noticesOf(t, dsn, "DROP INDEX by_cents"))
+		if got := noticesOf(t, dsn, "DROP INDEX by_seller"); len(got) != 1 || !strings.HasPrefix(got[0], `WARNING: index "by_seller" was read`) || !strings.Contains(got[0], "visible = false") {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
+// awaitBlocked returns the node that is held at a fault point.
+func awaitBlocked(t *testing.T, cluster *testcluster.Cluster, point string) (blocked *testcluster.Node) {
+	testcluster.Eventually(t, "a job at "+point, func() error {
+		for _, blocked = range cluster.Nodes {
+			if blocked.Point(point).Held() > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("no node is there")
+	})
+	return blocked
+}

@@ -1,0 +1,179 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+const parentAndChildren = `
+	create table test (id int primary key, value int);
+	create table parent (id int primary key, code int unique, value int);
+	create table child (id int primary key, parent int references parent deferrable);
+	create table coded (id int primary key, code int references parent (code) on update cascade on delete cascade)`
+
+// playForeignKeys plays scripts as TestScripts does, on the tables of parentAndChildren.
+func playForeignKeys(t *testing.T, connect func(i int) *session) {
+	text, err := os.ReadFile("testdata/foreign_keys/waits.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	admin := connect(0)
+	defer admin.close()
+	admin.conn.Do(parentAndChildren)
+	defer admin.conn.Do("drop table test, parent, child, coded")
+	for _, script := range strings.Split(string(text), "\n== ")[1:] {
+		name, steps, _ := strings.Cut(script, "\n")
+		for level := range levels {
+			admin.conn.Do("delete from child; delete from parent; insert into parent values (1, 10), (2, 20)")
+			if err := play(connect, level, false, steps); err != nil {
+				t.Errorf("%s, %s: %v", name, levels[level], err)
+			}
+		}
+	}
+}
+
+func TestForeignKeysOnPostgres(t *testing.T) {
+	if *postgres == "" {
+		t.Skip("needs -postgres")
+	}
+	playForeignKeys(t, postgresSessions(t))
+}
+
+func TestForeignKeys(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
+	for _, test := range []func(*family){lostLocks, openWhileTheKeyIsAdded, aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild} {
+		f := &family{t, c, c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()}
+		f.admin.Do("create table parent (id int primary key); create table child (id int primary key, parent int)")
+		f.admin.Do("insert into parent values (1), (2), (3); insert into child values (0, 3)")
+		test(f)
+		f.admin.Do("drop table child, parent")
+	}
+}
+
+type family struct {
+	*testing.T
+	*testcluster.Cluster
+	admin, a, b *testcluster.Conn
+}
+
+const addKey = "alter table child add foreign key (parent) references parent on delete cascade"
+
+func (f *family) expectChildren(want ...string) {
+	f.Helper()
+	if got := f.admin.Rows("select parent from child order by id"); !slices.Equal(got, want) {
+		f.Errorf("the children refer to %q, want %q", got, want)
+	}
+}
+
+func (f *family) setFault(name string, on bool) {
+	for _, node := range f.Nodes {
+		node.SetFault(name, on)
+	}
+}
+
+// holdJobs stops the jobs at a point until the result is called, and waits until one is there.
+func (f *family) holdJobs(point string, start func()) (release func()) {
+	f.Helper()
+	for _, node := range f.Nodes {
+		node.Point(point).Hold()
+	}
+	start()
+	testcluster.Eventually(f, "a job to reach "+point, func() error {
+		if !slices.ContainsFunc(f.Nodes, func(node *testcluster.Node) bool { return node.Point(point).Held() > 0 }) {
+			return fmt.Errorf("none has")
+		}
+		return nil
+	})
+	return func() {
+		for _, node := range f.Nodes {
+			node.Point(point).Release()
+		}
+	}
+}
+
+// Without the locks, whichever commits second finds out.
+func lostLocks(f *family) {
+	f.admin.Do(addKey)
+	f.setFault("table.no-key-locks", true)
+	defer f.setFault("table.no-key-locks", false)
+	f.a.Do("begin; insert into child values (1, 1)")
+	f.b.Do("delete from parent where id = 1")
+	f.a.Fails(pgerr.ForeignKeyViolation, "commit")
+
+	f.b.Do("begin; delete from parent where id = 2")
+	f.a.Do("insert into child values (2, 2)")
+	f.b.Do("commit")
+	f.expectChildren("3")
+}
+
+func openWhileTheKeyIsAdded(f *family) {
+	f.a.Do("begin; insert into child values (1, 9)")
+	f.b.Do("begin; delete from parent where id = 3")
+	f.admin.Do(addKey)
+	f.a.Fails(pgerr.ForeignKeyViolation, "commit")
+	f.b.Do("commit")
+	f.expectChildren()
+}
+
+// A write that breaks the key after its scan is neither refused nor cascaded, and fails it.
+func aKeyThatFailsLeavesNoTrace(f *family) {
+	for _, write := range []string{"insert into child values (1, 9)", "delete from parent where id = 3"} {
+		var added <-chan error
+		f.admin.Do("delete from child where id = 1")
+		release := f.holdJobs("change.keys-scanned", func() { added = f.admin.Go(addKey) })
+		f.a.Do("insert into child values (2, 2); delete from child where id = 2")
+		f.b.Do(write)
+		release()
+		if err := <-added; testcluster.Code(err) != pgerr.ForeignKeyViolation {
+			f.Errorf("after %q, adding the key gave %v", write, err)
+		}
+	}
+	f.a.Do("insert into child values (1, 8)")
+	f.expectChildren("3", "8")
+}
+
+// A node that does not know of the key commits a child, after another has looked for children.
+func aSearchThatPrecedesAnUnmarkedChild(f *family) {
+	version := func(node int) int64 {
+		return f.b.Int("select schema_version from ledgerline.nodes where id = $1", node)
+	}
+	awaitVersion := func(node int, want int64) {
+		testcluster.Eventually(f, "a schema version", func() error {
+			if got := version(node); got != want {
+				return fmt.Errorf("node %d has %d, not %d", node, got, want)
+			}
+			return nil
+		})
+	}
+	var added <-chan error
+	before := version(2)
+	release := f.holdJobs("change.table", func() { added = f.admin.Go(addKey) })
+	awaitVersion(2, before+1) // in which writes take no notice of the key yet
+	insert, remove := f.Node(2).Point("table.commit"), f.Node(3).Point("table.commit")
+	insert.HoldNext()
+	inserted := f.a.Go("insert into child values (1, 1)")
+	insert.AwaitHeld()
+	release()
+	awaitVersion(3, before+2)
+	remove.HoldNext()
+	deleted := f.b.Go("delete from parent where id = 1")
+	remove.AwaitHeld()
+	release = f.holdJobs("change.keys-scanned", insert.Release)
+	remove.Release()
+	if err := errors.Join(<-inserted, <-deleted); err != nil {
+		f.Fatal(err)
+	}
+	release()
+	if err := <-added; testcluster.Code(err) != pgerr.ForeignKeyViolation {
+		f.Errorf("adding the key gave %v, with the children %q", err, f.admin.Rows("select * from child"))
+	}
+}
