@@ -68,7 +68,8 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 		p.Close()
 		return nil, err
 	}
-	p.stopLive = async.Spawn(p.stayLive)
+	kv := p.KV // the caller may wrap p.KV, so the goroutine must not read it
+	p.stopLive = async.Spawn(func(ctx context.Context) { p.stayLive(ctx, kv) })
 	return p, nil
 }
 

@@ -24,35 +24,35 @@ const (
 )
 
 // stayLive keeps the node's live key in etcd until ctx ends.
-func (p *Plane) stayLive(ctx context.Context) {
+func (p *Plane) stayLive(ctx context.Context, kv clientv3.KV) {
 	leases := pb.NewLeaseClient(p.client)
 	key := nodeKey(livePrefix, p.self.ID)
 	for ctx.Err() == nil {
 		lease, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(p.ScaleInterval(livePeriod) / time.Second)})
 		if err == nil {
-			_, err = p.Put(ctx, key, "", clientv3.WithLease(clientv3.LeaseID(lease.ID)))
+			_, err = kv.Put(ctx, key, "", clientv3.WithLease(clientv3.LeaseID(lease.ID)))
 		}
 		if err != nil {
 			async.Sleep(ctx, p.ScaleInterval(retryInterval))
 			continue
 		}
 		for beat := 1; async.Sleep(ctx, Jitter(p.ScaleInterval(heartbeatInterval))); beat++ {
-			if heartbeat(ctx, leases, lease.ID) || beat%beatsPerCheck == 0 && p.hasLostKey(ctx, key, lease.ID) {
+			if heartbeat(ctx, leases, lease.ID) || beat%beatsPerCheck == 0 && hasLostKey(ctx, kv, key, lease.ID) {
 				break
 			}
 		}
 	}
 	shutdown, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	p.Delete(shutdown, key)
+	kv.Delete(shutdown, key)
 }
 
 // hasLostKey reports whether the live key is gone, or on another lease. An earlier write that timed
 // out may have been applied since, and then no heartbeat keeps the key. A stale answer costs a new lease.
-func (p *Plane) hasLostKey(ctx context.Context, key string, lease int64) bool {
+func hasLostKey(ctx context.Context, kv clientv3.KV, key string, lease int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
 	defer cancel()
-	reply, err := p.Get(ctx, key, clientv3.WithSerializable())
+	reply, err := kv.Get(ctx, key, clientv3.WithSerializable())
 	return err == nil && (len(reply.Kvs) == 0 || reply.Kvs[0].Lease != lease)
 }
 
