@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/schema/catalog"
 )
 
@@ -258,7 +260,10 @@ func TestOneFailedRenewalIsNoOutage(t *testing.T) {
 func TestSlowNodeIsNotShutOutByConstantChanges(t *testing.T) {
 	c := newCluster(t, forever)
 	plane := c.join()
+	var publishing sync.Mutex // a holder renews and releases on different goroutines
 	plane.KV = &cable{KV: plane.KV, before: func() {
+		publishing.Lock()
+		defer publishing.Unlock()
 		old, err := c.plane.Get(t.Context(), prefix, clientv3.WithRange(versionPrefix(c.schema.Version)))
 		if err == nil && old.Count == 0 {
 			if edit := c.schema.Edit(); catalog.Commit(t.Context(), c.plane, edit) == nil {
@@ -295,16 +300,16 @@ func TestLeasesOfDeadNodesAreDeleted(t *testing.T) {
 	c := newCluster(t, forever)
 	h := c.start(Config{})
 	now, _ := c.clock.Now()
-	var crashes sync.WaitGroup
+	var crashes []clientv3.Op
 	for process := range 1000 {
-		crashes.Go(func() {
-			key := fmt.Sprintf(keyFormat, c.schema.Version, 7, process, int64(now.Earliest)-1)
-			if _, err := c.plane.Put(t.Context(), key, "1"); err != nil {
-				t.Error(err)
-			}
-		})
+		key := fmt.Sprintf(keyFormat, c.schema.Version, 7, process, int64(now.Earliest)-1)
+		crashes = append(crashes, clientv3.OpPut(key, "1"))
 	}
-	crashes.Wait()
+	for some := range slices.Chunk(crashes, etcdclient.MaxTxnOps) {
+		if _, err := c.plane.Txn(t.Context()).Then(some...).Commit(); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if oldest, err := h.OldestSnapshot(t.Context()); oldest == 1 || err != nil {
 		t.Errorf("the dead hold back the GC safe point: %d, %v", oldest, err)
 	}
