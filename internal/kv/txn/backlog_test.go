@@ -17,6 +17,10 @@ func TestALargeCommitIsRefusedWhileTheLogIsBehind(t *testing.T) {
 	must(c.commit(1, put(key(0, "first"), "")))
 	var releases []func()
 	for id := base.NodeID(1); id <= nodes; id++ {
+		// A disk hangs once the large commit is in its log. If it hung any sooner, the
+		// leader might be unable to renew its lease, and would never propose the commit.
+		group := c.Group(id, 0)
+		c.Node(id).Spared.Store(new(func() bool { return !group.Backlogged() }))
 		c.Node(id).Syncs.Lock()
 		releases = append(releases, sync.OnceFunc(c.Node(id).Syncs.Unlock))
 		defer releases[id-1]()

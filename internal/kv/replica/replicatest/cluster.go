@@ -57,6 +57,8 @@ type Node struct {
 	Full  atomic.Bool                   // its disk is down to the reserve
 	Usage atomic.Pointer[replica.Usage] // what its Config.Usage reports
 	Syncs sync.RWMutex                  // while a test holds it, the log's syncs wait
+	// Spared, if set, is asked before each sync whether it may ignore Syncs.
+	Spared atomic.Pointer[func() bool]
 
 	stop func()
 }
@@ -142,7 +144,10 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 }
 
 func (n *Node) holdSync(op errorfs.Op) error {
-	if op.Kind == errorfs.OpFileSyncData {
+	if op.Kind != errorfs.OpFileSyncData {
+		return nil
+	}
+	if spared := n.Spared.Load(); spared == nil || !(*spared)() {
 		n.Syncs.RLock()
 		defer n.Syncs.RUnlock()
 	}
