@@ -38,8 +38,13 @@ func (l *leader) renewIfWanted() {
 	l.validations.dropUnused()
 	l.withdrawStuckDependents()
 	l.unused++
-	if l.unused <= maxUnusedRenewals || l.intents.len()+len(l.unlogged) > 0 || l.loggedLimits != l.host.limits() {
+	if l.unused <= maxUnusedRenewals || l.intents.len()+len(l.unlogged) > 0 {
 		l.renew()
+	} else if logged := l.loggedLimits; logged != l.host.limits() {
+		l.renew()
+		if l.loggedLimits != logged {
+			idleRenewals.Inc()
+		}
 	}
 }
 

@@ -36,6 +36,9 @@ var (
 	prepareEntries, renewalEntries = logEntries.WithLabelValues("prepare"), logEntries.WithLabelValues("renewal")
 	otherEntries                   = logEntries.WithLabelValues("other")
 
+	idleRenewals = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "ledgerline_shard_idle_renewals_total", Help: "Renewals that unused shards led by this node logged only to pass on new GC limits.",
+	})
 	dependentAttempts = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "ledgerline_shard_dependent_attempts_total", Help: "Attempts that were logged on top of an undecided prepare, on shards led by this node.",
 	})
