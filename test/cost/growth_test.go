@@ -83,14 +83,22 @@ func TestANodeCostsNoMoreInALargerCluster(t *testing.T) {
 // An idle shard lets its lease lapse. It must take it again for the next request.
 func TestAnUnusedShardStopsRenewingAndStillServes(t *testing.T) {
 	t.Parallel()
-	const shards = 4
+	const (
+		shards       = 4
+		gcPeriod     = 5 * time.Second
+		idleRenewals = "ledgerline_shard_idle_renewals_total"
+	)
 	c := testcluster.Start(t, testcluster.Options{Shards: shards})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY)")
 	conn.Do("INSERT INTO t SELECT generate_series(1, 20)")
 	testcluster.Eventually(t, "a lease's span without a renewal", func() error {
-		if spent := spentOn(t, c, func() { time.Sleep(2 * time.Second) }); spent[renewals] > 0 {
-			return fmt.Errorf("%.0f renewals", spent[renewals])
+		began := time.Now()
+		spent := spentOn(t, c, func() { time.Sleep(2 * time.Second) })
+		// Each shard logs each move of the GC limits, and on a busy machine no window falls between two.
+		moves := math.Ceil(float64(time.Since(began)) / float64(gcPeriod))
+		if forLimits := spent[idleRenewals]; spent[renewals] > forLimits || forLimits > moves*shards {
+			return fmt.Errorf("%.0f renewals, of which %.0f passed on GC limits", spent[renewals], forLimits)
 		}
 		return nil
 	})
