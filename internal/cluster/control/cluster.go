@@ -49,6 +49,9 @@ func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, foun
 		case err != nil:
 			return err
 		case found:
+			if _, err := p.checkVersion(ctx); err != nil { // first, since another version's record may lack fields
+				return err
+			}
 			return p.cluster.admit(cfg, disk)
 		case disk.Cluster != 0:
 			return fmt.Errorf("directory %s belongs to a cluster that etcd knows nothing of", cfg.Dir)

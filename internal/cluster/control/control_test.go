@@ -87,6 +87,23 @@ func TestABinaryWithOtherUnicodeTablesIsRefused(t *testing.T) {
 	}
 }
 
+// A cluster of version 1 has no version in etcd, and no Unicode version in its record.
+func TestAClusterOfVersionOneIsRefusedAsTooOld(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	founder := etcd.Join(control.Config{})
+	record := string(must(founder.Get(t.Context(), "cluster")).Kvs[0].Value)
+	must(founder.Put(t.Context(), "cluster", strings.Replace(record, unicode.Version, "", 1)))
+	must(founder.Delete(t.Context(), "cluster-version"))
+	p, err := control.Join(t.Context(), control.Config{Dir: t.TempDir(), Address: "b:1", Etcd: []string{etcd.Address}, Mux: http.NewServeMux()})
+	if err == nil {
+		p.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "the cluster is too old") {
+		t.Errorf("joining ended in %v", err)
+	}
+}
+
 func TestWrongDirectoriesAreRefused(t *testing.T) {
 	t.Parallel()
 	ours, theirs, blank := controltest.Start(t), controltest.Start(t), controltest.Start(t)
