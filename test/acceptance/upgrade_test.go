@@ -4,15 +4,15 @@ package acceptance
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"io"
 	"os/exec"
-	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/tools/backup"
@@ -20,33 +20,22 @@ import (
 	"ledgerline/internal/tools/testcluster/traffic"
 )
 
-// The default is the commit "format: version 2 is final".
-var oldCommit = flag.String("upgrade-from", "5df3f061895d3ac186bc64ab83b5d57708ed8416", "the `commit` from which to upgrade")
-
-// buildOld builds the old commit from the repository's history, without touching the checkout.
-func buildOld(t *testing.T) (binary string) {
-	need(t, "git", "tar")
-	if exec.Command("git", "cat-file", "-e", *oldCommit+"^{commit}").Run() != nil {
-		t.Skipf("THE UPGRADE WAS NOT TESTED: this checkout's history lacks %s; run \"git fetch --unshallow\"", *oldCommit)
-	}
-	dir := t.TempDir()
-	archive, binary := filepath.Join(dir, "old.tar"), filepath.Join(dir, "old-ledgerline")
-	succeeds(t, "git", "-C", root, "archive", "-o", archive, *oldCommit)
-	succeeds(t, "tar", "-C", dir, "-xf", archive)
-	succeeds(t, "go", "build", "-C", dir, "-tags=faults,invariants", "-buildvcs=false", "-o", binary, "./cmd/ledgerline")
-	return binary
-}
-
+// The old binary is this one under the switch version.oldest. It then supports only the oldest version, and
+// cannot decode a later one. What an older binary really wrote is in test/format.
+//
 // One build is begun by the old binary, and stands paused in its backfill until the upgrade is over.
 // Others run throughout, unique ones too, so each mix of binaries builds and drops some.
 func TestAnUpgradeUnderTrafficFailsNothingOnTheOtherNodes(t *testing.T) {
 	t.Parallel()
 	const rows = 20_000
-	old := buildOld(t)
 	// With this switch no shard holds an election for half a minute. So requests fail if a node
 	// stops without transferring its leadership, but not because the machine is slow.
-	c := testcluster.Start(t, testcluster.Options{Binary: old, Nodes: 4, Shards: 8, Faults: []string{"replica.long-election-timeout"}})
+	const noElections = "replica.long-election-timeout"
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 8, Faults: []string{"version.oldest", noElections}})
 	setup := c.Node(1).Connect()
+	if version := setup.Int("SELECT max(cluster_version) FROM ledgerline.nodes"); version != int64(wire.Oldest) {
+		t.Fatalf("the cluster was founded with version %d", version)
+	}
 	traffic.Load(setup, rows)
 	setup.Do("CREATE INDEX from_before ON orders (buyer)")
 	load := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes})
@@ -72,7 +61,7 @@ func TestAnUpgradeUnderTrafficFailsNothingOnTheOtherNodes(t *testing.T) {
 		})
 		load.Excuse(n, func() {
 			n.Stop()
-			n.Argv[0] = testcluster.Binary(t)
+			n.Argv = slices.Concat([]string{must(exec.LookPath("env")), fault.Variable + "=" + noElections}, n.Argv)
 			n.Start()
 			n.AwaitReady()
 		})

@@ -27,8 +27,11 @@ type Range struct{ Oldest, Newest Version }
 
 // Supported returns this binary's range.
 func Supported() Range {
-	if fault.On("version.next") {
+	switch {
+	case fault.On("version.next"):
 		return Range{Oldest, Newest + 1}
+	case fault.On("version.oldest"):
+		return Range{Oldest, Oldest}
 	}
 	return Range{Oldest, Newest}
 }

@@ -106,7 +106,9 @@ func Append(dst []byte, m Message) []byte {
 }
 
 // Unmarshal fills m, which must be empty, from all of data.
-func Unmarshal(data []byte, m Message) error { return unmarshal(data, m, Newest) }
+func Unmarshal(data []byte, m Message) error {
+	return unmarshal(data, m, min(Newest, Supported().Newest))
+}
 
 func unmarshal(data []byte, m Message, newest Version) error {
 	if len(data) == 0 || Version(data[0]) < First {

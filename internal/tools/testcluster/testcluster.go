@@ -36,7 +36,6 @@ const (
 
 // Options describe a cluster.
 type Options struct {
-	Binary string   // by default, this checkout's
 	Nodes  int      // 3 by default
 	Shards int      // 4 by default
 	Flags  []string // added to each node's "ledgerline start"
@@ -68,7 +67,7 @@ func (c *Cluster) Beside(t testing.TB, options Options) *Cluster {
 func start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	supervised, err := supervisor.Open(supervisor.Options{
-		Binary: cmp.Or(options.Binary, Binary(t)),
+		Binary: Binary(t),
 		Dir:    t.TempDir(),
 		Nodes:  cmp.Or(options.Nodes, 3),
 		Shards: cmp.Or(options.Shards, 4),
