@@ -147,6 +147,7 @@ func TestALeaderForgetsWhatAWipedFollowerHad(t *testing.T) {
 func TestTwoEmptyDisksFormNoRecoveryQuorum(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
 	h.settle()
+	survivor := h.ledger(3, 0)
 	h.Shutdown(3)
 	h.write(0, 5, 8)
 	for _, node := range []base.NodeID{1, 2} {
@@ -161,7 +162,7 @@ func TestTwoEmptyDisksFormNoRecoveryQuorum(t *testing.T) {
 	// The operator accepts the loss, and the shard goes on from node 3's copy.
 	h.Stop(1)
 	h.mu.Lock()
-	clear(h.history)
+	h.history[0] = h.history[0][:survivor.count.Load()]
 	h.mu.Unlock()
 	h.TrustDisks = true
 	h.Start(1)
