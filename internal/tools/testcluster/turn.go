@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,11 +19,17 @@ const (
 	minClusters     = 3
 )
 
+// queue lets one test of this process look for a slot at a time, so that packages get equal shares. Otherwise
+// one whose tests run in sequence would wait behind hundreds of tests each time, until "go test" timed it out.
+var queue sync.Mutex
+
 // AwaitTurn waits until the machine has a free slot for another cluster, and holds the slot
 // until the test ends. Start calls it; so should a test that starts nodes in some other way. A
 // slot is a file lock, which is released even if the test process is killed.
 func AwaitTurn(t testing.TB) {
 	t.Helper()
+	queue.Lock()
+	defer queue.Unlock()
 	for {
 		for turn := range max(minClusters, runtime.NumCPU()/coresPerCluster) {
 			lock, err := lockShared(fmt.Sprintf("turn-%d.lock", turn), syscall.LOCK_EX|syscall.LOCK_NB)
