@@ -107,10 +107,20 @@ func (v *chain) joinAll() {
 
 // commitHead commits the head at a timestamp that lies ahead, and so above its dependents' own.
 func (v *chain) commitHead() base.Timestamp {
+	at := v.prepareHead()
+	v.commitHeadAt(at)
+	return at
+}
+
+// prepareHead prepares the head on its other shard, and returns a timestamp at which it can commit.
+func (v *chain) prepareHead() base.Timestamp {
 	v.head.mustPrepare(1, put(entryOf(100), "here"))
-	outcome := shard.PrepareResult{Status: shard.Committed, Time: v.now().Add(20 * time.Millisecond)}
+	return v.now().Add(20 * time.Millisecond)
+}
+
+func (v *chain) commitHeadAt(at base.Timestamp) {
+	outcome := shard.PrepareResult{Status: shard.Committed, Time: at}
 	v.head.gateway.announce(v.head.Participants, shard.Outcome{ID: v.head.ID, PrepareResult: outcome})
-	return outcome.Time
 }
 
 func (v *chain) abortHead() {
@@ -201,11 +211,12 @@ func TestRecoveryFindsACommitThatTheRowsShardHasDecided(t *testing.T) {
 	v := startChain(start(t), 2)
 	h := v.joinByHand(0, 1, 2)
 	h.mustPrepare(1, Write{Key: entryOf(100), Op: Delete})
-	ahead := v.now().Add(100 * time.Millisecond)
+	headAt := v.prepareHead()
+	ahead := headAt.Add(80 * time.Millisecond)
 	must(v.readAt(2, ahead, key(2, "any"))) // so that the next prepare has the highest timestamp
 	other := h.prepare(2, put(entryOf(101), "here"))
 	h.gateway.host.Resolve(v.Leader(0), []base.ShardID{0}, shard.Outcome{ID: h.ID, PrepareResult: other.PrepareResult})
-	v.commitHead()
+	v.commitHeadAt(headAt)
 	m := v.members[0]
 	<-m.done
 	if m.err != nil || m.at != other.Time {
