@@ -94,17 +94,12 @@ type copyLoader struct {
 func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 	s := l.session
 	l.batchRows = s.settings.CopyBatchRows
-	if l.batchRows > 0 && s.block.kind == explicit {
+	if l.batchRows > 0 && (s.block.kind == explicit || s.block.txn != nil) { // a batch would commit the earlier statements
 		s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "ledgerline.copy_batch_rows does not apply inside a transaction block"))
 		l.batchRows = 0
 	}
 	batched := l.batchRows > 0 && !s.block.readOnly
 	l.autocommit = autocommit || batched
-	if batched {
-		if err := s.block.commitEarly(ctx, l.portal, "COPY"); err != nil {
-			return Tag{}, err
-		}
-	}
 	var total int64
 	for !l.ended {
 		count, err := l.writeBatch(ctx)

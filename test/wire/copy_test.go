@@ -79,3 +79,12 @@ func TestCopyMessageByMessage(t *testing.T) {
 	c.exchange("CopyOutResponse CopyData CopyData CopyData CopyDone COPY_3 Ready(I)", query("COPY t TO STDOUT"))
 	c.exchange("CopyInResponse FATAL(08P01) Closed", query("COPY t FROM STDIN"), query("SELECT 1"))
 }
+
+func TestABatchedCopyCommitsNoEarlierStatement(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.exchange(created, query("CREATE TABLE t (k int PRIMARY KEY)"))
+	c.exchange("INSERT_0_1 SET Ready(I)", query("INSERT INTO t VALUES (1); SET ledgerline.copy_batch_rows = 1"))
+	c.exchange("DELETE_1 NOTICE CopyInResponse ERROR(23505) Ready(I)",
+		query("DELETE FROM t; COPY t FROM STDIN"), &pgproto3.CopyData{Data: []byte("5\n5\n")}, &pgproto3.CopyDone{})
+	c.exchange(`RowDescription Row["1"] SELECT_1 Ready(I)`, query("SELECT k FROM t"))
+}
