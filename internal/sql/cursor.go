@@ -69,20 +69,22 @@ func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareC
 	if err := s.portals.bind(statement.Portalname, target, p.args, nil); err != nil {
 		return err
 	}
-	if err := s.open(ctx, s.portals.get(statement.Portalname), c); err != nil {
+	opened := s.portals.get(statement.Portalname)
+	s.portals.started++
+	opened.sequence, opened.cursor = s.portals.started, c
+	if c.scroll {
+		c.kept = s.engine.workspace.NewKeptRows(target.Columns)
+	}
+	if err := s.open(ctx, opened); err != nil {
 		s.portals.close(statement.Portalname)
 		return err
 	}
 	return nil
 }
 
-// open starts a new portal as a cursor, and leaves it suspended before its first row.
-func (s *Session) open(ctx context.Context, p *Portal, c *cursor) error {
-	s.portals.started++
-	p.state, p.sequence, p.cursor = suspended, s.portals.started, c
-	if c.scroll {
-		c.kept = s.engine.workspace.NewKeptRows(p.Statement.Columns)
-	}
+// open starts a new portal, and leaves it suspended before its first row.
+func (s *Session) open(ctx context.Context, p *Portal) error {
+	p.state = suspended
 	ticket, err := s.block.admit(ctx, p.target.plan.Plan)
 	if err != nil {
 		return err

@@ -150,7 +150,60 @@ func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, fo
 		return err
 	}
 	s.block.enter()
-	return s.portals.bind(name, statement, args, formats)
+	if err := s.portals.bind(name, statement, args, formats); err != nil {
+		return err
+	}
+	s.portals.started++
+	p := s.portals.get(name)
+	p.sequence, p.needsSnapshot = s.portals.started, statement.Columns != nil
+	return nil
+}
+
+// openBound opens the queries that have been bound, except the one that is about to run. A query sees the
+// data as of its Bind, so this comes before any other statement runs, and before the client is answered.
+// Bind does not do it, because a query that is executed at once can be its own transaction, and be retried.
+func (s *Session) openBound(ctx context.Context, running *Portal) error {
+	if s.block.failed {
+		return nil // whatever ends the failure closes them
+	}
+	for _, p := range s.portals.named {
+		if p != running && p.needsSnapshot {
+			if err := s.openQuery(ctx, p); err != nil {
+				return err
+			}
+		}
+	}
+	if p := &s.portals.unnamed; p != running && p.needsSnapshot {
+		return s.openQuery(ctx, p)
+	}
+	return nil
+}
+
+// openQuery leaves a write or an EXPLAIN alone. As in PostgreSQL, those take their snapshot when they run.
+func (s *Session) openQuery(ctx context.Context, p *Portal) error {
+	defer s.large.release(p)
+	p.needsSnapshot = false
+	target, err := s.reload(ctx, p.target)
+	if err != nil {
+		return err
+	}
+	if planned := target.plan; planned == nil || planned.Command == "EXPLAIN" || planned.Writes != "" && planned.Writes != plan.LocksRows {
+		return nil
+	}
+	ctx, cancel := s.settings.WithStatementTimeout(ctx)
+	defer cancel()
+	p.target = target
+	s.block.statements++
+	if err = s.open(ctx, p); err != nil {
+		p.close()
+	}
+	return err
+}
+
+// Flush is called before the client is sent the answers so far, in the middle of a request.
+func (s *Session) Flush(ctx context.Context) (err error) {
+	defer s.finishCall(&err)
+	return s.openBound(ctx, nil)
 }
 
 // ChargeUnnamedPortal is called when a connection releases the memory of a Bind
@@ -180,6 +233,9 @@ func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, be
 	defer s.finishCall(&err)
 	if portal.cursor != nil {
 		return false, pgerr.Unsupported("an Execute message for a cursor").WithHint("Use FETCH.")
+	}
+	if err := s.openBound(ctx, portal); err != nil {
+		return false, err
 	}
 	target, err := s.reload(ctx, portal.target)
 	if err != nil {

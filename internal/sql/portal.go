@@ -36,10 +36,12 @@ type Portal struct {
 	args        []datum.Datum
 	needsHeader bool   // the client has yet to be told the columns
 	sent        bool   // the client has received part of the result, so a retry is impossible
-	sequence    uint64 // its place among the portals that the session has started, or 0
+	sequence    uint64 // its place among the portals that the session has bound or started
 	choice      choice
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
+
+	needsSnapshot bool // it has been bound, and may be a query: see Session.openBound
 
 	memory  *preparedMemory // set once it has been charged
 	charged int
@@ -61,7 +63,7 @@ func (p *Portal) close() {
 		if p.cursor != nil && p.cursor.kept != nil {
 			p.cursor.kept.Close()
 		}
-		p.state, p.cursor = closed, nil
+		p.state, p.cursor, p.needsSnapshot = closed, nil, false
 	}
 }
 

@@ -77,7 +77,7 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 		return tagOf(p.target.plan.Plan, 0), nil
 	}
 	s.portals.started++
-	p.state, p.sequence = finished, s.portals.started
+	p.state, p.sequence, p.needsSnapshot = finished, s.portals.started, false
 	if p.target.plan == nil && executed(p.target.query.tree) != nil {
 		if err := s.resolveExecute(ctx, p); err != nil {
 			return Tag{}, err

@@ -110,6 +110,9 @@ func (s *Session) ISOIntervals() bool { return s.settings.ISOIntervals }
 // Sync commits the implicit transaction, if there is one.
 func (s *Session) Sync(ctx context.Context) (err error) {
 	defer s.finishCall(&err)
+	if s.block.kind == explicit {
+		return s.openBound(ctx, nil)
+	}
 	return s.block.endImplicit(ctx)
 }
 

@@ -24,6 +24,9 @@ func (s *Session) Query(ctx context.Context, text string) (err error) {
 	defer s.large.release(&s.portals.unnamed)
 	defer s.finishCall(&err)
 	s.statements.close("")
+	if err := s.openBound(ctx, &s.portals.unnamed); err != nil {
+		return err
+	}
 	parts, err := syntax.Split(make([]syntax.Statement, 0, 1), text)
 	if err != nil {
 		return err

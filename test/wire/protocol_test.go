@@ -101,6 +101,42 @@ func TestACursorIsAPortal(t *testing.T) {
 	c.exchange("ERROR(34000) Ready(I)", query("FETCH c"))
 }
 
+func TestAPortalSeesTheRowsAsOfItsBind(t *testing.T) {
+	node := startNode(t)
+	c, other := connect(t, node), node.Connect()
+	other.Do("CREATE TABLE t (k int PRIMARY KEY)")
+	c.exchange("ParseComplete ParseComplete Ready(I)", parse("all", "SELECT k FROM t ORDER BY k"), parse("empty", "DELETE FROM t"), sync)
+	fill := func() { other.Do("DELETE FROM t; INSERT INTO t VALUES (1), (2)") }
+	const rows = `Row["1"] Row["2"] SELECT_2 `
+
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"} {
+		for _, portal := range []string{"", "p"} {
+			for answer, end := range map[string]message{"Ready(T)": sync, "": flush} {
+				fill()
+				c.exchange("BEGIN Ready(T) BindComplete "+answer, query("BEGIN ISOLATION LEVEL "+level), bind(portal, "all"), end)
+				other.Do("DELETE FROM t")
+				c.exchange(rows+"Ready(T) COMMIT Ready(I)", execute(portal, 0), sync, query("COMMIT"))
+			}
+		}
+	}
+
+	// The transaction's own later writes are hidden too, however they are sent.
+	fill()
+	c.exchange("BindComplete BindComplete DELETE_2 "+rows+"Ready(I)", bind("p", "all"), bind("", "empty"), execute("", 0), execute("p", 0), sync)
+	fill()
+	c.exchange("BEGIN Ready(T) BindComplete DELETE_2 Ready(T)", query("BEGIN"), bind("p", "all"), query("DELETE FROM t"))
+	c.exchange(rows+"Ready(T) ROLLBACK Ready(I)", execute("p", 0), sync, query("ROLLBACK"))
+
+	// A rollback to a savepoint closes the portals that were bound after it, and only those.
+	c.exchange("BEGIN Ready(T) BindComplete SAVEPOINT DELETE_2 Ready(T)", query("BEGIN"), bind("p", "all"), query("SAVEPOINT s; DELETE FROM t"))
+	c.exchange("BindComplete ERROR(26000) Ready(E) ROLLBACK Ready(T)", bind("q", "all"), bind("", "absent"), sync, query("ROLLBACK TO s"))
+	c.exchange(rows+"ERROR(34000) Ready(E) ROLLBACK Ready(I)", execute("p", 0), execute("q", 0), sync, query("ROLLBACK"))
+
+	// A write does nothing until it is executed.
+	c.exchange("BEGIN Ready(T) ParseComplete BindComplete Ready(T)", query("BEGIN"), parse("", "DELETE FROM t RETURNING k"), bind("p", ""), sync)
+	c.exchange("RowDescription "+rows+"COMMIT Ready(I)", query("SELECT k FROM t ORDER BY k; COMMIT"))
+}
+
 // cancelUntilAnswered repeats a cancel request, since one that arrives before
 // its statement is rightly ignored.
 func cancelUntilAnswered(t *testing.T, node *testcluster.Node, c *rawClient) (answer string) {

@@ -155,6 +155,12 @@ func (c *conn) handle(ctx context.Context, f frame) {
 	case typeFunctionCall:
 		c.finishRequest(c.session.Fail(pgerr.Unsupported("the function call protocol")))
 	case typeFlush:
+		if err := c.session.Flush(ctx); err != nil {
+			c.skipping = true
+			if !c.report(err) {
+				return
+			}
+		}
 		_ = c.flush()
 	case typeCopyData, typeCopyDone, typeCopyFail:
 		// These are left over from a COPY that has failed. A client may send
