@@ -26,7 +26,8 @@ type overlay struct {
 	index   *codec.Index
 	deriver *codec.Deriver
 	keys    *btreemap.BTreeMap[[]byte, struct{}]
-	seen    int // writes looked at so far
+	seen    int   // writes looked at so far
+	unfit   []int // the positions of those that the index cannot hold, in order
 }
 
 const (
@@ -49,14 +50,18 @@ func (t *bufferedTable) overlay(index *codec.Index) *overlay {
 
 // catchUp adds the keys of the writes that an overlay has not seen.
 func (b *buffer) catchUp(t *bufferedTable, o *overlay) error {
+	kept, _ := slices.BinarySearch(o.unfit, o.seen) // the others have been undone or rewritten
+	o.unfit = o.unfit[:kept]
 	for ; o.seen < b.writes.len; o.seen++ {
 		w := b.writes.at(o.seen)
 		if w.table != t {
 			continue
 		}
 		e, ok, err := o.entry(b.env, w)
-		if err != nil && (!w.superseded || expr.Interrupted(err)) {
+		if expr.Interrupted(err) {
 			return err
+		} else if err != nil {
+			o.unfit = append(o.unfit, o.seen)
 		}
 		if !ok || o.keys.Has(e.Key) {
 			continue
@@ -84,6 +89,14 @@ func (b *buffer) appendEntries(dst []txn.Entry, t *bufferedTable, index *codec.I
 	o := t.overlay(index)
 	if err := b.catchUp(t, o); err != nil {
 		return nil, err
+	}
+	// A row that has no key here would be missed, so it fails each reader that sees that version of it.
+	for _, position := range o.unfit {
+		if w := b.writes.at(position); b.lookup(t, w.key, n) == position {
+			if _, _, err := o.entry(b.env, w); err != nil {
+				return nil, err
+			}
+		}
 	}
 	stop := btreemap.Max[[]byte]()
 	if end != nil {

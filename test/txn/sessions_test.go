@@ -344,3 +344,37 @@ func TestAnOldSnapshotFindsANewTableEmptyAndOutlivesIndexChanges(t *testing.T) {
 	}
 	conns[0].Do("update items set n = 2; commit")
 }
+
+func TestOwnRowsAreTheSameThroughAnIndex(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Nodes[0]
+	conn, other := node.Connect(), node.Connect()
+	conn.Do("set enable_seqscan = off")
+
+	// The snapshot keeps a row that has been deleted, so one unique value has two rows.
+	other.Do("create table listings (id int primary key, slug text unique, price int); insert into listings values (1, 'lamp', 10)")
+	conn.Do("begin isolation level repeatable read; select count(*) from listings")
+	other.Do("delete from listings")
+	conn.Do("insert into listings values (2, 'lamp', 20)")
+	for query, want := range map[string]string{
+		"select max(price) from listings where slug = 'lamp'":                  "20",
+		"select price from listings where slug = 'lamp' order by price desc":   "20 10",
+		"select id from listings where slug = 'lamp' order by id desc limit 1": "2",
+	} {
+		if got := strings.Join(conn.Rows(query), " "); got != want {
+			t.Errorf("%s: got %s, want %s", query, got, want)
+		}
+	}
+	conn.Do("commit")
+
+	// A version that a new index cannot hold fails whoever sees it, and nobody else.
+	const query = "select id from notes where s > 'b'"
+	other.Do("create table notes (id int primary key, s text)")
+	conn.Do("begin; insert into notes values (1, repeat('x', 5000)); savepoint long; update notes set s = 'c'")
+	other.Do("create index on notes (s)")
+	if got := conn.Int(query); got != 1 {
+		t.Errorf("got the row %d", got)
+	}
+	conn.Do("rollback to long")
+	conn.Fails(pgerr.ProgramLimitExceeded, query)
+}

@@ -30,7 +30,7 @@ type path struct {
 	predicate []*expr.Expr // of a partial index
 	sorted    bool         // it needs no sort
 	covering  bool         // it needs no lookups
-	single    bool         // it finds one row at most
+	single    bool         // it reads one primary key or one unique value
 
 	flow
 	Estimate
@@ -176,7 +176,8 @@ func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d requirem
 	path := path{scan: scan, predicate: predicate.Conjuncts()}
 	path.single = index.Unique && len(arms) == 1 && len(arms[0].equal) >= len(index.Keys)
 	path.covering = index.Primary || !d.whole && !scan.Whole && covers(t, index, append(scan.Filter.Columns(), d.columns...))
-	path.sorted = path.single || len(d.order) == 0
+	// A unique value can have two rows: one at the snapshot that another has since deleted, and the transaction's own.
+	path.sorted = path.single && index.Primary || len(d.order) == 0
 	if !path.sorted {
 		scan.Ordered, scan.Reverse = ordering(t, keys, d)
 		path.sorted = scan.Ordered
