@@ -53,11 +53,19 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc)
 	if err := s.block.checkWritable(c.command); err != nil {
 		return "", err
 	}
+	// A commit would end the block's snapshot, and a later read at that snapshot would miss what it had committed.
+	keepsSnapshot := s.block.txn != nil && s.block.txn.KeepsSnapshot()
+	if keepsSnapshot && !s.block.txn.HasOnlyRead() {
+		return "", pgerr.New(pgerr.ActiveTransaction, "this %s cannot run inside a %s transaction that has written or locked anything", c.command, strings.ToUpper(s.block.isolation)).
+			WithHint("Commit first, or use READ COMMITTED.")
+	}
 	if s.block.kind == explicit || s.block.txn != nil {
 		s.notices.warn(pgerr.New(pgerr.Warning, "%s is not transactional: the transaction so far is committed first, and ROLLBACK will undo neither", c.command))
 	}
-	if err := s.block.commitEarly(ctx, p, c.command); err != nil {
-		return "", err
+	if !keepsSnapshot {
+		if err := s.block.commitEarly(ctx, p, c.command); err != nil {
+			return "", err
+		}
 	}
 	changed, err := c.run(ctx, func(id change.JobID) error {
 		// ledgerline.detach may have changed since the client was told whether to expect a row.

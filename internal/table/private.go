@@ -118,7 +118,7 @@ func (db *DB) IsEmpty(ctx context.Context, table *catalog.Table) (bool, error) {
 // IsEmpty is DB.IsEmpty, and also looks at the transaction's snapshot, if it keeps to one.
 func (t *Txn) IsEmpty(ctx context.Context, table *catalog.Table) (bool, error) {
 	empty, err := t.db.isEmptyAt(ctx, table, 0)
-	if !empty || t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
+	if !empty || !t.KeepsSnapshot() {
 		return empty, err
 	}
 	return t.db.isEmptyAt(ctx, table, t.snapshot)

@@ -131,6 +131,16 @@ func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {
 	return t.kv
 }
 
+// KeepsSnapshot reports whether the transaction has a snapshot at which all its statements must read.
+func (t *Txn) KeepsSnapshot() bool {
+	return t.snapshot != 0 && (t.isolation != txn.ReadCommitted || t.imported)
+}
+
+// HasOnlyRead reports whether the transaction has nothing to commit, and no lock.
+func (t *Txn) HasOnlyRead() bool {
+	return !t.WroteSince(Savepoint{}) && (t.kv == nil || !t.kv.MayHoldLocks())
+}
+
 // EndReads says that no statement so far will read again. Under READ COMMITTED the
 // transaction then does not hold back garbage collection, however long it stays open.
 func (t *Txn) EndReads() {

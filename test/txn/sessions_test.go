@@ -378,3 +378,26 @@ func TestOwnRowsAreTheSameThroughAnIndex(t *testing.T) {
 	conn.Do("rollback to long")
 	conn.Fails(pgerr.ProgramLimitExceeded, query)
 }
+
+func TestAJobDoesNotReplaceTheSnapshotOfItsBlock(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Nodes[0]
+	conn, other := node.Connect(), node.Connect()
+	other.Do("create table items (id int primary key, n int); insert into items values (1, 0)")
+	for _, level := range []string{"repeatable read", "serializable"} {
+		conn.Do("begin isolation level " + level)
+		before := conn.Int("select n from items")
+		other.Do("update items set n = n + 1")
+		conn.Do("create index on items (n)")
+		if after := conn.Int("select n from items where n >= 0"); after != before {
+			t.Errorf("%s: it read %d, and then %d", level, before, after)
+		}
+		conn.Do("commit")
+
+		for _, work := range []string{"delete from items", "savepoint s; select * from items for update; rollback to s"} {
+			conn.Do("begin isolation level " + level + "; " + work)
+			conn.Fails(pgerr.ActiveTransaction, "alter table items add c serial")
+			conn.Do("rollback")
+		}
+	}
+}

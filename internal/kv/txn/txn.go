@@ -206,6 +206,9 @@ type Txn struct {
 // Begin starts a transaction, which costs nothing until it is used.
 func (db *DB) Begin(isolation Isolation) *Txn { return &Txn{db: db, isolation: isolation} }
 
+// MayHoldLocks reports whether the transaction has asked for a lock.
+func (t *Txn) MayHoldLocks() bool { return len(t.locksOn) > 0 }
+
 // identify gives the transaction its ID, if it has none.
 func (t *Txn) identify() (err error) {
 	if t.id == (shard.ID{}) {
