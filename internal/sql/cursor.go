@@ -93,7 +93,7 @@ func (s *Session) open(ctx context.Context, p *Portal) error {
 	if err := s.start(ctx, p, false, time.Now()); err != nil {
 		return err
 	}
-	return s.portals.charge(p)
+	return s.portals.suspend(p)
 }
 
 // cursor returns the portal of an open cursor.
@@ -132,6 +132,9 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	}
 	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
 		return tag, pgerr.ErrResultChanged
+	}
+	if err := s.requireLease(ctx); err != nil {
+		return tag, err
 	}
 	tag = Tag{Command: "MOVE", Counted: true}
 	var send func([]datum.Datum) error

@@ -41,7 +41,8 @@ type Portal struct {
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
 
-	needsSnapshot bool // it has been bound, and may be a query: see Session.openBound
+	needsSnapshot   bool   // it has been bound, and may be a query: see Session.openBound
+	releaseSnapshot func() // set once its execution has been suspended
 
 	memory  *preparedMemory // set once it has been charged
 	charged int
@@ -72,6 +73,10 @@ func (p *Portal) endRun() {
 	p.learn()
 	p.run.Close()
 	p.choice = choice{}
+	if p.releaseSnapshot != nil {
+		p.releaseSnapshot()
+		p.releaseSnapshot = nil
+	}
 }
 
 func (p *Portal) uncharge() {
@@ -164,6 +169,14 @@ func (set *portalSet) charge(p *Portal) error {
 	}
 	p.memory, p.charged = set.memory, bytes
 	return nil
+}
+
+// suspend readies a running portal to wait while other statements run.
+func (set *portalSet) suspend(p *Portal) error {
+	if p.releaseSnapshot == nil {
+		p.releaseSnapshot = p.run.Statement.KeepSnapshot()
+	}
+	return set.charge(p)
 }
 
 // get returns a portal, which may be closed, or nil.

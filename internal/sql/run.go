@@ -43,7 +43,7 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 
 	tag, err := s.dispatch(ctx, p, maxRows, last)
 	if err == nil && p.state == suspended {
-		err = s.portals.charge(p)
+		err = s.portals.suspend(p)
 	}
 	if err != nil {
 		p.close()
@@ -69,6 +69,9 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last bool) (Tag, error) {
 	switch p.state {
 	case suspended:
+		if err := s.requireLease(ctx); err != nil {
+			return Tag{}, err
+		}
 		return s.sendRows(ctx, p, maxRows)
 	case finished:
 		if p.target.plan == nil || p.target.Columns == nil {
@@ -104,6 +107,15 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 		return (&copyLoader{session: s, portal: p}).run(ctx, autocommit)
 	}
 	return s.runPlanned(ctx, p, maxRows, autocommit)
+}
+
+// requireLease comes before a portal goes on. Reads from the shards check the lease, but its rows may all be in memory.
+func (s *Session) requireLease(ctx context.Context) error {
+	hold, err := s.engine.Leases.Hold(ctx)
+	if err == nil {
+		hold.Release()
+	}
+	return err
 }
 
 // runPlanned runs a query or a write. A write is run to its end, and committed

@@ -258,6 +258,14 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	return s, t.followRewrites(ctx, s.schema)
 }
 
+// KeepSnapshot holds garbage collection back for the statement until release is called. The transaction
+// itself does so only for the statement that has read last.
+func (s *Statement) KeepSnapshot() (release func()) {
+	holder := s.txn.db.txns.Begin(txn.ReadCommitted)
+	holder.SetSnapshot(s.snapshot)
+	return holder.Rollback
+}
+
 // reads returns what the statement reads through.
 func (s *Statement) reads() *txn.Txn {
 	if s.reader != nil {

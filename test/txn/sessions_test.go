@@ -401,3 +401,35 @@ func TestAJobDoesNotReplaceTheSnapshotOfItsBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestACursorKeepsItsSnapshotAndNeedsALease(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}}).Nodes[0]
+	conn, other := node.Connect(), node.Connect()
+	other.Do("create table items (id int primary key, n int); insert into items values (1, 1)")
+	older := other.Text("select pg_export_snapshot()")
+	conn.Do("begin; declare c cursor for select n from items")
+	testcluster.Eventually(t, "the safe point to reach the cursor's snapshot", func() error {
+		conn.Do("update items set n = n + 1") // under a newer snapshot
+		defer other.Do("rollback")
+		err := other.Try(fmt.Sprintf("begin isolation level repeatable read; set transaction snapshot '%s'", older))
+		if testcluster.Code(err) != pgerr.SnapshotTooOld {
+			return fmt.Errorf("an older one gives %v", err)
+		}
+		return nil
+	})
+	if n := conn.Int("fetch c"); n != 1 {
+		t.Errorf("the cursor gave %d", n)
+	}
+
+	conn.Do("declare held cursor with hold for select n from items; commit")
+	node.SetFault("cut-etcd", true)
+	testcluster.Eventually(t, "the lease to end", func() error {
+		if err := other.Try("select 1"); testcluster.Code(err) != pgerr.CannotConnectNow {
+			return fmt.Errorf("a statement gives %v", err)
+		}
+		return nil
+	})
+	conn.Fails(pgerr.CannotConnectNow, "fetch held")
+	node.SetFault("cut-etcd", false)
+}
