@@ -46,6 +46,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc)
 		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
 		cluster: s.engine.Cluster, alter: alter,
 	}
+	c.confirmSkip = func(ctx context.Context) error { return s.confirmSkip(ctx, q.tree) }
 	defer c.env.Memory.Close()
 	if err := c.plan(q.tree); err != nil {
 		return "", err

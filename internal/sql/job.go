@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,6 +31,8 @@ type schemaChange struct {
 	command string
 	submits []submitFunc
 	skipOn  pgerr.Code // the error that IF EXISTS or IF NOT EXISTS turns into a notice
+
+	confirmSkip func(context.Context) error // comes before that notice
 }
 
 // run runs the jobs, and calls report for each that has finished or been detached.
@@ -39,6 +42,8 @@ func (c *schemaChange) run(ctx context.Context, report func(change.JobID) error)
 		id, err := c.runJob(ctx, submit)
 		if err == nil {
 			err = report(id)
+		} else if pgerr.Is(err, c.skipOn) {
+			err = cmp.Or(c.confirmSkip(ctx), err)
 		}
 		switch {
 		case err == nil:

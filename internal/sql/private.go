@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,41 @@ import (
 // maxStatementText is how much of a transaction's DDL is kept, for ledgerline.jobs.
 const maxStatementText = 2048
 
+// errSkippedTooSoon says that the reason for which a statement would do nothing may not last.
+var errSkippedTooSoon = errors.New("sql: the statement must run again")
+
 // runDDL runs a DDL statement. alone says that it is its whole transaction.
 func (s *Session) runDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
+	for {
+		if command, err = s.tryDDL(ctx, p, alone); !errors.Is(err, errSkippedTooSoon) {
+			return command, err
+		}
+	}
+}
+
+// confirmSkip comes before IF EXISTS or IF NOT EXISTS reports success for doing nothing. Another's change
+// may be what left nothing to do, and the client relies on that as it would on its own: complete, and on every node.
+func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
+	if err := s.planner.awaitNewest(ctx); err != nil {
+		return err
+	}
+	schema, err := s.planner.schema(ctx)
+	if err != nil {
+		return err
+	}
+	switch name := tree.GetIndexStmt().GetIdxname(); {
+	case name == "":
+	case !schema.Has(name):
+		return errSkippedTooSoon
+	case schema.IsProvisional(name) && s.settings.Detach:
+		return catalog.InUse("index %q is being built or dropped", name)
+	case schema.IsProvisional(name):
+		return cmp.Or(s.engine.Leases.AwaitVersion(ctx, schema.Version+1), errSkippedTooSoon)
+	}
+	return s.engine.Leases.AwaitEverywhere(ctx, schema.Version)
+}
+
+func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
 	tree := p.target.query.tree
 	if s.engine.Plane.Version() < wire.V3 || tree.GetReindexStmt() != nil || alone && isRoleChange(tree) || (alone || s.settings.Detach) && isIndexJob(tree, s.settings.Detach) {
 		return s.changeSchema(ctx, p, nil)
@@ -51,6 +85,8 @@ func (s *Session) runDDL(ctx context.Context, p *Portal, alone bool) (command st
 			s.block.rollbackWrites()
 			backOff(ctx, attempt)
 			err = s.planner.awaitNewest(ctx)
+		case errors.Is(err, errSkippedTooSoon):
+			return "", err
 		default:
 			statement.sendNotices()
 			return command, err
@@ -134,7 +170,12 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		return s.changeSchema(ctx, s.portal, s.alterByJob)
 	case err != nil:
 		return "", err
-	case s.portal.Statement.Columns != nil: // with ledgerline.detach, but there is no job to name
+	case !c.Edit.Changed() && len(s.held) > 0:
+		if err := s.confirmSkip(ctx, q.tree); err != nil {
+			return "", err
+		}
+	}
+	if s.portal.Statement.Columns != nil { // with ledgerline.detach, but there is no job to name
 		if err := s.portal.sendHeader(s.client); err != nil {
 			return "", err
 		}

@@ -192,3 +192,47 @@ func TestAChangeToSeveralObjectsDoesNotStopHalfWay(t *testing.T) {
 	f.must(<-dropped)
 	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(0))
 }
+
+func TestIfNotExistsWaitsForWhatItFinds(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 2})
+	const create = "CREATE UNIQUE INDEX IF NOT EXISTS by_code ON orders (code)"
+	impatient := f.bystander.Connect()
+	wantWait := func(statement string) {
+		t.Helper()
+		impatient.Do("SET statement_timeout = 300")
+		impatient.Fails(pgerr.QueryCanceled, statement)
+	}
+	const listed = "SELECT count(*) FROM pg_indexes WHERE indexname = 'by_code'"
+
+	// The first build is cancelled, so the statement that has waited for it builds the index.
+	built := f.hold("change.built")
+	id := f.detach(f.bystander, create)
+	built.AwaitHeld()
+	wantWait(create)
+	wantWait("SELECT 1; " + create)
+	second := f.victim.Connect().Go(create)
+	f.admin.Do("SELECT ledgerline.cancel_job($1)", id)
+	built.Release()
+	f.must(<-second)
+	f.want("indexes after a cancelled build", f.admin.Int(listed), int64(1))
+
+	dropping := f.hold("change.down.delete-only")
+	f.detach(f.bystander, "DROP INDEX by_code")
+	dropping.AwaitHeld()
+	wantWait(create)
+	dropping.Release()
+	f.admin.Do(create)
+	f.want("indexes after a drop", f.admin.Int(listed), int64(1))
+
+	// A commit holds the victim's old version, so the table is not yet everywhere.
+	stale, before := f.victim.Point("table.commit"), version(f.bystander)
+	stale.HoldNext()
+	written := f.victim.Connect().Go(insert, free, free)
+	stale.AwaitHeld()
+	created := f.owner.Connect().Go("CREATE TABLE late ()")
+	f.awaitVersion(f.bystander, before+1)
+	wantWait("CREATE TABLE IF NOT EXISTS late ()")
+	stale.Release()
+	f.must(<-written)
+	f.must(<-created)
+}

@@ -87,3 +87,17 @@ func (s *Schema) CheckFree(names ...string) error {
 	}
 	return nil
 }
+
+// IsProvisional reports whether a name belongs to something that a job is still adding, or is dropping.
+func (s *Schema) IsProvisional(name string) bool {
+	if _, ix := s.Index(name); ix != nil {
+		return !ix.State.Reads()
+	}
+	t := s.byName[name]
+	if t == nil || t.Alteration == nil {
+		return false
+	}
+	t = t.Clone()
+	t.Alteration = nil
+	return !slices.Contains(t.Names(), name)
+}

@@ -44,6 +44,19 @@ func (h *Holder) OldestSnapshot(ctx context.Context) (base.Timestamp, error) {
 	return slices.MinFunc(records, func(a, b Record) int { return cmp.Compare(a.OldestSnapshot, b.OldestSnapshot) }).OldestSnapshot, nil
 }
 
+// AwaitEverywhere waits until no node has a lease below a published version. It polls, so the publisher uses a Tracker instead.
+func (h *Holder) AwaitEverywhere(ctx context.Context, version uint64) error {
+	for {
+		records, now, err := h.read(ctx, versionPrefix(version))
+		if err != nil || !slices.ContainsFunc(records, func(r Record) bool { return r.Delays(version, now) }) {
+			return err
+		}
+		if !async.Sleep(ctx, gapPoll+pausePerRecord*time.Duration(len(records))) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
 // read returns the leases with keys below end, and a time from before it read
 // them. A lease that had expired by then had not been renewed either.
 func (h *Holder) read(ctx context.Context, end string) ([]Record, clock.Interval, error) {
