@@ -196,3 +196,15 @@ func TestVerificationSeesLiveWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEntryCanBeAsLargeAsARow(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Nodes[0].Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, kind int, body text)")
+	conn.Do("INSERT INTO t SELECT n, 1, repeat('s', 100) FROM generate_series(1, 20) n")
+	conn.Do("INSERT INTO t VALUES (1000, 1, repeat('x', 8 * 1024 * 1024 - 1000))")
+	conn.Do("CREATE INDEX covering ON t (kind) INCLUDE (body)")
+	if got := conn.Text("SELECT * FROM ledgerline.check_index('covering')"); got != "21|0|0" {
+		t.Errorf("the check gives %s", got)
+	}
+}

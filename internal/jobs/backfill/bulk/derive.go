@@ -128,11 +128,16 @@ func (s *servedSession) deriveFor(target int, key, row []byte) error {
 	return s.yield()
 }
 
+// uncompressed is the first byte of a block that is too large to compress. That of any other is 0.
+const uncompressed = 1
+
 // finishBlock compresses a block, and adds it to the next report.
 func (s *servedSession) finishBlock(target int, destination base.ShardID) (err error) {
 	d, block := s.derivation, &s.derivation.filling[target][destination]
 	d.compressed = d.compressed[:s.blockBytes]
-	if d.compressed, err = minlz.AppendEncoded(d.compressed, *block, minlz.LevelFastest); err != nil {
+	if len(*block) > minlz.MaxBlockSize { // one entry can be that large
+		d.compressed = append(append(d.compressed, uncompressed), *block...)
+	} else if d.compressed, err = minlz.AppendEncoded(d.compressed, *block, minlz.LevelFastest); err != nil {
 		return err
 	}
 	s.progress.Blocks = append(s.progress.Blocks, Block{Target: target, Destination: destination, Data: d.compressed[s.blockBytes:]})

@@ -63,7 +63,9 @@ func (s *servedSession) closeSort() {
 func (s *servedSession) add(blocks [][]byte) (err error) {
 	own := s.sorting
 	for _, block := range blocks {
-		if own.unpacked, err = minlz.Decode(own.unpacked[:cap(own.unpacked)], block); err != nil {
+		if len(block) > 0 && block[0] == uncompressed {
+			own.unpacked = append(own.unpacked[:0], block[1:]...)
+		} else if own.unpacked, err = minlz.Decode(own.unpacked[:cap(own.unpacked)], block); err != nil {
 			return err
 		}
 		entries, err := own.sorter.AddBlock(own.unpacked)
