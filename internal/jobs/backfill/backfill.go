@@ -132,7 +132,7 @@ func Open(config Config) (*Service, error) {
 	parallel := min(max(forTasks/minTaskMemory, 1), machine.Current().Cores())
 	s := &Service{
 		config:      config,
-		space:       spool.NewSpace(config.Dir, forSpool),
+		space:       spool.NewJobSpace(config.Dir, forSpool),
 		taskMemory:  min(forTasks/parallel, maxTaskMemory),
 		scanSlots:   newSlots(parallel),
 		sortSlots:   newSlots(parallel),

@@ -127,7 +127,7 @@ func (s *Service) receiveCopy(ctx context.Context, p *pipe) error {
 
 // receiveFile writes a series to a file, and syncs it as it goes.
 func (s *Service) receiveFile(p *pipe, path string, fullPace bool) error {
-	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := disk.JobFS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

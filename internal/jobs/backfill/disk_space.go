@@ -12,13 +12,9 @@ import (
 	"ledgerline/internal/storage/disk"
 )
 
-const (
-	// diskSpaceFactor allows each replica twice the size of its index. The second half is for
-	// entries in transit, and later for the compaction that rewrites the files.
-	diskSpaceFactor = 2
-	// reserveBytes of disk stay free for the log, however large the index.
-	reserveBytes = 64 << 20
-)
+// diskSpaceFactor allows each replica twice the size of its index. The second half is for
+// entries in transit, and later for the compaction that rewrites the files.
+const diskSpaceFactor = 2
 
 // A diskSpaceRequest fails unless the node has enough free disk space for its part of an index.
 type diskSpaceRequest struct{ IndexBytes int64 }
@@ -41,7 +37,7 @@ func (s *Service) handleDiskSpace(_ context.Context, request *diskSpaceRequest) 
 		return nil, err
 	}
 	if fault.On("backfill.small-disk") {
-		usage.AvailBytes = reserveBytes
+		usage.AvailBytes = 0
 	}
 	placement, self := s.config.Placement, s.config.Transport.Self()
 	layout, share := placement.Layout(), 0.0
@@ -50,9 +46,9 @@ func (s *Service) handleDiskSpace(_ context.Context, request *diskSpaceRequest) 
 			share += layout.Range(shard).Share()
 		}
 	}
-	if need := uint64(diskSpaceFactor*float64(request.IndexBytes)*share + reserveBytes); usage.AvailBytes < need {
+	if need := uint64(diskSpaceFactor * float64(request.IndexBytes) * share); disk.Spare(usage) <= need {
 		return nil, pgerr.New(pgerr.DiskFull, "not enough disk space to build the index").
-			WithDetail("Node %d needs about %s, and has %s free.", self, humanize.IBytes(need), humanize.IBytes(usage.AvailBytes))
+			WithDetail("Node %d needs about %s, and has %s free beyond its reserve.", self, humanize.IBytes(need), humanize.IBytes(disk.Spare(usage)))
 	}
 	return &wire.Empty{}, nil
 }

@@ -43,7 +43,7 @@ const (
 	foundingTimeout, sealedTimeout = 30 * time.Second, 5 * time.Second
 
 	// A node needs diskSpaceFactor times the parent's size free, for the children and their compactions.
-	diskSpaceFactor, reserveBytes = 2, 64 << 20
+	diskSpaceFactor = 2
 )
 
 var (
@@ -122,9 +122,9 @@ func (d *driver) checkDiskSpace() error {
 		return err
 	}
 	usage, err := disk.FS.GetDiskUsage(d.Dir)
-	if need := diskSpaceFactor*size + reserveBytes; err == nil && usage.AvailBytes < need {
+	if need := diskSpaceFactor * size; err == nil && disk.Spare(usage) <= need {
 		return failure{pgerr.New(pgerr.DiskFull, "not enough disk space to split shard %d", d.Parent).
-			WithDetail("Node %d needs about %s, and has %s free.", d.Txns.Self(), humanize.IBytes(need), humanize.IBytes(usage.AvailBytes))}
+			WithDetail("Node %d needs about %s, and has %s free beyond its reserve.", d.Txns.Self(), humanize.IBytes(need), humanize.IBytes(disk.Spare(usage)))}
 	}
 	return err
 }

@@ -29,5 +29,39 @@ var FS = func() vfs.FS {
 	return vfs.Default
 }()
 
+// JobFS is FS for the files of an index build. It counts as full once nothing is Spare, so that
+// the build fails before the shards refuse anybody's writes.
+var JobFS vfs.FS = jobFS{FS}
+
+type jobFS struct{ vfs.FS }
+
+func (fs jobFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &jobFile{File: file, fs: fs.FS, dir: fs.PathDir(name)}, nil
+}
+
+type jobFile struct {
+	vfs.File
+	fs      vfs.FS
+	dir     string
+	allowed int // bytes that it may write before it asks the file system again
+}
+
+func (f *jobFile) Write(data []byte) (int, error) {
+	const step = 256 << 10
+	if len(data) > f.allowed {
+		f.allowed = max(len(data), step)
+		if usage, err := f.fs.GetDiskUsage(f.dir); err == nil && Spare(usage) < uint64(f.allowed) {
+			f.allowed = 0
+			return 0, syscall.ENOSPC
+		}
+	}
+	f.allowed -= len(data)
+	return f.File.Write(data)
+}
+
 // IsFull reports whether an error is for lack of space.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

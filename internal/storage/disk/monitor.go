@@ -61,6 +61,12 @@ func (w *Monitor) Full() bool {
 
 func reserveOf(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/4, maxReserve) }
 
+// Spare returns how much a job may write to a disk. It leaves the reserve, and a margin for the writes that go on meanwhile.
+func Spare(usage vfs.DiskUsage) uint64 {
+	kept := reserveOf(usage) + reserveOf(usage)/8
+	return max(usage.AvailBytes, kept) - kept
+}
+
 // hasSpaceAgain asks for a little over the reserve, to keep the state from flapping.
 func hasSpaceAgain(usage vfs.DiskUsage) bool {
 	reserve := reserveOf(usage)

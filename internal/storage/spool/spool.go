@@ -51,6 +51,7 @@ func Held() int64 { return heldBytes.Get().Load() }
 
 // A Space is a directory and a memory budget that spools share.
 type Space struct {
+	fs      vfs.FS
 	dir     string
 	memory  *quota.Quota
 	files   atomic.Int64 // made so far, to name the next
@@ -60,7 +61,12 @@ type Space struct {
 // NewSpace returns a space that keeps up to memory bytes off the disk. It
 // makes dir when it first needs it.
 func NewSpace(dir string, memory int64) *Space {
-	return &Space{dir: dir, memory: quota.New(memory)}
+	return &Space{fs: disk.FS, dir: dir, memory: quota.New(memory)}
+}
+
+// NewJobSpace is NewSpace on disk.JobFS.
+func NewJobSpace(dir string, memory int64) *Space {
+	return &Space{fs: disk.JobFS, dir: dir, memory: quota.New(memory)}
 }
 
 // Spilled returns how many bytes the space has written to disk, in all.
@@ -73,8 +79,8 @@ func (s *Space) createFile() (vfs.File, error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
-	path := disk.FS.PathJoin(s.dir, fmt.Sprintf("spool-%p-%d", s, s.files.Add(1)))
-	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
+	path := s.fs.PathJoin(s.dir, fmt.Sprintf("spool-%p-%d", s, s.files.Add(1)))
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ type server struct {
 }
 
 func newServer(limits Limits, exprMemory *quota.Quota) *server {
-	return &server{limits: limits, exprMemory: exprMemory, space: spool.NewSpace(limits.Dir, limits.SpoolMemory)}
+	return &server{limits: limits, exprMemory: exprMemory, space: spool.NewJobSpace(limits.Dir, limits.SpoolMemory)}
 }
 
 // A servedSession is the server's side of a Session.

@@ -126,7 +126,7 @@ func (s *servedSession) writeFile(path string, entries *distinct) error {
 	if fault.On("backfill.late-timestamp") {
 		at += base.Timestamp(s.JobAge)
 	}
-	file, err := store.CreateTable(disk.FS, path)
+	file, err := store.CreateTable(disk.JobFS, path)
 	if err != nil {
 		return err
 	}
