@@ -197,9 +197,9 @@ func TestIfNotExistsWaitsForWhatItFinds(t *testing.T) {
 	f := start(t, testcluster.Options{Shards: 2})
 	const create = "CREATE UNIQUE INDEX IF NOT EXISTS by_code ON orders (code)"
 	impatient := f.bystander.Connect()
+	impatient.Do("SET statement_timeout = 300")
 	wantWait := func(statement string) {
 		t.Helper()
-		impatient.Do("SET statement_timeout = 300")
 		impatient.Fails(pgerr.QueryCanceled, statement)
 	}
 	const listed = "SELECT count(*) FROM pg_indexes WHERE indexname = 'by_code'"
@@ -231,7 +231,11 @@ func TestIfNotExistsWaitsForWhatItFinds(t *testing.T) {
 	stale.AwaitHeld()
 	created := f.owner.Connect().Go("CREATE TABLE late ()")
 	f.awaitVersion(f.bystander, before+1)
-	wantWait("CREATE TABLE IF NOT EXISTS late ()")
+	if err := impatient.Try("CREATE TABLE IF NOT EXISTS late ()"); err != nil {
+		f.want("the error", testcluster.Code(err), pgerr.QueryCanceled)
+	} else { // the old lease may have run out
+		f.want("leases without the table", f.admin.Int("SELECT count(*) FROM ledgerline.nodes WHERE schema_version <= $1", before), int64(0))
+	}
 	stale.Release()
 	f.must(<-written)
 	f.must(<-created)
