@@ -12,10 +12,18 @@ import (
 )
 
 // noticesOf runs a statement on a connection of its own, and returns the notices and warnings that it gave.
-func noticesOf(t *testing.T, dsn, sql string) (notices []string) {
-	config, err := pgconn.ParseConfig(dsn)
+func noticesOf(t *testing.T, dsn, sql string) []string {
+	notices, err := tryNotices(t, dsn, sql)
 	if err != nil {
 		t.Fatal(err)
+	}
+	return notices
+}
+
+func tryNotices(t *testing.T, dsn, sql string) (notices []string, err error) {
+	config, err := pgconn.ParseConfig(dsn)
+	if err != nil {
+		return nil, err
 	}
 	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) {
 		notices = append(notices, n.Severity+": "+n.Message+" "+n.Hint)
@@ -25,10 +33,7 @@ func noticesOf(t *testing.T, dsn, sql string) (notices []string) {
 		defer conn.Close(t.Context())
 		err = conn.Exec(t.Context(), sql).Close()
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return notices
+	return notices, err
 }
 
 // TestAdviceOnIndexes covers ledgerline.estimate, REINDEX, and what tells an operator whether an index is needed.
@@ -129,6 +134,21 @@ func TestAdviceOnIndexes(t *testing.T) {
 		if got := noticesOf(t, dsn, "DROP INDEX by_seller"); len(got) != 1 || !strings.HasPrefix(got[0], `WARNING: index "by_seller" was read`) || !strings.Contains(got[0], "visible = false") {
 			t.Errorf("got %q", got)
 		}
+	})
+
+	t.Run("sizes that lack a shard come with a warning", func(t *testing.T) {
+		for _, node := range cluster.Nodes {
+			node.SetFault("replica.frozen", true) // so that no successor is elected
+		}
+		leader := int(cluster.Nodes[0].Connect().Int("SELECT coalesce(min(leader), 1) FROM ledgerline.shards"))
+		cluster.Node(leader).Kill()
+		testcluster.Eventually(t, "the warning", func() error {
+			got, err := tryNotices(t, cluster.Node(leader%len(cluster.Nodes)+1).DSN, "SELECT * FROM ledgerline.indexes")
+			if err == nil && (len(got) != 1 || !strings.Contains(got[0], "shards did not answer")) {
+				err = fmt.Errorf("got %q", got)
+			}
+			return err
+		})
 	})
 }
 

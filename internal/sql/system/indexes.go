@@ -2,6 +2,7 @@ package system
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,7 +66,7 @@ func (c Cluster) indexesView() *plan.Source {
 					ids = append(ids, index.ID)
 				}
 			}
-			uses, err := c.usesOf(env.Context, ids)
+			uses, err := c.usesOf(env, ids)
 			if err != nil {
 				return nil, err
 			}
@@ -94,9 +95,21 @@ func (c Cluster) indexesView() *plan.Source {
 // comparisonWork is what it costs to compare two indexes, in the units of expr.Meter.
 const comparisonWork = 200
 
+// indexReports warns the client if shards are missing. That is no error, because an operator needs sizes when disks are full.
+func (c Cluster) indexReports(env *expr.Env, ids []base.IndexID) ([]*shard.Report, error) {
+	_, reports, err := c.reports(env.Context, ids...)
+	asked := len(reports)
+	reports = slices.DeleteFunc(reports, func(report *shard.Report) bool { return report == nil })
+	if err == nil && len(reports) < asked {
+		sessionOf(env).Warn(pgerr.New(pgerr.Warning, "%d of %d shards did not answer, and are left out of the sizes of tables and indexes", asked-len(reports), asked).
+			WithHint("They have no leader in ledgerline.shards."))
+	}
+	return reports, err
+}
+
 // usesOf returns the size of each index, and its reads.
-func (c Cluster) usesOf(ctx context.Context, ids []base.IndexID) ([]shard.IndexReport, error) {
-	_, reports, err := c.reports(ctx, ids...)
+func (c Cluster) usesOf(env *expr.Env, ids []base.IndexID) ([]shard.IndexReport, error) {
+	reports, err := c.indexReports(env, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +120,7 @@ func (c Cluster) usesOf(ctx context.Context, ids []base.IndexID) ([]shard.IndexR
 	if !c.Usage.Enabled() {
 		return uses, nil
 	}
-	counts, err := c.Usage.Sums(ctx)
+	counts, err := c.Usage.Sums(env.Context)
 	for i, id := range ids {
 		uses[i].Reads, uses[i].LastRead = counts[id].Reads, counts[id].LastRead
 	}
@@ -115,11 +128,11 @@ func (c Cluster) usesOf(ctx context.Context, ids []base.IndexID) ([]shard.IndexR
 }
 
 // IndexBytes implements pgcatalog.Storage.
-func (c Cluster) IndexBytes(ctx context.Context, ids []base.IndexID) (total int64, err error) {
+func (c Cluster) IndexBytes(env *expr.Env, ids []base.IndexID) (total int64, err error) {
 	if len(ids) == 0 {
 		return 0, nil
 	}
-	_, reports, err := c.reports(ctx, ids...)
+	reports, err := c.indexReports(env, ids)
 	for i := range ids {
 		total += int64(sumOf(reports, i).Bytes)
 	}
@@ -127,8 +140,8 @@ func (c Cluster) IndexBytes(ctx context.Context, ids []base.IndexID) (total int6
 }
 
 // IndexReads implements pgcatalog.Storage.
-func (c Cluster) IndexReads(ctx context.Context, ids []base.IndexID) (reads []int64, err error) {
-	uses, err := c.usesOf(ctx, ids)
+func (c Cluster) IndexReads(env *expr.Env, ids []base.IndexID) (reads []int64, err error) {
+	uses, err := c.usesOf(env, ids)
 	for _, use := range uses {
 		reads = append(reads, int64(use.Reads))
 	}
@@ -152,10 +165,8 @@ func (c Cluster) LastRead(ctx context.Context, index *catalog.Index) (ago time.D
 // sumOf adds up what the shards that answered said of one index.
 func sumOf(reports []*shard.Report, index int) (sum shard.IndexReport) {
 	for _, report := range reports {
-		if report != nil {
-			part := report.Indexes[index]
-			sum.Bytes, sum.Reads, sum.LastRead = sum.Bytes+part.Bytes, sum.Reads+part.Reads, max(sum.LastRead, part.LastRead)
-		}
+		part := report.Indexes[index]
+		sum.Bytes, sum.Reads, sum.LastRead = sum.Bytes+part.Bytes, sum.Reads+part.Reads, max(sum.LastRead, part.LastRead)
 	}
 	return sum
 }

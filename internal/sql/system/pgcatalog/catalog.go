@@ -15,7 +15,6 @@ package pgcatalog
 
 import (
 	"cmp"
-	"context"
 	_ "embed"
 	"fmt"
 	"maps"
@@ -49,9 +48,9 @@ type Session interface {
 // Storage answers the questions that the schema cannot.
 type Storage interface {
 	// IndexBytes returns the total size of some indexes.
-	IndexBytes(ctx context.Context, ids []base.IndexID) (int64, error)
+	IndexBytes(env *expr.Env, ids []base.IndexID) (int64, error)
 	// IndexReads returns how often each of some indexes has been read.
-	IndexReads(ctx context.Context, ids []base.IndexID) ([]int64, error)
+	IndexReads(env *expr.Env, ids []base.IndexID) ([]int64, error)
 }
 
 // A Catalog has a node's system catalogs.

@@ -75,7 +75,7 @@ func (c *Catalog) fillIndexStatistics(w *writer) error {
 	for i, r := range indexes {
 		ids[i] = r.index.ID
 	}
-	reads, err := c.storage.IndexReads(w.env.Context, ids)
+	reads, err := c.storage.IndexReads(w.env, ids)
 	if err != nil {
 		return err
 	}

@@ -280,7 +280,7 @@ func size(own, others bool) func(call) (any, error) {
 		if r == nil {
 			return nil, nil
 		}
-		return c.node.storage.IndexBytes(c.env.Context, r.storedIn(own, others))
+		return c.node.storage.IndexBytes(c.env, r.storedIn(own, others))
 	}
 }
 
@@ -293,7 +293,7 @@ func databaseSize(c call) (any, error) {
 	for _, r := range c.relations {
 		ids = append(ids, r.storedIn(true, false)...)
 	}
-	return c.node.storage.IndexBytes(c.env.Context, ids)
+	return c.node.storage.IndexBytes(c.env, ids)
 }
 
 // prettySize rounds as PostgreSQL does: it keeps one more bit than the unit needs until the end.
