@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -24,6 +25,7 @@ func TestAlterTable(t *testing.T) {
 		"an action meets a rewrite":     actOnARewrittenChild,
 		"a node one version behind":     alterBesideAStaleNode,
 		"an unfinished constraint":      unfinishedConstraintRefusesNothing,
+		"several builds":                earlierBuildsRefuseNothing,
 		"progress and cancel":           alterIsCancelled,
 		"two migrations":                migrationsConflict,
 		"many tables":                   migrationOfManyTables,
@@ -211,6 +213,80 @@ func unfinishedConstraintRefusesNothing(f *fixture) {
 	}
 	f.wantRows("SELECT name FROM ledgerline.indexes WHERE table_name = 't'", "t_pkey")
 	f.wantNoLeak()
+}
+
+// earlierBuildsRefuseNothing violates a statement's first constraint while a later part of it can still fail.
+func earlierBuildsRefuseNothing(f *fixture) {
+	const duplicate = "INSERT INTO t VALUES (4, 1)"
+	f.admin.Do("CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 9)")
+	for _, test := range []struct {
+		commands, point, write string
+		code                   pgerr.Code
+	}{
+		{"ADD UNIQUE (a), ADD UNIQUE (a, id)", "pinned", duplicate, pgerr.UniqueViolation},
+		{"ADD UNIQUE (a), ADD UNIQUE (a, id)", "locking-gate", duplicate, pgerr.UniqueViolation},
+		{"ADD CHECK (a < 9), ADD UNIQUE (a), ADD UNIQUE (a, id)", "publishing", "INSERT INTO t VALUES (4, 9)", pgerr.CheckViolation},
+		{"ADD UNIQUE (a), ADD FOREIGN KEY (a) REFERENCES parent", "keys-scanned", duplicate, pgerr.UniqueViolation},
+		{"DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "settled", duplicate, pgerr.UniqueViolation},
+		{"DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "publishing", "INSERT INTO t VALUES (4, 7), (5, 7)", pgerr.UniqueViolation},
+	} {
+		first := f.hold("change.closed")
+		altered := f.owner.Connect().Go("ALTER TABLE t " + test.commands)
+		first.AwaitHeld()
+		later := f.hold("change." + test.point)
+		first.Release()
+		later.AwaitHeld()
+		f.victim.Connect().Do(test.write)
+		later.Release()
+		f.want(test.commands, testcluster.Code(<-altered), test.code)
+		f.admin.Do("DELETE FROM t WHERE id > 3")
+	}
+
+	// The last gate closes the first too.
+	first := f.hold("change.closed")
+	altered := f.owner.Connect().Go("ALTER TABLE t ADD UNIQUE (a), ADD UNIQUE (a, id)")
+	first.AwaitHeld()
+	second := f.hold("change.publishing")
+	first.Release()
+	second.AwaitHeld()
+	first.Hold()
+	second.Release()
+	first.AwaitHeld()
+	f.victim.Connect().Fails(pgerr.UniqueViolation, duplicate)
+	first.Release()
+	f.must(<-altered)
+	f.admin.Do("DROP TABLE parent")
+}
+
+// A rewrite takes its table offline for one version, which lasts as long as any node keeps the version before.
+func TestKnownBugARewriteHoldsUpWritesAtItsEnd(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 2})
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
+	closed := f.hold("change.closed")
+	altered := f.owner.Connect().Go("ALTER TABLE t ALTER a TYPE text")
+	closed.AwaitHeld()
+	f.admin.Do("SELECT count(*) FROM ledgerline.jobs") // which waits for the versions of the jobs
+	built := version(f.bystander) + 1
+	swapping := f.hold("change.table")
+	closed.Release()
+	swapping.AwaitHeld()
+	f.awaitVersion(f.victim, built)
+	slow := f.victim.Point("table.commit")
+	slow.HoldNext()
+	written := f.victim.Connect().Go(insert, free, free) // to another table
+	slow.AwaitHeld()
+	swapping.Release()
+	f.awaitVersion(f.bystander, built+1)
+
+	f.admin.Do("SET statement_timeout = 500")
+	err := f.admin.Try("INSERT INTO t VALUES (4, '4')")
+	slow.Release()
+	f.must(<-written)
+	f.must(<-altered)
+	if testcluster.Code(err) != pgerr.QueryCanceled {
+		f.must(err)
+	}
+	knownbug.Intermittent(t, err) // the old lease may have run out first
 }
 
 func alterIsCancelled(f *fixture) {

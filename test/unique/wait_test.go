@@ -1,12 +1,14 @@
 package unique
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/table/gate"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -181,4 +183,26 @@ func TestPublishingSucceedsThoughWritesKeepMeeting(t *testing.T) {
 	scanned.Release()
 	f.awaitEnd(id, "done")
 	f.wantWhole("by_code")
+}
+
+// The first of two builds has only the last round, in which a write waits for a prepared one of its value.
+func TestKnownBugWritesOfOneValueWaitInTheLastRound(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	id, job := f.beginHeld("ALTER TABLE items ADD UNIQUE (code), ADD UNIQUE (id, code)", "publishing")
+	undecided := f.others[0].Point("txn.after-prepare")
+	undecided.HoldNext()
+	first := f.others[0].Connect().Go("INSERT INTO items SELECT n, n, '' FROM generate_series(1000, 1050) AS n")
+	undecided.AwaitHeld()
+	second := f.others[1].Connect().Go(insert, 2000, 1000)
+	f.eventually("the second insert to end or give way", func() bool { return len(second) > 0 || f.refusals("busy") > 0 })
+	var bug error
+	if f.refusals("busy") > 0 {
+		bug = errors.New("the second insert gave way to the first")
+	}
+	undecided.Release()
+	f.must(<-first)
+	f.must(<-second)
+	job.Release()
+	f.awaitEnd(id, "failed")
+	knownbug.Intermittent(t, bug) // the shards may have recovered the first one's outcome by themselves
 }

@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/gate"
 )
 
 // An ALTER TABLE that has to visit the rows of a live table is a job that first does so, unseen by
@@ -25,6 +26,9 @@ import (
 //  3. The job builds the alteration's hidden indexes, one after another. For each it becomes a
 //     CREATE INDEX, up to the closing of the index's gate.
 //  4. It validates the new foreign keys (foreign_key.go).
+//
+// No write may be refused while the statement can still fail, so all the gates close together, with the
+// last. An index whose gate is left open is not scanned again, so it has only the last round of validation.
 //
 // A failure or a cancellation retires the hidden indexes, and with them the alteration.
 
@@ -101,14 +105,18 @@ func (j *job) beginAlteration(e *catalog.Edit) error {
 func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) error {
 	s := e.Schema()
 	t := s.TableByID(j.Table)
-	for _, ix := range t.Alteration.Builds(t, j.Spare) {
+	builds := t.Alteration.Builds(t, j.Spare)
+	for i, ix := range builds {
 		if t.Index(ix.ID) != nil {
 			continue
 		}
 		// In a side log's replay, one row could not take over the entry of another: both writes may have one timestamp.
 		j.Kind, j.Index, j.Name, j.SideLog = createIndex, ix.ID, ix.Name, !t.Alteration.Rekeys(t) || ix.ID == j.Spare
 		j.State = j.firstState()
-		ix.State = j.State
+		if i < len(builds)-1 || len(t.Alteration.References) > 0 {
+			j.LeftOpen, j.Round = append(slices.Clip(j.LeftOpen), ix.ID), gate.LastRound
+		}
+		ix.State, ix.Round = j.State, j.Round
 		t = t.Clone()
 		t.Indexes = append(t.Indexes, ix)
 		e.Put(t)

@@ -87,6 +87,12 @@ func (r *run) backfill(ctx context.Context, j job) error {
 	rows := r.built.RowsTotal
 	r.mu.Unlock()
 	if cause, permanent := errors.AsType[*pgerr.Error](err); permanent {
+		// Two rows with one new primary key fail the verification, but the write that made them has said why.
+		if len(j.LeftOpen) > 0 {
+			if state, err := r.gates(j, j.Index).Read(ctx, j.Round); err == nil && state.Failure != nil {
+				return r.failForObjection(ctx, state)
+			}
+		}
 		return r.fail(ctx, cause)
 	} else if err != nil {
 		return err

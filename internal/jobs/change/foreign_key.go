@@ -73,12 +73,16 @@ func (r *run) validateReferences(ctx context.Context, j job) error {
 	if !j.Closing {
 		return r.scanForOrphans(ctx, j, t)
 	}
-	if t.Alteration.Gate != 0 {
-		switch state, err := r.gate(t.Alteration.Gate).Close(ctx, 0); {
+	last := t.Alteration.Gate
+	if last == 0 && len(j.LeftOpen) > 0 {
+		last = j.LeftOpen[0]
+	}
+	if last != 0 {
+		switch state, err := r.gates(j, last).Close(ctx, 0); {
 		case err != nil:
 			return err
 		case state.Failure != nil:
-			return r.fail(ctx, state.Failure.Error)
+			return r.failForObjection(ctx, state)
 		case !state.Closed:
 			return errStale
 		}

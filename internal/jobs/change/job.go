@@ -75,7 +75,8 @@ type job struct {
 	Phase      phase                `json:",omitzero"`  // the gateway sets it too, to report its commit
 	Ready      bool                 `json:",omitzero"`  // the rows may commit
 	Retiring   []catalog.TableID    `json:",omitempty"`
-	CopiedAt   base.Timestamp       `json:",omitzero"` // the snapshot of a new primary index
+	LeftOpen   []base.IndexID       `json:",omitempty"` // the indexes of an ALTER TABLE whose gates close only with its last
+	CopiedAt   base.Timestamp       `json:",omitzero"`  // the snapshot of a new primary index
 	FilledAt   base.Timestamp       `json:",omitzero"`
 	// EnforcesKeys says that it has added a foreign key as NOT VALID. It ends only when no commit can escape that.
 	EnforcesKeys bool `json:",omitzero"`

@@ -237,7 +237,9 @@ func (j *job) transitionIndex(e *catalog.Edit, now base.Timestamp) (*gcRecord, e
 		if ix.Primary {
 			j.CopiedAt = j.Snapshot
 		}
-		e.SetIndex(j.Index, func(ix *catalog.Index) { ix.Published, ix.ReadableAt = true, j.ReadableAt })
+		e.SetIndex(j.Index, func(ix *catalog.Index) {
+			ix.Published, ix.ReadableAt = !slices.Contains(j.LeftOpen, ix.ID), j.ReadableAt
+		})
 		return nil, nil
 	}
 	e.SetIndex(j.Index, func(ix *catalog.Index) { ix.State, ix.ReadableAt = j.State, j.ReadableAt })

@@ -3,6 +3,7 @@ package change
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
@@ -111,14 +112,18 @@ func (r *run) closeGate(ctx context.Context, j job) error {
 	if j.State != catalog.Backfilled {
 		invariant.Violated("job %d would close the gate of an index that is %s", j.ID, j.State)
 	}
+	if slices.Contains(j.LeftOpen, j.Index) {
+		fault.Reach("change.closed")
+		return r.propose(ctx, j)
+	}
 	r.waiting.setText("writes that object to the new index")
 	defer r.waiting.set(nil)
-	state, err := r.gate(j.Index).Close(ctx, j.Round)
+	state, err := r.gates(j, j.Index).Close(ctx, j.Round)
 	switch {
 	case err != nil:
 		return err
 	case state.Failure != nil:
-		return r.failForObjection(ctx, j, state.Failure)
+		return r.failForObjection(ctx, state)
 	case state.Closed:
 		fault.Reach("change.closed")
 	case state.Rescan && j.Round >= gate.LastRound:
@@ -140,19 +145,31 @@ func (r *run) watchGate(ctx context.Context) {
 			continue
 		}
 		// After an error, the next turn tries again.
-		if state, err := r.gate(j.Index).Read(ctx, j.Round); err == nil && state.Failure != nil {
-			_ = r.failForObjection(ctx, j, state.Failure)
+		if state, err := r.gates(j, j.Index).Read(ctx, j.Round); err == nil && state.Failure != nil {
+			_ = r.failForObjection(ctx, state)
 		}
 	}
 }
 
-func (r *run) failForObjection(ctx context.Context, j job, failure *gate.Failure) error {
+// gates returns a gate, together with those that the job has left open.
+func (r *run) gates(j job, index base.IndexID) gate.Gate {
+	g := r.gate(index)
+	g.With = slices.DeleteFunc(slices.Clone(j.LeftOpen), func(open base.IndexID) bool { return open == index })
+	return g
+}
+
+func (r *run) failForObjection(ctx context.Context, state gate.State) error {
+	failure := state.Failure
 	if failure.Error != nil {
 		return r.fail(ctx, failure.Error)
 	}
-	t, ix, err := r.definition(ctx, j)
+	schema, err := r.Leases.Newest(ctx)
 	if err != nil {
 		return err
+	}
+	t, ix := schema.IndexByID(state.Failed)
+	if ix == nil {
+		return errStale
 	}
 	return r.failForDuplicates(ctx, t, ix, []backfill.DuplicatePair{{First: failure.First, Second: failure.Second}})
 }

@@ -68,6 +68,7 @@ type State struct {
 	Closed  bool
 	Rescan  bool // was requested in the round that was asked about
 	Failure *Failure
+	Failed  base.IndexID // whose gate has the Failure
 }
 
 // A Gate is one node's access to the gate of one index.
@@ -75,7 +76,11 @@ type Gate struct {
 	Txns   *txn.DB
 	Leases *lease.Holder
 	Index  base.IndexID
+	// With lists gates that are read and closed together with this one. No rescan may be requested at them.
+	With []base.IndexID
 }
+
+func (g Gate) at(index base.IndexID) Gate { return Gate{Txns: g.Txns, Leases: g.Leases, Index: index} }
 
 func (g Gate) key(name uint8) txn.Key {
 	if name >= occupancyKey {
@@ -149,10 +154,14 @@ func (g Gate) Close(ctx context.Context, round uint8) (State, error) {
 func (g Gate) lockAndClose(ctx context.Context, round uint8) error {
 	t := g.Txns.Begin(txn.ReadCommitted)
 	defer t.Rollback()
-	if err := g.lock(ctx, t); err != nil {
-		return err
+	var writes []txn.Write
+	for _, index := range append([]base.IndexID{g.Index}, g.With...) {
+		if err := g.at(index).lock(ctx, t); err != nil {
+			return err
+		}
+		writes = append(writes, g.at(index).Closing(round)...)
 	}
-	return g.commit(ctx, t, g.Closing(round)...)
+	return g.commit(ctx, t, writes...)
 }
 
 // Closing returns the writes that close the gate. Their commit is refused with txn.Exists if there is an objection.
@@ -185,16 +194,22 @@ func (g Gate) lock(ctx context.Context, t *txn.Txn) error {
 
 // Read returns the gate's present state.
 func (g Gate) Read(ctx context.Context, round uint8) (State, error) {
-	entries, err := g.get(ctx, g.key(closedKey), g.key(rescanKey+round), g.key(failureKey))
+	indexes, keys := append([]base.IndexID{g.Index}, g.With...), []txn.Key{g.key(closedKey), g.key(rescanKey + round)}
+	for _, index := range indexes {
+		keys = append(keys, g.at(index).key(failureKey))
+	}
+	entries, err := g.get(ctx, keys...)
 	if err != nil {
 		return State{}, err
 	}
 	state := State{Closed: entries[0].Time != 0, Rescan: entries[1].Time != 0}
-	if failure := entries[2]; failure.Time != 0 {
-		state.Failure = new(Failure)
-		err = wire.Unmarshal(failure.Value, state.Failure)
+	for i, failure := range entries[2:] {
+		if failure.Time != 0 {
+			state.Failure, state.Failed = new(Failure), indexes[i]
+			return state, wire.Unmarshal(failure.Value, state.Failure)
+		}
 	}
-	return state, err
+	return state, nil
 }
 
 // Remove deletes the gate's keys. The shards must already refuse writes of every
