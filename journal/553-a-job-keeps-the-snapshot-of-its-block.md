@@ -8,6 +8,8 @@ Status: current.
 
 **Fix.** A transaction that keeps to one snapshot is not committed. If it has only read, it stays open beside the job. Otherwise the statement is refused with 25001: the old snapshot would miss the committed writes, and the job could wait for the block's own locks.
 
+Where the job does commit the block's work, it used to close the cursors `WITH HOLD` too. It now computes their rows first, as any commit does.
+
 **Test.** `TestAJobDoesNotReplaceTheSnapshotOfItsBlock`.
 
 **Cost.** A migration at those levels that writes, and then builds an index on a table with rows, must commit in between.

@@ -233,6 +233,9 @@ func (b *txnBlock) endImplicit(ctx context.Context) error {
 // commitEarly commits the block's writes before a command that cannot be part of
 // a transaction. The block goes on, but its savepoints can undo only later writes.
 func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command string) error {
+	if err := b.completeHeldCursors(ctx); err != nil {
+		return err
+	}
 	b.portals.closeReaders(running)
 	t, writes := b.txn, "the writes before "+command
 	if t == nil {

@@ -400,6 +400,12 @@ func TestAJobDoesNotReplaceTheSnapshotOfItsBlock(t *testing.T) {
 			conn.Do("rollback")
 		}
 	}
+
+	// Under READ COMMITTED the job commits the block's work, which a cursor WITH HOLD outlives.
+	conn.Do("begin; declare c cursor with hold for select id from items; delete from items where id = 0; create index on items (n); commit")
+	if id := conn.Int("fetch c"); id != 1 {
+		t.Errorf("the cursor gave %d", id)
+	}
 }
 
 func TestACursorKeepsItsSnapshotAndNeedsALease(t *testing.T) {
