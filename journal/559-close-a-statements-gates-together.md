@@ -9,6 +9,8 @@ Status: current.
 **Fix.** Every build but the statement's last step leaves its gate open, and its index unpublished, so a violating write commits with an objection. The last step closes all the gates in one transaction, which fails if any has an objection.
 An index that is left open cannot be scanned again, so it is validated in the last round from the start, where an objection is a proof.
 
-**Test.** The case "several builds" of `TestAlterTable`.
+A first attempt hung in the script `alter_columns`. The list of builds left out those that were done, so a statement with a new check got one more build at its end, for that check again, after the gates had closed. The list is now the same throughout.
+
+**Test.** The case "several builds" of `TestAlterTable`, and that script.
 
 **Cost.** A violating write at any time before the end now fails the statement, as it does with one build. The job's record has a new field, which only jobs of format version 3 use. A split waits until the statement ends.

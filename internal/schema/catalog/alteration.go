@@ -130,7 +130,7 @@ func (e *Edit) BeginValidation(id TableID) {
 	e.Put(t.withGate(gate))
 }
 
-// Builds returns the hidden indexes to build on t, in order. spare is an id for one that Target will not keep.
+// Builds returns the hidden indexes to build on t, in order, including those that it has already. spare is an id for one that Target will not keep.
 func (a *Alteration) Builds(t *Table, spare base.IndexID) (builds []*Index) {
 	add := func(ix Index) {
 		ix.Hidden, ix.ForTarget, ix.State, ix.Published, ix.ReadableAt, ix.Round = true, true, Absent, false, 0, 0
@@ -142,7 +142,7 @@ func (a *Alteration) Builds(t *Table, spare base.IndexID) (builds []*Index) {
 		add(Index{ID: spare, Name: primary.Name, Keys: primary.Keys, Routing: primary.Routing, Unique: true})
 	}
 	for _, ix := range a.Target.Indexes {
-		if t.Index(ix.ID) == nil {
+		if built := t.Index(ix.ID); built == nil || built.ForTarget {
 			add(*ix)
 			builds[len(builds)-1].Unique = ix.Unique && !ix.Primary
 		}
