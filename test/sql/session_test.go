@@ -72,7 +72,7 @@ func aFailedBatchSaysWhatItsDDLCommitted(t *testing.T, c *testcluster.Cluster) {
 	wantRows(t, conn.Rows("SELECT DISTINCT v FROM t"), "3")
 
 	// 40001 would have the client run the whole block again.
-	conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t WHERE id = 1; CREATE INDEX other ON t (v)")
+	conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE INDEX other ON t (v)")
 	conn.Do("INSERT INTO t SELECT 100, sum(v) FROM t")
 	c.Nodes[1].Connect().Do("UPDATE t SET v = 0")
 	conn.Fails(pgerr.InvalidTransactionTermination, "COMMIT")
