@@ -370,10 +370,10 @@ func TestOwnRowsAreTheSameThroughAnIndex(t *testing.T) {
 	// A version that a new index cannot hold fails whoever sees it, and nobody else.
 	const query = "select id from notes where s > 'b'"
 	other.Do("create table notes (id int primary key, s text)")
-	conn.Do("begin; insert into notes values (1, repeat('x', 5000)); savepoint long; update notes set s = 'c'")
+	conn.Do("begin; insert into notes values (1, repeat('x', 5000)); savepoint long; update notes set s = 'a'")
 	other.Do("create index on notes (s)")
-	if got := conn.Int(query); got != 1 {
-		t.Errorf("got the row %d", got)
+	if got := conn.Rows(query); len(got) > 0 {
+		t.Errorf("got the rows %v", got)
 	}
 	conn.Do("rollback to long")
 	conn.Fails(pgerr.ProgramLimitExceeded, query)
@@ -412,9 +412,10 @@ func TestACursorKeepsItsSnapshotAndNeedsALease(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}}).Nodes[0]
 	conn, other := node.Connect(), node.Connect()
-	other.Do("create table items (id int primary key, n int); insert into items values (1, 1)")
+	other.Do("create table items (id int primary key, n int); insert into items values (1, 1), (2, 1)")
 	older := other.Text("select pg_export_snapshot()")
-	conn.Do("begin; declare c cursor for select n from items")
+	conn.Do("begin; declare c cursor for select ledgerline.snapshot() * n from items")
+	own := conn.Int("fetch c")
 	testcluster.Eventually(t, "the safe point to reach the cursor's snapshot", func() error {
 		conn.Do("update items set n = n + 1") // under a newer snapshot
 		defer other.Do("rollback")
@@ -424,8 +425,9 @@ func TestACursorKeepsItsSnapshotAndNeedsALease(t *testing.T) {
 		}
 		return nil
 	})
-	if n := conn.Int("fetch c"); n != 1 {
-		t.Errorf("the cursor gave %d", n)
+	other.Do(fmt.Sprintf("begin isolation level repeatable read; set transaction snapshot '%d'; rollback", own))
+	if got := conn.Int("fetch c"); got != own {
+		t.Errorf("the cursor gave %d, and then %d", own, got)
 	}
 
 	conn.Do("declare held cursor with hold for select n from items; commit")
