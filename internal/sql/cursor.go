@@ -69,20 +69,22 @@ func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareC
 	if err := s.portals.bind(statement.Portalname, target, p.args, nil); err != nil {
 		return err
 	}
-	if err := s.open(ctx, s.portals.get(statement.Portalname), c); err != nil {
+	opened := s.portals.get(statement.Portalname)
+	s.portals.started++
+	opened.sequence, opened.cursor = s.portals.started, c
+	if c.scroll {
+		c.kept = s.engine.workspace.NewKeptRows(target.Columns)
+	}
+	if err := s.open(ctx, opened); err != nil {
 		s.portals.close(statement.Portalname)
 		return err
 	}
 	return nil
 }
 
-// open starts a new portal as a cursor, and leaves it suspended before its first row.
-func (s *Session) open(ctx context.Context, p *Portal, c *cursor) error {
-	s.portals.started++
-	p.state, p.sequence, p.cursor = suspended, s.portals.started, c
-	if c.scroll {
-		c.kept = s.engine.workspace.NewKeptRows(p.Statement.Columns)
-	}
+// open starts a new portal, and leaves it suspended before its first row.
+func (s *Session) open(ctx context.Context, p *Portal) error {
+	p.state = suspended
 	ticket, err := s.block.admit(ctx, p.target.plan.Plan)
 	if err != nil {
 		return err
@@ -91,7 +93,7 @@ func (s *Session) open(ctx context.Context, p *Portal, c *cursor) error {
 	if err := s.start(ctx, p, false, time.Now()); err != nil {
 		return err
 	}
-	return s.portals.charge(p)
+	return s.portals.suspend(p)
 }
 
 // cursor returns the portal of an open cursor.
@@ -130,6 +132,9 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	}
 	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
 		return tag, pgerr.ErrResultChanged
+	}
+	if err := s.requireLease(ctx); err != nil {
+		return tag, err
 	}
 	tag = Tag{Command: "MOVE", Counted: true}
 	var send func([]datum.Datum) error

@@ -131,6 +131,16 @@ func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {
 	return t.kv
 }
 
+// KeepsSnapshot reports whether the transaction has a snapshot at which all its statements must read.
+func (t *Txn) KeepsSnapshot() bool {
+	return t.snapshot != 0 && (t.isolation != txn.ReadCommitted || t.imported)
+}
+
+// HasOnlyRead reports whether the transaction has nothing to commit, and no lock.
+func (t *Txn) HasOnlyRead() bool {
+	return !t.WroteSince(Savepoint{}) && (t.kv == nil || !t.kv.MayHoldLocks())
+}
+
 // EndReads says that no statement so far will read again. Under READ COMMITTED the
 // transaction then does not hold back garbage collection, however long it stays open.
 func (t *Txn) EndReads() {
@@ -246,6 +256,14 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 		return nil, err
 	}
 	return s, t.followRewrites(ctx, s.schema)
+}
+
+// KeepSnapshot holds garbage collection back for the statement until release is called. The transaction
+// itself does so only for the statement that has read last.
+func (s *Statement) KeepSnapshot() (release func()) {
+	holder := s.txn.db.txns.Begin(txn.ReadCommitted)
+	holder.SetSnapshot(s.snapshot)
+	return holder.Rollback
 }
 
 // reads returns what the statement reads through.
