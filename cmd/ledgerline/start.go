@@ -95,6 +95,7 @@ func init() { runtime.LockOSThread() }
 // runNode runs a node, and gives it a new process when it needs one. The process
 // ID stays, so whatever supervises the node need not know.
 func runNode(ctx context.Context, config node.Config) error {
+	syscall.Umask(0o077) // Pebble makes its files readable by all
 	tuning.Apply(ctx, config.HeapLimit(), startAgain)
 	config.WorkerCommand = []string{os.Args[0], workerName}
 	err := node.Run(ctx, config)

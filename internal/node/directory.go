@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,6 +26,9 @@ func lockDirectory(dir, certsDir string) (*os.File, error) {
 	}
 	if err := checkOurs(dir, certsDir); err != nil {
 		return nil, err
+	}
+	if err := makePrivate(dir, certsDir); err != nil { // some file systems have no modes
+		slog.Warn("other users of this machine may be able to read the node's data", "error", err)
 	}
 	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
@@ -57,9 +61,7 @@ func checkOurs(dir, certsDir string) error {
 		return err
 	}
 	for _, entry := range entries {
-		// A new file system has a lost+found, and a new home directory has hidden files.
-		harmless := entry.Name() == "lost+found" || strings.HasPrefix(entry.Name(), ".") || filepath.Join(dir, entry.Name()) == filepath.Clean(certsDir)
-		if !harmless && !has(lockFile) {
+		if !isHarmless(dir, entry.Name(), certsDir) && !has(lockFile) {
 			return fmt.Errorf("directory %s is not a node's, and is not empty: it has %q; give a new or an empty directory", dir, entry.Name())
 		}
 	}
@@ -67,6 +69,35 @@ func checkOurs(dir, certsDir string) error {
 		return fmt.Errorf("directory %s is too old, or has lost %s: it holds data but no version", dir, control.IdentityFiles[0])
 	}
 	return nil
+}
+
+// isHarmless reports whether an entry may be in a node's directory without being the node's. A new
+// file system has a lost+found, and a new home directory has hidden files.
+func isHarmless(dir, name, certsDir string) bool {
+	return name == "lost+found" || strings.HasPrefix(name, ".") || filepath.Join(dir, name) == filepath.Clean(certsDir)
+}
+
+// makePrivate keeps other users out of the directory. The root of a volume may belong to someone
+// else. Then this closes what is in it, and the process's umask covers what is made later.
+func makePrivate(dir, certsDir string) error {
+	if closeToOthers(dir) == nil {
+		return nil
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if !isHarmless(dir, entry.Name(), certsDir) {
+			err = errors.Join(err, closeToOthers(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
+func closeToOthers(path string) error {
+	info, err := os.Stat(path)
+	if err != nil || info.Mode()&0o077 == 0 {
+		return err
+	}
+	return os.Chmod(path, info.Mode()&^0o077)
 }
 
 func exists(path string) bool {

@@ -35,13 +35,12 @@ func (n *node) serveHTTP() {
 	n.mux.HandleFunc("GET /metrics", n.reportMetrics)
 	n.mux.HandleFunc("/debug/pprof/", pprof.Index)
 	n.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	n.mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	n.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	fault.Register(n.mux)
 	console.Register(n.mux, n.forConsole)
 
 	server := &http.Server{
-		Handler:           n.mux,
+		Handler:           n.refuseWebPages(n.mux),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),

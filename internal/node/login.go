@@ -84,7 +84,7 @@ func (n *node) serveOutsiders() {
 	}
 	connections, removals := pending.Set{Limit: maxOutsideConnections}, new(sync.Map)
 	server := &http.Server{
-		Handler: http.HandlerFunc(limited), MaxHeaderBytes: maxOutsideHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
+		Handler: n.refuseWebPages(http.HandlerFunc(limited)), MaxHeaderBytes: maxOutsideHeaderBytes, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			removals.Store(conn, connections.Add(conn))

@@ -68,14 +68,12 @@ func Register(mux *http.ServeMux, node func() (Node, error)) {
 	own.Handle("GET /api/latency", c.api(clusterLatency))
 	mux.Handle("GET "+ownLatencyPath, c.api(ownLatency))
 
-	// A browser sends a remembered password with any site's request, so other sites' are refused.
-	protected := http.NewCrossOriginProtection().Handler(own)
 	for _, path := range Paths {
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Cache-Control", "no-store")
-			protected.ServeHTTP(w, r)
+			own.ServeHTTP(w, r)
 		})
 	}
 }

@@ -106,6 +106,9 @@ func (n Node) try(ctx context.Context, config *pgconn.Config, way *pgconn.Fallba
 	if err != nil {
 		return nil, err
 	}
+	if encryption == nil {
+		request.Host = "localhost" // such a node refuses a name that is not its own, and the DSN may have an alias
+	}
 	// Unlike SCRAM, HTTP shows the server the password. So it goes only to one that has been verified.
 	if verified := encryption != nil && (!encryption.InsecureSkipVerify || encryption.VerifyPeerCertificate != nil); verified && config.Password != "" {
 		request.SetBasicAuth(config.User, config.Password)

@@ -58,7 +58,7 @@ func (n *Node) Start() error {
 	if n.child != nil {
 		return fmt.Errorf("node %d is running already", n.ID)
 	}
-	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}

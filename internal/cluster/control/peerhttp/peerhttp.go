@@ -51,6 +51,7 @@ func request(ctx context.Context, via dial.Func, method, address, path string, t
 	if err != nil {
 		return nil, err
 	}
+	r.Host = "localhost" // a node refuses a name that is not its own, and --join may list an alias
 	// The transport ignores any proxy that the environment names. The dial is given the request's
 	// context, because the one that package http makes for it has no deadline.
 	connect := func(context.Context, string, string) (net.Conn, error) { return via.Dial(ctx, address) }
