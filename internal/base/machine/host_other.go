@@ -18,3 +18,6 @@ func (Host) CoreSeconds() (taken, idle float64) { return 0, 0 }
 
 // OfferCore implements Processors.
 func (Host) OfferCore() {}
+
+// ReadClocks implements Clock. The raw clock of macOS counts the time that the machine sleeps.
+func (Host) ReadClocks() Clocks { return Clocks{} }

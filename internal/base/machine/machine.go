@@ -47,10 +47,16 @@ type Peeker interface {
 type Clock interface {
 	// RawNanoseconds reads the monotonic clock that NTP does not steer.
 	RawNanoseconds() int64
+	// ReadClocks reads the clocks that can show that the raw one has stood still.
+	ReadClocks() Clocks
 	// SleepPrecisely waits for d, which is positive and may be well under a millisecond. It reports
 	// whether ctx is still alive.
 	SleepPrecisely(ctx context.Context, d time.Duration) bool
 }
+
+// Clocks is a reading of the boot and wall clocks, between two of the monotonic clock that NTP steers.
+// All are in nanoseconds. It is zero on a machine whose raw clock goes on during a suspension.
+type Clocks struct{ Before, Boot, Wall, After int64 }
 
 // Processors reports the signals that admission control and pacing act on.
 type Processors interface {

@@ -25,6 +25,8 @@ func drifting() Instant {
 	now := read()
 	switch {
 	case drift.last == 0:
+	case fault.On("clock.stopped"), fault.On("clock.suspended"):
+		drift.gained -= (now - drift.last) * driftDivisor
 	case fault.On("clock.fast"):
 		drift.gained += now - drift.last
 	case fault.On("clock.slow"):

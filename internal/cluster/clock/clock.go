@@ -6,7 +6,7 @@
 //
 //   - It needs no GPS receivers or atomic clocks, and does not track UTC. One node, the timekeeper,
 //     is elected through etcd, and its raw monotonic clock defines cluster time. The wall clock
-//     only seeds a cold start, so NTP cannot affect safety.
+//     only seeds a cold start and hints at a suspension, so NTP cannot affect safety.
 //   - The uncertainty is the round trip of a probe to the timekeeper, plus the worst-case drift
 //     since that probe. On loopback that is a few hundred microseconds.
 //   - There is one time source, so it must fail over. A node whose last clock sample has expired
@@ -28,9 +28,10 @@
 //  3. If it finds no valid interval, it makes sure that no node has one. It then starts above the
 //     timestamp limit, an upper bound on all earlier timestamps that is persisted in etcd.
 //
-// The clock assumes that raw clocks keep within 200 ppm of each other and do not stop. A pause of
-// the process is harmless. A machine that is frozen together with its clock is behind when it
-// wakes, and may read at a stale timestamp until a message from another node reveals that.
+// The clock assumes that raw clocks keep within 200 ppm of each other. A pause of the process is
+// harmless. So is a suspension that the machine's boot or wall clock shows: the node forgets the
+// time, and asks for it again. A machine that is frozen together with all its clocks is behind when
+// it wakes, and may read at a stale timestamp until a message from another node reveals that.
 //
 // sample.go and timekeeper.go hold the rules, as values that are passed the time, so that tests can
 // model-check them. The other files do the I/O.
@@ -73,6 +74,8 @@ type Clock struct {
 	transport *transport.Transport
 	probeNow  chan struct{}
 
+	countSuspensions func() uint64 // rawtime.Suspensions, except in tests
+
 	resignedAt time.Time // only keepTime uses it
 
 	follower atomic.Pointer[follower] // replaced under mu
@@ -84,7 +87,7 @@ type Clock struct {
 
 // New returns a clock whose Now fails until Run has taken a clock sample.
 func New(plane *control.Plane, t *transport.Transport) *Clock {
-	c := &Clock{plane: plane, transport: t, probeNow: make(chan struct{}, 1)}
+	c := &Clock{plane: plane, transport: t, probeNow: make(chan struct{}, 1), countSuspensions: rawtime.Suspensions}
 	c.follower.Store(&follower{})
 	probeMethod.Handle(t, c.answerProbe)
 	intervalMethod.Handle(t, c.answerIntervalRequest)
@@ -111,9 +114,9 @@ func (c *Clock) Now() (Interval, error) {
 		t := localOffset + base.Timestamp(rawtime.Now())
 		return Interval{t, t}, nil
 	}
-	f := &c.follower.Load().sample
-	now := rawtime.Now()
-	if !f.validAt(now) {
+	state := c.follower.Load()
+	f, now := &state.sample, rawtime.Now()
+	if c.checkSuspensions() != state.suspensions || !f.validAt(now) {
 		return Interval{}, ErrNoTime
 	}
 	switch {
@@ -166,13 +169,33 @@ func (c *Clock) CheckTimestamp(timestamp int64) bool {
 	contradictions.Inc()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.follower.Store(&follower{minTerm: c.follower.Load().minTerm})
+	c.forget(c.follower.Load().suspensions)
+	return false
+}
+
+// checkSuspensions returns rawtime.Suspensions, once the node has forgotten any time that it had
+// before the last of them. The caller must not hold mu.
+func (c *Clock) checkSuspensions() uint64 {
+	count := c.countSuspensions()
+	if count > c.follower.Load().suspensions {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if count > c.follower.Load().suspensions {
+			slog.Warn("this machine was suspended, or its wall clock has jumped: the node asks for the cluster's time again")
+			c.forget(count)
+		}
+	}
+	return count
+}
+
+// forget discards the clock sample, and resigns if this node is the timekeeper. The caller holds mu.
+func (c *Clock) forget(suspensions uint64) {
+	c.follower.Store(&follower{minTerm: c.follower.Load().minTerm, suspensions: suspensions})
 	if c.timekeeperTerm != nil {
 		c.timekeeperTerm.resign()
 		c.timekeeperTerm = nil
 	}
 	c.requestProbe()
-	return false
 }
 
 // An Interval is an uncertainty interval: cluster time is within it, both ends included.

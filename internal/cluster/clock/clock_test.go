@@ -22,6 +22,8 @@ type cluster struct {
 	clocks  [3]*Clock
 	stops   [3]func()
 
+	suspensions [3]atomic.Uint64
+
 	passed, highest base.Timestamp
 }
 
@@ -40,6 +42,7 @@ func startCluster(t *testing.T) *cluster {
 func (c *cluster) start(i int) {
 	t := c.network.Start(c.planes[i].Self())
 	c.clocks[i] = New(c.planes[i], t)
+	c.clocks[i].countSuspensions = c.suspensions[i].Load
 	stop := async.Spawn(c.clocks[i].Run)
 	c.stops[i] = func() { stop(); t.Close() }
 	c.t.Cleanup(stop)
@@ -140,6 +143,40 @@ func TestContradictedTimekeeperResigns(t *testing.T) {
 		t.Fatal("accepted a timestamp that is an hour ahead")
 	}
 	c.await(0, next)
+}
+
+func TestASuspendedNodeForgetsTheTime(t *testing.T) {
+	c := startCluster(t)
+	c.planes[2].Close() // or it could become the timekeeper
+	c.network.Isolate(3, true)
+	c.suspensions[2].Add(1)
+	if r, _ := c.clocks[2].answerIntervalRequest(t.Context(), 1, &intervalRequest{}); r.term != 0 {
+		t.Errorf("it gave a new timekeeper the interval %v", r)
+	}
+	if now, err := c.clocks[2].Now(); err != ErrNoTime {
+		t.Errorf("it still has the time %v", now)
+	}
+	c.network.Isolate(3, false)
+	c.await(2, 1)
+}
+
+// The raw clocks go on here, so this is also what a jump of the wall clock does.
+func TestASuspendedTimekeeperResigns(t *testing.T) {
+	c := startCluster(t)
+	var before [3]uint64
+	for i, clock := range c.clocks {
+		r, _ := clock.answerProbe(t.Context(), 2, nil)
+		before[i] = r.term
+		c.suspensions[i].Add(1)
+	}
+	for i, clock := range c.clocks {
+		if r, _ := clock.answerProbe(t.Context(), 2, nil); r.term != 0 && r.term == before[i] {
+			t.Errorf("the timekeeper went on with term %d", r.term)
+		}
+	}
+	for i := range c.clocks {
+		c.await(i, max(before[0], before[1], before[2])+1)
+	}
 }
 
 func TestWaitPast(t *testing.T) {

@@ -68,6 +68,7 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 		return false
 	}
 	for range probes {
+		suspensions := c.checkSuspensions()
 		sent := rawtime.Now()
 		r, err := probeMethod.Call(ctx, c.transport, source, &wire.Empty{})
 		received := rawtime.Now()
@@ -76,6 +77,10 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 		}
 		c.mu.Lock()
 		last := c.follower.Load()
+		if last.suspensions != suspensions { // the reply may be older than it seems
+			c.mu.Unlock()
+			continue
+		}
 		next := last.learn(*r, sent, received)
 		if last.sample.term != 0 {
 			c.longestSilence = max(c.longestSilence, sampleLifetime+received.Sub(last.sample.expires))
@@ -95,8 +100,11 @@ func (s *intervalRequest) Wire(c *wire.Codec) { wire.Uint(c, &s.term) }
 
 func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *intervalRequest) (*reading, error) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	next, r := c.follower.Load().answerNewTerm(s.term, rawtime.Now())
 	c.follower.Store(&next)
+	c.mu.Unlock()
+	if c.checkSuspensions() != next.suspensions {
+		r = reading{}
+	}
 	return &r, nil
 }

@@ -78,6 +78,8 @@ type follower struct {
 	sample sample
 	// minTerm is the oldest term whose readings the node still accepts.
 	minTerm uint64
+	// suspensions is what rawtime.Suspensions was before the sample's probe was sent.
+	suspensions uint64
 }
 
 // learn returns the state after the reply to a probe.

@@ -39,14 +39,20 @@ type timekeeperTerm struct {
 	timekeeper
 	term   control.Term
 	resign context.CancelFunc
+	// suspensions is what rawtime.Suspensions was before the term took its time.
+	suspensions uint64
 }
 
 func (c *Clock) answerProbe(context.Context, base.NodeID, *wire.Empty) (*reading, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var r reading
-	if c.timekeeperTerm != nil {
-		r = c.timekeeperTerm.read(rawtime.Now(), c.timekeeperTerm.term.Until())
+	if o := c.timekeeperTerm; o != nil {
+		r = o.read(rawtime.Now(), o.term.Until())
+		if c.countSuspensions() != o.suspensions {
+			o.resign()
+			r = reading{}
+		}
 	}
 	return &r, nil
 }
@@ -56,6 +62,7 @@ func (c *Clock) answerProbe(context.Context, base.NodeID, *wire.Empty) (*reading
 func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
+	suspensions := c.checkSuspensions()
 	stored, err := c.loadLimit(ctx)
 	if err != nil {
 		slog.Warn("the timekeeper cannot read the timestamp limit", "error", err)
@@ -65,7 +72,7 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	if err != nil {
 		return
 	}
-	o := &timekeeperTerm{timekeeper: k, term: term, resign: resign}
+	o := &timekeeperTerm{timekeeper: k, term: term, resign: resign, suspensions: suspensions}
 	c.setTimekeeperTerm(o)
 	defer c.setTimekeeperTerm(nil)
 	isTimekeeper.Inc()
@@ -154,7 +161,11 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 			return timekeeper{}, context.Cause(ctx)
 		}
 	}
-	return newTimekeeper(term, coldStart(limit, base.Timestamp(time.Now().UnixNano())), rawtime.Now()), nil
+	wall := base.Timestamp(time.Now().UnixNano())
+	if limit != 0 && c.countSuspensions() != 0 {
+		wall = 0 // it has jumped, and to follow it would end every open snapshot
+	}
+	return newTimekeeper(term, coldStart(limit, wall), rawtime.Now()), nil
 }
 
 var errFound = errors.New("a node has the time")

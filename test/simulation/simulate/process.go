@@ -159,6 +159,9 @@ func (p *process) end(powerCut bool) {
 // RawNanoseconds implements machine.Clock.
 func (p *process) RawNanoseconds() int64 { return int64(time.Since(p.host.booted)) }
 
+// ReadClocks implements machine.Clock.
+func (*process) ReadClocks() machine.Clocks { return machine.Clocks{} }
+
 // SleepPrecisely implements machine.Clock.
 func (*process) SleepPrecisely(ctx context.Context, d time.Duration) bool { return async.Sleep(ctx, d) }
 
