@@ -56,6 +56,8 @@ import (
 const (
 	// noTimeInterval is how often WaitPast retries while Now returns ErrNoTime.
 	noTimeInterval = 10 * time.Millisecond
+	// noTimeTimeout is as long as a statement waits for a lease, or for a shard's leader.
+	noTimeTimeout = 10 * time.Second
 	// Fault switches add these margins to each side of the interval. The second is longer than a
 	// commit takes, even on a slow machine.
 	wideMargin, veryWideMargin = 30 * time.Millisecond, 500 * time.Millisecond
@@ -132,17 +134,21 @@ func (i Interval) widened(margin time.Duration) Interval {
 	return Interval{i.Earliest.Add(-margin), i.Latest.Add(margin)}
 }
 
-// WaitPast is the commit wait: it returns once Earliest is above t. It keeps waiting while the node
-// has no valid clock sample, so it fails only if ctx ends.
+// WaitPast is the commit wait: it returns once Earliest is above t. It fails if ctx ends, or with
+// ErrNoTime if the node goes without a valid clock sample for noTimeTimeout.
 func (c *Clock) WaitPast(ctx context.Context, t base.Timestamp) error {
-	for {
+	for without := time.Duration(0); ; {
 		pause := noTimeInterval
-		if now, err := c.Now(); err == nil {
-			if now.Earliest > t {
-				return nil
-			}
+		switch now, err := c.Now(); {
+		case err != nil && without >= noTimeTimeout:
+			return err
+		case err != nil:
+			without += pause
+		case now.Earliest > t:
+			return nil
+		default:
 			// A long wait is made in steps, because the next probe may move Earliest forward.
-			pause = atMost(min(t.Sub(now.Earliest)+1, minProbeInterval))
+			pause, without = atMost(min(t.Sub(now.Earliest)+1, minProbeInterval)), 0
 		}
 		if !machine.Current().SleepPrecisely(ctx, pause) {
 			return context.Cause(ctx)

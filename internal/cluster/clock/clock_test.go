@@ -207,6 +207,17 @@ func TestWaitPast(t *testing.T) {
 	}
 }
 
+func TestWaitPastGivesUpOnANodeWithoutTime(t *testing.T) {
+	t.Parallel()
+	clock := &Clock{plane: new(control.Plane), countSuspensions: func() uint64 { return 0 }}
+	clock.follower.Store(&follower{})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*noTimeTimeout)
+	defer cancel()
+	if err := clock.WaitPast(ctx, 1); err != ErrNoTime {
+		t.Errorf("got %v", err)
+	}
+}
+
 func BenchmarkNow(b *testing.B) {
 	clock := Local()
 	for b.Loop() {
