@@ -24,6 +24,9 @@ import (
 // maxSavepoints bounds the savepoints that a transaction has not released.
 const maxSavepoints = 100000
 
+// savepointBytes is about what a savepoint takes without its settings.
+const savepointBytes = 160
+
 type blockKind uint8
 
 const (
@@ -42,6 +45,7 @@ type txnBlock struct {
 	pid      activity.PID
 	settings *settings.Session
 	portals  *portalSet
+	memory   *preparedMemory
 	notices  notifier
 	jobs     func() *change.Jobs
 	advisory advisory.Session // the session's locks, some of which end with the block
@@ -79,6 +83,7 @@ type savepoint struct {
 	advisory  int           // see advisory.Session.Savepoint
 	portals   uint64        // how many portals the session had started
 	committed committedWork // what was committed since the savepoint was set
+	charged   int           // to the session's memory
 }
 
 var (
@@ -220,6 +225,7 @@ func (b *txnBlock) rollback(cause error) error {
 func (b *txnBlock) leave() {
 	b.portals.closeSince(0)
 	b.advisory.RollbackTo(0)
+	b.dropSavepoints()
 	b.blockState = blockState{}
 }
 
@@ -281,7 +287,15 @@ func (b *txnBlock) fail(err error) error {
 }
 
 // dropSavepoints leaves the client no way to recover from the block's next failure.
-func (b *txnBlock) dropSavepoints() { b.savepoints = nil }
+func (b *txnBlock) dropSavepoints() { b.keepSavepoints(0) }
+
+// keepSavepoints forgets all but the first n.
+func (b *txnBlock) keepSavepoints(n int) {
+	for _, point := range b.savepoints[n:] {
+		b.memory.Shrink(point.charged)
+	}
+	b.savepoints = slices.Delete(b.savepoints, n, len(b.savepoints))
+}
 
 // control runs BEGIN, COMMIT, ROLLBACK and the savepoint statements, and returns the command tag.
 func (b *txnBlock) control(ctx context.Context, statement *pg.TransactionStmt) (command string, err error) {
@@ -299,7 +313,7 @@ func (b *txnBlock) control(ctx context.Context, statement *pg.TransactionStmt) (
 	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
 		at, err := b.findSavepoint("RELEASE SAVEPOINT", statement.SavepointName)
 		if err == nil {
-			b.savepoints = b.savepoints[:at]
+			b.keepSavepoints(at)
 		}
 		return "RELEASE", err
 	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
@@ -377,8 +391,16 @@ func (b *txnBlock) addSavepoint(name string) error {
 	case len(b.savepoints) == maxSavepoints:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
+	previous := b.before
+	if len(b.savepoints) > 0 {
+		previous = b.savepoints[len(b.savepoints)-1].settings
+	}
+	bytes := savepointBytes + b.settings.Snapshot().BytesBeyond(previous)
+	if err := b.memory.charge(bytes, "a savepoint"); err != nil {
+		return err
+	}
 	b.savepoints = append(b.savepoints, savepoint{
-		name: name, writes: b.transaction(false).Savepoint(),
+		name: name, charged: bytes, writes: b.transaction(false).Savepoint(),
 		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(),
 	})
 	return nil
@@ -406,6 +428,7 @@ func (b *txnBlock) rollbackTo(name string) error {
 	b.txn.RollbackTo(to.writes)
 	b.advisory.RollbackTo(to.advisory)
 	b.settings.Restore(to.settings)
-	b.savepoints, b.readOnly, b.failed = b.savepoints[:at+1], to.readOnly, false
+	b.keepSavepoints(at + 1)
+	b.readOnly, b.failed = to.readOnly, false
 	return to.committed.rollbackError(nil)
 }

@@ -55,7 +55,15 @@ func (r *largeReservation) release(p *Portal) {
 	r.bytes = 0
 }
 
-// preparedMemory is a session's account for its prepared statements and portals,
+// HeldQuota returns the quota of large statements if the running one holds some of it, or nil.
+func (s *Session) HeldQuota() *quota.Quota {
+	if s.large.bytes == 0 {
+		return nil
+	}
+	return s.large.quota
+}
+
+// preparedMemory is a session's account for its prepared statements, portals and savepoints,
 // which outlast the call that made them. The node's sessions share its quota.
 type preparedMemory struct {
 	quota.Account
@@ -75,6 +83,6 @@ func (m *preparedMemory) charge(bytes int, what string) error {
 		return nil
 	}
 	return pgerr.New(pgerr.OutOfMemory, "out of memory for %s", what).
-		WithDetail("The prepared statements and open portals of this node may use %d MB together.", m.quota.Limit()>>20).
+		WithDetail("The prepared statements, open portals and savepoints of this node may use %d MB together.", m.quota.Limit()>>20).
 		WithHint("Close some of them, or start the node with a larger --memory.")
 }

@@ -296,6 +296,12 @@ func TestWhatSessionsKeepIsCharged(t *testing.T) {
 		"PREPARE": func(conn *testcluster.Conn, n int) error {
 			return conn.Try(fmt.Sprint("PREPARE p", n, " AS SELECT id FROM t WHERE id IN (", list("#", ",", 5000), ")"))
 		},
+		"savepoints": func(conn *testcluster.Conn, n int) error {
+			if n == 0 {
+				conn.Do("BEGIN; " + list("SET my.s# = 1", "; ", 500))
+			}
+			return conn.Try("SET my.s0 = 2; SAVEPOINT s")
+		},
 		"portals": func(conn *testcluster.Conn, n int) error {
 			if n == 0 {
 				conn.Do("BEGIN")
@@ -320,7 +326,7 @@ func TestWhatSessionsKeepIsCharged(t *testing.T) {
 				}
 			}
 			bystander.Do("PREPARE mine AS SELECT s FROM t WHERE id = $1; EXECUTE mine(1)")
-			if name != "portals" {
+			if name != "portals" && name != "savepoints" {
 				conns[0].Do("EXECUTE p899")
 			}
 			for _, conn := range conns {

@@ -85,6 +85,18 @@ type Snapshot struct{ current, lasting *Values }
 // Snapshot returns the settings as they are now.
 func (s *Session) Snapshot() Snapshot { return Snapshot{s.Values, s.lasting} }
 
+// BytesBeyond returns about how much memory a snapshot keeps that an earlier one does not.
+func (s Snapshot) BytesBeyond(earlier Snapshot) (bytes int) {
+	const entryBytes = 64 // in a map
+	if s.current != earlier.current {
+		bytes += s.current.bytes() + entryBytes*len(s.current.text)
+	}
+	if s.lasting != earlier.lasting && s.lasting != s.current {
+		bytes += s.lasting.bytes() + entryBytes*len(s.lasting.text)
+	}
+	return bytes
+}
+
 // Restore undoes every change since the snapshot was taken.
 func (s *Session) Restore(to Snapshot) { s.Values, s.lasting = to.current, to.lasting }
 
