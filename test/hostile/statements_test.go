@@ -75,6 +75,7 @@ var statements = map[string]string{
 	"aggregates":              "SELECT 0 IN (" + list("sum(id + #)", ", ", 40000) + ") FROM t",
 	"wide table":              "CREATE TABLE w (" + list("c# int", ", ", 100000) + ")",
 	"many checks":             "CREATE TABLE c (a int, " + list("CHECK (a <> #)", ", ", 40000) + ")",
+	"stored shared constant":  "CREATE TABLE c (s text CHECK " + nest("(@ BETWEEN false AND true)", "(s = '"+strings.Repeat("x", 500000)+"')", 12) + ")",
 	"large bound":             "SELECT id FROM arrays WHERE a > string_to_array(repeat('1,', 1000000) || '1', ',')::numeric[]",
 	"large settings":          "SELECT count(set_config('a.b' || n, repeat('x', 5000000), false)) FROM generate_series(1, 500) n",
 	"stars":                   "SELECT * FROM " + nest("(SELECT * FROM @) q", "wide", 300),

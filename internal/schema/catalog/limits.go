@@ -31,10 +31,10 @@ func (s *Schema) CheckLimits(add func(*Edit) TableID) error {
 
 func (t *Table) checkSize() error {
 	value, err := json.Marshal(t)
-	if err != nil {
+	if err != nil && !pgerr.Is(err, pgerr.ProgramLimitExceeded) {
 		return pgerr.New(pgerr.FeatureNotSupported, "the definition of table %q cannot be stored", t.Name).WithDetail("%v", err)
 	}
-	if len(value) > maxTableBytes {
+	if err != nil || len(value) > maxTableBytes {
 		return pgerr.New(pgerr.ProgramLimitExceeded, "the definition of table %q with its indexes would exceed %d bytes", t.Name, maxTableBytes)
 	}
 	return nil

@@ -158,8 +158,9 @@ func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d requirem
 	if !implies(d.where, predicate) {
 		return path{}, false
 	}
+	prover, given := new(prover), predicate.Conjuncts()
 	filter := slices.DeleteFunc(slices.Clone(d.where), func(condition *expr.Expr) bool {
-		return predicate != nil && implies(predicate.Conjuncts(), condition)
+		return predicate != nil && prover.implies(given, condition)
 	})
 	keys := slices.Clone(index.Keys)
 	for i := range keys {

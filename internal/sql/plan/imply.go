@@ -8,20 +8,32 @@ import (
 
 // implies reports whether goal is true of every row of which all the facts are.
 // It may miss a proof, but never makes a wrong one. A nil goal is true.
-func implies(facts []*expr.Expr, goal *expr.Expr) bool {
-	// Trying every arm of every OR on both sides takes exponential time.
-	const maxSteps = 2000
-	p := prover{steps: maxSteps}
+func implies(facts []*expr.Expr, goal *expr.Expr) bool { return new(prover).implies(facts, goal) }
+
+// Trying every arm of every OR on both sides takes exponential time, and each step looks at
+// its facts and its goal in full.
+const (
+	maxSteps        = 2000    // of one proof
+	maxNodesVisited = 1 << 20 // by all the proofs of one prover
+)
+
+type prover struct{ steps, visited int }
+
+func (p *prover) implies(facts []*expr.Expr, goal *expr.Expr) bool {
+	p.steps = maxSteps
 	return goal == nil || p.prove(facts, goal)
 }
-
-type prover struct{ steps int }
 
 func (p *prover) prove(facts []*expr.Expr, goal *expr.Expr) bool {
 	const factsPerStep = 32
 	p.steps -= 1 + len(facts)/factsPerStep
-	if p.steps < 0 {
+	if p.steps < 0 || p.visited > maxNodesVisited {
 		return false
+	}
+	count := func(*expr.Expr) bool { p.visited++; return true }
+	goal.Walk(count)
+	for _, fact := range facts {
+		fact.Walk(count)
 	}
 	proven := func(part *expr.Expr) bool { return p.prove(facts, part) }
 	switch {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 )
@@ -12,6 +13,10 @@ import (
 // maxEncodedDepth keeps malformed input from exhausting the stack. It is well
 // above what the binder's limit on nesting allows.
 const maxEncodedDepth = 50_000
+
+// maxStoredSize is far beyond the Size of any expression that fits a record of the catalog. It is checked
+// before encoding, which copies a shared constant for each of its uses.
+const maxStoredSize = 8 << 20
 
 // Wire implements wire.Message. A function is named by its signature, so that
 // an expression in the catalog keeps its meaning as functions are added.
@@ -119,6 +124,9 @@ func (e *Expr) wellFormed() bool {
 
 // MarshalText implements encoding.TextMarshaler, for records kept as JSON.
 func (e *Expr) MarshalText() ([]byte, error) {
+	if e.Size() > maxStoredSize {
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "an expression is too large to be stored")
+	}
 	return base64.StdEncoding.AppendEncode(nil, wire.Marshal(e)), nil
 }
 
