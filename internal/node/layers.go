@@ -222,7 +222,8 @@ func (n *node) serveSQL(context.Context) error {
 	})
 	n.spawn(admission.WatchMemory)
 	server := pgwire.Serve(n.port.Listener(port.SQL), pgwire.Config{
-		Engine: n.engine, Credentials: n.credentials, MaxLogins: n.budget.logins(), SessionBytes: n.budget.connections, MessageBytes: n.budget.messages,
+		Engine: n.engine, Credentials: n.credentials, MaxLogins: n.budget.logins(), MaxClients: n.budget.clients(),
+		SessionBytes: n.budget.connections, MessageBytes: n.budget.messages,
 	})
 	n.onStop(server.Close)
 	n.onStop(n.turnClientsAway)

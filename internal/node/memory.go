@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+
+	"ledgerline/internal/storage/store"
 )
 
 const (
@@ -38,6 +40,8 @@ type budget struct {
 	statements int64
 	// Limits on the commits in flight and on the Raft backlog, which use the rest of the heap.
 	commits, backlog int64
+
+	descriptors int // the process's limit
 }
 
 func divide(memory int64) budget {
@@ -57,6 +61,7 @@ func divide(memory int64) budget {
 		statements:  30 * percent,
 		commits:     percent,
 		backlog:     min(5*percent, maxBacklog),
+		descriptors: store.DescriptorLimit(),
 	}
 }
 
@@ -81,5 +86,12 @@ func readNumber(path, format string) (n int64) {
 // logins returns how many clients may be connecting and logging in at once.
 func (b budget) logins() int {
 	const loginBytes, maxLogins = 32 << 10, 4000
-	return int(min(b.connections/loginBytes, maxLogins))
+	return min(int(b.connections/loginBytes), maxLogins, b.descriptors/6) // the port and the SQL server each hold so many
 }
+
+// clients returns how many sessions there are descriptors for.
+func (b budget) clients() int { return b.descriptors / 4 }
+
+// sockets bounds the connections that the node accepts, of all kinds. The store may take a quarter
+// of the descriptors, so an eighth is always left for logs, temporary files and calls to peers.
+func (b budget) sockets() int { return b.descriptors / 8 * 5 }

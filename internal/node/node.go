@@ -112,7 +112,7 @@ func (n *node) open(context.Context) error {
 		return err
 	}
 	n.onStop(func() { lock.Close() })
-	if n.port, err = port.Listen(n.Listen, n.credentials, n.budget.logins()); err != nil {
+	if n.port, err = port.Listen(n.Listen, n.credentials, n.budget.logins(), n.budget.sockets()); err != nil {
 		return err
 	}
 	n.onStop(n.port.Close)

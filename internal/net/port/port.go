@@ -21,6 +21,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"ledgerline/internal/base/certs"
 	"ledgerline/internal/base/machine"
 	"ledgerline/internal/net/pending"
@@ -71,18 +73,27 @@ type Port struct {
 	credentials *certs.Credentials
 	unrouted    pending.Set
 
+	// The kernel gives out the lowest free descriptor. So if no connection is kept whose
+	// descriptor is this high, all those above it are left for files and outgoing connections.
+	maxDescriptor int
+	warning       rate.Sometimes
+
 	mu        sync.Mutex
 	listeners [protocols]*listener
 }
 
 // Listen opens the port. Without credentials there is no TLS, and every caller counts as a node.
-// At most maxUnrouted connections at a time are waiting to be given to a server.
-func Listen(address string, credentials *certs.Credentials, maxUnrouted int) (*Port, error) {
+// At most maxUnrouted connections at a time are waiting to be given to a server, and at most
+// maxConnections are open.
+func Listen(address string, credentials *certs.Credentials, maxUnrouted, maxConnections int) (*Port, error) {
 	socket, err := machine.Current().Listen(address)
 	if err != nil {
 		return nil, err
 	}
-	p := &Port{socket: socket, credentials: credentials, unrouted: pending.Set{Limit: maxUnrouted}}
+	p := &Port{
+		socket: socket, credentials: credentials, unrouted: pending.Set{Limit: maxUnrouted},
+		maxDescriptor: maxConnections, warning: rate.Sometimes{Interval: time.Minute},
+	}
 	go p.accept()
 	return p, nil
 }
@@ -124,6 +135,9 @@ func (p *Port) accept() {
 		case err != nil:
 			slog.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptRetryInterval)
+		case descriptorOf(conn) >= p.maxDescriptor:
+			p.warning.Do(func() { slog.Warn("refusing connections: the node is short of file descriptors") })
+			conn.Close()
 		default:
 			routed := p.unrouted.Add(conn)
 			go func() {
@@ -132,6 +146,16 @@ func (p *Port) accept() {
 			}()
 		}
 	}
+}
+
+// descriptorOf returns 0 for a simulated connection.
+func descriptorOf(conn net.Conn) (number int) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { number = int(fd) })
+		}
+	}
+	return number
 }
 
 func (p *Port) route(socket net.Conn) {

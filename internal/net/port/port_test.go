@@ -9,7 +9,7 @@ import (
 )
 
 func TestEachProtocolGetsItsConnectionsWhole(t *testing.T) {
-	p, err := Listen("127.0.0.1:0", nil, 8)
+	p, err := Listen("127.0.0.1:0", nil, 8, 1000)
 	if err != nil {
 		t.Fatal(err)
 	}

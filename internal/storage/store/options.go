@@ -69,13 +69,16 @@ func tunedOptions(memoryBytes int64) *pebble.Options {
 }
 
 // maxOpenFiles allows for the many small files of a bulk load, which Pebble
-// would otherwise reopen for one read after another. It leaves half of the
-// process's descriptors to connections.
+// would otherwise reopen for one read after another. It takes at most a quarter of the
+// process's descriptors.
 func maxOpenFiles(memoryBytes int64) int {
 	const pebbleDefault, memoryPerFile = 1000, 64 << 10
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return pebbleDefault
-	}
-	return int(max(min(uint64(limit.Cur)/2, uint64(memoryBytes)/memoryPerFile), pebbleDefault))
+	return min(max(int(memoryBytes/memoryPerFile), pebbleDefault), DescriptorLimit()/4)
+}
+
+// DescriptorLimit returns how many files and sockets the process may have open.
+func DescriptorLimit() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // it fails only for bad arguments
+	return int(min(limit.Cur, math.MaxInt32))
 }
