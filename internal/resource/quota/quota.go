@@ -52,6 +52,9 @@ func (q *Quota) Used() int64 { return q.used.Load() }
 // Free returns how much is not held.
 func (q *Quota) Free() int64 { return q.limit - q.used.Load() }
 
+// HasWaiters reports whether anyone waits in Acquire or AcquireLow.
+func (q *Quota) HasWaiters() bool { return q.waiting.Load() > 0 }
+
 // TryAcquire takes the amount if it is free and nobody waits, and reports whether it did.
 func (q *Quota) TryAcquire(amount int64) bool { return q.TryAcquireWithin(amount, q.limit) }
 

@@ -103,7 +103,7 @@ func (c *conn) run() (err error) {
 	c.ready()
 
 	for {
-		f, err := c.in.next()
+		f, err := c.nextFrame()
 		if err != nil {
 			return c.readFailed(err)
 		}

@@ -22,6 +22,7 @@ var (
 // until it is cancelled.
 type control struct {
 	encrypted atomic.Bool
+	stall     atomic.Pointer[stall]
 
 	mu     sync.Mutex
 	ctx    context.Context

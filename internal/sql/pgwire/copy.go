@@ -52,7 +52,7 @@ func (s *copySource) Read(p []byte) (int, error) {
 }
 
 func (c *conn) nextCopyData() ([]byte, error) {
-	f, err := c.in.next()
+	f, err := c.nextFrame()
 	if err != nil {
 		return nil, c.readFailed(err)
 	}

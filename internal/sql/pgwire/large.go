@@ -2,9 +2,12 @@ package pgwire
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/resource/quota"
 )
 
 const (
@@ -53,4 +56,39 @@ func (c *conn) releaseMessageMemory() {
 		c.server.messages.Release(c.reserved)
 		c.reserved = 0
 	}
+}
+
+var errStalled = pgerr.New(pgerr.OutOfMemory, "terminating connection because its client has stalled with memory that others wait for")
+
+// A stall is a wait for the client, by a connection that holds memory for a large message or statement.
+type stall struct {
+	since time.Time
+	held  []*quota.Quota
+}
+
+// keepsOthersWaiting reports whether the connection is to be ended. s may be nil.
+func (s *stall) keepsOthersWaiting() bool {
+	return s != nil && time.Since(s.since) > bodyStepTimeout && slices.ContainsFunc(s.held, (*quota.Quota).HasWaiters)
+}
+
+// beginWait comes before a read or a write that lasts as long as the client likes, and endWait after it.
+func (c *conn) beginWait() {
+	var held []*quota.Quota
+	if c.reserved > 0 {
+		held = append(held, c.server.messages)
+	}
+	if c.session != nil && c.session.HeldQuota() != nil {
+		held = append(held, c.session.HeldQuota())
+	}
+	if held != nil {
+		c.control.stall.Store(&stall{time.Now(), held})
+	}
+}
+
+func (c *conn) endWait() { c.control.stall.Store(nil) }
+
+func (c *conn) nextFrame() (frame, error) {
+	c.beginWait()
+	defer c.endWait()
+	return c.in.next()
 }

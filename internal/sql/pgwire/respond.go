@@ -44,7 +44,9 @@ func (c *conn) flush() error {
 	if len(c.out) == 0 {
 		return nil
 	}
+	c.beginWait()
 	_, err := c.stream.Write(c.out)
+	c.endWait()
 	c.out = c.out[:0]
 	if cap(c.out) > 4*flushBytes {
 		c.out = nil

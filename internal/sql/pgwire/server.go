@@ -75,7 +75,8 @@ type Config struct {
 	Credentials *certs.Credentials
 
 	MaxLogins    int   // the clients that have connected and have no session yet
-	SessionBytes int64 // limits the number of sessions
+	MaxClients   int   // those that have one
+	SessionBytes int64 // limits their number too
 	MessageBytes int64 // is shared by their large messages
 }
 
@@ -102,7 +103,7 @@ func Serve(listener net.Listener, config Config) *Server {
 		Config:    config,
 		listener:  listener,
 		forwarded: rate.NewLimiter(maxForwardedCancels, maxForwardedCancels),
-		sessions:  quota.New(min(config.SessionBytes/sessionBytes, MaxSessions)),
+		sessions:  quota.New(min(config.SessionBytes/sessionBytes, int64(config.MaxClients), MaxSessions)),
 		logins:    pending.Set{Limit: config.MaxLogins},
 		messages:  quota.New(config.MessageBytes),
 		conns:     make(map[activity.PID]*conn),
@@ -196,11 +197,15 @@ func (s *Server) unregister(c *conn) {
 
 // watchDisconnects ends the statements whose clients have gone. A statement that waits
 // for a lock does not touch its socket, so it would not notice, and would keep its own locks.
+// It also ends the connections whose clients keep others from memory.
 func (s *Server) watchDisconnects() {
 	for range ticker.Every(s.open, disconnectCheckInterval) {
 		s.eachConn(func(c *conn) {
 			if c.control.stillBusy() && hungUp(c.socket, c.control.encrypted.Load()) {
 				c.terminate(errConnectionLost)
+			}
+			if c.control.stall.Load().keepsOthersWaiting() {
+				c.terminate(errStalled)
 			}
 		})
 	}
