@@ -155,6 +155,17 @@ func (b *buffer) rewrite(position int, base, row []byte) error {
 	return nil
 }
 
+// weight is what a commit counts toward the node's bound on the commits under way: its rows, and
+// as much again for each few indexes, whose entries are not derived yet.
+func (b *buffer) weight() int64 {
+	const indexesPerCopy = 4
+	indexes := 0
+	for _, t := range b.tables {
+		indexes = max(indexes, len(t.Secondary))
+	}
+	return int64(b.payload) * int64(1+indexes/indexesPerCopy)
+}
+
 // maxTransactionBytes bounds a transaction's rows with their entries in readable
 // indexes. The rest of txn.MaxBatchBytes is for indexes that are being built or
 // dropped, so that a change to an index does not lower the limit.

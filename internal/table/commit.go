@@ -75,7 +75,7 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 	defer c.endTurn()
 	// A large commit is copied several times on its way to three stores, on nodes
 	// that cannot refuse it. So the gateway bounds the bytes that it has under way.
-	if payload := int64(c.buffer.payload); payload > smallTransactionBytes {
+	if payload := c.buffer.weight(); payload > smallTransactionBytes {
 		if err := c.db.commitMemory.Acquire(ctx, payload); err != nil {
 			return 0, err
 		}

@@ -25,6 +25,8 @@ type derivation struct {
 	arena arena
 	// unreadable is how many of the batch's bytes do not count toward maxTransactionBytes.
 	unreadable int
+	// entries and entryBytes count those of readable indexes so far.
+	entries, entryBytes int
 	// unpublished lists the indexes whose entries are added last, in the bytes that are
 	// left.
 	unpublished []bufferedIndex
@@ -39,6 +41,9 @@ type bufferedIndex struct {
 // maxUnpublishedBytes is how large the entries of unpublished indexes may make a
 // commit. It leaves room for an objection to each.
 const maxUnpublishedBytes = txn.MaxBatchBytes - 8<<20
+
+// entryOverhead is about what a txn.Write takes, beyond its txn.Charge.
+const entryOverhead = 104
 
 func (c *commit) derive() (txn.Batch, error) {
 	d := derivation{commit: c}
@@ -97,7 +102,8 @@ func (d *derivation) addTable(buffered *bufferedTable) error {
 	if err != nil {
 		return err
 	}
-	d.batch.Writes = append(make([]txn.Write, 0, len(d.batch.Writes)+buffered.latest.rows*len(table.Indexes)), d.batch.Writes...)
+	entries := min(buffered.latest.rows*(len(table.Indexes)-1), int(d.buffer.memory.Limit()/entryOverhead))
+	d.batch.Writes = append(make([]txn.Write, 0, len(d.batch.Writes)+buffered.latest.rows+entries), d.batch.Writes...)
 	for w := range d.buffer.outcome(buffered) {
 		if err := d.addRow(table, w); err != nil {
 			return err
@@ -158,6 +164,26 @@ func (d *derivation) addIndex(index bufferedIndex, maxBytes int) error {
 		if maxBytes < 0 {
 			return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction is too large with its entries in index %q", index.Name).WithHint("%s", errTooLarge.Hint)
 		}
+		if index.State.Reads() && d.enforces(index.Index) {
+			if err := d.countEntries(d.batch.Writes[start:]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// countEntries fails once the entries of readable indexes take as much memory as the node has
+// for all uncommitted rows, or are more than any transaction may write.
+func (d *derivation) countEntries(added []txn.Write) error {
+	d.entryBytes += txn.Charge(added)
+	d.entries += len(added)
+	if d.entryBytes > maxTransactionBytes {
+		return errTooLarge
+	}
+	if limit := d.buffer.memory.Limit(); int64(d.entryBytes+d.entries*entryOverhead) > limit {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: this node has %d MB of memory for a commit's index entries", limit>>20).
+			WithHint("%s Or give the node more --memory.", errTooLarge.Hint)
 	}
 	return nil
 }

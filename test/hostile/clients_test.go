@@ -1,0 +1,106 @@
+package hostile
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestSilentConnectionsLeaveDescriptorsForFiles(t *testing.T) {
+	t.Parallel()
+	const limit = 600
+	cluster, _ := start(t, 1)
+	node := cluster.Node(1)
+	node.Stop()
+	node.Argv = slices.Concat([]string{"/bin/sh", "-c", fmt.Sprint("ulimit -n ", limit, ` && exec "$0" "$@"`)}, node.Argv)
+	node.Restart()
+	conn := node.Connect()
+	var silent []net.Conn
+	for _, opening := range []string{"GE", "\x00\x00"} { // of HTTP and of SQL
+		for range limit {
+			socket, err := net.Dial("tcp", node.Address())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer socket.Close()
+			socket.Write([]byte(opening))
+			silent = append(silent, socket)
+		}
+	}
+	conn.Do("CREATE INDEX ON t (s)")
+	if log := node.Log(); strings.Contains(log, "too many open files") {
+		t.Errorf("the node ran out of descriptors:\n%s", node.LogTail(5))
+	}
+	for _, socket := range silent {
+		socket.Close()
+	}
+	testcluster.Eventually(t, "the node to take a client again", func() error {
+		conn, err := node.Dial(t.Context())
+		if err == nil {
+			conn.Close(t.Context())
+		}
+		return err
+	})
+}
+
+func TestAStalledClientGivesUpMemoryThatOthersWaitFor(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t, 1)
+	for name, c := range map[string]struct {
+		stall []pgproto3.FrontendMessage // once the node has begun to answer these, it holds the memory
+		other string
+	}{
+		"a Bind with no Execute": {
+			[]pgproto3.FrontendMessage{
+				&pgproto3.Parse{Query: "SELECT $1::text"}, &pgproto3.Bind{Parameters: [][]byte{[]byte(strings.Repeat("x", 17<<20))}},
+			},
+			"SELECT 1 -- " + strings.Repeat("x", 20000),
+		},
+		"rows that are not read": {
+			[]pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT n, repeat('x', 1000) FROM generate_series(-1000000, -1) n WHERE n NOT IN (" + list("#", ",", 120000) + ")"}},
+			"SELECT 1 IN (" + list("#", ",", 500) + ")",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stalled, other := cluster.Node(1).Connect(), cluster.Node(1).Connect()
+			frontend := stalled.PgConn().Frontend()
+			for _, message := range c.stall {
+				frontend.Send(message)
+			}
+			// The sockets cannot buffer a large Bind, so its memory is held when this returns.
+			if err := frontend.Flush(); err != nil {
+				t.Fatal(err)
+			}
+			if _, isQuery := c.stall[0].(*pgproto3.Query); isQuery {
+				if _, err := frontend.Receive(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			other.Do(c.other)
+		})
+	}
+}
+
+func TestAWriteIsRefusedBeforeItsEntriesFillTheNode(t *testing.T) {
+	cluster, conn := start(t, 1)
+	watchMemory(t, cluster)
+	conn.Do("BEGIN; CREATE TABLE covered (id int PRIMARY KEY, kind int, body text); " + list("CREATE INDEX ON covered ((kind + #)) INCLUDE (body)", "; ", 60) + "; COMMIT")
+	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO covered SELECT n, n, repeat('x', 2000) FROM generate_series(1, 7000) n")
+	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO covered SELECT n, n FROM generate_series(1, 100000) n")
+	conn.Do("INSERT INTO covered SELECT n, n FROM generate_series(1, 1000) n")
+}
+
+func TestAProofAboutALargePartialIndexEnds(t *testing.T) {
+	t.Parallel()
+	_, conn := start(t, 1)
+	arms := func(n int) string { return list("(a = # AND id + # > a)", " OR ", n) }
+	conn.Do("CREATE INDEX ON other (a) WHERE " + arms(3000))
+	conn.Do("SELECT * FROM other WHERE " + arms(12000))
+}
