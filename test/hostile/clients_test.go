@@ -68,23 +68,22 @@ func TestAStalledClientGivesUpMemoryThatOthersWaitFor(t *testing.T) {
 			"SELECT 1 IN (" + list("#", ",", 500) + ")",
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			stalled, other := cluster.Node(1).Connect(), cluster.Node(1).Connect()
-			frontend := stalled.PgConn().Frontend()
-			for _, message := range c.stall {
-				frontend.Send(message)
-			}
-			// The sockets cannot buffer a large Bind, so its memory is held when this returns.
-			if err := frontend.Flush(); err != nil {
+		t.Log(name)
+		stalled, other := cluster.Node(1).Connect(), cluster.Node(1).Connect()
+		frontend := stalled.PgConn().Frontend()
+		for _, message := range c.stall {
+			frontend.Send(message)
+		}
+		// The sockets cannot buffer a large Bind, so its memory is held when this returns.
+		if err := frontend.Flush(); err != nil {
+			t.Fatal(err)
+		}
+		if _, isQuery := c.stall[0].(*pgproto3.Query); isQuery {
+			if _, err := frontend.Receive(); err != nil {
 				t.Fatal(err)
 			}
-			if _, isQuery := c.stall[0].(*pgproto3.Query); isQuery {
-				if _, err := frontend.Receive(); err != nil {
-					t.Fatal(err)
-				}
-			}
-			other.Do(c.other)
-		})
+		}
+		other.Do(c.other)
 	}
 }
 
@@ -100,7 +99,8 @@ func TestAWriteIsRefusedBeforeItsEntriesFillTheNode(t *testing.T) {
 func TestAProofAboutALargePartialIndexEnds(t *testing.T) {
 	t.Parallel()
 	_, conn := start(t, 1)
-	arms := func(n int) string { return list("(a = # AND id + # > a)", " OR ", n) }
-	conn.Do("CREATE INDEX ON other (a) WHERE " + arms(3000))
-	conn.Do("SELECT * FROM other WHERE " + arms(12000))
+	for n := range 6 {
+		conn.Do("CREATE INDEX ON other (a) WHERE " + list(fmt.Sprint("a = ", n, "#"), " OR ", 1500))
+	}
+	conn.Do("SELECT * FROM other WHERE " + list("(a = # AND id + # > a)", " OR ", 12000))
 }
