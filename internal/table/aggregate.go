@@ -50,6 +50,7 @@ func (s *Statement) aggregateAtShards(ctx context.Context, p path, g *grouping, 
 	reader := p.index.Reader(append(p.Filter.Columns(), p.Columns...))
 	pushdown := wire.Marshal(&scanPushdown{width: len(p.table.Columns), reader: reader, filter: p.Filter, grouping: g})
 	partials := s.newMergeSource(p, s.txn.db.spans(p.index, p.Ranges), pushdown)
+	partials.grouped = true
 	if len(g.keys) > 0 {
 		partials.fanOut, partials.widest = maxGroupedFanOut, maxGroupedFanOut
 	}

@@ -3,6 +3,7 @@ package table
 import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/table/codec"
 )
 
 // smallTransactionBytes is what a transaction may hold even when the quota is
@@ -56,6 +57,10 @@ func (db *DB) roundBytes() int {
 	scans := max(db.scanMemory.Used()/minScanBytes, 1)
 	return int(min(max(db.scanMemory.Limit()/(roundsPerScan*scans), minRoundBytes), maxRoundBytes))
 }
+
+// wideRowBytes bounds what one scan of many shards holds in pages that have run far over their share,
+// as a page has at least one row.
+func (db *DB) wideRowBytes() int { return int(max(2*db.scanMemory.Limit(), 4*codec.MaxRowBytes)) }
 
 // An arena keeps many small byte strings in few allocations.
 type arena struct{ chunk []byte }

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
@@ -29,6 +30,9 @@ const (
 	// maxStreams bounds the streams of a wave, except that one span always
 	// fits, on however many shards it lies.
 	maxStreams = 256
+
+	// fewStreams may each have a row of any size.
+	fewStreams = 16
 
 	// firstFanOut is how many shards an unordered scan with a limit asks first.
 	firstFanOut = 4
@@ -61,6 +65,7 @@ type mergeSource struct {
 	widest  int       // what fanOut grows to
 	bytes   int       // that the last round was allowed
 	long    bool      // it counts in the node's scanMemory
+	grouped bool      // its pages hold groups, and have a bound of their own
 
 	out []txn.Entry
 }
@@ -73,6 +78,7 @@ type stream struct {
 	asked      bool   // at least once
 	entries    []txn.Entry
 	lowWater   int // with no more entries than this, it joins the next round
+	wide       int // the size of its last page, if that passed the common ceiling: see wideRowBytes
 }
 
 func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *mergeSource {
@@ -219,11 +225,9 @@ func (m *mergeSource) round(ctx context.Context) error {
 	if err := m.sizeRound(); err != nil {
 		return err
 	}
-	var asked []*stream
-	for _, s := range m.streams {
-		if !s.done && len(s.entries) <= s.lowWater && (m.ordered || len(asked) < m.fanOut) {
-			asked = append(asked, s)
-		}
+	asked, err := m.chooseStreams()
+	if err != nil {
+		return err
 	}
 	sharing := len(asked)
 	if m.ordered {
@@ -241,9 +245,13 @@ func (m *mergeSource) round(ctx context.Context) error {
 		}
 	}
 	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, holding), max(1, min(m.bytes/sharing, maxPageBytes))
+	ceiling := m.ceiling(request.MaxBytes, sharing)
 	requests, work := make([]txn.Scan, len(asked)), Work{Calls: 1, Requests: int64(len(asked))}
 	for i, s := range asked {
 		request.Shard, request.Start, request.End = s.shard, s.start, s.end
+		if ceiling > 0 {
+			request.Ceiling = ceiling + s.wide
+		}
 		requests[i] = request
 		if !s.asked {
 			s.asked, work.Shards = true, work.Shards+1
@@ -266,6 +274,12 @@ func (m *mergeSource) round(ctx context.Context) error {
 	}
 	for i, s := range asked {
 		m.statement.work.Entries += int64(max(pages[i].Examined, len(pages[i].Entries)))
+		if s.wide = pages[i].Withheld; s.wide > 0 {
+			continue
+		}
+		if ceiling > 0 && pages[i].Size() > ceiling {
+			s.wide = pages[i].Size()
+		}
 		s.receive(pages[i], request.Reverse)
 	}
 	// One stream that runs dry causes a round. So pages also keep in step with what has been taken, or they would soon be far ahead of it.
@@ -277,6 +291,36 @@ func (m *mergeSource) round(ctx context.Context) error {
 		heap.Init((*streamHeap)(m))
 	}
 	return nil
+}
+
+// chooseStreams returns the streams of the next round. An unordered scan takes turns with those
+// that have wide rows. An ordered one needs a row of each at once.
+func (m *mergeSource) chooseStreams() (asked []*stream, _ error) {
+	wide, limit := 0, m.statement.txn.db.wideRowBytes()
+	for _, s := range m.streams {
+		wide += s.wide
+		switch {
+		case wide > limit && m.ordered:
+			return nil, pgerr.New(pgerr.ProgramLimitExceeded, "rows are too wide for an ordered scan of so many shards").
+				WithDetail("It holds a row of each shard, and may have %d MB for them.", limit>>20).
+				WithHint("Select the keys in order and then the rows by key, or give the node more --memory.")
+		case wide > limit && len(asked) > 0:
+			return asked, nil
+		case !s.done && len(s.entries) <= s.lowWater && (m.ordered || len(asked) < m.fanOut):
+			asked = append(asked, s)
+		}
+	}
+	return asked, nil
+}
+
+// ceiling returns the size beyond which the shards withhold a page, unless its stream is known to be
+// wide. It is 0 if the streams are too few to need one.
+func (m *mergeSource) ceiling(pageBytes, streams int) int {
+	db := m.statement.txn.db
+	if streams <= fewStreams || m.grouped || !db.reached(wire.V3) {
+		return 0
+	}
+	return pageBytes + db.wideRowBytes()/2/streams
 }
 
 // sizeRound sets the size of the next round, and admits the scan as a long one at its

@@ -104,3 +104,25 @@ func TestAProofAboutALargePartialIndexEnds(t *testing.T) {
 	}
 	conn.Do("SELECT * FROM other WHERE " + list("(a = # AND id + # > a)", " OR ", 12000))
 }
+
+func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
+	t.Parallel()
+	const rows = 60
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 64, Flags: []string{"--memory", "256MiB"}}).Node(1).Connect()
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, body text); INSERT INTO w SELECT n, 'x' FROM generate_series(-500, -1) n")
+	for id := range rows {
+		conn.Do("INSERT INTO w VALUES ($1, repeat('x', 1500000))", id)
+	}
+	// The volatile function keeps the shards from measuring the rows themselves.
+	const lengths = "SELECT id, length(body || left(random()::text, 0)) FROM w "
+	if got := len(conn.Rows(lengths)); got != 500+rows {
+		t.Errorf("an unordered scan gave %d rows", got)
+	}
+	got := conn.Rows(lengths + "WHERE id < 10 ORDER BY id")
+	for i, row := range got {
+		if len(got) != 510 || !strings.HasPrefix(row, fmt.Sprint(i-500)) {
+			t.Fatalf("row %d of %d is %s", i, len(got), row)
+		}
+	}
+	conn.Fails(pgerr.ProgramLimitExceeded, lengths+"WHERE id >= 0 ORDER BY id LIMIT 1")
+}

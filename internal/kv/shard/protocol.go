@@ -69,14 +69,24 @@ type Page struct {
 	Entries  []Entry
 	Resume   []byte // the Start of what is left, or in reverse its End; nil after the last page
 	Examined int    // the keys that the shard looked at, if the scan asked for a Count
+	Withheld int    // if not 0, the size of a page that passed the scan's Ceiling; the rest is then zero
+}
+
+// Size returns the bytes of the page's keys and values.
+func (p *Page) Size() (bytes int) {
+	for i := range p.Entries {
+		bytes += len(p.Entries[i].Key) + len(p.Entries[i].Value)
+	}
+	return bytes
 }
 
 // Wire implements wire.Message.
 func (p *Page) Wire(c *wire.Codec) {
 	wire.Messages(c, &p.Entries)
 	c.Bytes(&p.Resume)
-	if c.Since(wire.V3, p.Examined != 0) {
+	if c.Since(wire.V3, p.Examined != 0 || p.Withheld != 0) {
 		wire.Int(c, &p.Examined)
+		wire.Int(c, &p.Withheld)
 	}
 }
 
@@ -91,6 +101,7 @@ type Scan struct {
 	Pushdown             []byte
 	Count                bool // asks for Page.Examined
 	MaxExamined          int  // ends the page early, whatever Pushdown has let through; only with Count
+	Ceiling              int  // if not 0, a larger page is withheld; without it, a page may pass MaxBytes by a row
 }
 
 // Span returns the keys that the scan is over.
@@ -106,9 +117,10 @@ func (s *Scan) Wire(c *wire.Codec) {
 	wire.Int(c, &s.MaxEntries)
 	wire.Int(c, &s.MaxBytes)
 	c.Bytes(&s.Pushdown)
-	if c.Since(wire.V3, s.Count) {
+	if c.Since(wire.V3, s.Count || s.Ceiling != 0) {
 		c.Bool(&s.Count)
 		wire.Int(c, &s.MaxExamined)
+		wire.Int(c, &s.Ceiling)
 	}
 }
 

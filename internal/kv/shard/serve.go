@@ -214,6 +214,9 @@ func (s *Scan) isLong() bool { return s.MaxEntries == 0 || s.MaxEntries > smallP
 
 func (h *Host) answerScan(ctx context.Context, at base.Timestamp, scan *Scan, answer *Answer[Page]) (err error) {
 	answer.Redirect, err = h.serveAsLeader(scan.Shard, func(l *leader) error { return l.readPage(ctx, at, scan, answer) })
+	if scan.Ceiling > 0 && answer.Found.Size() > scan.Ceiling {
+		answer.Found = Page{Withheld: answer.Found.Size()}
+	}
 	return err
 }
 
