@@ -164,9 +164,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 	if applied.blank() && unfounded {
 		return nil, nil // foundShards creates it
 	}
-	// A store that ends before the log's first entry is an older copy than the log.
-	firstIndex, _ := log.FirstIndex()
-	state.LostData = state.LostData || old || applied.blank() || !logged && !first || applied.index+1 < firstIndex
+	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index)
 	state.LostData = state.LostData && !unfounded
 	if state.LostData && h.isSoleReplica(shard) {
 		if applied.blank() {

@@ -58,6 +58,7 @@ func (h *Host) reclaim() (err error) {
 	var unapplied int64
 	h.eachGroup(func(g *Group) {
 		flushed[g] = g.applied.index
+		g.log.RecordCommit(g.state)
 		unapplied += g.log.BytesAfter(g.applied.index)
 	})
 	if err := h.config.Store.Flush(); err != nil {

@@ -172,6 +172,20 @@ func (g *Group) Holds(index, term uint64) bool {
 	return err == nil && t == term
 }
 
+// Continues reports whether the log has every committed entry after index. If not, a store that has
+// applied only so much has lost something. A group whose entries are all truncated is replayed with
+// nothing but its State, so the commit index must be on record before they are: see RecordCommit.
+func (g *Group) Continues(index uint64) bool {
+	return index >= g.base.index && max(index, g.last()) >= g.state.Commit
+}
+
+// RecordCommit writes a state, if its commit index is above the one on record.
+func (g *Group) RecordCommit(state State) {
+	if state.Commit > g.state.Commit {
+		g.Append(state, nil)
+	}
+}
+
 // FirstIndex is as in raft.Storage.
 func (g *Group) FirstIndex() (uint64, error) { return g.base.index + 1, nil }
 

@@ -12,6 +12,9 @@ type Disk struct {
 	dir string
 }
 
+// FS returns the disk's file system.
+func (d Disk) FS() vfs.FS { return d.fs }
+
 // Wipe gives a stopped node an empty disk.
 func (c *Cluster) Wipe(id base.NodeID) {
 	if c.options.PowerLoss {

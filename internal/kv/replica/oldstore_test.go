@@ -1,0 +1,67 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/kv/replica/replicatest"
+)
+
+// withOldStore returns a stopped node's disk to the store of an earlier copy, and leaves it its log.
+func (h *harness) withOldStore(node base.NodeID, old replicatest.Disk) {
+	now := h.CopyDisk(node)
+	err := now.FS().RemoveAll("/store")
+	_, copyErr := vfs.Clone(old.FS(), now.FS(), "/store", "/store", vfs.CloneSync)
+	if err := errors.Join(err, copyErr); err != nil {
+		h.t.Fatal(err)
+	}
+	h.Restore(node, now)
+}
+
+// truncateLog writes to a shard until all that a node's log holds now has been deleted.
+func (h *harness) truncateLog(node base.NodeID, shard base.ShardID) {
+	segments := func() []string {
+		names, err := h.Node(node).FS.List("/raft/log")
+		if err != nil {
+			h.t.Fatal(err)
+		}
+		return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	}
+	// The second round takes what the first truncation itself wrote.
+	for range 2 {
+		newest := slices.Max(segments())
+		h.Await("the log to be truncated", func() bool {
+			h.write(shard, 1, 8<<10)
+			return !slices.Contains(segments(), newest)
+		})
+	}
+}
+
+// The trap: a quiet shard's entries have all left the log, so no gap shows between the log and a store
+// that is behind. The store here lacks only the last entry, whose commit no later append has recorded.
+func TestTrapAnOldStoreIsNoticedThoughTheLogHasNoEntries(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 2, MaxLogBytes: 64 << 10})
+	h.settle()
+	h.write(0, 3, 8)
+	if err := h.Node(1).Store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	old := h.CopyDisk(1)
+	h.write(0, 1, 8)
+	h.truncateLog(1, 1)
+	h.Shutdown(1)
+	h.withOldStore(1, old)
+	wantRefusal(t, h.TryStart(1), "no other node has shard 0")
+}
+
+func wantRefusal(t *testing.T, err error, says string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), says) {
+		t.Fatalf("got %v, want a refusal that says %q", err, says)
+	}
+}
