@@ -17,10 +17,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/store"
 )
 
@@ -230,7 +234,11 @@ func (n *node) openOrReplaceStore() (*store.Store, error) {
 		}
 	}
 	existed := exists(dir)
-	s, err := store.Open(dir, n.budget.store, n.storeDamaged)
+	var s *store.Store
+	err := n.checkStore(dir)
+	if err == nil {
+		s, err = store.Open(dir, n.budget.store, n.storeDamaged)
+	}
 	// Any other failure to open an existing store is treated as corruption.
 	if err != nil && existed && !errors.Is(err, fs.ErrPermission) {
 		if !n.redundant() {
@@ -239,6 +247,16 @@ func (n *node) openOrReplaceStore() (*store.Store, error) {
 		n.restartWithoutStore(err)
 	}
 	return s, err
+}
+
+// checkStore fails if opening the store would delete files whose data is not in the log either.
+func (n *node) checkStore(dir string) error {
+	if n.TrustDisk {
+		return nil
+	}
+	return store.CheckBeforeDeleting(disk.FS, dir, func(s pebble.Reader) error {
+		return replica.CheckStore(disk.FS, filepath.Join(n.Dir, raftDir), n.placement, n.plane.Self(), s)
+	})
 }
 
 // canRejoin reports whether the node could find its cluster with an empty

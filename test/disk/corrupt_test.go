@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -289,5 +290,31 @@ func TestNodesThatAllLoseTheirIdentityDropNothing(t *testing.T) {
 	awaitLeading(t, c.Node(1), true)
 	if n := c.Node(1).Connect().Int(scan); n != rows {
 		t.Fatalf("%d rows", n)
+	}
+}
+
+// Pebble takes a damaged last record of its manifest for a torn one, and deletes the files that it names.
+// The first such record holds the shards' initial state, which is in no log.
+func TestTheOnlyCopyIsKeptThoughItsManifestPassesForTorn(t *testing.T) {
+	c := startLoaded(t, 1)
+	n := c.Node(1)
+	n.Kill()
+	before, _ := filepath.Glob(filepath.Join(n.Dir, tables))
+	manifests, _ := filepath.Glob(filepath.Join(n.Dir, "store/MANIFEST-*"))
+	sound, err := os.ReadFile(manifests[0])
+	must(t, err)
+	// Only the first record is left, which names no file.
+	must(t, os.WriteFile(manifests[0], sound[:7+binary.LittleEndian.Uint16(sound[4:])+1], 0o600))
+	n.Start()
+	n.AwaitExit()
+	for _, path := range before {
+		_, err := os.Stat(path)
+		must(t, err)
+	}
+	must(t, os.WriteFile(manifests[0], sound, 0o600))
+	n.Start()
+	awaitLeading(t, n, true)
+	if got := n.Connect().Int(scan); got != rows {
+		t.Fatalf("%d rows", got)
 	}
 }

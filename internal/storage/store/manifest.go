@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -23,9 +25,16 @@ const (
 // store, and delete every file that was added since.
 func checkManifest(files vfs.FS, dir string) error {
 	found, err := pebble.Peek(dir, files)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !found.Exists {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if !found.Exists { // Pebble would make an empty store, and delete them all
+		tables, err := tableFiles(files, dir)
+		if err == nil && len(tables) > 0 {
+			err = errors.New("it has table files, but nothing names their manifest")
+		}
 		return err
 	}
 	file, err := files.Open(found.ManifestFilename)
@@ -43,6 +52,42 @@ func checkManifest(files vfs.FS, dir string) error {
 		}
 	}
 	return nil
+}
+
+// tableFiles returns the names of the table files in dir.
+func tableFiles(files vfs.FS, dir string) ([]string, error) {
+	names, err := files.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }), err
+}
+
+// CheckBeforeDeleting calls check with the store in dir, read-only, if opening it would delete table
+// files. Those that the manifest does not name are normally the unfinished work of a crash. But if
+// its last record is damaged or missing they hold data, and only the caller can tell that some is gone.
+func CheckBeforeDeleting(files vfs.FS, dir string, check func(pebble.Reader) error) (err error) {
+	tables, err := tableFiles(files, dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(tables) == 0 {
+		return nil
+	}
+	options := tunedOptions(minMemtableBytes)
+	options.FS, options.Comparer, options.Logger, options.ReadOnly = strictFS{files}, comparer, logger{}, true
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	levels, err := db.SSTables()
+	if err != nil {
+		return err
+	}
+	named := map[string]bool{}
+	for _, file := range slices.Concat(levels...) {
+		named[file.BackingSSTNum.String()+".sst"] = true
+	}
+	if !slices.ContainsFunc(tables, func(name string) bool { return !named[name] }) {
+		return nil
+	}
+	return check(db)
 }
 
 // validPrefix returns the length of the good records that data starts with.

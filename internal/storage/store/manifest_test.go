@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -39,5 +41,56 @@ func TestATornManifestIsToldFromACorruptOne(t *testing.T) {
 		if at < beforeLast && accepts(flipped) {
 			t.Errorf("a flipped bit in byte %d is not noticed", at)
 		}
+	}
+}
+
+// storeOfTwoFlushes returns a closed store, in which each of two flushes has made a file.
+func storeOfTwoFlushes(t *testing.T) (dir string, tables []string) {
+	dir = t.TempDir()
+	s := must(OpenOn(disk.FS, dir, 1<<20))
+	defer s.Close()
+	for shard := range base.ShardID(2) {
+		if s.Set(RecordKey(shard, 'A', nil), nil, pebble.NoSync) != nil || s.Flush() != nil {
+			t.Fatal("cannot write")
+		}
+	}
+	return dir, must(filepath.Glob(filepath.Join(dir, "*.sst")))
+}
+
+func TestAStoreWhoseManifestIsNotNamedKeepsItsFiles(t *testing.T) {
+	dir, tables := storeOfTwoFlushes(t)
+	if err := os.Remove(must(filepath.Glob(filepath.Join(dir, "marker.manifest.*")))[0]); err != nil {
+		t.Fatal(err)
+	}
+	if s, err := OpenOn(disk.FS, dir, 1<<20); err == nil {
+		s.Close()
+		t.Error("the store was opened")
+	}
+	if left := must(filepath.Glob(filepath.Join(dir, "*.sst"))); !slices.Equal(left, tables) {
+		t.Errorf("of %v, %v are left", tables, left)
+	}
+}
+
+func TestAStoreIsCheckedOnlyIfOpeningItWouldDeleteFiles(t *testing.T) {
+	dir, tables := storeOfTwoFlushes(t)
+	hasLastFlush := func(s pebble.Reader) error {
+		_, closer, err := s.Get(RecordKey(1, 'A', nil))
+		if err != nil {
+			return err
+		}
+		return errors.Join(errors.New("a sound store was checked"), closer.Close())
+	}
+	if err := CheckBeforeDeleting(disk.FS, dir, hasLastFlush); err != nil {
+		t.Fatal(err)
+	}
+	path := must(pebble.Peek(dir, disk.FS)).ManifestFilename
+	if err := os.Truncate(path, must(os.Stat(path)).Size()-1); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckBeforeDeleting(disk.FS, dir, hasLastFlush); !errors.Is(err, pebble.ErrNotFound) {
+		t.Errorf("got %v, want the check's error", err)
+	}
+	if left := must(filepath.Glob(filepath.Join(dir, "*.sst"))); !slices.Equal(left, tables) {
+		t.Errorf("of %v, %v are left", tables, left)
 	}
 }
