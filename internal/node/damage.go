@@ -21,6 +21,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/peerhttp"
 	"ledgerline/internal/kv/replica"
@@ -34,8 +35,10 @@ import (
 //   - A running node drops its store only when all its peers can vote in Raft, and each of its
 //     shards has an intact copy on one of them. Until then a shard may depend on this node's votes,
 //     log or files.
-//   - The corrupt files are moved aside, and deleted only when no peer reports damage. Until then
-//     they may be the only copy.
+//   - The corrupt files are moved aside, and deleted only when the node has caught up and no peer
+//     reports damage. Until then they may be the only copy.
+//
+// A shard that is moving away counts as the node's until the move has ended.
 
 const (
 	// condemnedFile, in the store's directory, tells the next start to do without it.
@@ -56,7 +59,7 @@ type health struct {
 	Voting  bool // its replicas' logs have caught up, and it is not about to drop them
 	Damaged bool // its store has a bad file
 	// Unrestorable lists the shards that this node could not send to a peer: those whose replica is
-	// broken and, if its store is damaged, those that have not passed a scrub.
+	// broken or may be erased and, if its store is damaged, those that have not passed a scrub.
 	Unrestorable []base.ShardID
 }
 
@@ -74,27 +77,34 @@ type scrub struct {
 }
 
 func (n *node) reportHealth(w http.ResponseWriter, _ *http.Request) {
-	var h health
+	json.NewEncoder(w).Encode(n.health())
+}
+
+func (n *node) health() (h health) {
 	if n.started.Load() {
 		h = health{Node: n.plane.Self(), Damaged: n.damage.found.Load()}
 		h.Voting, h.Unrestorable = n.replicas.Condition()
 		h.Voting = h.Voting && !n.damage.dropping.Load()
 		last := n.damage.scrub.Load()
 		for shard := range n.ownShards() {
-			if h.Damaged && (last == nil || !last.passed[shard]) {
+			leaving := !slices.Contains(n.placement.Replicas(shard), h.Node)
+			if leaving || h.Damaged && (last == nil || !last.passed[shard]) {
 				h.Unrestorable = append(h.Unrestorable, shard)
 			}
 		}
 	}
 	h.Member = control.HasIdentity(n.Dir)
-	json.NewEncoder(w).Encode(h)
+	return h
 }
+
+// impaired reports whether some replica of the node may be unable to restore a peer.
+func (h health) impaired() bool { return !h.Voting || h.Damaged || len(h.Unrestorable) > 0 }
 
 // ownShards returns the shards of this node, each with the other nodes that hold it.
 func (n *node) ownShards() map[base.ShardID][]base.NodeID {
 	self, own := n.plane.Self(), map[base.ShardID][]base.NodeID{}
 	for shard := range base.ShardID(n.placement.ShardIDs()) {
-		nodes := n.placement.Replicas(shard)
+		nodes := n.placement.Holders(shard)
 		if i := slices.Index(nodes, self); i >= 0 && !n.placement.Gone(shard) {
 			own[shard] = slices.Concat(nodes[:i], nodes[i+1:])
 		}
@@ -300,8 +310,9 @@ func (n *node) setAside(names ...string) error {
 func (n *node) discardDamaged(ctx context.Context) {
 	dir := filepath.Join(n.Dir, damagedDir)
 	for exists(dir) && async.Sleep(ctx, healthInterval) {
+		fault.Reach("node.before-discard")
 		peers := n.askPeers(ctx)
-		if peers.canRestore() && !peers.any(func(h health) bool { return h.Damaged || len(h.Unrestorable) > 0 }) {
+		if !n.health().impaired() && peers.canRestore() && !peers.any(health.impaired) {
 			slog.Info("deleting damaged files, as other nodes have intact copies", "dir", dir, "error", os.RemoveAll(dir))
 			return
 		}

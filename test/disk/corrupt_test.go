@@ -2,8 +2,10 @@ package disk
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const (
@@ -317,4 +320,71 @@ func TestTheOnlyCopyIsKeptThoughItsManifestPassesForTorn(t *testing.T) {
 	if got := n.Connect().Int(scan); got != rows {
 		t.Fatalf("%d rows", got)
 	}
+}
+
+// health returns what a node tells its peers about its disk.
+func health(t *testing.T, n *testcluster.Node) (h struct {
+	Voting       bool
+	Unrestorable []int
+}) {
+	t.Helper()
+	response, err := http.Get(n.HTTP + "/health")
+	must(t, err)
+	defer response.Body.Close()
+	must(t, json.NewDecoder(response.Body).Decode(&h))
+	return h
+}
+
+// A drain takes the shards out of the node's assignments at once, long before they have moved.
+func TestADrainedNodeKeepsADamagedStoreThatItsShardNeeds(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Shards: 1})
+	conn := c.Node(1).Connect()
+	traffic.Load(conn, rows)
+	holder := func(i int) *testcluster.Node {
+		return c.Node(int(conn.Int(fmt.Sprintf("SELECT replicas[%d] FROM ledgerline.shards", i))))
+	}
+	faulty, sound, absent := holder(1), holder(2), holder(3)
+	conn = sound.Connect()
+	coldRows(t, c, faulty)
+	for _, n := range c.Nodes {
+		n.Point("replica.send-snapshot").Hold()
+	}
+	absent.Pause()
+	corrupt(t, faulty, tables, 10, theRest)
+	conn.Do(scan)
+	awaitLog(t, faulty, "cannot be rebuilt until")
+	conn.Do(fmt.Sprintf("SELECT ledgerline.drain_node(%d)", faulty.ID))
+	sound.Point("replica.send-snapshot").AwaitHeld()
+	faulty.Connect().Do("SELECT moving FROM ledgerline.nodes") // which reads the shard map afresh
+	if len(health(t, faulty).Unrestorable) == 0 || strings.Contains(faulty.Log(), setAside) {
+		t.Error("the node no longer counts the shard as its own")
+	}
+	conn.Do("UPDATE orders SET note = 'two of three' WHERE id = 1")
+	absent.Resume()
+	for _, n := range c.Nodes {
+		n.Point("replica.send-snapshot").Release()
+	}
+}
+
+// Its peers call themselves sound, but nothing has read their files yet.
+func TestDamagedFilesAreKeptUntilTheNodeHasCaughtUp(t *testing.T) {
+	c := startLoaded(t, 3)
+	faulty, peers := c.Node(1), c.Nodes[1:]
+	for _, n := range peers {
+		n.Point("replica.send-snapshot").Hold()
+	}
+	faulty.Kill()
+	corrupt(t, faulty, "store/MANIFEST-*", 10, 8)
+	faulty.Start()
+	awaitLog(t, faulty, setAside)
+	faulty.AwaitServing()
+	faulty.Point("node.before-discard").AwaitHits(2)
+	if _, err := os.Stat(filepath.Join(faulty.Dir, "damaged")); err != nil {
+		t.Error(err)
+	}
+	for _, n := range peers {
+		n.Point("replica.send-snapshot").Release()
+	}
+	awaitDiscarded(t, faulty)
 }

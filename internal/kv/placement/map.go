@@ -115,6 +115,17 @@ func (m *Map) Replicas(shard base.ShardID) []base.NodeID {
 	return nil
 }
 
+// Holders returns the nodes that a shard may depend on: its Replicas, and those that
+// it is still leaving, unless they are gone for good.
+func (m *Map) Holders(shard base.ShardID) []base.NodeID {
+	assignments := m.current.Load().assignments
+	if int(shard) >= len(assignments) {
+		return nil
+	}
+	leaving := slices.DeleteFunc(slices.Clone(assignments[shard].Leaving), m.Removed)
+	return slices.Concat(assignments[shard].Nodes, leaving)
+}
+
 // OtherReplica returns a node to ask for a shard that is not assigned to this one, or 0. It picks at
 // random, since any one of them may be down.
 func (m *Map) OtherReplica(shard base.ShardID) base.NodeID {
