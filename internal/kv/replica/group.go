@@ -348,6 +348,7 @@ func (g *Group) persist(m *raftpb.Message) {
 	}
 	// A new commit index alone is not worth a sync. The next write carries it.
 	if len(m.Entries) > 0 || g.state.Term != before.Term || g.state.Vote != before.Vote {
+		g.log.OnlyCopy = len(g.raftMembers().voters) == 1
 		g.log.Append(g.state, m.Entries)
 	}
 	for _, reply := range m.Responses {

@@ -1,7 +1,9 @@
 package replica_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -64,4 +66,25 @@ func wantRefusal(t *testing.T, err error, says string) {
 	if err == nil || !strings.Contains(err.Error(), says) {
 		t.Fatalf("got %v, want a refusal that says %q", err, says)
 	}
+}
+
+func TestALoneNodeRefusesALogWhoseLastCommitIsDamaged(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	h.LoseEpochReports(1)
+	h.write(0, 1, 1000)
+	disk := h.CopyDisk(1)
+	h.Stop(1)
+	h.Restore(1, disk)
+	file, err := disk.FS().OpenReadWrite("/raft/log/"+strings.Repeat("0", 16)+".log", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := io.ReadAll(file)
+	// The command is nearly all zeros. A slow test may have logged an epoch after it.
+	_, writeErr := file.WriteAt([]byte("rot"), int64(bytes.LastIndex(data, make([]byte, 500))))
+	if err := errors.Join(err, writeErr, file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	wantRefusal(t, h.TryStart(1), "log is corrupt")
 }

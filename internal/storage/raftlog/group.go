@@ -22,6 +22,9 @@ type State struct {
 // A Group is one Raft group's part of the log. What is appended can be read at
 // once, before it is durable. The caller serializes all calls on a Group.
 type Group struct {
+	// OnlyCopy says that what is appended now may commit without reaching any other node.
+	OnlyCopy bool
+
 	log     *Log
 	id      GroupID
 	state   State

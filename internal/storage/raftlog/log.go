@@ -8,7 +8,7 @@
 // Invariants:
 //
 //  1. A frame is written only once the one before it is durable. So only the last frame can be torn, and
-//     a bad frame with a good one after it means corruption.
+//     a bad frame with a good one after it means corruption. So does a bad one before the mark (mark.go).
 //  2. A segment begins with the disk epoch and every group's State, and each record names the entry that
 //     its own entries follow, without a gap. So any suffix of the segments can be replayed, and
 //     truncation needs no record of its own.
@@ -87,6 +87,7 @@ type Log struct {
 	cached  atomic.Int64              // bytes of entries in memory
 	began   atomic.Pointer[time.Time] // the start of the write in progress; nil if there is none
 	stopped chan struct{}
+	mark    vfs.File // nil until the writer first needs it
 
 	mu          sync.Mutex
 	work        sync.Cond // the writer waits for a batch
@@ -108,6 +109,7 @@ type batch struct {
 	frame        frame // empty until the first append
 	opensSegment bool
 	hasEpoch     bool
+	hasOnlyCopy  bool // of some entry
 	groups       []GroupID
 }
 
@@ -134,6 +136,9 @@ func (l *Log) Close() error {
 	l.work.Signal()
 	l.mu.Unlock()
 	<-l.stopped
+	if l.mark != nil {
+		defer l.mark.Close() // it is synced
+	}
 	return errors.Join(l.err, l.closeSegments())
 }
 
@@ -225,6 +230,7 @@ func (l *Log) write(g *Group, r *record) {
 	if g.end <= l.open.start {
 		l.open.groups = append(l.open.groups, g.id)
 	}
+	l.open.hasOnlyCopy = l.open.hasOnlyCopy || g.OnlyCopy
 	l.add(r)
 	l.noteState(r)
 	g.end = l.End()
@@ -253,6 +259,9 @@ func (l *Log) writeBatches() {
 		began = time.Now()
 		l.began.Store(new(began))
 		err := l.writeBatch(&b)
+		if err == nil && b.hasOnlyCopy {
+			err = l.writeMark(b.start + Position(b.frame.len()))
+		}
 		l.began.Store(nil)
 		took := time.Since(began)
 		syncSeconds.Observe(took.Seconds())

@@ -312,3 +312,23 @@ func BenchmarkSync(b *testing.B) {
 		})
 	}
 }
+
+func TestTheEndOfAnOnlyCopyIsNotTakenForTorn(t *testing.T) {
+	for name, damage := range map[string]func(*Log){
+		"a bad byte":     func(l *Log) { flipByte(t, l, l.End()-1) },
+		"a missing file": func(l *Log) { check(t, l.config.FS.Remove(l.segmentPath(l.segmentAt(l.End()).start))) },
+	} {
+		fs := vfs.NewCrashableMem()
+		l := mustOpen(t, testConfig(fs))
+		l.Group(0).OnlyCopy = true
+		fill(t, l, 80)
+		check(t, l.Close())
+		config := testConfig(fs.CrashClone(vfs.CrashCloneCfg{}))
+		l = mustOpen(t, config)
+		damage(l)
+		check(t, l.Close())
+		if _, err := Open(config); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("after %s: got %v, want corruption", name, err)
+		}
+	}
+}

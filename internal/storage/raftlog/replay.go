@@ -20,6 +20,9 @@ func (l *Log) replay() error {
 			return err
 		}
 	}
+	if err := l.checkMark(end); err != nil {
+		return err
+	}
 	l.end.Store(int64(end))
 	l.durable.Store(int64(end))
 
