@@ -147,7 +147,7 @@ func (n *node) readiness() error {
 		return n.whyClosed()
 	}
 	err := n.leases.Check()
-	if err == nil && (n.plane.Starting() || n.replicas.Starting()) {
+	if err == nil && (n.plane.Starting() || n.replicas.Behind()) {
 		return errBehind
 	}
 	return err

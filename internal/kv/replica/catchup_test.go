@@ -1,0 +1,33 @@
+package replica_test
+
+import (
+	"testing"
+
+	"ledgerline/internal/kv/replica/replicatest"
+)
+
+// A replica that cannot go on stops holding the node's other replicas back, but it has not caught up.
+func TestAnEmptyReplicaIsBehindHoweverLongItIsStuck(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.Stop(3)
+	h.Wipe(3)
+	h.Isolate(3)
+	h.Start(3)
+	host := h.Node(3).Host
+	h.Await("the node to give up waiting", func() bool { return !host.Starting() })
+	if !host.Behind() {
+		t.Error("an empty replica counts as caught up")
+	}
+	h.Heal(3)
+	h.Await("the node to catch up", func() bool { return !host.Behind() })
+	if !h.healthy(3) {
+		t.Error("the replica has not caught up")
+	}
+
+	h.damaged.Store(3)
+	h.Await("the broken replica to count", func() bool {
+		_, _ = h.propose(0, 8)
+		return host.Behind()
+	})
+}
