@@ -388,3 +388,38 @@ func TestDamagedFilesAreKeptUntilTheNodeHasCaughtUp(t *testing.T) {
 	}
 	awaitDiscarded(t, faulty)
 }
+
+// A build writes its files on one node, and copies them to the others.
+func TestADamagedFileOfABuildReachesNoStore(t *testing.T) {
+	c := startLoaded(t, 3)
+	for _, n := range c.Nodes {
+		n.Point("backfill.written").Hold()
+	}
+	built := c.Node(1).Connect().Go("CREATE INDEX by_buyer ON orders (buyer)")
+	var faulty *testcluster.Node
+	testcluster.Eventually(t, "a node to have written its files", func() error {
+		for _, faulty = range c.Nodes {
+			if faulty.Point("backfill.written").Held() > 0 {
+				return nil
+			}
+		}
+		return errors.New("none has")
+	})
+	paths, _ := filepath.Glob(filepath.Join(faulty.Dir, "backfill/load-*/*.sst"))
+	for _, path := range paths {
+		pattern, _ := filepath.Rel(faulty.Dir, path)
+		corrupt(t, faulty, pattern, 100, 1)
+	}
+	for _, n := range c.Nodes {
+		n.Point("backfill.written").Release()
+	}
+	must(t, <-built)
+	if got := c.Node(2).Connect().Int("SELECT count(*) FROM orders WHERE buyer >= 0"); got != rows {
+		t.Errorf("%d rows", got)
+	}
+	for _, n := range c.Nodes {
+		if strings.Contains(n.Log(), "the store is damaged") {
+			t.Errorf("node %d ingested the file", n.ID)
+		}
+	}
+}
