@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"sync"
 	"testing"
 
 	"ledgerline/internal/kv/replica/replicatest"
@@ -30,4 +31,17 @@ func TestAnEmptyReplicaIsBehindHoweverLongItIsStuck(t *testing.T) {
 		_, _ = h.propose(0, 8)
 		return host.Behind()
 	})
+}
+
+// The sender of a snapshot has few slots, and the time that it sends counts as a learner's progress.
+func TestASnapshotForAHungDiskIsGivenUp(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	h.Node(4).Snapshots.Lock()
+	release := sync.OnceFunc(h.Node(4).Snapshots.Unlock)
+	defer release()
+	h.Move(0, 1, 2, 4)
+	h.Await("a second try", func() bool { return h.Node(4).SnapshotsHeld.Load() > 1 })
+	release()
+	h.converge(0)
 }

@@ -107,7 +107,8 @@ type Host struct {
 	ticks      atomic.Int64 // since the start
 	lastFit    atomic.Int64 // the last tick at which the node was fit
 	stalled    atomic.Bool  // its disk is slow or hung
-	catchingUp atomic.Int64 // how many groups have a catchUp
+	catchingUp atomic.Int64 // how many groups have a catchUp that is not stuck
+	receivedAt atomic.Int64 // the last tick at which an incoming snapshot made progress
 	logFull    chan struct{}
 	failed     chan error
 	sends      chan struct{} // a semaphore for outgoing snapshots

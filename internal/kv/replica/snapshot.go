@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -35,6 +37,11 @@ const (
 
 	// maxSnapshots bounds those that a node sends at once, and those it receives.
 	maxSnapshots = 2
+
+	// hungTimeout is how long a receiver may take over any one step, apart from throttling.
+	hungTimeout = 20 * time.Second
+	// socketBytes is about what a receiver may have to read before its sender can write again.
+	socketBytes = 4 << 20
 
 	proceed = 1 // the byte by which a receiver says accepted, or installed
 )
@@ -74,7 +81,8 @@ func (g *Group) startSnapshot(to base.NodeID, term uint64) {
 	}
 	g.host.spawn(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(to, term, urgent, member); err != nil {
+		err := g.sendSnapshot(to, term, urgent, member)
+		if err != nil {
 			slog.Debug("a snapshot was not installed", "shard", g.shard, "node", to, "error", err)
 			status = raft.SnapshotFailure
 		}
@@ -82,6 +90,8 @@ func (g *Group) startSnapshot(to base.NodeID, term uint64) {
 		defer g.mu.Unlock()
 		if status == raft.SnapshotFinish {
 			g.leadership.installed = to
+		} else if learner && errors.Is(err, os.ErrDeadlineExceeded) {
+			g.leadership.snapshots++ // a receiver that hangs uses its chances up sooner
 		}
 		delete(g.snapshotsTo, to)
 		if g.phase == running {
@@ -129,10 +139,37 @@ func (g *Group) sendSnapshot(to base.NodeID, term uint64, urgent, wasMember bool
 	if err := awaitProceed(conn); err != nil {
 		return err
 	}
-	if err := snapstream.WriteSpan(conn, view, span(g.shard).Start, h.throttleFor(o)); err != nil {
+	timeout := hungTimeout
+	if rate := h.config.MoveRate; rate > 0 && !urgent {
+		timeout += time.Duration(maxSnapshots * socketBytes * int64(time.Second) / rate)
+	}
+	bounded := watchedConn{conn, func() { conn.SetDeadline(time.Now().Add(timeout)) }}
+	if err := snapstream.WriteSpan(bounded, view, span(g.shard).Start, h.throttleFor(o)); err != nil {
 		return err
 	}
-	return awaitProceed(conn)
+	return awaitProceed(bounded) // a receiver that installs it after all says so through Raft
+}
+
+// A watchedConn calls a function before each read, and before each part of a write.
+type watchedConn struct {
+	net.Conn
+	step func()
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	c.step()
+	return c.Conn.Read(p)
+}
+
+func (c watchedConn) Write(p []byte) (written int, err error) {
+	for part := range slices.Chunk(p, socketBytes/4) {
+		c.step()
+		n, err := c.Conn.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 func awaitProceed(conn net.Conn) error {
@@ -148,16 +185,32 @@ func (h *Host) receiveSnapshot(ctx context.Context, from base.NodeID, conn net.C
 	}
 	defer h.tasks.Done()
 	defer context.AfterFunc(h.ctx, func() { conn.Close() })()
-	select {
-	case h.receives <- struct{}{}:
-		defer func() { <-h.receives }()
-	case <-h.ctx.Done():
-		return
-	case <-ctx.Done():
+	if !h.awaitTurnToReceive(ctx) {
 		return
 	}
-	if err := h.takeSnapshot(from, conn); err != nil && !errors.Is(err, errDeclined) && h.ctx.Err() == nil {
+	defer func() { <-h.receives }()
+	watched := watchedConn{conn, func() { h.receivedAt.Store(h.ticks.Load()) }}
+	if err := h.takeSnapshot(from, watched); err != nil && !errors.Is(err, errDeclined) && h.ctx.Err() == nil {
 		slog.Warn("a snapshot failed", "from", from, "error", err)
+	}
+}
+
+// awaitTurnToReceive takes one of the slots for incoming snapshots. It waits for as long as those that
+// have them make progress.
+func (h *Host) awaitTurnToReceive(ctx context.Context) bool {
+	for {
+		select {
+		case h.receives <- struct{}{}:
+			return true
+		case <-h.ctx.Done():
+			return false
+		case <-ctx.Done():
+			return false
+		case <-time.After(hungTimeout):
+			if time.Duration(h.ticks.Load()-h.receivedAt.Load())*tickInterval > hungTimeout {
+				return false
+			}
+		}
 	}
 }
 

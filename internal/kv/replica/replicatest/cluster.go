@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,6 +58,9 @@ type Node struct {
 	Full  atomic.Bool                   // its disk is down to the reserve
 	Usage atomic.Pointer[replica.Usage] // what its Config.Usage reports
 	Syncs sync.RWMutex                  // while a test holds it, the log's syncs wait
+
+	Snapshots     sync.RWMutex // while a test holds it, incoming snapshots wait for the disk
+	SnapshotsHeld atomic.Int32 // how many have come so far
 
 	stop func()
 }
@@ -145,6 +149,11 @@ func (n *Node) holdSync(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileSyncData {
 		n.Syncs.RLock()
 		defer n.Syncs.RUnlock()
+	}
+	if op.Kind == errorfs.OpMkdirAll && strings.Contains(op.Path, replica.SnapshotDir) {
+		n.SnapshotsHeld.Add(1)
+		n.Snapshots.RLock()
+		defer n.Snapshots.RUnlock()
 	}
 	return nil
 }
