@@ -14,9 +14,16 @@ import (
 // A write of the log that has already taken promptWrite is not worth waiting for.
 const promptWrite = 2 * time.Millisecond
 
+// A leader whose followers' disks hang keeps its place, since they still answer heartbeats. So a proposer
+// waits only for commitTimeout, and a second more for each slowBytes that the group has yet to apply.
+const (
+	commitTimeout = 15 * time.Second
+	slowBytes     = 512 << 10
+)
+
 // A CommitCallback is called once. Its argument is true if the command has committed, and false if the
-// replica lost its leadership or broke first, which leaves the outcome unknown. It must not block, nor
-// call the Group.
+// replica lost its leadership, broke or waited too long first, which leaves the outcome unknown. It must
+// not block, nor call the Group.
 type CommitCallback func(committed bool)
 
 // A pendingCallback waits for the entry at an index.
@@ -132,6 +139,25 @@ func (g *Group) releaseCallbacks() {
 		through = g.applied.index
 	}
 	g.callbacks.commitThrough(through)
+}
+
+// tickCallbacks ends the waits of all proposers once the first is overdue. It needs g.mu.
+func (g *Group) tickCallbacks() {
+	if pending := g.callbacks.pending; len(pending) > 0 && g.isOverdue(pending[0].proposed) {
+		g.callbacks.commitThrough(g.state.Commit)
+		g.callbacks.abandon()
+	}
+}
+
+// IsOverdue reports whether a proposal that was made at the given time should have been applied by now.
+func (g *Group) IsOverdue(proposed time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.isOverdue(proposed)
+}
+
+func (g *Group) isOverdue(proposed time.Time) bool {
+	return time.Since(proposed) > commitTimeout+time.Duration(g.log.BytesAfter(g.applied.index)/slowBytes)*time.Second
 }
 
 // abandonCallbacks needs g.mu.

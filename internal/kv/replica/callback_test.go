@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
 )
 
@@ -67,4 +68,19 @@ func TestALeaderKnowsWhenItOutrunsAFollower(t *testing.T) {
 		h.Await("a silent one not to count", func() bool { return leader.FollowerLag() == 0 })
 		return true
 	})
+}
+
+// Followers whose disks hang still answer heartbeats, so nothing deposes the leader.
+func TestAProposerDoesNotWaitForEverForHungDisks(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	for _, node := range []base.NodeID{2, 3} {
+		h.Node(node).Syncs.Lock()
+		defer h.Node(node).Syncs.Unlock()
+	}
+	outcome := h.ledger(1, 0).commit(8)
+	h.Await("the callback", func() bool { return len(outcome) > 0 })
+	if <-outcome {
+		t.Error("it was committed")
+	}
 }

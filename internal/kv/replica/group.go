@@ -244,6 +244,7 @@ func (g *Group) tick(now int64) {
 	g.checkLeader()
 	g.advance()
 	g.tickBatch()
+	g.tickCallbacks()
 	g.leadership.reconcile(now)
 	g.outOfSpace.Store(g.role == raft.StateLeader && g.leadership.lacksSpace(now))
 	g.log.Release(g.applied.index)

@@ -80,7 +80,8 @@ type stacking struct {
 // A heldReply is the reply to a dependent attempt, which is sent once done is called.
 type heldReply struct {
 	PrepareReply
-	done func()
+	done  func()
+	since time.Time
 }
 
 // isUndecided reports whether a proposed intent may still abort under this leader.
@@ -325,7 +326,7 @@ func (in *intent) withAllDependents() []*intent {
 // dependencies, and returns the reply that will have it.
 func (l *leader) holdReply(in *intent, batch *prepareBatch) *PrepareReply {
 	dependentAttempts.Inc()
-	in.dependent, in.waitingCall = true, &heldReply{done: batch.await()}
+	in.dependent, in.waitingCall = true, &heldReply{done: batch.await(), since: time.Now()}
 	l.group.ApplyUrgently()
 	return &in.waitingCall.PrepareReply
 }
@@ -409,6 +410,9 @@ func (l *leader) withdrawStuckDependents() {
 	for _, in := range l.intents.matching(func(in *intent) bool { return in.waitingCall != nil && time.Since(in.since) > maxWait/2 }) {
 		if in.revocable && in.hasUndecidedDependency() {
 			_ = l.proposeWithdrawal(in) // it fails only if the leader is being deposed, which answers too
+		}
+		if l.group.IsOverdue(in.waitingCall.since) { // not even a withdrawal can be logged
+			l.answer(in, PrepareReply{})
 		}
 	}
 }
