@@ -22,6 +22,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/member"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/net/dial"
 	"ledgerline/internal/net/port"
 	"ledgerline/internal/storage/disk"
@@ -189,7 +190,7 @@ func (n *node) stopOn(failed <-chan error) {
 	n.spawn(func(ctx context.Context) {
 		select {
 		case err := <-failed:
-			if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, member.ErrFailed) {
+			if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrSuperseded) || errors.Is(err, member.ErrFailed) {
 				n.restart(err)
 			}
 			n.fail(err)

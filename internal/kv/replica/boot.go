@@ -32,6 +32,9 @@ const (
 	trustHint = "--trust-disk goes on without what was lost"
 )
 
+// ErrSuperseded reports that the peers ignore this process, until it starts again.
+var ErrSuperseded = errors.New("another process has started as this node: a machine that was replaced must stay switched off")
+
 // A DiskEpoch is a counter that a node increments on its disk, and then reports to etcd. A disk whose
 // epoch is behind the node's last report is an old copy, or empty.
 type DiskEpoch struct {
@@ -79,7 +82,8 @@ func (h *Host) boot(ctx context.Context) error {
 			groups = append(groups, g)
 		}
 	}
-	h.peers.startEpoch = max(onDisk, reported.Number) + 1
+	// It skips a number, which another process of this node may be about to report: see keepAdvancingEpoch.
+	h.peers.startEpoch = max(onDisk, reported.Number) + 2
 	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.peers.startEpoch}); err != nil {
 		return err
 	}
@@ -225,8 +229,26 @@ func (h *Host) advanceEpoch(ctx context.Context, epoch DiskEpoch) error {
 }
 
 // keepAdvancingEpoch advances the disk epoch while the log is being written to.
+//
+// It also notices that another process has started as this node, such as a machine that was replaced and
+// has been switched on again. The peers ignore all but the latest to start. So the one that their
+// messages reach must start again, and the other must leave it alone.
 func (h *Host) keepAdvancingEpoch() {
 	for lastEnd := h.log.End(); async.Sleep(h.ctx, epochInterval); {
+		if h.log.End() == lastEnd && !h.isReached() {
+			continue
+		}
+		reported, err := h.config.DiskEpochs.Load(h.ctx)
+		if err != nil {
+			return // the host is closing
+		}
+		if reported.Number > h.log.DiskEpoch() {
+			if h.isReached() {
+				h.fail(ErrSuperseded)
+				return
+			}
+			continue
+		}
 		if h.log.End() == lastEnd {
 			continue
 		}
@@ -235,6 +257,14 @@ func (h *Host) keepAdvancingEpoch() {
 		}
 		lastEnd = h.log.End()
 	}
+}
+
+// isReached reports whether some peer's messages have lately come to this process.
+func (h *Host) isReached() bool {
+	return slices.ContainsFunc(*h.peers.list.Load(), func(p *peer) bool {
+		heard := p.heardAt.Load()
+		return heard > 0 && h.ticks.Load()-heard <= goneTicks
+	})
 }
 
 // recordCleanShutdown proves which copy of the disk is the last, so that the next start needs no

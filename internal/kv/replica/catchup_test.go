@@ -4,6 +4,7 @@ import (
 	"sync"
 	"testing"
 
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
 )
 
@@ -43,5 +44,20 @@ func TestASnapshotForAHungDiskIsGivenUp(t *testing.T) {
 	h.Move(0, 1, 2, 4)
 	h.Await("a second try", func() bool { return h.Node(4).SnapshotsHeld.Load() > 1 })
 	release()
+	h.converge(0)
+}
+
+// The peers ignore every process of a node but the last to start, even if that has long stopped.
+func TestANodeStartsAgainOnceATwinHasStarted(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.StartTwin(3)
+	failed := h.Node(3).Host.Failed()
+	h.Await("the node to notice", func() bool { return len(failed) > 0 })
+	if err := <-failed; err != replica.ErrSuperseded {
+		t.Fatal(err)
+	}
+	h.Stop(3)
+	h.Start(3)
 	h.converge(0)
 }

@@ -182,7 +182,7 @@ func (h *Host) stop() {
 }
 
 // Failed delivers the error after which the host cannot go on. The process
-// should then exit, or if the error is raftlog.ErrCorrupt, start again.
+// should then exit, or if the error is raftlog.ErrCorrupt or ErrSuperseded, start again.
 func (h *Host) Failed() <-chan error { return h.failed }
 
 func (h *Host) fail(err error) {

@@ -99,6 +99,7 @@ func (v *Voters) Replace(_ context.Context, shard base.ShardID, version int64, n
 
 // epochStore implements replica.DiskEpochStore.
 type epochStore struct {
+	reporting   sync.Mutex
 	last        atomic.Value
 	unreachable atomic.Bool
 }
@@ -112,6 +113,10 @@ func (s *epochStore) Report(_ context.Context, epoch replica.DiskEpoch) error {
 	if s.unreachable.Load() {
 		return errors.New("the control plane is out of reach")
 	}
-	s.last.Store(epoch)
+	s.reporting.Lock()
+	defer s.reporting.Unlock()
+	if last, _ := s.last.Load().(replica.DiskEpoch); epoch.Number >= last.Number {
+		s.last.Store(epoch)
+	}
 	return nil
 }

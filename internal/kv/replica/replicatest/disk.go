@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/replica"
 )
 
 // A Disk is all of a node's files.
@@ -36,3 +37,9 @@ func (c *Cluster) Restore(id base.NodeID, disk Disk) { c.slots[id].disk = disk }
 // LoseEpochReports makes a node's reports of its disk epoch fail until it restarts, so
 // that copies of its disk made from now on will pass for current.
 func (c *Cluster) LoseEpochReports(id base.NodeID) { c.slots[id].epochs.unreachable.Store(true) }
+
+// StartTwin reports the disk epoch with which another process would start as a node.
+func (c *Cluster) StartTwin(id base.NodeID) {
+	epoch, _ := c.slots[id].epochs.Load(c.t.Context())
+	c.check(c.slots[id].epochs.Report(c.t.Context(), replica.DiskEpoch{Number: epoch.Number + 2}))
+}
