@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
@@ -94,6 +95,21 @@ func (g *Group) campaign() {
 func (g *Group) countsTick(now int64) bool {
 	stretch := 1 + int64(g.host.config.Transport.ExtraSilence()/(electionTicks*tickInterval))
 	return now%stretch == 0 || g.role != raft.StateFollower || g.Leader() == 0
+}
+
+// assumeHeartbeats stands in for the heartbeats, or the answers to them, that wait behind a long frame from
+// some nodes. On a slow network a large entry would otherwise depose its own leader, at every try. They
+// carry no commit index, and only put off elections.
+func (g *Group) assumeHeartbeats(from []base.NodeID) {
+	for _, node := range from {
+		switch {
+		case g.phase != running:
+		case g.role == raft.StateLeader:
+			g.input.deliver(g.node, node, g.host.self, &message{kind: raftpb.MsgHeartbeatResp, term: g.state.Term})
+		case g.Leader() == node:
+			g.deliver(node, &message{kind: raftpb.MsgHeartbeat, term: g.state.Term})
+		}
+	}
 }
 
 // checkLeader makes a follower campaign if its leader's node is suspected.

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"testing"
+	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
@@ -34,4 +35,13 @@ func (l *ledger) leadTerm() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.term
+}
+
+// Heartbeats wait behind the entry, for longer than any election timeout. A busy machine may cause an
+// election for other reasons, so the write has as many tries as any other.
+func TestALargeEntryOnASlowNetworkIsCommitted(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	h.SlowDown(20 * time.Millisecond)
+	h.write(0, 1, 6<<20)
 }

@@ -282,7 +282,11 @@ func (h *Host) keepTicking() {
 			h.lastFit.Store(now)
 		}
 		h.foundShards()
-		h.eachGroup(func(g *Group) { g.tick(now) })
+		delayed := h.config.Transport.MidFrame()
+		h.eachGroup(func(g *Group) {
+			g.assumeHeartbeats(delayed)
+			g.tick(now)
+		})
 		h.callbacks.deliver()
 		h.peers.flush(byTick)
 		if h.log.Size() > h.config.MaxLogBytes {

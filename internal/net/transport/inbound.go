@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 )
 
@@ -25,6 +27,9 @@ type inbound struct {
 	link   *link
 	outbox *outbox
 	sent   atomic.Bool // something was queued since the last tick
+
+	completed atomic.Bool // a frame has ended since the last tick
+	midFrame  atomic.Bool // bytes arrived during the last tick, and all were of one frame
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc
@@ -67,6 +72,7 @@ func (t *Transport) serveInbound(l *link) error {
 func (in *inbound) read() error {
 	for frames := bufio.NewReaderSize(in.link, readBufferBytes); ; {
 		h, message, err := in.t.nextFrame(frames)
+		in.completed.Store(true)
 		if err == nil {
 			err = in.deliver(h, message)
 		}
@@ -160,8 +166,23 @@ func (in *inbound) pong(number uint64) {
 // tick sends a pong to a peer whose bytes are arriving, because that peer's pings may be stuck
 // behind a large frame.
 func (in *inbound) tick() {
-	if in.link.received.Swap(false) && !in.sent.Load() {
+	received := in.link.received.Swap(false)
+	in.midFrame.Store(!in.completed.Swap(false) && received)
+	if received && !in.sent.Load() {
 		in.pong(0)
 	}
 	in.sent.Store(false)
+}
+
+// MidFrame returns the peers from which one long frame is arriving, which holds up all else that they send.
+func (t *Transport) MidFrame() (peers []base.NodeID) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for in := range t.inbound {
+		if in.midFrame.Load() {
+			peers = append(peers, in.link.peer)
+		}
+	}
+	slices.Sort(peers)
+	return peers
 }

@@ -192,6 +192,9 @@ func (c *Cluster) Shutdown(id base.NodeID) {
 // Isolate silences all traffic to and from a node.
 func (c *Cluster) Isolate(id base.NodeID) { c.network.Isolate(id, true) }
 
+// SlowDown limits every connection to 32 KB in the given time.
+func (c *Cluster) SlowDown(pause time.Duration) { c.network.Pause.Store(int64(pause)) }
+
 // Heal undoes Isolate.
 func (c *Cluster) Heal(id base.NodeID) { c.network.Isolate(id, false) }
 

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/net/transport"
@@ -22,6 +24,35 @@ type Network struct {
 	mu        sync.RWMutex
 	addresses map[base.NodeID]string
 	isolated  map[base.NodeID]bool
+
+	// Pause, in nanoseconds, comes before each read of a node. That bounds the rate of each connection.
+	Pause atomic.Int64
+}
+
+// slowBytes is the most that one read takes while there is a Pause.
+const slowBytes = 32 << 10
+
+type slowListener struct {
+	net.Listener
+	pause *atomic.Int64
+}
+
+func (l slowListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return slowConn{conn, l.pause}, err
+}
+
+type slowConn struct {
+	net.Conn
+	pause *atomic.Int64
+}
+
+func (c slowConn) Read(p []byte) (int, error) {
+	if pause := c.pause.Load(); pause > 0 {
+		time.Sleep(time.Duration(pause))
+		p = p[:min(len(p), slowBytes)]
+	}
+	return c.Conn.Read(p)
 }
 
 // NewNetwork returns a network with no nodes.
@@ -41,7 +72,7 @@ func (n *Network) Start(id base.NodeID) *transport.Transport {
 	defer n.mu.Unlock()
 	n.addresses[id] = l.Addr().String()
 	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut})
-	t.Serve(l)
+	t.Serve(slowListener{l, &n.Pause})
 	n.t.Cleanup(t.Close)
 	return t
 }
