@@ -136,13 +136,17 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Version: n.plane.Version, WindowBytes: n.budget.commits})
+	witness := replica.NewWitness(n.transport, n.placement.Nodes)
+	n.txns = txn.New(txn.Config{
+		Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Witness: witness,
+		Version: n.plane.Version, WindowBytes: n.budget.commits,
+	})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
 
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
-		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane},
+		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane}, Witness: witness,
 		TrustDisk: n.TrustDisk, NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
 		Fit: n.canLead, Full: n.disk.Full, Usage: new(usageMeter).read,
 	})

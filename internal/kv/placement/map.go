@@ -148,6 +148,20 @@ func (m *Map) State(node base.NodeID) State { return m.current.Load().states[nod
 // entries that no other node has.
 func (m *Map) Removed(node base.NodeID) bool { return m.State(node) == Removed }
 
+// Nodes returns every node that has not been removed. It tries until ctx ends, and then returns none.
+func (m *Map) Nodes(ctx context.Context) (ids []base.NodeID) {
+	_ = retry(ctx, func() error {
+		nodes, err := m.plane.Nodes(ctx)
+		for _, node := range nodes {
+			if !m.Removed(node.ID) {
+				ids = append(ids, node.ID)
+			}
+		}
+		return err
+	})
+	return ids
+}
+
 // A NodeStatus summarizes what the map assigns to one node.
 type NodeStatus struct {
 	State    State

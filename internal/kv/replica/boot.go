@@ -87,12 +87,17 @@ func (h *Host) boot(ctx context.Context) error {
 	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.peers.startEpoch}); err != nil {
 		return err
 	}
+	var witnessed map[base.ShardID]entryID
+	if !first {
+		witnessed = h.config.Witness.collect(ctx)
+	}
 	trustTicks := 0
 	if h.config.TrustDisk {
 		trustTicks = startTicks
 	}
 	for _, g := range groups {
 		g.mu.Lock()
+		g.expect(witnessed[g.shard])
 		g.beginCatchUp()
 		trusted := current && !g.state.LostData && !slices.Contains(h.config.Placement.Unfounded(), g.shard)
 		if fault.On("replica.trust-disk") {

@@ -23,7 +23,7 @@ const (
 
 // A CommitCallback is called once. Its argument is true if the command has committed, and false if the
 // replica lost its leadership, broke or waited too long first, which leaves the outcome unknown. It must
-// not block, nor call the Group.
+// not block, nor call any method of the Group but Receipt.
 type CommitCallback func(committed bool)
 
 // A pendingCallback waits for the entry at an index.

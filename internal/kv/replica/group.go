@@ -63,6 +63,7 @@ type Group struct {
 	voterRecord recordClient
 	recovery    *recovery // nil if the disk was known to be current
 	catchUp     *catchUp  // nil once the replica has caught up
+	witnessed   entryID   // known to be committed when the node started: see witness.go
 
 	loadTransferTerm uint64                 // the last term that began with a load-based transfer to this replica
 	logMembers       appliedState           // the members as of the log's last committed change: see readLogMembers
@@ -228,6 +229,7 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 func (g *Group) tick(now int64) {
 	g.eraseIfGone()
 	g.tickRecovery(now)
+	g.tickWitnessed(now)
 	g.tickCatchUp(now)
 	g.tickRetry(now)
 	if g.phase != running {
@@ -394,7 +396,7 @@ func supersedes(later, m *raftpb.Message) bool {
 func (g *Group) send(raw *raftpb.Message) {
 	m, urgency := newMessage(g.shard, raw), atOnce
 	switch {
-	case m.isVoteRequest() && g.recovery.isBelowMinLog(m.logEnd()):
+	case m.isVoteRequest() && g.refusesLog(m.logEnd()):
 		return
 	case removesTooEarly(base.NodeID(raw.GetTo()), g.raftMembers(), &m):
 		return

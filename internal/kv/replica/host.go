@@ -66,6 +66,7 @@ type Config struct {
 	Placement  Placement
 	DiskEpochs DiskEpochStore
 	Voters     VoterStore
+	Witness    *Witness
 
 	// NewMachine makes a group's Machine from what the store holds.
 	NewMachine func(*Group) (Machine, error)

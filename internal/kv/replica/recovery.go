@@ -170,7 +170,7 @@ func (g *Group) logRecovered() bool {
 // is the only voter. It must not campaign: it would elect itself, with no vote request that send could
 // drop.
 func (g *Group) isStaleSoleVoter() bool {
-	return len(g.raftMembers().voters) == 1 && g.recovery.isBelowMinLog(g.logEnd())
+	return len(g.raftMembers().voters) == 1 && g.refusesLog(g.logEnd())
 }
 
 // beginRecovery takes the replica into the recovering phase.
@@ -306,10 +306,10 @@ func (g *Group) admits(from base.NodeID, m *message) bool {
 	switch {
 	case promotesTooEarly(g.host.self, g.applied.voters, m):
 		return false
+	case m.isVoteRequest():
+		return !g.refusesLog(m.logEnd())
 	case g.recovery == nil:
 		return true
-	case m.isVoteRequest():
-		return !g.recovery.isBelowMinLog(m.logEnd())
 	case m.isFromLeader() && m.term <= g.recovery.term:
 		_, heard := g.recovery.responses[from]
 		if !heard && m.kind == raftpb.MsgHeartbeat {

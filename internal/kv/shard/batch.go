@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/resource/pace"
 )
@@ -64,7 +66,13 @@ func (b *prepareBatch) done() {
 }
 
 func (h *Host) servePrepares(ctx context.Context, requests *PrepareRequests, answer func(*PrepareReplies, error)) {
-	h.serveBatch(len(*requests), answer, func(i int, batch *prepareBatch) (*PrepareReply, error) {
+	withReceipts := func(replies *PrepareReplies, err error) {
+		for i := 0; err == nil && i < len(*replies); i++ {
+			h.addReceipt(&(*replies)[i], (*requests)[i].Shard)
+		}
+		answer(replies, err)
+	}
+	h.serveBatch(len(*requests), withReceipts, func(i int, batch *prepareBatch) (*PrepareReply, error) {
 		req := &(*requests)[i]
 		return atLeader(h, req.Shard, func(l *leader) (*PrepareReply, error) { return asReply(l.prepareAttempt(ctx, req, batch)) })
 	})
@@ -93,5 +101,20 @@ func (h *Host) serveBatch(n int, answer func(*PrepareReplies, error), propose fu
 func (h *Host) servePushedUpdate(ctx context.Context, req *PushedUpdateRequest, answer func(*PrepareReply, error)) {
 	batch := newPrepareBatch()
 	reply, err := atLeader(h, req.Key.Shard, func(l *leader) (*PrepareReply, error) { return l.pushedUpdate(ctx, req, batch) })
-	batch.seal(func() { answer(reply, err) })
+	batch.seal(func() {
+		if err == nil {
+			h.addReceipt(reply, req.Key.Shard)
+		}
+		answer(reply, err)
+	})
+}
+
+// addReceipt completes the reply for an attempt that a shard has just logged.
+func (h *Host) addReceipt(reply *PrepareReply, shard base.ShardID) {
+	if reply.Status != Prepared && reply.Status != Committed || h.version() < wire.V3 {
+		return
+	}
+	if m, ok := h.machines.Load(shard); ok {
+		reply.Receipt = m.(*machine).group.Receipt()
+	}
 }

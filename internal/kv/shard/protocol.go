@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/net/transport"
 )
 
@@ -400,6 +401,8 @@ type PrepareReply struct {
 	PrepareResult
 	Refusal *Refusal
 	Error   *pgerr.Error // unlike the error of a call, this says that the attempt is Aborted
+	// Receipt is for the gateway's replica.Witness. Only the reply to a prepare or a pushed-down update has one.
+	Receipt replica.Receipt
 }
 
 // Wire implements wire.Message.
@@ -408,6 +411,9 @@ func (r *PrepareReply) Wire(c *wire.Codec) {
 	r.PrepareResult.Wire(c)
 	wire.Optional(c, &r.Refusal)
 	wire.Optional(c, &r.Error)
+	if c.Since(wire.V3, r.Receipt != replica.Receipt{}) {
+		r.Receipt.Wire(c)
+	}
 }
 
 // A Reference names an attempt to ask about, a transaction whose locks to release,

@@ -109,7 +109,7 @@ func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machi
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Pushdowns: adder{},
 		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"),
 	}))
-	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host})
+	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host, Witness: n.Witness})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dbs[n.ID] = db

@@ -283,6 +283,9 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest, chai
 // committed as soon as all have logged theirs. A sole participant commits in one phase.
 func (db *DB) commitInParallel(ctx context.Context, requests []shard.PrepareRequest, chained *base.ShardID) *shard.PrepareReply {
 	replies, irrevocable := db.prepareChained(ctx, requests, chained)
+	for _, reply := range replies {
+		db.witness.Keep(reply.Receipt)
+	}
 	if outcomeOf(replies).Status == shard.Unknown && !irrevocable {
 		db.resolveDoubt(ctx, requests, replies)
 	}
@@ -303,6 +306,7 @@ func (db *DB) sendPushedUpdate(ctx context.Context, req *shard.PushedUpdateReque
 	if reply.Status == shard.Unknown {
 		return db.finalizeOrAbort(ctx, req.Key.Shard, req.ID)
 	}
+	db.witness.Keep(reply.Receipt)
 	return reply
 }
 

@@ -46,6 +46,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/quota"
@@ -87,7 +88,8 @@ type Config struct {
 	Transport *transport.Transport
 	Clock     *clock.Clock
 	Shards    ShardMap
-	Host      *shard.Host // this node's replicas
+	Host      *shard.Host      // this node's replicas
+	Witness   *replica.Witness // keeps the receipts of this node's commits; may be nil
 
 	// Version returns the cluster version. If it is nil, the version is the newest.
 	Version func() wire.Version
@@ -104,6 +106,7 @@ type DB struct {
 	transport *transport.Transport
 	clock     *clock.Clock
 	host      *shard.Host
+	witness   *replica.Witness
 	version   func() wire.Version
 
 	windowBytes int
@@ -126,7 +129,7 @@ type DB struct {
 // New returns a DB. The node must also run Recover and RunGCCoordinator.
 func New(cfg Config) *DB {
 	db := &DB{
-		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host, version: cfg.Version,
+		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host, witness: cfg.Witness, version: cfg.Version,
 		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
 		live:        map[shard.ID]lockWait{},
 

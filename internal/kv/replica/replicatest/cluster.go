@@ -5,10 +5,12 @@ package replicatest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,6 +54,7 @@ type Node struct {
 	Dir       string
 	Store     *store.Store
 	Transport *transport.Transport
+	Witness   *replica.Witness
 	Host      *replica.Host // set after Boot
 
 	Unfit atomic.Bool                   // makes the host's Config.Fit report false
@@ -124,9 +127,10 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		return err
 	}
 	n.Transport = c.network.Start(id)
+	n.Witness = replica.NewWitness(n.Transport, func(context.Context) []base.NodeID { return slices.Collect(c.ids()) })
 	config := replica.Config{
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
-		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters,
+		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters, Witness: n.Witness,
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
