@@ -6,7 +6,7 @@ Status: current.
 
 **The cause.** Only the receiver had a deadline. The sender waited for ever, and the time of sending counts as the move's progress, so the balancer never looked elsewhere.
 
-**The fix.** Once an offer is accepted, each write and the wait for the installation have 20 s, and more under a low `--move-rate`. Two such timeouts end a learner's credit, and the balancer's minute begins.
+**The fix.** Once an offer is accepted, each write and the wait for the installation have 20 s, and more under a low `--move-rate`. After such a timeout no sending counts as progress, and the balancer's minute begins.
 An offer may wait for a slot at the receiver for any time, but only while the snapshots that have the slots are being read.
 
 **The test.** `TestASnapshotForAHungDiskIsGivenUp`.

@@ -91,7 +91,7 @@ func (g *Group) startSnapshot(to base.NodeID, term uint64) {
 		if status == raft.SnapshotFinish {
 			g.leadership.installed = to
 		} else if learner && errors.Is(err, os.ErrDeadlineExceeded) {
-			g.leadership.snapshots++ // a receiver that hangs uses its chances up sooner
+			g.leadership.snapshots += maxUsefulSnapshots // no later one counts as progress
 		}
 		delete(g.snapshotsTo, to)
 		if g.phase == running {
