@@ -23,6 +23,8 @@ const (
 	fetchFileBytes = 64 << 20
 	// fetchRetryPause separates rounds of asking every peer for an SST set.
 	fetchRetryPause = 200 * time.Millisecond
+	// warnRounds is after how many such rounds a replica says what it waits for.
+	warnRounds = 50
 	// holdsTimeout is how long a node has to say that it holds an SST set.
 	holdsTimeout = 3 * time.Second
 )
@@ -104,7 +106,7 @@ func (g *ingester) secure(ctx context.Context, set sstSet) error {
 // held the set since before it logged the entry. But a data directory may have been restored
 // with a store that is older than its log, and would then serve an index that lacks entries.
 func (g *ingester) obtain(ctx context.Context, set sstSet) error {
-	for {
+	for round := 1; ; round++ {
 		if held, err := g.holds(set); err != nil || held {
 			return err
 		}
@@ -112,7 +114,9 @@ func (g *ingester) obtain(ctx context.Context, set sstSet) error {
 		if err == nil {
 			return nil
 		}
-		slog.Debug("cannot fetch backfilled entries", "shard", g.shard, "error", err)
+		if round%warnRounds == 0 {
+			slog.Warn("a replica applies nothing until a peer gives it an index's entries, which its store has lost", "shard", g.shard, "error", err)
+		}
 		select {
 		case <-time.After(fetchRetryPause):
 		case <-ctx.Done():

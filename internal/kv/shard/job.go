@@ -99,7 +99,12 @@ func (l *leader) markIngested(ctx context.Context, req *IndexOpRequest) (refused
 	if err != nil || !held || !l.state.isPinned(p.Index, p.Snapshot) {
 		return true, err
 	}
-	return false, l.proposeAndWait(ctx, &command{SSTSet: &p})
+	if err := l.proposeAndWait(ctx, &command{SSTSet: &p}); err != nil || len(l.group.Voters()) > 1 {
+		return false, err
+	}
+	// The last record of the store's manifest passes for torn if it is damaged. The log can make up
+	// for a flush, but only a peer could for the ingest.
+	return false, l.runUnlocking(l.host.store.Flush)
 }
 
 // unpin also waits for the read leases of earlier leaders to end. One of them may lack the SST

@@ -1,11 +1,17 @@
 package txn
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/tools/knownbug"
 )
 
 // Both replicas that have a write go back to copies that pass for current. Only its gateway knows of it.
@@ -51,4 +57,51 @@ func TestAShardThatHasLostEveryCopyOfAWriteStops(t *testing.T) {
 		c.Start(node)
 	}
 	c.eventually("a read", func() bool { value, _ := c.readAt(4, c.now(), lost); return value == "later" })
+}
+
+// An operator has accepted the loss of all that two disks had. That includes a finished build's entries,
+// and nothing tells the catalog, in which the index stays readable.
+func TestKnownBugAnIndexThatHasLostItsEntriesIsStillRead(t *testing.T) {
+	c := startWith(t, replicatest.Options{Shards: 1})
+	c.Shutdown(3)
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(1, snapshot, "a"))
+	check(c.ingest(2, snapshot, "a"))
+	c.eventually("the SST set is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries) == nil })
+	check(c.db(1).Unpin(c.ctx, 0, entries))
+	for _, node := range []base.NodeID{1, 2} {
+		c.Stop(node)
+		c.Wipe(node)
+	}
+	c.Start(3)
+	c.TrustDisks = true
+	c.Start(1)
+	c.Start(2)
+	c.eventually("the shard serves", func() bool { _, err := c.readAt(3, c.now(), key(0, "row")); return err == nil })
+	var bug error
+	c.eventually("an answer", func() bool {
+		value, err := c.readAt(3, c.now(), entry("a"))
+		if err == nil && value == "" {
+			bug = errors.New("the index is read without its entry")
+		}
+		return err == nil || pgerr.From(err).Code == pgerr.IndexCorrupted
+	})
+	knownbug.Expect(t, bug)
+}
+
+// Pebble takes a damaged last record of its manifest for a torn one. If that was the ingest, the set's
+// entry could never be applied again.
+func TestAnOnlyReplicasSSTSetOutlivesTheEndOfItsManifest(t *testing.T) {
+	c := startWith(t, replicatest.Options{Nodes: 1, Shards: 1})
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(1, snapshot, "a"))
+	check(c.db(1).MarkIngested(c.ctx, 0, entries))
+	dir := c.Node(1).Dir
+	c.Stop(1)
+	manifest := slices.Max(must(filepath.Glob(filepath.Join(dir, "store/MANIFEST-*"))))
+	check(os.Truncate(manifest, must(os.Stat(manifest)).Size()-1))
+	c.Start(1)
+	c.eventually("the entry is served", func() bool { value, _ := c.readAt(1, c.now(), entry("a")); return value == "backfilled" })
 }
