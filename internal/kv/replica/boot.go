@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
@@ -23,10 +26,14 @@ const (
 	// Without that record, the next start is treated as one after a crash.
 	cleanShutdownTimeout = 500 * time.Millisecond
 
+	logDir         = "log" // in Config.Dir
 	segmentsPerLog = 8
 
 	trustHint = "--trust-disk goes on without what was lost"
 )
+
+// ErrSuperseded reports that the peers ignore this process, until it starts again.
+var ErrSuperseded = errors.New("another process has started as this node: a machine that was replaced must stay switched off")
 
 // A DiskEpoch is a counter that a node increments on its disk, and then reports to etcd. A disk whose
 // epoch is behind the node's last report is an old copy, or empty.
@@ -75,9 +82,14 @@ func (h *Host) boot(ctx context.Context) error {
 			groups = append(groups, g)
 		}
 	}
-	h.peers.startEpoch = max(onDisk, reported.Number) + 1
+	// It skips a number, which another process of this node may be about to report: see keepAdvancingEpoch.
+	h.peers.startEpoch = max(onDisk, reported.Number) + 2
 	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.peers.startEpoch}); err != nil {
 		return err
+	}
+	var witnessed map[base.ShardID]entryID
+	if !first {
+		witnessed = h.config.Witness.collect(ctx)
 	}
 	trustTicks := 0
 	if h.config.TrustDisk {
@@ -85,6 +97,7 @@ func (h *Host) boot(ctx context.Context) error {
 	}
 	for _, g := range groups {
 		g.mu.Lock()
+		g.expect(witnessed[g.shard])
 		g.beginCatchUp()
 		trusted := current && !g.state.LostData && !slices.Contains(h.config.Placement.Unfounded(), g.shard)
 		if fault.On("replica.trust-disk") {
@@ -105,7 +118,7 @@ func (h *Host) boot(ctx context.Context) error {
 func (h *Host) openLog() (err error) {
 	fs := h.config.FS
 	config := raftlog.Config{
-		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, "log"),
+		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, logDir),
 		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: h.config.BacklogBytes / cacheDivisor,
 		SyncInterval: h.commitLatency.syncInterval,
 		Synced:       h.onLogSynced, Failed: h.fail,
@@ -126,6 +139,33 @@ func (h *Host) openLog() (err error) {
 	}
 	h.log, err = raftlog.Open(config)
 	return err
+}
+
+// CheckStore fails if a store has lost committed entries that the log in dir, as in Config, no longer has.
+// It is for a node whose Host is not open yet. A log that cannot be opened is left for Open to find.
+func CheckStore(fs vfs.FS, dir string, placement Placement, self base.NodeID, store pebble.Reader) (err error) {
+	log, err := raftlog.Open(raftlog.Config{FS: disk.Retrying(fs), Dir: fs.PathJoin(dir, logDir)})
+	if err != nil {
+		return nil
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	for shard := range base.ShardID(placement.ShardIDs()) {
+		if placement.Gone(shard) || slices.Contains(placement.Unfounded(), shard) {
+			continue
+		}
+		applied, err := loadApplied(store, appliedKey(shard))
+		if err != nil {
+			return err
+		}
+		group := log.Group(raftlog.GroupID(shard))
+		state, _ := group.State()
+		// A crash can leave the log of a replica that has been erased, but not of a shard's only one.
+		erased := applied.blank() && !slices.Equal(placement.Replicas(shard), []base.NodeID{self})
+		if !erased && !state.LostData && !group.Continues(applied.index) {
+			return fmt.Errorf("the store has lost writes to shard %d, as if the end of its manifest were damaged", shard)
+		}
+	}
+	return nil
 }
 
 func (h *Host) isSoleReplica(shard base.ShardID) bool {
@@ -164,9 +204,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 	if applied.blank() && unfounded {
 		return nil, nil // foundShards creates it
 	}
-	// A store that ends before the log's first entry is an older copy than the log.
-	firstIndex, _ := log.FirstIndex()
-	state.LostData = state.LostData || old || applied.blank() || !logged && !first || applied.index+1 < firstIndex
+	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index)
 	state.LostData = state.LostData && !unfounded
 	if state.LostData && h.isSoleReplica(shard) {
 		if applied.blank() {
@@ -196,8 +234,26 @@ func (h *Host) advanceEpoch(ctx context.Context, epoch DiskEpoch) error {
 }
 
 // keepAdvancingEpoch advances the disk epoch while the log is being written to.
+//
+// It also notices that another process has started as this node, such as a machine that was replaced and
+// has been switched on again. The peers ignore all but the latest to start. So the one that their
+// messages reach must start again, and the other must leave it alone.
 func (h *Host) keepAdvancingEpoch() {
 	for lastEnd := h.log.End(); async.Sleep(h.ctx, epochInterval); {
+		if h.log.End() == lastEnd && !h.isReached() {
+			continue
+		}
+		reported, err := h.config.DiskEpochs.Load(h.ctx)
+		if err != nil {
+			return // the host is closing
+		}
+		if reported.Number > h.log.DiskEpoch() {
+			if h.isReached() {
+				h.fail(ErrSuperseded)
+				return
+			}
+			continue
+		}
 		if h.log.End() == lastEnd {
 			continue
 		}
@@ -206,6 +262,14 @@ func (h *Host) keepAdvancingEpoch() {
 		}
 		lastEnd = h.log.End()
 	}
+}
+
+// isReached reports whether some peer's messages have lately come to this process.
+func (h *Host) isReached() bool {
+	return slices.ContainsFunc(*h.peers.list.Load(), func(p *peer) bool {
+		heard := p.heardAt.Load()
+		return heard > 0 && h.ticks.Load()-heard <= goneTicks
+	})
 }
 
 // recordCleanShutdown proves which copy of the disk is the last, so that the next start needs no

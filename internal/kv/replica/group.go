@@ -63,6 +63,7 @@ type Group struct {
 	voterRecord recordClient
 	recovery    *recovery // nil if the disk was known to be current
 	catchUp     *catchUp  // nil once the replica has caught up
+	witnessed   entryID   // known to be committed when the node started: see witness.go
 
 	loadTransferTerm uint64                 // the last term that began with a load-based transfer to this replica
 	logMembers       appliedState           // the members as of the log's last committed change: see readLogMembers
@@ -228,6 +229,7 @@ func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 func (g *Group) tick(now int64) {
 	g.eraseIfGone()
 	g.tickRecovery(now)
+	g.tickWitnessed(now)
 	g.tickCatchUp(now)
 	g.tickRetry(now)
 	if g.phase != running {
@@ -244,6 +246,7 @@ func (g *Group) tick(now int64) {
 	g.checkLeader()
 	g.advance()
 	g.tickBatch()
+	g.tickCallbacks()
 	g.leadership.reconcile(now)
 	g.outOfSpace.Store(g.role == raft.StateLeader && g.leadership.lacksSpace(now))
 	g.log.Release(g.applied.index)
@@ -348,6 +351,7 @@ func (g *Group) persist(m *raftpb.Message) {
 	}
 	// A new commit index alone is not worth a sync. The next write carries it.
 	if len(m.Entries) > 0 || g.state.Term != before.Term || g.state.Vote != before.Vote {
+		g.log.OnlyCopy = len(g.raftMembers().voters) == 1
 		g.log.Append(g.state, m.Entries)
 	}
 	for _, reply := range m.Responses {
@@ -392,7 +396,7 @@ func supersedes(later, m *raftpb.Message) bool {
 func (g *Group) send(raw *raftpb.Message) {
 	m, urgency := newMessage(g.shard, raw), atOnce
 	switch {
-	case m.isVoteRequest() && g.recovery.isBelowMinLog(m.logEnd()):
+	case m.isVoteRequest() && g.refusesLog(m.logEnd()):
 		return
 	case removesTooEarly(base.NodeID(raw.GetTo()), g.raftMembers(), &m):
 		return

@@ -66,6 +66,7 @@ type Config struct {
 	Placement  Placement
 	DiskEpochs DiskEpochStore
 	Voters     VoterStore
+	Witness    *Witness
 
 	// NewMachine makes a group's Machine from what the store holds.
 	NewMachine func(*Group) (Machine, error)
@@ -107,7 +108,8 @@ type Host struct {
 	ticks      atomic.Int64 // since the start
 	lastFit    atomic.Int64 // the last tick at which the node was fit
 	stalled    atomic.Bool  // its disk is slow or hung
-	catchingUp atomic.Int64 // how many groups have a catchUp
+	catchingUp atomic.Int64 // how many groups have a catchUp that is not stuck
+	receivedAt atomic.Int64 // the last tick at which an incoming snapshot made progress
 	logFull    chan struct{}
 	failed     chan error
 	sends      chan struct{} // a semaphore for outgoing snapshots
@@ -181,7 +183,7 @@ func (h *Host) stop() {
 }
 
 // Failed delivers the error after which the host cannot go on. The process
-// should then exit, or if the error is raftlog.ErrCorrupt, start again.
+// should then exit, or if the error is raftlog.ErrCorrupt or ErrSuperseded, start again.
 func (h *Host) Failed() <-chan error { return h.failed }
 
 func (h *Host) fail(err error) {
@@ -281,7 +283,11 @@ func (h *Host) keepTicking() {
 			h.lastFit.Store(now)
 		}
 		h.foundShards()
-		h.eachGroup(func(g *Group) { g.tick(now) })
+		delayed := h.config.Transport.MidFrame()
+		h.eachGroup(func(g *Group) {
+			g.assumeHeartbeats(delayed)
+			g.tick(now)
+		})
 		h.callbacks.deliver()
 		h.peers.flush(byTick)
 		if h.log.Size() > h.config.MaxLogBytes {
