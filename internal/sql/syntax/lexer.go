@@ -186,14 +186,12 @@ func (l *lexer) scanDollar() tokenKind {
 }
 
 func (l *lexer) scanNumber() {
-	for {
-		l.skipWhile(func(c byte) bool { return isDigit(c) || isLetter(c) || c == '.' })
-		exponent := l.text[l.at-1]|0x20 == 'e'
-		if c := l.peek(0); !exponent || c != '+' && c != '-' || !isDigit(l.peek(1)) {
-			return
-		}
-		l.at++
+	l.skipWhile(func(c byte) bool { return isDigit(c) || c == '_' || c == '.' })
+	// Only a decimal number has an exponent, and only one: the e of 0xe+1 is a digit.
+	if sign := l.peek(1); l.peek(0)|0x20 == 'e' && (sign == '+' || sign == '-') && isDigit(l.peek(2)) {
+		l.at += 2
 	}
+	l.skipWhile(func(c byte) bool { return isDigit(c) || isLetter(c) || c == '.' })
 }
 
 func isDigit(c byte) bool  { return '0' <= c && c <= '9' }

@@ -100,7 +100,11 @@ func (g *depthEstimator) add(t token) int {
 		g.tokens++
 	case t.isAny("(", "[", "case"):
 		g.outer = append(g.outer, g.level)
-		g.level = level{isCase: t.kind == word}
+		if t.kind == word { // it may be a column's label, in the middle of a chain
+			g.level = level{isCase: true, chained: g.chained}
+		} else {
+			g.level = level{}
+		}
 	case t.isAny(")", "]"):
 		for g.isCase { // CASE was a column's label
 			g.close()
@@ -127,8 +131,11 @@ func (g *depthEstimator) close() {
 	if len(g.outer) == 0 {
 		return
 	}
-	height := g.height()
+	closed, height := g.level, g.height()
 	g.level, g.outer = g.outer[len(g.outer)-1], g.outer[:len(g.outer)-1]
+	if closed.isCase {
+		g.chained, height = closed.chained, height-closed.chained
+	}
 	g.inner = max(g.inner, height)
 	g.tokens++
 }

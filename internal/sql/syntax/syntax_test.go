@@ -20,6 +20,7 @@ var splits = map[string][]string{
 	"a E'x'\n'\\';'; b":           {"a E'x'\n'\\';'", "b"},
 	"a $t$;$$;$t$ x$y$; b $1; c":  {"a $t$;$$;$t$ x$y$", "b $1", "c"},
 	"/* ; /* ; */ ; */ a -- ;\n;": {"a"},
+	"a 0xe+1e+1-1.e-1; b":         {"a 0xe+1e+1-1.e-1", "b"},
 	"a; /* open":                  {"a", "/* open"},
 }
 
@@ -55,10 +56,13 @@ func FuzzLexer(f *testing.F) {
 		if err != nil {
 			return
 		}
-		var want, got []int
+		var want, got, signs []int
 		for _, token := range scanned.Tokens {
 			if token.Token == '(' || token.Token == ';' {
 				want = append(want, int(token.Start))
+			}
+			if token.Token == '+' || token.Token == '-' {
+				signs = append(signs, int(token.Start))
 			}
 		}
 		lexer := lexer{text: text}
@@ -66,6 +70,10 @@ func FuzzLexer(f *testing.F) {
 			if token.isAny("(", ";") {
 				got = append(got, token.start)
 			}
+			signs = slices.DeleteFunc(signs, func(start int) bool { return start == token.start })
+		}
+		if len(signs) > 0 {
+			t.Errorf("in %q the lexer misses the operators at %v", text, signs)
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("in %q the lexer finds punctuation at %v, and PostgreSQL at %v", text, got, want)
@@ -80,6 +88,7 @@ func TestDepth(t *testing.T) {
 		{"(", ")"}, {"", "+1"}, {"", "::int"}, {"NOT ", ""}, {"- ", ""}, {"f(1,", ")"}, {"ARRAY[", "]"},
 		{"(SELECT ", ")"}, {"CASE WHEN a THEN ", " END"}, {"", ",1 UNION SELECT 1"}, {"", " BETWEEN 1 AND 2 IS TRUE"},
 		{"", "+t.or"}, {"(", "+1+1+1+1+1+1+1+1+1 OR a)"}, {"(SELECT 1 AS case,", ")"},
+		{"", "+0xe"}, {"", "-0X1E-1"}, {"", " AS case UNION SELECT 1 AS end, 1"},
 	} {
 		text := func(n int) string {
 			return "SELECT " + strings.Repeat(parameterized[0], n) + "1" + strings.Repeat(parameterized[1], n)
@@ -97,6 +106,14 @@ func TestDepth(t *testing.T) {
 		if _, err := Parse(text(passing)); err != nil {
 			t.Errorf("%q at a depth of %d: %v", parameterized, passing, err)
 		}
+	}
+}
+
+// A label that is spelt CASE opens a level that nothing closes. The set operations on both sides of it are one chain.
+func TestLabelsDoNotHideDepth(t *testing.T) {
+	part := " AS case" + strings.Repeat(" UNION SELECT 1", maxDepth/8)
+	if _, err := Split(nil, "SELECT 1"+strings.Repeat(part, 100)); !pgerr.Is(err, pgerr.StatementTooComplex) {
+		t.Errorf("got %v", err)
 	}
 }
 
