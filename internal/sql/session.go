@@ -14,6 +14,8 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 )
 
 // A Session is one client's connection. It serves one goroutine at a time.
@@ -103,6 +105,23 @@ func (s *Session) Names() (user, application string) {
 
 // Location returns the session's time zone.
 func (s *Session) Location() *time.Location { return s.settings.Planner.Zone }
+
+// TransactionTime returns the value of now(). It begins an implicit transaction, unless one is open.
+func (s *Session) TransactionTime() time.Time {
+	s.block.enter()
+	if s.block.began.IsZero() {
+		s.block.began = time.Now()
+	}
+	return s.block.began
+}
+
+// ParseText reads a parameter in the session's time zone, and a word such as "now" at its transaction's time.
+func (s *Session) ParseText(t datum.Type, text string) (datum.Datum, error) {
+	if datum.IsRelative(t, text) {
+		text = datetime.Resolve(text, s.TransactionTime(), s.Location())
+	}
+	return datum.ParseText(t, text, s.Location())
+}
 
 // ISOIntervals reports whether the session's results have their intervals in the format of ISO 8601.
 func (s *Session) ISOIntervals() bool { return s.settings.ISOIntervals }

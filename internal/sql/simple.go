@@ -2,7 +2,6 @@ package sql
 
 import (
 	"context"
-	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/syntax"
@@ -93,8 +92,8 @@ func (s *Session) describeSimple(ctx context.Context, simple *simpleStatement) (
 	switch {
 	case simple.literals == nil, pgerr.Is(firstErr, pgerr.CannotConnectNow), pgerr.Is(firstErr, pgerr.InsufficientPrivilege), firstErr != nil && expr.Interrupted(firstErr):
 		return statement, nil, firstErr
-	case firstErr == nil && statement.plan != nil: // SELECT INTO has no plan, and takes no parameters
-		if args, err := parseLiterals(simple.literals, statement.Parameters, s.Location()); err == nil {
+	case firstErr == nil && statement.plan != nil && !statement.plan.NeedsLiterals: // SELECT INTO has no plan, and takes no parameters
+		if args, err := s.parseLiterals(simple.literals, statement.Parameters); err == nil {
 			return statement, args, nil
 		}
 	}
@@ -110,11 +109,11 @@ func (s *Session) describeSimple(ctx context.Context, simple *simpleStatement) (
 }
 
 // parseLiterals refuses large values. Those are left to the binder, which charges their memory.
-func parseLiterals(literals []syntax.Literal, types []datum.Type, zone *time.Location) (args []datum.Datum, err error) {
+func (s *Session) parseLiterals(literals []syntax.Literal, types []datum.Type) (args []datum.Datum, err error) {
 	args = make([]datum.Datum, len(literals))
 	bytes := 0
 	for i, literal := range literals {
-		if args[i], err = datum.ParseText(types[i], literal.Text, zone); err != nil {
+		if args[i], err = s.ParseText(types[i], literal.Text); err != nil {
 			return nil, err
 		}
 		bytes += len(args[i].Text())

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -143,9 +142,9 @@ func (s *Session) resolveExecute(ctx context.Context, p *Portal) error {
 }
 
 func (s *Session) evalArguments(ctx context.Context, list []*pg.Node, types []datum.Type) (_ []datum.Datum, err error) {
-	env, now := s.planner.newEnv(ctx), time.Now()
+	env := s.planner.newEnv(ctx)
 	defer env.Memory.Close()
-	env.TransactionTime, env.StatementTime = cmp.Or(s.block.began, now), now
+	env.TransactionTime, env.StatementTime = s.TransactionTime(), time.Now()
 	binder, err := s.planner.newBinder(env)
 	if err != nil {
 		return nil, err

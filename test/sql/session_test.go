@@ -38,6 +38,7 @@ func TestSessions(t *testing.T) {
 		{"TheStartupZoneIsReadAsBySet", theStartupZoneIsReadAsBySet},
 		{"SnapshotsTravelBetweenNodes", snapshotsTravelBetweenNodes},
 		{"LookAlikesShareAPlan", lookAlikesShareAPlan},
+		{"NowIsTheTransactionsTime", nowIsTheTransactionsTime},
 		{"PreparedStatementsFollowIndexChanges", preparedStatementsFollowIndexChanges},
 		{"ADetachedBuildIsSteeredByItsID", aDetachedBuildIsSteeredByItsID},
 		{"OnlyACancelRollsABuildBack", onlyACancelRollsABuildBack},
@@ -48,6 +49,17 @@ func TestSessions(t *testing.T) {
 		t.Log(test.name)
 		if !t.Failed() {
 			test.run(t, c)
+		}
+	}
+}
+
+func nowIsTheTransactionsTime(t *testing.T, c *testcluster.Cluster) {
+	conn := c.Nodes[0].Connect().PgConn()
+	for range 2 { // the second run finds the first one's plan
+		const query = "SELECT $1::timestamptz = now() AND '{now}' = ARRAY[now()]"
+		result := conn.ExecParams(t.Context(), query, [][]byte{[]byte("now")}, nil, nil, nil).Read()
+		if result.Err != nil || string(result.Rows[0][0]) != "t" {
+			t.Errorf("got %q, %v", result.Rows, result.Err)
 		}
 	}
 }

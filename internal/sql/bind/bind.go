@@ -68,6 +68,9 @@ type Binder struct {
 	Level *Level
 	// Columns describes each column that NewColumn has made, by its ID.
 	Columns []ColumnInfo
+	// NeedsLiterals is set if the statement could mean something else with literals in place of its
+	// parameters. A parameter has one type wherever it is read, and equals no other expression.
+	NeedsLiterals bool
 
 	depth, repeatedNodes int
 }

@@ -1,7 +1,6 @@
 package bind
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -55,6 +54,7 @@ func implicit(from, to datum.Type) bool { return expr.CoercionOf(from, to) == ex
 // refresh gives a parameter the type that was inferred for it since it was met.
 func (b *Binder) refresh(e *expr.Expr) *expr.Expr {
 	if e.Op == expr.Param && e.Type.Is(datum.Unknown) && !b.Params[e.Index].Is(datum.Unknown) {
+		b.NeedsLiterals = true // one would be read anew, as the type that this place asks for
 		return b.typedParam(e.Index)
 	}
 	return e
@@ -116,8 +116,6 @@ func (b *Binder) operand(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 	return b.coerce(e, t, expr.Implicit)
 }
 
-var relativeDate = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
-
 // resolveUnknown gives a type to a literal or a parameter that had none.
 func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 	text := e.Value.Text()
@@ -129,7 +127,7 @@ func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) 
 		return expr.NewConst(datum.Null, t), nil
 	case c == dateCategory && strings.EqualFold(text, "now"):
 		return b.coerce(expr.NewCall(expr.Builtins("now")[0]), t, expr.Explicit)
-	case c == dateCategory && relativeDate.MatchString(text):
+	case datum.IsRelative(t, text):
 		// The plan may be cached, so the word is read when it runs.
 		return b.coerce(expr.NewConst(e.Value, textType), t, expr.Explicit)
 	}

@@ -60,11 +60,17 @@ func (b *Builder) resolve(c *clauses, s *pg.SelectStmt) error {
 			return err
 		}
 	}
+	// A key stands for each expression that equals it. That shows if computing it again gives another value.
+	if len(c.groupBy)+len(c.orderBy)+len(c.distinct) > 0 && (len(c.sets) > 0 || slices.ContainsFunc(slices.Concat(c.targets, c.groupBy), isVolatile)) {
+		b.binder.NeedsLiterals = true
+	}
 	if c.recursive && len(b.binder.Level.Aggregates) > 0 {
 		return pgerr.New(pgerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
 	}
 	return nil
 }
+
+func isVolatile(e *expr.Expr) bool { return e.Volatility() == expr.Volatile }
 
 // resolveSource takes VALUES and a set operation for the source of a SELECT *.
 func (b *Builder) resolveSource(c *clauses, s *pg.SelectStmt) (err error) {
@@ -229,7 +235,7 @@ func (b *Builder) resolveOrder(c *clauses, s *pg.SelectStmt) error {
 func (b *Builder) resolveGroups(c *clauses, s *pg.SelectStmt) error {
 	for _, item := range s.GroupClause {
 		items := []*pg.Node{item}
-		if row := item.GetRowExpr(); row != nil {
+		if row := item.GetRowExpr(); row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST { // (a, b), but not ROW(a, b)
 			items = row.Args
 		}
 		for _, item := range items {

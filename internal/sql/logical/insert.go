@@ -224,6 +224,10 @@ func (b *Builder) inferred(target *Scan, infer *pg.InferClause) (conflict *Confl
 	}
 	conflict.Predicate, err = binder.Condition(infer.GetWhereClause(), bind.Scope{relation}, bind.Clause{Name: "index predicates"})
 	b.binder.Params = binder.Params
+	isParam := func(e *expr.Expr) bool { return e.Op == expr.Param }
+	if conflict.Predicate.Contains(isParam) || slices.ContainsFunc(conflict.Keys, func(key *expr.Expr) bool { return key.Contains(isParam) }) {
+		b.binder.NeedsLiterals = true // to match those of an index
+	}
 	return conflict, err
 }
 

@@ -65,6 +65,13 @@ type Project struct {
 	IDs   []int
 }
 
+// Extend passes on the rows of Input, with more columns that it computes once for each.
+type Extend struct {
+	Input Node
+	Exprs []*expr.Expr
+	IDs   []int
+}
+
 // A JoinKind says what a join makes of the pairs of rows that match, and of the other rows.
 type JoinKind uint8
 
@@ -224,6 +231,7 @@ func (n *Filter) parts() ([]Node, []*expr.Expr, []int) {
 }
 
 func (n *Project) parts() ([]Node, []*expr.Expr, []int)  { return []Node{n.Input}, n.Exprs, n.IDs }
+func (n *Extend) parts() ([]Node, []*expr.Expr, []int)   { return []Node{n.Input}, n.Exprs, n.IDs }
 func (n *Distinct) parts() ([]Node, []*expr.Expr, []int) { return []Node{n.Input}, n.Keys, nil }
 
 func (n *Expand) parts() ([]Node, []*expr.Expr, []int) { return []Node{n.Input, n.Function}, nil, nil }

@@ -52,7 +52,8 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 	}
 	node = joinSets(node, c.sets)
 	if c.sortsFirst() {
-		return b.projected(c, &Sort{node, c.order(c.targets)}), nil
+		node = b.sorted(c, node)
+		return b.projected(c, c.withoutDuplicates(node, c.targets)), nil
 	}
 	return b.finish(c, node), nil
 }
@@ -68,11 +69,55 @@ func (c *clauses) checkComparable() (err error) {
 	return err
 }
 
-// sortsFirst reports whether the targets are computed after the sort. As in PostgreSQL, a subquery or
-// a volatile function among them then runs only for the rows that a limit lets through, and in their order.
+// sortsFirst reports whether the targets that are not keys are computed after the sort. As in PostgreSQL, a
+// subquery or a volatile function among them then runs only for the rows that a limit lets through, and in their order.
 func (c *clauses) sortsFirst() bool {
-	costly := func(e *expr.Expr) bool { return HasSubquery(e) || e.Volatility() == expr.Volatile }
-	return len(c.orderBy) > 0 && len(c.distinct) == 0 && slices.ContainsFunc(c.targets, costly) && !slices.ContainsFunc(SortExprs(c.order(c.targets)), costly)
+	if len(c.orderBy) == 0 {
+		return false
+	}
+	var costlyKey, subquery bool
+	for i, e := range c.targets {
+		switch {
+		case c.isKey(i):
+			costlyKey = costlyKey || HasSubquery(e) || isVolatile(e)
+		case isVolatile(e):
+			return true
+		default:
+			subquery = subquery || HasSubquery(e)
+		}
+	}
+	return subquery && !costlyKey && len(c.distinct) == 0
+}
+
+// isKey reports whether the query sorts by a target, or drops duplicates by it.
+func (c *clauses) isKey(target int) bool {
+	return slices.Contains(c.distinct, target) || slices.ContainsFunc(c.orderBy, func(item sortItem) bool { return item.target == target })
+}
+
+// sorted orders rows whose targets have yet to be computed. A volatile key is computed
+// here, and only here, so that the query returns the value that it has sorted by.
+func (b *Builder) sorted(c *clauses, node Node) Node {
+	keys := &Extend{Input: node}
+	for i, e := range c.targets {
+		if c.isKey(i) && isVolatile(e) {
+			id := b.binder.NewColumn("", "", e.Type)
+			keys.Exprs, keys.IDs, c.targets[i] = append(keys.Exprs, e), append(keys.IDs, id), b.column(id)
+			node = keys
+		}
+	}
+	return &Sort{node, c.order(c.targets)}
+}
+
+// withoutDuplicates applies DISTINCT, if there is one, given what reads each target.
+func (c *clauses) withoutDuplicates(node Node, targets []*expr.Expr) Node {
+	if len(c.distinct) == 0 {
+		return node
+	}
+	distinct := &Distinct{Input: node}
+	for _, target := range c.distinct {
+		distinct.Keys = append(distinct.Keys, targets[target])
+	}
+	return distinct
 }
 
 // projected computes the targets from rows that are in their final order, and applies the limit.
@@ -94,14 +139,7 @@ func (b *Builder) finish(c *clauses, node Node) Result {
 	if len(order) > 0 {
 		node = &Sort{node, order}
 	}
-	if len(c.distinct) > 0 {
-		distinct := &Distinct{Input: node}
-		for _, target := range c.distinct {
-			distinct.Keys = append(distinct.Keys, outputs[target])
-		}
-		node = distinct
-	}
-	return c.result(node, project, order)
+	return c.result(c.withoutDuplicates(node, outputs), project, order)
 }
 
 func (c *clauses) order(targets []*expr.Expr) (keys []expr.SortKey) {
@@ -126,7 +164,7 @@ func (c *clauses) result(node Node, targets *Project, order []expr.SortKey) Resu
 // in the order that was asked for: people rely on it to avoid deadlocks.
 func (b *Builder) lockedRows(c *clauses, node Node) Result {
 	if len(c.orderBy) > 0 {
-		node = &Sort{node, c.order(c.targets)}
+		node = b.sorted(c, node)
 	}
 	return b.projected(c, &Lock{node, c.locks})
 }

@@ -78,6 +78,8 @@ func existence(node Node) Node {
 	switch n := node.(type) {
 	case *Project:
 		return existence(n.Input)
+	case *Extend:
+		return existence(n.Input)
 	case *Sort:
 		return existence(n.Input)
 	case *Distinct:

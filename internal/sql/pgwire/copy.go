@@ -28,7 +28,7 @@ func copyFormats(options *plan.Copy) (overall byte, columns []uint16) {
 func (c *conn) CopyIn(options *plan.Copy) (sql.CopyReader, error) {
 	overall, columns := copyFormats(options)
 	c.send(&pgproto3.CopyInResponse{OverallFormat: overall, ColumnFormatCodes: columns})
-	return copydata.NewReader(&copySource{conn: c}, options, c.session.Location()), c.flush()
+	return copydata.NewReader(&copySource{conn: c}, options, c.session.Location(), c.session.TransactionTime()), c.flush()
 }
 
 // A copySource joins a client's CopyData messages, which may break anywhere,

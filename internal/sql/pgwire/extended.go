@@ -116,7 +116,7 @@ func (c *conn) decodeArguments(bind *bindMessage, types []datum.Type) (err error
 		case formats.of(i) == pgproto3.BinaryFormat:
 			value, err = datum.ParseBinary(types[i], data)
 		default:
-			value, err = datum.ParseText(types[i], string(data), c.session.Location())
+			value, err = c.session.ParseText(types[i], string(data))
 		}
 		sent, decoded = sent+len(data), decoded+len(value.Text())
 		if err == nil && decoded > datum.MaxDecodedBytes(sent) {

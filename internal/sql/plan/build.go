@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"ledgerline/internal/sql/logical"
@@ -74,6 +75,12 @@ func (p *planner) buildUnfiltered(node logical.Node, n need) relation {
 			rows = unknownRows
 		}
 		return newRelation(&CTEScan{Of: node.CTE}, node.IDs, yielding(rows))
+	case *logical.Extend:
+		below := need{columns: n.columns}.reading(node.Exprs...)
+		r := p.narrow(p.build(node.Input, below), below.columns)
+		passed := slices.Sorted(maps.Keys(r.slots))
+		r.sorted = false
+		return p.compute(r, slices.Concat(passed, node.IDs), slices.Concat(p.columns(passed), node.Exprs))
 	case *logical.Expand:
 		return p.expand(node, n)
 	case *logical.Distinct:

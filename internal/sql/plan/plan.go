@@ -72,6 +72,8 @@ type Plan struct {
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.
 	Sensitive bool
+	// NeedsLiterals is set if the plan may not stand for a statement that has literals in place of the parameters.
+	NeedsLiterals bool
 
 	// Statistics are those that its choices rest on.
 	Statistics []*stats.Handle
@@ -198,6 +200,7 @@ func Build(statement *pg.Node, in Input) (*Plan, error) {
 	}
 	plan := p.plan // a copy, so that the cache does not keep the planner
 	plan.Root, plan.Parameters, plan.Bytes = root, p.binder.Params, p.Env.Held()-mark
+	plan.NeedsLiterals = p.binder.NeedsLiterals
 	return &plan, nil
 }
 

@@ -78,6 +78,8 @@ type recheck struct {
 // No locked table is on the nullable side of a join, so the conditions inside that side cannot change.
 func rechecksOf(list []recheck, node logical.Node) []recheck {
 	switch node := node.(type) {
+	case *logical.Extend:
+		return rechecksOf(list, node.Input)
 	case *logical.Filter:
 		return append(rechecksOf(list, node.Input), recheck{condition: node.Condition})
 	case *logical.Join:

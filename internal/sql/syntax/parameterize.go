@@ -15,8 +15,8 @@ type Literal struct {
 }
 
 // Parameterize returns the text of a query or a write with parameters in place of
-// its literals. The result either means the same as the statement, or fails to parse
-// or to plan (as varchar($1) does), and then the caller falls back on the original.
+// its literals. The result may fail to parse or to plan (as varchar($1) does), or its plan may
+// say that it NeedsLiterals, and then the caller falls back on the original. Otherwise it means the same.
 // literals is nil if there is nothing to replace.
 func Parameterize(statement string) (parameterized string, literals []Literal) {
 	lexer := lexer{text: statement}
@@ -62,7 +62,7 @@ func Parameterize(statement string) (parameterized string, literals []Literal) {
 type ordinals struct {
 	depth  int
 	inside bool
-	began  int // the depth of the clause
+	began  int // the depth of the outermost such clause
 }
 
 func (o *ordinals) possible(previous, t token) bool {
@@ -72,8 +72,10 @@ func (o *ordinals) possible(previous, t token) bool {
 	case t.is(")"):
 		o.depth--
 	case t.kind != word:
-	case !o.inside && (t.is("by") || t.is("on") && previous.is("distinct")):
-		o.inside, o.began = true, o.depth
+	case t.is("by") || t.is("on") && previous.is("distinct"):
+		if !o.inside || o.depth < o.began {
+			o.inside, o.began = true, o.depth
+		}
 	case o.depth <= o.began && t.isAny("limit", "offset") && !previous.isAny(".", "as"):
 		o.inside = false
 	}
@@ -92,7 +94,7 @@ func precedesValue(t token) bool {
 func asLiteral(t token) (Literal, bool) {
 	switch t.kind {
 	case plainText:
-		return Literal{datum.Unknown, strings.ReplaceAll(t.text[1:len(t.text)-1], "''", "'")}, !t.is("'now'") // the binder must turn that one into now()
+		return Literal{datum.Unknown, strings.ReplaceAll(t.text[1:len(t.text)-1], "''", "'")}, true
 	case number:
 		whole, fraction, hasPoint := strings.Cut(t.text, ".")
 		if !allDigits(whole) || !allDigits(fraction) {

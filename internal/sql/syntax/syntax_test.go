@@ -137,9 +137,9 @@ func TestParameterize(t *testing.T) {
 		"SELECT DISTINCT ON (1) a FROM t":                     "",
 		"SELECT -2147483648, 9223372036854775808, 1e3, 0x10":  "",
 		"SELECT date '2020-01-01', x'1f', U&'a', E'\\n'":      "",
-		"SELECT 'a'\n'b', 'now'":                              "",
-		"SELECT 1, $1":                                        "",
-		"SET a = 1":                                           "",
+		"SELECT 'a'\n'b'": "",
+		"SELECT 1, $1":    "",
+		"SET a = 1":       "",
 	} {
 		var got string
 		if parameterized, literals := Parameterize(text); literals != nil {

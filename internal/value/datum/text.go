@@ -23,6 +23,11 @@ const (
 // LoadZone finds the time zone that SET TimeZone names.
 func LoadZone(name string) (*time.Location, error) { return datetime.LoadZone(name) }
 
+// IsRelative reports whether text, as a value of type t, depends on when it is read. See datetime.Resolve.
+func IsRelative(t Type, text string) bool {
+	return Date <= t.Kind && t.Kind <= TimestampTZ && datetime.IsRelative(text)
+}
+
 // ParseText reads a value of type t in PostgreSQL's text format, and fits it to
 // t's modifier as an assignment does. A nil zone is UTC.
 func ParseText(t Type, text string, zone *time.Location) (Datum, error) {

@@ -118,6 +118,10 @@ func (e *Expr) cast(env *Env, d datum.Datum, from, to datum.Type) (_ datum.Datum
 	default:
 		env.reserve(8 * len(d.Text())) // a long text ends in an error that quotes it
 	}
+	if from.IsString() && !env.TransactionTime.IsZero() && datum.IsRelative(to, d.Text()) {
+		env.reserve(32 * len(d.Text()))
+		d = datum.NewText(datetime.Resolve(d.Text(), env.TransactionTime, cmp.Or(e.zone, env.Zone)))
+	}
 	d, err = convert(d, from, to.Base(), cmp.Or(e.zone, env.Zone))
 	if err != nil || d.IsNull() {
 		return datum.Null, err

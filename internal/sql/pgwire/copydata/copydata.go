@@ -29,13 +29,13 @@ const (
 var errRowTooLong = pgerr.New(pgerr.ProgramLimitExceeded, "row is longer than %d MB", maxRowBytes>>20)
 
 // NewReader returns a reader of the rows in source. Times that name no zone
-// are taken to be in zone.
-func NewReader(source io.Reader, options *plan.Copy, zone *time.Location) sql.CopyReader {
+// are taken to be in zone, and words such as "today" to be said at now.
+func NewReader(source io.Reader, options *plan.Copy, zone *time.Location, now time.Time) sql.CopyReader {
 	in := input{source: bufio.NewReaderSize(source, bufferBytes), options: options}
 	if options.Format == plan.CopyBinary {
 		return &binaryReader{input: in}
 	}
-	return &lineReader{input: in, zone: zone}
+	return &lineReader{input: in, zone: zone, now: now}
 }
 
 // input is the state that the readers of all formats share.

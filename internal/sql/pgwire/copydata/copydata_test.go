@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -33,7 +34,7 @@ func options(format plan.CopyFormat, changes ...func(*plan.Copy)) *plan.Copy {
 }
 
 func readAll(source io.Reader, o *plan.Copy) (rows [][]datum.Datum, err error) {
-	for reader := NewReader(source, o, nil); ; {
+	for reader := NewReader(source, o, nil, time.Now()); ; {
 		row := make([]datum.Datum, len(o.Columns))
 		if err := reader.Next(row); err == io.EOF {
 			return rows, nil

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 )
 
 // endMarker, alone on a line, ends the data.
@@ -22,6 +23,7 @@ const maxFields = 1 << 16
 type lineReader struct {
 	input
 	zone *time.Location
+	now  time.Time
 
 	raw    []byte // the current row as it was sent, which may be several lines
 	values []byte // its fields, unescaped, one after another
@@ -61,6 +63,9 @@ func (r *lineReader) Next(row []datum.Datum) error {
 		if f.null && !r.options.ForceNotNull[i] || f.quoted && r.options.ForceNull[i] && text == r.options.Null {
 			row[i] = datum.Null
 			continue
+		}
+		if datum.IsRelative(column.Type, text) {
+			text = datetime.Resolve(text, r.now, r.zone)
 		}
 		var err error
 		if row[i], err = datum.ParseText(column.Type, text, r.zone); err != nil {

@@ -1,8 +1,10 @@
 package datetime
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -210,6 +212,26 @@ func (m *moment) readOffset(s *scanner) error {
 }
 
 var daysFromToday = map[string]int64{"yesterday": -1, "today": 0, "now": 0, "tomorrow": 1}
+
+var relativeWord = regexp.MustCompile(`(?i)\b(yesterday|today|now|tomorrow)\b`)
+
+// IsRelative reports whether text has a word such as "now" or "today".
+func IsRelative(text string) bool {
+	return strings.ContainsAny(text, "oOyY") && relativeWord.MatchString(text)
+}
+
+// Resolve spells such words out as they are meant at now, which SQL takes to be the start of the
+// transaction. Without it they are read by the clock.
+func Resolve(text string, now time.Time, zone *time.Location) string {
+	local := now.In(cmp.Or(zone, time.UTC))
+	return relativeWord.ReplaceAllStringFunc(text, func(word string) string {
+		if strings.EqualFold(word, "now") {
+			return local.Format("2006-01-02 15:04:05.000000-07:00:00")
+		}
+		day := local.Day() + int(daysFromToday[strings.ToLower(word)])
+		return time.Date(local.Year(), local.Month(), day, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+	})
+}
 
 func (m *moment) readWord(s *scanner) error {
 	start := *s
