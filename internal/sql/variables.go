@@ -147,9 +147,9 @@ func (v *variables) runSet(statement *pg.VariableSetStmt, alone bool) (command s
 		}
 		return "SET", v.Set(name, value, statement.IsLocal)
 	case pg.VariableSetKind_VAR_SET_DEFAULT:
-		return "SET", v.reset(name, statement.IsLocal)
+		return "SET", v.Reset(name, statement.IsLocal)
 	case pg.VariableSetKind_VAR_RESET:
-		return "RESET", v.reset(name, false)
+		return "RESET", v.Reset(name, false)
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		v.settings.ResetAll()
 		return "RESET", nil
@@ -214,7 +214,9 @@ func zoneInterval(cast *pg.TypeCast) (string, error) {
 	return zone.String(), nil
 }
 
-func (v *variables) reset(name string, local bool) error {
+// Reset is Set to the value that the session began with.
+func (v *variables) Reset(name string, local bool) error {
+	name = strings.ToLower(name)
 	if isMode(name) {
 		return v.block.setMode(name, v.settings.Initial("default_"+name))
 	}

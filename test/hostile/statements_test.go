@@ -61,6 +61,7 @@ var statements = map[string]string{
 	"regexp restarts":         "SELECT length(regexp_replace(repeat('x', 1000000), 'x*y|x', '', 'g'))",
 	"regexp program":          "SELECT 'x' ~ repeat('x{1000}', 3000)",
 	"regexp classes":          `SELECT 'x' ~* repeat('[a-\x{1e900}]', 2000)`,
+	"regexp wide classes":     `SELECT 'x' ~* repeat('[a-\U0001e900]', 2000)`,
 	"trim time":               "SELECT " + endless + " FROM t",
 	"trim time, pushed":       "SELECT sum(" + endless + ") FROM t",
 	"trim time, update":       "UPDATE t SET s = " + endless + " WHERE id = 1",

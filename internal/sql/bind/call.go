@@ -164,6 +164,9 @@ func (s clauseBinder) aggregateOrder(a *expr.Aggregate, terms []*pg.Node) (keys 
 		case a.Distinct && !slices.ContainsFunc(a.Args, key.Equal):
 			return nil, pgerr.New(pgerr.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
+		if err := CheckComparable(key.Type); err != nil {
+			return nil, err
+		}
 		keys = append(keys, expr.SortKey{Expr: key, Order: SortOrder(term.SortbyDir, term.SortbyNulls)})
 	}
 	return keys, nil

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -104,7 +105,12 @@ func (s clauseBinder) cases(n *pg.CaseExpr) (_ *expr.Expr, err error) {
 // makeSwitch takes the value out of a CASE's tests, so that it is computed once,
 // and leaves each test as the candidate that it was compared with.
 func (b *Binder) makeSwitch(e, value *expr.Expr, tests []*expr.Expr) error {
-	// Some tests may have had to convert the value. Then all follow the widest.
+	// If the tests convert the value differently, no one type gives the answers of all, and they stay as
+	// they are. But a volatile value must not be computed again, so then all follow the widest.
+	differs := func(test *expr.Expr) bool { return test.Args[0].Type != tests[0].Args[0].Type }
+	if slices.ContainsFunc(tests, differs) && value.Volatility() != expr.Volatile {
+		return b.repeat(slices.Repeat([]*expr.Expr{value}, len(tests)))
+	}
 	for _, test := range tests {
 		if converted := test.Args[0]; converted.Type != value.Type && implicit(value.Type, converted.Type) {
 			value = converted

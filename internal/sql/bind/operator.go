@@ -89,7 +89,7 @@ func (s clauseBinder) nullIf(n *pg.A_Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := args[0].Type
+	value, first := args[0], args[0].Type
 	e := expr.NewCall(expr.Builtins("nullif")[0], args...)
 	e.Type, _, _ = comparedAs(first, args[1].Type)
 	if e.Type == first.Base() {
@@ -98,8 +98,16 @@ func (s clauseBinder) nullIf(n *pg.A_Expr) (*expr.Expr, error) {
 	if args[0], args[1], err = s.Comparable(expr.Equal, args[0], args[1]); err != nil {
 		return nil, err
 	}
-	if first.Is(datum.Date) || first.Is(datum.Timestamp) {
-		return s.coerce(e, first, expr.Assignment) // PostgreSQL compares these without converting them
+	// PostgreSQL compares these without converting them.
+	switch {
+	case !first.Is(datum.Date) && !first.Is(datum.Timestamp):
+		return e, nil
+	case !e.Type.Is(datum.TimestampTZ):
+		return s.coerce(e, first, expr.Assignment)
+	case value.Volatility() == expr.Volatile:
+		return nil, pgerr.Unsupported("NULLIF of a volatile %s and a %s", first, e.Type)
 	}
-	return e, nil
+	// A time that the zone skips would not survive the way there and back.
+	arms := []*expr.Expr{expr.NewCompare(expr.Equal, args[0], args[1]), expr.NewConst(datum.Null, first), value}
+	return &expr.Expr{Op: expr.Case, Type: first, Args: arms}, s.repeat(arms[2:])
 }

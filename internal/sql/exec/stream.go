@@ -37,6 +37,7 @@ type projector struct {
 	input operator
 	out   []datum.Datum
 	held  int // bytes reserved for out
+	begun bool
 }
 
 func (x *Execution) project(node *plan.Project, want demand) (operator, error) {
@@ -46,10 +47,34 @@ func (x *Execution) project(node *plan.Project, want demand) (operator, error) {
 
 func (p *projector) next() ([]datum.Datum, error) {
 	row, err := p.input.next()
-	if row == nil || err != nil {
+	first := !p.begun
+	p.begun = true
+	switch {
+	case row == nil && err == nil && first && p.x.parent == nil:
+		return nil, p.checkConstants()
+	case row == nil || err != nil:
 		return nil, err
 	}
 	return p.out, p.x.Env.EvalRow(p.out, p.exprs, row, &p.held)
+}
+
+// checkConstants reports the error of a column such as 1 / 0 although there is no row. PostgreSQL computes those as it plans.
+func (p *projector) checkConstants() error {
+	for _, e := range p.exprs {
+		if e.Contains(func(part *expr.Expr) bool { return part.Op == expr.Column || part.Op == expr.Subquery }) {
+			continue
+		}
+		_, err := e.Rewrite(func(part *expr.Expr) *expr.Expr {
+			if part.Op == expr.Param && part.Index < len(p.x.plan.Parameters) {
+				return expr.NewConst(p.x.Env.Params[part.Index], part.Type)
+			}
+			return nil
+		}).Simplify(&p.x.Env)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mapEntryBytes is what a map takes for an entry, beside the bytes of its key.

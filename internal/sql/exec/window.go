@@ -95,6 +95,8 @@ func (e *frameEdge) evalOffset(env *expr.Env) (err error) {
 		return pgerr.New(pgerr.NullValueNotAllowed, "frame offset must not be null")
 	case datum.Compare(e.offset, zero) < 0:
 		return pgerr.New(pgerr.InvalidFrameOffset, "frame offset must not be negative")
+	case e.Bound != nil && !logical.IsFinite(e.Offset.Type, e.offset):
+		return pgerr.Unsupported("a frame offset that is not finite")
 	}
 	return err
 }

@@ -332,6 +332,9 @@ func (b *Builder) resolveLimit(c *clauses, s *pg.SelectStmt) (err error) {
 	if s.LimitOffset != nil {
 		c.offset, err = b.constantOf(s.LimitOffset, c.scope, "OFFSET")
 	}
+	if s.LimitCount.GetAConst().GetIsnull() && s.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+		return pgerr.New(pgerr.InvalidRowCountInLimit, "row count cannot be null in FETCH FIRST ... WITH TIES clause")
+	}
 	if s.LimitCount != nil && err == nil {
 		c.count, err = b.constantOf(s.LimitCount, c.scope, "LIMIT")
 	}

@@ -2,6 +2,7 @@ package logical
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -103,6 +104,14 @@ var seriesSignatures = func() (signatures []*expr.Func) {
 	return signatures
 }()
 
+// IsFinite reports whether a value is anything but a number's NaN or infinity.
+func IsFinite(t datum.Type, d datum.Datum) bool {
+	if t.Is(datum.Float8) {
+		return math.Abs(d.Float()) <= math.MaxFloat64
+	}
+	return !t.Is(datum.Numeric) || d.Numeric().Finite()
+}
+
 func (b *Builder) series(args []*expr.Expr) (Call, error) {
 	resolved, err := b.binder.Apply("generate_series", seriesSignatures, args)
 	if err != nil {
@@ -120,6 +129,9 @@ func (b *Builder) series(args []*expr.Expr) (Call, error) {
 		direction := datum.Compare(args[2], zero)
 		if direction == 0 {
 			return nil, pgerr.New(pgerr.InvalidParameterValue, "step size cannot equal zero")
+		}
+		if item.Is(datum.Numeric) && !every(args, func(arg datum.Datum) bool { return IsFinite(item, arg) }) {
+			return nil, pgerr.New(pgerr.InvalidParameterValue, "the start, stop and step of a series cannot be NaN or infinity")
 		}
 		// args[0] is the next item, and NULL once that would overflow.
 		return func(row []datum.Datum) (_ bool, err error) {

@@ -47,6 +47,7 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 	if len(c.locks) > 0 {
 		return b.lockedRows(c, node), nil
 	}
+	node = b.windowKeys(c, node)
 	for _, window := range c.windows {
 		window.Input, node = node, window
 	}
@@ -62,6 +63,11 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 func (c *clauses) checkComparable() (err error) {
 	for _, key := range slices.Concat(c.groupBy, SortExprs(c.order(c.targets))) {
 		err = cmp.Or(err, bind.CheckComparable(key.Type))
+	}
+	for _, window := range c.windows {
+		for _, key := range slices.Concat(window.Partition, SortExprs(window.Order)) {
+			err = cmp.Or(err, bind.CheckComparable(key.Type))
+		}
 	}
 	for _, target := range c.distinct {
 		err = cmp.Or(err, bind.CheckComparable(c.targets[target].Type))
@@ -106,6 +112,35 @@ func (b *Builder) sorted(c *clauses, node Node) Node {
 		}
 	}
 	return &Sort{node, c.order(c.targets)}
+}
+
+// windowKeys computes the volatile keys of the windows, which would otherwise differ between
+// a sort and the search for partitions and peers. A target that equals one reads it.
+func (b *Builder) windowKeys(c *clauses, node Node) Node {
+	keys := &Extend{Input: node}
+	column := func(e *expr.Expr) *expr.Expr {
+		if !isVolatile(e) {
+			return e
+		}
+		i := slices.IndexFunc(keys.Exprs, e.Equal)
+		if i < 0 {
+			i, node, b.binder.NeedsLiterals = len(keys.Exprs), keys, true
+			keys.Exprs, keys.IDs = append(keys.Exprs, e), append(keys.IDs, b.binder.NewColumn("", "", e.Type))
+			if target := slices.IndexFunc(c.targets, e.Equal); target >= 0 {
+				c.targets[target] = b.column(keys.IDs[i])
+			}
+		}
+		return b.column(keys.IDs[i])
+	}
+	for _, window := range c.windows {
+		for i, e := range window.Partition {
+			window.Partition[i] = column(e)
+		}
+		for i, key := range window.Order {
+			window.Order[i].Expr = column(key.Expr)
+		}
+	}
+	return node
 }
 
 // withoutDuplicates applies DISTINCT, if there is one, given what reads each target.

@@ -160,6 +160,9 @@ func (b *Builder) recursion(name string, r *Recursion) (Result, error) {
 		return Result{}, err
 	}
 	for i, column := range columns {
+		if err := bind.CheckComparable(column.Type); err != nil && r.Distinct {
+			return Result{}, err
+		}
 		if first := r.Start.Columns[i].Type; column.Type != first && !r.Step.Columns[i].Type.Is(datum.Unknown) {
 			return Result{}, pgerr.New(pgerr.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall",
 				name, i+1, first, column.Type).WithHint("Cast the output of the non-recursive term to the correct type.")

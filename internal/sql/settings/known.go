@@ -31,7 +31,7 @@ var known = []setting{
 	{name: "max_prepared_transactions", initial: "0"},
 	{name: "block_size", initial: "8192"},
 	{name: "lc_collate", initial: "C"},
-	{name: "lc_ctype", initial: "C"},
+	{name: "lc_ctype", initial: "C.UTF-8"}, // upper and lower follow Unicode
 	{name: "lc_monetary", initial: "C"},
 	{name: "lc_numeric", initial: "C"},
 	{name: "lc_time", initial: "C"},
@@ -255,19 +255,14 @@ func searchPath(v *Values, value string) (string, error) {
 	return value, nil
 }
 
-// dateStyle allows any order of day and month, since dates are read as ISO 8601 only.
+// dateStyle refuses any other order of the fields, since 01/02/03 is always read with the month first.
 func dateStyle(_ *Values, value string) (string, error) {
-	order := "MDY"
 	for _, item := range listItems(value) {
-		switch item {
-		case "iso":
-		case "mdy", "dmy", "ymd":
-			order = strings.ToUpper(item)
-		default:
+		if !slices.Contains([]string{"iso", "mdy", "us"}, item) {
 			return "", errUnsupported
 		}
 	}
-	return "ISO, " + order, nil
+	return "ISO, MDY", nil
 }
 
 // ownName lets a session become the user that it is already, as tools do to undo what a script may have set.

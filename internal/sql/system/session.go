@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/value/datum"
@@ -32,6 +33,8 @@ func volatileFunction(name string, result datum.Kind, eval func(*expr.Env, expr.
 func sessionFunctions() []*expr.Func {
 	user := func(s Session) datum.Datum { return text(s.User().Name) }
 	database := func(Session) datum.Datum { return text(plan.Database) }
+	set := volatileFunction("set_config", datum.Text, setConfig, datum.Text, datum.Text, datum.Bool)
+	set.TakesNulls = true
 	return []*expr.Func{
 		stableFunction("version", datum.Text, func(Session) datum.Datum { return text("PostgreSQL " + settings.ServerVersion + " (Ledgerline)") }),
 		stableFunction("current_user", datum.Name, user),
@@ -51,7 +54,7 @@ func sessionFunctions() []*expr.Func {
 		}),
 		volatileFunction("current_setting", datum.Text, currentSetting, datum.Text),
 		volatileFunction("current_setting", datum.Text, currentSetting, datum.Text, datum.Bool),
-		volatileFunction("set_config", datum.Text, setConfig, datum.Text, datum.Text, datum.Bool),
+		set,
 		volatileFunction("pg_sleep", datum.Void, sleep, datum.Float8),
 	}
 }
@@ -64,12 +67,20 @@ func currentSetting(env *expr.Env, args expr.Args) (datum.Datum, error) {
 	return text(value), err
 }
 
-func setConfig(env *expr.Env, args expr.Args) (datum.Datum, error) {
-	name := args.At(0).Clone().Text()
-	if err := sessionOf(env).Set(name, args.At(1).Clone().Text(), args.At(2).Bool()); err != nil {
+// setConfig takes a NULL value for RESET.
+func setConfig(env *expr.Env, args expr.Args) (_ datum.Datum, err error) {
+	switch name, local := args.At(0).Clone().Text(), args.At(2).Bool(); {
+	case args.At(0).IsNull():
+		err = pgerr.New(pgerr.NullValueNotAllowed, "SET requires parameter name")
+	case args.At(1).IsNull():
+		err = sessionOf(env).Reset(name, local)
+	default:
+		err = sessionOf(env).Set(name, args.At(1).Clone().Text(), local)
+	}
+	if err != nil {
 		return datum.Null, err
 	}
-	value, err := sessionOf(env).Setting(name)
+	value, err := sessionOf(env).Setting(args.At(0).Text())
 	return text(value), err
 }
 

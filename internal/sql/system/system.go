@@ -62,6 +62,7 @@ type Session interface {
 	Statement() *table.Statement
 	LastCommit() base.Timestamp // 0 if there was none
 	Set(name, value string, local bool) error
+	Reset(name string, local bool) error
 }
 
 func sessionOf(env *expr.Env) Session { return env.Session.(Session) }

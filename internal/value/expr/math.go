@@ -57,7 +57,7 @@ var mathFunctions = []builtin{
 	{"exp(float8) float8 approximate", partial1(func(f float64) (float64, error) {
 		return checkFloat(datum.Float8, math.Exp(f), isInfinite(f), isInfinite(f))
 	})},
-	{"ln(float8) float8 approximate", logarithm(math.Log)},
+	{"ln(float8) float8 approximate", logarithm(ln)},
 	{"log log10(float8) float8 approximate", logarithm(log10)},
 	{"^ pow power(float8, float8) float8 approximate", partial2(power)},
 	{"pi() float8", total0(func() float64 { return math.Pi })},
@@ -96,9 +96,18 @@ func logarithm(log func(float64) float64) evalFunc {
 	})
 }
 
+// ln scales a subnormal number first. On some processors math.Log takes it for a far larger one.
+func ln(f float64) float64 {
+	const smallestNormal, shift = 0x1p-1022, 64
+	if f < smallestNormal {
+		return math.Log(math.Ldexp(f, shift)) - shift*math.Ln2
+	}
+	return math.Log(f)
+}
+
 // log10 is exact at the powers of ten, where math.Log10 can fall just short.
 func log10(f float64) float64 {
-	log := math.Log10(f)
+	log := ln(f) * (1 / math.Ln10)
 	if whole := math.Round(log); !isInfinite(f) && math.Pow10(int(whole)) == f {
 		return whole
 	}
@@ -116,13 +125,24 @@ func power(base, exponent float64) (float64, error) {
 	return checkFloat(datum.Float8, pow(base, exponent), infinite, infinite || base == 0)
 }
 
-// pow rounds a whole power once. math.Pow rounds at each multiplication, and so
-// gives 1.0000000000000001e60 for the tenth power of a million.
+// precision is that of the steps of a power, in bits.
+const precision = 128
+
+// pow rounds a power once. math.Pow rounds at each step, and so gives 1.0000000000000001e60
+// for the tenth power of a million, and less than 2 for the cube root of 8.
 func pow(base, exponent float64) float64 {
-	const precision, maxExponent = 128, 1 << 11
+	const maxExponent = 1 << 11
 	rough := math.Pow(base, exponent)
-	if !(math.Abs(exponent) <= maxExponent) || exponent != math.Floor(exponent) || exponent == 2 || rough == 0 || isInfinite(rough) || math.IsNaN(base) {
+	switch {
+	case exponent == 2, exponent == 0.5, math.Abs(base) == 1, rough == 0, isInfinite(rough), math.IsNaN(rough), exponent == 0:
 		return rough
+	case math.Abs(exponent) > maxExponent || exponent != math.Floor(exponent):
+		// One step of Newton's method doubles the digits of the logarithm.
+		log := big.NewFloat(ln(math.Abs(base))).SetPrec(precision)
+		excess := bigExp(new(big.Float).Neg(log))
+		excess.Mul(excess, big.NewFloat(math.Abs(base))).Sub(excess, big.NewFloat(1))
+		exact, _ := bigExp(log.Add(log, excess).Mul(log, big.NewFloat(exponent))).Float64()
+		return math.Copysign(exact, rough)
 	}
 	product, square := big.NewFloat(1).SetPrec(precision), big.NewFloat(base).SetPrec(precision)
 	for n := int(math.Abs(exponent)); n > 0; n >>= 1 {
@@ -136,6 +156,19 @@ func pow(base, exponent float64) float64 {
 	}
 	exact, _ := product.Float64()
 	return exact
+}
+
+// bigExp returns e to the power of x, which must be within the logarithms of floats.
+func bigExp(x *big.Float) *big.Float {
+	const halvings, terms = 20, 9
+	small, sum, one := new(big.Float).SetMantExp(x, -halvings), big.NewFloat(1).SetPrec(precision), big.NewFloat(1)
+	for n := terms; n > 0; n-- {
+		sum.Mul(sum, small).Quo(sum, big.NewFloat(float64(n))).Add(sum, one)
+	}
+	for range halvings {
+		sum.Mul(sum, sum)
+	}
+	return sum
 }
 
 func trigonometric(function func(float64) float64) evalFunc {

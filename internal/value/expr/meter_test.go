@@ -3,6 +3,7 @@ package expr
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"runtime"
@@ -174,17 +175,23 @@ func TestAPlanKeepsNoLargeConstant(t *testing.T) {
 }
 
 // The search for each match starts in mid-text, where it must still see the character before.
-func TestGlobalReplacementAgreesWithGo(t *testing.T) {
-	atoms := rapid.SampledFrom([]string{"a", "é", "^", "$", `\y`, `\Y`, "a*", "(a|aé)", "(é)?", ".", "|", " "})
+func TestGlobalSearchAgreesWithGo(t *testing.T) {
+	atoms := rapid.SampledFrom([]string{"a", "é", "^", "$", `\y`, `\Y`, "a*", "(a|éa)", "(é)?", ".", "|", " "})
 	rapid.Check(t, func(t *rapid.T) {
 		s := rapid.StringMatching(`[aé \n]{0,8}`).Draw(t, "text")
 		s = strings.Repeat(s, rapid.SampledFrom([]int{1, 1, 1, 3000}).Draw(t, "repeats")) // so that both ways to search are used
 		pattern := strings.Join(rapid.SliceOfN(atoms, 0, 4).Draw(t, "pattern"), "")
-		twin := regexp.MustCompile("(?m)" + wordEdges.Replace(pattern))
+		twin := regexp.MustCompile("(?m)" + strings.NewReplacer(`\y`, `\b`, `\Y`, `\B`).Replace(pattern))
 		twin.Longest()
-		got, err := call("regexp_replace(text,text,text,text)", text(s), text(pattern), text(`<\1\&\\\x$>`), text("gn")).Eval(new(Env), nil)
-		if want := twin.ReplaceAllString(s, `<${1}${0}\\x$$>`); err != nil || got.Text() != want {
-			t.Fatalf("got %.60q, %v; want %.60q", got.Text(), err, want)
+		var got [][]int
+		err := eachMatch(new(Env), s, pattern, "gn", false, func(bounds []int) error {
+			if len(got) == 0 || bounds[1] > got[len(got)-1][1] { // Go skips an empty match right after another
+				got = append(got, bounds)
+			}
+			return nil
+		})
+		if want := twin.FindAllStringSubmatchIndex(s, -1); err != nil || !slices.EqualFunc(got, want, slices.Equal) {
+			t.Fatalf("got %.60s, %v; want %.60s", fmt.Sprint(got), err, fmt.Sprint(want))
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 // A char(n) is matched with its padding, so it has overloads of its own.
 var patternFunctions = slices.Concat(matchOperators(datum.Text), matchOperators(datum.Char), []builtin{
 	{"like_escape(text, text) text copies=4", metered2(likeEscape)},
-	{"similar_to_escape(text, ?text) text copies=6", similarToRegexp},
+	{"similar_to_escape(text, ?text) text copies=10", similarToRegexp},
 	{"regexp_like(text, text, ?text) bool", func(env *Env, a Args) (datum.Datum, error) {
 		return result(matchRegexp(env, a.At(0).Text(), a.At(1).Text(), a.or(2, datum.Null).Text()))
 	}},
@@ -151,14 +151,35 @@ func likeEscape(env *Env, pattern, escape string) (string, error) {
 	})
 }
 
+// similarToRegexp gives PostgreSQL's own translation. The part between two escaped quotes is the only group.
 func similarToRegexp(env *Env, a Args) (datum.Datum, error) {
-	inClass := false
+	var (
+		brackets int // that are open
+		inside   int // characters of the outermost so far, apart from a leading ^
+		negated  bool
+		quotes   int
+	)
 	body, err := rewritePattern(env, a.At(0).Text(), a.or(1, datum.NewText(`\`)).Text(), func(character string, escaped bool) string {
 		switch {
+		case escaped && character == `"` && brackets == 0:
+			quotes++
+			return []string{"){1,1}(?:", "){1,1}?("}[quotes%2]
 		case escaped && character != "", character == `\`:
+			inside++
 			return `\` + character
-		case inClass || character == "[":
-			inClass = character != "]"
+		case brackets > 0 && character == "^" && inside == 0 && !negated:
+			negated = true
+		case brackets > 0:
+			if character == "[" {
+				brackets++
+			} else if character == "]" && inside > 0 {
+				brackets--
+			}
+			inside++
+		case character == "[":
+			brackets, inside, negated = 1, 0, false
+		case character == "(":
+			return "(?:"
 		case character == "%":
 			return ".*"
 		case character == "_":
@@ -168,5 +189,8 @@ func similarToRegexp(env *Env, a Args) (datum.Datum, error) {
 		}
 		return character
 	})
+	if err == nil && quotes > 2 {
+		err = pgerr.New(pgerr.InvalidUseOfEscapeCharacter, "SQL regular expression may not contain more than two escape-double-quote separators")
+	}
 	return result("^(?:"+body+")$", err)
 }

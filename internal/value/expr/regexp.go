@@ -14,8 +14,8 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// Regular expressions are Go's. They agree with PostgreSQL's except in lacking
-// back references and lookaround. A search takes time in proportion to the
+// Regular expressions are Go's, with PostgreSQL's syntax (regexp_syntax.go) and
+// its choice among matches (find). They lack back references and lookaround. A search takes time in proportion to the
 // length of the text times the size of the program, and both can be large.
 //
 // Compiled ones are kept in fixed tables, where a new entry evicts the one in
@@ -25,10 +25,10 @@ var (
 	largeRegexps [2]atomic.Pointer[compiledRegexp]
 	regexpSeed   = maphash.MakeSeed()
 
-	wordEdges = strings.NewReplacer(`\\`, `\\`, `\m`, `\b`, `\M`, `\b`, `\y`, `\b`, `\Y`, `\B`, `\Z`, `\z`)
-	reluctant = regexp.MustCompile(`[*+?}]\?`)
 	// To ignore case, the parser visits every character of such a range.
 	wideRange = regexp.MustCompile(`-(\\x|[^\x00-\x7F])`)
+
+	groupReference = regexp.MustCompile(`\\[1-9]`)
 
 	errRegexpTooComplex = pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: regular expression is too complex")
 )
@@ -41,9 +41,11 @@ const (
 	maxInstructions  = 64 << 10
 	smallRegexpLimit = 1 << 10 // instructions
 
-	instructionBytes  = 128      // while compiling
-	unicodeClassBytes = 16 << 10 // for each \p
+	instructionBytes = 128 // while compiling
 )
+
+// A program is compiled when it is first needed.
+type program = func() (*regexp.Regexp, error)
 
 type compiledRegexp struct {
 	*regexp.Regexp
@@ -51,7 +53,13 @@ type compiledRegexp struct {
 	instructions   int
 	// afterCharacter matches any character and then the pattern, as its first
 	// group. It is nil unless a match can depend on the character before it.
-	afterCharacter func() (*regexp.Regexp, error)
+	afterCharacter program
+	// shorter is nil unless the shortest match is wanted. At the start of a text it matches no
+	// character, or else one, then the pattern as its first group, and then one character more.
+	shorter [2]program
+	// mirror is nil unless there are groups, and choices that could change them. It is like
+	// shorter, with the mirrored pattern and without the last character.
+	mirror [2]program
 }
 
 func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
@@ -71,7 +79,7 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 		return nil, errRegexpTooComplex
 	}
 	env.reserve(r.instructions * instructionBytes)
-	longest := !reluctant.MatchString(pattern)
+	longest := !prefersShortest(source)
 	compile := func(source string) (*regexp.Regexp, error) {
 		compiled, err := regexp.Compile(source)
 		if err != nil {
@@ -85,8 +93,18 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	if r.Regexp, err = compile(source); err != nil {
 		return nil, err
 	}
+	between := func(before string, tree *syntax.Regexp, after string) program {
+		return sync.OnceValues(func() (*regexp.Regexp, error) { return compile(before + "(" + tree.String() + ")" + after) })
+	}
 	if looksBehind(tree) {
-		r.afterCharacter = sync.OnceValues(func() (*regexp.Regexp, error) { return compile("(?s:.)(" + tree.String() + ")") })
+		r.afterCharacter = between("(?s:.)", tree, "")
+	}
+	for i, before := range []string{`\A`, `\A(?s:.)`} {
+		if !longest {
+			r.shorter[i] = between(before, tree, "(?s:.)")
+		} else if mirror, differs := mirrored(tree, false); differs && r.NumSubexp() > 0 {
+			r.mirror[i] = between(before, mirror, "")
+		}
 	}
 	if r.instructions <= smallRegexpLimit {
 		small.Store(r)
@@ -99,27 +117,49 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 // parseRegexp also returns the pattern in Go's syntax.
 func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.Regexp, err error) {
 	const maxFlags = 64
-	if len(pattern) > maxRegexpBytes || len(flags) > maxFlags || len(wideRange.FindAllStringIndex(pattern, maxWideRanges+1)) > maxWideRanges {
+	if len(pattern) > maxRegexpBytes || len(flags) > maxFlags {
 		return "", nil, errRegexpTooComplex
 	}
-	modes := "(?s)"
-	for _, flag := range flags {
-		mode, ok := map[rune]string{'i': "(?i)", 'c': "(?-i)", 'n': "(?m-s)", 'm': "(?m-s)", 's': "(?s-m)"}[flag]
-		if !ok {
-			return "", nil, pgerr.New(pgerr.InvalidParameterValue, `invalid regular expression option: "%c"`, flag)
-		}
-		modes += mode
+	env.reserve(len(pattern) * 2 * instructionBytes)
+	marked, err := translateRegexp(pattern, flags)
+	if err != nil {
+		return "", nil, err
 	}
-	env.reserve(len(pattern)*2*instructionBytes + (strings.Count(pattern, `\p`)+strings.Count(pattern, `\P`))*unicodeClassBytes)
-	source = modes + wordEdges.Replace(pattern)
+	if len(wideRange.FindAllStringIndex(marked, maxWideRanges+1)) > maxWideRanges {
+		return "", nil, errRegexpTooComplex
+	}
+	source = wordEdges.Replace(marked)
 	tree, err = syntax.Parse(source, syntax.Perl)
-	if problem, ok := errors.AsType[*syntax.Error](err); ok {
-		if problem.Code == syntax.ErrInvalidPerlOp || problem.Code == syntax.ErrInvalidNamedCapture || strings.IndexAny(problem.Expr, "123456789") == 1 {
-			return "", nil, pgerr.Unsupported("%s in a regular expression", problem.Expr)
+	if err == nil && source != marked {
+		var edges *syntax.Regexp
+		if edges, err = syntax.Parse("("+marked+")", syntax.Perl); err == nil {
+			err = checkWordEdges(edges)
 		}
-		return "", nil, pgerr.New(pgerr.InvalidRegularExpression, "invalid regular expression: %s", problem.Code)
+	}
+	if problem, ok := errors.AsType[*syntax.Error](err); ok {
+		err = invalidRegexp(problem.Code)
 	}
 	return source, tree, err
+}
+
+// mirrored returns a tree that makes the opposite choices, and whether there are any: its alternatives are
+// in reverse order, and a quantifier inside a loop is reluctant if it was greedy.
+func mirrored(tree *syntax.Regexp, inLoop bool) (_ *syntax.Regexp, differs bool) {
+	mirror := *tree
+	loops := tree.Op == syntax.OpStar || tree.Op == syntax.OpPlus || tree.Op == syntax.OpRepeat && tree.Max != 1
+	if inLoop && (loops || tree.Op == syntax.OpQuest) {
+		mirror.Flags, differs = tree.Flags^syntax.NonGreedy, true
+	}
+	mirror.Sub = make([]*syntax.Regexp, len(tree.Sub))
+	for i, sub := range tree.Sub {
+		var below bool
+		mirror.Sub[i], below = mirrored(sub, inLoop || loops)
+		differs = differs || below
+	}
+	if tree.Op == syntax.OpAlternate {
+		slices.Reverse(mirror.Sub)
+	}
+	return &mirror, differs || tree.Op == syntax.OpAlternate
 }
 
 // instructionsOf estimates the size of a tree's program. A count such as {1000} multiplies it.
@@ -175,22 +215,61 @@ func (r *compiledRegexp) meter(env *Env, s string, groups int) *meteredText {
 	return &meteredText{*strings.NewReader(s), &env.Meter, work}
 }
 
+var errAmbiguousGroups = unsupportedInRegexp("a group that can match the text in several ways")
+
 // find returns the bounds of the first match at or after an offset, and of its groups.
+// Of the matches that begin at one place, PostgreSQL takes the longest or the shortest.
 func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err error) {
+	if offset > 0 && r.afterCharacter != nil {
+		bounds, err = r.search(env, r.afterCharacter, s, offset-1) // the last byte of a longer character is no newline and no letter either
+	} else {
+		bounds, err = r.search(env, nil, s, offset)
+	}
+	if bounds == nil {
+		return nil, err
+	}
+	before := min(bounds[0], 1)
+	for r.shorter[before] != nil {
+		shorter, err := r.search(env, r.shorter[before], s[:bounds[1]], bounds[0]-before)
+		if shorter == nil {
+			return bounds, err
+		}
+		bounds = shorter
+	}
+	return bounds, nil
+}
+
+// checkGroups fails if the groups of a match depend on a choice that PostgreSQL makes differently.
+// It takes the longest alternative where Go takes the first, and divides a loop's text in its own way.
+func (r *compiledRegexp) checkGroups(env *Env, s string, bounds []int) error {
+	before := min(bounds[0], 1)
+	if r.mirror[before] == nil {
+		return nil
+	}
+	other, err := r.search(env, r.mirror[before], s, bounds[0]-before)
+	for i := 2; i < len(other); i++ {
+		if bounds[i] != other[i] && bounds[i] >= 0 && other[i] >= 0 {
+			return errAmbiguousGroups
+		}
+	}
+	return err
+}
+
+// search runs the pattern from an offset, or else a program that has the pattern as its first group.
+func (r *compiledRegexp) search(env *Env, around program, s string, offset int) (bounds []int, err error) {
 	defer env.ReleaseTo(env.held)
 	program := r.Regexp
-	if offset > 0 && r.afterCharacter != nil {
-		if program, err = r.afterCharacter(); err != nil {
+	if around != nil {
+		if program, err = around(); err != nil {
 			return nil, err
 		}
-		offset-- // the last byte of a longer character is no newline and no letter either
 	}
 	if text := r.meter(env, s[offset:], program.NumSubexp()+1); text != nil {
 		bounds = program.FindReaderSubmatchIndex(text)
 	} else {
 		bounds = program.FindStringSubmatchIndex(s[offset:])
 	}
-	if bounds != nil && program != r.Regexp {
+	if bounds != nil && around != nil {
 		bounds = bounds[2:]
 	}
 	for i := range bounds {
@@ -220,7 +299,10 @@ func regexpMatch(env *Env, a Args) (datum.Datum, error) {
 		return datum.Null, err
 	}
 	bounds, err := r.find(env, s, 0)
-	if bounds == nil {
+	if bounds != nil {
+		err = r.checkGroups(env, s, bounds)
+	}
+	if bounds == nil || err != nil {
 		return datum.Null, err
 	}
 	return groupsOf(env, s, bounds)
@@ -244,18 +326,19 @@ var regexpFunctions = []builtin{
 	{"regexp_split_to_array(text, text, ?text) text[] copies=0", regexpSplit},
 	{"regexp_count(text, text) int4", func(env *Env, a Args) (datum.Datum, error) {
 		var count int64
-		err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), "g", func([]int) error { count++; return nil })
+		err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), "g", false, func([]int) error { count++; return nil })
 		return datum.NewInt(count), err
 	}},
 	{"regexp_substr(text, text) text copies=0", func(env *Env, a Args) (found datum.Datum, err error) {
 		s := a.At(0).Text()
-		err = eachMatch(env, s, a.At(1).Text(), "", func(bounds []int) error { found = datum.NewText(s[bounds[0]:bounds[1]]); return nil })
+		err = eachMatch(env, s, a.At(1).Text(), "", false, func(bounds []int) error { found = datum.NewText(s[bounds[0]:bounds[1]]); return nil })
 		return found, err
 	}},
 }
 
 // eachMatch visits the bounds of the first match, or with the flag g of every match.
-func eachMatch(env *Env, s, pattern, flags string, visit func(bounds []int) error) error {
+// groups says that the bounds of the groups are wanted too.
+func eachMatch(env *Env, s, pattern, flags string, groups bool, visit func(bounds []int) error) error {
 	r, err := compileRegexp(env, pattern, strings.ReplaceAll(flags, "g", ""))
 	for offset := 0; err == nil && offset <= len(s); {
 		var bounds []int
@@ -263,7 +346,12 @@ func eachMatch(env *Env, s, pattern, flags string, visit func(bounds []int) erro
 		if bounds == nil {
 			break
 		}
-		err = visit(bounds)
+		if groups {
+			err = r.checkGroups(env, s, bounds)
+		}
+		if err == nil {
+			err = visit(bounds)
+		}
 		if !strings.Contains(flags, "g") {
 			break
 		}
@@ -277,7 +365,7 @@ func eachMatch(env *Env, s, pattern, flags string, visit func(bounds []int) erro
 
 func regexpMatches(env *Env, a Args) (datum.Datum, error) {
 	var matches arrayBuilder
-	err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), a.or(2, datum.Null).Text(), func(bounds []int) error {
+	err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), a.or(2, datum.Null).Text(), true, func(bounds []int) error {
 		groups, err := groupsOf(env, a.At(0).Text(), bounds)
 		if err != nil {
 			return err
@@ -295,7 +383,7 @@ func regexpSplit(env *Env, a Args) (datum.Datum, error) {
 	}
 	var parts arrayBuilder
 	taken := 0
-	err := eachMatch(env, s, a.At(1).Text(), flags+"g", func(bounds []int) error {
+	err := eachMatch(env, s, a.At(1).Text(), flags+"g", false, func(bounds []int) error {
 		if bounds[0] == len(s) || bounds[1] == taken {
 			return nil
 		}
@@ -312,15 +400,12 @@ func regexpSplit(env *Env, a Args) (datum.Datum, error) {
 func regexpReplace(env *Env, a Args) (datum.Datum, error) {
 	s, replacement := a.At(0).Text(), a.At(2).Text()
 	var out joiner
-	copied, first := 0, true
-	err := eachMatch(env, s, a.At(1).Text(), a.or(3, datum.Null).Text(), func(bounds []int) error {
-		if !first && bounds[1] == copied { // an empty match right after another does not count
-			return nil
-		}
+	copied := 0
+	err := eachMatch(env, s, a.At(1).Text(), a.or(3, datum.Null).Text(), groupReference.MatchString(replacement), func(bounds []int) error {
 		if err := out.addText(env, s[copied:bounds[0]]); err != nil {
 			return err
 		}
-		copied, first = bounds[1], false
+		copied = bounds[1]
 		return expand(env, &out, replacement, s, bounds)
 	})
 	if err == nil {

@@ -139,7 +139,7 @@ var timeFunctions = []builtin{
 	{"make_date(int4, int4, int4) date", partial3(makeDate)},
 	{"make_timestamp(int4, int4, int4, int4, int4, float8) timestamp", makeTimestamp},
 	{"to_timestamp(float8) timestamptz", partial1(fromUnixSeconds)},
-	{"to_char(timestamp, text) text stable copies=9", func(env *Env, a Args) (datum.Datum, error) { return toChar(env, &a, time.UTC) }},
+	{"to_char(timestamp, text) text stable copies=9", func(env *Env, a Args) (datum.Datum, error) { return toChar(env, &a, datetime.NoZone) }},
 	{"to_char(timestamptz, text) text stable copies=9", func(env *Env, a Args) (datum.Datum, error) { return toChar(env, &a, cmp.Or(env.Zone, time.UTC)) }},
 }
 
@@ -149,6 +149,9 @@ func transactionTime(env *Env, a Args) (datum.Datum, error) {
 
 func atTimeZone(shift func(int64, *time.Location) (int64, error)) evalFunc {
 	return partial2(func(name string, timestamp int64) (int64, error) {
+		if !datetime.Finite(timestamp) {
+			return timestamp, nil
+		}
 		zone, err := datetime.ParseZone(name)
 		if err != nil {
 			return 0, err

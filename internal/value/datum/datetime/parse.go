@@ -89,6 +89,7 @@ type moment struct {
 	count     int
 	monthName int
 	beforeEra bool
+	meridian  string // "am", "pm" or ""
 }
 
 func readDated(text string, zone *time.Location) (moment, error) {
@@ -119,6 +120,15 @@ func read(text string, zone *time.Location) (moment, error) {
 		}
 		if err != nil {
 			return m, err
+		}
+	}
+	if m.meridian != "" {
+		if m.timeOfDay >= 13*Hour {
+			return m, errField
+		}
+		m.timeOfDay %= 12 * Hour
+		if m.meridian == "pm" {
+			m.timeOfDay += 12 * Hour
 		}
 	}
 	if m.count == 0 && m.monthName == 0 {
@@ -152,13 +162,15 @@ func (m *moment) readNumber(s *scanner) error {
 		minutes, seconds := s.take(isDigit), "0"
 		if s.accept(":") {
 			seconds = s.take(isDigit)
+		} else if strings.HasPrefix(string(*s), ".") {
+			digits, minutes, seconds = "0", digits, minutes
 		}
 		return m.setTime(digits, minutes, seconds, s.fraction())
 	case m.fields() == len(m.numbers) && (len(digits) == 4 || len(digits) == 6):
 		return m.setTime(digits[:2], digits[2:4], "0"+digits[4:], s.fraction())
 	case m.fields() == len(m.numbers):
 		return errSyntax
-	case m.fields() == 0 && (len(digits) == 8 || len(digits) == 6) && !strings.HasPrefix(string(*s), "-"):
+	case m.fields() == 0 && len(digits) >= 6 && strings.IndexAny(string(*s), "-/.") != 0:
 		// The year goes last if it is short, as it does in any other form.
 		year, month, day := digits[:len(digits)-4], digits[len(digits)-4:len(digits)-2], digits[len(digits)-2:]
 		m.numbers, m.count = [3]string{month, day, year}, 3
@@ -256,13 +268,10 @@ func (m *moment) readWord(s *scanner) error {
 		m.hasOffset = true
 		return m.setDate(UnixEpoch / Day)
 	case "am", "pm":
-		if m.timeOfDay >= 13*Hour {
-			return errField
+		if m.meridian != "" {
+			return errSyntax
 		}
-		m.timeOfDay %= 12 * Hour
-		if word == "pm" {
-			m.timeOfDay += 12 * Hour
-		}
+		m.meridian = word
 		return nil
 	}
 	for i := range 12 {
@@ -297,10 +306,13 @@ func (m *moment) setZone(name string) (err error) {
 
 // resolveDate decides which number is which: a long first one is the year.
 func (m *moment) resolveDate() error {
-	if m.fields() != len(m.numbers) {
+	n := m.numbers
+	if m.fields() != len(n) {
+		if first := number(n[0]); m.monthName == 0 && len(n[0]) <= 2 && (first < 1 || first > 12) {
+			return errField // it is no month
+		}
 		return errSyntax
 	}
-	n := m.numbers
 	yearText, month, day := n[2], number(n[0]), number(n[1])
 	switch yearFirst := len(n[0]) > 2; {
 	case m.monthName != 0 && yearFirst:

@@ -34,20 +34,25 @@ func ParseInterval(text string) (Interval, error) {
 type intervalSum struct {
 	Interval
 	seen uint32 // a bit for each Field, since none may come twice
+	bare bool   // the last term was a number without a unit, which only hours may follow
 }
 
-func (sum *intervalSum) read(s scanner) error {
+func (sum *intervalSum) read(s scanner) (err error) {
+	ago := false
 	for s.skip(spaces + "@,"); s != ""; s.skip(spaces + ",") {
-		if s.acceptWord("ago") && s == "" {
-			var err error
-			sum.Interval, err = sum.Neg()
-			return err
-		}
-		if err := sum.readTerm(&s); err != nil {
+		if s.acceptWord("ago") {
+			ago = true
+		} else if err := sum.readTerm(&s); err != nil {
 			return err
 		}
 	}
-	return nil
+	if sum.bare {
+		return errSyntax
+	}
+	if ago {
+		sum.Interval, err = sum.Neg()
+	}
+	return err
 }
 
 func (sum *intervalSum) readTerm(s *scanner) error {
@@ -55,6 +60,8 @@ func (sum *intervalSum) readTerm(s *scanner) error {
 	switch {
 	case err != nil:
 		return err
+	case fraction != 0 && strings.IndexAny(string(*s), ":-") == 0:
+		return errSyntax
 	case s.accept(":"):
 		return sum.readClock(s, sign, whole)
 	case s.accept("-"):
@@ -67,7 +74,7 @@ func (sum *intervalSum) readTerm(s *scanner) error {
 		}
 		return cmp.Or(sum.add(Year, sign*whole, 0), sum.add(Month, sign*months, 0))
 	}
-	s.skip(spaces)
+	s.skip(spaces + ",")
 	word := s.take(isLetter)
 	field := ParseField(word)
 	if word == "" {
@@ -77,7 +84,9 @@ func (sum *intervalSum) readTerm(s *scanner) error {
 			field = Days
 		}
 	}
-	return sum.add(field, sign*whole, float64(sign)*fraction)
+	err = sum.add(field, sign*whole, float64(sign)*fraction)
+	sum.bare = word == "" && field == Days
+	return err
 }
 
 func (sum *intervalSum) readClock(s *scanner, sign, hours int64) error {
@@ -140,10 +149,10 @@ func readQuantity(s *scanner) (sign, whole int64, fraction float64, err error) {
 // except that a fraction of a year is rounded to months.
 func (sum *intervalSum) add(field Field, whole int64, fraction float64) error {
 	unit := field.unit()
-	if unit == (Interval{}) || sum.seen&(1<<field) != 0 {
+	if unit == (Interval{}) || sum.seen&(1<<field) != 0 || sum.bare && field != Hours {
 		return errSyntax
 	}
-	sum.seen |= 1 << field
+	sum.seen, sum.bare = sum.seen|1<<field, false
 	if limit := math.MaxInt64 / max(unit.Micros, int64(unit.Months), int64(unit.Days)); whole > limit || whole < -limit {
 		return errIntervalField
 	}

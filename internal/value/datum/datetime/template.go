@@ -53,27 +53,25 @@ var patterns = []pattern{
 	{name: "TZH"}, {name: "TZM"},
 	{name: "TZ", layout: "MST"},
 	{name: "OF"}, {name: "FF"}, {name: "FX"}, {name: "TH"}, {name: "TM"}, {name: "RM"}, {name: "CC"}, {name: "AD"}, {name: "BC"},
-	{name: "A.M."}, {name: "P.M."}, {name: "I"}, {name: "J"}, {name: "W"},
+	{name: "A.M."}, {name: "P.M."}, {name: "A.D."}, {name: "B.C."}, {name: "I"}, {name: "J"}, {name: "W"},
 }
 
 func yearOfEra(t time.Time) int     { return max(t.Year(), 1-t.Year()) }
 func hourOfHalfDay(t time.Time) int { return (t.Hour()+11)%12 + 1 }
+
+// NoZone is the location in which Format takes a timestamp without time zone.
+var NoZone = time.FixedZone("", 0)
 
 // Format writes t by a template of to_char. It calls step before each pattern.
 func Format(t time.Time, template string, step func()) (string, error) {
 	var out []byte
 	for s := scanner(template); s != ""; {
 		step()
-		if s.accept(`"`) {
-			out = append(out, s.take(func(c byte) bool { return c != '"' })...)
-			s.accept(`"`)
-			continue
-		}
-		padded := !s.acceptWord("FM")
+		padded := !s.acceptPattern(pattern{name: "FM"})
 		start := string(s)
-		i := slices.IndexFunc(patterns, func(p pattern) bool { return s.acceptWord(p.name) })
+		i := slices.IndexFunc(patterns, s.acceptPattern)
 		if i < 0 {
-			out, s = append(out, s[:min(1, len(s))]...), s[min(1, len(s)):]
+			out = s.appendLiteral(out)
 			continue
 		}
 		p, spelling := patterns[i], start[:len(start)-len(s)]
@@ -81,6 +79,7 @@ func Format(t time.Time, template string, step func()) (string, error) {
 			p.width = 0
 		}
 		switch {
+		case p.name == "TZ" && t.Location() == NoZone:
 		case p.number != nil:
 			out = appendPadded(out, int64(p.number(t)), p.width)
 		case p.layout != "":
@@ -90,6 +89,36 @@ func Format(t time.Time, template string, step func()) (string, error) {
 		}
 	}
 	return string(out), nil
+}
+
+// acceptPattern takes a name in upper or in lower case, and that of a month or a day also with a capital.
+func (s *scanner) acceptPattern(p pattern) bool {
+	rest := *s
+	if !rest.acceptWord(p.name) {
+		return false
+	}
+	spelling, lower := string(*s)[:len(p.name)], strings.ToLower(p.name)
+	if capitalized := len(p.layout) > 1 && p.layout != strings.ToUpper(p.layout); spelling != p.name && spelling != lower && (!capitalized || spelling != p.name[:1]+lower[1:]) {
+		return false
+	}
+	*s = rest
+	return true
+}
+
+// appendLiteral moves one byte of a template to out, or a text in quotes. A backslash escapes a quote,
+// and between quotes anything.
+func (s *scanner) appendLiteral(out []byte) []byte {
+	quoted := s.accept(`"`)
+	for *s != "" && !(quoted && s.accept(`"`)) {
+		if len(*s) > 1 && (*s)[0] == '\\' && (quoted || (*s)[1] == '"') {
+			*s = (*s)[1:]
+		}
+		out, *s = append(out, (*s)[0]), (*s)[1:]
+		if !quoted {
+			break
+		}
+	}
+	return out
 }
 
 // inCaseOf returns a capitalized word in the case that its pattern was spelt in.

@@ -30,6 +30,9 @@ var (
 	ErrLogOfNegative = pgerr.New(pgerr.InvalidArgumentForLogarithm, "cannot take logarithm of a negative number")
 )
 
+// errTooCostly is for a result that a numeric could hold.
+var errTooCostly = pgerr.Unsupported("a power or a logarithm with so many digits")
+
 var one, tenth = FromInt(1), Decimal{small: 1, scale: 1}
 
 // Sqrt returns the square root of d.
@@ -106,6 +109,9 @@ func Pow(base, exponent Decimal) (Decimal, error) {
 	magnitude := exponent.float() * base.Abs().ln() * math.Log10E
 	scale := resultScale(clamp(magnitude), base, exponent)
 	if n, fits := exponent.Int64(); whole && fits && n == int64(int32(n)) {
+		if maxMagnitude < magnitude && magnitude < maxIntegerDigits {
+			return Decimal{}, errTooCostly
+		}
 		scale = resultScale(0, base, base)
 	} else if base.Sign() == 0 {
 		scale = minDigits
@@ -138,7 +144,7 @@ func approximate(magnitude float64, scale int32, compute func(*apd.Context, *apd
 	}
 	var result apd.Decimal
 	if _, err := compute(apd.BaseContext.WithPrecision(uint32(max(magnitude, 0))+uint32(scale)+guardDigits), &result); err != nil {
-		return Decimal{}, errOverflow
+		return Decimal{}, errTooCostly
 	}
 	d, err := Parse(result.String())
 	return d.rescale(scale, HalfAwayFromZero), err
