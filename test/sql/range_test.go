@@ -81,6 +81,12 @@ func TestRoutingByRange(t *testing.T) {
 		}
 	})
 
+	t.Run("no row has a NULL for its primary key", func(t *testing.T) {
+		for _, condition := range []string{"id IS NULL", "id IS NULL AND code IS NULL", "id IS NULL OR id = -5"} {
+			wantRows(t, conn.Rows("SELECT count(*) FROM (SELECT * FROM e WHERE "+condition+" LIMIT 1) none"), "0")
+		}
+	})
+
 	t.Run("SERIALIZABLE notices a row in a bucket that was empty", func(t *testing.T) {
 		for i, query := range []string{"SELECT max(id) FROM e WHERE id < 1e9::bigint", "SELECT * FROM e WHERE id BETWEEN 150000 AND 900000"} {
 			conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; " + query)
