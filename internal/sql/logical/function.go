@@ -45,6 +45,12 @@ func (b *Builder) returnsSet(name string) bool {
 }
 
 func (b *Builder) arguments(n *pg.FuncCall, scope bind.Scope, clause bind.Clause) (args []*expr.Expr, err error) {
+	switch {
+	case n.FuncVariadic:
+		return nil, pgerr.Unsupported("VARIADIC")
+	case n.AggDistinct || n.AggFilter != nil || n.AggOrder != nil:
+		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not an aggregate function", functionName(n))
+	}
 	args = make([]*expr.Expr, len(n.Args))
 	for i := 0; i < len(args) && err == nil; i++ {
 		args[i], err = b.binder.Untyped(n.Args[i], scope, clause)

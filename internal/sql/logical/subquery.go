@@ -8,7 +8,6 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
-	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -112,8 +111,8 @@ func (b *Builder) quantified(n *pg.SubLink, left []*expr.Expr, sub *Subquery) (_
 		return nil, pgerr.New(pgerr.SyntaxError, "subquery has too few columns")
 	}
 	symbol := "="
-	if names := syntax.Names(n.OperName); len(names) > 0 {
-		symbol = names[len(names)-1]
+	if len(n.OperName) > 0 {
+		symbol = bind.BuiltinName(n.OperName)
 	}
 	op, isComparison := expr.ComparisonNamed(symbol)
 	right, width := b.columns(sub.IDs), len(left)

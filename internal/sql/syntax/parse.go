@@ -92,14 +92,3 @@ func Each[T proto.Message](tree proto.Message, visit func(T)) {
 		return false
 	})
 }
-
-// Deparse returns the text of a tree that Parse has returned, or one like it.
-func Deparse(tree *pg.Node) (string, error) {
-	result, _ := pg.Parse("") // for the version of the trees
-	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
-	text, err := pg.Deparse(result)
-	if err != nil {
-		return "", pgerr.Unsupported("storing this query").WithDetail("%v", err)
-	}
-	return text, nil
-}

@@ -1,0 +1,99 @@
+package syntax
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/base/pgerr"
+)
+
+// Deparse returns a text that parses to the given tree, which Parse has returned or could have.
+//
+// The library's printer leaves out parentheses that matter, as in (a OR b) IS NULL. So its text is
+// parsed again and compared. If it differs, every operand is put in parentheses, and that is checked too.
+func Deparse(tree *pg.Node) (string, error) {
+	want := withoutLocations(proto.CloneOf(tree))
+	text, err := deparseAs(tree, want)
+	if err != nil {
+		tree = proto.CloneOf(tree)
+		Each(tree, parenthesizeOperands)
+		text, err = deparseAs(tree, want)
+	}
+	return text, err
+}
+
+// deparseAs prints a tree, and fails unless the text parses to want.
+func deparseAs(tree, want *pg.Node) (string, error) {
+	errUnprintable := pgerr.Unsupported("storing this query")
+	result, _ := pg.Parse("") // for the version of the trees
+	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
+	text, err := pg.Deparse(result)
+	if err != nil {
+		return "", errUnprintable.WithDetail("%v", err)
+	}
+	if _, err := Split(nil, text); err != nil {
+		return "", err
+	}
+	if got, err := Parse(text); err != nil || !proto.Equal(withoutLocations(got), want) {
+		return "", errUnprintable.WithDetail("It cannot be printed in a form that means the same.")
+	}
+	return text, nil
+}
+
+func withoutLocations(tree *pg.Node) *pg.Node {
+	Each(tree, func(node proto.Message) {
+		message := node.ProtoReflect()
+		if field := message.Descriptor().Fields().ByName("location"); field != nil {
+			message.Clear(field)
+		}
+	})
+	return tree
+}
+
+// parenthesizeOperands makes each operand that is not a single word a row of one field, which is printed as (x).
+func parenthesizeOperands(n *pg.Node) {
+	for _, operand := range operandsOf(n) {
+		constant := operand.GetAConst()
+		negative := constant.GetIval().GetIval() < 0 || strings.HasPrefix(constant.GetFval().GetFval(), "-")
+		if operand.GetNode() == nil || operand.GetColumnRef() != nil || operand.GetRowExpr() != nil || constant != nil && !negative {
+			continue
+		}
+		operand.Node = &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: []*pg.Node{{Node: operand.Node}}, RowFormat: pg.CoercionForm_COERCE_IMPLICIT_CAST}}
+	}
+}
+
+// operandsOf returns the expressions that a node is printed beside, with no brackets of its own between them.
+func operandsOf(n *pg.Node) []*pg.Node {
+	switch n := n.Node.(type) {
+	case *pg.Node_AExpr:
+		left, right := []*pg.Node{n.AExpr.Lexpr}, n.AExpr.Rexpr
+		switch {
+		case right.GetList() != nil:
+			return append(left, right.GetList().Items...)
+		case n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_SIMILAR: // the printer takes this call apart
+			return append(left, right.GetFuncCall().GetArgs()...)
+		}
+		return append(left, right)
+	case *pg.Node_FuncCall:
+		if n.FuncCall.Funcformat == pg.CoercionForm_COERCE_SQL_SYNTAX {
+			return n.FuncCall.Args
+		}
+	case *pg.Node_BoolExpr:
+		return n.BoolExpr.Args
+	case *pg.Node_NullTest:
+		return []*pg.Node{n.NullTest.Arg}
+	case *pg.Node_BooleanTest:
+		return []*pg.Node{n.BooleanTest.Arg}
+	case *pg.Node_TypeCast:
+		return []*pg.Node{n.TypeCast.Arg}
+	case *pg.Node_CollateClause:
+		return []*pg.Node{n.CollateClause.Arg}
+	case *pg.Node_SubLink:
+		return []*pg.Node{n.SubLink.Testexpr}
+	case *pg.Node_AIndirection:
+		return []*pg.Node{n.AIndirection.Arg}
+	}
+	return nil
+}
