@@ -2,6 +2,7 @@ package logical
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -44,6 +45,12 @@ func (b *Builder) returnsSet(name string) bool {
 }
 
 func (b *Builder) arguments(n *pg.FuncCall, scope bind.Scope, clause bind.Clause) (args []*expr.Expr, err error) {
+	switch {
+	case n.FuncVariadic:
+		return nil, pgerr.Unsupported("VARIADIC")
+	case n.AggDistinct || n.AggFilter != nil || n.AggOrder != nil:
+		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not an aggregate function", functionName(n))
+	}
 	args = make([]*expr.Expr, len(n.Args))
 	for i := 0; i < len(args) && err == nil; i++ {
 		args[i], err = b.binder.Untyped(n.Args[i], scope, clause)
@@ -103,6 +110,14 @@ var seriesSignatures = func() (signatures []*expr.Func) {
 	return signatures
 }()
 
+// IsFinite reports whether a value is anything but a number's NaN or infinity.
+func IsFinite(t datum.Type, d datum.Datum) bool {
+	if t.Is(datum.Float8) {
+		return math.Abs(d.Float()) <= math.MaxFloat64
+	}
+	return !t.Is(datum.Numeric) || d.Numeric().Finite()
+}
+
 func (b *Builder) series(args []*expr.Expr) (Call, error) {
 	resolved, err := b.binder.Apply("generate_series", seriesSignatures, args)
 	if err != nil {
@@ -120,6 +135,9 @@ func (b *Builder) series(args []*expr.Expr) (Call, error) {
 		direction := datum.Compare(args[2], zero)
 		if direction == 0 {
 			return nil, pgerr.New(pgerr.InvalidParameterValue, "step size cannot equal zero")
+		}
+		if item.Is(datum.Numeric) && !every(args, func(arg datum.Datum) bool { return IsFinite(item, arg) }) {
+			return nil, pgerr.New(pgerr.InvalidParameterValue, "the start, stop and step of a series cannot be NaN or infinity")
 		}
 		// args[0] is the next item, and NULL once that would overflow.
 		return func(row []datum.Datum) (_ bool, err error) {
