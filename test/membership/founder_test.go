@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -138,5 +139,38 @@ func TestALoneFounderThatStartedUnheardStopsWhenItIsCalled(t *testing.T) {
 		g.founder.WipeDisk()
 		g.founder.Restart()
 		g.write(g.founder)
+	})
+}
+
+// The trap: after a power cut the founder starts first, and is the only etcd that the others can reach.
+func TestTrapSoundNodesDoNotFollowAFounderThatStartedUnheard(t *testing.T) {
+	withGrownClusters(t, 1, func(t *testing.T, g grown) {
+		for _, n := range g.Nodes {
+			n.Kill()
+		}
+		g.forget()
+		g.founder.Restart()
+		// Its members' calls would end the founder before these nodes had met it.
+		g.founder.Point("member.fork-check").Hold()
+		for _, n := range g.others {
+			n.Start()
+		}
+		for _, n := range g.others {
+			testcluster.Eventually(t, "a sound node to wait", func() error {
+				if !n.Running() || n.Serves() {
+					t.Fatalf("node %d has taken the founder for its cluster", n.ID)
+				}
+				if !strings.Contains(n.Log(), "waiting to join the cluster") {
+					return os.ErrNotExist
+				}
+				return nil
+			})
+		}
+		g.founder.Kill()
+		g.founder.WipeDisk()
+		g.founder.Argv = append(g.founder.Argv, "--join", g.Node(2).Address())
+		g.founder.Restart()
+		g.Node(2).AwaitReady()
+		g.check(g.Node(2))
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/cluster/control/member"
 	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/net/dial"
 )
 
 const (
@@ -121,28 +122,28 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 // connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
 // does not wait for that member, because the client can use any.
 func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
-	members, via, embedded := cfg.Etcd, cfg.DialEtcd, len(cfg.Etcd) == 0
-	if embedded {
-		members, via = known.Members, cfg.Dial
-		if len(members) == 0 {
-			members = member.InitialVoters(known.Founders)
-		}
+	open := func(via dial.Func, members []string, isPast func([]uint64) bool) {
+		p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
+		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
 	}
-	p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)))
-	p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
-	if !embedded {
+	if len(cfg.Etcd) > 0 {
+		open(cfg.DialEtcd, cfg.Etcd, nil)
 		return
 	}
 	self := *p.identity.Load()
-	self.Members = members
+	if self.Members = known.Members; len(self.Members) == 0 {
+		self.Members = member.InitialVoters(known.Founders)
+	}
 	p.identity.Store(&self)
+	p.grown.Store(len(known.Members) > 1)
 	var firstMember string
 	if first := member.InitialVoters(known.Founders); len(first) == 1 {
 		firstMember = first[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
-		FirstMember: firstMember, Peers: cfg.peers(),
+		FirstMember: firstMember, Peers: cfg.peers(), Founded: self.Cluster != 0 || known.Cluster != 0,
 		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting})
+	open(cfg.Dial, self.Members, p.isPast)
 	p.stopMember = async.Spawn(func(ctx context.Context) {
 		defer async.Spawn(func(ctx context.Context) {
 			p.followMembers(ctx, cfg, scaleInterval(searchInterval, len(known.Founders)))

@@ -24,6 +24,12 @@ const (
 // heard of them. It lags by a second for each hundred nodes.
 func (p *Plane) Members() []string { return p.identity.Load().Members }
 
+// isPast reports whether this node knows that etcd has moved on from some voters: it never shrinks to one,
+// and never takes a removed member back. Whoever reports them lags, or is in a second cluster.
+func (p *Plane) isPast(voters []uint64) bool {
+	return len(voters) == 1 && p.grown.Load() || slices.ContainsFunc(voters, p.member.HasRemoved)
+}
+
 // Starting reports whether the node has a member of etcd that has yet to catch up.
 func (p *Plane) Starting() bool { return p.member != nil && p.member.Starting() }
 
@@ -52,6 +58,9 @@ func (p *Plane) followMembers(ctx context.Context, cfg Config, interval time.Dur
 			return
 		case members := <-p.client.Voters():
 			p.client.SetMembers(members, preferredMember(members, cfg.Address))
+			if len(members) > 1 {
+				p.grown.Store(true)
+			}
 			if !slices.Equal(members, p.Members()) {
 				unsaved = p.updateIdentity(cfg.Dir, func(id *identity) { id.Members = members }) != nil
 			}

@@ -91,6 +91,8 @@ type Plane struct {
 	identityMu sync.Mutex
 	joined     bool // guarded by identityMu
 
+	grown atomic.Bool // the embedded etcd is known to have had several voters
+
 	addresses sync.Map // base.NodeID to string, for nodes that are not founders
 
 	failed     chan error // buffered for one error from the etcd member and one from FollowVersion

@@ -9,7 +9,8 @@
 // Invariants:
 //
 //   - A write that may have been applied is sent again only if it is marked Idempotent.
-//   - A client uses only members of the etcd cluster that it first reached.
+//   - A client uses only members of the etcd cluster that it first reached, and none whose voters
+//     are known to be past.
 package etcdclient
 
 import (
@@ -45,6 +46,7 @@ const (
 type Client struct {
 	dial       dial.Func
 	idle       time.Duration // between checks of a member that no call waits on
+	isPast     func(voters []uint64) bool
 	voters     chan []string
 	lastVoters []string // the last that went into voters; only keepSession uses it
 	cancel     context.CancelFunc
@@ -60,9 +62,10 @@ type Client struct {
 // New returns a client of the members at the given addresses, which prefers the one at index
 // preferred. While no call is slow, it checks its member's health at the interval idle. That is
 // CheckInterval unless etcd has very many clients, and the search for a member slows in proportion.
-func New(via dial.Func, members []string, preferred int, idle time.Duration) *Client {
+// isPast, unless it is nil, reports whether the cluster is known to have moved on from some voters' IDs.
+func New(via dial.Func, members []string, preferred int, idle time.Duration, isPast func(voters []uint64) bool) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{dial: via, idle: idle, voters: make(chan []string, 1), cancel: cancel, changed: make(chan struct{}), renewed: make(chan struct{})}
+	c := &Client{dial: via, idle: idle, isPast: isPast, voters: make(chan []string, 1), cancel: cancel, changed: make(chan struct{}), renewed: make(chan struct{})}
 	c.SetMembers(members, preferred)
 	c.running.Go(func() { c.keepSession(ctx) })
 	return c

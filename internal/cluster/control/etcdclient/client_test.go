@@ -77,7 +77,7 @@ func (r *relay) redirect(target string) {
 
 // connect returns a client whose first member has answered it.
 func connect(t *testing.T, members ...string) pb.KVClient {
-	client := etcdclient.New(nil, members, 0, etcdclient.CheckInterval)
+	client := etcdclient.New(nil, members, 0, etcdclient.CheckInterval, nil)
 	t.Cleanup(client.Close)
 	kv := pb.NewKVClient(client)
 	for {
@@ -155,7 +155,7 @@ func (m *hungMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse
 func TestAMemberWithAHungDiskIsLeft(t *testing.T) {
 	t.Parallel()
 	etcd := controltest.Start(t)
-	hung := &hungMember{real: etcdclient.New(nil, []string{etcd.Address}, 0, etcdclient.CheckInterval)}
+	hung := &hungMember{real: etcdclient.New(nil, []string{etcd.Address}, 0, etcdclient.CheckInterval, nil)}
 	defer hung.real.Close()
 
 	healthy := newRelay(t, etcd.Address)
@@ -206,7 +206,7 @@ func (m *freshMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutRespons
 func TestAnElectionBeforeTheSessionFailsNoWrite(t *testing.T) {
 	t.Parallel()
 	for _, members := range []int{1, 3} {
-		client := etcdclient.New(nil, []string{serve(t, &freshMember{members: members})}, 0, etcdclient.CheckInterval)
+		client := etcdclient.New(nil, []string{serve(t, &freshMember{members: members})}, 0, etcdclient.CheckInterval, nil)
 		defer client.Close()
 		if _, err := pb.NewKVClient(client).Put(t.Context(), &pb.PutRequest{Key: read.Key}); err != nil {
 			t.Errorf("with %d members: %v", members, err)

@@ -58,7 +58,7 @@ func TestWhichWritesSurviveALeadershipTransfer(t *testing.T) {
 		{"an idempotent write that the leader loses", lost, true, true},
 	} {
 		interceptor := grpc.UnaryInterceptor(etcdclient.CancelOnLeaderChange(func() <-chan struct{} { return changes }))
-		client := etcdclient.New(nil, []string{serve(t, &failingMember{fail: c.fail}, interceptor)}, 0, etcdclient.CheckInterval)
+		client := etcdclient.New(nil, []string{serve(t, &failingMember{fail: c.fail}, interceptor)}, 0, etcdclient.CheckInterval, nil)
 		defer client.Close()
 		ctx := t.Context()
 		if c.idempotent {

@@ -63,9 +63,12 @@ func (c *Client) noteVoters(ctx context.Context, s *session, reply *pb.MemberLis
 
 func (s *session) voters(reply *pb.MemberListResponse) (addresses []string) {
 	for _, m := range reply.GetMembers() {
+		if m.GetIsLearner() {
+			continue
+		}
 		if m.GetID() == reply.GetHeader().GetMemberId() {
 			addresses = append(addresses, s.address) // a lone member may have moved
-		} else if !m.GetIsLearner() && len(m.GetPeerURLs()) > 0 {
+		} else if len(m.GetPeerURLs()) > 0 {
 			if u, err := url.Parse(m.GetPeerURLs()[0]); err == nil {
 				addresses = append(addresses, u.Host)
 			}

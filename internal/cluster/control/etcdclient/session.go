@@ -118,9 +118,15 @@ func (c *Client) findMember(ctx context.Context, cluster uint64) *session {
 }
 
 // accepts reports whether a member belongs to the client's etcd cluster. That cluster never shrinks
-// to one member, so a member that claims to be alone has been started on an old disk.
+// to one voter, so a member that claims to be alone has been started on an old disk.
 func (c *Client) accepts(s *session, cluster uint64) bool {
-	return (cluster == 0 || cluster == s.cluster) && (len(s.firstCheck.GetMembers()) > 1 || len(c.lastVoters) <= 1)
+	var voters []uint64
+	for _, m := range s.firstCheck.GetMembers() {
+		if !m.GetIsLearner() {
+			voters = append(voters, m.GetID())
+		}
+	}
+	return (cluster == 0 || cluster == s.cluster) && (len(voters) > 1 || len(c.lastVoters) <= 1) && (c.isPast == nil || !c.isPast(voters))
 }
 
 func (c *Client) connect(ctx context.Context, address string) (*session, error) {

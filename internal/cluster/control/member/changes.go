@@ -49,6 +49,16 @@ func decodeChange(entry *raftpb.Entry) (loggedChange, error) {
 	return c, nil
 }
 
+// removed returns the members whose removal the log shows as committed.
+func (t logTail) removed() (ids []uint64) {
+	for _, c := range t.changes {
+		if c.action == removeMember && c.index <= t.commit {
+			ids = append(ids, c.member.ID)
+		}
+	}
+	return ids
+}
+
 // isSnapshotOf reports whether some members are exactly those of the log's snapshot. An ID never
 // changes its address, so they are then the membership at the snapshot's index.
 func (t logTail) isSnapshotOf(members []memberInfo) bool {

@@ -66,7 +66,7 @@ func (m *Member) discover(ctx context.Context) discovery {
 			break
 		}
 		asked = append(asked, next...)
-		heard.add(peerhttp.Gather[status](ctx, m.Dial, next, statusPath, statusTimeout))
+		heard.add(m.withoutForks(peerhttp.Gather[status](ctx, m.Dial, next, statusPath, statusTimeout)))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -76,10 +76,7 @@ func (m *Member) discover(ctx context.Context) discovery {
 
 func (h *discovery) add(statuses []status) {
 	for _, s := range statuses {
-		// The membership never shrinks to one. So a sole leader is an old copy of the first member, which has
-		// started while the others were down.
-		forked := s.Leader && len(s.Membership.voters()) == 1 && h.self.Membership.Index > 0 && len(h.self.Membership.voters()) > 2
-		if s.Address == h.self.Address || forked {
+		if s.Address == h.self.Address {
 			continue
 		}
 		h.others = append(h.others, s)

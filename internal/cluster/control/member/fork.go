@@ -16,6 +16,7 @@ import (
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control/peerhttp"
 )
 
@@ -44,12 +45,48 @@ func (s *server) serveRemoved(w http.ResponseWriter, r *http.Request) {
 	json.NewEncoder(w).Encode(err == nil && s.etcd.IsIDRemoved(member))
 }
 
+// HasRemoved reports whether this node has seen etcd remove a member.
+func (m *Member) HasRemoved(id uint64) bool {
+	m.mu.Lock()
+	removed, s := m.removedIDs, m.server
+	m.mu.Unlock()
+	return slices.Contains(removed, id) || s != nil && s.etcd.IsIDRemoved(id)
+}
+
+// withoutForks drops the statuses that lead, or claim to be ahead of this member, with a membership that
+// it knows to be past. Such a node counts as silent. One that is merely on an old disk does neither.
+func (m *Member) withoutForks(statuses []status) []status {
+	own := m.status().Membership
+	return slices.DeleteFunc(statuses, func(s status) bool {
+		past := len(s.Membership.voters()) == 1 && len(own.voters()) > 1 ||
+			slices.ContainsFunc(s.Membership.Members, func(member memberInfo) bool { return m.HasRemoved(member.ID) })
+		return past && own.Index > 0 && (s.Leader || s.Membership.Index > own.Index)
+	})
+}
+
+// checkSuperseded fails unless this member's disk may be given up for a status's membership. An address
+// gets a new member only after its last has been removed. So a cluster that lists this node under another
+// ID, and has never removed the one on its disk, lacks part of what that disk holds.
+func (m *Member) checkSuperseded(ctx context.Context, newest status) error {
+	self := m.status()
+	listed, _ := newest.Membership.find(m.Address)
+	if self.Cluster == 0 || self.holds(listed) {
+		return nil
+	}
+	path := fmt.Sprint(removedPath, "?member=", self.ID)
+	if !slices.Contains(peerhttp.Gather[bool](ctx, m.Dial, addresses(newest.Membership.Members), path, statusTimeout), true) {
+		return fmt.Errorf("%s is kept, because the etcd at %s has not removed the member that it holds; that etcd is another cluster's, or has gone back", m.Dir, newest.Address)
+	}
+	return nil
+}
+
 // watchForFork fails a server that is part of a fork. A caller's etcd must contradict
 // this member's view of the membership, and after that its own etcd must confirm the
 // view. A member that has only fallen behind gets no such confirmation.
 func (m *Member) watchForFork(ctx context.Context, s *server) {
 	member := uint64(s.etcd.MemberID())
 	for removed, outgrown := false, false; sleep(ctx, forkPoll) && !s.isStopping(); {
+		fault.Reach("member.fork-check")
 		if callers := m.callers(); len(callers) > 0 {
 			m.forgetCallers()
 			removed = removed || slices.Contains(peerhttp.Gather[bool](ctx, m.Dial, callers, fmt.Sprint(removedPath, "?member=", member), statusTimeout), true)
@@ -62,7 +99,7 @@ func (m *Member) watchForFork(ctx context.Context, s *server) {
 		outgrown = outgrown && voters <= 1
 		if voters > 0 && (removed || outgrown) {
 			select {
-			case s.fatal <- errors.Join(errForked, os.WriteFile(filepath.Join(m.Dir, forkedFile), nil, 0o600)):
+			case s.fatal <- errors.Join(errForked, markForked(m.Dir)):
 			default:
 			}
 			return
@@ -87,6 +124,15 @@ func (s *server) confirmedMembership(ctx context.Context, address string) member
 		return membership{}
 	}
 	return newMembership(s.etcd.AppliedIndex(), members, uint64(s.etcd.MemberID()), address)
+}
+
+// markForked durably records a fork.
+func markForked(dir string) error {
+	file, err := os.OpenFile(filepath.Join(dir, forkedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), syncDir(dir))
 }
 
 // Forked returns an error if a member's directory has been part of a fork.

@@ -12,6 +12,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -26,6 +27,7 @@ var errDamaged = errors.New("etcd's database is damaged")
 type summary struct {
 	applied  position
 	members  []*etcdmember.Member
+	removed  []uint64 // the IDs of former members
 	revision int64
 	digest   uint64 // the sum of hashKey over the keys that exist at the revision
 }
@@ -42,7 +44,7 @@ func inspectDatabase(path string) (s summary, err error) {
 	defer db.Close()
 	err = db.View(func(tx *bolt.Tx) error {
 		s.readMeta(tx.Bucket(schema.Meta.Name()))
-		return errors.Join(tx.ForEach(inspectOrder), s.readMembers(tx), s.readKeys(tx))
+		return errors.Join(tx.ForEach(inspectOrder), s.readMembers(tx), s.readRemoved(tx), s.readKeys(tx))
 	})
 	return s, err
 }
@@ -90,6 +92,14 @@ func (s *summary) readMembers(tx *bolt.Tx) error {
 	return tx.Bucket(schema.Members.Name()).ForEach(func(_, value []byte) error {
 		s.members = append(s.members, new(etcdmember.Member))
 		return json.Unmarshal(value, s.members[len(s.members)-1])
+	})
+}
+
+func (s *summary) readRemoved(tx *bolt.Tx) error {
+	return tx.Bucket(schema.MembersRemoved.Name()).ForEach(func(key, _ []byte) error {
+		id, err := types.IDFromString(string(key))
+		s.removed = append(s.removed, uint64(id))
+		return err
 	})
 }
 

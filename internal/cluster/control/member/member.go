@@ -18,7 +18,7 @@
 //     the members that run already, and the stopped ones with the best logs (decide.go).
 //     The remaining members follow by rule 1.
 //  3. Only the first member bootstraps a cluster, and only when every member has reported an
-//     empty disk.
+//     empty disk and its node knows of no cluster.
 //  4. The bare majority may be unable to elect a leader, as when all stopped in the middle of a
 //     membership change. After electionWait, the other members that have a log start too.
 //  5. However it restarted, a member keeps a minimum log position (min_log.go). Members may go
@@ -33,7 +33,8 @@
 // (checkpoint.go).
 //
 // No rule can stop a majority of former members that all start on old disks. They stop when the
-// true leader contacts them (fork.go). founder.go deals with a member that was once alone.
+// true leader contacts them, and no member follows them or empties its disk for them (fork.go).
+// founder.go deals with a member that was once alone.
 //
 // etcd's leader changes the membership one member at a time (reconcile.go), and keeps no record
 // of its plan. So a crash at any point leaves nothing to repair.
@@ -41,6 +42,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -78,6 +80,8 @@ const (
 	startingTimeout = 30 * time.Second
 )
 
+var errLost = errors.New("this node's cluster exists, but no member of etcd has its data; restore a backup into a new cluster if that data is gone for good")
+
 // Roles shows which roles this node holds: etcd's voter, etcd's leader, and the roles that are elected
 // through etcd.
 var Roles = promauto.NewGaugeVec(prometheus.GaugeOpts{
@@ -96,6 +100,8 @@ type Config struct {
 	FirstMember string
 	// Peers are the other nodes that the operator named in --join.
 	Peers []string
+	// Founded says that the node knows its cluster to exist, so that empty disks are no reason to begin one.
+	Founded bool
 	// AlwaysAlone promises that a sole member has never had peers, so it need not wait for any.
 	AlwaysAlone bool
 	// TrustDisk is the operator's assurance that no disk is an old copy. It lets a bare majority start
@@ -133,6 +139,7 @@ type Member struct {
 	server     *server  // nil unless it has started
 	calling    []string // the nodes that have recently contacted this one as a member
 	discovered []string // the members, as of the last discovery
+	removedIDs []uint64 // the members that its disk has shown as removed
 }
 
 // New returns a member that answers the others' questions. It starts etcd only in Run.
@@ -205,6 +212,9 @@ func (m *Member) readDisk() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state, m.server = state, nil
+	if m.damage == nil {
+		m.removedIDs = slices.Concat(m.removedIDs, m.checkpoint.removed, tail.removed())
+	}
 }
 
 func (m *Member) status() status {
@@ -298,11 +308,21 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 	}
 	var s *server
 	var err error
+	if next == start || next == rejoin {
+		if err = st.checkSuperseded(ctx, heard.newest); err != nil {
+			next = wait
+		}
+	}
 	switch next {
 	case wrongCluster:
 		return nil, fmt.Errorf("directory %s belongs to another cluster than the one at %v", st.Dir, self.Members)
 	case bootstrap:
-		return st.startServer(membership, bootstrap)
+		if !st.Founded {
+			return st.startServer(membership, bootstrap)
+		}
+		if err = errLost; len(self.Members) == 1 {
+			return nil, fmt.Errorf("%s: %w", st.Dir, err)
+		}
 	case start:
 		if self.Cluster != 0 && st.damage == nil {
 			return st.startServer(membership, start)

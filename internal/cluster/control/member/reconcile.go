@@ -195,6 +195,9 @@ type learnerRequest struct {
 func (m *Member) startAsLearner(ctx context.Context, leader string) (*server, error) {
 	for _, s := range peerhttp.Gather[status](ctx, m.Dial, []string{leader}, statusPath, statusTimeout) {
 		if own, _ := s.Membership.find(m.Address); own.Learner && s.Leader {
+			if err := m.checkSuperseded(ctx, s); err != nil {
+				return nil, err
+			}
 			fault.Reach("member.starting-learner")
 			return m.startEmpty(s.Membership, rejoin)
 		}
