@@ -105,8 +105,17 @@ func listCheckpoints(dir string) (all []checkpoint) {
 func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, err error) {
 	// This finds the member's IDs and term even if its checkpoint is damaged.
 	whole, err := readLog(dir, state)
-	if err != nil || state.Cluster == 0 {
+	if err != nil {
 		return c, tail, err
+	}
+	// A member that was killed in its first start has a log with no membership, from which etcd would never
+	// found or join. It has acknowledged nothing, so its disk counts as empty.
+	if whole.storedCommit == 0 {
+		if readApplied(dir) > 0 || slices.ContainsFunc(listCheckpoints(dir), func(c checkpoint) bool { return c.origin == local }) {
+			return c, tail, errors.New("the member has applied entries, but its log is missing or empty")
+		}
+		state.Cluster, state.ID, state.Term, state.Log = 0, 0, 0, position{}
+		return c, logTail{}, nil
 	}
 	end := max(state.Log.Index, whole.storedCommit, readApplied(dir))
 	if err := cmp.Or(checkLogEnd(dir), adoptDatabase(dir)); err != nil {

@@ -38,6 +38,7 @@ func TestTrapAMemberKeepsItsDiskForAnEtcdThatHasGoneBack(t *testing.T) {
 	peer := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
 	first := addAsLearner(t, founder, peer.Address, 101)
 	learner := must(peer.startAsLearner(t.Context(), founder.Address))
+	eventually(t, "the learner to store the log", func() bool { return learner.etcd.AppliedIndex() > 0 })
 	learner.etcd.HardStop()
 	peer.readDisk()
 

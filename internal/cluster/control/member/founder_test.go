@@ -3,6 +3,7 @@ package member
 import (
 	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -110,5 +111,39 @@ func TestTrapAFounderKeepsWhatItCommittedAfterItsFirstPromotion(t *testing.T) {
 	<-s.etcd.ReadyNotify()
 	if got := must(s.etcd.Range(t.Context(), &pb.RangeRequest{Key: key})); got.Count != 1 {
 		t.Error("the write is lost")
+	}
+}
+
+// The trap: etcd creates its log, with the cluster's ID, before it writes the first members into it.
+func TestTrapAFounderThatWasKilledWithAnEmptyLogFoundsAgain(t *testing.T) {
+	l, dir := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
+	if err := createApplied(dir); err != nil {
+		t.Fatal(err)
+	}
+	metadata := must(proto.Marshal(&pb.Metadata{NodeID: new(uint64(1)), ClusterID: new(uint64(2))}))
+	must(wal.Create(zap.NewNop(), (&config.ServerConfig{DataDir: dir}).WALDir(), metadata)).Close()
+
+	s := must(stoppedMember(t, l, dir, l.Addr().String()).startWhenSafe(t.Context()))
+	defer s.etcd.HardStop()
+	if len(s.members()) != 1 {
+		t.Fatalf("it runs with the members %v", s.members())
+	}
+	<-s.etcd.ReadyNotify()
+}
+
+func TestAMemberThatHasLostItsLogKeepsItsCheckpoint(t *testing.T) {
+	l, dir := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
+	_, s := startInDir(t, dir)
+	mustCheckpoint(t, s)
+	s.etcd.HardStop()
+	if err := os.RemoveAll((&config.ServerConfig{DataDir: dir}).WALDir()); err != nil {
+		t.Fatal(err)
+	}
+	s, err := stoppedMember(t, l, dir, l.Addr().String()).startWhenSafe(t.Context())
+	if s != nil {
+		s.etcd.HardStop()
+	}
+	if err == nil || len(listCheckpoints(dir)) != 1 {
+		t.Errorf("its start ended in %v, and left the checkpoints %v", err, listCheckpoints(dir))
 	}
 }

@@ -318,6 +318,9 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 		return nil, fmt.Errorf("directory %s belongs to another cluster than the one at %v", st.Dir, self.Members)
 	case bootstrap:
 		if !st.Founded {
+			if err := st.discardDisk(); err != nil { // an earlier attempt may have left files
+				return nil, err
+			}
 			return st.startServer(membership, bootstrap)
 		}
 		if err = errLost; len(self.Members) == 1 {
