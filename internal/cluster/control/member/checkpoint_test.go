@@ -60,7 +60,7 @@ func putKeys(t *testing.T, s *server, first, end, size int) {
 
 func expectKeys(t *testing.T, s *server, want int) {
 	t.Helper()
-	if got := must(s.etcd.Range(t.Context(), &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez")})).Kvs; len(got) != want {
+	if got := must(s.etcd.Range(t.Context(), &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Serializable: true})).Kvs; len(got) != want {
 		t.Fatalf("%d keys, want %d", len(got), want)
 	}
 }

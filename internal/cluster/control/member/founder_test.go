@@ -109,7 +109,7 @@ func TestTrapAFounderKeepsWhatItCommittedAfterItsFirstPromotion(t *testing.T) {
 		}
 	}
 	<-s.etcd.ReadyNotify()
-	if got := must(s.etcd.Range(t.Context(), &pb.RangeRequest{Key: key})); got.Count != 1 {
+	if got := must(s.etcd.Range(t.Context(), &pb.RangeRequest{Key: key, Serializable: true})); got.Count != 1 {
 		t.Error("the write is lost")
 	}
 }
