@@ -242,7 +242,7 @@ func (n *node) openOrReplaceStore() (*store.Store, error) {
 }
 
 // canRejoin reports whether the node could find its cluster with an empty
-// directory. The first of two founders could not: it has the only etcd.
+// directory. The first of two founders may not: it may have the only etcd.
 func (c Config) canRejoin() bool {
 	return len(c.Join) > 2 || len(c.Join) > 0 && c.Join[0] != c.Advertise
 }

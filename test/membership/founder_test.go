@@ -174,3 +174,18 @@ func TestTrapSoundNodesDoNotFollowAFounderThatStartedUnheard(t *testing.T) {
 		g.check(g.Node(2))
 	})
 }
+
+// The trap: if only one of two nodes ran etcd, its disk alone would decide which tables exist.
+func TestTrapOneBadDiskOfTwoLosesNoTable(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 2, Shards: 1})
+	first := c.Node(1)
+	old := first.CopyDisk()
+	for _, forget := range []func(){func() { first.RestoreDisk(old) }, first.WipeDisk} {
+		l.write(c.Node(2))
+		first.Kill()
+		forget()
+		first.Restart()
+		l.check(first)
+	}
+}

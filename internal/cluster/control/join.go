@@ -59,6 +59,10 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	defer abort(nil)
 	p.connect(cfg, known, abort)
 	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
+		p.stopLive = async.Spawn(p.stayLive)
+		err = p.awaitSecondVoter(ctx, disk)
+	}
+	if err == nil {
 		err = p.updateIdentity(cfg.Dir, func(id *identity) {
 			p.joined = true
 			*id = identity{Format: id.Format, Cluster: p.cluster.ID, Node: p.self.ID, Address: cfg.Address,
@@ -69,7 +73,6 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 		p.Close()
 		return nil, err
 	}
-	p.stopLive = async.Spawn(p.stayLive)
 	return p, nil
 }
 
@@ -137,8 +140,8 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 	p.identity.Store(&self)
 	p.grown.Store(len(known.Members) > 1)
 	var firstMember string
-	if first := member.InitialVoters(known.Founders); len(first) == 1 {
-		firstMember = first[0]
+	if len(known.Founders) == 1 || len(known.Founders) == 2 && known.Cluster != 0 { // two began with one member in earlier releases
+		firstMember = known.Founders[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
 		FirstMember: firstMember, Peers: cfg.peers(), Founded: self.Cluster != 0 || known.Cluster != 0,
@@ -173,4 +176,22 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		}
 		async.Sleep(ctx, retryInterval)
 	}
+}
+
+// awaitSecondVoter holds a new node back while the first has the only member of etcd. Whatever the new
+// one did meanwhile would rest on control data that one old disk can take back.
+func (p *Plane) awaitSecondVoter(ctx context.Context, disk identity) error {
+	if p.member == nil || disk.Cluster != 0 || p.self.ID == 1 || len(p.cluster.Founders) > 2 {
+		return nil
+	}
+	for warned := time.Now(); !p.grown.Load(); {
+		if !async.Sleep(ctx, retryInterval) {
+			return context.Cause(ctx)
+		}
+		if time.Since(warned) >= warningInterval {
+			warned = time.Now()
+			slog.Warn("waiting for the first node to give etcd a second member")
+		}
+	}
+	return nil
 }

@@ -58,11 +58,11 @@ func (p *Plane) followMembers(ctx context.Context, cfg Config, interval time.Dur
 			return
 		case members := <-p.client.Voters():
 			p.client.SetMembers(members, preferredMember(members, cfg.Address))
-			if len(members) > 1 {
-				p.grown.Store(true)
-			}
 			if !slices.Equal(members, p.Members()) {
 				unsaved = p.updateIdentity(cfg.Dir, func(id *identity) { id.Members = members }) != nil
+			}
+			if len(members) > 1 {
+				p.grown.Store(true)
 			}
 		case <-time.After(Jitter(interval)):
 			if unsaved {

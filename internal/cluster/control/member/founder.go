@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/cluster/control/peerhttp"
 )
 
-// A cluster of one or two founders begins with a single member, the first member.
+// A cluster of one founder begins with a single member, the first member. So did one of two, in earlier releases.
 // If that node later returns with an empty disk, or with a copy from that time, its
 // disk tells it that it is a majority by itself. Only its command line or another
 // node can tell it that etcd has grown:

@@ -8,11 +8,16 @@ import (
 // maxVoters lets two members fail. More would only slow every write.
 const maxVoters = 5
 
-// InitialVoters returns the founders that run an etcd member: the first one, three or five.
+// InitialVoters returns the founders that run an etcd member: both of two, or else the first one, three or five.
 func InitialVoters(founders []string) []string { return founders[:votersFor(len(founders))] }
 
+// votersFor prefers an odd number. But two nodes both vote, or one old disk could take the control data
+// back. Their shards need both nodes anyway.
 func votersFor(nodes int) int {
 	n := max(1, min(nodes, maxVoters))
+	if n == 2 {
+		return n
+	}
 	return n - 1 + n%2
 }
 

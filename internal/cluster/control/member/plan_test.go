@@ -45,7 +45,7 @@ func applyChanges(s *clusterView, after func()) (changes []string) {
 
 func TestPlannedChanges(t *testing.T) {
 	for name, c := range map[string]struct{ parseView, want string }{
-		"two nodes keep one member":          {"a1v a2", ""},
+		"two nodes both vote":                {"a1v a2", "?2 +2"},
 		"three grow to three":                {"a1v a2 a3", "?2 +2 ?3 +3"},
 		"four stay at three":                 {"a1v a2v a3v a4", ""},
 		"five grow to five":                  {"a1v a2v a3v a4 a5", "?4 +4 ?5 +5"},
