@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -259,4 +260,36 @@ func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {
 			l.write(c.Node(4))
 		})
 	}
+}
+
+// Former members on old disks that are cut off from all others see exactly what a restart of the whole
+// cluster would show them.
+func TestKnownBugFormerMembersThatAreCutOffServeOldData(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Shards: 1})
+	founders := slices.Clone(c.Nodes)
+	var old []testcluster.Disk
+	for _, n := range founders {
+		old = append(old, n.CopyDisk())
+	}
+	successors := []*testcluster.Node{add(c, founders[0]), add(c, founders[0]), add(c, founders[0])}
+	for _, n := range founders {
+		runNode(t, successors[0], "drain", n.ID)
+	}
+	awaitVoters(t, c, successors...)
+	l.write(successors[0])
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	for i, n := range founders {
+		n.RestoreDisk(old[i])
+	}
+	crashAndRestart(founders...)
+	var tables int
+	l.retry(founders[0].Connect(), "SELECT count(*) FROM pg_tables WHERE tablename = 'entry2'", &tables)
+	var bug error
+	if tables == 0 {
+		bug = errors.New("the former members serve a database that lacks an acknowledged table")
+	}
+	knownbug.Expect(t, bug)
 }

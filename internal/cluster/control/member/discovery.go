@@ -8,7 +8,7 @@ import (
 )
 
 // maxHops bounds how many times one discovery goes on to ask members that an answer has named.
-const maxHops = 4
+const maxHops = 5
 
 // A status is what a node tells the others about its etcd member, if it has one.
 type status struct {
@@ -48,7 +48,8 @@ type discovery struct {
 }
 
 // discover asks every node that may be a member for its status, and then every member that those name.
-func (m *Member) discover(ctx context.Context) discovery {
+// If it finds a cluster without a leader, it also asks the further nodes, which may know of later members.
+func (m *Member) discover(ctx context.Context, further ...string) discovery {
 	heard := discovery{self: m.status()}
 	heard.newest = heard.self
 	asked := []string{m.Address}
@@ -62,6 +63,9 @@ func (m *Member) discover(ctx context.Context) discovery {
 		}
 		slices.Sort(next)
 		next = slices.DeleteFunc(slices.Compact(next), func(address string) bool { return slices.Contains(asked, address) })
+		if len(next) == 0 && heard.newest.Cluster != 0 && !heard.hasLeader() {
+			next = slices.DeleteFunc(slices.Clone(further), func(address string) bool { return slices.Contains(asked, address) })
+		}
 		if len(next) == 0 {
 			break
 		}

@@ -22,9 +22,9 @@ import (
 
 // Former members that all start on old disks cannot tell that from a restart of the whole
 // cluster, and form a second etcd cluster: a fork. The true leader calls every node that is not
-// live, so they soon hear of it. Indexes and terms do not show which cluster is the true one,
-// since both advance. But the removal of a member is permanent, and a cluster that has had
-// several voters never has just one again.
+// live or is leaving, so they hear of it before they start, unless they are cut off.
+// Indexes and terms do not show which cluster is the true one, since both advance. But the removal
+// of a member is permanent, and a cluster that has had several voters never has just one again.
 
 const (
 	removedPath = "/etcd/removed"

@@ -1,11 +1,16 @@
 package member
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -95,5 +100,52 @@ func TestANodeThatKnowsOfAClusterBeginsNoOther(t *testing.T) {
 	}
 	if !errors.Is(err, errLost) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// reporting returns the address of a node that gives a status.
+func reporting(t *testing.T, s status) string {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(s) }))
+	s.Address = server.Listener.Addr().String()
+	server.Start()
+	t.Cleanup(server.Close)
+	return s.Address
+}
+
+// The trap: the node in --join is no member, by the old disk or now. It only knows who is.
+func TestTrapAFormerMemberAsksTheNodesInItsJoin(t *testing.T) {
+	current := membership{9, []memberInfo{{"d:1", 4, false}, {"e:1", 5, false}, {"f:1", 6, false}}}
+	successor := reporting(t, status{Cluster: 7, Membership: current, Running: true, Leader: true})
+	m := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
+	m.Peers = []string{reporting(t, status{Membership: unconfirmedMembership([]string{successor})})}
+	m.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if address != successor && address != m.Peers[0] {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	m.state.Cluster, m.state.ID = 7, 1
+	m.state.Membership = membership{5, []memberInfo{{m.Address, 1, false}, {"b:1", 2, false}, {"c:1", 3, false}}}
+	st := startup{Member: m, began: time.Now(), warnedAt: time.Now()}
+	eventually(t, "it to learn of its removal", func() bool { return must(st.tryStart(t.Context())) == nil && st.removed })
+}
+
+// The trap: a drained node that has just been restarted on an old disk still counts as live.
+func TestTrapFormerMembersAreCalledBeforeTheyStart(t *testing.T) {
+	leader := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
+	drained := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
+	eventually(t, "the call", func() bool {
+		(&reconciler{Member: leader}).callAbsent(t.Context(), []Node{{Address: drained.Address, Live: true, Leaving: true}})
+		return slices.Contains(drained.callers(), leader.Address)
+	})
+
+	report := func(i int) voterReport {
+		return voterReport{Members: make([]string, 3), Self: i, Cluster: 7, Log: position{1, 5}}
+	}
+	for began, want := range map[time.Duration]startMode{time.Hour: wait, -coldWait: start} {
+		st := startup{Member: drained, began: time.Now().Add(began)}
+		if got := st.choose(report(0), []voterReport{report(1), report(2)}, true); got != want {
+			t.Errorf("having begun at %v from now, it chose %d", began, got)
+		}
 	}
 }

@@ -74,6 +74,10 @@ const (
 	// emptyWait is how long a member waits to be contacted if most of its peers have empty disks. All of
 	// them may have been replaced, and the leader then contacts each about once a second.
 	emptyWait = 3 * time.Second
+	// coldWait is how long a member waits to be contacted if none of its peers runs, for the same reason.
+	coldWait = 2 * time.Second
+	// maxPeersAsked is how many nodes of --join a member asks before it starts without a leader.
+	maxPeersAsked = 2 * maxVoters
 	// electionWait is the wait of rule 4. It leaves time for several elections.
 	electionWait = 5 * time.Second
 	// startingTimeout bounds how long Starting holds a node back.
@@ -274,7 +278,7 @@ func (m *Member) startWhenSafe(ctx context.Context) (*server, error) {
 // tryStart returns a started server, or an error that is permanent, or neither if the member must
 // wait.
 func (st *startup) tryStart(ctx context.Context) (*server, error) {
-	heard := st.discover(ctx)
+	heard := st.discover(ctx, st.Peers[:min(len(st.Peers), maxPeersAsked)]...)
 	st.outgrown = st.outgrown || slices.ContainsFunc(heard.others, func(s status) bool { return s.hasOutgrown(st.Address) })
 	membership := heard.newest.Membership
 	own, listed := membership.find(st.Address)
@@ -365,6 +369,8 @@ func (st *startup) choose(self voterReport, others []voterReport, heardEnough bo
 	case next == wait && self.Log != position{} && time.Since(st.minorityAt) > electionWait:
 		return start
 	case next == start && empty > len(self.Members)/2 && time.Since(st.began) < emptyWait:
+		return wait
+	case next == start && running == 0 && len(self.Members) > 1 && time.Since(st.began) < coldWait:
 		return wait
 	default:
 		return next

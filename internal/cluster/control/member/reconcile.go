@@ -116,12 +116,12 @@ func (r *reconciler) view(nodes []Node) clusterView {
 	return clusterView{membership: r.status().Membership, leader: r.Address, nodes: nodes}
 }
 
-// callAbsent tells a few of the nodes that are not live where etcd is. Such a node may have returned
-// after all the members that it knew were replaced.
+// callAbsent tells a few of the nodes that are not live, or are leaving, where etcd is. Such a node may
+// have returned after all the members that it knew were replaced, or with a disk from before that.
 func (r *reconciler) callAbsent(ctx context.Context, shuffled []Node) {
 	var absent []string
 	for _, n := range shuffled {
-		if !n.Live && len(absent) < maxCalled {
+		if (!n.Live || n.Leaving) && len(absent) < maxCalled {
 			absent = append(absent, n.Address)
 		}
 	}
