@@ -2,9 +2,15 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // A changed byte leaves etcd's pages well formed. A member that started from
@@ -43,4 +49,39 @@ func TestAChangedValueInEtcdSpreadsNowhere(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A record's offset that points beyond the file is a fault of memory, and not a panic. Only a goroutine of
+// our own can recover from that.
+func TestKnownBugABadPageInEtcdEndsARunningNode(t *testing.T) {
+	const elementBytes, elements, offsetHighByte = 16, 16, 7 // a page's header is as long as an element
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	defer func() { // a crash in the log would fail the test
+		n.Kill()
+		must(t, os.Truncate(n.LogPath, 0))
+	}()
+	file, err := os.OpenFile(filepath.Join(n.Dir, "etcd", "member", "snap", "db"), os.O_WRONLY, 0)
+	must(t, err)
+	defer file.Close()
+
+	time.Sleep(2 * time.Second) // on an idle node, an entry meets the damage before a commit or a read does
+	var bug error
+	testcluster.Eventually(t, "a renewal of the node's lease to meet the damage", func() error {
+		if !n.Running() {
+			bug = errors.New("the node has ended")
+			return nil
+		} else if strings.Contains(n.Log(), "starting again") {
+			return nil
+		}
+		info, err := file.Stat()
+		must(t, err)
+		for page := int64(2 * os.Getpagesize()); page < info.Size(); page += int64(os.Getpagesize()) {
+			for i := range int64(elements) {
+				_, err := file.WriteAt([]byte{0x10}, page+(i+1)*elementBytes+offsetHighByte)
+				must(t, err)
+			}
+		}
+		return errors.New("the node has neither ended nor restarted")
+	})
+	knownbug.Intermittent(t, bug)
 }

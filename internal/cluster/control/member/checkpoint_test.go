@@ -275,3 +275,45 @@ func TestOnlyASoundSnapshotIsAccepted(t *testing.T) {
 		})
 	}
 }
+
+// The trap: etcd recovers from bbolt's panics while it applies an entry, but not while it commits or reads.
+func TestTrapABadPageFailsARunningMemberAndNotItsProcess(t *testing.T) {
+	for name, meet := range map[string]func(*server){
+		"a commit": func(s *server) { // this entry itself touches no page
+			remove := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte("absent")}}}
+			s.etcd.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{remove}})
+		},
+		"a read": func(s *server) {
+			s.guardCalls(t.Context(), nil, nil, func(ctx context.Context, _ any) (any, error) {
+				return s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte("key00000"), Serializable: true})
+			})
+		},
+	} {
+		dir := t.TempDir()
+		m := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), dir)
+		s := must(m.startServer(unconfirmedMembership([]string{m.Address}), bootstrap)) // a failed one cannot be stopped
+		<-s.etcd.ReadyNotify()
+		putKeys(t, s, 0, 1, 1)
+		s.etcd.KV().Commit()
+
+		const flagsOffset = 8
+		file := must(os.OpenFile(datadir.ToBackendFileName(dir), os.O_WRONLY, 0))
+		defer file.Close()
+		tx := s.etcd.Backend().BatchTx() // no commit may move the pages meanwhile
+		tx.LockOutsideApply()
+		for page := int64(2 * os.Getpagesize()); page < must(file.Stat()).Size(); page += int64(os.Getpagesize()) {
+			must(file.WriteAt([]byte{0x22}, page+flagsOffset))
+		}
+		tx.Unlock()
+
+		go meet(s)
+		select {
+		case err := <-s.fatal:
+			if !errors.Is(err, ErrFailed) {
+				t.Errorf("%s: %v", name, err)
+			}
+		case <-time.After(time.Minute):
+			t.Errorf("%s has not failed the member", name)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
@@ -54,6 +56,9 @@ const (
 	// historyKept is how far behind a watcher may fall before it must reread,
 	// unless the history grows large sooner (space.go).
 	historyKept = time.Minute
+
+	// commitInterval is how often applied entries are written to the database file.
+	commitInterval = 100 * time.Millisecond
 
 	// requestHeaderBytes is ample for what etcd adds to a client's request.
 	requestHeaderBytes = 32 << 10
@@ -94,6 +99,7 @@ func newServer(cfg Config, r membership, founding bool) (*server, error) {
 		var err error
 		if s.etcd, err = etcdserver.NewServer(serverConfig(cfg, r, founding, newLogger(s.fatal))); err == nil {
 			s.etcd.Start()
+			s.etcd.GoAttach(func() { s.guard(s.commitBatches) })
 			s.peers = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
 		}
 		started <- err
@@ -143,7 +149,8 @@ func serverConfig(cfg Config, r membership, founding bool, logger *zap.Logger) c
 		AutoCompactionRetention: historyKept,
 		MaxRequestBytes:         etcdclient.MaxRequestBytes + requestHeaderBytes,
 		MaxTxnOps:               etcdclient.MaxTxnOps,
-		QuotaBackendBytes:       -1, // see space.go
+		QuotaBackendBytes:       -1,             // see space.go
+		BackendBatchInterval:    24 * time.Hour, // see commitBatches
 
 		// The rest are etcd's own defaults, which only its launcher applies.
 		BackendFreelistType:         bolt.FreelistMapType,
@@ -191,10 +198,47 @@ func (h fatalHook) report(message string) {
 	}
 }
 
+// guard runs work that reads the database file. bbolt panics at a bad page, and etcd recovers from that only
+// while it applies entries. guard fails the member in the same way, and its next start replaces the file.
+func (s *server) guard(work func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // the file is mapped
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("the embedded etcd has panicked", "panic", cause, "stack", string(debug.Stack()))
+			s.fatal.report(fmt.Sprint(cause))
+		}
+	}()
+	work()
+}
+
+// guardCalls is guard for clients' calls.
+func (s *server) guardCalls(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (reply any, err error) {
+	err = rpctypes.ErrGRPCStopped
+	s.guard(func() { reply, err = serve(ctx, request) })
+	return reply, err
+}
+
+// commitBatches takes the place of etcd's own periodic commits, which cannot be guarded. It returns when
+// etcd stops.
+func (s *server) commitBatches() {
+	var committed uint64
+	for {
+		select {
+		case <-s.etcd.StoppingNotify():
+			return
+		case <-time.After(commitInterval):
+		}
+		if applied := s.etcd.AppliedIndex(); applied != committed {
+			committed = applied
+			s.etcd.KV().Commit() // which waits while a snapshot replaces the database
+		}
+	}
+}
+
 // serve answers clients until ctx ends or etcd stops.
 func (s *server) serve(ctx context.Context, l net.Listener) error {
 	clients := v3rpc.Server(s.etcd, nil, etcdclient.CancelOnLeaderChange(s.etcd.LeaderChangedNotify), grpc.WaitForHandlers(true),
-		grpc.StaticStreamWindowSize(etcdclient.WindowBytes), grpc.StaticConnWindowSize(etcdclient.WindowBytes))
+		grpc.ChainUnaryInterceptor(s.guardCalls), grpc.StaticStreamWindowSize(etcdclient.WindowBytes), grpc.StaticConnWindowSize(etcdclient.WindowBytes))
 	defer l.Close() // etcd may have stopped already
 	// A read of a closed database panics. etcd waits for what is attached to it before
 	// it closes its own, also when it stops by itself.
@@ -202,8 +246,8 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 		go clients.Serve(l)
 		managing, stop := context.WithCancel(context.Background())
 		var manager sync.WaitGroup
-		manager.Go(func() { s.manageSpace(managing) })
-		manager.Go(func() { s.takeCheckpoints(managing) })
+		manager.Go(func() { s.guard(func() { s.manageSpace(managing) }) })
+		manager.Go(func() { s.guard(func() { s.takeCheckpoints(managing) }) })
 		defer manager.Wait()
 		defer stop()
 		<-s.etcd.StoppingNotify()
