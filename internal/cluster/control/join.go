@@ -20,6 +20,7 @@ import (
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/cluster/control/member"
 	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/net/dial"
 )
 
 const (
@@ -58,6 +59,11 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	defer abort(nil)
 	p.connect(cfg, known, abort)
 	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
+		kv := p.KV // the caller may wrap p.KV, so the goroutine must not read it
+		p.stopLive = async.Spawn(func(ctx context.Context) { p.stayLive(ctx, kv) })
+		err = p.awaitSecondVoter(ctx, disk)
+	}
+	if err == nil {
 		err = p.updateIdentity(cfg.Dir, func(id *identity) {
 			p.joined = true
 			*id = identity{Format: id.Format, Cluster: p.cluster.ID, Node: p.self.ID, Address: cfg.Address,
@@ -68,8 +74,6 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 		p.Close()
 		return nil, err
 	}
-	kv := p.KV // the caller may wrap p.KV, so the goroutine must not read it
-	p.stopLive = async.Spawn(func(ctx context.Context) { p.stayLive(ctx, kv) })
 	return p, nil
 }
 
@@ -122,28 +126,28 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 // connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
 // does not wait for that member, because the client can use any.
 func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
-	members, via, embedded := cfg.Etcd, cfg.DialEtcd, len(cfg.Etcd) == 0
-	if embedded {
-		members, via = known.Members, cfg.Dial
-		if len(members) == 0 {
-			members = member.InitialVoters(known.Founders)
-		}
+	open := func(via dial.Func, members []string, isPast func([]uint64) bool) {
+		p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
+		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
 	}
-	p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)))
-	p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
-	if !embedded {
+	if len(cfg.Etcd) > 0 {
+		open(cfg.DialEtcd, cfg.Etcd, nil)
 		return
 	}
 	self := *p.identity.Load()
-	self.Members = members
+	if self.Members = known.Members; len(self.Members) == 0 {
+		self.Members = member.InitialVoters(known.Founders)
+	}
 	p.identity.Store(&self)
+	p.grown.Store(len(known.Members) > 1)
 	var firstMember string
-	if first := member.InitialVoters(known.Founders); len(first) == 1 {
-		firstMember = first[0]
+	if len(known.Founders) == 1 || len(known.Founders) == 2 && known.Cluster != 0 { // two began with one member in earlier releases
+		firstMember = known.Founders[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
-		FirstMember: firstMember, Peers: cfg.peers(),
+		FirstMember: firstMember, Peers: cfg.peers(), Founded: self.Cluster != 0 || known.Cluster != 0,
 		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting})
+	open(cfg.Dial, self.Members, p.isPast)
 	p.stopMember = async.Spawn(func(ctx context.Context) {
 		defer async.Spawn(func(ctx context.Context) {
 			p.followMembers(ctx, cfg, scaleInterval(searchInterval, len(known.Founders)))
@@ -173,4 +177,22 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		}
 		async.Sleep(ctx, retryInterval)
 	}
+}
+
+// awaitSecondVoter holds a new node back while the first has the only member of etcd. Whatever the new
+// one did meanwhile would rest on control data that one old disk can take back.
+func (p *Plane) awaitSecondVoter(ctx context.Context, disk identity) error {
+	if p.member == nil || disk.Cluster != 0 || p.self.ID == 1 || len(p.cluster.Founders) > 2 {
+		return nil
+	}
+	for warned := time.Now(); !p.grown.Load(); {
+		if !async.Sleep(ctx, retryInterval) {
+			return context.Cause(ctx)
+		}
+		if time.Since(warned) >= warningInterval {
+			warned = time.Now()
+			slog.Warn("waiting for the first node to give etcd a second member")
+		}
+	}
+	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // maxHops bounds how many times one discovery goes on to ask members that an answer has named.
-const maxHops = 4
+const maxHops = 5
 
 // A status is what a node tells the others about its etcd member, if it has one.
 type status struct {
@@ -48,7 +48,8 @@ type discovery struct {
 }
 
 // discover asks every node that may be a member for its status, and then every member that those name.
-func (m *Member) discover(ctx context.Context) discovery {
+// If it finds a cluster without a leader, it also asks the further nodes, which may know of later members.
+func (m *Member) discover(ctx context.Context, further ...string) discovery {
 	heard := discovery{self: m.status()}
 	heard.newest = heard.self
 	asked := []string{m.Address}
@@ -62,11 +63,14 @@ func (m *Member) discover(ctx context.Context) discovery {
 		}
 		slices.Sort(next)
 		next = slices.DeleteFunc(slices.Compact(next), func(address string) bool { return slices.Contains(asked, address) })
+		if len(next) == 0 && heard.newest.Cluster != 0 && !heard.hasLeader() {
+			next = slices.DeleteFunc(slices.Clone(further), func(address string) bool { return slices.Contains(asked, address) })
+		}
 		if len(next) == 0 {
 			break
 		}
 		asked = append(asked, next...)
-		heard.add(peerhttp.Gather[status](ctx, m.Dial, next, statusPath, statusTimeout))
+		heard.add(m.withoutForks(peerhttp.Gather[status](ctx, m.Dial, next, statusPath, statusTimeout)))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -76,10 +80,7 @@ func (m *Member) discover(ctx context.Context) discovery {
 
 func (h *discovery) add(statuses []status) {
 	for _, s := range statuses {
-		// The membership never shrinks to one. So a sole leader is an old copy of the first member, which has
-		// started while the others were down.
-		forked := s.Leader && len(s.Membership.voters()) == 1 && h.self.Membership.Index > 0 && len(h.self.Membership.voters()) > 2
-		if s.Address == h.self.Address || forked {
+		if s.Address == h.self.Address {
 			continue
 		}
 		h.others = append(h.others, s)
