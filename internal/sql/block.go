@@ -192,6 +192,9 @@ func (b *txnBlock) rollbackWrites() {
 
 // commit ends the block, whether or not it succeeds.
 func (b *txnBlock) commit(ctx context.Context) error {
+	if err := b.advisory.Check(); err != nil { // the shards check this only for a commit that writes
+		return b.rollback(err)
+	}
 	if err := b.completeHeldCursors(ctx); err != nil {
 		return b.rollback(err)
 	}

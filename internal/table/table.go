@@ -18,8 +18,8 @@
 //     under the lease held then (derive.go), so an open transaction neither delays
 //     an index change nor is aborted by one.
 //  3. A buffered write keeps the whole row that it replaces, and commits only if
-//     that row is still the newest. Row locks order the writers, but safety does not
-//     depend on them, since a change of leader can lose them.
+//     that row is still the newest. That does not depend on row locks, which a change
+//     of leader can lose. A client may depend on them, so a transaction that has lost one fails.
 //  4. Every read, through any index, sees the writes of the transaction's earlier
 //     statements, and none of its own statement's.
 //  5. An index that is not yet published never refuses a write (objection.go).

@@ -106,6 +106,9 @@ func (w *Write) isUniquePut() bool { return w.Op == Put && w.UniqueLen > 0 }
 // expectsStored reports whether w has an expectation that the stored versions decide.
 func (w *Write) expectsStored() bool { return w.Expect != 0 && w.Expect != Tentative }
 
+// checksRow reports whether w stands for a row that its transaction has locked, and has not written.
+func (w *Write) checksRow() bool { return w.Op == Check && w.Expect > Present && !w.Unchanged }
+
 // latchSpan returns the keys that w latches, if any: nobody else may change them while w is in
 // flight. For a unique entry that is every key with its value. If it latched only its own key,
 // which ends in the primary key, two rows could take one value at the same time.
@@ -235,6 +238,7 @@ const (
 	Leaderless                    // its gateway could not reach the key's shard; try again once it can
 	Unvalidated                   // too much of a filtered read is unchecked; send ValidateRequests and try again
 	Missing                       // a key that was expected Present is not there
+	LocksLost                     // its transaction no longer has the locks that it was granted
 )
 
 // A Refusal says why a shard did not log an attempt, and never will.
@@ -261,7 +265,7 @@ func (r *Refusal) Wire(c *wire.Codec) {
 func (r *Refusal) Error() string { return "commit refused: " + r.Reason.String() }
 
 func (r Reason) String() string {
-	names := [...]string{"", "stale_lease", "changed", "exists", "duplicate", "read_changed", "locked", "busy", "leaderless", "unvalidated", "missing"}
+	names := [...]string{"", "stale_lease", "changed", "exists", "duplicate", "read_changed", "locked", "busy", "leaderless", "unvalidated", "missing", "locks_lost"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}

@@ -44,6 +44,10 @@ func (l *leader) prepareAttempt(ctx context.Context, req *PrepareRequest, batch 
 	if err == nil && len(req.Filtered) > 0 {
 		err = l.finishValidations(ctx, in, req.Filtered)
 	}
+	// Once the attempt is proposed, whoever gets one of these locks waits for its outcome.
+	if req.Holds && !l.locks.HasConfirmed(a.Txn) {
+		err = cmp.Or(err, error(&Refusal{Reason: LocksLost}))
+	}
 	if err != nil {
 		l.end(in)
 		return nil, err

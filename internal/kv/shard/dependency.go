@@ -177,7 +177,7 @@ func (l *leader) readEarly(ctx context.Context, txn ID, key Key) (LockedEntry, e
 	row := PrefixSpan(key.Index, key.Bytes)
 	blocks := func(in *intent) bool {
 		if in.time == 0 || !in.changes.overlaps(row) {
-			return false
+			return in.keepsLocked(row)
 		}
 		w := in.writeOf(row)
 		return !in.acceptsSuccessors() || w.Op != Put || w.Expect <= 0

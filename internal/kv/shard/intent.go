@@ -35,6 +35,7 @@ type intent struct {
 	noWaitValues prefixList     // the unique values that it checks with RefuseIfPending, and does not latch
 	required     prefixList     // the keys and unique values that it expects to be Present
 	searched     base.Timestamp // its oldest Unchanged expectation, or 0
+	checksRows   bool           // it latches rows that it has locked, and does not change
 	// These have a bit for the hash of each key in changes and in latches. Every new intent
 	// is compared with all the others under the mutex, and the bits rule out most pairs.
 	changedBits, latchedBits uint64
@@ -74,6 +75,7 @@ func newIntent(a *Attempt) *intent {
 			in.changes.add(w.Index, start, len(w.Bytes))
 			in.changedBits |= bit
 		}
+		in.checksRows = in.checksRows || w.checksRow()
 		if w.Unchanged {
 			in.searched = min(cmp.Or(in.searched, w.Expect), w.Expect)
 		}
@@ -99,6 +101,12 @@ func newIntent(a *Attempt) *intent {
 // changesKeyLatchedBy reports whether the intent changes a key that other has latched.
 func (in *intent) changesKeyLatchedBy(other *intent) bool {
 	return in.changedBits&other.latchedBits != 0 && in.changes.intersects(other.latches)
+}
+
+// keepsLocked reports whether the intent is proposed, and latches a row without changing it. The row's
+// next holder must wait for it as for a writer, or it might miss what the attempt writes elsewhere.
+func (in *intent) keepsLocked(row Span) bool {
+	return in.checksRows && in.time != 0 && in.latches.overlaps(row) && !in.changes.overlaps(row)
 }
 
 // invalidates reports whether the intent changes something that other relies on.
@@ -191,6 +199,9 @@ func (l *leader) end(in *intent) {
 	l.intents.remove(in)
 	if in.committed != 0 {
 		l.validations.release(in.Txn)
+	}
+	if in.checksRows {
+		l.unlockedAt = max(l.unlockedAt, in.committed)
 	}
 	if in.time != 0 {
 		l.validations.enqueue(in.changes)

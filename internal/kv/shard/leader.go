@@ -42,6 +42,8 @@ type leader struct {
 	highest base.Timestamp
 	// searchesFrom is the oldest Unchanged expectation that it accepts.
 	searchesFrom base.Timestamp
+	// unlockedAt is at or above the timestamp of every commit that had locked a row here without changing it.
+	unlockedAt base.Timestamp
 	// servesUntil is the end of the read lease that this leader has logged.
 	servesUntil  base.Timestamp
 	leaseChanged signal
@@ -78,12 +80,12 @@ func (m *machine) Lead(term uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := &leader{
-		machine: m, term: term, deposed: make(chan struct{}), locks: locktable.New(m.transferredLocks),
+		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(m.transferredLocks),
 		highest: max(m.state.ReadLeaseEnd, m.state.SafePoint),
 		fence:   m.state.Fence, oldestAccepted: m.state.OldestAccepted, refusedBefore: m.state.RefusedBefore,
 		validations: readValidationSet{}, leaseSpan: minLeaseSpan, sealed: m.state.split.SealedAt != 0,
 	}
-	l.searchesFrom = l.highest
+	l.searchesFrom, l.unlockedAt = l.highest, l.highest
 	if fault.On("shard.no-leader-lease") {
 		l.highest = 0
 	}
@@ -119,10 +121,9 @@ func (m *machine) Follow() {
 // BeforeTransfer implements replica.Machine. It shortens the read lease to what was
 // really served, so that the successor need not wait for the lease to run out.
 //
-// The same entry transfers the row locks. A transaction that lost its locks could be
-// overtaken and fail with 40001, which is acceptable after a crash but not after a planned
-// move. A leader that stays after all must log another renewal before it grants a lock,
-// and that renewal cancels the lock transfer.
+// The same entry transfers the row locks. A transaction that lost its locks fails with 40001,
+// which is acceptable after a crash but not after a planned move. A leader that stays after all
+// must log another renewal before it grants a lock, and that renewal cancels the lock transfer.
 func (m *machine) BeforeTransfer() {
 	m.ifLeader(func(l *leader) {
 		l.servesUntil, l.transferStarted = 0, time.Now()

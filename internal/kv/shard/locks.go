@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/kv/shard/locktable"
 	"ledgerline/internal/net/transport"
@@ -68,7 +70,9 @@ func (l *leader) acquire(ctx context.Context, key Key, req locktable.Request[ID]
 	holder = l.locks.Dequeue(waiter)
 	// A gateway that has failed may have many requests in one queue. If each got the lock in its turn,
 	// the others would have to find out about each, after a timeout. One that is alive asks again.
-	if t, gateway := l.host.transport, req.Txn.Gateway; err == nil && holder == req.Txn && gateway != t.Self() && t.Suspects(gateway) {
+	// But a transaction that has other locks here would fail if it lost them, and a suspicion is too little for that.
+	t, gateway := l.host.transport, req.Txn.Gateway
+	if err == nil && holder == req.Txn && gateway != t.Self() && t.Suspects(gateway) && !l.locks.HasConfirmed(req.Txn) {
 		l.locks.Release(req.Txn)
 		return ID{}, errNotLeader
 	}
@@ -81,6 +85,9 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		return nil, err
 	}
 	l.locks.Reclaim(req.Txn) // it is not committing, whatever has become of its last attempt
+	if req.Holds && !l.locks.HasConfirmed(req.Txn) {
+		return &LockReply{Lost: true}, nil
+	}
 	transferStarted := l.transferStarted
 	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
 	size := 0
@@ -99,11 +106,50 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 			break
 		}
 	}
+	if len(reply.Locked) > 0 {
+		if err := l.awaitPast(ctx, l.unlockedAt); err != nil {
+			return nil, err
+		}
+	}
 	if l.transferStarted != transferStarted || l.sealed {
 		return nil, errNotLeader // the locks granted since then were not transferred
 	}
+	if !l.stillHolds(req, reply) {
+		return nil, errNotLeader // they were broken during a wait, so the request starts again
+	}
 	l.locks.Confirm(req.Txn)
 	return reply, nil
+}
+
+// awaitPast is the commit wait for a lock's earlier holders that have left their row as it was. Without
+// it, the next holder's snapshot could lie below their commits.
+func (l *leader) awaitPast(ctx context.Context, at base.Timestamp) error {
+	for {
+		now, err := l.host.clock.Now()
+		if err != nil {
+			return errWaitTimeout
+		}
+		if now.Earliest > at {
+			return nil
+		}
+		if err := l.waitUnlocking(ctx, nil, min(time.Duration(at-now.Earliest+1), maxWait)); err != errWaitTimeout {
+			return err
+		}
+	}
+}
+
+// stillHolds reports whether a transaction has the locks that a reply would let it rely on.
+func (l *leader) stillHolds(req *LockRequest, reply *LockReply) bool {
+	for i := range reply.Locked {
+		target, key := &req.Locks[i], req.Locks[i].Bytes
+		if target.Mode == KeyShare {
+			key = req.Txn.appendTo(slices.Clip(key))
+		}
+		if target.NeedsConfirming(&reply.Locked[i]) && !l.locks.IsHolder(target.Index, key, req.Txn) {
+			return false
+		}
+	}
+	return !req.Holds || l.locks.HasConfirmed(req.Txn)
 }
 
 // lockOne takes a lock and returns the entry under it. If it does not get the lock, it
@@ -137,7 +183,10 @@ func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock, may
 // readLocked waits for the intents under a lock, and returns the newest entry there.
 func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry, err error) {
 	span := PrefixSpan(target.Index, target.Bytes)
-	if err := l.awaitIntents(ctx, func(in *intent) bool { return in.changes.overlaps(span) }); err != nil {
+	blocks := func(in *intent) bool {
+		return in.changes.overlaps(span) || target.Mode == Exclusive && in.keepsLocked(span)
+	}
+	if err := l.awaitIntents(ctx, blocks); err != nil {
 		return entry, err
 	}
 	var newest store.Version

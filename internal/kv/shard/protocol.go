@@ -194,6 +194,13 @@ func (l *Lock) Wire(c *wire.Codec) {
 	}
 }
 
+// NeedsConfirming reports whether a lock, which was answered with an entry, is one that its transaction's commit
+// must confirm. That of a free key or a unique value is not: the commit finds out whether it is still free.
+func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
+	ofRow := l.Mode == Exclusive && !l.Prefix && entry.Time != 0
+	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)
+}
+
 // Wait says what to do about a lock that another transaction holds.
 type Wait uint8
 
@@ -221,6 +228,9 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
+	// Holds says that the shard has granted the transaction locks before. If it has lost them, the
+	// reply says so. A request without Locks asks only that.
+	Holds bool
 }
 
 // Wire implements wire.Message.
@@ -233,9 +243,10 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 	wire.Messages(c, &r.Locks)
 	c.Bytes(&r.Pushdown)
 	c.Bool(&r.MayDeadlock)
-	if c.Since(wire.V3, r.Early || r.Timeout != 0) {
+	if c.Since(wire.V3, r.Early || r.Timeout != 0 || r.Holds) {
 		c.Bool(&r.Early)
 		wire.Int(c, &r.Timeout)
+		c.Bool(&r.Holds)
 	}
 }
 
@@ -243,7 +254,8 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 type LockReply struct {
 	Redirect
 	Locked []LockedEntry
-	Holder ID // of the next lock, if that is why the reply stops short
+	Holder ID   // of the next lock, if that is why the reply stops short
+	Lost   bool // the request's Holds is untrue, and nothing is answered
 }
 
 // Wire implements wire.Message.
@@ -251,6 +263,9 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	r.Redirect.Wire(c)
 	wire.Messages(c, &r.Locked)
 	r.Holder.Wire(c)
+	if c.Since(wire.V3, r.Lost) {
+		c.Bool(&r.Lost)
+	}
 }
 
 // A WaitRequest asks a leader whom a transaction is waiting for in a lock queue.
@@ -341,6 +356,8 @@ type PrepareRequest struct {
 	Tentative []RowDigest
 	// ReleaseEarly lets others take the transaction's locks once the attempt is proposed.
 	ReleaseEarly bool
+	// Holds has the attempt refused unless the transaction still has the locks that the shard has granted it.
+	Holds bool
 }
 
 // Wire implements wire.Message.
@@ -348,9 +365,10 @@ func (r *PrepareRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Shard)
 	r.Attempt.Wire(c)
 	wire.Messages(c, &r.Filtered)
-	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0) {
+	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0 || r.Holds) {
 		wire.Messages(c, &r.Tentative)
 		c.Bool(&r.ReleaseEarly)
+		c.Bool(&r.Holds)
 	}
 }
 

@@ -64,7 +64,7 @@ func (l *leader) readPage(ctx context.Context, at base.Timestamp, scan *Scan, an
 }
 
 func (m *machine) scan(ctx context.Context, at base.Timestamp, spans []Span, scan *Scan, answer *Answer[Page]) (err error) {
-	page := pageWriter{answer: answer, scan: scan, reducer: everything{}, start: scan.Start, end: spans[0].limit()}
+	page := pageWriter{answer: answer, scan: scan, reducer: everything{}, start: scan.Start, end: spans[0].Limit()}
 	if len(scan.Pushdown) > 0 {
 		page.reducer, err = m.host.pushdowns.Reducer(ctx, scan.Pushdown, func() error { return m.yieldWithinEntry(ctx, &page) })
 		if err != nil {

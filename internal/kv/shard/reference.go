@@ -17,7 +17,7 @@ import (
 // Unchanged since it last looked for rows that refer to the key.
 //
 // Locks on the mark make the two kinds of transaction wait for each other, instead of finding out at
-// their commits. Like all locks they may be lost.
+// their commits. Like all locks they may be lost, which fails their transaction.
 
 // Present, as the expectation of a Check, demands that some live key begins with the write's bytes.
 // No version has this timestamp.
@@ -32,6 +32,13 @@ const (
 	KeyRemove          // of a reference mark: keeps out both, and commits that delete the mark without KeyShare
 	Peek               // takes no lock, and returns the entry without its value
 )
+
+// newLockTable returns a table with the locks that an earlier leader has transferred.
+func newLockTable(transferred []locktable.Held[ID]) *locktable.Table[ID] {
+	t := locktable.New(transferred)
+	t.RestoreShares(store.ReferenceIndex, func(txn ID) []byte { return txn.appendTo(nil) })
+	return t
+}
 
 // addsOrRemoves reports whether the intent may change whether one of some keys is present.
 func (in *intent) addsOrRemoves(keys prefixList) bool {

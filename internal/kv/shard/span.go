@@ -46,7 +46,7 @@ func (s Span) precedes(other Span) bool {
 
 // Contains reports whether a key of the span's index lies in it.
 func (s Span) Contains(key []byte) bool {
-	limit := s.limit()
+	limit := s.Limit()
 	return bytes.Compare(s.Start, key) <= 0 && (limit == nil || bytes.Compare(key, limit) < 0)
 }
 
@@ -55,11 +55,11 @@ func (s Span) scanNewest(reader *store.Reader) *store.Cursor { return s.Scan(rea
 
 // Scan returns a cursor over the span as of a timestamp.
 func (s Span) Scan(reader *store.Reader, at base.Timestamp) *store.Cursor {
-	return reader.Scan(s.Index, s.Start, s.limit(), at, false)
+	return reader.Scan(s.Index, s.Start, s.Limit(), at, false)
 }
 
-// limit returns the span's exclusive upper bound, or nil if it has none.
-func (s Span) limit() []byte {
+// Limit returns the span's exclusive upper bound, or nil if it has none.
+func (s Span) Limit() []byte {
 	if !s.Prefix {
 		if len(s.End) == 0 {
 			return nil
@@ -143,5 +143,5 @@ func (l prefixList) intersects(other prefixList) bool {
 func (l prefixList) cutIndex() (Span, prefixList) {
 	first := l.at(0)
 	rest := l.from(Span{Index: first.Index + 1})
-	return Span{Index: first.Index, Start: first.Start, End: l.at(l.len() - rest.len() - 1).limit()}, rest
+	return Span{Index: first.Index, Start: first.Start, End: l.at(l.len() - rest.len() - 1).Limit()}, rest
 }

@@ -25,8 +25,8 @@ func TestOverlapAndLimitAgreeWithEnumeration(t *testing.T) {
 		for _, a := range alphabet {
 			for _, b := range alphabet {
 				key := []byte{a, b}
-				if got := contains(Span{Start: span.Start, End: span.limit()}, key); got != contains(span, key) {
-					t.Fatalf("limit %x is wrong about %x", span.limit(), key)
+				if got := contains(Span{Start: span.Start, End: span.Limit()}, key); got != contains(span, key) {
+					t.Fatalf("limit %x is wrong about %x", span.Limit(), key)
 				}
 				if rapid.Bool().Draw(t, "listed") {
 					list.add(0, len(list.bytes), len(key))

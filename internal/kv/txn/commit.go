@@ -135,6 +135,9 @@ func (t *Txn) commitChecks(ctx context.Context, checks []Write) error {
 			}
 		}
 	}
+	if err := t.confirmLocks(ctx, checks); err != nil {
+		return err
+	}
 	t.Rollback()
 	return nil
 }
@@ -165,12 +168,13 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 	if size := Charge(batch.Writes); size > MaxBatchBytes {
 		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "the transaction writes %d bytes of rows and index entries, and the limit is %d", size, MaxBatchBytes)
 	}
-	for i := 0; i < len(batch.Writes) && layout.Splits() > 0; i++ {
-		if err := reroute(layout, &batch.Writes[i].Key); err != nil {
-			return nil, err
-		}
+	if err := rerouteAll(layout, batch.Writes); err != nil {
+		return nil, err
 	}
-	t.followSplits(layout)
+	locked, err := t.lockedShards(layout, batch.Writes)
+	if err != nil {
+		return nil, err
+	}
 	requests := pack(batch.Writes)
 	// A shard that only validates reads is a participant like any other. Otherwise
 	// recovery could commit an attempt that this shard had refused.
@@ -189,7 +193,8 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 	early := batch.Locked && len(t.reads) == 0 && t.db.atVersion(wire.V3)
 	for i := range requests {
 		r := &requests[i]
-		r.SchemaLease, r.Participants, r.ReleaseEarly = batch.Lease, participants, early && t.locksOn[r.Shard]
+		r.SchemaLease, r.Participants, r.ReleaseEarly = batch.Lease, participants, early && t.locksOn[r.Shard] != 0
+		r.Holds = locked[r.Shard]
 		for _, row := range t.tentative {
 			if row.Shard == r.Shard {
 				r.Tentative = append(r.Tentative, row)
@@ -226,6 +231,8 @@ func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, s
 			return reply.PrepareResult, db.acknowledge(steady, reply.Time)
 		case reply.Refusal.Reason == shard.ReadChanged:
 			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(errReadChanged))
+		case reply.Refusal.Reason == shard.LocksLost:
+			return shard.PrepareResult{}, errLocksLost
 		case reply.Refusal.Reason == shard.Leaderless: // wait for a leader, now that the attempt blocks no keys
 			if _, err := db.Status(ctx, reply.Refusal.Key.Shard); err != nil && err != ErrRetired {
 				return shard.PrepareResult{}, err
@@ -342,7 +349,7 @@ func outcomeOf(replies []*shard.PrepareReply) shard.PrepareResult {
 // different reasons, the gateway acts on the highest, because it may have caused the others. For
 // example, an index entry that was derived from a row that has since Changed, or under a
 // StaleLease, can be refused as a Duplicate although a retry would succeed.
-var precedence = []shard.Reason{shard.Missing, shard.Duplicate, shard.Busy, shard.Leaderless, shard.LockHeld, shard.Exists, shard.Changed, shard.Unvalidated, shard.ReadChanged, shard.StaleLease}
+var precedence = []shard.Reason{shard.Missing, shard.Duplicate, shard.Busy, shard.Leaderless, shard.LockHeld, shard.Exists, shard.Changed, shard.Unvalidated, shard.ReadChanged, shard.StaleLease, shard.LocksLost}
 
 // cause picks the reply that best explains why an attempt was aborted. Among
 // duplicates it is that of the oldest index, the likeliest to be published.

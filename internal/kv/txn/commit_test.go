@@ -3,6 +3,7 @@ package txn
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -394,5 +395,25 @@ func TestTrapAShardKeepsItsPrepareResultAtEveryStage(t *testing.T) {
 		if got := c.db(1).finalizeOrAbort(c.ctx, 0, h.ID); got.Status != shard.Prepared && got.Status != shard.Committed || got.Time != result.Time {
 			t.Errorf("after %d stages the prepare result %+v has become %+v", stop, result, got)
 		}
+	}
+}
+
+// The spans go into a log entry, which must be small enough to send.
+func TestReadsOfHugeKeysAreRememberedByTheirBeginnings(t *testing.T) {
+	c := start(t)
+	huge := key(0, strings.Repeat("a", 1<<20))
+	beyond := key(0, strings.Repeat("a", 1<<20)+"z")
+	for name, read := range map[string]func(*Txn){
+		"get": func(txn *Txn) { must(txn.Get(c.ctx, nil, []Key{huge})) },
+		"scan": func(txn *Txn) {
+			must(txn.Scan(c.ctx, []Scan{{Index: rows, Start: huge.Bytes, End: beyond.Bytes}}))
+		},
+	} {
+		txn := c.begin(1, Serializable)
+		read(txn)
+		if span := txn.reads[0][0]; len(span.Start)+len(span.End) > 2*maxReadBoundBytes || !span.Contains(huge.Bytes) {
+			t.Errorf("a %s is remembered in %d bytes, which cover its key: %t", name, len(span.Start)+len(span.End), span.Contains(huge.Bytes))
+		}
+		txn.Rollback()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,14 +20,24 @@ import (
 const (
 	// maxLocksPerCall bounds how long one call keeps a leader busy.
 	maxLocksPerCall = 1024
-	// maxWaitChain bounds the walk that looks for a deadlock.
-	maxWaitChain = 1024
-	// blockerTimeout bounds that walk's wait for a leader. During the walk the
+	// blockerTimeout bounds the wait for a leader in the walk that looks for a deadlock. During the walk the
 	// transaction is not in the queue for its own lock, which may be on a healthy shard.
 	blockerTimeout = time.Second
 	// longLockWait is how long a call for locks may take before this node favors the holders of locks.
 	longLockWait = 100 * time.Millisecond
 )
+
+// A lockState says what a transaction knows of its locks on a shard.
+type lockState uint8
+
+const (
+	asked lockState = iota + 1 // it may have some, but none that its commit must confirm
+	held
+	lost
+)
+
+var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
+	WithDetail("The leader of the row's shard has failed, or could not reach this node.").WithHint("The transaction might succeed if retried.")
 
 // Lock takes exclusive locks, which last until the transaction ends, and
 // returns the newest committed entry under each, whatever the snapshot.
@@ -132,14 +143,15 @@ func (t *Txn) ForgetTentative() { t.tentative, t.chained = nil, nil }
 
 func (t *Txn) beginLocking() error {
 	if t.locksOn == nil {
-		t.locksOn = map[base.ShardID]bool{}
+		t.locksOn = map[base.ShardID]lockState{}
 	}
 	return t.identify()
 }
 
 func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []LockedEntry, err error) {
 	req.MayDeadlock = len(t.locksOn) > 0
-	t.locksOn[req.Shard] = true
+	t.locksOn[req.Shard] = max(t.locksOn[req.Shard], asked)
+	t.followSplits(t.db.Layout())
 	defer t.db.setWaiting(t.id, lockWait{})
 	var holder shard.ID
 	began := time.Now() // the wait for the first of req.Locks
@@ -148,7 +160,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		if err != nil {
 			return nil, err
 		}
-		req.At = now.Latest
+		req.At, req.Holds = now.Latest, t.locksOn[req.Shard] == held
 		if req.Since == 0 {
 			req.Since = req.At
 		}
@@ -159,6 +171,15 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &req)
 		if err != nil {
 			return nil, err
+		}
+		if reply.Lost {
+			t.locksOn[req.Shard] = lost
+			continue
+		}
+		for i := range reply.Locked {
+			if t.interactive && req.Locks[i].NeedsConfirming(&reply.Locked[i]) && t.db.atVersion(wire.V3) {
+				t.locksOn[req.Shard] = max(t.locksOn[req.Shard], held)
+			}
 		}
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
@@ -179,6 +200,52 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		}
 	}
 	return locked, nil
+}
+
+// lockedShards returns the shards that must confirm the transaction's locks before it commits some writes, which are
+// routed by the given layout. A lock that stands for none of them is one that the client cannot be relying on.
+func (t *Txn) lockedShards(layout *hashspace.Layout, writes []Write) (shards map[base.ShardID]bool, _ error) {
+	t.followSplits(layout)
+	for i := 0; i < len(writes) && t.interactive; i++ {
+		w := &writes[i]
+		switch state := t.locksOn[w.Shard]; {
+		case w.Expect == 0 || w.Expect == Absent || state <= asked:
+		case state == lost:
+			return nil, errLocksLost
+		case shards == nil:
+			shards = map[base.ShardID]bool{w.Shard: true}
+		default:
+			shards[w.Shard] = true
+		}
+	}
+	return shards, nil
+}
+
+// confirmLocks fails unless a transaction that writes nothing still has the locks behind its checks.
+func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
+	layout := t.db.Layout()
+	if err := rerouteAll(layout, checks); err != nil {
+		return err
+	}
+	locked, err := t.lockedShards(layout, checks)
+	if len(locked) == 0 {
+		return err
+	}
+	now, err := t.db.clock.Now()
+	if err != nil {
+		return err
+	}
+	shards, errs := slices.Sorted(maps.Keys(locked)), make([]error, len(locked))
+	inParallel(len(shards), func(i int) {
+		reply, err := ask(ctx, t.db, shards[i], shard.LockMethod, &shard.LockRequest{Shard: shards[i], Txn: t.id, At: now.Latest, Holds: true})
+		if errs[i] = err; err == nil && reply.Lost {
+			errs[i] = errLocksLost
+		}
+	})
+	if slices.Contains(errs, ErrRetired) {
+		return t.confirmLocks(ctx, checks)
+	}
+	return cmp.Or(errs...)
 }
 
 // contend decides whether to go on asking for a lock that holder has, and reports
@@ -211,7 +278,7 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 		if next == t.id {
 			break
 		}
-		if _, seen := chain[next]; seen || next == (shard.ID{}) || len(chain) == maxWaitChain {
+		if _, seen := chain[next]; seen || next == (shard.ID{}) {
 			return false, nil
 		}
 		wait = t.db.probe(ctx, next).Wait

@@ -1,12 +1,16 @@
 package txn
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/shard"
 )
 
 func (c *cluster) lock(txn *Txn, k Key, wait Wait) error {
@@ -104,4 +108,92 @@ func TestTrapADeadlockThroughLongQueuesIsFoundBeforeTheWaitTimesOut(t *testing.T
 	check(survivor())
 	older.Rollback()
 	check(bystanders.Wait())
+}
+
+// lockRow begins an interactive transaction that locks a row. It also returns the row's check.
+func (c *cluster) lockRow(node base.NodeID, k Key) (*Txn, Write) {
+	txn := c.begin(node, ReadCommitted)
+	txn.SetInteractive()
+	locked := must(txn.Lock(c.ctx, []Lock{{Key: k, Existing: true}}, Block))
+	return txn, Write{Key: k, Op: Check, Expect: locked[0].Time}
+}
+
+func TestATransactionThatHasLostARowLockCannotCommit(t *testing.T) {
+	c := start(t)
+	leader := c.Leader(0)
+	gateway := other(leader)
+	commits := []struct {
+		name   string
+		writes func(txn *Txn, row Write) []Write
+	}{
+		{"reader", func(_ *Txn, row Write) []Write { return []Write{row} }},
+		{"updater", func(_ *Txn, row Write) []Write { row.Op = Put; return []Write{row} }},
+		{"writer on the row's shard", func(_ *Txn, row Write) []Write { return []Write{row, insert(key(0, "booking"), "")} }},
+		{"writer on another shard", func(_ *Txn, row Write) []Write { return []Write{row, insert(key(1, "booking"), "")} }},
+		{"reader that locks the row again", func(txn *Txn, row Write) []Write {
+			check(c.lock(txn, row.Key, Block))
+			return []Write{row}
+		}},
+	}
+	txns, locked := make([]*Txn, len(commits)), make([]Write, len(commits))
+	for i, commit := range commits {
+		must(c.commit(gateway, insert(key(0, commit.name), "")))
+		txns[i], locked[i] = c.lockRow(gateway, key(0, commit.name))
+	}
+	inserter := c.begin(gateway, ReadCommitted)
+	inserter.SetInteractive()
+	check(c.lock(inserter, key(0, "free"), Block))
+
+	c.Stop(leader)
+	for i, commit := range commits {
+		rival, _ := c.lockRow(other(gateway), locked[i].Key)
+		rival.Rollback()
+		if _, err := txns[i].Commit(c.ctx, Batch{Lease: forever, Writes: commit.writes(txns[i], locked[i])}); err != errLocksLost {
+			t.Errorf("the %s got %v", commit.name, err)
+		}
+		txns[i].Rollback()
+	}
+	must(inserter.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{insert(key(0, "free"), "")}}))
+}
+
+// The last holder has prepared on the row's shard, and so may yet commit on another, although its lock is gone.
+func TestTheNextHolderOfARowWaitsForAPreparedCheck(t *testing.T) {
+	c := start(t)
+	show := key(0, "show")
+	written := must(c.commit(1, insert(show, "")))
+	last := c.attempt(2, 0, 1)
+	last.mustPrepare(0, Write{Key: show, Op: Check, Expect: written})
+	var committed atomic.Int64
+	next := c.blocked("the next holder", func() error {
+		txn, _ := c.lockRow(3, show)
+		txn.Rollback()
+		if now := c.now(); int64(now) <= committed.Load() {
+			return fmt.Errorf("it has the lock at %d, and would not see a commit at %d", now, committed.Load())
+		}
+		return nil
+	})
+	last.mustPrepare(1, insert(key(1, "booking"), "sold"))
+	at := c.now().Add(200 * time.Millisecond) // as under a new leader, which starts above the old one's lease
+	committed.Store(int64(at))
+	c.db(2).announce(last.Participants, shard.Outcome{ID: last.ID, PrepareResult: shard.PrepareResult{Status: shard.Committed, Time: at}})
+	last.abandon()
+	check(next())
+}
+
+func TestADeadlockOfAnyLengthIsFound(t *testing.T) {
+	const ring = 1100
+	c := start(t)
+	db := c.db(1)
+	ids := make([]shard.ID, ring)
+	for i := range ids {
+		ids[i] = must(db.newID(0))
+	}
+	youngest := c.begin(1, ReadCommitted)
+	check(youngest.identify())
+	for i, holder := range append(ids[1:], youngest.id) {
+		db.setWaiting(ids[i], lockWait{Holder: holder})
+	}
+	if _, err := youngest.contend(c.ctx, new(shard.LockRequest), ids[0]); !pgerr.Is(err, pgerr.DeadlockDetected) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -32,6 +32,10 @@ func (t *Txn) Get(ctx context.Context, dst []Entry, keys []Key) ([]Entry, error)
 func (t *Txn) Scan(ctx context.Context, asked []Scan) ([]Page, error) {
 	pages := make([]Page, len(asked))
 	if err := scans.ask(ctx, t.db, t.snapshot, asked, pages); err != nil {
+		// The error may come from a row, and so tell the client of it. A savepoint lets the transaction go on.
+		for i := range asked {
+			t.noteRead(asked[i].Shard, asked[i].Span())
+		}
 		return nil, err
 	}
 	for i, page := range pages {

@@ -16,6 +16,9 @@ import (
 // needless 40001, but never a missed one.
 const maxReadSpans = 512
 
+// maxReadBoundBytes bounds each end of such a span, in the same way. The spans go into the log with the commit.
+const maxReadBoundBytes = 1 << 10
+
 // A readSet is what a SERIALIZABLE transaction has read. If it writes, the
 // shards check at its commit that none of that has changed since its snapshot,
 // so it could as well have run at that instant. If it only reads, it ran at
@@ -92,7 +95,7 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 	live := t.db.Layout().Live()
 	shards := len(live)
 	for _, id := range live {
-		t.locksOn[id] = true
+		t.locksOn[id] = max(t.locksOn[id], asked)
 	}
 	replies, errs, scans := make([]*shard.ValidateReply, shards), make([]error, shards), make([]int, shards)
 	for catchUpRounds := 0; catchUpRounds < maxCatchUpRounds; {
@@ -139,6 +142,12 @@ func (t *Txn) noteRead(id base.ShardID, span shard.Span) {
 	spans := t.reads[id]
 	if slices.ContainsFunc(spans, func(s shard.Span) bool { return s.Index == span.Index && isWholeIndex(s) }) {
 		return
+	}
+	if len(span.Start) > maxReadBoundBytes {
+		span.Start = span.Start[:maxReadBoundBytes]
+	}
+	if len(span.End) > maxReadBoundBytes {
+		span.End = shard.PrefixSpan(span.Index, span.End[:maxReadBoundBytes]).Limit()
 	}
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	spans = append(spans, span)

@@ -39,6 +39,16 @@ func reroute(layout *hashspace.Layout, key *Key) error {
 	return nil
 }
 
+// rerouteAll is reroute for the keys of some writes.
+func rerouteAll(layout *hashspace.Layout, writes []Write) error {
+	for i := 0; i < len(writes) && layout.Splits() > 0; i++ {
+		if err := reroute(layout, &writes[i].Key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // get reads keys at a timestamp, wherever they are now.
 func (db *DB) get(ctx context.Context, at base.Timestamp, keys []Key, entries []Entry) error {
 	for {
@@ -61,11 +71,11 @@ func (t *Txn) followSplits(layout *hashspace.Layout) {
 	if layout.Splits() == 0 {
 		return
 	}
-	for id := range t.locksOn {
+	for id, state := range t.locksOn {
 		if layout.IsRetired(id) {
 			delete(t.locksOn, id)
 			for _, child := range layout.Current([]base.ShardID{id}) {
-				t.locksOn[child] = true
+				t.locksOn[child] = max(t.locksOn[child], state)
 			}
 		}
 	}

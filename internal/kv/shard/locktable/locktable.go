@@ -1,7 +1,7 @@
 // Package locktable holds a shard leader's exclusive locks, on rows and on unique
 // values, and the queue of waiters for each. Like TiKV's in-memory pessimistic
-// locks they are not replicated, so a leader that fails loses them. That is safe,
-// because a shard checks every write again when it commits.
+// locks they are not replicated, so a leader that fails loses them. A transaction
+// has all its locks in a table or loses all, so its commit need only ask HasConfirmed.
 //
 // A holder may release its locks early, before its outcome is known: see Stage. It then stays on
 // the lock's list of holders, ahead of its successor, like the retired holders of Bamboo. So if
@@ -322,6 +322,18 @@ func (t *Table[T]) Confirm(txn T) {
 	if h := t.byHolder[txn]; h != nil {
 		h.confirmed = true
 	}
+}
+
+// HasConfirmed reports whether a transaction still has the locks that Confirm was called for.
+func (t *Table[T]) HasConfirmed(txn T) bool {
+	h := t.byHolder[txn]
+	return h != nil && h.confirmed
+}
+
+// IsHolder reports whether a transaction is among the holders of a lock.
+func (t *Table[T]) IsHolder(index base.IndexID, key []byte, txn T) bool {
+	l := t.byKey[lockKey{index, string(key)}]
+	return l != nil && l.position(txn) >= 0
 }
 
 // IsConfirmed reports whether a lock is held by a transaction that Confirm was called for.

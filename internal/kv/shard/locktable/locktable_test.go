@@ -58,8 +58,8 @@ func TestATransferKeepsConfirmedLocksUpToItsBound(t *testing.T) {
 	table := New[int](nil)
 	table.TryAcquire(1, row, Request[int]{Txn: small})
 	table.TryAcquire(2, row, Request[int]{Txn: unconfirmed})
-	for i := range maxTransferredLocks {
-		table.TryAcquire(3, []byte(strconv.Itoa(i)), Request[int]{Txn: large})
+	for i := range maxTransferBytes >> 10 {
+		table.TryAcquire(3, strconv.AppendInt(make([]byte, 1<<10), int64(i), 10), Request[int]{Txn: large})
 	}
 	table.Confirm(small)
 	table.Confirm(large)
@@ -177,4 +177,23 @@ func TestWhatRestsOnAFailedWriteIsNotHandedOn(t *testing.T) {
 	if table.WrittenAhead(1, row, 3) != nil || table.TryAcquire(1, row, Request[int]{Txn: 4, After: Written}) == 4 {
 		t.Error("a row that never was is handed on")
 	}
+}
+
+func TestATransferKeepsManyLocksAndTheSharersOfAKey(t *testing.T) {
+	const sharer, remover, many = 1, 2, 100_000
+	name := func(txn int) []byte { return []byte{byte(txn)} }
+	table := New[int](nil)
+	table.Share(1, row, name(sharer), sharer, false)
+	for i := range many {
+		table.TryAcquire(2, []byte(strconv.Itoa(i)), Request[int]{Txn: sharer})
+	}
+	table.Confirm(sharer)
+
+	next := New(table.Transfer())
+	next.RestoreShares(1, name)
+	if !next.HasConfirmed(sharer) || next.Len() != many+1 || next.NextShare(1, row, remover) == nil {
+		t.Errorf("the next leader has %d locks, and the share %q", next.Len(), next.NextShare(1, row, remover))
+	}
+	next.Release(sharer)
+	checkEmpty(t, next)
 }

@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"slices"
+	"strings"
 
 	"ledgerline/internal/base"
 )
@@ -11,7 +12,7 @@ import (
 // key itself, and then waits for each of theirs in turn. So it waits for one holder at a time, and
 // queues, timeouts and the search for deadlocks work as they do for any lock.
 //
-// A transfer keeps the sharers' locks, but not the list of them. They then keep nobody out.
+// A transfer keeps the sharers' locks, but not the list of them. RestoreShares makes that again.
 
 // Share makes txn a sharer of a key. name must be its own. The caller has made sure that the key is
 // not locked by another, and may have taken the lock for that, which Share gives up.
@@ -26,6 +27,19 @@ func (t *Table[T]) Share(index base.IndexID, key, name []byte, txn T, locked boo
 	if l, h := t.byKey[shared], t.byHolder[txn]; locked && l != nil && l.position(txn) >= 0 {
 		h.locks = slices.DeleteFunc(h.locks, func(other *lock[T]) bool { return other == l })
 		t.leave(l, l.position(txn))
+	}
+}
+
+// RestoreShares finds the sharers of an index's keys among the transferred locks, by their names.
+func (t *Table[T]) RestoreShares(index base.IndexID, nameOf func(T) []byte) {
+	for _, l := range t.byKey {
+		if l.key.index != index {
+			continue
+		}
+		if key, ok := strings.CutSuffix(l.key.key, string(nameOf(l.holders[0].txn))); ok {
+			shared := lockKey{index, key}
+			l.sharedLen, t.shares[shared] = len(key), append(t.shares[shared], l)
+		}
 	}
 }
 

@@ -8,9 +8,12 @@ import (
 	"ledgerline/internal/base/wire"
 )
 
-// maxTransferredLocks bounds a lock transfer. The largest holders are left out. They
-// are usually bulk loads, of keys that nobody else wants.
-const maxTransferredLocks = 16 << 10
+// maxTransferBytes bounds a lock transfer, in which a lock takes its key and about lockOverhead. The
+// largest holders are left out. They are usually bulk loads, which do not rely on their locks.
+const (
+	maxTransferBytes = 8 << 20
+	lockOverhead     = 4
+)
 
 // Held is the locks of one transaction, as one leader transfers them to the next.
 // To be encoded, *T must be a wire.Message.
@@ -36,14 +39,18 @@ func (k *lockKey) Wire(c *wire.Codec) {
 // The result lists the holders of a lock in their order. So a transaction appears once more for
 // each lock in which it is not the first.
 func (t *Table[T]) Transfer() (transferred []Held[T]) {
-	left := maxTransferredLocks
+	left := maxTransferBytes
 	var behind [maxHolders][]Held[T] // by position among a lock's holders
 	smallestFirst := func(a, b *holding[T]) int { return cmp.Compare(len(a.locks), len(b.locks)) }
 	for _, h := range slices.SortedFunc(maps.Values(t.byHolder), smallestFirst) {
-		if !h.confirmed || len(h.locks) > left {
+		size := 0
+		for _, l := range h.locks {
+			size += len(l.key.key) + lockOverhead
+		}
+		if !h.confirmed || size > left {
 			continue
 		}
-		left -= len(h.locks)
+		left -= size
 		first := Held[T]{holder: h.txn}
 		for _, l := range h.locks {
 			if i := l.position(h.txn); i > 0 {
