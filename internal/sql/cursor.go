@@ -91,6 +91,7 @@ func (s *Session) open(ctx context.Context, p *Portal, c *cursor) error {
 	if err := s.start(ctx, p, false, time.Now()); err != nil {
 		return err
 	}
+	p.run.MaySuspend = true
 	return s.portals.charge(p)
 }
 

@@ -201,7 +201,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 func (s *Session) write(ctx context.Context, p *Portal, autocommit bool) (int64, error) {
 	before := s.block.txn.Savepoint()
 	count, err := p.run.Drain(ctx)
-	if errors.Is(err, table.ErrDependent) {
+	for errors.Is(err, table.ErrDependent) || errors.Is(err, table.ErrArbiterDropped) {
 		s.block.txn.RollbackTo(before)
 		if err := s.block.txn.AwaitDependencies(ctx); err != nil {
 			return 0, err
@@ -241,7 +241,7 @@ func backOff(ctx context.Context, attempt int) {
 // sendRows sends a portal's rows, and suspends it after maxRows of them.
 func (s *Session) sendRows(ctx context.Context, p *Portal, maxRows int64) (Tag, error) {
 	p.state = finished
-	s.block.statement = p.run.Statement
+	s.block.statement, p.run.MaySuspend = p.run.Statement, maxRows > 0
 	for count := int64(0); count < maxRows || maxRows <= 0; count++ {
 		row, err := p.run.Next(ctx)
 		if err != nil {

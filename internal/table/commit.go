@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
@@ -176,7 +177,7 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 var errConcurrentUpdate = pgerr.New(pgerr.SerializationFailure, "could not serialize access due to concurrent update")
 
 // settleDuplicate handles a unique index's refusal of a write. It returns nil if the
-// commit is to be retried with an objection.
+// commit is to be retried, with an objection or because the value has been freed.
 func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) error {
 	key := duplicate.Key
 	index := c.index(key.Index)
@@ -185,6 +186,9 @@ func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) er
 		return nil
 	}
 	if c.upsertSchema == nil {
+		if taken, err := c.staysTaken(ctx, index, duplicate.Other); !taken || err != nil {
+			return err
+		}
 		return index.Duplicate(key.Bytes)
 	}
 	// ON CONFLICT would have handled the row, had it known of the index or kept its lock.
@@ -195,6 +199,29 @@ func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) er
 		}
 	}
 	return errConcurrentUpdate
+}
+
+// staysTaken waits for whoever has locked the row of an entry in a unique index, since they may be giving
+// its value up. It reports whether the entry is still there. A statement in a block has waited already.
+func (c *commit) staysTaken(ctx context.Context, index *codec.Index, entry []byte) (bool, error) {
+	if !c.autocommit || index.Primary || !index.Published || index.ForTarget || !c.db.reached(wire.V3) {
+		return true, nil
+	}
+	definition, _ := c.schema.IndexByID(index.ID)
+	table := c.db.compile(definition)
+	row, err := c.db.locateRow(table, index, entry)
+	if err != nil || c.buffer.last(c.buffer.find(table), row.Bytes) != none {
+		return true, err
+	}
+	key, err := c.db.locate(index, entry)
+	if err != nil {
+		return true, err
+	}
+	if _, err := c.lock(ctx, []txn.Lock{{Key: row, Existing: true}}, txn.Block); err != nil {
+		return true, err
+	}
+	found, err := c.lock(ctx, []txn.Lock{{Key: key, Mode: txn.Peek}}, txn.Block)
+	return err != nil || !absent(found[0].Entry), err
 }
 
 // index returns an index that the last attempt wrote to.

@@ -2,8 +2,11 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
@@ -29,7 +32,41 @@ func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters
 			return row, own, c.table.Decode(holder.Value, row.Values)
 		}
 	}
-	return nil, false, nil
+	return nil, false, s.checkArbiters(ctx, arbiters)
+}
+
+// ErrArbiterDropped says that an index was dropped while ON CONFLICT was looking for rows in it. The
+// caller undoes the statement's writes, and runs it again as a new statement.
+var ErrArbiterDropped error = pgerr.New(pgerr.SerializationFailure, "could not serialize access: an index that ON CONFLICT relies on was dropped")
+
+// checkArbiters makes sure that the unique values which the statement has found free really were. It reads the
+// newest entries, so its own schema does not tell whether every write has still been adding them.
+func (s *Statement) checkArbiters(ctx context.Context, arbiters []*catalog.Index) error {
+	if !s.lockedValues {
+		return nil
+	}
+	s.lockedValues = false
+	allAre := func(wanted func(catalog.State) bool, schema *catalog.Schema) bool {
+		return !slices.ContainsFunc(arbiters, func(arbiter *catalog.Index) bool {
+			_, was := s.schema.Published().IndexByID(arbiter.ID) // nil if the transaction has made it
+			_, is := schema.IndexByID(arbiter.ID)
+			return !arbiter.Primary && was != nil && (is == nil || !wanted(is.State))
+		})
+	}
+	leases := s.txn.db.leases
+	hold, err := leases.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	hold.Release()
+	if allAre(catalog.State.Reads, hold.Schema) {
+		return nil // then a node that is one version ahead adds entries too
+	}
+	newest, err := leases.Newest(ctx)
+	if err != nil || allAre(catalog.State.Inserts, newest) {
+		return err
+	}
+	return cmp.Or(leases.AwaitVersion(ctx, newest.Version), ErrArbiterDropped)
 }
 
 // Reserve takes, in one batch, the locks that Conflict will need for the rows.
@@ -37,7 +74,23 @@ func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters 
 	if len(s.lockedKeys)+len(rows)*len(arbiters) > maxUniqueKeys {
 		clear(s.lockedKeys)
 	}
-	_, err := s.reserve(ctx, table, arbiters, rows)
+	uniqueKeys, err := s.reserve(ctx, table, arbiters, rows)
+	if err != nil {
+		return err
+	}
+	// One request takes its locks in an order of its own, so two statements that meet the same rows do not deadlock.
+	var holders []txn.Key
+	for _, c := range uniqueKeys {
+		if entry := s.lockedKeys[c.name()]; !c.index.Primary && !absent(entry) {
+			key, err := s.txn.db.locateRow(c.table, c.index, entry.Key)
+			if err != nil {
+				return err
+			}
+			holders = append(holders, key)
+		}
+	}
+	slices.SortFunc(holders, func(a, b txn.Key) int { return bytes.Compare(a.Bytes, b.Bytes) })
+	_, err = locker{Statement: s, how: Locking{Wait: txn.Block}}.acquire(ctx, holders)
 	return err
 }
 
@@ -62,14 +115,11 @@ func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbi
 			}
 		}
 	}
-	found, freed, err := s.lockUniqueKeys(ctx, uniqueKeys)
-	if err != nil {
-		return nil, err
-	}
 	// The answer must agree with the snapshot. If a leader had lost some of the statement's locks, it could
 	// otherwise report half of another transaction's deletions: some rows as updated, and some as inserted.
-	if s.txn.isolation != txn.ReadCommitted && freed > s.snapshot {
-		return nil, errConcurrentUpdate
+	found, err := s.lockUniqueKeys(ctx, uniqueKeys, s.txn.isolation != txn.ReadCommitted)
+	if err != nil {
+		return nil, err
 	}
 	if s.lockedKeys == nil || len(s.lockedKeys) > maxUniqueKeys {
 		s.lockedKeys = map[keyName]txn.Entry{}
@@ -104,23 +154,11 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 		return b.writes.at(position).entry(), position >= s.start, nil
 	}
 	row = s.lockedKeys[c.name()]
-	if absent(row) {
-		return row, false, nil
-	}
-	if counts, err := s.txn.rowIsUnwritten(c, row); !counts || err != nil {
-		return txn.Entry{}, false, err
-	}
 	if !c.index.Primary {
-		if row, err = s.lockRowOf(ctx, c, row); err != nil {
-			return row, false, err
-		}
-		if absent(row) && s.txn.isolation != txn.ReadCommitted {
-			return row, false, errConcurrentUpdate // as in reserve
-		}
-		if absent(row) {
-			s.lockedKeys[c.name()] = row // nobody can take the value while it is locked
-			return row, false, nil
-		}
+		row, err = s.lockHolder(ctx, c, row, s.txn.isolation != txn.ReadCommitted)
+	}
+	if absent(row) || err != nil || b.last(b.find(c.table), row.Key) != none {
+		return txn.Entry{}, false, err
 	}
 	if s.txn.isolation != txn.ReadCommitted && row.Time > s.snapshot {
 		return row, false, errConcurrentUpdate

@@ -103,6 +103,9 @@ func (d *derivation) addTable(buffered *bufferedTable) error {
 			return err
 		}
 	}
+	if err := d.addMoveMarks(buffered, table); err != nil {
+		return err
+	}
 	if table.Primary.Ranged() {
 		d.ranged = append(d.ranged, table.Primary)
 	}

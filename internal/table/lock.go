@@ -18,7 +18,7 @@ import (
 // As in PostgreSQL, a statement chooses its rows at its snapshot, and waits for
 // no other row. A chosen row may have changed by the time that it is locked.
 // READ COMMITTED then goes on with the new version if that still meets the whole
-// condition, Recheck and Residual. The other levels fail with 40001.
+// condition, Recheck and Residual, even under another key (move.go). The other levels fail with 40001.
 type Locking struct {
 	Wait     txn.Wait
 	Recheck  *expr.Expr
@@ -84,38 +84,54 @@ func (l locker) lockRows(ctx context.Context, rows []txn.Entry) error {
 		keys = append(keys, key)
 	}
 	newest, err := l.acquire(ctx, keys)
+	if err == nil && l.txn.isolation == txn.ReadCommitted {
+		err = l.followMoves(ctx, keys, newest)
+	}
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if rows[i].Time != uncommitted {
-			rows[i], err = l.reconcile(rows[i], take(&newest, 1)[0])
+			row := take(&newest, 1)[0]
+			rows[i], err = l.reconcile(row, row.Time != rows[i].Time)
 		}
 	}
+	l.dropOverwritten(rows)
 	return err
 }
 
-// reconcile returns the version to use of a row that is now locked.
-func (l locker) reconcile(read, newest txn.Entry) (txn.Entry, error) {
+// reconcile returns the version to use of a row that is now locked, and may have changed since the snapshot.
+func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 	switch {
 	case newest.Time == skipped:
 		return txn.Entry{}, nil
-	case newest.Time == read.Time:
-	case l.txn.isolation != txn.ReadCommitted:
+	case changed && l.txn.isolation != txn.ReadCommitted:
 		return txn.Entry{}, errConcurrentUpdate
-	default:
-		ok, err := l.stillChosen(newest)
-		if !ok {
+	case absent(newest) || l.isOverwritten(newest):
+		return txn.Entry{}, nil
+	case changed:
+		if ok, err := l.stillChosen(newest); !ok || err != nil {
 			return txn.Entry{}, err
 		}
 	}
 	return newest, l.txn.buffer.addLockedRead(l.table, newest)
 }
 
-// stillChosen reports whether READ COMMITTED goes on with a version that was
-// committed after the snapshot. A row that was inserted after the snapshot is not
-// the one that the statement chose, although it has the same key.
-func (l locker) stillChosen(newest txn.Entry) (bool, error) {
-	if absent(newest) || codec.InsertTime(newest.Value, newest.Time) > l.snapshot {
-		return false, nil
+// isOverwritten reports whether the transaction has written a row in a later statement, as it can
+// while a cursor is open. This statement cannot see the newest version then. As in PostgreSQL, it skips the row.
+func (l locker) isOverwritten(row txn.Entry) bool {
+	b := &l.txn.buffer
+	return l.overtaken && b.last(b.find(l.table), row.Key) >= l.start
+}
+
+// dropOverwritten does the same for the rows that come from the buffer.
+func (l locker) dropOverwritten(rows []txn.Entry) {
+	for i, row := range rows {
+		if row.Time == uncommitted && l.isOverwritten(row) {
+			rows[i] = txn.Entry{}
+		}
 	}
+}
+
+// stillChosen reports whether READ COMMITTED goes on with a version that was committed after the snapshot.
+func (l locker) stillChosen(newest txn.Entry) (bool, error) {
 	values := make([]datum.Datum, len(l.table.Columns))
 	ok, err := matches(l.env(), l.table.Primary, l.how.Recheck, newest, values)
 	if !ok {
@@ -128,25 +144,26 @@ func (l locker) stillChosen(newest txn.Entry) (bool, error) {
 // round trip. It is only for keys whose rows the statement chooses whatever they
 // hold. It returns the version of each that the statement is to use.
 func (l locker) lockKeys(ctx context.Context, keys []txn.Key) ([]txn.Entry, error) {
-	return l.overlayRows(l.txn.buffer.find(l.table), keys, func(keys []txn.Key) ([]txn.Entry, error) {
+	rows, err := l.overlayRows(l.txn.buffer.find(l.table), keys, func(keys []txn.Key) ([]txn.Entry, error) {
 		l.work.Fetches += int64(len(keys)) // the locks take the place of fetches
 		rows, err := l.acquire(ctx, keys)
-		if err == nil && l.txn.isolation != txn.ReadCommitted {
+		switch {
+		case err != nil:
+		case l.txn.isolation == txn.ReadCommitted:
+			err = l.followMoves(ctx, keys, rows)
+		default:
 			err = l.holdToSnapshot(ctx, keys, rows)
 		}
 		for i := 0; i < len(rows) && err == nil; i++ {
-			chosen := rows[i].Time != skipped && !absent(rows[i])
-			if rows[i].Time > l.snapshot {
-				chosen, err = l.stillChosen(rows[i])
-			}
-			if chosen && err == nil {
-				err = l.txn.buffer.addLockedRead(l.table, rows[i])
-			} else {
-				rows[i] = txn.Entry{}
-			}
+			rows[i], err = l.reconcile(rows[i], rows[i].Time > l.snapshot)
 		}
 		return rows, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	l.dropOverwritten(rows)
+	return rows, nil
 }
 
 // holdToSnapshot deals with locked rows that may not be as the snapshot has

@@ -42,17 +42,20 @@ func (p *pointSource) init(s *Statement, path path) error {
 }
 
 func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, err error) {
-	for len(rows) == 0 && len(p.keys) > 0 && err == nil {
+	for len(rows) == 0 && len(p.keys) > 0 {
 		keys := take(&p.keys, p.sizer.size(limit))
 		if !p.path.locksUnread() {
 			rows, err = p.statement.get(ctx, p.path.own, p.firstRow[:0], keys)
 		} else {
 			rows, err = locker{p.statement, p.path.table, *p.path.Lock, p.path.Ordered}.lockKeys(ctx, keys)
 		}
+		if err != nil {
+			return nil, err
+		}
 		rows = slices.DeleteFunc(rows, absent)
 		p.sizer.observe(rows, p.statement.txn.db.roundBytes())
 	}
-	return rows, err
+	return rows, nil
 }
 
 func absent(e txn.Entry) bool { return e.Time == 0 }

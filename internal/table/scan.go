@@ -51,7 +51,8 @@ type Row struct {
 type Ref struct{ entry txn.Entry }
 
 // A source is one stage of a scan. next returns at most limit entries, and
-// none only at the end. The slice, but not the bytes, may be reused afterwards.
+// none only at the end or with an error. It never returns both entries and an error.
+// The slice, but not the bytes, may be reused afterwards.
 type source interface {
 	next(ctx context.Context, limit int) ([]txn.Entry, error)
 }
@@ -78,6 +79,7 @@ type Rows struct {
 	format       *codec.Index // the index whose entries the source gives
 	filter       *expr.Expr   // what the source has left to apply
 	limit, taken int64        // the scan's Limit, and the rows so far
+	locksAhead   int          // see LockAtMost
 
 	batch []txn.Entry
 	row   Row
@@ -98,8 +100,8 @@ func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 			if err := r.statement.checkNotFollowed(r.table); err != nil {
 				return nil, err
 			}
-			r.batch, err = r.source.next(ctx, r.batchSize())
-			if len(r.batch) == 0 {
+			r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
+			if err != nil || len(r.batch) == 0 {
 				return nil, err
 			}
 		}
@@ -113,6 +115,10 @@ func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 		}
 	}
 }
+
+// LockAtMost bounds the rows that the next calls of Next lock at once. A row that is locked and
+// then not taken would be kept from other transactions for no reason.
+func (r *Rows) LockAtMost(rows int64) { r.locksAhead = int(min(rows, maxBatch)) }
 
 // Close gives back the memory of a scan that has not been read to its end.
 func (r *Rows) Close() {

@@ -30,6 +30,7 @@ type Txn struct {
 	snapshot  base.Timestamp // the one that kv reads at
 	imported  bool           // snapshot was chosen by SetSnapshot
 	first     Statement      // most transactions have no other
+	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
 	buffer       buffer
@@ -201,6 +202,7 @@ type Statement struct {
 	start     int                 // the number of buffered writes that it sees
 	timeSlice admission.TimeSlice // shared by its scans, which may be many and small
 	dependent bool                // it began while the transaction had commit dependencies
+	overtaken bool                // a later statement has begun
 	work      Work
 	workLimit float64
 
@@ -209,6 +211,10 @@ type Statement struct {
 
 	moved      []movedRow            // waiting for Finish
 	lockedKeys map[keyName]txn.Entry // keys that it has locked, and what it found there
+	// followedFrom has, by their new keys, the rows that it has followed there, as they were at the snapshot.
+	followedFrom map[keyName][]byte
+	// lockedValues says that it has locked unique values since checkArbiters last ran.
+	lockedValues bool
 
 	// These serve ConfirmLocks.
 	grants         []grant
@@ -239,6 +245,10 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	if t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(hold.Now)
 	}
+	if t.last != nil {
+		t.last.overtaken = true
+	}
+	t.last = s
 	*s = Statement{txn: t, snapshot: t.snapshot, start: t.buffer.writes.len, dependent: len(t.dependencies) > 0}
 	hold.Release()
 	fault.Reach("table.statement")

@@ -3,8 +3,10 @@ package table
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/expr"
@@ -138,28 +140,64 @@ func (b *buffer) holders(t *bufferedTable, index *codec.Index, value []byte) ([]
 
 // requireFree locks unique keys, and fails if a committed row has one of them.
 func (s *Statement) requireFree(ctx context.Context, uniqueKeys []uniqueKey) error {
-	found, _, err := s.lockUniqueKeys(ctx, uniqueKeys)
+	t := s.txn
+	found, err := s.lockUniqueKeys(ctx, uniqueKeys, t.isolation == txn.Serializable)
 	if err != nil {
 		return err
 	}
 	for i, c := range uniqueKeys {
-		taken := !absent(found[i])
-		if taken && !c.index.Primary {
-			if taken, err = s.txn.rowIsUnwritten(c, found[i]); err != nil {
+		holder := found[i]
+		if !c.index.Primary {
+			if holder, err = s.lockHolder(ctx, c, holder, t.isolation == txn.Serializable); err != nil {
 				return err
 			}
 		}
-		if taken && len(s.txn.dependencies) > 0 { // one of them may be about to free the value
-			if err := s.txn.AwaitDependencies(ctx); err != nil {
+		switch {
+		case absent(holder):
+		case len(t.dependencies) > 0: // one of them may be about to free the value
+			if err := t.AwaitDependencies(ctx); err != nil {
 				return err
 			}
 			return s.requireFree(ctx, uniqueKeys)
-		}
-		if taken {
+		case s.contradictsReads(c, found[i], holder):
+			return errConcurrentUpdate
+		default:
 			return c.index.Duplicate(c.lock.Bytes)
 		}
 	}
 	return nil
+}
+
+// contradictsReads reports whether a SERIALIZABLE transaction may have read that a key is free, which a row has taken since.
+func (s *Statement) contradictsReads(c uniqueKey, entry, row txn.Entry) bool {
+	taken := min(entry.Time, row.Time) // a backfill's entries are newer than their rows
+	if c.index.Primary {
+		taken = codec.InsertTime(row.Value, row.Time)
+	}
+	return taken > s.snapshot && slices.ContainsFunc(s.txn.scanned, func(read scanned) bool { return read.table.ID == c.table.ID })
+}
+
+// lockHolder is given the entry that lockUniqueKeys has found under a unique value. It locks the committed row that has the
+// value, and returns it. If there is none, or the transaction has written it, the result is absent and the value is the transaction's to take.
+func (s *Statement) lockHolder(ctx context.Context, c uniqueKey, entry txn.Entry, freeAtSnapshot bool) (txn.Entry, error) {
+	for !absent(entry) {
+		if counts, err := s.txn.rowIsUnwritten(c, entry); !counts || err != nil {
+			return txn.Entry{}, err
+		}
+		if row, err := s.lockRowOf(ctx, c, entry); !absent(row) || err != nil {
+			return row, err
+		}
+		delete(s.lockedKeys, c.name())
+		found, err := s.lockUniqueKeys(ctx, []uniqueKey{c}, freeAtSnapshot)
+		if err != nil {
+			return txn.Entry{}, err
+		}
+		if found[0].Time == entry.Time {
+			break // it has outlived its row, so the index has been dropped
+		}
+		entry = found[0]
+	}
+	return txn.Entry{}, nil
 }
 
 // rowIsUnwritten reports whether the transaction has not written a committed entry's row.
@@ -170,26 +208,34 @@ func (t *Txn) rowIsUnwritten(c uniqueKey, e txn.Entry) (bool, error) {
 	return b.last(b.find(c.table), primaryKey) == none, err
 }
 
-// lockUniqueKeys returns the committed entry under each unique key, which may be absent.
-// It locks those that the statement does not remember locking. freed is the latest time at
-// which one of those was deleted.
-func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey) (_ []txn.Entry, freed base.Timestamp, err error) {
+// lockUniqueKeys returns the committed entry under each unique key, which may be absent. It locks those that the
+// statement does not remember locking, except for unique values that a row has: see lockHolder. Whoever held such
+// a value while it waited for the row could deadlock with the row's holder.
+//
+// With freeAtSnapshot, it is a conflict if one of the keys has been freed since the snapshot.
+func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, freeAtSnapshot bool) (_ []txn.Entry, err error) {
 	locks := make([]txn.Lock, 0, len(uniqueKeys))
 	for _, c := range uniqueKeys {
-		if _, known := s.lockedKeys[c.name()]; !known {
-			locks = append(locks, c.lock)
+		if _, known := s.lockedKeys[c.name()]; known {
+			continue
 		}
+		if c.lock.Prefix && s.txn.db.reached(wire.V3) {
+			c.lock.Mode = txn.IfFree
+		}
+		// In an index that is newer than the snapshot, every entry would look like a change.
+		if c.lock.Prefix && c.index.ReadableAt <= s.snapshot {
+			s.txn.kv.NoteRead(c.lock.Key)
+		}
+		locks, s.lockedValues = append(locks, c.lock), s.lockedValues || c.lock.Prefix
 	}
 	var locked []txn.LockedEntry
 	if len(locks) > 0 {
 		if locked, err = s.lock(ctx, locks, txn.Block); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
-	for _, e := range locked {
-		if absent(e.Entry) {
-			freed = max(freed, e.Changed)
-		}
+	if freeAtSnapshot && slices.ContainsFunc(locked, func(e txn.LockedEntry) bool { return absent(e.Entry) && e.Changed > s.snapshot }) {
+		return nil, errConcurrentUpdate
 	}
 	found := make([]txn.Entry, len(uniqueKeys))
 	for i, c := range uniqueKeys {
@@ -199,5 +245,5 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey) 
 			found[i] = take(&locked, 1)[0].Entry
 		}
 	}
-	return found, freed, nil
+	return found, nil
 }

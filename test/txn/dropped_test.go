@@ -129,3 +129,49 @@ func TestADroppedTableFailsOnlyReadsOfItsOwnName(t *testing.T) {
 	}
 	reader.Fails(pgerr.SerializationFailure, "select * from old")
 }
+
+// A statement reads the newest entries of a unique index, which nobody maintains once it has been dropped.
+func TestAnIndexThatIsDroppedUnderAStatementDecidesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	node := cluster.Nodes[0]
+	client, other := node.Connect(), cluster.Nodes[1].Connect()
+	other.Do("create table t (id int primary key, email text)")
+	overtake := func(statement, change string) error {
+		other.Do("delete from t; insert into t values (1, 'ann')")
+		other.Do("create unique index u on t (email)")
+		client.Do("begin")
+		defer client.Do("rollback")
+		lock := node.Point("table.lock")
+		lock.HoldNext()
+		done := client.Go(statement)
+		lock.AwaitHeld()
+		other.Do("drop index u")
+		other.Do(change)
+		lock.Release()
+		return <-done
+	}
+	if err := overtake("insert into t values (2, 'ann')", "delete from t"); err != nil {
+		t.Errorf("the insert of a value that no row has: %v", err)
+	}
+	err := overtake("insert into t values (2, 'bob') on conflict (email) do nothing", "insert into t values (3, 'bob')")
+	if testcluster.Code(err) != pgerr.InvalidColumnReference {
+		t.Errorf("the upsert of a value that has no entry: %v", err)
+	}
+}
+
+// The entries of a backfill are newer than the transaction's snapshot, but stand for no change.
+func TestABuildAloneFailsNoSerializableTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	client, other := cluster.Nodes[0].Connect(), cluster.Nodes[1].Connect()
+	other.Do("create table t (id int primary key, email text)")
+	other.Do("insert into t values (1, 'ann'), (2, 'bob'), (3, 'cy')")
+	client.Do("begin isolation level serializable; select * from t where id = 3")
+	other.Do("create unique index on t (email)")
+	client.Do("delete from t where id = 1; insert into t values (4, 'ann')")
+	client.Do("insert into t values (5, 'bob') on conflict (email) do update set email = 'dee'")
+	client.Do("savepoint s")
+	client.Fails(pgerr.UniqueViolation, "insert into t values (6, 'cy')")
+	client.Do("rollback to s; commit")
+}

@@ -198,11 +198,13 @@ func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry
 	entry.Changed = newest.Time
 	if newest.Live {
 		entry.Entry = Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
+	} else if target.Prefix && target.Index == store.ReferenceIndex {
+		entry.Key = newest.Key
 	}
 	return entry, err
 }
 
-// newestUnder returns a copy of the first live version in a span, or else the
+// newestUnder returns a copy of the first live version in a span, or else the key and the
 // timestamp of the last deletion there.
 func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 	reader, err := m.host.store.NewReader(m.id)
@@ -212,9 +214,10 @@ func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 	defer reader.Close()
 	cursor := span.scanNewest(reader)
 	for !newest.Live && cursor.Step() {
-		newest.Time = max(newest.Time, cursor.Time)
 		if cursor.Live {
 			newest = store.Version{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value), Time: cursor.Time, Live: true}
+		} else if cursor.Time > newest.Time {
+			newest.Key, newest.Time = append(newest.Key[:0], cursor.Key...), cursor.Time
 		}
 	}
 	return newest, cmp.Or(cursor.Err(), m.current().checkReadable(store.Newest, []Span{span}))

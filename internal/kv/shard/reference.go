@@ -30,7 +30,8 @@ const (
 	Exclusive LockMode = iota
 	KeyShare           // of a reference mark: keeps out KeyRemove
 	KeyRemove          // of a reference mark: keeps out both, and commits that delete the mark without KeyShare
-	Peek               // takes no lock, and returns the entry without its value
+	Peek               // takes no lock, and returns the entry without its value; under a prefix of marks, the key of one
+	IfFree             // of a unique value: Exclusive, unless a row has the value, whose lock then stands for it
 )
 
 // newLockTable returns a table with the locks that an earlier leader has transferred.
@@ -107,6 +108,13 @@ func (l *leader) lockInMode(ctx context.Context, request locktable.Request[ID], 
 		}
 		l.locks.Share(target.Index, target.Bytes, txn.appendTo(nil), txn, blocked)
 		return entry, txn, nil
+	case IfFree:
+		if entry, err = l.readLocked(ctx, target); err != nil || entry.Time != 0 {
+			return entry, txn, err
+		}
+		if holder, err := l.acquire(ctx, target.Key, request, true); err != nil || holder != txn {
+			return LockedEntry{Skipped: true}, holder, err
+		}
 	case KeyRemove:
 		for key := target.Key; key.Bytes != nil; key.Bytes = l.locks.NextShare(target.Index, target.Bytes, txn) {
 			if holder, err := l.acquire(ctx, key, request, true); err != nil || holder != txn {

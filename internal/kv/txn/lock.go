@@ -77,7 +77,7 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 		}
 		for j, i := range order[:n] {
 			results[i], seen = locked[j], max(seen, locked[j].Changed)
-			if locks[i].Mode == shard.Exclusive { // what the other modes learn, the commit checks in its own way
+			if locks[i].Mode == shard.Exclusive && !locks[i].Prefix { // what the others learn, the commit checks in its own way
 				t.noteRead(id, shard.PrefixSpan(locks[i].Index, locks[i].Bytes))
 			}
 		}

@@ -33,6 +33,11 @@ func (t *Txn) AssumeEmpty(span shard.Span) {
 	}
 }
 
+// NoteRead has a SERIALIZABLE transaction validate the keys that begin with the given one, as if it had read them.
+func (t *Txn) NoteRead(prefix Key) {
+	t.noteRead(prefix.Shard, shard.PrefixSpan(prefix.Index, prefix.Bytes))
+}
+
 // SpansRead returns the distinct spans of an index that were read on any shard. Their order
 // is the same at every call, since a shard recognizes a filtered read by its bytes.
 func (t *Txn) SpansRead(index base.IndexID) (distinct []shard.Span) {

@@ -73,6 +73,7 @@ const (
 	Absent, Tentative         = shard.Absent, shard.Tentative
 	Present                   = shard.Present
 	KeyShare, KeyRemove, Peek = shard.KeyShare, shard.KeyRemove, shard.Peek
+	IfFree                    = shard.IfFree
 	Block, NoWait, SkipLocked = shard.Block, shard.NoWait, shard.SkipLocked
 )
 

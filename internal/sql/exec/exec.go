@@ -15,6 +15,7 @@ package exec
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"ledgerline/internal/resource/admission"
@@ -42,6 +43,8 @@ type Execution struct {
 	Workspace *Workspace
 	Shards    int                                          // of the cluster
 	Feed      func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
+	// MaySuspend says that the client may stop after any row, so that no row is locked before it is asked for.
+	MaySuspend bool
 
 	root        operator
 	returns     bool          // the write has a RETURNING clause
@@ -82,7 +85,7 @@ func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 	if len(p.InnerParams) > 0 {
 		x.Env.Params = append(slices.Clip(x.Env.Params[:len(p.Parameters)]), make([]datum.Datum, len(p.InnerParams))...)
 	}
-	x.root, err = x.open(p.Root, demand{})
+	x.root, err = x.open(p.Root, everything)
 	return err
 }
 
@@ -190,14 +193,35 @@ func (x *Execution) Close() {
 	*x = Execution{}
 }
 
-// A demand says how many rows will be taken from an operator. The zero value is all of them.
+// A demand says how many rows will be taken from an operator. With the zero value, any number may be.
 type demand struct {
 	rows   int64 // 0 if it is not known
 	atMost bool  // no more will be taken, so a sort may drop the others; otherwise rows only sizes batches
+	// certain is how many will be taken for sure, if there are that many. Only those may be locked ahead.
+	certain int64
 }
 
-// expected returns the demand on the input of an operator that may drop rows.
-func (d demand) expected() demand { return demand{rows: d.rows} }
+// everything is the demand of an operator that reads its input to the end.
+var everything = demand{certain: math.MaxInt64}
+
+// expected returns the demand on the input of an operator that may drop rows, or make several of one.
+func (d demand) expected() demand {
+	if d.certain == everything.certain {
+		return demand{rows: d.rows, certain: d.certain}
+	}
+	return demand{rows: d.rows}
+}
+
+// lockable returns how many rows may be locked at once, when some of a demand's have been taken.
+func (x *Execution) lockable(want demand, taken int64) int64 {
+	for x.parent != nil {
+		x = x.parent
+	}
+	if x.MaySuspend {
+		return 1
+	}
+	return max(want.certain-taken, 1)
+}
 
 // A rowCount is what EXPLAIN ANALYZE reports of a node.
 type rowCount struct{ rows, runs int64 }
@@ -250,7 +274,7 @@ func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {
 	case *plan.Sort:
 		return deferred(func() (operator, error) { return x.sort(node, want) }), nil
 	case *plan.Limit:
-		return x.limit(node)
+		return x.limit(node, want)
 	case *plan.Append:
 		return x.append(node, want)
 	case *plan.With:
@@ -288,7 +312,7 @@ func deferred(start func() (operator, error)) operatorFunc {
 
 // each calls visit with every row of a node.
 func (x *Execution) each(node plan.Node, visit func(row []datum.Datum) error) error {
-	input, err := x.open(node, demand{})
+	input, err := x.open(node, everything)
 	for err == nil {
 		var row []datum.Datum
 		row, err = input.next()

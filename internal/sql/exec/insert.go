@@ -26,7 +26,7 @@ type inserter struct {
 }
 
 func (x *Execution) insert(node *plan.Insert) (operator, error) {
-	input, err := x.open(node.Input, demand{})
+	input, err := x.open(node.Input, everything)
 	return &inserter{x: x, node: node, input: input, row: make([]datum.Datum, len(node.Row))}, err
 }
 

@@ -249,7 +249,7 @@ func (j *joiner) buildIfDue(foreseen float64) error {
 func (j *joiner) fill(node plan.Node, limit float64) (whole bool, err error) {
 	j.table.close()
 	whole = true
-	err = j.inner.each(j.x, node, demand{}, func(row []datum.Datum) (bool, error) {
+	err = j.inner.each(j.x, node, everything, func(row []datum.Datum) (bool, error) {
 		ok, err := j.innerKey.make(&j.x.Env, row)
 		if err == nil && (ok || j.keepsInner()) {
 			err = j.table.add(j.innerKey.bytes, row)

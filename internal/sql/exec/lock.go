@@ -17,7 +17,7 @@ type locker struct {
 	x       *Execution
 	node    *plan.Lock
 	input   operator
-	most    int // rows in a batch
+	want    demand
 	batch   []lockedRow
 	drained bool
 }
@@ -29,10 +29,7 @@ type lockedRow struct {
 }
 
 func (x *Execution) lock(node *plan.Lock, want demand) (_ *locker, err error) {
-	l := &locker{x: x, node: node, most: lockBatchRows}
-	if node.Ordered || want.rows > 0 {
-		l.most = 1
-	}
+	l := &locker{x: x, node: node, want: want}
 	l.input, err = x.open(node.Input, want.expected())
 	return l, err
 }
@@ -60,7 +57,11 @@ func (l *locker) nextLocked() (lockedRow, error) {
 }
 
 func (l *locker) fill() error {
-	for bytes := 0; len(l.batch) < l.most && bytes < allowance; {
+	most := lockBatchRows
+	if l.node.Ordered || l.x.lockable(l.want.expected(), 0) == 1 {
+		most = 1
+	}
+	for bytes := 0; len(l.batch) < most && bytes < allowance; {
 		row, err := l.input.next()
 		if err != nil {
 			return err
@@ -103,8 +104,12 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		if found == nil || err != nil {
 			break
 		}
+		chosen, err := s.rows.Chosen()
+		if err != nil {
+			return err
+		}
 		locked := &table.Row{Values: slices.Clone(found.Values), Ref: found.Ref}
-		for _, row := range waiting[string(appendKeys(nil, keyOf(func(column int) datum.Datum { return locked.Values[column] })))] {
+		for _, row := range waiting[string(appendKeys(nil, keyOf(func(column int) datum.Datum { return chosen[column] })))] {
 			row.target, row.changed = locked, row.changed || l.x.Statement.Changed(locked.Ref)
 			place(row.values, target.Slots, locked.Values)
 		}
@@ -143,7 +148,7 @@ func (l *locker) recheck(row lockedRow) (bool, error) {
 }
 
 func (x *Execution) modifyJoined(node *plan.ModifyJoined) (operator, error) {
-	l, err := x.lock(node.Input, demand{})
+	l, err := x.lock(node.Input, everything)
 	target := &node.Input.Targets[0]
 	updated := make([]datum.Datum, len(target.Slots))
 	return operatorFunc(func() ([]datum.Datum, error) {

@@ -106,6 +106,14 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 	if s.late != nil && !node.Locks {
 		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Holds(&x.Env, row) }), s.start(node, nil)
 	}
+	if node.Locks {
+		taken := int64(-1)
+		return operatorFunc(func() ([]datum.Datum, error) {
+			taken++
+			s.rows.LockAtMost(x.lockable(want, taken))
+			return s.next()
+		}), s.start(node, nil)
+	}
 	if node.Fallback != nil {
 		return s.hedged(node, want), s.start(node, nil)
 	}

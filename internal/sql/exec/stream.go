@@ -74,7 +74,7 @@ func appendKeys(dst []byte, values []datum.Datum) []byte {
 	return dst
 }
 
-func (x *Execution) limit(node *plan.Limit) (operator, error) {
+func (x *Execution) limit(node *plan.Limit, above demand) (operator, error) {
 	offset, err := x.rowCount(node.Offset, 0, pgerr.InvalidRowCountInOffset, "OFFSET")
 	if err != nil {
 		return nil, err
@@ -83,9 +83,9 @@ func (x *Execution) limit(node *plan.Limit) (operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	var want demand
+	want := demand{certain: above.certain}
 	if count < math.MaxInt32 && offset < math.MaxInt32 {
-		want = demand{rows: count + offset, atMost: len(node.Ties) == 0}
+		want = demand{rows: count + offset, atMost: len(node.Ties) == 0, certain: min(count, above.certain) + offset}
 	}
 	input, err := x.open(node.Input, want)
 	if len(node.Ties) > 0 {

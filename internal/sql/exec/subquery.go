@@ -147,7 +147,7 @@ func (s *subquery) collect(x *Execution) ([]datum.Datum, error) {
 	var encoded []byte
 	count := 0
 	defer x.Env.ReleaseTo(x.Env.Held())
-	err := s.run.each(x, s.Root, demand{}, func(row []datum.Datum) (bool, error) {
+	err := s.run.each(x, s.Root, everything, func(row []datum.Datum) (bool, error) {
 		before := cap(encoded)
 		encoded, count = datum.AppendValues(encoded, row[:1]), count+1
 		return true, x.Env.Reserve(cap(encoded) - before)
@@ -188,7 +188,7 @@ func (s *subquery) search(x *Execution, compared []datum.Datum) (datum.Datum, er
 func (s *subquery) materialize(x *Execution) error {
 	width := len(s.Of.IDs)
 	rows := s.owner.newRowIndex(width)
-	err := s.run.each(x, s.Root, demand{}, func(row []datum.Datum) (bool, error) {
+	err := s.run.each(x, s.Root, everything, func(row []datum.Datum) (bool, error) {
 		s.key = s.key[:0]
 		if s.Of.Equality && !hasNull(row[:width]) {
 			s.key = appendKeys(s.key, row[:width])

@@ -71,7 +71,7 @@ func (x *Execution) window(node *plan.Window) (_ operator, err error) {
 	if err := cmp.Or(w.start.evalOffset(&x.Env), w.end.evalOffset(&x.Env)); err != nil {
 		return nil, err
 	}
-	if w.input, err = x.open(node.Input, demand{}); err == nil {
+	if w.input, err = x.open(node.Input, everything); err == nil {
 		w.ahead, err = w.input.next()
 	}
 	return w, err

@@ -15,7 +15,7 @@ const NoShard base.ShardID = 1 << 31
 // GateIndex holds the keys of the build gates (package gate). It belongs to no table.
 const GateIndex base.IndexID = 1 << 31
 
-// ReferenceIndex holds the reference marks of foreign keys (package table), which are only ever
+// ReferenceIndex holds the marks of foreign keys and of moved rows (package table), which are only ever
 // tombstones. Each key begins with the hash that picks its shard. It is in use since wire.V3.
 const ReferenceIndex = GateIndex + 1
 
