@@ -67,7 +67,7 @@ func (db *DB) fillBatch(ctx context.Context, table *catalog.Table, keys []txn.Ke
 
 // rewriteRows commits rows again as they are, and returns the keys of those that it has skipped.
 func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.Key, wait txn.Wait) (left []txn.Key, err error) {
-	t := db.Begin(txn.ReadCommitted, false)
+	t := db.Begin(txn.ReadCommitted, true) // nothing relies on its locks, so it need not fail with their leader
 	defer t.Rollback()
 	s, err := t.Statement(ctx)
 	if err != nil {
