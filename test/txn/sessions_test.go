@@ -161,7 +161,7 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 }
 
 // Locks are lost with their leader. A transaction that wrote nothing must learn at
-// its commit whether another has made use of that.
+// its commit that it has lost one, whether or not another has changed the row.
 func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
@@ -181,7 +181,7 @@ func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	updated.Fails(pgerr.SerializationFailure, "commit")
 	deleted.Fails(pgerr.SerializationFailure, "commit")
 	undone.Fails(pgerr.SerializationFailure, "commit")
-	untouched.Do("commit")
+	untouched.Fails(pgerr.SerializationFailure, "commit")
 }
 
 // The statement locks one row and waits for another. Meanwhile it loses the first lock, and the
