@@ -19,7 +19,7 @@
 //     an index change nor is aborted by one.
 //  3. A buffered write keeps the whole row that it replaces, and commits only if
 //     that row is still the newest. That does not depend on row locks, which a change
-//     of leader can lose. A client may depend on them, so a transaction that has lost one fails.
+//     of leader can lose. A client may depend on them, so a transaction fails if another may have had one of its locks.
 //  4. Every read, through any index, sees the writes of the transaction's earlier
 //     statements, and none of its own statement's.
 //  5. An index that is not yet published never refuses a write (objection.go).

@@ -107,6 +107,7 @@ func (a *applier) apply(ctx context.Context, cmd *command, entry []byte) error {
 	}
 	if cmd.Renewal != nil {
 		a.renew(cmd.Renewal)
+		a.leaseTerm = cmd.Term
 	}
 	a.next.RefusedBefore = max(a.next.RefusedBefore, cmd.RefuseBefore)
 	a.next.Fence = max(a.next.Fence, cmd.Fence)

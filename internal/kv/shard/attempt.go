@@ -238,7 +238,7 @@ const (
 	Leaderless                    // its gateway could not reach the key's shard; try again once it can
 	Unvalidated                   // too much of a filtered read is unchecked; send ValidateRequests and try again
 	Missing                       // a key that was expected Present is not there
-	LocksLost                     // its transaction no longer has the locks that it was granted
+	LocksLost                     // its transaction has lost its locks, and another may have had one of them
 )
 
 // A Refusal says why a shard did not log an attempt, and never will.

@@ -45,8 +45,9 @@ func (l *leader) prepareAttempt(ctx context.Context, req *PrepareRequest, batch 
 		err = l.finishValidations(ctx, in, req.Filtered)
 	}
 	// Once the attempt is proposed, whoever gets one of these locks waits for its outcome.
-	if req.Holds && !l.locks.HasConfirmed(a.Txn) {
-		err = cmp.Or(err, error(&Refusal{Reason: LocksLost}))
+	if err == nil && req.Tenure != (Tenure{}) && !l.holds(a.Txn, req.Tenure) &&
+		a.Writes.contains(func(w Write) bool { return !l.vouchesFor(a.Txn, req.Tenure, w.Key) }) {
+		err = &Refusal{Reason: LocksLost}
 	}
 	if err != nil {
 		l.end(in)

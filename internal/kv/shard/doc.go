@@ -22,7 +22,7 @@
 //  2. A read at T waits for every intent on its keys that could commit at or below T.
 //  3. An attempt commits only if what it expects of its keys holds until its outcome.
 //     That check does not rest on row locks, which may be lost. An attempt can also ask to be
-//     refused if its transaction has lost any. A row's next holder then sees all that it has committed.
+//     refused if another may have had one of its locks. A row's next holder then sees all that it has committed.
 //  4. An attempt commits only at a timestamp inside the schema lease that it was derived
 //     under, and only if that schema version is not fenced off.
 //  5. An attempt that the shard was asked about, and had not seen, is refused for good. An

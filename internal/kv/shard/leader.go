@@ -66,6 +66,10 @@ type leader struct {
 	locks        *locktable.Table[ID]
 	cache        rowcache.Cache
 
+	// These describe the last leader that could grant locks, if this replica knows of it: see vouchesFor.
+	predecessorTerm uint64
+	brokenBefore    base.Timestamp // it broke the locks of no transaction that began at or after this
+
 	validations readValidationSet
 
 	// These concern a split: see split.go.
@@ -86,6 +90,7 @@ func (m *machine) Lead(term uint64) {
 		validations: readValidationSet{}, leaseSpan: minLeaseSpan, sealed: m.state.split.SealedAt != 0,
 	}
 	l.searchesFrom, l.unlockedAt = l.highest, l.highest
+	l.predecessorTerm, l.brokenBefore = m.leaseTerm, m.state.RefusedBefore
 	if fault.On("shard.no-leader-lease") {
 		l.highest = 0
 	}
@@ -121,9 +126,10 @@ func (m *machine) Follow() {
 // BeforeTransfer implements replica.Machine. It shortens the read lease to what was
 // really served, so that the successor need not wait for the lease to run out.
 //
-// The same entry transfers the row locks. A transaction that lost its locks fails with 40001,
-// which is acceptable after a crash but not after a planned move. A leader that stays after all
-// must log another renewal before it grants a lock, and that renewal cancels the lock transfer.
+// The same entry transfers the row locks. A transaction that lost its locks could be
+// overtaken and fail with 40001, which is acceptable after a crash but not after a planned
+// move. A leader that stays after all must log another renewal before it grants a lock,
+// and that renewal cancels the lock transfer.
 func (m *machine) BeforeTransfer() {
 	m.ifLeader(func(l *leader) {
 		l.servesUntil, l.transferStarted = 0, time.Now()

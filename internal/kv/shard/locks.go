@@ -70,7 +70,7 @@ func (l *leader) acquire(ctx context.Context, key Key, req locktable.Request[ID]
 	holder = l.locks.Dequeue(waiter)
 	// A gateway that has failed may have many requests in one queue. If each got the lock in its turn,
 	// the others would have to find out about each, after a timeout. One that is alive asks again.
-	// But a transaction that has other locks here would fail if it lost them, and a suspicion is too little for that.
+	// A transaction that has been told of other locks here loses them only through breakLocks.
 	t, gateway := l.host.transport, req.Txn.Gateway
 	if err == nil && holder == req.Txn && gateway != t.Self() && t.Suspects(gateway) && !l.locks.HasConfirmed(req.Txn) {
 		l.locks.Release(req.Txn)
@@ -85,7 +85,11 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		return nil, err
 	}
 	l.locks.Reclaim(req.Txn) // it is not committing, whatever has become of its last attempt
-	if req.Holds && !l.locks.HasConfirmed(req.Txn) {
+	if req.Confirm {
+		doubtful := func(target Lock) bool { return !l.vouchesFor(req.Txn, req.Tenure, target.Key) }
+		return &LockReply{Lost: !l.holds(req.Txn, req.Tenure) && slices.ContainsFunc(req.Locks, doubtful)}, nil
+	}
+	if req.Tenure.isHeld() && !l.holds(req.Txn, req.Tenure) {
 		return &LockReply{Lost: true}, nil
 	}
 	transferStarted := l.transferStarted
@@ -118,7 +122,35 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		return nil, errNotLeader // they were broken during a wait, so the request starts again
 	}
 	l.locks.Confirm(req.Txn)
+	if req.Interactive {
+		reply.Term = l.term
+	}
 	return reply, nil
+}
+
+// holds reports whether a transaction has had its locks ever since they were granted.
+func (l *leader) holds(txn ID, tenure Tenure) bool {
+	return tenure.isHeld() && l.locks.HasConfirmed(txn)
+}
+
+// vouchesFor reports whether nobody else can have had a lock that a transaction has lost. That is so if it had the lock
+// until the term before this one ended, and this leader has granted it to no other. So an election alone fails nobody.
+func (l *leader) vouchesFor(txn ID, tenure Tenure, key Key) bool {
+	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore && l.locks.HadNoRival(key.Index, key.Bytes, txn)
+}
+
+// breakLocks releases the locks of a transaction that may still be running. It first logs
+// a watermark above the transaction's beginning, so that the next leader does not vouch for it.
+func (l *leader) breakLocks(ctx context.Context, txn ID) error {
+	if l.locks.HasConfirmed(txn) && txn.Time >= l.state.RefusedBefore {
+		l.refusedBefore = max(l.refusedBefore, txn.Time+1)
+		if err := l.proposeAndWait(ctx, &command{RefuseBefore: txn.Time + 1}); err != nil {
+			return err
+		}
+	}
+	l.locks.Release(txn)
+	l.validations.release(txn)
+	return nil
 }
 
 // awaitPast is the commit wait for a lock's earlier holders that have left their row as it was. Without
@@ -149,7 +181,7 @@ func (l *leader) stillHolds(req *LockRequest, reply *LockReply) bool {
 			return false
 		}
 	}
-	return !req.Holds || l.locks.HasConfirmed(req.Txn)
+	return !req.Tenure.isHeld() || l.holds(req.Txn, req.Tenure)
 }
 
 // lockOne takes a lock and returns the entry under it. If it does not get the lock, it

@@ -26,6 +26,7 @@ type machine struct {
 	// Only the apply goroutine uses these.
 	prepares         map[ID]*prepare
 	transferredLocks []locktable.Held[ID] // of the last renewal; not stored, since locks may be lost
+	leaseTerm        uint64               // of the last renewal; likewise
 
 	mu             sync.Mutex
 	state          state // as stored; only the apply goroutine changes it

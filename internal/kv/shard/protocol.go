@@ -228,9 +228,25 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
-	// Holds says that the shard has granted the transaction locks before. If it has lost them, the
-	// reply says so. A request without Locks asks only that.
-	Holds bool
+	// Interactive asks for the reply's Term.
+	Interactive bool
+	Tenure      Tenure
+	// Confirm takes no lock, but asks whether the transaction can still rely on those that it names.
+	Confirm bool
+}
+
+// A Tenure is what a transaction knows of the locks that a shard has granted it. It is zero if it relies on none.
+type Tenure struct {
+	Term uint64 // the last in which it is known to have had them all
+	Lost bool   // a leader has since said that it does not have them
+}
+
+func (t Tenure) isHeld() bool { return t.Term != 0 && !t.Lost }
+
+// Wire implements wire.Message.
+func (t *Tenure) Wire(c *wire.Codec) {
+	wire.Uint(c, &t.Term)
+	c.Bool(&t.Lost)
 }
 
 // Wire implements wire.Message.
@@ -243,10 +259,12 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 	wire.Messages(c, &r.Locks)
 	c.Bytes(&r.Pushdown)
 	c.Bool(&r.MayDeadlock)
-	if c.Since(wire.V3, r.Early || r.Timeout != 0 || r.Holds) {
+	if c.Since(wire.V3, r.Early || r.Timeout != 0 || r.Interactive || r.Tenure != Tenure{} || r.Confirm) {
 		c.Bool(&r.Early)
 		wire.Int(c, &r.Timeout)
-		c.Bool(&r.Holds)
+		c.Bool(&r.Interactive)
+		r.Tenure.Wire(c)
+		c.Bool(&r.Confirm)
 	}
 }
 
@@ -254,8 +272,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 type LockReply struct {
 	Redirect
 	Locked []LockedEntry
-	Holder ID   // of the next lock, if that is why the reply stops short
-	Lost   bool // the request's Holds is untrue, and nothing is answered
+	Holder ID     // of the next lock, if that is why the reply stops short
+	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
+	Term   uint64 // the leader's
 }
 
 // Wire implements wire.Message.
@@ -263,8 +282,9 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	r.Redirect.Wire(c)
 	wire.Messages(c, &r.Locked)
 	r.Holder.Wire(c)
-	if c.Since(wire.V3, r.Lost) {
+	if c.Since(wire.V3, r.Lost || r.Term != 0) {
 		c.Bool(&r.Lost)
+		wire.Uint(c, &r.Term)
 	}
 }
 
@@ -273,12 +293,17 @@ type WaitRequest struct {
 	Reference
 	// Interrupt also ends that wait, so that the transaction's gateway looks for a deadlock.
 	Interrupt bool
+	// Break instead takes all its locks away, because its gateway cannot be reached.
+	Break bool
 }
 
 // Wire implements wire.Message.
 func (r *WaitRequest) Wire(c *wire.Codec) {
 	r.Reference.Wire(c)
 	c.Bool(&r.Interrupt)
+	if c.Since(wire.V3, r.Break) {
+		c.Bool(&r.Break)
+	}
 }
 
 // A WaitReply answers a WaitRequest.
@@ -356,8 +381,8 @@ type PrepareRequest struct {
 	Tentative []RowDigest
 	// ReleaseEarly lets others take the transaction's locks once the attempt is proposed.
 	ReleaseEarly bool
-	// Holds has the attempt refused unless the transaction still has the locks that the shard has granted it.
-	Holds bool
+	// Tenure, unless it is zero, has the attempt refused if another transaction may have had one of its locks.
+	Tenure Tenure
 }
 
 // Wire implements wire.Message.
@@ -365,10 +390,10 @@ func (r *PrepareRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Shard)
 	r.Attempt.Wire(c)
 	wire.Messages(c, &r.Filtered)
-	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0 || r.Holds) {
+	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0 || r.Tenure != Tenure{}) {
 		wire.Messages(c, &r.Tentative)
 		c.Bool(&r.ReleaseEarly)
-		c.Bool(&r.Holds)
+		r.Tenure.Wire(c)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 // Unchanged since it last looked for rows that refer to the key.
 //
 // Locks on the mark make the two kinds of transaction wait for each other, instead of finding out at
-// their commits. Like all locks they may be lost, which fails their transaction.
+// their commits. Like all locks they may be lost.
 
 // Present, as the expectation of a Check, demands that some live key begins with the write's bytes.
 // No version has this timestamp.

@@ -31,8 +31,11 @@ func (h *Host) handleRequests() {
 	LockMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
 	})
-	WaitMethod.Handle(t, func(_ context.Context, _ base.NodeID, req *WaitRequest) (*WaitReply, error) {
+	WaitMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *WaitRequest) (*WaitReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*WaitReply, error) {
+			if req.Break {
+				return new(WaitReply), l.breakLocks(ctx, req.ID)
+			}
 			return &WaitReply{Holder: l.locks.Blocker(req.ID, req.Interrupt)}, nil
 		})
 	})

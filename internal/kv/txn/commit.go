@@ -171,10 +171,7 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 	if err := rerouteAll(layout, batch.Writes); err != nil {
 		return nil, err
 	}
-	locked, err := t.lockedShards(layout, batch.Writes)
-	if err != nil {
-		return nil, err
-	}
+	t.followSplits(layout)
 	requests := pack(batch.Writes)
 	// A shard that only validates reads is a participant like any other. Otherwise
 	// recovery could commit an attempt that this shard had refused.
@@ -193,8 +190,8 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 	early := batch.Locked && len(t.reads) == 0 && t.db.atVersion(wire.V3)
 	for i := range requests {
 		r := &requests[i]
-		r.SchemaLease, r.Participants, r.ReleaseEarly = batch.Lease, participants, early && t.locksOn[r.Shard] != 0
-		r.Holds = locked[r.Shard]
+		_, locked := t.locksOn[r.Shard]
+		r.SchemaLease, r.Participants, r.ReleaseEarly, r.Tenure = batch.Lease, participants, early && locked, t.tenureFor(r)
 		for _, row := range t.tentative {
 			if row.Shard == r.Shard {
 				r.Tentative = append(r.Tentative, row)

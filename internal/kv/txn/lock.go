@@ -27,17 +27,8 @@ const (
 	longLockWait = 100 * time.Millisecond
 )
 
-// A lockState says what a transaction knows of its locks on a shard.
-type lockState uint8
-
-const (
-	asked lockState = iota + 1 // it may have some, but none that its commit must confirm
-	held
-	lost
-)
-
 var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
-	WithDetail("The leader of the row's shard has failed, or could not reach this node.").WithHint("The transaction might succeed if retried.")
+	WithDetail("The leader of the row's shard has failed, or could not reach this node. Another transaction may have had the lock since.").WithHint("The transaction might succeed if retried.")
 
 // Lock takes exclusive locks, which last until the transaction ends, and
 // returns the newest committed entry under each, whatever the snapshot.
@@ -143,15 +134,19 @@ func (t *Txn) ForgetTentative() { t.tentative, t.chained = nil, nil }
 
 func (t *Txn) beginLocking() error {
 	if t.locksOn == nil {
-		t.locksOn = map[base.ShardID]lockState{}
+		t.locksOn = map[base.ShardID]shard.Tenure{}
 	}
 	return t.identify()
 }
 
 func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []LockedEntry, err error) {
-	req.MayDeadlock = len(t.locksOn) > 0
-	t.locksOn[req.Shard] = max(t.locksOn[req.Shard], asked)
-	t.followSplits(t.db.Layout())
+	layout := t.db.Layout()
+	if layout.IsRetired(req.Shard) {
+		return nil, ErrRetired
+	}
+	t.followSplits(layout)
+	req.MayDeadlock, req.Interactive = len(t.locksOn) > 0, t.interactive && t.db.atVersion(wire.V3)
+	t.mayLockOn(req.Shard)
 	defer t.db.setWaiting(t.id, lockWait{})
 	var holder shard.ID
 	began := time.Now() // the wait for the first of req.Locks
@@ -160,7 +155,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		if err != nil {
 			return nil, err
 		}
-		req.At, req.Holds = now.Latest, t.locksOn[req.Shard] == held
+		req.At, req.Tenure = now.Latest, t.locksOn[req.Shard]
 		if req.Since == 0 {
 			req.Since = req.At
 		}
@@ -172,15 +167,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		if err != nil {
 			return nil, err
 		}
-		if reply.Lost {
-			t.locksOn[req.Shard] = lost
-			continue
-		}
-		for i := range reply.Locked {
-			if t.interactive && req.Locks[i].NeedsConfirming(&reply.Locked[i]) && t.db.atVersion(wire.V3) {
-				t.locksOn[req.Shard] = max(t.locksOn[req.Shard], held)
-			}
-		}
+		t.noteTenure(&req, reply)
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
 		if time.Since(began) > longLockWait {
@@ -202,42 +189,63 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 	return locked, nil
 }
 
-// lockedShards returns the shards that must confirm the transaction's locks before it commits some writes, which are
-// routed by the given layout. A lock that stands for none of them is one that the client cannot be relying on.
-func (t *Txn) lockedShards(layout *hashspace.Layout, writes []Write) (shards map[base.ShardID]bool, _ error) {
-	t.followSplits(layout)
-	for i := 0; i < len(writes) && t.interactive; i++ {
-		w := &writes[i]
-		switch state := t.locksOn[w.Shard]; {
-		case w.Expect == 0 || w.Expect == Absent || state <= asked:
-		case state == lost:
-			return nil, errLocksLost
-		case shards == nil:
-			shards = map[base.ShardID]bool{w.Shard: true}
-		default:
-			shards[w.Shard] = true
-		}
+// mayLockOn notes that a shard must be told when the transaction ends.
+func (t *Txn) mayLockOn(id base.ShardID) {
+	if _, known := t.locksOn[id]; !known {
+		t.locksOn[id] = shard.Tenure{}
 	}
-	return shards, nil
 }
 
-// confirmLocks fails unless a transaction that writes nothing still has the locks behind its checks.
+// noteTenure takes in what a reply says about the locks that the transaction relies on.
+func (t *Txn) noteTenure(req *shard.LockRequest, reply *shard.LockReply) {
+	tenure := req.Tenure
+	relies := tenure.Term != 0
+	for i := range reply.Locked {
+		relies = relies || req.Locks[i].NeedsConfirming(&reply.Locked[i])
+	}
+	tenure.Lost = tenure.Lost || reply.Lost
+	if relies && !tenure.Lost {
+		tenure.Term = reply.Term
+	}
+	t.locksOn[req.Shard] = tenure
+}
+
+// tenureFor returns what a shard must confirm before it prepares some writes. If they only insert,
+// none of the transaction's locks there is one that its client can be relying on.
+func (t *Txn) tenureFor(req *shard.PrepareRequest) shard.Tenure {
+	if tenure := t.locksOn[req.Shard]; tenure.Term != 0 {
+		for w := range req.Writes.All() {
+			if w.Expect != 0 && w.Expect != Absent {
+				return tenure
+			}
+		}
+	}
+	return shard.Tenure{}
+}
+
+// confirmLocks does for a transaction that writes nothing what the prepares do for any other.
 func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
 	layout := t.db.Layout()
-	if err := rerouteAll(layout, checks); err != nil {
-		return err
-	}
-	locked, err := t.lockedShards(layout, checks)
-	if len(locked) == 0 {
-		return err
-	}
 	now, err := t.db.clock.Now()
-	if err != nil {
+	if err := cmp.Or(err, rerouteAll(layout, checks)); err != nil {
 		return err
 	}
-	shards, errs := slices.Sorted(maps.Keys(locked)), make([]error, len(locked))
-	inParallel(len(shards), func(i int) {
-		reply, err := ask(ctx, t.db, shards[i], shard.LockMethod, &shard.LockRequest{Shard: shards[i], Txn: t.id, At: now.Latest, Holds: true})
+	t.followSplits(layout)
+	locks := map[base.ShardID][]Lock{}
+	for _, check := range checks {
+		if t.locksOn[check.Shard].Term != 0 {
+			locks[check.Shard] = append(locks[check.Shard], Lock{Key: check.Key})
+		}
+	}
+	var requests []shard.LockRequest
+	for _, id := range slices.Sorted(maps.Keys(locks)) {
+		for chunk := range slices.Chunk(locks[id], maxLocksPerCall) {
+			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Locks: chunk, Tenure: t.locksOn[id], Confirm: true})
+		}
+	}
+	errs := make([]error, len(requests))
+	inParallel(len(requests), func(i int) {
+		reply, err := ask(ctx, t.db, requests[i].Shard, shard.LockMethod, &requests[i])
 		if errs[i] = err; err == nil && reply.Lost {
 			errs[i] = errLocksLost
 		}
@@ -246,6 +254,17 @@ func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
 		return t.confirmLocks(ctx, checks)
 	}
 	return cmp.Or(errs...)
+}
+
+// releaseAbandoned releases the locks on a shard of a transaction that has ended, or whose gateway did not answer.
+func (db *DB) releaseAbandoned(ctx context.Context, node base.NodeID, holder shard.Reference, gateway *probeReply) {
+	if !gateway.silent || !db.atVersion(wire.V3) {
+		db.host.Release(node, holder.Shard, holder.ID)
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockerTimeout)
+	defer cancel()
+	_, _ = ask(ctx, db, holder.Shard, shard.WaitMethod, &shard.WaitRequest{Reference: holder, Break: true}) // or the next waiter does
 }
 
 // contend decides whether to go on asking for a lock that holder has, and reports
@@ -258,7 +277,7 @@ func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
 func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.ID) (mayDeadlock bool, err error) {
 	gateway := t.db.probe(ctx, holder)
 	if !gateway.Live {
-		t.db.host.Release(t.db.leaderOf(req.Shard), req.Shard, holder)
+		t.db.releaseAbandoned(ctx, t.db.leaderOf(req.Shard), shard.Reference{Shard: req.Shard, ID: holder}, gateway)
 		return req.MayDeadlock, nil
 	}
 	if req.Wait == NoWait {
@@ -321,6 +340,7 @@ type probeReply struct {
 	Live    bool
 	Wait    lockWait
 	Outcome shard.PrepareResult // of an attempt; Unknown unless the gateway remembers it
+	silent  bool                // the gateway did not answer
 }
 
 func (r *probeReply) Wire(c *wire.Codec) {
@@ -337,7 +357,7 @@ func (r *probeReply) Wire(c *wire.Codec) {
 func (db *DB) probe(ctx context.Context, id shard.ID) *probeReply {
 	reply, err := probeMethod.Call(ctx, db.transport, id.Gateway, &id)
 	if err != nil {
-		return &probeReply{Live: ctx.Err() != nil}
+		return &probeReply{Live: ctx.Err() != nil, silent: true}
 	}
 	return reply
 }

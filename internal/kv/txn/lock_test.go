@@ -197,3 +197,44 @@ func TestADeadlockOfAnyLengthIsFound(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnElectionAloneFailsNoLockHolder(t *testing.T) {
+	c := start(t)
+	leader := c.Leader(0)
+	gateway := other(leader)
+	a, b := key(0, "a"), key(0, "b")
+	must(c.commit(gateway, insert(a, ""), insert(b, "")))
+	reader, read := c.lockRow(gateway, a)
+	writer, written := c.lockRow(gateway, b)
+	written.Op = Put
+	before := reader.locksOn[0].Term
+
+	c.Stop(leader)
+	_, readErr := reader.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{read}})
+	check(c.lock(writer, key(0, "another"), Block))
+	_, writeErr := writer.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{written}})
+	reader.Rollback()
+	writer.Rollback()
+	// Only the very next leader can know that nobody has had the locks.
+	later, _ := c.lockRow(gateway, a)
+	for _, err := range []error{readErr, writeErr} {
+		if err != nil && (err != errLocksLost || later.locksOn[0].Term == before+1) {
+			t.Errorf("in the term after the lock's, the commit got %v", err)
+		}
+	}
+}
+
+func TestTheNextLeaderDoesNotVouchForALockThatWasBroken(t *testing.T) {
+	c := start(t)
+	leader, k := c.Leader(0), key(0, "a")
+	gateway := other(leader)
+	must(c.commit(gateway, insert(k, "")))
+	holder, row := c.lockRow(gateway, k)
+	must(ask(c.ctx, c.db(leader), 0, shard.WaitMethod, &shard.WaitRequest{Reference: shard.Reference{ID: holder.id}, Break: true}))
+	rival, _ := c.lockRow(leader, k)
+	must(rival.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}}))
+	c.Stop(leader)
+	if _, err := holder.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}}); err != errLocksLost {
+		t.Errorf("the commit got %v", err)
+	}
+}

@@ -100,7 +100,7 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 	live := t.db.Layout().Live()
 	shards := len(live)
 	for _, id := range live {
-		t.locksOn[id] = max(t.locksOn[id], asked)
+		t.mayLockOn(id)
 	}
 	replies, errs, scans := make([]*shard.ValidateReply, shards), make([]error, shards), make([]int, shards)
 	for catchUpRounds := 0; catchUpRounds < maxCatchUpRounds; {

@@ -93,7 +93,8 @@ func (r *recovery) survey(ctx context.Context, oldLocks bool) {
 			holders = append(holders, found.LockHolders...)
 		}
 		for _, holder := range holders {
-			r.ifAbandoned(ctx, shard.Reference{Shard: id, ID: holder}, func(shard.PrepareResult) { db.host.Release(db.transport.Self(), id, holder) })
+			ref := shard.Reference{Shard: id, ID: holder}
+			r.ifAbandoned(ctx, ref, func(gateway *probeReply) { db.releaseAbandoned(ctx, db.transport.Self(), ref, gateway) })
 		}
 	}
 }
@@ -103,7 +104,8 @@ func (r *recovery) lookInto(ctx context.Context, own base.ShardID, attempt *shar
 		r.start(&r.delegations, attempt.ID, func() { r.db.delegateRecovery(ctx, own, attempt) })
 		return
 	}
-	r.ifAbandoned(ctx, shard.Reference{Shard: own, ID: attempt.ID}, func(outcome shard.PrepareResult) {
+	r.ifAbandoned(ctx, shard.Reference{Shard: own, ID: attempt.ID}, func(gateway *probeReply) {
+		outcome := gateway.Outcome
 		if !r.db.host.AwaitsOutcome(own, attempt.ID) {
 			return // the outcome arrived while the gateway was being probed
 		}
@@ -117,11 +119,11 @@ func (r *recovery) lookInto(ctx context.Context, own base.ShardID, attempt *shar
 }
 
 // ifAbandoned calls finish if the gateway of an attempt or lock holder has ended it, or
-// is unreachable. It passes on the attempt's outcome, if the gateway has that cached.
-func (r *recovery) ifAbandoned(ctx context.Context, ref shard.Reference, finish func(outcome shard.PrepareResult)) {
+// is unreachable. The reply has the attempt's outcome, if the gateway has that cached.
+func (r *recovery) ifAbandoned(ctx context.Context, ref shard.Reference, finish func(gateway *probeReply)) {
 	r.start(&r.work, ref, func() {
 		if gateway := r.db.probe(ctx, ref.ID); !gateway.Live {
-			finish(gateway.Outcome)
+			finish(gateway)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -71,11 +72,14 @@ func (t *Txn) followSplits(layout *hashspace.Layout) {
 	if layout.Splits() == 0 {
 		return
 	}
-	for id, state := range t.locksOn {
+	for id, tenure := range t.locksOn {
 		if layout.IsRetired(id) {
 			delete(t.locksOn, id)
+			if tenure.Term != 0 {
+				tenure.Term = math.MaxUint64 // a child has terms of its own
+			}
 			for _, child := range layout.Current([]base.ShardID{id}) {
-				t.locksOn[child] = max(t.locksOn[child], state)
+				t.locksOn[child] = tenure
 			}
 		}
 	}

@@ -30,7 +30,7 @@
 //  4. Nothing about a tentative row (Txn.LockEarly) is shown to a client, but that it exists.
 //  5. Once a gateway has told a shard that the other participants have prepared, it withdraws
 //     no prepare of that attempt (chain.go).
-//  6. An interactive transaction commits only if it has had its row locks ever since they were
+//  6. An interactive transaction commits only if no other has had one of its row locks since it was
 //     granted. Each shard confirms that as it prepares.
 package txn
 
@@ -193,9 +193,9 @@ type Txn struct {
 	db          *DB
 	isolation   Isolation
 	snapshot    base.Timestamp
-	slot        int                        // among the open snapshots, while it has one
-	id          shard.ID                   // made when first needed
-	locksOn     map[base.ShardID]lockState // the shards that may hold its locks or validations
+	slot        int                           // among the open snapshots, while it has one
+	id          shard.ID                      // made when first needed
+	locksOn     map[base.ShardID]shard.Tenure // the shards that may hold its locks or validations
 	reads       readSet
 	filtered    []shard.FilteredRead
 	validated   int // the calls of ValidateFilteredReads
@@ -241,7 +241,7 @@ func (t *Txn) Rollback() {
 
 // SetInteractive says that a client holds the transaction open. Rollback then waits until the leaders have
 // released its locks, so that SKIP LOCKED passes over none of them once the client has its answer. And Commit
-// fails if a row lock has been lost, since the client may have relied on it for more than that row.
+// fails if another may have had one of its row locks, since the client may have relied on it for more than that row.
 func (t *Txn) SetInteractive() { t.interactive = true }
 
 // awaitDelivery returns when some nodes have handled the one-way messages that were sent to them, or are

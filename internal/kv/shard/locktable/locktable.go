@@ -1,7 +1,7 @@
 // Package locktable holds a shard leader's exclusive locks, on rows and on unique
 // values, and the queue of waiters for each. Like TiKV's in-memory pessimistic
 // locks they are not replicated, so a leader that fails loses them. A transaction
-// has all its locks in a table or loses all, so its commit need only ask HasConfirmed.
+// has all its locks in a table or loses all, which HasConfirmed tells.
 //
 // A holder may release its locks early, before its outcome is known: see Stage. It then stays on
 // the lock's list of holders, ahead of its successor, like the retired holders of Bamboo. So if
@@ -57,6 +57,7 @@ type Table[T comparable] struct {
 	waiting  map[T]*Waiter[T]       // the transactions that are blocked in a call
 	shares   map[lockKey][]*lock[T] // see share.go
 	hot      hotKeys
+	history  history[T]
 }
 
 type lockKey struct {
@@ -314,6 +315,7 @@ func (t *Table[T]) grant(l *lock[T], txn T) {
 		t.byHolder[txn] = h
 	}
 	h.locks, l.holders = append(h.locks, l), append(l.holders, h)
+	t.history.add(l.key, txn)
 }
 
 // Confirm records that a transaction's gateway is being told of its locks. From

@@ -197,3 +197,26 @@ func TestATransferKeepsManyLocksAndTheSharersOfAKey(t *testing.T) {
 	next.Release(sharer)
 	checkEmpty(t, next)
 }
+
+func TestATableRemembersItsFirstGrants(t *testing.T) {
+	table := New[int](nil)
+	grant := func(key []byte, txn int) {
+		table.TryAcquire(1, key, Request[int]{Txn: txn})
+		table.Release(txn)
+	}
+	grant(row, 1)
+	if !table.HadNoRival(1, row, 1) || table.HadNoRival(1, row, 2) || !table.HadNoRival(2, row, 2) {
+		t.Error("it is wrong about a lock that one transaction has had")
+	}
+	grant(row, 2)
+	grant(row, 1)
+	if table.HadNoRival(1, row, 1) {
+		t.Error("it has forgotten the second holder")
+	}
+	for i := range maxHistory {
+		grant([]byte(strconv.Itoa(i)), 1)
+	}
+	if table.HadNoRival(2, row, 2) {
+		t.Error("it is certain after it has overflowed")
+	}
+}
