@@ -161,7 +161,7 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 }
 
 // Locks are lost with their leader. A transaction that wrote nothing must learn at
-// its commit that it has lost one, whether or not another has changed the row.
+// its commit whether another has had one of them, even if that has left the row as it was.
 func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
@@ -178,6 +178,7 @@ func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	leader.Kill()
 	testcluster.Eventually(t, "a new leader", func() error { return rival.Try("update items set n = 1 where id in (1, 3)") })
 	rival.Do("delete from items where id = 2")
+	rival.Do("select * from items where id = 4 for update")
 	updated.Fails(pgerr.SerializationFailure, "commit")
 	deleted.Fails(pgerr.SerializationFailure, "commit")
 	undone.Fails(pgerr.SerializationFailure, "commit")
