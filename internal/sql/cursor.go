@@ -93,6 +93,7 @@ func (s *Session) open(ctx context.Context, p *Portal) error {
 	if err := s.start(ctx, p, false, time.Now()); err != nil {
 		return err
 	}
+	p.run.MaySuspend = true
 	return s.portals.suspend(p)
 }
 

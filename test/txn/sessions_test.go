@@ -161,7 +161,7 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 }
 
 // Locks are lost with their leader. A transaction that wrote nothing must learn at
-// its commit whether another has made use of that.
+// its commit whether another has had one of them, even if that has left the row as it was.
 func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
@@ -178,10 +178,11 @@ func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	leader.Kill()
 	testcluster.Eventually(t, "a new leader", func() error { return rival.Try("update items set n = 1 where id in (1, 3)") })
 	rival.Do("delete from items where id = 2")
+	rival.Do("select * from items where id = 4 for update")
 	updated.Fails(pgerr.SerializationFailure, "commit")
 	deleted.Fails(pgerr.SerializationFailure, "commit")
 	undone.Fails(pgerr.SerializationFailure, "commit")
-	untouched.Do("commit")
+	untouched.Fails(pgerr.SerializationFailure, "commit")
 }
 
 // The statement locks one row and waits for another. Meanwhile it loses the first lock, and the

@@ -44,6 +44,11 @@ func (l *leader) prepareAttempt(ctx context.Context, req *PrepareRequest, batch 
 	if err == nil && len(req.Filtered) > 0 {
 		err = l.finishValidations(ctx, in, req.Filtered)
 	}
+	// Once the attempt is proposed, whoever gets one of these locks waits for its outcome.
+	if err == nil && req.Tenure != (Tenure{}) && !l.holds(a.Txn, req.Tenure) &&
+		a.Writes.contains(func(w Write) bool { return !l.vouchesFor(a.Txn, req.Tenure, w.Key) }) {
+		err = &Refusal{Reason: LocksLost}
+	}
 	if err != nil {
 		l.end(in)
 		return nil, err

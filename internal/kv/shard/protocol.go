@@ -207,6 +207,13 @@ func (l *Lock) Wire(c *wire.Codec) {
 	}
 }
 
+// NeedsConfirming reports whether a lock, which was answered with an entry, is one that its transaction's commit
+// must confirm. That of a free key or a unique value is not: the commit finds out whether it is still free.
+func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
+	ofRow := l.Mode == Exclusive && !l.Prefix && entry.Time != 0
+	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)
+}
+
 // Wait says what to do about a lock that another transaction holds.
 type Wait uint8
 
@@ -234,6 +241,25 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
+	// Interactive asks for the reply's Term.
+	Interactive bool
+	Tenure      Tenure
+	// Confirm takes no lock, but asks whether the transaction can still rely on those that it names.
+	Confirm bool
+}
+
+// A Tenure is what a transaction knows of the locks that a shard has granted it. It is zero if it relies on none.
+type Tenure struct {
+	Term uint64 // the last in which it is known to have had them all
+	Lost bool   // a leader has since said that it does not have them
+}
+
+func (t Tenure) isHeld() bool { return t.Term != 0 && !t.Lost }
+
+// Wire implements wire.Message.
+func (t *Tenure) Wire(c *wire.Codec) {
+	wire.Uint(c, &t.Term)
+	c.Bool(&t.Lost)
 }
 
 // Wire implements wire.Message.
@@ -246,9 +272,12 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 	wire.Messages(c, &r.Locks)
 	c.Bytes(&r.Pushdown)
 	c.Bool(&r.MayDeadlock)
-	if c.Since(wire.V3, r.Early || r.Timeout != 0) {
+	if c.Since(wire.V3, r.Early || r.Timeout != 0 || r.Interactive || r.Tenure != Tenure{} || r.Confirm) {
 		c.Bool(&r.Early)
 		wire.Int(c, &r.Timeout)
+		c.Bool(&r.Interactive)
+		r.Tenure.Wire(c)
+		c.Bool(&r.Confirm)
 	}
 }
 
@@ -256,7 +285,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 type LockReply struct {
 	Redirect
 	Locked []LockedEntry
-	Holder ID // of the next lock, if that is why the reply stops short
+	Holder ID     // of the next lock, if that is why the reply stops short
+	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
+	Term   uint64 // the leader's
 }
 
 // Wire implements wire.Message.
@@ -264,6 +295,10 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	r.Redirect.Wire(c)
 	wire.Messages(c, &r.Locked)
 	r.Holder.Wire(c)
+	if c.Since(wire.V3, r.Lost || r.Term != 0) {
+		c.Bool(&r.Lost)
+		wire.Uint(c, &r.Term)
+	}
 }
 
 // A WaitRequest asks a leader whom a transaction is waiting for in a lock queue.
@@ -271,12 +306,17 @@ type WaitRequest struct {
 	Reference
 	// Interrupt also ends that wait, so that the transaction's gateway looks for a deadlock.
 	Interrupt bool
+	// Break instead takes all its locks away, because its gateway cannot be reached.
+	Break bool
 }
 
 // Wire implements wire.Message.
 func (r *WaitRequest) Wire(c *wire.Codec) {
 	r.Reference.Wire(c)
 	c.Bool(&r.Interrupt)
+	if c.Since(wire.V3, r.Break) {
+		c.Bool(&r.Break)
+	}
 }
 
 // A WaitReply answers a WaitRequest.
@@ -354,6 +394,8 @@ type PrepareRequest struct {
 	Tentative []RowDigest
 	// ReleaseEarly lets others take the transaction's locks once the attempt is proposed.
 	ReleaseEarly bool
+	// Tenure, unless it is zero, has the attempt refused if another transaction may have had one of its locks.
+	Tenure Tenure
 }
 
 // Wire implements wire.Message.
@@ -361,9 +403,10 @@ func (r *PrepareRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Shard)
 	r.Attempt.Wire(c)
 	wire.Messages(c, &r.Filtered)
-	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0) {
+	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0 || r.Tenure != Tenure{}) {
 		wire.Messages(c, &r.Tentative)
 		c.Bool(&r.ReleaseEarly)
+		r.Tenure.Wire(c)
 	}
 }
 
