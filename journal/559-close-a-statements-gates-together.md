@@ -13,4 +13,4 @@ A first attempt hung in the script `alter_columns`. The list of builds left out 
 
 **Test.** The case "several builds" of `TestAlterTable`, and that script.
 
-**Cost.** A violating write at any time before the end now fails the statement, as it does with one build. The job's record has a new field, which only jobs of format version 3 use. A split waits until the statement ends.
+**Cost.** A violating write at any time before the end now fails the statement, as it does with one build. The job's record has a new field, which only jobs of format version 3 use. A split waits until the statement ends. One more version marks the indexes as published, before any node reads them.

@@ -127,6 +127,13 @@ func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *c
 		j.Phase = validating
 		return nil
 	}
+	if len(j.LeftOpen) > 0 { // their gates are closed now
+		for _, id := range j.LeftOpen {
+			e.SetIndex(id, func(ix *catalog.Index) { ix.Published = true })
+		}
+		j.LeftOpen = nil
+		return nil
+	}
 	changes := slices.Clone(j.Changes)
 	for i, c := range changes {
 		if now := s.ObjectByID(c.ID); now != nil && (c.Touch || c.ID == j.Table) {
