@@ -37,7 +37,8 @@ var errSkippedTooSoon = errors.New("sql: the statement must run again")
 // runDDL runs a DDL statement. alone says that it is its whole transaction.
 func (s *Session) runDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
 	for {
-		if command, err = s.tryDDL(ctx, p, alone); !errors.Is(err, errSkippedTooSoon) {
+		command, err = s.tryDDL(ctx, p, alone)
+		if !errors.Is(err, errSkippedTooSoon) {
 			return command, err
 		}
 	}
