@@ -322,6 +322,28 @@ func TestAnOldSnapshotNeverFindsItsRowsGone(t *testing.T) {
 	}
 }
 
+func TestAnOldSnapshotFindsNoOtherTableUnderARenamedOnesName(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	admin, reader := node.Connect(), node.Connect()
+	const copied = "create table copy (id int primary key); insert into copy table items"
+	for _, steps := range [][]string{
+		{copied, "drop table items; alter table copy rename to items"},
+		{copied, "alter table items rename to old", "alter table copy rename to items"},
+		{"alter table items rename to old; create table items (id int); insert into items table old"},
+		{"alter table items rename to old; alter table earlier rename to items; alter table old rename to earlier"},
+	} {
+		admin.Do("drop table if exists items, old, earlier")
+		admin.Do("create table earlier (id int); create table items (id int primary key); insert into items values (1)")
+		reader.Do("begin isolation level repeatable read; table items")
+		for _, step := range steps {
+			admin.Do(step)
+		}
+		reader.Fails(pgerr.SerializationFailure, "select id from items")
+		reader.Do("rollback; table items")
+	}
+}
+
 // As in PostgreSQL. No snapshot can have seen other rows under a name that is new.
 func TestAnOldSnapshotFindsANewTableEmptyAndOutlivesIndexChanges(t *testing.T) {
 	t.Parallel()

@@ -285,9 +285,22 @@ func (e *Edit) Install(c Change, now base.Timestamp, garbage *Garbage) {
 	case old != nil:
 		t.Revision = old.Revision + 1
 		t.succeed(old, c.Needs&Offline != 0, now)
+		if t.IsTable() && t.Name != old.Name {
+			e.noteRename(old, t, now)
+		}
 	}
 	garbage.AddLost(old, t)
 	e.Put(t)
+}
+
+// noteRename keeps a snapshot from finding two tables under one name. The old name counts as dropped.
+func (e *Edit) noteRename(old, t *Table, now base.Timestamp) {
+	freeSince := e.next.nameFreeSince(t.Name)
+	if e.next.byName[t.Name] != nil { // the same transaction takes the name from that table, later in its changes
+		freeSince = now
+	}
+	t.ChangeIndex(t.Primary().ID, func(ix *Index) { ix.ReadableAt = max(ix.ReadableAt, freeSince) })
+	e.noteDrop(old.Name, now)
 }
 
 // succeed adds to a table's new definition what it must keep of the old one.
