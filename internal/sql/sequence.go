@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/system"
 	"ledgerline/internal/value/expr"
@@ -27,6 +28,10 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 	schema, err := v.schemaOf(env)
 	if err != nil {
 		return 0, err
+	}
+	if schema.TurnsBack(sequence) {
+		return 0, pgerr.Unsupported("drawing from a sequence in the transaction that has reversed it or made it cycle").
+			WithHint("Commit first, or give ALTER SEQUENCE a RESTART too.")
 	}
 	sequences := v.block.engine.Sequences
 	sequences.Observe(schema)

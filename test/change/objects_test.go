@@ -51,3 +51,19 @@ func TestSequencesAndEnumsOnANodeThatIsBehind(t *testing.T) {
 		t.Errorf("after setval to 5000, the node that was paused gave the id %d", id)
 	}
 }
+
+func TestARolledBackAlterSequenceRepeatsNoValue(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	for _, options := range []string{"INCREMENT BY -1", "MAXVALUE 6 CYCLE"} {
+		conn.Do("DROP SEQUENCE IF EXISTS s; CREATE SEQUENCE s")
+		conn.Do("SELECT nextval('s') FROM generate_series(1, 5)")
+		conn.Do("BEGIN; ALTER SEQUENCE s " + options)
+		conn.Fails(pgerr.FeatureNotSupported, "SELECT nextval('s') FROM generate_series(1, 2)")
+		conn.Do("ROLLBACK")
+		conn.Do("BEGIN; ALTER SEQUENCE s RESTART 3 " + options + "; SELECT nextval('s'); ROLLBACK")
+		if next := conn.Int("SELECT nextval('s')"); next != 6 {
+			t.Errorf("after %s was rolled back, the sequence goes on with %d", options, next)
+		}
+	}
+}

@@ -90,6 +90,19 @@ func (s *Schema) NewSequences() []SequenceID {
 	return slices.DeleteFunc(ids, func(id SequenceID) bool { return slices.Contains(old, id) })
 }
 
+// TurnsBack reports whether s is private, and has altered a published sequence so that it may return to values
+// that it has passed. Both definitions have one counter, which no rollback restores.
+func (s *Schema) TurnsBack(sequence *Sequence) bool {
+	for id := range s.drafted {
+		for old := range s.published.sequencesOf(s.published.tables[id]) {
+			if old.ID == sequence.ID {
+				return old.Increment > 0 != (sequence.Increment > 0) || sequence.Cycle && !old.Cycle
+			}
+		}
+	}
+	return false
+}
+
 func (s *Schema) private() *Schema {
 	next := s.successor()
 	next.Version, next.Edition, next.published = s.Version, rand.Uint64()|1, s.Published()
