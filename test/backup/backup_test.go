@@ -183,6 +183,47 @@ func TestABackupFailsIfColumnsChange(t *testing.T) {
 	refused(t, "its columns have changed")(backup.Summary{}, err)
 }
 
+// It also prints an enum's values with the labels that they have now.
+func TestABackupFailsIfLabelsChange(t *testing.T) {
+	t.Parallel()
+	source := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2})
+	conn, scan := source.Node(1).Connect(), source.Node(1).Point("table.scan")
+	backupBeside := func(change string) error {
+		scan.Hold()
+		return interrupted(t, func(ctx context.Context) error {
+			_, err := backup.Backup(ctx, options(source, t.TempDir()))
+			return err
+		}, func() bool { return scan.Held() > 0 }, func(func()) {
+			conn.Do(change)
+			scan.Release()
+		})
+	}
+	for _, column := range []string{"status", "status[]"} {
+		conn.Do("DROP TABLE IF EXISTS t; DROP TYPE IF EXISTS status")
+		conn.Do("CREATE TYPE status AS ENUM ('open', 'paid'); CREATE TABLE t (s " + column + "); INSERT INTO t VALUES (NULL)")
+		if err := backupBeside("ALTER TYPE status ADD VALUE 'late'"); err != nil {
+			t.Errorf("a new value has failed the backup: %v", err)
+		}
+		refused(t, "its columns have changed")(backup.Summary{}, backupBeside("ALTER TYPE status RENAME VALUE 'open' TO 'pending'"))
+	}
+}
+
+func TestADefaultThatDrawsFromAnIdentityIsRestored(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	conn.Do("CREATE TABLE a (id int GENERATED ALWAYS AS IDENTITY, other int); CREATE TABLE b (LIKE a INCLUDING IDENTITY)")
+	conn.Do("ALTER TABLE a ALTER other SET DEFAULT nextval('b_id_seq'); ALTER TABLE b ALTER other SET DEFAULT -nextval('a_id_seq')")
+	conn.Do("INSERT INTO a DEFAULT VALUES; INSERT INTO b DEFAULT VALUES")
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE a, b CASCADE")
+	must(backup.Restore(t.Context(), options(c, dir)))
+	conn.Do("INSERT INTO a DEFAULT VALUES; INSERT INTO b DEFAULT VALUES")
+	if got := conn.Text("SELECT count(DISTINCT n), count(*) FROM (SELECT id AS n FROM a UNION ALL SELECT -other FROM b) AS drawn"); got != "4|4" {
+		t.Errorf("of the values drawn, the distinct ones and all are %s", got)
+	}
+}
+
 const accounts = 120_000
 
 // transfer moves money between accounts, and records each move, until ctx ends.

@@ -37,6 +37,7 @@ func definitionsView(sequences *catalog.Sequences) *plan.Source {
 				return nil, pgerr.New(pgerr.SerializationFailure, "could not list the definitions while a schema change is committing")
 			}
 			apart := d.addTables(schema)
+			d.addLateDefaults(schema)
 			d.addIndexes(ordinaryTables(schema)...)
 			d.addUnvalidated(schema)
 			d.addForeignKeys(schema)
@@ -136,9 +137,34 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 		apart = append(apart, found)
 	}
 	for _, t := range ordinaryTables(schema) {
-		*d = append(*d, row{text("table"), text(t.Name), text(cmp.Or(tables[t.ID], t).Definition()), datum.NewBool(t.Primary().Constraint)})
+		created := cmp.Or(tables[t.ID], t.Clone())
+		for slot, column := range t.Columns {
+			if drawsFromIdentity(schema, column.Default) {
+				created.Columns[slot].Default = nil
+			}
+		}
+		*d = append(*d, row{text("table"), text(t.Name), text(created.Definition()), datum.NewBool(t.Primary().Constraint)})
 	}
 	return apart
+}
+
+// addLateDefaults adds those that need another table to exist, since the tables are made in any order.
+func (d *definitions) addLateDefaults(schema *catalog.Schema) {
+	for _, t := range ordinaryTables(schema) {
+		for _, column := range t.Columns {
+			if !column.Hidden && drawsFromIdentity(schema, column.Default) {
+				d.add("option", t.Name, "ALTER TABLE %s ALTER %s SET DEFAULT (%s)", qualified(t.Name), expr.QuoteIdentifier(column.Name), column.Default.SQL(nil))
+			}
+		}
+	}
+}
+
+func drawsFromIdentity(schema *catalog.Schema, value *expr.Expr) bool {
+	return value.Contains(func(e *expr.Expr) bool {
+		name, _ := e.Sequence()
+		found, ok := schema.Sequence(expr.UnquoteIdentifier(name))
+		return ok && found.InColumn() && found.Owner.Columns[found.Slot].Identity != catalog.NoIdentity
+	})
 }
 
 func ordinaryTables(schema *catalog.Schema) []*catalog.Table {
@@ -226,7 +252,7 @@ func (d *definitions) addRoles(schema *catalog.Schema) {
 }
 
 // layoutOf returns a text that stays the same for as long as COPY gives the same columns of the same table.
-// A COPY at an old snapshot has today's columns, so a backup must check that they are still those of its definitions.
+// A COPY at an old snapshot has today's columns and labels, so a backup must check that they are still those of its definitions.
 func layoutOf(t *catalog.Table) string {
 	if t == nil {
 		return ""
@@ -235,6 +261,13 @@ func layoutOf(t *catalog.Table) string {
 	for slot, column := range t.Columns {
 		if !column.Hidden {
 			fmt.Fprintln(hash, slot, column.Type.OID())
+		}
+		if enum := column.Type.Enum; enum != nil && !column.Hidden {
+			for _, value := range enum.Values {
+				if value.IsRenamed() { // one that is only added is in no row of the snapshot
+					fmt.Fprintf(hash, "%q %q\n", value.Stored, value.Label)
+				}
+			}
 		}
 	}
 	return fmt.Sprintf("%d-%x", t.ID, hash.Sum64())

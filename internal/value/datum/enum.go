@@ -30,6 +30,12 @@ type EnumValue struct {
 	Stored []byte
 }
 
+// IsRenamed reports whether the value had another label at first.
+func (v EnumValue) IsRenamed() bool {
+	_, first, _ := strings.Cut(string(v.Stored), "\x00")
+	return first != v.Label
+}
+
 // Type returns the type that e defines.
 func (e *EnumType) Type() Type { return Type{Kind: Enum, Enum: e} }
 
