@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type Config struct {
 	IsChild func(base.ShardID) bool
 	// Version returns the cluster version. If it is nil, that is the newest.
 	Version func() wire.Version
+	// DependencyTimeout, if not 0, replaces the default time for which an attempt may wait for those that it is built on.
+	DependencyTimeout time.Duration
 }
 
 // A Host serves the shard replicas of one node.
@@ -46,6 +49,8 @@ type Host struct {
 	elsewhere func(base.ShardID) base.NodeID
 	isChild   func(base.ShardID) bool
 	version   func() wire.Version
+
+	dependencyTimeout time.Duration
 
 	machines     sync.Map // base.ShardID to *machine
 	latestLimits atomic.Pointer[GCLimits]
@@ -67,7 +72,7 @@ func NewHost(cfg Config) (*Host, error) {
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, pushdowns: cfg.Pushdowns, elsewhere: cfg.Elsewhere,
 		isChild: cfg.IsChild, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir,
 		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
-		takeovers:  make(chan struct{}, 1), version: cfg.Version,
+		takeovers:  make(chan struct{}, 1), version: cfg.Version, dependencyTimeout: cmp.Or(cfg.DependencyTimeout, maxWait/2),
 	}
 	if h.version == nil {
 		h.version = func() wire.Version { return wire.Newest }

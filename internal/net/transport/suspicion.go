@@ -156,6 +156,10 @@ func (o *outbound) tick() {
 	if o.silence.ticks == 0 && !watched && !o.awaitsAnswer() {
 		return
 	}
+	if self := o.t.cfg.Self; o.t.cfg.NoFalseSuspicion && !o.t.isCut(self, o.to) && !o.t.isCut(o.to, self) {
+		o.outbox.signal(header{kind: kindPing})
+		return
+	}
 	o.silence.ticks++
 	o.quiet.Store(true)
 	switch extra := o.t.patience.extraTicks(); {

@@ -54,6 +54,8 @@ type Config struct {
 	// Cut, which only tests set, reports that bytes from one node do not reach
 	// the other for now.
 	Cut func(from, to base.NodeID) bool
+	// NoFalseSuspicion, which only tests set, makes the failure detector ignore silence that no cut explains.
+	NoFalseSuspicion bool
 }
 
 // A Clock lets the nodes check their times against each other.

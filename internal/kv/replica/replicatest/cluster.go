@@ -39,6 +39,8 @@ type Options struct {
 	// PowerLoss keeps the disks in memory, and makes Stop lose a random part
 	// of what was not synced.
 	PowerLoss bool
+	// NoFalseSuspicion keeps a node from being suspected unless the test has stopped or isolated it.
+	NoFalseSuspicion bool
 	// Boot runs at each start of a node, before its Host opens. Its stop, if
 	// not nil, runs after the Host has closed and before the store does.
 	Boot func(n *Node) (newMachine func(*replica.Group) (replica.Machine, error), stop func())
@@ -89,6 +91,7 @@ func New(t testing.TB, options Options) *Cluster {
 		Placement: newPlacement(options.Nodes, options.Shards), Voters: newVoters(),
 		t: t, options: options, network: transporttest.NewNetwork(t), slots: make([]slot, options.Nodes+1),
 	}
+	c.network.NoFalseSuspicion = options.NoFalseSuspicion
 	for id := range c.ids() {
 		c.Wipe(id)
 	}

@@ -17,7 +17,10 @@ import (
 type Network struct {
 	// Cluster is random, as a port that one test lets go may pass to another.
 	Cluster uint64
-	t       testing.TB
+	// NoFalseSuspicion is given to the transports that start from now on. On busy cores a
+	// node of this process can be silent for long enough to be suspected.
+	NoFalseSuspicion bool
+	t                testing.TB
 
 	mu        sync.RWMutex
 	addresses map[base.NodeID]string
@@ -40,7 +43,7 @@ func (n *Network) Start(id base.NodeID) *transport.Transport {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.addresses[id] = l.Addr().String()
-	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut})
+	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut, NoFalseSuspicion: n.NoFalseSuspicion})
 	t.Serve(l)
 	n.t.Cleanup(t.Close)
 	return t
