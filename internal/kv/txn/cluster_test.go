@@ -42,6 +42,8 @@ type cluster struct {
 	clock    *clock.Clock
 	shardMap staticMap
 
+	dependencyTimeout time.Duration // 0 for the default
+
 	mu  sync.Mutex
 	dbs map[base.NodeID]*DB
 
@@ -79,8 +81,20 @@ func startWith(t *testing.T, options replicatest.Options) *cluster {
 	return startAlone(t, options)
 }
 
+// startPatient starts a cluster in which a dependent attempt waits until the test has decided those before it.
+func startPatient(t *testing.T) *cluster {
+	t.Parallel()
+	return (&cluster{dependencyTimeout: time.Hour}).start(t, replicatest.Options{})
+}
+
 func startAlone(t *testing.T, options replicatest.Options) *cluster {
-	c := &cluster{t: t, ctx: t.Context(), clock: clock.Local(), dbs: map[base.NodeID]*DB{}}
+	return new(cluster).start(t, options)
+}
+
+func (c *cluster) start(t *testing.T, options replicatest.Options) *cluster {
+	c.t, c.ctx, c.clock, c.dbs = t, t.Context(), clock.Local(), map[base.NodeID]*DB{}
+	// A suspected gateway loses its locks and attempts, and these tests say which gateways are gone.
+	options.NoFalseSuspicion = true
 	options.Nodes, options.Shards, options.Boot = cmp.Or(options.Nodes, nodes), cmp.Or(options.Shards, shards), c.boot
 	c.shardMap = staticMap{base.NodeID(options.Nodes), options.Shards}
 	c.Cluster = replicatest.New(t, options)
@@ -107,7 +121,7 @@ func (c *cluster) settle() {
 func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machine, error), func()) {
 	host := must(shard.NewHost(shard.Config{
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Pushdowns: adder{},
-		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"),
+		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"), DependencyTimeout: c.dependencyTimeout,
 	}))
 	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host})
 	c.mu.Lock()

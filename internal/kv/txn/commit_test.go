@@ -179,7 +179,7 @@ func TestOldestUnresolvedPrepareHoldsBackForgetting(t *testing.T) {
 			}
 			return false
 		}
-		return must(c.db(1).Status(c.ctx, 2)).ResolvedBefore > h.ID.Time.Add(time.Second)
+		return must(c.db(1).Status(c.ctx, 1)).ResolvedBefore > h.ID.Time.Add(time.Second)
 	})
 	if before := must(c.db(1).Status(c.ctx, 0)).ResolvedBefore; before > h.ID.Time {
 		t.Fatalf("shard 0 calls everything before %d resolved, and holds %d", before, h.ID.Time)

@@ -163,7 +163,7 @@ func (v *chain) committed() (n int) {
 }
 
 func TestEachDependentHasItsOwnCommitAboveTheOneBefore(t *testing.T) {
-	v := startChain(start(t), 2)
+	v := startChain(startPatient(t), 2)
 	v.joinAll()
 	at := v.commitHead()
 	if n := v.committed(); n != chainedTxns {
@@ -173,7 +173,7 @@ func TestEachDependentHasItsOwnCommitAboveTheOneBefore(t *testing.T) {
 }
 
 func TestTrapAnAbortCascadesAndItsTransactionKeepsTheLock(t *testing.T) {
-	v := startChain(start(t), 2)
+	v := startChain(startPatient(t), 2)
 	v.joinAll()
 	v.abortHead()
 	for _, m := range v.members {
@@ -191,7 +191,7 @@ func TestTrapAnAbortCascadesAndItsTransactionKeepsTheLock(t *testing.T) {
 
 // The second member's other shard refuses it, after the third has been logged on top of it.
 func TestTrapAChainEndsWhereAMemberDropsOut(t *testing.T) {
-	v := startChain(start(t), 2)
+	v := startChain(startPatient(t), 2)
 	v.join(forever)
 	dropout := v.joinByHand(0, 2)
 	v.join(forever)
@@ -208,7 +208,7 @@ func TestTrapAChainEndsWhereAMemberDropsOut(t *testing.T) {
 
 // The gateway tells the row's shard of the other prepare, and dies without announcing the outcome.
 func TestRecoveryFindsACommitThatTheRowsShardHasDecided(t *testing.T) {
-	v := startChain(start(t), 2)
+	v := startChain(startPatient(t), 2)
 	h := v.joinByHand(0, 1, 2)
 	h.mustPrepare(1, Write{Key: entryOf(100), Op: Delete})
 	headAt := v.prepareHead()
@@ -229,7 +229,7 @@ func TestRecoveryFindsACommitThatTheRowsShardHasDecided(t *testing.T) {
 }
 
 func TestTrapATentativeRowThatNeverWasIsNotReplaced(t *testing.T) {
-	v := startChain(start(t), 2)
+	v := startChain(startPatient(t), 2)
 	next := v.begin(3, ReadCommitted)
 	old := must(next.LockEarly(v.ctx, v.row, nil))
 	v.abortHead()
@@ -241,7 +241,7 @@ func TestTrapATentativeRowThatNeverWasIsNotReplaced(t *testing.T) {
 }
 
 func TestTrapADependentIsNotRaisedBeyondItsSchemaLease(t *testing.T) {
-	v := startChain(start(t), 2)
+	v := startChain(startPatient(t), 2)
 	end := v.now().Add(timeout)
 	m := v.join(SchemaLease{Version: 1, End: end})
 	v.head.gateway.announce([]base.ShardID{0}, shard.Outcome{ID: v.head.ID, PrepareResult: shard.PrepareResult{Status: shard.Committed, Time: end}})
@@ -252,7 +252,7 @@ func TestTrapADependentIsNotRaisedBeyondItsSchemaLease(t *testing.T) {
 func TestAPushedDownUpdateFollowsTheOutcomeOfThePrepareBelowIt(t *testing.T) {
 	for name, commits := range map[string]bool{"commit": true, "abort": false} {
 		t.Run(name, func(t *testing.T) {
-			v := startChain(start(t), 2)
+			v := startChain(startPatient(t), 2)
 			var sum []byte
 			var at base.Timestamp
 			done := make(chan error)
@@ -284,7 +284,7 @@ func TestAPushedDownUpdateFollowsTheOutcomeOfThePrepareBelowIt(t *testing.T) {
 func TestUpdatesThatHandTheLockOnAtOnceCommitInTheirOrder(t *testing.T) {
 	for name, firstCommits := range map[string]bool{"all commit": true, "the first rolls back": false} {
 		t.Run(name, func(t *testing.T) {
-			c, row := start(t), key(0, "row")
+			c, row := startPatient(t), key(0, "row")
 			must(c.commit(1, insert(row, "0")))
 			var txns [3]*Txn
 			var olds [3]Entry
