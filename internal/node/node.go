@@ -22,6 +22,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/member"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/net/dial"
 	"ledgerline/internal/net/port"
 	"ledgerline/internal/storage/disk"
@@ -112,7 +113,7 @@ func (n *node) open(context.Context) error {
 		return err
 	}
 	n.onStop(func() { lock.Close() })
-	if n.port, err = port.Listen(n.Listen, n.credentials, n.budget.logins()); err != nil {
+	if n.port, err = port.Listen(n.Listen, n.credentials, n.budget.logins(), n.budget.sockets()); err != nil {
 		return err
 	}
 	n.onStop(n.port.Close)
@@ -147,7 +148,7 @@ func (n *node) readiness() error {
 		return n.whyClosed()
 	}
 	err := n.leases.Check()
-	if err == nil && (n.plane.Starting() || n.replicas.Starting()) {
+	if err == nil && (n.plane.Starting() || n.replicas.Behind()) {
 		return errBehind
 	}
 	return err
@@ -189,7 +190,7 @@ func (n *node) stopOn(failed <-chan error) {
 	n.spawn(func(ctx context.Context) {
 		select {
 		case err := <-failed:
-			if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, member.ErrFailed) {
+			if errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, replica.ErrSuperseded) || errors.Is(err, member.ErrFailed) {
 				n.restart(err)
 			}
 			n.fail(err)

@@ -14,6 +14,8 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 )
 
 // A Session is one client's connection. It serves one goroutine at a time.
@@ -52,7 +54,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	s.memory = preparedMemory{e.preparedQuota.Account(preparedAllowance), e.preparedQuota}
 	s.statements = statementSet{byName: map[string]*Statement{}, memory: &s.memory}
 	s.portals = portalSet{named: map[string]*Portal{}, memory: &s.memory}
-	s.block = txnBlock{engine: e, pid: login.PID, settings: &s.settings, portals: &s.portals, notices: s.notices, jobs: s.jobs}
+	s.block = txnBlock{engine: e, pid: login.PID, settings: &s.settings, portals: &s.portals, memory: &s.memory, notices: s.notices, jobs: s.jobs}
 	s.block.advisory = e.Advisory.Session(login.PID, client.Terminate)
 	s.variables = variables{user: login.User, pid: login.PID, settings: &s.settings, block: &s.block, notices: s.notices}
 	s.planner = planner{e, &s.settings, &s.block}
@@ -104,12 +106,32 @@ func (s *Session) Names() (user, application string) {
 // Location returns the session's time zone.
 func (s *Session) Location() *time.Location { return s.settings.Planner.Zone }
 
+// TransactionTime returns the value of now(). It begins an implicit transaction, unless one is open.
+func (s *Session) TransactionTime() time.Time {
+	s.block.enter()
+	if s.block.began.IsZero() {
+		s.block.began = time.Now()
+	}
+	return s.block.began
+}
+
+// ParseText reads a parameter in the session's time zone, and a word such as "now" at its transaction's time.
+func (s *Session) ParseText(t datum.Type, text string) (datum.Datum, error) {
+	if datum.IsRelative(t, text) {
+		text = datetime.Resolve(text, s.TransactionTime(), s.Location())
+	}
+	return datum.ParseText(t, text, s.Location())
+}
+
 // ISOIntervals reports whether the session's results have their intervals in the format of ISO 8601.
 func (s *Session) ISOIntervals() bool { return s.settings.ISOIntervals }
 
 // Sync commits the implicit transaction, if there is one.
 func (s *Session) Sync(ctx context.Context) (err error) {
 	defer s.finishCall(&err)
+	if s.block.kind == explicit {
+		return s.openBound(ctx, nil)
+	}
 	return s.block.endImplicit(ctx)
 }
 

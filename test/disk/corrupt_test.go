@@ -1,8 +1,11 @@
 package disk
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +13,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const (
@@ -289,5 +293,133 @@ func TestNodesThatAllLoseTheirIdentityDropNothing(t *testing.T) {
 	awaitLeading(t, c.Node(1), true)
 	if n := c.Node(1).Connect().Int(scan); n != rows {
 		t.Fatalf("%d rows", n)
+	}
+}
+
+// Pebble takes a damaged last record of its manifest for a torn one, and deletes the files that it names.
+// The first such record holds the shards' initial state, which is in no log.
+func TestTheOnlyCopyIsKeptThoughItsManifestPassesForTorn(t *testing.T) {
+	c := startLoaded(t, 1)
+	n := c.Node(1)
+	n.Kill()
+	before, _ := filepath.Glob(filepath.Join(n.Dir, tables))
+	manifests, _ := filepath.Glob(filepath.Join(n.Dir, "store/MANIFEST-*"))
+	sound, err := os.ReadFile(manifests[0])
+	must(t, err)
+	// Only the first record is left, which names no file.
+	must(t, os.WriteFile(manifests[0], sound[:7+binary.LittleEndian.Uint16(sound[4:])+1], 0o600))
+	n.Start()
+	n.AwaitExit()
+	for _, path := range before {
+		_, err := os.Stat(path)
+		must(t, err)
+	}
+	must(t, os.WriteFile(manifests[0], sound, 0o600))
+	n.Start()
+	awaitLeading(t, n, true)
+	if got := n.Connect().Int(scan); got != rows {
+		t.Fatalf("%d rows", got)
+	}
+}
+
+// health returns what a node tells its peers about its disk.
+func health(t *testing.T, n *testcluster.Node) (h struct {
+	Voting       bool
+	Unrestorable []int
+}) {
+	t.Helper()
+	response, err := http.Get(n.HTTP + "/health")
+	must(t, err)
+	defer response.Body.Close()
+	must(t, json.NewDecoder(response.Body).Decode(&h))
+	return h
+}
+
+// A drain takes the shards out of the node's assignments at once, long before they have moved.
+func TestADrainedNodeKeepsADamagedStoreThatItsShardNeeds(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Shards: 1})
+	conn := c.Node(1).Connect()
+	traffic.Load(conn, rows)
+	holder := func(i int) *testcluster.Node {
+		return c.Node(int(conn.Int(fmt.Sprintf("SELECT replicas[%d] FROM ledgerline.shards", i))))
+	}
+	faulty, sound, absent := holder(1), holder(2), holder(3)
+	conn = sound.Connect()
+	coldRows(t, c, faulty)
+	for _, n := range c.Nodes {
+		n.Point("replica.send-snapshot").Hold()
+	}
+	absent.Pause()
+	corrupt(t, faulty, tables, 10, theRest)
+	conn.Do(scan)
+	awaitLog(t, faulty, "cannot be rebuilt until")
+	conn.Do(fmt.Sprintf("SELECT ledgerline.drain_node(%d)", faulty.ID))
+	sound.Point("replica.send-snapshot").AwaitHeld()
+	faulty.Connect().Do("SELECT moving FROM ledgerline.nodes") // which reads the shard map afresh
+	if len(health(t, faulty).Unrestorable) == 0 || strings.Contains(faulty.Log(), setAside) {
+		t.Error("the node no longer counts the shard as its own")
+	}
+	conn.Do("UPDATE orders SET note = 'two of three' WHERE id = 1")
+	absent.Resume()
+	for _, n := range c.Nodes {
+		n.Point("replica.send-snapshot").Release()
+	}
+}
+
+// Its peers call themselves sound, but nothing has read their files yet.
+func TestDamagedFilesAreKeptUntilTheNodeHasCaughtUp(t *testing.T) {
+	c := startLoaded(t, 3)
+	faulty, peers := c.Node(1), c.Nodes[1:]
+	for _, n := range peers {
+		n.Point("replica.send-snapshot").Hold()
+	}
+	faulty.Kill()
+	corrupt(t, faulty, "store/MANIFEST-*", 10, 8)
+	faulty.Start()
+	awaitLog(t, faulty, setAside)
+	faulty.AwaitServing()
+	faulty.Point("node.before-discard").AwaitHits(2)
+	if _, err := os.Stat(filepath.Join(faulty.Dir, "damaged")); err != nil {
+		t.Error(err)
+	}
+	for _, n := range peers {
+		n.Point("replica.send-snapshot").Release()
+	}
+	awaitDiscarded(t, faulty)
+}
+
+// A build writes its files on one node, and copies them to the others.
+func TestADamagedFileOfABuildReachesNoStore(t *testing.T) {
+	c := startLoaded(t, 3)
+	for _, n := range c.Nodes {
+		n.Point("backfill.written").Hold()
+	}
+	built := c.Node(1).Connect().Go("CREATE INDEX by_buyer ON orders (buyer)")
+	var faulty *testcluster.Node
+	testcluster.Eventually(t, "a node to have written its files", func() error {
+		for _, faulty = range c.Nodes {
+			if faulty.Point("backfill.written").Held() > 0 {
+				return nil
+			}
+		}
+		return errors.New("none has")
+	})
+	paths, _ := filepath.Glob(filepath.Join(faulty.Dir, "backfill/load-*/*.sst"))
+	for _, path := range paths {
+		pattern, _ := filepath.Rel(faulty.Dir, path)
+		corrupt(t, faulty, pattern, 100, 1)
+	}
+	for _, n := range c.Nodes {
+		n.Point("backfill.written").Release()
+	}
+	must(t, <-built)
+	if got := c.Node(2).Connect().Int("SELECT count(*) FROM orders WHERE buyer >= 0"); got != rows {
+		t.Errorf("%d rows", got)
+	}
+	for _, n := range c.Nodes {
+		if strings.Contains(n.Log(), "the store is damaged") {
+			t.Errorf("node %d ingested the file", n.ID)
+		}
 	}
 }

@@ -42,6 +42,8 @@ type leader struct {
 	highest base.Timestamp
 	// searchesFrom is the oldest Unchanged expectation that it accepts.
 	searchesFrom base.Timestamp
+	// unlockedAt is at or above the timestamp of every commit that had locked a row here without changing it.
+	unlockedAt base.Timestamp
 	// servesUntil is the end of the read lease that this leader has logged.
 	servesUntil  base.Timestamp
 	leaseChanged signal
@@ -64,6 +66,10 @@ type leader struct {
 	locks        *locktable.Table[ID]
 	cache        rowcache.Cache
 
+	// These describe the last leader that could grant locks, if this replica knows of it: see vouchesFor.
+	predecessorTerm uint64
+	brokenBefore    base.Timestamp // it broke the locks of no transaction that began at or after this
+
 	validations readValidationSet
 
 	// These concern a split: see split.go.
@@ -78,12 +84,13 @@ func (m *machine) Lead(term uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := &leader{
-		machine: m, term: term, deposed: make(chan struct{}), locks: locktable.New(m.transferredLocks),
+		machine: m, term: term, deposed: make(chan struct{}), locks: newLockTable(m.transferredLocks),
 		highest: max(m.state.ReadLeaseEnd, m.state.SafePoint),
 		fence:   m.state.Fence, oldestAccepted: m.state.OldestAccepted, refusedBefore: m.state.RefusedBefore,
 		validations: readValidationSet{}, leaseSpan: minLeaseSpan, sealed: m.state.split.SealedAt != 0,
 	}
-	l.searchesFrom = l.highest
+	l.searchesFrom, l.unlockedAt = l.highest, l.highest
+	l.predecessorTerm, l.brokenBefore = m.leaseTerm, m.state.RefusedBefore
 	if fault.On("shard.no-leader-lease") {
 		l.highest = 0
 	}

@@ -123,7 +123,7 @@ func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machi
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Pushdowns: adder{},
 		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"), DependencyTimeout: c.dependencyTimeout,
 	}))
-	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host})
+	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host, Witness: n.Witness})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dbs[n.ID] = db

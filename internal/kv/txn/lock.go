@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,14 +20,15 @@ import (
 const (
 	// maxLocksPerCall bounds how long one call keeps a leader busy.
 	maxLocksPerCall = 1024
-	// maxWaitChain bounds the walk that looks for a deadlock.
-	maxWaitChain = 1024
-	// blockerTimeout bounds that walk's wait for a leader. During the walk the
+	// blockerTimeout bounds the wait for a leader in the walk that looks for a deadlock. During the walk the
 	// transaction is not in the queue for its own lock, which may be on a healthy shard.
 	blockerTimeout = time.Second
 	// longLockWait is how long a call for locks may take before this node favors the holders of locks.
 	longLockWait = 100 * time.Millisecond
 )
+
+var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
+	WithDetail("The leader of the row's shard has failed, or could not reach this node. Another transaction may have had the lock since.").WithHint("The transaction might succeed if retried.")
 
 // Lock takes exclusive locks, which last until the transaction ends, and
 // returns the newest committed entry under each, whatever the snapshot.
@@ -66,7 +68,7 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 		}
 		for j, i := range order[:n] {
 			results[i], seen = locked[j], max(seen, locked[j].Changed)
-			if locks[i].Mode == shard.Exclusive { // what the other modes learn, the commit checks in its own way
+			if locks[i].Mode == shard.Exclusive && !locks[i].Prefix { // what the others learn, the commit checks in its own way
 				t.noteRead(id, shard.PrefixSpan(locks[i].Index, locks[i].Bytes))
 			}
 		}
@@ -132,14 +134,19 @@ func (t *Txn) ForgetTentative() { t.tentative, t.chained = nil, nil }
 
 func (t *Txn) beginLocking() error {
 	if t.locksOn == nil {
-		t.locksOn = map[base.ShardID]bool{}
+		t.locksOn = map[base.ShardID]shard.Tenure{}
 	}
 	return t.identify()
 }
 
 func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []LockedEntry, err error) {
-	req.MayDeadlock = len(t.locksOn) > 0
-	t.locksOn[req.Shard] = true
+	layout := t.db.Layout()
+	if layout.IsRetired(req.Shard) {
+		return nil, ErrRetired
+	}
+	t.followSplits(layout)
+	req.MayDeadlock, req.Interactive = len(t.locksOn) > 0, t.interactive && t.db.atVersion(wire.V3)
+	t.mayLockOn(req.Shard)
 	defer t.db.setWaiting(t.id, lockWait{})
 	var holder shard.ID
 	began := time.Now() // the wait for the first of req.Locks
@@ -148,7 +155,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		if err != nil {
 			return nil, err
 		}
-		req.At = now.Latest
+		req.At, req.Tenure = now.Latest, t.locksOn[req.Shard]
 		if req.Since == 0 {
 			req.Since = req.At
 		}
@@ -160,6 +167,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		if err != nil {
 			return nil, err
 		}
+		t.noteTenure(&req, reply)
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
 		if time.Since(began) > longLockWait {
@@ -181,6 +189,84 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 	return locked, nil
 }
 
+// mayLockOn notes that a shard must be told when the transaction ends.
+func (t *Txn) mayLockOn(id base.ShardID) {
+	if _, known := t.locksOn[id]; !known {
+		t.locksOn[id] = shard.Tenure{}
+	}
+}
+
+// noteTenure takes in what a reply says about the locks that the transaction relies on.
+func (t *Txn) noteTenure(req *shard.LockRequest, reply *shard.LockReply) {
+	tenure := req.Tenure
+	relies := tenure.Term != 0
+	for i := range reply.Locked {
+		relies = relies || req.Locks[i].NeedsConfirming(&reply.Locked[i])
+	}
+	tenure.Lost = tenure.Lost || reply.Lost
+	if relies && !tenure.Lost {
+		tenure.Term = reply.Term
+	}
+	t.locksOn[req.Shard] = tenure
+}
+
+// tenureFor returns what a shard must confirm before it prepares some writes. If they only insert,
+// none of the transaction's locks there is one that its client can be relying on.
+func (t *Txn) tenureFor(req *shard.PrepareRequest) shard.Tenure {
+	if tenure := t.locksOn[req.Shard]; tenure.Term != 0 {
+		for w := range req.Writes.All() {
+			if w.Expect != 0 && w.Expect != Absent {
+				return tenure
+			}
+		}
+	}
+	return shard.Tenure{}
+}
+
+// confirmLocks does for a transaction that writes nothing what the prepares do for any other.
+func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
+	layout := t.db.Layout()
+	now, err := t.db.clock.Now()
+	if err := cmp.Or(err, rerouteAll(layout, checks)); err != nil {
+		return err
+	}
+	t.followSplits(layout)
+	locks := map[base.ShardID][]Lock{}
+	for _, check := range checks {
+		if t.locksOn[check.Shard].Term != 0 {
+			locks[check.Shard] = append(locks[check.Shard], Lock{Key: check.Key})
+		}
+	}
+	var requests []shard.LockRequest
+	for _, id := range slices.Sorted(maps.Keys(locks)) {
+		for chunk := range slices.Chunk(locks[id], maxLocksPerCall) {
+			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Locks: chunk, Tenure: t.locksOn[id], Confirm: true})
+		}
+	}
+	errs := make([]error, len(requests))
+	inParallel(len(requests), func(i int) {
+		reply, err := ask(ctx, t.db, requests[i].Shard, shard.LockMethod, &requests[i])
+		if errs[i] = err; err == nil && reply.Lost {
+			errs[i] = errLocksLost
+		}
+	})
+	if slices.Contains(errs, ErrRetired) {
+		return t.confirmLocks(ctx, checks)
+	}
+	return cmp.Or(errs...)
+}
+
+// releaseAbandoned releases the locks on a shard of a transaction that has ended, or whose gateway did not answer.
+func (db *DB) releaseAbandoned(ctx context.Context, node base.NodeID, holder shard.Reference, gateway *probeReply) {
+	if !gateway.silent || !db.atVersion(wire.V3) {
+		db.host.Release(node, holder.Shard, holder.ID)
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockerTimeout)
+	defer cancel()
+	_, _ = ask(ctx, db, holder.Shard, shard.WaitMethod, &shard.WaitRequest{Reference: holder, Break: true}) // or the next waiter does
+}
+
 // contend decides whether to go on asking for a lock that holder has, and reports
 // whether that wait may still be part of a deadlock.
 //
@@ -191,7 +277,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.ID) (mayDeadlock bool, err error) {
 	gateway := t.db.probe(ctx, holder)
 	if !gateway.Live {
-		t.db.host.Release(t.db.leaderOf(req.Shard), req.Shard, holder)
+		t.db.releaseAbandoned(ctx, t.db.leaderOf(req.Shard), shard.Reference{Shard: req.Shard, ID: holder}, gateway)
 		return req.MayDeadlock, nil
 	}
 	if req.Wait == NoWait {
@@ -211,7 +297,7 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 		if next == t.id {
 			break
 		}
-		if _, seen := chain[next]; seen || next == (shard.ID{}) || len(chain) == maxWaitChain {
+		if _, seen := chain[next]; seen || next == (shard.ID{}) {
 			return false, nil
 		}
 		wait = t.db.probe(ctx, next).Wait
@@ -254,6 +340,7 @@ type probeReply struct {
 	Live    bool
 	Wait    lockWait
 	Outcome shard.PrepareResult // of an attempt; Unknown unless the gateway remembers it
+	silent  bool                // the gateway did not answer
 }
 
 func (r *probeReply) Wire(c *wire.Codec) {
@@ -270,7 +357,7 @@ func (r *probeReply) Wire(c *wire.Codec) {
 func (db *DB) probe(ctx context.Context, id shard.ID) *probeReply {
 	reply, err := probeMethod.Call(ctx, db.transport, id.Gateway, &id)
 	if err != nil {
-		return &probeReply{Live: ctx.Err() != nil}
+		return &probeReply{Live: ctx.Err() != nil, silent: true}
 	}
 	return reply
 }

@@ -28,7 +28,7 @@ func copyFormats(options *plan.Copy) (overall byte, columns []uint16) {
 func (c *conn) CopyIn(options *plan.Copy) (sql.CopyReader, error) {
 	overall, columns := copyFormats(options)
 	c.send(&pgproto3.CopyInResponse{OverallFormat: overall, ColumnFormatCodes: columns})
-	return copydata.NewReader(&copySource{conn: c}, options, c.session.Location()), c.flush()
+	return copydata.NewReader(&copySource{conn: c}, options, c.session.Location(), c.session.TransactionTime()), c.flush()
 }
 
 // A copySource joins a client's CopyData messages, which may break anywhere,
@@ -52,7 +52,7 @@ func (s *copySource) Read(p []byte) (int, error) {
 }
 
 func (c *conn) nextCopyData() ([]byte, error) {
-	f, err := c.in.next()
+	f, err := c.nextFrame()
 	if err != nil {
 		return nil, c.readFailed(err)
 	}

@@ -5,10 +5,13 @@ package replicatest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,6 +56,7 @@ type Node struct {
 	Dir       string
 	Store     *store.Store
 	Transport *transport.Transport
+	Witness   *replica.Witness
 	Host      *replica.Host // set after Boot
 
 	Unfit atomic.Bool                   // makes the host's Config.Fit report false
@@ -61,6 +65,9 @@ type Node struct {
 	Syncs sync.RWMutex                  // while a test holds it, the log's syncs wait
 	// Spared, if set, is asked before each sync whether it may ignore Syncs.
 	Spared atomic.Pointer[func() bool]
+
+	Snapshots     sync.RWMutex // while a test holds it, incoming snapshots wait for the disk
+	SnapshotsHeld atomic.Int32 // how many have come so far
 
 	stop func()
 }
@@ -125,9 +132,10 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		return err
 	}
 	n.Transport = c.network.Start(id)
+	n.Witness = replica.NewWitness(n.Transport, func(context.Context) []base.NodeID { return slices.Collect(c.ids()) })
 	config := replica.Config{
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
-		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters,
+		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters, Witness: n.Witness,
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
@@ -153,6 +161,11 @@ func (n *Node) holdSync(op errorfs.Op) error {
 	if spared := n.Spared.Load(); spared == nil || !(*spared)() {
 		n.Syncs.RLock()
 		defer n.Syncs.RUnlock()
+	}
+	if op.Kind == errorfs.OpMkdirAll && strings.Contains(op.Path, replica.SnapshotDir) {
+		n.SnapshotsHeld.Add(1)
+		n.Snapshots.RLock()
+		defer n.Snapshots.RUnlock()
 	}
 	return nil
 }
@@ -190,6 +203,9 @@ func (c *Cluster) Shutdown(id base.NodeID) {
 
 // Isolate silences all traffic to and from a node.
 func (c *Cluster) Isolate(id base.NodeID) { c.network.Isolate(id, true) }
+
+// SlowDown limits every connection to 32 KB in the given time.
+func (c *Cluster) SlowDown(pause time.Duration) { c.network.Pause.Store(int64(pause)) }
 
 // Heal undoes Isolate.
 func (c *Cluster) Heal(id base.NodeID) { c.network.Isolate(id, false) }

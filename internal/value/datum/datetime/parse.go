@@ -1,8 +1,10 @@
 package datetime
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -87,6 +89,7 @@ type moment struct {
 	count     int
 	monthName int
 	beforeEra bool
+	meridian  string // "am", "pm" or ""
 }
 
 func readDated(text string, zone *time.Location) (moment, error) {
@@ -117,6 +120,15 @@ func read(text string, zone *time.Location) (moment, error) {
 		}
 		if err != nil {
 			return m, err
+		}
+	}
+	if m.meridian != "" {
+		if m.timeOfDay >= 13*Hour {
+			return m, errField
+		}
+		m.timeOfDay %= 12 * Hour
+		if m.meridian == "pm" {
+			m.timeOfDay += 12 * Hour
 		}
 	}
 	if m.count == 0 && m.monthName == 0 {
@@ -150,13 +162,15 @@ func (m *moment) readNumber(s *scanner) error {
 		minutes, seconds := s.take(isDigit), "0"
 		if s.accept(":") {
 			seconds = s.take(isDigit)
+		} else if strings.HasPrefix(string(*s), ".") {
+			digits, minutes, seconds = "0", digits, minutes
 		}
 		return m.setTime(digits, minutes, seconds, s.fraction())
 	case m.fields() == len(m.numbers) && (len(digits) == 4 || len(digits) == 6):
 		return m.setTime(digits[:2], digits[2:4], "0"+digits[4:], s.fraction())
 	case m.fields() == len(m.numbers):
 		return errSyntax
-	case m.fields() == 0 && (len(digits) == 8 || len(digits) == 6) && !strings.HasPrefix(string(*s), "-"):
+	case m.fields() == 0 && len(digits) >= 6 && strings.IndexAny(string(*s), "-/.") != 0:
 		// The year goes last if it is short, as it does in any other form.
 		year, month, day := digits[:len(digits)-4], digits[len(digits)-4:len(digits)-2], digits[len(digits)-2:]
 		m.numbers, m.count = [3]string{month, day, year}, 3
@@ -211,6 +225,26 @@ func (m *moment) readOffset(s *scanner) error {
 
 var daysFromToday = map[string]int64{"yesterday": -1, "today": 0, "now": 0, "tomorrow": 1}
 
+var relativeWord = regexp.MustCompile(`(?i)\b(yesterday|today|now|tomorrow)\b`)
+
+// IsRelative reports whether text has a word such as "now" or "today".
+func IsRelative(text string) bool {
+	return strings.ContainsAny(text, "oOyY") && relativeWord.MatchString(text)
+}
+
+// Resolve spells such words out as they are meant at now, which SQL takes to be the start of the
+// transaction. Without it they are read by the clock.
+func Resolve(text string, now time.Time, zone *time.Location) string {
+	local := now.In(cmp.Or(zone, time.UTC))
+	return relativeWord.ReplaceAllStringFunc(text, func(word string) string {
+		if strings.EqualFold(word, "now") {
+			return local.Format("2006-01-02 15:04:05.000000-07:00:00")
+		}
+		day := local.Day() + int(daysFromToday[strings.ToLower(word)])
+		return time.Date(local.Year(), local.Month(), day, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+	})
+}
+
 func (m *moment) readWord(s *scanner) error {
 	start := *s
 	word := strings.ToLower(s.take(isLetter))
@@ -234,13 +268,10 @@ func (m *moment) readWord(s *scanner) error {
 		m.hasOffset = true
 		return m.setDate(UnixEpoch / Day)
 	case "am", "pm":
-		if m.timeOfDay >= 13*Hour {
-			return errField
+		if m.meridian != "" {
+			return errSyntax
 		}
-		m.timeOfDay %= 12 * Hour
-		if word == "pm" {
-			m.timeOfDay += 12 * Hour
-		}
+		m.meridian = word
 		return nil
 	}
 	for i := range 12 {
@@ -275,10 +306,13 @@ func (m *moment) setZone(name string) (err error) {
 
 // resolveDate decides which number is which: a long first one is the year.
 func (m *moment) resolveDate() error {
-	if m.fields() != len(m.numbers) {
+	n := m.numbers
+	if m.fields() != len(n) {
+		if first := number(n[0]); m.monthName == 0 && len(n[0]) <= 2 && (first < 1 || first > 12) {
+			return errField // it is no month
+		}
 		return errSyntax
 	}
-	n := m.numbers
 	yearText, month, day := n[2], number(n[0]), number(n[1])
 	switch yearFirst := len(n[0]) > 2; {
 	case m.monthName != 0 && yearFirst:
