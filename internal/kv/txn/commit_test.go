@@ -180,6 +180,7 @@ func TestOldestUnresolvedPrepareHoldsBackForgetting(t *testing.T) {
 			}
 			return false
 		}
+		c.wantValue(1, key(1, "b"), "") // an unused shard logs no renewals, and so keeps its limit
 		return must(c.db(1).Status(c.ctx, 1)).ResolvedBefore > h.ID.Time.Add(time.Second)
 	})
 	if before := must(c.db(1).Status(c.ctx, 0)).ResolvedBefore; before > h.ID.Time {
