@@ -62,6 +62,11 @@ func (s *server) isReplaying(commit uint64) bool {
 	if !s.newcomer || s.etcd.AppliedIndex() >= commit {
 		return false
 	}
+	// Finding the snapshot takes reading the whole log, which is too slow for each message of a replay.
+	// etcd's commit index, once it has one, is at least that of any snapshot.
+	if committed := s.etcd.CommittedIndex(); committed != 0 && committed < commit {
+		return true
+	}
 	snapshot, err := lastSnapshot(s.etcd.Cfg.WALDir())
 	return err != nil || snapshot.GetIndex() < commit || !slices.Contains(snapshot.GetConfState().GetVoters(), uint64(s.etcd.MemberID()))
 }
