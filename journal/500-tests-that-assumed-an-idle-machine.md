@@ -26,8 +26,9 @@ To repeat such a run:
 
 The packages in `test` share the machine's turns for clusters, and waiting counts against a package's timeout. Every waiting test had the same chance,
 so `test/overload`, whose tests run in sequence, queued behind hundreds each time. On a busy machine it ended last, after 337 s of the 600 allowed.
-Now each package has one waiter. The last package still takes about as long as all the work together, so watch its time as tests are added.
+Now each package has one waiter. The last package still takes about as long as all the work together, which under the race detector on that machine came near the limit of 20 minutes.
+So CI applies its limits of 10 and 20 minutes to each test from when it has its turn, and gives the packages in `test` 45. It runs the unit tests first, with their old limits, so that the clusters do not starve them.
 
 ## Cost
 
-One more metric, and two settings that only tests use.
+One more metric, and two settings that only tests use. CI takes a few minutes longer, since the unit tests no longer overlap the others.

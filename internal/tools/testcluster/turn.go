@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"syscall"
 	"testing"
@@ -38,10 +39,30 @@ func AwaitTurn(t testing.TB) {
 			}
 			check(t, err)
 			t.Cleanup(func() { _ = lock.Close() })
+			limitTurn(t)
 			return
 		}
 		time.Sleep(5 * pollInterval)
 	}
+}
+
+// timeoutVariable names a limit on how long a test may hold its slot. It takes the place of the
+// timeout of "go test", which also counts the time that a package waits for slots.
+const timeoutVariable = "LEDGERLINE_TURN_TIMEOUT"
+
+// limitTurn ends the process, as "go test" would, if the test outlasts that limit.
+func limitTurn(t testing.TB) {
+	value := os.Getenv(timeoutVariable)
+	if value == "" {
+		return
+	}
+	limit, err := time.ParseDuration(value)
+	check(t, err)
+	alarm := time.AfterFunc(limit, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("%s timed out after %v", t.Name(), limit))
+	})
+	t.Cleanup(func() { alarm.Stop() })
 }
 
 // sharedDir holds the locks and binaries that one user's test processes share.
