@@ -12,6 +12,7 @@ and ran it again and again, six or more processes on four cores. In the cases be
 | `TestALargeCommitIsRefusedWhileTheLogIsBehind` never saw a backlog | It hung the disks before the leader had renewed its read lease. | Each disk hangs once the large entry is in its log. |
 | `TestAnUnusedShardStopsRenewingAndStillServes` found no quiet window | Idle shards log the GC limits every 5 s, and the test's scrapes took longer than that. | Those renewals have a counter, and the test bounds them apart. |
 | `kv/replica` panicked in 2 runs of 6 | `TestTwoEmptyDisksFormNoRecoveryQuorum` cleared history that a replica had applied. | It drops only what was lost. |
+| `cluster/control/member` hung, or died of SIGBUS | Two tests damage the file of a running member. A commit between their reading and their writing reused a page, so they damaged the list of buckets. | They hold commits off meanwhile. |
 | `kv/txn`: "the peer is silent", or a lock that was broken early | A stall of 300 ms had a live gateway suspected. | In that package only a stopped or isolated node is suspected. |
 | `kv/txn`: a dependent attempt was refused as changed | It is withdrawn after 500 ms, and the test was slower. | The tests of chains switch that timeout off, but for its own test. |
 | `TestRecoveryFindsACommitThatTheRowsShardHasDecided` got a later timestamp | It read the clock twice, and needed the readings to be under 80 ms apart. | One reading. |

@@ -92,6 +92,15 @@ func hideKey(t *testing.T, path string) {
 	}
 }
 
+// hideKeyUnder is hideKey for a running member. A commit meanwhile could put other records in a page that was free.
+func hideKeyUnder(t *testing.T, s *server) {
+	s.etcd.Backend().ForceCommit()
+	tx := s.etcd.Backend().BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	hideKey(t, s.etcd.Cfg.BackendPath())
+}
+
 func TestAStartIgnoresTheDatabaseFile(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -233,8 +242,7 @@ func TestDamageUnderARunningMemberStopsItAndIsRepaired(t *testing.T) {
 	dir := t.TempDir()
 	_, s := startInDir(t, dir)
 	putKeys(t, s, 0, 200, 100)
-	s.etcd.Backend().ForceCommit()
-	hideKey(t, datadir.ToBackendFileName(dir))
+	hideKeyUnder(t, s)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := s.serve(ctx, must(net.Listen("tcp", "127.0.0.1:0"))); !errors.Is(err, ErrFailed) {
@@ -253,7 +261,7 @@ func TestOnlyASoundSnapshotIsAccepted(t *testing.T) {
 			putKeys(t, leader, 0, 2*entriesKept, 10) // so that the start of the log is gone
 			leader.etcd.Backend().ForceCommit()
 			if damaged {
-				hideKey(t, datadir.ToBackendFileName(founder.Dir))
+				hideKeyUnder(t, leader)
 			}
 			joiner := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
 			must(leader.etcd.AddMember(t.Context(), *etcdmember.NewMemberAsLearner("", types.URLs{Config{}.urlOf(joiner.Address)}, "", nil)))
