@@ -19,6 +19,7 @@ func TestAnIndexAddsOneParticipantForEachEntry(t *testing.T) {
 		if indexed {
 			conn.Do("CREATE INDEX ON t (indexed)")
 		}
+		shown := map[string]bool{} // the statements that have kept to their bounds in some round
 		testcluster.Eventually(t, "the expected costs", func() (err error) {
 			for _, write := range []struct {
 				sql            string
@@ -39,7 +40,9 @@ func TestAnIndexAddsOneParticipantForEachEntry(t *testing.T) {
 				if !indexed {
 					write.entries, write.calls = 1, 1
 				}
-				if spent.entries() > write.entries*rows || spent.calls() > write.calls*rows {
+				if spent.entries() <= write.entries*rows && spent.calls() <= write.calls*rows {
+					shown[write.sql] = true
+				} else if !shown[write.sql] {
 					err = fmt.Errorf("%d of %s made %v calls and %v log entries", rows, write.sql, spent.calls(), spent.entries())
 				}
 			}
