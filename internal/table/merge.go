@@ -274,7 +274,8 @@ func (m *mergeSource) round(ctx context.Context) error {
 	}
 	for i, s := range asked {
 		m.statement.work.Entries += int64(max(pages[i].Examined, len(pages[i].Entries)))
-		if s.wide = pages[i].Withheld; s.wide > 0 {
+		s.wide = pages[i].Withheld
+		if s.wide > 0 {
 			continue
 		}
 		if ceiling > 0 && pages[i].Size() > ceiling {

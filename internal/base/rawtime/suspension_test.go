@@ -29,7 +29,8 @@ func TestOnlyAClockThatRunsAheadCountsAsASuspension(t *testing.T) {
 		now = machine.Clocks{Before: now.Before + step.monotonic, Boot: now.Boot + step.boot, Wall: now.Wall + step.wall}
 		reading, before := now, w.count
 		reading.Before, reading.After = now.Before-step.preempted, now.Before+step.preempted
-		if w = w.after(reading); w.count-before != step.counts {
+		w = w.after(reading)
+		if w.count-before != step.counts {
 			t.Errorf("%s counts %d times", step.name, w.count-before)
 		}
 	}
