@@ -36,10 +36,13 @@ type Portal struct {
 	args        []datum.Datum
 	needsHeader bool   // the client has yet to be told the columns
 	sent        bool   // the client has received part of the result, so a retry is impossible
-	sequence    uint64 // its place among the portals that the session has started, or 0
+	sequence    uint64 // its place among the portals that the session has bound or started
 	choice      choice
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
+
+	needsSnapshot   bool   // it has been bound, and may be a query: see Session.openBound
+	releaseSnapshot func() // set once its execution has been suspended
 
 	memory  *preparedMemory // set once it has been charged
 	charged int
@@ -61,7 +64,7 @@ func (p *Portal) close() {
 		if p.cursor != nil && p.cursor.kept != nil {
 			p.cursor.kept.Close()
 		}
-		p.state, p.cursor = closed, nil
+		p.state, p.cursor, p.needsSnapshot = closed, nil, false
 	}
 }
 
@@ -70,6 +73,10 @@ func (p *Portal) endRun() {
 	p.learn()
 	p.run.Close()
 	p.choice = choice{}
+	if p.releaseSnapshot != nil {
+		p.releaseSnapshot()
+		p.releaseSnapshot = nil
+	}
 }
 
 func (p *Portal) uncharge() {
@@ -162,6 +169,14 @@ func (set *portalSet) charge(p *Portal) error {
 	}
 	p.memory, p.charged = set.memory, bytes
 	return nil
+}
+
+// suspend readies a running portal to wait while other statements run.
+func (set *portalSet) suspend(p *Portal) error {
+	if p.releaseSnapshot == nil {
+		p.releaseSnapshot = p.run.Statement.KeepSnapshot()
+	}
+	return set.charge(p)
 }
 
 // get returns a portal, which may be closed, or nil.

@@ -161,7 +161,7 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 }
 
 // Locks are lost with their leader. A transaction that wrote nothing must learn at
-// its commit whether another has made use of that.
+// its commit whether another has had one of them, even if that has left the row as it was.
 func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
@@ -178,10 +178,11 @@ func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {
 	leader.Kill()
 	testcluster.Eventually(t, "a new leader", func() error { return rival.Try("update items set n = 1 where id in (1, 3)") })
 	rival.Do("delete from items where id = 2")
+	rival.Do("select * from items where id = 4 for update")
 	updated.Fails(pgerr.SerializationFailure, "commit")
 	deleted.Fails(pgerr.SerializationFailure, "commit")
 	undone.Fails(pgerr.SerializationFailure, "commit")
-	untouched.Do("commit")
+	untouched.Fails(pgerr.SerializationFailure, "commit")
 }
 
 // The statement locks one row and waits for another. Meanwhile it loses the first lock, and the
@@ -343,4 +344,101 @@ func TestAnOldSnapshotFindsANewTableEmptyAndOutlivesIndexChanges(t *testing.T) {
 		}
 	}
 	conns[0].Do("update items set n = 2; commit")
+}
+
+func TestOwnRowsAreTheSameThroughAnIndex(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Nodes[0]
+	conn, other := node.Connect(), node.Connect()
+	conn.Do("set enable_seqscan = off")
+
+	// The snapshot keeps a row that has been deleted, so one unique value has two rows.
+	other.Do("create table listings (id int primary key, slug text unique, price int); insert into listings values (1, 'lamp', 10)")
+	conn.Do("begin isolation level repeatable read; select count(*) from listings")
+	other.Do("delete from listings")
+	conn.Do("insert into listings values (2, 'lamp', 20)")
+	for query, want := range map[string]string{
+		"select max(price) from listings where slug = 'lamp'":                  "20",
+		"select price from listings where slug = 'lamp' order by price desc":   "20 10",
+		"select id from listings where slug = 'lamp' order by id desc limit 1": "2",
+	} {
+		if got := strings.Join(conn.Rows(query), " "); got != want {
+			t.Errorf("%s: got %s, want %s", query, got, want)
+		}
+	}
+	conn.Do("commit")
+
+	// A version that a new index cannot hold fails whoever sees it, and nobody else.
+	const query = "select id from notes where s > 'b'"
+	other.Do("create table notes (id int primary key, s text)")
+	conn.Do("begin; insert into notes values (1, repeat('x', 5000)); savepoint long; update notes set s = 'a'")
+	other.Do("create index on notes (s)")
+	if got := conn.Rows(query); len(got) > 0 {
+		t.Errorf("got the rows %v", got)
+	}
+	conn.Do("rollback to long")
+	conn.Fails(pgerr.ProgramLimitExceeded, query)
+}
+
+func TestAJobDoesNotReplaceTheSnapshotOfItsBlock(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Nodes[0]
+	conn, other := node.Connect(), node.Connect()
+	other.Do("create table items (id int primary key, n int); insert into items values (1, 0)")
+	for _, level := range []string{"repeatable read", "serializable"} {
+		conn.Do("begin isolation level " + level)
+		before := conn.Int("select n from items")
+		other.Do("update items set n = n + 1")
+		conn.Do("create index on items (n)")
+		if after := conn.Int("select n from items where n >= 0"); after != before {
+			t.Errorf("%s: it read %d, and then %d", level, before, after)
+		}
+		conn.Do("commit")
+
+		for _, work := range []string{"delete from items", "savepoint s; select * from items for update; rollback to s"} {
+			conn.Do("begin isolation level " + level + "; " + work)
+			conn.Fails(pgerr.ActiveTransaction, "alter table items add c serial")
+			conn.Do("rollback")
+		}
+	}
+
+	// Under READ COMMITTED the job commits the block's work, which a cursor WITH HOLD outlives.
+	conn.Do("begin; declare c cursor with hold for select id from items; delete from items where id = 0; create index on items (n); commit")
+	if id := conn.Int("fetch c"); id != 1 {
+		t.Errorf("the cursor gave %d", id)
+	}
+}
+
+func TestACursorKeepsItsSnapshotAndNeedsALease(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Flags: []string{"--retention", "1s", "--lease", "4s"}}).Nodes[0]
+	conn, other := node.Connect(), node.Connect()
+	other.Do("create table items (id int primary key, n int); insert into items values (1, 1), (2, 1)")
+	older := other.Text("select pg_export_snapshot()")
+	conn.Do("begin; declare c cursor for select ledgerline.snapshot() * n from items")
+	own := conn.Int("fetch c")
+	testcluster.Eventually(t, "the safe point to reach the cursor's snapshot", func() error {
+		conn.Do("update items set n = n + 1") // under a newer snapshot
+		defer other.Do("rollback")
+		err := other.Try(fmt.Sprintf("begin isolation level repeatable read; set transaction snapshot '%s'", older))
+		if testcluster.Code(err) != pgerr.SnapshotTooOld {
+			return fmt.Errorf("an older one gives %v", err)
+		}
+		return nil
+	})
+	other.Do(fmt.Sprintf("begin isolation level repeatable read; set transaction snapshot '%d'; rollback", own))
+	if got := conn.Int("fetch c"); got != own {
+		t.Errorf("the cursor gave %d, and then %d", own, got)
+	}
+
+	conn.Do("declare held cursor with hold for select n from items; commit")
+	node.SetFault("cut-etcd", true)
+	testcluster.Eventually(t, "the lease to end", func() error {
+		if err := other.Try("select 1"); testcluster.Code(err) != pgerr.CannotConnectNow {
+			return fmt.Errorf("a statement gives %v", err)
+		}
+		return nil
+	})
+	conn.Fails(pgerr.CannotConnectNow, "fetch held")
+	node.SetFault("cut-etcd", false)
 }

@@ -22,6 +22,9 @@ type State struct {
 // A Group is one Raft group's part of the log. What is appended can be read at
 // once, before it is durable. The caller serializes all calls on a Group.
 type Group struct {
+	// OnlyCopy says that what is appended now may commit without reaching any other node.
+	OnlyCopy bool
+
 	log     *Log
 	id      GroupID
 	state   State
@@ -170,6 +173,20 @@ func (g *Group) Last() (index, term uint64) {
 func (g *Group) Holds(index, term uint64) bool {
 	t, err := g.Term(index)
 	return err == nil && t == term
+}
+
+// Continues reports whether the log has every committed entry after index. If not, a store that has
+// applied only so much has lost something. A group whose entries are all truncated is replayed with
+// nothing but its State, so the commit index must be on record before they are: see RecordCommit.
+func (g *Group) Continues(index uint64) bool {
+	return index >= g.base.index && max(index, g.last()) >= g.state.Commit
+}
+
+// RecordCommit writes a state, if its commit index is above the one on record.
+func (g *Group) RecordCommit(state State) {
+	if state.Commit > g.state.Commit {
+		g.Append(state, nil)
+	}
 }
 
 // FirstIndex is as in raft.Storage.

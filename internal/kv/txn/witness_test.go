@@ -1,0 +1,107 @@
+package txn
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/tools/knownbug"
+)
+
+// Both replicas that have a write go back to copies that pass for current. Only its gateway knows of it.
+func TestAShardThatHasLostEveryCopyOfAWriteStops(t *testing.T) {
+	c := startWith(t, replicatest.Options{Nodes: 4, Shards: 1, PowerLoss: true})
+	c.Stop(3)
+	copies := map[base.NodeID]replicatest.Disk{}
+	for _, node := range []base.NodeID{1, 2} {
+		c.LoseEpochReports(node)
+		copies[node] = c.CopyDisk(node)
+	}
+	lost := key(0, "lost")
+	must(c.commit(4, put(lost, "acknowledged")))
+	c.Stop(1)
+	c.Stop(2)
+	for node, disk := range copies {
+		c.Restore(node, disk)
+		c.Start(node)
+	}
+	c.Start(3)
+	for _, node := range c.Replicas(0) {
+		c.eventually("the replica has recovered", func() bool { return len(c.Node(node).Host.Awaited()) == 0 })
+	}
+	// For longer than an election takes. A slower machine only makes the test miss.
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if leader := c.Group(3, 0).Leader(); leader != 0 {
+			t.Fatalf("node %d leads without the write", leader)
+		}
+	}
+
+	// The operator accepts the loss. The shard then satisfies the receipts that the others still have.
+	c.TrustDisks = true
+	for _, node := range c.Replicas(0) {
+		c.Stop(node)
+		c.Start(node)
+	}
+	c.eventually("a write", func() bool { _, err := c.commit(1, put(lost, "later")); return err == nil })
+	c.TrustDisks = false
+	for _, node := range c.Replicas(0) {
+		c.Stop(node)
+	}
+	for _, node := range c.Replicas(0) {
+		c.Start(node)
+	}
+	c.eventually("a read", func() bool { value, _ := c.readAt(4, c.now(), lost); return value == "later" })
+}
+
+// An operator has accepted the loss of all that two disks had. That includes a finished build's entries,
+// and nothing tells the catalog, in which the index stays readable.
+func TestKnownBugAnIndexThatHasLostItsEntriesIsStillRead(t *testing.T) {
+	c := startWith(t, replicatest.Options{Shards: 1})
+	c.Shutdown(3)
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(1, snapshot, "a"))
+	check(c.ingest(2, snapshot, "a"))
+	c.eventually("the SST set is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries) == nil })
+	check(c.db(1).Unpin(c.ctx, 0, entries))
+	for _, node := range []base.NodeID{1, 2} {
+		c.Stop(node)
+		c.Wipe(node)
+	}
+	c.Start(3)
+	c.TrustDisks = true
+	c.Start(1)
+	c.Start(2)
+	c.eventually("the shard serves", func() bool { _, err := c.readAt(3, c.now(), key(0, "row")); return err == nil })
+	var bug error
+	c.eventually("an answer", func() bool {
+		value, err := c.readAt(3, c.now(), entry("a"))
+		if err == nil && value == "" {
+			bug = errors.New("the index is read without its entry")
+		}
+		return err == nil || pgerr.From(err).Code == pgerr.IndexCorrupted
+	})
+	knownbug.Expect(t, bug)
+}
+
+// Pebble takes a damaged last record of its manifest for a torn one. If that was the ingest, the set's
+// entry could never be applied again.
+func TestAnOnlyReplicasSSTSetOutlivesTheEndOfItsManifest(t *testing.T) {
+	c := startWith(t, replicatest.Options{Nodes: 1, Shards: 1})
+	snapshot := c.now()
+	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
+	check(c.ingest(1, snapshot, "a"))
+	check(c.db(1).MarkIngested(c.ctx, 0, entries))
+	dir := c.Node(1).Dir
+	c.Stop(1)
+	manifest := slices.Max(must(filepath.Glob(filepath.Join(dir, "store/MANIFEST-*"))))
+	check(os.Truncate(manifest, must(os.Stat(manifest)).Size()-1))
+	c.Start(1)
+	c.eventually("the entry is served", func() bool { value, _ := c.readAt(1, c.now(), entry("a")); return value == "backfilled" })
+}
