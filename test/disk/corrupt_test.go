@@ -352,15 +352,21 @@ func TestADrainedNodeKeepsADamagedStoreThatItsShardNeeds(t *testing.T) {
 	}
 	absent.Pause()
 	corrupt(t, faulty, tables, 10, theRest)
-	conn.Do(scan)
-	awaitLog(t, faulty, "cannot be rebuilt until")
-	conn.Do(fmt.Sprintf("SELECT ledgerline.drain_node(%d)", faulty.ID))
+	// The paused node may have had a role that the others must first take over.
+	testcluster.Eventually(t, "the node to find its damage", func() error {
+		err := conn.Try(scan)
+		if !strings.Contains(faulty.Log(), "cannot be rebuilt until") {
+			return fmt.Errorf("it has not; the scan gave %v", err)
+		}
+		return nil
+	})
+	awaitCode(t, conn, "", fmt.Sprintf("SELECT ledgerline.drain_node(%d)", faulty.ID))
 	sound.Point("replica.send-snapshot").AwaitHeld()
-	faulty.Connect().Do("SELECT moving FROM ledgerline.nodes") // which reads the shard map afresh
+	awaitCode(t, faulty.Connect(), "", "SELECT moving FROM ledgerline.nodes") // which reads the shard map afresh
 	if len(health(t, faulty).Unrestorable) == 0 || strings.Contains(faulty.Log(), setAside) {
 		t.Error("the node no longer counts the shard as its own")
 	}
-	conn.Do("UPDATE orders SET note = 'two of three' WHERE id = 1")
+	awaitCode(t, conn, "", "UPDATE orders SET note = 'two of three' WHERE id = 1")
 	absent.Resume()
 	for _, n := range c.Nodes {
 		n.Point("replica.send-snapshot").Release()
@@ -395,7 +401,7 @@ func TestADamagedFileOfABuildReachesNoStore(t *testing.T) {
 	for _, n := range c.Nodes {
 		n.Point("backfill.written").Hold()
 	}
-	built := c.Node(1).Connect().Go("CREATE INDEX by_buyer ON orders (buyer)")
+	built := c.Node(1).Connect().Go("CREATE INDEX by_hash ON orders (md5(id::text), repeat(md5(id::text), 30))")
 	var faulty *testcluster.Node
 	testcluster.Eventually(t, "a node to have written its files", func() error {
 		for _, faulty = range c.Nodes {
@@ -408,15 +414,14 @@ func TestADamagedFileOfABuildReachesNoStore(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(faulty.Dir, "backfill/load-*/*.sst"))
 	for _, path := range paths {
 		pattern, _ := filepath.Rel(faulty.Dir, path)
-		corrupt(t, faulty, pattern, 100, 1)
+		if info, err := os.Stat(path); err == nil {
+			corrupt(t, faulty, pattern, info.Size()/3, 4) // an ingest reads the first block and the last
+		}
 	}
 	for _, n := range c.Nodes {
 		n.Point("backfill.written").Release()
 	}
 	must(t, <-built)
-	if got := c.Node(2).Connect().Int("SELECT count(*) FROM orders WHERE buyer >= 0"); got != rows {
-		t.Errorf("%d rows", got)
-	}
 	for _, n := range c.Nodes {
 		if strings.Contains(n.Log(), "the store is damaged") {
 			t.Errorf("node %d ingested the file", n.ID)

@@ -165,7 +165,8 @@ func (c watchedConn) Write(p []byte) (written int, err error) {
 	for part := range slices.Chunk(p, socketBytes/4) {
 		c.step()
 		n, err := c.Conn.Write(part)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}
