@@ -43,7 +43,7 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 
 	tag, err := s.dispatch(ctx, p, maxRows, last)
 	if err == nil && p.state == suspended {
-		err = s.portals.charge(p)
+		err = s.portals.suspend(p)
 	}
 	if err != nil {
 		p.close()
@@ -69,6 +69,9 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last bool) (Tag, error) {
 	switch p.state {
 	case suspended:
+		if err := s.requireLease(ctx); err != nil {
+			return Tag{}, err
+		}
 		return s.sendRows(ctx, p, maxRows)
 	case finished:
 		if p.target.plan == nil || p.target.Columns == nil {
@@ -77,7 +80,7 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 		return tagOf(p.target.plan.Plan, 0), nil
 	}
 	s.portals.started++
-	p.state, p.sequence = finished, s.portals.started
+	p.state, p.sequence, p.needsSnapshot = finished, s.portals.started, false
 	if p.target.plan == nil && executed(p.target.query.tree) != nil {
 		if err := s.resolveExecute(ctx, p); err != nil {
 			return Tag{}, err
@@ -104,6 +107,15 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 		return (&copyLoader{session: s, portal: p}).run(ctx, autocommit)
 	}
 	return s.runPlanned(ctx, p, maxRows, autocommit)
+}
+
+// requireLease comes before a portal goes on. Reads from the shards check the lease, but its rows may all be in memory.
+func (s *Session) requireLease(ctx context.Context) error {
+	hold, err := s.engine.Leases.Hold(ctx)
+	if err == nil {
+		hold.Release()
+	}
+	return err
 }
 
 // runPlanned runs a query or a write. A write is run to its end, and committed
@@ -201,7 +213,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 func (s *Session) write(ctx context.Context, p *Portal, autocommit bool) (int64, error) {
 	before := s.block.txn.Savepoint()
 	count, err := p.run.Drain(ctx)
-	if errors.Is(err, table.ErrDependent) {
+	for errors.Is(err, table.ErrDependent) || errors.Is(err, table.ErrArbiterDropped) {
 		s.block.txn.RollbackTo(before)
 		if err := s.block.txn.AwaitDependencies(ctx); err != nil {
 			return 0, err
@@ -241,7 +253,7 @@ func backOff(ctx context.Context, attempt int) {
 // sendRows sends a portal's rows, and suspends it after maxRows of them.
 func (s *Session) sendRows(ctx context.Context, p *Portal, maxRows int64) (Tag, error) {
 	p.state = finished
-	s.block.statement = p.run.Statement
+	s.block.statement, p.run.MaySuspend = p.run.Statement, maxRows > 0
 	for count := int64(0); count < maxRows || maxRows <= 0; count++ {
 		row, err := p.run.Next(ctx)
 		if err != nil {

@@ -38,6 +38,7 @@ func TestSessions(t *testing.T) {
 		{"TheStartupZoneIsReadAsBySet", theStartupZoneIsReadAsBySet},
 		{"SnapshotsTravelBetweenNodes", snapshotsTravelBetweenNodes},
 		{"LookAlikesShareAPlan", lookAlikesShareAPlan},
+		{"NowIsTheTransactionsTime", nowIsTheTransactionsTime},
 		{"PreparedStatementsFollowIndexChanges", preparedStatementsFollowIndexChanges},
 		{"ADetachedBuildIsSteeredByItsID", aDetachedBuildIsSteeredByItsID},
 		{"OnlyACancelRollsABuildBack", onlyACancelRollsABuildBack},
@@ -48,6 +49,17 @@ func TestSessions(t *testing.T) {
 		t.Log(test.name)
 		if !t.Failed() {
 			test.run(t, c)
+		}
+	}
+}
+
+func nowIsTheTransactionsTime(t *testing.T, c *testcluster.Cluster) {
+	conn := c.Nodes[0].Connect().PgConn()
+	for range 2 { // the second run finds the first one's plan
+		const query = "SELECT $1::timestamptz = now() AND '{now}' = ARRAY[now()]"
+		result := conn.ExecParams(t.Context(), query, [][]byte{[]byte("now")}, nil, nil, nil).Read()
+		if result.Err != nil || string(result.Rows[0][0]) != "t" {
+			t.Errorf("got %q, %v", result.Rows, result.Err)
 		}
 	}
 }
@@ -72,7 +84,7 @@ func aFailedBatchSaysWhatItsDDLCommitted(t *testing.T, c *testcluster.Cluster) {
 	wantRows(t, conn.Rows("SELECT DISTINCT v FROM t"), "3")
 
 	// 40001 would have the client run the whole block again.
-	conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM t WHERE id = 1; CREATE INDEX other ON t (v)")
+	conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE INDEX other ON t (v)")
 	conn.Do("INSERT INTO t SELECT 100, sum(v) FROM t")
 	c.Nodes[1].Connect().Do("UPDATE t SET v = 0")
 	conn.Fails(pgerr.InvalidTransactionTermination, "COMMIT")

@@ -116,12 +116,12 @@ func (r *reconciler) view(nodes []Node) clusterView {
 	return clusterView{membership: r.status().Membership, leader: r.Address, nodes: nodes}
 }
 
-// callAbsent tells a few of the nodes that are not live where etcd is. Such a node may have returned
-// after all the members that it knew were replaced.
+// callAbsent tells a few of the nodes that are not live, or are leaving, where etcd is. Such a node may
+// have returned after all the members that it knew were replaced, or with a disk from before that.
 func (r *reconciler) callAbsent(ctx context.Context, shuffled []Node) {
 	var absent []string
 	for _, n := range shuffled {
-		if !n.Live && len(absent) < maxCalled {
+		if (!n.Live || n.Leaving) && len(absent) < maxCalled {
 			absent = append(absent, n.Address)
 		}
 	}
@@ -195,6 +195,9 @@ type learnerRequest struct {
 func (m *Member) startAsLearner(ctx context.Context, leader string) (*server, error) {
 	for _, s := range peerhttp.Gather[status](ctx, m.Dial, []string{leader}, statusPath, statusTimeout) {
 		if own, _ := s.Membership.find(m.Address); own.Learner && s.Leader {
+			if err := m.checkSuperseded(ctx, s); err != nil {
+				return nil, err
+			}
 			fault.Reach("member.starting-learner")
 			return m.startEmpty(s.Membership, rejoin)
 		}
