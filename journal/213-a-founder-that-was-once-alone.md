@@ -1,6 +1,6 @@
 # A founder that was once etcd's only member waits for the nodes in its --join
 
-Status: current.
+Status: current, but [614](614-a-cluster-of-one-grows-only-by-its-command-line.md) now refuses joiners until the founder names one.
 
 ## The problem
 

@@ -32,6 +32,7 @@ func startCommand() *cobra.Command {
 
 To found a cluster, give every node the same --join list, which names them all.
 A node that is not in its own list joins the cluster of those that are.
+To grow from one node, restart that one too, with a --join that names the new ones.
 SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 		Example: `  ledgerline start --dir data
   ledgerline start --dir data --listen a:5433 --join a:5433,b:5433,c:5433 --certs /etc/ledgerline/certs`,

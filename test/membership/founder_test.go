@@ -189,3 +189,36 @@ func TestTrapOneBadDiskOfTwoLosesNoTable(t *testing.T) {
 		l.check(first)
 	}
 }
+
+func TestAWholeDatabaseTakesNoNodeUntilItsJoinNamesOne(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	first := c.Node(1)
+	alone := first.CopyDisk()
+	second := c.Add(first)
+	second.Start()
+	testcluster.Eventually(t, "the second node to say why it waits", func() error {
+		if second.Serves() {
+			t.Fatal("it has joined a node whose command line says that it is alone")
+		}
+		if !strings.Contains(second.Log(), "is a whole database") {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	first.Argv = append(first.Argv, "--join", second.Address())
+	first.Restart()
+	second.AwaitReady()
+	awaitCopies(t, c)
+
+	for _, forget := range []func(){func() { first.RestoreDisk(alone) }, first.WipeDisk} {
+		l.write(second)
+		first.Kill()
+		second.Kill()
+		forget()
+		grown{founder: first}.startsAndWaits(t)
+		second.Restart()
+		first.AwaitReady()
+		l.check(first)
+	}
+}

@@ -46,7 +46,9 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
 	p := &Plane{failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
-	p.identity.Store(&disk)
+	self := disk
+	self.Join = cfg.Join // see checkMayGrow
+	p.identity.Store(&self)
 	cfg.Mux.HandleFunc("GET "+identityPath, func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(p.identity.Load())
 	})
@@ -100,6 +102,7 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 	for {
 		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		answers := peerhttp.Gather[identity](ctx, cfg.Dial, others[:min(len(others), maxAsked)], identityPath, askTimeout)
+		answered := len(answers) > 0
 		answers = slices.DeleteFunc(answers, func(peer identity) bool { return peer.Cluster == 0 || len(peer.Founders) == 0 })
 		switch {
 		case disk.Cluster == 0 && len(answers) > 0:
@@ -110,6 +113,8 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 			return known, nil
 		case len(answers) > 0:
 			return identity{}, fmt.Errorf("directory %s belongs to another cluster than the one at %s", cfg.Dir, answers[0].Address)
+		case answered && disk.isLoneFounder():
+			return known, nil // that node has yet to join this one
 		}
 		select {
 		case <-ctx.Done():
@@ -160,8 +165,11 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 
 // enter learns the cluster's settings and this node's ID, and registers it.
 func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders []string) error {
-	for began := time.Now(); ; {
+	for warned := time.Now(); ; {
 		err := p.loadCluster(ctx, cfg, disk, founders)
+		if err == nil {
+			err = p.checkMayGrow(ctx, cfg, disk)
+		}
 		if err == nil {
 			err = p.register(ctx, cfg, disk)
 		}
@@ -171,11 +179,28 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		if !pgerr.Is(err, pgerr.CannotConnectNow) {
 			return err
 		}
-		if time.Since(began) >= warningInterval {
+		if time.Since(warned) >= warningInterval {
+			warned = time.Now()
 			slog.Warn("waiting to join the cluster", "reason", err, "detail", pgerr.From(err).Detail)
 		}
 		async.Sleep(ctx, retryInterval)
 	}
+}
+
+// checkMayGrow keeps a new node out of a cluster of one, until the first node's --join names another. On an
+// old or empty disk, nothing else would tell that node that it is not a whole database.
+func (p *Plane) checkMayGrow(ctx context.Context, cfg Config, disk identity) error {
+	first := p.cluster.Founders[0]
+	if p.member == nil || disk.Cluster != 0 || len(p.cluster.Founders) > 1 || first == cfg.Address || p.grown.Load() {
+		return nil
+	}
+	for _, founder := range peerhttp.Gather[identity](ctx, cfg.Dial, []string{first}, identityPath, askTimeout) {
+		if slices.ContainsFunc(founder.Join, func(address string) bool { return address != first }) {
+			return nil
+		}
+	}
+	return pgerr.New(pgerr.CannotConnectNow, "the node at %s is a whole database, and takes no other", first).
+		WithDetail("Restart it with --join %s, and keep that in its command line.", cfg.Address)
 }
 
 // awaitSecondVoter holds a new node back while the first has the only member of etcd. Whatever the new

@@ -33,3 +33,15 @@ func (c *Cluster) Add(through *Node, flags ...string) *Node {
 	c.Nodes = append(c.Nodes, n)
 	return n
 }
+
+// AddSecond grows a cluster of one. That takes a restart of the first node, with the new one in its --join.
+func (c *Cluster) AddSecond() *Node {
+	first := c.Node(1)
+	first.t.Helper()
+	second := c.Add(first)
+	second.Start()
+	first.Argv = append(first.Argv, "--join", second.Address())
+	first.Restart()
+	second.AwaitReady()
+	return second
+}

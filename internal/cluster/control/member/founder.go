@@ -16,8 +16,9 @@ import (
 // node can tell it that etcd has grown:
 //
 //   - If --join names other nodes, it does not start until they have all answered.
-//     This depends on no timing.
-//   - If it names none, the node may really be a whole database, and must start.
+//     This depends on no timing, so a cluster grows only from such a node (control.checkMayGrow).
+//   - If it names none, the node may really be a whole database, and must start. But its cluster
+//     may have grown in an earlier release, or the operator may have taken --join away again.
 //     So it listens for loneWait first, and the other members keep calling it.
 //     If no call reaches it in time, it stops at the first that does (fork.go).
 
