@@ -64,8 +64,7 @@ func staysOld(t *testing.T, c *testcluster.Cluster, why string) {
 func TestTrapAnOldNodeJoinsJustBeforeTheVersionWouldRise(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1})
-	second := c.Add(c.Node(1))
-	second.Restart()
+	second := c.AddSecond()
 	upgrade(c.Node(1))
 	awaitUpgradeRole(t, c)
 	raising := c.Node(1).Point("control.raise-version")

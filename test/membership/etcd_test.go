@@ -96,7 +96,9 @@ func TestEtcdGrowsWithTheCluster(t *testing.T) {
 	c, l := start(t, testcluster.Options{Nodes: 1})
 	founder := c.Node(1)
 	alone := founder.CopyDisk()
-	add(c, founder)
+	argv := founder.Argv
+	c.AddSecond()
+	founder.Argv = argv
 	add(c, founder)
 	awaitVoters(t, c, c.Nodes...)
 	awaitCopies(t, c)

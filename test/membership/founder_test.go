@@ -11,7 +11,7 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
-// A grown cluster began with one member of etcd, on node 1, and has three by now.
+// A grown cluster began with one or two founders, and has three members of etcd by now.
 type grown struct {
 	*testcluster.Cluster
 	*ledger
@@ -33,11 +33,17 @@ func withGrownClusters(t *testing.T, founders int, test func(*testing.T, grown))
 				alone := g.founder.CopyDisk()
 				g.forget = func() { g.founder.RestoreDisk(alone) }
 			}
-			for len(c.Nodes) < 3 {
-				add(c, g.founder)
+			argv := g.founder.Argv
+			if founders == 1 {
+				c.AddSecond()
 			}
+			add(c, g.founder)
 			g.others = slices.Clone(c.Nodes[1:])
 			awaitVoters(t, c, c.Nodes...)
+			if founders == 1 { // as in a cluster that grew in an earlier release
+				g.founder.Argv = argv
+				g.founder.Restart()
+			}
 			awaitCopies(t, c)
 			l.write(c.Node(2))
 			test(t, g)

@@ -9,22 +9,15 @@ import (
 )
 
 // holdSecondPromotion grows a cluster of one until etcd has two voters, of which the first
-// leads, and a learner that it is about to promote. Only growth leads to two voters.
+// leads, and a learner that it is about to promote.
 func holdSecondPromotion(t *testing.T) (c *testcluster.Cluster, l *ledger, voters []*testcluster.Node, learner *testcluster.Node) {
 	c, l = start(t, testcluster.Options{Nodes: 1, Shards: 1})
-	founder := c.Node(1)
-	promoting, promoted := founder.Point("member.promoting"), founder.Point("member.promoted")
-	promoted.Hold()
-	second, learner := add(c, founder), add(c, founder)
-	promoted.AwaitHeld()
+	founder, second := c.Node(1), c.AddSecond()
+	makeEtcdLeader(t, c, founder)
+	promoting := founder.Point("member.promoting")
 	promoting.Hold()
-	promoted.Release()
+	learner = add(c, founder)
 	promoting.AwaitHeld()
-	for _, member := range readEtcdLog(t, founder).Membership.Members {
-		if member.Learner && member.Address == second.Address() {
-			return c, l, []*testcluster.Node{founder, learner}, second
-		}
-	}
 	return c, l, []*testcluster.Node{founder, second}, learner
 }
 
