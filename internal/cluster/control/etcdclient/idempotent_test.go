@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -55,6 +56,7 @@ func TestWhichWritesSurviveALeadershipTransfer(t *testing.T) {
 		{"a write that is cut short", cutShort, false, false},
 		{"an idempotent one", cutShort, true, true},
 		{"a write that the leader refuses", refused, false, true},
+		{"a write that a learner refuses", func(context.Context) error { return rpctypes.ErrGRPCNotSupportedForLearner }, false, true},
 		{"an idempotent write that the leader loses", lost, true, true},
 	} {
 		interceptor := grpc.UnaryInterceptor(etcdclient.CancelOnLeaderChange(func() <-chan struct{} { return changes }))
