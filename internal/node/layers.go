@@ -136,13 +136,17 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	n.txns = txn.New(txn.Config{Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Version: n.plane.Version, WindowBytes: n.budget.commits})
+	witness := replica.NewWitness(n.transport, n.placement.Nodes)
+	n.txns = txn.New(txn.Config{
+		Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Witness: witness,
+		Version: n.plane.Version, WindowBytes: n.budget.commits,
+	})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
 
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
-		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane},
+		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane}, Witness: witness,
 		TrustDisk: n.TrustDisk, NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
 		Fit: n.canLead, Full: n.disk.Full, Usage: new(usageMeter).read,
 	})
@@ -222,7 +226,8 @@ func (n *node) serveSQL(context.Context) error {
 	})
 	n.spawn(admission.WatchMemory)
 	server := pgwire.Serve(n.port.Listener(port.SQL), pgwire.Config{
-		Engine: n.engine, Credentials: n.credentials, MaxLogins: n.budget.logins(), SessionBytes: n.budget.connections, MessageBytes: n.budget.messages,
+		Engine: n.engine, Credentials: n.credentials, MaxLogins: n.budget.logins(), MaxClients: n.budget.clients(),
+		SessionBytes: n.budget.connections, MessageBytes: n.budget.messages,
 	})
 	n.onStop(server.Close)
 	n.onStop(n.turnClientsAway)

@@ -30,6 +30,7 @@ type Txn struct {
 	snapshot  base.Timestamp // the one that kv reads at
 	imported  bool           // snapshot was chosen by SetSnapshot
 	first     Statement      // most transactions have no other
+	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
 	buffer       buffer
@@ -131,6 +132,16 @@ func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {
 	return t.kv
 }
 
+// KeepsSnapshot reports whether the transaction has a snapshot at which all its statements must read.
+func (t *Txn) KeepsSnapshot() bool {
+	return t.snapshot != 0 && (t.isolation != txn.ReadCommitted || t.imported)
+}
+
+// HasOnlyRead reports whether the transaction has nothing to commit, and no lock.
+func (t *Txn) HasOnlyRead() bool {
+	return !t.WroteSince(Savepoint{}) && (t.kv == nil || !t.kv.MayHoldLocks())
+}
+
 // EndReads says that no statement so far will read again. Under READ COMMITTED the
 // transaction then does not hold back garbage collection, however long it stays open.
 func (t *Txn) EndReads() {
@@ -201,6 +212,7 @@ type Statement struct {
 	start     int                 // the number of buffered writes that it sees
 	timeSlice admission.TimeSlice // shared by its scans, which may be many and small
 	dependent bool                // it began while the transaction had commit dependencies
+	overtaken bool                // a later statement has begun
 	work      Work
 	workLimit float64
 
@@ -209,6 +221,10 @@ type Statement struct {
 
 	moved      []movedRow            // waiting for Finish
 	lockedKeys map[keyName]txn.Entry // keys that it has locked, and what it found there
+	// followedFrom has, by their new keys, the rows that it has followed there, as they were at the snapshot.
+	followedFrom map[keyName][]byte
+	// lockedValues says that it has locked unique values since checkArbiters last ran.
+	lockedValues bool
 
 	// These serve ConfirmLocks.
 	grants         []grant
@@ -239,6 +255,10 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	if t.snapshot == 0 || t.isolation == txn.ReadCommitted && !t.imported {
 		t.readAt(hold.Now)
 	}
+	if t.last != nil {
+		t.last.overtaken = true
+	}
+	t.last = s
 	*s = Statement{txn: t, snapshot: t.snapshot, start: t.buffer.writes.len, dependent: len(t.dependencies) > 0}
 	hold.Release()
 	fault.Reach("table.statement")
@@ -246,6 +266,14 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 		return nil, err
 	}
 	return s, t.followRewrites(ctx, s.schema)
+}
+
+// KeepSnapshot holds garbage collection back for the statement until release is called. The transaction
+// itself does so only for the statement that has read last.
+func (s *Statement) KeepSnapshot() (release func()) {
+	holder := s.txn.db.txns.Begin(txn.ReadCommitted)
+	holder.SetSnapshot(s.snapshot)
+	return holder.Rollback
 }
 
 // reads returns what the statement reads through.

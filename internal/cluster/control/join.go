@@ -61,7 +61,8 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	defer abort(nil)
 	p.connect(cfg, known, abort)
 	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
-		p.stopLive = async.Spawn(p.stayLive)
+		kv := p.KV // the caller may wrap p.KV, so the goroutine must not read it
+		p.stopLive = async.Spawn(func(ctx context.Context) { p.stayLive(ctx, kv) })
 		err = p.awaitSecondVoter(ctx, disk)
 	}
 	if err == nil {

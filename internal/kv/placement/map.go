@@ -115,6 +115,17 @@ func (m *Map) Replicas(shard base.ShardID) []base.NodeID {
 	return nil
 }
 
+// Holders returns the nodes that a shard may depend on: its Replicas, and those that
+// it is still leaving, unless they are gone for good.
+func (m *Map) Holders(shard base.ShardID) []base.NodeID {
+	assignments := m.current.Load().assignments
+	if int(shard) >= len(assignments) {
+		return nil
+	}
+	leaving := slices.DeleteFunc(slices.Clone(assignments[shard].Leaving), m.Removed)
+	return slices.Concat(assignments[shard].Nodes, leaving)
+}
+
 // OtherReplica returns a node to ask for a shard that is not assigned to this one, or 0. It picks at
 // random, since any one of them may be down.
 func (m *Map) OtherReplica(shard base.ShardID) base.NodeID {
@@ -136,6 +147,20 @@ func (m *Map) State(node base.NodeID) State { return m.current.Load().states[nod
 // Removed reports whether a node is gone for good. A Dead one is not: it may return with votes and log
 // entries that no other node has.
 func (m *Map) Removed(node base.NodeID) bool { return m.State(node) == Removed }
+
+// Nodes returns every node that has not been removed. It tries until ctx ends, and then returns none.
+func (m *Map) Nodes(ctx context.Context) (ids []base.NodeID) {
+	_ = retry(ctx, func() error {
+		nodes, err := m.plane.Nodes(ctx)
+		for _, node := range nodes {
+			if !m.Removed(node.ID) {
+				ids = append(ids, node.ID)
+			}
+		}
+		return err
+	})
+	return ids
+}
 
 // A NodeStatus summarizes what the map assigns to one node.
 type NodeStatus struct {

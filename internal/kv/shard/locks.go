@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/kv/shard/locktable"
 	"ledgerline/internal/net/transport"
@@ -68,7 +70,9 @@ func (l *leader) acquire(ctx context.Context, key Key, req locktable.Request[ID]
 	holder = l.locks.Dequeue(waiter)
 	// A gateway that has failed may have many requests in one queue. If each got the lock in its turn,
 	// the others would have to find out about each, after a timeout. One that is alive asks again.
-	if t, gateway := l.host.transport, req.Txn.Gateway; err == nil && holder == req.Txn && gateway != t.Self() && t.Suspects(gateway) {
+	// A transaction that has been told of other locks here loses them only through breakLocks.
+	t, gateway := l.host.transport, req.Txn.Gateway
+	if err == nil && holder == req.Txn && gateway != t.Self() && t.Suspects(gateway) && !l.locks.HasConfirmed(req.Txn) {
 		l.locks.Release(req.Txn)
 		return ID{}, errNotLeader
 	}
@@ -81,6 +85,13 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 		return nil, err
 	}
 	l.locks.Reclaim(req.Txn) // it is not committing, whatever has become of its last attempt
+	if req.Confirm {
+		doubtful := func(target Lock) bool { return !l.vouchesFor(req.Txn, req.Tenure, target.Key) }
+		return &LockReply{Lost: !l.holds(req.Txn, req.Tenure) && slices.ContainsFunc(req.Locks, doubtful)}, nil
+	}
+	if req.Tenure.isHeld() && !l.holds(req.Txn, req.Tenure) {
+		return &LockReply{Lost: true}, nil
+	}
 	transferStarted := l.transferStarted
 	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
 	size := 0
@@ -99,11 +110,78 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 			break
 		}
 	}
+	if len(reply.Locked) > 0 {
+		if err := l.awaitPast(ctx, l.unlockedAt); err != nil {
+			return nil, err
+		}
+	}
 	if l.transferStarted != transferStarted || l.sealed {
 		return nil, errNotLeader // the locks granted since then were not transferred
 	}
+	if !l.stillHolds(req, reply) {
+		return nil, errNotLeader // they were broken during a wait, so the request starts again
+	}
 	l.locks.Confirm(req.Txn)
+	if req.Interactive {
+		reply.Term = l.term
+	}
 	return reply, nil
+}
+
+// holds reports whether a transaction has had its locks ever since they were granted.
+func (l *leader) holds(txn ID, tenure Tenure) bool {
+	return tenure.isHeld() && l.locks.HasConfirmed(txn)
+}
+
+// vouchesFor reports whether nobody else can have had a lock that a transaction has lost. That is so if it had the lock
+// until the term before this one ended, and this leader has granted it to no other. So an election alone fails nobody.
+func (l *leader) vouchesFor(txn ID, tenure Tenure, key Key) bool {
+	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore && l.locks.HadNoRival(key.Index, key.Bytes, txn)
+}
+
+// breakLocks releases the locks of a transaction that may still be running. It first logs
+// a watermark above the transaction's beginning, so that the next leader does not vouch for it.
+func (l *leader) breakLocks(ctx context.Context, txn ID) error {
+	if l.locks.HasConfirmed(txn) && txn.Time >= l.state.RefusedBefore {
+		l.refusedBefore = max(l.refusedBefore, txn.Time+1)
+		if err := l.proposeAndWait(ctx, &command{RefuseBefore: txn.Time + 1}); err != nil {
+			return err
+		}
+	}
+	l.locks.Release(txn)
+	l.validations.release(txn)
+	return nil
+}
+
+// awaitPast is the commit wait for a lock's earlier holders that have left their row as it was. Without
+// it, the next holder's snapshot could lie below their commits.
+func (l *leader) awaitPast(ctx context.Context, at base.Timestamp) error {
+	for {
+		now, err := l.host.clock.Now()
+		if err != nil {
+			return errWaitTimeout
+		}
+		if now.Earliest > at {
+			return nil
+		}
+		if err := l.waitUnlocking(ctx, nil, min(time.Duration(at-now.Earliest+1), maxWait)); err != errWaitTimeout {
+			return err
+		}
+	}
+}
+
+// stillHolds reports whether a transaction has the locks that a reply would let it rely on.
+func (l *leader) stillHolds(req *LockRequest, reply *LockReply) bool {
+	for i := range reply.Locked {
+		target, key := &req.Locks[i], req.Locks[i].Bytes
+		if target.Mode == KeyShare {
+			key = req.Txn.appendTo(slices.Clip(key))
+		}
+		if target.NeedsConfirming(&reply.Locked[i]) && !l.locks.IsHolder(target.Index, key, req.Txn) {
+			return false
+		}
+	}
+	return !req.Tenure.isHeld() || l.holds(req.Txn, req.Tenure)
 }
 
 // lockOne takes a lock and returns the entry under it. If it does not get the lock, it
@@ -137,7 +215,10 @@ func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock, may
 // readLocked waits for the intents under a lock, and returns the newest entry there.
 func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry, err error) {
 	span := PrefixSpan(target.Index, target.Bytes)
-	if err := l.awaitIntents(ctx, func(in *intent) bool { return in.changes.overlaps(span) }); err != nil {
+	blocks := func(in *intent) bool {
+		return in.changes.overlaps(span) || target.Mode == Exclusive && in.keepsLocked(span)
+	}
+	if err := l.awaitIntents(ctx, blocks); err != nil {
 		return entry, err
 	}
 	var newest store.Version
@@ -149,11 +230,13 @@ func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry
 	entry.Changed = newest.Time
 	if newest.Live {
 		entry.Entry = Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
+	} else if target.Prefix && target.Index == store.ReferenceIndex {
+		entry.Key = newest.Key
 	}
 	return entry, err
 }
 
-// newestUnder returns a copy of the first live version in a span, or else the
+// newestUnder returns a copy of the first live version in a span, or else the key and the
 // timestamp of the last deletion there.
 func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 	reader, err := m.host.store.NewReader(m.id)
@@ -163,9 +246,10 @@ func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 	defer reader.Close()
 	cursor := span.scanNewest(reader)
 	for !newest.Live && cursor.Step() {
-		newest.Time = max(newest.Time, cursor.Time)
 		if cursor.Live {
 			newest = store.Version{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value), Time: cursor.Time, Live: true}
+		} else if cursor.Time > newest.Time {
+			newest.Key, newest.Time = append(newest.Key[:0], cursor.Key...), cursor.Time
 		}
 	}
 	return newest, cmp.Or(cursor.Err(), m.current().checkReadable(store.Newest, []Span{span}))

@@ -16,6 +16,9 @@ import (
 // needless 40001, but never a missed one.
 const maxReadSpans = 512
 
+// maxReadBoundBytes bounds each end of such a span, in the same way. The spans go into the log with the commit.
+const maxReadBoundBytes = 1 << 10
+
 // A readSet is what a SERIALIZABLE transaction has read. If it writes, the
 // shards check at its commit that none of that has changed since its snapshot,
 // so it could as well have run at that instant. If it only reads, it ran at
@@ -28,6 +31,11 @@ func (t *Txn) AssumeEmpty(span shard.Span) {
 	for _, id := range t.db.Layout().Live() {
 		t.noteRead(id, span)
 	}
+}
+
+// NoteRead has a SERIALIZABLE transaction validate the keys that begin with the given one, as if it had read them.
+func (t *Txn) NoteRead(prefix Key) {
+	t.noteRead(prefix.Shard, shard.PrefixSpan(prefix.Index, prefix.Bytes))
 }
 
 // SpansRead returns the distinct spans of an index that were read on any shard. Their order
@@ -92,7 +100,7 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 	live := t.db.Layout().Live()
 	shards := len(live)
 	for _, id := range live {
-		t.locksOn[id] = true
+		t.mayLockOn(id)
 	}
 	replies, errs, scans := make([]*shard.ValidateReply, shards), make([]error, shards), make([]int, shards)
 	for catchUpRounds := 0; catchUpRounds < maxCatchUpRounds; {
@@ -139,6 +147,12 @@ func (t *Txn) noteRead(id base.ShardID, span shard.Span) {
 	spans := t.reads[id]
 	if slices.ContainsFunc(spans, func(s shard.Span) bool { return s.Index == span.Index && isWholeIndex(s) }) {
 		return
+	}
+	if len(span.Start) > maxReadBoundBytes {
+		span.Start = span.Start[:maxReadBoundBytes]
+	}
+	if len(span.End) > maxReadBoundBytes {
+		span.End = shard.PrefixSpan(span.Index, span.End[:maxReadBoundBytes]).Limit()
 	}
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	spans = append(spans, span)

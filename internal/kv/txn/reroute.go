@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -39,6 +40,16 @@ func reroute(layout *hashspace.Layout, key *Key) error {
 	return nil
 }
 
+// rerouteAll is reroute for the keys of some writes.
+func rerouteAll(layout *hashspace.Layout, writes []Write) error {
+	for i := 0; i < len(writes) && layout.Splits() > 0; i++ {
+		if err := reroute(layout, &writes[i].Key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // get reads keys at a timestamp, wherever they are now.
 func (db *DB) get(ctx context.Context, at base.Timestamp, keys []Key, entries []Entry) error {
 	for {
@@ -61,11 +72,14 @@ func (t *Txn) followSplits(layout *hashspace.Layout) {
 	if layout.Splits() == 0 {
 		return
 	}
-	for id := range t.locksOn {
+	for id, tenure := range t.locksOn {
 		if layout.IsRetired(id) {
 			delete(t.locksOn, id)
+			if tenure.Term != 0 {
+				tenure.Term = math.MaxUint64 // a child has terms of its own
+			}
 			for _, child := range layout.Current([]base.ShardID{id}) {
-				t.locksOn[child] = true
+				t.locksOn[child] = tenure
 			}
 		}
 	}

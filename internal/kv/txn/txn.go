@@ -30,6 +30,8 @@
 //  4. Nothing about a tentative row (Txn.LockEarly) is shown to a client, but that it exists.
 //  5. Once a gateway has told a shard that the other participants have prepared, it withdraws
 //     no prepare of that attempt (chain.go).
+//  6. An interactive transaction commits only if no other has had one of its row locks since it was
+//     granted. Each shard confirms that as it prepares.
 package txn
 
 import (
@@ -46,6 +48,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/quota"
@@ -71,6 +74,7 @@ const (
 	Absent, Tentative         = shard.Absent, shard.Tentative
 	Present                   = shard.Present
 	KeyShare, KeyRemove, Peek = shard.KeyShare, shard.KeyRemove, shard.Peek
+	IfFree                    = shard.IfFree
 	Block, NoWait, SkipLocked = shard.Block, shard.NoWait, shard.SkipLocked
 )
 
@@ -87,7 +91,8 @@ type Config struct {
 	Transport *transport.Transport
 	Clock     *clock.Clock
 	Shards    ShardMap
-	Host      *shard.Host // this node's replicas
+	Host      *shard.Host      // this node's replicas
+	Witness   *replica.Witness // keeps the receipts of this node's commits; may be nil
 
 	// Version returns the cluster version. If it is nil, the version is the newest.
 	Version func() wire.Version
@@ -104,6 +109,7 @@ type DB struct {
 	transport *transport.Transport
 	clock     *clock.Clock
 	host      *shard.Host
+	witness   *replica.Witness
 	version   func() wire.Version
 
 	windowBytes int
@@ -126,7 +132,7 @@ type DB struct {
 // New returns a DB. The node must also run Recover and RunGCCoordinator.
 func New(cfg Config) *DB {
 	db := &DB{
-		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host, version: cfg.Version,
+		ShardMap: cfg.Shards, transport: cfg.Transport, clock: cfg.Clock, host: cfg.Host, witness: cfg.Witness, version: cfg.Version,
 		windowBytes: int(min(cmp.Or(cfg.WindowBytes, maxWindowBytes), maxWindowBytes)),
 		live:        map[shard.ID]lockWait{},
 
@@ -190,9 +196,9 @@ type Txn struct {
 	db          *DB
 	isolation   Isolation
 	snapshot    base.Timestamp
-	slot        int                   // among the open snapshots, while it has one
-	id          shard.ID              // made when first needed
-	locksOn     map[base.ShardID]bool // the shards that may hold its locks or validations
+	slot        int                           // among the open snapshots, while it has one
+	id          shard.ID                      // made when first needed
+	locksOn     map[base.ShardID]shard.Tenure // the shards that may hold its locks or validations
 	reads       readSet
 	filtered    []shard.FilteredRead
 	validated   int // the calls of ValidateFilteredReads
@@ -205,6 +211,9 @@ type Txn struct {
 
 // Begin starts a transaction, which costs nothing until it is used.
 func (db *DB) Begin(isolation Isolation) *Txn { return &Txn{db: db, isolation: isolation} }
+
+// MayHoldLocks reports whether the transaction has asked for a lock.
+func (t *Txn) MayHoldLocks() bool { return len(t.locksOn) > 0 }
 
 // identify gives the transaction its ID, if it has none.
 func (t *Txn) identify() (err error) {
@@ -237,7 +246,8 @@ func (t *Txn) Rollback() {
 }
 
 // SetInteractive says that a client holds the transaction open. Rollback then waits until the leaders have
-// released its locks, so that SKIP LOCKED passes over none of them once the client has its answer.
+// released its locks, so that SKIP LOCKED passes over none of them once the client has its answer. And Commit
+// fails if another may have had one of its row locks, since the client may have relied on it for more than that row.
 func (t *Txn) SetInteractive() { t.interactive = true }
 
 // awaitDelivery returns when some nodes have handled the one-way messages that were sent to them, or are

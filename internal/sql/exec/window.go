@@ -71,7 +71,7 @@ func (x *Execution) window(node *plan.Window) (_ operator, err error) {
 	if err := cmp.Or(w.start.evalOffset(&x.Env), w.end.evalOffset(&x.Env)); err != nil {
 		return nil, err
 	}
-	if w.input, err = x.open(node.Input, demand{}); err == nil {
+	if w.input, err = x.open(node.Input, everything); err == nil {
 		w.ahead, err = w.input.next()
 	}
 	return w, err
@@ -95,6 +95,8 @@ func (e *frameEdge) evalOffset(env *expr.Env) (err error) {
 		return pgerr.New(pgerr.NullValueNotAllowed, "frame offset must not be null")
 	case datum.Compare(e.offset, zero) < 0:
 		return pgerr.New(pgerr.InvalidFrameOffset, "frame offset must not be negative")
+	case e.Bound != nil && !logical.IsFinite(e.Offset.Type, e.offset):
+		return pgerr.Unsupported("a frame offset that is not finite")
 	}
 	return err
 }
