@@ -18,7 +18,8 @@ etcd's periodic commit is switched off, and we make the same commit at the same 
 
 ## What remains
 
-The process still ends if a damaged offset causes a fault of memory while etcd applies an entry, or if a watcher that is catching up meets the page. Both happen in etcd's own goroutines.
+The process still ends if a damaged offset causes a fault of memory while etcd applies an entry, or if the first to meet the page is a watcher that is catching up, or etcd's check of its storage version, which runs every few seconds.
+All of these happen in etcd's own goroutines.
 Nothing is lost, and a supervisor such as systemd starts the node again. `TestKnownBugABadPageInEtcdEndsARunningNode` shows it. These were weighed by argument:
 
 | Option | Against |

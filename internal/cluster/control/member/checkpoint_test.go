@@ -19,6 +19,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
@@ -276,44 +277,33 @@ func TestOnlyASoundSnapshotIsAccepted(t *testing.T) {
 	}
 }
 
+// A badBackend commits as bbolt does on a bad page. Real damage would sooner or later be read by a goroutine
+// of etcd's that has no guard.
+type badBackend struct{ backend.Backend }
+
+func (badBackend) ForceCommit() { panic("page 7 has an unexpected type") }
+
 // The trap: etcd recovers from bbolt's panics while it applies an entry, but not while it commits or reads.
 func TestTrapABadPageFailsARunningMemberAndNotItsProcess(t *testing.T) {
-	for name, meet := range map[string]func(*server){
-		"a commit": func(s *server) { // this entry itself touches no page
-			remove := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte("absent")}}}
-			s.etcd.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{remove}})
-		},
-		"a read": func(s *server) {
-			s.guardCalls(t.Context(), nil, nil, func(ctx context.Context, _ any) (any, error) {
-				return s.etcd.Range(ctx, &pb.RangeRequest{Key: []byte("key00000"), Serializable: true})
-			})
-		},
-	} {
-		dir := t.TempDir()
-		m := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), dir)
-		s := must(m.startServer(unconfirmedMembership([]string{m.Address}), bootstrap)) // a failed one cannot be stopped
-		<-s.etcd.ReadyNotify()
-		putKeys(t, s, 0, 1, 1)
-		s.etcd.KV().Commit()
-
-		const flagsOffset = 8
-		file := must(os.OpenFile(datadir.ToBackendFileName(dir), os.O_WRONLY, 0))
-		defer file.Close()
-		tx := s.etcd.Backend().BatchTx() // no commit may move the pages meanwhile
-		tx.LockOutsideApply()
-		for page := int64(2 * os.Getpagesize()); page < must(file.Stat()).Size(); page += int64(os.Getpagesize()) {
-			must(file.WriteAt([]byte{0x22}, page+flagsOffset))
-		}
-		tx.Unlock()
-
-		go meet(s)
+	_, s := startInDir(t, t.TempDir())
+	expectFailure := func(cause string) {
 		select {
 		case err := <-s.fatal:
 			if !errors.Is(err, ErrFailed) {
-				t.Errorf("%s: %v", name, err)
+				t.Errorf("%s: %v", cause, err)
 			}
 		case <-time.After(time.Minute):
-			t.Errorf("%s has not failed the member", name)
+			t.Errorf("%s has not failed the member", cause)
 		}
 	}
+	if _, err := s.guardCalls(t.Context(), nil, nil, func(context.Context, any) (any, error) { panic("a bad page") }); err == nil {
+		t.Error("a call that panicked has succeeded")
+	}
+	expectFailure("a call")
+
+	if err := s.etcd.KV().Restore(badBackend{s.etcd.Backend()}); err != nil {
+		t.Fatal(err)
+	}
+	putKeys(t, s, 0, 1, 1)
+	expectFailure("a commit")
 }
