@@ -20,7 +20,7 @@ func TestTheLogAloneGivesTheMembership(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.etcd.HardStop()
-	<-s.etcd.ReadyNotify()
+	awaitChangeable(t, s)
 	add := func(address string) uint64 {
 		learner := etcdmember.NewMemberAsLearner("", types.URLs{Config{}.urlOf(address)}, "", nil)
 		if _, err := s.etcd.AddMember(t.Context(), *learner); err != nil {

@@ -32,7 +32,7 @@ func restartLearnerAsVoter(t *testing.T, empty bool) {
 	first, second := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	founder, learner := stoppedMember(t, first, t.TempDir()), stoppedMember(t, second, t.TempDir())
 	leader := must(founder.startServer(unconfirmedMembership([]string{founder.Address}), bootstrap))
-	<-leader.etcd.ReadyNotify()
+	awaitChangeable(t, leader)
 	must(leader.etcd.AddMember(t.Context(), *etcdmember.NewMemberAsLearner("", types.URLs{Config{}.urlOf(learner.Address)}, "", nil)))
 	eventually(t, "the learner to be listed", func() bool { return len(founder.status().Membership.Members) == 2 })
 	s := must(learner.startAsLearner(t.Context(), founder.Address))

@@ -18,6 +18,7 @@ import (
 
 // addAsLearner has a sole voter list an address under a new ID, and returns that.
 func addAsLearner(t *testing.T, m *Member, address string, id uint64) uint64 {
+	awaitChangeable(t, m.started())
 	learner := etcdmember.NewMemberAsLearner("", types.URLs{Config{}.urlOf(address)}, "", nil)
 	learner.ID = types.ID(id)
 	must(m.started().etcd.AddMember(t.Context(), *learner))
@@ -38,6 +39,7 @@ func TestTrapAMemberKeepsItsDiskForAnEtcdThatHasGoneBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	founder, s := startInDir(t, dir)
+	awaitChangeable(t, s)
 	moved := etcdmember.RaftAttributes{PeerURLs: []string{"http://" + founder.Address}}
 	must(s.etcd.UpdateMember(t.Context(), etcdmember.Member{ID: s.etcd.MemberID(), RaftAttributes: moved}))
 	peer := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())

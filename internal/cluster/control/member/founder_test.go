@@ -25,6 +25,14 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+// awaitChangeable waits until a member that has just started takes a change of its membership. Raft silently
+// drops one until it has been told that the entries from before the election are applied, which can be after
+// etcd is ready. It has been told by the time that a later entry is applied.
+func awaitChangeable(t *testing.T, s *server) {
+	<-s.etcd.ReadyNotify()
+	must(s.etcd.Put(t.Context(), &pb.PutRequest{Key: []byte(barrierKey)}))
+}
+
 // stoppedMember returns a member that has read a directory, and answers on a listener.
 func stoppedMember(t *testing.T, l net.Listener, dir string, known ...string) *Member {
 	m := New(Config{Dir: dir, Address: l.Addr().String(), Known: func() []string { return known }, Mux: http.NewServeMux()})
@@ -66,7 +74,7 @@ func TestTrapAFounderKeepsWhatItCommittedAfterItsFirstPromotion(t *testing.T) {
 	founder, newcomer := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	address, dir, key := founder.Addr().String(), t.TempDir(), []byte("acknowledged")
 	s := must(newServer(Config{Dir: dir, Address: address}, unconfirmedMembership([]string{address}), true))
-	<-s.etcd.ReadyNotify()
+	awaitChangeable(t, s)
 	learner := etcdmember.NewMemberAsLearner("", types.URLs{Config{}.urlOf(newcomer.Addr().String())}, "", nil)
 	must(s.etcd.AddMember(t.Context(), *learner))
 	s.etcd.HardStop()
