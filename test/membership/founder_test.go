@@ -11,7 +11,7 @@ import (
 	"ledgerline/internal/tools/testcluster"
 )
 
-// A grown cluster began with one member of etcd, on node 1, and has three by now.
+// A grown cluster began with one or two founders, and has three members of etcd by now.
 type grown struct {
 	*testcluster.Cluster
 	*ledger
@@ -33,11 +33,17 @@ func withGrownClusters(t *testing.T, founders int, test func(*testing.T, grown))
 				alone := g.founder.CopyDisk()
 				g.forget = func() { g.founder.RestoreDisk(alone) }
 			}
-			for len(c.Nodes) < 3 {
-				add(c, g.founder)
+			argv := g.founder.Argv
+			if founders == 1 {
+				c.AddSecond()
 			}
+			add(c, g.founder)
 			g.others = slices.Clone(c.Nodes[1:])
 			awaitVoters(t, c, c.Nodes...)
+			if founders == 1 { // as in a cluster that grew in an earlier release
+				g.founder.Argv = argv
+				g.founder.Restart()
+			}
 			awaitCopies(t, c)
 			l.write(c.Node(2))
 			test(t, g)
@@ -186,6 +192,39 @@ func TestTrapOneBadDiskOfTwoLosesNoTable(t *testing.T) {
 		first.Kill()
 		forget()
 		first.Restart()
+		l.check(first)
+	}
+}
+
+func TestAWholeDatabaseTakesNoNodeUntilItsJoinNamesOne(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	first := c.Node(1)
+	alone := first.CopyDisk()
+	second := c.Add(first)
+	second.Start()
+	testcluster.Eventually(t, "the second node to say why it waits", func() error {
+		if second.Serves() {
+			t.Fatal("it has joined a node whose command line says that it is alone")
+		}
+		if !strings.Contains(second.Log(), "is a whole database") {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	first.Argv = append(first.Argv, "--join", second.Address())
+	first.Restart()
+	second.AwaitReady()
+	awaitCopies(t, c)
+
+	for _, forget := range []func(){func() { first.RestoreDisk(alone) }, first.WipeDisk} {
+		l.write(second)
+		first.Kill()
+		second.Kill()
+		forget()
+		grown{founder: first}.startsAndWaits(t)
+		second.Restart()
+		first.AwaitReady()
 		l.check(first)
 	}
 }
