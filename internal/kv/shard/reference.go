@@ -109,7 +109,8 @@ func (l *leader) lockInMode(ctx context.Context, request locktable.Request[ID], 
 		l.locks.Share(target.Index, target.Bytes, txn.appendTo(nil), txn, blocked)
 		return entry, txn, nil
 	case IfFree:
-		if entry, err = l.readLocked(ctx, target); err != nil || entry.Time != 0 {
+		entry, err = l.readLocked(ctx, target)
+		if err != nil || entry.Time != 0 {
 			return entry, txn, err
 		}
 		if holder, err := l.acquire(ctx, target.Key, request, true); err != nil || holder != txn {

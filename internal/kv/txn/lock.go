@@ -246,9 +246,10 @@ func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
 	errs := make([]error, len(requests))
 	inParallel(len(requests), func(i int) {
 		reply, err := ask(ctx, t.db, requests[i].Shard, shard.LockMethod, &requests[i])
-		if errs[i] = err; err == nil && reply.Lost {
-			errs[i] = errLocksLost
+		if err == nil && reply.Lost {
+			err = errLocksLost
 		}
+		errs[i] = err
 	})
 	if slices.Contains(errs, ErrRetired) {
 		return t.confirmLocks(ctx, checks)
