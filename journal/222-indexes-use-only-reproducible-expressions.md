@@ -1,6 +1,6 @@
 # An index may use only expressions that every node computes alike
 
-Status: current.
+Status: current; [588](588-do-not-read-an-irreproducible-index.md) covers the indexes that were made before it.
 
 A write finds the index entry to delete by computing it again. Entry [18](018-expressions.md) left three ways for two nodes to disagree, and so
 for an index to lie. We found them by reading, and have not seen one happen. Each also applies to one node before and after an upgrade.

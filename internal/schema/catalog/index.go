@@ -138,12 +138,20 @@ func (ix *Index) Validate() error {
 		if key.Expr.Volatility() != expr.Immutable {
 			return pgerr.New(pgerr.InvalidObjectDefinition, "functions in index expression must be marked IMMUTABLE")
 		}
-		if err := key.Expr.CheckReproducible(); err != nil {
-			return err
-		}
 	}
 	if ix.Predicate != nil && ix.Predicate.Volatility() != expr.Immutable {
 		return pgerr.New(pgerr.InvalidObjectDefinition, "functions in index predicate must be marked IMMUTABLE")
+	}
+	return ix.CheckReproducible()
+}
+
+// CheckReproducible fails if nodes could derive different entries from one row. Only an
+// index that an earlier release has made can fail it, once it exists.
+func (ix *Index) CheckReproducible() error {
+	for _, key := range ix.Keys {
+		if err := key.Expr.CheckReproducible(); err != nil {
+			return err
+		}
 	}
 	return ix.Predicate.CheckReproducible()
 }
