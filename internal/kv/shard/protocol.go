@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/net/transport"
 )
 
@@ -69,14 +70,24 @@ type Page struct {
 	Entries  []Entry
 	Resume   []byte // the Start of what is left, or in reverse its End; nil after the last page
 	Examined int    // the keys that the shard looked at, if the scan asked for a Count
+	Withheld int    // if not 0, the size of a page that passed the scan's Ceiling; the rest is then zero
+}
+
+// Size returns the bytes of the page's keys and values.
+func (p *Page) Size() (bytes int) {
+	for i := range p.Entries {
+		bytes += len(p.Entries[i].Key) + len(p.Entries[i].Value)
+	}
+	return bytes
 }
 
 // Wire implements wire.Message.
 func (p *Page) Wire(c *wire.Codec) {
 	wire.Messages(c, &p.Entries)
 	c.Bytes(&p.Resume)
-	if c.Since(wire.V3, p.Examined != 0) {
+	if c.Since(wire.V3, p.Examined != 0 || p.Withheld != 0) {
 		wire.Int(c, &p.Examined)
+		wire.Int(c, &p.Withheld)
 	}
 }
 
@@ -91,6 +102,7 @@ type Scan struct {
 	Pushdown             []byte
 	Count                bool // asks for Page.Examined
 	MaxExamined          int  // ends the page early, whatever Pushdown has let through; only with Count
+	Ceiling              int  // if not 0, a larger page is withheld; without it, a page may pass MaxBytes by a row
 }
 
 // Span returns the keys that the scan is over.
@@ -106,9 +118,10 @@ func (s *Scan) Wire(c *wire.Codec) {
 	wire.Int(c, &s.MaxEntries)
 	wire.Int(c, &s.MaxBytes)
 	c.Bytes(&s.Pushdown)
-	if c.Since(wire.V3, s.Count) {
+	if c.Since(wire.V3, s.Count || s.Ceiling != 0) {
 		c.Bool(&s.Count)
 		wire.Int(c, &s.MaxExamined)
+		wire.Int(c, &s.Ceiling)
 	}
 }
 
@@ -194,6 +207,13 @@ func (l *Lock) Wire(c *wire.Codec) {
 	}
 }
 
+// NeedsConfirming reports whether a lock, which was answered with an entry, is one that its transaction's commit
+// must confirm. That of a free key or a unique value is not: the commit finds out whether it is still free.
+func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
+	ofRow := l.Mode == Exclusive && !l.Prefix && entry.Time != 0
+	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)
+}
+
 // Wait says what to do about a lock that another transaction holds.
 type Wait uint8
 
@@ -221,6 +241,25 @@ type LockRequest struct {
 	Early bool
 	// Timeout, if not 0, is the longest that the request should wait for one lock.
 	Timeout time.Duration
+	// Interactive asks for the reply's Term.
+	Interactive bool
+	Tenure      Tenure
+	// Confirm takes no lock, but asks whether the transaction can still rely on those that it names.
+	Confirm bool
+}
+
+// A Tenure is what a transaction knows of the locks that a shard has granted it. It is zero if it relies on none.
+type Tenure struct {
+	Term uint64 // the last in which it is known to have had them all
+	Lost bool   // a leader has since said that it does not have them
+}
+
+func (t Tenure) isHeld() bool { return t.Term != 0 && !t.Lost }
+
+// Wire implements wire.Message.
+func (t *Tenure) Wire(c *wire.Codec) {
+	wire.Uint(c, &t.Term)
+	c.Bool(&t.Lost)
 }
 
 // Wire implements wire.Message.
@@ -233,9 +272,12 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 	wire.Messages(c, &r.Locks)
 	c.Bytes(&r.Pushdown)
 	c.Bool(&r.MayDeadlock)
-	if c.Since(wire.V3, r.Early || r.Timeout != 0) {
+	if c.Since(wire.V3, r.Early || r.Timeout != 0 || r.Interactive || r.Tenure != Tenure{} || r.Confirm) {
 		c.Bool(&r.Early)
 		wire.Int(c, &r.Timeout)
+		c.Bool(&r.Interactive)
+		r.Tenure.Wire(c)
+		c.Bool(&r.Confirm)
 	}
 }
 
@@ -243,7 +285,9 @@ func (r *LockRequest) Wire(c *wire.Codec) {
 type LockReply struct {
 	Redirect
 	Locked []LockedEntry
-	Holder ID // of the next lock, if that is why the reply stops short
+	Holder ID     // of the next lock, if that is why the reply stops short
+	Lost   bool   // the transaction has lost the locks of its Tenure, and nothing is answered
+	Term   uint64 // the leader's
 }
 
 // Wire implements wire.Message.
@@ -251,6 +295,10 @@ func (r *LockReply) Wire(c *wire.Codec) {
 	r.Redirect.Wire(c)
 	wire.Messages(c, &r.Locked)
 	r.Holder.Wire(c)
+	if c.Since(wire.V3, r.Lost || r.Term != 0) {
+		c.Bool(&r.Lost)
+		wire.Uint(c, &r.Term)
+	}
 }
 
 // A WaitRequest asks a leader whom a transaction is waiting for in a lock queue.
@@ -258,12 +306,17 @@ type WaitRequest struct {
 	Reference
 	// Interrupt also ends that wait, so that the transaction's gateway looks for a deadlock.
 	Interrupt bool
+	// Break instead takes all its locks away, because its gateway cannot be reached.
+	Break bool
 }
 
 // Wire implements wire.Message.
 func (r *WaitRequest) Wire(c *wire.Codec) {
 	r.Reference.Wire(c)
 	c.Bool(&r.Interrupt)
+	if c.Since(wire.V3, r.Break) {
+		c.Bool(&r.Break)
+	}
 }
 
 // A WaitReply answers a WaitRequest.
@@ -341,6 +394,8 @@ type PrepareRequest struct {
 	Tentative []RowDigest
 	// ReleaseEarly lets others take the transaction's locks once the attempt is proposed.
 	ReleaseEarly bool
+	// Tenure, unless it is zero, has the attempt refused if another transaction may have had one of its locks.
+	Tenure Tenure
 }
 
 // Wire implements wire.Message.
@@ -348,9 +403,10 @@ func (r *PrepareRequest) Wire(c *wire.Codec) {
 	wire.Uint(c, &r.Shard)
 	r.Attempt.Wire(c)
 	wire.Messages(c, &r.Filtered)
-	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0) {
+	if c.Since(wire.V3, r.ReleaseEarly || len(r.Tentative) > 0 || r.Tenure != Tenure{}) {
 		wire.Messages(c, &r.Tentative)
 		c.Bool(&r.ReleaseEarly)
+		r.Tenure.Wire(c)
 	}
 }
 
@@ -400,6 +456,8 @@ type PrepareReply struct {
 	PrepareResult
 	Refusal *Refusal
 	Error   *pgerr.Error // unlike the error of a call, this says that the attempt is Aborted
+	// Receipt is for the gateway's replica.Witness. Only the reply to a prepare or a pushed-down update has one.
+	Receipt replica.Receipt
 }
 
 // Wire implements wire.Message.
@@ -408,6 +466,9 @@ func (r *PrepareReply) Wire(c *wire.Codec) {
 	r.PrepareResult.Wire(c)
 	wire.Optional(c, &r.Refusal)
 	wire.Optional(c, &r.Error)
+	if c.Since(wire.V3, r.Receipt != replica.Receipt{}) {
+		r.Receipt.Wire(c)
+	}
 }
 
 // A Reference names an attempt to ask about, a transaction whose locks to release,

@@ -31,8 +31,11 @@ func (h *Host) handleRequests() {
 	LockMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *LockRequest) (*LockReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*LockReply, error) { return l.lock(ctx, req) })
 	})
-	WaitMethod.Handle(t, func(_ context.Context, _ base.NodeID, req *WaitRequest) (*WaitReply, error) {
+	WaitMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *WaitRequest) (*WaitReply, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*WaitReply, error) {
+			if req.Break {
+				return new(WaitReply), l.breakLocks(ctx, req.ID)
+			}
 			return &WaitReply{Holder: l.locks.Blocker(req.ID, req.Interrupt)}, nil
 		})
 	})
@@ -214,6 +217,9 @@ func (s *Scan) isLong() bool { return s.MaxEntries == 0 || s.MaxEntries > smallP
 
 func (h *Host) answerScan(ctx context.Context, at base.Timestamp, scan *Scan, answer *Answer[Page]) (err error) {
 	answer.Redirect, err = h.serveAsLeader(scan.Shard, func(l *leader) error { return l.readPage(ctx, at, scan, answer) })
+	if scan.Ceiling > 0 && answer.Found.Size() > scan.Ceiling {
+		answer.Found = Page{Withheld: answer.Found.Size()}
+	}
 	return err
 }
 
