@@ -11,4 +11,4 @@ A scan of more than 16 streams now sends a *ceiling* with each request. A shard 
 The test is `TestAScanOfWideRowsOnManyShardsIsBounded`.
 
 The costs: two more fields in format version 3; a withheld page is read twice; and an ordered scan that used to pass `--memory`, or to come near it, now fails.
-The bound is for each scan, and is not drawn from a quota. Many such scans at once can still pass `--memory`.
+The bound is for each scan, and is not drawn from a quota. Many such scans at once can still pass `--memory`, as `TestKnownBugManyScansOfWideRowsPassTheMemory` shows.

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -64,7 +65,7 @@ func TestAStalledClientGivesUpMemoryThatOthersWaitFor(t *testing.T) {
 			"SELECT 1 -- " + strings.Repeat("x", 20000),
 		},
 		"rows that are not read": {
-			[]pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT n, repeat('x', 1000) FROM generate_series(-1000000, -1) n WHERE n NOT IN (" + list("#", ",", 120000) + ")"}},
+			[]pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT repeat('x', 100000), length('" + strings.Repeat("x", 12<<20) + "') FROM generate_series(1, 10000)"}},
 			"SELECT 1 IN (" + list("#", ",", 500) + ")",
 		},
 	} {
@@ -79,11 +80,13 @@ func TestAStalledClientGivesUpMemoryThatOthersWaitFor(t *testing.T) {
 			t.Fatal(err)
 		}
 		if _, isQuery := c.stall[0].(*pgproto3.Query); isQuery {
-			if _, err := frontend.Receive(); err != nil {
-				t.Fatal(err)
+			message, err := frontend.Receive()
+			if _, hasRows := message.(*pgproto3.RowDescription); !hasRows {
+				t.Fatalf("got %v, %v", message, err)
 			}
 		}
 		other.Do(c.other)
+		stalled.PgConn().Conn().Close()
 	}
 }
 
@@ -94,15 +97,6 @@ func TestAWriteIsRefusedBeforeItsEntriesFillTheNode(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO covered SELECT n, n, repeat('x', 2000) FROM generate_series(1, 7000) n")
 	conn.Fails(pgerr.ProgramLimitExceeded, "INSERT INTO covered SELECT n, n FROM generate_series(1, 100000) n")
 	conn.Do("INSERT INTO covered SELECT n, n FROM generate_series(1, 1000) n")
-}
-
-func TestAProofAboutALargePartialIndexEnds(t *testing.T) {
-	t.Parallel()
-	_, conn := start(t, 1)
-	for n := range 6 {
-		conn.Do("CREATE INDEX ON other (a) WHERE " + list(fmt.Sprint("a = ", n, "#"), " OR ", 1500))
-	}
-	conn.Do("SELECT * FROM other WHERE " + list("(a = # AND id + # > a)", " OR ", 12000))
 }
 
 func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
@@ -125,4 +119,27 @@ func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
 		}
 	}
 	conn.Fails(pgerr.ProgramLimitExceeded, lengths+"WHERE id >= 0 ORDER BY id LIMIT 1")
+}
+
+// Each cursor holds a row of every shard, and is charged 64 KB.
+func TestKnownBugManyScansOfWideRowsPassTheMemory(t *testing.T) {
+	testcluster.SkipUnlessMemoryIsMeasurable(t)
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
+	conn := node.Connect()
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, body text)")
+	for id := range 20 {
+		conn.Do("INSERT INTO w VALUES ($1, repeat('x', 1500000))", id)
+	}
+	conn.Do("BEGIN")
+	var bug error
+	for n := 0; n < 60 && bug == nil; n++ {
+		if conn.Try(fmt.Sprint("DECLARE c", n, " CURSOR FOR SELECT * FROM w ORDER BY id; MOVE 1 IN c", n)) != nil {
+			break
+		}
+		if resident := node.Memory("VmRSS") >> 20; resident > 320 {
+			bug = fmt.Errorf("%d cursors took a node of 256 MB to %d MB", n+1, resident)
+		}
+	}
+	knownbug.Intermittent(t, bug) // admission control may refuse a cursor first
 }

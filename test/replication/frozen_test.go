@@ -19,12 +19,13 @@ func readAfterFreeze(t *testing.T, stopClock string) error {
 	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
 	var leader int
 	testcluster.Eventually(t, "the shard to have a leader", func() error {
-		return first.QueryRow(t.Context(), "SELECT leader FROM ledgerline.shards").Scan(&leader)
+		return first.QueryRow(t.Context(), "SELECT leader FROM ledgerline.shards WHERE leader > 0").Scan(&leader)
 	})
 	frozen := c.Node(leader)
 	reader, writer := frozen.Connect(), c.Node(leader%3+1).Connect()
 	const read = "SELECT v FROM t WHERE id = 1"
 	reader.Do(read)
+	reader.Do("SET statement_timeout = '1s'")
 
 	frozen.SetFault("replica.frozen", true)
 	for _, peer := range []int{leader%3 + 1, (leader+1)%3 + 1} {
@@ -35,7 +36,6 @@ func readAfterFreeze(t *testing.T, stopClock string) error {
 	frozen.SetFault("cut-etcd", true)
 	testcluster.Eventually(t, "an update without the frozen node", func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
 
-	reader.Do("SET statement_timeout = '1s'")
 	if rows, err := reader.TryRows(read); err == nil && rows[0] == "0" {
 		return errors.New("a read that began after the update shows the old value")
 	}

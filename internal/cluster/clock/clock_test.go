@@ -147,7 +147,6 @@ func TestContradictedTimekeeperResigns(t *testing.T) {
 
 func TestASuspendedNodeForgetsTheTime(t *testing.T) {
 	c := startCluster(t)
-	c.planes[2].Close() // or it could become the timekeeper
 	c.network.Isolate(3, true)
 	c.suspensions[2].Add(1)
 	if r, _ := c.clocks[2].answerIntervalRequest(t.Context(), 1, &intervalRequest{}); r.term != 0 {
