@@ -155,10 +155,7 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 }
 
 func (n *Node) holdSync(op errorfs.Op) error {
-	if op.Kind != errorfs.OpFileSyncData {
-		return nil
-	}
-	if spared := n.Spared.Load(); spared == nil || !(*spared)() {
+	if spared := n.Spared.Load(); op.Kind == errorfs.OpFileSyncData && (spared == nil || !(*spared)()) {
 		n.Syncs.RLock()
 		defer n.Syncs.RUnlock()
 	}
