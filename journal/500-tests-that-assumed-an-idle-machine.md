@@ -17,6 +17,8 @@ and ran it again and again, six or more processes on four cores. In the cases be
 | `kv/txn`: a dependent attempt was refused as changed | It is withdrawn after 500 ms, and the test was slower. | The tests of chains switch that timeout off, but for its own test. |
 | `TestRecoveryFindsACommitThatTheRowsShardHasDecided` got a later timestamp | It read the clock twice, and needed the readings to be under 80 ms apart. | One reading. |
 | `TestOldestUnresolvedPrepareHoldsBackForgetting` had an old attempt accepted | It waited for one shard and asked another, which had fallen idle. | It waits for the shard that it asks, and keeps it in use. |
+| `TestStatistics` saw no further sample | The interval between samples had doubled to over two minutes. | It changes the table's size first, which resets that. |
+| `TestAnIndexAddsOneParticipantForEachEntry` counted 102 entries for 100 | It needed one round in which none of four statements met a retry. | Each statement needs such a round. |
 
 To repeat such a run:
 
@@ -27,7 +29,7 @@ To repeat such a run:
 
 The packages in `test` share the machine's turns for clusters, and waiting counts against a package's timeout. Every waiting test had the same chance,
 so `test/overload`, whose tests run in sequence, queued behind hundreds each time. On a busy machine it ended last, after 337 s of the 600 allowed.
-Now each package has one waiter. The last package still takes about as long as all the work together, which under the race detector on that machine came near the limit of 20 minutes.
+Now each package has one waiter. The last package still takes about as long as all the work together, and under the race detector, with twelve times as much work as cores, ten packages reached the limit of 20 minutes. Some of their tests had never had a turn.
 So CI applies its limits of 10 and 20 minutes to each test from when it has its turn, and gives the packages in `test` 45. It runs the unit tests first, with their old limits, so that the clusters do not starve them.
 
 ## Cost
