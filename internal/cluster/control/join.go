@@ -140,7 +140,8 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 		return
 	}
 	self := *p.identity.Load()
-	if self.Members = known.Members; len(self.Members) == 0 {
+	self.Members = known.Members
+	if len(self.Members) == 0 {
 		self.Members = member.InitialVoters(known.Founders)
 	}
 	p.identity.Store(&self)

@@ -55,7 +55,8 @@ func TestTrapAMemberKeepsItsDiskForAnEtcdThatHasGoneBack(t *testing.T) {
 		learner.etcd.HardStop()
 		t.Fatal("it has joined the old disk")
 	}
-	if peer.readDisk(); peer.status().ID != first {
+	peer.readDisk()
+	if peer.status().ID != first {
 		t.Fatal("its disk is gone")
 	}
 

@@ -327,7 +327,8 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 			}
 			return st.startServer(membership, bootstrap)
 		}
-		if err = errLost; len(self.Members) == 1 {
+		err = errLost
+		if len(self.Members) == 1 {
 			return nil, fmt.Errorf("%s: %w", st.Dir, err)
 		}
 	case start:
