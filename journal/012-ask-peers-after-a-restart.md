@@ -53,7 +53,7 @@ After all three crash, two may each be an entry behind the third, and neither co
 - **Two bad disks.** A replica that knows that it lost data does not rely on the recovery
   response of another that knows the same. The shard stops, instead of going on with
   writes missing.
-- **A lone node** has nobody to ask, and refuses an old disk.
+- **A lone node** has nobody to ask. It refuses a store or log that is older than its etcd, but cannot notice an old copy of its whole directory ([613](613-ask-beyond-the-members-before-a-cold-start.md)).
 - **A clean stop** reports a last epoch, marked as a clean shutdown. That proves the disk
   current, so a planned restart waits for nobody.
 
