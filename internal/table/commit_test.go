@@ -179,3 +179,17 @@ func TestUncommittedWritesShareOneBudget(t *testing.T) {
 		t.Errorf("%d bytes are still charged", used)
 	}
 }
+
+// A message between nodes could not hold it.
+func TestAnUpdateWithHugeConstantsIsNotPushedDown(t *testing.T) {
+	f := start(t)
+	name := f.createTable()
+	check(f.load(name, newRow(1, 1, 1, "")))
+	s := f.statement()
+	huge := expr.NewCompare(expr.Less, column(d), expr.NewConst(datum.NewText(strings.Repeat("x", codec.MaxRowBytes+1)), datum.Text.Type()))
+	filter := expr.NewAnd(compare(c, expr.Less, datum.NewInt(0)), huge) // cheap, so a shard would not decline it
+	update := &PushedUpdate{Table: s.Schema().Table(name), Key: newRow(1, 1, 0, "")[:2], Filter: filter, Set: []Assignment{{c, column(a)}}}
+	if _, done, err := s.PushUpdate(f.ctx, update); done || err != nil {
+		t.Errorf("it was pushed down: %t, with the error %v", done, err)
+	}
+}
