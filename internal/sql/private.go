@@ -317,7 +317,8 @@ func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error)
 	if err != nil {
 		return 0, err
 	}
-	changes := private.Changes(func(catalog.TableID) bool { return false })
+	never := func(catalog.TableID) bool { return false }
+	changes := private.Changes(never, never)
 	return s.jobs().Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
 }
 

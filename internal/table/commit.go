@@ -27,7 +27,7 @@ const maxDerivations = 4096
 func (t *Txn) Commit(ctx context.Context) (base.Timestamp, error) {
 	defer t.Rollback()
 	// The locks of an autocommit statement end with it, so no client relies on them.
-	if t.buffer.writes.len == 0 && (t.autocommit || len(t.buffer.lockedReads) == 0) {
+	if t.buffer.writes.len == 0 && (t.autocommit || len(t.buffer.lockedReads) == 0) && !t.ddlReliesOnReads() {
 		return t.committedAt, nil
 	}
 	c := commit{Txn: t}
@@ -121,7 +121,7 @@ func (c *commit) takeHold(ctx context.Context) (err error) {
 		}
 		c.hold.End = min(c.hold.End, cmp.Or(deadline, c.hold.End))
 	}
-	return c.coverReads()
+	return cmp.Or(c.coverCopies(), c.coverReads())
 }
 
 // recover deals with the failure of an attempt, with no lease held. It returns

@@ -84,6 +84,8 @@ func (d *derivation) current(buffered *bufferedTable) (*codec.Table, error) {
 		return nil, errOffline
 	case table.Primary().ID != buffered.Primary.ID:
 		return nil, pgerr.New(pgerr.SerializationFailure, "relation %q was truncated or rewritten while the transaction was writing to it", buffered.Name)
+	case buffered.missedCopy(table):
+		return nil, catalog.ErrConflict(buffered.Name)
 	}
 	return d.db.compile(table), nil
 }

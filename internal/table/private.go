@@ -63,6 +63,7 @@ func (t *Txn) SetSchema(private *catalog.Schema) error {
 	}
 	t.ddl, t.newSequences = next, slices.Compact(slices.Sorted(slices.Values(append(t.newSequences, private.NewSequences()...))))
 	t.exemptEarlierWrites(before, private)
+	t.keepFirstReads()
 	return nil
 }
 
@@ -75,12 +76,12 @@ func (t *Txn) Changes() ([]catalog.Change, []catalog.RoleChange) {
 	t.newSequences = slices.DeleteFunc(t.newSequences, func(id catalog.SequenceID) bool { return slices.Contains(kept, id) })
 	return t.ddl.schema.Changes(func(id catalog.TableID) bool {
 		return slices.ContainsFunc(t.buffer.tables, func(b *bufferedTable) bool { return b.ID == id && b.latest.rows > 0 })
-	}), t.ddl.schema.RoleChanges()
+	}, t.hasRead), t.ddl.schema.RoleChanges()
 }
 
 // Payload returns about how many bytes a commit would send, and false if it would do nothing.
 func (t *Txn) Payload() (bytes int, commits bool) {
-	return t.buffer.payload, t.buffer.writes.len > 0 || len(t.buffer.lockedReads) > 0
+	return t.buffer.payload, t.buffer.writes.len > 0 || len(t.buffer.lockedReads) > 0 || t.ddlReliesOnReads()
 }
 
 // CommitClosing is Commit for a transaction with DDL. It also closes a gate, which tells the job

@@ -74,7 +74,7 @@ func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error 
 			continue
 		}
 		format := t.db.compile(table)
-		if table.Rewritten.From != buffered.Primary.ID || t.buffer.find(format) != nil {
+		if table.Rewritten.From != buffered.Primary.ID || t.buffer.find(format) != nil || buffered.missedCopy(table) {
 			return errCannotFollow(table)
 		}
 		if err := t.AwaitDependencies(ctx); err != nil {

@@ -171,6 +171,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	}
 	if s.reader == nil {
 		s.txn.noteScan(scan.Table, scan.Index)
+		s.noteFirstRead(scan.Table)
 	}
 	if p.index.Primary {
 		p.covered = true

@@ -33,7 +33,7 @@ func (t *Txn) noteScan(table *catalog.Table, index *catalog.Index) {
 // dropped. An index counts as dropped unless it is readable in the attempt's schema: in
 // any other state, a node that is one version ahead may have stopped adding entries.
 func (c *commit) coverReads() error {
-	if c.buffer.writes.len == 0 {
+	if c.buffer.writes.len == 0 && !c.closes() {
 		return nil // a transaction that only reads ran at its snapshot
 	}
 	var filtered []shard.FilteredRead

@@ -35,6 +35,8 @@ type Txn struct {
 	longScans    []*mergeSource
 	buffer       buffer
 	scanned      []scanned
+	firstReads   []firstRead    // see copied.go
+	readsKeeper  *txn.Txn       // likewise
 	dependencies []dependency   // see dependency.go
 	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
 
@@ -192,6 +194,9 @@ func (t *Txn) RollbackTo(savepoint Savepoint) {
 func (t *Txn) Rollback() {
 	if t.kv != nil {
 		t.kv.Rollback()
+	}
+	if t.readsKeeper != nil {
+		t.readsKeeper.Rollback()
 	}
 	t.abandonScans()
 	t.buffer.release()

@@ -84,7 +84,7 @@ func noRows(catalog.TableID) bool { return false }
 func modelSchema(t *testing.T, ids *uint32, statements string) *catalog.Schema {
 	private, _ := modelDDL(t, catalog.Empty(), ids, statements)
 	edit := catalog.Empty().Edit()
-	for _, c := range private.Changes(noRows) {
+	for _, c := range private.Changes(noRows, noRows) {
 		edit.Install(c, 0, new(catalog.Garbage))
 	}
 	return edit.Schema()
@@ -203,7 +203,7 @@ func TestEveryVersionOfAnAlterTableIsSafeBesideTheLast(t *testing.T) {
 			schema := modelSchema(t, &ids, "CREATE TABLE public.t (id int PRIMARY KEY, a int NOT NULL, b int UNIQUE, c int)")
 			private, a := modelDDL(t, schema, &ids, "ALTER TABLE public.t "+commands)
 			m := alterModel{modelJobs{}, schema.Table("t"), private.Table("t")}
-			j := job{ID: 1, Kind: changeTables, Changes: private.Changes(noRows), Alteration: a}
+			j := job{ID: 1, Kind: changeTables, Changes: private.Changes(noRows, noRows), Alteration: a}
 			if a != nil {
 				j.Table, j.Spare = a.Target.ID, 1<<25
 			}

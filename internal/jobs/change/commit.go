@@ -28,7 +28,7 @@ import (
 //  3. Install. The next version has the new definitions or, after a failure, only ends the reservation.
 //  4. Retire. Further versions take what was dropped through F1's states.
 //
-// Without rows there is nothing to decide. If no table need be offline either, the first version installs.
+// Without rows, or reads to validate, there is nothing to decide. If no table need be offline either, the first version installs.
 
 // A phase says how far a job of the kind changeTables has come. It is stored, so the values are fixed.
 type phase uint8
@@ -159,7 +159,10 @@ func (j *job) needs() (needs catalog.Needs) {
 }
 
 // needsFence reports whether every write under an earlier version must have ended before the commit point.
-func (j *job) needsFence() bool { return j.needs()&(catalog.MustBeEmpty|catalog.Protected) != 0 }
+// With a table offline, that is so whenever there is a commit, since it may validate reads.
+func (j *job) needsFence() bool {
+	return j.needs()&(catalog.MustBeEmpty|catalog.Protected) != 0 || j.Gate != 0 && j.needs()&catalog.Offline != 0
+}
 
 // transitionTables is transition for a job of the kind changeTables.
 func (j *job) transitionTables(e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {

@@ -145,7 +145,7 @@ func exploreCommit(t *testing.T, m commitModel) modelcheck.Result {
 	edit := private.EditPrivately(nil)
 	edit.Require(schema.Table("empty").ID, catalog.MustBeEmpty)
 	m.modelJobs = modelJobs{}
-	j := job{ID: 1, Kind: changeTables, Changes: edit.Schema().Changes(noRows), Gate: 1}
+	j := job{ID: 1, Kind: changeTables, Changes: edit.Schema().Changes(noRows, noRows), Gate: 1}
 	return modelcheck.All(m, commitWorld{modelJob: m.intern(j, schema, schema), settled: true})
 }
 

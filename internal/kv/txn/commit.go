@@ -180,7 +180,7 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 		if !found {
 			requests = slices.Insert(requests, i, shard.PrepareRequest{Shard: id})
 		}
-		requests[i].Reads, requests[i].Filtered, requests[i].Snapshot = spans, t.filtered, t.snapshot
+		requests[i].Reads, requests[i].Filtered, requests[i].Snapshot = spans, t.filtered, cmp.Or(t.readsSince, t.snapshot)
 	}
 	var participants []base.ShardID
 	for i := 0; i < len(requests) && len(requests) > 1; i++ {

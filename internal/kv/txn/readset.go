@@ -33,6 +33,15 @@ func (t *Txn) AssumeEmpty(span shard.Span) {
 	}
 }
 
+// RequireUnchanged has the commit validate a whole index, at any isolation level. All reads are then
+// validated from the earliest time that was given, which the caller must keep from garbage collection.
+func (t *Txn) RequireUnchanged(index base.IndexID, since base.Timestamp) {
+	t.readsSince = min(since, cmp.Or(t.readsSince, since))
+	for _, id := range t.db.Layout().Live() {
+		t.addRead(id, shard.Span{Index: index})
+	}
+}
+
 // NoteRead has a SERIALIZABLE transaction validate the keys that begin with the given one, as if it had read them.
 func (t *Txn) NoteRead(prefix Key) {
 	t.noteRead(prefix.Shard, shard.PrefixSpan(prefix.Index, prefix.Bytes))
@@ -138,9 +147,12 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 }
 
 func (t *Txn) noteRead(id base.ShardID, span shard.Span) {
-	if t.isolation != Serializable {
-		return
+	if t.isolation == Serializable {
+		t.addRead(id, span)
 	}
+}
+
+func (t *Txn) addRead(id base.ShardID, span shard.Span) {
 	if t.reads == nil {
 		t.reads = readSet{}
 	}

@@ -200,6 +200,7 @@ type Txn struct {
 	id          shard.ID                      // made when first needed
 	locksOn     map[base.ShardID]shard.Tenure // the shards that may hold its locks or validations
 	reads       readSet
+	readsSince  base.Timestamp // see RequireUnchanged
 	filtered    []shard.FilteredRead
 	validated   int // the calls of ValidateFilteredReads
 	lockTimeout time.Duration
@@ -241,7 +242,7 @@ func (t *Txn) Rollback() {
 		}
 	}
 	t.db.awaitDelivery(told)
-	t.id, t.locksOn, t.reads, t.filtered, t.validated = shard.ID{}, nil, nil, nil, 0
+	t.id, t.locksOn, t.reads, t.readsSince, t.filtered, t.validated = shard.ID{}, nil, nil, 0, nil, 0
 	t.ForgetTentative()
 }
 

@@ -48,8 +48,8 @@ func (t *Table) Fingerprint() uint64 {
 }
 
 // Changes returns the differences between a private schema and its published one, such that a name
-// is given up no later than it is taken. wrote says whether the transaction has written a table.
-func (s *Schema) Changes(wrote func(TableID) bool) (changes []Change) {
+// is given up no later than it is taken. wrote and read say what the transaction has done with a table's rows.
+func (s *Schema) Changes(wrote, read func(TableID) bool) (changes []Change) {
 	for _, id := range slices.Sorted(maps.Keys(s.drafted)) {
 		old, t := s.published.tables[id], s.tables[id]
 		c := Change{ID: id, Base: old.Fingerprint(), New: t, Needs: s.drafted[id]}
@@ -60,6 +60,8 @@ func (s *Schema) Changes(wrote func(TableID) bool) (changes []Change) {
 			c.Needs = 0
 		case old == t:
 			c.New, c.Touch = nil, true
+		case read(id) && s.Discards(id):
+			c.Needs |= Offline | MustBeUnchanged
 		case t == nil, c.Needs&MustBeEmpty != 0, s.passesName(old, t), old.IsTable() && !safeTogether(old, t, wrote(id)):
 			c.Needs |= Offline
 		}
@@ -80,6 +82,24 @@ func (s *Schema) Changes(wrote func(TableID) bool) (changes []Change) {
 	}
 	slices.SortStableFunc(changes, func(a, b Change) int { return cmp.Compare(rank(a), rank(b)) })
 	return changes
+}
+
+// Discards reports whether a private schema gives up the values of a published table or of one of its
+// columns, or gives their name to others.
+func (s *Schema) Discards(id TableID) bool {
+	old, t := s.published.tables[id], s.tables[id]
+	if old == nil || !old.IsTable() || !s.Drafts(id) {
+		return false
+	}
+	if t == nil || t.Primary().ID != old.Primary().ID || s.passesName(old, t) {
+		return true
+	}
+	for slot, column := range old.Columns {
+		if !column.Dropped && t.Columns[slot].Dropped {
+			return true
+		}
+	}
+	return false
 }
 
 // passesName reports whether the name of an object or of one of its columns now means another. Two
@@ -284,6 +304,9 @@ func (e *Edit) Install(c Change, now base.Timestamp, garbage *Garbage) {
 		t.ChangeIndex(t.Primary().ID, func(ix *Index) { ix.ReadableAt = e.next.nameFreeSince(t.Name) })
 	case old != nil:
 		t.Revision = old.Revision + 1
+		if c.Needs&MustBeUnchanged != 0 {
+			t.CopiedAt = t.Revision
+		}
 		t.succeed(old, c.Needs&Offline != 0, now)
 		if t.IsTable() && t.Name != old.Name {
 			e.noteRename(old, t, now)

@@ -64,6 +64,9 @@ const (
 	// Protected keeps the table's unique keys from being removed, until every node knows of a
 	// new foreign key that refers to them.
 	Protected
+	// MustBeUnchanged is Offline, and fails the commit if the table has been written since the transaction
+	// first read it. The transaction may have copied the values that it gives up.
+	MustBeUnchanged
 )
 
 // IsPrivate reports whether s is a transaction's own.

@@ -42,6 +42,8 @@ type Table struct {
 	Revision   uint64      `json:",omitzero"`
 	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE
 	Rewritten  *Rewrite    `json:",omitempty"` // how its rows came to be in its primary index, if a job put them there
+	// CopiedAt is the Revision of its last change with MustBeUnchanged. A row that was written under an earlier one has missed the copy.
+	CopiedAt uint64 `json:",omitzero"`
 
 	// Materialized is the query of a materialized view, which is otherwise a table. It cannot be read while it is Unpopulated.
 	Materialized *View `json:",omitempty"`

@@ -1,0 +1,99 @@
+package change
+
+import (
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// These cases share a cluster. Each has a table t of its own, and a block with DDL beside another client.
+func TestBlocksWithDDL(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2})
+	run := func(name string, test func(f *fixture, other *testcluster.Conn)) {
+		t.Run(name, func(t *testing.T) {
+			n := cluster.Node(1)
+			f := &fixture{T: t, Cluster: cluster, owner: n, admin: testcluster.Connect(t, n.DSN)}
+			f.admin.Do("DROP TABLE IF EXISTS t, old CASCADE; CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10)")
+			test(f, testcluster.Connect(t, n.DSN))
+		})
+	}
+	const copyTable = "ALTER TABLE t RENAME TO old; CREATE TABLE t (id int PRIMARY KEY, v bigint); INSERT INTO t SELECT * FROM old"
+	for name, migration := range map[string]string{
+		"a new table":  copyTable + "; DROP TABLE old",
+		"a kept table": copyTable,
+		"a new column": "ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v",
+		"a truncation": "CREATE TABLE old AS SELECT * FROM t; TRUNCATE t; INSERT INTO t SELECT * FROM old",
+	} {
+		run(name+", after a write", func(f *fixture, other *testcluster.Conn) { migrateAfterAWrite(f, other, migration) })
+		run(name+", before a commit", func(f *fixture, other *testcluster.Conn) { migrateBeforeACommit(f, other, migration) })
+	}
+	run("a write before the install", writeBeforeTheInstall)
+	run("no rows", validateWithoutRows)
+	run("nothing copied", discardWithoutCopying)
+}
+
+func migrateAfterAWrite(f *fixture, other *testcluster.Conn, migration string) {
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"} {
+		other.Do("DELETE FROM t WHERE id = 2")
+		f.admin.Do("BEGIN ISOLATION LEVEL " + level + "; " + migration)
+		other.Do("INSERT INTO t (id, v) VALUES (2, 20)")
+		f.admin.Do("SELECT * FROM t") // a later snapshot does not count
+		f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
+	}
+	f.admin.Do(migration)
+	f.wantRows("SELECT id, v FROM t ORDER BY id", "1|10 2|20")
+}
+
+func migrateBeforeACommit(f *fixture, other *testcluster.Conn, migration string) {
+	other.Do("BEGIN; INSERT INTO t (id, v) VALUES (2, 20)")
+	f.admin.Do(migration)
+	if err := other.Try("COMMIT"); testcluster.Code(err) != pgerr.SerializationFailure && testcluster.Code(err) != pgerr.UndefinedTable {
+		f.Errorf("the commit of a row that missed the copy: %v", err)
+	}
+	f.wantRows("SELECT id, v FROM t", "1|10")
+}
+
+// holdInstall commits a block's rows, and keeps its definitions back until finish is called.
+func (f *fixture) holdInstall(block string) (finish func()) {
+	committed := f.owner.Point("change.committed")
+	committed.HoldNext()
+	done := f.admin.Go(block)
+	committed.AwaitHeld()
+	return func() {
+		committed.Release()
+		f.must(<-done)
+	}
+}
+
+// wantWait checks that a statement waits for a block's install. The timeout can only make it pass.
+func wantWait(conn *testcluster.Conn, statement string) {
+	conn.Do("SET statement_timeout = '300ms'")
+	conn.Fails(pgerr.QueryCanceled, statement)
+}
+
+func writeBeforeTheInstall(f *fixture, other *testcluster.Conn) {
+	defer f.holdInstall("BEGIN; ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; COMMIT")()
+	wantWait(other, "INSERT INTO t VALUES (2, 20)")
+}
+
+func validateWithoutRows(f *fixture, other *testcluster.Conn) {
+	f.admin.Do("CREATE TABLE old (id int PRIMARY KEY)")
+	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM old; TRUNCATE t")
+	other.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO old SELECT id FROM t; COMMIT")
+	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
+
+	f.admin.Do("BEGIN; SELECT count(*) FROM t; DROP TABLE t")
+	other.Do("DELETE FROM t")
+	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t, old; DROP TABLE t; COMMIT")
+}
+
+func discardWithoutCopying(f *fixture, other *testcluster.Conn) {
+	for _, block := range []string{"ALTER TABLE t ADD w int; UPDATE t SET w = v", "ALTER TABLE t DROP v", "TRUNCATE t; SELECT * FROM t"} {
+		f.admin.Do("BEGIN; " + block)
+		other.Do("INSERT INTO t (id) SELECT max(id) + 1 FROM t")
+		f.admin.Do("COMMIT")
+	}
+}
