@@ -79,6 +79,20 @@ func (t *Txn) Changes() ([]catalog.Change, []catalog.RoleChange) {
 	}, t.hasRead), t.ddl.schema.RoleChanges()
 }
 
+// Withheld returns the tables that must be offline from the commit until the DDL is installed. A user
+// who loses access by the transaction would otherwise read the rows that it has written.
+func (t *Txn) Withheld() (tables []catalog.TableID) {
+	if !t.ddl.schema.ChangesAccess() {
+		return nil
+	}
+	for _, b := range t.buffer.tables {
+		if b.latest.rows > 0 && t.ddl.schema.Published().TableByID(b.ID) != nil {
+			tables = append(tables, b.ID)
+		}
+	}
+	return tables
+}
+
 // Payload returns about how many bytes a commit would send, and false if it would do nothing.
 func (t *Txn) Payload() (bytes int, commits bool) {
 	return t.buffer.payload, t.buffer.writes.len > 0 || len(t.buffer.lockedReads) > 0 || t.ddlReliesOnReads()

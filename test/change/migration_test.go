@@ -1,6 +1,7 @@
 package change
 
 import (
+	"net/url"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -10,7 +11,7 @@ import (
 // These cases share a cluster. Each has a table t of its own, and a block with DDL beside another client.
 func TestBlocksWithDDL(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2})
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--lease", "1m"}}) // the owner waits that long for a held commit
 	run := func(name string, test func(f *fixture, other *testcluster.Conn)) {
 		t.Run(name, func(t *testing.T) {
 			n := cluster.Node(1)
@@ -32,6 +33,7 @@ func TestBlocksWithDDL(t *testing.T) {
 	run("a write before the install", writeBeforeTheInstall)
 	run("no rows", validateWithoutRows)
 	run("nothing copied", discardWithoutCopying)
+	run("access", withdrawAccess)
 }
 
 func migrateAfterAWrite(f *fixture, other *testcluster.Conn, migration string) {
@@ -96,4 +98,29 @@ func discardWithoutCopying(f *fixture, other *testcluster.Conn) {
 		other.Do("INSERT INTO t (id) SELECT max(id) + 1 FROM t")
 		f.admin.Do("COMMIT")
 	}
+}
+
+// withdrawAccess has a block take a user's access away, and write what that user must not see.
+func withdrawAccess(f *fixture, _ *testcluster.Conn) {
+	f.admin.Do("CREATE USER intern; CREATE VIEW shown AS SELECT * FROM t; GRANT SELECT ON shown TO intern")
+	for _, c := range []struct{ give, take, from string }{
+		{"GRANT SELECT ON t TO intern", "REVOKE SELECT ON t FROM intern", "t"},
+		{"ALTER USER intern SUPERUSER", "ALTER USER intern NOSUPERUSER", "t"},
+		{"ALTER TABLE t OWNER TO intern", "ALTER TABLE t OWNER TO CURRENT_USER", "t"},
+		{"", "CREATE OR REPLACE VIEW shown AS SELECT * FROM t WHERE id > 1", "shown"},
+	} {
+		f.admin.Do(c.give)
+		intern := f.connectAs("intern")
+		intern.Do("SELECT v FROM " + c.from)
+		finish := f.holdInstall("BEGIN; " + c.take + "; UPDATE t SET v = v + 1; COMMIT")
+		wantWait(intern, "SELECT v FROM "+c.from)
+		finish()
+	}
+}
+
+func (f *fixture) connectAs(user string) *testcluster.Conn {
+	dsn, err := url.Parse(f.owner.DSN)
+	f.must(err)
+	dsn.User = url.User(user)
+	return testcluster.Connect(f.T, dsn.String())
 }

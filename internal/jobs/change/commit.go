@@ -21,7 +21,8 @@ import (
 // although those are on the shards and the catalog is in etcd:
 //
 //  1. Reserve. One version reserves the objects and their new names, if no other change has come
-//     first. It takes offline the tables whose two definitions are not safe side by side.
+//     first. It takes offline the tables whose two definitions are not safe side by side, and those
+//     with rows that some user must no longer read.
 //  2. Decide. The gateway commits the rows, and in the same transaction closes a gate (package
 //     gate). That is the commit point. If it does not report in time the owner objects at the
 //     gate, and the shard decides which came first.
@@ -61,7 +62,7 @@ const (
 // returns a job, the caller waits for that to learn the outcome.
 func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn) (_ JobID, _ base.Timestamp, err error) {
 	defer t.Rollback()
-	j := job{Kind: changeTables, Statement: statement}
+	j := job{Kind: changeTables, Statement: statement, Withheld: t.Withheld()}
 	j.Changes, j.Roles = t.Changes()
 	if payload, commits := t.Payload(); commits {
 		id, err := js.Sequences.NewID(ctx)
@@ -190,7 +191,10 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 	if err != nil {
 		return err
 	}
-	if !j.started() && slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Interrupts(e.Schema()) }) {
+	if e.Schema().Reserved(j.Withheld, nil) {
+		return catalog.ErrBusy
+	}
+	if !j.started() && (len(j.Withheld) > 0 || slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Interrupts(e.Schema()) })) {
 		// A node that has just failed would prolong the interruption by its lease. This version changes
 		// nothing, and the next waits for that lease while the table is still in service.
 		e.Release(int64(j.ID))
@@ -205,6 +209,9 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 		if several && c.New != nil && c.Base == 0 {
 			reservation.Needs[c.ID] |= catalog.Offline
 		}
+	}
+	for _, id := range j.Withheld {
+		reservation.Needs[id] |= catalog.Offline
 	}
 	e.Reserve(reservation)
 	j.Phase = reserved
@@ -275,7 +282,7 @@ func (j *job) release(e *catalog.Edit, garbage *catalog.Garbage) {
 	if j.Gate != 0 {
 		garbage.Indexes = append(garbage.Indexes, j.Gate)
 	}
-	j.Changes, j.Roles, j.Phase = nil, nil, retiring
+	j.Changes, j.Roles, j.Withheld, j.Phase = nil, nil, nil, retiring
 	j.forgetRetired(e.Schema())
 }
 

@@ -67,6 +67,7 @@ type job struct {
 	// These are of the kind changeTables. Changes are removed as they are installed.
 	Changes    changeList           `json:",omitempty"`
 	Roles      []catalog.RoleChange `json:",omitempty"` // they are installed after the Changes
+	Withheld   []catalog.TableID    `json:",omitempty"` // they are offline until both are installed
 	Alteration *catalog.Alteration  `json:",omitempty"` // until it is in the catalog
 	Spare      base.IndexID         `json:",omitzero"`  // see catalog.Alteration.Builds; 0 unless the job began with one
 	Gate       base.IndexID         `json:",omitzero"`  // which the transaction's rows close; 0 if it has none

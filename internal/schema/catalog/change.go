@@ -102,6 +102,17 @@ func (s *Schema) Discards(id TableID) bool {
 	return false
 }
 
+// ChangesAccess reports whether a private schema may let a user read less than its published one does.
+func (s *Schema) ChangesAccess() bool {
+	for id := range s.drafted {
+		old, t := s.published.tables[id], s.tables[id]
+		if old != nil && s.Drafts(id) && (old.View != nil || t != nil && t.Owner != old.Owner) {
+			return true
+		}
+	}
+	return len(s.roleChanges) > 0
+}
+
 // passesName reports whether the name of an object or of one of its columns now means another. Two
 // nodes would then give different answers to one statement.
 func (s *Schema) passesName(old, t *Table) bool {
