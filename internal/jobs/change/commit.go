@@ -21,14 +21,15 @@ import (
 // although those are on the shards and the catalog is in etcd:
 //
 //  1. Reserve. One version reserves the objects and their new names, if no other change has come
-//     first. It takes offline the tables whose two definitions are not safe side by side.
+//     first. It takes offline the tables whose two definitions are not safe side by side, and those
+//     with rows that some user must no longer read.
 //  2. Decide. The gateway commits the rows, and in the same transaction closes a gate (package
 //     gate). That is the commit point. If it does not report in time the owner objects at the
 //     gate, and the shard decides which came first.
 //  3. Install. The next version has the new definitions or, after a failure, only ends the reservation.
 //  4. Retire. Further versions take what was dropped through F1's states.
 //
-// Without rows there is nothing to decide. If no table need be offline either, the first version installs.
+// Without rows, or reads to validate, there is nothing to decide. If no table need be offline either, the first version installs.
 
 // A phase says how far a job of the kind changeTables has come. It is stored, so the values are fixed.
 type phase uint8
@@ -61,7 +62,7 @@ const (
 // returns a job, the caller waits for that to learn the outcome.
 func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn) (_ JobID, _ base.Timestamp, err error) {
 	defer t.Rollback()
-	j := job{Kind: changeTables, Statement: statement}
+	j := job{Kind: changeTables, Statement: statement, Withheld: t.Withheld()}
 	j.Changes, j.Roles = t.Changes()
 	if payload, commits := t.Payload(); commits {
 		id, err := js.Sequences.NewID(ctx)
@@ -159,7 +160,10 @@ func (j *job) needs() (needs catalog.Needs) {
 }
 
 // needsFence reports whether every write under an earlier version must have ended before the commit point.
-func (j *job) needsFence() bool { return j.needs()&(catalog.MustBeEmpty|catalog.Protected) != 0 }
+// With a table offline, that is so whenever there is a commit, since it may validate reads.
+func (j *job) needsFence() bool {
+	return j.needs()&(catalog.MustBeEmpty|catalog.Protected) != 0 || j.Gate != 0 && j.needs()&catalog.Offline != 0
+}
 
 // transitionTables is transition for a job of the kind changeTables.
 func (j *job) transitionTables(e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
@@ -187,7 +191,10 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 	if err != nil {
 		return err
 	}
-	if !j.started() && slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Interrupts(e.Schema()) }) {
+	if e.Schema().Reserved(j.Withheld, nil) {
+		return catalog.ErrBusy
+	}
+	if !j.started() && (len(j.Withheld) > 0 || slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Interrupts(e.Schema()) })) {
 		// A node that has just failed would prolong the interruption by its lease. This version changes
 		// nothing, and the next waits for that lease while the table is still in service.
 		e.Release(int64(j.ID))
@@ -202,6 +209,9 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 		if several && c.New != nil && c.Base == 0 {
 			reservation.Needs[c.ID] |= catalog.Offline
 		}
+	}
+	for _, id := range j.Withheld {
+		reservation.Needs[id] |= catalog.Offline
 	}
 	e.Reserve(reservation)
 	j.Phase = reserved
@@ -272,7 +282,7 @@ func (j *job) release(e *catalog.Edit, garbage *catalog.Garbage) {
 	if j.Gate != 0 {
 		garbage.Indexes = append(garbage.Indexes, j.Gate)
 	}
-	j.Changes, j.Roles, j.Phase = nil, nil, retiring
+	j.Changes, j.Roles, j.Withheld, j.Phase = nil, nil, nil, retiring
 	j.forgetRetired(e.Schema())
 }
 
