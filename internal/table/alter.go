@@ -54,6 +54,21 @@ func (d *derivation) bringUpToDate(buffered *bufferedTable, table *codec.Table) 
 	return nil
 }
 
+// checkFits is for a row that is newer than a statement's snapshot. The statement holds no lease, so a column may
+// have been widened or lost its NOT NULL meanwhile. Its plan and its client rely on the definition that it began with.
+func checkFits(table *codec.Table, stored []byte) error {
+	row := make([]datum.Datum, len(table.Columns))
+	if err := table.Decode(stored, row); err != nil {
+		return err
+	}
+	for slot, value := range row {
+		if column := &table.Columns[slot]; column.NotNull && value.IsNull() || !column.Hidden && !column.Type.Holds(value) {
+			return pgerr.New(pgerr.SerializationFailure, "column %q of relation %q was altered while the statement was running", column.Name, table.Name)
+		}
+	}
+	return nil
+}
+
 // setTime prepares an Env for the constraints and defaults that the transaction's statements did not know.
 func (t *Txn) setTime(env *expr.Env) {
 	env.Zone, env.StatementTime = cmp.Or(t.zone, time.UTC), time.Now()

@@ -160,8 +160,13 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 	if absent(row) || err != nil || b.last(b.find(c.table), row.Key) != none {
 		return txn.Entry{}, false, err
 	}
-	if s.txn.isolation != txn.ReadCommitted && row.Time > s.snapshot {
-		return row, false, errConcurrentUpdate
+	if row.Time > s.snapshot {
+		if s.txn.isolation != txn.ReadCommitted {
+			return row, false, errConcurrentUpdate
+		}
+		if err := checkFits(c.table, row.Value); err != nil {
+			return row, false, err
+		}
 	}
 	return row, false, b.addLockedRead(c.table, row)
 }

@@ -74,6 +74,9 @@ func (s *Statement) UpdateEarly(ctx context.Context, r *PushedUpdate) (result Up
 		return result, err == nil && !s.dependent, err // a dependency may be inserting the row
 	}
 	old.Key = key.Bytes
+	if (old.Time == txn.Tentative || old.Time > s.snapshot) && checkFits(table, old.Value) != nil {
+		return result, false, nil
+	}
 	if old.Time == txn.Tentative {
 		return s.updateTentative(ctx, r, table, key, old.Value)
 	}
@@ -201,7 +204,7 @@ func (t *Txn) rebase(d dependency, committed txn.Entry) error {
 	}
 	if !bytes.Equal(committed.Value, w.base) {
 		fault.Reach("table.rebase")
-		if d.update == nil {
+		if d.update == nil || checkFits(w.table.Table, committed.Value) != nil {
 			return errCascadingAbort
 		}
 		status, row := d.update.run(committed.Value, committed.Time)

@@ -107,6 +107,9 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 	case absent(newest) || l.isOverwritten(newest):
 		return txn.Entry{}, nil
 	case changed:
+		if err := checkFits(l.table, newest.Value); err != nil {
+			return txn.Entry{}, err
+		}
 		if ok, err := l.stillChosen(newest); !ok || err != nil {
 			return txn.Entry{}, err
 		}

@@ -19,6 +19,7 @@ func TestAlterTable(t *testing.T) {
 		"open transactions":             alterBesideOpenTransactions,
 		"open transactions and rewrite": rewriteBesideOpenTransactions,
 		"a wait for a rewritten row":    waitForARewrittenRow,
+		"a wait for a widened row":      waitForAWidenedRow,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
@@ -99,6 +100,33 @@ func waitForARewrittenRow(f *fixture) {
 		f.Fatal(err)
 	}
 	f.wantRows("SELECT a FROM t ORDER BY id", "111 102 103")
+}
+
+// waitForAWidenedRow has a statement get a row that its own definition of the table does not allow.
+func waitForAWidenedRow(f *fixture) {
+	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	for _, test := range []struct {
+		command, set, statement string
+		code                    pgerr.Code
+	}{
+		{"ALTER a TYPE bigint", "a = 5000000000", "SELECT a FROM widened FOR UPDATE", pgerr.SerializationFailure},
+		{"ALTER a TYPE bigint", "a = 5000000000", "UPDATE widened SET b = a WHERE id = 1", pgerr.SerializationFailure},
+		{"ALTER a TYPE bigint", "a = 5000000000", "INSERT INTO widened VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET b = widened.a", pgerr.SerializationFailure},
+		{"ALTER a DROP NOT NULL", "a = NULL", "SELECT a FROM widened WHERE id = 1 FOR UPDATE", pgerr.SerializationFailure},
+		{"ALTER c TYPE text", "c = 'long'", "SELECT c FROM widened FOR UPDATE", pgerr.SerializationFailure},
+		{"ALTER a TYPE bigint", "a = 5", "SELECT a FROM widened FOR UPDATE", ""},
+	} {
+		f.admin.Do("CREATE TABLE widened (id int PRIMARY KEY, a int NOT NULL, b int, c varchar(1)); INSERT INTO widened VALUES (1, 1)")
+		holder.Do("BEGIN; SELECT * FROM widened FOR UPDATE")
+		waiter.Do("BEGIN")
+		ended := waiter.Go(test.statement)
+		f.awaitLockWait()
+		f.admin.Do("ALTER TABLE widened " + test.command)
+		holder.Do("UPDATE widened SET " + test.set + "; COMMIT")
+		f.want(test.set+", "+test.statement, testcluster.Code(<-ended), test.code)
+		waiter.Do("ROLLBACK")
+		f.admin.Do("DROP TABLE widened")
+	}
 }
 
 func cursorBesideARewrite(f *fixture) {

@@ -114,3 +114,26 @@ func (t Type) Fit(d Datum, explicit bool) (Datum, error) {
 	}
 	return d, nil
 }
+
+// Holds reports whether d, which may be of a wider type with the same representation, is a value of t.
+func (t Type) Holds(d Datum) bool {
+	switch {
+	case d.IsNull():
+		return true
+	case t.Is(Int2):
+		return d.n == int64(int16(d.n))
+	case t.Is(Int4):
+		return d.n == int64(int32(d.n))
+	case t.Mod == 0 && !t.Elem().IsInteger():
+		return true
+	case t.Array:
+		for element := range d.Elements() {
+			if !t.Elem().Holds(element) {
+				return false
+			}
+		}
+		return true
+	}
+	fitted, err := t.Fit(d, false)
+	return err == nil && Compare(fitted, d) == 0
+}
