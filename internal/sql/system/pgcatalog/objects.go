@@ -17,7 +17,7 @@ func (s *snapshot) addObjects() {
 	for _, t := range s.schema.Objects() {
 		switch {
 		case t.Enum != nil:
-			s.addEnum(t)
+			s.addEnum(t, s.schema.Enum(t.Name).Type())
 		case t.View != nil && s.user.Privileges(s.schema, t) != 0:
 			s.deriveOID(ruleKey(s.addOwned(t, relation{oid: uint32(t.ID), name: t.Name, kind: viewKind, comment: t.Comment, columns: t.Columns})))
 		}
@@ -36,8 +36,19 @@ func (s *snapshot) addObjects() {
 	}
 }
 
-func (s *snapshot) addEnum(t *catalog.Table) {
-	enum := s.schema.Enum(t.Name).Type()
+// addMissingEnums stands in for the enums that columns have and the schema lacks. That happens
+// between the versions that install a large transaction's DDL.
+func (s *snapshot) addMissingEnums() {
+	for _, r := range s.relations {
+		for _, column := range r.columns {
+			if enum := column.Type.Enum; enum != nil && s.typesByOID[enum.ID] == nil {
+				s.addEnum(&catalog.Table{Name: cmp.Or(expr.UnquoteIdentifier(enum.Name), "???")}, enum.Type())
+			}
+		}
+	}
+}
+
+func (s *snapshot) addEnum(t *catalog.Table, enum datum.Type) {
 	described := &sqlType{
 		Type: enum, oid: enum.OID(), namespace: publicNamespace, owner: s.ownerOf(t), name: t.Name, comment: t.Comment, kind: "e", category: "E",
 		length: int(enum.Size()), array: enum.ArrayOf().OID(), functions: "enum_",

@@ -127,6 +127,7 @@ func newSnapshot(from viewpoint, builtIn []*relation) *snapshot {
 		}
 	}
 	s.addObjects()
+	s.addMissingEnums()
 	return s
 }
 
