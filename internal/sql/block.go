@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/advisory"
 	"ledgerline/internal/sql/plan"
@@ -42,6 +43,7 @@ type txnBlock struct {
 	blockState
 
 	engine   *Engine
+	user     access.User
 	pid      activity.PID
 	settings *settings.Session
 	portals  *portalSet
@@ -109,6 +111,17 @@ func (b *txnBlock) checkWritable(command string) error {
 		return pgerr.New(pgerr.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
 	}
 	return nil
+}
+
+// requireUser comes before a portal goes on, and before a block's writes commit: the user may have been dropped since
+// their statements began. It also needs a lease. Reads from the shards check that, but a portal's rows may all be in memory.
+func (b *txnBlock) requireUser(ctx context.Context) error {
+	hold, err := b.engine.Leases.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	hold.Release()
+	return b.user.CheckExists(hold.Schema)
 }
 
 // enter opens an implicit block, unless a block is open already.
@@ -199,6 +212,11 @@ func (b *txnBlock) rollbackWrites() {
 func (b *txnBlock) commit(ctx context.Context) error {
 	if err := b.advisory.Check(); err != nil { // the shards check this only for a commit that writes
 		return b.rollback(err)
+	}
+	if b.txn != nil && b.txn.WroteSince(table.Savepoint{}) {
+		if err := b.requireUser(ctx); err != nil {
+			return b.rollback(err)
+		}
 	}
 	if err := b.completeHeldCursors(ctx); err != nil {
 		return b.rollback(err)

@@ -134,7 +134,7 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
 		return tag, pgerr.ErrResultChanged
 	}
-	if err := s.requireLease(ctx); err != nil {
+	if err := s.block.requireUser(ctx); err != nil {
 		return tag, err
 	}
 	tag = Tag{Command: "MOVE", Counted: true}

@@ -69,7 +69,7 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last bool) (Tag, error) {
 	switch p.state {
 	case suspended:
-		if err := s.requireLease(ctx); err != nil {
+		if err := s.block.requireUser(ctx); err != nil {
 			return Tag{}, err
 		}
 		return s.sendRows(ctx, p, maxRows)
@@ -107,15 +107,6 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 		return (&copyLoader{session: s, portal: p}).run(ctx, autocommit)
 	}
 	return s.runPlanned(ctx, p, maxRows, autocommit)
-}
-
-// requireLease comes before a portal goes on. Reads from the shards check the lease, but its rows may all be in memory.
-func (s *Session) requireLease(ctx context.Context) error {
-	hold, err := s.engine.Leases.Hold(ctx)
-	if err == nil {
-		hold.Release()
-	}
-	return err
 }
 
 // runPlanned runs a query or a write. A write is run to its end, and committed

@@ -222,6 +222,11 @@ func (f fixture) revocation(t *testing.T) {
 	if old, current := login(t, f.dsn("temp", "one")), login(t, f.dsn("temp", "two")); old == nil || current != nil {
 		t.Errorf("the old password gives %v, and the new one %v", old, current)
 	}
+	writer := testcluster.Connect(t, f.dsn("temp", "two"))
+	writer.Do("BEGIN; INSERT INTO own (n) VALUES (1)")
+	temp.Do("DECLARE kept CURSOR WITH HOLD FOR SELECT * FROM readable")
 	f.admin.Do("DROP USER temp; DROP USER IF EXISTS temp; CREATE USER temp SUPERUSER")
+	writer.Fails(denied, "COMMIT")
+	temp.Fails(denied, "FETCH kept")
 	temp.Fails(denied, "SELECT * FROM readable")
 }

@@ -44,6 +44,14 @@ func (u User) Role(schema *catalog.Schema) *catalog.Role {
 	return role
 }
 
+// CheckExists returns an error if the user's role has been dropped.
+func (u User) CheckExists(schema *catalog.Schema) error {
+	if u.Role(schema) == nobody {
+		return denied("role %q has been dropped", u.Name)
+	}
+	return nil
+}
+
 // Privileges returns what the user may do with a table.
 func (u User) Privileges(schema *catalog.Schema, t *catalog.Table) catalog.Privileges {
 	role := u.Role(schema)
@@ -78,8 +86,8 @@ func NewRules(views, functions, open []string) Rules {
 // Check returns an error unless the user meets the needs of a statement. The caller has found that
 // the user is not a superuser.
 func (r Rules) Check(needs *Needs, user User, schema *catalog.Schema) error {
-	if user.Role(schema) == nobody {
-		return denied("role %q has been dropped", user.Name)
+	if err := user.CheckExists(schema); err != nil {
+		return err
 	}
 	if needs.superuser && (needs.ownPassword == nil || !needs.ownPassword.is(user)) {
 		return denied("permission denied: only a superuser may run this statement")
