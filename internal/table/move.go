@@ -38,12 +38,12 @@ func (d *derivation) addMoveMarks(buffered *bufferedTable, table *codec.Table) e
 		if w.table != buffered || w.base == nil || b.firstDeletion(w, none) != position {
 			continue
 		}
-		if key := b.destination(position); key != nil {
+		if last := b.destination(position); last.row != nil {
 			mark, err := d.db.moveMark(table.Primary, w.key, codec.InsertTime(w.base, w.baseTime))
 			if err != nil {
 				return err
 			}
-			mark.Bytes = append(mark.Bytes, key...)
+			mark.Bytes = append(mark.Bytes, last.key...)
 			d.batch.Writes = append(d.batch.Writes, txn.Write{Key: mark, Op: txn.Delete})
 		}
 	}
@@ -61,17 +61,30 @@ func (b *buffer) firstDeletion(of *write, after int) int {
 	return first
 }
 
-// destination returns the key that a row has in the end, given a deletion of it, or nil if the row is gone.
-func (b *buffer) destination(deletion int) (key []byte) {
-	for deletion != none {
+// destination returns a row's last write, under whatever key, given a deletion of it. That has no row if the row is gone.
+func (b *buffer) destination(deletion int) *write {
+	for {
 		insertion, moved := b.moves[deletion]
 		if !moved {
-			return nil
+			return b.writes.at(deletion)
 		}
 		w := b.writes.at(insertion)
-		key, deletion = w.key, b.firstDeletion(w, insertion)
+		if deletion = b.firstDeletion(w, insertion); deletion == none {
+			return b.writes.at(b.last(w.table, w.key))
+		}
 	}
-	return key
+}
+
+// fate returns what has become of the committed row that a key's last write replaces, or nil if it is deleted.
+// The write itself may be of another row, which has taken the key.
+func (b *buffer) fate(last *write) []byte {
+	if last.row != nil && last.previous == none {
+		return last.row
+	}
+	if deletion := b.firstDeletion(last, none); deletion != none {
+		return b.destination(deletion).row
+	}
+	return last.row
 }
 
 // A trail is the search for a row that has left its key.

@@ -283,6 +283,11 @@ func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r remov
 	if to, moved := b.moves[position]; moved {
 		after = b.writes.at(to).row
 	}
+	return fk.removalBetween(before, after, position)
+}
+
+// removalBetween returns the key that one version of a row has, and a later one has not.
+func (fk *foreignKey) removalBetween(before, after []byte, position int) (r removal, _ error) {
 	old, errOld := fk.columnsOf(fk.parent, fk.ParentColumns, before)
 	next, errNext := fk.columnsOf(fk.parent, fk.ParentColumns, after)
 	if err := cmp.Or(errOld, errNext); err != nil {

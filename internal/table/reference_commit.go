@@ -41,17 +41,22 @@ func (t *Txn) writtenReferences(schema *catalog.Schema) (references []catalog.Re
 }
 
 // removedKeys lists the committed keys that none of the parent's rows will have after the commit.
-func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, _ error) {
+// It also reports whether any other has passed from one row to another.
+func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, passed bool, _ error) {
 	for position, w := range t.finalWrites(fk, fk.parent) {
-		r, err := t.buffer.removalBy(fk, position, w.base)
+		if w.base == nil || w.row != nil && w.previous == none && fk.index.Primary {
+			continue
+		}
+		r, err := fk.removalBetween(w.base, t.buffer.fate(w), position)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if r.encoded != nil {
 			removals = append(removals, r)
 		}
 	}
-	return t.withoutHeldKeys(fk, removals)
+	left, err := t.withoutHeldKeys(fk, removals)
+	return left, len(left) < len(removals), err
 }
 
 // searchFor returns when the transaction looked for the children of a removed key, or 0 if it has not
@@ -126,7 +131,7 @@ func (d *derivation) affects(reference catalog.Reference) bool {
 }
 
 func (d *derivation) addForeignKey(fk *foreignKey) error {
-	removals, err := d.removedKeys(fk)
+	removals, _, err := d.removedKeys(fk)
 	if err == nil {
 		err = d.addRemovals(fk, removals)
 	}
@@ -337,7 +342,7 @@ func (t *Txn) withOwnEnv(ctx context.Context, work func(*Statement) error) error
 // the removed keys where that is still to do, and with parents also looks up the new references.
 func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforced, parents bool) error {
 	t, from := s.txn, s.txn.buffer.writes.len
-	removals, err := t.removedKeys(fk)
+	removals, passed, err := t.removedKeys(fk)
 	if err == nil {
 		err = t.checkOwnChildren(fk, removals, true)
 	}
@@ -351,6 +356,10 @@ func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforc
 	unsearched := slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return t.searchFor(fk, r) != 0 })
 	if err := t.searchChildren(ctx, fk, unsearched, mode); err != nil {
 		return err
+	}
+	// The children of a key that has passed to another row may have missed their action too, and can no longer be told from that row's.
+	if passed && t.buffer.writes.len > from {
+		return errConcurrentUpdate
 	}
 	if err := s.runActions(ctx, from); err != nil {
 		return err

@@ -50,7 +50,10 @@ func TestForeignKeys(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
-	for _, test := range []func(*family){lostLocks, openWhileTheKeyIsAdded, aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild} {
+	for _, test := range []func(*family){
+		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded,
+		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild,
+	} {
 		f := &family{t, c, c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()}
 		f.admin.Do("create table parent (id int primary key); create table child (id int primary key, parent int)")
 		f.admin.Do("insert into parent values (1), (2), (3); insert into child values (0, 3)")
@@ -122,6 +125,35 @@ func openWhileTheKeyIsAdded(f *family) {
 	f.a.Fails(pgerr.ForeignKeyViolation, "commit")
 	f.b.Do("commit")
 	f.expectChildren()
+}
+
+// The commit of a block that did not know the key gives a child what became of its own parent.
+func movedWhileTheKeyIsAdded(f *family) {
+	const move = "update parent set id = 4 where id = 3; "
+	f.admin.Do("alter table parent add code int unique")
+	for _, test := range []struct {
+		column, writes string
+		want           []string // nil for 40001
+	}{
+		{"id", move + "update parent set id = 5 where id = 4; insert into parent values (4)", []string{"5", "2"}},
+		{"id", move + "insert into parent values (3); delete from parent where id = 3", []string{"4", "2"}},
+		{"id", move + "delete from parent where id = 4; insert into parent values (4)", []string{"2"}},
+		{"code", move + "update parent set code = 6 where id = 4", []string{"6", "2"}},
+		{"code", "update parent set id = 4, code = 6 where id = 3; insert into parent values (3, 7)", []string{"6", "2"}},
+		{"id", "update parent set id = id + 1", nil},
+	} {
+		f.admin.Do("delete from child; delete from parent; insert into parent values (2, 2), (3, 3); insert into child values (0, 3), (1, 2)")
+		f.a.Do("begin; " + test.writes)
+		f.admin.Do("alter table child add constraint k foreign key (parent) references parent (" + test.column + ") on update cascade on delete cascade")
+		if test.want == nil {
+			f.a.Fails(pgerr.SerializationFailure, "commit")
+			f.expectChildren("3", "2")
+		} else {
+			f.a.Do("commit")
+			f.expectChildren(test.want...)
+		}
+		f.admin.Do("alter table child drop constraint k")
+	}
 }
 
 // A write that breaks the key after its scan is neither refused nor cascaded, and fails it.
