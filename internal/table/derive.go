@@ -97,7 +97,7 @@ func (d *derivation) addTable(buffered *bufferedTable) error {
 	}
 	table, err := d.current(buffered)
 	if err == nil {
-		err = cmp.Or(d.awaitProtection(buffered, table), d.bringUpToDate(buffered, table))
+		err = cmp.Or(d.awaitProtection(buffered, table), d.awaitColumns(buffered, table), d.bringUpToDate(buffered, table))
 	}
 	if err != nil {
 		return err

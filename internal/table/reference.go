@@ -302,7 +302,7 @@ func (r *PushedUpdate) touchesForeignKey(schema *catalog.Schema) bool {
 	if len(r.Set) == 0 {
 		return schema.IsReferenced(r.Table.ID) || schema.Protected(r.Table.ID)
 	}
-	return slices.ContainsFunc(r.Table.ForeignKeys, func(fk catalog.ForeignKey) bool {
+	return schema.MayGainReference(r.Table.ID) || slices.ContainsFunc(r.Table.ForeignKeys, func(fk catalog.ForeignKey) bool {
 		return slices.ContainsFunc(r.Set, func(a Assignment) bool { return slices.Contains(fk.Columns, a.Slot) })
 	})
 }

@@ -218,6 +218,21 @@ func (d *derivation) awaitProtection(rows *bufferedTable, table *codec.Table) er
 	return errOffline
 }
 
+// awaitColumns returns errOffline if a table may be about to get a foreign key, and the transaction writes a row
+// with columns that the node does not know. A key on a new column is installed without a scan, so nothing else would check that row.
+func (d *derivation) awaitColumns(rows *bufferedTable, table *codec.Table) error {
+	if !d.schema.MayGainReference(table.ID) {
+		return nil
+	}
+	for w := range d.buffer.outcome(rows) {
+		if w.row != nil && codec.RemainderOf(w.row, 0, 0).Columns > len(table.Columns) {
+			fault.Reach("table.unknown-reference")
+			return errOffline
+		}
+	}
+	return nil
+}
+
 // sameReferences reports whether two schemas have the same foreign keys on both sides of a table.
 func sameReferences(a, b *catalog.Schema, id catalog.TableID) bool {
 	if a.Protected(id) != b.Protected(id) || !slices.Equal(a.ReferencesTo(id), b.ReferencesTo(id)) {

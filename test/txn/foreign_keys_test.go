@@ -51,7 +51,7 @@ func TestForeignKeys(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
 	for _, test := range []func(*family){
-		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded,
+		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded, aNodeThatLacksTheKeysColumn,
 		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild,
 	} {
 		f := &family{t, c, c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()}
@@ -154,6 +154,32 @@ func movedWhileTheKeyIsAdded(f *family) {
 		}
 		f.admin.Do("alter table child drop constraint k")
 	}
+}
+
+// A key on a new column needs no scan. A node that knows of neither yet changes the key's other column.
+func aNodeThatLacksTheKeysColumn(f *family) {
+	f.admin.Do("alter table parent add code int default 7, add unique (id, code)")
+	committed, waits := f.Node(1).Point("change.committed"), f.Node(2).Point("table.unknown-reference")
+	committed.HoldNext()
+	added := f.admin.Go("begin; alter table child add code int, add foreign key (parent, code) references parent (id, code); update child set code = 7; commit")
+	committed.AwaitHeld()
+	waits.HoldNext()
+	updated := f.a.Go("update child set parent = 9 where id = 0")
+	testcluster.Eventually(f, "the update to end or wait", func() error {
+		if len(updated) == 0 && waits.Held() == 0 {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	waits.Release()
+	committed.Release()
+	if err := <-updated; testcluster.Code(err) != pgerr.ForeignKeyViolation {
+		f.Errorf("the update gave %v", err)
+	}
+	if err := <-added; err != nil {
+		f.Fatal(err)
+	}
+	f.expectChildren("3")
 }
 
 // A write that breaks the key after its scan is neither refused nor cascaded, and fails it.

@@ -153,6 +153,21 @@ func (s *Schema) Offline(t *Table) bool { return t.Offline || s.needs(t.ID)&Offl
 // Protected reports whether a commit that removes a unique key of a table must wait for a later version.
 func (s *Schema) Protected(id TableID) bool { return s.needs(id)&Protected != 0 }
 
+// MayGainReference reports whether a table is reserved by a change that adds a foreign key.
+func (s *Schema) MayGainReference(id TableID) bool {
+	return slices.ContainsFunc(s.reservations, func(r Reservation) bool {
+		if _, reserved := r.Needs[id]; !reserved {
+			return false
+		}
+		for _, needs := range r.Needs {
+			if needs&Protected != 0 {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func (s *Schema) needs(id TableID) (needs Needs) {
 	for i := range s.reservations {
 		needs |= s.reservations[i].Needs[id]
