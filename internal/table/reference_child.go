@@ -127,7 +127,16 @@ func (c *parentCheck) judge(value keyValue, key uniqueKey, committed txn.LockedE
 
 // checkNewReferences checks the references that the statement, with its actions, has added to the rows of a child table.
 func (s *Statement) checkNewReferences(ctx context.Context, fk *foreignKey) error {
-	b, check := &s.txn.buffer, parentCheck{txn: s.txn, fk: fk, share: true}
+	check := parentCheck{txn: s.txn, fk: fk, share: true}
+	if err := s.eachNewReference(fk, func(_ int, value keyValue) error { return check.add(ctx, value) }); err != nil {
+		return err
+	}
+	return check.flush(ctx)
+}
+
+// eachNewReference visits the references that the statement has added to the rows of a child table, with the positions of the writes.
+func (s *Statement) eachNewReference(fk *foreignKey, visit func(position int, value keyValue) error) error {
+	b := &s.txn.buffer
 	rows := b.find(fk.child)
 	for position := s.start; position < b.writes.len; position++ {
 		w := b.writes.at(position)
@@ -139,14 +148,46 @@ func (s *Statement) checkNewReferences(ctx context.Context, fk *foreignKey) erro
 			before = earlier.row
 		}
 		value, err := fk.newReference(before, w.row)
-		if err == nil {
-			err = check.add(ctx, value)
+		if value != nil {
+			err = visit(position, value)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return check.flush(ctx)
+	return nil
+}
+
+// checkOutlivedReferences fails if the statement has made a row refer to a parent, and has then deleted that, as
+// it can with WITH. As in PostgreSQL the row's check comes first, or else the action would undo what the statement reports.
+func (s *Statement) checkOutlivedReferences(ctx context.Context) error {
+	b, written := &s.txn.buffer, s.writtenTables(s.start)
+	var references []catalog.Reference
+	for _, t := range written {
+		references = append(references, s.schema.ReferencesTo(t.ID)...)
+	}
+	references = slices.DeleteFunc(references, func(r catalog.Reference) bool {
+		return !changesChildren(r.OnDelete) || !slices.Contains(written, r.Child) || s.txn.defers(r.ForeignKey)
+	})
+	return s.eachKey(ctx, references, func(fk *foreignKey) error {
+		removals, err := b.removalsIn(fk, s.start, b.writes.len, changesChildren)
+		if err == nil {
+			removals, err = s.txn.withoutHeldKeys(fk, slices.DeleteFunc(removals, func(r removal) bool { return r.next != nil }))
+		}
+		if len(removals) == 0 {
+			return err
+		}
+		deletedAt := make(map[string]int, len(removals))
+		for _, r := range removals {
+			deletedAt[string(r.encoded)] = r.position
+		}
+		return s.eachNewReference(fk, func(position int, value keyValue) error {
+			if position < deletedAt[string(fk.encode(fk.index, value))] {
+				return fk.errNoParent(value)
+			}
+			return nil
+		})
+	})
 }
 
 // checkAllReferences is checkNewReferences for all that the transaction has written.

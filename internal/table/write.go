@@ -62,7 +62,9 @@ func (s *Statement) Delete(table *catalog.Table, old Ref) (bool, error) {
 func (s *Statement) Finish(ctx context.Context) error {
 	err := s.insertMoved()
 	if err == nil && s.schema.HasForeignKeys() {
-		err = s.runActions(ctx, s.start)
+		if err = s.checkOutlivedReferences(ctx); err == nil {
+			err = s.runActions(ctx, s.start)
+		}
 	}
 	// The commit checks the same, without a call of its own.
 	if err == nil && (!s.txn.autocommit || s.txn.upsertSchema != nil) {
