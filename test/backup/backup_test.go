@@ -224,6 +224,22 @@ func TestADefaultThatDrawsFromAnIdentityIsRestored(t *testing.T) {
 	}
 }
 
+func TestACheckThatDependsOnTheSessionIsRestored(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	conn.Do("CREATE TABLE t (at timestamptz, day date CONSTRAINT fixed CHECK (day IS NOT NULL), CONSTRAINT zoned CHECK (at::date = day))")
+	conn.Do("SET TimeZone = 'Asia/Tokyo'; INSERT INTO t VALUES ('2020-01-02 01:00', '2020-01-02')")
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t")
+	must(backup.Restore(t.Context(), options(c, dir)))
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO t VALUES ('2020-01-02 01:00', '2020-01-01')")
+	conn.Do("ALTER TABLE t VALIDATE CONSTRAINT zoned")
+	if got := conn.Text("SELECT count(*), (SELECT count(*) FROM pg_constraint WHERE contype = 'c' AND convalidated) FROM t"); got != "1|2" {
+		t.Errorf("the rows and the valid checks are %s", got)
+	}
+}
+
 const accounts = 120_000
 
 // transfer moves money between accounts, and records each move, until ctx ends.

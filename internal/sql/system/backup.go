@@ -79,11 +79,17 @@ func (d *definitions) addIndexes(tables ...*catalog.Table) {
 func (d *definitions) addUnvalidated(schema *catalog.Schema) {
 	for _, t := range schema.Tables() {
 		for _, check := range t.Checks {
-			if check.State == catalog.NotValid {
+			if comesAfterRows(check) {
+				check.State = catalog.NotValid
 				d.add("constraint", check.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(check.Name), check.Definition(t))
 			}
 		}
 	}
+}
+
+// comesAfterRows also holds for a valid check that depends on the time or the time zone. Its rows met it when they were written.
+func comesAfterRows(check catalog.Check) bool {
+	return check.State == catalog.NotValid || check.State == catalog.Valid && check.Expr.Volatility() != expr.Immutable
 }
 
 // addForeignKeys come after the rows, which are restored in any order, and after the indexes that they refer to.
@@ -138,6 +144,7 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 	}
 	for _, t := range ordinaryTables(schema) {
 		created := cmp.Or(tables[t.ID], t.Clone())
+		created.Checks = slices.DeleteFunc(created.Checks, comesAfterRows)
 		for slot, column := range t.Columns {
 			if drawsFromIdentity(schema, column.Default) {
 				created.Columns[slot].Default = nil
