@@ -89,6 +89,8 @@ func TestReading(t *testing.T) {
 		{csv, "1,\n2,\"\"\n,a\"b,\"\"\"c\n", `1|null 2| null|ab,"c`},
 		{csv, "1,\"a\r\nb\"\r\n2,\"\n\\.\n\"", "1|a\r\nb 2|\n\\.\n"},
 		{csv, "1,\"a\nb\"\nx,c\n", "22P02 line 3, column n"},
+		{csv, "1,a\n\\.\nignored", "1|a"},
+		{csv, "1,a\n\\.", "22P04 line 2"}, // a row, with too few fields
 		{csv, "1,\"a\n", "22P04 line 1"},
 		{options(plan.CopyCSV, func(o *plan.Copy) { o.Escape = '\\' }), `1,"\"\\\a"`, `1|"\\a`},
 		{options(plan.CopyCSV, func(o *plan.Copy) { o.ForceNotNull[1] = true }), "1,\n", "1|"},

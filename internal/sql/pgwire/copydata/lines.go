@@ -102,7 +102,7 @@ func (r *lineReader) matchHeader() error {
 func (r *lineReader) readFields() error {
 	r.raw, r.values, r.fields = r.raw[:0], r.values[:0], r.fields[:0]
 	more, err := r.readLine()
-	if err == nil && string(trimLineEnd(r.raw)) == endMarker {
+	if err == nil && r.atEndMarker() {
 		more = false
 		_, err = io.Copy(io.Discard, r.source)
 	}
@@ -120,6 +120,11 @@ func (r *lineReader) readFields() error {
 		return r.locateInRow(err)
 	}
 	return nil
+}
+
+// atEndMarker reports whether the line ends the data. In CSV the marker is a value unless a line end follows it.
+func (r *lineReader) atEndMarker() bool {
+	return string(trimLineEnd(r.raw)) == endMarker && (r.options.Format != plan.CopyCSV || len(r.raw) > len(endMarker))
 }
 
 // readLine appends a line to raw, with its line end if it has one, and
