@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -54,10 +55,12 @@ func withoutLocations(tree *pg.Node) *pg.Node {
 
 // parenthesizeOperands makes each operand that is not a single word a row of one field, which is printed as (x).
 func parenthesizeOperands(n *pg.Node) {
+	// The printer would turn 't'::boolean into true.
+	toBoolean := slices.Equal(Names(n.GetTypeCast().GetTypeName().GetNames()), []string{"pg_catalog", "bool"})
 	for _, operand := range operandsOf(n) {
 		constant := operand.GetAConst()
 		negative := constant.GetIval().GetIval() < 0 || strings.HasPrefix(constant.GetFval().GetFval(), "-")
-		if operand.GetNode() == nil || operand.GetColumnRef() != nil || operand.GetRowExpr() != nil || constant != nil && !negative {
+		if operand.GetNode() == nil || operand.GetColumnRef() != nil || operand.GetRowExpr() != nil || constant != nil && !negative && !toBoolean {
 			continue
 		}
 		operand.Node = &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: []*pg.Node{{Node: operand.Node}}, RowFormat: pg.CoercionForm_COERCE_IMPLICIT_CAST}}
