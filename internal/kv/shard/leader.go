@@ -47,6 +47,7 @@ type leader struct {
 	// servesUntil is the end of the read lease that this leader has logged.
 	servesUntil  base.Timestamp
 	leaseChanged signal
+	leasesEnded  int // the calls of endLease
 	// transferStarted is when it last gave its lease up, for a leadership transfer.
 	transferStarted time.Time
 
@@ -132,7 +133,8 @@ func (m *machine) Follow() {
 // and that renewal cancels the lock transfer.
 func (m *machine) BeforeTransfer() {
 	m.ifLeader(func(l *leader) {
-		l.servesUntil, l.transferStarted = 0, time.Now()
+		l.endLease()
+		l.transferStarted = time.Now()
 		r := &renewal{ReadLeaseEnd: l.highest, Locks: l.locks.Transfer()}
 		_ = l.propose(l.group.Propose, &command{Renewal: r}, nil) // if this fails, the successor waits
 	})

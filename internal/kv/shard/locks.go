@@ -92,7 +92,7 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 	if req.Tenure.isHeld() && !l.holds(req.Txn, req.Tenure) {
 		return &LockReply{Lost: true}, nil
 	}
-	transferStarted := l.transferStarted
+	leasesEnded := l.leasesEnded
 	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
 	size := 0
 	for i, target := range req.Locks {
@@ -115,7 +115,7 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 			return nil, err
 		}
 	}
-	if l.transferStarted != transferStarted || l.sealed {
+	if l.leasesEnded != leasesEnded || l.sealed {
 		return nil, errNotLeader // the locks granted since then were not transferred
 	}
 	if !l.stillHolds(req, reply) {

@@ -61,10 +61,10 @@ func (l *leader) renew() {
 		OldestAccepted: now.Earliest.Add(-attemptLifetime),
 		GCLimits:       l.host.limits(),
 	}
-	proposed, transferStarted := time.Now(), l.transferStarted
+	proposed, leasesEnded := time.Now(), l.leasesEnded
 	onCommit := func(committed bool) {
 		if committed { // the goroutine that reports it may hold the mutex
-			go l.renewed(r.ReadLeaseEnd, proposed, transferStarted)
+			go l.renewed(r.ReadLeaseEnd, proposed, leasesEnded)
 		}
 	}
 	submit := func(term uint64, data []byte) error { return l.group.CommitRenewal(term, data, onCommit) }
@@ -76,14 +76,21 @@ func (l *leader) renew() {
 
 // renewed extends the lease after a renewal has committed, unless the leader has given it up since.
 // Unlike the leader's other methods, it takes the mutex itself.
-func (l *leader) renewed(end base.Timestamp, proposed, transferStarted time.Time) {
+func (l *leader) renewed(end base.Timestamp, proposed time.Time, leasesEnded int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.renewing, l.leaseSpan = false, nextLeaseSpan(l.leaseSpan, time.Since(proposed))
-	if l.transferStarted == transferStarted {
+	if l.leasesEnded == leasesEnded {
 		l.servesUntil = end
 	}
 	l.leaseChanged.broadcast()
+}
+
+// endLease comes before an entry that logs row locks. A successor takes those for all that their holders have, so
+// no other may be granted until a later renewal has cancelled them.
+func (l *leader) endLease() {
+	l.servesUntil = 0
+	l.leasesEnded++
 }
 
 // awaitReadLease returns once the read lease covers at. Until then, a successor may exist
