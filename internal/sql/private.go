@@ -54,11 +54,14 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 	if err != nil {
 		return err
 	}
-	switch name := tree.GetIndexStmt().GetIdxname(); {
+	name := tree.GetIndexStmt().GetIdxname()
+	// An alteration may wait for row locks, and the search for deadlocks knows of no wait for a job.
+	mayDeadlock := s.block.txn != nil && s.block.txn.MayHoldLocks() && schema.IsBeingAltered(name)
+	switch {
 	case name == "":
 	case !schema.Has(name):
 		return errSkippedTooSoon
-	case schema.IsProvisional(name) && s.settings.Detach:
+	case schema.IsProvisional(name) && (s.settings.Detach || mayDeadlock):
 		return catalog.InUse("index %q is being built or dropped", name)
 	case schema.IsProvisional(name):
 		return cmp.Or(s.engine.Leases.AwaitVersion(ctx, schema.Version+1), errSkippedTooSoon)

@@ -141,8 +141,11 @@ func (t *Txn) KeepsSnapshot() bool {
 
 // HasOnlyRead reports whether the transaction has nothing to commit, and no lock.
 func (t *Txn) HasOnlyRead() bool {
-	return !t.WroteSince(Savepoint{}) && (t.kv == nil || !t.kv.MayHoldLocks())
+	return !t.WroteSince(Savepoint{}) && !t.MayHoldLocks()
 }
+
+// MayHoldLocks reports whether the transaction has asked for a lock.
+func (t *Txn) MayHoldLocks() bool { return t.kv != nil && t.kv.MayHoldLocks() }
 
 // EndReads says that no statement so far will read again. Under READ COMMITTED the
 // transaction then does not hold back garbage collection, however long it stays open.

@@ -193,6 +193,21 @@ func TestAChangeToSeveralObjectsDoesNotStopHalfWay(t *testing.T) {
 	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(0))
 }
 
+func TestIfNotExistsDoesNotWaitForAJobThatWaitsForItsLocks(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 2})
+	block := f.victim.Connect()
+	block.Do("SET statement_timeout = '1min'")
+	block.Do("BEGIN")
+	block.Do("SELECT count(*) FROM (SELECT * FROM orders LIMIT 1 FOR UPDATE) AS locked")
+	filling := f.hold("change.filling")
+	altered := f.owner.Connect().Go("ALTER TABLE orders ADD number serial CONSTRAINT by_number UNIQUE")
+	filling.AwaitHeld()
+	filling.Release()
+	block.Fails(pgerr.ObjectInUse, "CREATE INDEX IF NOT EXISTS by_number ON orders (code)")
+	block.Do("ROLLBACK")
+	f.must(<-altered)
+}
+
 func TestIfNotExistsWaitsForWhatItFinds(t *testing.T) {
 	f := start(t, testcluster.Options{Shards: 2})
 	const create = "CREATE UNIQUE INDEX IF NOT EXISTS by_code ON orders (code)"

@@ -88,6 +88,11 @@ func (s *Schema) CheckFree(names ...string) error {
 	return nil
 }
 
+// IsBeingAltered reports whether a name belongs to a table that has an Alteration.
+func (s *Schema) IsBeingAltered(name string) bool {
+	return s.Has(name) && s.byName[name].Alteration != nil
+}
+
 // IsProvisional reports whether a name belongs to something that a job is still adding, or is dropping.
 func (s *Schema) IsProvisional(name string) bool {
 	if _, ix := s.Index(name); ix != nil {
