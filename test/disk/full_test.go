@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const touch = "UPDATE orders SET note = 'touched' WHERE id <= 40"
@@ -99,5 +100,29 @@ func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
 		if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
 			t.Fatalf("the build ended with %v", err)
 		}
+	}
+}
+
+// Once its files are written, a load writes only to the store and the log, and both wait for space.
+func TestABuildGivesUpIfTheOnlyDiskFillsDuringItsLoad(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	traffic.Load(conn, rows)
+	ingested := n.Point("backfill.ingested")
+	ingested.Hold()
+	built := n.Connect().Go("CREATE INDEX by_note ON orders (note)")
+	ingested.AwaitHeld()
+	n.SetFault("disk.full", true)
+	ingested.Release()
+	testcluster.Eventually(t, "the build to give up", func() error {
+		if conn.Int("SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL AND error IS NULL") > 0 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	n.SetFault("disk.full", false) // the rollback goes through the log
+	if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
+		t.Fatalf("the build ended with %v", err)
 	}
 }

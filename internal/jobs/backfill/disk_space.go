@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
@@ -15,6 +16,8 @@ import (
 // diskSpaceFactor allows each replica twice the size of its index. The second half is for
 // entries in transit, and later for the compaction that rewrites the files.
 const diskSpaceFactor = 2
+
+var errCannotLoad = pgerr.New(pgerr.DiskFull, "could not store the index: no space left on device")
 
 // A diskSpaceRequest fails unless the node has enough free disk space for its part of an index.
 type diskSpaceRequest struct{ IndexBytes int64 }
@@ -51,4 +54,14 @@ func (s *Service) handleDiskSpace(_ context.Context, request *diskSpaceRequest) 
 			WithDetail("Node %d needs about %s, and has %s free beyond its reserve.", self, humanize.IBytes(need), humanize.IBytes(disk.Spare(usage)))
 	}
 	return &wire.Empty{}, nil
+}
+
+// onlyCopyIsFull reports whether a shard has no replica but this node's, and the disk has nothing to spare.
+// A load would then wait for space, in the store or in the log, where nothing can interrupt it.
+func (s *Service) onlyCopyIsFull(shard base.ShardID) bool {
+	if !slices.Equal(s.config.Placement.Replicas(shard), []base.NodeID{s.config.Transport.Self()}) {
+		return false
+	}
+	usage, err := disk.FS.GetDiskUsage(s.config.Dir)
+	return err == nil && disk.Spare(usage) == 0
 }

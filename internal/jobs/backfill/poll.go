@@ -50,6 +50,8 @@ func (s *Service) handlePoll(ctx context.Context, request *pollRequest) (*pollRe
 	for i, t := range tasks {
 		if t.ended() {
 			answer.Ended = append(answer.Ended, t.report(mine[i], request.V3))
+		} else if t.delivering.Load() && s.onlyCopyIsFull(mine[i].Shard) {
+			answer.Ended = append(answer.Ended, taskReport{Shard: mine[i].Shard, Try: mine[i].Try, Final: errCannotLoad})
 		} else if request.V3 && t.queued.Load() {
 			answer.Queued = append(answer.Queued, mine[i].Try)
 		} else if request.V3 && t.delivering.Load() {
