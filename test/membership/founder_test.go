@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -227,4 +228,29 @@ func TestAWholeDatabaseTakesNoNodeUntilItsJoinNamesOne(t *testing.T) {
 		first.AwaitReady()
 		l.check(first)
 	}
+}
+
+// An operator has taken the founder's --join away again, so only a call could tell it that it is not alone.
+func TestKnownBugAFounderWithoutJoinServesAloneWhileItsPeersAreDown(t *testing.T) {
+	withGrownClusters(t, 1, func(t *testing.T, g grown) {
+		for _, n := range g.Nodes {
+			n.Kill()
+		}
+		g.forget()
+		g.founder.Restart()
+		knownbug.Expect(t, g.lacksLastTable(g.founder))
+	})
+}
+
+// Nothing outside its directory knows what a node that is alone has acknowledged.
+func TestKnownBugALoneNodeServesAnOldCopyOfItsDirectory(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	n := c.Node(1)
+	old := n.CopyDisk()
+	l.write(n)
+	n.Kill()
+	n.RestoreDisk(old)
+	n.Restart()
+	knownbug.Expect(t, l.lacksLastTable(n))
 }

@@ -48,6 +48,17 @@ func (l *ledger) check(n *testcluster.Node) {
 	}
 }
 
+// lacksLastTable returns an error if a node serves a database without the last table that was written.
+func (l *ledger) lacksLastTable(n *testcluster.Node) error {
+	l.t.Helper()
+	var tables int
+	l.retry(n.Connect(), fmt.Sprintf("SELECT count(*) FROM pg_tables WHERE tablename = 'entry%d'", l.entries), &tables)
+	if tables == 0 {
+		return fmt.Errorf("node %d serves a database that lacks an acknowledged table", n.ID)
+	}
+	return nil
+}
+
 // retry runs a statement until it gets an answer other than "not now".
 func (l *ledger) retry(c *testcluster.Conn, sql string, results ...any) {
 	l.t.Helper()
