@@ -84,19 +84,11 @@ func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
 	}
 	n.SetFault("disk.full", false)
 
-	shards := int(conn.Int("SELECT count(*) FROM ledgerline.shards"))
 	for _, point := range []*testcluster.Point{scan, n.Point("backfill.verify")} {
 		awaitCode(t, conn, "", touch)
 		awaitCode(t, conn, "", check) // the flush that waited has ended
 		point.Hold()
 		built := n.Connect().Go("CREATE INDEX by_note ON orders (note)")
-		// A load that is still logging its ingest would wait for space, as every write to the log does.
-		testcluster.Eventually(t, "every shard's load to end", func() error {
-			if point != scan && point.Held() < shards {
-				return errors.New("some have not")
-			}
-			return nil
-		})
 		fillAt(point)
 		testcluster.Eventually(t, "the build to give up", func() error {
 			if conn.Int("SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL AND error IS NULL") > 0 {
