@@ -120,8 +120,8 @@ func (h *Host) openLog() (err error) {
 	config := raftlog.Config{
 		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, logDir),
 		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: h.config.BacklogBytes / cacheDivisor,
-		SyncInterval: h.commitLatency.syncInterval,
-		Synced:       h.onLogSynced, Failed: h.fail,
+		SyncInterval: h.commitLatency.syncInterval, AcceptLostEnd: h.config.TrustDisk,
+		Synced: h.onLogSynced, Failed: h.fail,
 	}
 	h.log, err = raftlog.Open(config)
 	if !errors.Is(err, raftlog.ErrCorrupt) {

@@ -88,3 +88,33 @@ func TestALoneNodeRefusesALogWhoseLastCommitIsDamaged(t *testing.T) {
 	}
 	wantRefusal(t, h.TryStart(1), "log is corrupt")
 }
+
+// The trap: a corrupt log is set aside, with every commit that the store has not flushed.
+func TestTrapTrustingALoneDiskGivesUpOnlyTheEndOfItsLog(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	h.write(0, 20, 8)
+	h.mu.Lock()
+	intact := int64(len(h.history[0]))
+	h.mu.Unlock()
+	h.write(0, 1, 1000)
+	disk := h.CopyDisk(1)
+	h.Stop(1)
+	h.Restore(1, disk)
+	file, err := disk.FS().OpenReadWrite("/raft/log/"+strings.Repeat("0", 16)+".log", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := io.ReadAll(file)
+	last := bytes.LastIndex(data, make([]byte, 500)) // within the last command
+	_, writeErr := file.WriteAt(bytes.Repeat([]byte{0xff}, len(data)-last), int64(last))
+	if err := errors.Join(err, writeErr, file.Sync(), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	wantRefusal(t, h.TryStart(1), "log is corrupt")
+	for _, h.TrustDisks = range []bool{true, false} {
+		h.Start(1)
+		h.Await("the intact commits", func() bool { l := h.ledger(1, 0); return l != nil && l.count.Load() >= intact })
+		h.Shutdown(1)
+	}
+}

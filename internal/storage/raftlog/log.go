@@ -68,6 +68,8 @@ type Config struct {
 	Dir          string
 	SegmentBytes int64 // a segment ends with the first frame that passes this
 	CacheBytes   int64 // bounds the durable entries that are kept in memory
+	// AcceptLostEnd opens a log that ends before its mark, as if the rest had never been written.
+	AcceptLostEnd bool
 
 	// SyncInterval, if not nil, returns the least time from the start of one write to that of the next.
 	SyncInterval func() time.Duration

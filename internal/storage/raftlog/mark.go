@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,8 +54,13 @@ func (l *Log) checkMark(end Position) error {
 	if len(mark) != markLen || binary.LittleEndian.Uint32(mark[8:]) != checksum(mark[:8]) {
 		return nil
 	}
-	if synced := Position(binary.LittleEndian.Uint64(mark)); end < synced {
+	switch synced := Position(binary.LittleEndian.Uint64(mark)); {
+	case end >= synced:
+		return nil
+	case l.config.AcceptLostEnd:
+		slog.Error("going on without the end of the Raft log", "synced", synced, "readable", end)
+		return l.config.FS.Remove(l.markPath())
+	default:
 		return fmt.Errorf("%w: it was synced up to %d, but is readable only up to %d", ErrCorrupt, synced, end)
 	}
-	return nil
 }
