@@ -232,14 +232,16 @@ func TestAWholeDatabaseTakesNoNodeUntilItsJoinNamesOne(t *testing.T) {
 
 // An operator has taken the founder's --join away again, so only a call could tell it that it is not alone.
 func TestKnownBugAFounderWithoutJoinServesAloneWhileItsPeersAreDown(t *testing.T) {
-	withGrownClusters(t, 1, func(t *testing.T, g grown) {
-		for _, n := range g.Nodes {
-			n.Kill()
-		}
-		g.forget()
-		g.founder.Restart()
-		knownbug.Expect(t, g.lacksLastTable(g.founder))
-	})
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	founder := c.Node(1)
+	bare := founder.Argv
+	c.AddSecond().Kill()
+	founder.Kill()
+	founder.WipeDisk()
+	founder.Argv = bare
+	founder.Restart()
+	knownbug.Expect(t, l.lacksLastTable(founder))
 }
 
 // Nothing outside its directory knows what a node that is alone has acknowledged.
