@@ -50,7 +50,10 @@ func TestForeignKeys(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
-	for _, test := range []func(*family){lostLocks, openWhileTheKeyIsAdded, aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild} {
+	for _, test := range []func(*family){
+		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded, aNodeThatLacksTheKeysColumn,
+		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild,
+	} {
 		f := &family{t, c, c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()}
 		f.admin.Do("create table parent (id int primary key); create table child (id int primary key, parent int)")
 		f.admin.Do("insert into parent values (1), (2), (3); insert into child values (0, 3)")
@@ -122,6 +125,61 @@ func openWhileTheKeyIsAdded(f *family) {
 	f.a.Fails(pgerr.ForeignKeyViolation, "commit")
 	f.b.Do("commit")
 	f.expectChildren()
+}
+
+// The commit of a block that did not know the key gives a child what became of its own parent.
+func movedWhileTheKeyIsAdded(f *family) {
+	const move = "update parent set id = 4 where id = 3; "
+	f.admin.Do("alter table parent add code int unique")
+	for _, test := range []struct {
+		column, writes string
+		want           []string // nil for 40001
+	}{
+		{"id", move + "update parent set id = 5 where id = 4; insert into parent values (4)", []string{"5", "2"}},
+		{"id", move + "insert into parent values (3); delete from parent where id = 3", []string{"4", "2"}},
+		{"id", move + "delete from parent where id = 4; insert into parent values (4)", []string{"2"}},
+		{"code", move + "update parent set code = 6 where id = 4", []string{"6", "2"}},
+		{"code", "update parent set id = 4, code = 6 where id = 3; insert into parent values (3, 7)", []string{"6", "2"}},
+		{"id", "update parent set id = id + 1", nil},
+	} {
+		f.admin.Do("delete from child; delete from parent; insert into parent values (2, 2), (3, 3); insert into child values (0, 3), (1, 2)")
+		f.a.Do("begin; " + test.writes)
+		f.admin.Do("alter table child add constraint k foreign key (parent) references parent (" + test.column + ") on update cascade on delete cascade")
+		if test.want == nil {
+			f.a.Fails(pgerr.SerializationFailure, "commit")
+			f.expectChildren("3", "2")
+		} else {
+			f.a.Do("commit")
+			f.expectChildren(test.want...)
+		}
+		f.admin.Do("alter table child drop constraint k")
+	}
+}
+
+// A key on a new column needs no scan. A node that knows of neither yet changes the key's other column.
+func aNodeThatLacksTheKeysColumn(f *family) {
+	f.admin.Do("alter table parent add code int default 7, add unique (id, code)")
+	committed, waits := f.Node(1).Point("change.committed"), f.Node(2).Point("table.unknown-reference")
+	committed.HoldNext()
+	added := f.admin.Go("begin; alter table child add code int, add foreign key (parent, code) references parent (id, code); update child set code = 7; commit")
+	committed.AwaitHeld()
+	waits.HoldNext()
+	updated := f.a.Go("update child set parent = 9 where id = 0")
+	testcluster.Eventually(f, "the update to end or wait", func() error {
+		if len(updated) == 0 && waits.Held() == 0 {
+			return errors.New("it runs")
+		}
+		return nil
+	})
+	waits.Release()
+	committed.Release()
+	if err := <-updated; testcluster.Code(err) != pgerr.ForeignKeyViolation {
+		f.Errorf("the update gave %v", err)
+	}
+	if err := <-added; err != nil {
+		f.Fatal(err)
+	}
+	f.expectChildren("3")
 }
 
 // A write that breaks the key after its scan is neither refused nor cascaded, and fails it.
