@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/testcluster/traffic"
 )
 
 const touch = "UPDATE orders SET note = 'touched' WHERE id <= 40"
@@ -83,19 +84,11 @@ func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
 	}
 	n.SetFault("disk.full", false)
 
-	shards := int(conn.Int("SELECT count(*) FROM ledgerline.shards"))
 	for _, point := range []*testcluster.Point{scan, n.Point("backfill.verify")} {
 		awaitCode(t, conn, "", touch)
 		awaitCode(t, conn, "", check) // the flush that waited has ended
 		point.Hold()
 		built := n.Connect().Go("CREATE INDEX by_note ON orders (note)")
-		// A load that is still logging its ingest would wait for space, as every write to the log does.
-		testcluster.Eventually(t, "every shard's load to end", func() error {
-			if point != scan && point.Held() < shards {
-				return errors.New("some have not")
-			}
-			return nil
-		})
 		fillAt(point)
 		testcluster.Eventually(t, "the build to give up", func() error {
 			if conn.Int("SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL AND error IS NULL") > 0 {
@@ -107,5 +100,29 @@ func TestWorkThatMustFlushFailsOnAFullDisk(t *testing.T) {
 		if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
 			t.Fatalf("the build ended with %v", err)
 		}
+	}
+}
+
+// Once its files are written, a load writes only to the store and the log, and both wait for space.
+func TestABuildGivesUpIfTheOnlyDiskFillsDuringItsLoad(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	traffic.Load(conn, rows)
+	ingested := n.Point("backfill.ingested")
+	ingested.Hold()
+	built := n.Connect().Go("CREATE INDEX by_note ON orders (note)")
+	ingested.AwaitHeld()
+	n.SetFault("disk.full", true)
+	ingested.Release()
+	testcluster.Eventually(t, "the build to give up", func() error {
+		if conn.Int("SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL AND error IS NULL") > 0 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	n.SetFault("disk.full", false) // the rollback goes through the log
+	if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
+		t.Fatalf("the build ended with %v", err)
 	}
 }
