@@ -41,7 +41,7 @@ func (s *snapshot) addObjects() {
 func (s *snapshot) addMissingEnums() {
 	for _, r := range s.relations {
 		for _, column := range r.columns {
-			if enum := column.Type.Enum; enum != nil && s.typesByOID[enum.ID] == nil {
+			if enum := column.Type.Enum; enum != nil && !column.Hidden && s.typesByOID[enum.ID] == nil {
 				s.addEnum(&catalog.Table{Name: cmp.Or(expr.UnquoteIdentifier(enum.Name), "???")}, enum.Type())
 			}
 		}
