@@ -69,7 +69,8 @@ func (b *buffer) destination(deletion int) *write {
 			return b.writes.at(deletion)
 		}
 		w := b.writes.at(insertion)
-		if deletion = b.firstDeletion(w, insertion); deletion == none {
+		deletion = b.firstDeletion(w, insertion)
+		if deletion == none {
 			return b.writes.at(b.last(w.table, w.key))
 		}
 	}
