@@ -43,6 +43,7 @@ type cluster struct {
 	shardMap staticMap
 
 	dependencyTimeout time.Duration // 0 for the default
+	falseSuspicions   bool          // a node that only stalls may be suspected, as in production
 
 	mu  sync.Mutex
 	dbs map[base.NodeID]*DB
@@ -94,7 +95,7 @@ func startAlone(t *testing.T, options replicatest.Options) *cluster {
 func (c *cluster) start(t *testing.T, options replicatest.Options) *cluster {
 	c.t, c.ctx, c.clock, c.dbs = t, t.Context(), clock.Local(), map[base.NodeID]*DB{}
 	// A suspected gateway loses its locks and attempts, and these tests say which gateways are gone.
-	options.NoFalseSuspicion = true
+	options.NoFalseSuspicion = !c.falseSuspicions
 	options.Nodes, options.Shards, options.Boot = cmp.Or(options.Nodes, nodes), cmp.Or(options.Shards, shards), c.boot
 	c.shardMap = staticMap{base.NodeID(options.Nodes), options.Shards}
 	c.Cluster = replicatest.New(t, options)

@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/kv/shard"
 )
 
@@ -304,7 +305,8 @@ func TestPushedUpdatesOfAHotRowAllCount(t *testing.T) {
 }
 
 func TestTransfersKeepTheirTotalThroughFaults(t *testing.T) {
-	c := start(t)
+	t.Parallel()
+	c := (&cluster{falseSuspicions: true}).start(t, replicatest.Options{})
 	const accounts, opening = 9, 100
 	var keys []Key
 	for i := range accounts {
