@@ -176,7 +176,7 @@ func TestAPlanKeepsNoLargeConstant(t *testing.T) {
 
 // The search for each match starts in mid-text, where it must still see the character before.
 func TestGlobalSearchAgreesWithGo(t *testing.T) {
-	atoms := rapid.SampledFrom([]string{"a", "é", "^", "$", `\y`, `\Y`, "a*", "(a|éa)", "(é)?", ".", "|", " "})
+	atoms := rapid.SampledFrom([]string{"a", "é", "^", "$", `\y`, `\Y`, "a*", "(a|aé)", "(a|éa)", "(é)?", ".", "|", " "})
 	rapid.Check(t, func(t *rapid.T) {
 		s := rapid.StringMatching(`[aé \n]{0,8}`).Draw(t, "text")
 		s = strings.Repeat(s, rapid.SampledFrom([]int{1, 1, 1, 3000}).Draw(t, "repeats")) // so that both ways to search are used
@@ -184,14 +184,25 @@ func TestGlobalSearchAgreesWithGo(t *testing.T) {
 		twin := regexp.MustCompile("(?m)" + strings.NewReplacer(`\y`, `\b`, `\Y`, `\B`).Replace(pattern))
 		twin.Longest()
 		var got [][]int
+		var replaced []byte
+		copied := 0
 		err := eachMatch(new(Env), s, pattern, "gn", false, func(bounds []int) error {
 			if len(got) == 0 || bounds[1] > got[len(got)-1][1] { // Go skips an empty match right after another
 				got = append(got, bounds)
 			}
+			replaced = twin.ExpandString(append(replaced, s[copied:bounds[0]]...), `<${1}${0}\\x$$>`, s, bounds)
+			copied = bounds[1]
 			return nil
 		})
 		if want := twin.FindAllStringSubmatchIndex(s, -1); err != nil || !slices.EqualFunc(got, want, slices.Equal) {
 			t.Fatalf("got %.60s, %v; want %.60s", fmt.Sprint(got), err, fmt.Sprint(want))
+		}
+		result, err := call("regexp_replace(text,text,text,text)", text(s), text(pattern), text(`<\1\&\\\x$>`), text("gn")).Eval(new(Env), nil)
+		if pgerr.Is(err, pgerr.FeatureNotSupported) && strings.Contains(pattern, "|") {
+			return // PostgreSQL might give the group other text
+		}
+		if want := string(replaced) + s[copied:]; err != nil || result.Text() != want {
+			t.Fatalf("got %.60q, %v; want %.60q", result.Text(), err, want)
 		}
 	})
 }
