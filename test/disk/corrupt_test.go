@@ -422,6 +422,9 @@ func TestADamagedFileOfABuildReachesNoStore(t *testing.T) {
 		n.Point("backfill.written").Release()
 	}
 	must(t, <-built)
+	if got := c.Node(2).Connect().Int("SELECT count(*) FROM orders WHERE md5(id::text) >= ''"); got != rows {
+		t.Errorf("%d rows", got)
+	}
 	for _, n := range c.Nodes {
 		if strings.Contains(n.Log(), "the store is damaged") {
 			t.Errorf("node %d ingested the file", n.ID)
