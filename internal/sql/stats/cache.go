@@ -82,6 +82,7 @@ type entry struct {
 	outdated     bool             // planning should wait for a new sample
 	sampling     chan struct{}    // closed when the sample in progress ends; nil if there is none
 	hurry        func()           // makes that sample pause no more
+	awaited      time.Time        // when planning first waited for that sample
 	err          error            // of the last
 	backoff      time.Duration    // after the last, if it failed
 	retryAt      time.Time        // when that ends
@@ -146,7 +147,10 @@ func (c *Cache) Get(ctx context.Context, t *catalog.Table) (*Handle, *Table) {
 		if e.taken.IsZero() && e.err == nil {
 			wait = maxFirstWait
 		}
-		timer := time.NewTimer(wait - time.Since(e.tried))
+		if e.awaited.IsZero() {
+			e.awaited = time.Now() // it may have begun long ago, and paused
+		}
+		timer := time.NewTimer(wait - time.Since(e.awaited))
 		c.mu.Unlock()
 		select {
 		case <-done:
@@ -193,7 +197,7 @@ func (c *Cache) start(e *entry, t *catalog.Table, atOnce int) <-chan struct{} {
 		table, bytes, took, err := c.sample(shards, t, atOnce)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		e.sampling, e.err = nil, err
+		e.sampling, e.awaited, e.err = nil, time.Time{}, err
 		if err != nil {
 			e.backoff = min(max(2*e.backoff, retryFactor*took, minInterval), maxInterval)
 			e.retryAt = time.Now().Add(e.backoff)
