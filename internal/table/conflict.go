@@ -28,6 +28,7 @@ func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters
 			return nil, false, err
 		}
 		if !absent(holder) {
+			s.noteFirstRead(table)
 			row = &Row{Values: make([]datum.Datum, len(table.Columns)), Ref: Ref{holder}}
 			return row, own, c.table.Decode(holder.Value, row.Values)
 		}

@@ -19,6 +19,7 @@ import (
 // A firstRead says at which snapshot a transaction first read a table that others can write.
 type firstRead struct {
 	table   catalog.TableID
+	name    string // as others knew it then
 	primary base.IndexID
 	at      base.Timestamp
 }
@@ -31,13 +32,24 @@ func (s *Statement) noteFirstRead(table *catalog.Table) {
 	if i := slices.IndexFunc(t.firstReads, func(r firstRead) bool { return r.primary == primary }); i >= 0 {
 		t.firstReads[i].at = min(t.firstReads[i].at, s.snapshot) // a cursor may have an earlier one
 	} else if shared, _ := s.schema.Published().IndexByID(primary); shared != nil {
-		t.firstReads = append(t.firstReads, firstRead{table.ID, primary, s.snapshot})
+		t.firstReads = append(t.firstReads, firstRead{table.ID, shared.Name, primary, s.snapshot})
 	}
 	t.keepFirstReads()
 }
 
 func (t *Txn) hasRead(id catalog.TableID) bool {
 	return slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return r.table == id })
+}
+
+// checkReplaced fails if a private schema discards a table that has taken the name of one which the transaction has read.
+// The transaction would have copied the one, and given up the other.
+func (t *Txn) checkReplaced(private *catalog.Schema) error {
+	for _, r := range t.firstReads {
+		if heir := private.Published().Object(r.name); heir != nil && heir.ID != r.table && private.Discards(heir.ID) {
+			return catalog.ErrConflict(r.name)
+		}
+	}
+	return nil
 }
 
 // keepFirstReads holds garbage collection back for a transaction with DDL, so that its commit can tell what has changed.

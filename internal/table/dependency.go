@@ -53,6 +53,7 @@ func (s *Statement) UpdateEarly(ctx context.Context, r *PushedUpdate) (result Up
 	if err != nil || t.buffer.last(t.buffer.find(table), key.Bytes) != none {
 		return result, false, err
 	}
+	s.noteFirstRead(r.Table)
 	if r.Filter != nil { // a row that the snapshot rejects is neither locked nor waited for
 		if chosen, err := s.chooses(ctx, table, key, r); !chosen {
 			return result, err == nil, err

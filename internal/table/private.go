@@ -45,6 +45,9 @@ func (t *Txn) SetSchema(private *catalog.Schema) error {
 			return catalog.ErrConflict(buffered.Name)
 		}
 	}
+	if err := t.checkReplaced(private); err != nil {
+		return err
+	}
 	next, before := &privateDDL{schema: private}, private.Published()
 	if t.ddl != nil {
 		next.replaced, before = slices.Clip(t.ddl.replaced), t.ddl.schema

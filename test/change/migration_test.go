@@ -33,6 +33,15 @@ func TestBlocksWithDDL(t *testing.T) {
 		run(name+", before a commit", func(f *fixture, other *testcluster.Conn) { migrateBeforeACommit(f, other, migration) })
 	}
 	run("a write before the install", writeBeforeTheInstall)
+	for name, copyRow := range map[string]string{
+		"an update by key": "UPDATE t SET w = v WHERE id = 1",
+		"an upsert":        "INSERT INTO t (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET w = t.v",
+	} {
+		run(name, func(f *fixture, other *testcluster.Conn) {
+			migrateBeforeACommit(f, other, "ALTER TABLE t ADD w bigint; "+copyRow+"; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v")
+		})
+	}
+	run("a replaced table", dropAReplacedTable)
 	run("no rows", validateWithoutRows)
 	run("nothing copied", discardWithoutCopying)
 	run("access", withdrawAccess)
@@ -80,6 +89,14 @@ func wantWait(conn *testcluster.Conn, statement string) {
 func writeBeforeTheInstall(f *fixture, other *testcluster.Conn) {
 	defer f.holdInstall("BEGIN; ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; COMMIT")()
 	wantWait(other, "INSERT INTO t VALUES (2, 20)")
+}
+
+func dropAReplacedTable(f *fixture, other *testcluster.Conn) {
+	f.admin.Do("BEGIN; CREATE TABLE old AS SELECT * FROM t")
+	other.Do("DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (2, 20)")
+	f.admin.Fails(pgerr.SerializationFailure, "DROP TABLE t")
+	f.admin.Do("ROLLBACK")
+	f.wantRows("SELECT id, v FROM t", "2|20")
 }
 
 func validateWithoutRows(f *fixture, other *testcluster.Conn) {
