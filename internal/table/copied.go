@@ -34,7 +34,9 @@ func (s *Statement) noteFirstRead(table *catalog.Table) {
 	} else if shared, _ := s.schema.Published().IndexByID(primary); shared != nil {
 		t.firstReads = append(t.firstReads, firstRead{table.ID, shared.Name, primary, s.snapshot})
 	}
-	t.keepFirstReads()
+	if t.ddl != nil || t.readsKeeper != nil {
+		t.keepFirstReads()
+	}
 }
 
 func (t *Txn) hasRead(id catalog.TableID) bool {
@@ -52,9 +54,10 @@ func (t *Txn) checkReplaced(private *catalog.Schema) error {
 	return nil
 }
 
-// keepFirstReads holds garbage collection back for a transaction with DDL, so that its commit can tell what has changed.
+// keepFirstReads holds garbage collection back, so that the commit can tell what has changed. It is for a transaction
+// with DDL, or with a statement that has written several rows, since that may be a copy whose DDL is still to come.
 func (t *Txn) keepFirstReads() {
-	if t.ddl == nil || len(t.firstReads) == 0 {
+	if len(t.firstReads) == 0 {
 		return
 	}
 	if t.readsKeeper == nil {

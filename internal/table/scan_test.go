@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -132,4 +133,25 @@ func BenchmarkLoad(bench *testing.B) {
 		check(f.load(name, rows...))
 	}
 	bench.ReportMetric(float64(next)/bench.Elapsed().Seconds(), "rows/s")
+}
+
+func TestACopyHoldsGarbageCollectionBackBeforeItsDDL(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	from, to := f.table(f.createTable()), f.createTable()
+	block := f.Begin(txn.ReadCommitted, false)
+	read := must(block.Statement(f.ctx))
+	must(read.Scan(&Scan{Table: from, Index: from.Primary(), Ranges: []Range{{}}}))
+	wantOldest := func(when string, want base.Timestamp) {
+		if oldest := f.txns.OldestSnapshot(); oldest != want {
+			t.Errorf("after %s the oldest snapshot is %d, want %d", when, oldest, want)
+		}
+	}
+	block.EndReads()
+	wantOldest("a read", 0)
+	check(f.insert(block, to, newRow(1, 1, 0, ""), newRow(1, 2, 0, "")))
+	block.EndReads()
+	wantOldest("a copy", read.Snapshot())
+	block.Rollback()
+	wantOldest("the end", 0)
 }

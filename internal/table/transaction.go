@@ -145,7 +145,7 @@ func (t *Txn) HasOnlyRead() bool {
 }
 
 // EndReads says that no statement so far will read again. Under READ COMMITTED the
-// transaction then does not hold back garbage collection, however long it stays open.
+// transaction then does not hold back garbage collection, however long it stays open, except by keepFirstReads.
 func (t *Txn) EndReads() {
 	t.abandonScans()
 	if t.isolation == txn.ReadCommitted && !t.imported {
@@ -197,6 +197,7 @@ func (t *Txn) Rollback() {
 	}
 	if t.readsKeeper != nil {
 		t.readsKeeper.Rollback()
+		t.readsKeeper = nil
 	}
 	t.abandonScans()
 	t.buffer.release()
