@@ -19,6 +19,7 @@ import (
 // A firstRead says at which snapshot a transaction first read a table that others can write.
 type firstRead struct {
 	table   catalog.TableID
+	name    string // as others knew it then
 	primary base.IndexID
 	at      base.Timestamp
 }
@@ -31,18 +32,32 @@ func (s *Statement) noteFirstRead(table *catalog.Table) {
 	if i := slices.IndexFunc(t.firstReads, func(r firstRead) bool { return r.primary == primary }); i >= 0 {
 		t.firstReads[i].at = min(t.firstReads[i].at, s.snapshot) // a cursor may have an earlier one
 	} else if shared, _ := s.schema.Published().IndexByID(primary); shared != nil {
-		t.firstReads = append(t.firstReads, firstRead{table.ID, primary, s.snapshot})
+		t.firstReads = append(t.firstReads, firstRead{table.ID, shared.Name, primary, s.snapshot})
 	}
-	t.keepFirstReads()
+	if t.ddl != nil || t.readsKeeper != nil {
+		t.keepFirstReads()
+	}
 }
 
 func (t *Txn) hasRead(id catalog.TableID) bool {
 	return slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return r.table == id })
 }
 
-// keepFirstReads holds garbage collection back for a transaction with DDL, so that its commit can tell what has changed.
+// checkReplaced fails if a private schema discards a table that has taken the name of one which the transaction has read.
+// The transaction would have copied the one, and given up the other.
+func (t *Txn) checkReplaced(private *catalog.Schema) error {
+	for _, r := range t.firstReads {
+		if heir := private.Published().Object(r.name); heir != nil && heir.ID != r.table && private.Discards(heir.ID) {
+			return catalog.ErrConflict(r.name)
+		}
+	}
+	return nil
+}
+
+// keepFirstReads holds garbage collection back, so that the commit can tell what has changed. It is for a transaction
+// with DDL, or with a statement that has written several rows, since that may be a copy whose DDL is still to come.
 func (t *Txn) keepFirstReads() {
-	if t.ddl == nil || len(t.firstReads) == 0 {
+	if len(t.firstReads) == 0 {
 		return
 	}
 	if t.readsKeeper == nil {
