@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,7 +128,7 @@ func element(env *Env, array string, index int) string {
 }
 
 // followPath takes the path from an array, or from the remaining arguments.
-func followPath(env *Env, a *Args) (value string, err error) {
+func followPath(env *Env, a *Args) (string, error) {
 	steps := a.At(1).Elements()
 	if !a.Type(1).Array {
 		steps = func(yield func(datum.Datum) bool) {
@@ -136,18 +137,42 @@ func followPath(env *Env, a *Args) (value string, err error) {
 			}
 		}
 	}
-	value = strings.Trim(a.At(0).Text(), jsontext.Space)
+	var path []string
 	for step := range steps {
-		if index, ok := pathIndex(step.Text()); ok && jsontext.KindOf(value) == jsontext.Array {
-			value = element(env, value, index)
-		} else {
-			value, err = field(env, value, step.Text())
+		if step.IsNull() || len(path) > jsontext.MaxDepth {
+			return "", nil
 		}
-		if step.IsNull() || value == "" || err != nil {
+		path = append(path, step.Text())
+	}
+	return descend(env, strings.Trim(a.At(0).Text(), jsontext.Space), path)
+}
+
+// descend returns the value at a path. Of the members of a json that have one key, the last counts that
+// has the rest of the path.
+func descend(env *Env, value string, path []string) (found string, err error) {
+	if len(path) == 0 || value == "" {
+		return value, nil
+	}
+	if index, ok := pathIndex(path[0]); ok && jsontext.KindOf(value) == jsontext.Array {
+		return descend(env, element(env, value, index), path[1:])
+	}
+	if jsontext.KindOf(value) != jsontext.Object {
+		return "", nil
+	}
+	for quoted, member := range jsontext.Members(value) {
+		env.step(nodeWork + len(quoted) + len(member))
+		key, err := jsontext.Unquote(quoted)
+		if err != nil {
 			return "", err
 		}
+		if key == path[0] {
+			if member, err = descend(env, member, path[1:]); err != nil {
+				return "", err
+			}
+			found = cmp.Or(member, found)
+		}
 	}
-	return value, nil
+	return found, nil
 }
 
 func pathIndex(step string) (index int, ok bool) {
