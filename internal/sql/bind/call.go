@@ -76,6 +76,13 @@ func (b *Binder) keywordCall(n *pg.SQLValueFunction) (*expr.Expr, error) {
 // InAggregate names the clause in which the arguments of an aggregate stand.
 const InAggregate = "a call of another aggregate function"
 
+// Shares reports whether a call in the clause may take the result of an equal call. One with a volatile
+// argument may not, except in a sort key, which must be able to name a target.
+func (c Clause) Shares(a *expr.Aggregate) bool {
+	isVolatile := func(e *expr.Expr) bool { return e.Volatility() == expr.Volatile }
+	return c.Name == "ORDER BY" || c.Name == "DISTINCT ON" || c.Name == "window definitions" || !slices.ContainsFunc(a.Exprs(), isVolatile)
+}
+
 // aggregate adds a call to the Aggregates of its query, unless it is there already, and
 // returns the column of its result.
 func (s clauseBinder) aggregate(name string, n *pg.FuncCall) (*expr.Expr, error) {
@@ -91,7 +98,7 @@ func (s clauseBinder) aggregate(name string, n *pg.FuncCall) (*expr.Expr, error)
 		return nil, err
 	}
 	for _, other := range level.Aggregates {
-		if a.Equal(&other.Aggregate) {
+		if a.Equal(&other.Aggregate) && clause.Shares(&a) {
 			return expr.NewColumn(other.ID, a.Type), nil
 		}
 		if slices.ContainsFunc(a.Exprs(), func(e *expr.Expr) bool { return slices.Contains(e.Columns(), other.ID) }) {

@@ -155,7 +155,7 @@ func (b *Builder) windowCall(name string, n *pg.FuncCall, scope bind.Scope, clau
 	} else {
 		c.windows = append(c.windows, window)
 	}
-	if i := slices.IndexFunc(window.Calls, func(other WindowCall) bool { return call.Equal(&other.Aggregate) }); i >= 0 {
+	if i := slices.IndexFunc(window.Calls, func(other WindowCall) bool { return call.Equal(&other.Aggregate) }); i >= 0 && clause.Shares(&call.Aggregate) {
 		return b.column(window.Calls[i].ID), nil
 	}
 	c.windowCalls++
