@@ -1,6 +1,6 @@
 # Indexes are not rebuilt after an operator has accepted a loss
 
-Status: open.
+Status: replaced by [780](780-distrust-indexes-after-an-accepted-loss.md).
 
 **How it showed.** A build's files reached two replicas of a shard, and both lost their disks before the third had fetched them. With `--trust-disk` the shard went on from the third, and had every row.
 The index stayed readable, and had none of its entries there. `check_index` reported them all as missing.

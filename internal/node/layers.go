@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -147,7 +148,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane}, Witness: witness,
-		TrustDisk: n.TrustDisk, NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
+		TrustDisk: n.TrustDisk, AnnounceLoss: n.announceLoss, NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
 		Fit: n.canLead, Full: n.disk.Full, Usage: new(usageMeter).read,
 	})
 	if err != nil {
@@ -170,6 +171,15 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.onStop(n.replicas.Resign)
 	n.spawn(func(ctx context.Context) { n.txns.RunGCCoordinator(ctx, n.plane, n.leases.OldestSnapshot) })
 	return nil
+}
+
+// announceLoss has every node distrust the indexes, before a shard goes on without acknowledged writes.
+func (n *node) announceLoss(ctx context.Context) error {
+	if !n.started.Load() {
+		return errors.New("the node is still starting")
+	}
+	slog.Warn("--trust-disk gives up writes: every secondary index needs a REINDEX")
+	return n.jobs.NoteLoss(ctx)
 }
 
 // runJobs starts the node's services for backfills and splits, and campaigns to own the schema-change jobs.

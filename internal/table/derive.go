@@ -157,6 +157,7 @@ func (d *derivation) addUnpublished(index bufferedIndex) {
 // that takes more than maxBytes, or if a row's entry cannot be derived.
 func (d *derivation) addIndex(index bufferedIndex, maxBytes int) error {
 	deriver, checked := index.NewDeriver(), index.Unique && d.checksUnique(index.Index)
+	suspect := index.State.Reads() && d.schema.Suspect(index.Index.Index)
 	if index.ForTarget {
 		defer d.mergeSharedKeys(len(d.batch.Writes))
 	}
@@ -164,6 +165,9 @@ func (d *derivation) addIndex(index bufferedIndex, maxBytes int) error {
 		start := len(d.batch.Writes)
 		if err := d.addEntries(index.Index, deriver, w, checked); err != nil {
 			return err
+		}
+		if suspect && slices.ContainsFunc(d.batch.Writes[start:], func(w txn.Write) bool { return w.UniqueLen > 0 }) {
+			return catalog.ErrSuspect(index.Index.Index)
 		}
 		maxBytes -= txn.Charge(d.batch.Writes[start:])
 		if maxBytes < 0 {

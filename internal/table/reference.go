@@ -40,6 +40,7 @@ type foreignKey struct {
 	catalog.Reference
 	child, parent *codec.Table
 	index         *codec.Index // the parent's, in which keys are looked up
+	suspect       bool         // that index cannot tell whether a key is present
 
 	row []datum.Datum // scratch space, wide enough for either table
 }
@@ -62,6 +63,7 @@ func (db *DB) compileKey(schema *catalog.Schema, reference catalog.Reference) (*
 	}
 	fk := &foreignKey{Reference: reference, child: db.compile(reference.Child), parent: db.compile(parent)}
 	fk.index = fk.parent.Index(parent.KeyOn(fk.ParentColumns).ID)
+	fk.suspect = schema.Suspect(fk.index.Index)
 	fk.row = make([]datum.Datum, max(len(parent.Columns), len(fk.child.Columns)))
 	return fk, nil
 }
@@ -99,6 +101,9 @@ func (fk *foreignKey) encode(index *codec.Index, value keyValue) (key []byte) {
 
 // parentKey locates an encoded value in the parent's index.
 func (db *DB) parentKey(fk *foreignKey, encoded []byte) (uniqueKey, error) {
+	if fk.suspect {
+		return uniqueKey{}, catalog.ErrSuspect(fk.index.Index)
+	}
 	return db.newUniqueKey(fk.parent, fk.index, encoded)
 }
 

@@ -310,7 +310,7 @@ func (s *Statement) ShardOf(table *catalog.Table, primaryKey []byte) (base.Shard
 // CanUse reports whether the statement may read an index of its schema.
 // A table that is being rewritten has a second primary index, which is hidden and may lack rows.
 func (s *Statement) CanUse(index *catalog.Index) bool {
-	return index.Primary && !index.Hidden || index.UsableAt(s.snapshot)
+	return index.Primary && !index.Hidden || index.UsableAt(s.snapshot) && !s.Schema().Suspect(index)
 }
 
 // checkHistory refuses a fixed snapshot that is older than the table's rows.

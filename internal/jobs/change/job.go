@@ -42,6 +42,7 @@ const (
 	splitShards   kind = "split shards" // since wire.V3
 	changeRole    kind = "change role"  // since wire.V3
 	setval        kind = "setval"       // since wire.V3
+	noteLoss      kind = "note loss"    // since wire.V3
 )
 
 // A job is the durable record of one change.

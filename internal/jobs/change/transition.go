@@ -66,6 +66,10 @@ func (j *job) start(e *catalog.Edit) error {
 		e.Setval(j.Setval)
 		j.InFinalState = true
 		return nil
+	case noteLoss:
+		e.NoteLoss()
+		j.InFinalState = true
+		return nil
 	case changeRole:
 		return j.changeRole(e)
 	default:

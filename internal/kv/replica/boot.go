@@ -99,7 +99,7 @@ func (h *Host) boot(ctx context.Context) error {
 		g.mu.Lock()
 		g.expect(witnessed[g.shard])
 		g.beginCatchUp()
-		trusted := current && !g.state.LostData && !slices.Contains(h.config.Placement.Unfounded(), g.shard)
+		trusted := current && !g.state.LostData && !slices.Contains(h.config.Placement.Unfounded(), g.shard) && !g.logEnd().before(g.waived)
 		if fault.On("replica.trust-disk") {
 			trusted = true
 		}

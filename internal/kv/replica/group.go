@@ -64,6 +64,7 @@ type Group struct {
 	recovery    *recovery // nil if the disk was known to be current
 	catchUp     *catchUp  // nil once the replica has caught up
 	witnessed   entryID   // known to be committed when the node started: see witness.go
+	waived      entryID   // in its place, if the operator accepts its loss
 
 	loadTransferTerm uint64                 // the last term that began with a load-based transfer to this replica
 	logMembers       appliedState           // the members as of the log's last committed change: see readLogMembers

@@ -81,6 +81,9 @@ type Config struct {
 	// TrustDisk means that the operator accepts the loss of whatever this disk lacks. Replicas then wait
 	// only briefly for a recovery quorum.
 	TrustDisk bool
+	// AnnounceLoss, if set, must succeed before TrustDisk lets a replica go on without writes that its
+	// shard may have acknowledged. It must need no shard.
+	AnnounceLoss func(context.Context) error
 	// MaxLogBytes is the size at which the log is truncated; 0 for the default.
 	MaxLogBytes int64
 	// BacklogBytes bounds a group's entries that are not applied yet, and the part
@@ -105,11 +108,13 @@ type Host struct {
 	leaderChanges atomic.Int64 // how often a replica has gained or lost leadership
 	advertised    atomic.Pointer[loadbalance.Load]
 
-	ticks      atomic.Int64 // since the start
-	lastFit    atomic.Int64 // the last tick at which the node was fit
-	stalled    atomic.Bool  // its disk is slow or hung
-	catchingUp atomic.Int64 // how many groups have a catchUp that is not stuck
-	receivedAt atomic.Int64 // the last tick at which an incoming snapshot made progress
+	ticks      atomic.Int64  // since the start
+	lastFit    atomic.Int64  // the last tick at which the node was fit
+	stalled    atomic.Bool   // its disk is slow or hung
+	catchingUp atomic.Int64  // how many groups have a catchUp that is not stuck
+	receivedAt atomic.Int64  // the last tick at which an incoming snapshot made progress
+	announced  atomic.Bool   // Config.AnnounceLoss has succeeded
+	lossDue    chan struct{} // a replica waits for that
 	logFull    chan struct{}
 	failed     chan error
 	sends      chan struct{} // a semaphore for outgoing snapshots
@@ -134,6 +139,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	h := &Host{
 		config:   config,
 		self:     config.Transport.Self(),
+		lossDue:  make(chan struct{}, 1),
 		logFull:  make(chan struct{}, 1),
 		failed:   make(chan error, 1),
 		sends:    make(chan struct{}, maxSnapshots),
@@ -160,6 +166,9 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	h.spawn(h.keepReclaiming)
 	h.spawn(h.keepAdvancingEpoch)
 	h.spawn(h.keepBalancingLoad)
+	if config.TrustDisk {
+		h.spawn(h.announceLoss)
+	}
 	return h, nil
 }
 

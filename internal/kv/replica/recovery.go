@@ -292,6 +292,10 @@ func (g *Group) startIfRecovered(force bool) {
 		return
 	}
 	term, minLog := r.highest()
+	if g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
+		r.trustTicks = 1
+		return
+	}
 	if term > g.state.Term || g.state.Vote == 0 {
 		g.state.Vote = uint64(g.host.self)
 	}

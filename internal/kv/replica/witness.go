@@ -127,7 +127,10 @@ func (w *Witness) collect(ctx context.Context) map[base.ShardID]entryID {
 func (g *Group) expect(committed entryID) {
 	if !g.host.config.TrustDisk {
 		g.witnessed = committed
-	} else if g.state.Term < committed.term {
+		return
+	}
+	g.waived = committed
+	if g.state.Term < committed.term {
 		g.state.Term, g.state.Vote = committed.term, uint64(g.host.self)
 		g.log.Append(g.state, nil)
 	}

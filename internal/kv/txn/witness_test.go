@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/tools/knownbug"
 )
@@ -49,6 +48,9 @@ func TestAShardThatHasLostEveryCopyOfAWriteStops(t *testing.T) {
 		c.Start(node)
 	}
 	c.eventually("a write", func() bool { _, err := c.commit(1, put(lost, "later")); return err == nil })
+	if c.LossesAnnounced.Load() == 0 {
+		t.Error("the shard goes on, and nobody was told of the loss")
+	}
 	c.TrustDisks = false
 	for _, node := range c.Replicas(0) {
 		c.Stop(node)
@@ -59,33 +61,31 @@ func TestAShardThatHasLostEveryCopyOfAWriteStops(t *testing.T) {
 	c.eventually("a read", func() bool { value, _ := c.readAt(4, c.now(), lost); return value == "later" })
 }
 
-// An operator has accepted the loss of all that two disks had. That includes a finished build's entries,
-// and nothing tells the catalog, in which the index stays readable.
-func TestKnownBugAnIndexThatHasLostItsEntriesIsStillRead(t *testing.T) {
-	c := startWith(t, replicatest.Options{Shards: 1})
-	c.Shutdown(3)
-	snapshot := c.now()
-	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))
-	check(c.ingest(1, snapshot, "a"))
-	check(c.ingest(2, snapshot, "a"))
-	c.eventually("the SST set is logged", func() bool { return c.db(1).MarkIngested(c.ctx, 0, entries) == nil })
-	check(c.db(1).Unpin(c.ctx, 0, entries))
+// As above, but the gateway restarts too, and so forgets its receipt.
+func TestKnownBugTwoOldDisksLoseAWriteThatNoNodeRemembers(t *testing.T) {
+	c := startWith(t, replicatest.Options{Shards: 1, PowerLoss: true})
+	c.Stop(3)
+	copies := map[base.NodeID]replicatest.Disk{}
 	for _, node := range []base.NodeID{1, 2} {
-		c.Stop(node)
-		c.Wipe(node)
+		c.LoseEpochReports(node)
+		copies[node] = c.CopyDisk(node)
+	}
+	lost := key(0, "lost")
+	must(c.commit(1, put(lost, "acknowledged")))
+	c.Stop(1)
+	c.Stop(2)
+	for node, disk := range copies {
+		c.Restore(node, disk)
+		c.Start(node)
 	}
 	c.Start(3)
-	c.TrustDisks = true
-	c.Start(1)
-	c.Start(2)
-	c.eventually("the shard serves", func() bool { _, err := c.readAt(3, c.now(), key(0, "row")); return err == nil })
 	var bug error
-	c.eventually("an answer", func() bool {
-		value, err := c.readAt(3, c.now(), entry("a"))
+	c.eventually("a read", func() bool {
+		value, err := c.readAt(3, c.now(), lost)
 		if err == nil && value == "" {
-			bug = errors.New("the index is read without its entry")
+			bug = errors.New("the shard serves without an acknowledged write")
 		}
-		return err == nil || pgerr.From(err).Code == pgerr.IndexCorrupted
+		return err == nil
 	})
 	knownbug.Expect(t, bug)
 }

@@ -14,7 +14,7 @@ import (
 // restored cluster does not need it, and then list it here.
 func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
-		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges children enums setvals",
+		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges children enums setvals losses",
 		reflect.TypeFor[Table]():    "ID Name Columns Indexes Checks Offline Revision Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View",
 		reflect.TypeFor[Column]():   "Name Type NotNull Default Sequence Identity Hidden HadNulls Dropped Missing Filled Comment",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",

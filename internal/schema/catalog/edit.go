@@ -111,6 +111,7 @@ func (e *Edit) noteDrop(name string, now base.Timestamp) {
 func (e *Edit) AddIndex(table TableID, definition *Index, state State) *Index {
 	t, ix := e.next.tables[table].Clone(), *definition
 	ix.ID, ix.State, ix.Published = base.IndexID(e.NewID()), state, state.Reads()
+	ix.Losses = e.next.losses
 	ix.RouteByDefault()
 	if ix.Name == "" {
 		ix.Name = e.next.chooseIndexName(t, &ix)
@@ -161,6 +162,7 @@ func (e *Edit) renumberIndexes(t *Table, since base.Timestamp) {
 	for i, old := range t.Indexes {
 		ix := *old
 		ix.ID, ix.State, ix.Published, ix.ReadableAt = base.IndexID(e.NewID()), Readable, true, 0
+		ix.Losses = e.next.losses
 		t.Indexes[i] = &ix
 	}
 	t.Primary().ReadableAt = since

@@ -33,6 +33,7 @@ type head struct {
 
 	Reservations []Reservation `json:",omitempty"` // since wire.V3
 	Setvals      uint64        `json:",omitzero"`  // since wire.V3
+	Losses       uint64        `json:",omitzero"`  // since wire.V3
 }
 
 func tableKey(id TableID) string { return tablePrefix + fmt.Sprint(id) }
@@ -48,7 +49,7 @@ func IsCurrent(version uint64) clientv3.Cmp {
 // Ops returns the writes that publish the edit. They belong in one transaction
 // that checks IsCurrent for the version before.
 func (e *Edit) Ops() ([]clientv3.Op, error) {
-	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop, e.next.reservations, e.next.setvals})
+	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop, e.next.reservations, e.next.setvals, e.next.losses})
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +123,7 @@ func (s *Schema) apply(change control.Change) error {
 		var h head
 		err := json.Unmarshal(change.Value, &h)
 		s.Version, s.nextID, s.lastDrop, s.reservations = h.Version, h.NextID, h.LastDrop, h.Reservations
-		s.setvals = h.Setvals
+		s.setvals, s.losses = h.Setvals, h.Losses
 		return err
 	case change.Deleted:
 		id, err := strconv.ParseUint(strings.TrimPrefix(change.Key, tablePrefix), 10, 32)

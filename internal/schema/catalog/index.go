@@ -46,6 +46,8 @@ type Index struct {
 	// Round counts the times that a backfilled unique index has had to be
 	// validated again. Only the gateways' commits read it.
 	Round uint8 `json:",omitempty"`
+	// Losses is what Schema.Losses was when the index got its id (loss.go).
+	Losses uint64 `json:",omitzero"`
 
 	// These are set only since wire.V3, and only jobs read them.
 	RoutedBy Chooser      `json:",omitzero"`

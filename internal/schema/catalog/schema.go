@@ -48,6 +48,7 @@ type Schema struct {
 
 	enums   map[uint32]*datum.EnumType // by id
 	setvals uint64                     // see Edit.Setval
+	losses  uint64                     // see loss.go
 
 	reservations []Reservation
 
@@ -144,6 +145,7 @@ func (s *Schema) successor() *Schema {
 		roles:    maps.Clone(s.roles),
 		enums:    maps.Clone(s.enums),
 		setvals:  s.setvals,
+		losses:   s.losses,
 
 		reservations: s.reservations,
 	}

@@ -181,7 +181,7 @@ func (c Cluster) checkIndex() *plan.Source {
 			switch {
 			case index == nil:
 				return nil, pgerr.New(pgerr.UndefinedObject, "index %q does not exist", name)
-			case !at.CanUse(index):
+			case !index.Primary && !index.UsableAt(at.Snapshot()):
 				return nil, pgerr.New(pgerr.NotInPrerequisiteState, "index %q is not readable at this snapshot", name)
 			}
 			report, err := c.Backfill.Check(env.Context, t, index, at.Snapshot())

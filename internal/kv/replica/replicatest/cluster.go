@@ -77,6 +77,8 @@ type Cluster struct {
 	*Placement
 	Voters     *Voters
 	TrustDisks bool // is given to the nodes that start from now on
+	// LossesAnnounced counts the calls of replica.Config.AnnounceLoss.
+	LossesAnnounced atomic.Int64
 
 	t       testing.TB
 	options Options
@@ -139,6 +141,7 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
+		AnnounceLoss: func(context.Context) error { c.LossesAnnounced.Add(1); return nil },
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.epochs.unreachable.Store(false)

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"ledgerline/internal/base/async"
+)
+
+// announceRetryDelay is the pause after Config.AnnounceLoss has failed.
+const announceRetryDelay = time.Second
+
+// givesUpWrites reports whether a replica that ended its recovery now would do so by Config.TrustDisk, and
+// against evidence: it has lost data that its peers do not make up for, or no log has an entry for which
+// there is a receipt. A silent peer alone is none, since the operator vouches for this disk. It needs g.mu.
+func (g *Group) givesUpWrites(minLog entryID) bool {
+	return g.host.config.TrustDisk &&
+		(g.state.LostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
+			minLog.before(g.waived) && g.logEnd().before(g.waived))
+}
+
+// mayGiveUpWrites reports whether the loss has been announced. If not, it has that done.
+func (h *Host) mayGiveUpWrites() bool {
+	select {
+	case h.lossDue <- struct{}{}:
+	default:
+	}
+	return h.announced.Load()
+}
+
+// announceLoss does so once for all replicas, when the first needs it.
+func (h *Host) announceLoss() {
+	select {
+	case <-h.lossDue:
+	case <-h.ctx.Done():
+		return
+	}
+	for h.config.AnnounceLoss != nil {
+		err := h.config.AnnounceLoss(h.ctx)
+		if err == nil {
+			break
+		}
+		slog.Warn("a shard cannot go on without its lost writes until the cluster knows of the loss", "error", err)
+		if !async.Sleep(h.ctx, announceRetryDelay) {
+			return
+		}
+	}
+	h.announced.Store(true)
+}

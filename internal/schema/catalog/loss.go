@@ -1,0 +1,23 @@
+package catalog
+
+import "ledgerline/internal/base/pgerr"
+
+// An operator can have a shard go on without writes that it had acknowledged. Those may be a build's
+// entries, or one half of a commit whose rows and entries are on different shards. So the catalog counts
+// such losses, and a secondary index that is older than the last one is suspect until it is rebuilt.
+
+// NoteLoss makes every secondary index suspect, including those that are being built.
+func (e *Edit) NoteLoss() { e.next.losses, e.head = e.next.losses+1, true }
+
+// Losses returns how often a loss has been noted.
+func (s *Schema) Losses() uint64 { return s.losses }
+
+// Suspect reports whether an index may not match its table. Writes maintain such an index, but
+// statements do not read it, and it cannot tell that a value is unique.
+func (s *Schema) Suspect(ix *Index) bool { return !ix.Primary && ix.Losses < s.losses }
+
+// ErrSuspect is the error of a statement that cannot do without a suspect index.
+func ErrSuspect(ix *Index) error {
+	return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because --trust-disk has given up writes", ix.Name).
+		WithHint("Rebuild it with REINDEX.")
+}

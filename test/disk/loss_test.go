@@ -1,0 +1,63 @@
+package disk
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// The only two replicas that have the entries of some builds lose them, and the operator accepts that.
+func TestIndexesAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int, code int)")
+	conn.Do("CREATE TABLE notes (id int PRIMARY KEY, code int)")
+	conn.Do("INSERT INTO orders SELECT n, n, n FROM generate_series(1, 1000) n")
+	c.Node(3).Stop()
+	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
+	conn.Do("CREATE UNIQUE INDEX by_code ON orders (code)")
+	conn.Do("ALTER TABLE notes ADD FOREIGN KEY (code) REFERENCES orders (code)")
+	for _, n := range c.Nodes[:2] {
+		n.Kill()
+		for _, part := range []string{"store", "raft"} {
+			must(t, os.RemoveAll(filepath.Join(n.Dir, part)))
+		}
+	}
+	c.Node(1).Argv = append(c.Node(1).Argv, "--trust-disk")
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	c.Node(3).AwaitServing()
+	conn = c.Node(3).Connect()
+	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
+
+	const byBuyer = "SELECT count(*) FROM orders WHERE buyer = 7"
+	check := func(indexed bool) {
+		t.Helper()
+		if got, want := conn.Int(byBuyer), conn.Int("SELECT count(*) FROM orders WHERE id = 7"); got != want {
+			t.Errorf("found %d rows by their buyer, and %d by their id", got, want)
+		}
+		if plan := strings.Join(conn.Rows("EXPLAIN "+byBuyer), "\n"); strings.Contains(plan, "by_buyer") != indexed {
+			t.Errorf("the plan is\n%s", plan)
+		}
+	}
+	check(false)
+	conn.Do("SELECT * FROM ledgerline.check_index('by_buyer')")
+	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7)")
+	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7) ON CONFLICT (code) DO NOTHING")
+	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO notes VALUES (1, 7)")
+	conn.Do("UPDATE orders SET buyer = 0 WHERE id = 8")
+	conn.Do("CREATE TABLE later (id int PRIMARY KEY, code int UNIQUE)")
+	conn.Do("INSERT INTO later VALUES (1, 1)")
+
+	conn.Do("REINDEX TABLE orders")
+	check(true)
+	conn.Do("INSERT INTO orders VALUES (2000, 0, 2000)")
+	conn.Do("INSERT INTO notes VALUES (1, 2000)")
+	conn.Fails(pgerr.UniqueViolation, "INSERT INTO orders VALUES (2001, 0, 2000)")
+}
