@@ -57,7 +57,8 @@ func parenthesizeOperands(n *pg.Node) {
 	for _, operand := range operandsOf(n) {
 		constant := operand.GetAConst()
 		negative := constant.GetIval().GetIval() < 0 || strings.HasPrefix(constant.GetFval().GetFval(), "-")
-		if operand.GetNode() == nil || operand.GetColumnRef() != nil || operand.GetRowExpr() != nil || constant != nil && !negative {
+		plain := constant != nil && !negative && n.GetTypeCast() == nil // 't'::boolean would be printed as true
+		if operand.GetNode() == nil || operand.GetColumnRef() != nil || operand.GetRowExpr() != nil || plain {
 			continue
 		}
 		operand.Node = &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: []*pg.Node{{Node: operand.Node}}, RowFormat: pg.CoercionForm_COERCE_IMPLICIT_CAST}}

@@ -10,7 +10,7 @@ import (
 // TestDeparseKeepsPrecedence puts each form of expression inside each other.
 func TestDeparseKeepsPrecedence(t *testing.T) {
 	forms := []string{
-		"-1", "-1.5", "@ + a", "a * @", "- @", "NOT @", "@ AND a", "a OR @", "@ IS NULL", "@ IS NOT TRUE", "@ = a", "@ IS NOT DISTINCT FROM @",
+		"-1", "-1.5", "'t'::boolean", "@ + a", "a * @", "- @", "NOT @", "@ AND a", "a OR @", "@ IS NULL", "@ IS NOT TRUE", "@ = a", "@ IS NOT DISTINCT FROM @",
 		"@ IN (@, a)", "@ NOT IN (SELECT @)", "@ = ANY (@ || a)", "@ BETWEEN @ AND @", "@ LIKE @", "@ ILIKE @ ESCAPE @", "@ SIMILAR TO @ ESCAPE @",
 		"@::text", `@ COLLATE "C"`, "@[1]", "@ AT TIME ZONE @", "position(@ IN @)", "substring(@ FROM @)", "extract(day FROM @)", "trim(@ FROM @)",
 		"CASE @ WHEN @ THEN @ END", "ARRAY[@]", "(SELECT @)", "(SELECT a ORDER BY a OFFSET @ FETCH FIRST @ ROWS WITH TIES)", "(@, a) < (a, @)",
