@@ -183,6 +183,24 @@ func TestABackupFailsIfColumnsChange(t *testing.T) {
 	refused(t, "its columns have changed")(backup.Summary{}, err)
 }
 
+// A COPY may begin after a change, and end after that has been undone. The check that follows it must still fail.
+func TestAChangeThatIsUndoneLeavesAnotherLayout(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do("CREATE TYPE status AS ENUM ('open', 'paid'); CREATE TABLE t (s status); INSERT INTO t VALUES ('open')")
+	for _, change := range []struct{ do, undo string }{
+		{"ALTER TYPE status RENAME VALUE 'open' TO 'pending'", "ALTER TYPE status RENAME VALUE 'pending' TO 'open'"},
+		{"ALTER TABLE t ADD n int", "ALTER TABLE t DROP n"},
+	} {
+		before := conn.Text("SELECT ledgerline.layout('t')")
+		conn.Do(change.do)
+		conn.Do(change.undo)
+		if conn.Text("SELECT ledgerline.layout('t')") == before {
+			t.Errorf("the layout does not show %s, once that is undone", change.do)
+		}
+	}
+}
+
 // It also prints an enum's values with the labels that they have now.
 func TestABackupFailsIfLabelsChange(t *testing.T) {
 	t.Parallel()

@@ -127,6 +127,7 @@ func (c *Context) renameLabel(t *catalog.Table, position int, label string) erro
 		return err
 	}
 	value.Label = label
+	value.Renames++
 	return nil
 }
 

@@ -253,19 +253,21 @@ func (d *definitions) addRoles(schema *catalog.Schema) {
 
 // layoutOf returns a text that stays the same for as long as COPY gives the same columns of the same table.
 // A COPY at an old snapshot has today's columns and labels, so a backup must check that they are still those of its definitions.
+// The text never comes back, since a change may be undone while the COPY that has seen it still runs.
 func layoutOf(t *catalog.Table) string {
 	if t == nil {
 		return ""
 	}
 	hash := xxhash.New()
+	fmt.Fprintln(hash, len(t.Columns)) // a dropped column keeps its slot
 	for slot, column := range t.Columns {
 		if !column.Hidden {
 			fmt.Fprintln(hash, slot, column.Type.OID())
 		}
 		if enum := column.Type.Enum; enum != nil && !column.Hidden {
 			for _, value := range enum.Values {
-				if value.IsRenamed() { // one that is only added is in no row of the snapshot
-					fmt.Fprintf(hash, "%q %q\n", value.Stored, value.Label)
+				if value.Renames > 0 { // one that is only added is in no row of the snapshot
+					fmt.Fprintf(hash, "%q %d\n", value.Stored, value.Renames)
 				}
 			}
 		}

@@ -26,14 +26,9 @@ type EnumType struct {
 // rank between two others, so a new value moves no index entry. And a node whose catalog is one version
 // behind can sort and print a value that it has not heard of, so adding one takes a single version.
 type EnumValue struct {
-	Label  string
-	Stored []byte
-}
-
-// IsRenamed reports whether the value had another label at first.
-func (v EnumValue) IsRenamed() bool {
-	_, first, _ := strings.Cut(string(v.Stored), "\x00")
-	return first != v.Label
+	Label   string
+	Stored  []byte
+	Renames int `json:",omitzero"` // how often its label has changed
 }
 
 // Type returns the type that e defines.
@@ -48,7 +43,7 @@ func NewEnumValue(label string, others []EnumValue, position int) EnumValue {
 	if position < len(others) {
 		above, _, _ = strings.Cut(string(others[position].Stored), "\x00")
 	}
-	return EnumValue{label, append(append(rankBetween(below, above), 0), label...)}
+	return EnumValue{Label: label, Stored: append(append(rankBetween(below, above), 0), label...)}
 }
 
 // rankBetween takes "" for a missing neighbour. A rank is a fraction whose digits are bytes. The digit 1
