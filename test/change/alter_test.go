@@ -258,6 +258,32 @@ func earlierBuildsRefuseNothing(f *fixture) {
 	f.admin.Do("DROP TABLE parent")
 }
 
+// The first index of a statement takes a write's word for a duplicate. So no write may be checked
+// while a shard has yet to apply the replay that removes an old entry.
+func TestAFreedValueFailsNoAlterTable(t *testing.T) {
+	t.Parallel()
+	f := &fixture{T: t, Cluster: testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})}
+	f.owner = f.Node(1)
+	f.admin = f.owner.Connect()
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1), (2, 2)")
+	built, read, apply := f.hold("change.built"), f.hold("catchup.read"), f.owner.Point("shard.apply")
+	altered := f.owner.Connect().Go("ALTER TABLE t ADD UNIQUE (a), ADD UNIQUE (a, id)")
+	built.AwaitHeld()
+	f.admin.Do("DELETE FROM t WHERE id = 1")
+	built.Release()
+	read.AwaitHeld()
+	apply.Hold()
+	read.Release()
+	f.eventually("the job to wait for the shard", func() bool {
+		return f.admin.Int("SELECT count(*) FROM ledgerline.jobs WHERE waiting_for LIKE '%earlier commits%'") > 0
+	})
+	f.want("catch-ups that have ended before their replays apply", f.owner.Point("change.caught-up").Hits(), 0)
+	inserted := f.admin.Go("INSERT INTO t VALUES (3, 1)")
+	apply.Release()
+	f.must(<-inserted)
+	f.must(<-altered)
+}
+
 // A rewrite takes its table offline for one version, which lasts as long as any node keeps the version before.
 func TestKnownBugARewriteHoldsUpWritesAtItsEnd(t *testing.T) {
 	f := start(t, testcluster.Options{Shards: 2})

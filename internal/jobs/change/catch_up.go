@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/catchup"
+	"ledgerline/internal/table/gate"
 )
 
 const (
@@ -53,6 +54,13 @@ func (r *run) finalCatchUp(ctx context.Context, j job) error {
 	}
 	if err := r.replay(ctx, j, fence); err != nil {
 		return err
+	}
+	// A replay is confirmed before it applies, and until then a write's check can meet an entry that it removes.
+	// In the last round that would fail the build. A fence returns only once the entries before it have applied.
+	if j.Round == gate.LastRound {
+		if _, err := r.fence(ctx, j.Version, &r.waiting); err != nil {
+			return err
+		}
 	}
 	fault.Reach("change.caught-up")
 	return r.retryWithLatest(ctx, func(j job) error { return r.propose(ctx, j) })
