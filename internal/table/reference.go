@@ -288,6 +288,11 @@ func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r remov
 	if to, moved := b.moves[position]; moved {
 		after = b.writes.at(to).row
 	}
+	return fk.removalBetween(before, after, position)
+}
+
+// removalBetween returns the key that one version of a row has, and a later one has not.
+func (fk *foreignKey) removalBetween(before, after []byte, position int) (r removal, _ error) {
 	old, errOld := fk.columnsOf(fk.parent, fk.ParentColumns, before)
 	next, errNext := fk.columnsOf(fk.parent, fk.ParentColumns, after)
 	if err := cmp.Or(errOld, errNext); err != nil {
@@ -302,7 +307,7 @@ func (r *PushedUpdate) touchesForeignKey(schema *catalog.Schema) bool {
 	if len(r.Set) == 0 {
 		return schema.IsReferenced(r.Table.ID) || schema.Protected(r.Table.ID)
 	}
-	return slices.ContainsFunc(r.Table.ForeignKeys, func(fk catalog.ForeignKey) bool {
+	return schema.MayGainReference(r.Table.ID) || slices.ContainsFunc(r.Table.ForeignKeys, func(fk catalog.ForeignKey) bool {
 		return slices.ContainsFunc(r.Set, func(a Assignment) bool { return slices.Contains(fk.Columns, a.Slot) })
 	})
 }
