@@ -47,7 +47,7 @@ func TestIndexesAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
 		}
 	}
 	check(false)
-	conn.Do("SELECT * FROM ledgerline.check_index('by_buyer')")
+	conn.Fails(pgerr.IndexCorrupted, "SELECT * FROM ledgerline.check_index('by_buyer')")
 	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7)")
 	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7) ON CONFLICT (code) DO NOTHING")
 	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO notes VALUES (1, 7)")

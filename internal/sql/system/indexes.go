@@ -181,7 +181,9 @@ func (c Cluster) checkIndex() *plan.Source {
 			switch {
 			case index == nil:
 				return nil, pgerr.New(pgerr.UndefinedObject, "index %q does not exist", name)
-			case !index.Primary && !index.UsableAt(at.Snapshot()):
+			case at.Schema().Suspect(index): // a clean report would hide that it is out of use
+				return nil, catalog.ErrSuspect(index)
+			case !at.CanUse(index):
 				return nil, pgerr.New(pgerr.NotInPrerequisiteState, "index %q is not readable at this snapshot", name)
 			}
 			report, err := c.Backfill.Check(env.Context, t, index, at.Snapshot())
