@@ -70,10 +70,10 @@ func TestOnlyALoneNodeCanTakeUpTLSInPlace(t *testing.T) {
 	dir := newCerts(t)
 	lone := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	lone.Node(1).Connect().Do("CREATE TABLE t (id int); INSERT INTO t VALUES (7)")
-	conn := testcluster.Connect(t, restartWithCerts(lone.Node(1), dir))
 	for range 2 {
 		lone.Add(lone.Node(1), "--certs", string(dir)).Start()
 	}
+	conn := testcluster.Connect(t, restartWithCerts(lone.Node(1), dir, "--join", lone.Node(2).Address()))
 	testcluster.Eventually(t, "etcd to have three members", func() error {
 		if conn.Int("SELECT count(*) FROM ledgerline.nodes WHERE etcd") != 3 || conn.Int("SELECT id FROM t") != 7 {
 			return errors.New("it has not")
