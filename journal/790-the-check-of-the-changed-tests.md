@@ -33,7 +33,7 @@ The scripted tests of `kv/txn` still rule out false suspicions: they hold attemp
 ## Changes that were right, by reading
 
 - **Only the set-up differs:** `TestSlowNodeIsNotShutOutByConstantChanges`, `TestLeasesOfDeadNodesAreDeleted`, `TestRecoveryFindsACommitThatTheRowsShardHasDecided`, `TestDamageUnderARunningMemberStopsItAndIsRepaired`,
-  `TestOnlyASoundSnapshotIsAccepted`, and those that grow a cluster of one.
+  `TestOnlyASoundSnapshotIsAccepted`, `TestOnlyALoneNodeCanTakeUpTLSInPlace`, and the others that grow a cluster of one.
 - **The tests of `member` now read locally, and commit an entry before they change the membership.** That hides no bug: the node's own changes have a timeout and are tried again.
 - **The old expectation was the bug, or a detail of it:** a row each of `TestPlannedChanges` and `TestParameterize`, and the SERIALIZABLE block in `TestSessions`.
 - `TestTwoEmptyDisksFormNoRecoveryQuorum` checks more than it did. `TestAnIndexAddsOneParticipantForEachEntry` holds each statement to the same bound, in a round of its own.
