@@ -181,6 +181,9 @@ func TestABackupFailsIfColumnsChange(t *testing.T) {
 		scan.Release()
 	})
 	refused(t, "its columns have changed")(backup.Summary{}, err)
+	if strings.Contains(fmt.Sprint(err), "run the same command again") {
+		t.Errorf("the refusal was taken for a passing error: %v", err)
+	}
 }
 
 // A COPY may begin after a change, and end after that has been undone. The check that follows it must still fail.

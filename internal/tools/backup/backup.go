@@ -317,7 +317,7 @@ func (b *backup) checkLayout(ctx context.Context, conn *pgx.Conn, table string) 
 		return d.Kind == "table" && d.Name == table && d.Layout != "" && d.Layout != layout
 	}
 	if err == nil && slices.ContainsFunc(b.Definitions, changed) {
-		return errAltered
+		return permanent{errAltered}
 	}
 	return err
 }
