@@ -373,3 +373,103 @@ Some phrases recur:
 | [153](153-rehearsals-on-small-vms.md) | Rehearsals on small VMs show no knee in latency, and a costly client | current |
 | [190](190-limits-up-to-96-machines.md) | Up to 96 machines, packets, slow machines and one hot row limit scaling | current, but the datagrams and the shared connection that it kept are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
 | [384](384-measure-on-26-and-64-machines.md) | Keep the side log and the worker process: on 26 and 64 machines a build takes 17 and 8 s, and the tail now limits the rate | current |
+
+### Bugs that independent checks found
+
+Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A few record the attempts to break those fixes.
+
+| Entry | Title |
+|--:|---|
+| [500](500-tests-that-assumed-an-idle-machine.md) | Tests that raced, or assumed an idle machine |
+| [501](501-a-joiner-read-its-log-for-each-message.md) | A member that joined etcd read its whole log for each message |
+| [502](502-test-the-upgrade-without-an-old-commit.md) | The upgrade was not tested, and a cluster of version 1 was refused for the wrong reason |
+| [520](520-a-commit-confirms-its-row-locks.md) | A commit confirms its row locks |
+| [521](521-serializable-remembers-a-failed-scan.md) | SERIALIZABLE remembers a scan that failed, and remembers long keys by their beginnings |
+| [522](522-find-deadlocks-of-any-length.md) | Find deadlocks of any length |
+| [523](523-lock-only-rows-that-are-returned.md) | FOR UPDATE locks only the rows that it returns, and skips those that its transaction has overwritten |
+| [524](524-follow-a-row-to-its-new-key.md) | Follow a row to its new primary key |
+| [525](525-a-taken-unique-value-is-locked-by-its-row.md) | A unique value that is taken is locked by its row |
+| [550](550-a-portal-reads-as-of-its-bind.md) | A portal reads as of its Bind |
+| [551](551-a-batched-copy-commits-only-itself.md) | A batched COPY commits only itself |
+| [552](552-own-rows-through-an-index.md) | A transaction's own rows are the same through any index |
+| [553](553-a-job-keeps-the-snapshot-of-its-block.md) | A job does not replace the snapshot of its block |
+| [554](554-a-suspended-portal-keeps-its-snapshot-and-needs-a-lease.md) | A suspended portal keeps its snapshot, and needs a lease |
+| [555](555-if-not-exists-waits-for-what-it-finds.md) | IF NOT EXISTS waits for what it finds |
+| [556](556-a-block-too-large-to-compress.md) | A build sends a block that is too large to compress as it is |
+| [557](557-a-build-leaves-the-disks-reserve.md) | A build leaves the disk's reserve |
+| [558](558-sizes-say-when-shards-are-missing.md) | Sizes say when shards are missing |
+| [559](559-close-a-statements-gates-together.md) | An ALTER TABLE closes all its gates together |
+| [560](560-two-waits-that-remain.md) | Two waits under a schema change remain |
+| [580](580-no-text-hides-its-depth.md) | Let no text hide its depth from the guard on the parser's stack |
+| [581](581-share-a-plan-only-if-literals-do-not-matter.md) | Share a plan only where a parameter means what its literal does |
+| [582](582-compute-a-volatile-key-once.md) | Compute a volatile key once, and other volatile columns after the sort |
+| [583](583-now-is-the-time-of-the-transaction.md) | Read the words now and today at the time of the transaction |
+| [584](584-refuse-what-would-mean-something-else.md) | Give PostgreSQL's value, or refuse |
+| [585](585-translate-regular-expressions.md) | Translate regular expressions, and do not pass them on |
+| [586](586-null-in-a-key-routed-by-range.md) | Route a search for a NULL primary key like any other key |
+| [587](587-check-the-text-of-a-view.md) | Check that a view's stored text means what was written |
+| [588](588-do-not-read-an-irreproducible-index.md) | Do not read an older index whose entries depend on the machine |
+| [610](610-never-follow-an-etcd-that-has-gone-back.md) | A node never follows an etcd that is behind what it has seen, nor empties its disk for one |
+| [611](611-an-etcd-log-without-a-commit-is-empty.md) | An etcd log that has committed nothing counts as an empty disk |
+| [612](612-two-nodes-both-run-etcd.md) | Two nodes both run a member of etcd |
+| [613](613-ask-beyond-the-members-before-a-cold-start.md) | Former members listen, and ask the nodes in --join, before they start without a leader |
+| [614](614-a-cluster-of-one-grows-only-by-its-command-line.md) | A cluster of one grows only once its command line names another node |
+| [615](615-a-bad-page-under-a-running-member.md) | A bad page under a running member of etcd restarts its node |
+| [640](640-an-old-store-beside-an-empty-log.md) | The log records how far the store must reach, even when it has no entries |
+| [641](641-check-the-store-before-pebble-deletes.md) | Check a store against its log before Pebble deletes any file |
+| [642](642-a-leaving-replica-still-counts.md) | A damaged node keeps its files for the shards that it is leaving, and until it has caught up |
+| [643](643-mark-how-far-an-only-copy-is-synced.md) | A shard's only replica records how far its log is synced |
+| [644](644-ready-means-caught-up.md) | A node is ready only once its replicas have caught up |
+| [645](645-check-a-builds-files-before-ingesting-them.md) | Each replica checks a build's files before it ingests them |
+| [646](646-give-up-a-snapshot-for-a-hung-disk.md) | A snapshot's sender gives up on a receiver that hangs |
+| [647](647-a-commit-does-not-wait-for-ever-for-hung-disks.md) | A leader stops waiting for a commit that its followers cannot log |
+| [648](648-start-again-after-a-twin.md) | A node starts again when another process has started under its name |
+| [649](649-count-a-long-frame-as-heartbeats.md) | The bytes of a long frame count as heartbeats |
+| [650](650-gateways-witness-what-a-shard-has-committed.md) | Gateways keep receipts, so that a shard which has lost every copy of a write stops |
+| [651](651-indexes-after-an-accepted-loss.md) | Indexes are not rebuilt after an operator has accepted a loss |
+| [670](670-keep-web-pages-out.md) | Loopback is no defence against a web page |
+| [671](671-keep-a-nodes-files-private.md) | A node's files are its owner's alone |
+| [672](672-forget-the-time-after-a-suspension.md) | A node forgets the time after a suspension |
+| [673](673-bound-sockets-by-the-limit-on-descriptors.md) | Connections cannot take the descriptors that files need |
+| [674](674-a-wait-for-the-time-ends.md) | A wait for a timestamp ends if the node has no time |
+| [675](675-charge-savepoints.md) | Savepoints are charged to their session |
+| [676](676-bound-proofs-and-stored-expressions.md) | Two costs of planning that no limit saw |
+| [677](677-count-index-entries-as-they-are-derived.md) | A commit counts its index entries as it derives them |
+| [678](678-end-a-client-that-stalls-with-shared-memory.md) | A client that stalls with memory that others wait for is disconnected |
+| [679](679-a-machine-whose-clocks-all-stop.md) | If all of a machine's clocks stop, only another machine can tell |
+| [680](680-withhold-pages-of-wide-rows.md) | A scan of many shards bounds its pages of wide rows |
+| [700](700-a-rename-frees-a-name.md) | A rename frees a name as a drop does |
+| [701](701-no-draw-from-a-reversed-sequence.md) | Refuse to draw from a sequence that an open transaction has reversed |
+| [702](702-restore-defaults-that-draw-from-identities.md) | Restore a default that draws from an identity after the tables |
+| [703](703-a-renamed-label-fails-a-backup.md) | A renamed label fails the backup that is running |
+| [704](704-an-altered-table-ends-a-backup-at-once.md) | An altered table ends a backup at once |
+| [710](710-a-migration-loses-no-write.md) | A migration in one block loses no write |
+| [711](711-validate-a-block-that-has-only-ddl.md) | Validate the reads of a SERIALIZABLE block that has only DDL |
+| [712](712-a-revoke-takes-effect-with-its-rows.md) | A REVOKE takes effect with its transaction's rows |
+| [713](713-catalogs-during-a-large-install.md) | Read the catalogs during a large install |
+| [714](714-a-dropped-user-cannot-fetch-or-commit.md) | A dropped user cannot fetch or commit |
+| [730](730-a-waiting-statement-meets-a-widened-column.md) | Fail a statement that meets a value which its definition does not allow |
+| [731](731-a-cascade-at-commit-follows-the-row.md) | Follow a parent to its last write when the commit runs an action |
+| [732](732-a-node-that-lacks-a-keys-column.md) | Have a node wait before it writes a reference that it cannot see |
+| [733](733-a-reference-to-a-parent-that-the-statement-deletes.md) | Refuse a reference to a parent that the same statement then deletes |
+| [734](734-a-last-csv-value-like-the-end-marker.md) | Keep a last CSV value that looks like the end marker |
+| [735](735-a-view-with-a-cast-to-boolean.md) | Accept a view with `'t'::boolean` again |
+| [736](736-restore-a-check-that-depends-on-the-session.md) | Restore a check that is not immutable after the rows |
+| [737](737-a-whole-row-in-a-view.md) | A whole row in a view keeps its old columns |
+| [750](750-a-child-cancels-its-inherited-locks-before-it-grants-more.md) | A new shard cancels the log's copy of its inherited locks before it grants more |
+| [751](751-if-not-exists-does-not-wait-for-a-job-that-waits-for-it.md) | IF NOT EXISTS does not wait for a job that waits for it |
+| [752](752-trying-to-break-the-fixes-for-locks-and-portals.md) | Trying to break the fixes for locks and portals |
+| [760](760-a-freed-value-failed-an-alter-table.md) | A freed value failed an ALTER TABLE with several builds |
+| [761](761-a-change-that-is-undone-fails-a-backup.md) | A change that is undone during a COPY still fails the backup |
+| [762](762-attempts-to-break-fixes-of-sql-backups-and-builds.md) | Attempts to break the fixes of SQL, backups, limits and builds |
+| [770](770-a-load-gives-up-on-a-full-disk.md) | A build on a single node gives up if the disk fills during a load |
+| [771](771-trust-disk-keeps-the-log-before-a-bad-end.md) | --trust-disk keeps an only copy's log up to its damaged end |
+| [772](772-an-independent-check-of-the-fixes-for-disks-and-etcd.md) | An independent check of the fixes for etcd and for damaged disks |
+| [780](780-distrust-indexes-after-an-accepted-loss.md) | After an accepted loss, no index is trusted until it is rebuilt |
+| [781](781-json-paths-through-equal-keys.md) | A JSON path tries each of an object's equal keys |
+| [782](782-volatile-aggregates-are-not-merged.md) | Equal aggregates with a volatile argument are computed apart |
+| [790](790-the-check-of-the-changed-tests.md) | An independent check of the changed tests |
+| [791](791-wait-for-a-sample-that-was-pausing.md) | Planning waits for a sample that was pausing |
+| [800](800-a-copy-by-key-or-of-a-replaced-table.md) | Count every read as a migration's copy |
+| [801](801-a-long-copy-before-the-ddl.md) | Keep the history of a copy that comes before its DDL |
+| [802](802-attempts-on-the-migration-and-key-fixes.md) | Attempts to break the fixes for migrations and new keys |
