@@ -10,7 +10,7 @@ Status: current.
 and a write that needs it to check a unique value or a foreign key fails with XX002. `REINDEX` and `TRUNCATE` make new indexes, so nothing has to be cleared. A build that spans the loss is suspect too.
 
 A replica that is about to go on by `--trust-disk` has the count raised first, by a job that needs no shard, and waits until every node has that version. It does so only on evidence:
-it knows that it has lost data and lacks a recovery quorum, or no log has an entry for which there is a receipt. The flag's usual use, a sound disk and a dead peer, leaves the indexes alone.
+it knows that it has lost data, if only the end of its log, and lacks a recovery quorum or is the only replica, or no log has an entry for which there is a receipt. The flag's usual use, a sound disk and a dead peer, leaves the indexes alone.
 
 **What remains.** A loss without such evidence is not noticed, and a cluster of format version 2 cannot record one. A lost commit can still break a foreign key, or leave a duplicate that `REINDEX` then reports.
 Primary indexes are not marked, so one that is routed by range can have lost part of its occupancy record; `check_index` counts those rows. No view lists the suspect indexes.

@@ -14,8 +14,9 @@ const announceRetryDelay = time.Second
 // against evidence: it has lost data that its peers do not make up for, or no log has an entry for which
 // there is a receipt. A silent peer alone is none, since the operator vouches for this disk. It needs g.mu.
 func (g *Group) givesUpWrites(minLog entryID) bool {
+	lostData := g.state.LostData || g.host.log.LostEnd()
 	return g.host.config.TrustDisk &&
-		(g.state.LostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
+		(lostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
 			minLog.before(g.waived) && g.logEnd().before(g.waived))
 }
 

@@ -117,4 +117,7 @@ func TestTrapTrustingALoneDiskGivesUpOnlyTheEndOfItsLog(t *testing.T) {
 		h.Await("the intact commits", func() bool { l := h.ledger(1, 0); return l != nil && l.count.Load() >= intact })
 		h.Shutdown(1)
 	}
+	if n := h.LossesAnnounced.Load(); n != 1 {
+		t.Errorf("the loss was announced %d times", n)
+	}
 }

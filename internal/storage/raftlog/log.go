@@ -82,6 +82,8 @@ type Config struct {
 
 // A Log is safe for concurrent use. Its Groups are not.
 type Log struct {
+	lostEnd bool // set only by Open
+
 	config  Config
 	durable atomic.Int64              // the Position up to which all is on disk
 	partial atomic.Int64              // the Position of the last sync within a large frame

@@ -59,8 +59,12 @@ func (l *Log) checkMark(end Position) error {
 		return nil
 	case l.config.AcceptLostEnd:
 		slog.Error("going on without the end of the Raft log", "synced", synced, "readable", end)
+		l.lostEnd = true
 		return l.config.FS.Remove(l.markPath())
 	default:
 		return fmt.Errorf("%w: it was synced up to %d, but is readable only up to %d", ErrCorrupt, synced, end)
 	}
 }
+
+// LostEnd reports whether Open has gone on without the end of the log, by Config.AcceptLostEnd.
+func (l *Log) LostEnd() bool { return l.lostEnd }
