@@ -168,6 +168,15 @@ func (c Console) SplitShards(to int) (job int64, err error) {
 // Steer makes a call about a job, such as "pause_job($1)".
 func (c Console) Steer(call string, job int64) { c.session.steerJob(call, job) }
 
+// ResumeSplits tries to resume every split that is paused.
+func (c Console) ResumeSplits() {
+	rows, err := c.session.ask("SELECT id FROM ledgerline.jobs WHERE status = 'paused' AND statement LIKE '%split_shards%'")
+	c.session.expect(err, "ledgerline.jobs")
+	for _, row := range rows {
+		c.Steer("resume_job($1)", number(row[0]))
+	}
+}
+
 // JobStatus returns the status of a job, or nothing if it gets no answer.
 func (c Console) JobStatus(job int64) string {
 	rows, err := c.session.ask("SELECT status FROM ledgerline.jobs WHERE id = $1", job)

@@ -13,7 +13,7 @@ import (
 
 const copies = 3
 
-// Settle undoes all drains, and requires the fleet to come to rest as promised. It
+// Settle undoes all drains and pauses of splits, and requires the fleet to come to rest as promised. It
 // reports whether it did.
 func (o *Operator) Settle(ctx context.Context) bool {
 	console := o.clients.NewConsole()
@@ -46,6 +46,7 @@ func (o *Operator) checkSettled(ctx context.Context, console client.Console) err
 			_ = console.Call("undrain_node", m.ID) // If it fails, the node is not active at the next look.
 		}
 	}
+	console.ResumeSplits()
 	shards, err := console.Shards()
 	if err != nil {
 		return err
