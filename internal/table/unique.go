@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/expr"
 )
@@ -93,6 +94,10 @@ func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey
 		}
 		if value == nil {
 			continue
+		}
+		// The commit's refusal is not enough: removing the duplicate again would cascade to the other row's children.
+		if index.State.Reads() && s.schema.Suspect(index.Index) {
+			return nil, catalog.ErrSuspect(index.Index)
 		}
 		// The transaction's own rows count in place of their committed entries, so none may be tentative.
 		if err := s.txn.awaitDependenciesIn(ctx, table); err != nil {

@@ -71,6 +71,9 @@ func (t *Txn) validateReference(ctx context.Context, child *catalog.Table, key b
 
 // requireParents fails unless the statement sees a row of the parent for each value.
 func (s *Statement) requireParents(ctx context.Context, fk *foreignKey, values []keyValue) error {
+	if fk.suspect {
+		return catalog.ErrSuspect(fk.index.Index)
+	}
 	order := make([]int, len(fk.index.Keys))
 	for i, field := range fk.index.Keys {
 		order[i] = slices.Index(fk.ParentColumns, field.Expr.Index)

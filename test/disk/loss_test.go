@@ -51,6 +51,14 @@ func TestIndexesAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
 	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7)")
 	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7) ON CONFLICT (code) DO NOTHING")
 	conn.Fails(pgerr.IndexCorrupted, "INSERT INTO notes VALUES (1, 7)")
+	for _, onConflict := range []string{"", " ON CONFLICT (code) DO NOTHING"} {
+		conn.Do("BEGIN")
+		conn.Fails(pgerr.IndexCorrupted, "INSERT INTO orders VALUES (2000, 0, 7)"+onConflict)
+		conn.Do("ROLLBACK")
+	}
+	conn.Do("CREATE TABLE unchecked (id int PRIMARY KEY, code int)")
+	conn.Do("INSERT INTO unchecked VALUES (1, 7)")
+	conn.Fails(pgerr.IndexCorrupted, "ALTER TABLE unchecked ADD FOREIGN KEY (code) REFERENCES orders (code)")
 	conn.Do("UPDATE orders SET buyer = 0 WHERE id = 8")
 	conn.Do("CREATE TABLE later (id int PRIMARY KEY, code int UNIQUE)")
 	conn.Do("INSERT INTO later VALUES (1, 1)")

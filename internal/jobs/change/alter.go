@@ -224,10 +224,10 @@ func (r *run) fill(ctx context.Context, j job) error {
 	})
 }
 
-// failForRows fails the job if an error is the fault of the table's rows. Any other is returned, so that the step is tried again.
+// failForRows fails the job if an error is the fault of the table's rows, or of an index. Any other is returned, so that the step is tried again.
 func (r *run) failForRows(ctx context.Context, err error) error {
 	cause, ok := errors.AsType[*pgerr.Error](err)
-	if ok && slices.Contains([]string{"22", "23", "42", "54", "0A"}, string(cause.Code[:2])) {
+	if ok && (cause.Code == pgerr.IndexCorrupted || slices.Contains([]string{"22", "23", "42", "54", "0A"}, string(cause.Code[:2]))) {
 		return r.fail(ctx, cause)
 	}
 	return err
