@@ -259,7 +259,7 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 	if err != nil {
 		return 0, err
 	}
-	if !j.removes() {
+	if !j.removes() && j.Kind != noteLoss {
 		if err := js.Plane.CheckQuota(ctx); err != nil {
 			return 0, err
 		}

@@ -104,6 +104,8 @@ func (js *Jobs) Restricted() *Jobs {
 // that other jobs cannot keep them out.
 func (js *Jobs) queueLimit(j *job) int64 {
 	switch {
+	case j.Kind == noteLoss: // the others may all be waiting for the shard that waits for this one
+		return 3 * maxActiveJobs
 	case js.restricted:
 		return maxActiveJobs / 2
 	case j.removes():

@@ -205,6 +205,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 		return nil, nil // foundShards creates it
 	}
 	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index)
+	state.LostData = state.LostData || h.log.LostEnd() && h.isSoleReplica(shard) // the next start would not know
 	state.LostData = state.LostData && !unfounded
 	if state.LostData && h.isSoleReplica(shard) {
 		if applied.blank() {

@@ -121,3 +121,33 @@ func TestTrapTrustingALoneDiskGivesUpOnlyTheEndOfItsLog(t *testing.T) {
 		t.Errorf("the loss was announced %d times", n)
 	}
 }
+
+// The trap: the log forgets its lost end when it is opened, which is some time before the announcement.
+func TestTrapALostEndIsAnnouncedAfterAnotherRestart(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	h.write(0, 1, 1000)
+	disk := h.CopyDisk(1)
+	h.Stop(1)
+	h.Restore(1, disk)
+	file, err := disk.FS().OpenReadWrite("/raft/log/"+strings.Repeat("0", 16)+".log", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := io.ReadAll(file)
+	last := bytes.LastIndex(data, make([]byte, 500)) // within the command
+	_, writeErr := file.WriteAt(bytes.Repeat([]byte{0xff}, len(data)-last), int64(last))
+	if err := errors.Join(err, writeErr, file.Sync(), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	h.TrustDisks = true
+	h.RefuseLosses.Store(true)
+	h.Start(1)
+	h.Shutdown(1)
+	h.RefuseLosses.Store(false)
+	h.Start(1)
+	h.Await("the recovery", h.Node(1).Host.Recovered)
+	if n := h.LossesAnnounced.Load(); n != 1 {
+		t.Errorf("the loss was announced %d times", n)
+	}
+}

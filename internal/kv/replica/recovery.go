@@ -296,6 +296,9 @@ func (g *Group) startIfRecovered(force bool) {
 		r.trustTicks = 1
 		return
 	}
+	if g.host.log.LostEnd() && slices.Equal(r.voters, []base.NodeID{r.self}) && !g.applied.blank() {
+		g.state.LostData = false // it has nobody to catch up with
+	}
 	if term > g.state.Term || g.state.Vote == 0 {
 		g.state.Vote = uint64(g.host.self)
 	}

@@ -79,6 +79,8 @@ type Cluster struct {
 	TrustDisks bool // is given to the nodes that start from now on
 	// LossesAnnounced counts the calls of replica.Config.AnnounceLoss.
 	LossesAnnounced atomic.Int64
+	// RefuseLosses makes those calls fail, uncounted.
+	RefuseLosses atomic.Bool
 
 	t       testing.TB
 	options Options
@@ -141,7 +143,7 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
 		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
-		AnnounceLoss: func(context.Context) error { c.LossesAnnounced.Add(1); return nil },
+		AnnounceLoss: c.announceLoss,
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.epochs.unreachable.Store(false)
@@ -253,4 +255,12 @@ func (c *Cluster) check(err error) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+func (c *Cluster) announceLoss(context.Context) error {
+	if c.RefuseLosses.Load() {
+		return errors.New("the test refuses the announcement")
+	}
+	c.LossesAnnounced.Add(1)
+	return nil
 }
