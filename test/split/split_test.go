@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -72,6 +73,7 @@ func TestSplits(t *testing.T) {
 		{"no request fails", noRequestFails},
 		{"open transactions go on", openTransactionsGoOn},
 		{"a build and a split wait for each other", buildsAndSplitsTakeTurns},
+		{"a new shard waits for all its founders", allFoundersAreAwaited},
 		{"a sealed shard can be rolled back", cancelWhileSealed},
 		{"a new leader goes on", crashBeforeTheSwitch},
 	} {
@@ -280,4 +282,19 @@ func TestALargeShardSplitsByItself(t *testing.T) {
 	if got := node.Connect().Int("SELECT count(*) FROM items"); got != 22000 {
 		t.Errorf("there are %d rows", got)
 	}
+}
+
+// With only two copies, one old disk would stop the new shard for good.
+func allFoundersAreAwaited(t *testing.T, c *testcluster.Cluster) {
+	conn, founding := c.Node(1).Connect(), c.Node(3).Point("replica.founding")
+	before := shards(conn)
+	founding.Hold()
+	job := beginSplit(conn, 1)
+	founding.AwaitHeld()
+	time.Sleep(2 * time.Second) // ample for a split that does not wait
+	if now := shards(conn); now != before {
+		t.Errorf("there are %d shards, after %d, though a founder has no replica of the new ones", now, before)
+	}
+	founding.Release()
+	conn.Do("SELECT ledgerline.wait_job($1)", job)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/storage/raftlog"
 )
@@ -29,12 +30,21 @@ func (h *Host) foundShards() {
 	}
 }
 
+// isYetToFound reports whether this node is a founder of a new shard, and has not created its replica. Until it
+// has, it answers no recovery request. Otherwise the others would go on with one copy too few. It needs g.mu.
+func (g *Group) isYetToFound() bool {
+	placement := g.host.config.Placement
+	return g.applied.blank() && g.phase != running &&
+		slices.Contains(placement.Unfounded(), g.shard) && slices.Contains(placement.Founders(g.shard), g.host.self)
+}
+
 // found needs g.mu.
 func (g *Group) found() {
 	if !g.applied.blank() || g.phase != dormant && g.phase != recovering {
 		return
 	}
 	g.startRebuild(func() error {
+		fault.Reach("replica.founding")
 		if err := g.host.storeInitialState(g.shard); err != nil {
 			return err
 		}

@@ -221,7 +221,7 @@ func (g *Group) requestFrom(node base.NodeID, nonce uint64) {
 
 // respond answers a recovery request.
 func (g *Group) respond(from base.NodeID, q recoveryRequest) {
-	if g.hasLeft() {
+	if g.hasLeft() || g.isYetToFound() {
 		return
 	}
 	if g.role == raft.StateLeader && g.raftMembers().has(from) && g.leadership.isNewRecovery(from, q.nonce) {
