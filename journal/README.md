@@ -443,6 +443,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [702](702-restore-defaults-that-draw-from-identities.md) | Restore a default that draws from an identity after the tables |
 | [703](703-a-renamed-label-fails-a-backup.md) | A renamed label fails the backup that is running |
 | [704](704-an-altered-table-ends-a-backup-at-once.md) | An altered table ends a backup at once |
+| [705](705-the-checker-left-a-split-paused.md) | The checker resumes a split that it has paused |
+| [706](706-a-new-shard-waits-for-all-its-founders.md) | A new shard waits for all its founders |
 | [710](710-a-migration-loses-no-write.md) | A migration in one block loses no write |
 | [711](711-validate-a-block-that-has-only-ddl.md) | Validate the reads of a SERIALIZABLE block that has only DDL |
 | [712](712-a-revoke-takes-effect-with-its-rows.md) | A REVOKE takes effect with its transaction's rows |
@@ -473,3 +475,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [800](800-a-copy-by-key-or-of-a-replaced-table.md) | Count every read as a migration's copy |
 | [801](801-a-long-copy-before-the-ddl.md) | Keep the history of a copy that comes before its DDL |
 | [802](802-attempts-on-the-migration-and-key-fixes.md) | Attempts to break the fixes for migrations and new keys |
+| [810](810-a-suspect-index-refuses-the-statement.md) | A suspect index refuses the statement, and not only the commit |
+| [811](811-nothing-keeps-a-loss-from-being-noted.md) | A restart or a full queue does not keep a loss from being noted |
+| [812](812-attempts-on-the-late-fixes.md) | Attempts to break the late fixes |

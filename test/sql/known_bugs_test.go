@@ -79,3 +79,11 @@ func TestKnownBugAViewDoesNotKeepItsSequence(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+// PostgreSQL does not check a reference that an update leaves as it is.
+func TestKnownBugAnOldOrphanCannotChangeItsPrimaryKey(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE TABLE child (id int PRIMARY KEY, parent int); INSERT INTO child VALUES (1, 5)")
+	conn.Do("ALTER TABLE child ADD FOREIGN KEY (parent) REFERENCES t NOT VALID")
+	knownbug.Expect(t, conn.Try("UPDATE child SET id = 2"))
+}
