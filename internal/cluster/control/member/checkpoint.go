@@ -153,6 +153,9 @@ func checkLogEnd(dir string) error {
 		if record.GetType() == wal.CrcType {
 			decoder.UpdateCRC(record.GetCrc())
 		}
+		if record.GetType() == wal.StateType && !isHardState(record.Data) {
+			return fmt.Errorf("the type of the record before byte %d of %s is damaged", decoder.LastOffset(), file.Name())
+		}
 	}
 	if decoder.LastOffset()%lengthBytes != 0 { // a length also says how much padding aligns the next
 		return fmt.Errorf("the length of the record before byte %d of %s is damaged", decoder.LastOffset(), file.Name())
@@ -170,6 +173,13 @@ func checkLogEnd(dir string) error {
 		return fmt.Errorf("the length of the record at byte %d of %s is damaged", decoder.LastOffset(), file.Name())
 	}
 	return nil
+}
+
+// isHardState tells a hard state from an entry. A record's type has no checksum either, and theirs differ in one bit.
+// An entry's data reads as an unknown field. One without data has the type 0, which reads as the term.
+func isHardState(encoded []byte) bool {
+	var state raftpb.HardState
+	return proto.Unmarshal(encoded, &state) == nil && state.GetTerm() > 0 && len(state.ProtoReflect().GetUnknown()) == 0
 }
 
 // leadingFields returns up to n whole fields from the start of a protocol buffer.

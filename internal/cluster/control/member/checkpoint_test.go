@@ -21,6 +21,9 @@ import (
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 )
 
 // startInDir starts a lone member, from its files if it has any. It takes no checkpoints by itself.
@@ -198,6 +201,33 @@ func TestNoFlippedBitInTheLogsLastRecordsLosesAnEntry(t *testing.T) {
 	putKeys(t, s, 0, 1, 1)
 	putKeys(t, s, 1, 2, 1)
 	s.etcd.HardStop()
+	expectNoFlippedBitLosesAnEntry(t, dir)
+}
+
+// The trap: an entry whose record has a damaged type reads as a hard state, and the true one after it hides that.
+func TestTrapNoFlippedBitLosesAnEntryThatIsNotYetCommitted(t *testing.T) {
+	t.Parallel()
+	for _, data := range [][]byte{[]byte("some request"), nil} {
+		dir := t.TempDir()
+		_, s := startInDir(t, dir)
+		putKeys(t, s, 0, 1, 1)
+		s.etcd.HardStop()
+		log := must(wal.Open(zap.NewNop(), datadir.ToWALDir(dir), must(lastSnapshot(datadir.ToWALDir(dir)))))
+		_, state, entries, err := log.ReadAll()
+		if err != nil {
+			t.Fatal(err)
+		}
+		state.Commit = entries[len(entries)-1].Index
+		next := &raftpb.Entry{Term: state.Term, Index: new(state.GetCommit() + 1), Data: data}
+		if err := errors.Join(log.Save(state, []*raftpb.Entry{next}), log.Close()); err != nil {
+			t.Fatal(err)
+		}
+		expectNoFlippedBitLosesAnEntry(t, dir)
+	}
+}
+
+// expectNoFlippedBitLosesAnEntry flips each bit of a stopped member's log in turn, from its first key on.
+func expectNoFlippedBitLosesAnEntry(t *testing.T, dir string) {
 	path := must(filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal")))[0]
 	if err := os.Truncate(path, 16<<10); err != nil { // fewer of its zeros need reading
 		t.Fatal(err)
