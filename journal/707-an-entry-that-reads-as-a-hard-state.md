@@ -7,8 +7,10 @@ Status: current.
 **The cause.** The type of a record in etcd's log has no checksum, and those of an entry and of a hard state differ in one bit. We checked for a hard state that reads as an entry, but not for the reverse.
 A later commit index usually gives the gap away. The test failed only when the member had stopped before it wrote one.
 
-**The fix.** A record of the type of a hard state must have a term, and no other field than a hard state has.
+**The fix.** Before a member starts, every record in every file of its log must be what its type says. A hard state has a term and no other field than its own, an entry does not look like one, and the metadata is the second record.
+Our first fix checked only hard states, in the last file. An independent reading found three cases that it left: a vote that reads as an entry below the snapshot, which etcd skips; a last entry in the file before the last; and the metadata.
 
-**Test.** `TestTrapNoFlippedBitLosesAnEntryThatIsNotYetCommitted` writes such a log on purpose, and fails every time without the fix. The older test is unchanged, but for a function that the two share.
+**Tests.** `TestTrapNoFlippedBitLosesAnEntryThatIsNotYetCommitted` writes such a log on purpose, and fails every time without the fix. `TestTrapNoFlippedTypeOfAnyRecordGoesUnnoticed` has the other three cases.
+The older test now also requires that the sound log is accepted.
 
-**The cost.** None.
+**The cost.** A start reads the log once more.

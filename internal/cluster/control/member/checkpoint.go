@@ -118,7 +118,7 @@ func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, e
 		return c, logTail{}, nil
 	}
 	end := max(state.Log.Index, whole.storedCommit, readApplied(dir))
-	if err := cmp.Or(checkLogEnd(dir), adoptDatabase(dir)); err != nil {
+	if err := cmp.Or(checkRecordTypes(dir), checkLogEnd(dir), adoptDatabase(dir)); err != nil {
 		return c, tail, err
 	}
 	if c, err = newestCheckpoint(dir); err != nil {
@@ -153,9 +153,6 @@ func checkLogEnd(dir string) error {
 		if record.GetType() == wal.CrcType {
 			decoder.UpdateCRC(record.GetCrc())
 		}
-		if record.GetType() == wal.StateType && !isHardState(record.Data) {
-			return fmt.Errorf("the type of the record before byte %d of %s is damaged", decoder.LastOffset(), file.Name())
-		}
 	}
 	if decoder.LastOffset()%lengthBytes != 0 { // a length also says how much padding aligns the next
 		return fmt.Errorf("the length of the record before byte %d of %s is damaged", decoder.LastOffset(), file.Name())
@@ -175,11 +172,47 @@ func checkLogEnd(dir string) error {
 	return nil
 }
 
-// isHardState tells a hard state from an entry. A record's type has no checksum either, and theirs differ in one bit.
-// An entry's data reads as an unknown field. One without data has the type 0, which reads as the term.
-func isHardState(encoded []byte) bool {
+// checkRecordTypes fails if a record of the log is not what its type says. The type has no checksum either,
+// and those of an entry and of the metadata each differ from a hard state's in one bit.
+func checkRecordTypes(dir string) error {
+	names, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = checkRecordTypesIn(names[i])
+	}
+	return err
+}
+
+func checkRecordTypesIn(name string) error {
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	for record, position := new(walpb.Record), 0; decoder.Decode(record) == nil; position++ {
+		if record.GetType() == wal.CrcType {
+			decoder.UpdateCRC(record.GetCrc())
+		}
+		// Each file begins with a checksum and the metadata.
+		if (position == 1) != (record.GetType() == wal.MetadataType) || !fitsType(record) {
+			return fmt.Errorf("the type of the record before byte %d of %s is damaged", decoder.LastOffset(), name)
+		}
+	}
+	return nil
+}
+
+// fitsType tells entries from hard states. The fields of the one are type, term, index and data,
+// and those of the other term, vote and commit index.
+func fitsType(record *walpb.Record) bool {
 	var state raftpb.HardState
-	return proto.Unmarshal(encoded, &state) == nil && state.GetTerm() > 0 && len(state.ProtoReflect().GetUnknown()) == 0
+	isState := proto.Unmarshal(record.Data, &state) == nil && state.GetTerm() > 0 && len(state.ProtoReflect().GetUnknown()) == 0
+	switch record.GetType() {
+	case wal.StateType:
+		return isState
+	case wal.EntryType:
+		return !isState // one without data has the type 0
+	}
+	return true
 }
 
 // leadingFields returns up to n whole fields from the start of a protocol buffer.

@@ -17,11 +17,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 )
@@ -226,6 +228,50 @@ func TestTrapNoFlippedBitLosesAnEntryThatIsNotYetCommitted(t *testing.T) {
 	}
 }
 
+// The traps: etcd skips an entry at or before the snapshot, which a vote can read as. And the last entry can be in the file before the last.
+func TestTrapNoFlippedTypeOfAnyRecordGoesUnnoticed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	_, s := startInDir(t, dir)
+	putKeys(t, s, 0, 1, 1)
+	s.etcd.HardStop()
+	walDir := datadir.ToWALDir(dir)
+	log := must(wal.Open(zap.NewNop(), walDir, must(lastSnapshot(walDir))))
+	_, state, entries, err := log.ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	next := &raftpb.Entry{Term: state.Term, Index: new(entries[len(entries)-1].GetIndex() + 1), Data: make([]byte, wal.SegmentSizeBytes)}
+	vote := &raftpb.HardState{Term: new(state.GetTerm() + 1), Vote: state.Vote, Commit: new(uint64(0))}
+	if err := errors.Join(log.Save(vote, nil), log.Save(state, []*raftpb.Entry{next}), log.Close()); err != nil {
+		t.Fatal(err)
+	}
+	paths := must(filepath.Glob(filepath.Join(walDir, "*.wal")))
+	if _, _, err := readStoppedMember(dir, new(status)); err != nil || len(paths) != 2 {
+		t.Fatalf("the sound log has %d files: %v", len(paths), err)
+	}
+	for _, path := range paths {
+		file := must(os.OpenFile(path, os.O_RDWR, 0))
+		defer file.Close()
+		decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+		for record, start := new(walpb.Record), int64(0); decoder.Decode(record) == nil; start = decoder.LastOffset() {
+			kind, at := record.GetType(), start+9 // after the length and the field's tag
+			if kind == wal.CrcType {
+				decoder.UpdateCRC(record.GetCrc())
+			}
+			flipped := map[int64]int64{wal.EntryType: wal.StateType, wal.StateType: wal.EntryType, wal.MetadataType: wal.StateType}[kind]
+			if flipped == 0 {
+				continue
+			}
+			must(file.WriteAt([]byte{byte(flipped)}, at))
+			if checkRecordTypes(dir) == nil {
+				t.Errorf("the record at byte %d of %s passes as one of type %d", start, filepath.Base(path), flipped)
+			}
+			must(file.WriteAt([]byte{byte(kind)}, at))
+		}
+	}
+}
+
 // expectNoFlippedBitLosesAnEntry flips each bit of a stopped member's log in turn, from its first key on.
 func expectNoFlippedBitLosesAnEntry(t *testing.T, dir string) {
 	path := must(filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal")))[0]
@@ -236,6 +282,9 @@ func expectNoFlippedBitLosesAnEntry(t *testing.T, dir string) {
 	defer file.Close()
 	var want status
 	must(readLog(dir, &want))
+	if _, _, err := readStoppedMember(dir, new(status)); err != nil {
+		t.Fatalf("the sound log is refused: %v", err)
+	}
 	for bit := 8 * bytes.Index(sound, []byte("key00000")); bit < 8*len(bytes.TrimRight(sound, "\x00")); bit++ {
 		must(file.WriteAt([]byte{sound[bit/8] ^ 1<<(bit%8)}, int64(bit/8)))
 		var got status
