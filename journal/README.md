@@ -446,6 +446,7 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [705](705-the-checker-left-a-split-paused.md) | The checker resumes a split that it has paused |
 | [706](706-a-new-shard-waits-for-all-its-founders.md) | A new shard waits for all its founders |
 | [707](707-an-entry-that-reads-as-a-hard-state.md) | Notice an entry of etcd's log that reads as a hard state |
+| [708](708-a-paused-sort-leaves-its-slot.md) | A paused sort that waits for pages leaves its slot |
 | [710](710-a-migration-loses-no-write.md) | A migration in one block loses no write |
 | [711](711-validate-a-block-that-has-only-ddl.md) | Validate the reads of a SERIALIZABLE block that has only DDL |
 | [712](712-a-revoke-takes-effect-with-its-rows.md) | A REVOKE takes effect with its transaction's rows |

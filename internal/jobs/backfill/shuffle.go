@@ -28,6 +28,8 @@ const (
 	firstCallCost = 250 * time.Microsecond
 	// sortPoll is how often the sort that is next looks whether it may begin.
 	sortPoll = 4 * time.Millisecond
+	// pausePoll is how often a sort that waits for a page looks whether its job is paused.
+	pausePoll = 200 * time.Millisecond
 )
 
 var errUnreachable = errors.New("the dispatcher cannot reach the node")
@@ -137,8 +139,11 @@ func (w *worker) sortPages(pages <-chan *page) error {
 	var blocks [][]byte
 	for !w.shouldStop() {
 		began := time.Now()
-		p := <-pages
+		p, err := w.nextPage(pages)
 		w.times.Pulling += time.Since(began)
+		if err != nil {
+			return err
+		}
 		if p == nil {
 			break
 		}
@@ -162,6 +167,23 @@ func (w *worker) sortPages(pages <-chan *page) error {
 		return nil
 	}
 	return w.session.Flush()
+}
+
+// nextPage returns nil after the last. It yields if the job is paused, since a page may wait for a scan that the pause has stopped.
+func (w *worker) nextPage(pages <-chan *page) (*page, error) {
+	for {
+		select {
+		case p := <-pages:
+			return p, nil
+		case <-time.After(pausePoll):
+		}
+		if w.local.resumed.Load() == nil {
+			continue
+		}
+		if err := w.yield(); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // plan groups sources by the node to ask after some failures.
