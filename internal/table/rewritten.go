@@ -80,14 +80,18 @@ func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error 
 		if err := t.AwaitDependencies(ctx); err != nil {
 			return err
 		}
-		adoptVersions, err := t.moveLocks(ctx, buffered, format)
+		copies, err := t.moveLocks(ctx, buffered, format)
 		if err == nil {
-			err = t.convertRows(ctx, buffered, format)
+			err = t.convertRows(ctx, buffered, format, copies)
 		}
 		if err != nil {
 			return err
 		}
-		adoptVersions()
+		for i := range t.buffer.lockedReads {
+			if read := &t.buffer.lockedReads[i]; read.table == buffered {
+				read.time = copies[string(read.key)]
+			}
+		}
 		t.followed = append(t.followed, buffered.Primary.ID)
 		buffered.Table, buffered.overlays = format, nil
 	}
@@ -104,58 +108,83 @@ func (s *Statement) checkNotFollowed(table *catalog.Table) error {
 }
 
 // moveLocks locks in a table's new primary index the rows that the transaction relies on. It returns
-// a function that makes the commit expect their versions there.
-func (t *Txn) moveLocks(ctx context.Context, buffered *bufferedTable, table *codec.Table) (adopt func(), _ error) {
+// the timestamps of their versions there, by key.
+func (t *Txn) moveLocks(ctx context.Context, buffered *bufferedTable, table *codec.Table) (copies map[string]base.Timestamp, _ error) {
 	var locks []txn.Lock
-	var times []*base.Timestamp
+	var relied []lockedRead
 	var failure error
-	add := func(key []byte, time *base.Timestamp) {
+	add := func(read lockedRead) {
 		for _, index := range []*codec.Index{buffered.Primary, table.Primary} {
-			located, err := t.db.locate(index, key)
+			located, err := t.db.locate(index, read.key)
 			locks, failure = append(locks, txn.Lock{Key: located}), errors.Join(failure, err)
 		}
-		times = append(times, time)
+		relied = append(relied, read)
 	}
 	for i := range t.buffer.writes.len {
 		if w := t.buffer.writes.at(i); w.table == buffered && w.base != nil {
-			add(w.key, &w.baseTime)
+			add(lockedRead{buffered, w.key, w.baseTime})
 		}
 	}
-	for i := range t.buffer.lockedReads {
-		if read := &t.buffer.lockedReads[i]; read.table == buffered {
-			add(read.key, &read.time)
+	for _, read := range t.buffer.lockedReads {
+		if read.table == buffered {
+			add(read)
 		}
 	}
-	moved := make([]base.Timestamp, 0, len(times))
+	copies = map[string]base.Timestamp{}
 	for len(locks) > 0 && failure == nil {
 		rows, err := t.kv.Lock(ctx, take(&locks, maxBatch), txn.Block)
 		if err != nil {
 			return nil, err
 		}
+		if t.kv.HasLostLocks() { // a new leader would vouch for the new locks, which says nothing about the old
+			return nil, errCannotFollow(table.Table)
+		}
 		for pair := range slices.Chunk(rows, 2) {
 			// A copy has the timestamp of its row's version, or else of the backfill. A later one is another's write.
-			was, old, copied := *times[len(moved)], pair[0].Entry, pair[1].Entry
-			if old.Time != was || absent(copied) || copied.Time > max(was, table.Rewritten.Snapshot) {
+			was, old, copied := take(&relied, 1)[0], pair[0].Entry, pair[1].Entry
+			if old.Time != was.time || absent(copied) || copied.Time > max(was.time, table.Rewritten.Snapshot) {
 				return nil, errConcurrentUpdate
 			}
-			moved = append(moved, copied.Time)
+			copies[string(was.key)] = copied.Time
 		}
 	}
-	return func() {
-		for i, time := range moved {
-			*times[i] = time
+	return copies, failure
+}
+
+// awaitEarlierHolders comes before a commit. A row that the transaction has only locked may still be another's, which
+// locked it before a rewrite and would find no trace of this one when it follows. So this one takes the old lock too.
+// If the other follows meanwhile, the two deadlock, and only one commits.
+func (t *Txn) awaitEarlierHolders(ctx context.Context) error {
+	var locks []txn.Lock
+	for _, read := range t.buffer.lockedReads {
+		rewrite := read.table.Rewritten
+		if rewrite == nil || rewrite.From == 0 || t.buffer.last(read.table, read.key) != none {
+			continue
 		}
-	}, failure
+		key, err := t.db.locate(read.table.Primary, read.key)
+		if err != nil {
+			return err
+		}
+		key.Index = rewrite.From
+		locks = append(locks, txn.Lock{Key: key, Prefix: true}) // which, unlike a row's lock, is not a read to validate
+	}
+	for some := range slices.Chunk(locks, maxBatch) {
+		if _, err := t.kv.Lock(ctx, some, txn.Block); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // convertRows converts every version of a table's buffered rows, since a savepoint may bring an earlier one back.
-func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *codec.Table) error {
+// They then replace the copies that moveLocks has found.
+func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *codec.Table, copies map[string]base.Timestamp) error {
 	env := &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}}
 	defer env.Memory.Close()
 	t.setTime(env)
 	source, alteration := codec.NewTable(table.BeforeRewrite()), catalog.Alteration{Conversions: table.Rewritten.Conversions}
 	stored, row := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
-	convert := func(old []byte, check bool) (converted []byte, err error) {
+	convert := func(old []byte, copied base.Timestamp, check bool) (converted []byte, err error) {
 		if old == nil {
 			return nil, nil
 		}
@@ -173,8 +202,10 @@ func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *c
 		if err != nil {
 			return nil, err
 		}
-		// Without its time of insertion, an updated row would look new to a statement that is waiting for its lock, and be skipped.
-		converted = codec.Remainder{Inserted: codec.InsertTime(old, 0)}.AppendTo(converted, len(table.Columns))
+		// A statement that waits for a row's lock knows the row by its time of insertion, which is now that of its copy.
+		if codec.InsertTime(old, 0) != 0 {
+			converted = codec.Remainder{Inserted: copied}.AppendTo(converted, len(table.Columns))
+		}
 		return converted, t.buffer.charge(len(converted))
 	}
 	// Nothing changes until all have been converted: after an error, a savepoint may yet rescue the transaction.
@@ -182,8 +213,11 @@ func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *c
 	for i := range t.buffer.writes.len {
 		if w := *t.buffer.writes.at(i); w.table == buffered {
 			var rowErr, baseErr error
-			w.row, rowErr = convert(w.row, true)
-			w.base, baseErr = convert(w.base, false)
+			if w.base != nil {
+				w.baseTime = copies[string(w.key)]
+			}
+			w.row, rowErr = convert(w.row, w.baseTime, true)
+			w.base, baseErr = convert(w.base, w.baseTime, false)
 			if err := cmp.Or(rowErr, baseErr); err != nil {
 				return err
 			}
@@ -196,7 +230,7 @@ func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *c
 			if !w.superseded {
 				t.buffer.payload += len(next.row) - len(w.row)
 			}
-			w.row, w.base = next.row, next.base
+			w.row, w.base, w.baseTime = next.row, next.base, next.baseTime
 		}
 	}
 	return nil

@@ -19,6 +19,8 @@ func TestAlterTable(t *testing.T) {
 		"open transactions":             alterBesideOpenTransactions,
 		"open transactions and rewrite": rewriteBesideOpenTransactions,
 		"a wait for a rewritten row":    waitForARewrittenRow,
+		"a wait for a moved row":        waitForARewrittenRowThatMoves,
+		"a lock and a rewrite":          lockBesideARewrite,
 		"a wait for a widened row":      waitForAWidenedRow,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
@@ -100,6 +102,42 @@ func waitForARewrittenRow(f *fixture) {
 		f.Fatal(err)
 	}
 	f.wantRows("SELECT a FROM t ORDER BY id", "111 102 103")
+}
+
+// waitForARewrittenRowThatMoves is waitForARewrittenRow for a row that gets another key.
+func waitForARewrittenRowThatMoves(f *fixture) {
+	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	f.admin.Do("UPDATE t SET a = a + 10 WHERE id = 1") // so its version is newer than its insertion
+	holder.Do("BEGIN; UPDATE t SET id = 4 WHERE id = 1")
+	f.admin.Do("ALTER TABLE t ALTER a TYPE numeric")
+	holder.Do("SELECT 1 FROM t")
+	updated := waiter.Go("UPDATE t SET a = a + 100")
+	f.awaitLockWait()
+	holder.Do("COMMIT")
+	f.must(<-updated)
+	f.wantRows("SELECT * FROM t ORDER BY id", "2|102 3|103 4|111")
+}
+
+// lockBesideARewrite has two transactions lock a row, one before a rewrite and one after, and each book the last seat.
+func lockBesideARewrite(f *fixture) {
+	before, after := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	const book = "INSERT INTO seats SELECT 1 WHERE NOT EXISTS (SELECT FROM seats)"
+	for _, lock := range []string{"SELECT * FROM t WHERE id = 1 FOR UPDATE", "UPDATE t SET a = a WHERE id = 1"} {
+		f.admin.Do("CREATE TABLE seats (n int)")
+		before.Do("BEGIN; " + lock + "; " + book)
+		f.admin.Do("ALTER TABLE t ALTER a TYPE int USING a + 1")
+		after.Do("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE; " + book)
+		committed := after.Go("COMMIT")
+		f.eventually("the commit to wait or end", func() bool {
+			return f.total("ledgerline_shard_lock_waiters") > 0 || f.admin.Int("SELECT count(*) FROM seats") > 0
+		})
+		first, second := testcluster.Code(before.Try("COMMIT")), testcluster.Code(<-committed)
+		f.want("the error of one of the two", first+second, pgerr.DeadlockDetected)
+		f.wantRows("SELECT count(*) FROM seats", "1")
+		f.admin.Do("DROP TABLE seats")
+	}
+	// With no earlier holder, nothing waits or fails.
+	after.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t FOR UPDATE; INSERT INTO t VALUES (4, 4); COMMIT")
 }
 
 // waitForAWidenedRow has a statement get a row that its own definition of the table does not allow.

@@ -210,6 +210,16 @@ func (t *Txn) noteTenure(req *shard.LockRequest, reply *shard.LockReply) {
 	t.locksOn[req.Shard] = tenure
 }
 
+// HasLostLocks reports whether a leader has said that it does not have the locks which the transaction relies on.
+func (t *Txn) HasLostLocks() bool {
+	for _, tenure := range t.locksOn {
+		if tenure.Lost {
+			return true
+		}
+	}
+	return false
+}
+
 // tenureFor returns what a shard must confirm before it prepares some writes. If they only insert,
 // none of the transaction's locks there is one that its client can be relying on.
 func (t *Txn) tenureFor(req *shard.PrepareRequest) shard.Tenure {
