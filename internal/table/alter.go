@@ -36,6 +36,11 @@ func (d *derivation) bringUpToDate(buffered *bufferedTable, table *codec.Table) 
 		if w.row == nil {
 			continue
 		}
+		if format != table { // whose Target no longer says how to fill a column that it converts
+			if err := d.fill(env, table, w, row[:len(table.Columns)]); err != nil {
+				return err
+			}
+		}
 		if err := d.fill(env, format, w, row); err != nil {
 			return err
 		}
@@ -75,6 +80,38 @@ func (t *Txn) setTime(env *expr.Env) {
 	env.TransactionTime = env.StatementTime
 }
 
+// fillOwnRows comes before a statement. It gives buffered rows the volatile defaults of the columns that others have added
+// since they were written. The statement would read NULL there, and an update would store that.
+func (t *Txn) fillOwnRows(ctx context.Context, schema *catalog.Schema) error {
+	for _, buffered := range t.buffer.tables {
+		table := schema.TableByID(buffered.ID)
+		if table == nil || !lacksDefaults(table, buffered.columns) || table.Primary().ID != buffered.Primary.ID || schema.Drafts(table.ID) {
+			continue
+		}
+		env, format, row := t.newRowEnv(ctx), t.db.compile(table), make([]datum.Datum, len(table.Columns))
+		var err error
+		for i := 0; i < t.buffer.writes.len && err == nil; i++ { // every version, since a savepoint may bring an earlier one back
+			if w := t.buffer.writes.at(i); w.table == buffered && w.row != nil {
+				env.Reset()
+				err = t.fill(env, format, w, row)
+			}
+		}
+		env.Memory.Close()
+		if err != nil {
+			return err
+		}
+		buffered.columns, buffered.overlays = len(table.Columns), nil
+	}
+	return nil
+}
+
+// newRowEnv returns an Env for bringing buffered rows up to date outside a commit. The caller must close its Memory.
+func (t *Txn) newRowEnv(ctx context.Context) *expr.Env {
+	env := &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}}
+	t.setTime(env)
+	return env
+}
+
 // fill decodes a buffered row. If that lacks columns with volatile defaults, it gives it values for them.
 func (t *Txn) fill(env *expr.Env, table *codec.Table, w *write, row []datum.Datum) error {
 	stored := codec.RemainderOf(w.row, len(table.Columns), 0)
@@ -92,7 +129,10 @@ func (t *Txn) fill(env *expr.Env, table *codec.Table, w *write, row []datum.Datu
 	if err := t.buffer.charge(writeCopies * len(filled)); err != nil {
 		return err
 	}
-	t.buffer.payload, w.row = t.buffer.payload+len(filled)-len(w.row), filled
+	if !w.superseded {
+		t.buffer.payload += len(filled) - len(w.row)
+	}
+	w.row = filled
 	return nil
 }
 

@@ -56,7 +56,8 @@ type lockedRead struct {
 
 // A bufferedTable finds one table's rows in the log.
 type bufferedTable struct {
-	*codec.Table // as of the first write: its indexes may be out of date
+	*codec.Table     // as of the first write: its indexes may be out of date
+	columns      int // no row lacks a volatile default among that many, from the first
 	latest       rowFinder
 	overlays     map[base.IndexID]*overlay
 }
@@ -86,9 +87,10 @@ func (b *buffer) find(table *codec.Table) *bufferedTable {
 func (b *buffer) open(table *codec.Table) *bufferedTable {
 	t := b.find(table)
 	if t == nil {
-		t = &bufferedTable{Table: table}
+		t = &bufferedTable{Table: table, columns: len(table.Columns)}
 		b.tables = append(b.tables, t)
 	}
+	t.columns = min(t.columns, len(table.Columns))
 	return t
 }
 

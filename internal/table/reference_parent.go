@@ -77,6 +77,9 @@ func (t *Txn) beginSearch(ctx context.Context, child catalog.TableID, key base.I
 		}
 		if fk != nil {
 			if err = t.checkFollowed(s.schema, fk); err == nil {
+				err = t.fillOwnRows(ctx, s.schema)
+			}
+			if err == nil {
 				return s, fk, nil
 			}
 		}

@@ -12,7 +12,6 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/expr"
 )
 
 // An ALTER TABLE that rewrites a table waits for no open transaction. One that has written or locked
@@ -179,14 +178,16 @@ func (t *Txn) awaitEarlierHolders(ctx context.Context) error {
 // convertRows converts every version of a table's buffered rows, since a savepoint may bring an earlier one back.
 // They then replace the copies that moveLocks has found.
 func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *codec.Table, copies map[string]base.Timestamp) error {
-	env := &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}}
+	env := t.newRowEnv(ctx)
 	defer env.Memory.Close()
-	t.setTime(env)
 	source, alteration := codec.NewTable(table.BeforeRewrite()), catalog.Alteration{Conversions: table.Rewritten.Conversions}
 	stored, row := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
 	convert := func(old []byte, copied base.Timestamp, check bool) (converted []byte, err error) {
 		if old == nil {
 			return nil, nil
+		}
+		if table.MayHaveLostDefault(codec.RemainderOf(old, 0, 0).Columns) {
+			return nil, errCannotFollow(table.Table)
 		}
 		env.Reset()
 		err = t.db.decodeFilled(env, source, old, stored)

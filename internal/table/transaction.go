@@ -274,7 +274,10 @@ func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
 	if s.schema, err = t.Schema(hold.Schema); err != nil {
 		return nil, err
 	}
-	return s, t.followRewrites(ctx, s.schema)
+	if err := t.followRewrites(ctx, s.schema); err != nil {
+		return s, err
+	}
+	return s, t.fillOwnRows(ctx, s.schema)
 }
 
 // KeepSnapshot holds garbage collection back for the statement until release is called. The transaction

@@ -18,6 +18,7 @@ func TestAlterTable(t *testing.T) {
 		"writes go on":                  alterUnderTraffic,
 		"open transactions":             alterBesideOpenTransactions,
 		"open transactions and rewrite": rewriteBesideOpenTransactions,
+		"own rows and a new default":    ownRowsGetVolatileDefaults,
 		"a wait for a rewritten row":    waitForARewrittenRow,
 		"a wait for a moved row":        waitForARewrittenRowThatMoves,
 		"a lock and a rewrite":          lockBesideARewrite,
@@ -72,6 +73,29 @@ func alterBesideOpenTransactions(f *fixture) {
 	f.admin.Do("ALTER TABLE t ADD c serial")
 	good.Do("COMMIT")
 	f.wantRows("SELECT count(DISTINCT c), sum(a), sum(b) FROM t", "4|10|28")
+}
+
+// ownRowsGetVolatileDefaults has transactions insert rows before a column is added, and do more than commit afterwards.
+func ownRowsGetVolatileDefaults(f *fixture) {
+	updater, undoer, early, late := f.victim.Connect(), f.victim.Connect(), f.victim.Connect(), f.victim.Connect()
+	updater.Do("BEGIN; INSERT INTO t VALUES (4, 4)")
+	undoer.Do("BEGIN; INSERT INTO t VALUES (5, 5); SAVEPOINT s; UPDATE t SET a = 50 WHERE id = 5")
+	early.Do("BEGIN; INSERT INTO t VALUES (6, 6)")
+	late.Do("BEGIN; INSERT INTO t VALUES (7, 7)")
+	f.admin.Do("ALTER TABLE t ADD u uuid DEFAULT gen_random_uuid()")
+	seen := updater.Text("SELECT u::text FROM t WHERE id = 4")
+	updater.Do("UPDATE t SET a = 40 WHERE id = 4; COMMIT")
+	f.wantRows("SELECT u::text FROM t WHERE id = 4", seen)
+	undoer.Do("SELECT 1 FROM t; ROLLBACK TO s; UPDATE t SET a = 51 WHERE id = 5; COMMIT")
+
+	point := f.hold("change.publishing")
+	altered := f.owner.Connect().Go("ALTER TABLE t ALTER u TYPE text")
+	point.AwaitHeld()
+	early.Do("COMMIT")
+	point.Release()
+	f.must(<-altered)
+	late.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.wantRows("SELECT count(*), count(DISTINCT u) FROM t", "6|6")
 }
 
 func rewriteBesideOpenTransactions(f *fixture) {

@@ -216,6 +216,18 @@ func (t *Table) BeforeRewrite() *Table {
 	return old
 }
 
+// MayHaveLostDefault reports whether a row with that many columns, from before t was Rewritten, may lack a volatile
+// default that has since been converted. The catalog no longer has the default that the conversion expects.
+func (t *Table) MayHaveLostDefault(stored int) bool {
+	for i, c := range t.Rewritten.Conversions {
+		column, missing := &t.Columns[c.Slot], t.Rewritten.Missing[i]
+		if c.Slot >= stored && missing != nil && missing.Value.IsNull() && (column.Default != nil || column.Sequence != nil) {
+			return true
+		}
+	}
+	return false
+}
+
 // abandonAlteration ends a failed Alteration. If rows may have been given values for its new columns,
 // those stay as dropped columns, so that a column which is added later does not inherit the values.
 func (t *Table) abandonAlteration(garbage *Garbage) {
