@@ -118,7 +118,7 @@ func (b *buffer) removalsIn(fk *foreignKey, from, to int, wanted func(catalog.Ac
 // runActions runs the actions for the writes from a position on, then those for the writes that
 // they have made, and so on. It ends because each round writes, and a transaction's size is bounded.
 func (s *Statement) runActions(ctx context.Context, from int) error {
-	b := &s.txn.buffer
+	b, unchecked := &s.txn.buffer, from
 	for from < b.writes.len {
 		if err := s.checkActions(from); err != nil {
 			return err
@@ -142,6 +142,13 @@ func (s *Statement) runActions(ctx context.Context, from int) error {
 				removals = slices.DeleteFunc(removals, func(r removal) bool { return r.next != nil })
 			}
 			done = append(done, fk)
+			// If an action removed a duplicate, nothing would refuse it, and its own actions would reach the other row's children.
+			if len(removals) > 0 && slices.ContainsFunc(s.writtenTables(unchecked), func(t *catalog.Table) bool { return t.ID == fk.child.ID }) {
+				if err := s.checkUnique(ctx, unchecked); err != nil {
+					return err
+				}
+				unchecked = b.writes.len
+			}
 			return s.txn.searchChildren(ctx, fk, removals, applyAction)
 		})
 		if err != nil {

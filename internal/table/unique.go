@@ -38,10 +38,10 @@ func (c uniqueKey) name() keyName { return keyName{c.lock.Index, string(c.lock.B
 // results a statement remembers.
 const maxUniqueKeys = 8192
 
-// checkUnique locks the keys and unique values that the statement has written, and fails
+// checkUnique locks the keys and unique values that the statement has written from a position on, and fails
 // if one is taken. The commit checks again. Checking here makes the error come from the
 // statement, and makes competing transactions wait.
-func (s *Statement) checkUnique(ctx context.Context) error {
+func (s *Statement) checkUnique(ctx context.Context, from int) error {
 	b := &s.txn.buffer
 	var (
 		uniqueKeys []uniqueKey
@@ -49,7 +49,7 @@ func (s *Statement) checkUnique(ctx context.Context) error {
 		table      *codec.Table
 		err        error
 	)
-	for i := s.start; i < b.writes.len; i++ {
+	for i := from; i < b.writes.len; i++ {
 		w := b.writes.at(i)
 		if w.row == nil || w.superseded {
 			continue

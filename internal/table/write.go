@@ -71,7 +71,7 @@ func (s *Statement) Finish(ctx context.Context) error {
 	}
 	// The commit checks the same, without a call of its own.
 	if err == nil && (!s.txn.autocommit || s.txn.upsertSchema != nil) {
-		err = s.checkUnique(ctx)
+		err = s.checkUnique(ctx, s.start)
 	}
 	if err == nil && !s.txn.autocommit && s.schema.HasForeignKeys() {
 		err = s.checkImmediateKeys(ctx)
