@@ -180,14 +180,23 @@ func (t *Txn) exemptEarlierWrites(before, after *catalog.Schema) {
 	}
 }
 
+// exemptWrites returns how many of the transaction's writes, from the first, need not meet a key.
+func (t *Txn) exemptWrites(fk *foreignKey) int {
+	if t.references == nil || fk.State != catalog.NotValid {
+		return 0
+	}
+	return t.references.since[fk.ID]
+}
+
 // finalWrites yields the last write of each of a table's rows that must meet a key, with its position.
 func (t *Txn) finalWrites(fk *foreignKey, table *codec.Table) iter.Seq2[int, *write] {
+	return t.buffer.lastWrites(table, t.exemptWrites(fk), t.buffer.writes.len)
+}
+
+// lastWrites yields the writes to a table between two positions that are their rows' last.
+func (b *buffer) lastWrites(table *codec.Table, from, to int) iter.Seq2[int, *write] {
 	return func(yield func(int, *write) bool) {
-		b, position := &t.buffer, 0
-		if t.references != nil && fk.State == catalog.NotValid {
-			position = t.references.since[fk.ID]
-		}
-		for rows := b.find(table); rows != nil && position < b.writes.len; position++ {
+		for rows, position := b.find(table), from; rows != nil && position < to; position++ {
 			if w := b.writes.at(position); w.table == rows && !w.superseded && !yield(position, w) {
 				return
 			}

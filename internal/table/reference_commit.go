@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -43,7 +44,11 @@ func (t *Txn) writtenReferences(schema *catalog.Schema) (references []catalog.Re
 // removedKeys lists the committed keys that none of the parent's rows will have after the commit.
 // It also reports whether any other has passed from one row to another.
 func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, passed bool, _ error) {
-	for position, w := range t.finalWrites(fk, fk.parent) {
+	return t.keysRemovedBy(fk, t.finalWrites(fk, fk.parent))
+}
+
+func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *write]) (removals []removal, passed bool, _ error) {
+	for position, w := range writes {
 		if w.base == nil || w.row != nil && w.previous == none && fk.index.Primary {
 			continue
 		}
@@ -137,6 +142,12 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 	}
 	if err == nil {
 		err = d.checkOwnChildren(fk, removals, false)
+	}
+	if err == nil { // a key that was removed before the constraint came may have old children, but no new ones
+		removals, _, err = d.keysRemovedBy(fk, d.buffer.lastWrites(fk.parent, 0, d.exemptWrites(fk)))
+	}
+	if err == nil {
+		err = d.checkOwnChildren(fk, removals, true)
 	}
 	if err != nil {
 		return err
