@@ -165,9 +165,14 @@ func (a *alterer) rebindUsers(slot int, converted bool) (err error) {
 		}
 		t.Indexes[i] = &ix
 	}
+	zoned := a.old.Columns[slot].Type.Elem().Is(datum.TimestampTZ) != t.Columns[slot].Type.Elem().Is(datum.TimestampTZ)
 	for i, check := range t.Checks {
 		same = !converted || !slices.Contains(check.Expr.Columns(), slot)
 		t.Checks[i].Expr = rebind(check.Expr)
+		// With the same operators, a value's text can still differ: that of a timestamptz has a time zone.
+		if zoned && slices.Contains(check.Expr.Columns(), slot) {
+			same = same && check.Expr.Volatility() == expr.Immutable && t.Checks[i].Expr.Volatility() == expr.Immutable
+		}
 		if !same {
 			a.unproven = append(a.unproven, check.Name)
 		}
