@@ -76,16 +76,22 @@ func (b *buffer) destination(deletion int) *write {
 	}
 }
 
-// fate returns what has become of the committed row that a key's last write replaces, or nil if it is deleted.
+// fate returns the last version of the committed row that a key's last write replaces, and whether the row was then deleted.
 // The write itself may be of another row, which has taken the key.
-func (b *buffer) fate(last *write) []byte {
+func (b *buffer) fate(last *write) (row []byte, deleted bool) {
 	if last.row != nil && last.previous == none {
-		return last.row
+		return last.row, false
 	}
 	if deletion := b.firstDeletion(last, none); deletion != none {
-		return b.destination(deletion).row
+		last = b.destination(deletion)
 	}
-	return last.row
+	switch {
+	case last.row != nil:
+		return last.row, false
+	case last.previous == none:
+		return last.base, true
+	}
+	return b.writes.at(int(last.previous)).row, true
 }
 
 // A trail is the search for a row that has left its key.

@@ -52,7 +52,12 @@ func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *write]) (remo
 		if w.base == nil || w.row != nil && w.previous == none && fk.index.Primary {
 			continue
 		}
-		r, err := fk.removalBetween(w.base, t.buffer.fate(w), position)
+		last, deleted := t.buffer.fate(w)
+		r, err := fk.removalBetween(w.base, last, position)
+		// A row that gave its key up before it was deleted left its children to ON UPDATE. Only a cascade took them along.
+		if err == nil && deleted && (r.encoded == nil || fk.OnUpdate == catalog.Cascade) {
+			r, err = fk.removalBetween(w.base, nil, position)
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -75,7 +80,7 @@ func (t *Txn) searchFor(fk *foreignKey, r removal) base.Timestamp {
 
 // checkOwnChildren fails if one of the transaction's own rows refers to a key that it removes. The
 // shards would not notice, since they check against what is stored. With onlyNew it passes
-// over the rows that did so before the transaction, which an action may yet change.
+// over the rows that have done so ever since before the transaction, which an action may yet change.
 func (t *Txn) checkOwnChildren(fk *foreignKey, removals []removal, onlyNew bool) error {
 	if len(removals) == 0 {
 		return nil
@@ -88,6 +93,10 @@ func (t *Txn) checkOwnChildren(fk *foreignKey, removals []removal, onlyNew bool)
 		value, err := fk.columnsOf(fk.child, fk.Columns, w.row)
 		if onlyNew {
 			value, err = fk.newReference(w.base, w.row)
+			for earlier := w; earlier.previous != none && value == nil && err == nil; {
+				earlier = t.buffer.writes.at(int(earlier.previous))
+				value, err = fk.newReference(earlier.row, w.row)
+			}
 		}
 		if err != nil {
 			return err
