@@ -209,12 +209,7 @@ func (t *Txn) checkAllReferences(ctx context.Context, fk *foreignKey, share bool
 // its commit, which needs no call of its own to find a parent.
 func (s *Statement) checkImmediateKeys(ctx context.Context) error {
 	for _, t := range s.writtenTables(s.start) {
-		err := s.eachKey(ctx, s.schema.ReferencesTo(t.ID), func(fk *foreignKey) error {
-			if s.txn.defers(fk.ForeignKey) {
-				return nil
-			}
-			return s.refuseOrphans(ctx, fk)
-		})
+		err := s.eachKey(ctx, s.schema.ReferencesTo(t.ID), func(fk *foreignKey) error { return s.refuseOrphans(ctx, fk) })
 		if err != nil {
 			return err
 		}

@@ -179,10 +179,16 @@ func restricts(r catalog.Reference) int {
 }
 
 // refuseOrphans is NO ACTION: it fails if a row refers to a key that the statement has removed, and that no row has now.
-// A row can also be left so by SET DEFAULT.
+// A row can also be left so by SET DEFAULT, which is never deferred.
 func (s *Statement) refuseOrphans(ctx context.Context, fk *foreignKey) error {
 	b := &s.txn.buffer
-	removals, err := b.removalsIn(fk, s.start, b.writes.len, func(a catalog.Action) bool { return a == catalog.NoAction || a == catalog.SetDefault })
+	checked := func(a catalog.Action) bool {
+		return a == catalog.SetDefault || a == catalog.NoAction && !s.txn.defers(fk.ForeignKey)
+	}
+	if !checked(fk.OnDelete) && !checked(fk.OnUpdate) {
+		return nil
+	}
+	removals, err := b.removalsIn(fk, s.start, b.writes.len, checked)
 	if err == nil {
 		removals, err = s.txn.withoutHeldKeys(fk, removals)
 	}
