@@ -23,6 +23,7 @@ func TestAlterTable(t *testing.T) {
 		"a wait for a moved row":        waitForARewrittenRowThatMoves,
 		"a lock and a rewrite":          lockBesideARewrite,
 		"a wait for a widened row":      waitForAWidenedRow,
+		"a snapshot before NOT NULL":    snapshotPrecedesNotNull,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
@@ -189,6 +190,18 @@ func waitForAWidenedRow(f *fixture) {
 		waiter.Do("ROLLBACK")
 		f.admin.Do("DROP TABLE widened")
 	}
+}
+
+// snapshotPrecedesNotNull reads a NULL from a column that no longer allows one.
+func snapshotPrecedesNotNull(f *fixture) {
+	reader := testcluster.Connect(f.T, f.bystander.DSN)
+	f.admin.Do("CREATE TABLE later (a int, id int PRIMARY KEY); INSERT INTO later VALUES (NULL, 1)")
+	reader.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM later")
+	f.admin.Do("UPDATE later SET a = 1")
+	f.admin.Do("ALTER TABLE later ALTER a SET NOT NULL")
+	f.want("whole rows from an outer join", reader.Int("SELECT count(to_json(later)) FROM t LEFT JOIN later ON later.id = t.id"), int64(1))
+	reader.Do("COMMIT")
+	f.admin.Do("DROP TABLE later")
 }
 
 func cursorBesideARewrite(f *fixture) {

@@ -73,11 +73,16 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 		return object, err
 	}
 	// Where an outer join has found no row, the whole is NULL.
-	witness := slices.IndexFunc(relation.Columns, func(c Column) bool { return c.NotNull })
-	if witness < 0 {
+	if !slices.ContainsFunc(relation.Columns, func(c Column) bool { return c.NotNull }) {
 		return nil, pgerr.Unsupported("a whole row from an outer join, unless it is of a table with a NOT NULL column,")
 	}
-	args := []*expr.Expr{expr.NewIsNull(relation.Columns[witness].Expr()), expr.NewConst(datum.Null, object.Type), object}
+	var nulls []*expr.Expr // no one column will do: the snapshot may be older than its NOT NULL
+	for _, column := range relation.Columns {
+		if !column.System {
+			nulls = append(nulls, expr.NewIsNull(column.Expr()))
+		}
+	}
+	args := []*expr.Expr{expr.NewAnd(nulls...), expr.NewConst(datum.Null, object.Type), object}
 	return &expr.Expr{Op: expr.Case, Type: object.Type, Args: args}, nil
 }
 
