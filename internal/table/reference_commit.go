@@ -191,18 +191,33 @@ func (d *derivation) addRemovals(fk *foreignKey, removals []removal) error {
 			w.Expect = min(w.Expect, searched)
 		}
 	}
+	if len(removals) == 0 {
+		return nil
+	}
+	// A child that the transaction has inserted and deleted again hides its key from the searches. The lock
+	// on that key can be lost, so another transaction may have put a child there.
+	for _, w := range d.buffer.lastWrites(fk.child, 0, d.buffer.writes.len) {
+		if w.row == nil && w.base == nil {
+			key, err := d.db.locate(fk.child.Primary, w.key)
+			if err != nil {
+				return err
+			}
+			d.addOnce(txn.Write{Key: key, Op: txn.Check, Expect: txn.Absent})
+		}
+	}
 	return nil
 }
 
 func (d *derivation) addReference(fk *foreignKey, value keyValue) error {
 	encoded := fk.encode(fk.index, value)
-	if _, added := d.added[keyName{fk.index.ID, string(encoded)}]; added {
+	if at, added := d.added[keyName{fk.index.ID, string(encoded)}]; added && d.batch.Writes[at].Expect == txn.Present {
 		return nil
 	}
 	if held, err := d.holdsKey(fk, encoded); held || err != nil {
 		return err
 	}
-	if len(encoded) > codec.MaxKeyBytes {
+	deleted := fk.index.Primary && d.buffer.last(d.buffer.find(fk.parent), encoded) != none
+	if deleted || len(encoded) > codec.MaxKeyBytes {
 		return fk.errNoParent(value)
 	}
 	key, err := d.db.parentKey(fk, encoded)

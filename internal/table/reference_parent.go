@@ -245,6 +245,11 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 	if err := s.visitChildren(ctx, fk, removals, byKey, mode); err != nil {
 		return err
 	}
+	if t.buffer.writes.len > s.start {
+		if err := t.confirmTakenKeys(ctx, fk, removals); err != nil {
+			return err
+		}
+	}
 	fault.Reach("table.searched")
 	for _, r := range removals {
 		if err := t.buffer.charge(len(r.encoded) + searchOverhead); err != nil {
@@ -253,6 +258,47 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 		t.referenceState().searches[fk.searchName(r.encoded)] = search{s.snapshot, s.start}
 	}
 	return s.insertMoved()
+}
+
+// confirmTakenKeys follows an action. It fails if the transaction itself had given a row one of the removed keys,
+// and another's row has that too, as it can once the lock on the key is lost. The action has then taken that row's children.
+func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []removal) error {
+	var keys []uniqueKey
+	for _, r := range removals {
+		committed, err := fk.columnsOf(fk.parent, fk.ParentColumns, t.buffer.writes.at(r.position).base)
+		if err != nil {
+			return err
+		}
+		if fk.changedKey(r.old, committed) != nil {
+			key, err := t.db.parentKey(fk, r.encoded)
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+	}
+	for some := range slices.Chunk(keys, maxUniqueKeys) {
+		found, err := (&parentCheck{txn: t, fk: fk, keys: some}).lookUp(ctx)
+		if err != nil {
+			return err
+		}
+		for i, holder := range found {
+			if absent(holder.Entry) {
+				continue
+			}
+			if fk.index.Primary {
+				holder.Key = some[i].lock.Bytes
+			}
+			_, rowKey, _, err := fk.index.Split(holder.Key)
+			if err != nil {
+				return err
+			}
+			if own := t.buffer.last(t.buffer.find(fk.parent), rowKey); own == none || t.buffer.writes.at(own).base == nil {
+				return errConcurrentUpdate
+			}
+		}
+	}
+	return nil
 }
 
 // lockRemovals waits for the transactions that have come to refer to some keys, and keeps others from doing so.

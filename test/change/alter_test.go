@@ -24,6 +24,7 @@ func TestAlterTable(t *testing.T) {
 		"a lock and a rewrite":          lockBesideARewrite,
 		"a wait for a widened row":      waitForAWidenedRow,
 		"a snapshot before NOT NULL":    snapshotPrecedesNotNull,
+		"a key that was free":           freeKeyIsTakenAfterARewrite,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
@@ -202,6 +203,27 @@ func snapshotPrecedesNotNull(f *fixture) {
 	f.want("whole rows from an outer join", reader.Int("SELECT count(to_json(later)) FROM t LEFT JOIN later ON later.id = t.id"), int64(1))
 	reader.Do("COMMIT")
 	f.admin.Do("DROP TABLE later")
+}
+
+// freeKeyIsTakenAfterARewrite has a transaction take a key and give it up again. It loses its lock on the free
+// key with a rewrite, as it would with a leader, and another transaction takes the key.
+func freeKeyIsTakenAfterARewrite(f *fixture) {
+	conn := testcluster.Connect(f.T, f.bystander.DSN)
+	for _, test := range []struct{ take, rewritten, other, rest string }{
+		{"INSERT INTO child VALUES (7, 2); UPDATE child SET id = 8", "child", "INSERT INTO child VALUES (7, 1)", "DELETE FROM parent WHERE id = 1"},
+		{"INSERT INTO parent VALUES (3)", "parent", "INSERT INTO parent VALUES (3); INSERT INTO child VALUES (7, 3)", "DELETE FROM parent WHERE id = 3"},
+		{"UPDATE parent SET a = 5 WHERE id = 1", "parent", "UPDATE parent SET a = 5 WHERE id = 2; INSERT INTO child VALUES (7, 2, 5)", "DELETE FROM parent WHERE id = 1"},
+	} {
+		f.admin.Do(`CREATE TABLE parent (id int PRIMARY KEY, a int, b int, UNIQUE (a) INCLUDE (b)); INSERT INTO parent VALUES (1), (2);
+			CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE, a int REFERENCES parent (a) ON DELETE CASCADE, b int)`)
+		conn.Do("BEGIN; " + test.take)
+		f.admin.Do("ALTER TABLE " + test.rewritten + " ALTER b TYPE text")
+		f.admin.Do(test.other)
+		f.want(test.take, testcluster.Code(conn.Try(test.rest+"; COMMIT")), pgerr.SerializationFailure)
+		conn.Do("ROLLBACK")
+		f.wantRows("SELECT child.id FROM child JOIN parent ON parent.id = child.parent", "7")
+		f.admin.Do("DROP TABLE child, parent")
+	}
 }
 
 func cursorBesideARewrite(f *fixture) {
