@@ -13,4 +13,4 @@ still waited for a snapshot. It was killed just then. So the shard had two copie
 
 **The cost.** A split may take a tick longer. If a founder's disk hangs for 30 s, the split is rolled back, where it used to go on with two copies.
 
-**What is left.** By an independent reading, a founder answers before the reset of its log is synced. A stalled sync, a power cut there and an old disk elsewhere could together still stop the new shard.
+**What is left.** By an independent reading, a founder answers before the reset of its log is synced. A stalled sync, a power cut there and an old disk elsewhere could together still stop the new shard. [862](862-a-founder-answers-once-its-log-is-synced.md) closes that.

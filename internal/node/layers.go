@@ -178,7 +178,7 @@ func (n *node) announceLoss(ctx context.Context) error {
 	if !n.started.Load() {
 		return errors.New("the node is still starting")
 	}
-	slog.Warn("--trust-disk gives up writes: every secondary index needs a REINDEX")
+	slog.Warn("--trust-disk or a node's removal gives up writes: every secondary index needs a REINDEX")
 	return n.jobs.NoteLoss(ctx)
 }
 

@@ -82,6 +82,9 @@ func (h *Host) boot(ctx context.Context) error {
 			groups = append(groups, g)
 		}
 	}
+	if err := h.log.ForgetLostEnd(); err != nil { // each replica has recorded it
+		return err
+	}
 	// It skips a number, which another process of this node may be about to report: see keepAdvancingEpoch.
 	h.peers.startEpoch = max(onDisk, reported.Number) + 2
 	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.peers.startEpoch}); err != nil {
@@ -204,8 +207,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 	if applied.blank() && unfounded {
 		return nil, nil // foundShards creates it
 	}
-	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index)
-	state.LostData = state.LostData || h.log.LostEnd() && h.isSoleReplica(shard) // the next start would not know
+	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index) || h.log.LostEnd()
 	state.LostData = state.LostData && !unfounded
 	if state.LostData && h.isSoleReplica(shard) {
 		if applied.blank() {

@@ -81,8 +81,8 @@ type Config struct {
 	// TrustDisk means that the operator accepts the loss of whatever this disk lacks. Replicas then wait
 	// only briefly for a recovery quorum.
 	TrustDisk bool
-	// AnnounceLoss, if set, must succeed before TrustDisk lets a replica go on without writes that its
-	// shard may have acknowledged. It must need no shard.
+	// AnnounceLoss, if set, must succeed before TrustDisk, or a node's removal, lets a replica go on without
+	// writes that its shard may have acknowledged. It must need no shard.
 	AnnounceLoss func(context.Context) error
 	// MaxLogBytes is the size at which the log is truncated; 0 for the default.
 	MaxLogBytes int64
@@ -166,9 +166,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	h.spawn(h.keepReclaiming)
 	h.spawn(h.keepAdvancingEpoch)
 	h.spawn(h.keepBalancingLoad)
-	if config.TrustDisk {
-		h.spawn(h.announceLoss)
-	}
+	h.spawn(h.announceLoss)
 	return h, nil
 }
 

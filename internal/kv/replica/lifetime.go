@@ -30,11 +30,11 @@ func (h *Host) foundShards() {
 	}
 }
 
-// isYetToFound reports whether this node is a founder of a new shard, and has not created its replica. Until it
+// isYetToFound reports whether this node is a founder of a new shard, and has not durably created its replica. Until it
 // has, it answers no recovery request. Otherwise the others would go on with one copy too few. It needs g.mu.
 func (g *Group) isYetToFound() bool {
 	placement := g.host.config.Placement
-	return g.applied.blank() && g.phase != running &&
+	return g.host.log.Durable() < g.foundedAt || g.applied.blank() && g.phase != running &&
 		slices.Contains(placement.Unfounded(), g.shard) && slices.Contains(placement.Founders(g.shard), g.host.self)
 }
 
@@ -52,6 +52,7 @@ func (g *Group) found() {
 	}, func() {
 		g.state = raftlog.State{Term: max(g.state.Term, g.applied.term), Vote: g.state.Vote, Commit: g.applied.index}
 		g.log.Reset(g.state, g.applied.index, g.applied.term)
+		g.foundedAt = g.log.End()
 		g.beginRecovery(false, 0)
 	})
 }

@@ -10,13 +10,12 @@ import (
 // announceRetryDelay is the pause after Config.AnnounceLoss has failed.
 const announceRetryDelay = time.Second
 
-// givesUpWrites reports whether a replica that ended its recovery now would do so by Config.TrustDisk, and
+// givesUpWrites reports whether a replica that ended its recovery now would do so on the operator's word, and
 // against evidence: it has lost data that its peers do not make up for, or no log has an entry for which
 // there is a receipt. A silent peer alone is none, since the operator vouches for this disk. It needs g.mu.
 func (g *Group) givesUpWrites(minLog entryID) bool {
-	lostData := g.state.LostData || g.host.log.LostEnd()
-	return g.host.config.TrustDisk &&
-		(lostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
+	return g.recovery.mayHaveLostWithRemoved() || g.host.config.TrustDisk &&
+		(g.state.LostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
 			minLog.before(g.waived) && g.logEnd().before(g.waived))
 }
 

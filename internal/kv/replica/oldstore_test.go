@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/storage/raftlog"
 )
 
 // withOldStore returns a stopped node's disk to the store of an earlier copy, and leaves it its log.
@@ -145,6 +146,40 @@ func TestTrapALostEndIsAnnouncedAfterAnotherRestart(t *testing.T) {
 	h.Start(1)
 	h.Shutdown(1)
 	h.RefuseLosses.Store(false)
+	h.Start(1)
+	h.Await("the recovery", h.Node(1).Host.Recovered)
+	if n := h.LossesAnnounced.Load(); n != 1 {
+		t.Errorf("the loss was announced %d times", n)
+	}
+}
+
+// The trap: the process ends after it has opened the log, and before it has recorded the loss there.
+func TestTrapALostEndIsAnnouncedAfterACrashAtTheStart(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 1, Shards: 1})
+	h.settle()
+	h.write(0, 1, 1000)
+	disk := h.CopyDisk(1)
+	h.Stop(1)
+	h.Restore(1, disk)
+	file, err := disk.FS().OpenReadWrite("/raft/log/"+strings.Repeat("0", 16)+".log", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := io.ReadAll(file)
+	last := bytes.LastIndex(data, make([]byte, 500)) // within the command
+	_, writeErr := file.WriteAt(bytes.Repeat([]byte{0xff}, len(data)-last), int64(last))
+	if err := errors.Join(err, writeErr, file.Sync(), file.Close()); err != nil {
+		t.Fatal(err)
+	}
+	log, err := raftlog.Open(raftlog.Config{FS: disk.FS(), Dir: "/raft/log", AcceptLostEnd: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	wantRefusal(t, h.TryStart(1), "log is corrupt")
+	h.TrustDisks = true
 	h.Start(1)
 	h.Await("the recovery", h.Node(1).Host.Recovered)
 	if n := h.LossesAnnounced.Load(); n != 1 {

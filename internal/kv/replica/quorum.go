@@ -59,6 +59,12 @@ func (q recoveryQuorum) awaited() (missing []base.NodeID) {
 	return missing
 }
 
+// mayHaveLostWithRemoved reports whether the replica has lost entries whose only other copy may have been on
+// a node that an operator has removed.
+func (q recoveryQuorum) mayHaveLostWithRemoved() bool {
+	return q.lostData && slices.Contains(q.voters, q.self) && slices.ContainsFunc(without(q.voters, q.self), q.removed)
+}
+
 // highest returns the highest term in the responses, and the most up-to-date log of
 // a node in the record. It leaves out that of a removed node, which no candidate might
 // ever reach.

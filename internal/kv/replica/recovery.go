@@ -127,13 +127,6 @@ func (r *recovery) add(from base.NodeID, response recoveryResponse) bool {
 	return true
 }
 
-// lowerMinLog recomputes the minimum log position after Raft has started. It never rises.
-func (r *recovery) lowerMinLog() {
-	if _, minLog := r.highest(); minLog.before(r.minLog) {
-		r.minLog = minLog
-	}
-}
-
 // Recovered reports whether every replica here has heard from its peers since
 // the start, and has caught up with the logs that they had then.
 func (h *Host) Recovered() bool {
@@ -281,8 +274,21 @@ func (g *Group) handleResponse(from base.NodeID, r recoveryResponse) {
 	if g.phase == recovering {
 		g.startIfRecovered(false)
 	} else {
-		g.recovery.lowerMinLog()
+		g.lowerMinLog()
 	}
+}
+
+// lowerMinLog recomputes the minimum log position after Raft has started. It never rises.
+func (g *Group) lowerMinLog() {
+	r := g.recovery
+	_, minLog := r.highest()
+	if !minLog.before(r.minLog) {
+		return
+	}
+	if r.isBelowMinLog(g.logEnd()) && r.mayHaveLostWithRemoved() && !g.host.mayGiveUpWrites() {
+		return // it asks again at each tick without a leader
+	}
+	r.minLog = minLog
 }
 
 // startIfRecovered starts Raft, if the recovery quorum is complete, or force is set.
@@ -293,7 +299,9 @@ func (g *Group) startIfRecovered(force bool) {
 	}
 	term, minLog := r.highest()
 	if g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
-		r.trustTicks = 1
+		if force {
+			r.trustTicks = 1
+		}
 		return
 	}
 	if g.host.log.LostEnd() && slices.Equal(r.voters, []base.NodeID{r.self}) && !g.applied.blank() {

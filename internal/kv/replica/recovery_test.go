@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -385,4 +386,53 @@ func TestTrapALearnersLogSetsNoMinimumLogPosition(t *testing.T) {
 			h.converge(0)
 		})
 	}
+}
+
+// Node 2 loses its disk, and node 1 is given up. Node 3 cannot know whether they had writes that it lacks.
+func TestALossWithARemovedPeerIsAnnounced(t *testing.T) {
+	for _, heard := range []bool{false, true} {
+		t.Run(fmt.Sprint("heard=", heard), func(t *testing.T) {
+			h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+			h.settle()
+			h.Stop(3)
+			h.write(0, 5, 8)
+			h.Stop(2)
+			h.Wipe(2)
+			h.Stop(1)
+			clear(h.history) // the shard will go on from node 3's log
+			if heard { // node 2 takes its minimum log position from node 1, which takes no part in Raft
+				h.Start(2)
+				h.Start(1)
+				h.Await("node 1 to respond", func() bool { return maps.Equal(h.Node(2).Host.Awaited(), map[base.NodeID]bool{3: true}) })
+				h.Stop(1)
+				h.Start(3)
+				h.Await("node 2 to start Raft", func() bool { return len(h.Node(2).Host.Awaited()) == 0 })
+			} else {
+				h.Start(2)
+				h.Start(3)
+			}
+			h.RefuseLosses.Store(true)
+			h.Remove(1)
+			h.neverWritable(0)
+			h.RefuseLosses.Store(false)
+			h.Leader(0)
+			if n := h.LossesAnnounced.Load(); n != 1 {
+				t.Errorf("the loss was announced %d times", n)
+			}
+		})
+	}
+}
+
+// The trap: a founder whose log has no record of the shard counts as a lost disk once the split has switched.
+func TestTrapANewShardWaitsForTheLogsOfAllItsFounders(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h.settle()
+	func() {
+		h.Node(3).Syncs.Lock()
+		defer h.Node(3).Syncs.Unlock()
+		h.AddShard()
+		h.Await("node 3 to store the shard", func() bool { g := h.Group(3, 1); return g != nil && len(g.Voters()) == 3 })
+		h.neverWritable(1)
+	}()
+	h.converge(1)
 }

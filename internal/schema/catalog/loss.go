@@ -18,6 +18,6 @@ func (s *Schema) Suspect(ix *Index) bool { return !ix.Primary && ix.Losses < s.l
 
 // ErrSuspect is the error of a statement that cannot do without a suspect index.
 func ErrSuspect(ix *Index) error {
-	return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because --trust-disk has given up writes", ix.Name).
+	return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because --trust-disk or a node's removal has given up writes", ix.Name).
 		WithHint("Rebuild it with REINDEX.")
 }

@@ -127,7 +127,7 @@ func Open(config Config) (*Log, error) {
 	}
 	l.work.L, l.progress.L = &l.mu, &l.mu
 	if err := l.replay(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", config.Dir, err), l.closeSegments())
+		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", config.Dir, err), l.closeFiles())
 	}
 	go l.writeBatches()
 	return l, nil
@@ -140,10 +140,14 @@ func (l *Log) Close() error {
 	l.work.Signal()
 	l.mu.Unlock()
 	<-l.stopped
+	return errors.Join(l.err, l.closeFiles())
+}
+
+func (l *Log) closeFiles() error {
 	if l.mark != nil {
 		defer l.mark.Close() // it is synced
 	}
-	return errors.Join(l.err, l.closeSegments())
+	return l.closeSegments()
 }
 
 // Group returns a group's part of the log, which is empty if it has none yet.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +23,7 @@ const (
 
 func (l *Log) markPath() string { return l.config.FS.PathJoin(l.config.Dir, markFile) }
 
-// writeMark records that the segments are synced up to a position. Only the writer calls it.
+// writeMark records that the segments are synced up to a position. It must not run beside the writer's own call.
 func (l *Log) writeMark(synced Position) (err error) {
 	if l.mark == nil {
 		if l.mark, err = l.config.FS.OpenReadWrite(l.markPath(), vfs.WriteCategoryUnspecified); err != nil {
@@ -60,7 +61,7 @@ func (l *Log) checkMark(end Position) error {
 	case l.config.AcceptLostEnd:
 		slog.Error("going on without the end of the Raft log", "synced", synced, "readable", end)
 		l.lostEnd = true
-		return l.config.FS.Remove(l.markPath())
+		return l.writeMark(math.MaxInt64) // or new frames would make up for the lost ones
 	default:
 		return fmt.Errorf("%w: it was synced up to %d, but is readable only up to %d", ErrCorrupt, synced, end)
 	}
@@ -68,3 +69,15 @@ func (l *Log) checkMark(end Position) error {
 
 // LostEnd reports whether Open has gone on without the end of the log, by Config.AcceptLostEnd.
 func (l *Log) LostEnd() bool { return l.lostEnd }
+
+// ForgetLostEnd makes the log whole again, once the caller has appended its own record of the loss. Until then
+// every Open finds that the end is lost. It must come before the first append of a Group.OnlyCopy.
+func (l *Log) ForgetLostEnd() error {
+	if !l.lostEnd {
+		return nil
+	}
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	return l.writeMark(l.Durable())
+}

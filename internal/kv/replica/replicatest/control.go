@@ -15,8 +15,9 @@ import (
 type Placement struct {
 	founders [][]base.NodeID
 	layout   *hashspace.Layout
-	moved    sync.Map // base.ShardID to []base.NodeID
-	removed  sync.Map // of base.NodeID
+	moved    sync.Map    // base.ShardID to []base.NodeID
+	removed  sync.Map    // of base.NodeID
+	added    atomic.Bool // see AddShard
 }
 
 func newPlacement(nodes, shards int) *Placement {
@@ -33,10 +34,18 @@ func newPlacement(nodes, shards int) *Placement {
 func (p *Placement) Layout() *hashspace.Layout { return p.layout }
 
 // ShardIDs implements replica.Placement.
-func (p *Placement) ShardIDs() int { return len(p.founders) }
+func (p *Placement) ShardIDs() int { return len(p.founders) + len(p.Unfounded()) }
+
+// AddShard begins one more shard, on the founders of the first, as a split does. It stays unfounded.
+func (p *Placement) AddShard() { p.added.Store(true) }
 
 // Unfounded implements replica.Placement.
-func (p *Placement) Unfounded() []base.ShardID { return nil }
+func (p *Placement) Unfounded() []base.ShardID {
+	if !p.added.Load() {
+		return nil
+	}
+	return []base.ShardID{base.ShardID(len(p.founders))}
+}
 
 // Gone implements replica.Placement.
 func (p *Placement) Gone(base.ShardID) bool { return false }
@@ -47,14 +56,16 @@ func (p *Placement) ShardOf(hash uint64) base.ShardID {
 }
 
 // Founders implements replica.Placement.
-func (p *Placement) Founders(shard base.ShardID) []base.NodeID { return p.founders[shard] }
+func (p *Placement) Founders(shard base.ShardID) []base.NodeID {
+	return p.founders[int(shard)%len(p.founders)]
+}
 
 // Replicas implements replica.Placement.
 func (p *Placement) Replicas(shard base.ShardID) []base.NodeID {
 	if nodes, ok := p.moved.Load(shard); ok {
 		return nodes.([]base.NodeID)
 	}
-	return p.founders[shard]
+	return p.Founders(shard)
 }
 
 // Move says where a shard should be, its preferred leader first.
