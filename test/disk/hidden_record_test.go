@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -51,9 +52,42 @@ func TestOneFlippedBitHidesNoTable(t *testing.T) {
 	}
 }
 
-// hideTable finds a leaf page of an etcd database whose last record describes a table, and lowers the
+// hideTable lays an etcd database out so that the last record of a leaf page describes a table, and lowers the
 // page's count of records by flipping one bit. It returns the table's name.
 func hideTable(t *testing.T, path string) string {
+	for percent := 100; percent >= 10; percent-- {
+		repack(t, path, float64(percent)/100)
+		if table := hideLastRecord(t, path); table != "" {
+			return table
+		}
+	}
+	t.Fatal("in no layout does a leaf page end in a table's record")
+	return ""
+}
+
+// repack writes a database again with the same records, and with its pages so full. That moves their ends.
+func repack(t *testing.T, path string, fill float64) {
+	from, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true})
+	must(t, err)
+	to, err := bolt.Open(path+".repacked", 0o600, &bolt.Options{NoSync: true})
+	must(t, err)
+	must(t, from.View(func(old *bolt.Tx) error {
+		return to.Update(func(tx *bolt.Tx) error {
+			return old.ForEach(func(name []byte, records *bolt.Bucket) error {
+				bucket, err := tx.CreateBucket(name)
+				if err != nil {
+					return err
+				}
+				bucket.FillPercent = fill
+				return records.ForEach(bucket.Put)
+			})
+		})
+	}))
+	must(t, errors.Join(from.Close(), to.Close(), os.Rename(path+".repacked", path)))
+}
+
+// hideLastRecord flips that bit, and returns the table's name, or "" if no page is fit for it.
+func hideLastRecord(t *testing.T, path string) string {
 	const countOffset, flagsOffset, leafFlag, elementBytes = 10, 8, 2, 16 // a page's header is as long as an element
 	file, err := os.ReadFile(path)
 	must(t, err)
@@ -81,6 +115,5 @@ func hideTable(t *testing.T, path string) string {
 		}))
 		return string(match[1])
 	}
-	t.Skip("no leaf page ends in a table's record")
 	return ""
 }
