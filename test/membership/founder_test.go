@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
@@ -42,8 +43,9 @@ func withGrownClusters(t *testing.T, founders int, test func(*testing.T, grown))
 			g.others = slices.Clone(c.Nodes[1:])
 			awaitVoters(t, c, c.Nodes...)
 			if founders == 1 { // as in a cluster that grew in an earlier release
-				g.founder.Argv = argv
+				g.founder.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=control.join-is-optional"}, argv)
 				g.founder.Restart()
+				g.founder.Argv = argv
 			}
 			awaitCopies(t, c)
 			l.write(c.Node(2))
