@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -232,7 +233,30 @@ func TestAWholeDatabaseTakesNoNodeUntilItsJoinNamesOne(t *testing.T) {
 	}
 }
 
-// An operator has taken the founder's --join away again, so only a call could tell it that it is not alone.
+func TestANodeOfSeveralRefusesToRunWithoutItsJoin(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	second := c.AddSecond()
+	testcluster.Eventually(t, "the first node to record that etcd has grown", func() error {
+		if !slices.Contains(control.KnownNodes(c.Node(1).Dir), second.Address()) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	for _, n := range c.Nodes {
+		argv := n.Argv
+		n.Kill()
+		n.Argv = []string{argv[0], "start", "--dir", n.Dir, "--listen", n.Address()}
+		n.Start()
+		n.AwaitExit()
+		awaitLog(t, n, "--join must name another")
+		n.Argv = argv
+		n.Restart()
+	}
+	l.write(c.Node(1))
+}
+
+// An operator has taken the founder's --join away together with its disk, so only a call could tell it that it is not alone.
 func TestKnownBugAFounderWithoutJoinServesAloneWhileItsPeersAreDown(t *testing.T) {
 	t.Parallel()
 	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})

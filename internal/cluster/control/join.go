@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/client/v3/namespace"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/cluster/control/member"
@@ -41,6 +42,9 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	}
 	if disk.Cluster != 0 && disk.Address != cfg.Address && !disk.isLoneFounder() {
 		return nil, fmt.Errorf("directory %s belongs to node %d at %s, not to the node at %s", cfg.Dir, disk.Node, disk.Address, cfg.Address)
+	}
+	if err := checkJoinIsKept(cfg, disk); err != nil {
+		return nil, err
 	}
 	if err := member.Forked(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
@@ -82,6 +86,16 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 // peers returns the other nodes in Join.
 func (cfg Config) peers() []string {
 	return slices.DeleteFunc(slices.Clone(cfg.Join), func(address string) bool { return address == cfg.Address })
+}
+
+// checkJoinIsKept refuses a command line that no longer names another node. It would do for this disk, but on an
+// empty one it would begin a new database at this node's address. A node that already ran so in an earlier release may go on.
+func checkJoinIsKept(cfg Config, disk identity) error {
+	named := Config{Address: disk.Address, Join: disk.Join}.peers()
+	if len(named) == 0 || len(cfg.peers()) > 0 || len(cfg.Etcd) > 0 || disk.isLoneFounder() || fault.On("control.join-is-optional") {
+		return nil
+	}
+	return fmt.Errorf("directory %s belongs to a cluster of several nodes, so --join must name another, as in --join %s", cfg.Dir, named[0])
 }
 
 // findCluster returns the Founders of the cluster that the node is to join, and etcd's Members if

@@ -18,7 +18,7 @@ import (
 //   - If --join names other nodes, it does not start until they have all answered.
 //     This depends on no timing, so a cluster grows only from such a node (control.checkMayGrow).
 //   - If it names none, the node may really be a whole database, and must start. But its cluster
-//     may have grown in an earlier release, or the operator may have taken --join away again.
+//     may have grown in an earlier release, or have lost its --join together with its disk.
 //     So it listens for loneWait first, and the other members keep calling it.
 //     If no call reaches it in time, it stops at the first that does (fork.go).
 
