@@ -13,7 +13,7 @@ A replica that is about to go on by `--trust-disk` has the count raised first, b
 it knows that it has lost data, if only the end of its log, and lacks a recovery quorum or is the only replica, or no log has an entry for which there is a receipt. The flag's usual use, a sound disk and a dead peer, leaves the indexes alone.
 
 **What remains.** A loss without such evidence is not noticed, and a cluster of format version 2 cannot record one. A lost commit can still break a foreign key, or leave a duplicate that `REINDEX` then reports.
-Primary indexes are not marked, so one that is routed by range can have lost part of its occupancy record; `check_index` counts those rows. No view lists the suspect indexes.
+Primary indexes are not marked, so one that is routed by range can have lost part of its occupancy record; `check_index` counts those rows. No view lists the suspect indexes. [864](864-ranges-and-foreign-keys-after-a-loss.md) deals with the records and the foreign keys.
 
 **The tests.** `TestIndexesAreNotTrustedAfterAnAcceptedLoss`, and for receipts `TestAShardThatHasLostEveryCopyOfAWriteStops`.
 

@@ -153,8 +153,9 @@ func (s *Statement) entriesIn(index *codec.Index, runs occupancy.Set, how *Scan)
 }
 
 // CountUncovered returns how many entries of an index lie outside its record, where a scan may miss them. There should be none.
+// After a loss, scans do not use the record.
 func (s *Statement) CountUncovered(ctx context.Context, table *catalog.Table, index *catalog.Index) (count int64, err error) {
-	if !index.Ranged() {
+	if !index.Ranged() || s.schema.Predates(index) {
 		return 0, nil
 	}
 	occupied, err := s.txn.db.occupancy(index.ID).Read(ctx, s.snapshot)

@@ -44,6 +44,9 @@ func (s *Statement) newWindower(p path) *windower {
 	if !p.index.Ranged() || s.onlyHashes != nil || s.txn.db.Shards() <= MaxWindowShards && !invariant.Enabled {
 		return nil
 	}
+	if s.schema.Predates(p.index.Index) { // its record may lack buckets
+		return nil
+	}
 	return &windower{statement: s, index: p.index, reverse: p.Reverse, limited: p.Limit > 0}
 }
 

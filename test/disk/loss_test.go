@@ -1,8 +1,11 @@
 package disk
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,4 +71,48 @@ func TestIndexesAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
 	conn.Do("INSERT INTO orders VALUES (2000, 0, 2000)")
 	conn.Do("INSERT INTO notes VALUES (1, 2000)")
 	conn.Fails(pgerr.UniqueViolation, "INSERT INTO orders VALUES (2001, 0, 2000)")
+}
+
+// A loss can take a commit from one shard, and leave those that relied on it on others. Here a switch stands in
+// for the lost extension of an occupancy record.
+func TestRangesAndForeignKeysAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 17}) // more than a scan's first window
+	n := c.Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE events (id int, PRIMARY KEY (id) WITH (route_by = 'range(id)'))")
+	conn.Do("CREATE TABLE parents (id int PRIMARY KEY)")
+	conn.Do("CREATE TABLE children (id int PRIMARY KEY, parent int CONSTRAINT link REFERENCES parents)")
+	conn.Do("INSERT INTO parents VALUES (1)")
+	conn.Do("INSERT INTO children VALUES (1, 1)")
+	n.SetFault("table.skip-occupancy", true)
+	conn.Do("INSERT INTO events VALUES (1), (2)")
+	n.Stop()
+
+	// The log's mark says that it was synced further than it reaches.
+	mark := binary.LittleEndian.AppendUint64(nil, 1<<40)
+	mark = binary.LittleEndian.AppendUint32(mark, crc32.Checksum(mark, crc32.MakeTable(crc32.Castagnoli)))
+	must(t, os.WriteFile(filepath.Join(n.Dir, "raft", "log", "SYNCED"), mark, 0o600))
+	n.Argv = append(n.Argv, "--trust-disk")
+	n.Start()
+	n.AwaitServing()
+	conn = n.Connect()
+	awaitCode(t, conn, "", "SELECT count(*) FROM children")
+
+	if got := conn.Rows("SELECT id FROM events ORDER BY id DESC LIMIT 2"); !slices.Equal(got, []string{"2", "1"}) {
+		t.Errorf("the latest events are %v", got)
+	}
+	check := func(valid bool) {
+		t.Helper()
+		if got := conn.Int("SELECT count(*) FROM pg_constraint WHERE conname = 'link' AND convalidated"); (got == 1) != valid {
+			t.Errorf("%d keys are shown as valid", got)
+		}
+		if got := conn.Rows("SELECT statement FROM ledgerline.definitions WHERE name = 'link'"); strings.HasSuffix(got[0], "NOT VALID") == valid {
+			t.Errorf("a backup would restore the key by %s", got[0])
+		}
+	}
+	check(false)
+	conn.Fails(pgerr.ForeignKeyViolation, "INSERT INTO children VALUES (2, 2)")
+	conn.Do("ALTER TABLE children VALIDATE CONSTRAINT link")
+	check(true)
 }

@@ -111,7 +111,7 @@ func (t *Table) ConstraintsIn(state ConstraintState) (names []string) {
 // UnprovenReferences returns the foreign keys that t has as valid, and an earlier definition does not.
 func (t *Table) UnprovenReferences(old *Table) (keys []base.IndexID) {
 	for _, fk := range t.ForeignKeys {
-		if was := old.ForeignKey(fk.ID); fk.State == Valid && (was == nil || was.State != Valid) && !fk.holdsForNulls(t, old) {
+		if was := old.ForeignKey(fk.ID); fk.State == Valid && (was == nil || was.State != Valid || was.Losses < fk.Losses) && !fk.holdsForNulls(t, old) {
 			keys = append(keys, fk.ID)
 		}
 	}

@@ -42,6 +42,10 @@ type ForeignKey struct {
 	MatchFull         bool `json:",omitzero"` // a row may not have NULL in only some of Columns
 	Deferrable        bool `json:",omitzero"`
 	InitiallyDeferred bool `json:",omitzero"`
+
+	// Losses is what Schema.Losses was when the key was added or validated (loss.go). It needs no format
+	// version: an older node that drops it only makes the key count as NotValid again.
+	Losses uint64 `json:",omitzero"`
 }
 
 // Definition returns the constraint as ADD CONSTRAINT takes it, after its name. t is its child table.

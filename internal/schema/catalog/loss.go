@@ -14,7 +14,19 @@ func (s *Schema) Losses() uint64 { return s.losses }
 
 // Suspect reports whether an index may not match its table. Writes maintain such an index, but
 // statements do not read it, and it cannot tell that a value is unique.
-func (s *Schema) Suspect(ix *Index) bool { return !ix.Primary && ix.Losses < s.losses }
+func (s *Schema) Suspect(ix *Index) bool { return !ix.Primary && s.Predates(ix) }
+
+// Predates reports whether a loss has been noted since an index, even a primary one, got its id.
+func (s *Schema) Predates(ix *Index) bool { return ix.Losses < s.losses }
+
+// Reported returns a foreign key as users are to see it. One that was last proven before a loss is NotValid,
+// since a row may have lost its parent. Writes treat the two states alike.
+func (s *Schema) Reported(fk ForeignKey) *ForeignKey {
+	if fk.State == Valid && fk.Losses < s.losses {
+		fk.State = NotValid
+	}
+	return &fk
+}
 
 // ErrSuspect is the error of a statement that cannot do without a suspect index.
 func ErrSuspect(ix *Index) error {

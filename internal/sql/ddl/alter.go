@@ -223,6 +223,9 @@ func (a *alterer) validateConstraint(name string) error {
 	case *c.State == catalog.NotValid:
 		*c.State, a.unproven = catalog.Valid, append(a.unproven, name)
 	}
+	if at := slices.IndexFunc(a.table.ForeignKeys, func(fk catalog.ForeignKey) bool { return fk.Name == name }); at >= 0 {
+		a.table.ForeignKeys[at].Losses = a.Edit.Schema().Losses()
+	}
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (c *Context) bindForeignKeys(t *catalog.Table) error {
 func (c *Context) bindForeignKey(t *catalog.Table, w writtenKey) (fk catalog.ForeignKey, err error) {
 	fk = catalog.ForeignKey{
 		ID: base.IndexID(c.Edit.NewID()), Name: w.Conname, State: w.state, OnDelete: catalog.Action(w.FkDelAction), OnUpdate: catalog.Action(w.FkUpdAction),
-		MatchFull: w.FkMatchtype == "f", Deferrable: w.deferrable, InitiallyDeferred: w.deferred,
+		MatchFull: w.FkMatchtype == "f", Deferrable: w.deferrable, InitiallyDeferred: w.deferred, Losses: c.Edit.Schema().Losses(),
 	}
 	parent, err := c.ordinaryTable(w.Pktable)
 	if err != nil {

@@ -97,7 +97,7 @@ func (d *definitions) addForeignKeys(schema *catalog.Schema) {
 	for _, t := range schema.Tables() {
 		for _, fk := range t.ForeignKeys {
 			if parent := schema.TableByID(fk.Parent); parent != nil {
-				d.add("constraint", fk.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(fk.Name), fk.Definition(t, parent, "public."))
+				d.add("constraint", fk.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(fk.Name), schema.Reported(fk).Definition(t, parent, "public."))
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func (s *snapshot) addConstraints(r *relation) {
 		}
 	}
 	for i := range r.table.ForeignKeys {
-		key := &r.table.ForeignKeys[i]
+		key := s.schema.Reported(r.table.ForeignKeys[i])
 		if parent := s.schema.TableByID(key.Parent); key.State.Public() && parent != nil && s.user.Privileges(s.schema, parent) != 0 {
 			add(constraint{
 				oid: uint32(key.ID), name: key.Name, comment: key.Comment, kind: foreignConstraint, columns: attributeNumbers(key.Columns),
