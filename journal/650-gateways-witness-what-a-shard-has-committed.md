@@ -1,6 +1,6 @@
 # Gateways keep receipts, so that a shard which has lost every copy of a write stops
 
-Status: current.
+Status: current, but since [865](865-receipts-outlast-a-restart.md) receipts are kept on disk.
 
 **How it showed.** Two replicas of a shard went back to copies of their disks from a second earlier, and the third had missed the write in between. The shard served on without it, and said nothing.
 

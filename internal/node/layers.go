@@ -137,7 +137,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	witness := replica.NewWitness(n.transport, n.placement.Nodes)
+	witness := replica.NewWitness(n.transport, nil, filepath.Join(n.Dir, raftDir), n.placement.Nodes)
 	n.txns = txn.New(txn.Config{
 		Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Witness: witness,
 		Version: n.plane.Version, WindowBytes: n.budget.commits,

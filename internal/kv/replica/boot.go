@@ -110,6 +110,7 @@ func (h *Host) boot(ctx context.Context) error {
 			g.start()
 		} else {
 			g.beginRecovery(false, trustTicks)
+			g.recovery.lacksReceipts = witnessed != nil
 		}
 		g.mu.Unlock()
 	}

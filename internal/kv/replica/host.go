@@ -167,6 +167,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	h.spawn(h.keepAdvancingEpoch)
 	h.spawn(h.keepBalancingLoad)
 	h.spawn(h.announceLoss)
+	config.Witness.serve(h)
 	return h, nil
 }
 

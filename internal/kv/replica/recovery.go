@@ -51,6 +51,9 @@ type recovery struct {
 	trustTicks int
 	term       uint64  // the highest, when the quorum was complete
 	minLog     entryID // the replica supports no candidate whose log ends before this
+
+	lacksReceipts bool // see hasLateReceipts
+	receiptsRound int  // the Witness's round that it waits for, or 0
 }
 
 // A recoveryRequest asks a peer for its state.
@@ -298,7 +301,7 @@ func (g *Group) startIfRecovered(force bool) {
 		return
 	}
 	term, minLog := r.highest()
-	if g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
+	if !g.hasLateReceipts() || g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
 		if force {
 			r.trustTicks = 1
 		}

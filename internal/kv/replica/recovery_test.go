@@ -400,7 +400,7 @@ func TestALossWithARemovedPeerIsAnnounced(t *testing.T) {
 			h.Wipe(2)
 			h.Stop(1)
 			clear(h.history) // the shard will go on from node 3's log
-			if heard { // node 2 takes its minimum log position from node 1, which takes no part in Raft
+			if heard {       // node 2 takes its minimum log position from node 1, which takes no part in Raft
 				h.Start(2)
 				h.Start(1)
 				h.Await("node 1 to respond", func() bool { return maps.Equal(h.Node(2).Host.Awaited(), map[base.NodeID]bool{3: true}) })

@@ -1,16 +1,22 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/net/transport"
+	"ledgerline/internal/storage/disk"
 )
 
 // Recovery saves a write from the loss of one disk. If both disks that had it go back to copies from a
@@ -19,13 +25,19 @@ import (
 // starts collects them from all the others, and its replicas support no candidate whose log is behind.
 //
 // That never keeps a sound shard from electing a leader, whose log must have every committed entry anyway.
-// Receipts are kept only in memory, and silent nodes are not waited for: they add to recovery, and do
-// not replace it.
+// A gateway answers its client only once its own disk has the entry or the receipt (receiptfile.go), so it may
+// restart too. If it has a replica of the shard, and another seems to be down, its own disk is one of only two that
+// have the entry. It then deposits the receipt with a node that has no replica. But it does not wait for a hung disk,
+// and no replica waits for a silent node: receipts add to recovery, and do not replace it.
 
 // receiptsTimeout is how long a starting node waits for the others' receipts.
 const receiptsTimeout = time.Second
 
-var receiptsMethod = transport.NewMethod[wire.Empty, receipts](13, "replica.receipts")
+var (
+	receiptsMethod = transport.NewMethod[wire.Empty, receipts](13, "replica.receipts")
+	// A node of an earlier release refuses this call, which is no worse than if it were down.
+	depositMethod = transport.NewMethod[receipts, wire.Empty](12, "replica.deposit").FailFast()
+)
 
 // A Receipt names an entry that a shard has committed. Its zero value names none.
 type Receipt struct {
@@ -59,14 +71,25 @@ func (g *Group) Receipt() Receipt {
 type Witness struct {
 	transport *transport.Transport
 	nodes     func(context.Context) []base.NodeID
+	file      *receiptFile
+	host      atomic.Pointer[Host] // nil until it is open
 
-	mu     sync.Mutex
-	latest map[base.ShardID]entryID
+	// due asks for another round of calls to the silent nodes.
+	due chan struct{}
+
+	mu          sync.Mutex
+	latest      map[base.ShardID]entryID
+	undeposited map[base.ShardID]entryID
+	silent      []base.NodeID // that have not answered since the start
+	// These count the rounds.
+	begun, ended int
 }
 
 // NewWitness returns a Witness that answers on the transport. The function lists the nodes to ask.
-func NewWitness(t *transport.Transport, nodes func(context.Context) []base.NodeID) *Witness {
-	w := &Witness{transport: t, nodes: nodes, latest: map[base.ShardID]entryID{}}
+// fs and dir are as in the Config of the node's Host.
+func NewWitness(t *transport.Transport, fs vfs.FS, dir string, nodes func(context.Context) []base.NodeID) *Witness {
+	w := &Witness{transport: t, nodes: nodes, due: make(chan struct{}, 1), undeposited: map[base.ShardID]entryID{}}
+	w.file, w.latest = readReceiptFile(cmp.Or(fs, disk.FS), dir)
 	receiptsMethod.Handle(t, func(context.Context, base.NodeID, *wire.Empty) (*receipts, error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -79,16 +102,145 @@ func NewWitness(t *transport.Transport, nodes func(context.Context) []base.NodeI
 	return w
 }
 
-// Keep records a receipt, unless it has a later one.
+// Keep records the receipt of one of this node's commits. Sync waits until that is durable.
 func (w *Witness) Keep(r Receipt) {
+	if w == nil || r == (Receipt{}) {
+		return
+	}
+	w.store(r)
+	h := w.host.Load()
+	if h == nil {
+		return
+	}
+	replicas := h.config.Placement.Replicas(r.shard)
+	if slices.Contains(replicas, h.self) && slices.ContainsFunc(replicas, func(node base.NodeID) bool { return node != h.self && w.transport.Suspects(node) }) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.undeposited[r.shard].before(r.entry) {
+			w.undeposited[r.shard] = r.entry
+		}
+	}
+}
+
+// Sync waits until what Keep has been given is on the disks that should have it, unless those are slow or down.
+func (w *Witness) Sync() {
 	if w == nil {
 		return
 	}
+	if h := w.host.Load(); h != nil {
+		w.deposit(h)
+		w.awaitDisk(h)
+	}
+}
+
+func (w *Witness) store(r Receipt) {
+	w.remember(r)
+	if h := w.host.Load(); h != nil && !h.hasSynced(r) {
+		w.file.put(r)
+	}
+}
+
+func (w *Witness) awaitDisk(h *Host) {
+	if !h.stalled.Load() && !w.transport.Slow() {
+		w.file.await(h.ctx)
+	}
+}
+
+// deposit makes one attempt for each receipt that needs it. Those stay listed meanwhile, so
+// that a commit whose receipt another has taken waits too.
+func (w *Witness) deposit(h *Host) {
+	w.mu.Lock()
+	if len(w.undeposited) == 0 {
+		w.mu.Unlock()
+		return
+	}
+	due := maps.Clone(w.undeposited)
+	w.mu.Unlock()
+	byNode := map[base.NodeID]receipts{}
+	for shard, entry := range due {
+		if node := h.bystander(shard); node != 0 {
+			byNode[node] = append(byNode[node], Receipt{shard, entry})
+		}
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, receiptSyncTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for node, some := range byNode {
+		calls.Go(func() { _, _ = depositMethod.Call(ctx, w.transport, node, &some) }) // the commit stands anyway
+	}
+	calls.Wait()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.DeleteFunc(w.undeposited, func(shard base.ShardID, entry entryID) bool { return due[shard] == entry })
+}
+
+// bystander returns a node that seems to be up and has no replica of a shard, or 0. It
+// looks among the replicas of the next few shards, which spreads the work.
+func (h *Host) bystander(shard base.ShardID) base.NodeID {
+	const maxShards = 16
+	placement := h.config.Placement
+	replicas, ids := placement.Replicas(shard), placement.ShardIDs()
+	for step, looked := 1, 0; step < ids && looked < maxShards; step++ {
+		other := base.ShardID((int(shard) + step) % ids)
+		if placement.Gone(other) {
+			continue
+		}
+		looked++
+		for _, node := range placement.Replicas(other) {
+			if node != h.self && !slices.Contains(replicas, node) && !h.config.Transport.Suspects(node) {
+				return node
+			}
+		}
+	}
+	return 0
+}
+
+// remember records a receipt in memory, unless it has a later one.
+func (w *Witness) remember(r Receipt) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.latest[r.shard].before(r.entry) {
 		w.latest[r.shard] = r.entry
 	}
+}
+
+// hasSynced reports whether this node's log has a receipt's entry on disk. Its replica then is the witness.
+func (h *Host) hasSynced(r Receipt) bool {
+	g := h.Group(r.shard)
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.log.HoldsDurably(r.entry.index, r.entry.term)
+}
+
+// serve begins the work that a Witness does for an open Host.
+func (w *Witness) serve(h *Host) {
+	if w == nil {
+		return
+	}
+	h.spawn(func() { w.file.keepWriting(h.ctx) })
+	h.spawn(func() {
+		for {
+			select {
+			case <-w.due:
+				w.askSilent(h.ctx)
+			case <-h.ctx.Done():
+				return
+			}
+		}
+	})
+	w.host.Store(h)
+	depositMethod.Handle(w.transport, func(_ context.Context, _ base.NodeID, some *receipts) (*wire.Empty, error) {
+		for _, r := range *some {
+			if int(r.shard) < h.config.Placement.ShardIDs() { // which bounds the file
+				w.store(r)
+			}
+		}
+		w.awaitDisk(h)
+		return new(wire.Empty), nil
+	})
 }
 
 // collect adds the receipts of the other nodes that answer promptly, and returns all that it has then.
@@ -101,25 +253,67 @@ func (w *Witness) collect(ctx context.Context) map[base.ShardID]entryID {
 		return nil
 	}
 	nodes := without(w.nodes(ctx), w.transport.Self())
-	ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, node := range nodes {
-		calls.Go(func() {
-			if all, err := receiptsMethod.Call(ctx, w.transport, node, new(wire.Empty)); err == nil {
-				for _, r := range *all {
-					w.Keep(r)
-				}
-			}
-		})
-	}
-	calls.Wait()
+	w.mu.Lock()
+	w.silent = nodes
+	w.mu.Unlock()
+	w.askSilent(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return maps.Clone(w.latest)
 }
 
+// askSilent makes one round of calls.
+func (w *Witness) askSilent(ctx context.Context) {
+	w.mu.Lock()
+	nodes := w.silent
+	w.begun++
+	w.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, receiptsTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			all, err := receiptsMethod.Call(ctx, w.transport, node, new(wire.Empty))
+			if err != nil {
+				return
+			}
+			for _, r := range *all {
+				w.remember(r)
+			}
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.silent = without(w.silent, node)
+		})
+	}
+	calls.Wait()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ended++
+}
+
 // The methods below need g.mu.
+
+// hasLateReceipts reports whether the nodes that were silent at the start have been asked once more since the
+// replica's recovery quorum became complete. If not, it has that done. After a power cut nodes start in any
+// order, and the first may have waited long for its peers.
+func (g *Group) hasLateReceipts() bool {
+	r, w := g.recovery, g.host.config.Witness
+	if !r.lacksReceipts {
+		return true
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.silent) > 0 && r.receiptsRound == 0 {
+		r.receiptsRound = w.begun + 1
+		signal(w.due)
+	}
+	if len(w.silent) > 0 && w.ended < r.receiptsRound {
+		return false
+	}
+	r.lacksReceipts = false
+	g.expect(w.latest[g.shard])
+	return true
+}
 
 // expect tells a replica, before it starts, of an entry that its shard has committed. If the operator
 // accepts its loss, the replica moves to that entry's term. The next leader's log is then past the entry,

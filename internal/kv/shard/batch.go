@@ -109,7 +109,7 @@ func (h *Host) servePushedUpdate(ctx context.Context, req *PushedUpdateRequest, 
 	})
 }
 
-// addReceipt completes the reply for an attempt that a shard has just logged.
+// addReceipt completes the reply for an attempt that a shard has logged.
 func (h *Host) addReceipt(reply *PrepareReply, shard base.ShardID) {
 	if reply.Status != Prepared && reply.Status != Committed || h.version() < wire.V3 {
 		return

@@ -456,7 +456,7 @@ type PrepareReply struct {
 	PrepareResult
 	Refusal *Refusal
 	Error   *pgerr.Error // unlike the error of a call, this says that the attempt is Aborted
-	// Receipt is for the gateway's replica.Witness. Only the reply to a prepare or a pushed-down update has one.
+	// Receipt is for the gateway's replica.Witness. Only a reply that says Prepared or Committed has one.
 	Receipt replica.Receipt
 }
 

@@ -234,9 +234,13 @@ func (h *Host) serveValidate(ctx context.Context, _ base.NodeID, req *ValidateRe
 // serveQuery makes a handler of one of the ways to ask a leader for its prepare result.
 func (h *Host) serveQuery(ask func(*leader, context.Context, ID) (PrepareResult, error)) func(context.Context, base.NodeID, *Reference) (*PrepareReply, error) {
 	return func(ctx context.Context, _ base.NodeID, req *Reference) (*PrepareReply, error) {
-		return atLeader(h, req.Shard, func(l *leader) (*PrepareReply, error) {
+		reply, err := atLeader(h, req.Shard, func(l *leader) (*PrepareReply, error) {
 			result, err := ask(l, ctx, req.ID)
 			return &PrepareReply{PrepareResult: result}, err
 		})
+		if err == nil {
+			h.addReceipt(reply, req.Shard)
+		}
+		return reply, err
 	}
 }

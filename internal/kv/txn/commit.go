@@ -246,6 +246,7 @@ func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, s
 // acknowledge does the commit wait of this gateway's own commit. A node whose clock has
 // lost synchronization cannot finish it, and must report the outcome as unknown.
 func (db *DB) acknowledge(ctx context.Context, at base.Timestamp) error {
+	db.witness.Sync()
 	if now, err := db.clock.Now(); err == nil && now.Earliest > at {
 		return nil
 	}
@@ -287,17 +288,22 @@ func (db *DB) attempt(ctx context.Context, requests []shard.PrepareRequest, chai
 // committed as soon as all have logged theirs. A sole participant commits in one phase.
 func (db *DB) commitInParallel(ctx context.Context, requests []shard.PrepareRequest, chained *base.ShardID) *shard.PrepareReply {
 	replies, irrevocable := db.prepareChained(ctx, requests, chained)
-	for _, reply := range replies {
-		db.witness.Keep(reply.Receipt)
-	}
+	db.keepReceipts(replies)
 	if outcomeOf(replies).Status == shard.Unknown && !irrevocable {
 		db.resolveDoubt(ctx, requests, replies)
+		db.keepReceipts(replies)
 	}
 	outcome := outcomeOf(replies)
 	if outcome.Status == shard.Aborted {
 		return cause(replies)
 	}
 	return &shard.PrepareReply{PrepareResult: outcome}
+}
+
+func (db *DB) keepReceipts(replies []*shard.PrepareReply) {
+	for _, reply := range replies {
+		db.witness.Keep(reply.Receipt)
+	}
 }
 
 // sendPushedUpdate has a shard commit or abort an update by itself. If the reply
@@ -308,7 +314,7 @@ func (db *DB) sendPushedUpdate(ctx context.Context, req *shard.PushedUpdateReque
 		reply = failedPrepare(req.Key.Shard, err)
 	}
 	if reply.Status == shard.Unknown {
-		return db.finalizeOrAbort(ctx, req.Key.Shard, req.ID)
+		reply = db.finalizeOrAbort(ctx, req.Key.Shard, req.ID)
 	}
 	db.witness.Keep(reply.Receipt)
 	return reply

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,7 +62,44 @@ func TestAShardThatHasLostEveryCopyOfAWriteStops(t *testing.T) {
 	c.eventually("a read", func() bool { value, _ := c.readAt(4, c.now(), lost); return value == "later" })
 }
 
-// As above, but the gateway restarts too, and so forgets its receipt.
+// As above, but every node loses power, and the one that has the receipt starts after the two. That is node 4,
+// either as the gateway, or because the gateway is one of the two and has deposited the receipt there.
+func TestAReceiptOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	for _, gateway := range []base.NodeID{4, 1} {
+		t.Run(fmt.Sprint("gateway=", gateway), func(t *testing.T) {
+			c := startWith(t, replicatest.Options{Nodes: 4, Shards: 2, PowerLoss: true, NoFalseSuspicion: true})
+			c.Stop(3)
+			c.eventually("node 3 is suspected", func() bool { return c.Node(1).Transport.Suspects(3) })
+			copies := map[base.NodeID]replicatest.Disk{}
+			for _, node := range []base.NodeID{1, 2} {
+				c.LoseEpochReports(node)
+				copies[node] = c.CopyDisk(node)
+			}
+			must(c.commit(gateway, put(key(0, "lost"), "acknowledged")))
+			for _, node := range []base.NodeID{1, 2, 4} {
+				c.Stop(node)
+			}
+			for node, disk := range copies {
+				c.Restore(node, disk)
+				c.Start(node)
+			}
+			c.Start(4)
+			c.Start(3)
+			for _, node := range c.Replicas(0) {
+				c.eventually("the replica has recovered", func() bool { return len(c.Node(node).Host.Awaited()) == 0 })
+			}
+			// For longer than an election takes. A slower machine only makes the test miss.
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				if leader := c.Group(3, 0).Leader(); leader != 0 {
+					t.Fatalf("node %d leads without the write", leader)
+				}
+			}
+		})
+	}
+}
+
+// As above, but there is no fourth node. Every disk that was running goes back.
 func TestKnownBugTwoOldDisksLoseAWriteThatNoNodeRemembers(t *testing.T) {
 	c := startWith(t, replicatest.Options{Shards: 1, PowerLoss: true})
 	c.Stop(3)

@@ -175,6 +175,15 @@ func (g *Group) Holds(index, term uint64) bool {
 	return err == nil && t == term
 }
 
+// HoldsDurably reports whether the log has the given entry on disk.
+func (g *Group) HoldsDurably(index, term uint64) bool {
+	if index <= g.base.index || !g.Holds(index, term) {
+		return false
+	}
+	s := &g.slots[index-g.base.index-1]
+	return s.at+Position(s.size) <= g.log.Durable()
+}
+
 // Continues reports whether the log has every committed entry after index. If not, a store that has
 // applied only so much has lost something. A group whose entries are all truncated is replayed with
 // nothing but its State, so the commit index must be on record before they are: see RecordCommit.

@@ -136,7 +136,7 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		return err
 	}
 	n.Transport = c.network.Start(id)
-	n.Witness = replica.NewWitness(n.Transport, func(context.Context) []base.NodeID { return slices.Collect(c.ids()) })
+	n.Witness = replica.NewWitness(n.Transport, n.FS, filepath.Join(n.Dir, "raft"), func(context.Context) []base.NodeID { return slices.Collect(c.ids()) })
 	config := replica.Config{
 		Dir: filepath.Join(n.Dir, "raft"), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.holdSync)),
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters, Witness: n.Witness,
