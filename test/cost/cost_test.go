@@ -13,11 +13,12 @@ import (
 const (
 	rows = 100
 
-	allMessages = "ledgerline_transport_sent_messages_total"
-	allEntries  = "ledgerline_shard_log_entries_total"
-	raftFrames  = allMessages + `{method="raft"}`
-	renewals    = allEntries + `{kind="renewal"}`
-	logSyncs    = "ledgerline_raftlog_sync_seconds"
+	allMessages   = "ledgerline_transport_sent_messages_total"
+	allEntries    = "ledgerline_shard_log_entries_total"
+	raftFrames    = allMessages + `{method="raft"}`
+	confirmations = allMessages + `{method="clock.interval"}`
+	renewals      = allEntries + `{kind="renewal"}`
+	logSyncs      = "ledgerline_raftlog_sync_seconds"
 )
 
 // counts are metrics, summed over a cluster's nodes.
@@ -43,10 +44,10 @@ func spentOn(t *testing.T, c *testcluster.Cluster, work func()) counts {
 	return spent
 }
 
-// calls counts every message between nodes but Raft's, and those that an idle
-// cluster sends too.
+// calls counts every message between nodes but Raft's, confirmations of the time, and
+// those that an idle cluster sends too.
 func (c counts) calls() float64 {
-	return c[allMessages] - c[raftFrames] - c[allMessages+`{method="clock.probe"}`] - c[allMessages+`{method="shard.report"}`]
+	return c[allMessages] - c[raftFrames] - c[confirmations] - c[allMessages+`{method="clock.probe"}`] - c[allMessages+`{method="shard.report"}`]
 }
 
 func (c counts) entries() float64 { return c[allEntries] - c[renewals] }
@@ -86,6 +87,10 @@ func TestAStatementOnOneRowCostsOneCall(t *testing.T) {
 			// A row whose shard this node leads costs no call at all.
 			if spent.calls() == 0 || spent.calls() > rows || spent.entries() != statement.entries {
 				return fmt.Errorf("%d statements made %v calls and %v log entries", rows, spent.calls(), spent.entries())
+			}
+			// A statement asks one node for the time, and the other too if the answer is late.
+			if spent[confirmations] > 2*rows {
+				return fmt.Errorf("%d statements asked for the time %v times", rows, spent[confirmations])
 			}
 			return nil
 		})
