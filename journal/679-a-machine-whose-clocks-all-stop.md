@@ -1,6 +1,6 @@
 # If all of a machine's clocks stop, only another machine can tell
 
-Status: open. One attempt was built and taken out again.
+Status: superseded by [journal 880](880-confirm-the-time-before-each-statement.md). One attempt was built and taken out again.
 
 [Journal 672](672-forget-the-time-after-a-suspension.md) covers a suspension that some clock shows. A hypervisor can also freeze a machine with all its clocks.
 
@@ -15,7 +15,7 @@ So every read must wait for a message that another node has sent *after the read
 Before a statement took a new snapshot, its gateway asked one other node for its interval, and went on only if that node had the time and did not contradict its own. Statements that arrived meanwhile shared the next call.
 A silent node was replaced by the next. That took 90 lines and no new message.
 
-With it, `TestKnownBugALeaderWhoseClocksAllStoppedServesAStaleRead` showed no stale read in three runs. But:
+With it, the bug's test showed no stale read in three runs. But:
 
 - **It caused outages.** A cluster of two stopped answering when its second node was killed, where it otherwise goes on. `SELECT 1` and the system views failed too, which an operator needs most at such a time.
 - **It did not close the case.** Two machines that are frozen together, as on one host, vouch for each other. This was found by reading. Asking a majority would close that, but then the loss of that majority stops all statements, and not only those of one shard.

@@ -157,8 +157,12 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 			return err
 		}
 	}
+	statement := txn.Statement
+	if !p.target.plan.UsesTables {
+		statement = txn.StatementWithoutTables
+	}
 	for {
-		at, err := txn.Statement(ctx)
+		at, err := statement(ctx)
 		if err != nil {
 			return err
 		}

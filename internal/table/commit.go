@@ -30,6 +30,11 @@ func (t *Txn) Commit(ctx context.Context) (base.Timestamp, error) {
 	if t.buffer.writes.len == 0 && (t.autocommit || len(t.buffer.lockedReads) == 0) && !t.ddlReliesOnReads() {
 		return t.committedAt, nil
 	}
+	if !t.autocommit { // the machine may have been frozen since the last statement
+		if err := t.db.leases.Confirm(ctx, false); err != nil {
+			return 0, err
+		}
+	}
 	c := commit{Txn: t}
 	defer c.endTurn()
 	for range maxDerivations {

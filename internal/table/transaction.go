@@ -245,6 +245,19 @@ type Statement struct {
 // Statement starts a statement. If the statement fails, its writes remain
 // until RollbackTo or Rollback.
 func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
+	return t.statement(ctx, false)
+}
+
+// StatementWithoutTables is Statement for one that reads and writes no table. It can run on a node that
+// reaches only etcd, unless later statements will read at its snapshot.
+func (t *Txn) StatementWithoutTables(ctx context.Context) (*Statement, error) {
+	return t.statement(ctx, t.autocommit || t.isolation == txn.ReadCommitted)
+}
+
+func (t *Txn) statement(ctx context.Context, catalogOnly bool) (*Statement, error) {
+	if err := t.db.leases.Confirm(ctx, catalogOnly); err != nil {
+		return nil, err
+	}
 	if t.imported { // so that the snapshot, too, falls inside the lease
 		if err := t.db.clock.WaitPast(ctx, t.snapshot); err != nil {
 			return nil, err

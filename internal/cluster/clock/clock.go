@@ -31,7 +31,7 @@
 // The clock assumes that raw clocks keep within 200 ppm of each other. A pause of the process is
 // harmless. So is a suspension that the machine's boot or wall clock shows: the node forgets the
 // time, and asks for it again. A machine that is frozen together with all its clocks is behind when
-// it wakes, and may read at a stale timestamp until a message from another node reveals that.
+// it wakes, and only another node can reveal that. So whatever answers a client first calls Confirm.
 //
 // sample.go and timekeeper.go hold the rules, as values that are passed the time, so that tests can
 // model-check them. The other files do the I/O.
@@ -80,7 +80,8 @@ type Clock struct {
 
 	resignedAt time.Time // only keepTime uses it
 
-	follower atomic.Pointer[follower] // replaced under mu
+	follower  atomic.Pointer[follower] // replaced under mu
+	confirmer confirmer
 
 	mu             sync.Mutex
 	timekeeperTerm *timekeeperTerm // nil unless this node is the timekeeper
@@ -121,13 +122,15 @@ func (c *Clock) Now() (Interval, error) {
 	if c.checkSuspensions() != state.suspensions || !f.validAt(now) {
 		return Interval{}, ErrNoTime
 	}
+	i := f.at(now)
+	i.Latest = max(i.Latest, base.Timestamp(c.confirmer.floor.Load()))
 	switch {
 	case fault.On("clock.very-wide"):
-		return f.at(now).widened(veryWideMargin), nil
+		return i.widened(veryWideMargin), nil
 	case fault.On("clock.wide"):
-		return f.at(now).widened(wideMargin), nil
+		return i.widened(wideMargin), nil
 	}
-	return f.at(now), nil
+	return i, nil
 }
 
 func (i Interval) widened(margin time.Duration) Interval {

@@ -132,6 +132,23 @@ func TestColdStartWaitsOutANodeItCannotAsk(t *testing.T) {
 	}
 }
 
+// The only node that has a sample has just woken, from a freeze of all its clocks.
+func TestANewTimekeeperTakesNoTimeFromAFrozenNode(t *testing.T) {
+	c := startCluster(t)
+	next, frozen := c.term(0)+1, c.clocks[2]
+	c.planes[2].Close()
+	c.stops[1]()
+	c.stops[0]()
+	c.clocks[1], c.clocks[2] = nil, nil
+	frozen.mu.Lock()
+	woken := *frozen.follower.Load()
+	woken.sample.Interval = Interval{woken.sample.Earliest.Add(-time.Minute), woken.sample.Latest.Add(-time.Minute)}
+	frozen.follower.Store(&woken)
+	frozen.mu.Unlock()
+	c.start(0)
+	c.await(0, next)
+}
+
 func TestContradictedTimekeeperResigns(t *testing.T) {
 	c := startCluster(t)
 	next := c.term(0) + 1

@@ -93,7 +93,8 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 	return true
 }
 
-// An intervalRequest is how the timekeeper of a new term asks a node for its interval.
+// An intervalRequest is how the timekeeper of a new term asks a node for its interval. Confirm asks
+// with term 0.
 type intervalRequest struct{ term uint64 }
 
 func (s *intervalRequest) Wire(c *wire.Codec) { wire.Uint(c, &s.term) }

@@ -138,7 +138,7 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 	listed := false
 	for limit != 0 && rawtime.Now() < expiry {
 		var found *sample
-		found, unasked = c.collectSample(ctx, term, unasked)
+		found, unasked = c.collectSample(ctx, term, limit, unasked)
 		if found != nil {
 			now := rawtime.Now()
 			return newTimekeeper(term, found.at(now), now), nil
@@ -171,8 +171,8 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 var errFound = errors.New("a node has the time")
 
 // collectSample asks nodes for their intervals. It returns the first sample that it gets, or else
-// the nodes that did not answer.
-func (c *Clock) collectSample(ctx context.Context, term uint64, nodes []base.NodeID) (found *sample, silent []base.NodeID) {
+// the nodes that did not answer. A node that is plainly behind counts as one of those.
+func (c *Clock) collectSample(ctx context.Context, term uint64, limit base.Timestamp, nodes []base.NodeID) (found *sample, silent []base.NodeID) {
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxIntervalRequests)
@@ -182,7 +182,7 @@ func (c *Clock) collectSample(ctx context.Context, term uint64, nodes []base.Nod
 			r, err := intervalMethod.Call(ctx, c.transport, node, &intervalRequest{term})
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
+			if err != nil || r.term != 0 && isFarBehind(r.Interval, limit) {
 				silent = append(silent, node)
 			} else if r.term != 0 {
 				f := newSample(*r, sent, rawtime.Now())

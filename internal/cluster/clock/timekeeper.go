@@ -50,6 +50,13 @@ func (k timekeeper) nextLimit(now rawtime.Instant) base.Timestamp {
 	return k.highestDerivable(now).Add(limitHeadroom)
 }
 
+// isFarBehind reports whether an interval lies well before the time at which a limit was set. Its
+// machine must have been frozen, and a term that began from it would take cluster time back. The
+// second that is allowed is for a timekeeper that led the others by the width of its first interval.
+func isFarBehind(i Interval, limit base.Timestamp) bool {
+	return limit.Sub(i.Latest) > atMost(sampleLifetime)+limitHeadroom+time.Second
+}
+
 // read answers a probe. The reading is zero if the term may have ended, or if a node could
 // extrapolate from it to a timestamp above the limit.
 func (k timekeeper) read(now, termEnd rawtime.Instant) reading {

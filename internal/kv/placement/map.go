@@ -63,6 +63,7 @@ const (
 type Map struct {
 	plane   *control.Plane
 	current atomic.Pointer[view]
+	peers   atomic.Pointer[peerList]
 }
 
 // Open reads the map, making it first if the cluster is new. It tries until ctx ends.

@@ -210,6 +210,14 @@ func (h *Host) Group(shard base.ShardID) *Group {
 	return nil
 }
 
+// IsSoleVoter reports whether this node is the only voter of some shard.
+func (h *Host) IsSoleVoter() (sole bool) {
+	h.eachGroup(func(g *Group) {
+		sole = sole || g.phase == running && slices.Equal(g.applied.voters, []base.NodeID{h.self})
+	})
+	return sole
+}
+
 // find returns a shard's group, which may be dormant, or nil.
 func (h *Host) find(shard base.ShardID) *Group {
 	if groups := *h.groups.Load(); int(shard) < len(groups) {

@@ -1,0 +1,132 @@
+package clock
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/net/transport/transporttest"
+	"ledgerline/internal/tools/knownbug"
+)
+
+// An unchecked clock finds no fault with any message, as if each had been delayed for as long as it is behind.
+type unchecked struct{ *Clock }
+
+func (unchecked) CheckTimestamp(int64) bool { return true }
+
+// A handSet is a cluster with no timekeeper, whose clocks have the samples that a test gives them.
+type handSet struct {
+	t      *testing.T
+	clocks map[base.NodeID]*Clock
+}
+
+// startHandSet starts the nodes that are up, of so many, with the right time.
+func startHandSet(t *testing.T, nodes int, up ...base.NodeID) *handSet {
+	t.Parallel()
+	s, network := &handSet{t, map[base.NodeID]*Clock{}}, transporttest.NewNetwork(t)
+	network.NoFalseSuspicion = true
+	for _, id := range up {
+		var peers []base.NodeID
+		for i := range nodes {
+			if peer := base.NodeID(i + 1); peer != id {
+				peers = append(peers, peer)
+			}
+		}
+		c := New(new(control.Plane), network.Start(id))
+		c.countSuspensions = func() uint64 { return 0 }
+		c.SetPeers(Peers{List: func() []base.NodeID { return peers }, SoleVoter: func() bool { return false }})
+		s.clocks[id] = c
+		s.setBack(0, id)
+	}
+	return s
+}
+
+func trueTime() base.Timestamp {
+	now, _ := Local().Now()
+	return now.Latest
+}
+
+func (s *handSet) setBack(by time.Duration, nodes ...base.NodeID) {
+	for _, id := range nodes {
+		now := rawtime.Now()
+		at := (localOffset + base.Timestamp(now)).Add(-by)
+		s.clocks[id].follower.Store(&follower{sample: sample{reading{Interval{at, at}, 1}, now, now.Add(time.Hour)}})
+	}
+}
+
+// confirm also reports whether the node's Latest is below the time at which it was called.
+func (s *handSet) confirm(id base.NodeID) (_ Confirmation, behind bool) {
+	began := trueTime()
+	confirmed, err := s.clocks[id].Confirm(s.t.Context())
+	if err != nil {
+		s.t.Error(err)
+	}
+	now, err := s.clocks[id].Now()
+	return confirmed, err == nil && now.Latest < began
+}
+
+func TestAConfirmationCorrectsALagThatNoMessageShows(t *testing.T) {
+	s := startHandSet(t, 3, 1, 2, 3)
+	s.clocks[1].transport.SetClock(unchecked{s.clocks[1]})
+	s.setBack(50*time.Millisecond, 1)
+	var callers sync.WaitGroup
+	for range 8 {
+		callers.Go(func() {
+			for range 5 {
+				if confirmed, behind := s.confirm(1); confirmed != ByQuorum || behind {
+					t.Errorf("confirmed %v, behind %v", confirmed, behind)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestWhoConfirmsATime(t *testing.T) {
+	for _, c := range []struct {
+		nodes     int
+		up        []base.NodeID
+		timeless  base.NodeID
+		soleVoter bool
+		want      Confirmation
+	}{
+		{nodes: 1, up: []base.NodeID{1}, want: ByQuorum},
+		{nodes: 2, up: []base.NodeID{1}, want: Unconfirmed},
+		{nodes: 2, up: []base.NodeID{1}, soleVoter: true, want: ByFew},
+		{nodes: 3, up: []base.NodeID{1, 3}, want: ByQuorum},
+		{nodes: 3, up: []base.NodeID{1, 3}, timeless: 3, want: Unconfirmed},
+		{nodes: 4, up: []base.NodeID{1, 2}, want: ByFew},
+		{nodes: 5, up: []base.NodeID{1, 2}, want: ByFew},
+		{nodes: 50, up: []base.NodeID{1, 20, 50}, want: ByQuorum},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := startHandSet(t, c.nodes, c.up...)
+			s.clocks[1].confirmer.peers.SoleVoter = func() bool { return c.soleVoter }
+			if slices.Contains(c.up, c.timeless) {
+				s.clocks[c.timeless].follower.Store(&follower{})
+			}
+			for range 2 { // the second round begins with the first one's witnesses
+				if got, _ := s.confirm(1); got != c.want {
+					t.Errorf("got %v", got)
+				}
+			}
+		})
+	}
+}
+
+// The other four nodes are a majority, and may have gone on without these.
+func TestKnownBugThreeMachinesThatWereFrozenTogetherConfirmEachOther(t *testing.T) {
+	s := startHandSet(t, 7, 1, 2, 3)
+	s.setBack(time.Hour, 1, 2, 3)
+	var bug error
+	if confirmed, behind := s.confirm(1); confirmed == ByQuorum && behind {
+		bug = errors.New("a time that is an hour behind was confirmed")
+	}
+	knownbug.Expect(t, bug)
+}
