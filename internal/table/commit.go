@@ -103,6 +103,11 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 		return 0, err
 	}
 	fault.Reach("table.commit")
+	if c.leaseDuration > 0 { // the shards enforce only the commit's own lease, which may have outlasted the node's
+		if err := c.db.requireLease(ctx); err != nil {
+			return 0, err
+		}
+	}
 	committed, err := c.kv.Commit(ctx, batch)
 	if err == nil {
 		c.noteObjections()

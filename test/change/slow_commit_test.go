@@ -1,10 +1,13 @@
 package change
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -58,6 +61,49 @@ func TestACommitThatIsSlowerThanTheLease(t *testing.T) {
 			}
 		})
 	}
+}
+
+// commitAfterTheNodesLease makes a commit so slow that it takes a lease of its own, and holds it at a
+// point until its node has lost its lease. It returns an error if the rows are committed then.
+func commitAfterTheNodesLease(t *testing.T, point string) error {
+	f := start(t, testcluster.Options{Flags: withShortLease})
+	slow, refused, held := f.victim.Point("table.commit"), f.victim.Point("table.stale-lease"), f.victim.Point(point)
+	probe := f.victim.Connect()
+	slow.Hold()
+	refused.Hold()
+	written := f.victim.Connect().Go(fmt.Sprintf(
+		"INSERT INTO orders SELECT n, n, n, repeat('x', 2000) FROM generate_series(%d, %d) AS n", free, free+999))
+	slow.AwaitHeld()
+	time.Sleep(shortLease + shortLease/4) // so that the next attempt asks for four times the period
+	slow.Release()
+	refused.AwaitHeld()
+	held.Hold()
+	refused.Release()
+	held.AwaitHeld()
+
+	f.victim.SetFault("cut-etcd", true)
+	f.eventually("the node's lease to end", func() bool { return testcluster.Code(probe.Try("SELECT 1")) == pgerr.CannotConnectNow })
+	held.Release()
+	<-written
+	var rows int
+	testcluster.Eventually(f, "a count", func() error {
+		return f.admin.QueryRow(f.Context(), "SELECT count(*) FROM orders WHERE id >= $1", free).Scan(&rows)
+	})
+	if rows > 0 {
+		return errors.New("a node without a lease has committed")
+	}
+	return nil
+}
+
+func TestASlowCommitIsNotSentWithoutTheNodesLease(t *testing.T) {
+	if err := commitAfterTheNodesLease(t, "table.commit"); err != nil {
+		t.Error(err)
+	}
+}
+
+// On a slow machine the commit's own lease may end too.
+func TestKnownBugASlowCommitThatIsUnderWayOutlivesTheNodesLease(t *testing.T) {
+	knownbug.Intermittent(t, commitAfterTheNodesLease(t, "txn.before-prepare"))
 }
 
 // changeConstantly drops and builds by_buyer until it is stopped, and leaves it built.
