@@ -25,7 +25,7 @@ import (
 // maxSavepoints bounds the savepoints that a transaction has not released.
 const maxSavepoints = 100000
 
-// savepointBytes is about what a savepoint takes without its settings.
+// savepointBytes is about what a savepoint takes without its settings and its DDL.
 const savepointBytes = 160
 
 type blockKind uint8
@@ -415,16 +415,16 @@ func (b *txnBlock) addSavepoint(name string) error {
 	case len(b.savepoints) == maxSavepoints:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
-	previous := b.before
+	previous, writes := savepoint{settings: b.before}, b.transaction(false).Savepoint()
 	if len(b.savepoints) > 0 {
-		previous = b.savepoints[len(b.savepoints)-1].settings
+		previous = b.savepoints[len(b.savepoints)-1]
 	}
-	bytes := savepointBytes + b.settings.Snapshot().BytesBeyond(previous)
+	bytes := savepointBytes + b.settings.Snapshot().BytesBeyond(previous.settings) + writes.BytesBeyond(previous.writes)
 	if err := b.memory.charge(bytes, "a savepoint"); err != nil {
 		return err
 	}
 	b.savepoints = append(b.savepoints, savepoint{
-		name: name, charged: bytes, writes: b.transaction(false).Savepoint(),
+		name: name, charged: bytes, writes: writes,
 		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(),
 	})
 	return nil

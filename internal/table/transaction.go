@@ -174,6 +174,22 @@ func (t *Txn) Savepoint() Savepoint {
 	return Savepoint{t.buffer.writes.len, len(t.buffer.lockedReads), t.ddl, t.deferral}
 }
 
+// BytesBeyond returns about how much memory a savepoint keeps that an earlier one does not.
+func (s Savepoint) BytesBeyond(earlier Savepoint) (bytes int) {
+	if s.ddl != nil {
+		var before *catalog.Schema
+		if earlier.ddl != nil {
+			before = earlier.ddl.schema
+		}
+		bytes = s.ddl.schema.BytesBeyond(before)
+	}
+	if s.deferral != nil && s.deferral != earlier.deferral {
+		const entryBytes = 16 // in a map
+		bytes += entryBytes * len(s.deferral.byKey)
+	}
+	return bytes
+}
+
 // WroteSince reports whether the transaction has written, or run DDL, since a savepoint. The
 // zero Savepoint is its beginning.
 func (t *Txn) WroteSince(savepoint Savepoint) bool {

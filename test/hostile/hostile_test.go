@@ -302,6 +302,12 @@ func TestWhatSessionsKeepIsCharged(t *testing.T) {
 			}
 			return conn.Try("SET my.s0 = 2; SAVEPOINT s")
 		},
+		"savepoints after DDL": func(conn *testcluster.Conn, n int) error {
+			if n == 0 {
+				conn.Do("BEGIN; " + list("CREATE TABLE kept# (id int PRIMARY KEY)", "; ", 300))
+			}
+			return conn.Try("CREATE TABLE one (id int PRIMARY KEY); DROP TABLE one; SAVEPOINT s")
+		},
 		"portals": func(conn *testcluster.Conn, n int) error {
 			if n == 0 {
 				conn.Do("BEGIN")
@@ -326,7 +332,7 @@ func TestWhatSessionsKeepIsCharged(t *testing.T) {
 				}
 			}
 			bystander.Do("PREPARE mine AS SELECT s FROM t WHERE id = $1; EXECUTE mine(1)")
-			if name != "portals" && name != "savepoints" {
+			if name != "portals" && !strings.HasPrefix(name, "savepoints") {
 				conns[0].Do("EXECUTE p899")
 			}
 			for _, conn := range conns {

@@ -81,6 +81,23 @@ func (s *Schema) Drafts(id TableID) bool {
 	return touched && s.tables[id] != s.published.tables[id]
 }
 
+// BytesBeyond returns about how much memory a private schema keeps that an earlier one, which may be nil, does not.
+func (s *Schema) BytesBeyond(earlier *Schema) int {
+	if s == earlier {
+		return 0
+	}
+	const entryBytes = 32 // in a map
+	bytes := entryBytes * (len(s.drops) + len(s.tables) + len(s.byName) + len(s.byIndex) + len(s.children) + len(s.roles) +
+		len(s.sizes) + len(s.enums) + len(s.drafted))
+	earlier = cmp.Or(earlier, s.Published())
+	for id := range s.drafted {
+		if t := s.tables[id]; t != nil && t != earlier.tables[id] {
+			bytes += t.encodedSize()
+		}
+	}
+	return bytes
+}
+
 // NewSequences returns the sequences that a private schema has, and its published one lacks.
 func (s *Schema) NewSequences() []SequenceID {
 	var ids, old []SequenceID
