@@ -174,6 +174,22 @@ func (t *Txn) Savepoint() Savepoint {
 	return Savepoint{t.buffer.writes.len, len(t.buffer.lockedReads), t.ddl, t.deferral}
 }
 
+// BytesBeyond returns about how much memory a savepoint keeps that an earlier one does not.
+func (s Savepoint) BytesBeyond(earlier Savepoint) (bytes int) {
+	if s.ddl != nil {
+		var before *catalog.Schema
+		if earlier.ddl != nil {
+			before = earlier.ddl.schema
+		}
+		bytes = s.ddl.schema.BytesBeyond(before)
+	}
+	if s.deferral != nil && s.deferral != earlier.deferral {
+		const entryBytes = 16 // in a map
+		bytes += entryBytes * len(s.deferral.byKey)
+	}
+	return bytes
+}
+
 // WroteSince reports whether the transaction has written, or run DDL, since a savepoint. The
 // zero Savepoint is its beginning.
 func (t *Txn) WroteSince(savepoint Savepoint) bool {
@@ -245,6 +261,19 @@ type Statement struct {
 // Statement starts a statement. If the statement fails, its writes remain
 // until RollbackTo or Rollback.
 func (t *Txn) Statement(ctx context.Context) (*Statement, error) {
+	return t.statement(ctx, false)
+}
+
+// StatementWithoutTables is Statement for one that reads and writes no table. It can run on a node that
+// reaches only etcd, unless later statements will read at its snapshot.
+func (t *Txn) StatementWithoutTables(ctx context.Context) (*Statement, error) {
+	return t.statement(ctx, t.autocommit || t.isolation == txn.ReadCommitted)
+}
+
+func (t *Txn) statement(ctx context.Context, catalogOnly bool) (*Statement, error) {
+	if err := t.db.leases.Confirm(ctx, catalogOnly); err != nil {
+		return nil, err
+	}
 	if t.imported { // so that the snapshot, too, falls inside the lease
 		if err := t.db.clock.WaitPast(ctx, t.snapshot); err != nil {
 			return nil, err
