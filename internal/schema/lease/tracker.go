@@ -57,6 +57,16 @@ func (h *Holder) AwaitEverywhere(ctx context.Context, version uint64) error {
 	}
 }
 
+// WasNewest reports whether no later version had been published by a time, which may be slightly in the future.
+// It can also say no for a version that was replaced soon after.
+func (h *Holder) WasNewest(ctx context.Context, version uint64, at base.Timestamp) (bool, error) {
+	if err := h.clock.WaitPast(ctx, at); err != nil {
+		return false, err
+	}
+	newest, err := h.Newest(ctx)
+	return err == nil && newest.Version == version, err
+}
+
 // read returns the leases with keys below end, and a time from before it read
 // them. A lease that had expired by then had not been renewed either.
 func (h *Holder) read(ctx context.Context, end string) ([]Record, clock.Interval, error) {

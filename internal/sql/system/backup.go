@@ -27,14 +27,14 @@ import (
 // definitionsView lists the statements that make the schema and the users again, in the order in
 // which to run them. The tables' rows belong between the last of the kind "table" and the next.
 // A backup has only what is listed here.
-func definitionsView(sequences *catalog.Sequences) *plan.Source {
+func (c Cluster) definitionsView(sequences *catalog.Sequences) *plan.Source {
 	return &plan.Source{
 		Name: "ledgerline.definitions", Columns: columns("kind text, name text, statement text, has_primary_key bool"),
 		Rows: func(env *expr.Env, _ row) ([]row, error) {
 			var d definitions
 			schema := schemaOf(env)
-			if len(schema.Reservers()) > 0 { // the snapshot may have a transaction's rows, whose definitions are still to come
-				return nil, pgerr.New(pgerr.SerializationFailure, "could not list the definitions while a schema change is committing")
+			if err := c.checkFitsRows(env); err != nil {
+				return nil, err
 			}
 			apart := d.addTables(schema)
 			d.addLateDefaults(schema)
@@ -49,6 +49,22 @@ func definitionsView(sequences *catalog.Sequences) *plan.Source {
 	}
 }
 
+var errSchemaChanging = pgerr.New(pgerr.SerializationFailure, "could not list the definitions while a schema change is committing")
+
+// checkFitsRows returns nil once a statement's schema describes the rows of its snapshot, whichever node is asked for them.
+func (c Cluster) checkFitsRows(env *expr.Env) error {
+	schema := schemaOf(env).Published()
+	if len(schema.Reservers()) > 0 { // the snapshot may have a transaction's rows, whose definitions are still to come
+		return errSchemaChanging
+	}
+	// A node that is ahead may have written rows that only its version allows.
+	if newest, err := c.Leases.WasNewest(env.Context, schema.Version, sessionOf(env).Statement().Snapshot()); !newest {
+		return cmp.Or(err, error(errSchemaChanging))
+	}
+	// A node that is behind would print them with the columns and labels of its own.
+	return c.Leases.AwaitEverywhere(env.Context, schema.Version)
+}
+
 type definitions []row
 
 func (d *definitions) add(kind, name, format string, args ...any) {
@@ -57,15 +73,18 @@ func (d *definitions) add(kind, name, format string, args ...any) {
 
 func literal(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
 
-// addIndexes leaves out those that are being built or dropped.
+// addIndexes leaves out those that are being built or dropped, and one that a REINDEX has yet to put in place.
 func (d *definitions) addIndexes(tables ...*catalog.Table) {
 	var invisible []string
 	for _, t := range tables {
 		for _, index := range indexesOf(t) {
-			if index.State.Reads() && !index.Constraint {
+			if !index.State.Reads() || index.Replaces != 0 {
+				continue
+			}
+			if !index.Constraint {
 				d.add("index", index.Name, "%s", portable(index, t).Definition(t))
 			}
-			if index.State.Reads() && index.Invisible {
+			if index.Invisible {
 				invisible = append(invisible, index.Name)
 			}
 		}

@@ -74,7 +74,7 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 	system := &plan.System{
 		Functions: map[string][]*expr.Func{},
 		Views: byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
-			c.activityView(), c.locksView(), c.jobShardsView(), definitionsView(sequences), c.hotKeysView()),
+			c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(sequences), c.hotKeysView()),
 		Sets:    byName(c.checkIndex(), c.estimate(), c.duplicates()),
 		Queries: map[string]*logical.View{},
 	}
