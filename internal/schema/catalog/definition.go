@@ -44,6 +44,8 @@ func (column Column) definition() string {
 		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (%s)", text, when, options)
 	case column.Sequence != nil:
 		return name + " " + serialNames[column.Type.Kind]
+	case column.Default != nil && column.Default.Op == expr.Cast && column.Default.Type.Mod != 0 && !column.Default.Explicit:
+		text += " DEFAULT (" + column.Default.Args[0].SQL(nil) + ")" // spelled out, the cast would cut a string that it now refuses
 	case column.Default != nil:
 		text += " DEFAULT (" + column.Default.SQL(nil) + ")"
 	}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/admin"
 )
 
 // A restore may lose a connection during a commit, and may be killed and run again. So it records each
@@ -85,12 +86,14 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 // begin claims the cluster, and finds out which batches an earlier run has committed.
 func (r *restore) begin(ctx context.Context) error {
 	return r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
-		tables, err := collect[struct{ Name string }](ctx, conn, "SELECT tablename::text FROM pg_tables")
+		tables, err := collect[named](ctx, conn, "SELECT tablename::text FROM pg_tables")
 		if err != nil {
 			return err
 		}
-		if len(tables) > 0 && !slices.Contains(tables, struct{ Name string }{r.marker}) {
-			return permanent{fmt.Errorf("the cluster is not empty: it has the table %q; nothing has been written", tables[0].Name)}
+		if !slices.Contains(tables, named{r.marker}) {
+			if err := r.checkEmpty(ctx, conn, tables); err != nil {
+				return err
+			}
 		}
 		if _, err := conn.Exec(ctx, "CREATE TABLE IF NOT EXISTS "+r.marker+" (part int, batch int, PRIMARY KEY (part, batch))"); err != nil {
 			return err
@@ -103,6 +106,26 @@ func (r *restore) begin(ctx context.Context) error {
 		return err
 	})
 }
+
+type named struct{ Name string }
+
+// checkEmpty also refuses an object that has the name of one in the backup, since define would take it for that one.
+func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named) error {
+	if len(tables) > 0 {
+		return permanent{fmt.Errorf("the cluster is not empty: it has the table %q; nothing has been written", tables[0].Name)}
+	}
+	others, err := collect[named](ctx, conn, `SELECT relname::text FROM pg_class WHERE relnamespace = 'public'::regnamespace
+		UNION ALL SELECT typname::text FROM pg_type WHERE typtype = 'e'`)
+	for _, d := range r.Definitions {
+		if slices.Contains(objectKinds, d.Kind) && slices.Contains(others, named{d.Name}) {
+			return permanent{fmt.Errorf("the cluster is not empty: it has an object named %q, as the backup has; nothing has been written", d.Name)}
+		}
+	}
+	return err
+}
+
+// objectKinds are the kinds of definition whose names are of one namespace.
+var objectKinds = []string{"type", "sequence", "table", "index", "view"}
 
 // define runs statements. Tables do not depend on each other, and nor do indexes.
 func (r *restore) define(ctx context.Context, definitions []definition) error {
@@ -140,20 +163,35 @@ func (r *restore) define(ctx context.Context, definitions []definition) error {
 
 // run takes an object that exists already for the work of an earlier try.
 func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
+	exists := func(err error) bool { return hasCode(err, pgerr.DuplicateTable) || hasCode(err, pgerr.DuplicateObject) }
 	err := conn.PgConn().Exec(ctx, d.Statement).Close()
-	if !hasCode(err, pgerr.DuplicateTable) && !hasCode(err, pgerr.DuplicateObject) {
+	if !exists(err) && !hasCode(err, pgerr.ObjectInUse) {
 		return err
 	}
-	if d.Kind != "index" {
-		return nil
+	// The job of an earlier try may still be running, and may yet be rolled back.
+	if err := awaitJobs(ctx, conn); err != nil {
+		return err
 	}
-	// The earlier try may still be building it, and may yet be rolled back.
-	var job int64
-	err = conn.QueryRow(ctx, "SELECT max(id) FROM ledgerline.jobs WHERE index_name = $1 AND status IN ('running', 'paused')", d.Name).Scan(&job)
-	if err == nil {
-		_, _ = conn.Exec(ctx, "SELECT ledgerline.wait_job($1)", job)
+	switch err := conn.PgConn().Exec(ctx, d.Statement).Close(); {
+	case hasCode(err, pgerr.ObjectInUse):
+		return errors.New(err.Error()) // not permanent: a node that was slow may have submitted that job only now
+	case !exists(err):
+		return err
+	case d.Kind == "index":
+		return conn.QueryRow(ctx, "SELECT 1 FROM pg_indexes WHERE indexname = $1", d.Name).Scan(nil)
 	}
-	return conn.QueryRow(ctx, "SELECT 1 FROM pg_indexes WHERE indexname = $1", d.Name).Scan(nil)
+	return nil
+}
+
+// awaitJobs waits until the schema changes that are under way have ended, in whatever way. It does not wait for a split.
+func awaitJobs(ctx context.Context, conn *pgx.Conn) error {
+	jobs, err := collect[struct{ ID int64 }](ctx, conn, "SELECT id FROM ledgerline.jobs WHERE finished_at IS NULL AND statement ~ '^(CREATE|ALTER|REFRESH) '")
+	for _, job := range jobs {
+		if _, err := conn.Exec(ctx, "SELECT ledgerline.wait_job($1)", job.ID); err != nil && admin.Transient(err) {
+			return err
+		}
+	}
+	return err
 }
 
 // A batch is some rows of a part.

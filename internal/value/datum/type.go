@@ -2,6 +2,7 @@ package datum
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -94,6 +95,15 @@ func KindNamed(name string) (Kind, bool) {
 		}
 	}
 	return Unknown, false
+}
+
+var serialName = regexp.MustCompile(`^((small|big)?serial|serial[248])$`)
+
+// isBuiltIn reports whether a name without a schema means a built-in type, in the definition of a column.
+func isBuiltIn(name string) bool {
+	_, isKind := KindNamed(name)
+	_, isVector := VectorNamed(name)
+	return isKind || isVector || serialName.MatchString(name)
 }
 
 // Kinds returns every kind.
@@ -198,6 +208,9 @@ func (t Type) String() string {
 	switch {
 	case t.Enum != nil:
 		name = t.Enum.Name
+		if isBuiltIn(strings.Trim(name, `"`)) {
+			name = "public." + name
+		}
 	case t.IsVector():
 		return vectors[t].name
 	case t.Mod == 0 || t.ZeroBased():

@@ -203,7 +203,7 @@ func (p Printer) literal(d datum.Datum, t datum.Type) string {
 // castName avoids a bare "character", which would mean character(1).
 func (p Printer) castName(t datum.Type) string {
 	if t.Enum != nil {
-		return p.Qualifier + t.String()
+		return p.Qualifier + strings.TrimPrefix(t.String(), p.Qualifier)
 	}
 	if t.Kind == datum.Char && t.Mod == 0 {
 		return strings.Replace(t.String(), "character", "bpchar", 1)
