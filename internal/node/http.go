@@ -1,17 +1,21 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/net/pending"
 	"ledgerline/internal/net/port"
 	"ledgerline/internal/node/console"
 	"ledgerline/internal/storage/spool"
@@ -45,9 +49,43 @@ func (n *node) serveHTTP() {
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
+	if n.credentials == nil { // otherwise only nodes reach this server
+		boundConnections(server, n.budget.httpClients())
+	}
 	go server.Serve(n.port.Listener(port.HTTP))
 	n.onStop(func() { server.Close() })
 	n.serveOutsiders()
+}
+
+// boundConnections makes a server close its oldest connection when it has too many. One that is serving
+// a path between nodes does not count, since etcd's members stream to each other for as long as they run.
+func boundConnections(server *http.Server, limit int) {
+	type connKey struct{}
+	connections, removals := pending.Set{Limit: limit}, new(sync.Map)
+	add := func(conn net.Conn) { removals.Store(conn, connections.Add(conn)) }
+	remove := func(conn net.Conn) (found bool) {
+		removal, found := removals.LoadAndDelete(conn)
+		if found {
+			removal.(func())()
+		}
+		return found
+	}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		add(conn)
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			remove(conn)
+		}
+	}
+	next, forOutsiders := server.Handler, matcher(openPaths, superuserPaths)
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if conn := r.Context().Value(connKey{}).(net.Conn); !forOutsiders(r) && remove(conn) {
+			defer add(conn)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (n *node) forConsole() (console.Node, error) {

@@ -89,6 +89,9 @@ func (b budget) logins() int {
 	return min(int(b.connections/loginBytes), maxLogins, b.descriptors/6) // the port and the SQL server each hold so many
 }
 
+// httpClients returns how many HTTP connections a node without certificates keeps, besides those that serve a node's request.
+func (b budget) httpClients() int { return min(b.logins(), b.descriptors/16) }
+
 // clients returns how many sessions there are descriptors for.
 func (b budget) clients() int { return b.descriptors / 4 }
 

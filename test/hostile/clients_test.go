@@ -2,10 +2,13 @@ package hostile
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -142,4 +145,61 @@ func TestKnownBugManyScansOfWideRowsPassTheMemory(t *testing.T) {
 		}
 	}
 	knownbug.Intermittent(t, bug) // admission control may refuse a cursor first
+}
+
+func TestASlowReaderGivesUpMemoryThatOthersWaitFor(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t, 1)
+	slow := cluster.Node(1).Connect().PgConn()
+	frontend := slow.Frontend()
+	frontend.Send(&pgproto3.Query{String: "SELECT repeat('x', 100000), length('" + strings.Repeat("x", 12<<20) + "') FROM generate_series(1, 10000)"})
+	if err := frontend.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	if message, err := frontend.Receive(); err != nil {
+		t.Fatalf("got %v, %v", message, err)
+	}
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer slow.Conn().Close()
+	reader.Go(func() {
+		for range time.Tick(50 * time.Millisecond) { // no write waits for long, and all of them take minutes
+			if _, err := io.CopyN(io.Discard, slow.Conn(), 100_000); err != nil {
+				return
+			}
+		}
+	})
+	cluster.Node(1).Connect().Do("SELECT 1 IN (" + list("#", ",", 500) + ")")
+}
+
+func TestHeldHTTPConnectionsKeepNobodyOut(t *testing.T) {
+	t.Parallel()
+	const limit = 600
+	cluster, _ := start(t, 1)
+	node := cluster.Node(1)
+	node.Stop()
+	node.Argv = slices.Concat([]string{"/bin/sh", "-c", fmt.Sprint("ulimit -n ", limit, ` && exec "$0" "$@"`)}, node.Argv)
+	node.Restart()
+	// Each is answered. The node then waits for another request, or for the rest of a body.
+	requests := []string{
+		"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n",
+		"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n",
+		"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\nPOST /nowhere HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n",
+	}
+	answered := 0
+	for i := 0; i < limit && answered < limit*5/8; i++ {
+		socket, err := net.Dial("tcp", node.Address())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		socket.Write([]byte(requests[i%len(requests)]))
+		if _, err := socket.Read(make([]byte, 1)); err == nil {
+			answered++
+		}
+	}
+	if answered < limit*5/8 {
+		t.Fatalf("only %d of %d were answered", answered, limit)
+	}
+	node.Connect().Do("SELECT 1")
 }

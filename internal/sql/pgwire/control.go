@@ -23,6 +23,7 @@ var (
 type control struct {
 	encrypted atomic.Bool
 	stall     atomic.Pointer[stall]
+	delays    atomic.Int32 // how often it has been found stalled with memory that others wait for, since it took that
 
 	mu     sync.Mutex
 	ctx    context.Context

@@ -55,6 +55,7 @@ func (c *conn) releaseMessageMemory() {
 		c.session.ChargeUnnamedPortal()
 		c.server.messages.Release(c.reserved)
 		c.reserved = 0
+		c.control.delays.Store(0)
 	}
 }
 
@@ -66,9 +67,18 @@ type stall struct {
 	held  []*quota.Quota
 }
 
-// keepsOthersWaiting reports whether the connection is to be ended. s may be nil.
-func (s *stall) keepsOthersWaiting() bool {
-	return s != nil && time.Since(s.since) > bodyStepTimeout && slices.ContainsFunc(s.held, (*quota.Quota).HasWaiters)
+// keepsOthersWaiting reports whether the connection is to be ended: for one long wait, or for many short ones
+// that add up to as much while others need the memory. It is called once in every disconnectCheckInterval.
+func (c *control) keepsOthersWaiting() bool {
+	s := c.stall.Load()
+	if s == nil {
+		return false
+	}
+	if !slices.ContainsFunc(s.held, (*quota.Quota).HasWaiters) {
+		c.delays.Store(0)
+		return false
+	}
+	return time.Duration(c.delays.Add(1))*disconnectCheckInterval > bodyStepTimeout || time.Since(s.since) > bodyStepTimeout
 }
 
 // beginWait comes before a read or a write that lasts as long as the client likes, and endWait after it.
@@ -82,6 +92,8 @@ func (c *conn) beginWait() {
 	}
 	if held != nil {
 		c.control.stall.Store(&stall{time.Now(), held})
+	} else {
+		c.control.delays.Store(0)
 	}
 }
 

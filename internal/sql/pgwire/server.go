@@ -204,7 +204,7 @@ func (s *Server) watchDisconnects() {
 			if c.control.stillBusy() && hungUp(c.socket, c.control.encrypted.Load()) {
 				c.terminate(errConnectionLost)
 			}
-			if c.control.stall.Load().keepsOthersWaiting() {
+			if c.control.keepsOthersWaiting() {
 				c.terminate(errStalled)
 			}
 		})
