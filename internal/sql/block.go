@@ -71,6 +71,7 @@ type blockState struct {
 	savepoints []savepoint
 	committed  committedWork
 	ddlText    string // of the DDL that txn has run
+	privileged bool   // a superuser has run some of that
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
@@ -185,9 +186,13 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	if b.failed {
 		invariant.Violated("a failed transaction block commits")
 	}
-	text := b.ddlText
-	b.txn, b.ddlText = nil, ""
+	text, privileged := b.ddlText, b.privileged
+	b.txn, b.ddlText, b.privileged = nil, "", false
 	if t.HasDDL() {
+		if err := b.authorizeDDL(ctx, t, privileged); err != nil {
+			t.Rollback()
+			return err
+		}
 		return b.commitDDL(ctx, t, text)
 	}
 	committed, err := t.Commit(ctx)
@@ -204,7 +209,7 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 func (b *txnBlock) rollbackWrites() {
 	if b.txn != nil {
 		b.txn.Rollback()
-		b.txn, b.ddlText = nil, ""
+		b.txn, b.ddlText, b.privileged = nil, "", false
 	}
 }
 

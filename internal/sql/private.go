@@ -192,6 +192,7 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		return "", err
 	}
 	s.applied = true
+	s.block.privileged = s.block.privileged || s.restrictedBy == nil
 	if q.tree.GetCreateRoleStmt() != nil || q.tree.GetAlterRoleStmt() != nil {
 		s.block.noteDDL(command) // the rest may hold a password
 	} else {
@@ -351,6 +352,18 @@ func (b *txnBlock) noteDDL(text string) {
 		text = "; " + text
 	}
 	b.ddlText += text[:min(len(text), max(maxStatementText-len(b.ddlText), 0))]
+}
+
+// authorizeDDL comes before a transaction's DDL commits, since others may have changed the roles while it was open.
+func (b *txnBlock) authorizeDDL(ctx context.Context, t *table.Txn, privileged bool) error {
+	published, err := planner{engine: b.engine}.schema(ctx)
+	if err != nil {
+		return err
+	}
+	if privileged && !b.user.Role(published).Superuser {
+		return errDemoted
+	}
+	return t.CheckRolesIn(published)
 }
 
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.

@@ -73,6 +73,11 @@ func (t *Txn) SetSchema(private *catalog.Schema) error {
 // HasDDL reports whether the transaction has changed its private schema.
 func (t *Txn) HasDDL() bool { return t.ddl != nil }
 
+// CheckRolesIn returns 40001 if another has got ahead of the changes to roles of a transaction that has DDL.
+func (t *Txn) CheckRolesIn(published *catalog.Schema) error {
+	return t.ddl.schema.CheckRolesIn(published)
+}
+
 // Changes returns what the transaction's DDL does to the catalog. The caller takes over the sequences in them.
 func (t *Txn) Changes() ([]catalog.Change, []catalog.RoleChange) {
 	kept := t.ddl.schema.NewSequences()

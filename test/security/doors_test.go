@@ -58,6 +58,7 @@ func TestASecureCluster(t *testing.T) {
 	t.Run("what a user can learn", f.leaks)
 	t.Run("views, sequences and cursors", f.indirectAccess)
 	t.Run("changes reach open sessions", f.revocation)
+	t.Run("open blocks undo no change", f.openBlocks)
 	t.Run("a client that has gone", f.disconnect)
 	t.Run("renewal and restart", f.renewal)
 }

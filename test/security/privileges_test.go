@@ -230,3 +230,38 @@ func (f fixture) revocation(t *testing.T) {
 	temp.Fails(denied, "FETCH kept")
 	temp.Fails(denied, "SELECT * FROM readable")
 }
+
+// openBlocks prepares changes in a block, and tries to use them after the administrator has taken the right away.
+func (f fixture) openBlocks(t *testing.T) {
+	f.admin.Do("CREATE USER boss PASSWORD 'one'; CREATE USER clerk; GRANT SELECT ON secret TO clerk")
+	boss := testcluster.Connect(t, f.dsn("boss", "one"))
+	for _, c := range []struct {
+		prepared, meanwhile, then string
+		want                      pgerr.Code
+	}{
+		{"ALTER USER boss SUPERUSER", "ALTER USER boss NOSUPERUSER", "SELECT * FROM secret", pgerr.SerializationFailure},
+		{"ALTER USER boss SUPERUSER", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"GRANT SELECT ON secret TO boss", "ALTER USER boss NOSUPERUSER", "SELECT * FROM secret", denied},
+		{"ALTER TABLE secret OWNER TO boss", "ALTER USER boss NOSUPERUSER", "SELECT * FROM secret", denied},
+		{"CREATE USER accomplice SUPERUSER", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"DROP TABLE secret CASCADE", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"ALTER USER boss PASSWORD 'two'", "ALTER USER boss PASSWORD 'three'", "COMMIT", pgerr.SerializationFailure},
+		{"GRANT SELECT ON secret TO clerk", "REVOKE SELECT ON secret FROM clerk", "COMMIT", pgerr.SerializationFailure},
+	} {
+		f.admin.Do("ALTER USER boss SUPERUSER")
+		boss.Do("BEGIN; " + c.prepared)
+		f.admin.Do(c.meanwhile)
+		if err := boss.Try(c.then); testcluster.Code(err) != c.want {
+			t.Errorf("%+v: got %v", c, err)
+		}
+		boss.Do("ROLLBACK")
+	}
+	// Changes that do not overlap both take effect.
+	boss.Do("BEGIN; GRANT SELECT ON own TO clerk")
+	f.admin.Do("GRANT SELECT ON writable TO clerk; ALTER USER clerk NOLOGIN")
+	boss.Do("COMMIT")
+	if got := f.admin.Text("SELECT has_table_privilege('clerk', 'own', 'select'), has_table_privilege('clerk', 'writable', 'select')"); got != "t|t" {
+		t.Errorf("the privileges are %s", got)
+	}
+	f.admin.Do("DROP USER boss, clerk")
+}

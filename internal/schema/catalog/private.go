@@ -199,6 +199,9 @@ func (s *Schema) Rebase(published *Schema, job int64) (*Schema, error) {
 	if s.published == published {
 		return s, nil
 	}
+	if err := s.CheckRolesIn(published); err != nil {
+		return nil, err
+	}
 	next, ids := published.private(), slices.Sorted(maps.Keys(s.drafted))
 	next.drafted = s.drafted
 	next.release(job)

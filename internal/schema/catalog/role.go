@@ -131,6 +131,23 @@ func (s *Schema) RoleChanges() []RoleChange { return s.roleChanges }
 // AllRoles is the name that a transaction reserves if it changes any role. No object can have it.
 const AllRoles = "\x00roles"
 
+// CheckRolesIn returns 40001 if a later version has changed what a private schema changes: a role's attributes, or its
+// privileges on the same table. Made again on top of that, the changes would undo it, and could keep a demoted user a superuser.
+func (s *Schema) CheckRolesIn(published *Schema) error {
+	for _, change := range s.roleChanges {
+		was, is := s.published.roles[change.Name], published.roles[change.Name]
+		if was == nil || is == nil { // making the change again fails, if that matters
+			continue
+		}
+		setsAttributes := change.Grant|change.Revoke == 0
+		if was.ID != is.ID || setsAttributes && (was.Superuser != is.Superuser || was.Login != is.Login || was.Verifier != is.Verifier) ||
+			slices.ContainsFunc(change.Tables, func(id TableID) bool { return was.Grants[id] != is.Grants[id] }) {
+			return ErrConflict(change.Name)
+		}
+	}
+	return nil
+}
+
 // changeRoles makes the changes in a schema that nobody has seen yet.
 func (s *Schema) changeRoles(changes []RoleChange) error {
 	edit := Edit{next: s}
