@@ -120,3 +120,19 @@ func TestColumnsKeepTheirMeaningThroughARestore(t *testing.T) {
 	}
 	conn.Fails(pgerr.StringDataRightTruncation, "INSERT INTO t DEFAULT VALUES")
 }
+
+// Without certificates, a name stands for the administrator only until there is a role of that name.
+func TestASuperuserRestoresItsOwnRole(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, asPostgres := c.Node(1).Connect(), options(c, t.TempDir())
+	asPostgres.DSNs = []string{"postgres://postgres@" + c.Node(1).Address() + "/ledgerline?sslmode=disable"}
+	conn.Do("CREATE USER postgres SUPERUSER; CREATE USER shop")
+	want := conn.Rows(statements)
+	must(backup.Backup(t.Context(), asPostgres))
+	conn.Do("DROP USER postgres, shop")
+	must(backup.Restore(t.Context(), asPostgres))
+	if got := conn.Rows(statements); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

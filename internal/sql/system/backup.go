@@ -252,8 +252,9 @@ func (d *definitions) addRefreshes(schema *catalog.Schema) {
 // data. Attributes come last, because they may take away the rights of the user that restores.
 func (d *definitions) addRoles(schema *catalog.Schema) {
 	users := slices.DeleteFunc(schema.Roles(), func(role *catalog.Role) bool { return role.ID == 0 })
-	for _, role := range users {
-		d.add("role", role.Name, "CREATE ROLE %s", expr.QuoteIdentifier(role.Name))
+	negated := map[bool]string{false: "NO"}
+	for _, role := range users { // without certificates, the session that restores becomes the role of its name at once
+		d.add("role", role.Name, "CREATE ROLE %s %sSUPERUSER", expr.QuoteIdentifier(role.Name), negated[role.Superuser])
 	}
 	names := slices.Sorted(maps.Keys(catalog.PrivilegeNames))
 	for _, role := range schema.Roles() {
@@ -270,7 +271,6 @@ func (d *definitions) addRoles(schema *catalog.Schema) {
 		}
 	}
 	d.addOwnersAndComments(schema)
-	negated := map[bool]string{false: "NO"}
 	for _, role := range users {
 		d.add("option", role.Name, "ALTER ROLE %s %sSUPERUSER %sLOGIN PASSWORD %s",
 			expr.QuoteIdentifier(role.Name), negated[role.Superuser], negated[role.Login], literal(role.Verifier))

@@ -188,7 +188,7 @@ func (b *backup) copyParts(ctx context.Context) (err error) {
 	if err := b.adoptFinishedParts(); err != nil {
 		return err
 	}
-	if b.journal, err = os.OpenFile(filepath.Join(b.Dir, progressFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+	if b.journal, err = os.OpenFile(filepath.Join(b.Dir, progressFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NOFOLLOW, 0o600); err != nil {
 		return err
 	}
 	defer b.journal.Close()

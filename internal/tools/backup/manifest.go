@@ -131,13 +131,19 @@ func readManifest(dir, name string) (*manifest, error) {
 	if m.Format != format {
 		return nil, fmt.Errorf("%s has the format %d, and this binary reads only %d", path, m.Format, format)
 	}
+	for _, p := range m.Parts {
+		if !filepath.IsLocal(p.File) || filepath.Base(p.File) != p.File {
+			return nil, fmt.Errorf("%s lists %q, which is outside the backup", path, p.File)
+		}
+	}
 	return m, nil
 }
 
 // writeFile makes a file that is either whole and durable under its name, or absent.
 func writeFile(dir, name string, write func(io.Writer) error) error {
 	path := filepath.Join(dir, name)
-	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	_ = os.Remove(path + ".partial") // it may be a link, or open to others
+	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -146,7 +152,10 @@ func writeFile(dir, name string, write func(io.Writer) error) error {
 	if err := write(file); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Sync(), os.Rename(file.Name(), path)); err != nil {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
 	directory, err := os.Open(dir)
@@ -159,9 +168,6 @@ func writeFile(dir, name string, write func(io.Writer) error) error {
 
 // check returns an error unless the part's file is as it was written.
 func (p part) check(dir string) error {
-	if !filepath.IsLocal(p.File) {
-		return fmt.Errorf("%q is outside the backup", p.File)
-	}
 	file, err := os.Open(filepath.Join(dir, p.File))
 	if err != nil {
 		return err

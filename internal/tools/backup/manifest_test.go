@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// Whoever can write to a backup's directory must not be able to aim the command at other files.
+func TestABackupWritesNothingOutsideItsDirectory(t *testing.T) {
+	dir, victim := t.TempDir(), filepath.Join(t.TempDir(), "victim")
+	if err := writeManifest(dir, planFile, &manifest{Format: format, Parts: []part{{File: "../victim"}}}); err != nil {
+		t.Fatal(err)
+	}
+	if lock, _, err := claim(dir); err == nil {
+		lock.Close()
+		t.Error("a plan with a file outside the directory is resumed")
+	}
+
+	if err := os.Symlink(victim, filepath.Join(dir, "0.zst.partial")); err != nil {
+		t.Fatal(err)
+	}
+	if err := writeFile(dir, "0.zst", func(io.Writer) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(victim); err == nil {
+		t.Error("a link has been followed")
+	}
+}
