@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/value/datum"
@@ -98,9 +99,9 @@ func (s *Session) IdleTimeout() time.Duration {
 	return s.settings.IdleOutOfBlock
 }
 
-// Names returns those of the session's user and application.
-func (s *Session) Names() (user, application string) {
-	return s.variables.user.Name, s.settings.Application
+// Names returns the session's user, and the name of its application.
+func (s *Session) Names() (user access.User, application string) {
+	return s.variables.user, s.settings.Application
 }
 
 // Location returns the session's time zone.

@@ -59,6 +59,7 @@ func TestASecureCluster(t *testing.T) {
 	t.Run("views, sequences and cursors", f.indirectAccess)
 	t.Run("changes reach open sessions", f.revocation)
 	t.Run("open blocks undo no change", f.openBlocks)
+	t.Run("a new user of an old name", f.namesakes)
 	t.Run("a client that has gone", f.disconnect)
 	t.Run("renewal and restart", f.renewal)
 }

@@ -265,3 +265,18 @@ func (f fixture) openBlocks(t *testing.T) {
 	}
 	f.admin.Do("DROP USER boss, clerk")
 }
+
+// namesakes has a new user look for the session of a dropped one that had its name.
+func (f fixture) namesakes(t *testing.T) {
+	f.admin.Do("CREATE USER guest PASSWORD 'one'")
+	former := testcluster.Connect(t, f.dsn("guest", "one")).Int("SELECT pg_backend_pid()")
+	f.admin.Do("DROP USER guest; CREATE USER guest PASSWORD 'two'")
+	guest := testcluster.Connect(t, f.dsn("guest", "two"))
+	if got := guest.Text("SELECT count(*), bool_and(pid = pg_backend_pid()) FROM pg_stat_activity"); got != "1|t" {
+		t.Errorf("the sessions that it sees, and whether all are its own: %s", got)
+	}
+	guest.Fails(denied, "SELECT pg_terminate_backend($1)", former)
+	if got := f.admin.Text("SELECT usename IS NULL, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = $1", former); got != "t|t" {
+		t.Errorf("the administrator gets %s", got)
+	}
+}

@@ -119,6 +119,9 @@ func (h *Holder) Period() time.Duration { return h.period }
 // Newest returns the catalog's current version, leased or not.
 func (h *Holder) Newest(ctx context.Context) (*catalog.Schema, error) { return h.catalog.Refresh(ctx) }
 
+// Latest returns the newest version that the node has heard of, leased or not.
+func (h *Holder) Latest() *catalog.Schema { return h.catalog.Schema() }
+
 // keep renews the lease, and moves it to each new version, until ctx ends.
 func (h *Holder) keep(ctx context.Context) {
 	// wanted is the lease last asked for. Even if no answer came, etcd may have

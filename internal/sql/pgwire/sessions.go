@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/activity"
 )
 
@@ -15,8 +16,9 @@ const maxShownBytes = 1024
 
 // shown is what pg_stat_activity shows of a connection. control.mu guards it.
 type shown struct {
-	user, application, query                      string // there is no user before the login
-	status                                        byte   // as in ReadyForQuery, or 0 during a request
+	user                                          access.User // it has no name before the login
+	application, query                            string
+	status                                        byte // as in ReadyForQuery, or 0 during a request
 	started, transactionStarted, queried, changed time.Time
 }
 
@@ -54,15 +56,23 @@ var (
 	setsPassword = regexp.MustCompile(`(?is)^.*?\b(create|alter)\b.*?\b(user|role|group)\b.*?\bpassword\b`)
 )
 
+// ownerName returns "" for a user that has been dropped, whose sessions are not those of a later user of its name.
+func (s *Server) ownerName(user access.User) string {
+	if user.CheckExists(s.Engine.Leases.Latest()) != nil {
+		return ""
+	}
+	return user.Name
+}
+
 // Sessions implements activity.Local.
 func (s *Server) Sessions() (sessions []activity.Session) {
 	micros := func(t time.Time) int64 { return max(t.UnixMicro(), 0) }
 	s.eachConn(func(c *conn) {
 		c.control.mu.Lock()
 		defer c.control.mu.Unlock()
-		if now := c.control.shown; now.user != "" {
+		if now := c.control.shown; now.user.Name != "" {
 			sessions = append(sessions, activity.Session{
-				PID: c.pid, User: now.user, Application: now.application, Client: c.socket.RemoteAddr().String(), State: stateNames[now.status], Query: now.query,
+				PID: c.pid, User: s.ownerName(now.user), Application: now.application, Client: c.socket.RemoteAddr().String(), State: stateNames[now.status], Query: now.query,
 				Started: micros(now.started), TransactionStarted: micros(now.transactionStarted), QueryStarted: micros(now.queried), Changed: micros(now.changed),
 			})
 		}
@@ -91,9 +101,9 @@ func (s *Server) Signal(signal *activity.Signal) (found bool, err error) {
 	user := c.control.shown.user
 	c.control.mu.Unlock()
 	switch {
-	case user == "":
+	case user.Name == "":
 		return false, nil
-	case !signal.Superuser && signal.User != user && subtle.ConstantTimeCompare(signal.Secret, c.secret[:]) != 1:
+	case !signal.Superuser && (signal.User == "" || signal.User != s.ownerName(user)) && subtle.ConstantTimeCompare(signal.Secret, c.secret[:]) != 1:
 		return true, pgerr.New(pgerr.InsufficientPrivilege, "only a superuser may signal another user's session")
 	case signal.Terminate:
 		c.terminate(errShutdown)

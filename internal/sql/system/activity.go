@@ -122,7 +122,7 @@ func activityRow(env *expr.Env, s activity.Session, blocked bool) row {
 		waitType, wait = text("Lock"), text("tuple")
 	}
 	return row{
-		integer(1), text(plan.Database), pidDatum(s.PID), datum.Null, userID, text(s.User), text(s.Application),
+		integer(1), text(plan.Database), pidDatum(s.PID), datum.Null, userID, orNull(s.User, text), text(s.Application),
 		text(host), datum.Null, integer(portNumber), at(s.Started), orNull(s.TransactionStarted, at), orNull(s.QueryStarted, at),
 		at(s.Changed), waitType, wait, text(s.State), text(s.Query), text("client backend"), integer(s.PID.Node()),
 	}
