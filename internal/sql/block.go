@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -71,7 +72,7 @@ type blockState struct {
 	savepoints []savepoint
 	committed  committedWork
 	ddlText    string // of the DDL that txn has run
-	privileged bool   // a superuser has run some of that
+	privileged bool   // txn has run a statement as a superuser
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
@@ -114,7 +115,7 @@ func (b *txnBlock) checkWritable(command string) error {
 	return nil
 }
 
-// requireUser comes before a portal goes on, and before a block's writes commit: the user may have been dropped since
+// requireUser comes before a portal goes on, and before a block's writes commit: the user may have been dropped or demoted since
 // their statements began. It also needs a lease. Reads from the shards check that, but a portal's rows may all be in memory.
 func (b *txnBlock) requireUser(ctx context.Context) error {
 	hold, err := b.engine.Leases.Hold(ctx)
@@ -122,7 +123,16 @@ func (b *txnBlock) requireUser(ctx context.Context) error {
 		return err
 	}
 	hold.Release()
-	return b.user.CheckExists(hold.Schema)
+	return cmp.Or(b.user.CheckExists(hold.Schema), b.checkNotDemoted(hold.Schema))
+}
+
+// checkNotDemoted fails a transaction that has had a superuser's rights, and has lost them. Its DDL may have granted
+// its user anything, and its cursors may have yet to call their functions.
+func (b *txnBlock) checkNotDemoted(published *catalog.Schema) error {
+	if b.privileged && !b.user.Role(published).Superuser {
+		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: role %q is no longer a superuser, as it was earlier in this transaction", b.user.Name)
+	}
+	return nil
 }
 
 // enter opens an implicit block, unless a block is open already.
@@ -186,13 +196,15 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	if b.failed {
 		invariant.Violated("a failed transaction block commits")
 	}
-	text, privileged := b.ddlText, b.privileged
-	b.txn, b.ddlText, b.privileged = nil, "", false
 	if t.HasDDL() {
-		if err := b.authorizeDDL(ctx, t, privileged); err != nil {
-			t.Rollback()
+		if err := b.authorizeDDL(ctx); err != nil {
+			b.rollbackWrites()
 			return err
 		}
+	}
+	text := b.ddlText
+	b.txn, b.ddlText, b.privileged = nil, "", false
+	if t.HasDDL() {
 		return b.commitDDL(ctx, t, text)
 	}
 	committed, err := t.Commit(ctx)

@@ -241,6 +241,9 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 		if c == nil || !c.hold || c.complete {
 			continue
 		}
+		if err := b.requireUser(ctx); err != nil {
+			return err
+		}
 		if c.kept == nil {
 			c.kept, c.discarded = b.engine.workspace.NewKeptRows(p.Statement.Columns), c.count
 		}

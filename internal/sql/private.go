@@ -355,15 +355,12 @@ func (b *txnBlock) noteDDL(text string) {
 }
 
 // authorizeDDL comes before a transaction's DDL commits, since others may have changed the roles while it was open.
-func (b *txnBlock) authorizeDDL(ctx context.Context, t *table.Txn, privileged bool) error {
+func (b *txnBlock) authorizeDDL(ctx context.Context) error {
 	published, err := planner{engine: b.engine}.schema(ctx)
 	if err != nil {
 		return err
 	}
-	if privileged && !b.user.Role(published).Superuser {
-		return errDemoted
-	}
-	return t.CheckRolesIn(published)
+	return cmp.Or(b.checkNotDemoted(published), b.txn.CheckRolesIn(published))
 }
 
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.

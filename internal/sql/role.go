@@ -40,15 +40,13 @@ func (e *Engine) Login(ctx context.Context, name string) (Login, error) {
 	}, nil
 }
 
-var errDemoted = pgerr.New(pgerr.InsufficientPrivilege, "permission denied: this transaction has changed the schema, and its user is no longer a superuser")
-
 // authorize returns an error unless the session's user may run a query under a schema. It is called
 // before a query is planned, and again before each execution, under that execution's schema.
 func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	user := s.variables.user
 	s.restrictedBy = nil
-	if s.block.privileged && !user.Role(schema.Published()).Superuser { // its own DDL may have granted it anything
-		return errDemoted
+	if err := s.block.checkNotDemoted(schema.Published()); err != nil {
+		return err
 	}
 	if user.Role(schema).Superuser {
 		return nil

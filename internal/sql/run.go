@@ -165,6 +165,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		if err := s.authorize(p.target.query, at.Schema()); err != nil {
 			return err
 		}
+		s.block.privileged = s.block.privileged || s.restrictedBy == nil
 		if err := s.block.checkCatalogs(at.Schema()); err != nil {
 			return err
 		}
