@@ -113,6 +113,10 @@ func (c *parentCheck) judge(value keyValue, key uniqueKey, committed txn.LockedE
 		if c.share && c.txn.isolation != txn.ReadCommitted && committed.Changed > c.txn.snapshot {
 			return errConcurrentUpdate
 		}
+		if !c.fk.Pending { // the error tells the client that the key is free, and a savepoint lets the transaction go on
+			c.txn.noteScan(c.fk.parent.Table, key.index.Index)
+			c.txn.kv.NoteRead(key.lock.Key)
+		}
 		return c.fk.errNoParent(value)
 	}
 	stored := committed.Entry

@@ -52,7 +52,7 @@ func TestForeignKeys(t *testing.T) {
 	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
 	for _, test := range []func(*family){
 		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded, aNodeThatLacksTheKeysColumn,
-		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild,
+		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild, aMissingParentOutlivesItsIndex,
 	} {
 		f := &family{t, c, c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()}
 		f.admin.Do("create table parent (id int primary key); create table child (id int primary key, parent int)")
@@ -234,4 +234,17 @@ func aSearchThatPrecedesAnUnmarkedChild(f *family) {
 	if err := <-added; testcluster.Code(err) != pgerr.ForeignKeyViolation {
 		f.Errorf("adding the key gave %v, with the children %q", err, f.admin.Rows("select * from child"))
 	}
+}
+
+// The index in which a SERIALIZABLE transaction has missed a parent is replaced before the parent comes.
+func aMissingParentOutlivesItsIndex(f *family) {
+	f.admin.Do("alter table parent add code int")
+	f.admin.Do("create unique index by_code on parent (code)")
+	f.admin.Do("alter table child add code int references parent (code)")
+	f.a.Do("begin isolation level serializable; insert into child values (1, 1); savepoint probe")
+	f.a.Fails(pgerr.ForeignKeyViolation, "insert into child values (2, 1, 40)")
+	f.a.Do("rollback to probe")
+	f.admin.Do("reindex index by_code")
+	f.b.Do("insert into parent values (4, 40)")
+	f.a.Fails(pgerr.SerializationFailure, "commit")
 }
