@@ -1,9 +1,11 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"ledgerline/internal/base"
@@ -157,6 +159,9 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 		c.lengthenLease()
 		return c.db.leases.AwaitNewer(ctx, c.hold)
 	case txn.LockHeld:
+		if c.hasLocked(refusal.Key) {
+			return errConcurrentUpdate // it has lost that lock, and to wait with its later ones could deadlock
+		}
 		return c.awaitLock(ctx, refusal)
 	case txn.Exists:
 		if !c.autocommit || c.upsertSchema != nil {
@@ -228,6 +233,13 @@ func (c *commit) staysTaken(ctx context.Context, index *codec.Index, entry []byt
 func (c *commit) index(id base.IndexID) *codec.Index {
 	table, _ := c.schema.IndexByID(id)
 	return c.db.compile(table).Index(id)
+}
+
+// hasLocked reports whether the last attempt relied on a version of a row, which it had read under the row's lock.
+func (c *commit) hasLocked(key txn.Key) bool {
+	return slices.ContainsFunc(c.writes, func(w txn.Write) bool {
+		return w.Expect > txn.Tentative && w.Index == key.Index && bytes.Equal(w.Bytes, key.Bytes)
+	})
 }
 
 // awaitLock waits for the lock for which a write was refused. The commit has released

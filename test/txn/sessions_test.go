@@ -160,6 +160,43 @@ func TestTrapALostLockCannotCorruptAnIndex(t *testing.T) {
 	}
 }
 
+// An autocommit statement that has lost a row's lock starts again. If its commit waited for that row
+// with its other locks, it could deadlock with a transaction that takes the rows in the same order.
+func TestAStatementThatLostALockDoesNotWaitWithItsOthers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, n int)")
+	conn.Do("insert into items values (1, 0), (2, 0)")
+	leader := cluster.Node(int(conn.Int("select leader from ledgerline.shards")))
+	survivor := cluster.Nodes[leader.ID%3]
+	writer, rival := survivor.Connect(), survivor.Connect()
+	committing := survivor.Point("table.commit")
+	committing.HoldNext()
+	done := writer.Go("update items set n = n + 1")
+	committing.AwaitHeld()
+	leader.Kill()
+	// If the leadership had moved before the kill, the lock is not lost.
+	testcluster.Eventually(t, "a new leader", func() error { return rival.Try("select * from items") })
+	if rival.Try("begin; select * from items where id = 1 for update nowait") != nil {
+		committing.Release()
+		<-done
+		return
+	}
+	started := survivor.Point("table.statement").Hits()
+	committing.Release()
+	testcluster.Eventually(t, "the statement starts again", func() error {
+		if survivor.Point("table.statement").Hits() == started {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	rival.Do("rollback")
+	if err := <-done; err != nil || rival.Int("select sum(n) from items") != 2 {
+		t.Errorf("the update got %v, and the rows are %v", err, rival.Rows("select n from items"))
+	}
+}
+
 // Locks are lost with their leader. A transaction that wrote nothing must learn at
 // its commit whether another has had one of them, even if that has left the row as it was.
 func TestATransactionThatOnlyLocksIsToldOfAChangedRow(t *testing.T) {

@@ -163,13 +163,20 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 			req.Timeout = max(t.lockTimeout-time.Since(began), 1)
 		}
 		t.db.setWaiting(t.id, lockWait{Holder: holder, Calling: true, Shard: req.Shard})
-		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &req)
+		call := req
+		if isDoomedByRival(&req) {
+			call.Wait, call.Early, call.Pushdown = NoWait, false, nil
+		}
+		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &call)
 		if err != nil {
 			return nil, err
 		}
 		t.noteTenure(&req, reply)
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
+		if holder != (shard.ID{}) && isDoomedByRival(&req) {
+			return nil, errLocksLost
+		}
 		if time.Since(began) > longLockWait {
 			admission.FavorLockHolders()
 		}
@@ -187,6 +194,13 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		}
 	}
 	return locked, nil
+}
+
+// isDoomedByRival reports whether a transaction should fail at once if another holds the row that it asks for next. After
+// it has lost its locks on a shard, it cannot commit a row there that another has locked. And if the row was
+// its own, the wait would be out of order, and could cost the other a deadlock.
+func isDoomedByRival(req *shard.LockRequest) bool {
+	return req.Tenure.Lost && req.Wait == Block && req.Locks[0].Mode == shard.Exclusive && !req.Locks[0].Prefix
 }
 
 // mayLockOn notes that a shard must be told when the transaction ends.

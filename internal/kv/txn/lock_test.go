@@ -238,3 +238,32 @@ func TestTheNextLeaderDoesNotVouchForALockThatWasBroken(t *testing.T) {
 		t.Errorf("the commit got %v", err)
 	}
 }
+
+// Both lock their rows in one order. The first loses its first lock to the second, which then waits for it.
+func TestALostLockCausesNoDeadlock(t *testing.T) {
+	c := start(t)
+	gateway := other(c.Leader(0))
+	again := map[string]func(*Txn, Key) error{
+		"ordinary": func(txn *Txn, k Key) error { return c.lock(txn, k, Block) },
+		"early":    func(txn *Txn, k Key) error { _, err := txn.LockEarly(c.ctx, k, nil); return err },
+	}
+	for name, lockAgain := range again {
+		a, b := key(0, name), key(1, name)
+		must(c.commit(gateway, insert(a, ""), insert(b, "")))
+		first, _ := c.lockRow(gateway, a)
+		check(c.lock(first, b, Block))
+		must(ask(c.ctx, c.db(gateway), 0, shard.WaitMethod, &shard.WaitRequest{Reference: shard.Reference{ID: first.id}, Break: true}))
+		second, _ := c.lockRow(gateway, a)
+		granted := c.blocked("the second", func() error {
+			defer second.Rollback()
+			return c.lock(second, b, Block)
+		})
+		if err := lockAgain(first, a); err != errLocksLost {
+			t.Errorf("the %s lock got %v", name, err)
+		}
+		first.Rollback()
+		if err := granted(); err != nil {
+			t.Errorf("beside the %s lock, the transaction that has lost nothing got %v", name, err)
+		}
+	}
+}
