@@ -201,7 +201,7 @@ func (d *driver) catchUpAndSeal(ctx context.Context) error {
 	if err := d.parent.Seal(ctx); err != nil {
 		d.sealed = time.Time{}
 		d.backOffUnlessSealed(ctx)
-		return fmt.Errorf("its commits in flight have not ended: %w", err)
+		return fmt.Errorf("it waits for its transactions: %w", err)
 	}
 	return nil
 }

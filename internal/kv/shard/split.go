@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -256,7 +257,10 @@ func (p *Parent) ReadChanges(ctx context.Context, visit func([]Copied) error) (t
 	return through, err
 }
 
-// Seal stops the shard for good, unless the split is abandoned. It fails if some attempt's outcome takes long.
+var errTooManyLocks = errors.New("its transactions hold more row locks than it can hand on")
+
+// Seal stops the shard for good, unless the split is abandoned. It fails if some attempt's outcome takes
+// long, or if a transaction would lose its locks.
 func (p *Parent) Seal(ctx context.Context) error {
 	return p.asLeader(func(l *leader) error {
 		// An attempt that has lost a participant makes this fail before any other is refused.
@@ -270,6 +274,9 @@ func (p *Parent) Seal(ctx context.Context) error {
 		defer cancel()
 		if err := l.awaitIntents(draining, inFlight); err != nil {
 			return err
+		}
+		if !l.locks.FitsTransfer() {
+			return errTooManyLocks
 		}
 		next := l.state.split
 		next.SealedAt = max(l.highest, next.CaughtUp)
@@ -300,7 +307,7 @@ func (p *Parent) Inheritance() (inherited Inheritance, err error) {
 		if l.state.split.SealedAt == 0 {
 			invariant.Violated("shard %d would have its children activated before it is sealed", l.id)
 		}
-		inherited = Inheritance{marks: l.state.marks, locks: l.locks.Transfer()}
+		inherited = Inheritance{marks: l.state.marks, locks: l.locks.TransferAll()}
 		inherited.ReadLeaseEnd = l.state.split.SealedAt
 		for _, id := range slices.Sorted(maps.Keys(l.state.indexes)) {
 			// No build runs during a split. A pin is that of one which has failed, and the children have no side log for it.

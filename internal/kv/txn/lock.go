@@ -11,7 +11,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
-	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/admission"
@@ -34,7 +33,8 @@ var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize ac
 // returns the newest committed entry under each, whatever the snapshot.
 //
 // It goes from shard to shard in order, so that it waits for one holder at a
-// time, and two statements that lock the same rows do not deadlock.
+// time, and two statements that lock the same rows do not deadlock. The order
+// is that of the keys' own shards, and a split does not change it: a caller may rely on it.
 func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry, error) {
 	if err := t.beginLocking(); err != nil {
 		return nil, err
@@ -43,12 +43,16 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 	for i := range order {
 		order[i] = i
 	}
+	first := t.db.Layout()
+	slices.SortStableFunc(order, func(a, b int) int { return first.Compare(locks[a].Shard, locks[b].Shard) })
 	results := make([]LockedEntry, len(locks))
 	var seen base.Timestamp
 	for splits := -1; len(order) > 0; {
 		if layout := t.db.Layout(); layout.Splits() != splits {
-			if err := sortByShard(layout, locks, order); err != nil {
-				return nil, err
+			for _, i := range order {
+				if err := reroute(layout, &locks[i].Key); err != nil {
+					return nil, err
+				}
 			}
 			splits = layout.Splits()
 		}
@@ -75,17 +79,6 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 		order = order[n:]
 	}
 	return results, t.db.commitWait(ctx, seen)
-}
-
-// sortByShard puts the positions of some locks in the order of the live shards that own them.
-func sortByShard(layout *hashspace.Layout, locks []Lock, positions []int) error {
-	for _, i := range positions {
-		if err := reroute(layout, &locks[i].Key); err != nil {
-			return err
-		}
-	}
-	slices.SortStableFunc(positions, func(a, b int) int { return layout.Compare(locks[a].Shard, locks[b].Shard) })
-	return nil
 }
 
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")

@@ -3,6 +3,7 @@ package locktable
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base/wire"
@@ -38,15 +39,34 @@ func (k *lockKey) Wire(c *wire.Codec) {
 //
 // The result lists the holders of a lock in their order. So a transaction appears once more for
 // each lock in which it is not the first.
-func (t *Table[T]) Transfer() (transferred []Held[T]) {
-	left := maxTransferBytes
+func (t *Table[T]) Transfer() []Held[T] { return t.transfer(maxTransferBytes) }
+
+// TransferAll is Transfer without its bound, for a table that FitsTransfer has just accepted.
+func (t *Table[T]) TransferAll() []Held[T] { return t.transfer(math.MaxInt) }
+
+// FitsTransfer reports whether Transfer would leave no confirmed lock out.
+func (t *Table[T]) FitsTransfer() bool {
+	size := 0
+	for _, h := range t.byHolder {
+		if h.confirmed {
+			size += h.size()
+		}
+	}
+	return size <= maxTransferBytes
+}
+
+func (h *holding[T]) size() (bytes int) {
+	for _, l := range h.locks {
+		bytes += len(l.key.key) + lockOverhead
+	}
+	return bytes
+}
+
+func (t *Table[T]) transfer(left int) (transferred []Held[T]) {
 	var behind [maxHolders][]Held[T] // by position among a lock's holders
 	smallestFirst := func(a, b *holding[T]) int { return cmp.Compare(len(a.locks), len(b.locks)) }
 	for _, h := range slices.SortedFunc(maps.Values(t.byHolder), smallestFirst) {
-		size := 0
-		for _, l := range h.locks {
-			size += len(l.key.key) + lockOverhead
-		}
+		size := h.size()
 		if !h.confirmed || size > left {
 			continue
 		}
