@@ -14,5 +14,4 @@ The new definition has `CopiedAt`, which refuses rows that were written under an
 **The cost.** Such a migration gets 40001 for as long as others keep writing the table, even rows that it did not read. Its commit scans the table while that is offline, and needs every shard.
 A `READ COMMITTED` block that has run DDL and read a table holds garbage collection back. The catalog has a new field and a new need, both only in version 3.
 
-**Still open.** A job between the copy and the drop commits the block so far, and the reads are forgotten (`TestKnownBugAMigrationAroundAJobLosesAWrite`).
-Carrying them over is not enough: the block's own committed rows, and the job's, would count as changes, and every such migration would fail. The shards would have to tell whose each version is.
+A job between the copy and the drop is the subject of [820](820-a-migration-around-a-job.md).

@@ -158,22 +158,26 @@ func isolationLevel(name string) txn.Isolation {
 
 // transaction returns the block's table.Txn, and begins one if there is none.
 func (b *txnBlock) transaction(autocommit bool) *table.Txn {
-	if b.txn != nil {
-		return b.txn
+	if b.txn == nil {
+		b.txn = b.beginTxn(autocommit)
 	}
+	return b.txn
+}
+
+func (b *txnBlock) beginTxn(autocommit bool) *table.Txn {
 	if b.kind == none {
 		invariant.Violated("a transaction begins outside a transaction block")
 	}
 	// The previous block's portals have closed, so nothing refers to firstTxn.
 	// Within a block it cannot be reused: the portal that committed it may still.
-	b.txn = &b.firstTxn
+	t := &b.firstTxn
 	if b.usedFirst {
-		b.txn = new(table.Txn)
+		t = new(table.Txn)
 	}
-	*b.txn, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
-	b.txn.SetSession(b.pid.Number())
-	b.txn.SetFencing(&b.advisory)
-	return b.txn
+	*t, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
+	t.SetSession(b.pid.Number())
+	t.SetFencing(&b.advisory)
+	return t
 }
 
 // commitWrites commits what the block has done so far. The block stays open.
@@ -187,6 +191,10 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	}
 	text := b.ddlText
 	b.txn, b.ddlText = nil, ""
+	if err := t.CheckCopies(ctx); err != nil {
+		t.Rollback()
+		return err
+	}
 	if t.HasDDL() {
 		return b.commitDDL(ctx, t, text)
 	}
@@ -277,12 +285,19 @@ func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command str
 			point.committed.add(writes)
 		}
 	}
+	next := b.beginTxn(false)
+	inherited := next.Inherit(t)
 	if err := b.commitWrites(ctx); err != nil {
+		next.Rollback()
 		if pgerr.Is(err, pgerr.CompletionUnknown) {
 			b.committed.add("possibly " + writes)
 		}
 		b.dropSavepoints()
 		return err
+	}
+	if inherited {
+		b.txn = next
+		next.Checkpoint(ctx, nil)
 	}
 	if wrote {
 		b.committed.add(writes)

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,7 @@ func (s *Session) jobs() *change.Jobs {
 // changeSchema runs DDL as jobs of its own. A job cannot be part of a transaction, so the block's
 // work is committed first. The statement is checked before that, so that a mistake commits nothing.
 // alter submits it, if it is an ALTER TABLE.
-func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc) (command string, err error) {
+func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateStatement) (command string, err error) {
 	q := p.target.query
 	schema, err := s.planner.schema(ctx)
 	if err != nil {
@@ -44,7 +45,10 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc)
 	c := changePlanner{
 		schemaChange: schemaChange{jobs: s.jobs(), notices: s.notices, detach: s.settings.Detach && isDetachable(q.tree)},
 		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
-		cluster: s.engine.Cluster, alter: alter,
+		cluster: s.engine.Cluster,
+	}
+	if alter != nil {
+		c.alter = alter.alterByJob
 	}
 	c.confirmSkip = func(ctx context.Context) error { return s.confirmSkip(ctx, q.tree) }
 	defer c.env.Memory.Close()
@@ -63,6 +67,9 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc)
 	if s.block.kind == explicit || s.block.txn != nil {
 		s.notices.warn(pgerr.New(pgerr.Warning, "%s is not transactional: the transaction so far is committed first, and ROLLBACK will undo neither", c.command))
 	}
+	if s.block.txn != nil && slices.ContainsFunc(c.discarded, s.block.txn.MayHaveCopied) {
+		return "", errJobDiscards(c.command).WithHint("Finish the upgrade, or stop the writers and commit first.")
+	}
 	if !keepsSnapshot {
 		if err := s.block.commitEarly(ctx, p, c.command); err != nil {
 			return "", err
@@ -78,6 +85,9 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter submitFunc)
 		}
 		return nil
 	})
+	if s.block.txn != nil {
+		s.block.txn.Checkpoint(ctx, alter.submitted())
+	}
 	// An unknown outcome is noted only in an explicit block. An implicit one ends with this error, which says as much.
 	if changed && err == nil || s.block.kind == explicit && pgerr.Is(err, pgerr.CompletionUnknown) {
 		s.block.noteCommitted(q.text, err)
@@ -100,6 +110,7 @@ type changePlanner struct {
 	alter   submitFunc
 
 	roleChanges []catalog.RoleChange // those of its jobs
+	discarded   []catalog.TableID    // the tables that it drops or truncates
 }
 
 func (c *changePlanner) plan(tree *pg.Node) error {
@@ -256,6 +267,9 @@ func (c *changePlanner) drop(statement *pg.DropStmt) error {
 			continue
 		}
 		seen[name.Relname] = true
+		if t := c.schema.Table(name.Relname); t != nil {
+			c.discarded = append(c.discarded, t.ID)
+		}
 		submit := func(ctx context.Context) (change.JobID, error) {
 			if _, index := c.schema.Index(name.Relname); index != nil && !index.Invisible {
 				c.warnIfInUse(ctx, index)
@@ -283,6 +297,7 @@ func (c *changePlanner) truncate(statement *pg.TruncateStmt) error {
 		if err != nil {
 			return err
 		}
+		c.discarded = append(c.discarded, t.ID)
 		c.add(func(ctx context.Context) (change.JobID, error) {
 			return c.jobs.TruncateTable(ctx, c.text, t.Name, statement.RestartSeqs)
 		})

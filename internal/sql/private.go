@@ -126,6 +126,16 @@ type privateStatement struct {
 	schema  *catalog.Schema // the one that it saw
 	held    []*pgerr.Error  // its notices, which are sent unless it runs again
 	applied bool
+
+	alteration *catalog.Alteration // that it has given to a job
+}
+
+// submitted returns the Alteration of the statement's job, or nil. s may be nil.
+func (s *privateStatement) submitted() *catalog.Alteration {
+	if s == nil {
+		return nil
+	}
+	return s.alteration
 }
 
 func (s *privateStatement) sendNotices() {
@@ -171,7 +181,10 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			return "", err
 		}
 		s.held = nil
-		return s.changeSchema(ctx, s.portal, s.alterByJob)
+		if txn := s.block.txn; txn != nil && txn.MayHaveCopied(old.ID) && c.Alteration.Discards(old) {
+			return s.alterThenDrop(ctx, env, old)
+		}
+		return s.changeSchema(ctx, s.portal, s)
 	case err != nil:
 		return "", err
 	case !c.Edit.Changed() && len(s.held) > 0:
@@ -323,6 +336,7 @@ func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error)
 	}
 	never := func(catalog.TableID) bool { return false }
 	changes := private.Changes(never, never)
+	s.alteration = c.Alteration
 	return s.jobs().Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
 }
 

@@ -102,6 +102,9 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 	if err == nil {
 		c.noteObjections()
 	}
+	if err == nil && c.heir != nil {
+		c.heir.noteOwnWrites(c.writes, committed)
+	}
 	return committed, err
 }
 

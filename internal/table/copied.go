@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -15,39 +16,118 @@ import (
 //   - A transaction that has read a table and discards some of it (catalog.Schema.Discards) commits only
 //     if nobody has written the table since that read. The table is offline from before that check.
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
+//   - A transaction that has altered a table cannot delete a row that another has written since an earlier statement read it.
 
-// A firstRead says at which snapshot a transaction first read a table that others can write.
+// A firstRead says at which snapshot a transaction first read a table.
 type firstRead struct {
-	table   catalog.TableID
-	name    string // as others knew it then
-	primary base.IndexID
-	at      base.Timestamp
+	table *catalog.Table
+	name  string // as others knew it then
+	at    base.Timestamp
+
+	reread  bool // more than one statement has read it
+	changed bool // another is known to have written it since
+
+	// These concern a block that has run a job. See carried.go.
+	past    []interval // from the block's first read until at
+	own     ownWrites  // since at
+	inUse   bool       // it has been read since at
+	altered bool       // in the past
 }
 
-func (s *Statement) noteFirstRead(table *catalog.Table) {
+func (r *firstRead) primary() base.IndexID { return r.table.Primary().ID }
+
+// since returns the time of the block's first read.
+func (r *firstRead) since() base.Timestamp {
+	if len(r.past) > 0 {
+		return r.past[0].from
+	}
+	return r.at
+}
+
+func isNewer(version, than base.Timestamp) bool { return version > than || version == txn.Tentative }
+
+func findRead(reads []firstRead, primary base.IndexID) *firstRead {
+	for i := range reads {
+		if reads[i].primary() == primary {
+			return &reads[i]
+		}
+	}
+	return nil
+}
+
+// noteFirstRead returns the time of the first read, or 0 if it does not matter.
+func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 	t, primary := s.txn, table.Primary().ID
 	if t.autocommit {
-		return
+		return 0
 	}
-	if i := slices.IndexFunc(t.firstReads, func(r firstRead) bool { return r.primary == primary }); i >= 0 {
-		t.firstReads[i].at = min(t.firstReads[i].at, s.snapshot) // a cursor may have an earlier one
+	at := s.snapshot
+	if r := findRead(t.firstReads, primary); r != nil {
+		r.reread, r.inUse = r.reread || r.at != at, true
+		r.at = min(r.at, at) // a cursor may have an earlier one
+		at = r.at
 	} else if shared, _ := s.schema.Published().IndexByID(primary); shared != nil {
-		t.firstReads = append(t.firstReads, firstRead{table.ID, shared.Name, primary, s.snapshot})
+		t.firstReads = append(t.firstReads, firstRead{table: shared, name: shared.Name, at: at})
+	} else if findRead(t.privateReads, primary) == nil {
+		t.privateReads = append(t.privateReads, firstRead{table: table, at: at})
 	}
 	if t.ddl != nil || t.readsKeeper != nil {
 		t.keepFirstReads()
 	}
+	return at
+}
+
+// noteNewerRow records that a scan has met a row which is newer than the first read. It may be gone again before a job,
+// and the ends of an interval would then not show it.
+func (t *Txn) noteNewerRow(table *catalog.Table) {
+	if r := findRead(t.firstReads, table.Primary().ID); r != nil {
+		r.changed = true
+	}
 }
 
 func (t *Txn) hasRead(id catalog.TableID) bool {
-	return slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return r.table == id })
+	return slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return r.table.ID == id })
+}
+
+func (t *Txn) discards(r *firstRead) bool { return t.ddl != nil && t.ddl.schema.Discards(r.table.ID) }
+
+// deletesNewer reports whether the block has altered a table, and the transaction deletes a row of it that is newer than
+// a time. In PostgreSQL the lock of the DDL would have kept that row out, so the block may take it for one that it has copied.
+func (t *Txn) deletesNewer(r *firstRead, than base.Timestamp) bool {
+	if !r.reread || !r.altered && (t.ddl == nil || !t.ddl.schema.Drafts(r.table.ID)) {
+		return false
+	}
+	for _, buffered := range t.buffer.tables {
+		if buffered.Primary.ID != r.primary() {
+			continue
+		}
+		for w := range t.buffer.outcome(buffered) {
+			if w.row == nil && isNewer(w.baseTime, than) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// CheckCopies comes before the commit of a block's transaction. It does the part of the validation for which no table need be offline.
+func (t *Txn) CheckCopies(ctx context.Context) error {
+	if t.kv == nil && len(t.firstReads) > 0 { // it has inherited them, and has run only DDL
+		t.open()
+	}
+	for i := range t.firstReads {
+		if r := &t.firstReads[i]; t.deletesNewer(r, r.at) {
+			return errMissedWrite(r)
+		}
+	}
+	return t.checkInherited(ctx)
 }
 
 // checkReplaced fails if a private schema discards a table that has taken the name of one which the transaction has read.
 // The transaction would have copied the one, and given up the other.
 func (t *Txn) checkReplaced(private *catalog.Schema) error {
 	for _, r := range t.firstReads {
-		if heir := private.Published().Object(r.name); heir != nil && heir.ID != r.table && private.Discards(heir.ID) {
+		if heir := private.Published().Object(r.name); heir != nil && heir.ID != r.table.ID && private.Discards(heir.ID) {
 			return catalog.ErrConflict(r.name)
 		}
 	}
@@ -63,28 +143,28 @@ func (t *Txn) keepFirstReads() {
 	if t.readsKeeper == nil {
 		t.readsKeeper = t.db.txns.Begin(txn.ReadCommitted)
 	}
-	oldest := t.firstReads[0].at
-	for _, r := range t.firstReads {
-		oldest = min(oldest, r.at)
+	oldest := t.firstReads[0].since()
+	for i := range t.firstReads {
+		oldest = min(oldest, t.firstReads[i].since())
 	}
 	t.readsKeeper.SetSnapshot(oldest)
 }
 
 // ddlReliesOnReads reports whether the transaction has DDL, and reads to validate even if it has written no row.
 func (t *Txn) ddlReliesOnReads() bool {
-	return t.ddl != nil && (len(t.scanned) > 0 || slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return t.ddl.schema.Discards(r.table) }))
+	return t.ddl != nil && (len(t.scanned) > 0 || slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return t.discards(&r) }))
 }
 
 // coverCopies arranges for the validation of the tables that the transaction has read and discards.
 func (c *commit) coverCopies() error {
 	for _, r := range c.firstReads {
-		if c.ddl == nil || !c.schema.Discards(r.table) {
+		if c.ddl == nil || !c.schema.Discards(r.table.ID) {
 			continue
 		}
-		if table := c.schema.Published().TableByID(r.table); table.Primary().ID != r.primary {
+		if table := c.schema.Published().TableByID(r.table.ID); table.Primary().ID != r.primary() {
 			return pgerr.New(pgerr.SerializationFailure, "relation %q was truncated or rewritten after the transaction had read it", table.Name)
 		}
-		c.kv.RequireUnchanged(r.primary, r.at)
+		c.kv.RequireUnchanged(r.primary(), r.at)
 	}
 	return nil
 }

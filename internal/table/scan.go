@@ -76,10 +76,11 @@ type Rows struct {
 	source       source
 	statement    *Statement
 	table        *catalog.Table
-	format       *codec.Index // the index whose entries the source gives
-	filter       *expr.Expr   // what the source has left to apply
-	limit, taken int64        // the scan's Limit, and the rows so far
-	locksAhead   int          // see LockAtMost
+	format       *codec.Index   // the index whose entries the source gives
+	filter       *expr.Expr     // what the source has left to apply
+	limit, taken int64          // the scan's Limit, and the rows so far
+	locksAhead   int            // see LockAtMost
+	firstRead    base.Timestamp // see noteFirstRead
 
 	batch []txn.Entry
 	row   Row
@@ -109,6 +110,10 @@ func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 		if ok, err := matches(r.statement.env(), r.format, r.filter, e, r.row.Values); err != nil {
 			return nil, err
 		} else if ok {
+			if r.firstRead != 0 && e.Time > r.firstRead {
+				r.statement.txn.noteNewerRow(r.table)
+				r.firstRead = 0
+			}
 			r.taken++
 			r.row.Ref = Ref{e}
 			return &r.row, nil
@@ -158,6 +163,8 @@ type path struct {
 	byKey   bool           // every range is one primary key
 	covered bool           // the index's entries hold all that is needed
 	own     *bufferedTable // nil if the transaction has not written the table
+
+	firstRead base.Timestamp // see noteFirstRead
 }
 
 func (s *Statement) choosePath(scan *Scan) (path, error) {
@@ -171,7 +178,7 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	}
 	if s.reader == nil {
 		s.txn.noteScan(scan.Table, scan.Index)
-		s.noteFirstRead(scan.Table)
+		p.firstRead = s.noteFirstRead(scan.Table)
 	}
 	if p.index.Primary {
 		p.covered = true
@@ -240,6 +247,9 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 		return err
 	}
 	r.statement, r.table, r.format, r.filter, r.limit = s, scan.Table, p.index, scan.Filter, scan.Limit
+	if p.firstRead != 0 { // the entries of an index are no older than its build
+		r.firstRead = max(p.firstRead, p.index.ReadableAt)
+	}
 	width := len(scan.Table.Columns)
 	r.row.Values = slices.Grow(r.values[:0], width)[:width:width]
 	if p.byKey {

@@ -37,6 +37,9 @@ type Txn struct {
 	scanned      []scanned
 	firstReads   []firstRead    // see copied.go
 	readsKeeper  *txn.Txn       // likewise
+	privateReads []firstRead    // of tables that nobody else can see yet: see carried.go
+	heir         *Txn           // which has inherited its reads
+	wroteEarlier bool           // one whose reads it has inherited has written rows
 	dependencies []dependency   // see dependency.go
 	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
 

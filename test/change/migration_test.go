@@ -1,12 +1,10 @@
 package change
 
 import (
-	"errors"
 	"net/url"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -142,19 +140,4 @@ func (f *fixture) connectAs(user string) *testcluster.Conn {
 	f.must(err)
 	dsn.User = url.User(user)
 	return testcluster.Connect(f.T, dsn.String())
-}
-
-// A job commits its block so far, so the copy and the drop are in different transactions.
-func TestKnownBugAMigrationAroundAJobLosesAWrite(t *testing.T) {
-	t.Parallel()
-	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
-	migrator, writer := n.Connect(), n.Connect()
-	migrator.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10)")
-	migrator.Do("BEGIN; ALTER TABLE t ADD w bigint; UPDATE t SET w = v; CREATE INDEX ON t (w)")
-	writer.Do("INSERT INTO t (id, v) VALUES (2, 20)")
-	var bug error
-	if migrator.Try("ALTER TABLE t DROP v; COMMIT") == nil && writer.Int("SELECT count(*) FROM t WHERE w IS NULL") > 0 {
-		bug = errors.New("the migration has dropped a value that it had not copied")
-	}
-	knownbug.Expect(t, bug)
 }

@@ -1,0 +1,197 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/datum"
+)
+
+// A job commits its block so far, so a migration's copy and its drop (copied.go) may be in different
+// transactions. The later one inherits the reads. The shards cannot validate those, because they would take
+// the block's own rows, and the job's, for changes. So the time before the present transaction is divided
+// into intervals, and the gateway compares the table at their ends. It does so only if the table is discarded.
+
+// An interval is a part of a block's past in which nobody else may have written a table.
+type interval struct {
+	table    *catalog.Table
+	from, to base.Timestamp
+	own      ownWrites
+	filled   bool // a job has written the rows again, so only their values can be compared
+}
+
+// ownWrites counts the rows that a block's commit has stored in a table, and by how many it has grown.
+type ownWrites struct {
+	stored, growth int
+	at             base.Timestamp
+}
+
+// Inherit has a new transaction take over the reads of one that is about to commit, and reports whether
+// there are any. Checkpoint must follow that commit.
+func (t *Txn) Inherit(from *Txn) bool {
+	for _, r := range slices.Concat(from.firstReads, from.privateReads) {
+		if from.ddl != nil && from.ddl.schema.Drafts(r.table.ID) {
+			kept, _ := from.ddl.schema.IndexByID(r.primary())
+			if kept == nil {
+				continue
+			}
+			r.name, r.altered = kept.Name, true
+		} else if slices.ContainsFunc(from.privateReads, func(p firstRead) bool { return p.table == r.table }) {
+			continue // a savepoint has undone the table
+		}
+		t.firstReads = append(t.firstReads, r)
+	}
+	t.wroteEarlier, from.heir = from.wroteEarlier || from.buffer.writes.len > 0, t
+	t.keepFirstReads()
+	return len(t.firstReads) > 0
+}
+
+// noteOwnWrites is given the commit of the transaction whose reads t has inherited.
+func (t *Txn) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
+	for i := range t.firstReads {
+		r := &t.firstReads[i]
+		for _, w := range writes {
+			if w.Index != r.primary() || w.Op == txn.Check {
+				continue
+			}
+			r.own.at = at
+			if w.Op == txn.Put {
+				r.own.stored++
+				r.own.growth++
+			}
+			if w.Expect != txn.Absent {
+				r.own.growth--
+				r.changed = r.changed || isNewer(w.Expect, r.at)
+			}
+		}
+	}
+}
+
+// Checkpoint ends an interval, after a commit or a job of the block. a is the job's Alteration, if it has one.
+func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
+	if len(t.firstReads) == 0 || t.KeepsSnapshot() {
+		return
+	}
+	hold, err := t.db.leases.Hold(ctx)
+	if err == nil {
+		hold.Release()
+	}
+	for i := range t.firstReads {
+		if r := &t.firstReads[i]; err != nil {
+			r.changed = true // for all that we can tell
+		} else {
+			r.advance(hold.Schema.TableByID(r.table.ID), a, hold.Now)
+		}
+	}
+}
+
+func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now base.Timestamp) {
+	now = max(now, r.at)
+	altered := a != nil && a.Target.ID == r.table.ID
+	next := interval{table: r.table, from: r.at, to: now, own: r.own, filled: altered && a.Fills(r.table)}
+	if n := len(r.past) - 1; n >= 0 && !r.inUse && next.own == (ownWrites{}) && !next.filled && !r.past[n].filled {
+		r.past[n].to = now // which saves a scan
+	} else {
+		r.past = append(r.past, next)
+	}
+	switch {
+	case table == nil:
+	case table.Primary().ID == r.primary():
+		r.table, r.altered = table, r.altered || table.Fingerprint() != r.table.Fingerprint()
+	case altered && table.Primary().ID == a.Target.Primary().ID: // both indexes had every write until the new one was installed
+		r.table, r.altered = table, true
+		r.past = append(r.past, interval{table: table, from: min(table.Primary().ReadableAt, now), to: now})
+	}
+	r.at, r.own, r.inUse = now, ownWrites{}, false
+}
+
+// MayHaveCopied reports whether the transaction's block has read a table, and has written some rows.
+func (t *Txn) MayHaveCopied(id catalog.TableID) bool {
+	return t.hasRead(id) && (t.wroteEarlier || t.buffer.writes.len > 0)
+}
+
+// checkInherited comes before a commit. It fails if another has written a table which the transaction gives up,
+// between the block's first read of it and the end of its last job.
+func (t *Txn) checkInherited(ctx context.Context) error {
+	for i := range t.firstReads {
+		r := &t.firstReads[i]
+		if len(r.past) == 0 && !r.changed || !t.discards(r) && !t.deletesNewer(r, r.since()) {
+			continue
+		}
+		same, err := !r.changed, error(nil)
+		for j := 0; j < len(r.past) && same && err == nil; j++ {
+			same, err = t.db.unchangedIn(ctx, r.past[j])
+		}
+		if err != nil {
+			return err
+		}
+		if !same {
+			return errMissedWrite(r)
+		}
+	}
+	return nil
+}
+
+func errMissedWrite(r *firstRead) error {
+	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: another transaction has written relation %q since this one read it", r.name).
+		WithHint("A copy may lack that write, so the original was kept. Stop the writers, copy again, and then remove the original.")
+}
+
+func (db *DB) unchangedIn(ctx context.Context, in interval) (bool, error) {
+	before, err := db.summarize(ctx, in, in.from)
+	if err != nil {
+		return false, err
+	}
+	after, err := db.summarize(ctx, in, in.to)
+	if in.filled {
+		return after.rows == before.rows && after.checksum == before.checksum, err
+	}
+	return after.rows == before.rows+in.own.growth && after.own == in.own.stored && after.others == 0, err
+}
+
+// A summary describes a table at one end of an interval.
+type summary struct {
+	rows        int
+	own, others int // the rows that have been written in the interval
+	checksum    uint64
+}
+
+func (db *DB) summarize(ctx context.Context, in interval, at base.Timestamp) (sum summary, _ error) {
+	t := db.Begin(txn.ReadCommitted, true)
+	defer t.Rollback()
+	s, err := t.Statement(ctx)
+	if err != nil {
+		return sum, err
+	}
+	s.snapshot = at
+	rows, err := s.Scan(&Scan{Table: in.table, Index: in.table.Primary(), Ranges: []Range{{}}, Whole: true})
+	if err != nil {
+		return sum, err
+	}
+	var encoded []byte
+	for {
+		row, err := rows.Next(ctx)
+		if row == nil {
+			return sum, err
+		}
+		sum.rows++
+		if written := row.Ref.entry.Time; written == in.own.at {
+			sum.own++
+		} else if written > in.from {
+			sum.others++
+		}
+		encoded = encoded[:0]
+		for slot, column := range in.table.Columns {
+			if in.filled && !column.Dropped {
+				encoded = datum.AppendValues(encoded, row.Values[slot:slot+1])
+			}
+		}
+		sum.checksum += xxhash.Sum64(encoded)
+	}
+}

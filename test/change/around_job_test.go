@@ -1,0 +1,137 @@
+package change
+
+import (
+	"strings"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// A job commits its block so far, so the copy and the drop are in different transactions.
+func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	const (
+		column = "ALTER TABLE t ADD w bigint; UPDATE t SET w = v"
+		table  = "CREATE TABLE copy AS SELECT * FROM t"
+		index  = "CREATE INDEX ON t (id, v)"
+		drop   = "ALTER TABLE t DROP v"
+	)
+	writes := []string{"INSERT INTO t (id, v) VALUES (3, 2)", "UPDATE t SET v = 1 WHERE id = 2", "DELETE FROM t WHERE id = 2"}
+	connect := func(t *testing.T) (migrator, writer *testcluster.Conn) {
+		migrator, writer = testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+		migrator.Do("DROP TABLE IF EXISTS t, copy, old; CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)")
+		return migrator, writer
+	}
+	wantRefusal := func(t *testing.T, migrator, writer *testcluster.Conn, end string) {
+		t.Helper()
+		if err := migrator.Try(end + "; COMMIT"); err == nil || !strings.Contains(err.Error(), "could not serialize") {
+			t.Fatalf("%s after another's write: %v", end, err)
+		}
+		if writer.Int("SELECT count(v) FROM t") == 0 {
+			t.Error("the original is gone")
+		}
+	}
+	for i, c := range []struct{ name, copy, job, end string }{
+		{"an index", column, index, drop},
+		{"a check, with an insert and a delete of its own", column + "; INSERT INTO t VALUES (7, 1, 1); DELETE FROM t WHERE id = 1", "ALTER TABLE t ADD CHECK (v > 0)", drop},
+		{"a foreign key", column, "ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES t NOT VALID; ALTER TABLE t VALIDATE CONSTRAINT t_v_fkey", "ALTER TABLE t DROP v CASCADE"},
+		{"a rewrite", column, "ALTER TABLE t ALTER w TYPE text", drop},
+		{"a new key", column, "ALTER TABLE t ALTER id TYPE numeric", drop},
+		{"a volatile default", column, "ALTER TABLE t ADD r float DEFAULT random()", drop},
+		{"several jobs and savepoints", "SAVEPOINT a; " + column, index + "; SAVEPOINT b; UPDATE t SET w = 0; ROLLBACK TO b; UPDATE t SET w = w WHERE id = 1; " + index, drop},
+		{"a dropped table", table, index, "DROP TABLE t"},
+		{"a truncation", table, index, "TRUNCATE t"},
+		{"a deletion", table, index, "DELETE FROM t"},
+		{"a swap", table, index, "ALTER TABLE t RENAME TO old; ALTER TABLE copy RENAME TO t"},
+		{"a job that drops", column, index, "ALTER TABLE t DROP v, ADD CHECK (w > 0)"},
+		{"a job that drops the key", column, index, "ALTER TABLE t DROP id"},
+	} {
+		t.Run(c.name+", alone", func(t *testing.T) {
+			migrator, _ := connect(t)
+			migrator.Do("BEGIN; " + c.copy + "; " + c.job + "; " + c.end + "; COMMIT")
+		})
+		t.Run(c.name, func(t *testing.T) {
+			migrator, writer := connect(t)
+			migrator.Do("BEGIN; " + c.copy + "; " + c.job)
+			writer.Do(writes[i%2])
+			wantRefusal(t, migrator, writer, c.end)
+		})
+		t.Run(c.name+", before the job", func(t *testing.T) {
+			migrator, writer := connect(t)
+			migrator.Do("BEGIN; " + c.copy)
+			writer.Do(writes[0])
+			migrator.Do(c.job)
+			wantRefusal(t, migrator, writer, c.end)
+		})
+	}
+	for _, write := range writes {
+		t.Run("during a fill: "+write, func(t *testing.T) {
+			migrator, writer := connect(t)
+			migrator.Do("BEGIN; " + table)
+			filling := n.Point("change.filling")
+			filling.HoldNext()
+			done := migrator.Go("ALTER TABLE t ADD r float DEFAULT random()")
+			filling.AwaitHeld()
+			writer.Do(write)
+			filling.Release()
+			if err := <-done; err != nil {
+				t.Fatal(err)
+			}
+			wantRefusal(t, migrator, writer, "DROP TABLE t")
+		})
+	}
+	t.Run("a row that comes and goes", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("BEGIN; SELECT count(*) FROM t")
+		writer.Do(writes[0])
+		migrator.Do(table)
+		writer.Do("DELETE FROM t WHERE id = 3")
+		wantRefusal(t, migrator, writer, index+"; DROP TABLE t")
+	})
+	t.Run("a write that the block overwrites", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("BEGIN; " + table)
+		writer.Do(writes[1])
+		wantRefusal(t, migrator, writer, "UPDATE t SET v = v WHERE id = 2; "+index+"; DROP TABLE t")
+	})
+	t.Run("a write over the block's own, between two jobs", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("BEGIN; " + column + "; " + index)
+		writer.Do(writes[1])
+		wantRefusal(t, migrator, writer, index+"; "+drop)
+	})
+	t.Run("a table that the block has made", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("ALTER TABLE t RENAME TO old")
+		migrator.Do("BEGIN; CREATE TABLE t AS SELECT * FROM old; " + column + "; CREATE INDEX ON old (v)")
+		writer.Do(writes[0])
+		wantRefusal(t, migrator, writer, drop)
+	})
+	t.Run("a deletion without a job", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("BEGIN; ALTER TABLE t ADD w int; " + table)
+		writer.Do(writes[0])
+		wantRefusal(t, migrator, writer, "DELETE FROM t")
+	})
+	t.Run("one query", func(t *testing.T) {
+		migrator, _ := connect(t)
+		migrator.Do("ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT * FROM old; " + column + "; CREATE INDEX ON old (v); " + drop + "; DROP TABLE old")
+		migrator.Do("UPDATE t SET w = 5; ALTER TABLE t DROP w, ALTER id SET NOT NULL")
+	})
+	t.Run("nothing discarded", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("BEGIN; " + column + "; " + index)
+		writer.Do(writes[0])
+		migrator.Do("UPDATE t SET w = v; ALTER TABLE t ALTER w TYPE text; COMMIT")
+	})
+	t.Run("a job that cannot be split", func(t *testing.T) {
+		migrator, _ := connect(t)
+		for _, job := range []string{"ALTER TABLE t ALTER v TYPE bigint USING w", "ALTER TABLE t DROP v, ADD v serial"} {
+			migrator.Do("BEGIN; " + column)
+			migrator.Fails(pgerr.ActiveTransaction, job)
+			migrator.Do("ROLLBACK")
+		}
+	})
+}
