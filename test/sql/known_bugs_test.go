@@ -67,19 +67,6 @@ func TestKnownBugADeadlockOfAnAdvisoryLockAndARowLockIsNotDetected(t *testing.T)
 	knownbug.Expect(t, bug)
 }
 
-func TestKnownBugAViewDoesNotKeepItsSequence(t *testing.T) {
-	conn, _ := twoSessions(t)
-	conn.Do("CREATE SEQUENCE tickets")
-	conn.Do("CREATE VIEW next_ticket AS SELECT nextval('tickets')")
-	var bug error
-	if err := conn.Try("DROP SEQUENCE tickets"); err == nil {
-		bug = conn.Fails(pgerr.UndefinedTable, "SELECT * FROM next_ticket")
-	} else if testcluster.Code(err) != pgerr.DependentObjectsStillExist {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, bug)
-}
-
 // PostgreSQL does not check a reference that an update leaves as it is.
 func TestKnownBugAnOldOrphanCannotChangeItsPrimaryKey(t *testing.T) {
 	conn, _ := twoSessions(t)

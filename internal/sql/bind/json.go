@@ -61,6 +61,9 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 	if ref := n.GetColumnRef(); ref != nil {
 		relation = s.wholeRow(ref)
 	}
+	if relation.Row != nil {
+		relation.Columns = relation.Row
+	}
 	for _, column := range relation.Columns {
 		if !column.System {
 			add(column.Name, column.Expr())

@@ -17,6 +17,8 @@ type Scope []Relation
 type Relation struct {
 	Name    string // empty for a join without an alias
 	Columns []Column
+	// Row, if it is set, has the columns of a whole row instead. That of a table or a view takes no notice of an alias.
+	Row []Column
 	// Joined says that the relation is part of a join, which is in the scope too and
 	// offers the columns itself. Only a qualified name finds them here.
 	Joined bool

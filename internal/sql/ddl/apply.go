@@ -32,15 +32,25 @@ type Context struct {
 	Fill *pg.Node
 
 	writtenKeys []writtenKey
-	altered     []catalog.TableID // the tables whose columns or constraints the statement may have changed
+	altered     []catalog.TableID            // the tables whose columns or constraints the statement may have changed
+	named       map[catalog.TableID][]string // see namedByViews; as it was before the statement
 }
 
 // Apply makes a statement's changes to the private schema, and returns its command tag. After an
 // error the caller must discard the edit.
 func (c *Context) Apply(tree *pg.Node) (command string, err error) {
+	can, cascade := removes(tree)
+	rename := tree.GetRenameStmt()
+	if can || rename != nil {
+		if c.named, err = c.namedByViews(); err != nil {
+			return "", err
+		}
+	}
 	command, err = c.dispatch(tree)
-	if can, cascade := removes(tree); can && err == nil {
+	if can && err == nil {
 		err = c.dropDependents(cascade)
+	} else if rename != nil && err == nil {
+		err = c.renameInViews(rename.Newname)
 	}
 	return command, err
 }

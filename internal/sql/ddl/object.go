@@ -115,14 +115,22 @@ func (c *Context) dropIfBroken(view *catalog.Table, cascade bool) (bool, error) 
 				lost = "a column or the primary key of table " + t.Name
 			}
 		}
-		if lost != "" && !cascade {
-			return false, errDependent(lost, view)
-		} else if lost != "" {
-			c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "drop cascades to view %s", view.Name))
-			return true, nil
+		if lost != "" {
+			return c.cascadeTo(view, lost, cascade)
 		}
 	}
+	if lost := c.lostName(view); lost != "" {
+		return c.cascadeTo(view, lost, cascade)
+	}
 	return false, nil
+}
+
+func (c *Context) cascadeTo(view *catalog.Table, lost string, cascade bool) (dropped bool, _ error) {
+	if !cascade {
+		return false, errDependent(lost, view)
+	}
+	c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "drop cascades to view %s", view.Name))
+	return true, nil
 }
 
 // stillBinds reports whether a view's query will be valid after the statement. A query can need more than the

@@ -57,13 +57,22 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		}
 	}
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
-	binder, instants := c.newBinder(), zonedLiterals{}
-	binder.OnLiteral = instants.note
+	binder, instants, relations := c.newBinder(), zonedLiterals{}, relationLiterals{}
+	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
+		instants.note(location, text, value)
+		relations.note(location, text, value)
+	}
 	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
 	if err != nil {
 		return err
 	}
 	instants.spellOut(query)
+	relations.spellOut(query)
+	eachNamedRelation(query, func(name string, _ *pg.String) {
+		if t := c.relationNamed(name); t != nil {
+			c.Edit.Touch(t.ID)
+		}
+	})
 	if builder.Writes != "" {
 		return pgerr.Unsupported("%s in a view", builder.Writes)
 	}

@@ -83,7 +83,7 @@ func (kind JoinKind) extends(right bool) bool {
 
 // fromItem builds one item. If it is lateral, it may refer to the given relations.
 func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
-	uses, hasTableOID := len(b.Uses), false
+	uses, hasTableOID, isView := len(b.Uses), false, false
 	var (
 		result Result
 		name   string
@@ -114,7 +114,7 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 			return s, err
 		}
 		result, err = b.virtual(relation)
-		hasTableOID = relation.Source != nil && relation.Source.OID != 0
+		hasTableOID, isView = relation.Source != nil && relation.Source.OID != 0, relation.Source == nil
 	case *pg.Node_RangeSubselect:
 		if !item.RangeSubselect.Lateral {
 			lateral = nil
@@ -134,6 +134,9 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	s, err := b.derived(result, name, alias)
 	if columns := s.scope[0].Columns; hasTableOID {
 		columns[len(columns)-1].System = true
+	}
+	for i := 0; isView && len(alias.GetColnames()) > 0 && i < len(result.Columns); i++ {
+		s.scope[0].Row = append(s.scope[0].Row, bind.Column{Name: result.Columns[i].Name, Type: result.Columns[i].Type, Slot: result.IDs[i]})
 	}
 	s.scope[0].Scalar = n.GetRangeFunction() != nil && len(result.Columns) == 1
 	s.items[0].derived = slices.ContainsFunc(b.Uses[uses:], func(u Use) bool { return u.Table != nil })
@@ -177,12 +180,18 @@ func (b *Builder) table(t *catalog.Table, alias *pg.Alias) (source, error) {
 	if err != nil {
 		return source{}, err
 	}
+	if len(alias.GetColnames()) > 0 {
+		relation.Row = TableRelation(t).Columns
+	}
 	scan := &Scan{Table: t, Alias: relation.Name, IDs: make([]int, len(t.Columns))}
 	for slot, column := range t.Columns {
 		scan.IDs[slot] = b.binder.NewColumn(relation.Name, column.Name, column.Type)
 	}
 	for i := range relation.Columns {
 		relation.Columns[i].Slot += scan.IDs[0]
+	}
+	for i := range relation.Row {
+		relation.Row[i].Slot += scan.IDs[0]
 	}
 	if scan.IDs[0] > 0 { // a statement's first table is part of its footprint
 		err = b.binder.Meter.Reserve(len(t.Columns) * columnBytes)

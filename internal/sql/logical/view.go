@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
@@ -117,6 +118,10 @@ func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if !exposeWholeRows(schema, tree) {
+		return "", pgerr.Unsupported("printing view %q, which has a star over a join and the whole row of a table that has gained a column,", view.Name).
+			WithHint("Replace the view by one that names its columns.")
+	}
 	// A column that has been added is in the way only if the query would take it for one that it means.
 	inTheWay := syntax.Contains(tree, func(*pg.A_Star) bool { return true }) || syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural })
 	syntax.Each(tree, func(n *pg.Node) {
@@ -127,10 +132,7 @@ func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
 		columns, aliases := TableRelation(schema.Object(name.Relname)).Columns, syntax.Names(name.Alias.Colnames)
 		kept := slices.Index(aliases, laterColumn)
 		name.Alias.Colnames = name.Alias.Colnames[:kept]
-		wholeRow := syntax.Contains(tree, func(ref *pg.ColumnRef) bool {
-			return len(ref.Fields) == 1 && ref.Fields[0].GetString_().GetSval() == name.Alias.Aliasname
-		})
-		if inTheWay || wholeRow || slices.ContainsFunc(columns[kept:], func(c bind.Column) bool { return mentionsName(tree, c.Name) }) {
+		if inTheWay || slices.ContainsFunc(columns[kept:], func(c bind.Column) bool { return mentionsName(tree, c.Name) }) {
 			n.Node = onlyColumns(name, columns[:kept])
 		} else if slices.EqualFunc(columns[:kept], aliases[:kept], func(c bind.Column, alias string) bool { return c.Name == alias }) {
 			name.Alias.Colnames = nil

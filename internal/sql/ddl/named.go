@@ -1,0 +1,134 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// A view's query can name a relation in a literal: a sequence that it draws from, or any that it casts to regclass. Such a
+// name is looked up whenever the view is read. So, as with a default, a rename rewrites it, and a drop is refused or cascades.
+
+var sequenceFunctions = []string{"nextval", "currval", "setval"}
+
+// eachNamedRelation visits those literals. It leaves out the names that are not of the schema public.
+func eachNamedRelation(query *pg.Node, visit func(name string, literal *pg.String)) {
+	note := func(n *pg.Node) {
+		literal := n.GetAConst().GetSval()
+		if parts, err := syntax.SplitName(literal.GetSval()); literal != nil && err == nil && len(parts) > 0 {
+			if last := len(parts) - 1; slices.Contains([]string{"", "public", plan.Database + ".public"}, strings.Join(parts[:last], ".")) {
+				visit(parts[last], literal)
+			}
+		}
+	}
+	syntax.Each(query, func(n *pg.Node) {
+		if cast := n.GetTypeCast(); cast != nil && bind.BuiltinName(cast.TypeName.Names) == "regclass" && len(cast.TypeName.ArrayBounds) == 0 {
+			note(cast.Arg)
+		} else if call := n.GetFuncCall(); len(call.GetArgs()) > 0 && slices.Contains(sequenceFunctions, bind.BuiltinName(call.Funcname)) {
+			note(call.Args[0])
+		}
+	})
+}
+
+// relationLiterals has the literals of a query that are read as regclass. A view stores each with a cast, which says so.
+type relationLiterals map[writtenLiteral]bool
+
+func (r relationLiterals) note(location int32, text string, value *expr.Expr) {
+	if value.Type.Is(datum.RegClass) {
+		r[writtenLiteral{location, text}] = true
+	}
+}
+
+func (r relationLiterals) spellOut(query *pg.Node) {
+	hasCast := map[*pg.Node]bool{}
+	syntax.Each(query, func(n *pg.Node) { // a cast comes before its operand
+		if constant := n.GetAConst(); constant != nil && !hasCast[n] && r[writtenLiteral{constant.Location, constant.GetSval().GetSval()}] {
+			name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("regclass")}, Typemod: -1, Location: -1}
+			n.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: n.Node}, TypeName: name, Location: -1}}
+		}
+		hasCast[n.GetTypeCast().GetArg()] = true
+	})
+}
+
+// relationNamed returns the record that has a relation, or nil.
+func (c *Context) relationNamed(name string) *catalog.Table {
+	if found, ok := c.Schema().Sequence(name); ok {
+		if !c.hasSequence(name) {
+			return nil
+		}
+		return found.Record
+	}
+	if t, _ := c.Schema().Index(name); t != nil {
+		return t
+	}
+	return c.Schema().Object(name)
+}
+
+// namedByViews returns, for each view, the relations that its literals name and that exist.
+func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
+	named := map[catalog.TableID][]string{}
+	for _, t := range c.Schema().Objects() {
+		view := t.Query()
+		if view == nil || !strings.Contains(view.Query, "regclass") && !slices.ContainsFunc(sequenceFunctions, func(f string) bool { return slices.Contains(view.Functions, f) }) {
+			continue
+		}
+		query, err := syntax.Parse(view.Query)
+		if err != nil {
+			return nil, err
+		}
+		eachNamedRelation(query, func(name string, _ *pg.String) {
+			if c.relationNamed(name) != nil {
+				named[t.ID] = append(named[t.ID], name)
+			}
+		})
+	}
+	return named, nil
+}
+
+// lostName returns a relation that a view named before the statement, and that no longer has that name.
+func (c *Context) lostName(view *catalog.Table) string {
+	for _, name := range c.named[view.ID] {
+		if c.relationNamed(name) == nil {
+			return name
+		}
+	}
+	return ""
+}
+
+// renameInViews runs after a RENAME.
+func (c *Context) renameInViews(to string) error {
+	for _, t := range c.Schema().Objects() {
+		from := c.lostName(t)
+		if from == "" || c.relationNamed(to) == nil {
+			continue
+		}
+		view := *t.Query()
+		query, err := syntax.Parse(view.Query)
+		if err != nil {
+			return err
+		}
+		eachNamedRelation(query, func(name string, literal *pg.String) {
+			if name == from {
+				literal.Sval = "public." + expr.QuoteIdentifier(to)
+			}
+		})
+		if view.Query, err = syntax.Deparse(query); err != nil {
+			return err
+		}
+		if t = t.Clone(); t.View != nil {
+			t.View = &view
+		} else {
+			t.Materialized = &view
+		}
+		c.Edit.Put(t)
+	}
+	return nil
+}
