@@ -230,3 +230,56 @@ func (f fixture) revocation(t *testing.T) {
 	temp.Fails(denied, "FETCH kept")
 	temp.Fails(denied, "SELECT * FROM readable")
 }
+
+// openBlocks prepares changes in a block, and tries to use them after the administrator has taken the right away.
+func (f fixture) openBlocks(t *testing.T) {
+	f.admin.Do("CREATE USER boss PASSWORD 'one'; CREATE USER clerk; GRANT SELECT ON secret TO clerk")
+	boss := testcluster.Connect(t, f.dsn("boss", "one"))
+	for _, c := range []struct {
+		prepared, meanwhile, then string
+		want                      pgerr.Code
+	}{
+		{"ALTER USER boss SUPERUSER", "ALTER USER boss NOSUPERUSER", "SELECT * FROM secret", pgerr.SerializationFailure},
+		{"ALTER USER boss SUPERUSER", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"GRANT SELECT ON secret TO boss", "ALTER USER boss NOSUPERUSER", "SELECT * FROM secret", denied},
+		{"ALTER TABLE secret OWNER TO boss", "ALTER USER boss NOSUPERUSER", "SELECT * FROM secret", denied},
+		{"DECLARE c CURSOR FOR SELECT setval('own_id_seq', 1)", "ALTER USER boss NOSUPERUSER", "FETCH c", denied},
+		{"DECLARE c CURSOR WITH HOLD FOR SELECT setval('own_id_seq', 1)", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"INSERT INTO secret VALUES (2)", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"CREATE USER accomplice SUPERUSER", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"DROP TABLE secret CASCADE", "ALTER USER boss NOSUPERUSER", "COMMIT", denied},
+		{"ALTER USER boss PASSWORD 'two'", "ALTER USER boss PASSWORD 'three'", "COMMIT", pgerr.SerializationFailure},
+		{"GRANT SELECT ON secret TO clerk", "REVOKE SELECT ON secret FROM clerk", "COMMIT", pgerr.SerializationFailure},
+	} {
+		f.admin.Do("ALTER USER boss SUPERUSER")
+		boss.Do("BEGIN; " + c.prepared)
+		f.admin.Do(c.meanwhile)
+		if err := boss.Try(c.then); testcluster.Code(err) != c.want {
+			t.Errorf("%+v: got %v", c, err)
+		}
+		boss.Do("ROLLBACK")
+	}
+	// Changes that do not overlap both take effect.
+	boss.Do("BEGIN; GRANT SELECT ON own TO clerk")
+	f.admin.Do("GRANT SELECT ON writable TO clerk; ALTER USER clerk NOLOGIN")
+	boss.Do("COMMIT")
+	if got := f.admin.Text("SELECT has_table_privilege('clerk', 'own', 'select'), has_table_privilege('clerk', 'writable', 'select')"); got != "t|t" {
+		t.Errorf("the privileges are %s", got)
+	}
+	f.admin.Do("DROP USER boss, clerk")
+}
+
+// namesakes has a new user look for the session of a dropped one that had its name.
+func (f fixture) namesakes(t *testing.T) {
+	f.admin.Do("CREATE USER guest PASSWORD 'one'")
+	former := testcluster.Connect(t, f.dsn("guest", "one")).Int("SELECT pg_backend_pid()")
+	f.admin.Do("DROP USER guest; CREATE USER guest PASSWORD 'two'")
+	guest := testcluster.Connect(t, f.dsn("guest", "two"))
+	if got := guest.Text("SELECT count(*), bool_and(pid = pg_backend_pid()) FROM pg_stat_activity"); got != "1|t" {
+		t.Errorf("the sessions that it sees, and whether all are its own: %s", got)
+	}
+	guest.Fails(denied, "SELECT pg_terminate_backend($1)", former)
+	if got := f.admin.Text("SELECT usename IS NULL, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = $1", former); got != "t|t" {
+		t.Errorf("the administrator gets %s", got)
+	}
+}
