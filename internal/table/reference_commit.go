@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -43,11 +44,20 @@ func (t *Txn) writtenReferences(schema *catalog.Schema) (references []catalog.Re
 // removedKeys lists the committed keys that none of the parent's rows will have after the commit.
 // It also reports whether any other has passed from one row to another.
 func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, passed bool, _ error) {
-	for position, w := range t.finalWrites(fk, fk.parent) {
+	return t.keysRemovedBy(fk, t.finalWrites(fk, fk.parent))
+}
+
+func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *write]) (removals []removal, passed bool, _ error) {
+	for position, w := range writes {
 		if w.base == nil || w.row != nil && w.previous == none && fk.index.Primary {
 			continue
 		}
-		r, err := fk.removalBetween(w.base, t.buffer.fate(w), position)
+		last, deleted := t.buffer.fate(w)
+		r, err := fk.removalBetween(w.base, last, position)
+		// A row that gave its key up before it was deleted left its children to ON UPDATE. Only a cascade took them along.
+		if err == nil && deleted && (r.encoded == nil || fk.OnUpdate == catalog.Cascade) {
+			r, err = fk.removalBetween(w.base, nil, position)
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -70,7 +80,7 @@ func (t *Txn) searchFor(fk *foreignKey, r removal) base.Timestamp {
 
 // checkOwnChildren fails if one of the transaction's own rows refers to a key that it removes. The
 // shards would not notice, since they check against what is stored. With onlyNew it passes
-// over the rows that did so before the transaction, which an action may yet change.
+// over the rows that have done so ever since before the transaction, which an action may yet change.
 func (t *Txn) checkOwnChildren(fk *foreignKey, removals []removal, onlyNew bool) error {
 	if len(removals) == 0 {
 		return nil
@@ -83,6 +93,10 @@ func (t *Txn) checkOwnChildren(fk *foreignKey, removals []removal, onlyNew bool)
 		value, err := fk.columnsOf(fk.child, fk.Columns, w.row)
 		if onlyNew {
 			value, err = fk.newReference(w.base, w.row)
+			for earlier := w; earlier.previous != none && value == nil && err == nil; {
+				earlier = t.buffer.writes.at(int(earlier.previous))
+				value, err = fk.newReference(earlier.row, w.row)
+			}
 		}
 		if err != nil {
 			return err
@@ -138,6 +152,12 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 	if err == nil {
 		err = d.checkOwnChildren(fk, removals, false)
 	}
+	if err == nil { // a key that was removed before the constraint came may have old children, but no new ones
+		removals, _, err = d.keysRemovedBy(fk, d.buffer.lastWrites(fk.parent, 0, d.exemptWrites(fk)))
+	}
+	if err == nil {
+		err = d.checkOwnChildren(fk, removals, true)
+	}
 	if err != nil {
 		return err
 	}
@@ -171,18 +191,33 @@ func (d *derivation) addRemovals(fk *foreignKey, removals []removal) error {
 			w.Expect = min(w.Expect, searched)
 		}
 	}
+	if len(removals) == 0 {
+		return nil
+	}
+	// A child that the transaction has inserted and deleted again hides its key from the searches. The lock
+	// on that key can be lost, so another transaction may have put a child there.
+	for _, w := range d.buffer.lastWrites(fk.child, 0, d.buffer.writes.len) {
+		if w.row == nil && w.base == nil {
+			key, err := d.db.locate(fk.child.Primary, w.key)
+			if err != nil {
+				return err
+			}
+			d.addOnce(txn.Write{Key: key, Op: txn.Check, Expect: txn.Absent})
+		}
+	}
 	return nil
 }
 
 func (d *derivation) addReference(fk *foreignKey, value keyValue) error {
 	encoded := fk.encode(fk.index, value)
-	if _, added := d.added[keyName{fk.index.ID, string(encoded)}]; added {
+	if at, added := d.added[keyName{fk.index.ID, string(encoded)}]; added && d.batch.Writes[at].Expect == txn.Present {
 		return nil
 	}
 	if held, err := d.holdsKey(fk, encoded); held || err != nil {
 		return err
 	}
-	if len(encoded) > codec.MaxKeyBytes {
+	deleted := fk.index.Primary && d.buffer.last(d.buffer.find(fk.parent), encoded) != none
+	if deleted || len(encoded) > codec.MaxKeyBytes {
 		return fk.errNoParent(value)
 	}
 	key, err := d.db.parentKey(fk, encoded)

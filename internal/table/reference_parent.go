@@ -77,6 +77,9 @@ func (t *Txn) beginSearch(ctx context.Context, child catalog.TableID, key base.I
 		}
 		if fk != nil {
 			if err = t.checkFollowed(s.schema, fk); err == nil {
+				err = t.fillOwnRows(ctx, s.schema)
+			}
+			if err == nil {
 				return s, fk, nil
 			}
 		}
@@ -115,7 +118,7 @@ func (b *buffer) removalsIn(fk *foreignKey, from, to int, wanted func(catalog.Ac
 // runActions runs the actions for the writes from a position on, then those for the writes that
 // they have made, and so on. It ends because each round writes, and a transaction's size is bounded.
 func (s *Statement) runActions(ctx context.Context, from int) error {
-	b := &s.txn.buffer
+	b, unchecked := &s.txn.buffer, from
 	for from < b.writes.len {
 		if err := s.checkActions(from); err != nil {
 			return err
@@ -139,6 +142,13 @@ func (s *Statement) runActions(ctx context.Context, from int) error {
 				removals = slices.DeleteFunc(removals, func(r removal) bool { return r.next != nil })
 			}
 			done = append(done, fk)
+			// If an action removed a duplicate, nothing would refuse it, and its own actions would reach the other row's children.
+			if len(removals) > 0 && slices.ContainsFunc(s.writtenTables(unchecked), func(t *catalog.Table) bool { return t.ID == fk.child.ID }) {
+				if err := s.checkUnique(ctx, unchecked); err != nil {
+					return err
+				}
+				unchecked = b.writes.len
+			}
 			return s.txn.searchChildren(ctx, fk, removals, applyAction)
 		})
 		if err != nil {
@@ -169,10 +179,16 @@ func restricts(r catalog.Reference) int {
 }
 
 // refuseOrphans is NO ACTION: it fails if a row refers to a key that the statement has removed, and that no row has now.
-// A row can also be left so by SET DEFAULT.
+// A row can also be left so by SET DEFAULT, which is never deferred.
 func (s *Statement) refuseOrphans(ctx context.Context, fk *foreignKey) error {
 	b := &s.txn.buffer
-	removals, err := b.removalsIn(fk, s.start, b.writes.len, func(a catalog.Action) bool { return a == catalog.NoAction || a == catalog.SetDefault })
+	checked := func(a catalog.Action) bool {
+		return a == catalog.SetDefault || a == catalog.NoAction && !s.txn.defers(fk.ForeignKey)
+	}
+	if !checked(fk.OnDelete) && !checked(fk.OnUpdate) {
+		return nil
+	}
+	removals, err := b.removalsIn(fk, s.start, b.writes.len, checked)
 	if err == nil {
 		removals, err = s.txn.withoutHeldKeys(fk, removals)
 	}
@@ -229,6 +245,11 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 	if err := s.visitChildren(ctx, fk, removals, byKey, mode); err != nil {
 		return err
 	}
+	if t.buffer.writes.len > s.start {
+		if err := t.confirmTakenKeys(ctx, fk, removals); err != nil {
+			return err
+		}
+	}
 	fault.Reach("table.searched")
 	for _, r := range removals {
 		if err := t.buffer.charge(len(r.encoded) + searchOverhead); err != nil {
@@ -237,6 +258,47 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 		t.referenceState().searches[fk.searchName(r.encoded)] = search{s.snapshot, s.start}
 	}
 	return s.insertMoved()
+}
+
+// confirmTakenKeys follows an action. It fails if the transaction itself had given a row one of the removed keys,
+// and another's row has that too, as it can once the lock on the key is lost. The action has then taken that row's children.
+func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []removal) error {
+	var keys []uniqueKey
+	for _, r := range removals {
+		committed, err := fk.columnsOf(fk.parent, fk.ParentColumns, t.buffer.writes.at(r.position).base)
+		if err != nil {
+			return err
+		}
+		if fk.changedKey(r.old, committed) != nil {
+			key, err := t.db.parentKey(fk, r.encoded)
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+		}
+	}
+	for some := range slices.Chunk(keys, maxUniqueKeys) {
+		found, err := (&parentCheck{txn: t, fk: fk, keys: some}).lookUp(ctx)
+		if err != nil {
+			return err
+		}
+		for i, holder := range found {
+			if absent(holder.Entry) {
+				continue
+			}
+			if fk.index.Primary {
+				holder.Key = some[i].lock.Bytes
+			}
+			_, rowKey, _, err := fk.index.Split(holder.Key)
+			if err != nil {
+				return err
+			}
+			if own := t.buffer.last(t.buffer.find(fk.parent), rowKey); own == none || t.buffer.writes.at(own).base == nil {
+				return errConcurrentUpdate
+			}
+		}
+	}
+	return nil
 }
 
 // lockRemovals waits for the transactions that have come to refer to some keys, and keeps others from doing so.

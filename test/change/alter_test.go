@@ -18,8 +18,13 @@ func TestAlterTable(t *testing.T) {
 		"writes go on":                  alterUnderTraffic,
 		"open transactions":             alterBesideOpenTransactions,
 		"open transactions and rewrite": rewriteBesideOpenTransactions,
+		"own rows and a new default":    ownRowsGetVolatileDefaults,
 		"a wait for a rewritten row":    waitForARewrittenRow,
+		"a wait for a moved row":        waitForARewrittenRowThatMoves,
+		"a lock and a rewrite":          lockBesideARewrite,
 		"a wait for a widened row":      waitForAWidenedRow,
+		"a snapshot before NOT NULL":    snapshotPrecedesNotNull,
+		"a key that was free":           freeKeyIsTakenAfterARewrite,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
@@ -72,6 +77,29 @@ func alterBesideOpenTransactions(f *fixture) {
 	f.wantRows("SELECT count(DISTINCT c), sum(a), sum(b) FROM t", "4|10|28")
 }
 
+// ownRowsGetVolatileDefaults has transactions insert rows before a column is added, and do more than commit afterwards.
+func ownRowsGetVolatileDefaults(f *fixture) {
+	updater, undoer, early, late := f.victim.Connect(), f.victim.Connect(), f.victim.Connect(), f.victim.Connect()
+	updater.Do("BEGIN; INSERT INTO t VALUES (4, 4)")
+	undoer.Do("BEGIN; INSERT INTO t VALUES (5, 5); SAVEPOINT s; UPDATE t SET a = 50 WHERE id = 5")
+	early.Do("BEGIN; INSERT INTO t VALUES (6, 6)")
+	late.Do("BEGIN; INSERT INTO t VALUES (7, 7)")
+	f.admin.Do("ALTER TABLE t ADD u uuid DEFAULT gen_random_uuid()")
+	seen := updater.Text("SELECT u::text FROM t WHERE id = 4")
+	updater.Do("UPDATE t SET a = 40 WHERE id = 4; COMMIT")
+	f.wantRows("SELECT u::text FROM t WHERE id = 4", seen)
+	undoer.Do("SELECT 1 FROM t; ROLLBACK TO s; UPDATE t SET a = 51 WHERE id = 5; COMMIT")
+
+	point := f.hold("change.publishing")
+	altered := f.owner.Connect().Go("ALTER TABLE t ALTER u TYPE text")
+	point.AwaitHeld()
+	early.Do("COMMIT")
+	point.Release()
+	f.must(<-altered)
+	late.Fails(pgerr.SerializationFailure, "COMMIT")
+	f.wantRows("SELECT count(*), count(DISTINCT u) FROM t", "6|6")
+}
+
 func rewriteBesideOpenTransactions(f *fixture) {
 	writer, late, locker := f.victim.Connect(), f.owner.Connect(), f.victim.Connect()
 	writer.Do("BEGIN; UPDATE t SET a = 10 WHERE id = 1; SAVEPOINT s; UPDATE t SET a = 11 WHERE id = 1")
@@ -102,6 +130,42 @@ func waitForARewrittenRow(f *fixture) {
 	f.wantRows("SELECT a FROM t ORDER BY id", "111 102 103")
 }
 
+// waitForARewrittenRowThatMoves is waitForARewrittenRow for a row that gets another key.
+func waitForARewrittenRowThatMoves(f *fixture) {
+	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	f.admin.Do("UPDATE t SET a = a + 10 WHERE id = 1") // so its version is newer than its insertion
+	holder.Do("BEGIN; UPDATE t SET id = 4 WHERE id = 1")
+	f.admin.Do("ALTER TABLE t ALTER a TYPE numeric")
+	holder.Do("SELECT 1 FROM t")
+	updated := waiter.Go("UPDATE t SET a = a + 100")
+	f.awaitLockWait()
+	holder.Do("COMMIT")
+	f.must(<-updated)
+	f.wantRows("SELECT * FROM t ORDER BY id", "2|102 3|103 4|111")
+}
+
+// lockBesideARewrite has two transactions lock a row, one before a rewrite and one after, and each book the last seat.
+func lockBesideARewrite(f *fixture) {
+	before, after := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
+	const book = "INSERT INTO seats SELECT 1 WHERE NOT EXISTS (SELECT FROM seats)"
+	for _, lock := range []string{"SELECT * FROM t WHERE id = 1 FOR UPDATE", "UPDATE t SET a = a WHERE id = 1"} {
+		f.admin.Do("CREATE TABLE seats (n int)")
+		before.Do("BEGIN; " + lock + "; " + book)
+		f.admin.Do("ALTER TABLE t ALTER a TYPE int USING a + 1")
+		after.Do("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE; " + book)
+		committed := after.Go("COMMIT")
+		f.eventually("the commit to wait or end", func() bool {
+			return f.total("ledgerline_shard_lock_waiters") > 0 || f.admin.Int("SELECT count(*) FROM seats") > 0
+		})
+		first, second := testcluster.Code(before.Try("COMMIT")), testcluster.Code(<-committed)
+		f.want("the error of one of the two", first+second, pgerr.DeadlockDetected)
+		f.wantRows("SELECT count(*) FROM seats", "1")
+		f.admin.Do("DROP TABLE seats")
+	}
+	// With no earlier holder, nothing waits or fails.
+	after.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t FOR UPDATE; INSERT INTO t VALUES (4, 4); COMMIT")
+}
+
 // waitForAWidenedRow has a statement get a row that its own definition of the table does not allow.
 func waitForAWidenedRow(f *fixture) {
 	holder, waiter := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.bystander.DSN)
@@ -126,6 +190,39 @@ func waitForAWidenedRow(f *fixture) {
 		f.want(test.set+", "+test.statement, testcluster.Code(<-ended), test.code)
 		waiter.Do("ROLLBACK")
 		f.admin.Do("DROP TABLE widened")
+	}
+}
+
+// snapshotPrecedesNotNull reads a NULL from a column that no longer allows one.
+func snapshotPrecedesNotNull(f *fixture) {
+	reader := testcluster.Connect(f.T, f.bystander.DSN)
+	f.admin.Do("CREATE TABLE later (a int, id int PRIMARY KEY); INSERT INTO later VALUES (NULL, 1)")
+	reader.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM later")
+	f.admin.Do("UPDATE later SET a = 1")
+	f.admin.Do("ALTER TABLE later ALTER a SET NOT NULL")
+	f.want("whole rows from an outer join", reader.Int("SELECT count(to_json(later)) FROM t LEFT JOIN later ON later.id = t.id"), int64(1))
+	reader.Do("COMMIT")
+	f.admin.Do("DROP TABLE later")
+}
+
+// freeKeyIsTakenAfterARewrite has a transaction take a key and give it up again. It loses its lock on the free
+// key with a rewrite, as it would with a leader, and another transaction takes the key.
+func freeKeyIsTakenAfterARewrite(f *fixture) {
+	conn := testcluster.Connect(f.T, f.bystander.DSN)
+	for _, test := range []struct{ take, rewritten, other, rest string }{
+		{"INSERT INTO child VALUES (7, 2); UPDATE child SET id = 8", "child", "INSERT INTO child VALUES (7, 1)", "DELETE FROM parent WHERE id = 1"},
+		{"INSERT INTO parent VALUES (3)", "parent", "INSERT INTO parent VALUES (3); INSERT INTO child VALUES (7, 3)", "DELETE FROM parent WHERE id = 3"},
+		{"UPDATE parent SET a = 5 WHERE id = 1", "parent", "UPDATE parent SET a = 5 WHERE id = 2; INSERT INTO child VALUES (7, 2, 5)", "DELETE FROM parent WHERE id = 1"},
+	} {
+		f.admin.Do(`CREATE TABLE parent (id int PRIMARY KEY, a int, b int, UNIQUE (a) INCLUDE (b)); INSERT INTO parent VALUES (1), (2);
+			CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE, a int REFERENCES parent (a) ON DELETE CASCADE, b int)`)
+		conn.Do("BEGIN; " + test.take)
+		f.admin.Do("ALTER TABLE " + test.rewritten + " ALTER b TYPE text")
+		f.admin.Do(test.other)
+		f.want(test.take, testcluster.Code(conn.Try(test.rest+"; COMMIT")), pgerr.SerializationFailure)
+		conn.Do("ROLLBACK")
+		f.wantRows("SELECT child.id FROM child JOIN parent ON parent.id = child.parent", "7")
+		f.admin.Do("DROP TABLE child, parent")
 	}
 }
 
