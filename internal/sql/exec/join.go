@@ -78,7 +78,7 @@ func (x *Execution) join(node *plan.Join, want demand) (_ operator, err error) {
 		j.budget = node.Inner.Estimated().Cost
 	}
 	// A small batch saves nothing if the probe reads all of Inner, and only filters it by the keys.
-	if want.rows > 0 && node.Batched && node.Probe.Estimated().Cost < j.budget {
+	if want.rows > 0 && node.Batched && !node.Once && node.Probe.Estimated().Cost < j.budget {
 		j.batchRows = int(min(want.rows, plan.LookupBatch))
 	}
 	j.outer, err = x.open(node.Outer, want.expected())
@@ -301,6 +301,10 @@ func (j *joiner) nextBatch() error {
 	j.batchRows = min(4*j.batchRows, plan.LookupBatch)
 	foreseen := j.foresee(keys)
 	if err := j.x.hedged.foresee(foreseen); err != nil {
+		return err
+	}
+	if j.node.Once && !j.drained {
+		j.whole, err = j.fill(j.node.Inner, math.Inf(1))
 		return err
 	}
 	if err := j.buildIfDue(foreseen); err != nil || j.whole {

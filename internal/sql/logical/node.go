@@ -145,6 +145,8 @@ type CTE struct {
 	// Inline says that each reference may run the query for itself. Otherwise the query runs
 	// once, as far as its rows are read. One that Writes runs to its end.
 	Inline, Writes bool
+
+	arbitrary bool // see Description
 }
 
 // CTEScan yields the rows of a CTE.
@@ -320,6 +322,9 @@ type Description struct {
 	Defines, Reads map[int]bool
 	Free           []int // the columns that it reads and does not define, in order
 	Volatile       bool  // running it twice is not the same as running it once
+	// Arbitrary says that its rows can depend on the order in which tables are read, as they do when
+	// a LIMIT or a row_number meets ties. Parts of two runs then need not make up the result of any one.
+	Arbitrary bool
 }
 
 // Describe walks a tree. It need not enter subqueries: what they read of the tree is in their arguments.
@@ -346,9 +351,15 @@ func (d *Description) add(node Node) {
 		}
 		d.Volatile = d.Volatile || e.Volatility() == expr.Volatile
 	}
-	switch node.(type) {
+	switch node := node.(type) {
 	case *Lock, *Insert, *Modify:
 		d.Volatile = true
+	case *Limit, *Distinct, *Window:
+		d.Arbitrary = true
+	case *Aggregate:
+		d.Arbitrary = d.Arbitrary || !every(node.Aggregates, func(call expr.Aggregate) bool { return call.Mergeable() })
+	case *CTEScan:
+		d.Arbitrary = d.Arbitrary || node.CTE.arbitrary
 	}
 	for _, input := range inputs {
 		d.add(input)

@@ -101,6 +101,7 @@ func (b *Builder) define(e *cteEntry) (err error) {
 		result, err = b.statement(e.definition.Ctequery)
 	}
 	if err == nil {
+		e.arbitrary = Describe(result.Node).Arbitrary
 		result.Columns, err = e.renamed(result.Columns)
 	}
 	e.Result = result

@@ -148,7 +148,14 @@ func (g *joinGraph) step(o *joinOrder, m *member) joinStep {
 	if e := hashJoinEstimate(m.plan.Estimate, o.Estimate, pairs); !o.ordered && m.kind <= logical.LeftJoin && isCheaper(e) {
 		s.Estimate, s.swapped = e, true
 	}
-	for _, probe := range []*probe{g.batchedProbe(&s), g.rowProbe(&s)} {
+	var probes []*probe
+	switch {
+	case !m.Arbitrary:
+		probes = []*probe{g.batchedProbe(&s), g.rowProbe(&s)}
+	case o.Rows < LookupBatch: // it may be read only once
+		probes = []*probe{g.batchedProbe(&s)}
+	}
+	for _, probe := range probes {
 		if probe != nil && isCheaper(probe.estimate(o.Estimate, o.Rows*probe.Rows)) {
 			s.Estimate, s.swapped, s.probe = probe.estimate(o.Estimate, o.Rows*probe.Rows), false, probe
 		}
@@ -354,7 +361,7 @@ func (g *joinGraph) assembleStep(outer relation, s joinStep) relation {
 	}
 	if s.probe != nil {
 		join.Probe, join.Batched, join.Bindings = s.probe.node, s.probe.batched, g.bindings(s.probe.params, s.probe.values, outer.slots)
-		join.Common = s.probe.common
+		join.Common, join.Once = s.probe.common, s.member.Arbitrary
 	}
 	for _, key := range s.keys {
 		if s.swapped {

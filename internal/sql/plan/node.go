@@ -121,6 +121,7 @@ type Join struct {
 	Probe    Node
 	Bindings []Binding
 	Batched  bool
+	Once     bool        // Probe may run only if one batch has all outer rows, since two runs could disagree
 	Common   *CommonKeys // of a batched probe; may be nil
 }
 
