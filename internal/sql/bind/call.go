@@ -137,6 +137,7 @@ func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a
 	if err != nil {
 		return a, err
 	}
+	written := slices.Clone(args)
 	call, err := s.Apply(name, expr.AggregateSignatures(name), args)
 	switch {
 	case name == "array_agg" && len(args) == 1 && args[0].Type.Array:
@@ -152,14 +153,15 @@ func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a
 			return a, err
 		}
 	}
-	if a.OrderBy, err = s.aggregateOrder(&a, n.AggOrder); err != nil {
+	if a.OrderBy, err = s.aggregateOrder(&a, written, n.AggOrder); err != nil {
 		return a, err
 	}
 	a.Filter, err = s.Condition(n.AggFilter, scope, Clause{Name: "FILTER"})
 	return a, err
 }
 
-func (s clauseBinder) aggregateOrder(a *expr.Aggregate, terms []*pg.Node) (keys []expr.SortKey, err error) {
+// aggregateOrder binds the ORDER BY of a call. written has the arguments as they were before any conversion.
+func (s clauseBinder) aggregateOrder(a *expr.Aggregate, written []*expr.Expr, terms []*pg.Node) (keys []expr.SortKey, err error) {
 	for _, n := range terms {
 		term := n.GetSortBy()
 		key, err := s.bindKnown(term.Node)
@@ -168,7 +170,7 @@ func (s clauseBinder) aggregateOrder(a *expr.Aggregate, terms []*pg.Node) (keys 
 			return nil, err
 		case term.UseOp != nil:
 			return nil, pgerr.Unsupported("ORDER BY ... USING")
-		case a.Distinct && !slices.ContainsFunc(a.Args, key.Equal):
+		case a.Distinct && !slices.ContainsFunc(slices.Concat(written, a.Args), key.Equal):
 			return nil, pgerr.New(pgerr.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
 		if err := CheckComparable(key.Type); err != nil {

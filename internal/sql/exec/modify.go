@@ -82,7 +82,7 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 	}
 	for _, check := range request.Table.Checks {
 		folded, err := check.Expr.Fold(env)
-		if err != nil || folded.Volatility() == expr.Volatile {
+		if err != nil || folded.Volatility() == expr.Volatile || folded.NeedsSession() {
 			return nil, err
 		}
 		request.Checks = append(request.Checks, folded)

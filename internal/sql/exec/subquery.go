@@ -27,18 +27,19 @@ type subquery struct {
 	pair []datum.Datum
 }
 
-// subquery returns the state of a subplan. A result depends on the arguments, and on the CTEs in
-// scope. So the state lives in the innermost execution that has CTEs, or else in the outermost.
+// subquery returns the state of a subplan. A result depends on the arguments, and on the CTEs that it
+// reads. So the state lives in the innermost execution that may have one of those, or else in the outermost.
 func (x *Execution) subquery(index int) *subquery {
-	owner := x
-	for len(owner.ctes) == 0 && owner.parent != nil {
+	owner, subplan := x, x.share().plan.Subplans[index]
+	mayHave := func(c *logical.CTE) bool { return owner.ctes[c] != nil || c.Inline } // an inlined one can read others
+	for owner.parent != nil && (len(owner.ctes) == 0 || !slices.ContainsFunc(subplan.Of.CTEs, mayHave)) {
 		owner = owner.parent
 	}
 	if owner.subqueries == nil {
 		owner.subqueries = map[int]*subquery{}
 	}
 	if owner.subqueries[index] == nil {
-		owner.subqueries[index] = &subquery{Subplan: x.share().plan.Subplans[index], owner: owner, results: map[string][]datum.Datum{}}
+		owner.subqueries[index] = &subquery{Subplan: subplan, owner: owner, results: map[string][]datum.Datum{}}
 	}
 	return owner.subqueries[index]
 }

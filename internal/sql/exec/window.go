@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -88,6 +89,9 @@ func (e *frameEdge) evalOffset(env *expr.Env) (err error) {
 	}
 	if e.offset, err = e.Offset.Eval(env, nil); err != nil {
 		return err
+	}
+	if e.Bound != nil && !e.offset.IsNull() && e.Value.Contains(func(part *expr.Expr) bool { return part.Type.Is(datum.Time) }) {
+		e.offset = datum.NewInterval(datetime.Interval{Micros: e.offset.Interval().Micros}) // days and months do not move a time
 	}
 	zero, err := datum.ParseText(e.Offset.Type.Base(), "0", nil)
 	switch {
@@ -267,7 +271,8 @@ func (w *windower) compute(call *windowCall, current []datum.Datum) (datum.Datum
 }
 
 func (w *windower) ntile(call *windowCall, current []datum.Datum) (_ datum.Datum, err error) {
-	if w.position == 0 {
+	if w.position == 0 || call.result.IsNull() { // the buckets begin at the first row whose argument is not NULL
+		call.from = w.position
 		call.result, err = call.Args[0].Eval(&w.x.Env, current)
 	}
 	switch {
@@ -277,11 +282,11 @@ func (w *windower) ntile(call *windowCall, current []datum.Datum) (_ datum.Datum
 		return datum.Null, pgerr.New(pgerr.InvalidArgumentForNtile, "argument of ntile must be greater than zero")
 	}
 	// The first few buckets have one row more than the others.
-	buckets := int(call.result.Int())
+	buckets, position := int(call.result.Int()), w.position-call.from
 	size, larger := w.rows.count/buckets, w.rows.count%buckets
-	bucket := w.position / (size + 1)
+	bucket := position / (size + 1)
 	if bucket >= larger {
-		bucket = larger + (w.position-larger*(size+1))/size
+		bucket = larger + (position-larger*(size+1))/size
 	}
 	return datum.NewInt(int64(bucket + 1)), nil
 }

@@ -115,6 +115,7 @@ type Builder struct {
 	catalog  Catalog
 	clauses  *clauses // of the SELECT that is being bound
 	ctes     *cteScope
+	scanned  []*CTE   // one for each reference so far
 	view     *View    // that is being expanded
 	barriers []string // what encloses this place and may not hold a recursive reference
 	depth    int      // of nested queries

@@ -51,6 +51,10 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 	for _, window := range c.windows {
 		window.Input, node = node, window
 	}
+	if c.expandsLast() {
+		node = b.sorted(c, node)
+		return b.projected(c, joinSets(c.withoutDuplicates(node, c.targets), c.sets)), nil
+	}
 	node = joinSets(node, c.sets)
 	if c.sortsFirst() {
 		node = b.sorted(c, node)
@@ -73,6 +77,23 @@ func (c *clauses) checkComparable() (err error) {
 		err = cmp.Or(err, bind.CheckComparable(c.targets[target].Type))
 	}
 	return err
+}
+
+// expandsLast reports whether DISTINCT ON comes before the set-returning functions, and so keeps all
+// their rows. In PostgreSQL it does if the query has an order, and no key reads such a function.
+func (c *clauses) expandsLast() bool {
+	if len(c.sets) == 0 || len(c.distinct) == 0 || len(c.orderBy) == 0 {
+		return false
+	}
+	isSet := func(id int) bool {
+		return slices.ContainsFunc(c.sets, func(set targetSet) bool { return set.id == id })
+	}
+	for i, e := range c.targets {
+		if c.isKey(i) && slices.ContainsFunc(e.Columns(), isSet) {
+			return false
+		}
+	}
+	return true
 }
 
 // sortsFirst reports whether the targets that are not keys are computed after the sort. As in PostgreSQL, a

@@ -30,6 +30,7 @@ type Subquery struct {
 	Result
 	Free     []int
 	Volatile bool
+	CTEs     []*CTE // that it names
 
 	// Test reads a row that has the values to compare, and then the subquery's columns.
 	Test     *expr.Expr
@@ -38,13 +39,13 @@ type Subquery struct {
 
 // SubLink implements bind.Queries.
 func (b *Builder) SubLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope bind.Scope, clause bind.Clause) ([]*expr.Expr, error) {
-	leave := b.enterBarrier("a subquery")
+	leave, scanned := b.enterBarrier("a subquery"), len(b.scanned)
 	result, err := b.query(n.Subselect.GetSelectStmt(), scope, clause)
 	leave()
 	if err != nil {
 		return nil, err
 	}
-	sub := &Subquery{Result: result}
+	sub := &Subquery{Result: result, CTEs: b.scanned[scanned:]}
 	switch kind := n.SubLinkType; {
 	case kind == pg.SubLinkType_EXISTS_SUBLINK:
 		sub.Kind, sub.Result = Exists, Result{Node: existence(result.Node)}

@@ -8,7 +8,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
-	"ledgerline/internal/value/datum"
 )
 
 // A cteScope holds the common table expressions of one WITH.
@@ -164,7 +163,7 @@ func (b *Builder) recursion(name string, r *Recursion) (Result, error) {
 		if err := bind.CheckComparable(column.Type); err != nil && r.Distinct {
 			return Result{}, err
 		}
-		if first := r.Start.Columns[i].Type; column.Type != first && !r.Step.Columns[i].Type.Is(datum.Unknown) {
+		if first := r.Start.Columns[i].Type; column.Type != first {
 			return Result{}, pgerr.New(pgerr.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall",
 				name, i+1, first, column.Type).WithHint("Cast the output of the non-recursive term to the correct type.")
 		}
@@ -211,6 +210,7 @@ func (b *Builder) cteScan(e *cteEntry) (Result, error) {
 		return Result{}, pgerr.New(pgerr.FeatureNotSupported, "WITH query %q does not have a RETURNING clause", e.Name)
 	}
 	e.references++
+	b.scanned = append(b.scanned, cte)
 	result := b.newColumns(e.Name, cte.Columns)
 	result.Node = &CTEScan{cte, result.IDs}
 	return result, nil

@@ -50,8 +50,12 @@ func (f *Func) Takes(count int) bool {
 }
 
 // NeedsSession reports whether e, even once it is folded, calls a function that only the gateway has.
+// So does a cast of a row's text to a time: if that is "now", it takes the time of the transaction.
 func (e *Expr) NeedsSession() bool {
 	return e.Contains(func(part *Expr) bool {
+		if part.Op == Cast && part.Args[0].Type.IsString() && datum.IsRelative(part.Type, "now") {
+			return len(part.Columns()) > 0
+		}
 		return part.Op == Call && part.Func.signature == "" && (part.Func.Volatility == Volatile || len(part.Columns()) > 0)
 	})
 }
