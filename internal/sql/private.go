@@ -126,6 +126,16 @@ type privateStatement struct {
 	schema  *catalog.Schema // the one that it saw
 	held    []*pgerr.Error  // its notices, which are sent unless it runs again
 	applied bool
+
+	alteration *catalog.Alteration // that it has given to a job
+}
+
+// submitted returns the Alteration of the statement's job, or nil. s may be nil.
+func (s *privateStatement) submitted() *catalog.Alteration {
+	if s == nil {
+		return nil
+	}
+	return s.alteration
 }
 
 func (s *privateStatement) sendNotices() {
@@ -171,7 +181,10 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			return "", err
 		}
 		s.held = nil
-		return s.changeSchema(ctx, s.portal, s.alterByJob)
+		if txn := s.block.txn; txn != nil && txn.MayHaveCopied(old.ID) && c.Alteration.Discards(old) {
+			return s.alterThenDrop(ctx, env, old)
+		}
+		return s.changeSchema(ctx, s.portal, s)
 	case err != nil:
 		return "", err
 	case !c.Edit.Changed() && len(s.held) > 0:
@@ -192,6 +205,7 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		return "", err
 	}
 	s.applied = true
+	s.block.privileged = s.block.privileged || s.restrictedBy == nil
 	if q.tree.GetCreateRoleStmt() != nil || q.tree.GetAlterRoleStmt() != nil {
 		s.block.noteDDL(command) // the rest may hold a password
 	} else {
@@ -323,6 +337,7 @@ func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error)
 	}
 	never := func(catalog.TableID) bool { return false }
 	changes := private.Changes(never, never)
+	s.alteration = c.Alteration
 	return s.jobs().Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
 }
 
@@ -351,6 +366,15 @@ func (b *txnBlock) noteDDL(text string) {
 		text = "; " + text
 	}
 	b.ddlText += text[:min(len(text), max(maxStatementText-len(b.ddlText), 0))]
+}
+
+// authorizeDDL comes before a transaction's DDL commits, since others may have changed the roles while it was open.
+func (b *txnBlock) authorizeDDL(ctx context.Context) error {
+	published, err := planner{engine: b.engine}.schema(ctx)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(b.checkNotDemoted(published), b.txn.CheckRolesIn(published))
 }
 
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.

@@ -45,6 +45,9 @@ func (e *Engine) Login(ctx context.Context, name string) (Login, error) {
 func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	user := s.variables.user
 	s.restrictedBy = nil
+	if err := s.block.checkNotDemoted(schema.Published()); err != nil {
+		return err
+	}
 	if user.Role(schema).Superuser {
 		return nil
 	}

@@ -51,6 +51,9 @@ type recovery struct {
 	trustTicks int
 	term       uint64  // the highest, when the quorum was complete
 	minLog     entryID // the replica supports no candidate whose log ends before this
+
+	lacksReceipts bool // see hasLateReceipts
+	receiptsRound int  // the Witness's round that it waits for, or 0
 }
 
 // A recoveryRequest asks a peer for its state.
@@ -125,13 +128,6 @@ func (r *recovery) add(from base.NodeID, response recoveryResponse) bool {
 	}
 	r.responses[from] = response
 	return true
-}
-
-// lowerMinLog recomputes the minimum log position after Raft has started. It never rises.
-func (r *recovery) lowerMinLog() {
-	if _, minLog := r.highest(); minLog.before(r.minLog) {
-		r.minLog = minLog
-	}
 }
 
 // Recovered reports whether every replica here has heard from its peers since
@@ -281,8 +277,21 @@ func (g *Group) handleResponse(from base.NodeID, r recoveryResponse) {
 	if g.phase == recovering {
 		g.startIfRecovered(false)
 	} else {
-		g.recovery.lowerMinLog()
+		g.lowerMinLog()
 	}
+}
+
+// lowerMinLog recomputes the minimum log position after Raft has started. It never rises.
+func (g *Group) lowerMinLog() {
+	r := g.recovery
+	_, minLog := r.highest()
+	if !minLog.before(r.minLog) {
+		return
+	}
+	if r.isBelowMinLog(g.logEnd()) && r.mayHaveLostWithRemoved() && !g.host.mayGiveUpWrites() {
+		return // it asks again at each tick without a leader
+	}
+	r.minLog = minLog
 }
 
 // startIfRecovered starts Raft, if the recovery quorum is complete, or force is set.
@@ -292,8 +301,10 @@ func (g *Group) startIfRecovered(force bool) {
 		return
 	}
 	term, minLog := r.highest()
-	if g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
-		r.trustTicks = 1
+	if !g.hasLateReceipts() || g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
+		if force {
+			r.trustTicks = 1
+		}
 		return
 	}
 	if g.host.log.LostEnd() && slices.Equal(r.voters, []base.NodeID{r.self}) && !g.applied.blank() {
