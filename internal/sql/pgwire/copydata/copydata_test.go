@@ -78,6 +78,7 @@ func TestReading(t *testing.T) {
 		{text, "1\t\\t\\101\\x41\\xg\\q\\\t\n", "1|\tAAxgq\t"},
 		{text, "1\ta\\\nb\n", "1|a\nb"},
 		{text, "1\ta\n\\.\nignored", "1|a"},
+		{text, "1\t\\N\\", "1|null"},
 		{text, "1\ta\n2\n", "22P04 line 2"},
 		{text, "1\ta\tb\n", "22P04 line 1"},
 		{text, "1\ta\n\n", "22P04 line 2"},

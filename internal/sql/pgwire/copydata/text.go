@@ -25,8 +25,8 @@ func (r *lineReader) splitText() error {
 		case b == '\r':
 			return malformed("literal carriage return found in data").WithHint(`Use "\r" to represent carriage return.`)
 		case b != '\\':
-		case i == len(r.raw):
-			continue
+		case i == len(r.raw): // a backslash that ends the data is no part of its field
+			return r.endField(r.raw[start:i-1], false)
 		case r.raw[i] == '.':
 			return malformed("end-of-copy marker corrupt")
 		case r.raw[i] == '\n':
