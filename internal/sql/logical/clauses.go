@@ -31,6 +31,10 @@ type clauses struct {
 	orderBy       []sortItem
 	count, offset *expr.Expr
 	locks         []LockTarget
+
+	subqueries []listedSubquery
+	listing    bool     // the select list is being bound
+	key        *pg.Node // the key, or the HAVING, that is being bound
 }
 
 type sortItem struct {
@@ -105,7 +109,8 @@ func (b *Builder) resolveTargets(c *clauses, s *pg.SelectStmt) error {
 	if isSetOperation(s) || len(s.ValuesLists) > 0 {
 		list = []*pg.Node{StarTarget}
 	}
-	c.columns = make([]Column, 0, len(list))
+	c.columns, c.listing = make([]Column, 0, len(list)), true
+	defer func() { c.listing = false }()
 	for i, item := range list {
 		var (
 			targets []bind.Target
@@ -142,7 +147,9 @@ func (b *Builder) settle(c *clauses, position int) (err error) {
 
 func (b *Builder) resolveConditions(c *clauses, s *pg.SelectStmt) (err error) {
 	if c.where, err = b.binder.Condition(s.WhereClause, c.scope, bind.Clause{Name: "WHERE"}); err == nil {
+		c.key = s.HavingClause
 		c.having, err = b.binder.Condition(s.HavingClause, c.scope, bind.Clause{Name: "HAVING", Aggregates: true})
+		c.key = nil
 	}
 	return err
 }
@@ -185,6 +192,13 @@ func (c *clauses) output(n *pg.Node, clause string) (int, error) {
 	return found, nil
 }
 
+// key binds what a query sorts or groups by.
+func (b *Builder) key(c *clauses, n *pg.Node, clause bind.Clause) (*expr.Expr, error) {
+	c.key = n
+	defer func() { c.key = nil }()
+	return b.binder.Expr(n, c.scope, clause)
+}
+
 // target returns the position of n among the targets, adding it if need be.
 func (b *Builder) target(c *clauses, n *pg.Node, clause string) (int, error) {
 	switch position, err := c.output(n, clause); {
@@ -193,7 +207,7 @@ func (b *Builder) target(c *clauses, n *pg.Node, clause string) (int, error) {
 	case position >= 0:
 		return position, b.settle(c, position)
 	}
-	e, err := b.binder.Expr(n, c.scope, outputClause(clause))
+	e, err := b.key(c, n, outputClause(clause))
 	if err != nil {
 		return 0, err
 	}
@@ -271,7 +285,7 @@ func (b *Builder) groupKey(c *clauses, n *pg.Node) (*expr.Expr, error) {
 			return c.targets[position], b.checkGroupKey(c, c.targets[position])
 		}
 	}
-	return b.binder.Expr(n, c.scope, bind.Clause{Name: "GROUP BY", Sets: true})
+	return b.key(c, n, bind.Clause{Name: "GROUP BY", Sets: true})
 }
 
 // checkGroupKey refuses a target that is computed after the grouping.

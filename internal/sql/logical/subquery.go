@@ -1,6 +1,7 @@
 package logical
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -37,8 +39,45 @@ type Subquery struct {
 	Equality bool // Test says that each value equals its column
 }
 
-// SubLink implements bind.Queries.
+// A listedSubquery is one in a select list.
+type listedSubquery struct {
+	tree        *pg.SubLink
+	fields      []*expr.Expr
+	fingerprint string // once it has been needed
+}
+
+// SubLink implements bind.Queries. A key that repeats a subquery of the select list stands for that one, as
+// any other expression would. If it is volatile, it must be the whole key. It is bound all the same, for its
+// errors and for the relations that it uses.
 func (b *Builder) SubLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope bind.Scope, clause bind.Clause) ([]*expr.Expr, error) {
+	fields, err := b.subLink(n, left, wantRow, scope, clause)
+	if err != nil || b.clauses == nil {
+		return fields, err
+	}
+	switch c := b.clauses; {
+	case c.listing:
+		c.subqueries = append(c.subqueries, listedSubquery{tree: n, fields: slices.Clone(fields)})
+	case c.key.GetSubLink() == n, c.key != nil && !b.Subqueries[len(b.Subqueries)-1].Volatile:
+		for i, key := 0, (listedSubquery{tree: n}); i < len(c.subqueries); i++ {
+			listed := &c.subqueries[i]
+			if err := cmp.Or(b.fingerprint(&key), b.fingerprint(listed)); err != nil || key.fingerprint == listed.fingerprint {
+				return slices.Clone(listed.fields), err
+			}
+		}
+	}
+	return fields, nil
+}
+
+func (b *Builder) fingerprint(s *listedSubquery) error {
+	if s.fingerprint != "" {
+		return b.binder.Meter.Step(bind.CompareWork)
+	}
+	bytes, err := syntax.Fingerprint(s.tree)
+	s.fingerprint = string(bytes)
+	return cmp.Or(err, b.binder.Meter.Reserve(len(bytes)), b.binder.Meter.Step(len(bytes)*bind.CompareWork))
+}
+
+func (b *Builder) subLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope bind.Scope, clause bind.Clause) ([]*expr.Expr, error) {
 	leave, scanned := b.enterBarrier("a subquery"), len(b.scanned)
 	result, err := b.query(n.Subselect.GetSelectStmt(), scope, clause)
 	leave()

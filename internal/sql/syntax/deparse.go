@@ -43,6 +43,11 @@ func deparseAs(tree, want *pg.Node) (string, error) {
 	return text, nil
 }
 
+// Fingerprint returns bytes that two subqueries share if they are written alike, wherever they stand.
+func Fingerprint(n *pg.SubLink) ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.Marshal(withoutLocations(&pg.Node{Node: &pg.Node_SubLink{SubLink: proto.CloneOf(n)}}))
+}
+
 func withoutLocations(tree *pg.Node) *pg.Node {
 	Each(tree, func(node proto.Message) {
 		message := node.ProtoReflect()
