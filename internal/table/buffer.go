@@ -21,6 +21,7 @@ type buffer struct {
 	lockedReads []lockedRead
 	tables      []*bufferedTable
 	moves       map[int]int // for a row whose primary key has changed: from the position of its deletion to that of its insertion
+	movedFrom   map[int]int // the reverse
 
 	payload int // bytes of keys and rows that a commit would send
 	arena   arena
@@ -200,6 +201,7 @@ func (b *buffer) truncate(to Savepoint) {
 		invariant.Violated("an empty buffer counts %d bytes", b.payload)
 	}
 	maps.DeleteFunc(b.moves, func(_, position int) bool { return position >= to.writes })
+	maps.DeleteFunc(b.movedFrom, func(position, _ int) bool { return position >= to.writes })
 	b.lockedReads = b.lockedReads[:min(to.reads, len(b.lockedReads))]
 	for _, t := range b.tables {
 		for _, o := range t.overlays {

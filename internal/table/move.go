@@ -88,6 +88,22 @@ func (b *buffer) fate(last *write) []byte {
 	return last.row
 }
 
+// versionBefore returns what the row of the write at a position was before the writes from start on, or nil if it has been
+// inserted since. Another row that had its key does not count. Unless acrossMoves is set, a change of key counts as an insertion.
+func (b *buffer) versionBefore(position, start int, acrossMoves bool) []byte {
+	for position >= start && b.writes.at(position).row != nil {
+		if deletion, moved := b.movedFrom[position]; moved && acrossMoves {
+			position = deletion
+		}
+		w := b.writes.at(position)
+		if w.previous == none {
+			return w.base
+		}
+		position = int(w.previous)
+	}
+	return b.writes.at(position).row
+}
+
 // A trail is the search for a row that has left its key.
 type trail struct {
 	row      *txn.Entry // where the result goes

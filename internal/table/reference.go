@@ -264,6 +264,19 @@ func (fk *foreignKey) newReference(before, after []byte) (keyValue, error) {
 	return value, nil
 }
 
+// addedReference is newReference for the write at a position, since the writes from start on. A remover that has
+// chosen a child skips another row that has taken its key, so that row's reference is new even if it is the same.
+func (b *buffer) addedReference(fk *foreignKey, position, start int) (keyValue, error) {
+	return fk.newReference(b.versionBefore(position, start, fk.letsOrphansMove()), b.writes.at(position).row)
+}
+
+// letsOrphansMove reports whether a row may change its primary key without a check of its reference. While
+// the key is being validated it may not, since an orphan could move to a shard that has been scanned.
+func (fk *foreignKey) letsOrphansMove() bool {
+	alteration := fk.Child.Alteration
+	return fk.State == catalog.NotValid && (alteration == nil || !slices.Contains(alteration.References, fk.ID))
+}
+
 // A removal is a key that a write has taken from a row of the parent.
 type removal struct {
 	encoded   []byte

@@ -143,11 +143,7 @@ func (s *Statement) eachNewReference(fk *foreignKey, visit func(position int, va
 		if w.table != rows || w.superseded {
 			continue
 		}
-		before := w.base
-		if earlier := s.ownWrite(rows, w.key); earlier != nil {
-			before = earlier.row
-		}
-		value, err := fk.newReference(before, w.row)
+		value, err := b.addedReference(fk, position, s.start)
 		if value != nil {
 			err = visit(position, value)
 		}
@@ -193,8 +189,8 @@ func (s *Statement) checkOutlivedReferences(ctx context.Context) error {
 // checkAllReferences is checkNewReferences for all that the transaction has written.
 func (t *Txn) checkAllReferences(ctx context.Context, fk *foreignKey, share bool) error {
 	check := parentCheck{txn: t, fk: fk, share: share}
-	for _, w := range t.finalWrites(fk, fk.child) {
-		value, err := fk.newReference(w.base, w.row)
+	for position := range t.finalWrites(fk, fk.child) {
+		value, err := t.buffer.addedReference(fk, position, 0)
 		if err == nil {
 			err = check.add(ctx, value)
 		}

@@ -141,8 +141,8 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 	if err != nil {
 		return err
 	}
-	for _, w := range d.finalWrites(fk, fk.child) {
-		value, err := fk.newReference(w.base, w.row)
+	for position := range d.finalWrites(fk, fk.child) {
+		value, err := d.buffer.addedReference(fk, position, 0)
 		if value != nil {
 			err = d.addReference(fk, value)
 		}

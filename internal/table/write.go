@@ -86,9 +86,9 @@ func (s *Statement) insertMoved() error {
 			return err
 		}
 		if b.moves == nil {
-			b.moves = map[int]int{}
+			b.moves, b.movedFrom = map[int]int{}, map[int]int{}
 		}
-		b.moves[m.deletion] = b.writes.len - 1
+		b.moves[m.deletion], b.movedFrom[b.writes.len-1] = b.writes.len-1, m.deletion
 	}
 	s.moved = nil
 	return nil

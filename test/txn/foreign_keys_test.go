@@ -52,7 +52,7 @@ func TestForeignKeys(t *testing.T) {
 	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
 	for _, test := range []func(*family){
 		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded, aNodeThatLacksTheKeysColumn,
-		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild,
+		aKeyThatFailsLeavesNoTrace, aSearchThatPrecedesAnUnmarkedChild, aChildThatIsReplacedUnderItsKey, childrenThatMoveUnchecked,
 	} {
 		f := &family{t, c, c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()}
 		f.admin.Do("create table parent (id int primary key); create table child (id int primary key, parent int)")
@@ -116,6 +116,49 @@ func lostLocks(f *family) {
 	f.a.Do("insert into child values (2, 2)")
 	f.b.Do("commit")
 	f.expectChildren("3")
+}
+
+// commitUnderDeletion commits a once b's deletion of parent 3 has chosen that parent's child. The deletion must fail.
+func (f *family) commitUnderDeletion() {
+	f.Helper()
+	lock := f.Node(3).Point("table.lock")
+	before := lock.Hits()
+	deleted := f.b.Go("delete from parent where id = 3")
+	testcluster.Eventually(f, "the deletion to ask for the locks of the parent, its mark and the child", func() error {
+		if lock.Hits() < before+3 {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	f.a.Do("commit")
+	if err := <-deleted; testcluster.Code(err) != pgerr.ForeignKeyViolation {
+		f.Errorf("deleting a parent that has a child gave %v", err)
+	}
+}
+
+// The deletion skips the new child, which is not the one that it chose. In PostgreSQL the two deadlock.
+func aChildThatIsReplacedUnderItsKey(f *family) {
+	f.admin.Do("alter table child add foreign key (parent) references parent deferrable")
+	f.a.Do("begin; set constraints all deferred; delete from child; insert into child values (0, 3)")
+	f.commitUnderDeletion()
+}
+
+// Under NOT VALID, a change of a child's primary key leaves no mark on its parent.
+func childrenThatMoveUnchecked(f *family) {
+	f.admin.Do("insert into child values (1, 9)")
+	f.admin.Do("alter table child add constraint k foreign key (parent) references parent not valid")
+	f.a.Do("begin; update child set id = id + 10")
+	f.commitUnderDeletion()
+
+	// An orphan that moved during the scan could escape it.
+	f.a.Do("begin; update child set id = id + 10")
+	var validated <-chan error
+	release := f.holdJobs("change.scanning-keys", func() { validated = f.admin.Go("alter table child validate constraint k") })
+	f.a.Fails(pgerr.ForeignKeyViolation, "commit")
+	release()
+	if err := <-validated; testcluster.Code(err) != pgerr.ForeignKeyViolation {
+		f.Errorf("the validation gave %v", err)
+	}
 }
 
 func openWhileTheKeyIsAdded(f *family) {

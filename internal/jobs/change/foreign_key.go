@@ -98,6 +98,7 @@ func (r *run) scanForOrphans(ctx context.Context, j job, t *catalog.Table) error
 	if err := r.Leases.AwaitVersion(ctx, j.Version); err != nil {
 		return err
 	}
+	fault.Reach("change.scanning-keys")
 	for _, key := range t.Alteration.References {
 		group, scanning := errgroup.WithContext(ctx)
 		group.SetLimit(maxFills)
