@@ -179,10 +179,15 @@ func (l locker) holdToSnapshot(ctx context.Context, keys []txn.Key, rows []txn.E
 			doubtful, rows[i] = append(doubtful, keys[i]), txn.Entry{}
 		}
 	}
-	if len(doubtful) == 0 {
+	return l.requireAbsent(ctx, doubtful)
+}
+
+// requireAbsent reports a conflict if the snapshot has a row under one of some primary keys.
+func (s *Statement) requireAbsent(ctx context.Context, keys []txn.Key) error {
+	if len(keys) == 0 {
 		return nil
 	}
-	seen, err := l.getStored(ctx, nil, doubtful)
+	seen, err := s.getStored(ctx, nil, keys)
 	if err != nil {
 		return err
 	}

@@ -242,6 +242,9 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 	if freeAtSnapshot && slices.ContainsFunc(locked, func(e txn.LockedEntry) bool { return absent(e.Entry) && e.Changed > s.snapshot }) {
 		return nil, errConcurrentUpdate
 	}
+	if err := s.requireUnseen(ctx, locks, locked); err != nil {
+		return nil, err
+	}
 	found := make([]txn.Entry, len(uniqueKeys))
 	for i, c := range uniqueKeys {
 		var known bool
@@ -251,4 +254,16 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 		}
 	}
 	return found, nil
+}
+
+// requireUnseen fails if a primary key is free, but has a row at the snapshot that the transaction keeps.
+// The transaction's own row would hide that one from its later statements.
+func (s *Statement) requireUnseen(ctx context.Context, locks []txn.Lock, locked []txn.LockedEntry) error {
+	var freed []txn.Key
+	for i, e := range locked {
+		if !locks[i].Prefix && absent(e.Entry) && e.Changed > s.snapshot && s.txn.KeepsSnapshot() {
+			freed = append(freed, locks[i].Key)
+		}
+	}
+	return s.requireAbsent(ctx, freed)
 }

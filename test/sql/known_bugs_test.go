@@ -2,8 +2,6 @@ package sql
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -19,32 +17,6 @@ func twoSessions(t *testing.T) (a, b *testcluster.Conn) {
 	a.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
 	a.Do("INSERT INTO t VALUES (1, 10), (2, 20)")
 	return a, b
-}
-
-// PostgreSQL applies the outer condition before it locks.
-func TestKnownBugASubqueryLocksRowsThatTheOuterQueryRejects(t *testing.T) {
-	a, b := twoSessions(t)
-	a.Do("BEGIN")
-	a.Do("SELECT * FROM (SELECT * FROM t FOR UPDATE) locked WHERE id = 1")
-	var bug error
-	if rows := b.Rows("SELECT id FROM t WHERE id = 2 FOR UPDATE SKIP LOCKED"); len(rows) == 0 {
-		bug = errors.New("row 2 is locked")
-	}
-	knownbug.Expect(t, bug)
-}
-
-// PostgreSQL allows the insert too, but then shows both rows of that key.
-func TestKnownBugAnInsertHidesADeletedRowFromItsSnapshot(t *testing.T) {
-	a, b := twoSessions(t)
-	a.Do("BEGIN ISOLATION LEVEL REPEATABLE READ")
-	a.Do("SELECT * FROM t")
-	b.Do("DELETE FROM t WHERE id = 1")
-	a.Do("INSERT INTO t VALUES (1, 11)")
-	var bug error
-	if rows := a.Rows("SELECT v FROM t ORDER BY v"); !slices.Equal(rows, []string{"10", "11", "20"}) {
-		bug = fmt.Errorf("the transaction sees %q", rows)
-	}
-	knownbug.Expect(t, bug)
 }
 
 func TestKnownBugADeadlockOfAnAdvisoryLockAndARowLockIsNotDetected(t *testing.T) {
@@ -78,12 +50,4 @@ func TestKnownBugAViewDoesNotKeepItsSequence(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, bug)
-}
-
-// PostgreSQL does not check a reference that an update leaves as it is.
-func TestKnownBugAnOldOrphanCannotChangeItsPrimaryKey(t *testing.T) {
-	conn, _ := twoSessions(t)
-	conn.Do("CREATE TABLE child (id int PRIMARY KEY, parent int); INSERT INTO child VALUES (1, 5)")
-	conn.Do("ALTER TABLE child ADD FOREIGN KEY (parent) REFERENCES t NOT VALID")
-	knownbug.Expect(t, conn.Try("UPDATE child SET id = 2"))
 }

@@ -29,6 +29,7 @@ type joiner struct {
 	batch     *cursor // over the outer rows that table was filled for
 	taken     int     // of them
 	batchRows int     // the size of the next batch
+	want      demand  // on outer
 	bound     int     // bytes reserved for the probe's parameters
 	spent     float64 // on probes
 	budget    float64 // for them
@@ -72,7 +73,7 @@ func (x *Execution) join(node *plan.Join, want demand) (_ operator, err error) {
 		x: x, node: node, inner: x.newRun(), row: make([]datum.Datum, node.OuterWidth+node.InnerWidth),
 		outerKey: keyMaker{exprs: node.OuterKeys}, innerKey: keyMaker{exprs: node.InnerKeys},
 		table: x.newRowIndex(node.InnerWidth), batch: x.newRowBuffer(node.OuterWidth).newCursor(),
-		batchRows: plan.LookupBatch, budget: math.Inf(1),
+		batchRows: plan.LookupBatch, want: want.expected(), budget: math.Inf(1),
 	}
 	if node.Inner != nil {
 		j.budget = node.Inner.Estimated().Cost
@@ -81,7 +82,7 @@ func (x *Execution) join(node *plan.Join, want demand) (_ operator, err error) {
 	if want.rows > 0 && node.Batched && node.Probe.Estimated().Cost < j.budget {
 		j.batchRows = int(min(want.rows, plan.LookupBatch))
 	}
-	j.outer, err = x.open(node.Outer, want.expected())
+	j.outer, err = x.open(node.Outer, j.want)
 	return j, err
 }
 
@@ -294,6 +295,9 @@ func (j *joiner) nextBatch() error {
 	j.batch.buffer.close()
 	j.batch.reset()
 	j.taken = 0
+	if j.node.OuterLocks {
+		j.batchRows = int(min(int64(j.batchRows), j.x.lockable(j.want, 0)))
+	}
 	keys, err := j.readBatch()
 	if err != nil || j.batch.buffer.count == 0 {
 		return err

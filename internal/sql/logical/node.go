@@ -320,12 +320,15 @@ type Description struct {
 	Defines, Reads map[int]bool
 	Free           []int // the columns that it reads and does not define, in order
 	Volatile       bool  // running it twice is not the same as running it once
+	Locks          bool  // it has a FOR UPDATE
+	HasEffects     bool  // it is volatile for another reason than that
 }
 
 // Describe walks a tree. It need not enter subqueries: what they read of the tree is in their arguments.
 func Describe(root Node) Description {
 	d := Description{Defines: map[int]bool{}, Reads: map[int]bool{}}
 	d.add(root)
+	d.Volatile = d.Locks || d.HasEffects
 	for id := range d.Reads {
 		if !d.Defines[id] {
 			d.Free = append(d.Free, id)
@@ -344,11 +347,13 @@ func (d *Description) add(node Node) {
 		for _, id := range e.Columns() {
 			d.Reads[id] = true
 		}
-		d.Volatile = d.Volatile || e.Volatility() == expr.Volatile
+		d.HasEffects = d.HasEffects || e.Volatility() == expr.Volatile
 	}
 	switch node.(type) {
-	case *Lock, *Insert, *Modify:
-		d.Volatile = true
+	case *Lock:
+		d.Locks = true
+	case *Insert, *Modify:
+		d.HasEffects = true
 	}
 	for _, input := range inputs {
 		d.add(input)

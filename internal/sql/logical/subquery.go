@@ -28,8 +28,8 @@ const (
 type Subquery struct {
 	Kind SubqueryKind
 	Result
-	Free     []int
-	Volatile bool
+	Free                 []int
+	Volatile, HasEffects bool // as in its Description
 
 	// Test reads a row that has the values to compare, and then the subquery's columns.
 	Test     *expr.Expr
@@ -93,7 +93,7 @@ func existence(node Node) Node {
 
 func (b *Builder) addSubquery(sub *Subquery, t datum.Type, compared []*expr.Expr) *expr.Expr {
 	d := Describe(sub.Node)
-	sub.Free, sub.Volatile = d.Free, d.Volatile
+	sub.Free, sub.Volatile, sub.HasEffects = d.Free, d.Volatile, d.HasEffects
 	b.Subqueries = append(b.Subqueries, sub)
 	f := &expr.Func{Name: fmt.Sprint("SubPlan ", len(b.Subqueries)), Volatility: expr.Stable}
 	if d.Volatile && len(d.Free) > 0 { // one that is not correlated runs only once

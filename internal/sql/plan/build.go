@@ -50,6 +50,8 @@ func (p *planner) build(node logical.Node, n need) relation {
 		return p.filtered(n, none, func(need) relation { return p.function(p.withKeys(node, n.where)) })
 	case *logical.With:
 		return p.with(node, n)
+	case *logical.Lock:
+		return p.filtered(n, choosesRows, func(n need) relation { return p.lock(node, n) })
 	case *logical.CTEScan:
 		if cte := node.CTE; cte.Inline {
 			return p.project(&logical.Project{Input: cte.Node, Exprs: p.columns(cte.IDs), IDs: node.IDs}, n)
@@ -93,8 +95,6 @@ func (p *planner) buildUnfiltered(node logical.Node, n need) relation {
 		return p.limit(node, n)
 	case *logical.Recursion:
 		return p.recursion(node)
-	case *logical.Lock:
-		return p.lock(node, n)
 	case *logical.Insert:
 		return p.insert(node)
 	case *logical.Modify:
@@ -134,7 +134,7 @@ func (p *planner) project(node *logical.Project, n need) relation {
 		var ids []int
 		var exprs []*expr.Expr
 		for i, id := range node.IDs {
-			if n.has(id) || node.Exprs[i].Volatility() == expr.Volatile {
+			if n.has(id) || p.hasEffects(node.Exprs[i]) {
 				ids, exprs = append(ids, id), append(exprs, node.Exprs[i])
 			}
 		}
@@ -150,6 +150,16 @@ func (p *planner) project(node *logical.Project, n need) relation {
 		r.sorted = r.sorted && ordered
 		return p.compute(r, ids, exprs)
 	})
+}
+
+// hasEffects reports whether a column is computed even if nothing reads it. As in PostgreSQL, a subquery is not run for its locks alone.
+func (p *planner) hasEffects(e *expr.Expr) bool {
+	return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		if part.Op == expr.Subquery && !p.subqueries[part.Index].HasEffects && !slices.ContainsFunc(part.Args, p.hasEffects) {
+			return expr.NewConst(datum.Null, part.Type)
+		}
+		return nil
+	}).Volatility() == expr.Volatile
 }
 
 // compute returns a relation with the given columns. If they are all there already, it only renames them.

@@ -354,7 +354,7 @@ func (g *joinGraph) assembleStep(outer relation, s joinStep) relation {
 	}
 	if s.probe != nil {
 		join.Probe, join.Batched, join.Bindings = s.probe.node, s.probe.batched, g.bindings(s.probe.params, s.probe.values, outer.slots)
-		join.Common = s.probe.common
+		join.Common, join.OuterLocks = s.probe.common, g.plan.Writes != "" && mayLock(outer.node)
 	}
 	for _, key := range s.keys {
 		if s.swapped {

@@ -122,6 +122,8 @@ type Join struct {
 	Bindings []Binding
 	Batched  bool
 	Common   *CommonKeys // of a batched probe; may be nil
+
+	OuterLocks bool // so a batch may take only the outer rows that are certain to be needed
 }
 
 // Hedge yields the rows of Input, a tree of joins. If the common keys that those are about to look up

@@ -18,11 +18,22 @@ func (p *planner) lockableScan(node logical.Node) (*logical.Scan, []*expr.Expr) 
 	return scan, where
 }
 
+// choosesRows reports whether an outer query's condition joins those of a subquery with FOR UPDATE, as it does
+// in PostgreSQL. Then the rows that it rejects are not locked, and it is checked again on a row that has changed.
+func choosesRows(e *expr.Expr) bool { return e.Volatility() != expr.Volatile && !runsSubqueryPerRow(e) }
+
 // lock plans FOR UPDATE. A scan locks the rows as it reads them, if it yields just the rows that are wanted, in their order.
 func (p *planner) lock(node *logical.Lock, n need) relation {
 	input, order := node.Input, []expr.SortKey(nil)
 	if sort, ok := input.(*logical.Sort); ok {
 		input, order = sort.Input, sort.Keys
+	}
+	if len(n.where) > 0 {
+		where := n.where
+		if filter, ok := input.(*logical.Filter); ok {
+			input, where = filter.Input, slices.Concat(filter.Condition.Conjuncts(), where)
+		}
+		input = &logical.Filter{Input: input, Condition: expr.NewAnd(where...)}
 	}
 	if scan, where := p.lockableScan(input); scan != nil {
 		r, path, kept := p.scanPath(scan, need{columns: n.columns, where: where, order: order, limit: n.limit}, true)
@@ -32,6 +43,19 @@ func (p *planner) lock(node *logical.Lock, n need) relation {
 		}
 	}
 	return p.lockJoined(input, order, node.Targets, n)
+}
+
+// mayLock reports whether taking a row from a plan may lock one.
+func mayLock(node Node) bool {
+	switch node := node.(type) {
+	case *Scan:
+		return node.Locks
+	case *Lock:
+		return true
+	case *CTEScan:
+		return node.Of.Node != nil && logical.Describe(node.Of.Node).Locks
+	}
+	return slices.ContainsFunc(node.Inputs(), mayLock)
 }
 
 // lockJoined chooses rows at the snapshot, sorts them, and then locks them by their primary keys.
