@@ -134,6 +134,9 @@ func (js *Jobs) build(ctx context.Context, j job, notice func(*pgerr.Error)) (Jo
 	if err != nil {
 		return 0, err
 	}
+	if js.Plane.Version() >= wire.V3 {
+		j.NewIndex.MarkCurrent()
+	}
 	sampling := stepTimes{last: time.Now()}
 	if j.Rows, err = js.Route(ctx, schema.TableByID(j.Table), j.NewIndex, notice); err != nil {
 		return 0, err

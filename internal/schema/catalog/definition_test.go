@@ -21,7 +21,7 @@ func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment",
 		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Renamed Barrier",
 		reflect.TypeFor[Enum]():     "Values",
-		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses RoutedBy Replaces Hidden ForTarget Asserts Comment ConstraintComment",
+		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses NewRegexps RoutedBy Replaces Hidden ForTarget Asserts Comment ConstraintComment",
 		reflect.TypeFor[Key]():      "Expr Order Class",
 		reflect.TypeFor[Role]():     "ID Name Superuser Login Verifier Grants",
 	} {

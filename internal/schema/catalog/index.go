@@ -48,6 +48,9 @@ type Index struct {
 	Round uint8 `json:",omitempty"`
 	// Losses is what Schema.Losses was when the index got its id (loss.go).
 	Losses uint64 `json:",omitzero"`
+	// NewRegexps says that this release has built an index whose entries an earlier one could have derived
+	// otherwise. It is set only since wire.V3. A node that drops it only takes the index out of use.
+	NewRegexps bool `json:",omitzero"`
 
 	// These are set only since wire.V3, and only jobs read them.
 	RoutedBy Chooser      `json:",omitzero"`
@@ -157,6 +160,16 @@ func (ix *Index) CheckReproducible() error {
 	}
 	return ix.Predicate.CheckReproducible()
 }
+
+// Outdated reports whether the index may hold what an earlier release made of a regular expression.
+// Then it is maintained but not read, until REINDEX. No index of format version 2 says who routed it.
+func (ix *Index) Outdated() bool {
+	differs := func(e *expr.Expr) bool { return e.HadOtherValues(ix.RoutedBy == UnknownChooser) }
+	return !ix.NewRegexps && (differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) }))
+}
+
+// MarkCurrent is for an index whose entries are all still to be derived.
+func (ix *Index) MarkCurrent() { ix.NewRegexps = ix.NewRegexps || ix.Outdated() }
 
 // Definition returns the index as pg_indexes shows it.
 func (ix *Index) Definition(t *Table) string {

@@ -294,6 +294,7 @@ func (a *alterer) numberIndexes(alteration *catalog.Alteration) error {
 		}
 		ix.ID, ix.State, ix.Published, ix.ReadableAt, ix.Round = base.IndexID(a.Edit.NewID()), catalog.Readable, true, 0, 0
 		ix.Losses = a.Edit.Schema().Losses()
+		ix.MarkCurrent()
 		if old.State == catalog.Absent && ix.Routed() && !ix.Primary { // it is new
 			ix.RoutedBy = catalog.ByUser
 		}

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/expr"
 )
@@ -52,6 +53,9 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 			copied.Include = append(copied.Include, slots[slot])
 		}
 		if !ix.Primary {
+			if b.binder.Version >= wire.V3 {
+				copied.MarkCurrent()
+			}
 			t.Indexes = append(t.Indexes, copied)
 		} else if err := b.setPrimaryKey(copied); err != nil {
 			return err

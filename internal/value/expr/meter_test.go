@@ -116,6 +116,7 @@ func TestLongLoopsObeyTheContext(t *testing.T) {
 		call("~~(text,text)", text(long), text("%"+long[:1<<19]+"x")),
 		call("~(text,text)", text(long), text(strings.Repeat("é?", 5000)+"y")),
 		call("regexp_replace(text,text,text,text)", text(long), text("é*x|é"), text(""), text("g")),
+		call("regexp_match(text,text)", text(long[:1<<15]), text("(é*x|é)*")),
 		call("@>(jsonb,jsonb)", numbers("1", "2"), numbers("2", "2")),
 		call("to_char(timestamp,text)", bigint(0), text(long)),
 		{Op: Cast, Type: datum.Numeric.ArrayType(), Args: []*Expr{array}},
@@ -183,6 +184,10 @@ func TestGlobalSearchAgreesWithGo(t *testing.T) {
 		pattern := strings.Join(rapid.SliceOfN(atoms, 0, 4).Draw(t, "pattern"), "")
 		twin := regexp.MustCompile("(?m)" + strings.NewReplacer(`\y`, `\b`, `\Y`, `\B`).Replace(pattern))
 		twin.Longest()
+		replacement, template := `<\1\&\\\x$>`, `<${1}${0}\\x$$>`
+		if strings.Contains(pattern, "(a|aé)") { // Go takes the first alternative, and PostgreSQL the longest
+			replacement, template = `<\&\\\x$>`, `<${0}\\x$$>`
+		}
 		var got [][]int
 		var replaced []byte
 		copied := 0
@@ -190,17 +195,14 @@ func TestGlobalSearchAgreesWithGo(t *testing.T) {
 			if len(got) == 0 || bounds[1] > got[len(got)-1][1] { // Go skips an empty match right after another
 				got = append(got, bounds)
 			}
-			replaced = twin.ExpandString(append(replaced, s[copied:bounds[0]]...), `<${1}${0}\\x$$>`, s, bounds)
+			replaced = twin.ExpandString(append(replaced, s[copied:bounds[0]]...), template, s, bounds)
 			copied = bounds[1]
 			return nil
 		})
 		if want := twin.FindAllStringSubmatchIndex(s, -1); err != nil || !slices.EqualFunc(got, want, slices.Equal) {
 			t.Fatalf("got %.60s, %v; want %.60s", fmt.Sprint(got), err, fmt.Sprint(want))
 		}
-		result, err := call("regexp_replace(text,text,text,text)", text(s), text(pattern), text(`<\1\&\\\x$>`), text("gn")).Eval(new(Env), nil)
-		if pgerr.Is(err, pgerr.FeatureNotSupported) && strings.Contains(pattern, "|") {
-			return // PostgreSQL might give the group other text
-		}
+		result, err := call("regexp_replace(text,text,text,text)", text(s), text(pattern), text(replacement), text("gn")).Eval(new(Env), nil)
 		if want := string(replaced) + s[copied:]; err != nil || result.Text() != want {
 			t.Fatalf("got %.60q, %v; want %.60q", result.Text(), err, want)
 		}

@@ -14,8 +14,8 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// Regular expressions are Go's, with PostgreSQL's syntax (regexp_syntax.go) and
-// its choice among matches (find). They lack back references and lookaround. A search takes time in proportion to the
+// Regular expressions are Go's, with PostgreSQL's syntax (regexp_syntax.go), its choice among matches (find)
+// and its groups (regexp_groups.go). They lack back references and lookaround. A search takes time in proportion to the
 // length of the text times the size of the program, and both can be large.
 //
 // Compiled ones are kept in fixed tables, where a new entry evicts the one in
@@ -57,9 +57,9 @@ type compiledRegexp struct {
 	// shorter is nil unless the shortest match is wanted. At the start of a text it matches no
 	// character, or else one, then the pattern as its first group, and then one character more.
 	shorter [2]program
-	// mirror is nil unless there are groups, and choices that could change them. It is like
-	// shorter, with the mirrored pattern and without the last character.
-	mirror [2]program
+	// automaton finds the groups of a match. It is made from source when it is first needed, and kept only if it is small.
+	automaton atomic.Pointer[automaton]
+	source    string
 }
 
 func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
@@ -74,12 +74,13 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), instructions: instructionsOf(tree)}
+	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, instructions: instructionsOf(tree)}
 	if r.instructions > maxInstructions {
 		return nil, errRegexpTooComplex
 	}
 	env.reserve(r.instructions * instructionBytes)
-	longest := !prefersShortest(source)
+	root, _ := parseTerms(source)
+	longest := root.atom.prefers != shortest
 	compile := func(source string) (*regexp.Regexp, error) {
 		compiled, err := regexp.Compile(source)
 		if err != nil {
@@ -102,8 +103,6 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	for i, before := range []string{`\A`, `\A(?s:.)`} {
 		if !longest {
 			r.shorter[i] = between(before, tree, "(?s:.)")
-		} else if mirror, differs := mirrored(tree, false); differs && r.NumSubexp() > 0 {
-			r.mirror[i] = between(before, mirror, "")
 		}
 	}
 	if r.instructions <= smallRegexpLimit {
@@ -140,26 +139,6 @@ func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.R
 		err = invalidRegexp(problem.Code)
 	}
 	return source, tree, err
-}
-
-// mirrored returns a tree that makes the opposite choices, and whether there are any: its alternatives are
-// in reverse order, and a quantifier inside a loop is reluctant if it was greedy.
-func mirrored(tree *syntax.Regexp, inLoop bool) (_ *syntax.Regexp, differs bool) {
-	mirror := *tree
-	loops := tree.Op == syntax.OpStar || tree.Op == syntax.OpPlus || tree.Op == syntax.OpRepeat && tree.Max != 1
-	if inLoop && (loops || tree.Op == syntax.OpQuest) {
-		mirror.Flags, differs = tree.Flags^syntax.NonGreedy, true
-	}
-	mirror.Sub = make([]*syntax.Regexp, len(tree.Sub))
-	for i, sub := range tree.Sub {
-		var below bool
-		mirror.Sub[i], below = mirrored(sub, inLoop || loops)
-		differs = differs || below
-	}
-	if tree.Op == syntax.OpAlternate {
-		slices.Reverse(mirror.Sub)
-	}
-	return &mirror, differs || tree.Op == syntax.OpAlternate
 }
 
 // instructionsOf estimates the size of a tree's program. A count such as {1000} multiplies it.
@@ -215,8 +194,6 @@ func (r *compiledRegexp) meter(env *Env, s string, groups int) *meteredText {
 	return &meteredText{*strings.NewReader(s), &env.Meter, work}
 }
 
-var errAmbiguousGroups = unsupportedInRegexp("a group that can match the text in several ways")
-
 // find returns the bounds of the first match at or after an offset, and of its groups.
 // Of the matches that begin at one place, PostgreSQL takes the longest or the shortest.
 func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err error) {
@@ -239,20 +216,22 @@ func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err
 	return bounds, nil
 }
 
-// checkGroups fails if the groups of a match depend on a choice that PostgreSQL makes differently.
-// It takes the longest alternative where Go takes the first, and divides a loop's text in its own way.
-func (r *compiledRegexp) checkGroups(env *Env, s string, bounds []int) error {
-	before := min(bounds[0], 1)
-	if r.mirror[before] == nil {
+// findGroups replaces Go's bounds of a match's groups by PostgreSQL's.
+func (r *compiledRegexp) findGroups(env *Env, s string, bounds []int) (err error) {
+	if r.NumSubexp() == 0 {
 		return nil
 	}
-	other, err := r.search(env, r.mirror[before], s, bounds[0]-before)
-	for i := 2; i < len(other); i++ {
-		if bounds[i] != other[i] && bounds[i] >= 0 && other[i] >= 0 {
-			return errAmbiguousGroups
+	defer env.ReleaseTo(env.held)
+	a := r.automaton.Load()
+	if a == nil {
+		if a, err = newAutomaton(env, r.source); err != nil {
+			return err
+		}
+		if len(a.edges) <= smallRegexpLimit {
+			r.automaton.Store(a)
 		}
 	}
-	return err
+	return a.findGroups(env, s, bounds)
 }
 
 // search runs the pattern from an offset, or else a program that has the pattern as its first group.
@@ -300,7 +279,7 @@ func regexpMatch(env *Env, a Args) (datum.Datum, error) {
 	}
 	bounds, err := r.find(env, s, 0)
 	if bounds != nil {
-		err = r.checkGroups(env, s, bounds)
+		err = r.findGroups(env, s, bounds)
 	}
 	if bounds == nil || err != nil {
 		return datum.Null, err
@@ -347,7 +326,7 @@ func eachMatch(env *Env, s, pattern, flags string, groups bool, visit func(bound
 			break
 		}
 		if groups {
-			err = r.checkGroups(env, s, bounds)
+			err = r.findGroups(env, s, bounds)
 		}
 		if err == nil {
 			err = visit(bounds)

@@ -192,35 +192,7 @@ func isWordAt(tree *syntax.Regexp, end bool) bool {
 	return false
 }
 
-// prefersShortest reports whether the first quantifier of a pattern in Go's syntax is reluctant. In PostgreSQL that makes
-// the whole match the shortest, unless a | is at its level or outside. It reads the text, since a tree may have lost a |.
-func prefersShortest(source string) bool {
-	type group struct{ decided, shortest bool }
-	open := []group{{}}
-	var closed group // the atom before this token
-	for _, token := range regexpToken.FindAllString(source+" ", -1) {
-		top, atom := &open[len(open)-1], closed
-		closed = group{}
-		if quantifier.MatchString(token) && !fixedCount.MatchString(token) {
-			atom = group{decided: true, shortest: len(token) > 1 && strings.HasSuffix(token, "?")}
-		}
-		if !top.decided {
-			top.decided, top.shortest = atom.decided, atom.shortest
-		}
-		switch token {
-		case "(", "(?:":
-			open = append(open, group{})
-		case "|":
-			top.decided, top.shortest = true, false
-		case ")":
-			closed, open = *top, open[:len(open)-1]
-		}
-	}
-	return open[0].shortest
-}
-
 var (
 	quantifier  = regexp.MustCompile(`^(?:[*+?]|\{\d+(?:,\d*)?\})\??$`)
-	fixedCount  = regexp.MustCompile(`^\{\d+\}`)
 	regexpToken = regexp.MustCompile(`(?s)\\x\{\w+\}|\\.|\[(?:\[:\^?\w+:\]|\\.|[^\]])*\]|\(\?[a-z-]+\)|\(\?:|(?:[*+?]|\{\d+(?:,\d*)?\})\??|.`)
 )

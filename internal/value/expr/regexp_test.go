@@ -1,23 +1,35 @@
 package expr
 
 import (
-	"fmt"
 	"testing"
 
-	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/value/datum"
 )
 
-// PostgreSQL lets a group's first quantifier decide for all of the group, and has rules of its own for one that matches nothing.
-func TestKnownBugGroupsOfARegexp(t *testing.T) {
-	for _, c := range []struct{ text, pattern, postgres string }{{"baaa", "(ab?[ab]+?)(.*)", "'aaa'::text"}, {"a", `\w(1*?)?`, "NULL::text"}} {
-		got, err := call("substring(text,text)", text(c.text), text(c.pattern)).Fold(new(Env))
+// The answers are PostgreSQL's.
+func TestGroupsOfARegexp(t *testing.T) {
+	for _, c := range []struct{ text, pattern, want string }{
+		{"baaa", `(ab?[ab]+?)(.*)`, `{aaa,""}`},
+		{"a", `\w(1*?)?`, `{NULL}`},
+		{"abcd", `(a|ab)(c|bcd)(d*)`, `{ab,c,d}`},
+		{"bb a", `(.*)+`, `{""}`},
+		{"bc", `(a*)*`, `{""}`},
+		{"abab", `(a|ab|b){0,2}`, `{ab}`},
+		{"abab", `(a|ab|b){0,3}`, `{ab}`},
+		{"aaaa", `(a+?)*$`, `{a}`},
+		{"ab", `(?:(a)|(b))*`, `{NULL,b}`},
+		{"abb", `((a){1,1})b*?`, `{a,a}`},
+		{"aab", `(a*?){0}(a*)`, `{NULL,aa}`},
+		{"é ab", `(.*)\y(\w+)`, `{"é ",ab}`},
+		{"A\nb", `(?in)^(a)$(\n.*)`, "{A,\"\nb\"}"},
+		{"abc123xyz", `(.*?)(\d+)(.*)`, `{abc,1,""}`},
+		{"abc123xyz", `(?:(.*?)(\d+)(.*)){1,1}`, `{abc,123,xyz}`},
+	} {
+		groups, err := call("regexp_match(text,text)", text(c.text), text(c.pattern)).Eval(new(Env), nil)
 		if err != nil {
-			t.Fatal(err)
+			t.Errorf("%s in %q: %v", c.pattern, c.text, err)
+		} else if got := datum.Format(datum.Text.ArrayType(), groups); got != c.want {
+			t.Errorf("in %q the groups of %s are %s, not %s", c.text, c.pattern, got, c.want)
 		}
-		var bug error
-		if got.String() != c.postgres {
-			bug = fmt.Errorf("in %q the group of %s is %s, not %s", c.text, c.pattern, got, c.postgres)
-		}
-		knownbug.Expect(t, bug)
 	}
 }

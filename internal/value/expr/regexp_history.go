@@ -1,0 +1,66 @@
+package expr
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/value/datum"
+)
+
+// Earlier releases gave other values for some regular expressions, and their indexes hold those values.
+
+var (
+	// patternFlags has the functions that an index can call with a pattern, and the position of their flags.
+	patternFlags = map[string]int{
+		"~": 2, "~*": 2, "!~": 2, "!~*": 2, "regexp_like": 2, "regexp_count": 2, "regexp_substr": 2, "regexp_split_to_array": 2,
+		"regexp_match": 2, "substring": 2, "regexp_replace": 3,
+	}
+	forgottenCount  = regexp.MustCompile(`\{(0|0,0|1,1)\}`)
+	misreadSyntax   = regexp.MustCompile(`\\[bBxmMsS]|[*+?}]\?|^\(\?[a-z]`)
+	misreadBrackets = regexp.MustCompile(`.\[:|\[\^?\]`) // of SIMILAR TO
+	choiceOfGroups  = regexp.MustCompile(`\||\)[*+{]|[*+?}]\?`)
+)
+
+// HadOtherValues reports whether e calls a regular expression for which an earlier release may have given
+// another value. With version2, that includes the releases which passed patterns on to Go's engine.
+func (e *Expr) HadOtherValues(version2 bool) bool {
+	return e.Contains(func(call *Expr) bool {
+		return call.Op == Call && patternFlags[call.Func.Name] > 0 && len(call.Args) > 1 && call.Args[1].Type.Is(datum.Text) && call.hadOtherValues(version2)
+	})
+}
+
+func (e *Expr) hadOtherValues(version2 bool) bool {
+	if e.Type.Is(datum.Bool) && !version2 {
+		return false
+	}
+	var args [4]string
+	for i := 1; i < len(e.Args); i++ {
+		arg, err := e.Args[i].Fold(nil)
+		if err != nil || arg.Op != Const {
+			return true
+		}
+		args[i] = arg.Value.Text()
+	}
+	pattern, flags, replaces := args[1], args[patternFlags[e.Func.Name]], e.Func.Name == "regexp_replace"
+	source, _, err := parseRegexp(new(Env), pattern, strings.ReplaceAll(flags, "g", ""))
+	if err != nil {
+		return true
+	}
+	root, _ := parseTerms(source)
+	usesGroups := root.atom.captures && (e.Func.Name == "regexp_match" || e.Func.Name == "substring" || replaces && groupReference.MatchString(args[2]))
+	if usesGroups && choiceOfGroups.MatchString(pattern) || forgottenCount.MatchString(pattern) {
+		return true
+	}
+	return version2 && (misreadSyntax.MatchString(pattern) || strings.Trim(flags, "gi") != "" || replaces && root.mayBeEmpty() ||
+		e.Args[1].Op != Const && misreadBrackets.MatchString(pattern))
+}
+
+// mayBeEmpty reports whether a term's atom can match without a character.
+func (t *term) mayBeEmpty() bool {
+	return slices.Contains([]string{"^", "$", `\A`, `\z`, `\b`, `\B`}, t.token) || slices.ContainsFunc(t.alternatives, allMayBeEmpty)
+}
+
+func allMayBeEmpty(terms []*term) bool {
+	return !slices.ContainsFunc(terms, func(t *term) bool { return t.min > 0 && !t.mayBeEmpty() })
+}
