@@ -93,7 +93,6 @@ func (s *Session) open(ctx context.Context, p *Portal) error {
 	if err := s.start(ctx, p, false, time.Now()); err != nil {
 		return err
 	}
-	p.run.MaySuspend = true
 	return s.portals.suspend(p)
 }
 
@@ -145,7 +144,7 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 		}
 		tag.Command, send = "FETCH", s.client.Row
 	}
-	s.block.statement = source.run.Statement
+	s.block.statement, source.run.Env.Zone = source.run.Statement, s.Location()
 	tag.Rows, err = source.move(ctx, statement.Direction, statement.HowMany, send)
 	if err != nil && !source.cursor.complete { // its operators cannot go on after an error
 		s.portals.close(statement.Portalname)
@@ -244,7 +243,7 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 		if c.kept == nil {
 			c.kept, c.discarded = b.engine.workspace.NewKeptRows(p.Statement.Columns), c.count
 		}
-		b.statement = p.run.Statement
+		b.statement, p.run.Env.Zone = p.run.Statement, b.settings.Planner.Zone
 		if _, err := p.computeUpTo(ctx, math.MaxInt64); err != nil {
 			return err
 		}

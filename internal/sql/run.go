@@ -194,7 +194,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 				Params: p.args, Zone: s.Location(), Session: &s.variables,
 				TransactionTime: s.block.began, StatementTime: began,
 			},
-			Statement: at, Workspace: s.engine.workspace, Shards: s.engine.Tables.Shards(),
+			Statement: at, Workspace: s.engine.workspace, Shards: s.engine.Tables.Shards(), MaySuspend: p.state == suspended,
 		}
 		return p.run.Start(ctx, planned.Plan)
 	}
@@ -244,7 +244,7 @@ func backOff(ctx context.Context, attempt int) {
 // sendRows sends a portal's rows, and suspends it after maxRows of them.
 func (s *Session) sendRows(ctx context.Context, p *Portal, maxRows int64) (Tag, error) {
 	p.state = finished
-	s.block.statement, p.run.MaySuspend = p.run.Statement, maxRows > 0
+	s.block.statement, p.run.MaySuspend, p.run.Env.Zone = p.run.Statement, maxRows > 0, s.Location()
 	for count := int64(0); count < maxRows || maxRows <= 0; count++ {
 		row, err := p.run.Next(ctx)
 		if err != nil {

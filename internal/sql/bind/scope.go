@@ -2,13 +2,18 @@ package bind
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
+
+// Database is the name of the only database.
+const Database = "ledgerline"
 
 // A Scope holds the relations of one query whose columns an expression may name.
 type Scope []Relation
@@ -16,6 +21,7 @@ type Scope []Relation
 // A Relation is a table, or anything else with columns, under its alias.
 type Relation struct {
 	Name    string // empty for a join without an alias
+	Schema  string // that may qualify the name; empty for an alias
 	Columns []Column
 	// Joined says that the relation is part of a join, which is in the scope too and
 	// offers the columns itself. Only a qualified name finds them here.
@@ -89,9 +95,20 @@ func (s clauseBinder) scopes(yield func(Scope) bool) {
 
 // qualified returns the relation that a qualified reference looks in.
 func (s clauseBinder) qualified(ref *pg.ColumnRef) (Scope, error) {
-	name := ref.Fields[len(ref.Fields)-2].GetString_().GetSval()
+	names := syntax.Names(ref.Fields[:len(ref.Fields)-1])
+	switch {
+	case len(names) > 3:
+		return nil, pgerr.New(pgerr.SyntaxError, "improper qualified name (too many dotted names): %s", strings.Join(names, "."))
+	case len(names) == 3 && names[0] != Database:
+		return nil, pgerr.New(pgerr.FeatureNotSupported, "cross-database references are not implemented: %s", strings.Join(names, "."))
+	}
+	name := names[len(names)-1]
 	for scope := range s.scopes {
-		if i := scope.Find(name); i >= 0 {
+		switch i := scope.Find(name); {
+		case i < 0:
+		case len(names) > 1 && names[len(names)-2] != scope[i].Schema:
+			return nil, pgerr.New(pgerr.UndefinedTable, `invalid reference to FROM-clause entry for table "%s"`, name)
+		default:
 			return scope[i : i+1], scope[i].Forbidden
 		}
 	}

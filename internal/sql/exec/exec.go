@@ -70,7 +70,7 @@ type closer interface{ close() }
 
 func (x *Execution) own(c closer) { x.owned = append(x.owned, c) }
 
-// Start prepares to run p. It may already run the subqueries that scans depend on.
+// Start prepares to run p. Unless MaySuspend is set, it may already run the subqueries that scans depend on.
 func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 	x.Env.Context, x.Env.Memory = ctx, x.Workspace.Account()
 	x.Statement.EvaluateIn(&x.Env)
@@ -84,6 +84,10 @@ func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 	x.plan, x.Env.Subqueries = p, x
 	if len(p.InnerParams) > 0 {
 		x.Env.Params = append(slices.Clip(x.Env.Params[:len(p.Parameters)]), make([]datum.Datum, len(p.InnerParams))...)
+	}
+	if x.MaySuspend { // the session's settings may change before the first row is asked for
+		x.root = deferred(func() (operator, error) { return x.open(p.Root, everything) })
+		return nil
 	}
 	x.root, err = x.open(p.Root, everything)
 	return err

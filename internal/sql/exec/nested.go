@@ -42,7 +42,7 @@ func (r *run) start(parent *Execution, node plan.Node, want demand) (err error) 
 }
 
 func (r *run) next() ([]datum.Datum, error) {
-	r.x.Env.Context = r.x.parent.Env.Context
+	r.x.Env.Context, r.x.Env.Zone = r.x.parent.Env.Context, r.x.parent.Env.Zone
 	return r.x.root.next()
 }
 

@@ -64,10 +64,24 @@ func (b *Builder) resolve(c *clauses, s *pg.SelectStmt) error {
 	if len(c.groupBy)+len(c.orderBy)+len(c.distinct) > 0 && (len(c.sets) > 0 || slices.ContainsFunc(slices.Concat(c.targets, c.groupBy), isVolatile)) {
 		b.binder.NeedsLiterals = true
 	}
+	if len(c.orderBy)+len(c.distinct)+len(c.windows) > 0 && slices.ContainsFunc(b.callArguments(c), isVolatile) {
+		b.binder.NeedsLiterals = true
+	}
 	if c.recursive && len(b.binder.Level.Aggregates) > 0 {
 		return pgerr.New(pgerr.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
 	}
 	return nil
+}
+
+// callArguments returns all that a query's aggregates and window functions read.
+func (b *Builder) callArguments(c *clauses) (exprs []*expr.Expr) {
+	for _, call := range b.binder.Level.Aggregates {
+		exprs = append(exprs, call.Exprs()...)
+	}
+	for _, window := range c.windows {
+		exprs = append(exprs, window.Exprs()...)
+	}
+	return exprs
 }
 
 func isVolatile(e *expr.Expr) bool { return e.Volatility() == expr.Volatile }

@@ -1,6 +1,7 @@
 package logical
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -87,6 +88,7 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	var (
 		result Result
 		name   string
+		schema string
 		alias  *pg.Alias
 		err    error
 	)
@@ -113,6 +115,10 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 			}
 			return s, err
 		}
+		schema = "public"
+		if relation.System {
+			schema = cmp.Or(item.RangeVar.Schemaname, "pg_catalog")
+		}
 		result, err = b.virtual(relation)
 		hasTableOID = relation.Source != nil && relation.Source.OID != 0
 	case *pg.Node_RangeSubselect:
@@ -134,6 +140,9 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	s, err := b.derived(result, name, alias)
 	if columns := s.scope[0].Columns; hasTableOID {
 		columns[len(columns)-1].System = true
+	}
+	if alias == nil {
+		s.scope[0].Schema = schema
 	}
 	s.scope[0].Scalar = n.GetRangeFunction() != nil && len(result.Columns) == 1
 	s.items[0].derived = slices.ContainsFunc(b.Uses[uses:], func(u Use) bool { return u.Table != nil })
@@ -163,7 +172,7 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 
 // TableRelation returns the columns of t as expressions may name them, by position.
 func TableRelation(t *catalog.Table) bind.Relation {
-	relation := bind.Relation{Name: t.Name, Columns: make([]bind.Column, 0, len(t.Columns))}
+	relation := bind.Relation{Name: t.Name, Schema: "public", Columns: make([]bind.Column, 0, len(t.Columns))}
 	for slot, column := range t.Columns {
 		if !column.Hidden {
 			relation.Columns = append(relation.Columns, bind.Column{Name: column.Name, Type: column.Type, NotNull: column.NotNull, Slot: slot})
@@ -212,7 +221,7 @@ func aliased(relation bind.Relation, alias *pg.Alias) (bind.Relation, error) {
 		return relation, pgerr.New(pgerr.InvalidColumnReference, "table %q has %d columns available but %d columns specified",
 			alias.Aliasname, len(relation.Columns), len(alias.Colnames))
 	}
-	relation.Name = alias.Aliasname
+	relation.Name, relation.Schema = alias.Aliasname, ""
 	for i, name := range syntax.Names(alias.Colnames) {
 		relation.Columns[i].Name = name
 	}

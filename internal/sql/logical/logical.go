@@ -54,11 +54,12 @@ type View struct {
 	Barrier bool     // its reader's conditions must not see the rows that it leaves out
 }
 
-// A Relation is what a name in FROM stands for. Exactly one field is set.
+// A Relation is what a name in FROM stands for. Exactly one of its pointers is set.
 type Relation struct {
 	Table  *catalog.Table
 	Source *Source
 	View   *View
+	System bool // it is not in public
 }
 
 // A Catalog resolves the names of relations and of functions that return rows.

@@ -60,6 +60,9 @@ func translatedQuery(schema *catalog.Schema, view *catalog.View, meter *expr.Met
 			aliasAsBound(name, binding, now)
 		}
 	})
+	syntax.Each(tree, func(ref *pg.ColumnRef) { // no schema may qualify an alias
+		ref.Fields = ref.Fields[max(len(ref.Fields)-2, 0):]
+	})
 	syntax.Each(tree, func(name *pg.TypeName) {
 		if _, now := bound(schema, view.Types, bind.RelationName(name.Names)); now != nil {
 			name.Names[len(name.Names)-1] = pg.MakeStrNode(now.Name)

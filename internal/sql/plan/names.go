@@ -13,7 +13,7 @@ import (
 )
 
 // Database is the name of the one database.
-const Database = "ledgerline"
+const Database = bind.Database
 
 // Public reports whether a name refers to the schema that holds the tables.
 func (o Options) Public(name *pg.RangeVar) bool {
@@ -43,6 +43,7 @@ func (in *Input) Relation(name *pg.RangeVar) (relation logical.Relation, err err
 	system := bind.SystemName(name.Schemaname, name.Relname)
 	relation = logical.Relation{Source: in.System.Views[system], View: in.System.Queries[system]}
 	if relation != (logical.Relation{}) {
+		relation.System = true
 		return relation, nil
 	}
 	switch t := in.Schema.Object(name.Relname); {
