@@ -157,14 +157,19 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 			return err
 		}
 	}
+	statement := txn.Statement
+	if !p.target.plan.UsesTables {
+		statement = txn.StatementWithoutTables
+	}
 	for {
-		at, err := txn.Statement(ctx)
+		at, err := statement(ctx)
 		if err != nil {
 			return err
 		}
 		if err := s.authorize(p.target.query, at.Schema()); err != nil {
 			return err
 		}
+		s.block.privileged = s.block.privileged || s.restrictedBy == nil
 		if err := s.block.checkCatalogs(at.Schema()); err != nil {
 			return err
 		}
