@@ -292,16 +292,21 @@ func (fk *foreignKey) actionFor(r removal) catalog.Action {
 }
 
 // removalBy returns the key that the write at a position takes from an earlier version of its row. Its
-// encoded is nil if there is none.
-func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r removal, _ error) {
+// encoded is nil if there is none. As in PostgreSQL, the actions also run if the key only changes its form, as from 1.5 to 1.50.
+func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r removal, err error) {
 	after := b.writes.at(position).row
-	if before == nil || after != nil && fk.index.Primary {
+	if before == nil || after != nil && fk.index.Primary && fk.OnUpdate == catalog.NoAction {
 		return r, nil
 	}
 	if to, moved := b.moves[position]; moved {
 		after = b.writes.at(to).row
 	}
-	return fk.removalBetween(before, after, position)
+	r, err = fk.removalBetween(before, after, position)
+	if r.encoded == nil && r.next != nil && err == nil && fk.OnUpdate != catalog.NoAction && !slices.Equal(r.old, r.next) &&
+		describeKey(fk.parent, fk.ParentColumns, r.old) != describeKey(fk.parent, fk.ParentColumns, r.next) {
+		r.encoded = fk.encode(fk.index, r.old)
+	}
+	return r, err
 }
 
 // removalBetween returns the key that one version of a row has, and a later one has not.

@@ -304,7 +304,7 @@ func (s *Statement) childScan(fk *foreignKey, removals []removal) (_ *Scan, err 
 	scan := &Scan{Table: fk.child.Table, Index: fk.child.Primary.Index, Columns: fk.Columns, Ranges: []Range{{}}}
 	var leading []int // positions in the foreign key
 	for _, index := range fk.child.Indexes {
-		if matched := fk.leadingColumns(index); len(matched) > len(leading) && s.CanUse(index) && !index.Invisible && index.Predicate == nil {
+		if matched := fk.leadingColumns(index); len(matched) > len(leading) && s.CanUse(index) && !index.Invisible && index.Predicate == nil && index.MatchesRows() {
 			scan.Index, leading = index, matched
 		}
 	}

@@ -168,6 +168,9 @@ func (ix *Index) Outdated() bool {
 	return !ix.NewRegexps && (differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) }))
 }
 
+// MatchesRows reports whether the index's entries are those that this node would derive. Otherwise it must not be read.
+func (ix *Index) MatchesRows() bool { return ix.CheckReproducible() == nil && !ix.Outdated() }
+
 // MarkCurrent is for an index whose entries are all still to be derived.
 func (ix *Index) MarkCurrent() { ix.NewRegexps = ix.NewRegexps || ix.Outdated() }
 

@@ -125,7 +125,7 @@ func (p *planner) mayRead(index *catalog.Index) bool {
 	if p.NoIndexScan && !p.NoSeqScan {
 		return false
 	}
-	return index.State.Reads() && !index.Invisible && index.CheckReproducible() == nil && !index.Outdated() && (p.Usable == nil || p.Usable(index))
+	return index.State.Reads() && !index.Invisible && index.MatchesRows() && (p.Usable == nil || p.Usable(index))
 }
 
 // dependsOnValues reports whether it takes the value of a parameter to tell if

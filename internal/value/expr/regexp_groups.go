@@ -287,8 +287,8 @@ func (a *automaton) termPart(t *term, from int) *part {
 	return p
 }
 
-// errGroupsNotFound is for a pattern that Go reads otherwise than a termParser, such as a{01}.
-var errGroupsNotFound = unsupportedInRegexp("a group beside this form of count")
+// errGroupsNotFound would mean that Go reads a pattern otherwise than a termParser.
+var errGroupsNotFound = unsupportedInRegexp("a group of this form")
 
 // A division finds the groups of one match.
 type division struct {

@@ -16,7 +16,7 @@ var (
 		"~": 2, "~*": 2, "!~": 2, "!~*": 2, "regexp_like": 2, "regexp_count": 2, "regexp_substr": 2, "regexp_split_to_array": 2,
 		"regexp_match": 2, "substring": 2, "regexp_replace": 3,
 	}
-	forgottenCount  = regexp.MustCompile(`\{(0|0,0|1,1)\}`)
+	misreadBound    = regexp.MustCompile(`\{(0|0,0|1,1)\}|\{(\d+,)?0\d`)
 	misreadSyntax   = regexp.MustCompile(`\\[bBxmMsS]|[*+?}]\?|^\(\?[a-z]`)
 	misreadBrackets = regexp.MustCompile(`.\[:|\[\^?\]`) // of SIMILAR TO
 	choiceOfGroups  = regexp.MustCompile(`\||\)[*+{]|[*+?}]\?`)
@@ -31,14 +31,11 @@ func (e *Expr) HadOtherValues(version2 bool) bool {
 }
 
 func (e *Expr) hadOtherValues(version2 bool) bool {
-	if e.Type.Is(datum.Bool) && !version2 {
-		return false
-	}
 	var args [4]string
 	for i := 1; i < len(e.Args); i++ {
 		arg, err := e.Args[i].Fold(nil)
 		if err != nil || arg.Op != Const {
-			return true
+			return version2 || !e.Type.Is(datum.Bool)
 		}
 		args[i] = arg.Value.Text()
 	}
@@ -49,7 +46,7 @@ func (e *Expr) hadOtherValues(version2 bool) bool {
 	}
 	root, _ := parseTerms(source)
 	usesGroups := root.atom.captures && (e.Func.Name == "regexp_match" || e.Func.Name == "substring" || replaces && groupReference.MatchString(args[2]))
-	if usesGroups && choiceOfGroups.MatchString(pattern) || forgottenCount.MatchString(pattern) {
+	if usesGroups && choiceOfGroups.MatchString(pattern) || misreadBound.MatchString(pattern) {
 		return true
 	}
 	return version2 && (misreadSyntax.MatchString(pattern) || strings.Trim(flags, "gi") != "" || replaces && root.mayBeEmpty() ||

@@ -24,6 +24,8 @@ const (
 var (
 	embeddedOptions = regexp.MustCompile(`^\(\?([a-z]+)\)`)
 	numericEscape   = regexp.MustCompile(`^(?:x[[:xdigit:]]+|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|0[0-7]{0,2}|[1-3][0-7]{2})`)
+	regexpBound     = regexp.MustCompile(`^\{\d+(?:,\d*)?\}`)
+	leadingZeros    = regexp.MustCompile(`([{,])0+(\d)`) // with those, Go takes a bound for plain text
 	namedClass      = regexp.MustCompile(`^\[:[a-z]+:\]`)
 	wordEdges       = strings.NewReplacer(wordStart, `\b`, wordEnd, `\b`)
 
@@ -69,6 +71,9 @@ func translateRegexp(pattern, flags string) (string, error) {
 			part, length, err = translateEscape(rest, false)
 		case rest[0] == '[':
 			part, length, err = translateBracket(rest, byLine)
+		case rest[0] == '{' && regexpBound.MatchString(rest):
+			part = regexpBound.FindString(rest)
+			part, length = leadingZeros.ReplaceAllString(part, "$1$2"), len(part)
 		case strings.HasPrefix(rest, "(?") && !strings.HasPrefix(rest, "(?:"):
 			err = unsupportedInRegexp("lookaround, a comment, or any (? but (?:")
 		}

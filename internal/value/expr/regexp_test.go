@@ -24,6 +24,7 @@ func TestGroupsOfARegexp(t *testing.T) {
 		{"A\nb", `(?in)^(a)$(\n.*)`, "{A,\"\nb\"}"},
 		{"abc123xyz", `(.*?)(\d+)(.*)`, `{abc,1,""}`},
 		{"abc123xyz", `(?:(.*?)(\d+)(.*)){1,1}`, `{abc,123,xyz}`},
+		{"aaaaa", `(a{02})(a{00,010})`, `{aa,aaa}`},
 	} {
 		groups, err := call("regexp_match(text,text)", text(c.text), text(c.pattern)).Eval(new(Env), nil)
 		if err != nil {
