@@ -273,6 +273,19 @@ func (fk *foreignKey) newReference(before, after []byte) (keyValue, error) {
 	return value, nil
 }
 
+// addedReference is newReference for the write at a position, since the writes from start on. A remover that has
+// chosen a child skips another row that has taken its key, so that row's reference is new even if it is the same.
+func (b *buffer) addedReference(fk *foreignKey, position, start int) (keyValue, error) {
+	return fk.newReference(b.versionBefore(position, start, fk.letsOrphansMove()), b.writes.at(position).row)
+}
+
+// letsOrphansMove reports whether a row may change its primary key without a check of its reference. While
+// the key is being validated it may not, since an orphan could move to a shard that has been scanned.
+func (fk *foreignKey) letsOrphansMove() bool {
+	alteration := fk.Child.Alteration
+	return fk.State == catalog.NotValid && (alteration == nil || !slices.Contains(alteration.References, fk.ID))
+}
+
 // A removal is a key that a write has taken from a row of the parent.
 type removal struct {
 	encoded   []byte
@@ -288,16 +301,21 @@ func (fk *foreignKey) actionFor(r removal) catalog.Action {
 }
 
 // removalBy returns the key that the write at a position takes from an earlier version of its row. Its
-// encoded is nil if there is none.
-func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r removal, _ error) {
+// encoded is nil if there is none. As in PostgreSQL, the actions also run if the key only changes its form, as from 1.5 to 1.50.
+func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r removal, err error) {
 	after := b.writes.at(position).row
-	if before == nil || after != nil && fk.index.Primary {
+	if before == nil || after != nil && fk.index.Primary && fk.OnUpdate == catalog.NoAction {
 		return r, nil
 	}
 	if to, moved := b.moves[position]; moved {
 		after = b.writes.at(to).row
 	}
-	return fk.removalBetween(before, after, position)
+	r, err = fk.removalBetween(before, after, position)
+	if r.encoded == nil && r.next != nil && err == nil && fk.OnUpdate != catalog.NoAction && !slices.Equal(r.old, r.next) &&
+		describeKey(fk.parent, fk.ParentColumns, r.old) != describeKey(fk.parent, fk.ParentColumns, r.next) {
+		r.encoded = fk.encode(fk.index, r.old)
+	}
+	return r, err
 }
 
 // removalBetween returns the key that one version of a row has, and a later one has not.

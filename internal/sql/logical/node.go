@@ -322,6 +322,8 @@ type Description struct {
 	Defines, Reads map[int]bool
 	Free           []int // the columns that it reads and does not define, in order
 	Volatile       bool  // running it twice is not the same as running it once
+	Locks          bool  // it has a FOR UPDATE
+	HasEffects     bool  // it is volatile for another reason than that
 	// Arbitrary says that its rows can depend on the order in which tables are read, as they do when
 	// a LIMIT or a row_number meets ties. Parts of two runs then need not make up the result of any one.
 	Arbitrary bool
@@ -331,6 +333,7 @@ type Description struct {
 func Describe(root Node) Description {
 	d := Description{Defines: map[int]bool{}, Reads: map[int]bool{}}
 	d.add(root)
+	d.Volatile = d.Locks || d.HasEffects
 	for id := range d.Reads {
 		if !d.Defines[id] {
 			d.Free = append(d.Free, id)
@@ -349,11 +352,13 @@ func (d *Description) add(node Node) {
 		for _, id := range e.Columns() {
 			d.Reads[id] = true
 		}
-		d.Volatile = d.Volatile || e.Volatility() == expr.Volatile
+		d.HasEffects = d.HasEffects || e.Volatility() == expr.Volatile
 	}
 	switch node := node.(type) {
-	case *Lock, *Insert, *Modify:
-		d.Volatile = true
+	case *Lock:
+		d.Locks = true
+	case *Insert, *Modify:
+		d.HasEffects = true
 	case *Limit, *Distinct, *Window:
 		d.Arbitrary = true
 	case *Aggregate:

@@ -123,6 +123,8 @@ type Join struct {
 	Batched  bool
 	Once     bool        // Probe may run only if one batch has all outer rows, since two runs could disagree
 	Common   *CommonKeys // of a batched probe; may be nil
+
+	OuterLocks bool // so a batch may take only the outer rows that are certain to be needed
 }
 
 // Hedge yields the rows of Input, a tree of joins. If the common keys that those are about to look up

@@ -24,6 +24,8 @@ const (
 var (
 	embeddedOptions = regexp.MustCompile(`^\(\?([a-z]+)\)`)
 	numericEscape   = regexp.MustCompile(`^(?:x[[:xdigit:]]+|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|0[0-7]{0,2}|[1-3][0-7]{2})`)
+	regexpBound     = regexp.MustCompile(`^\{\d+(?:,\d*)?\}`)
+	leadingZeros    = regexp.MustCompile(`([{,])0+(\d)`) // with those, Go takes a bound for plain text
 	namedClass      = regexp.MustCompile(`^\[:[a-z]+:\]`)
 	wordEdges       = strings.NewReplacer(wordStart, `\b`, wordEnd, `\b`)
 
@@ -69,6 +71,9 @@ func translateRegexp(pattern, flags string) (string, error) {
 			part, length, err = translateEscape(rest, false)
 		case rest[0] == '[':
 			part, length, err = translateBracket(rest, byLine)
+		case rest[0] == '{' && regexpBound.MatchString(rest):
+			part = regexpBound.FindString(rest)
+			part, length = leadingZeros.ReplaceAllString(part, "$1$2"), len(part)
 		case strings.HasPrefix(rest, "(?") && !strings.HasPrefix(rest, "(?:"):
 			err = unsupportedInRegexp("lookaround, a comment, or any (? but (?:")
 		}
@@ -192,35 +197,7 @@ func isWordAt(tree *syntax.Regexp, end bool) bool {
 	return false
 }
 
-// prefersShortest reports whether the first quantifier of a pattern in Go's syntax is reluctant. In PostgreSQL that makes
-// the whole match the shortest, unless a | is at its level or outside. It reads the text, since a tree may have lost a |.
-func prefersShortest(source string) bool {
-	type group struct{ decided, shortest bool }
-	open := []group{{}}
-	var closed group // the atom before this token
-	for _, token := range regexpToken.FindAllString(source+" ", -1) {
-		top, atom := &open[len(open)-1], closed
-		closed = group{}
-		if quantifier.MatchString(token) && !fixedCount.MatchString(token) {
-			atom = group{decided: true, shortest: len(token) > 1 && strings.HasSuffix(token, "?")}
-		}
-		if !top.decided {
-			top.decided, top.shortest = atom.decided, atom.shortest
-		}
-		switch token {
-		case "(", "(?:":
-			open = append(open, group{})
-		case "|":
-			top.decided, top.shortest = true, false
-		case ")":
-			closed, open = *top, open[:len(open)-1]
-		}
-	}
-	return open[0].shortest
-}
-
 var (
 	quantifier  = regexp.MustCompile(`^(?:[*+?]|\{\d+(?:,\d*)?\})\??$`)
-	fixedCount  = regexp.MustCompile(`^\{\d+\}`)
 	regexpToken = regexp.MustCompile(`(?s)\\x\{\w+\}|\\.|\[(?:\[:\^?\w+:\]|\\.|[^\]])*\]|\(\?[a-z-]+\)|\(\?:|(?:[*+?]|\{\d+(?:,\d*)?\})\??|.`)
 )
