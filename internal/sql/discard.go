@@ -2,13 +2,16 @@ package sql
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/expr"
 )
 
@@ -20,38 +23,112 @@ func errJobDiscards(command string) *pgerr.Error {
 		WithDetail("It runs as a job, and what others have written since the copy would be lost.")
 }
 
-// alterThenDrop runs an ALTER TABLE of t as two statements: a job, and then its DROP COLUMNs as part of the transaction.
-func (s *privateStatement) alterThenDrop(ctx context.Context, env *expr.Env, t *catalog.Table) (command string, err error) {
+// alterThenDrop runs an ALTER TABLE of t as a job that discards nothing, and then drops columns in a commit that is validated.
+// Those are the statement's own DROP COLUMNs if they can wait. Otherwise the job keeps the old values in columns that are added for it.
+func (s *privateStatement) alterThenDrop(ctx context.Context, env *expr.Env, t *catalog.Table, discarded []int) (command string, err error) {
 	whole := s.portal.target
 	defer func() { s.portal.target = whole }()
-	var parts []*Statement
-	schema := s.schema
-	for i, tree := range splitDrops(whole.query.tree, t) {
-		s.portal.target = &Statement{query: &query{text: whole.query.text, tree: tree}}
-		c, _, err := s.applyDDL(env, schema, func(*pgerr.Error) {})
-		if err == nil && c.Alteration != nil {
-			c.Edit.Put(c.Alteration.Target)
+	var add *pg.Node
+	job, drop := splitDrops(whole.query.tree, t)
+	if a, ok := s.try(env, nil, job, drop); !ok || len(a.Discarded(t)) > 0 {
+		if add, job, drop, err = keepColumns(whole.query.tree, t, discarded); err != nil {
+			return "", err
 		}
-		if err == nil {
-			schema, err = c.Edit.Finish()
-		}
-		if err != nil || s.settings.Detach || c.Alteration != nil && (i > 0 || c.Alteration.Discards(t)) {
+		if _, ok := s.try(env, add, job, drop); !ok {
 			return "", errJobDiscards("ALTER TABLE").WithHint("Add a new column and drop the old one in separate statements, or stop the writers and commit first.")
 		}
-		parts = append(parts, s.portal.target)
+		if err := s.block.commitEarly(ctx, s.portal, "ALTER TABLE"); err != nil {
+			return "", err
+		}
+		if err := s.runApart(ctx, add); err != nil {
+			return "", err
+		}
 	}
-	for i := 0; i < len(parts) && err == nil; i++ {
-		s.portal.target = parts[i]
-		command, err = s.runDDL(ctx, s.portal, false)
+	s.become(job)
+	command, err = s.changeSchema(ctx, s.portal, s)
+	if err != nil {
+		if cause := context.Cause(ctx); add != nil && !pgerr.Is(err, pgerr.CompletionUnknown) && (cause == nil || pgerr.Is(err, pgerr.QueryCanceled)) {
+			undoing, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
+			defer cancel()
+			_ = s.runApart(undoing, drop) // the job has failed, so a column that stays is empty
+		}
+		return "", err
 	}
-	return command, err
+	s.become(drop)
+	if _, err := s.runDDL(ctx, s.portal, false); err != nil {
+		return "", err
+	}
+	return command, s.block.commitEarly(ctx, s.portal, command)
+}
+
+// become makes the portal run another statement, under the same text.
+func (s *privateStatement) become(tree *pg.Node) {
+	s.portal.target = &Statement{query: &query{text: s.portal.target.query.text, tree: tree}}
+}
+
+// runApart runs a statement in a transaction of its own, which is no part of the block.
+func (s *privateStatement) runApart(ctx context.Context, tree *pg.Node) error {
+	own := s.block.txn
+	s.block.txn = nil
+	s.become(tree)
+	_, err := s.runDDL(ctx, s.portal, true)
+	s.block.rollbackWrites()
+	s.block.txn = own
+	return err
+}
+
+// try reports whether three statements can follow one another, with only the second as a job, and returns its Alteration. add may be nil.
+func (s *privateStatement) try(env *expr.Env, add, job, drop *pg.Node) (a *catalog.Alteration, ok bool) {
+	schema := s.schema
+	for _, tree := range []*pg.Node{add, job, drop} {
+		if tree == nil {
+			continue
+		}
+		s.become(tree)
+		c, _, err := s.applyDDL(env, schema, func(*pgerr.Error) {})
+		if err != nil || (c.Alteration != nil) != (tree == job) {
+			return nil, false
+		}
+		if tree == job {
+			a = c.Alteration
+			c.Edit.Put(a.Target)
+			err = a.MakeOnline(schema.TableByID(a.Target.ID))
+		}
+		var failure error
+		if schema, failure = c.Edit.Finish(); err != nil || failure != nil {
+			return nil, false
+		}
+	}
+	return a, !s.settings.Detach
+}
+
+// keepColumns returns statements that add a column for each of some of t's, that also copy those in the course of an ALTER TABLE, and that drop the copies.
+func keepColumns(tree *pg.Node, t *catalog.Table, slots []int) (add, job, drop *pg.Node, _ error) {
+	var commands [3][]string
+	for _, slot := range slots {
+		column := t.Columns[slot]
+		kept := fmt.Sprintf("former_column_%d", slot+1)
+		commands[0] = append(commands[0], fmt.Sprintf("ADD %s %s", kept, column.Type))
+		commands[1] = append(commands[1], fmt.Sprintf("ALTER %s TYPE %s USING %s", kept, column.Type, expr.QuoteIdentifier(column.Name)))
+		commands[2] = append(commands[2], "DROP "+kept)
+	}
+	var trees [3]*pg.Node
+	for i := range trees {
+		var err error
+		if trees[i], err = syntax.Parse("ALTER TABLE public." + expr.QuoteIdentifier(t.Name) + " " + strings.Join(commands[i], ", ")); err != nil {
+			return nil, nil, nil, err
+		}
+	}
+	copies := trees[1].GetAlterTableStmt()
+	copies.Cmds = append(copies.Cmds, tree.GetAlterTableStmt().Cmds...)
+	return trees[0], trees[1], trees[2], nil
 }
 
 // splitDrops returns an ALTER TABLE of t without its DROP COLUMNs, and one with only those. If they would take the primary key
 // with them, the first drops that.
-func splitDrops(tree *pg.Node, t *catalog.Table) [2]*pg.Node {
-	parts := [2]*pg.Node{proto.CloneOf(tree), proto.CloneOf(tree)}
-	rest, drops := parts[0].GetAlterTableStmt(), parts[1].GetAlterTableStmt()
+func splitDrops(tree *pg.Node, t *catalog.Table) (first, second *pg.Node) {
+	first, second = proto.CloneOf(tree), proto.CloneOf(tree)
+	rest, drops := first.GetAlterTableStmt(), second.GetAlterTableStmt()
 	isDrop := func(n *pg.Node) bool { return n.GetAlterTableCmd().Subtype == pg.AlterTableType_AT_DropColumn }
 	rest.Cmds = slices.DeleteFunc(rest.Cmds, isDrop)
 	drops.Cmds = slices.DeleteFunc(drops.Cmds, func(n *pg.Node) bool { return !isDrop(n) })
@@ -67,5 +144,5 @@ func splitDrops(tree *pg.Node, t *catalog.Table) [2]*pg.Node {
 			rest.Cmds = append(rest.Cmds, &pg.Node{Node: &pg.Node_AlterTableCmd{AlterTableCmd: command}})
 		}
 	}
-	return parts
+	return first, second
 }

@@ -181,8 +181,9 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			return "", err
 		}
 		s.held = nil
-		if txn := s.block.txn; txn != nil && txn.MayHaveCopied(old.ID) && c.Alteration.Discards(old) {
-			return s.alterThenDrop(ctx, env, old)
+		discarded := c.Alteration.Discarded(old)
+		if txn := s.block.txn; len(discarded) > 0 && txn != nil && txn.MayHaveCopied(old.ID) && !txn.KeepsSnapshot() {
+			return s.alterThenDrop(ctx, env, old, discarded)
 		}
 		return s.changeSchema(ctx, s.portal, s)
 	case err != nil:

@@ -35,6 +35,11 @@ type ownWrites struct {
 // Inherit has a new transaction take over the reads of one that is about to commit, and reports whether
 // there are any. Checkpoint must follow that commit.
 func (t *Txn) Inherit(from *Txn) bool {
+	if now, err := t.db.clock.Now(); err == nil {
+		for i := range from.privateReads {
+			from.privateReads[i].at = now.Earliest // nothing is stored before the commit, and the read's own snapshot may be gone
+		}
+	}
 	for _, r := range slices.Concat(from.firstReads, from.privateReads) {
 		if from.ddl != nil && from.ddl.schema.Drafts(r.table.ID) {
 			kept, _ := from.ddl.schema.IndexByID(r.primary())
@@ -121,7 +126,7 @@ func (t *Txn) MayHaveCopied(id catalog.TableID) bool {
 func (t *Txn) checkInherited(ctx context.Context) error {
 	for i := range t.firstReads {
 		r := &t.firstReads[i]
-		if len(r.past) == 0 && !r.changed || !t.discards(r) && !t.deletesNewer(r, r.since()) {
+		if len(r.past) == 0 && !r.changed || !t.discards(r) && !t.destroysNewer(r, r.since()) {
 			continue
 		}
 		same, err := !r.changed, error(nil)

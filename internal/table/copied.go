@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -8,6 +9,8 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
 )
 
 // A migration copies a table or a column, and then discards the original. DDL takes no lock, so another's
@@ -16,7 +19,8 @@ import (
 //   - A transaction that has read a table and discards some of it (catalog.Schema.Discards) commits only
 //     if nobody has written the table since that read. The table is offline from before that check.
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
-//   - A transaction that has altered a table cannot delete a row that another has written since an earlier statement read it.
+//   - A transaction that has altered a table cannot delete a row, or change one of its old columns, if
+//     another has written that row since an earlier statement read the table.
 
 // A firstRead says at which snapshot a transaction first read a table.
 type firstRead struct {
@@ -35,6 +39,14 @@ type firstRead struct {
 }
 
 func (r *firstRead) primary() base.IndexID { return r.table.Primary().ID }
+
+// original returns the table as others knew it at the block's first read.
+func (r *firstRead) original() *catalog.Table {
+	if len(r.past) > 0 {
+		return r.past[0].table
+	}
+	return r.table
+}
 
 // since returns the time of the block's first read.
 func (r *firstRead) since() base.Timestamp {
@@ -91,9 +103,9 @@ func (t *Txn) hasRead(id catalog.TableID) bool {
 
 func (t *Txn) discards(r *firstRead) bool { return t.ddl != nil && t.ddl.schema.Discards(r.table.ID) }
 
-// deletesNewer reports whether the block has altered a table, and the transaction deletes a row of it that is newer than
-// a time. In PostgreSQL the lock of the DDL would have kept that row out, so the block may take it for one that it has copied.
-func (t *Txn) deletesNewer(r *firstRead, than base.Timestamp) bool {
+// destroysNewer reports whether the block has altered a table, and the transaction deletes or overwrites a row of it that is newer
+// than a time. In PostgreSQL the lock of the DDL would have kept that row out, so the block may take it for one that it has copied.
+func (t *Txn) destroysNewer(r *firstRead, than base.Timestamp) bool {
 	if !r.reread || !r.altered && (t.ddl == nil || !t.ddl.schema.Drafts(r.table.ID)) {
 		return false
 	}
@@ -102,9 +114,26 @@ func (t *Txn) deletesNewer(r *firstRead, than base.Timestamp) bool {
 			continue
 		}
 		for w := range t.buffer.outcome(buffered) {
-			if w.row == nil && isNewer(w.baseTime, than) {
+			if w.base == nil || !isNewer(w.baseTime, than) || slices.ContainsFunc(r.past, func(in interval) bool { return in.own.at == w.baseTime }) {
+				continue
+			}
+			if w.row == nil || changesColumns(buffered.Table, w, len(r.original().Columns)) {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// changesColumns reports whether an update changes one of its table's first n columns.
+func changesColumns(table *codec.Table, w *write, n int) bool {
+	before, after := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
+	if table.Decode(w.base, before) != nil || table.Decode(w.row, after) != nil {
+		return true
+	}
+	for slot, column := range table.Columns[:min(n, len(table.Columns))] {
+		if !column.Dropped && !bytes.Equal(datum.AppendValues(nil, before[slot:slot+1]), datum.AppendValues(nil, after[slot:slot+1])) {
+			return true
 		}
 	}
 	return false
@@ -116,7 +145,7 @@ func (t *Txn) CheckCopies(ctx context.Context) error {
 		t.open()
 	}
 	for i := range t.firstReads {
-		if r := &t.firstReads[i]; t.deletesNewer(r, r.at) {
+		if r := &t.firstReads[i]; t.destroysNewer(r, r.at) {
 			return errMissedWrite(r)
 		}
 	}

@@ -29,7 +29,7 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 		if err := migrator.Try(end + "; COMMIT"); err == nil || !strings.Contains(err.Error(), "could not serialize") {
 			t.Fatalf("%s after another's write: %v", end, err)
 		}
-		if writer.Int("SELECT count(v) FROM t") == 0 {
+		if writer.Int("SELECT count(*) FROM t WHERE v > 0") == 0 {
 			t.Error("the original is gone")
 		}
 	}
@@ -44,6 +44,7 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 		{"a dropped table", table, index, "DROP TABLE t"},
 		{"a truncation", table, index, "TRUNCATE t"},
 		{"a deletion", table, index, "DELETE FROM t"},
+		{"an overwrite", table, index, "UPDATE t SET v = 0"},
 		{"a swap", table, index, "ALTER TABLE t RENAME TO old; ALTER TABLE copy RENAME TO t"},
 		{"a job that drops", column, index, "ALTER TABLE t DROP v, ADD CHECK (w > 0)"},
 		{"a job that drops the key", column, index, "ALTER TABLE t DROP id"},
@@ -126,12 +127,24 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 		writer.Do(writes[0])
 		migrator.Do("UPDATE t SET w = v; ALTER TABLE t ALTER w TYPE text; COMMIT")
 	})
-	t.Run("a job that cannot be split", func(t *testing.T) {
-		migrator, _ := connect(t)
-		for _, job := range []string{"ALTER TABLE t ALTER v TYPE bigint USING w", "ALTER TABLE t DROP v, ADD v serial"} {
+	for _, job := range []string{"ALTER TABLE t ALTER v TYPE bigint USING w", "ALTER TABLE t DROP v, ADD v serial"} {
+		t.Run(job, func(t *testing.T) {
+			const columns = "SELECT count(*) FROM information_schema.columns WHERE table_name = 't'"
+			migrator, writer := connect(t)
+			migrator.Do("BEGIN; " + column + "; SAVEPOINT s")
+			migrator.Fails(pgerr.CheckViolation, job+", ADD CHECK (w < 0)")
+			migrator.Do("ROLLBACK TO s; " + job + "; COMMIT")
+			if n := writer.Int(columns); n != 3 {
+				t.Errorf("the table has %d columns", n)
+			}
+
+			migrator, writer = connect(t)
 			migrator.Do("BEGIN; " + column)
-			migrator.Fails(pgerr.ActiveTransaction, job)
-			migrator.Do("ROLLBACK")
-		}
-	})
+			writer.Do("INSERT INTO t VALUES (3, 30)")
+			migrator.Fails(pgerr.SerializationFailure, job)
+			if kept := writer.Int("SELECT former_column_2 FROM t WHERE id = 3"); kept != 30 {
+				t.Errorf("the value that was not copied is now %d", kept)
+			}
+		})
+	}
 }

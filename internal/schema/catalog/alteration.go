@@ -53,15 +53,15 @@ func (a *Alteration) Converts(slot int) bool {
 	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot })
 }
 
-// Discards reports whether the values of one of t's columns are dropped, or are replaced by others that do not depend on them.
-func (a *Alteration) Discards(t *Table) bool {
+// Discarded returns the columns of t whose values are dropped, or are replaced by others that do not depend on them.
+func (a *Alteration) Discarded(t *Table) (slots []int) {
 	for slot, column := range t.Columns {
 		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !slices.Contains(c.Value.Columns(), slot) })
 		if !column.Hidden && (replaced || a.Target.Columns[slot].Dropped) {
-			return true
+			slots = append(slots, slot)
 		}
 	}
-	return false
+	return slots
 }
 
 // Fills reports whether each row of t must be given a volatile default.
