@@ -59,18 +59,19 @@ type txnBlock struct {
 
 // blockState is the part of a txnBlock that is cleared when the block ends.
 type blockState struct {
-	kind       blockKind
-	failed     bool
-	admitted   bool // a statement has passed admission control, so no later one is refused for overload
-	isolation  string
-	readOnly   bool
-	began      time.Time
-	catalogs   *catalog.Schema // see variables.CatalogSchema
-	statements int
-	before     settings.Snapshot // what a rollback restores
-	savepoints []savepoint
-	committed  committedWork
-	ddlText    string // of the DDL that txn has run
+	kind        blockKind
+	failed      bool
+	admitted    bool // a statement has passed admission control, so no later one is refused for overload
+	isolation   string
+	readOnly    bool
+	began       time.Time
+	catalogs    *catalog.Schema // see variables.CatalogSchema
+	firstSchema *catalog.Schema // likewise: that of the snapshot, if the block may keep its catalogs
+	statements  int
+	before      settings.Snapshot // what a rollback restores
+	savepoints  []savepoint
+	committed   committedWork
+	ddlText     string // of the DDL that txn has run
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out

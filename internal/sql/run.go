@@ -158,9 +158,21 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		}
 	}
 	for {
+		takesSnapshot := !txn.KeepsSnapshot()
 		at, err := txn.Statement(ctx)
 		if err != nil {
 			return err
+		}
+		if takesSnapshot && s.block.keepsCatalogs(at.Schema()) {
+			// The snapshot of a dump must not have a transaction's rows without its definitions.
+			if !p.target.plan.UsesTables && len(at.Schema().Reservers()) > 0 {
+				txn.ForgetSnapshot()
+				if err := s.planner.awaitInstalls(ctx, at.Schema()); err != nil {
+					return err
+				}
+				continue
+			}
+			s.block.firstSchema = at.Schema()
 		}
 		if err := s.authorize(p.target.query, at.Schema()); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -64,18 +65,22 @@ func (v *variables) LockTimeout() time.Duration       { return v.settings.LockTi
 func (v *variables) Notice(notice *pgerr.Error)       { v.notices.notice(notice) }
 func (v *variables) Warn(warning *pgerr.Error)        { v.notices.warn(warning) }
 
-// CatalogSchema returns the schema that the system catalogs show. A read-only transaction with one snapshot keeps the first
-// that it was shown, because pg_dump's many queries must agree with each other and with its rows. That is for superusers
+// CatalogSchema returns the schema that the system catalogs show. A read-only transaction with one snapshot keeps those
+// of its snapshot, because pg_dump's many queries must agree with each other and with its rows. That is for superusers
 // only, since a revoked privilege must take effect in an open transaction too.
 func (v *variables) CatalogSchema() *catalog.Schema {
 	current, b := v.Schema(), v.block
-	if !b.readOnly || isolationLevel(b.isolation) == txn.ReadCommitted || current.IsPrivate() || !v.user.Role(current).Superuser {
+	if !b.keepsCatalogs(current) {
 		return current
 	}
 	if b.catalogs == nil {
-		b.catalogs = current
+		b.catalogs = cmp.Or(b.firstSchema, current)
 	}
 	return b.catalogs
+}
+
+func (b *txnBlock) keepsCatalogs(current *catalog.Schema) bool {
+	return b.readOnly && isolationLevel(b.isolation) != txn.ReadCommitted && !current.IsPrivate() && b.user.Role(current).Superuser
 }
 
 // checkCatalogs fails if the transaction has kept its catalogs, and a name in them has since passed to another

@@ -83,13 +83,13 @@ func (t *Txn) Changes() ([]catalog.Change, []catalog.RoleChange) {
 }
 
 // Withheld returns the tables that must be offline from the commit until the DDL is installed. A user
-// who loses access by the transaction would otherwise read the rows that it has written.
+// who loses access by the transaction would otherwise read the rows that it has written, and anyone could misread them.
 func (t *Txn) Withheld() (tables []catalog.TableID) {
-	if !t.ddl.schema.ChangesAccess() {
+	if !t.ddl.schema.ChangesAccess() && !t.ddl.schema.Redefines() {
 		return nil
 	}
 	for _, b := range t.buffer.tables {
-		if b.latest.rows > 0 && t.ddl.schema.Published().TableByID(b.ID) != nil {
+		if b.latest.rows > 0 {
 			tables = append(tables, b.ID)
 		}
 	}

@@ -142,6 +142,9 @@ func (t *Txn) KeepsSnapshot() bool {
 	return t.snapshot != 0 && (t.isolation != txn.ReadCommitted || t.imported)
 }
 
+// ForgetSnapshot lets the next statement take another. Nothing must have been read at this one.
+func (t *Txn) ForgetSnapshot() { t.readAt(0) }
+
 // HasOnlyRead reports whether the transaction has nothing to commit, and no lock.
 func (t *Txn) HasOnlyRead() bool {
 	return !t.WroteSince(Savepoint{}) && !t.MayHoldLocks()

@@ -23,6 +23,7 @@ func TestAlterTable(t *testing.T) {
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
+		"rows wait for every node":      rowsWaitForEveryNode,
 		"an action meets a rewrite":     actOnARewrittenChild,
 		"a node one version behind":     alterBesideAStaleNode,
 		"an unfinished constraint":      unfinishedConstraintRefusesNothing,
@@ -223,6 +224,39 @@ func alterBesideAStaleNode(f *fixture) {
 	// The stale node takes the column for an integer, so nobody may store more in it yet.
 	whileStale("ALTER TABLE t ALTER a TYPE bigint", func() { fresh.Fails(pgerr.NumericValueOutOfRange, "UPDATE t SET a = 5000000000 WHERE id = 2") })
 	fresh.Do("UPDATE t SET a = 5000000000 WHERE id = 2")
+
+	fresh.Do("ALTER TABLE t ADD s varchar(2), ADD n numeric(2, 1), ADD at timestamp(0)")
+	whileStale("ALTER TABLE t ALTER s TYPE text, ALTER n TYPE numeric(3, 1)", func() {
+		fresh.Fails(pgerr.StringDataRightTruncation, "UPDATE t SET s = 'abc' WHERE id = 2")
+		fresh.Fails(pgerr.NumericValueOutOfRange, "UPDATE t SET n = 10 WHERE id = 2")
+		fresh.Do("UPDATE t SET s = 'ab', n = 9.94 WHERE id = 2")
+	})
+	fresh.Do("UPDATE t SET s = 'abc', n = 10 WHERE id = 2")
+}
+
+// rowsWaitForEveryNode keeps a node on the version that has a block's reservation, while another has its new tables.
+func rowsWaitForEveryNode(f *fixture) {
+	f.admin.Do("CREATE USER demoted SUPERUSER; CREATE TABLE aside (id int PRIMARY KEY)")
+	for block, read := range map[string]string{
+		"ALTER USER demoted NOSUPERUSER; CREATE TABLE secrets AS SELECT 1": "SELECT * FROM secrets",
+		"ALTER TABLE t ALTER a SET DEFAULT 9; UPDATE t SET a = 9":          "SELECT * FROM t",
+	} {
+		committed, stale := f.owner.Point("change.committed"), f.victim.Point("table.commit")
+		committed.HoldNext()
+		done := f.owner.Connect().Go("BEGIN; " + block + "; COMMIT")
+		committed.AwaitHeld()
+		reserved := version(f.owner)
+		stale.HoldNext()
+		written := f.victim.Connect().Go("INSERT INTO aside SELECT count(*) FROM aside")
+		stale.AwaitHeld()
+		committed.Release()
+		f.awaitVersion(f.owner, reserved+1)
+		wantWait(testcluster.Connect(f.T, f.owner.DSN), read)
+		stale.Release()
+		f.must(<-written)
+		f.must(<-done)
+	}
+	f.admin.Do("DROP TABLE secrets, aside; DROP USER demoted")
 }
 
 func unfinishedConstraintRefusesNothing(f *fixture) {

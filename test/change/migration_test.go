@@ -43,6 +43,8 @@ func TestBlocksWithDDL(t *testing.T) {
 	run("no rows", validateWithoutRows)
 	run("nothing copied", discardWithoutCopying)
 	run("access", withdrawAccess)
+	run("a new meaning", redefineAColumn)
+	run("a dump", dumpBesideACommit)
 }
 
 func migrateAfterAWrite(f *fixture, other *testcluster.Conn, migration string) {
@@ -132,6 +134,29 @@ func withdrawAccess(f *fixture, _ *testcluster.Conn) {
 		finish := f.holdInstall("BEGIN; " + c.take + "; UPDATE t SET v = v + 1; COMMIT")
 		wantWait(intern, "SELECT v FROM "+c.from)
 		finish()
+	}
+}
+
+// redefineAColumn has a block write rows that the old definition would misread.
+func redefineAColumn(f *fixture, other *testcluster.Conn) {
+	for _, change := range []string{"ALTER v SET DEFAULT 100", "RENAME v TO cents"} {
+		finish := f.holdInstall("BEGIN; UPDATE t SET v = v * 100; ALTER TABLE t " + change + "; COMMIT")
+		wantWait(other, "SELECT * FROM t")
+		finish()
+	}
+}
+
+// dumpBesideACommit checks that the catalogs of a dump are those of its rows.
+func dumpBesideACommit(f *fixture, dump *testcluster.Conn) {
+	const begin, state = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY", "SELECT count(*), (SELECT count(*) FROM pg_attribute WHERE attrelid = 't'::regclass AND attname = 'w') FROM t"
+	dump.Do(begin + "; SELECT 1")
+	finish := f.holdInstall("BEGIN; ALTER TABLE t ADD w int; INSERT INTO t VALUES (2); COMMIT")
+	late := testcluster.Connect(f.T, f.owner.DSN)
+	late.Do(begin)
+	wantWait(late, "SELECT count(*) FROM pg_class")
+	finish()
+	if got := dump.Text(state); got != "1|0" {
+		f.Errorf("the rows and the new columns of a snapshot from before the block are %s", got)
 	}
 }
 

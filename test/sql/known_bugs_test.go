@@ -74,3 +74,19 @@ func TestKnownBugAnOldOrphanCannotChangeItsPrimaryKey(t *testing.T) {
 	conn.Do("ALTER TABLE child ADD FOREIGN KEY (parent) REFERENCES t NOT VALID")
 	knownbug.Expect(t, conn.Try("UPDATE child SET id = 2"))
 }
+
+// A worker of pg_dump --jobs imports the snapshot of the session that has read the catalogs.
+func TestKnownBugAParallelDumpMissesASwapOfLabels(t *testing.T) {
+	leader, worker := twoSessions(t)
+	worker.Do("CREATE TYPE side AS ENUM ('l', 'r'); CREATE TABLE sides AS SELECT 'l'::side AS s")
+	leader.Do("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+	snapshot := leader.Text("SELECT pg_export_snapshot()")
+	leader.Do("SELECT enumlabel FROM pg_enum")
+	worker.Do("ALTER TYPE side RENAME VALUE 'l' TO 'x'; ALTER TYPE side RENAME VALUE 'r' TO 'l'; ALTER TYPE side RENAME VALUE 'x' TO 'r'")
+	worker.Do("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT '" + snapshot + "'")
+	var bug error
+	if worker.Try("SELECT s FROM sides") == nil && worker.Text("SELECT s::text FROM sides") != "l" {
+		bug = errors.New("the row is dumped with a label that means another value in the dump's CREATE TYPE")
+	}
+	knownbug.Expect(t, bug)
+}

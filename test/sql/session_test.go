@@ -93,9 +93,11 @@ func aFailedBatchSaysWhatItsDDLCommitted(t *testing.T, c *testcluster.Cluster) {
 
 func aDumpFailsIfNamesAreSwappedBeneathIt(t *testing.T, c *testcluster.Cluster) {
 	dump, migration := c.Node(1).Connect(), c.Node(2).Connect()
-	migration.Do("CREATE TABLE dumped (a int, b int); CREATE TABLE also_dumped (a int, b int)")
+	migration.Do("CREATE TABLE dumped (a int, b int, at timestamp); CREATE TABLE also_dumped (a int, b int); CREATE TYPE side AS ENUM ('l', 'r')")
 	for _, swap := range []string{
 		"ALTER TABLE dumped RENAME a TO c; ALTER TABLE dumped RENAME b TO a; ALTER TABLE dumped RENAME c TO b",
+		"ALTER TYPE side RENAME VALUE 'l' TO 'x'; ALTER TYPE side RENAME VALUE 'r' TO 'l'; ALTER TYPE side RENAME VALUE 'x' TO 'r'",
+		"ALTER TABLE dumped ALTER at TYPE timestamptz",
 		"ALTER TABLE dumped RENAME TO aside; ALTER TABLE also_dumped RENAME TO dumped; ALTER TABLE aside RENAME TO also_dumped",
 	} {
 		dump.Do("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")

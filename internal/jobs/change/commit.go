@@ -22,7 +22,7 @@ import (
 //
 //  1. Reserve. One version reserves the objects and their new names, if no other change has come
 //     first. It takes offline the tables whose two definitions are not safe side by side, and those
-//     with rows that some user must no longer read.
+//     with rows that some user must no longer read, or that the old definitions would misread.
 //  2. Decide. The gateway commits the rows, and in the same transaction closes a gate (package
 //     gate). That is the commit point. If it does not report in time the owner objects at the
 //     gate, and the shard decides which came first.
@@ -233,7 +233,7 @@ func (j *job) nextInstalls() (n int) {
 }
 
 func (j *job) install(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) {
-	n := j.nextInstalls()
+	n, done := j.nextInstalls(), len(j.Changes)+len(j.Roles) == 0
 	j.Phase = installing
 	for _, c := range j.Changes[:n] {
 		j.EnforcesKeys = j.EnforcesKeys || addsUnvalidatedKey(e.Schema(), c)
@@ -253,7 +253,8 @@ func (j *job) install(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garb
 	if n == 0 && len(j.Roles) > 0 {
 		j.installRole(e)
 	}
-	if len(j.Changes)+len(j.Roles) == 0 {
+	// Withheld rows wait for one more version. Whoever sees them then finds the definitions on every node.
+	if done || len(j.Changes)+len(j.Roles)+len(j.Withheld) == 0 {
 		j.release(e, garbage)
 	}
 }

@@ -196,3 +196,14 @@ func TestTableSurvivesBothEncodings(t *testing.T) {
 		t.Errorf("changed on the way:\n%s", data)
 	}
 }
+
+// A node that is one version behind would copy the new digits into a column that must not have them.
+func TestMoreDigitsOfATimeNeedTheTableOffline(t *testing.T) {
+	old := orders(t, "t", nil)
+	old.Columns[1].Type = datum.Type{Kind: datum.Timestamp, Mod: 1}
+	finer := old.Clone()
+	finer.Columns[1].Type = datum.Timestamp.Type()
+	if safeTogether(old, finer, false) {
+		t.Error("both definitions may be in use at once")
+	}
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
@@ -20,7 +22,7 @@ import (
 //
 //   - A node that does not know of a column keeps its values when it updates a row.
 //   - What a node may rely on is given up in F1's steps. A dropped index becomes hidden and
-//     write-only. NOT NULL, or the range of an integer, stays as a check in the state Dropping.
+//     write-only. NOT NULL, the range of a number, or the length of a string stays as a check in the state Dropping.
 //     Retire takes both further down.
 //
 // The others need their table Offline. Schema.Changes says which.
@@ -113,6 +115,21 @@ func (s *Schema) ChangesAccess() bool {
 	return len(s.roleChanges) > 0
 }
 
+// Redefines reports whether a private schema changes the meaning of what its published one has: a name, a column
+// with its default, an enum or a sequence. A row of its transaction would be misread under the old definition.
+func (s *Schema) Redefines() bool {
+	for id := range s.drafted {
+		old, t := s.published.tables[id], s.tables[id]
+		if old == nil || t == nil || !s.Drafts(id) {
+			continue
+		}
+		if !old.IsTable() || old.Name != t.Name || !sameDefinition(&Table{Columns: old.Columns}, &Table{Columns: t.Columns[:len(old.Columns)]}) {
+			return true
+		}
+	}
+	return false
+}
+
 // passesName reports whether the name of an object or of one of its columns now means another. Two
 // nodes would then give different answers to one statement.
 func (s *Schema) passesName(old, t *Table) bool {
@@ -128,13 +145,30 @@ func (s *Schema) passesName(old, t *Table) bool {
 }
 
 // CheckNamesOf returns 40001 if a name that an earlier schema gave to an object or a column now means another.
+// So it does if a stored value would now be printed as one that means something else under the earlier schema.
 func (s *Schema) CheckNamesOf(earlier *Schema) error {
 	for _, id := range slices.Sorted(maps.Keys(earlier.tables)) {
-		if old, t := earlier.tables[id], s.tables[id]; old != t && s.passesName(old, cmp.Or(t, old)) {
+		if old, t := earlier.tables[id], s.tables[id]; old != t && (s.passesName(old, cmp.Or(t, old)) || t != nil && printsOtherwise(old, t)) {
 			return ErrConflict(old.Name)
 		}
 	}
 	return nil
+}
+
+// printsOtherwise reports whether an enum's label has been renamed, or a column has gained or lost its time zone.
+func printsOtherwise(old, t *Table) bool {
+	if old.Enum != nil {
+		return slices.ContainsFunc(old.Enum.Values, func(was datum.EnumValue) bool {
+			at := t.Enum.Position(was.Label)
+			return at < 0 || !bytes.Equal(t.Enum.Values[at].Stored, was.Stored)
+		})
+	}
+	for slot, was := range old.Columns {
+		if was.Type.Elem().Is(datum.TimestampTZ) != t.Columns[slot].Type.Elem().Is(datum.TimestampTZ) {
+			return true
+		}
+	}
+	return false
 }
 
 // safeTogether reports whether nodes can serve a table under either definition. The rows of the
@@ -143,8 +177,18 @@ func safeTogether(old, t *Table, wrote bool) bool {
 	if old.Primary().ID != t.Primary().ID {
 		return false
 	}
+	for slot, was := range old.Columns {
+		if isRounded(was.Type) && was.Type.Mod != t.Columns[slot].Type.Mod {
+			return false
+		}
+	}
 	lostIndex := slices.ContainsFunc(old.Indexes, func(ix *Index) bool { return !ix.Hidden && t.Index(ix.ID) == nil })
 	return !wrote || !lostIndex && len(relaxedChecks(old, t)) == 0
+}
+
+// isRounded reports whether a type's modifier rounds what a wider one would keep, so that no check can hold writes to it.
+func isRounded(t datum.Type) bool {
+	return t.Elem().Is(datum.Time) || t.Elem().Is(datum.Timestamp) || t.Elem().Is(datum.TimestampTZ)
 }
 
 // relaxedChecks returns the checks that hold a table to what statements under the old definition assume of its columns.
@@ -154,7 +198,7 @@ func relaxedChecks(old, t *Table) (checks []Check) {
 		if was.NotNull && !column.NotNull && !column.Dropped {
 			checks = append(checks, t.NotNullCheck(slot))
 		}
-		if was.Type.Elem().IsInteger() && was.Type != column.Type {
+		if was.Type.Elem().IsInteger() && was.Type != column.Type || was.Type.Mod != column.Type.Mod && !isRounded(was.Type) {
 			// The cast fails, as an assignment did, if the value is out of range.
 			value := expr.NewColumn(slot, column.Type)
 			narrowed := &expr.Expr{Op: expr.Cast, Type: was.Type, Args: []*expr.Expr{value}}
