@@ -92,10 +92,11 @@ func (s *privateStatement) try(env *expr.Env, add, job, drop *pg.Node) (a *catal
 		if tree == job {
 			a = c.Alteration
 			c.Edit.Put(a.Target)
-			err = a.MakeOnline(schema.TableByID(a.Target.ID))
+			if a.MakeOnline(schema.TableByID(a.Target.ID)) != nil {
+				return nil, false
+			}
 		}
-		var failure error
-		if schema, failure = c.Edit.Finish(); err != nil || failure != nil {
+		if schema, err = c.Edit.Finish(); err != nil {
 			return nil, false
 		}
 	}

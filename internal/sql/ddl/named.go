@@ -123,7 +123,8 @@ func (c *Context) renameInViews(to string) error {
 		if view.Query, err = syntax.Deparse(query); err != nil {
 			return err
 		}
-		if t = t.Clone(); t.View != nil {
+		t = t.Clone()
+		if t.View != nil {
 			t.View = &view
 		} else {
 			t.Materialized = &view
