@@ -88,15 +88,7 @@ func TestRangesAndForeignKeysAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
 	n.SetFault("table.skip-occupancy", true)
 	conn.Do("INSERT INTO events VALUES (1), (2)")
 	n.Stop()
-
-	// The log's mark says that it was synced further than it reaches.
-	mark := binary.LittleEndian.AppendUint64(nil, 1<<40)
-	mark = binary.LittleEndian.AppendUint32(mark, crc32.Checksum(mark, crc32.MakeTable(crc32.Castagnoli)))
-	must(t, os.WriteFile(filepath.Join(n.Dir, "raft", "log", "SYNCED"), mark, 0o600))
-	n.Argv = append(n.Argv, "--trust-disk")
-	n.Start()
-	n.AwaitServing()
-	conn = n.Connect()
+	conn = acceptALostEnd(t, n)
 	awaitCode(t, conn, "", "SELECT count(*) FROM children")
 
 	if got := conn.Rows("SELECT id FROM events ORDER BY id DESC LIMIT 2"); !slices.Equal(got, []string{"2", "1"}) {
@@ -115,4 +107,44 @@ func TestRangesAndForeignKeysAreNotTrustedAfterAnAcceptedLoss(t *testing.T) {
 	conn.Fails(pgerr.ForeignKeyViolation, "INSERT INTO children VALUES (2, 2)")
 	conn.Do("ALTER TABLE children VALIDATE CONSTRAINT link")
 	check(true)
+}
+
+// The new primary index may have lost rows that the old one still has.
+func TestARewriteThatSpansALossFails(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2})
+	n := c.Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, code int)")
+	conn.Do("INSERT INTO orders SELECT n, n FROM generate_series(1, 100) n")
+	built := n.Point("change.built")
+	built.Hold()
+	ended := conn.Go("ALTER TABLE orders ALTER code TYPE text")
+	testcluster.Eventually(t, "the rows to be copied", func() error {
+		if built.Held() == 0 {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	n.Kill()
+	<-ended
+	after := acceptALostEnd(t, n)
+	testcluster.Eventually(t, "the job to end", func() error { return after.Try("CREATE INDEX ON orders (code)") })
+	if got := after.Rows("SELECT data_type FROM information_schema.columns WHERE table_name = 'orders' AND column_name = 'code'"); got[0] != "integer" {
+		t.Errorf("the table has switched to its copy, with a column of type %s", got[0])
+	}
+	if got := after.Int("SELECT count(*) FROM orders"); got != 100 {
+		t.Errorf("the table has %d rows", got)
+	}
+}
+
+// acceptALostEnd starts a lone node with --trust-disk, on a log whose mark says that it was synced further than it reaches.
+func acceptALostEnd(t *testing.T, n *testcluster.Node) *testcluster.Conn {
+	mark := binary.LittleEndian.AppendUint64(nil, 1<<40)
+	mark = binary.LittleEndian.AppendUint32(mark, crc32.Checksum(mark, crc32.MakeTable(crc32.Castagnoli)))
+	must(t, os.WriteFile(filepath.Join(n.Dir, "raft", "log", "SYNCED"), mark, 0o600))
+	n.Argv = append(n.Argv, "--trust-disk")
+	n.Start()
+	n.AwaitServing()
+	return n.Connect()
 }

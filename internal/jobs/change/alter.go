@@ -105,6 +105,10 @@ func (j *job) beginAlteration(e *catalog.Edit) error {
 func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) error {
 	s := e.Schema()
 	t := s.TableByID(j.Table)
+	if t.Alteration.Rewrites(t) && s.Predates(t.Alteration.Target.Primary()) {
+		return pgerr.New(pgerr.IndexCorrupted, "the new copy of table %q may lack rows, because writes were given up while it was made", t.Name).
+			WithHint("Run the statement again.")
+	}
 	builds := t.Alteration.Builds(t, j.Spare)
 	for i, ix := range builds {
 		if t.Index(ix.ID) != nil {
