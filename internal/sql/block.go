@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -25,7 +26,7 @@ import (
 // maxSavepoints bounds the savepoints that a transaction has not released.
 const maxSavepoints = 100000
 
-// savepointBytes is about what a savepoint takes without its settings.
+// savepointBytes is about what a savepoint takes without its settings and its DDL.
 const savepointBytes = 160
 
 type blockKind uint8
@@ -71,6 +72,7 @@ type blockState struct {
 	savepoints []savepoint
 	committed  committedWork
 	ddlText    string // of the DDL that txn has run
+	privileged bool   // txn has run a statement as a superuser
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
@@ -113,7 +115,7 @@ func (b *txnBlock) checkWritable(command string) error {
 	return nil
 }
 
-// requireUser comes before a portal goes on, and before a block's writes commit: the user may have been dropped since
+// requireUser comes before a portal goes on, and before a block's writes commit: the user may have been dropped or demoted since
 // their statements began. It also needs a lease. Reads from the shards check that, but a portal's rows may all be in memory.
 func (b *txnBlock) requireUser(ctx context.Context) error {
 	hold, err := b.engine.Leases.Hold(ctx)
@@ -121,7 +123,16 @@ func (b *txnBlock) requireUser(ctx context.Context) error {
 		return err
 	}
 	hold.Release()
-	return b.user.CheckExists(hold.Schema)
+	return cmp.Or(b.user.CheckExists(hold.Schema), b.checkNotDemoted(hold.Schema))
+}
+
+// checkNotDemoted fails a transaction that has had a superuser's rights, and has lost them. Its DDL may have granted
+// its user anything, and its cursors may have yet to call their functions.
+func (b *txnBlock) checkNotDemoted(published *catalog.Schema) error {
+	if b.privileged && !b.user.Role(published).Superuser {
+		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: role %q is no longer a superuser, as it was earlier in this transaction", b.user.Name)
+	}
+	return nil
 }
 
 // enter opens an implicit block, unless a block is open already.
@@ -158,22 +169,26 @@ func isolationLevel(name string) txn.Isolation {
 
 // transaction returns the block's table.Txn, and begins one if there is none.
 func (b *txnBlock) transaction(autocommit bool) *table.Txn {
-	if b.txn != nil {
-		return b.txn
+	if b.txn == nil {
+		b.txn = b.beginTxn(autocommit)
 	}
+	return b.txn
+}
+
+func (b *txnBlock) beginTxn(autocommit bool) *table.Txn {
 	if b.kind == none {
 		invariant.Violated("a transaction begins outside a transaction block")
 	}
 	// The previous block's portals have closed, so nothing refers to firstTxn.
 	// Within a block it cannot be reused: the portal that committed it may still.
-	b.txn = &b.firstTxn
+	t := &b.firstTxn
 	if b.usedFirst {
-		b.txn = new(table.Txn)
+		t = new(table.Txn)
 	}
-	*b.txn, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
-	b.txn.SetSession(b.pid.Number())
-	b.txn.SetFencing(&b.advisory)
-	return b.txn
+	*t, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
+	t.SetSession(b.pid.Number())
+	t.SetFencing(&b.advisory)
+	return t
 }
 
 // commitWrites commits what the block has done so far. The block stays open.
@@ -185,8 +200,18 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	if b.failed {
 		invariant.Violated("a failed transaction block commits")
 	}
+	if t.HasDDL() {
+		if err := b.authorizeDDL(ctx); err != nil {
+			b.rollbackWrites()
+			return err
+		}
+	}
 	text := b.ddlText
-	b.txn, b.ddlText = nil, ""
+	b.txn, b.ddlText, b.privileged = nil, "", false
+	if err := t.CheckCopies(ctx); err != nil {
+		t.Rollback()
+		return err
+	}
 	if t.HasDDL() {
 		return b.commitDDL(ctx, t, text)
 	}
@@ -204,7 +229,7 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 func (b *txnBlock) rollbackWrites() {
 	if b.txn != nil {
 		b.txn.Rollback()
-		b.txn, b.ddlText = nil, ""
+		b.txn, b.ddlText, b.privileged = nil, "", false
 	}
 }
 
@@ -277,12 +302,19 @@ func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command str
 			point.committed.add(writes)
 		}
 	}
+	next := b.beginTxn(false)
+	inherited := next.Inherit(t)
 	if err := b.commitWrites(ctx); err != nil {
+		next.Rollback()
 		if pgerr.Is(err, pgerr.CompletionUnknown) {
 			b.committed.add("possibly " + writes)
 		}
 		b.dropSavepoints()
 		return err
+	}
+	if inherited {
+		b.txn = next
+		next.Checkpoint(ctx, nil)
 	}
 	if wrote {
 		b.committed.add(writes)
@@ -415,16 +447,16 @@ func (b *txnBlock) addSavepoint(name string) error {
 	case len(b.savepoints) == maxSavepoints:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
-	previous := b.before
+	previous, writes := savepoint{settings: b.before}, b.transaction(false).Savepoint()
 	if len(b.savepoints) > 0 {
-		previous = b.savepoints[len(b.savepoints)-1].settings
+		previous = b.savepoints[len(b.savepoints)-1]
 	}
-	bytes := savepointBytes + b.settings.Snapshot().BytesBeyond(previous)
+	bytes := savepointBytes + b.settings.Snapshot().BytesBeyond(previous.settings) + writes.BytesBeyond(previous.writes)
 	if err := b.memory.charge(bytes, "a savepoint"); err != nil {
 		return err
 	}
 	b.savepoints = append(b.savepoints, savepoint{
-		name: name, charged: bytes, writes: b.transaction(false).Savepoint(),
+		name: name, charged: bytes, writes: writes,
 		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(),
 	})
 	return nil

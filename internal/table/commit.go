@@ -1,9 +1,11 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"ledgerline/internal/base"
@@ -29,6 +31,11 @@ func (t *Txn) Commit(ctx context.Context) (base.Timestamp, error) {
 	// The locks of an autocommit statement end with it, so no client relies on them.
 	if t.buffer.writes.len == 0 && (t.autocommit || len(t.buffer.lockedReads) == 0) && !t.ddlReliesOnReads() {
 		return t.committedAt, nil
+	}
+	if !t.autocommit { // the machine may have been frozen since the last statement
+		if err := t.db.leases.Confirm(ctx, false); err != nil {
+			return 0, err
+		}
 	}
 	c := commit{Txn: t}
 	defer c.endTurn()
@@ -98,9 +105,17 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 		return 0, err
 	}
 	fault.Reach("table.commit")
+	if c.leaseDuration > 0 { // the shards enforce only the commit's own lease, which may have outlasted the node's
+		if err := c.db.requireLease(ctx); err != nil {
+			return 0, err
+		}
+	}
 	committed, err := c.kv.Commit(ctx, batch)
 	if err == nil {
 		c.noteObjections()
+	}
+	if err == nil && c.heir != nil {
+		c.heir.noteOwnWrites(c.writes, committed)
 	}
 	return committed, err
 }
@@ -157,6 +172,9 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 		c.lengthenLease()
 		return c.db.leases.AwaitNewer(ctx, c.hold)
 	case txn.LockHeld:
+		if c.hasLocked(refusal.Key) {
+			return errConcurrentUpdate // it has lost that lock, and to wait with its later ones could deadlock
+		}
 		return c.awaitLock(ctx, refusal)
 	case txn.Exists:
 		if !c.autocommit || c.upsertSchema != nil {
@@ -228,6 +246,13 @@ func (c *commit) staysTaken(ctx context.Context, index *codec.Index, entry []byt
 func (c *commit) index(id base.IndexID) *codec.Index {
 	table, _ := c.schema.IndexByID(id)
 	return c.db.compile(table).Index(id)
+}
+
+// hasLocked reports whether the last attempt relied on a version of a row, which it had read under the row's lock.
+func (c *commit) hasLocked(key txn.Key) bool {
+	return slices.ContainsFunc(c.writes, func(w txn.Write) bool {
+		return w.Expect > txn.Tentative && w.Index == key.Index && bytes.Equal(w.Bytes, key.Bytes)
+	})
 }
 
 // awaitLock waits for the lock for which a write was refused. The commit has released

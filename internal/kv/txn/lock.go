@@ -11,7 +11,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
-	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/admission"
@@ -34,7 +33,8 @@ var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize ac
 // returns the newest committed entry under each, whatever the snapshot.
 //
 // It goes from shard to shard in order, so that it waits for one holder at a
-// time, and two statements that lock the same rows do not deadlock.
+// time, and two statements that lock the same rows do not deadlock. The order
+// is that of the keys' own shards, and a split does not change it: a caller may rely on it.
 func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry, error) {
 	if err := t.beginLocking(); err != nil {
 		return nil, err
@@ -43,12 +43,16 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 	for i := range order {
 		order[i] = i
 	}
+	first := t.db.Layout()
+	slices.SortStableFunc(order, func(a, b int) int { return first.Compare(locks[a].Shard, locks[b].Shard) })
 	results := make([]LockedEntry, len(locks))
 	var seen base.Timestamp
 	for splits := -1; len(order) > 0; {
 		if layout := t.db.Layout(); layout.Splits() != splits {
-			if err := sortByShard(layout, locks, order); err != nil {
-				return nil, err
+			for _, i := range order {
+				if err := reroute(layout, &locks[i].Key); err != nil {
+					return nil, err
+				}
 			}
 			splits = layout.Splits()
 		}
@@ -75,17 +79,6 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 		order = order[n:]
 	}
 	return results, t.db.commitWait(ctx, seen)
-}
-
-// sortByShard puts the positions of some locks in the order of the live shards that own them.
-func sortByShard(layout *hashspace.Layout, locks []Lock, positions []int) error {
-	for _, i := range positions {
-		if err := reroute(layout, &locks[i].Key); err != nil {
-			return err
-		}
-	}
-	slices.SortStableFunc(positions, func(a, b int) int { return layout.Compare(locks[a].Shard, locks[b].Shard) })
-	return nil
 }
 
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
@@ -163,13 +156,20 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 			req.Timeout = max(t.lockTimeout-time.Since(began), 1)
 		}
 		t.db.setWaiting(t.id, lockWait{Holder: holder, Calling: true, Shard: req.Shard})
-		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &req)
+		call := req
+		if isDoomedByRival(&req) {
+			call.Wait, call.Early, call.Pushdown = NoWait, false, nil
+		}
+		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &call)
 		if err != nil {
 			return nil, err
 		}
 		t.noteTenure(&req, reply)
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
+		if holder != (shard.ID{}) && isDoomedByRival(&req) {
+			return nil, errLocksLost
+		}
 		if time.Since(began) > longLockWait {
 			admission.FavorLockHolders()
 		}
@@ -187,6 +187,13 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 		}
 	}
 	return locked, nil
+}
+
+// isDoomedByRival reports whether a transaction should fail at once if another holds the row that it asks for next. After
+// it has lost its locks on a shard, it cannot commit a row there that another has locked. And if the row was
+// its own, the wait would be out of order, and could cost the other a deadlock.
+func isDoomedByRival(req *shard.LockRequest) bool {
+	return req.Tenure.Lost && req.Wait == Block && req.Locks[0].Mode == shard.Exclusive && !req.Locks[0].Prefix
 }
 
 // mayLockOn notes that a shard must be told when the transaction ends.
