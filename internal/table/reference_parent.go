@@ -423,7 +423,7 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 		case action == catalog.SetDefault && column.Sequence != nil:
 			err = pgerr.Unsupported("SET DEFAULT of a serial or identity column")
 		case action == catalog.SetDefault && column.Default != nil:
-			values[slot], err = column.Default.Eval(env, nil)
+			values[slot], err = s.txn.db.evalDefault(env, column.Default)
 		default:
 			values[slot] = datum.Null
 		}

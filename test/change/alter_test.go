@@ -25,6 +25,7 @@ func TestAlterTable(t *testing.T) {
 		"a wait for a widened row":      waitForAWidenedRow,
 		"a snapshot before NOT NULL":    snapshotPrecedesNotNull,
 		"a key that was free":           freeKeyIsTakenAfterARewrite,
+		"a default for a new key":       commitSetsADefaultFromASequence,
 		"a cursor and a rewrite":        cursorBesideARewrite,
 		"a child gets a new key":        rekeyAChild,
 		"rows before definitions":       rowsPrecedeDefinitions,
@@ -224,6 +225,16 @@ func freeKeyIsTakenAfterARewrite(f *fixture) {
 		f.wantRows("SELECT child.id FROM child JOIN parent ON parent.id = child.parent", "7")
 		f.admin.Do("DROP TABLE child, parent")
 	}
+}
+
+func commitSetsADefaultFromASequence(f *fixture) {
+	conn := testcluster.Connect(f.T, f.bystander.DSN)
+	f.admin.Do("CREATE SEQUENCE heirs START 2; CREATE TABLE child (parent int DEFAULT nextval('heirs')); INSERT INTO child VALUES (1)")
+	conn.Do("BEGIN; DELETE FROM t WHERE id = 1")
+	f.admin.Do("ALTER TABLE child ADD FOREIGN KEY (parent) REFERENCES t ON DELETE SET DEFAULT")
+	conn.Do("COMMIT")
+	f.wantRows("SELECT parent FROM child", "2")
+	f.admin.Do("DROP TABLE child; DROP SEQUENCE heirs")
 }
 
 func cursorBesideARewrite(f *fixture) {

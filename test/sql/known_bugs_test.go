@@ -21,6 +21,19 @@ func twoSessions(t *testing.T) (a, b *testcluster.Conn) {
 	return a, b
 }
 
+func TestKnownBugARowOfNullsFromBeforeNotNullSeemsAbsent(t *testing.T) {
+	a, b := twoSessions(t)
+	b.Do("CREATE TABLE keyless (v int); INSERT INTO keyless VALUES (NULL)")
+	a.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM keyless")
+	b.Do("UPDATE keyless SET v = 1")
+	b.Do("ALTER TABLE keyless ALTER v SET NOT NULL")
+	var bug error
+	if a.Int("SELECT count(to_json(keyless)) FROM t LEFT JOIN keyless ON true") == 0 {
+		bug = errors.New("the whole row is NULL")
+	}
+	knownbug.Expect(t, bug)
+}
+
 // PostgreSQL applies the outer condition before it locks.
 func TestKnownBugASubqueryLocksRowsThatTheOuterQueryRejects(t *testing.T) {
 	a, b := twoSessions(t)
