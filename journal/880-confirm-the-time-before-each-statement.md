@@ -43,6 +43,8 @@ The tests are `TestALeaderWhoseClocksAllStoppedServesNoStaleRead`, `TestAGateway
 ## The cost
 
 - Each statement, and each `COMMIT` of a block that has written or locked, waits for one round trip, or up to two if a round is under way. A lone node pays nothing.
+- Reads by key through one node of three fell by 43 to 72% for one client, and by 24 to 44% for 32. Those are three runs of each, of 4 s, on four overloaded cores. The other two nodes ran the last release.
+  The figures in PERFORMANCE.md and SCALE.md are from before this change.
 - A node that is cut off from all others and from etcd stops serving at once, where it went on for some seconds.
 
 ## What is still open
