@@ -480,3 +480,55 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [810](810-a-suspect-index-refuses-the-statement.md) | A suspect index refuses the statement, and not only the commit |
 | [811](811-nothing-keeps-a-loss-from-being-noted.md) | A restart or a full queue does not keep a loss from being noted |
 | [812](812-attempts-on-the-late-fixes.md) | Attempts to break the late fixes |
+| [820](820-a-migration-around-a-job.md) | A migration around a job loses no write |
+| [821](821-a-view-keeps-what-its-literals-name.md) | A view keeps the relations that its literals name |
+| [822](822-hold-every-widened-type.md) | Hold every widened type to its old limit for a version |
+| [823](823-no-rows-under-a-changed-definition.md) | Show no row under a definition that its transaction has changed |
+| [824](824-a-dump-beside-a-migration.md) | A dump beside a migration is right, or fails |
+| [840](840-a-replaced-child-marks-its-parent.md) | A child that is deleted and inserted again marks its parent |
+| [841](841-an-old-orphan-may-change-its-key.md) | An old orphan may change its primary key |
+| [842](842-an-insert-hides-no-deleted-row.md) | An insert hides no deleted row from its snapshot |
+| [843](843-lock-only-what-the-outer-query-wants.md) | A subquery locks only what the outer query wants |
+| [844](844-divide-a-match-as-postgresql-does.md) | Divide a match among its groups as PostgreSQL does |
+| [845](845-do-not-read-an-index-of-older-patterns.md) | Do not read an index that holds older values of a pattern |
+| [846](846-three-small-differences.md) | Sort keys, schemas in column names, and the time zone of a portal |
+| [847](847-listed-differences-and-older-fixes.md) | The listed differences, and attempts on older fixes |
+| [860](860-a-lost-end-stays-marked.md) | A log that has lost its end stays marked until the loss is recorded |
+| [861](861-a-loss-with-a-removed-peer.md) | A replica that has lost data announces that, if one of its peers has been removed |
+| [862](862-a-founder-answers-once-its-log-is-synced.md) | A founder of a new shard answers only once its log has the shard |
+| [863](863-a-node-of-several-keeps-its-join.md) | A node of a cluster of several refuses to run without its --join |
+| [864](864-ranges-and-foreign-keys-after-a-loss.md) | After a loss, no occupancy record is trusted, and no foreign key counts as proven |
+| [865](865-receipts-outlast-a-restart.md) | Receipts are kept on a third disk |
+| [866](866-a-rewrite-that-spans-a-loss.md) | A rewrite that spans a loss fails |
+| [867](867-attempts-on-the-last-fixes.md) | Attempts to break the last fixes |
+| [880](880-confirm-the-time-before-each-statement.md) | Other nodes confirm the time before each statement |
+| [881](881-a-slow-commit-needs-the-nodes-lease.md) | A slow commit is sent only while its node has a lease |
+| [882](882-attempts-on-the-bounds-for-hostile-clients.md) | Attempts on the bounds for hostile clients |
+| [900](900-a-row-lock-and-a-rewrite.md) | A row's lock had two holders after a rewrite |
+| [901](901-a-moved-row-after-a-rewrite.md) | An update skipped a row that had followed a rewrite and then moved |
+| [902](902-own-rows-and-a-volatile-default.md) | An open transaction's rows lost a volatile default |
+| [903](903-a-cascade-through-a-duplicate.md) | A cascade through a duplicate deleted another row's children |
+| [904](904-a-new-orphan-under-a-key-that-is-not-valid.md) | A new orphan under a deferred key that its transaction had added |
+| [905](905-a-check-and-a-new-time-zone.md) | A check was not validated when its column gained a time zone |
+| [906](906-a-commit-ran-an-action-in-place-of-a-check.md) | A commit ran an action in place of a deferred check |
+| [907](907-set-default-is-not-deferred.md) | The check after SET DEFAULT was deferred |
+| [908](908-a-whole-row-and-a-later-not-null.md) | A whole row was NULL at a snapshot from before SET NOT NULL |
+| [909](909-a-key-taken-and-given-up-again.md) | A key that a transaction took and gave up again left an orphan, or lost another's children |
+| [910](910-attempts-on-foreign-keys-and-alter-table.md) | Attempts to break foreign keys and ALTER TABLE |
+| [920](920-a-join-reads-a-subquery-with-ties-once.md) | A join reads a subquery with ties only once |
+| [921](921-six-small-differences-in-queries.md) | Six small differences from PostgreSQL in queries |
+| [922](922-a-key-may-repeat-a-subquery.md) | A key may repeat a subquery of the select list |
+| [923](923-attempts-on-the-planner.md) | Attempts on the planner and the executor |
+| [940](940-serializable-remembers-a-missing-parent.md) | SERIALIZABLE remembers a parent that was missing |
+| [941](941-a-lost-lock-is-not-waited-for.md) | A transaction does not wait for a row lock that it has lost |
+| [942](942-row-locks-through-a-split.md) | A split keeps every row lock, and a statement's order of locking |
+| [960](960-a-backup-beside-a-node-that-is-behind.md) | A backup's definitions fit its rows while a node is a version behind |
+| [961](961-a-restore-waits-for-its-own-jobs.md) | A restore waits for the jobs of its earlier tries |
+| [962](962-a-restore-took-other-objects-for-its-own.md) | A restore took other objects for its own |
+| [963](963-three-definitions-that-came-back-otherwise.md) | Three definitions that came back otherwise |
+| [964](964-held-http-connections-keep-nobody-out.md) | HTTP connections that are held open keep nobody out |
+| [965](965-a-slow-reader-gives-up-shared-memory.md) | A slow reader gives up memory that others wait for |
+| [966](966-an-open-block-undid-a-demotion.md) | An open block undid a demotion |
+| [967](967-a-restore-locked-itself-out.md) | A restore locked itself out |
+| [968](968-a-backup-stays-in-its-directory.md) | A backup stays in its directory |
+| [969](969-a-new-user-saw-a-namesakes-sessions.md) | A new user saw the sessions of a dropped namesake |
