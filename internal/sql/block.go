@@ -127,6 +127,14 @@ func (b *txnBlock) requireUser(ctx context.Context) error {
 	return cmp.Or(b.user.CheckExists(hold.Schema), b.checkNotDemoted(hold.Schema))
 }
 
+// confirmUser is requireUser for a portal. Unlike a commit, that does not have the node's time confirmed by itself.
+func (b *txnBlock) confirmUser(ctx context.Context) error {
+	if err := b.engine.Leases.Confirm(ctx, true); err != nil {
+		return err
+	}
+	return b.requireUser(ctx)
+}
+
 // checkNotDemoted fails a transaction that has had a superuser's rights, and has lost them. Its DDL may have granted
 // its user anything, and its cursors may have yet to call their functions.
 func (b *txnBlock) checkNotDemoted(published *catalog.Schema) error {

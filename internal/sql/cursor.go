@@ -133,7 +133,7 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
 		return tag, pgerr.ErrResultChanged
 	}
-	if err := s.block.requireUser(ctx); err != nil {
+	if err := s.block.confirmUser(ctx); err != nil {
 		return tag, err
 	}
 	tag = Tag{Command: "MOVE", Counted: true}
@@ -240,7 +240,7 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 		if c == nil || !c.hold || c.complete {
 			continue
 		}
-		if err := b.requireUser(ctx); err != nil {
+		if err := b.confirmUser(ctx); err != nil {
 			return err
 		}
 		if c.kept == nil {

@@ -1,12 +1,14 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // This file has the calls of PostgreSQL's extended query protocol.
@@ -84,21 +86,28 @@ func (s *Session) describeOnce(ctx context.Context, q *query, waited bool) (_ *S
 	if err != nil {
 		return nil, err
 	}
-	if err := s.authorize(q, schema); err != nil {
-		return nil, err
-	}
-	statement.plan, err = s.planner.generic(ctx, q, schema)
-	if !waited && mayPrecedeInstall(err, schema) {
-		if err := s.planner.awaitInstalls(ctx, schema); err != nil {
-			return nil, err
+	if err = s.authorize(q, schema); err == nil {
+		statement.plan, err = s.planner.generic(ctx, q, schema)
+		if !waited && mayPrecedeInstall(err, schema) {
+			if err := s.planner.awaitInstalls(ctx, schema); err != nil {
+				return nil, err
+			}
+			return s.describeOnce(ctx, q, true)
 		}
-		return s.describeOnce(ctx, q, true)
 	}
-	if err != nil {
+	if err == nil {
+		statement.Parameters, statement.Columns = statement.plan.Parameters, statement.plan.Columns
+		return statement, nil
+	}
+	if expr.Interrupted(err) {
 		return nil, err
 	}
-	statement.Parameters, statement.Columns = statement.plan.Parameters, statement.plan.Columns
-	return statement, nil
+	// No execution follows an error, so nothing else would show that the schema was an old one.
+	confirmed, unconfirmed := s.planner.confirmedSchema(ctx)
+	if unconfirmed == nil && confirmed.Version != schema.Version {
+		return s.describeOnce(ctx, q, waited)
+	}
+	return nil, cmp.Or(unconfirmed, err)
 }
 
 // reload returns a statement that can run. For an evicted one, that is a copy

@@ -47,6 +47,14 @@ func (p planner) schema(ctx context.Context) (*catalog.Schema, error) {
 	return p.block.txn.Schema(hold.Schema)
 }
 
+// confirmedSchema is schema for an answer that rests on the schema alone. A node that was frozen has an old one.
+func (p planner) confirmedSchema(ctx context.Context) (*catalog.Schema, error) {
+	if err := p.engine.Leases.Confirm(ctx, true); err != nil {
+		return nil, err
+	}
+	return p.schema(ctx)
+}
+
 // awaitNewest waits until the node has the version that is current now.
 func (p planner) awaitNewest(ctx context.Context) error {
 	newest, err := p.engine.Leases.Newest(ctx)

@@ -371,7 +371,7 @@ func (b *txnBlock) noteDDL(text string) {
 
 // authorizeDDL comes before a transaction's DDL commits, since others may have changed the roles while it was open.
 func (b *txnBlock) authorizeDDL(ctx context.Context) error {
-	published, err := planner{engine: b.engine}.schema(ctx)
+	published, err := planner{engine: b.engine}.confirmedSchema(ctx)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type Login struct {
 // Login looks a name up under the node's schema lease. So a password stops working on every node
 // before the statement that changes it returns.
 func (e *Engine) Login(ctx context.Context, name string) (Login, error) {
-	schema, err := planner{engine: e}.schema(ctx)
+	schema, err := planner{engine: e}.confirmedSchema(ctx)
 	if err != nil {
 		return Login{}, err
 	}
@@ -65,7 +65,7 @@ func (s *Session) authorizeUtility(ctx context.Context, q *query) error {
 	if access.SessionOnly(q.tree) {
 		return nil
 	}
-	schema, err := s.planner.schema(ctx)
+	schema, err := s.planner.confirmedSchema(ctx)
 	if err != nil {
 		return err
 	}

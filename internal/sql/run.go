@@ -69,7 +69,7 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last bool) (Tag, error) {
 	switch p.state {
 	case suspended:
-		if err := s.block.requireUser(ctx); err != nil {
+		if err := s.block.confirmUser(ctx); err != nil {
 			return Tag{}, err
 		}
 		return s.sendRows(ctx, p, maxRows)
