@@ -64,3 +64,24 @@ func TestKnownBugUnorderedStatementsDeadlockAcrossASplit(t *testing.T) {
 	}
 	knownbug.Expect(t, err)
 }
+
+// A split waits for a transaction that has more locks than it can hand on. A build must not wait behind it.
+func TestABuildGoesBeforeASplitThatWaitsForATransaction(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, holder := c.Node(1).Connect(), c.Node(1).Connect()
+	conn.Do("CREATE TABLE wide (id text PRIMARY KEY); CREATE TABLE items (id int PRIMARY KEY, v int); INSERT INTO items VALUES (1, 1)")
+	for part := range 5 {
+		conn.Do("INSERT INTO wide SELECT $1::int || repeat('x', 1000) || i FROM generate_series(1, 2000) i", part)
+	}
+	holder.Do("BEGIN")
+	holder.Do("SELECT count(*) FROM (SELECT FROM wide FOR UPDATE) locked")
+	job := beginSplit(conn, 1)
+	awaitWaitingFor(t, conn, "%split_shards%", "row locks")
+	conn.Do("CREATE INDEX ON items (v)")
+	holder.Do("COMMIT")
+	conn.Do("SELECT ledgerline.wait_job($1)", job)
+	if got := conn.Int("SELECT count(*) FROM wide"); got != 10000 || shards(conn) != 2 {
+		t.Errorf("%d rows on %d shards", got, shards(conn))
+	}
+}

@@ -202,7 +202,7 @@ func (r *run) beginSplits(ctx context.Context, j job, wanted []hashspace.Split) 
 	if err != nil {
 		return "", err
 	}
-	building = unpublishedIndex(schema)
+	building = schema.UnpublishedIndex()
 	if building != nil {
 		return fmt.Sprintf("index %s: shards are not split while it is being built", building.Name), nil
 	}
@@ -243,15 +243,6 @@ func (r *run) beginSplits(ctx context.Context, j job, wanted []hashspace.Split) 
 		}
 	}
 	return reason, nil
-}
-
-func unpublishedIndex(schema *catalog.Schema) *catalog.Index {
-	for _, t := range schema.Tables() {
-		if i := slices.IndexFunc(t.Indexes, func(ix *catalog.Index) bool { return !ix.Published }); i >= 0 {
-			return t.Indexes[i]
-		}
-	}
-	return nil
 }
 
 // yieldToSplits holds a new build back for a while, if a split is waiting for the present builds to end.

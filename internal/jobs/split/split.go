@@ -119,6 +119,9 @@ func (s *Service) drive(ctx context.Context, record placement.Split) error {
 		if failure, ok := errors.AsType[failure](err); ok {
 			slog.Warn("a split is rolled back", "shard", d.Parent, "error", failure.cause)
 			err = s.Placement.AbandonSplit(ctx, d.FirstChild, failure.cause)
+		} else if errors.Is(err, shard.ErrTooManyLocks) && s.holdsUpABuild(ctx) {
+			slog.Info("a split that waits for a transaction is rolled back, and begins again after a build", "shard", d.Parent)
+			err = s.Placement.AbandonSplit(ctx, d.FirstChild, nil)
 		}
 		if err == nil {
 			return nil
@@ -127,4 +130,10 @@ func (s *Service) drive(ctx context.Context, record placement.Split) error {
 		async.Sleep(ctx, pollInterval)
 	}
 	return context.Cause(ctx)
+}
+
+// holdsUpABuild reports whether a build is waiting for the splits that are under way. It must not wait for a client.
+func (s *Service) holdsUpABuild(ctx context.Context) bool {
+	definitions, err := s.Definitions(ctx)
+	return err == nil && definitions.Schema.UnpublishedIndex() != nil
 }

@@ -45,7 +45,7 @@ type Split struct {
 	Founders         []base.NodeID // of every child: the parent's nodes when the split began
 	Job              int64
 	Paused, FullPace bool
-	Failure          *pgerr.Error // why it was abandoned, unless its job was cancelled
+	Failure          *pgerr.Error // why it was abandoned, unless its job was cancelled or it gave way to a build
 
 	revision int64 // of the record in etcd
 }

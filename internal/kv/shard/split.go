@@ -257,7 +257,8 @@ func (p *Parent) ReadChanges(ctx context.Context, visit func([]Copied) error) (t
 	return through, err
 }
 
-var errTooManyLocks = errors.New("its transactions hold more row locks than it can hand on")
+// ErrTooManyLocks is why a parent is not sealed until one of its transactions has ended.
+var ErrTooManyLocks = errors.New("its transactions hold more row locks than it can hand on")
 
 // Seal stops the shard for good, unless the split is abandoned. It fails if some attempt's outcome takes
 // long, or if a transaction would lose its locks.
@@ -276,7 +277,7 @@ func (p *Parent) Seal(ctx context.Context) error {
 			return err
 		}
 		if !l.locks.FitsTransfer() {
-			return errTooManyLocks
+			return ErrTooManyLocks
 		}
 		next := l.state.split
 		next.SealedAt = max(l.highest, next.CaughtUp)

@@ -124,6 +124,16 @@ func (s *Schema) Tables() []*Table {
 	return slices.DeleteFunc(s.Objects(), func(t *Table) bool { return !t.IsTable() })
 }
 
+// UnpublishedIndex returns one of the indexes that are being built, or nil.
+func (s *Schema) UnpublishedIndex() *Index {
+	for _, t := range s.Tables() {
+		if i := slices.IndexFunc(t.Indexes, func(ix *Index) bool { return !ix.Published }); i >= 0 {
+			return t.Indexes[i]
+		}
+	}
+	return nil
+}
+
 // Objects returns every table and other object, by id.
 func (s *Schema) Objects() []*Table {
 	return slices.SortedFunc(maps.Values(s.tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
