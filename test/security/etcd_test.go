@@ -85,7 +85,8 @@ func TestOnlyALoneNodeCanTakeUpTLSInPlace(t *testing.T) {
 		n.Kill()
 	}
 	for _, n := range lone.Nodes {
-		n.Argv = n.Argv[:slices.Index(n.Argv, "--certs")]
+		at := slices.Index(n.Argv, "--certs")
+		n.Argv = slices.Delete(n.Argv, at, at+2)
 		n.Start()
 	}
 	testcluster.Eventually(t, "a node to refuse to go on without TLS", func() error {
