@@ -50,6 +50,10 @@ func (c counts) calls() float64 {
 	return c[allMessages] - c[raftFrames] - c[confirmations] - c[allMessages+`{method="clock.probe"}`] - c[allMessages+`{method="shard.report"}`]
 }
 
+// confirmsOnce reports whether statements took one round each to confirm the time. A round asks one node,
+// and a second if the answer is late. Two rounds each would make at least two messages each.
+func (c counts) confirmsOnce() bool { return c[confirmations] < 2*rows }
+
 func (c counts) entries() float64 { return c[allEntries] - c[renewals] }
 
 // A change of leader can raise a count, but nothing can lower one. So a single round within
@@ -88,8 +92,7 @@ func TestAStatementOnOneRowCostsOneCall(t *testing.T) {
 			if spent.calls() == 0 || spent.calls() > rows || spent.entries() != statement.entries {
 				return fmt.Errorf("%d statements made %v calls and %v log entries", rows, spent.calls(), spent.entries())
 			}
-			// A statement asks one node for the time, and the other too if the answer is late.
-			if spent[confirmations] > 2*rows {
+			if !spent.confirmsOnce() {
 				return fmt.Errorf("%d statements asked for the time %v times", rows, spent[confirmations])
 			}
 			return nil

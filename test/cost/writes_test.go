@@ -40,10 +40,10 @@ func TestAnIndexAddsOneParticipantForEachEntry(t *testing.T) {
 				if !indexed {
 					write.entries, write.calls = 1, 1
 				}
-				if spent.entries() <= write.entries*rows && spent.calls() <= write.calls*rows {
+				if spent.entries() <= write.entries*rows && spent.calls() <= write.calls*rows && spent.confirmsOnce() {
 					shown[write.sql] = true
 				} else if !shown[write.sql] {
-					err = fmt.Errorf("%d of %s made %v calls and %v log entries", rows, write.sql, spent.calls(), spent.entries())
+					err = fmt.Errorf("%d of %s made %v calls, %v log entries and %v confirmations", rows, write.sql, spent.calls(), spent.entries(), spent[confirmations])
 				}
 			}
 			next += rows
