@@ -188,7 +188,10 @@ func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	s := startOverload(t, cluster.DSNs(), manyClients, throttled(table.Insert))
+	s := startOverload(t, cluster.DSNs(), 8, table.Insert)
+	s.await(500)
+	s.end("")
+	s = startOverload(t, cluster.DSNs(), manyClients, throttled(table.Insert))
 	s.await(2 * manyClients)
 	s.end("")
 
@@ -203,7 +206,10 @@ func TestStatementsThatWaitForALockKeepNobodyOut(t *testing.T) {
 // Until a paused node is given up on, every statement that needs it just hangs.
 func TestNothingIsRefusedWhileANodeFailsOver(t *testing.T) {
 	cluster, table := start(t, testcluster.Options{Shards: 6})
-	s := startOverload(t, cluster.DSNs()[:1], manyClients, throttled(table.Insert))
+	s := startOverload(t, cluster.DSNs()[:1], manyClients, func(ctx context.Context, conn *pgx.Conn) error {
+		time.Sleep(time.Second) // a light load, but in bursts, which soon has every connection waiting
+		return table.Insert(ctx, conn)
+	})
 	s.await(manyClients)
 	cluster.Nodes[2].Pause()
 	s.await(3 * manyClients)
