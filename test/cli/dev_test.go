@@ -54,7 +54,7 @@ func kill(t *testing.T, pid int) {
 func TestDevRunsFiveNodesAndBringsThemBack(t *testing.T) {
 	t.Parallel()
 	port, dir := freePorts(t, 5), t.TempDir()
-	argv := []string{testcluster.Binary(t), "dev", "--nodes", "5", "--shards", "20", "--dir", dir, "--port", strconv.Itoa(port), "--memory", "256MB"}
+	argv := []string{testcluster.Binary(t), "dev", "--nodes", "5", "--shards", "20", "--dir", dir, "--port", strconv.Itoa(port), "--lease", "3s", "--memory", "256MB"}
 	dev := spawn(t, argv...)
 	nodes := awaitManifest(t, dir, nil)
 
@@ -67,12 +67,7 @@ func TestDevRunsFiveNodesAndBringsThemBack(t *testing.T) {
 		sql(t, node.DSN, fmt.Sprintf("INSERT INTO t VALUES (%d)", i))
 	}
 	contains(t, strings.Join(nodes[0].Argv, " "), "--memory 268435456")
-	testcluster.Eventually(t, "a clean bill of health", func() error {
-		if text := succeeds(t, "status", "--dsn", nodes[4].DSN); !strings.Contains(text, "5 of 5 nodes are live. 20 of 20 shards have a leader.") {
-			return errors.New(text)
-		}
-		return nil
-	})
+	contains(t, succeeds(t, "status", "--dsn", nodes[4].DSN), "5 of 5 nodes are live. 20 of 20 shards have a leader.")
 	status := decode[admin.Status](t, succeeds(t, "status", "--json", "--dsn", "postgres://127.0.0.1:1/,"+nodes[0].DSN))
 	if len(status.Nodes) != 5 || len(status.Shards) != 20 || len(status.Shards[0].Replicas) != 3 {
 		t.Errorf("got %+v", status)
