@@ -153,6 +153,15 @@ func TestAMoveThatCannotEndIsTakenBack(t *testing.T) {
 			mishap(newcomer)
 			f.await("SELECT DISTINCT replicas FROM ledgerline.shards", "{1,2,3}")
 			f.await("SELECT replicas FROM ledgerline.nodes ORDER BY id", "4 4 4 0")
+
+			// The snapshots that now go out must not bring the move back. A full node erases its replicas only once it has space.
+			if !newcomer.Running() {
+				for _, n := range founders {
+					n.Point("replica.send-snapshot").Release()
+				}
+				f.awaitReplicas(4, 4, 4, 0)
+				f.await("SELECT DISTINCT replicas FROM ledgerline.shards", "{1,2,3}")
+			}
 			clients.Stop(f.conn)
 		})
 	}
