@@ -263,7 +263,7 @@ func TestReplyFromTheFutureIsDiscarded(t *testing.T) {
 }
 
 func FuzzHostileBytes(f *testing.F) {
-	for kind := range byte(11) {
+	for kind := range byte(12) {
 		f.Add(true, []byte{0, 0, 0, 1, kind, 201, 0, 0, 0, 0, 0, 0, 0, 1, 0xff})
 		f.Add(true, []byte{0, 0, 0, 1, kind, 203, 0, 0, 0, 0, 0, 0, 0, 1, 0xff})
 	}

@@ -162,7 +162,7 @@ func TestAnSSTScanSeesWhatACursorDoes(t *testing.T) {
 		check(r.Close())
 
 		got := must(scanAll(c.store, period, func() {
-			for range rapid.IntRange(0, 4).Draw(t, "changes") {
+			for range rapid.IntRange(0, 5).Draw(t, "changes") {
 				c.around(period)
 			}
 		}))
