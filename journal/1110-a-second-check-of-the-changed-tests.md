@@ -12,6 +12,7 @@ Someone who wrote none of the changes checked three things: the changes to exist
 | cost: count confirmations of the time apart from calls to shards | Right in kind, since the new message is the price of a fix ([880](880-confirm-the-time-before-each-statement.md)). But **weaker than it had to be, and repaired.** The test of indexes had no bound on confirmations, and passed with ten rounds for each statement. The other passed with two. Both now fail with two. | Mutated |
 | membership: say that the founder drops --join as an earlier release let it | As strict. The switch is on for one start of the set-up, and skips only the new refusal. If a founder may always start alone, `TestTrapALoneFounderHearsFromMembersThatWaitToStart` fails with both disks. `TestALoneFounderWaitsOnceItsJoinNamesOthers` does not, as `findCluster` waits before that. | Mutated |
 | disk: build the page whose last record is hidden | Stricter, since it can no longer skip. If a member starts from its database and not from its checkpoint, two of the three victims lose a table. | Mutated |
+| security: take away only the certificates before the last restart | As strict. The set-up removed `--join` by accident. The same refusal is still required. | Read |
 | `replicatest`: the witness's directory, and `AddShard` | As strict. Nothing differs until a test adds a shard. | Read |
 | `TestGlobalSearchAgreesWithGo` | Stricter. A refusal is no longer excused. The text of the group is left out for one pattern, which was refused before and where Go is the wrong reference; `TestGroupsOfARegexp` has that case. | Read |
 | `TestWhatSessionsKeepIsCharged`, `TestForeignKeys`, `aDumpFailsIfNamesAreSwappedBeneathIt`, the lists of fields and methods | They only gain cases or entries. | Read |
