@@ -285,8 +285,11 @@ func (d *derivation) addChecks() error {
 			}
 			continue
 		}
-		if table, _ := d.schema.IndexByID(read.table.Primary.ID); table == nil {
+		switch table, _ := d.schema.IndexByID(read.table.Primary.ID); {
+		case table == nil:
 			continue // dropped or truncated, which no lock prevents
+		case table.Alteration != nil && d.schema.Offline(table):
+			return errOffline // in the next version, another may lock the row's copy while this commit is under way
 		}
 		name := keyName{read.table.Primary.ID, string(read.key)}
 		if time, ok := checked[name]; ok {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
@@ -22,6 +23,7 @@ func TestAlterTable(t *testing.T) {
 		"a wait for a rewritten row":    waitForARewrittenRow,
 		"a wait for a moved row":        waitForARewrittenRowThatMoves,
 		"a lock and a rewrite":          lockBesideARewrite,
+		"a lock at a rewrite's end":     lockAtTheEndOfARewrite,
 		"a wait for a widened row":      waitForAWidenedRow,
 		"a snapshot before NOT NULL":    snapshotPrecedesNotNull,
 		"a key that was free":           freeKeyIsTakenAfterARewrite,
@@ -166,6 +168,46 @@ func lockBesideARewrite(f *fixture) {
 	}
 	// With no earlier holder, nothing waits or fails.
 	after.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t FOR UPDATE; INSERT INTO t VALUES (4, 4); COMMIT")
+}
+
+// lockAtTheEndOfARewrite commits a transaction that has only locked a row, while the row's table is offline.
+func lockAtTheEndOfARewrite(f *fixture) {
+	before, after := testcluster.Connect(f.T, f.bystander.DSN), testcluster.Connect(f.T, f.owner.DSN)
+	const book = "BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE; INSERT INTO seats SELECT 1 WHERE NOT EXISTS (SELECT FROM seats)"
+	f.admin.Do("CREATE TABLE seats (n int); CREATE TABLE aside (n int)")
+	before.Do(book)
+
+	// A commit on another node keeps the table offline.
+	closed := f.hold("change.closed")
+	altered := f.owner.Connect().Go("ALTER TABLE t ALTER a TYPE text")
+	closed.AwaitHeld()
+	f.admin.Do("SELECT count(*) FROM ledgerline.jobs") // which waits for the versions of the jobs
+	built := version(f.bystander) + 1
+	swapping := f.hold("change.table")
+	closed.Release()
+	swapping.AwaitHeld()
+	f.awaitVersion(f.victim, built)
+	stale, slow := f.victim.Point("table.commit"), f.bystander.Point("table.commit")
+	stale.HoldNext()
+	written := f.victim.Connect().Go("INSERT INTO aside VALUES (1)")
+	stale.AwaitHeld()
+	swapping.Release()
+	f.awaitVersion(f.bystander, built+1)
+
+	slow.HoldNext()
+	first := before.Go("COMMIT")
+	time.Sleep(200 * time.Millisecond) // if it begins later, it only follows the rewrite sooner
+	stale.Release()
+	f.must(<-written)
+	slow.AwaitHeld()
+	second := after.Go(book + "; COMMIT")
+	f.eventually("the second to wait", func() bool { return f.total("ledgerline_shard_lock_waiters") > 0 })
+	slow.Release()
+	for _, done := range []<-chan error{first, second, altered} {
+		f.must(<-done)
+	}
+	f.wantRows("SELECT count(*) FROM seats", "1")
+	f.admin.Do("DROP TABLE seats, aside")
 }
 
 // waitForAWidenedRow has a statement get a row that its own definition of the table does not allow.
