@@ -14,6 +14,5 @@ A renamed label, or a column that gains or loses its time zone, gives it 40001.
 
 **The cost.** Such a first statement waits for DDL that is committing.
 
-**Not covered.** The workers of `pg_dump --jobs` import a snapshot and read no catalogs, so they do not notice a swap of columns' names or of labels (`TestKnownBugAParallelDumpMissesASwapOfLabels`).
-They would have to know when each name last changed, and the catalog records that only for tables.
+**Not covered.** The workers of `pg_dump --jobs` import a snapshot and read no catalogs, and are left to [991](991-a-parallel-dump-notices-new-labels.md).
 A node that is one version behind can dump a check that another has just dropped, with a row that violates it. Restoring that dump fails.

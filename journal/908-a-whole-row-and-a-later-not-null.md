@@ -6,8 +6,7 @@ Status: current.
 
 **The cause.** The first `NOT NULL` column told whether the join had found a row. An older snapshot can see a NULL there.
 
-**The fix.** The row is absent only if all its columns are NULL. That is exact for a table with a primary key. Without one, a row that has nothing but NULLs at such a snapshot is still taken for absent (`TestKnownBugARowOfNullsFromBeforeNotNullSeemsAbsent`).
-The hidden row id would tell, but a view would then depend on it, and a new primary key drops it. That was not tried.
+**The fix.** The row is absent only if all its columns are NULL. That is exact for a table with a primary key. For one without, see [990](990-the-row-id-tells-a-whole-row.md).
 
 **Test.** `TestAlterTable/a_snapshot_before_NOT_NULL`.
 

@@ -197,7 +197,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 			}
 			continue
 		}
-		if err := s.restrictCopy(p.target.query, at); err != nil {
+		if err := cmp.Or(s.block.checkLabels(p.target.query, planned.Plan, at), s.restrictCopy(p.target.query, at)); err != nil {
 			return err
 		}
 		if s.block.began.IsZero() {

@@ -92,6 +92,24 @@ func (b *txnBlock) checkCatalogs(current *catalog.Schema) error {
 	return current.CheckNamesOf(b.catalogs)
 }
 
+// checkLabels is checkCatalogs for a worker of pg_dump --jobs, which has only the snapshot of the session that read the catalogs.
+// A COPY of a whole table names no column. That is how a backup reads, which compares the definitions itself.
+func (b *txnBlock) checkLabels(q *query, planned *plan.Plan, at *table.Statement) error {
+	whole := q.tree.GetCopyStmt().GetRelation() != nil && len(q.tree.GetCopyStmt().Attlist) == 0
+	if !b.txn.HasImported() || whole || !b.keepsCatalogs(at.Schema()) {
+		return nil
+	}
+	for _, use := range planned.Uses {
+		if use.Table == nil {
+			continue
+		}
+		if err := at.Schema().CheckLabelsSince(use.Table, at.Snapshot()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Setting returns a value as SHOW gives it.
 func (v *variables) Setting(name string) (string, error) {
 	switch strings.ToLower(name) {

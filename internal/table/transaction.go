@@ -142,6 +142,9 @@ func (t *Txn) KeepsSnapshot() bool {
 	return t.snapshot != 0 && (t.isolation != txn.ReadCommitted || t.imported)
 }
 
+// HasImported reports whether SetSnapshot has chosen the snapshot.
+func (t *Txn) HasImported() bool { return t.imported }
+
 // ForgetSnapshot lets the next statement take another. Nothing must have been read at this one.
 func (t *Txn) ForgetSnapshot() { t.readAt(0) }
 

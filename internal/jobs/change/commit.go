@@ -201,7 +201,9 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 		return nil
 	}
 	several := j.nextInstalls() < len(j.Changes)
-	if !several && len(j.Roles) == 0 && j.Gate == 0 && j.needs() == 0 {
+	// A dump waits for a reservation, so none has the old labels at a snapshot after their install.
+	relabels := slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Relabels(e.Schema()) })
+	if !several && !relabels && len(j.Roles) == 0 && j.Gate == 0 && j.needs() == 0 {
 		j.install(e, now, garbage)
 		return nil
 	}

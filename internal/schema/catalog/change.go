@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -151,6 +152,32 @@ func (s *Schema) CheckNamesOf(earlier *Schema) error {
 		if old, t := earlier.tables[id], s.tables[id]; old != t && (s.passesName(old, cmp.Or(t, old)) || t != nil && printsOtherwise(old, t)) {
 			return ErrConflict(old.Name)
 		}
+	}
+	return nil
+}
+
+// Relabels reports whether a change takes its name from a column or from an enum's value, or changes whether a column has a time zone.
+func (c Change) Relabels(s *Schema) bool {
+	old := s.tables[c.ID]
+	if old == nil || c.New == nil || old.View != nil {
+		return false
+	}
+	for slot, was := range old.Columns {
+		if is := c.New.Columns[slot]; !was.Hidden && (is.Hidden || is.Name != was.Name) {
+			return true
+		}
+	}
+	return printsOtherwise(old, c.New)
+}
+
+// labelsOf returns the name under which an object's last change that Relabels counts as a drop. No object can have it.
+func labelsOf(id TableID) string { return fmt.Sprint("\x00labels ", id) }
+
+// CheckLabelsSince is CheckNamesOf for one table, where only the time of the earlier schema is known.
+func (s *Schema) CheckLabelsSince(t *Table, snapshot base.Timestamp) error {
+	changed := func(id TableID) bool { return s.nameFreeSince(labelsOf(id)) > snapshot }
+	if changed(t.ID) || slices.ContainsFunc(t.Columns, func(c Column) bool { return !c.Hidden && c.Type.Enum != nil && changed(TableID(c.Type.Enum.ID)) }) {
+		return pgerr.New(pgerr.SnapshotTooOld, "a column of relation %q, or a label of its type, may have changed since the transaction's snapshot", t.Name)
 	}
 	return nil
 }
@@ -379,7 +406,9 @@ func (e *Edit) Install(c Change, now base.Timestamp, garbage *Garbage) {
 		}
 		t.succeed(old, c.Needs&Offline != 0, now)
 		if t.IsTable() && t.Name != old.Name {
-			e.noteRename(old, t, now)
+			e.noteRename(old, t, now) // after which no earlier snapshot can read it under its old name
+		} else if c.Relabels(e.next) {
+			e.noteDrop(labelsOf(c.ID), now)
 		}
 	}
 	garbage.AddLost(old, t)

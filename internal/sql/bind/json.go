@@ -85,6 +85,9 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 			nulls = append(nulls, expr.NewIsNull(column.Expr()))
 		}
 	}
+	if relation.RowID != nil {
+		nulls = []*expr.Expr{expr.NewIsNull(relation.RowID)}
+	}
 	args := []*expr.Expr{expr.NewAnd(nulls...), expr.NewConst(datum.Null, object.Type), object}
 	return &expr.Expr{Op: expr.Case, Type: object.Type, Args: args}, nil
 }

@@ -25,6 +25,8 @@ type Relation struct {
 	Columns []Column
 	// Row, if it is set, has the columns of a whole row instead. That of a table or a view takes no notice of an alias.
 	Row []Column
+	// RowID is the hidden key of a table that has no other. Only an outer join makes it NULL.
+	RowID *expr.Expr
 	// Joined says that the relation is part of a join, which is in the scope too and
 	// offers the columns itself. Only a qualified name finds them here.
 	Joined bool

@@ -154,7 +154,7 @@ func (c *Context) bindRelations(view *catalog.View, uses []logical.Use, read map
 			if !column.Hidden {
 				binding.Columns[slot] = column.Name
 			}
-			if use.Table != nil && read[use.IDs[slot]] { // the columns of a view can be neither dropped nor retyped
+			if use.Table != nil && !column.Hidden && read[use.IDs[slot]] { // the columns of a view can be neither dropped nor retyped
 				binding.Reads[slot] = column.Type
 			}
 		}

@@ -202,6 +202,9 @@ func (b *Builder) table(t *catalog.Table, alias *pg.Alias) (source, error) {
 	for i := range relation.Row {
 		relation.Row[i].Slot += scan.IDs[0]
 	}
+	if key := t.Primary().Keys[0].Expr; t.Columns[key.Index].Hidden {
+		relation.RowID = expr.NewColumn(scan.IDs[key.Index], key.Type)
+	}
 	if scan.IDs[0] > 0 { // a statement's first table is part of its footprint
 		err = b.binder.Meter.Reserve(len(t.Columns) * columnBytes)
 	}
