@@ -92,6 +92,9 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	if changed && err == nil || s.block.kind == explicit && pgerr.Is(err, pgerr.CompletionUnknown) {
 		s.block.noteCommitted(q.text, err)
 	}
+	if a := alter.submitted(); a != nil && a.Copies() && err == nil && !alter.alone && !c.detach {
+		err = s.block.transaction(false).NoteCopy(ctx, a.Target)
+	}
 	if err == nil && p.Statement.Columns != nil {
 		err = p.sendHeader(s.client)
 	}

@@ -23,18 +23,18 @@ func errJobDiscards(command string) *pgerr.Error {
 		WithDetail("It runs as a job, and what others have written since the copy would be lost.")
 }
 
-// alterThenDrop runs an ALTER TABLE of t as a job that discards nothing, and then drops columns in a commit that is validated.
+// alterThenDrop runs an ALTER TABLE of t, which is planned as a, as a job that discards nothing, and then drops columns in a commit that is validated.
 // Those are the statement's own DROP COLUMNs if they can wait. Otherwise the job keeps the old values in columns that are added for it.
-func (s *privateStatement) alterThenDrop(ctx context.Context, env *expr.Env, t *catalog.Table, discarded []int) (command string, err error) {
+func (s *privateStatement) alterThenDrop(ctx context.Context, env *expr.Env, t *catalog.Table, a *catalog.Alteration) (command string, err error) {
 	whole := s.portal.target
 	defer func() { s.portal.target = whole }()
 	var add *pg.Node
 	job, drop := splitDrops(whole.query.tree, t)
-	if a, ok := s.try(env, nil, job, drop); !ok || len(a.Discarded(t)) > 0 {
-		if add, job, drop, err = keepColumns(whole.query.tree, t, discarded); err != nil {
+	if split, result, ok := s.try(env, nil, job, drop); !ok || !canWait(t, a, split, result.TableByID(t.ID)) {
+		if add, job, drop, err = keepColumns(whole.query.tree, t, a); err != nil {
 			return "", err
 		}
-		if _, ok := s.try(env, add, job, drop); !ok {
+		if _, _, ok := s.try(env, add, job, drop); !ok {
 			return "", errJobDiscards("ALTER TABLE").WithHint("Add a new column and drop the old one in separate statements, or stop the writers and commit first.")
 		}
 		if err := s.block.commitEarly(ctx, s.portal, "ALTER TABLE"); err != nil {
@@ -61,6 +61,28 @@ func (s *privateStatement) alterThenDrop(ctx context.Context, env *expr.Env, t *
 	return command, s.block.commitEarly(ctx, s.portal, command)
 }
 
+// canWait reports whether a statement's DROP COLUMNs can follow its job. Without them it is planned as split, and with them after it, it gives result.
+// They cannot if the rest of it takes a name that they free, or tests for one, or if it would have to meet a constraint that goes with them.
+func canWait(t *catalog.Table, whole, split *catalog.Alteration, result *catalog.Table) bool {
+	return len(split.Discarded(t)) == 0 && slices.Equal(namesIn(result), namesIn(whole.Target)) &&
+		len(split.Asserts) == len(whole.Asserts) && len(split.References) == len(whole.References) && uniqueBuilds(split, t) == uniqueBuilds(whole, t)
+}
+
+func uniqueBuilds(a *catalog.Alteration, t *catalog.Table) int {
+	return len(slices.DeleteFunc(a.Builds(t, 0), func(ix *catalog.Index) bool { return !ix.Unique }))
+}
+
+// namesIn returns the names of a table's columns, indexes, sequences and constraints.
+func namesIn(t *catalog.Table) []string {
+	names := t.Names()
+	for _, column := range t.Columns {
+		if !column.Hidden {
+			names = append(names, column.Name)
+		}
+	}
+	return slices.Concat(names, t.ConstraintsIn(catalog.Valid), t.ConstraintsIn(catalog.NotValid))
+}
+
 // become makes the portal run another statement, under the same text.
 func (s *privateStatement) become(tree *pg.Node) {
 	s.portal.target = &Statement{query: &query{text: s.portal.target.query.text, tree: tree}}
@@ -77,9 +99,10 @@ func (s *privateStatement) runApart(ctx context.Context, tree *pg.Node) error {
 	return err
 }
 
-// try reports whether three statements can follow one another, with only the second as a job, and returns its Alteration. add may be nil.
-func (s *privateStatement) try(env *expr.Env, add, job, drop *pg.Node) (a *catalog.Alteration, ok bool) {
-	schema := s.schema
+// try reports whether three statements can follow one another, with only the second as a job, and returns its Alteration
+// and the schema that they leave. add may be nil.
+func (s *privateStatement) try(env *expr.Env, add, job, drop *pg.Node) (a *catalog.Alteration, schema *catalog.Schema, ok bool) {
+	schema = s.schema
 	for _, tree := range []*pg.Node{add, job, drop} {
 		if tree == nil {
 			continue
@@ -87,28 +110,31 @@ func (s *privateStatement) try(env *expr.Env, add, job, drop *pg.Node) (a *catal
 		s.become(tree)
 		c, _, err := s.applyDDL(env, schema, func(*pgerr.Error) {})
 		if err != nil || (c.Alteration != nil) != (tree == job) {
-			return nil, false
+			return nil, nil, false
 		}
 		if tree == job {
 			a = c.Alteration
 			c.Edit.Put(a.Target)
 			if a.MakeOnline(schema.TableByID(a.Target.ID)) != nil {
-				return nil, false
+				return nil, nil, false
 			}
 		}
 		if schema, err = c.Edit.Finish(); err != nil {
-			return nil, false
+			return nil, nil, false
 		}
 	}
-	return a, !s.settings.Detach
+	return a, schema, !s.settings.Detach
 }
 
-// keepColumns returns statements that add a column for each of some of t's, that also copy those in the course of an ALTER TABLE, and that drop the copies.
-func keepColumns(tree *pg.Node, t *catalog.Table, slots []int) (add, job, drop *pg.Node, _ error) {
+// keepColumns returns statements that add a column for each of t's that an ALTER TABLE discards, that also copy those in the course of it, and that drop the copies.
+func keepColumns(tree *pg.Node, t *catalog.Table, a *catalog.Alteration) (add, job, drop *pg.Node, _ error) {
 	var commands [3][]string
-	for _, slot := range slots {
+	for _, slot := range a.Discarded(t) {
 		column := t.Columns[slot]
 		kept := fmt.Sprintf("former_column_%d", slot+1)
+		for slices.Contains(namesIn(t), kept) || slices.Contains(namesIn(a.Target), kept) {
+			kept += "_"
+		}
 		commands[0] = append(commands[0], fmt.Sprintf("ADD %s %s", kept, column.Type))
 		commands[1] = append(commands[1], fmt.Sprintf("ALTER %s TYPE %s USING %s", kept, column.Type, expr.QuoteIdentifier(column.Name)))
 		commands[2] = append(commands[2], "DROP "+kept)

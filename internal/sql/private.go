@@ -181,9 +181,8 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			return "", err
 		}
 		s.held = nil
-		discarded := c.Alteration.Discarded(old)
-		if txn := s.block.txn; len(discarded) > 0 && txn != nil && txn.MayHaveCopied(old.ID) && !txn.KeepsSnapshot() {
-			return s.alterThenDrop(ctx, env, old, discarded)
+		if txn := s.block.txn; len(c.Alteration.Discarded(old)) > 0 && txn != nil && txn.MayHaveCopied(old.ID) && !txn.KeepsSnapshot() {
+			return s.alterThenDrop(ctx, env, old, c.Alteration)
 		}
 		return s.changeSchema(ctx, s.portal, s)
 	case err != nil:

@@ -203,6 +203,9 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		if s.block.began.IsZero() {
 			s.block.began = began
 		}
+		if planned.Writes != "" && !autocommit {
+			at.MayCopy(planned.Sources())
+		}
 		s.block.statement = at
 		p.endRun()
 		p.choice = planned

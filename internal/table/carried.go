@@ -52,7 +52,7 @@ func (t *Txn) Inherit(from *Txn) bool {
 		}
 		t.firstReads = append(t.firstReads, r)
 	}
-	t.wroteEarlier, from.heir = from.wroteEarlier || from.buffer.writes.len > 0, t
+	t.mayCopy, from.heir = from.mayCopy || from.buffer.writes.len > 0, t
 	t.keepFirstReads()
 	return len(t.firstReads) > 0
 }
@@ -116,9 +116,28 @@ func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now bas
 	r.at, r.own, r.inUse = now, ownWrites{}, false
 }
 
-// MayHaveCopied reports whether the transaction's block has read a table, and has written some rows.
+// NoteCopy follows a job of the block that has rewritten a table as target, and has copied one column to another.
+// That counts as a read at the job's end, after which writes no longer reach the copy.
+func (t *Txn) NoteCopy(ctx context.Context, target *catalog.Table) error {
+	hold, err := t.db.leases.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	hold.Release()
+	t.mayCopy = true
+	if table := hold.Schema.TableByID(target.ID); table != nil && !t.hasRead(table.ID) {
+		if table.Primary().ID != target.Primary().ID { // it has been rewritten again, which coverCopies will notice
+			table = target
+		}
+		t.firstReads = append(t.firstReads, firstRead{table: table, name: target.Name, at: min(table.Primary().ReadableAt, hold.Now)})
+		t.keepFirstReads()
+	}
+	return nil
+}
+
+// MayHaveCopied reports whether the transaction's block has read a table, and has run a statement that writes.
 func (t *Txn) MayHaveCopied(id catalog.TableID) bool {
-	return t.hasRead(id) && (t.wroteEarlier || t.buffer.writes.len > 0)
+	return t.hasRead(id) && (t.mayCopy || t.buffer.writes.len > 0)
 }
 
 // checkInherited comes before a commit. It fails if another has written a table which the transaction gives up,

@@ -20,7 +20,7 @@ import (
 //     if nobody has written the table since that read. The table is offline from before that check.
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
 //   - A transaction that has altered a table cannot delete a row, or change one of its old columns, if
-//     another has written that row since an earlier statement read the table.
+//     another has written that row since it read the table for anything but that write.
 
 // A firstRead says at which snapshot a transaction first read a table.
 type firstRead struct {
@@ -28,7 +28,7 @@ type firstRead struct {
 	name  string // as others knew it then
 	at    base.Timestamp
 
-	reread  bool // more than one statement has read it
+	reread  bool // it has been read other than by one statement, as its target
 	changed bool // another is known to have written it since
 
 	// These concern a block that has run a job. See carried.go.
@@ -67,6 +67,9 @@ func findRead(reads []firstRead, primary base.IndexID) *firstRead {
 	return nil
 }
 
+// MayCopy says that the statement writes, and which tables it reads other than as the target of a write.
+func (s *Statement) MayCopy(sources []catalog.TableID) { s.txn.mayCopy, s.sources = true, sources }
+
 // noteFirstRead returns the time of the first read, or 0 if it does not matter.
 func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 	t, primary := s.txn, table.Primary().ID
@@ -79,7 +82,7 @@ func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 		r.at = min(r.at, at) // a cursor may have an earlier one
 		at = r.at
 	} else if shared, _ := s.schema.Published().IndexByID(primary); shared != nil {
-		t.firstReads = append(t.firstReads, firstRead{table: shared, name: shared.Name, at: at})
+		t.firstReads = append(t.firstReads, firstRead{table: shared, name: shared.Name, at: at, reread: slices.Contains(s.sources, table.ID)})
 	} else if findRead(t.privateReads, primary) == nil {
 		t.privateReads = append(t.privateReads, firstRead{table: table, at: at})
 	}

@@ -179,6 +179,8 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	if s.reader == nil {
 		s.txn.noteScan(scan.Table, scan.Index)
 		p.firstRead = s.noteFirstRead(scan.Table)
+	} else if r := findRead(s.txn.firstReads, scan.Table.Primary().ID); r != nil { // a foreign key's action may destroy a newer row
+		r.reread = true
 	}
 	if p.index.Primary {
 		p.covered = true

@@ -39,7 +39,7 @@ type Txn struct {
 	readsKeeper  *txn.Txn       // likewise
 	privateReads []firstRead    // of tables that nobody else can see yet: see carried.go
 	heir         *Txn           // which has inherited its reads
-	wroteEarlier bool           // one whose reads it has inherited has written rows
+	mayCopy      bool           // its block has run a statement that writes, even if that found no row
 	dependencies []dependency   // see dependency.go
 	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
 
@@ -247,6 +247,7 @@ type Statement struct {
 	timeSlice admission.TimeSlice // shared by its scans, which may be many and small
 	dependent bool                // it began while the transaction had commit dependencies
 	overtaken bool                // a later statement has begun
+	sources   []catalog.TableID   // see MayCopy
 	work      Work
 	workLimit float64
 

@@ -116,6 +116,66 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 		writer.Do(writes[0])
 		wantRefusal(t, migrator, writer, "DELETE FROM t")
 	})
+	t.Run("a copy of no rows", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("BEGIN; " + column + " WHERE v > 5")
+		writer.Do("INSERT INTO t VALUES (3, 30)")
+		wantRefusal(t, migrator, writer, drop+", ADD CHECK (id > 0)")
+	})
+	t.Run("a copy and a deletion in one statement", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("CREATE TABLE copy (LIKE t); COMMIT; BEGIN; ALTER TABLE t ADD w int")
+		snapshot := n.Point("table.statement")
+		snapshot.HoldNext()
+		done := migrator.Go("WITH copied AS (INSERT INTO copy SELECT id, v FROM t) DELETE FROM t")
+		snapshot.AwaitHeld()
+		writer.Do(writes[1])
+		snapshot.Release()
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+		wantRefusal(t, migrator, writer, "")
+	})
+	t.Run("a deletion by a cascade", func(t *testing.T) {
+		migrator, writer := connect(t)
+		migrator.Do("CREATE TABLE old (id int PRIMARY KEY); INSERT INTO old VALUES (1), (2)")
+		migrator.Do("ALTER TABLE t ADD FOREIGN KEY (v) REFERENCES old ON DELETE CASCADE")
+		migrator.Do("BEGIN; ALTER TABLE t ADD w int; " + table)
+		writer.Do(writes[0])
+		wantRefusal(t, migrator, writer, "DELETE FROM old")
+	})
+	for _, end := range []string{drop, drop + ", ADD CHECK (id > 0)"} {
+		t.Run("a copy by a job, and "+end, func(t *testing.T) {
+			const convert = "BEGIN; ALTER TABLE t ADD w int; ALTER TABLE t ALTER w TYPE bigint USING v"
+			migrator, _ := connect(t)
+			migrator.Do(convert + "; " + end + "; COMMIT")
+			migrator, writer := connect(t)
+			migrator.Do(convert)
+			writer.Do(writes[0])
+			wantRefusal(t, migrator, writer, end)
+		})
+	}
+	// A statement has the same outcome after a possible copy as it has alone.
+	for _, c := range []struct{ before, job string }{
+		{"", "DROP v, ADD IF NOT EXISTS v int DEFAULT 7, ADD CHECK (id > 0)"},
+		{"", "DROP v, DROP IF EXISTS z, ADD z int DEFAULT 7, ADD CHECK (id > 0)"},
+		{"ALTER TABLE t ADD CHECK (v <= w)", "DROP v, ADD CHECK (id <= w)"},
+		{"ALTER TABLE t ADD CHECK (v <= w)", "DROP v, ALTER w TYPE bigint USING 0 * w"},
+		{"UPDATE t SET v = 1; ALTER TABLE t ADD UNIQUE (v, w)", "DROP v, ALTER w TYPE bigint USING 0 * w"},
+		{"ALTER TABLE t ADD former_column_2 int", "ALTER v TYPE text USING w"},
+	} {
+		t.Run(c.job, func(t *testing.T) {
+			outcome := func(copy string) string {
+				migrator, _ := connect(t)
+				migrator.Do("ALTER TABLE t ADD w int; UPDATE t SET w = v; " + c.before)
+				migrator.Do("BEGIN; " + copy + "; ALTER TABLE t " + c.job + "; COMMIT")
+				return migrator.Text("SELECT concat(json_agg(t ORDER BY id), (SELECT array_agg(conname ORDER BY conname) FROM pg_constraint)) FROM t")
+			}
+			if want, got := outcome(""), outcome("UPDATE t SET w = w"); got != want {
+				t.Errorf("got %s, want %s", got, want)
+			}
+		})
+	}
 	t.Run("one query", func(t *testing.T) {
 		migrator, _ := connect(t)
 		migrator.Do("ALTER TABLE t RENAME TO old; CREATE TABLE t AS SELECT * FROM old; " + column + "; CREATE INDEX ON old (v); " + drop + "; DROP TABLE old")
@@ -127,7 +187,7 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 		writer.Do(writes[0])
 		migrator.Do("UPDATE t SET w = v; ALTER TABLE t ALTER w TYPE text; COMMIT")
 	})
-	for _, job := range []string{"ALTER TABLE t ALTER v TYPE bigint USING w", "ALTER TABLE t DROP v, ADD v serial"} {
+	for _, job := range []string{"ALTER TABLE t ALTER v TYPE bigint USING w", "ALTER TABLE t ALTER v TYPE bigint USING coalesce(w, v)", "ALTER TABLE t DROP v, ADD v serial"} {
 		t.Run(job, func(t *testing.T) {
 			const columns = "SELECT count(*) FROM information_schema.columns WHERE table_name = 't'"
 			migrator, writer := connect(t)

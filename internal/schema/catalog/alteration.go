@@ -53,15 +53,22 @@ func (a *Alteration) Converts(slot int) bool {
 	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot })
 }
 
-// Discarded returns the columns of t whose values are dropped, or are replaced by others that do not depend on them.
+// Discarded returns the columns of t whose values are dropped, or are replaced by others that do not come from them alone.
 func (a *Alteration) Discarded(t *Table) (slots []int) {
 	for slot, column := range t.Columns {
-		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !slices.Contains(c.Value.Columns(), slot) })
+		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !slices.Equal(c.Value.Columns(), []int{slot}) })
 		if !column.Hidden && (replaced || a.Target.Columns[slot].Dropped) {
 			slots = append(slots, slot)
 		}
 	}
 	return slots
+}
+
+// Copies reports whether a column gets values that are computed from another, which the table keeps.
+func (a *Alteration) Copies() bool {
+	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool {
+		return slices.ContainsFunc(c.Value.Columns(), func(slot int) bool { return slot != c.Slot && !a.Target.Columns[slot].Hidden })
+	})
 }
 
 // Fills reports whether each row of t must be given a volatile default.

@@ -331,3 +331,13 @@ func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
 	p.plan.Command, p.plan.Columns, p.plan.Origins = "EXPLAIN", ExplainColumns, nil
 	return explain, err
 }
+
+// Sources returns the tables that the statement has in a FROM.
+func (p *Plan) Sources() (tables []catalog.TableID) {
+	for _, use := range p.Uses {
+		if use.IDs != nil {
+			tables = append(tables, use.Table.ID)
+		}
+	}
+	return tables
+}
