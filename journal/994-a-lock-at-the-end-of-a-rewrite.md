@@ -9,6 +9,9 @@ The second then waited for the old lock ([900](900-a-row-lock-and-a-rewrite.md))
 
 **The fix.** Such a commit waits too, and then follows the rewrite.
 
-**Test.** `TestAlterTable/a_lock_at_a_rewrite's_end`.
+**A second cause.** With that fixed, one count of 5,800 was still doubled. While the first holder waited to follow a rewrite, the second followed another, and so never asked for the first one's lock.
+A transaction now gets 40001 if the table may have been rewritten again by the time that it has moved its locks.
+
+**Tests.** `TestAlterTable/a_lock_at_a_rewrite's_end` and `TestAlterTable/a_lock_and_a_rewrite`.
 
 **The cost.** It waits as long as writers do, and gets 40001 as they do if the rows have new keys.

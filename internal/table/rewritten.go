@@ -81,6 +81,9 @@ func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error 
 		}
 		copies, err := t.moveLocks(ctx, buffered, format)
 		if err == nil {
+			err = t.checkStillPrimary(ctx, table)
+		}
+		if err == nil {
 			err = t.convertRows(ctx, buffered, format, copies)
 		}
 		if err != nil {
@@ -93,6 +96,20 @@ func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error 
 		}
 		t.followed = append(t.followed, buffered.Primary.ID)
 		buffered.Table, buffered.overlays = format, nil
+	}
+	return nil
+}
+
+// checkStillPrimary fails if a table may have been rewritten again before moveLocks had its locks. Whoever has
+// locked one of the rows since then would have waited only in the index that this transaction had yet to reach.
+func (t *Txn) checkStillPrimary(ctx context.Context, table *catalog.Table) error {
+	hold, err := t.db.leases.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	hold.Release()
+	if now, _ := hold.Schema.IndexByID(table.Primary().ID); now == nil || now.Alteration != nil && hold.Schema.Offline(now) {
+		return errCannotFollow(table)
 	}
 	return nil
 }

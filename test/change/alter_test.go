@@ -166,6 +166,19 @@ func lockBesideARewrite(f *fixture) {
 		f.wantRows("SELECT count(*) FROM seats", "1")
 		f.admin.Do("DROP TABLE seats")
 	}
+	// A second rewrite comes while the first holder is waiting to follow.
+	f.admin.Do("CREATE TABLE seats (n int)")
+	before.Do("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE; " + book)
+	f.admin.Do("ALTER TABLE t ALTER a TYPE int USING a + 1")
+	after.Do("BEGIN; SELECT * FROM t WHERE id = 1 FOR UPDATE; " + book)
+	committed := before.Go("COMMIT")
+	f.awaitLockWait()
+	f.admin.Do("ALTER TABLE t ALTER a TYPE int USING a + 1")
+	after.Do("SELECT * FROM t; COMMIT")
+	f.want("the error of the first", testcluster.Code(<-committed), pgerr.SerializationFailure)
+	f.wantRows("SELECT count(*) FROM seats", "1")
+	f.admin.Do("DROP TABLE seats")
+
 	// With no earlier holder, nothing waits or fails.
 	after.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT * FROM t FOR UPDATE; INSERT INTO t VALUES (4, 4); COMMIT")
 }
