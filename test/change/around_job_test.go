@@ -124,13 +124,13 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 	})
 	t.Run("a copy and a deletion in one statement", func(t *testing.T) {
 		migrator, writer := connect(t)
-		migrator.Do("CREATE TABLE copy (LIKE t); COMMIT; BEGIN; ALTER TABLE t ADD w int")
-		snapshot := n.Point("table.statement")
-		snapshot.HoldNext()
+		migrator.Do("CREATE TABLE copy (LIKE t)")
+		writer.Do("BEGIN; " + writes[1])
+		migrator.Do("BEGIN; ALTER TABLE t ADD w int")
 		done := migrator.Go("WITH copied AS (INSERT INTO copy SELECT id, v FROM t) DELETE FROM t")
-		snapshot.AwaitHeld()
-		writer.Do(writes[1])
-		snapshot.Release()
+		watcher := testcluster.Connect(t, n.DSN)
+		testcluster.Eventually(t, "the deletion to wait", func() error { return watcher.Try("SELECT 1 / count(*) FROM pg_locks WHERE NOT granted") })
+		writer.Do("COMMIT")
 		if err := <-done; err != nil {
 			t.Fatal(err)
 		}
