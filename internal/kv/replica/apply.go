@@ -37,10 +37,10 @@ type Machine interface {
 	// neither block nor call the group. See sideload.go.
 	Holds(command []byte) bool
 	// Fetch makes one attempt to get that data from a peer. If it succeeds, Holds reports true from then
-	// on. It may be called after Close.
+	// on. Both may be called after Close, but not once another Machine has opened or the data was replaced.
 	Fetch(ctx context.Context, command []byte) error
 	// Close is called before a shutdown, a removal or a snapshot's installation. The Machine must not
-	// touch the store afterwards.
+	// touch the store afterwards, except in Fetch.
 	Close()
 }
 
@@ -91,7 +91,7 @@ func (g *Group) keepApplying() {
 		case waiting:
 			g.skipCommitted()
 		case needsMachine:
-			g.openMachine()
+			g.openMachine(ctx)
 		case g.machine != nil:
 			if err := g.applyCommitted(ctx, key); err != nil && ctx.Err() == nil {
 				g.markBroken(err)
@@ -100,7 +100,7 @@ func (g *Group) keepApplying() {
 	}
 }
 
-func (g *Group) openMachine() {
+func (g *Group) openMachine(ctx context.Context) {
 	machine, err := g.host.config.NewMachine(g)
 	if err != nil {
 		g.markBroken(err)
@@ -108,7 +108,7 @@ func (g *Group) openMachine() {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.machine = machine
+	g.machine, g.fetcher = machine, fetcher{machine, ctx}
 	g.failure.clearIfRepaired(g.shard, &g.applied)
 	signal(g.wake)
 }
@@ -242,6 +242,10 @@ func (g *Group) reportApplied(entries []*raftpb.Entry, changes []*raftpb.ConfCha
 
 func (g *Group) runRebuild(job *rebuild) error {
 	g.closeMachine()
+	g.mu.Lock()
+	g.fetcher = fetcher{}
+	g.mu.Unlock()
+	g.fetches.Wait()
 	if err := job.replace(); err != nil {
 		return err
 	}

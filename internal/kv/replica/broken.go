@@ -12,6 +12,7 @@ import (
 //
 //   - It votes and appends. It reports committed entries to Raft as applied, so that Raft learns of
 //     membership changes and lets it stand for election.
+//     It also fetches sideloaded data, and its peers can fetch that from its store.
 //   - If it is elected, it brings a peer up to date, from its log or by a snapshot, and transfers the
 //     leadership. A damaged block fails its checksum, and so is never sent.
 //   - It retries periodically, as a restart of its node would: it reads its applied state from the store,
@@ -92,9 +93,10 @@ func (g *Group) raftMembers() *appliedState {
 	return &g.skipped
 }
 
-// tickRetry begins the next try of a running replica, if that is due.
+// tickRetry begins the next try of a running replica, if that is due. It lets a fetch end first, which
+// may take longer than the backoff.
 func (g *Group) tickRetry(now int64) {
-	if g.phase != running || g.failure.retryAt == 0 || now < g.failure.retryAt {
+	if g.phase != running || g.failure.retryAt == 0 || now < g.failure.retryAt || g.fetching {
 		return
 	}
 	before := g.applied

@@ -45,6 +45,7 @@ type Group struct {
 	wake   chan struct{} // tells the apply goroutine to look for work
 
 	outOfSpace atomic.Bool  // as of the last tick
+	awaitsData atomic.Bool  // see AwaitsData
 	served     atomic.Int64 // requests since the load was last measured
 
 	mu      sync.Mutex // guards the fields below
@@ -72,6 +73,7 @@ type Group struct {
 	removalSeenAt    map[base.NodeID]uint64 // each peer's applied index, when it last did not list this replica
 	snapshotsTo      map[base.NodeID]bool   // the nodes to which a snapshot is being sent
 	fetching         bool                   // a sideloaded command's data is being fetched
+	fetches          sync.WaitGroup         // that fetch, which a rebuild must wait for
 
 	// For outgoing messages:
 	held      []heldMessage
@@ -90,6 +92,7 @@ type Group struct {
 
 	// Only the apply goroutine writes these, so it may read them without the lock:
 	machine     Machine
+	fetcher     fetcher
 	machineTerm uint64 // the term that was given to Machine.Lead, or 0 after Follow
 	failure     failure
 }

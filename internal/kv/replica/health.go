@@ -139,5 +139,6 @@ func (h *Host) Condition() (voting bool, broken []base.ShardID) {
 // ableToLead reports whether this replica would serve at once if it led. It needs g.mu.
 func (g *Group) ableToLead() bool {
 	h := g.host
-	return h.ticks.Load()-h.lastFit.Load() <= 1 && !h.Starting() && g.machine != nil && g.recovered() && g.unappliedBytes() <= h.maxApplyBytes()
+	return h.ticks.Load()-h.lastFit.Load() <= 1 && !h.Starting() && g.machine != nil && !g.awaitsData.Load() &&
+		g.recovered() && g.unappliedBytes() <= h.maxApplyBytes()
 }

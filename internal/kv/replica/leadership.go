@@ -87,8 +87,8 @@ func (l *leadership) present(node base.NodeID, now int64) bool {
 // reconcile takes at most one step toward the placement.
 func (l *leadership) reconcile(now int64) {
 	g := l.group
-	if g.failure.broken && g.role == raft.StateLeader && now >= l.nextTransfer {
-		if to := l.firstAble(g.raftMembers().voters, now); to != 0 { // with no Machine, it has no lease to give up first
+	if (g.failure.broken || g.awaitsData.Load() && !g.leading()) && g.role == raft.StateLeader && now >= l.nextTransfer {
+		if to := l.firstAble(g.raftMembers().voters, now); to != 0 { // its Machine does not lead, so it has no lease to give up first
 			l.nextTransfer = now + transferTicks
 			g.node.TransferLeader(uint64(to))
 			g.advance()

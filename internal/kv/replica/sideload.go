@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"log/slog"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,6 +33,17 @@ func (g *Group) ProposeSideloaded(term uint64, command []byte) error {
 	return nil
 }
 
+// A fetcher is the Machine that was last opened, until the next rebuild. It outlasts a failure to apply,
+// since a broken replica must go on appending.
+type fetcher struct {
+	Machine
+	ctx context.Context // ends when the replica leaves Raft
+}
+
+// AwaitsData is how a Machine says that Apply waits for a sideloaded command's data, which the store has
+// lost, and then that it no longer does. The replica does not lead meanwhile, if another can.
+func (g *Group) AwaitsData(waits bool) { g.awaitsData.Store(waits) }
+
 // The methods below need g.mu.
 
 // appendable returns how many of an append's entries come before the first whose
@@ -44,7 +56,7 @@ func (g *Group) appendable(m *message) int {
 		if m.term < g.state.Term || !g.log.Holds(m.index, m.logTerm) {
 			break // Raft appends none of them, and its answer tells the sender where to resume
 		}
-		if g.machine == nil || !g.machine.Holds(e.GetData()) {
+		if g.fetcher.Machine == nil || !g.fetcher.Holds(e.GetData()) {
 			g.startFetch(e.GetData())
 			return i
 		}
@@ -55,13 +67,14 @@ func (g *Group) appendable(m *message) int {
 // startFetch makes one try in the background, unless one is under way. The leader
 // sends the entry again after each heartbeat, and that starts the next try.
 func (g *Group) startFetch(command []byte) {
-	machine := g.machine
-	if machine == nil || g.fetching {
+	f := g.fetcher
+	if f.Machine == nil || g.fetching || !g.host.addTask() {
 		return
 	}
 	g.fetching = true
-	g.host.spawn(func() {
-		if err := machine.Fetch(g.host.ctx, command); err != nil {
+	g.fetches.Go(func() {
+		defer g.host.tasks.Done()
+		if err := f.Fetch(f.ctx, command); err != nil {
 			slog.Debug("cannot fetch the data of a log entry", "shard", g.shard, "error", err)
 		}
 		g.mu.Lock()

@@ -72,13 +72,6 @@ func (m *machine) Fetch(ctx context.Context, entry []byte) error {
 	if err != nil {
 		return err
 	}
-	if !m.enter() {
-		return ErrNoReplica
-	}
-	defer m.workers.Done()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(m.ctx, cancel)()
 	return m.ingester.secure(ctx, set)
 }
 
@@ -109,6 +102,10 @@ func (g *ingester) obtain(ctx context.Context, set sstSet) error {
 	for round := 1; ; round++ {
 		if held, err := g.holds(set); err != nil || held {
 			return err
+		}
+		if round == 1 {
+			g.group.AwaitsData(true)
+			defer g.group.AwaitsData(false)
 		}
 		err := g.fetchFromAnyPeer(ctx, set)
 		if err == nil {
@@ -192,18 +189,34 @@ func (g *ingester) ingestFetched(ctx context.Context, set sstSet, files *sstFile
 	return g.ingestLocked(ctx, set, files)
 }
 
-// readPage fills a reply with the entries of a set from a key on, for a peer's fetch.
-func (g *ingester) readPage(set sstSet, from []byte, reply *fetchReply) (err error) {
-	if reply.Held, err = g.holds(set); err != nil {
+// readSetState sets a reply's Held and Removed.
+func readSetState(reader *store.Reader, req *fetchRequest, reply *fetchReply) (err error) {
+	if _, reply.Held, err = reader.Record(req.SSTSet.markerKey(req.Shard)); err != nil {
 		return err
 	}
-	reader, err := g.host.store.NewReader(g.shard)
-	if err != nil {
+	record, found, err := reader.Record(indexKey(req.Shard, req.SSTSet.Index))
+	if !found {
 		return err
+	}
+	var index indexState
+	err = wire.Unmarshal(record, &index)
+	reply.Removed = index.Phase == removed
+	return err
+}
+
+// serveFetch answers with the entries of a set from a key on. It needs no machine, since a broken replica may
+// have the only copy. One Reader shows the marker, the index's phase and the entries as of one moment.
+func (h *Host) serveFetch(_ context.Context, _ base.NodeID, req *fetchRequest) (*fetchReply, error) {
+	reader, err := h.store.NewReader(req.Shard)
+	if err != nil {
+		return nil, err
 	}
 	defer reader.Close()
-	reply.Removed = g.state().indexes[set.Index].Phase == removed
-	cursor := reader.Scan(set.Index, from, nil, set.Snapshot, false)
+	set, reply := req.SSTSet, new(fetchReply)
+	if err := readSetState(reader, req, reply); err != nil || !reply.Held || reply.Removed {
+		return reply, err
+	}
+	cursor := reader.Scan(set.Index, req.From, nil, set.Snapshot, false)
 	for size := 0; cursor.Step(); size += len(cursor.Key) + len(cursor.Value) {
 		if size > fetchPageBytes {
 			reply.Resume = bytes.Clone(cursor.Key)
@@ -213,16 +226,7 @@ func (g *ingester) readPage(set sstSet, from []byte, reply *fetchReply) (err err
 			reply.Entries = append(reply.Entries, Entry{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value)})
 		}
 	}
-	return cursor.Err()
-}
-
-func (h *Host) serveFetch(_ context.Context, _ base.NodeID, req *fetchRequest) (*fetchReply, error) {
-	reply := new(fetchReply)
-	err := h.withReplica(req.Shard, func(m *machine) error { return m.ingester.readPage(req.SSTSet, req.From, reply) })
-	if err == ErrNoReplica {
-		err = nil
-	}
-	return reply, err
+	return reply, cursor.Err()
 }
 
 func (h *Host) serveHolds(_ context.Context, _ base.NodeID, req *fetchRequest) (*fetchReply, error) {

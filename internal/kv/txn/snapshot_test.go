@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 type interceptor struct {
 	beforeApply func(context.Context, *replica.Group, base.NodeID)
 	beforeClose func(base.NodeID)
+	failsOn     base.NodeID // the node on which Apply fails
 }
 
 // intercepted is a replica that consults its cluster's interceptor, if any.
@@ -33,6 +35,9 @@ type intercepted struct {
 func (m intercepted) Apply(ctx context.Context, commands [][]byte, batch *pebble.Batch) error {
 	if i := m.c.interceptor.Load(); i != nil && i.beforeApply != nil {
 		i.beforeApply(ctx, m.group, m.node)
+	}
+	if i := m.c.interceptor.Load(); i != nil && i.failsOn == m.node {
+		return errors.New("the test has made applying fail")
 	}
 	return m.Machine.Apply(ctx, commands, batch)
 }

@@ -59,12 +59,26 @@ func (r *Reader) Older() (Version, error) {
 	return r.version()
 }
 
-// seek moves to the version of key that is visible at the given time, and confines the iterator to that key.
-func (r *Reader) seek(index base.IndexID, key []byte, at base.Timestamp) bool {
+// Record returns the value under a RecordKey.
+func (r *Reader) Record(key []byte) (value []byte, found bool, err error) {
+	r.unbound()
+	if !r.iter.SeekPrefixGE(key) {
+		return nil, false, r.iter.Error()
+	}
+	value, err = r.iter.ValueAndErr()
+	return value, err == nil, err
+}
+
+func (r *Reader) unbound() {
 	if r.bounded {
 		r.iter.SetBounds(nil, nil)
 		r.bounded = false
 	}
+}
+
+// seek moves to the version of key that is visible at the given time, and confines the iterator to that key.
+func (r *Reader) seek(index base.IndexID, key []byte, at base.Timestamp) bool {
+	r.unbound()
 	r.scratch = VersionKey(r.scratch[:0], r.shard, index, key, at)
 	return r.iter.SeekPrefixGE(r.scratch)
 }
