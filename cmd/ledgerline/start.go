@@ -18,6 +18,7 @@ import (
 
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/node"
+	"ledgerline/internal/resource/crash"
 	"ledgerline/internal/resource/tuning"
 )
 
@@ -98,6 +99,9 @@ func init() { runtime.LockOSThread() }
 func runNode(ctx context.Context, config node.Config) error {
 	syscall.Umask(0o077) // Pebble makes its files readable by all
 	tuning.Apply(ctx, config.HeapLimit(), startAgain)
+	if err := crash.RestartAfterEtcd(); err != nil {
+		slog.Warn("a crash in the embedded etcd will end the node", "error", err)
+	}
 	config.WorkerCommand = []string{os.Args[0], workerName}
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -51,9 +50,9 @@ func TestAChangedValueInEtcdSpreadsNowhere(t *testing.T) {
 	}
 }
 
-// A record's offset that points beyond the file is a fault of memory, and not a panic. Only a goroutine of
-// our own can recover from that.
-func TestKnownBugABadPageInEtcdEndsARunningNode(t *testing.T) {
+// A record's offset that points beyond the file is a fault of memory, and not a panic. No goroutine of
+// etcd's own can recover from that.
+func TestAFaultOfMemoryInEtcdRestartsTheNode(t *testing.T) {
 	const elementBytes, elements, offsetHighByte = 16, 16, 7 // a page's header is as long as an element
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
 	defer func() { // a crash in the log would fail the test
@@ -65,11 +64,9 @@ func TestKnownBugABadPageInEtcdEndsARunningNode(t *testing.T) {
 	defer file.Close()
 
 	time.Sleep(2 * time.Second) // on an idle node, an entry meets the damage before a commit or a read does
-	var bug error
 	testcluster.Eventually(t, "a renewal of the node's lease to meet the damage", func() error {
 		if !n.Running() {
-			bug = errors.New("the node has ended")
-			return nil
+			t.Fatal("the node has ended")
 		} else if strings.Contains(n.Log(), "starting again") {
 			return nil
 		}
@@ -83,5 +80,6 @@ func TestKnownBugABadPageInEtcdEndsARunningNode(t *testing.T) {
 		}
 		return errors.New("the node has neither ended nor restarted")
 	})
-	knownbug.Intermittent(t, bug)
+	n.AwaitReady()
+	awaitCode(t, n.Connect(), "", "CREATE TABLE IF NOT EXISTS later (id int PRIMARY KEY)")
 }

@@ -15,7 +15,7 @@ import (
 var (
 	// The packages that may go round package machine: it and its helper, what runs outside a
 	// node, and test helpers.
-	outsideNode = regexp.MustCompile(`^(base/(machine|promauto)|resource/(tuning|child)|tools)/|test/[^/]*$|_test\.go$`)
+	outsideNode = regexp.MustCompile(`^(base/(machine|promauto)|resource/(tuning|child|crash)|tools)/|test/[^/]*$|_test\.go$`)
 
 	// These reach the real machine, which a simulated node must not see.
 	hostImports = regexp.MustCompile(`^"(C|os/signal|runtime/metrics|.*/procfs|.*/prometheus/(promauto|promhttp))"$`)
