@@ -50,6 +50,11 @@ const (
 
 	// scrubInterval is how long a damaged node relies on a scrub of its replicas.
 	scrubInterval = time.Minute
+
+	// A node reads all its files at idleScrubRate, in bytes a second, first after idleScrubDelay
+	// and then after each idleScrubPause.
+	idleScrubRate                  = 4 << 20
+	idleScrubDelay, idleScrubPause = time.Hour, 24 * time.Hour
 )
 
 // health is what a node tells its peers about its disk.
@@ -222,6 +227,20 @@ func (n *node) scrubReplicas() {
 		passed[shard] = n.shards.Scrub(shard) == nil
 	}
 	n.damage.scrub.Store(&scrub{ended: time.Now(), passed: passed})
+}
+
+// scrubIdleData finds damage in files that nothing reads, before it can pile up on every replica.
+func (n *node) scrubIdleData(ctx context.Context) {
+	for due := time.Now().Add(idleScrubDelay); async.Sleep(ctx, healthInterval); {
+		if time.Now().Before(due) && !fault.On("node.scrub-now") {
+			continue
+		}
+		if err := n.store.ScrubFiles(ctx, idleScrubRate); store.IsCorrupt(err) {
+			n.storeDamaged(err)
+			return
+		}
+		due = time.Now().Add(idleScrubPause)
+	}
 }
 
 // restartWithoutStore marks the store as condemned and restarts the node. It returns only if it

@@ -115,9 +115,12 @@ const (
 	damagedDir  = "damaged"
 )
 
+// temporaryDirs hold nothing that is of use after a restart.
+var temporaryDirs = []string{ingestDir, backfillDir, spillDir, filepath.Join(raftDir, replica.SnapshotDir)}
+
 // temporaryFileBytes measures the files that should be gone once a node is idle.
 func temporaryFileBytes(dir string) (total int64) {
-	for _, name := range []string{ingestDir, backfillDir, spillDir, filepath.Join(raftDir, replica.SnapshotDir)} {
+	for _, name := range temporaryDirs {
 		// Files come and go meanwhile, so errors say nothing.
 		_ = filepath.Walk(filepath.Join(dir, name), func(_ string, info os.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {

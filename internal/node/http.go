@@ -34,6 +34,7 @@ func (n *node) serveHTTP() {
 	n.mux = http.NewServeMux()
 	n.mux.HandleFunc("GET /ready", n.reportReadiness)
 	n.mux.HandleFunc("GET "+healthPath, n.reportHealth)
+	n.mux.HandleFunc("GET "+droppedPath, n.reportDropped)
 	n.mux.HandleFunc("GET "+statusPath, n.reportStatus)
 	n.mux.HandleFunc("GET /pid", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, os.Getpid()) })
 	n.mux.HandleFunc("GET /metrics", n.reportMetrics)

@@ -74,6 +74,8 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.started.Store(true)
 	n.spawn(n.discardDamaged)
+	n.spawn(n.scrubIdleData)
+	n.spawn(n.freeSpaceWhileFull)
 	return nil
 }
 

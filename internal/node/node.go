@@ -34,8 +34,7 @@ const (
 	// crashed, which loses nothing.
 	stopTimeout = 14 * time.Second
 	// minLifetime spaces out restarts.
-	minLifetime   = time.Second
-	diskSpacePoll = 100 * time.Millisecond
+	minLifetime = time.Second
 )
 
 // ErrRestart says that the node can repair itself, but only in a new process. The node has not
@@ -122,13 +121,6 @@ func (n *node) open(context.Context) error {
 	n.turnClientsAway()
 	n.serveHTTP()
 	return nil
-}
-
-// awaitDiskSpace keeps a node on a full disk from failing at every start.
-func (n *node) awaitDiskSpace(ctx context.Context) error {
-	for n.disk.Exhausted() && async.Sleep(ctx, diskSpacePoll) {
-	}
-	return context.Cause(ctx)
 }
 
 func (n *node) whyClosed() *pgerr.Error {

@@ -431,3 +431,34 @@ func TestADamagedFileOfABuildReachesNoStore(t *testing.T) {
 		}
 	}
 }
+
+// Nothing reads the damaged block: it is in the middle of an index, which no statement uses.
+func TestDamageToIdleDataIsFoundAndRepaired(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	conn, faulty := c.Node(2).Connect(), c.Node(1)
+	traffic.Load(conn, rows)
+	conn.Do("CREATE INDEX by_hash ON orders (md5(id::text), md5((-id)::text))")
+	testcluster.Eventually(t, "a file of the index", func() error {
+		err := os.ErrNotExist
+		paths, _ := filepath.Glob(filepath.Join(faulty.Dir, tables))
+		for _, path := range paths {
+			if info, _ := os.Stat(path); info != nil && info.Size() > 100<<10 {
+				corrupt(t, faulty, filepath.Join("store", filepath.Base(path)), info.Size()/2, 4)
+				err = nil
+			}
+		}
+		return err
+	})
+	for _, n := range c.Nodes {
+		n.SetFault("node.scrub-now", true)
+	}
+	awaitLog(t, faulty, setAside)
+	awaitLeading(t, faulty, true)
+	awaitDiscarded(t, faulty)
+	for _, n := range c.Nodes[1:] {
+		if strings.Contains(n.Log(), "the store is damaged") {
+			t.Errorf("node %d took a sound file for damaged", n.ID)
+		}
+	}
+}

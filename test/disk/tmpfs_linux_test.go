@@ -115,3 +115,54 @@ func TestANodeReturnsFromADiskWithNothingLeft(t *testing.T) {
 	awaitLeading(t, faulty, true)
 	load.Stop(faulty.Connect())
 }
+
+func freeBytes(t *testing.T, n *testcluster.Node) int64 {
+	var usage syscall.Statfs_t
+	must(t, syscall.Statfs(n.Dir, &usage))
+	return int64(usage.Bavail) * usage.Bsize
+}
+
+// Only one node has a small disk. The others go on without it, and then drop the table that filled it.
+func TestDropFreesSpaceOnAFullNodeThatHasFallenBehind(t *testing.T) {
+	c := startLoaded(t, 3, "--retention", "1s", "--memory", "256MB")
+	full, conn := c.Node(3), c.Node(1).Connect()
+	moveToSmallDisk(t, full)
+	awaitLeading(t, full, true)
+	conn.Do("CREATE TABLE bulk (id int PRIMARY KEY, data bytea)")
+	data := make([]byte, 512<<10)
+	for row, beyond := 0, 0; beyond < 20; row++ {
+		rand.Read(data)
+		testcluster.Eventually(t, "an insert", func() error {
+			return conn.Try("INSERT INTO bulk VALUES ($1, $2) ON CONFLICT DO NOTHING", row, data)
+		})
+		if freeBytes(t, full) < 1<<20 {
+			beyond++
+		}
+	}
+	awaitCode(t, conn, "", touch)
+	awaitCode(t, conn, "", "DROP TABLE IF EXISTS bulk")
+	testcluster.Eventually(t, "the table's space to be freed", func() error {
+		if freeBytes(t, full) < 48<<20 {
+			return errors.New("it is not")
+		}
+		return nil
+	})
+	awaitLeading(t, full, true)
+	full.AwaitReady()
+	if n := full.Connect().Int("SELECT count(*) FROM orders WHERE note = 'touched'"); n != 40 {
+		t.Fatalf("%d rows", n)
+	}
+}
+
+// A crash leaves the files of a sort, a build or a snapshot behind, and they may be what filled the disk.
+func TestANodeStartsOnADiskThatItsTemporaryFilesFill(t *testing.T) {
+	n := startLoaded(t, 1).Node(1)
+	moveToSmallDisk(t, n)
+	n.Kill()
+	snapshots := filepath.Join(n.Dir, "raft", "snapshots")
+	must(t, os.MkdirAll(snapshots, 0o700))
+	fill(t, n)
+	must(t, os.Rename(filepath.Join(n.Dir, "filler"), filepath.Join(snapshots, "0.sst")))
+	n.Start()
+	n.AwaitReady()
+}

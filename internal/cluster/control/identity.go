@@ -43,9 +43,12 @@ func (id identity) checksum() uint32 {
 }
 
 // HasIdentity reports whether a directory says which cluster it belongs to.
-func HasIdentity(dir string) bool {
+func HasIdentity(dir string) bool { return ClusterOf(dir) != 0 }
+
+// ClusterOf returns the ID of a directory's cluster, or 0.
+func ClusterOf(dir string) uint64 {
 	id, _ := readIdentity(dir)
-	return id.Cluster != 0
+	return id.Cluster
 }
 
 // KnownNodes returns the addresses of the founders and of etcd's members, as a directory has them.

@@ -256,3 +256,9 @@ func (h *Host) SSTSetHolders(ctx context.Context, shard base.ShardID, index base
 	calls.Wait()
 	return holders
 }
+
+// RemovedOn reports whether a node's replica of a shard has applied the removal of an index.
+func (h *Host) RemovedOn(ctx context.Context, node base.NodeID, shard base.ShardID, index base.IndexID) (bool, error) {
+	reply, err := fetchMethod.Call(ctx, h.transport, node, &fetchRequest{Shard: shard, SSTSet: sstSet{Index: index}})
+	return err == nil && reply.Removed, err
+}

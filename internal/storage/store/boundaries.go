@@ -2,14 +2,11 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"ledgerline/internal/base"
 )
 
 const (
@@ -61,20 +58,11 @@ func (b *boundaries) reset(db *pebble.DB) {
 	b.db, b.computed = db, time.Time{}
 }
 
-// boundariesOf credits half of each file to the index at either end of it. That is exact once the
-// files respect the boundaries, and near enough to compute the first ones.
+// boundariesOf returns both ends of each large part.
 func boundariesOf(files []pebble.SSTableInfo) (keys [][]byte) {
-	sizes := make(map[[versionHeaderLen]byte]uint64)
-	for _, file := range files {
-		for _, end := range [][]byte{file.Smallest.UserKey, file.Largest.UserKey} {
-			if len(end) > versionHeaderLen && end[recordHeaderLen-1] == versionKind {
-				sizes[[versionHeaderLen]byte(end)] += file.Size / 2
-			}
-		}
-	}
-	for header, size := range sizes {
+	for part, size := range partSizes(files) {
 		if size >= largeBytes {
-			lo, hi := IndexSpan(base.ShardID(binary.BigEndian.Uint32(header[:])), base.IndexID(binary.BigEndian.Uint32(header[recordHeaderLen:])))
+			lo, hi := IndexSpan(part.Shard, part.Index)
 			keys = append(keys, lo, hi)
 		}
 	}

@@ -68,12 +68,9 @@ func CheckBeforeDeleting(files vfs.FS, dir string, check func(pebble.Reader) err
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(tables) == 0 {
 		return nil
 	}
-	options := tunedOptions(minMemtableBytes)
-	options.FS, options.Comparer, options.Logger, options.ReadOnly = strictFS{files}, comparer, logger{}, true
-	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails
-	db, err := pebble.Open(dir, options)
+	db, err := openReadOnly(files, dir)
 	if err != nil {
-		return fmt.Errorf("open the store in %s: %w", dir, err)
+		return err
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
 	levels, err := db.SSTables()
@@ -88,6 +85,17 @@ func CheckBeforeDeleting(files vfs.FS, dir string, check func(pebble.Reader) err
 		return nil
 	}
 	return check(db)
+}
+
+func openReadOnly(files vfs.FS, dir string) (*pebble.DB, error) {
+	options := tunedOptions(minMemtableBytes)
+	options.FS, options.Comparer, options.Logger, options.ReadOnly = strictFS{files}, comparer, logger{}, true
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read fails
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	return db, nil
 }
 
 // validPrefix returns the length of the good records that data starts with.

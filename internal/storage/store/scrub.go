@@ -4,11 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
 )
 
 // Scrub reads every key and value of a shard, as sending a snapshot of it would.
@@ -27,7 +33,37 @@ func (s *Store) Scrub(ctx context.Context, shard base.ShardID) error {
 
 // ScrubTable checks every block of an SST file that is not in the store yet. An ingest reads only its ends.
 func (s *Store) ScrubTable(ctx context.Context, path string) error {
-	file, err := s.fs.Open(path)
+	return scrubTable(ctx, s.fs, path)
+}
+
+// ScrubFiles checks every block of the store's files, past the block cache, at about the given rate. It returns
+// the first corruption. The order is random, so that a node that is often restarted still gets to every file.
+func (s *Store) ScrubFiles(ctx context.Context, bytesPerSecond uint64) error {
+	levels, err := s.SSTables()
+	if err != nil {
+		return err
+	}
+	files, checked := slices.Concat(levels...), map[string]bool{}
+	rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	for _, file := range files {
+		path := s.fs.PathJoin(s.dir, file.BackingSSTNum.String()+".sst")
+		if checked[path] {
+			continue
+		}
+		checked[path] = true
+		if !async.Sleep(ctx, time.Duration(file.Size)*time.Second/time.Duration(bytesPerSecond)) {
+			return ctx.Err()
+		}
+		// Any other error says nothing about the data. A compaction may have deleted the file.
+		if err := scrubTable(ctx, strictFS{s.fs}, path); IsCorrupt(err) {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func scrubTable(ctx context.Context, fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,189 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/storage/disk"
+	"ledgerline/internal/storage/store"
+)
+
+// A full node falls behind, and has no room for the log entries or the snapshots that would bring it a DROP.
+// So it asks other nodes which of its indexes their shards have removed, and deletes those ahead of its log.
+// Such a removal is committed. A replica applies it before it next serves as leader, so no statement can miss
+// the keys. The question goes over HTTP, because a node that has no space to start has no transport.
+
+const (
+	droppedPath = "/dropped"
+	// maxPartsAsked and maxNodesAsked bound one round of questions.
+	maxPartsAsked, maxNodesAsked = 4096, 10
+	// droppedInterval spaces out the rounds, and droppedTimeout is how long a node works on its answer.
+	droppedInterval, droppedTimeout = time.Second, 3 * time.Second
+	// discardTimeout is how long a running store may take to delete them, before it counts as waiting for space.
+	discardTimeout = 5 * time.Second
+	diskSpacePoll  = 100 * time.Millisecond
+
+	// spareFile holds the space that it takes to open the store and delete from it. Unlike the disk
+	// monitor's ballast, it outlasts a restart, and nothing else gets to use it.
+	spareFile  = "spare"
+	spareBytes = 4 << 20
+)
+
+// awaitDiskSpace keeps a node on a full disk from failing at every start. It frees what it can meanwhile.
+func (n *node) awaitDiskSpace(ctx context.Context) error {
+	if n.disk.Exhausted() {
+		for _, name := range temporaryDirs {
+			_ = os.RemoveAll(filepath.Join(n.Dir, name)) // its owner tries again, and reports the error
+		}
+	}
+	var asked time.Time
+	for n.disk.Exhausted() && async.Sleep(ctx, diskSpacePoll) {
+		if n.disk.Exhausted() && time.Since(asked) >= droppedInterval {
+			if err := n.freeSpaceBeforeStart(ctx); err != nil {
+				slog.Debug("cannot delete dropped tables and indexes", "error", err)
+			}
+			asked = time.Now()
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (n *node) freeSpaceBeforeStart(ctx context.Context) error {
+	dir := filepath.Join(n.Dir, storeDir)
+	if !exists(dir) || exists(filepath.Join(dir, condemnedFile)) {
+		return nil
+	}
+	parts, err := store.PartsIn(dir)
+	if err != nil {
+		return err
+	}
+	dropped := n.askDropped(ctx, parts)
+	if len(dropped) == 0 {
+		return nil
+	}
+	_ = os.Remove(filepath.Join(n.Dir, spareFile)) // it may be gone already
+	s, err := store.Open(dir, n.budget.store, func(error) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(discard(ctx, s, dropped), s.Close())
+}
+
+// freeSpaceWhileFull deletes dropped indexes whenever the disk is full, until ctx ends.
+func (n *node) freeSpaceWhileFull(ctx context.Context) {
+	for hasSpare := false; async.Sleep(ctx, droppedInterval); {
+		hasSpare = hasSpare || !n.disk.Exhausted() && allocate(filepath.Join(n.Dir, spareFile), spareBytes) == nil
+		if !n.disk.Full() || !n.redundant() {
+			continue
+		}
+		parts, err := n.store.Parts()
+		if err != nil {
+			continue
+		}
+		dropped := n.askDropped(ctx, parts)
+		if len(dropped) == 0 {
+			continue
+		}
+		stuck := time.AfterFunc(discardTimeout, func() {
+			if n.disk.Exhausted() && ctx.Err() == nil {
+				n.restart(errors.New("the store waits for space, and so cannot delete dropped tables and indexes"))
+			}
+		})
+		if err := discard(ctx, n.store, dropped); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot delete dropped tables and indexes", "error", err)
+		}
+		stuck.Stop()
+	}
+}
+
+func allocate(path string, bytes int64) error {
+	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_ = file.Preallocate(0, bytes) // some file systems cannot
+	return file.Close()
+}
+
+func discard(ctx context.Context, s *store.Store, parts []store.Part) (err error) {
+	slog.Debug("deleting dropped tables and indexes ahead of the log", "parts", len(parts))
+	for _, part := range parts {
+		err = errors.Join(err, s.Discard(ctx, part.Shard, part.Index))
+	}
+	return err
+}
+
+// askDropped returns those of some parts that every node that answers knows to be dropped.
+func (n *node) askDropped(ctx context.Context, parts []store.Part) []store.Part {
+	parts = parts[:min(len(parts), maxPartsAsked)]
+	query := url.Values{"cluster": {fmt.Sprint(control.ClusterOf(n.Dir))}}
+	for _, part := range parts {
+		query.Add("part", fmt.Sprintf("%d.%d", part.Shard, part.Index))
+	}
+	known := control.KnownNodes(n.Dir)
+	slices.Reverse(known) // etcd's members first, since the founders may be gone
+	var others []string
+	for _, address := range slices.Concat(known, n.Join) {
+		if address != n.Advertise && !slices.Contains(others, address) && len(others) < maxNodesAsked {
+			others = append(others, address)
+		}
+	}
+	answers := peerhttp.Gather[[]store.Part](ctx, n.dial, others, droppedPath+"?"+query.Encode(), 2*droppedTimeout)
+	return slices.DeleteFunc(parts, func(part store.Part) bool {
+		return len(answers) == 0 || slices.ContainsFunc(answers, func(dropped []store.Part) bool { return !slices.Contains(dropped, part) })
+	})
+}
+
+// reportDropped answers askDropped. It asks all the replicas of each shard, since any may be behind.
+func (n *node) reportDropped(w http.ResponseWriter, r *http.Request) {
+	if n.readiness() != nil || r.FormValue("cluster") != fmt.Sprint(control.ClusterOf(n.Dir)) {
+		http.Error(w, "this node is not ready, or is of another cluster", http.StatusServiceUnavailable)
+		return
+	}
+	asked := map[base.NodeID][]store.Part{}
+	for _, text := range r.Form["part"][:min(len(r.Form["part"]), maxPartsAsked)] {
+		var part store.Part
+		if _, err := fmt.Sscanf(text, "%d.%d", &part.Shard, &part.Index); err == nil {
+			for _, replica := range n.placement.Replicas(part.Shard) {
+				asked[replica] = append(asked[replica], part)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), droppedTimeout)
+	defer cancel()
+	var dropped []store.Part
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for replica, parts := range asked {
+		calls.Go(func() {
+			for _, part := range parts {
+				removed, err := n.shards.RemovedOn(ctx, replica, part.Shard, part.Index)
+				if err != nil {
+					return
+				} else if removed {
+					mu.Lock()
+					dropped = append(dropped, part)
+					mu.Unlock()
+				}
+			}
+		})
+	}
+	calls.Wait()
+	json.NewEncoder(w).Encode(dropped)
+}
