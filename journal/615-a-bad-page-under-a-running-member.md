@@ -1,6 +1,6 @@
 # A bad page under a running member of etcd restarts its node
 
-Status: current; some damage still ends the node.
+Status: current; [1072](1072-a-crash-in-etcd-restarts-the-node.md) closes what remained.
 
 ## How it showed
 

@@ -80,7 +80,7 @@ const (
 	maxPeersAsked = 2 * maxVoters
 	// electionWait is the wait of rule 4. It leaves time for several elections.
 	electionWait = 5 * time.Second
-	// startingTimeout bounds how long Starting holds a node back.
+	// startingTimeout bounds how long Starting holds back a node that the others do not list as a member.
 	startingTimeout = 30 * time.Second
 )
 
@@ -175,7 +175,8 @@ func (m *Member) Run(ctx context.Context) error {
 // Starting reports whether the node has a vote in etcd, and has yet to catch up
 // since it started. Stopping another member now could leave no majority.
 func (m *Member) Starting() bool {
-	if time.Since(m.created) > startingTimeout || !slices.Contains(m.Known(), m.Address) {
+	confirmed := slices.Contains(m.DiscoveredMembers(), m.Address)
+	if !confirmed && time.Since(m.created) > startingTimeout || !slices.Contains(m.Known(), m.Address) {
 		return false
 	}
 	s := m.started()

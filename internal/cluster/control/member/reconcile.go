@@ -89,15 +89,14 @@ func (r *reconciler) makeChange(ctx context.Context, s *server, nodes []Node) (b
 		fault.Reach("member.promoting")
 		_, err = s.etcd.PromoteMember(ctx, next.member.ID)
 		fault.Reach("member.promoted")
+		if err == nil {
+			err = r.removeReplaced(ctx, s, now)
+		}
 	case removeMember:
 		if next.member.Address == r.Address {
 			return false, s.transferLeadership(ctx, now.successor())
 		}
-		if !next.member.Learner && len(now.membership.voters()) <= 3 {
-			invariant.Violated("removing %s would leave fewer than three of the voters %v", next.member.Address, now.membership.voters())
-		}
-		fault.Reach("member.removing")
-		_, err = s.etcd.RemoveMember(ctx, next.member.ID)
+		err = removeFromMembership(ctx, s, now, next.member)
 	default:
 		return !now.caughtUp, nil
 	}
@@ -105,6 +104,26 @@ func (r *reconciler) makeChange(ctx context.Context, s *server, nodes []Node) (b
 		slog.Info("etcd's members have changed", "members", r.status().Membership.Members)
 	}
 	return true, err
+}
+
+// removeReplaced removes a dead voter as soon as its successor has been promoted. Until then etcd needs all
+// of the others, and one that restarts must hear from the dead one. So it does not probe the members again.
+func (r *reconciler) removeReplaced(ctx context.Context, s *server, now clusterView) error {
+	now.membership = r.status().Membership
+	next := now.next()
+	if next.action != removeMember || next.member.Learner || !now.down(next.member) || !now.leaving(next.member) {
+		return nil
+	}
+	return removeFromMembership(ctx, s, now, next.member)
+}
+
+func removeFromMembership(ctx context.Context, s *server, now clusterView, member memberInfo) error {
+	if !member.Learner && len(now.membership.voters()) <= 3 {
+		invariant.Violated("removing %s would leave fewer than three of the voters %v", member.Address, now.membership.voters())
+	}
+	fault.Reach("member.removing")
+	_, err := s.etcd.RemoveMember(ctx, member.ID)
+	return err
 }
 
 // view returns what can be known without asking the members.
@@ -130,6 +149,7 @@ func (r *reconciler) callAbsent(ctx context.Context, shuffled []Node) {
 
 // probeMembers finds out which members are up. A voter that is still fetching the log counts as down.
 func (r *reconciler) probeMembers(ctx context.Context, now *clusterView) {
+	fault.Reach("member.probing")
 	now.up = map[string]bool{}
 	self := r.status()
 	for _, s := range peerhttp.Gather[status](ctx, r.Dial, addresses(now.membership.Members), statusPath, statusTimeout) {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -68,5 +69,18 @@ func TestAMemberThatStopsItselfKeepsItsDatabaseOpenForItsClients(t *testing.T) {
 	close(l.resume)
 	if err := <-ended; err != errRemoved {
 		t.Errorf("serving ended with %v", err)
+	}
+}
+
+// A rolling restart that went on to the next node could leave etcd without a majority.
+func TestAVoterIsStartingForAsLongAsItsStartTakes(t *testing.T) {
+	voters := []string{"a", "b", "c"}
+	m := &Member{Config: Config{Address: "a", Known: func() []string { return voters }}, created: time.Now().Add(-time.Hour), discovered: voters}
+	if !m.Starting() {
+		t.Error("a voter that does not run counts as caught up")
+	}
+	m.discovered = []string{"b", "c", "d"}
+	if m.Starting() {
+		t.Error("a former voter is held back for good")
 	}
 }

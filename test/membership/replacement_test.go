@@ -1,0 +1,83 @@
+package membership
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// holdAfterPromotion has a fourth node replace the dead third, and holds etcd's leader just after the promotion.
+func holdAfterPromotion(t *testing.T) (c *testcluster.Cluster, leader *testcluster.Node) {
+	t.Parallel()
+	c, _ = start(t, testcluster.Options{Shards: 1})
+	add(c, c.Node(1))
+	c.Node(3).Kill()
+	rest := running(c)
+	for _, n := range rest {
+		n.Point("member.promoted").Hold()
+	}
+	tell(t, c.Node(1), "SELECT ledgerline.remove_node(3)")
+	testcluster.Eventually(t, "the promotion", func() error {
+		for _, leader = range rest {
+			if leader.Point("member.promoted").Held() > 0 {
+				return nil
+			}
+		}
+		return os.ErrNotExist
+	})
+	return c, leader
+}
+
+// A probe of a silent member takes half a second, and no other member may restart in that time.
+func TestADeadVoterIsRemovedWithoutAnotherProbe(t *testing.T) {
+	c, leader := holdAfterPromotion(t)
+	leader.Point("member.probing").Hold()
+	for _, n := range running(c) {
+		n.Point("member.promoted").Release()
+	}
+	awaitVoters(t, c, running(c)...)
+}
+
+// The restarted voter cannot rule out that it has committed entries with the dead one alone, and forgotten them.
+func TestKnownBugAVoterThatRestartsJustAfterAPromotionWaitsForTheDeadOne(t *testing.T) {
+	c, leader := holdAfterPromotion(t)
+	voter := c.Nodes[slices.IndexFunc(c.Nodes, func(n *testcluster.Node) bool { return n != leader })]
+	voter.Kill()
+	leader.Kill() // so that it proposes nothing more
+	voter.Start()
+	leader.Start()
+	bug := errors.New("the live members wait for a node that has been removed")
+	for deadline := time.Now().Add(8 * time.Second); bug != nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if conn, err := voter.Dial(t.Context()); err == nil {
+			bug = conn.Close(t.Context())
+		}
+	}
+	knownbug.Expect(t, bug)
+	c.Node(3).Start() // with every node back, no operator is needed
+	voter.AwaitServing()
+}
+
+// etcd's start asks every member for its version, and waits 6 s for one that is paused. If the membership
+// changes meanwhile, the start may have to be repeated.
+func TestKnownBugAPausedMemberDelaysOneThatRejoins(t *testing.T) {
+	t.Parallel()
+	c, _ := start(t, testcluster.Options{Nodes: 5, Shards: 1})
+	paused, rejoining := c.Node(5), c.Node(4)
+	paused.Pause()
+	rejoining.Kill()
+	began := time.Now()
+	rejoining.Start()
+	rejoining.AwaitServing()
+	var bug error
+	if time.Sleep(time.Until(began.Add(4 * time.Second))); rejoining.Metric(etcdVoter) != 1 {
+		bug = errors.New("the member has not rejoined")
+	}
+	knownbug.Intermittent(t, bug)
+	paused.Resume()
+	awaitVoters(t, c, c.Nodes...)
+}
