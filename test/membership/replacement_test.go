@@ -74,7 +74,8 @@ func TestKnownBugAPausedMemberDelaysOneThatRejoins(t *testing.T) {
 	rejoining.Start()
 	rejoining.AwaitServing()
 	var bug error
-	if time.Sleep(time.Until(began.Add(4 * time.Second))); rejoining.Metric(etcdVoter) != 1 {
+	time.Sleep(time.Until(began.Add(4 * time.Second)))
+	if rejoining.Metric(etcdVoter) != 1 {
 		bug = errors.New("the member has not rejoined")
 	}
 	knownbug.Intermittent(t, bug)
