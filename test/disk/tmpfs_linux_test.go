@@ -130,15 +130,13 @@ func TestDropFreesSpaceOnAFullNodeThatHasFallenBehind(t *testing.T) {
 	awaitLeading(t, full, true)
 	conn.Do("CREATE TABLE bulk (id int PRIMARY KEY, data bytea)")
 	data := make([]byte, 512<<10)
-	for row, beyond := 0, 0; beyond < 20; row++ {
+	for row := range 380 { // 30 MB more than the disk
 		rand.Read(data)
 		testcluster.Eventually(t, "an insert", func() error {
 			return conn.Try("INSERT INTO bulk VALUES ($1, $2) ON CONFLICT DO NOTHING", row, data)
 		})
-		if freeBytes(t, full) < 1<<20 {
-			beyond++
-		}
 	}
+	awaitLog(t, full, "the disk is full")
 	awaitCode(t, conn, "", touch)
 	awaitCode(t, conn, "", "DROP TABLE IF EXISTS bulk")
 	testcluster.Eventually(t, "the table's space to be freed", func() error {
