@@ -20,6 +20,8 @@ It deletes those on which all answers agree. A removal that any replica has appl
 - A running store whose flush waits for space cannot delete. After 5 s the node restarts, and takes the first path.
 - A node that has no space to start first deletes its temporary files.
 
+Catching up replays the dropped table's entries, and may fill the disk again, so the node can need several rounds. Our first version took `spare` again only a second after the start, and the test then found it stuck in the second round.
+
 We did not have a full follower refuse entries earlier. It cannot tell whether the majority needs it, and a `DROP` must commit when all disks are full.
 
 The tests are `TestDropFreesSpaceOnAFullNodeThatHasFallenBehind` and `TestANodeStartsOnADiskThatItsTemporaryFilesFill`. Both need to mount a tmpfs.

@@ -112,6 +112,7 @@ func (n *node) openStore(context.Context) (err error) {
 		return err
 	}
 	n.closeOnStop("the store", n.store.Close)
+	n.takeSpare()
 	n.mux.HandleFunc("GET /debug/store", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, n.store.Metrics()) })
 	return nil
 }

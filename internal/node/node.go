@@ -45,11 +45,12 @@ var ErrRestart = errors.New("the node must start again")
 type node struct {
 	Config
 	layers
-	budget budget
-	disk   *disk.Monitor
-	damage damage
-	port   *port.Port
-	mux    *http.ServeMux
+	budget   budget
+	disk     *disk.Monitor
+	damage   damage
+	hasSpare bool // see spareFile
+	port     *port.Port
+	mux      *http.ServeMux
 
 	credentials    *certs.Credentials // nil without Certs
 	dial, dialEtcd dial.Func          // to other nodes, and to the operator's etcd

@@ -87,8 +87,10 @@ func (n *node) freeSpaceBeforeStart(ctx context.Context) error {
 
 // freeSpaceWhileFull deletes dropped indexes whenever the disk is full, until ctx ends.
 func (n *node) freeSpaceWhileFull(ctx context.Context) {
-	for hasSpare := false; async.Sleep(ctx, droppedInterval); {
-		hasSpare = hasSpare || !n.disk.Exhausted() && allocate(filepath.Join(n.Dir, spareFile), spareBytes) == nil
+	for async.Sleep(ctx, droppedInterval) {
+		if !n.hasSpare && !n.disk.Exhausted() {
+			n.takeSpare()
+		}
 		if !n.disk.Full() || !n.redundant() {
 			continue
 		}
@@ -112,13 +114,12 @@ func (n *node) freeSpaceWhileFull(ctx context.Context) {
 	}
 }
 
-func allocate(path string, bytes int64) error {
-	file, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+// takeSpare must first run before the replicas do. Catching up can fill the disk again within a second.
+func (n *node) takeSpare() {
+	file, err := disk.FS.Create(filepath.Join(n.Dir, spareFile), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		n.hasSpare = !disk.IsFull(errors.Join(file.Preallocate(0, spareBytes), file.Close())) // some file systems cannot preallocate
 	}
-	_ = file.Preallocate(0, bytes) // some file systems cannot
-	return file.Close()
 }
 
 func discard(ctx context.Context, s *store.Store, parts []store.Part) (err error) {
