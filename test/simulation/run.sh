@@ -9,6 +9,7 @@
 #     JOBS=4         how many seeds run at once (default: one for each core)
 #     LOGS=DIR       keep the nodes' logs, the faults and the history in DIR/SEED: of a single
 #                    seed, or of those that fail
+#     WITH=a,b       add these variants of torture, or kinds of fault, to every seed
 #     WITHOUT=a,b    switch these safeguards off, to see that the simulation notices
 #     MATCHING=ERE   run only the seeds whose cluster and faults, as their lines end, match this
 #     STOP=yes       start no seed after one has failed
@@ -41,7 +42,7 @@ run_seed() {
 	local seed=$1 dir=$disks/$1 report
 	(($(date +%s) < deadline)) || exit 255 # which stops xargs
 	mkdir "$dir"
-	report=$(GOMAXPROCS=1 timeout --foreground -s QUIT $longest "$SIMULATE" -seed "$seed" -dir "$dir" -without "${WITHOUT-}" -matching "${MATCHING-}" 2>"$dir/stderr")
+	report=$(GOMAXPROCS=1 timeout --foreground -s QUIT $longest "$SIMULATE" -seed "$seed" -dir "$dir" -with "${WITH-}" -without "${WITHOUT-}" -matching "${MATCHING-}" 2>"$dir/stderr")
 	if [[ $report == skipped ]]; then
 		rm -rf "$dir"
 		return

@@ -49,7 +49,7 @@ type Config struct {
 	WaitTimeout time.Duration // for each thing that must happen once the faults are over
 
 	Light, Skew, HotRow, MoreSQL, Migrations, ForeignKeys, Moves, Fleet, Rolling bool // see Variants
-	Ranged, Splits                                                               bool // likewise
+	Ranged, Splits, Locks, Grown                                                 bool // likewise
 
 	DSNs []string // if set, an external cluster, and no faults are injected; otherwise:
 
@@ -122,7 +122,7 @@ type run struct {
 }
 
 func (r *run) remote(ctx context.Context) error {
-	if r.Moves || r.Fleet || r.Rolling || r.Splits {
+	if r.Moves || r.Fleet || r.Rolling || r.Splits || r.Grown {
 		return errors.New("someone else's cluster is not ours to move, restart or split")
 	}
 	return r.underTraffic(ctx, nil, func(*client.Clients) { nemesis.Sleep(ctx, r.Duration) })
@@ -130,7 +130,7 @@ func (r *run) remote(ctx context.Context) error {
 
 func (r *run) local(ctx context.Context) error {
 	plan := cmp.Or(r.Plan, drawShape(r.Config))
-	if (r.Moves || r.Fleet || r.Rolling || r.Splits) && plan.Nodes < 3 {
+	if (r.Moves || r.Fleet || r.Rolling || r.Splits || r.Grown) && plan.Nodes < 3 {
 		return errors.New("moves, restarts and splits need three nodes or more")
 	}
 	r.recorder.History().Lease, r.recorder.History().Bounds = plan.Lease, r.simulation.Bounds
@@ -139,12 +139,16 @@ func (r *run) local(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	if err := r.startFounders(ctx, cluster, plan.Nodes); err != nil {
+	founders := plan.Nodes
+	if r.Grown {
+		founders = 1 + int(r.Seed%3/2)
+	}
+	if err := r.startFounders(ctx, cluster, founders); err != nil {
 		return err
 	}
 	r.DSNs = cluster.DSNs()
 	n := nemesis.New(nemesis.Config{
-		Cluster: cluster, Recorder: r.recorder, Lease: plan.Lease, Scratch: r.Dir, Spares: r.spares(),
+		Cluster: cluster, Recorder: r.recorder, Lease: plan.Lease, Scratch: r.Dir, Spares: r.spares(), Latecomers: plan.Nodes - founders,
 		Machines: r.simulation.Machines, MeanGap: r.simulation.FaultGap, LongOneIn: r.simulation.LongOneIn,
 		Bursts: r.simulation.Turnover, Backups: r.simulation.Turnover, Splits: r.Splits,
 	})
@@ -176,6 +180,9 @@ func (r *run) local(ctx context.Context) error {
 		}
 		if r.Splits {
 			r.splitCalmly(ctx)
+		}
+		if r.Grown && !r.operator.Grow(ctx, n.Nodes[:plan.Nodes]) {
+			return
 		}
 		if r.Rolling {
 			r.operator.RestartInTurn(ctx)
@@ -273,6 +280,7 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, disrupt f
 		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), WaitTimeout: cmp.Or(r.WaitTimeout, defaultWaitTimeout),
 		Light: r.Light, Ranged: r.Ranged, Skew: r.Skew, HotRow: r.HotRow, Numbered: local != nil, Recorder: r.recorder,
 		Slowdown: r.simulation.Slowdown, Blind: r.Simulation != nil || r.MoreSQL, MoreSQL: r.MoreSQL, Migrations: r.Migrations, ForeignKeys: r.ForeignKeys, Rereads: r.Splits,
+		Locks: r.Locks,
 	})
 	if err != nil {
 		return err

@@ -32,9 +32,11 @@ func (c *Config) Variants() []Variant {
 		{"more-sql", "also joins, REINDEX of three indexes at once, and blocks whose updates have no RETURNING", &c.MoreSQL, []string{client.Reindexed, client.JoinAudit, client.UnseenUpdate}},
 		{"migrations", "also ALTER TABLE of every kind under writes, and transactions with both DDL and rows", &c.Migrations, []string{client.Altered, client.Migrated}},
 		{"foreign-keys", "also tables with foreign keys, keys that are added under traffic, and advisory locks", &c.ForeignKeys, []string{client.ChildRefused, client.OrphanAudit}},
+		{"locks", "also row locks as mutexes, and statements of many shapes that lock or write several rows, or change their keys", &c.Locks, []string{client.NumberDrawn, client.MutexHeld}},
 		{"ranged", "primary keys and indexes are routed by range, and audits read their first and last entries", &c.Ranged, []string{client.RangedAudit}},
 		{"moves", "keep draining and undraining nodes, and replace those that are down for seconds", &c.Moves, []string{mapEdit}},
 		{"fleet", "as --moves, and nodes also join, are removed, stay away, are lost for good or transfer leadership for load", &c.Fleet, []string{mapEdit, operator.Joined}},
+		{"grown", "the cluster grows from one node or two; an old disk may be from any stage of that, and after a kill of all the nodes start in any order", &c.Grown, []string{operator.Grown}},
 		{"rolling", "before the faults, restart the nodes in turn, and allow no error on the others", &c.Rolling, []string{operator.Restarted}},
 		{"splits", "keep splitting shards, and aim faults at the steps of a split; the first split comes before the faults, and allows no error", &c.Splits, []string{operator.SplitDone}},
 	}

@@ -23,6 +23,7 @@ func main() {
 	seed := flag.Uint64("seed", 1, "the seed")
 	dir := flag.String("dir", "", "an empty `directory` for the nodes' files and logs, and the history")
 	without := flag.String("without", "", "`safeguards` to switch off, with commas between them")
+	with := flag.String("with", "", "`variants` and kinds of fault to add to the seed's, with commas between them")
 	flag.BoolVar(&runtime.SimPrintTurns, "turns", false, "print each turn of each goroutine")
 	stopAfter := flag.Duration("stop-after", 0, "print all stacks at this simulated time, and exit")
 	matching := flag.String("matching", "", "run the seed only if its description matches this regular `expression`")
@@ -37,6 +38,9 @@ func main() {
 	debug.SetMemoryLimit(3 << 30)
 
 	d := drawDesign(*seed)
+	if *with != "" {
+		d.add(strings.Split(*with, ","))
+	}
 	if !regexp.MustCompile(*matching).MatchString(d.String()) {
 		fmt.Println("skipped")
 		return

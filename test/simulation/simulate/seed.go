@@ -93,6 +93,18 @@ func drawDesign(seed uint64) design {
 	return design{h, c}
 }
 
+// add gives a design further variants and kinds of fault. A name that is neither is refused when the faults are drawn.
+func (d *design) add(names []string) {
+	variants := d.Variants()
+	for _, name := range names {
+		if i := slices.IndexFunc(variants, func(v torture.Variant) bool { return v.Name == name }); i >= 0 {
+			*variants[i].On = true
+		} else if !slices.Contains(d.Faults, name) {
+			d.Faults = append(d.Faults, name)
+		}
+	}
+}
+
 // drawTurnover makes the run one in which a small cluster has its nodes replaced, under bursts of three
 // faults: one that leaves a node behind, one that makes a node forget, and one that does the former or
 // takes a node down. It leaves out the other parts of a run, to make up for the time that joins take.

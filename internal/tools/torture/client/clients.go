@@ -36,6 +36,7 @@ type Config struct {
 	MoreSQL     bool          // see moresql.go
 	Migrations  bool          // see migrate.go
 	ForeignKeys bool          // see foreignkeys.go
+	Locks       bool          // see locks.go
 	Ranged      bool          // see ranged.go
 	Rereads     bool          // one client keeps reading snapshots that are seconds old
 	Numbered    bool          // DSNs[i] is node i+1, or will be once it has joined
@@ -52,7 +53,8 @@ type Clients struct {
 	large      *table      // nil if the traffic is light
 	migrations *migrations // nil without Migrations
 
-	family *family // nil without ForeignKeys
+	family   *family   // nil without ForeignKeys
+	counters *counters // nil without Locks
 
 	tasks   chan task
 	streams atomic.Uint64
@@ -124,6 +126,11 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 			return nil, err
 		}
 	}
+	if c.Locks {
+		if err := c.createCounters(ctx, first); err != nil {
+			return nil, err
+		}
+	}
 	if c.ForeignKeys {
 		return c, c.createFamily(ctx, first)
 	}
@@ -176,6 +183,14 @@ func (c *Clients) Start(ctx context.Context) {
 			start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).takeTurns(ctx) })
 		}
 		start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).changeKeys(ctx) })
+	}
+	if c.Locks {
+		for range claimants {
+			start(func(ctx context.Context, random *rand.Rand) { c.newSession(random).claimCounters(ctx, 0, mutexGroup) })
+			start(func(ctx context.Context, random *rand.Rand) {
+				c.newSession(random).claimCounters(ctx, mutexGroup, groups)
+			})
+		}
 	}
 	if c.Light {
 		return

@@ -25,6 +25,9 @@ func (c *Clients) Settle(ctx context.Context, absent []int) bool {
 	if c.Migrations {
 		settled = settled && c.Eventually(ctx, "the altered table cannot be checked", s.settleMigrations)
 	}
+	if c.Locks {
+		settled = settled && c.Eventually(ctx, "a counter stays locked", s.settleCounters)
+	}
 	if c.ForeignKeys {
 		settled = settled && c.Eventually(ctx, "the tables with foreign keys cannot be read", s.auditFamily)
 	}

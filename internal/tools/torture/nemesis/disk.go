@@ -11,6 +11,8 @@ import (
 	"time"
 )
 
+const pageBytes = 4096
+
 func emptyDisk(ctx context.Context, a *injection) {
 	a.tamper(ctx, func() (string, error) { return "", os.RemoveAll(a.Dir) })
 }
@@ -18,6 +20,11 @@ func emptyDisk(ctx context.Context, a *injection) {
 // oldDisk brings a node back with a copy of its disk from a moment ago, or from
 // the last time that this happened, or with its backup if it has one.
 func oldDisk(ctx context.Context, a *injection) {
+	if len(a.stages) > 0 && a.random.IntN(4) > 0 {
+		stage := pick(a.random, a.stages)
+		a.tamper(ctx, func() (string, error) { return filepath.Base(stage), a.RestoreDisk(stage) })
+		return
+	}
 	if _, err := os.Stat(a.backupOf(a.Node)); err == nil && a.random.IntN(3) > 0 {
 		a.tamper(ctx, func() (string, error) { return "backup", a.RestoreDisk(a.backupOf(a.Node)) })
 		return
@@ -36,6 +43,16 @@ func (n *Nemesis) backUp() {
 	for _, node := range n.Nodes {
 		if !node.Absent() {
 			_ = node.CopyDisk(n.backupOf(node)) // If it fails, the node has no backup.
+		}
+	}
+}
+
+// KeepStage copies the disks of the nodes that are present, for an old disk to be one of those copies.
+func (n *Nemesis) KeepStage() {
+	for _, node := range n.Nodes {
+		stage := filepath.Join(n.Scratch, fmt.Sprintf("node-%d-stage-%d", node.ID, len(node.stages)))
+		if !node.Absent() && node.CopyDisk(stage) == nil {
+			node.stages = append(node.stages, stage)
 		}
 	}
 }
@@ -67,6 +84,25 @@ func (n *Node) RestoreDisk(from string) error {
 
 // corruptFile flips a few bits of any file, within the part that has been written.
 func corruptFile(ctx context.Context, a *injection) {
+	a.damageFile(ctx, func(path string, content []byte, offset int) error {
+		content[offset] ^= byte(1 + a.random.IntN(255))
+		return os.WriteFile(path, content, 0)
+	})
+}
+
+func missingFile(ctx context.Context, a *injection) {
+	a.damageFile(ctx, func(path string, _ []byte, _ int) error { return os.Remove(path) })
+}
+
+// shortFile cuts any file off, within the part that has been written.
+func shortFile(ctx context.Context, a *injection) {
+	a.damageFile(ctx, func(path string, content []byte, offset int) error {
+		return os.WriteFile(path, content[:pick(a.random, []int{0, offset, offset &^ (pageBytes - 1)})], 0)
+	})
+}
+
+// damageFile picks a file that is not blank, and an offset in it.
+func (a *injection) damageFile(ctx context.Context, damage func(path string, content []byte, offset int) error) {
 	a.tamper(ctx, func() (string, error) {
 		var paths []string
 		err := fs.WalkDir(os.DirFS(a.Dir), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -86,8 +122,7 @@ func corruptFile(ctx context.Context, a *injection) {
 			}
 			if written := len(bytes.TrimRight(content, "\x00")); written > 0 {
 				offset := a.random.IntN(written)
-				content[offset] ^= byte(1 + a.random.IntN(255))
-				return fmt.Sprintf("%s at %d of %d", paths[i], offset, written), os.WriteFile(path, content, 0)
+				return fmt.Sprintf("%s at %d of %d", paths[i], offset, written), damage(path, content, offset)
 			}
 		}
 		return "nothing", err

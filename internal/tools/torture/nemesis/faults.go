@@ -28,6 +28,7 @@ type kind struct {
 	atPoint      bool // it strikes when its victim reaches a fault point
 	fleetOnly    bool // it is drawn only for a fleet, so that the seeds of small clusters keep their schedules
 	simulated    bool // it needs Machines
+	onRequest    bool // it is drawn only if it is named, so that all seeds keep their schedules
 	extraVictims int  // further nodes that it affects
 	inject       func(context.Context, *injection)
 }
@@ -40,6 +41,8 @@ var kinds = []kind{
 	{name: "empty-disk", weight: 2, losesData: true, inject: emptyDisk},
 	{name: "old-disk", weight: 3, losesData: true, inject: oldDisk},
 	{name: "corrupt-file", weight: 2, losesData: true, inject: corruptFile},
+	{name: "missing-file", weight: 6, losesData: true, onRequest: true, inject: missingFile},
+	{name: "short-file", weight: 6, losesData: true, onRequest: true, inject: shortFile},
 	{name: "kill-at", weight: 8, needsHooks: true, atPoint: true, inject: killAt},
 	{name: "pause-at", weight: 10, needsHooks: true, atPoint: true, inject: pauseAt},
 	{name: "hold-at", weight: 6, needsHooks: true, atPoint: true, inject: holdAt},

@@ -20,10 +20,12 @@ type Machines interface {
 	Stall(id int, longest time.Duration) (end func())
 }
 
-// Kinds returns the names of all kinds of fault.
+// Kinds returns the names of all kinds of fault, but those that are drawn only on request.
 func Kinds() (names []string) {
 	for _, k := range kinds {
-		names = append(names, k.name)
+		if !k.onRequest {
+			names = append(names, k.name)
+		}
 	}
 	return names
 }

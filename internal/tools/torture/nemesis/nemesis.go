@@ -28,7 +28,8 @@ const (
 	// mostly test that a dead cluster gives no answers.
 	faultsPerBurst  = 6
 	maxRecoveryWait = 4 * time.Second
-	victimsPerFault = 3 // times faultsAtOnce, bounds the nodes that have a fault at the same time
+	longestStartGap = 1500 * time.Millisecond // between two nodes that start in turn
+	victimsPerFault = 3                       // times faultsAtOnce, bounds the nodes that have a fault at the same time
 	pollGap         = 20 * time.Millisecond
 
 	// From this many nodes on, most nodes have no role, and a cluster counts as a fleet.
@@ -39,18 +40,19 @@ const (
 
 // Config describes a Nemesis.
 type Config struct {
-	Cluster   *supervisor.Cluster
-	Recorder  *history.Recorder
-	Lease     time.Duration
-	Scratch   string // a directory for copies of disks
-	Spares    int    // so many of the last nodes have not been started, and may join
-	Traffic   Traffic
-	MeanGap   time.Duration // between the beginnings of the faults that it draws; zero for the default
-	LongOneIn int           // if set, one in so many of those faults is a long one
-	Bursts    bool          // it draws one fault of each given kind at a time, all overlapping, and then a pause
-	Backups   bool          // it copies every disk before the first fault, and an old disk may be that copy
-	Splits    bool          // shards are split meanwhile, so it aims half of the faults that strike at a point at those of a split
-	Machines  Machines      // nil unless the cluster is simulated
+	Cluster    *supervisor.Cluster
+	Recorder   *history.Recorder
+	Lease      time.Duration
+	Scratch    string // a directory for copies of disks
+	Spares     int    // so many of the last nodes have not been started, and may join
+	Latecomers int    // so many before those have not been started either, and the cluster grows by them before the faults
+	Traffic    Traffic
+	MeanGap    time.Duration // between the beginnings of the faults that it draws; zero for the default
+	LongOneIn  int           // if set, one in so many of those faults is a long one
+	Bursts     bool          // it draws one fault of each given kind at a time, all overlapping, and then a pause
+	Backups    bool          // it copies every disk before the first fault, and an old disk may be that copy
+	Splits     bool          // shards are split meanwhile, so it aims half of the faults that strike at a point at those of a split
+	Machines   Machines      // nil unless the cluster is simulated
 }
 
 // A Nemesis is in charge of a running cluster's processes.
@@ -72,8 +74,11 @@ type Nemesis struct {
 func New(config Config) *Nemesis {
 	n := &Nemesis{Config: config, victims: map[*Node]bool{}}
 	for i, node := range config.Cluster.Nodes {
-		spare := i >= len(config.Cluster.Nodes)-config.Spares
+		spare := i >= len(config.Cluster.Nodes)-config.Spares-config.Latecomers
 		n.Nodes = append(n.Nodes, &Node{Node: node, recorder: config.Recorder, exitExpected: spare, absent: spare})
+	}
+	if config.Latecomers > 0 { // Only a founder has disks from before the cluster could lose a node.
+		n.dataLossNode = n.Nodes[0]
 	}
 	_, err := n.Nodes[0].Point("table.commit")
 	n.HasHooks = err == nil
@@ -234,6 +239,12 @@ func (a *injection) killAll(ctx context.Context, endOthers func()) {
 		if dataLossNode := a.DataLossNode(); dataLossNode != nil && !dataLossNode.Absent() {
 			a.kind = badDisk
 			a.apply(ctx, []*Node{dataLossNode})
+		}
+	}
+	if a.Latecomers > 0 {
+		for _, i := range a.random.Perm(len(a.Nodes)) {
+			Sleep(ctx, between(a.random, 0, longestStartGap))
+			a.Nodes[i].EnsureRunning()
 		}
 	}
 	for _, node := range a.Nodes {

@@ -18,6 +18,7 @@ const requestTimeout = time.Second
 type Node struct {
 	*supervisor.Node
 	recorder *history.Recorder
+	stages   []string // copies of its disk from while the cluster grew
 
 	mutex        sync.Mutex
 	exitExpected bool // it was killed, or told to kill itself

@@ -66,7 +66,7 @@ func (n *Nemesis) Draw(seed uint64, duration time.Duration, only []string) (sche
 	for _, k := range kinds {
 		if (n.HasHooks || !k.needsHooks) && (n.Machines != nil || !k.simulated) {
 			possible = append(possible, k.name)
-			if len(only) == 0 && (n.isFleet() || n.Splits || !k.fleetOnly) || slices.Contains(only, k.name) {
+			if len(only) == 0 && !k.onRequest && (n.isFleet() || n.Splits || !k.fleetOnly) || slices.Contains(only, k.name) {
 				weighted = append(weighted, slices.Repeat([]kind{k}, k.weight)...)
 			}
 		}
@@ -150,7 +150,7 @@ func (k kind) details(target string) (choices []string) {
 		return writePoints
 	case k.name == killAll:
 		for _, then := range kinds {
-			if then.losesData {
+			if then.losesData && !then.onRequest {
 				choices = append(choices, then.name, noDetail)
 			}
 		}
