@@ -100,7 +100,7 @@ func (l locker) lockRows(ctx context.Context, rows []txn.Entry) error {
 // reconcile returns the version to use of a row that is now locked, and may have changed since the snapshot.
 func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 	switch {
-	case newest.Time == skipped:
+	case newest.Time == skipped, changed && l.txn.isolation != txn.ReadCommitted && fault.On("table.skip-changed-rows"):
 		return txn.Entry{}, nil
 	case changed && l.txn.isolation != txn.ReadCommitted:
 		return txn.Entry{}, errConcurrentUpdate

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/storage/store"
@@ -132,7 +133,7 @@ func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entr
 			rows[i], left, trails = txn.Entry{}, append(left, keys[i]), append(trails, trail{row: &rows[i]})
 		}
 	}
-	if len(left) == 0 || !l.txn.db.reached(wire.V3) {
+	if len(left) == 0 || !l.txn.db.reached(wire.V3) || fault.On("table.ignore-moves") {
 		return nil
 	}
 	seen, err := l.getStored(ctx, nil, left)

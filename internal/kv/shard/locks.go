@@ -136,6 +136,9 @@ func (l *leader) holds(txn ID, tenure Tenure) bool {
 // vouchesFor reports whether nobody else can have had a lock that a transaction has lost. That is so if it had the lock
 // until the term before this one ended, and this leader has granted it to no other. So an election alone fails nobody.
 func (l *leader) vouchesFor(txn ID, tenure Tenure, key Key) bool {
+	if fault.On("shard.trust-lost-locks") {
+		return true
+	}
 	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore && l.locks.HadNoRival(key.Index, key.Bytes, txn)
 }
 

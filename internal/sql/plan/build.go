@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -261,7 +262,7 @@ func (p *planner) grouped(node *logical.Aggregate, input relation) relation {
 	aggregate := &Aggregate{Input: input.node, Keys: lowered.Keys, Aggregates: lowered.Aggregates}
 	aggregate.Mergeable = every(node.Aggregates, func(call expr.Aggregate) bool { return call.Mergeable() })
 	_, overScan := input.node.(*Scan)
-	aggregate.Pushed = overScan && !input.node.(*Scan).Locks && aggregate.Mergeable &&
+	aggregate.Pushed = overScan && (!input.node.(*Scan).Locks || fault.On("plan.aggregate-skips-locks")) && aggregate.Mergeable &&
 		every(lowered.Exprs(), func(e *expr.Expr) bool { return pushable(e) && !logical.HasSubquery(e) })
 	cost := input.Cost + input.Rows*p.perRow(lowered.Exprs()...)
 	for i, key := range node.Keys {

@@ -133,6 +133,9 @@ func (r *run) local(ctx context.Context) error {
 	if (r.Moves || r.Fleet || r.Rolling || r.Splits || r.Grown) && plan.Nodes < 3 {
 		return errors.New("moves, restarts and splits need three nodes or more")
 	}
+	if r.Grown && r.Fleet {
+		return errors.New("a fleet could remove the only node that a grown cluster's --join names")
+	}
 	r.recorder.History().Lease, r.recorder.History().Bounds = plan.Lease, r.simulation.Bounds
 	cluster, err := supervisor.Open(r.clusterOptions(plan))
 	if err != nil {

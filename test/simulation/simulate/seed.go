@@ -103,6 +103,9 @@ func (d *design) add(names []string) {
 			d.Faults = append(d.Faults, name)
 		}
 	}
+	if d.Grown { // which excludes those
+		d.Fleet, d.Simulation.Turnover = false, false
+	}
 }
 
 // drawTurnover makes the run one in which a small cluster has its nodes replaced, under bursts of three
