@@ -234,6 +234,17 @@ func (b *txnBlock) rollbackWrites() {
 	}
 }
 
+// restartWithLocks is rollbackWrites for an autocommit statement that is to be run again, and keeps its locks.
+// Without them, a statement that writes many rows would always find one that a smaller statement has changed.
+func (b *txnBlock) restartWithLocks() {
+	if b.txn != nil {
+		next := b.beginTxn(true)
+		next.TakeLocks(b.txn)
+		b.rollbackWrites()
+		b.txn = next
+	}
+}
+
 // commit ends the block, whether or not it succeeds.
 func (b *txnBlock) commit(ctx context.Context) error {
 	if err := b.advisory.Check(); err != nil { // the shards check this only for a commit that writes

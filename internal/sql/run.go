@@ -21,6 +21,8 @@ const (
 	// maxAttempts bounds the retries of an autocommit statement. Under READ COMMITTED
 	// only a deadlock or a lost lock causes one, so the bound is never approached.
 	maxAttempts = 200
+	// maxRetryTime bounds them too, after minAttempts, since one attempt of a large statement may take seconds.
+	minAttempts, maxRetryTime = 16, 10 * time.Second
 
 	// maxBackoff bounds the random pause before a retry.
 	maxBackoff = 20 * time.Millisecond
@@ -133,7 +135,14 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		if err == nil || !autocommit || p.sent || !retryable(err, attempt) || s.block.advisory.Taken() != advisoryLocks {
 			break
 		}
-		s.block.rollbackWrites()
+		if attempt >= minAttempts && time.Since(began) > maxRetryTime {
+			break
+		}
+		if attempt > 1 && pgerr.Is(err, pgerr.SerializationFailure) {
+			s.block.restartWithLocks()
+		} else {
+			s.block.rollbackWrites()
+		}
 		backOff(ctx, attempt)
 	}
 	// Queries of system views are left out, so that watching a build does not slow it.

@@ -21,6 +21,7 @@ type Txn struct {
 	db          *DB
 	isolation   txn.Isolation
 	autocommit  bool
+	keptLocks   bool // see TakeLocks
 	lockTimeout time.Duration
 	session     uint32
 	fencing     Fencing // may be nil
@@ -125,6 +126,16 @@ func (t *Txn) open() {
 		t.kv.SetInteractive()
 	}
 	t.kv.SetLockTimeout(t.lockTimeout)
+}
+
+// TakeLocks gives a new transaction the locks of one whose only statement has failed, and is to be run again.
+// The rows under them cannot change, so the new snapshot will not be out of date for them.
+func (t *Txn) TakeLocks(failed *Txn) {
+	if failed.MayHoldLocks() && failed.isolation != txn.ReadCommitted {
+		t.open()
+		t.kv.TakeLocks(failed.kv)
+		t.keptLocks = true
+	}
 }
 
 // readAt returns the underlying transaction, set to read at the snapshot.

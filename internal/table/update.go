@@ -100,7 +100,7 @@ func (r *PushedUpdate) result(table *codec.Table, row []byte) (UpdateResult, err
 
 // isAlone reports whether the statement is all that its transaction does.
 func (s *Statement) isAlone() bool {
-	return s.txn.autocommit && !s.txn.imported && s.txn.buffer.writes.len == 0
+	return s.txn.autocommit && !s.txn.imported && !s.txn.keptLocks && s.txn.buffer.writes.len == 0
 }
 
 // isTooLarge reports whether the expressions are too large to send to a shard.

@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -99,5 +101,58 @@ func TestAUniqueValueNeverHasTwoRows(t *testing.T) {
 	})
 	if got := cluster.Nodes[0].Connect().Text("select missing, extra from ledgerline.check_index('names_name_key')"); got != "0|0" {
 		t.Errorf("missing and extra entries: %s", got)
+	}
+}
+
+// Each attempt of the large statement finds that some row has changed since its snapshot, unless it still has that row's lock.
+func TestSmallWritesDoNotStarveALargeStatement(t *testing.T) {
+	t.Parallel()
+	const rows = 3000
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 4})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, small int, large int)")
+	conn.Do("insert into items select id, 0, 0 from generate_series(1, $1::int) id", rows)
+	var written atomic.Int64
+	var stopped atomic.Bool
+	var writers sync.WaitGroup
+	stop := func() { stopped.Store(true); writers.Wait() }
+	defer stop()
+	for _, writer := range append(connectAll(cluster), connectAll(cluster)...) {
+		writers.Go(func() {
+			for !stopped.Load() {
+				if err := writer.Try("update items set small = small + 1 where id = $1", 1+rand.IntN(rows)); err != nil {
+					t.Error(err)
+					return
+				}
+				written.Add(1)
+			}
+		})
+	}
+	for _, level := range []string{"repeatable read", "serializable"} {
+		conn.Do("set default_transaction_isolation = '" + level + "'")
+		conn.Do("update items set large = large + 1")
+	}
+	stop()
+	if got, want := conn.Text("select sum(small) || ' ' || sum(large) from items"), fmt.Sprint(written.Load(), 2*rows); got != want {
+		t.Errorf("the sums are %s, want %s", got, want)
+	}
+}
+
+// No lock helps a statement whose commit is refused for what it has only read. It gets PostgreSQL's error, and soon.
+func TestASlowStatementIsNotRunAgainForMinutes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	conn, rival := cluster.Nodes[0].Connect(), cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, n int); insert into items values (1, 0), (2, 0)")
+	conn.Do("set default_transaction_isolation = serializable")
+	conn.Do("create sequence attempts")
+	done := conn.Go("update items set n = (select n from items where id = 2) + nextval('attempts') where id = 1 and (select 1 from pg_sleep(0.5)) = 1")
+	for len(done) == 0 {
+		rival.Do("update items set n = n + 1 where id = 2")
+		time.Sleep(20 * time.Millisecond)
+	}
+	// It succeeds only if the machine has held up the rival for a whole attempt.
+	if err, attempts := <-done, conn.Int("select currval('attempts')"); attempts > 21 || err != nil && !strings.Contains(err.Error(), "40001") {
+		t.Errorf("it got %v after %d attempts", err, attempts)
 	}
 }

@@ -216,6 +216,13 @@ func (db *DB) Begin(isolation Isolation) *Txn { return &Txn{db: db, isolation: i
 // MayHoldLocks reports whether the transaction has asked for a lock.
 func (t *Txn) MayHoldLocks() bool { return len(t.locksOn) > 0 }
 
+// TakeLocks moves the locks of a transaction that has not tried to commit to one that has none yet.
+// The former must then be rolled back.
+func (t *Txn) TakeLocks(from *Txn) {
+	t.id, t.locksOn = from.id, from.locksOn
+	from.id, from.locksOn = shard.ID{}, nil
+}
+
 // identify gives the transaction its ID, if it has none.
 func (t *Txn) identify() (err error) {
 	if t.id == (shard.ID{}) {
