@@ -4,7 +4,7 @@
 #
 #     test/simulation/safeguards.sh LAST_SEED [SAFEGUARD...]
 #
-# It exits with 1 if no seed up to the last notices. JOBS, MATCHING and SIMULATE are as for run.sh.
+# It exits with 1 if no seed up to the last notices. JOBS, MATCHING, WITH and SIMULATE are as for run.sh.
 set -uo pipefail
 here=$(dirname "$0") last=${1?give the last seed to try}
 shift
