@@ -128,7 +128,7 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 			return known, nil
 		case len(answers) > 0:
 			return identity{}, fmt.Errorf("directory %s belongs to another cluster than the one at %s", cfg.Dir, answers[0].Address)
-		case answered && disk.isLoneFounder():
+		case (answered || fault.On("control.ignore-silent-peers")) && disk.isLoneFounder():
 			return known, nil // that node has yet to join this one
 		}
 		select {

@@ -49,7 +49,7 @@ func (st *startup) mayStartAlone(heard discovery) bool {
 		st.warn("this node's disk says that it is etcd's only member, but other nodes know of more; waiting for them")
 		return false
 	}
-	if silent := heard.silentAmong(st.Peers); len(silent) > 0 && !st.TrustDisk && !fault.On("member.ignore-silent-peers") {
+	if silent := heard.silentAmong(st.Peers); len(silent) > 0 && !st.TrustDisk && !fault.On("control.ignore-silent-peers") {
 		st.warn("the embedded etcd waits for the other nodes in --join; if they are gone for good, see --trust-disk", "silent", silent)
 		return false
 	}
