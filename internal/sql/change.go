@@ -140,7 +140,7 @@ func (c *changePlanner) plan(tree *pg.Node) error {
 			return c.alterIndex(statement.AlterTableStmt)
 		}
 		if c.alter != nil {
-			c.command = "ALTER TABLE"
+			c.command, c.resubmits = "ALTER TABLE", true
 			c.add(c.alter)
 			return nil
 		}

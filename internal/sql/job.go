@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/table/gate"
 )
 
 const (
@@ -32,6 +33,8 @@ type schemaChange struct {
 	submits []submitFunc
 	skipOn  pgerr.Code // the error that IF EXISTS or IF NOT EXISTS turns into a notice
 
+	resubmits bool // its job cannot start again by itself: see change.MaxRestarts
+
 	confirmSkip func(context.Context) error // comes before that notice
 }
 
@@ -40,6 +43,9 @@ type schemaChange struct {
 func (c *schemaChange) run(ctx context.Context, report func(change.JobID) error) (changed bool, err error) {
 	for i, submit := range c.submits {
 		id, err := c.runJob(ctx, submit)
+		for restarts := 0; c.resubmits && gate.IsInconclusive(err) && restarts < change.MaxRestarts; restarts++ {
+			id, err = c.runJob(ctx, submit)
+		}
 		if err == nil {
 			err = report(id)
 		} else if pgerr.Is(err, c.skipOn) {

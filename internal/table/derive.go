@@ -2,6 +2,7 @@ package table
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -140,18 +141,27 @@ func (d *derivation) addTable(buffered *bufferedTable) error {
 }
 
 // addUnpublished adds the entries of an index that must not refuse the commit. If
-// it cannot hold them, the commit goes without them, and fails the build.
+// it cannot hold them, the commit goes without them, and fails the build or has it start again.
 func (d *derivation) addUnpublished(index bufferedIndex) {
 	start := len(d.batch.Writes)
 	objection := d.objections[roundOf(index.Index)]
 	if err := d.addIndex(index, maxUnpublishedBytes-txn.Charge(d.batch.Writes)); err != nil {
 		d.batch.Writes = d.batch.Writes[:start]
-		objection = d.db.gate(index.ID).FailBuild(gate.Failure{Error: pgerr.From(err)})
+		failure := gate.Failure{Error: pgerr.From(err)}
+		if failure.Error.Code == pgerr.OutOfMemory || errors.As(err, new(tooManyEntries)) {
+			failure = gate.Inconclusive(failure.Error)
+		}
+		objection = d.db.gate(index.ID).FailBuild(failure)
 	}
 	if objection != nil {
 		d.batch.Writes, d.objectedTo = append(d.batch.Writes, objection...), append(d.objectedTo, roundOf(index.Index))
 	}
 }
+
+// tooManyEntries is the error of a commit whose entries do not fit in it, though each may fit in its index.
+type tooManyEntries struct{ error }
+
+func (e tooManyEntries) Unwrap() error { return e.error }
 
 // addIndex adds what the transaction does to one secondary index. It fails if
 // that takes more than maxBytes, or if a row's entry cannot be derived.
@@ -171,7 +181,7 @@ func (d *derivation) addIndex(index bufferedIndex, maxBytes int) error {
 		}
 		maxBytes -= txn.Charge(d.batch.Writes[start:])
 		if maxBytes < 0 {
-			return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction is too large with its entries in index %q", index.Name).WithHint("%s", errTooLarge.Hint)
+			return tooManyEntries{pgerr.New(pgerr.ProgramLimitExceeded, "a transaction is too large with its entries in index %q", index.Name).WithHint("%s", errTooLarge.Hint)}
 		}
 		if index.State.Reads() && d.enforces(index.Index) {
 			if err := d.countEntries(d.batch.Writes[start:]); err != nil {

@@ -109,7 +109,7 @@ func (o *owner) isSearching(indexes []base.IndexID) bool {
 func (r *run) failForDuplicates(ctx context.Context, t *catalog.Table, ix *catalog.Index, pairs []backfill.DuplicatePair) error {
 	id := r.current().ID
 	cause, rows := describe(id, t, ix, pairs)
-	return r.fail(ctx, cause, putJSON(id.key(duplicatesPrefix), rows))
+	return r.failBuild(ctx, ix.ID, cause, putJSON(id.key(duplicatesPrefix), rows))
 }
 
 // A Duplicate is a row whose value another row has too.

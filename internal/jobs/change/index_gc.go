@@ -56,7 +56,8 @@ func (d *gcRecord) ops(j *job) []clientv3.Op {
 		return nil
 	}
 	d.Version = j.Version
-	return []clientv3.Op{putJSON(j.ID.key(gcKey(d.ReadUntil)), d)}
+	// A build that starts again can have several records with one ReadUntil.
+	return []clientv3.Op{putJSON(fmt.Sprintf("%s/%d", j.ID.key(gcKey(d.ReadUntil)), d.Version), d)}
 }
 
 // keepDefinitions fills in Tables from the last schema that had the indexes.

@@ -98,6 +98,7 @@ type job struct {
 	ReadableAt   base.Timestamp `json:",omitempty"`
 	Round        uint8          `json:",omitempty"` // of validation
 	Closing      bool           `json:",omitempty"` // this round's scan was clean, so the gate may be closed
+	Restarts     int            `json:",omitzero"`  // of a build, after an inconclusive failure
 	InFinalState bool           `json:",omitempty"` // it has made its last catalog change, but may still run
 
 	// What operators have asked for, and why it failed. Any node writes these.

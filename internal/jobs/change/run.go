@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
@@ -199,8 +200,13 @@ func (r *run) retryWithLatest(ctx context.Context, end func(job) error) error {
 
 // fail has the job rolled back, unless that is under way for another cause.
 func (r *run) fail(ctx context.Context, cause *pgerr.Error, also ...clientv3.Op) error {
+	return r.failBuild(ctx, 0, cause, also...)
+}
+
+// failBuild is fail for a cause that lies in one index. It does nothing if the job has since started again with another.
+func (r *run) failBuild(ctx context.Context, index base.IndexID, cause *pgerr.Error, also ...clientv3.Op) error {
 	return r.retryWithLatest(ctx, func(j job) error {
-		if j.Error != nil {
+		if j.Error != nil || index != 0 && index != j.Index && !j.alters() {
 			return nil
 		}
 		j.Error = catalog.OfExistingRow(cause)

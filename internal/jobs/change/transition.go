@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/gate"
 )
 
 // errStale says that a step was based on a job record or a schema that has changed since.
@@ -255,7 +256,23 @@ func (j *job) transitionIndex(e *catalog.Edit, now base.Timestamp) (*gcRecord, e
 	if ix.Published {
 		dropped.ReadUntil = now
 	}
+	if gate.IsInconclusive(j.Error) && !j.alters() && !j.SkipSearch && j.Restarts < MaxRestarts {
+		j.restart(e, t, *ix)
+	}
 	return dropped, nil
+}
+
+// MaxRestarts is how often a build starts again after an inconclusive failure (package gate), before it fails with that.
+// An ALTER TABLE needs new ids throughout, so its gateway starts a new job.
+const MaxRestarts = 3
+
+// restart begins a build again, in the version that removes its index. So nobody else can take the name.
+func (j *job) restart(e *catalog.Edit, t *catalog.Table, definition catalog.Index) {
+	definition.Round, definition.ReadableAt = 0, 0
+	j.State = j.firstState()
+	j.Index = e.AddIndex(t.ID, &definition, j.State).ID
+	j.Snapshot, j.CaughtUp, j.Duplicated, j.ReadableAt, j.Round = 0, 0, nil, 0, 0
+	j.Error, j.InFinalState, j.Restarts = nil, false, j.Restarts+1
 }
 
 // checkNotReindexed refuses a change to either index of a REINDEX, until the new one has taken the old one's place.

@@ -161,7 +161,7 @@ func (r *run) gates(j job, index base.IndexID) gate.Gate {
 func (r *run) failForObjection(ctx context.Context, state gate.State) error {
 	failure := state.Failure
 	if failure.Error != nil {
-		return r.fail(ctx, failure.Error)
+		return r.failBuild(ctx, state.Failed, failure.Error)
 	}
 	schema, err := r.Leases.Newest(ctx)
 	if err != nil {

@@ -56,6 +56,23 @@ type Failure struct {
 	First, Second []byte       // the keys of two entries with one unique value
 }
 
+// inconclusiveHint is what marks an inconclusive failure. A node that does not know of those passes it on to the client.
+const inconclusiveHint = "No row is known to be at fault. Run the statement again."
+
+// Inconclusive returns the failure of a write that has left out its entries, though the index might hold its rows.
+// That index cannot be published, but a new build of it may be.
+func Inconclusive(cause *pgerr.Error) Failure {
+	marked := *cause
+	marked.Hint = inconclusiveHint
+	return Failure{Error: &marked}
+}
+
+// IsInconclusive reports whether a build has failed with the error of an Inconclusive failure.
+func IsInconclusive(err error) bool {
+	cause, ok := errors.AsType[*pgerr.Error](err)
+	return ok && cause != nil && cause.Hint == inconclusiveHint
+}
+
 // Wire implements wire.Message.
 func (f *Failure) Wire(c *wire.Codec) {
 	wire.Optional(c, &f.Error)
