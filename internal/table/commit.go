@@ -73,6 +73,7 @@ type commit struct {
 	objections map[round][]txn.Write // what to add to an attempt in that round
 	objectedTo []round               // by the last attempt
 	closed     map[base.IndexID]bool // the gates that were found closed
+	leftOut    map[base.IndexID]bool // the indexes in which it has waited too long for another commit
 }
 
 var (
@@ -184,6 +185,9 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 			return errConcurrentUpdate // the statement found the key free, under a lock that was then lost
 		}
 		return c.index(refusal.Key.Index).Duplicate(refusal.Key.Bytes)
+	case txn.Busy:
+		c.leaveOut(refusal.Key.Index)
+		return nil
 	case txn.Duplicate:
 		return c.settleDuplicate(ctx, refusal)
 	case txn.Changed:

@@ -145,13 +145,18 @@ func (d *derivation) addTable(buffered *bufferedTable) error {
 func (d *derivation) addUnpublished(index bufferedIndex) {
 	start := len(d.batch.Writes)
 	objection := d.objections[roundOf(index.Index)]
-	if err := d.addIndex(index, maxUnpublishedBytes-txn.Charge(d.batch.Writes)); err != nil {
+	if d.leftOut[index.ID] {
+		cause := pgerr.New(pgerr.LockNotAvailable, "could not validate index %q: a write met a commit of the same value whose outcome stayed unknown", index.Name)
+		objection = d.db.gate(index.ID).FailBuild(gate.Inconclusive(cause))
+	} else if err := d.addIndex(index, maxUnpublishedBytes-txn.Charge(d.batch.Writes)); err != nil {
 		d.batch.Writes = d.batch.Writes[:start]
 		failure := gate.Failure{Error: pgerr.From(err)}
 		if failure.Error.Code == pgerr.OutOfMemory || errors.As(err, new(tooManyEntries)) {
 			failure = gate.Inconclusive(failure.Error)
 		}
 		objection = d.db.gate(index.ID).FailBuild(failure)
+	} else if index.Unique && index.Round == gate.LastRound {
+		d.batch.Optional = append(d.batch.Optional, index.ID)
 	}
 	if objection != nil {
 		d.batch.Writes, d.objectedTo = append(d.batch.Writes, objection...), append(d.objectedTo, roundOf(index.Index))

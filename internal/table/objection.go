@@ -98,3 +98,12 @@ func (c *commit) noteObjections() {
 		committedObjections.Inc()
 	}
 }
+
+// leaveOut has the next attempts go without their entries in an index, where the last round's
+// check has kept them waiting for another commit. The build must then start again.
+func (c *commit) leaveOut(index base.IndexID) {
+	if c.leftOut == nil {
+		c.leftOut = map[base.IndexID]bool{}
+	}
+	c.leftOut[index] = true
+}

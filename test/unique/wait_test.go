@@ -185,6 +185,75 @@ func TestPublishingSucceedsThoughWritesKeepMeeting(t *testing.T) {
 	f.wantWhole("by_code")
 }
 
+// lastRound holds a unique build when the scan of its last round has ended. The caller has started it, and holds scanned.
+func (f *fixture) lastRound(scanned *testcluster.Point) {
+	next := f.owner.Point("change.closing")
+	for range gate.LastRound {
+		scanned.AwaitHeld()
+		f.catchUp()
+		f.admin.Do(insert, 999, 1)
+		f.admin.Do("DELETE FROM items WHERE id = 999")
+		next.Hold()
+		scanned.Release()
+		next.AwaitHeld()
+		scanned.Hold()
+		next.Release()
+	}
+	scanned.AwaitHeld()
+	f.catchUp()
+}
+
+// overtake commits a row while an insert of its value is prepared, and stays undecided. Then it lets that one commit or abort.
+func (f *fixture) overtake(bothCommit bool) {
+	first := 1 // which exists
+	if bothCommit {
+		first = 1000
+	}
+	undecided := f.others[0].Point("txn.after-prepare")
+	undecided.HoldNext()
+	slow := f.others[0].Connect().Go("INSERT INTO items SELECT $1::int + 5000 * (n - 1000), n, '' FROM generate_series(1000, 1050) AS n", first)
+	undecided.AwaitHeld()
+	second := f.others[1].Connect().Go("INSERT INTO items SELECT 1000 + n, n, '' FROM generate_series(1001, 1050) AS n")
+	f.eventually("the second insert to end", func() bool { return len(second) > 0 })
+	undecided.Release()
+	f.must(<-second)
+	if err := <-slow; bothCommit || testcluster.Code(err) != pgerr.UniqueViolation {
+		f.must(err)
+	}
+}
+
+func TestInTheLastRoundAWriteOvertakesACommitThatIsStuck(t *testing.T) {
+	for want, bothCommit := range map[string]bool{"done": false, "failed": true} {
+		t.Run(want, func(t *testing.T) {
+			f := start(t, testcluster.Options{})
+			id, scanned := f.beginHeld(createUnique, "publishing")
+			f.lastRound(scanned)
+			f.overtake(bothCommit)
+			scanned.Release()
+			f.awaitEnd(id, want)
+			if !bothCommit {
+				f.wantWhole("by_code")
+			} else if cause := f.job(id, "error"); !strings.Contains(cause, "could not create unique index") {
+				t.Errorf("the build failed with %q", cause)
+			}
+			f.eventually("the pins to end", func() bool { return f.total("ledgerline_shard_pins") == 0 })
+		})
+	}
+}
+
+func TestAnAlterTableStartsAgainWhenAWriteHasOvertakenAnother(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	scanned := f.owner.Point("change.publishing")
+	scanned.Hold()
+	altered := f.others[1].Connect().Go("ALTER TABLE items ADD CONSTRAINT by_code UNIQUE (code), ADD UNIQUE (id, code)")
+	scanned.AwaitHeld()
+	f.catchUp()
+	f.overtake(false)
+	scanned.Release()
+	f.must(<-altered)
+	f.wantWhole("by_code")
+}
+
 // The first of two builds has only the last round, in which a write waits for a prepared one of its value.
 func TestKnownBugWritesOfOneValueWaitInTheLastRound(t *testing.T) {
 	f := start(t, testcluster.Options{})

@@ -34,6 +34,7 @@ import (
 // the next round. That could go on for ever without any duplicate. So in
 // gate.LastRound a check waits for prepared writes of its value, as it will once
 // the index is readable, and a write objects only with a duplicate that fails the build.
+// A write that has waited for a second goes on without its entries, and the build starts again.
 
 // validate does the scan of one round.
 func (r *run) validate(ctx context.Context, j job) error {

@@ -162,7 +162,20 @@ func (l *leader) awaitConflict(ctx context.Context, in, other *intent) error {
 	if err := l.awaitProgress(ctx, other, timeout); err != errWaitTimeout {
 		return err
 	}
-	return &Refusal{Reason: Busy}
+	return &Refusal{Reason: Busy, Key: Key{Shard: l.id, Index: in.contestedIndex(other)}}
+}
+
+// contestedIndex returns the oldest index in which one of two intents changes a key that the other has latched, or 0.
+func (in *intent) contestedIndex(other *intent) (oldest base.IndexID) {
+	for _, pair := range [...][2]prefixList{{in.latches, other.changes}, {in.changes, other.latches}} {
+		for i := range pair[0].len() {
+			if key := pair[0].at(i); pair[1].overlaps(key) {
+				oldest = min(cmp.Or(oldest, key.Index), key.Index)
+				break
+			}
+		}
+	}
+	return oldest
 }
 
 // awaitProgress expedites an intent, and waits for its next step.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -44,6 +45,7 @@ const (
 	LockHeld    = shard.LockHeld
 	Unvalidated = shard.Unvalidated
 	Missing     = shard.Missing
+	Busy        = shard.Busy
 )
 
 var (
@@ -67,7 +69,13 @@ type Batch struct {
 	// Locked says that the transaction holds the lock of every row and unique value that it
 	// writes. Another attempt would then have to wait for nobody, so it may release them early.
 	Locked bool
+	// Optional lists indexes whose writes the caller can leave out. If only one of those keeps
+	// the commit waiting for others, Commit returns a Refusal as Busy after optionalWait.
+	Optional []base.IndexID
 }
+
+// optionalWait is longer than a commit takes across a failover.
+const optionalWait = time.Second
 
 // Commit makes a batch durable and visible everywhere, and ends the
 // transaction. If it returns a *Refusal, nothing was written and the
@@ -85,7 +93,7 @@ func (t *Txn) Commit(ctx context.Context, batch Batch) (base.Timestamp, error) {
 	if err != nil {
 		return 0, err
 	}
-	result, err := t.retryAttempts(ctx, func(ctx context.Context, id shard.ID) *shard.PrepareReply {
+	result, err := t.retryAttempts(ctx, batch.Optional, func(ctx context.Context, id shard.ID) *shard.PrepareReply {
 		if current := t.db.Layout(); current.Splits() != layout.Splits() {
 			divided, err := t.divide(batch, current)
 			if err != nil {
@@ -145,7 +153,7 @@ func (t *Txn) commitChecks(ctx context.Context, checks []Write) error {
 // PushUpdate runs a whole transaction in one call: the row's shard evaluates the pushdown
 // on the row, and commits the result. The time is 0 if the row was left alone.
 func (t *Txn) PushUpdate(ctx context.Context, lease SchemaLease, key Key, pushdown []byte) (result []byte, at base.Timestamp, err error) {
-	outcome, err := t.retryAttempts(ctx, func(ctx context.Context, id shard.ID) *shard.PrepareReply {
+	outcome, err := t.retryAttempts(ctx, nil, func(ctx context.Context, id shard.ID) *shard.PrepareReply {
 		fault.Reach("txn.before-prepare")
 		if err := reroute(t.db.Layout(), &key); err != nil {
 			return failedForGood(err)
@@ -203,10 +211,11 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 
 // retryAttempts makes attempts, each under a new ID, until one commits or fails for a
 // reason that the caller must handle.
-func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, shard.ID) *shard.PrepareReply) (shard.PrepareResult, error) {
+func (t *Txn) retryAttempts(ctx context.Context, optional []base.IndexID, attempt func(context.Context, shard.ID) *shard.PrepareReply) (shard.PrepareResult, error) {
 	db := t.db
 	// Cancellation does not stop an attempt in flight, or its outcome would be unknown.
 	steady := context.WithoutCancel(ctx)
+	var since base.Timestamp // when the attempts began that only an optional index has stopped
 	for s := (retries{}); ; {
 		// An attempt commits at or above its ID's time. The clock's Latest may have stepped
 		// back since the snapshot was taken, and a commit must not precede its own snapshot.
@@ -236,6 +245,11 @@ func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, s
 			}
 		case reply.Refusal.Reason != shard.Busy:
 			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(reply.Refusal))
+		}
+		if since = cmp.Or(since, id.Time); !slices.Contains(optional, reply.Refusal.Key.Index) {
+			since = 0
+		} else if now, err := db.clock.Now(); err == nil && now.Latest.Sub(since) >= optionalWait {
+			return shard.PrepareResult{}, reply.Refusal
 		}
 		if err := db.pause(ctx, &s, 0); err != nil {
 			return shard.PrepareResult{}, cmp.Or(context.Cause(ctx), error(errContention))
