@@ -132,7 +132,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Store: n.store, Transport: n.transport, Clock: n.clock,
 		Pushdowns: table.Pushdowns{Work: n.work}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
 		IsChild:   func(id base.ShardID) bool { return int(id) >= n.placement.Layout().Founded() },
-		Elsewhere: n.placement.OtherReplica, Version: n.plane.Version, Retention: n.plane.Cluster().Retention,
+		Elsewhere: n.placement.OtherReplica, Version: n.plane.Version, Retention: n.plane.Cluster().Retention, LeasePeriod: n.plane.Cluster().LeasePeriod,
 	})
 	if err != nil {
 		return err
@@ -144,6 +144,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
+	n.shards.ServeNodeLease(n.leases.End)
 
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,

@@ -109,7 +109,8 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 		return 0, err
 	}
 	fault.Reach("table.commit")
-	if c.leaseDuration > 0 { // the shards enforce only the commit's own lease, which may have outlasted the node's
+	if c.leaseDuration > 0 { // the commit's own lease may outlast the node's
+		batch.NodeLeaseEnd = c.db.leases.End
 		if err := c.db.requireLease(ctx); err != nil {
 			return 0, err
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -101,9 +100,10 @@ func TestASlowCommitIsNotSentWithoutTheNodesLease(t *testing.T) {
 	}
 }
 
-// On a slow machine the commit's own lease may end too.
-func TestKnownBugASlowCommitThatIsUnderWayOutlivesTheNodesLease(t *testing.T) {
-	knownbug.Intermittent(t, commitAfterTheNodesLease(t, "txn.before-prepare"))
+func TestASlowCommitThatIsUnderWayEndsWithTheNodesLease(t *testing.T) {
+	if err := commitAfterTheNodesLease(t, "txn.before-prepare"); err != nil {
+		t.Error(err)
+	}
 }
 
 // changeConstantly drops and builds by_buyer until it is stopped, and leaves it built.

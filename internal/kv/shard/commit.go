@@ -41,6 +41,9 @@ func (l *leader) prepareAttempt(ctx context.Context, req *PrepareRequest, batch 
 	if err == nil {
 		err = l.runUnlocking(func() error { return l.machine.check(in) })
 	}
+	if err == nil {
+		err = l.limitToNodeLease(ctx, in)
+	}
 	if err == nil && len(req.Filtered) > 0 {
 		err = l.finishValidations(ctx, in, req.Filtered)
 	}
@@ -91,6 +94,9 @@ func (l *leader) proposePrepare(in *intent, updateResult []byte, batch *prepareB
 		result.Status = Committed
 	}
 	reply := &PrepareReply{PrepareResult: result}
+	if err == nil && in.nodeLeaseEnd != 0 && result.Time > in.nodeLeaseEnd {
+		err = &Refusal{Reason: StaleLease}
+	}
 	if err == nil {
 		err = cmp.Or(l.admit(in.Attempt, result.Time), l.admitSearches(in))
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	ScratchDir string // on the store's file system; emptied at start
 	// Retention is the cluster's retention period. It sets only how often obsolete records are deleted.
 	Retention time.Duration
+	// LeasePeriod is the length of a node's schema lease. If it is 0, only each attempt's own lease is enforced.
+	LeasePeriod time.Duration
 	// Elsewhere, if not nil, names a node to try for a shard that has no replica here, or
 	// returns 0. A gateway with a stale shard map may know of no node that has one.
 	Elsewhere func(base.ShardID) base.NodeID
@@ -51,6 +53,7 @@ type Host struct {
 	version   func() wire.Version
 
 	dependencyTimeout time.Duration
+	leasePeriod       time.Duration
 
 	machines     sync.Map // base.ShardID to *machine
 	latestLimits atomic.Pointer[GCLimits]
@@ -70,7 +73,7 @@ func NewHost(cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, pushdowns: cfg.Pushdowns, elsewhere: cfg.Elsewhere,
-		isChild: cfg.IsChild, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir,
+		isChild: cfg.IsChild, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
 		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
 		takeovers:  make(chan struct{}, 1), version: cfg.Version, dependencyTimeout: cmp.Or(cfg.DependencyTimeout, maxWait/2),
 	}

@@ -44,6 +44,8 @@ type intent struct {
 	prepare   *prepare       // set once its prepare has applied
 	committed base.Timestamp // its commit timestamp, once the leader has learned it
 
+	nodeLeaseEnd base.Timestamp // if not 0, it may not be proposed later: see nodelease.go
+
 	revocable bool // only its gateway can know of the prepare: no leader has proposed to make it irrevocable
 	withdrawn bool // the abort that withdraws the prepare has been proposed
 	contended bool // some request has waited for it

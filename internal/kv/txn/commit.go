@@ -66,6 +66,8 @@ var (
 type Batch struct {
 	Lease  SchemaLease
 	Writes []Write // one for each key, in any order
+	// NodeLeaseEnd is set if Lease may be the commit's own. It returns the end of the node's lease, which binds too.
+	NodeLeaseEnd func() base.Timestamp
 	// Locked says that the transaction holds the lock of every row and unique value that it
 	// writes. Another attempt would then have to wait for nobody, so it may release them early.
 	Locked bool
@@ -101,8 +103,12 @@ func (t *Txn) Commit(ctx context.Context, batch Batch) (base.Timestamp, error) {
 			}
 			layout, requests = current, divided
 		}
+		lease := batch.Lease
+		if batch.NodeLeaseEnd != nil && !t.db.host.AsksForNodeLease(id, lease) {
+			lease.End = min(lease.End, batch.NodeLeaseEnd())
+		}
 		for i := range requests {
-			requests[i].ID, requests[i].Txn = id, t.id
+			requests[i].ID, requests[i].Txn, requests[i].SchemaLease = id, t.id, lease
 		}
 		return t.db.attempt(ctx, slices.Clone(requests), t.chained)
 	})
@@ -199,7 +205,7 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 	for i := range requests {
 		r := &requests[i]
 		_, locked := t.locksOn[r.Shard]
-		r.SchemaLease, r.Participants, r.ReleaseEarly, r.Tenure = batch.Lease, participants, early && locked, t.tenureFor(r)
+		r.Participants, r.ReleaseEarly, r.Tenure = participants, early && locked, t.tenureFor(r)
 		for _, row := range t.tentative {
 			if row.Shard == r.Shard {
 				r.Tentative = append(r.Tentative, row)

@@ -17,7 +17,6 @@ import (
 const maxCallsInProgress = 1 << 14
 
 var (
-	errNoHandler    = errors.New("the peer does not serve that method yet")
 	errTooManyCalls = errors.New("the peer has too many calls in progress")
 )
 
@@ -108,7 +107,7 @@ func (in *inbound) deliver(h header, message []byte) error {
 // begin records a call, or says why it is refused.
 func (in *inbound) begin(number uint64, handler *handler, message []byte) (*request, error) {
 	if handler == nil || handler.call == nil {
-		return nil, errNoHandler
+		return nil, ErrNoHandler
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -102,7 +102,7 @@ func (m *Method[Request, Reply]) Start(ctx context.Context, t *Transport, to bas
 		m.sent.Inc()
 		p.remote, p.err = t.connection(to).start(ctx, m.id, m.failFast, any(request).(wire.Message))
 	case h == nil:
-		p.err = notSent(errNoHandler)
+		p.err = notSent(ErrNoHandler)
 	default:
 		p.local, p.self, p.request = h.direct.(func(context.Context, base.NodeID, *Request) (*Reply, error)), to, request
 	}

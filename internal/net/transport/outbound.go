@@ -49,7 +49,12 @@ type answer struct {
 // answers holds empty channels for reuse.
 var answers = sync.Pool{New: func() any { return make(chan answer, 1) }}
 
-func notSent(cause error) error { return fmt.Errorf("%w: %v", ErrNotSent, cause) }
+func notSent(cause error) error {
+	if cause != nil && cause.Error() == ErrNoHandler.Error() { // a peer sends only the text
+		return fmt.Errorf("%w: %w", ErrNotSent, ErrNoHandler)
+	}
+	return fmt.Errorf("%w: %v", ErrNotSent, cause)
+}
 
 // connection returns the connection to a node, and dials one if need be. The
 // result is dead if it is too soon to dial again.

@@ -38,6 +38,8 @@ import (
 var (
 	// ErrNotSent reports a request that certainly reached no handler.
 	ErrNotSent = errors.New("request not sent")
+	// ErrNoHandler comes with ErrNotSent from a peer that is starting, or whose binary lacks the method. Its text is part of the protocol.
+	ErrNoHandler = errors.New("the peer does not serve that method yet")
 	// ErrLost reports a request that may have been handled.
 	ErrLost = errors.New("contact lost")
 

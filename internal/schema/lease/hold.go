@@ -92,6 +92,9 @@ func (h *Holder) Hold(ctx context.Context) (Hold, error) {
 	}
 }
 
+// End returns when the node's lease ends or ended, or 0 if it has had none.
+func (h *Holder) End() base.Timestamp { return h.current.Load().endsAt() }
+
 // Check returns 57P03 if the node has no lease at this moment.
 func (h *Holder) Check() error { return h.check(h.current.Load()) }
 

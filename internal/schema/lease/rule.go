@@ -16,6 +16,7 @@
 //
 // The guards do not depend on how long a lease is. A commit that has outlasted
 // the node's lease takes a longer one of its own, under the same rule (commit_lease.go).
+// The shards hold it to the end of both (shard/nodelease.go).
 //
 // A read needs no guard at the shard. Its timestamp lies inside the lease that
 // it planned under, so its plan is right for that timestamp however long it runs.
