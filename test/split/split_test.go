@@ -73,6 +73,7 @@ func TestSplits(t *testing.T) {
 		{"no request fails", noRequestFails},
 		{"open transactions go on", openTransactionsGoOn},
 		{"a build and a split wait for each other", buildsAndSplitsTakeTurns},
+		{"a paused split gives way to a build", pausedSplitGivesWay},
 		{"a new shard waits for all its founders", allFoundersAreAwaited},
 		{"a sealed shard can be rolled back", cancelWhileSealed},
 		{"a new leader goes on", crashBeforeTheSwitch},
@@ -228,6 +229,32 @@ func buildsAndSplitsTakeTurns(t *testing.T, c *testcluster.Cluster) {
 	if wrong, rows := conn.Int("SELECT missing + extra FROM ledgerline.check_index('second')"), conn.Int("SELECT count(*) FROM meanwhile"); wrong != 0 || rows != 200 {
 		t.Errorf("the index has %d wrong entries, and the new table %d rows", wrong, rows)
 	}
+}
+
+func pausedSplitGivesWay(t *testing.T, c *testcluster.Cluster) {
+	conn := testcluster.Connect(t, c.Node(1).DSN)
+	before := shards(conn)
+	await, release := holdAt(t, c, "split.copied")
+	job := beginSplit(conn, 1)
+	await()
+	conn.Do("SELECT ledgerline.pause_job($1)", job)
+	built := testcluster.Connect(t, c.Node(2).DSN).Go("CREATE UNIQUE INDEX third ON orders (buyer, id)")
+	testcluster.Eventually(t, "the build", func() error {
+		if len(built) == 0 {
+			return fmt.Errorf("it has not ended")
+		}
+		return nil
+	})
+	release()
+	if err := <-built; err != nil {
+		t.Fatal(err)
+	}
+	conn.Do("SELECT ledgerline.resume_job($1)", job)
+	conn.Do("SELECT ledgerline.wait_job($1)", job)
+	if wrong := conn.Int("SELECT missing + extra FROM ledgerline.check_index('third')"); wrong != 0 || shards(conn) != before+1 {
+		t.Errorf("the index has %d wrong entries, on %d shards", wrong, shards(conn))
+	}
+	conn.Do("DROP INDEX third")
 }
 
 func cancelWhileSealed(t *testing.T, c *testcluster.Cluster) {

@@ -123,10 +123,14 @@ func (r *run) advanceSplits(ctx context.Context, j job) (done bool, err error) {
 	return len(wanted) == 0 && j.hasSplit(r.Placement.Layout()) && len(own) == 0, err
 }
 
-// steerSplits abandons the splits of a job that has failed, and otherwise gives them its controls.
+// steerSplits abandons the splits of a job that has failed, or is paused and keeps a build waiting. Otherwise it gives them its controls.
 func (r *run) steerSplits(ctx context.Context, j job, own []placement.Split) (err error) {
+	givesWay := j.Paused && r.findRun(func(other *run) bool {
+		build := other.current()
+		return build.next() == stepSnapshot
+	}) != nil
 	for _, s := range own {
-		if j.Error != nil {
+		if j.Error != nil || givesWay {
 			err = r.Placement.AbandonSplit(ctx, s.FirstChild, nil)
 		} else if s.Paused != j.Paused || s.FullPace != j.FullPace {
 			steer := func(s *placement.Split) { s.Paused, s.FullPace = j.Paused, j.FullPace }
