@@ -1,6 +1,6 @@
 # Two waits under a schema change remain
 
-Status: current.
+Status: current. [Journal 1031](1031-bound-the-wait-of-the-last-round.md) bounds the second wait.
 
 Neither loses a write or gives a wrong answer. Both were reasoned through, and no code was tried.
 

@@ -1,6 +1,6 @@
 # A slow commit is sent only while its node has a lease
 
-Status: current. The rest of the bug is open.
+Status: current. [Journal 1032](1032-ask-the-gateway-for-its-lease.md) fixes the rest.
 
 **How it showed.** By reading: a commit with a lease of its own ([journal 205](205-a-slow-commit-takes-its-own-lease.md)) could finish after its node's lease had expired. That breaks the letter of P3.
 The commit's lease is recorded in etcd, so no third version comes into use, and no index misses the write.

@@ -185,7 +185,7 @@ func TestPublishingSucceedsThoughWritesKeepMeeting(t *testing.T) {
 	f.wantWhole("by_code")
 }
 
-// lastRound holds a unique build when the scan of its last round has ended. The caller has started it, and holds scanned.
+// lastRound takes a unique build, which is held at the end of its first scan, to the end of its last.
 func (f *fixture) lastRound(scanned *testcluster.Point) {
 	next := f.owner.Point("change.closing")
 	for range gate.LastRound {
@@ -252,6 +252,19 @@ func TestAnAlterTableStartsAgainWhenAWriteHasOvertakenAnother(t *testing.T) {
 	scanned.Release()
 	f.must(<-altered)
 	f.wantWhole("by_code")
+}
+
+func TestKnownBugADetachedAlterTableDoesNotStartAgain(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	id, scanned := f.beginHeld("ALTER TABLE items ADD UNIQUE (code), ADD UNIQUE (id, code)", "publishing")
+	f.overtake(false)
+	scanned.Release()
+	f.eventually("the job to end", func() bool { return f.ended(id) })
+	var bug error
+	if cause := f.job(id, "error"); cause != "" {
+		bug = errors.New(cause)
+	}
+	knownbug.Intermittent(t, bug) // the shards may have recovered the first insert's outcome by themselves
 }
 
 // The first of two builds has only the last round, in which a write waits for a prepared one of its value.

@@ -108,7 +108,7 @@ func TestOversizedMessageFailsOnlyItsCall(t *testing.T) {
 
 func TestErrorsCrossTheWire(t *testing.T) {
 	_, a, b := pair(t)
-	if _, err := other.Call(t.Context(), a, 2, &blob{}); !errors.Is(err, transport.ErrNotSent) {
+	if _, err := other.Call(t.Context(), a, 2, &blob{}); !errors.Is(err, transport.ErrNotSent) || !errors.Is(err, transport.ErrNoHandler) {
 		t.Errorf("without a handler: %v", err)
 	}
 	want := pgerr.New(pgerr.UniqueViolation, "duplicate").WithDetail("of 7")
