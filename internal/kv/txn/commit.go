@@ -252,7 +252,8 @@ func (t *Txn) retryAttempts(ctx context.Context, optional []base.IndexID, attemp
 		case reply.Refusal.Reason != shard.Busy:
 			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(reply.Refusal))
 		}
-		if since = cmp.Or(since, id.Time); !slices.Contains(optional, reply.Refusal.Key.Index) {
+		since = cmp.Or(since, id.Time)
+		if !slices.Contains(optional, reply.Refusal.Key.Index) {
 			since = 0
 		} else if now, err := db.clock.Now(); err == nil && now.Latest.Sub(since) >= optionalWait {
 			return shard.PrepareResult{}, reply.Refusal
