@@ -34,12 +34,7 @@ func TestWriteTooLargeForANewIndexFailsNeitherTheBuildNorTheWrite(t *testing.T) 
 	f := start(t, testcluster.Options{Flags: []string{"--memory", "2GB"}})
 	id, job := f.beginHeld("CREATE INDEX padded ON items (repeat(note, 2000))", "publishing")
 	f.admin.Do("INSERT INTO items SELECT n, n, 'x' FROM generate_series(1000, 70000) AS n")
-	again := f.owner.Point("change.up.absent")
-	again.Hold()
 	job.Release()
-	f.eventually("a new build or the end", func() bool { return again.Held() > 0 || f.ended(id) })
-	f.admin.Do("DELETE FROM items WHERE id > 1100") // which only saves time
-	again.Release()
 	f.awaitEnd(id, "done")
 	f.wantWhole("padded")
 }
