@@ -44,6 +44,8 @@ type intent struct {
 	prepare   *prepare       // set once its prepare has applied
 	committed base.Timestamp // its commit timestamp, once the leader has learned it
 
+	nodeLeaseEnd base.Timestamp // if not 0, it may not be proposed later: see nodelease.go
+
 	revocable bool // only its gateway can know of the prepare: no leader has proposed to make it irrevocable
 	withdrawn bool // the abort that withdraws the prepare has been proposed
 	contended bool // some request has waited for it
@@ -162,7 +164,20 @@ func (l *leader) awaitConflict(ctx context.Context, in, other *intent) error {
 	if err := l.awaitProgress(ctx, other, timeout); err != errWaitTimeout {
 		return err
 	}
-	return &Refusal{Reason: Busy}
+	return &Refusal{Reason: Busy, Key: Key{Shard: l.id, Index: in.contestedIndex(other)}}
+}
+
+// contestedIndex returns the oldest index in which one of two intents changes a key that the other has latched, or 0.
+func (in *intent) contestedIndex(other *intent) (oldest base.IndexID) {
+	for _, pair := range [...][2]prefixList{{in.latches, other.changes}, {in.changes, other.latches}} {
+		for i := range pair[0].len() {
+			if key := pair[0].at(i); pair[1].overlaps(key) {
+				oldest = min(cmp.Or(oldest, key.Index), key.Index)
+				break
+			}
+		}
+	}
+	return oldest
 }
 
 // awaitProgress expedites an intent, and waits for its next step.
