@@ -17,18 +17,25 @@ type lookupSource struct {
 	locking   bool // it gets the rows by locking them, and not by reading them at the snapshot
 	sizer     batchSizer
 	keys      []txn.Key
+	waiting   []txn.Entry // whose rows have not been fetched
+	wide      wideRows
 }
 
 func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
-	for {
-		entries, err := l.entries.next(ctx, l.sizer.size(limit))
-		if len(entries) == 0 {
-			return nil, err
+	l.wide.release()
+	for size := l.sizer.size(limit); ; size = l.sizer.size(limit) {
+		if len(l.waiting) == 0 {
+			entries, err := l.entries.next(ctx, size)
+			if len(entries) == 0 {
+				return nil, err
+			}
+			l.waiting = entries
 		}
-		rows, err := l.fetch(ctx, entries)
+		rows, err := l.fetch(ctx, l.waiting[:min(size, len(l.waiting))])
 		if err != nil {
 			return nil, err
 		}
+		take(&l.waiting, len(rows))
 		l.sizer.observe(rows, l.statement.txn.db.roundBytes())
 		rows = slices.DeleteFunc(rows, absent)
 		if len(rows) > 0 {
@@ -37,7 +44,7 @@ func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error)
 	}
 }
 
-// fetch returns the row of each entry. Only a row that was locked may be absent.
+// fetch returns the rows of the first of some entries. Only a row that was locked may be absent.
 func (l *lookupSource) fetch(ctx context.Context, entries []txn.Entry) ([]txn.Entry, error) {
 	s, p := l.statement, &l.path
 	l.keys = slices.Grow(l.keys[:0], len(entries))
@@ -51,7 +58,7 @@ func (l *lookupSource) fetch(ctx context.Context, entries []txn.Entry) ([]txn.En
 	if l.locking {
 		return locker{s, p.table, *p.Lock, p.Ordered}.lockKeys(ctx, l.keys)
 	}
-	rows, err := s.get(ctx, p.own, nil, l.keys)
+	rows, err := s.getSome(ctx, p.own, nil, l.keys, &l.wide)
 	// The entry and the row were read at one snapshot, so a missing row means that the
 	// index is corrupt. Skipping the entry would hide that.
 	if i := slices.IndexFunc(rows, absent); i >= 0 {

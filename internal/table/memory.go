@@ -1,7 +1,11 @@
 package table
 
 import (
+	"context"
+	"slices"
+
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/table/codec"
 )
@@ -58,9 +62,67 @@ func (db *DB) roundBytes() int {
 	return int(min(max(db.scanMemory.Limit()/(roundsPerScan*scans), minRoundBytes), maxRoundBytes))
 }
 
-// wideRowBytes bounds what one scan of many shards holds in pages that have run far over their share,
-// as a page has at least one row.
-func (db *DB) wideRowBytes() int { return int(max(2*db.scanMemory.Limit(), 4*codec.MaxRowBytes)) }
+// wideRowBytes returns the size of DB.wideMemory, in which a row always fits.
+func wideRowBytes(scanBytes int64) int64 { return max(2*scanBytes, 4*codec.MaxRowBytes) }
+
+// A wideRows is what one stage of a scan holds of DB.wideMemory. That quota is for the bytes by which
+// reads run over their rounds, as a page has at least one row, and rows that are read by key may have any size.
+type wideRows struct {
+	txn   *Txn
+	bytes int64
+}
+
+// tryResize makes it cover some bytes, of which minRoundBytes are free, and reports whether there was room.
+// The last quarter of the quota is for those that hold some already, so that they seldom have to wait.
+func (w *wideRows) tryResize(bytes int) bool {
+	needed := max(int64(bytes)-minRoundBytes, 0)
+	if needed == w.bytes {
+		return true
+	}
+	q := w.txn.db.wideMemory
+	switch {
+	case needed < w.bytes:
+		q.Release(w.bytes - needed)
+	case w.bytes == 0 && !q.TryAcquireWithin(needed, q.Limit()/4*3), w.bytes > 0 && !q.TryAcquire(needed-w.bytes):
+		return false
+	}
+	w.record(needed)
+	return true
+}
+
+// resize is tryResize that waits for room, unless it is the transaction's own scans that leave none.
+func (w *wideRows) resize(ctx context.Context, bytes int) error {
+	if w.tryResize(bytes) {
+		return nil
+	}
+	q, more, held := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes, int64(0)
+	for _, other := range w.txn.wideRows {
+		held += other.bytes
+	}
+	if held+more > q.Limit() {
+		return pgerr.New(pgerr.OutOfMemory, "out of memory for wide rows").
+			WithDetail("The transaction's open scans would hold more than the %d MB that this node has for them.", q.Limit()>>20).
+			WithHint("Close some cursors, select fewer columns, or give the node more --memory.")
+	}
+	// At low priority a request for more than half of the quota would wait for the last of the others.
+	if err := admission.Reserve(ctx, q, "scan", more, held > 0 || w.txn.MayHoldLocks() || more > q.Limit()/4); err != nil {
+		return err
+	}
+	w.record(w.bytes + more)
+	return nil
+}
+
+// release is called when the stage ends or, since a scan need not be closed, when its transaction knows that it will not go on.
+func (w *wideRows) release() { w.tryResize(0) }
+
+func (w *wideRows) record(bytes int64) {
+	if t := w.txn; w.bytes == 0 {
+		t.wideRows = append(t.wideRows, w)
+	} else if bytes == 0 {
+		t.wideRows = slices.DeleteFunc(t.wideRows, func(other *wideRows) bool { return other == w })
+	}
+	w.bytes = bytes
+}
 
 // An arena keeps many small byte strings in few allocations.
 type arena struct{ chunk []byte }

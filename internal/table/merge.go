@@ -31,8 +31,8 @@ const (
 	// fits, on however many shards it lies.
 	maxStreams = 256
 
-	// fewStreams may each have a row of any size.
-	fewStreams = 16
+	// minSlack is the least by which a page may run over its share before the scan has memory for that.
+	minSlack = 8 << 10
 
 	// firstFanOut is how many shards an unordered scan with a limit asks first.
 	firstFanOut = 4
@@ -67,7 +67,8 @@ type mergeSource struct {
 	long    bool      // it counts in the node's scanMemory
 	grouped bool      // its pages hold groups, and have a bound of their own
 
-	out []txn.Entry
+	wide wideRows // covers the sum of its streams' wide
+	out  []txn.Entry
 }
 
 // A stream is one span on one shard.
@@ -78,14 +79,14 @@ type stream struct {
 	asked      bool   // at least once
 	entries    []txn.Entry
 	lowWater   int // with no more entries than this, it joins the next round
-	wide       int // the size of its last page, if that passed the common ceiling: see wideRowBytes
+	wide       int // by how much its last page ran over its share, or the size of that page if it was withheld
 }
 
 func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *mergeSource {
 	m := &mergeSource{
 		statement: s, request: txn.Scan{Index: p.index.ID, Reverse: p.Reverse, Pushdown: pushdown},
 		ordered: p.Ordered || p.Reverse, spans: spans, limit: maxRoundEntries, fanOut: maxFanOut, widest: maxFanOut,
-		windower: s.newWindower(p),
+		windower: s.newWindower(p), wide: wideRows{txn: s.txn},
 	}
 	m.request.Count = pushdown != nil && s.txn.db.reached(wire.V3)
 	if p.Reverse || m.windower != nil {
@@ -225,7 +226,7 @@ func (m *mergeSource) round(ctx context.Context) error {
 	if err := m.sizeRound(); err != nil {
 		return err
 	}
-	asked, err := m.chooseStreams()
+	asked, err := m.chooseStreams(ctx)
 	if err != nil {
 		return err
 	}
@@ -272,16 +273,25 @@ func (m *mergeSource) round(ctx context.Context) error {
 	if err := t.db.requireLease(ctx); err != nil {
 		return err
 	}
+	held := 0 // beyond the pages' shares
 	for i, s := range asked {
 		m.statement.work.Entries += int64(max(pages[i].Examined, len(pages[i].Entries)))
 		s.wide = pages[i].Withheld
 		if s.wide > 0 {
 			continue
 		}
-		if ceiling > 0 && pages[i].Size() > ceiling {
-			s.wide = pages[i].Size()
+		if !m.grouped {
+			s.wide = max(pages[i].Size()-request.MaxBytes, 0)
 		}
 		s.receive(pages[i], request.Reverse)
+	}
+	for _, s := range m.streams {
+		if len(s.entries) > 0 {
+			held += s.wide
+		}
+	}
+	if err := m.wide.resize(ctx, held); err != nil {
+		return err
 	}
 	// One stream that runs dry causes a round. So pages also keep in step with what has been taken, or they would soon be far ahead of it.
 	m.limit = min(growth*m.limit, max(m.limit, growth*m.given, minGrownLimit), maxRoundEntries)
@@ -294,34 +304,36 @@ func (m *mergeSource) round(ctx context.Context) error {
 	return nil
 }
 
-// chooseStreams returns the streams of the next round. An unordered scan takes turns with those
-// that have wide rows. An ordered one needs a row of each at once.
-func (m *mergeSource) chooseStreams() (asked []*stream, _ error) {
-	wide, limit := 0, m.statement.txn.db.wideRowBytes()
+// chooseStreams returns the streams of the next round, once there is memory for those that have wide rows.
+// An unordered scan takes turns with them. An ordered one needs a row of each at once.
+func (m *mergeSource) chooseStreams(ctx context.Context) (asked []*stream, _ error) {
+	wide, limit := 0, int(m.statement.txn.db.wideMemory.Limit())
 	for _, s := range m.streams {
+		if !m.ordered && len(asked) > 0 && (len(asked) == m.fanOut || wide+s.wide > limit/8) {
+			break
+		}
 		wide += s.wide
-		switch {
-		case wide > limit && m.ordered:
-			return nil, pgerr.New(pgerr.ProgramLimitExceeded, "rows are too wide for an ordered scan of so many shards").
-				WithDetail("It holds a row of each shard, and may have %d MB for them.", limit>>20).
-				WithHint("Select the keys in order and then the rows by key, or give the node more --memory.")
-		case wide > limit && len(asked) > 0:
-			return asked, nil
-		case !s.done && len(s.entries) <= s.lowWater && (m.ordered || len(asked) < m.fanOut):
+		if !s.done && len(s.entries) <= s.lowWater {
 			asked = append(asked, s)
 		}
 	}
-	return asked, nil
+	if wide > limit {
+		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "rows are too wide for an ordered scan of so many shards").
+			WithDetail("It holds a row of each shard, and may have %d MB for them.", limit>>20).
+			WithHint("Select the keys in order and then the rows by key, or give the node more --memory.")
+	}
+	if !m.ordered && !m.wide.tryResize(wide) {
+		m.wide.release() // it has no entries left, and so need not hold memory while it waits for more
+	}
+	return asked, m.wide.resize(ctx, wide)
 }
 
-// ceiling returns the size beyond which the shards withhold a page, unless its stream is known to be
-// wide. It is 0 if the streams are too few to need one.
+// ceiling returns the size beyond which the shards withhold a page, unless its stream is known to be wide. It is 0 for none.
 func (m *mergeSource) ceiling(pageBytes, streams int) int {
-	db := m.statement.txn.db
-	if streams <= fewStreams || m.grouped || !db.reached(wire.V3) {
+	if m.grouped || !m.statement.txn.db.reached(wire.V3) {
 		return 0
 	}
-	return pageBytes + db.wideRowBytes()/2/streams
+	return pageBytes + max(minScanBytes/streams, minSlack)
 }
 
 // sizeRound sets the size of the next round, and admits the scan as a long one at its
@@ -342,9 +354,10 @@ func (m *mergeSource) sizeRound() error {
 	return nil
 }
 
-// releaseMemory gives back a long scan's quota. It is called when the scan ends or, since
+// releaseMemory gives back a scan's quotas. It is called when the scan ends or, since
 // a scan need not be closed, when its transaction knows that it will not go on.
 func (m *mergeSource) releaseMemory() {
+	m.wide.release()
 	if t := m.statement.txn; m.long {
 		t.db.scanMemory.Release(minScanBytes)
 		m.long, t.longScans = false, slices.DeleteFunc(t.longScans, func(other *mergeSource) bool { return other == m })

@@ -15,6 +15,7 @@ type pointSource struct {
 	path      path
 	keys      []txn.Key // in the order of the scan
 	sizer     batchSizer
+	wide      wideRows
 
 	// Storage for a single short key and its row, which saves allocations.
 	firstRow   [1]txn.Entry
@@ -23,7 +24,7 @@ type pointSource struct {
 }
 
 func (p *pointSource) init(s *Statement, path path) error {
-	p.statement, p.path, p.keys = s, path, p.firstKey[:0]
+	p.statement, p.path, p.keys, p.wide.txn = s, path, p.firstKey[:0], s.txn
 	encoded := p.firstBytes[:0]
 	for _, r := range path.Ranges {
 		encoded = appendFields(encoded[len(encoded):], path.index, 0, r.Equal)
@@ -42,16 +43,18 @@ func (p *pointSource) init(s *Statement, path path) error {
 }
 
 func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, err error) {
+	p.wide.release()
 	for len(rows) == 0 && len(p.keys) > 0 {
-		keys := take(&p.keys, p.sizer.size(limit))
+		keys := p.keys[:min(p.sizer.size(limit), len(p.keys))]
 		if !p.path.locksUnread() {
-			rows, err = p.statement.get(ctx, p.path.own, p.firstRow[:0], keys)
+			rows, err = p.statement.getSome(ctx, p.path.own, p.firstRow[:0], keys, &p.wide)
 		} else {
 			rows, err = locker{p.statement, p.path.table, *p.path.Lock, p.path.Ordered}.lockKeys(ctx, keys)
 		}
 		if err != nil {
 			return nil, err
 		}
+		take(&p.keys, len(rows))
 		rows = slices.DeleteFunc(rows, absent)
 		p.sizer.observe(rows, p.statement.txn.db.roundBytes())
 	}
@@ -60,20 +63,45 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 
 func absent(e txn.Entry) bool { return e.Time == 0 }
 
-// get returns the rows with the given primary keys as the statement sees them,
-// absent ones too. It may put them in dst.
-func (s *Statement) get(ctx context.Context, own *bufferedTable, dst []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
-	if own == nil {
-		return s.getStored(ctx, dst, keys)
+// getSome returns the rows with the first of some primary keys as the statement sees them, absent ones too.
+// They are as many as it has memory for in wide, and at least one. It may put them in dst.
+func (s *Statement) getSome(ctx context.Context, own *bufferedTable, dst []txn.Entry, keys []txn.Key, wide *wideRows) (rows []txn.Entry, err error) {
+	bytes := 0
+	fetch := func(keys []txn.Key) ([]txn.Entry, error) {
+		stored, err := s.getWithin(ctx, dst, keys, 2*maxRoundBytes)
+		for i := range stored {
+			bytes += len(stored[i].Value)
+		}
+		return stored, err
 	}
-	return s.overlayRows(own, keys, func(keys []txn.Key) ([]txn.Entry, error) { return s.getStored(ctx, dst, keys) })
+	for ; ; bytes = 0 {
+		if own == nil {
+			rows, err = fetch(keys)
+		} else {
+			rows, err = s.overlayRows(own, keys, fetch)
+		}
+		if err != txn.ErrTooWide && (err != nil || wide.tryResize(bytes)) {
+			return rows, err
+		}
+		clear(rows)
+		clear(dst[:cap(dst)])
+		if len(keys) > 1 {
+			keys = keys[:max(len(keys)/growth, 1)]
+		} else if err := wide.resize(ctx, bytes); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (s *Statement) getStored(ctx context.Context, dst []txn.Entry, keys []txn.Key) ([]txn.Entry, error) {
+	return s.getWithin(ctx, dst, keys, 0)
+}
+
+func (s *Statement) getWithin(ctx context.Context, dst []txn.Entry, keys []txn.Key, maxBytes int) ([]txn.Entry, error) {
 	if err := s.addWork(Work{Calls: 1, Fetches: int64(len(keys))}); err != nil {
 		return nil, err
 	}
-	rows, err := s.reads().Get(ctx, dst, keys)
+	rows, err := s.reads().GetWithin(ctx, dst, keys, maxBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,8 @@ func take[T any](queue *[]T, limit int) []T {
 // Rows is a scan in progress. It does nothing between calls, so it need not be
 // closed, unless its statement goes on to start many more.
 type Rows struct {
-	stored       *mergeSource // nil for a read by key
+	stored       *mergeSource  // nil for a read by key
+	lookup       *lookupSource // nil if the entries have all that is needed
 	source       source
 	statement    *Statement
 	table        *catalog.Table
@@ -130,6 +131,10 @@ func (r *Rows) Close() {
 	if r.stored != nil {
 		r.stored.releaseMemory()
 	}
+	if r.lookup != nil {
+		r.lookup.wide.release()
+	}
+	r.points.wide.release()
 }
 
 // Changed reports whether a row that the statement has locked was written after its snapshot.
@@ -266,7 +271,8 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 		// If the entries alone choose the rows, and each is used in its newest version,
 		// reading a row before locking it would only cost a round trip.
 		locking := scan.Lock != nil && !filtered && s.txn.isolation == txn.ReadCommitted
-		r.source, r.format = &lookupSource{statement: s, path: p, entries: r.source, locking: locking}, p.table.Primary
+		r.lookup = &lookupSource{statement: s, path: p, entries: r.source, locking: locking, wide: wideRows{txn: s.txn}}
+		r.source, r.format = r.lookup, p.table.Primary
 		if locking {
 			return nil
 		}

@@ -73,6 +73,7 @@ type DB struct {
 	sequences *catalog.Sequences
 
 	writeMemory, commitMemory, scanMemory *quota.Quota // see Config
+	wideMemory                            *quota.Quota // see wideRows
 	wideParts                             *quota.Quota
 
 	compiled     sync.Map // *catalog.Table to *codec.Table
@@ -88,6 +89,7 @@ func New(config Config) *DB {
 		writeMemory:  quota.New(config.BufferBytes),
 		commitMemory: quota.New(config.CommitBytes),
 		scanMemory:   quota.New(config.ScanBytes),
+		wideMemory:   quota.New(wideRowBytes(config.ScanBytes)),
 		work:         config.Work,
 
 		wideParts: quota.New(maxWideParts),

@@ -33,6 +33,7 @@ type Txn struct {
 	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
+	wideRows     []*wideRows // those that hold memory
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead    // see copied.go
@@ -165,6 +166,9 @@ func (t *Txn) EndReads() {
 func (t *Txn) abandonScans() {
 	for len(t.longScans) > 0 {
 		t.longScans[0].releaseMemory()
+	}
+	for len(t.wideRows) > 0 {
+		t.wideRows[0].release()
 	}
 }
 

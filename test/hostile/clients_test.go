@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -124,27 +123,60 @@ func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, lengths+"WHERE id >= 0 ORDER BY id LIMIT 1")
 }
 
-// Each cursor holds a row of every shard, and is charged 64 KB.
-func TestKnownBugManyScansOfWideRowsPassTheMemory(t *testing.T) {
+// startWide returns a node of 256 MB with 45 MB of wide rows on 8 shards. It fails the test if the node goes far past that.
+func startWide(t *testing.T) *testcluster.Node {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
 	conn := node.Connect()
-	conn.Do("CREATE TABLE w (id int PRIMARY KEY, body text)")
-	for id := range 20 {
-		conn.Do("INSERT INTO w VALUES ($1, repeat('x', 1500000))", id)
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
+	for id := range 30 {
+		conn.Do("INSERT INTO w VALUES ($1, $1, repeat('x', 1500000))", id)
 	}
-	conn.Do("BEGIN")
-	var bug error
-	for n := 0; n < 60 && bug == nil; n++ {
-		if conn.Try(fmt.Sprint("DECLARE c", n, " CURSOR FOR SELECT * FROM w ORDER BY id; MOVE 1 IN c", n)) != nil {
-			break
+	t.Cleanup(func() {
+		if peak := node.Memory("VmHWM") >> 20; peak > 320 {
+			t.Errorf("a node of 256 MB took %d MB", peak)
 		}
-		if resident := node.Memory("VmRSS") >> 20; resident > 320 {
-			bug = fmt.Errorf("%d cursors took a node of 256 MB to %d MB", n+1, resident)
+	})
+	return node
+}
+
+var wideScans = []string{
+	"FROM w ORDER BY id", "FROM w", "FROM w WHERE id IN (0, " + list("#", ",", 30) + ")", "FROM w WHERE kind >= 0 ORDER BY kind",
+}
+
+func TestCursorsOnWideRowsAreCharged(t *testing.T) {
+	conn := startWide(t).Connect()
+	for _, scan := range wideScans {
+		conn.Do("SET enable_seqscan = " + fmt.Sprint(!strings.Contains(scan, "WHERE")) + "; BEGIN; DECLARE stays CURSOR FOR SELECT id FROM w")
+		for range 30 { // one that is closed gives its memory back
+			conn.Do("DECLARE c CURSOR FOR SELECT * " + scan + "; MOVE 1 IN c; CLOSE c")
 		}
+		var err error
+		for n := 0; n < 30 && err == nil; n++ {
+			err = conn.Try(fmt.Sprint("DECLARE c", n, " CURSOR FOR SELECT * ", scan, "; MOVE 1 IN c", n))
+		}
+		if testcluster.Code(err) != pgerr.OutOfMemory {
+			t.Errorf("30 cursors %s got %v", scan, err)
+		}
+		conn.Do("ROLLBACK")
 	}
-	knownbug.Intermittent(t, bug) // admission control may refuse a cursor first
+}
+
+func TestManyScansOfWideRowsTakeTurns(t *testing.T) {
+	node := startWide(t)
+	var clients sync.WaitGroup
+	for n := range 12 {
+		conn := node.Connect()
+		clients.Go(func() {
+			// The volatile function keeps the shards from measuring the rows themselves.
+			query, rows, bytes := "SELECT count(*), sum(n) FROM (SELECT octet_length(CASE WHEN random() < 2 THEN body END) n "+wideScans[n%len(wideScans)]+" LIMIT 99) q", 0, 0
+			if err := conn.QueryRow(t.Context(), query).Scan(&rows, &bytes); err != nil || rows != 30 || bytes != 30*1500000 {
+				t.Errorf("%s gave %d rows of %d bytes, and %v", query, rows, bytes, err)
+			}
+		})
+	}
+	clients.Wait()
 }
 
 func TestASlowReaderGivesUpMemoryThatOthersWaitFor(t *testing.T) {

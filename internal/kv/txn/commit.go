@@ -126,7 +126,7 @@ func (t *Txn) commitChecks(ctx context.Context, checks []Write) error {
 		for i := range chunk {
 			keys[i] = chunk[i].Key
 		}
-		if err := t.db.get(ctx, now.Latest, keys, newest); err != nil {
+		if err := t.db.get(ctx, now.Latest, keys, newest, 0); err != nil {
 			return err
 		}
 		for i, check := range chunk {

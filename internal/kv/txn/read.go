@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,9 +16,18 @@ import (
 // Get appends the entry of each key at the snapshot, with one call to each
 // node concerned. An absent key's entry has Time 0.
 func (t *Txn) Get(ctx context.Context, dst []Entry, keys []Key) ([]Entry, error) {
+	return t.GetWithin(ctx, dst, keys, 0)
+}
+
+// ErrTooWide says that GetWithin should be given fewer keys. A single key never gets it.
+var ErrTooWide = errors.New("txn: the values pass the limit of the read")
+
+// GetWithin is Get that gives up if it has more than maxBytes of values while some are still to come. 0 means no limit.
+func (t *Txn) GetWithin(ctx context.Context, dst []Entry, keys []Key, maxBytes int) ([]Entry, error) {
 	dst = slices.Grow(dst, len(keys))
 	entries := dst[len(dst):][:len(keys)]
-	if err := t.db.get(ctx, t.snapshot, keys, entries); err != nil {
+	clear(entries)
+	if err := t.db.get(ctx, t.snapshot, keys, entries, maxBytes); err != nil {
 		return nil, err
 	}
 	for i, key := range keys {
@@ -31,7 +41,7 @@ func (t *Txn) Get(ctx context.Context, dst []Entry, keys []Key) ([]Entry, error)
 // error is ErrRetired.
 func (t *Txn) Scan(ctx context.Context, asked []Scan) ([]Page, error) {
 	pages := make([]Page, len(asked))
-	if err := scans.ask(ctx, t.db, t.snapshot, asked, pages); err != nil {
+	if err := scans.ask(ctx, t.db, t.snapshot, asked, pages, nil); err != nil {
 		// The error may come from a row, and so tell the client of it. A savepoint lets the transaction go on.
 		for i := range asked {
 			t.noteRead(asked[i].Shard, asked[i].Span())
@@ -97,8 +107,9 @@ type readCall[Q, T any] struct {
 	err     error
 }
 
-// ask has each question answered by its shard's leader, and fills in found.
-func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at base.Timestamp, questions []Q, found []T) error {
+// ask has each question answered by its shard's leader, and fills in found. If that takes several rounds,
+// it gives up with ErrTooWide after one that leaves found full. full may be nil.
+func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at base.Timestamp, questions []Q, found []T, full func([]T) bool) error {
 	r, _ := k.idle.Get().(*read[Q, T])
 	if r == nil {
 		r = new(read[Q, T])
@@ -117,6 +128,9 @@ func (k *readKind[Q, T]) ask(ctx context.Context, db *DB, at base.Timestamp, que
 		called := time.Now()
 		k.call(ctx, db, r.calls)
 		missed, err := r.collect(db, found)
+		if err == nil && len(r.open) > 0 && full != nil && full(found) {
+			return ErrTooWide
+		}
 		if err == nil && missed != nil {
 			s.discount(time.Since(called))
 			if err = db.pause(ctx, &s, missed.shard); err == nil {

@@ -51,9 +51,10 @@ func rerouteAll(layout *hashspace.Layout, writes []Write) error {
 }
 
 // get reads keys at a timestamp, wherever they are now.
-func (db *DB) get(ctx context.Context, at base.Timestamp, keys []Key, entries []Entry) error {
+func (db *DB) get(ctx context.Context, at base.Timestamp, keys []Key, entries []Entry, maxBytes int) error {
+	full := func(found []Entry) bool { return maxBytes > 0 && (&Page{Entries: found}).Size() > maxBytes }
 	for {
-		if err := gets.ask(ctx, db, at, keys, entries); err != ErrRetired {
+		if err := gets.ask(ctx, db, at, keys, entries, full); err != ErrRetired {
 			return err
 		}
 		layout := db.Layout()

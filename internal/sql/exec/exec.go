@@ -190,6 +190,7 @@ func (x *Execution) Close() {
 	if x.Statement == nil {
 		return // it was never started, or is closed already
 	}
+	x.firstScanner.close()
 	for _, c := range x.owned {
 		c.close()
 	}

@@ -55,7 +55,7 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 		}
 		s.late = node.Filter
 	}
-	if x.parent != nil {
+	if s != &x.firstScanner {
 		x.own(s)
 	}
 	if filter := s.request.Filter; filter != nil && filter.Op == expr.Const {
