@@ -24,4 +24,4 @@ Three things needed more than that recipe.
 The randomized test later found one wrong grant, once, on a loaded machine. A try to upgrade compared the queue's revisions, which do not show a deletion. If an exclusive waiter gave up between the try's read and its write,
 the shared request behind it was granted too. The try now also requires that the next record is still there (`TestATryToUpgradeNoticesAWaiterThatLeaves`).
 
-A deadlock between an advisory lock and a row lock is not detected. That would need the two waits-for graphs joined, and no migration tool needs it.
+A deadlock between an advisory lock and a row lock was not detected at first. [Journal 1051](1051-deadlocks-of-advisory-and-row-locks.md) joins the two waits-for graphs.

@@ -221,6 +221,7 @@ func (n *node) serveSQL(context.Context) error {
 	n.spawn(counts.Run)
 	n.onStop(counts.Close)
 	advisoryLocks := advisory.New(n.plane, n.clock)
+	advisoryLocks.RowWaits = system.Cluster{Txns: n.txns}.RowWaits
 	n.onStop(advisoryLocks.Close)
 	n.engine = sql.New(sql.Config{
 		Cluster: system.Cluster{

@@ -57,6 +57,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	s.portals = portalSet{named: map[string]*Portal{}, memory: &s.memory}
 	s.block = txnBlock{engine: e, user: login.User, pid: login.PID, settings: &s.settings, portals: &s.portals, memory: &s.memory, notices: s.notices, jobs: s.jobs}
 	s.block.advisory = e.Advisory.Session(login.PID, client.Terminate)
+	s.block.advisory.MayHoldRows = func() bool { return s.block.txn != nil && s.block.txn.MayHoldLocks() }
 	s.variables = variables{user: login.User, pid: login.PID, settings: &s.settings, block: &s.block, notices: s.notices}
 	s.planner = planner{e, &s.settings, &s.block}
 	s.large = largeReservation{quota: e.largeQuota, settings: &s.settings}

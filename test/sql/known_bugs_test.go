@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -28,26 +27,6 @@ func TestKnownBugARowOfNullsFromBeforeNotNullSeemsAbsent(t *testing.T) {
 	var bug error
 	if a.Int("SELECT count(to_json(keyless)) FROM t LEFT JOIN keyless ON true") == 0 {
 		bug = errors.New("the whole row is NULL")
-	}
-	knownbug.Expect(t, bug)
-}
-
-func TestKnownBugADeadlockOfAnAdvisoryLockAndARowLockIsNotDetected(t *testing.T) {
-	a, b := twoSessions(t)
-	a.Do("SELECT pg_advisory_lock(7)")
-	b.Do("BEGIN")
-	b.Do("SELECT * FROM t WHERE id = 1 FOR UPDATE")
-	for _, conn := range []*testcluster.Conn{a, b} {
-		conn.Do("SET statement_timeout = '3s'") // PostgreSQL looks for a deadlock after one
-	}
-	bug := errors.New("the sessions waited until one timed out")
-	for _, done := range []<-chan error{a.Go("UPDATE t SET v = 0 WHERE id = 1"), b.Go("SELECT pg_advisory_lock(7)")} {
-		switch err := <-done; {
-		case testcluster.Code(err) == pgerr.DeadlockDetected:
-			bug = nil
-		case err != nil && testcluster.Code(err) != pgerr.QueryCanceled:
-			t.Error(err)
-		}
 	}
 	knownbug.Expect(t, bug)
 }

@@ -3,7 +3,9 @@ package txn
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -46,5 +48,42 @@ func TestAnAdvisoryLockEndsOnlyWithItsSession(t *testing.T) {
 	}
 	if rows := waiter.Rows("SELECT * FROM migrations"); len(rows) != 0 {
 		t.Errorf("the old holder has written %q", rows)
+	}
+}
+
+func TestADeadlockOfAdvisoryLocksAndRowLocksCostsOneStatement(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.Node(1).Connect().Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT n, 0 FROM generate_series(0, 3) n")
+	take := func(lock int) string { // the even locks are advisory
+		return fmt.Sprintf([]string{"SELECT pg_advisory_xact_lock(%d)", "UPDATE t SET v = v + 1 WHERE id = %d"}[lock%2], lock)
+	}
+	for _, length := range []int{2, 4} {
+		conns, done := make([]*testcluster.Conn, length), make([]<-chan error, length)
+		for i := range conns {
+			conns[i] = c.Node(i%3 + 1).Connect()
+			conns[i].Do("BEGIN; " + take(i))
+		}
+		for i := 1; i < length; i++ {
+			done[i] = conns[i].Go(take((i+1)%length) + "; ROLLBACK")
+		}
+		// It is a wait for a row that closes the cycle, after the others have looked for one.
+		select {
+		case err := <-done[length-1]:
+			t.Fatalf("a wait that is in no cycle ended with %v", err)
+		case <-time.After(2 * time.Second):
+		}
+		done[0] = conns[0].Go(take(1) + "; ROLLBACK")
+		victims := 0
+		for i := range done {
+			if err := <-done[i]; testcluster.Code(err) == pgerr.DeadlockDetected {
+				victims++
+			} else if err != nil {
+				t.Error(err)
+			}
+		}
+		if victims != 1 {
+			t.Errorf("a cycle of %d cost %d statements", length, victims)
+		}
 	}
 }

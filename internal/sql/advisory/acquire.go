@@ -23,7 +23,7 @@ const (
 
 // ErrDeadlock ends a wait that is part of a cycle. To run the statement again would not help,
 // since the session keeps the locks that it has.
-var ErrDeadlock = pgerr.New(pgerr.DeadlockDetected, "deadlock detected").WithDetail("Sessions wait for each other's advisory locks.")
+var ErrDeadlock = pgerr.New(pgerr.DeadlockDetected, "deadlock detected").WithDetail("Sessions wait for each other, and at least one of them for an advisory lock.")
 
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
 
@@ -99,7 +99,7 @@ func (l *lease) clear(ctx context.Context, blockers []record) (bool, error) {
 }
 
 // wait writes a record, and waits until it is granted. After an error the record is still there.
-func (l *lease) wait(ctx context.Context, r record, timeout time.Duration) error {
+func (l *lease) wait(ctx context.Context, r record, timeout time.Duration, mayHoldRows bool) error {
 	q, err := l.write(r)
 	if err != nil {
 		return err
@@ -110,7 +110,8 @@ func (l *lease) wait(ctx context.Context, r record, timeout time.Duration) error
 	if timeout > 0 {
 		defer time.AfterFunc(timeout, func() { cancel(errLockTimeout) }).Stop()
 	}
-	// Only a wait that begins can close a cycle, so one check is enough.
+	rows := rowDeadlockFinder{service: l.Service, pid: r.pid, last: survey{ended: time.Now()}}
+	// Only a wait that begins can close a cycle of advisory locks, so one check is enough for those.
 	for began, checked := time.Now(), false; ; {
 		position := q.find(r.key)
 		if position < 0 {
@@ -120,6 +121,9 @@ func (l *lease) wait(ctx context.Context, r record, timeout time.Duration) error
 		blockers := q.blockers(position)
 		if len(blockers) == 0 {
 			return nil
+		}
+		if mayHoldRows && rows.isDeadlocked(ctx) {
+			return ErrDeadlock
 		}
 		if cleared, _ := l.clear(ctx, blockers); !cleared { // a failure of etcd only prolongs the wait
 			l.awaitChange(ctx, blockers[len(blockers)-1])

@@ -64,6 +64,9 @@ func (m Mode) String() string {
 
 // A Service is one node's access to the advisory locks.
 type Service struct {
+	// RowWaits lists the cluster's waits for row locks. It must be set before a session has MayHoldRows.
+	RowWaits func(context.Context) []Wait
+
 	plane *control.Plane
 	kv    clientv3.KV // the plane's, unless a test puts faults in between
 	clock *clock.Clock
@@ -73,13 +76,16 @@ type Service struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	surveying chan struct{} // a mutex whose wait can be cancelled
+	surveyed  survey        // the latest; guarded by surveying
+
 	mu    sync.Mutex
 	lease *lease // the one for new records, or nil
 }
 
 // New returns a Service, which must be closed after all its sessions.
 func New(plane *control.Plane, clock *clock.Clock) *Service {
-	s := &Service{plane: plane, kv: plane.KV, clock: clock, slots: quota.New(maxNodeLocks)}
+	s := &Service{plane: plane, kv: plane.KV, clock: clock, slots: quota.New(maxNodeLocks), surveying: make(chan struct{}, 1)}
 	s.open, s.stop = context.WithCancel(context.Background())
 	return s
 }

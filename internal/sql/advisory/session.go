@@ -26,6 +26,9 @@ type Request struct {
 
 // A Session is the locks of one connection. It serves one goroutine at a time.
 type Session struct {
+	// MayHoldRows, unless it is nil, reports whether others may be waiting for the session's row locks.
+	MayHoldRows func() bool
+
 	service *Service
 	pid     activity.PID
 	end     func(*pgerr.Error)
@@ -111,7 +114,7 @@ func (s *Session) acquire(ctx context.Context, h *hold, request Request) (grante
 	if request.Try {
 		granted, err = s.lease.try(ctx, wanted)
 	} else {
-		err = s.lease.wait(ctx, wanted, request.Timeout)
+		err = s.lease.wait(ctx, wanted, request.Timeout, s.MayHoldRows != nil && s.MayHoldRows())
 		granted = err == nil
 	}
 	if granted || !request.Try {
