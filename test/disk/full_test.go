@@ -2,7 +2,9 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
@@ -125,4 +127,38 @@ func TestABuildGivesUpIfTheOnlyDiskFillsDuringItsLoad(t *testing.T) {
 	if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
 		t.Fatalf("the build ended with %v", err)
 	}
+}
+
+func TestACommitOnHungDisksSeesItsTimeout(t *testing.T) {
+	c := startLoaded(t, 3)
+	awaitLeading(t, c.Node(1), true)
+	oneRow, allShards, check := c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()
+	check.Do("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT n, 0 FROM generate_series(1, 100) n")
+	id := check.Int("SELECT max(t.id) FROM t JOIN ledgerline.shards s ON s.id = ledgerline.shard_of('t', t.id) WHERE leader = 1")
+	oneRow.Do("BEGIN; UPDATE t SET n = 1 WHERE id = " + fmt.Sprint(id))
+	allShards.Do("BEGIN; INSERT INTO t SELECT n, 2 FROM generate_series(101, 200) n")
+	for _, conn := range []*testcluster.Conn{oneRow, allShards} {
+		conn.Do("SET statement_timeout = '1s'")
+	}
+	for _, n := range c.Nodes[1:] {
+		n.SetFault("disk.hung", true)
+	}
+	began := time.Now()
+	for _, done := range []<-chan error{oneRow.Go("COMMIT"), allShards.Go("COMMIT")} {
+		if err := <-done; err == nil || testcluster.Code(err) == pgerr.InternalError || time.Since(began) > 20*time.Second {
+			t.Errorf("a commit gave %v after %v", err, time.Since(began))
+		} else {
+			t.Log(err)
+		}
+	}
+	for _, n := range c.Nodes[1:] {
+		n.SetFault("disk.hung", false)
+	}
+	testcluster.Eventually(t, "the commit to be whole or absent", func() error {
+		rows, err := check.TryRows("SELECT count(*) FROM t WHERE n = 2")
+		if err == nil && rows[0] != "0" && rows[0] != "100" {
+			t.Fatalf("%s of 100 rows were committed", rows[0])
+		}
+		return err
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -201,12 +202,17 @@ func (t *Txn) divide(batch Batch, layout *hashspace.Layout) ([]shard.PrepareRequ
 	return requests, nil
 }
 
+// commitGrace is how long a commit goes on after it has been cancelled. It allows for a failover.
+const commitGrace = 3 * time.Second
+
 // retryAttempts makes attempts, each under a new ID, until one commits or fails for a
 // reason that the caller must handle.
 func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, shard.ID) *shard.PrepareReply) (shard.PrepareResult, error) {
 	db := t.db
-	// Cancellation does not stop an attempt in flight, or its outcome would be unknown.
-	steady := context.WithoutCancel(ctx)
+	// Cancellation stops an attempt in flight only after a while, since its outcome is then unknown. The cause
+	// is not passed on: in the reply of a shard on this node, an error for the client would count as a refusal.
+	steady, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(commitGrace, giveUp) })()
 	for s := (retries{}); ; {
 		// An attempt commits at or above its ID's time. The clock's Latest may have stepped
 		// back since the snapshot was taken, and a commit must not precede its own snapshot.
@@ -222,10 +228,12 @@ func (t *Txn) retryAttempts(ctx context.Context, attempt func(context.Context, s
 		switch {
 		case reply.Status == shard.Unknown:
 			return shard.PrepareResult{}, errUnknownOutcome
+		case reply.Error != nil && steady.Err() != nil:
+			return shard.PrepareResult{}, context.Cause(ctx)
 		case reply.Error != nil:
 			return shard.PrepareResult{}, reply.Error
 		case reply.Refusal == nil:
-			return reply.PrepareResult, db.acknowledge(steady, reply.Time)
+			return reply.PrepareResult, db.acknowledge(ctx, reply.Time)
 		case reply.Refusal.Reason == shard.ReadChanged:
 			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(errReadChanged))
 		case reply.Refusal.Reason == shard.LocksLost:
@@ -250,7 +258,7 @@ func (db *DB) acknowledge(ctx context.Context, at base.Timestamp) error {
 	if now, err := db.clock.Now(); err == nil && now.Earliest > at {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaderTimeout)
 	defer cancel()
 	if db.commitWait(ctx, at) != nil {
 		return errUnknownOutcome
