@@ -10,8 +10,8 @@ import (
 	"ledgerline/internal/value/expr"
 )
 
-// maxColumns is PostgreSQL's limit, which clients' column numbers assume.
-const maxColumns = 1600
+// MaxColumns is PostgreSQL's limit, which clients' column numbers assume.
+const MaxColumns = 1600
 
 // rowIDName names the key of a table that was given none.
 const rowIDName = "ledgerline.row_id"
@@ -155,8 +155,8 @@ func (t *Table) Complete(primaryKey *Index) error {
 
 // CheckColumns returns an error if t has too many columns, or two of one name.
 func (t *Table) CheckColumns() error {
-	if len(t.Columns) > maxColumns {
-		return pgerr.New(pgerr.TooManyColumns, "tables can have at most %d columns", maxColumns)
+	if len(t.Columns) > MaxColumns {
+		return pgerr.New(pgerr.TooManyColumns, "tables can have at most %d columns", MaxColumns)
 	}
 	seen := map[string]bool{}
 	for _, c := range t.Columns {

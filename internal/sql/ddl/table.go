@@ -126,6 +126,9 @@ func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
 	if err := b.binder.Meter.Step(len(b.table.Columns) * bind.CompareWork); err != nil {
 		return err
 	}
+	if len(b.table.Columns) > catalog.MaxColumns { // before the search for its name takes minutes
+		return b.table.CheckColumns()
+	}
 	column := catalog.Column{Name: def.Colname}
 	if _, taken := b.table.Column(column.Name); taken {
 		return pgerr.New(pgerr.DuplicateColumn, "column %q specified more than once", column.Name)
