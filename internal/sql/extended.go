@@ -15,6 +15,8 @@ import (
 func (s *Session) Prepare(ctx context.Context, name, text string, parameterOIDs []uint32) (err error) {
 	defer s.large.release(nil)
 	defer s.finishCall(&err)
+	ctx, timer := s.startTimer(ctx)
+	defer timer.pause()
 	if name == "" {
 		s.statements.close("")
 	}
@@ -190,8 +192,6 @@ func (s *Session) openQuery(ctx context.Context, p *Portal) error {
 	if planned := target.plan; planned == nil || planned.Command == "EXPLAIN" || planned.Writes != "" && planned.Writes != plan.LocksRows {
 		return nil
 	}
-	ctx, cancel := s.settings.WithStatementTimeout(ctx)
-	defer cancel()
 	p.target = target
 	s.block.statements++
 	if err = s.open(ctx, p); err != nil {
@@ -203,6 +203,8 @@ func (s *Session) openQuery(ctx context.Context, p *Portal) error {
 // Flush is called before the client is sent the answers so far, in the middle of a request.
 func (s *Session) Flush(ctx context.Context) (err error) {
 	defer s.finishCall(&err)
+	ctx, timer := s.startTimer(ctx)
+	defer timer.pause()
 	return s.openBound(ctx, nil)
 }
 
@@ -231,6 +233,8 @@ func (s *Session) ClosePortal(name string) { s.portals.close(name) }
 func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, beforeSync bool) (suspended bool, err error) {
 	defer s.large.release(portal)
 	defer s.finishCall(&err)
+	ctx, timer := s.startTimer(ctx)
+	defer timer.stop()
 	if portal.cursor != nil {
 		return false, pgerr.Unsupported("an Execute message for a cursor").WithHint("Use FETCH.")
 	}

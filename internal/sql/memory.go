@@ -6,7 +6,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/resource/quota"
-	"ledgerline/internal/sql/settings"
 )
 
 const (
@@ -23,9 +22,8 @@ const (
 // of its text. So a large one waits for its share of a quota before it is parsed,
 // and no session keeps its tree between calls: see Statement.evict.
 type largeReservation struct {
-	quota    *quota.Quota
-	settings *settings.Session
-	bytes    int64
+	quota *quota.Quota
+	bytes int64
 }
 
 // grow waits for memory, if the footprint is large. A session that may hold locks
@@ -34,8 +32,6 @@ func (r *largeReservation) grow(ctx context.Context, footprint int64, mayHoldLoc
 	if footprint <= smallFootprint {
 		return nil
 	}
-	ctx, cancel := r.settings.WithStatementTimeout(ctx)
-	defer cancel()
 	err := admission.Reserve(ctx, r.quota, "statement", footprint, mayHoldLocks || r.bytes > 0)
 	if err == nil {
 		r.bytes += footprint

@@ -75,8 +75,6 @@ func (p planner) generic(ctx context.Context, q *query, schema *catalog.Schema) 
 
 func (p planner) build(ctx context.Context, tree *pg.Node, in plan.Input) (*genericPlan, error) {
 	plans.Inc()
-	ctx, cancel := p.settings.WithStatementTimeout(ctx)
-	defer cancel()
 	in.Options, in.System, in.Env = p.settings.Planner, p.engine.system, p.newEnv(ctx)
 	defer in.Env.Memory.Close()
 	in.Shards = p.engine.Tables.Shards()

@@ -36,8 +36,6 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 	if err := cmp.Or(s.block.advisory.Check(), s.block.checkAllowed(tree)); err != nil {
 		return false, err
 	}
-	ctx, cancel := s.settings.WithStatementTimeout(ctx)
-	defer cancel()
 	s.block.enter()
 	s.block.statements++
 

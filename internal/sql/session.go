@@ -37,6 +37,7 @@ type Session struct {
 	portals    portalSet
 	memory     preparedMemory // shared by statements and portals
 	large      largeReservation
+	spent      time.Duration // on the next statement, by earlier calls: see statementTimer
 
 	restrictedBy *catalog.Schema // the schema of the last statement, unless the user was a superuser in it
 }
@@ -60,7 +61,7 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	s.block.advisory.MayHoldRows = func() bool { return s.block.txn != nil && s.block.txn.MayHoldLocks() }
 	s.variables = variables{user: login.User, pid: login.PID, settings: &s.settings, block: &s.block, notices: s.notices}
 	s.planner = planner{e, &s.settings, &s.block}
-	s.large = largeReservation{quota: e.largeQuota, settings: &s.settings}
+	s.large = largeReservation{quota: e.largeQuota}
 	s.settings.Report(client)
 	return s, nil
 }
@@ -131,6 +132,8 @@ func (s *Session) ISOIntervals() bool { return s.settings.ISOIntervals }
 // Sync commits the implicit transaction, if there is one.
 func (s *Session) Sync(ctx context.Context) (err error) {
 	defer s.finishCall(&err)
+	ctx, timer := s.startTimer(ctx)
+	defer timer.stop()
 	if s.block.kind == explicit {
 		return s.openBound(ctx, nil)
 	}
@@ -158,6 +161,37 @@ func (s *Session) finishCall(err *error) {
 		*err = shown
 	}
 	s.settings.Report(s.client)
+}
+
+// A statementTimer applies statement_timeout to one call, or to one statement of a simple query. As in
+// PostgreSQL, a statement's time includes the calls that lead up to its Execute.
+type statementTimer struct {
+	session *Session
+	began   time.Time // zero if there is no timeout
+	cancel  context.CancelFunc
+}
+
+func (s *Session) startTimer(ctx context.Context) (context.Context, statementTimer) {
+	timer := statementTimer{session: s}
+	if s.settings.StatementTimeout > 0 {
+		timer.began = time.Now()
+	}
+	ctx, timer.cancel = s.settings.WithStatementTimeout(ctx, s.spent)
+	return ctx, timer
+}
+
+// pause leaves the rest of the time to the next call.
+func (t statementTimer) pause() {
+	t.cancel()
+	if !t.began.IsZero() {
+		t.session.spent += time.Since(t.began)
+	}
+}
+
+// stop ends the statement.
+func (t statementTimer) stop() {
+	t.cancel()
+	t.session.spent = 0
 }
 
 // A notifier sends a client the notices and warnings that client_min_messages allows.

@@ -22,32 +22,10 @@ type simpleStatement struct {
 func (s *Session) Query(ctx context.Context, text string) (err error) {
 	defer s.large.release(&s.portals.unnamed)
 	defer s.finishCall(&err)
-	s.statements.close("")
-	if err := s.openBound(ctx, &s.portals.unnamed); err != nil {
-		return err
-	}
-	parts, err := syntax.Split(make([]syntax.Statement, 0, 1), text)
+	defer func() { s.spent = 0 }()
+	statements, err := s.parseQuery(ctx, text)
 	if err != nil {
 		return err
-	}
-	var footprint int64
-	for _, part := range parts {
-		footprint += part.Footprint()
-	}
-	if err := s.large.grow(ctx, footprint, s.MayHoldLocks()); err != nil {
-		return err
-	}
-	statements := make([]simpleStatement, len(parts))
-	for i, part := range parts {
-		if statements[i], err = parseSimple(s.engine.plans, part); err != nil {
-			return locate(err, text, part.Offset)
-		}
-	}
-	if len(statements) == 0 {
-		if err := s.block.endImplicit(ctx); err != nil {
-			return err
-		}
-		return s.client.Empty()
 	}
 	for i := range statements {
 		if err := s.runSimple(ctx, &statements[i], i == len(statements)-1); err != nil {
@@ -55,6 +33,40 @@ func (s *Session) Query(ctx context.Context, text string) (err error) {
 		}
 	}
 	return nil
+}
+
+// parseQuery returns the statements of a text, and answers one that has none. Its time counts toward the first.
+func (s *Session) parseQuery(ctx context.Context, text string) ([]simpleStatement, error) {
+	ctx, timer := s.startTimer(ctx)
+	defer timer.pause()
+	s.statements.close("")
+	if err := s.openBound(ctx, &s.portals.unnamed); err != nil {
+		return nil, err
+	}
+	parts, err := syntax.Split(make([]syntax.Statement, 0, 1), text)
+	if err != nil {
+		return nil, err
+	}
+	var footprint int64
+	for _, part := range parts {
+		footprint += part.Footprint()
+	}
+	if err := s.large.grow(ctx, footprint, s.MayHoldLocks()); err != nil {
+		return nil, err
+	}
+	statements := make([]simpleStatement, len(parts))
+	for i, part := range parts {
+		if statements[i], err = parseSimple(s.engine.plans, part); err != nil {
+			return nil, locate(err, text, part.Offset)
+		}
+	}
+	if len(statements) == 0 {
+		if err := s.block.endImplicit(ctx); err != nil {
+			return nil, err
+		}
+		return nil, s.client.Empty()
+	}
+	return statements, nil
 }
 
 func parseSimple(cache *planCache, part syntax.Statement) (simpleStatement, error) {
@@ -74,6 +86,8 @@ func parseSimple(cache *planCache, part syntax.Statement) (simpleStatement, erro
 }
 
 func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, last bool) error {
+	ctx, timer := s.startTimer(ctx)
+	defer timer.stop()
 	statement, args, err := s.describeSimple(ctx, simple)
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ func (s *Session) refresh(ctx context.Context, statement *Statement) error {
 	if !statement.usesEnums() {
 		return nil
 	}
+	ctx, timer := s.startTimer(ctx)
+	defer timer.pause()
 	schema, err := s.planner.schema(ctx)
 	if err == nil {
 		statement.link(schema)

@@ -3,7 +3,9 @@ package wire
 import (
 	"errors"
 	"io"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -190,6 +192,10 @@ func TestAConnectionThatEndsRollsBack(t *testing.T) {
 	for name, end := range map[string]func(*rawClient){
 		"dropped while idle":    func(c *rawClient) { c.socket.Close() },
 		"dropped while waiting": func(c *rawClient) { c.send(query("UPDATE t SET v = 100 WHERE k = 2")); c.socket.Close() },
+		"dropped with requests unread": func(c *rawClient) {
+			c.send(query("UPDATE t SET v = 100 WHERE k = 2"), query("SELECT 1 -- "+strings.Repeat("x", 20000)), &pgproto3.Terminate{})
+			c.socket.Close()
+		},
 		"dropped inside a COPY": func(c *rawClient) {
 			c.exchange("CopyInResponse", query("COPY t FROM STDIN"), &pgproto3.CopyData{Data: []byte("3\t100\n")})
 			c.socket.Close()
@@ -210,6 +216,38 @@ func TestAConnectionThatEndsRollsBack(t *testing.T) {
 
 	node.Stop()
 	holder.exchange("FATAL(57P01) Closed")
+}
+
+func TestAClientThatHasClosedItsHalfGetsItsAnswers(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.send(query("SELECT FROM pg_sleep(3)"), query("BEGIN -- "+strings.Repeat("x", 20000)))
+	if err := c.socket.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	for answer := c.receive(); answer != "Ready(T)"; answer = c.receive() {
+		if answer == "Closed" {
+			t.Fatal("the node has hung up")
+		}
+	}
+}
+
+func TestStatementTimeoutCoversAllOfAStatement(t *testing.T) {
+	node := startNode(t)
+	c := connect(t, node)
+	c.exchange("SET Ready(I)", query("SET statement_timeout = '4s'"))
+
+	// The commit that a Sync makes.
+	c.exchange("ParseComplete BindComplete DECLARE_CURSOR ERROR(57014) Ready(I)",
+		parse("", "DECLARE c CURSOR WITH HOLD FOR SELECT pg_sleep(600)"), bind("", ""), execute("", 0), flush, sync)
+
+	// The time that it has taken before its Execute.
+	opening := node.Point("table.statement")
+	opening.Hold()
+	c.send(parse("", "SELECT pg_sleep(3)"), bind("", ""), flush, execute("", 0), sync)
+	opening.AwaitHeld()
+	time.Sleep(time.Second)
+	opening.Release()
+	c.exchange("ParseComplete BindComplete ERROR(57014) Ready(I)")
 }
 
 func TestConnectionsAreBounded(t *testing.T) {

@@ -21,6 +21,7 @@ var (
 // of the message being handled. One context serves message after message,
 // until it is cancelled.
 type control struct {
+	writing   sync.Mutex // held while whole messages are written to the socket
 	encrypted atomic.Bool
 	stall     atomic.Pointer[stall]
 	delays    atomic.Int32 // how often it has been found stalled with memory that others wait for, since it took that

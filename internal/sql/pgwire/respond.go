@@ -45,7 +45,9 @@ func (c *conn) flush() error {
 		return nil
 	}
 	c.beginWait()
+	c.control.writing.Lock()
 	_, err := c.stream.Write(c.out)
+	c.control.writing.Unlock()
 	c.endWait()
 	c.out = c.out[:0]
 	if cap(c.out) > 4*flushBytes {

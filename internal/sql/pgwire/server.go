@@ -201,7 +201,7 @@ func (s *Server) unregister(c *conn) {
 func (s *Server) watchDisconnects() {
 	for range ticker.Every(s.open, disconnectCheckInterval) {
 		s.eachConn(func(c *conn) {
-			if c.control.stillBusy() && hungUp(c.socket, c.control.encrypted.Load()) {
+			if c.control.stillBusy() && c.hungUp() {
 				c.terminate(errConnectionLost)
 			}
 			if c.control.keepsOthersWaiting() {

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"time"
 	"maps"
 	"strings"
 
@@ -116,11 +117,10 @@ func (s *Session) Report(client interface{ ParameterStatus(name, value string) }
 
 var errStatementTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement due to statement timeout")
 
-// WithStatementTimeout applies statement_timeout to a context. It bounds each of
-// three phases: the wait for memory to parse a large statement, planning, and execution.
-func (v *Values) WithStatementTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+// WithStatementTimeout applies what is left of statement_timeout to a context.
+func (v *Values) WithStatementTimeout(ctx context.Context, spent time.Duration) (context.Context, context.CancelFunc) {
 	if v.StatementTimeout > 0 {
-		return context.WithTimeoutCause(ctx, v.StatementTimeout, errStatementTimeout)
+		return context.WithTimeoutCause(ctx, v.StatementTimeout-spent, errStatementTimeout)
 	}
 	return ctx, func() {}
 }
