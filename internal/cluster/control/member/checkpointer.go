@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,9 @@ const (
 	checkpointPoll = 50 * time.Millisecond
 	// checkpointRest is how many times as long as a checkpoint took a member waits before the next.
 	checkpointRest = 20
+	// A start replays the log since the newest checkpoint. So a member takes one without a rest when large
+	// entries have made that log longer than this, and much longer than a checkpoint.
+	maxReplayBytes = 64 << 20
 	// A copy may differ from memory because a change of the membership came between the two.
 	// After maxMismatches in a row, the database must be damaged.
 	maxMismatches = 5
@@ -58,18 +62,27 @@ type checkpoints struct {
 // next start then repairs it.
 func (s *server) takeCheckpoints(ctx context.Context) {
 	var recorded uint64
-	var notBefore time.Time
+	var notBefore, restUntil time.Time
+	segment := s.logSegment() // at the last checkpoint
+	current := segment
 	for mismatches := 0; sleep(ctx, checkpointPoll); {
 		if applied := s.etcd.AppliedIndex(); applied > recorded && writeApplied(s.etcd.Cfg.DataDir, applied) == nil {
-			recorded = applied
+			recorded, current = applied, s.logSegment()
 		}
 		began := time.Now()
-		if began.Before(notBefore) {
+		entries, newest := uint64(snapshotEvery), s.newestCheckpoint()
+		if (current-segment)*walSegmentSize > max(maxReplayBytes, 2*s.etcd.Backend().SizeInUse()) {
+			entries, restUntil = 1, began
+		}
+		if began.Before(notBefore) || began.Before(restUntil) {
 			continue
 		}
-		switch err := s.checkpoint(snapshotEvery); {
+		switch err := s.checkpoint(entries); {
 		case err == nil:
-			mismatches, notBefore = 0, time.Now().Add(checkpointRest*time.Since(began))
+			mismatches, restUntil = 0, time.Now().Add(checkpointRest*time.Since(began))
+			if s.newestCheckpoint() > newest {
+				segment = current
+			}
 		case errors.Is(err, mvcc.ErrCompacted): // the next attempt has a later revision
 		case !errors.Is(err, errDamaged):
 			slog.Warn("cannot take a checkpoint of etcd's database for now", "error", err)
@@ -81,6 +94,20 @@ func (s *server) takeCheckpoints(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// logSegment returns the number of the log's newest file, or 0 if it cannot tell.
+func (s *server) logSegment() (sequence int64) {
+	if names, _ := fileutil.ReadDir(s.etcd.Cfg.WALDir(), fileutil.WithExt(".wal")); len(names) > 0 {
+		fmt.Sscanf(names[len(names)-1], "%016x-", &sequence)
+	}
+	return sequence
+}
+
+func (s *server) newestCheckpoint() uint64 {
+	s.checkpoints.Lock()
+	defer s.checkpoints.Unlock()
+	return s.checkpoints.newest
 }
 
 // checkpoint takes a checkpoint, if the membership has changed since the last, or the given number of

@@ -79,3 +79,18 @@ func addLearner(t *testing.T, founder *Member, leader *server) *server {
 	t.Cleanup(learner.etcd.HardStop)
 	return learner
 }
+
+func TestLargeEntriesBringOnACheckpoint(t *testing.T) {
+	t.Parallel()
+	s := startLone(t)
+	eventually(t, "the first checkpoint", func() bool { return s.newestCheckpoint() > 0 })
+	first := s.newestCheckpoint()
+	const size = 1 << 20
+	for written := 0; s.newestCheckpoint() == first; written += size {
+		if written > 8*maxReplayBytes { // which takes far fewer than snapshotEvery entries
+			eventually(t, "another checkpoint", func() bool { return s.newestCheckpoint() > first })
+		}
+		must(s.etcd.Put(t.Context(), putRequest("key", size)))
+		(&compactor{server: s}).reclaim(t.Context())
+	}
+}
