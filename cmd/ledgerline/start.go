@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"math"
 	"os"
@@ -40,10 +41,14 @@ SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch logFormat {
 			case "text":
+				flags := log.Flags()
+				slog.SetDefault(slog.New(clippingHandler{slog.Default().Handler()}))
 				slog.SetLogLoggerLevel(logLevel)
+				log.SetOutput(os.Stderr) // the default handler writes there, and SetDefault has redirected that
+				log.SetFlags(flags)
 				return runNode(command.Context(), config)
 			case "json":
-				slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel})))
+				slog.SetDefault(slog.New(clippingHandler{slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel})}))
 				return logFailure(runNode(command.Context(), config))
 			}
 			return fmt.Errorf("--log-format must be text or json, not %q", logFormat)
