@@ -238,10 +238,10 @@ func (c *commit) staysTaken(ctx context.Context, index *codec.Index, entry []byt
 	if err != nil {
 		return true, err
 	}
-	if _, err := c.lock(ctx, []txn.Lock{{Key: row, Existing: true}}, txn.Block); err != nil {
+	if _, err := c.lock(ctx, []txn.Lock{{Key: row, Existing: true}}, txn.Block, c.db.allValues()); err != nil {
 		return true, err
 	}
-	found, err := c.lock(ctx, []txn.Lock{{Key: key, Mode: txn.Peek}}, txn.Block)
+	found, err := c.lock(ctx, []txn.Lock{{Key: key, Mode: txn.Peek}}, txn.Block, c.db.allValues())
 	return err != nil || !absent(found[0].Entry), err
 }
 

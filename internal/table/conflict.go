@@ -72,26 +72,29 @@ func (s *Statement) checkArbiters(ctx context.Context, arbiters []*catalog.Index
 
 // Reserve takes, in one batch, the locks that Conflict will need for the rows.
 func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) error {
-	if len(s.lockedKeys)+len(rows)*len(arbiters) > maxUniqueKeys {
+	if len(s.lockedKeys)+len(rows)*len(arbiters) > maxUniqueKeys || s.lockedBytes > maxLockedBytes/2 {
 		clear(s.lockedKeys)
+		s.lockedBytes = 0
 	}
 	uniqueKeys, err := s.reserve(ctx, table, arbiters, rows)
 	if err != nil {
 		return err
 	}
 	// One request takes its locks in an order of its own, so two statements that meet the same rows do not deadlock.
-	var holders []txn.Key
+	var holders []txn.Lock
 	for _, c := range uniqueKeys {
 		if entry := s.lockedKeys[c.name()]; !c.index.Primary && !absent(entry) {
 			key, err := s.txn.db.locateRow(c.table, c.index, entry.Key)
 			if err != nil {
 				return err
 			}
-			holders = append(holders, key)
+			holders = append(holders, txn.Lock{Key: key, Existing: true})
 		}
 	}
-	slices.SortFunc(holders, func(a, b txn.Key) int { return bytes.Compare(a.Bytes, b.Bytes) })
-	_, err = locker{Statement: s, how: Locking{Wait: txn.Block}}.acquire(ctx, holders)
+	slices.SortFunc(holders, func(a, b txn.Lock) int { return bytes.Compare(a.Bytes, b.Bytes) })
+	if len(holders) > 0 {
+		_, err = s.lock(ctx, holders, txn.Block, txn.NoValues)
+	}
 	return err
 }
 
@@ -123,9 +126,10 @@ func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbi
 		return nil, err
 	}
 	if s.lockedKeys == nil || len(s.lockedKeys) > maxUniqueKeys {
-		s.lockedKeys = map[keyName]txn.Entry{}
+		s.lockedKeys, s.lockedBytes = map[keyName]txn.Entry{}, 0
 	}
 	for i, c := range uniqueKeys {
+		s.lockedBytes += len(found[i].Value) - len(s.lockedKeys[c.name()].Value)
 		s.lockedKeys[c.name()] = found[i]
 	}
 	return uniqueKeys, nil
@@ -157,6 +161,8 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 	row = s.lockedKeys[c.name()]
 	if !c.index.Primary {
 		row, err = s.lockHolder(ctx, c, row, s.txn.isolation != txn.ReadCommitted)
+	} else {
+		row, err = s.withValue(ctx, c, row)
 	}
 	if absent(row) || err != nil || b.last(b.find(c.table), row.Key) != none {
 		return txn.Entry{}, false, err

@@ -203,9 +203,9 @@ func (l locker) acquire(ctx context.Context, keys []txn.Key) ([]txn.Entry, error
 	for i, key := range keys {
 		locks[i] = txn.Lock{Key: key, Existing: true}
 	}
-	rows := make([]txn.Entry, 0, len(keys))
+	rows, limit := make([]txn.Entry, 0, len(keys)), l.txn.db.allValues()
 	for len(locks) > 0 {
-		locked, err := l.lock(ctx, take(&locks, l.together(locks)), l.how.Wait)
+		locked, err := l.lock(ctx, take(&locks, l.together(locks)), l.how.Wait, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -214,7 +214,7 @@ func (l locker) acquire(ctx context.Context, keys []txn.Key) ([]txn.Entry, error
 			if row.Skipped {
 				row.Time = skipped
 			}
-			rows = append(rows, row.Entry)
+			rows, limit.Bytes = append(rows, row.Entry), limit.Bytes-len(row.Value)
 		}
 	}
 	return rows, nil
@@ -235,10 +235,13 @@ func (l locker) together(locks []txn.Lock) int {
 	return n
 }
 
+// allValues is the limit for a caller that needs the value under each lock. It is about what a transaction could write.
+func (db *DB) allValues() txn.ValueLimit { return txn.ValueLimit{Bytes: int(db.wideMemory.Limit())} }
+
 // lock takes locks, which is also a read of what they cover.
-func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait) ([]txn.LockedEntry, error) {
+func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit txn.ValueLimit) ([]txn.LockedEntry, error) {
 	fault.Reach("table.lock")
-	locked, err := t.kv.Lock(ctx, locks, wait)
+	locked, err := t.kv.LockWithin(ctx, locks, wait, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -246,8 +249,8 @@ func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait) ([]txn.
 }
 
 // lock is Txn.lock for rows and unique values, which ConfirmLocks may have to take again.
-func (s *Statement) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait) ([]txn.LockedEntry, error) {
-	locked, err := s.txn.lock(ctx, locks, wait)
+func (s *Statement) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit txn.ValueLimit) ([]txn.LockedEntry, error) {
+	locked, err := s.txn.lock(ctx, locks, wait, limit)
 	if err == nil {
 		s.rememberLocks(locks, locked)
 	}
@@ -299,7 +302,7 @@ func (s *Statement) ConfirmLocks(ctx context.Context) error {
 		for i := range chunk {
 			locks[i] = chunk[i].Lock
 		}
-		locked, err := s.txn.kv.Lock(ctx, locks, txn.Block)
+		locked, err := s.txn.kv.LockWithin(ctx, locks, txn.Block, txn.NoValues)
 		if err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ type wideRows struct {
 }
 
 // tryResize makes it cover some bytes, of which minRoundBytes are free, and reports whether there was room.
-// The last quarter of the quota is for those that hold some already, so that they seldom have to wait.
+// Newcomers leave part of the quota to those that hold some already, so that these seldom have to wait.
 func (w *wideRows) tryResize(bytes int) bool {
 	needed := max(int64(bytes)-minRoundBytes, 0)
 	if needed == w.bytes {
@@ -83,7 +83,7 @@ func (w *wideRows) tryResize(bytes int) bool {
 	switch {
 	case needed < w.bytes:
 		q.Release(w.bytes - needed)
-	case w.bytes == 0 && !q.TryAcquireWithin(needed, q.Limit()/4*3), w.bytes > 0 && !q.TryAcquire(needed-w.bytes):
+	case w.bytes == 0 && !q.TryAcquireWithin(needed, min(q.Limit()/2+needed, q.Limit()/4*3)), w.bytes > 0 && !q.TryAcquire(needed-w.bytes):
 		return false
 	}
 	w.record(needed)
@@ -104,8 +104,8 @@ func (w *wideRows) resize(ctx context.Context, bytes int) error {
 			WithDetail("The transaction's open scans would hold more than the %d MB that this node has for them.", q.Limit()>>20).
 			WithHint("Close some cursors, select fewer columns, or give the node more --memory.")
 	}
-	// At low priority a request for more than half of the quota would wait for the last of the others.
-	if err := admission.Reserve(ctx, q, "scan", more, held > 0 || w.txn.MayHoldLocks() || more > q.Limit()/4); err != nil {
+	// A large newcomer must not get ahead of the holders, since it may be waiting for just them.
+	if err := admission.Reserve(ctx, q, "scan", more, held > 0 || w.txn.MayHoldLocks() && more <= q.Limit()/4); err != nil {
 		return err
 	}
 	w.record(w.bytes + more)

@@ -158,7 +158,7 @@ func (l locker) followOnce(ctx context.Context, trails []trail) (further []trail
 			return nil, err
 		}
 	}
-	marks, err := l.txn.lock(ctx, peeks, txn.Block)
+	marks, err := l.txn.lock(ctx, peeks, txn.Block, l.txn.db.allValues())
 	if err != nil {
 		return nil, err
 	}

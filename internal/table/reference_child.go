@@ -82,7 +82,7 @@ func (c *parentCheck) flush(ctx context.Context) error {
 	return nil
 }
 
-// lookUp returns the newest committed entry under each key, whatever the transaction's snapshot.
+// lookUp returns the newest committed entry under each key, whatever the transaction's snapshot, without its value.
 func (c *parentCheck) lookUp(ctx context.Context) ([]txn.LockedEntry, error) {
 	var locks []txn.Lock
 	for i := 0; c.share && locksKeys() && i < len(c.keys); i++ {
@@ -97,7 +97,7 @@ func (c *parentCheck) lookUp(ctx context.Context) ([]txn.LockedEntry, error) {
 		key.lock.Mode = txn.Peek
 		locks = append(locks, key.lock)
 	}
-	locked, err := c.txn.lock(ctx, locks, txn.Block)
+	locked, err := c.txn.lock(ctx, locks, txn.Block, txn.NoValues)
 	if err != nil {
 		return nil, err
 	}

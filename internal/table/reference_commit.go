@@ -368,7 +368,7 @@ func (c *commit) lockMark(ctx context.Context, mark txn.Key) error {
 	if w.Unchanged {
 		lock.Mode = txn.KeyRemove
 	}
-	_, err := c.lock(ctx, []txn.Lock{lock}, txn.Block)
+	_, err := c.lock(ctx, []txn.Lock{lock}, txn.Block, txn.NoValues)
 	return err
 }
 

@@ -314,7 +314,7 @@ func (t *Txn) lockRemovals(ctx context.Context, fk *foreignKey, removals []remov
 				locks = append(locks, txn.Lock{Key: mark, Mode: txn.KeyRemove})
 			}
 		}
-		if _, err := t.lock(ctx, locks, txn.Block); err != nil {
+		if _, err := t.lock(ctx, locks, txn.Block, txn.NoValues); err != nil {
 			return err
 		}
 	}

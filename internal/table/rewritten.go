@@ -131,7 +131,7 @@ func (t *Txn) moveLocks(ctx context.Context, buffered *bufferedTable, table *cod
 	}
 	copies = map[string]base.Timestamp{}
 	for len(locks) > 0 && failure == nil {
-		rows, err := t.kv.Lock(ctx, take(&locks, maxBatch), txn.Block)
+		rows, err := t.kv.LockWithin(ctx, take(&locks, maxBatch), txn.Block, txn.NoValues)
 		if err != nil {
 			return nil, err
 		}
@@ -168,7 +168,7 @@ func (t *Txn) awaitEarlierHolders(ctx context.Context) error {
 		locks = append(locks, txn.Lock{Key: key, Prefix: true}) // which, unlike a row's lock, is not a read to validate
 	}
 	for some := range slices.Chunk(locks, maxBatch) {
-		if _, err := t.kv.Lock(ctx, some, txn.Block); err != nil {
+		if _, err := t.kv.LockWithin(ctx, some, txn.Block, txn.NoValues); err != nil {
 			return err
 		}
 	}

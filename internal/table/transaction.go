@@ -254,8 +254,9 @@ type Statement struct {
 	reader     *txn.Txn         // if set, it reads in place of the transaction: see presentStatement
 	onlyHashes *hashspace.Range // see ScanOnly
 
-	moved      []movedRow            // waiting for Finish
-	lockedKeys map[keyName]txn.Entry // keys that it has locked, and what it found there
+	moved       []movedRow            // waiting for Finish
+	lockedKeys  map[keyName]txn.Entry // keys that it has locked, and what it found there
+	lockedBytes int                   // of the values in lockedKeys, or more
 	// followedFrom has, by their new keys, the rows that it has followed there, as they were at the snapshot.
 	followedFrom map[keyName][]byte
 	// lockedValues says that it has locked unique values since checkArbiters last ran.

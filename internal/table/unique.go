@@ -38,6 +38,9 @@ func (c uniqueKey) name() keyName { return keyName{c.lock.Index, string(c.lock.B
 // results a statement remembers.
 const maxUniqueKeys = 8192
 
+// maxLockedBytes bounds the rows that a statement keeps of those under its unique keys. The others are read again: see withValue.
+const maxLockedBytes = 8 << 20
+
 // checkUnique locks the keys and unique values that the statement has written from a position on, and fails
 // if one is taken. The commit checks again. Checking here makes the error come from the
 // statement, and makes competing transactions wait.
@@ -156,6 +159,8 @@ func (s *Statement) requireFree(ctx context.Context, uniqueKeys []uniqueKey) err
 			if holder, err = s.lockHolder(ctx, c, holder, t.isolation == txn.Serializable); err != nil {
 				return err
 			}
+		} else if holder, err = s.withValue(ctx, c, holder); err != nil {
+			return err
 		}
 		switch {
 		case absent(holder):
@@ -235,7 +240,7 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 	}
 	var locked []txn.LockedEntry
 	if len(locks) > 0 {
-		if locked, err = s.lock(ctx, locks, txn.Block); err != nil {
+		if locked, err = s.lock(ctx, locks, txn.Block, txn.ValueLimit{Bytes: maxLockedBytes - s.lockedBytes, Omit: true}); err != nil {
 			return nil, err
 		}
 	}
@@ -253,6 +258,22 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 			found[i] = take(&locked, 1)[0].Entry
 		}
 	}
+	return found, nil
+}
+
+// withValue returns the row that lockUniqueKeys has found under a primary key, with its value.
+func (s *Statement) withValue(ctx context.Context, c uniqueKey, found txn.Entry) (txn.Entry, error) {
+	if !txn.IsOmitted(found) {
+		return found, nil
+	}
+	locked, err := s.txn.lock(ctx, []txn.Lock{c.lock}, txn.Block, s.txn.db.allValues())
+	if err != nil {
+		return txn.Entry{}, err
+	}
+	if locked[0].Time != found.Time { // the lock has been lost
+		return txn.Entry{}, errConcurrentUpdate
+	}
+	found.Value = locked[0].Value
 	return found, nil
 }
 

@@ -235,3 +235,48 @@ func TestHeldHTTPConnectionsKeepNobodyOut(t *testing.T) {
 	}
 	node.Connect().Do("SELECT 1")
 }
+
+func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
+	conn := startWide(t).Connect()
+	for id := 30; id < 200; id++ {
+		conn.Do("INSERT INTO w VALUES ($1, $1, repeat('x', 1500000))", id)
+	}
+	const again = "INSERT INTO w SELECT n, 0, '' FROM generate_series(0, 199) n "
+	conn.Do(again + "ON CONFLICT DO NOTHING")
+	if got := conn.Rows(again + "ON CONFLICT (id) DO UPDATE SET kind = octet_length(w.body) WHERE w.id IN (0, 199) RETURNING kind"); !slices.Equal(got, []string{"1500000", "1500000"}) {
+		t.Errorf("an upsert gave %v", got)
+	}
+	conn.Fails(pgerr.UniqueViolation, "BEGIN; "+again)
+	conn.Do("ROLLBACK; CREATE TABLE child (w int REFERENCES w)")
+	conn.Do("BEGIN; INSERT INTO child SELECT generate_series(0, 199); COMMIT")
+	conn.Do("SET enable_seqscan = off")
+	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
+}
+
+func TestRowsThatCursorsAndWindowsKeepAreCharged(t *testing.T) {
+	conn := startWide(t).Connect()
+	for n := range 150 {
+		conn.Do(fmt.Sprint("DECLARE c", n, " CURSOR WITH HOLD FOR SELECT body FROM w WHERE id = 1"))
+		conn.Do(fmt.Sprint("FETCH c", n))
+	}
+	conn.Do("CLOSE ALL")
+	conn.Fails(pgerr.OutOfMemory, "SELECT "+list("lead(body, 1 + # % 9) OVER () IS NULL", ", ", 300)+" FROM w")
+}
+
+func TestAnErrorThatQuotesAWideValueDoesNotFillTheLog(t *testing.T) {
+	t.Parallel()
+	cluster, conn := start(t, 1)
+	conn.Do("INSERT INTO t VALUES (0, repeat('x', 2000000))")
+	conn.Fails(pgerr.InvalidTextRepresentation, "CREATE INDEX ON t ((s::int)) WHERE id = 0")
+	if log := cluster.Node(1).Log(); len(log) > 1000000 || !strings.Contains(log, "WARN backfill: a task failed") {
+		t.Errorf("the log has %d bytes, and begins %.2000s", len(log), log)
+	}
+}
+
+func TestALongAlterTableEndsSoon(t *testing.T) {
+	t.Parallel()
+	_, conn := start(t, 1)
+	conn.Fails(pgerr.ProgramLimitExceeded, "ALTER TABLE t "+list("ADD CHECK (id > -#)", ", ", 20000))
+	conn.Do("SET statement_timeout = '20s'")
+	conn.Fails(pgerr.TooManyColumns, "CREATE TABLE wide ("+list("c# int", ", ", 80000)+")")
+}

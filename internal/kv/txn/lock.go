@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,49 @@ var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize ac
 // time, and two statements that lock the same rows do not deadlock. The order
 // is that of the keys' own shards, and a split does not change it: a caller may rely on it.
 func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry, error) {
+	return t.LockWithin(ctx, locks, wait, ValueLimit{Bytes: math.MaxInt})
+}
+
+// A ValueLimit bounds the values that one call for locks returns, since each may take megabytes.
+type ValueLimit struct {
+	Bytes int
+	Omit  bool // those beyond it are omitted, and do not fail the call
+}
+
+// NoValues is for a caller that reads none.
+var NoValues = ValueLimit{Omit: true}
+
+var (
+	omittedValue = []byte{0xff}
+
+	errLockedTooWide = pgerr.New(pgerr.ProgramLimitExceeded, "rows are too wide to lock so many at once").
+				WithHint("Lock fewer rows in each statement, or give the node more --memory.")
+)
+
+// IsOmitted reports whether a ValueLimit has left out an entry's value. To lock it again returns that.
+func IsOmitted(e Entry) bool { return len(e.Value) == 1 && &e.Value[0] == &omittedValue[0] }
+
+// spend takes a reply's values out of the limit.
+func (l *ValueLimit) spend(locked []LockedEntry) error {
+	for i := range locked {
+		l.Bytes -= len(locked[i].Value)
+	}
+	if l.Bytes < 0 && !l.Omit {
+		return errLockedTooWide
+	}
+	for i := 0; l.Bytes < 0 && i < len(locked); i++ {
+		e := &locked[i].Entry
+		if e.Key = bytes.Clone(e.Key); len(e.Value) > 0 { // nothing may keep the reply alive
+			e.Value = omittedValue
+		} else {
+			e.Value = nil
+		}
+	}
+	return nil
+}
+
+// LockWithin is Lock with a limit.
+func (t *Txn) LockWithin(ctx context.Context, locks []Lock, wait Wait, limit ValueLimit) ([]LockedEntry, error) {
 	if err := t.beginLocking(); err != nil {
 		return nil, err
 	}
@@ -64,7 +108,7 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 		for j, i := range order[:n] {
 			req.Locks[j] = locks[i]
 		}
-		locked, err := t.lockOnShard(ctx, req)
+		locked, err := t.lockOnShard(ctx, req, &limit)
 		if err == ErrRetired {
 			continue
 		} else if err != nil {
@@ -106,7 +150,7 @@ func (t *Txn) LockEarly(ctx context.Context, key Key, onlyUpdate []byte) (Entry,
 	if t.db.atVersion(wire.V3) {
 		req.Early, req.Pushdown = true, onlyUpdate
 	}
-	locked, err := t.lockOnShard(ctx, req)
+	locked, err := t.lockOnShard(ctx, req, &ValueLimit{Bytes: math.MaxInt})
 	if err == ErrRetired {
 		return t.LockEarly(ctx, key, onlyUpdate)
 	} else if err != nil {
@@ -132,7 +176,7 @@ func (t *Txn) beginLocking() error {
 	return t.identify()
 }
 
-func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []LockedEntry, err error) {
+func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *ValueLimit) (locked []LockedEntry, err error) {
 	layout := t.db.Layout()
 	if layout.IsRetired(req.Shard) {
 		return nil, ErrRetired
@@ -165,6 +209,9 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest) (locked []
 			return nil, err
 		}
 		t.noteTenure(&req, reply)
+		if err := limit.spend(reply.Locked); err != nil {
+			return nil, err
+		}
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
 		if holder != (shard.ID{}) && isDoomedByRival(&req) {

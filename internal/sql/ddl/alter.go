@@ -39,6 +39,9 @@ func (c *Context) idleTable(name *pg.RangeVar) (*catalog.Table, error) {
 	return t, c.Schema().CheckIdle(t)
 }
 
+// maxSubcommands does for ALTER TABLE what maxConstraints does for a new table.
+const maxSubcommands = catalog.MaxColumns + maxConstraints
+
 func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 	t, err := c.idleTable(s.Relation)
 	if err == nil {
@@ -52,8 +55,14 @@ func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 		commands[i] = item.GetAlterTableCmd()
 	}
 	slices.SortStableFunc(commands, func(a, b *pg.AlterTableCmd) int { return cmp.Compare(passOf(a), passOf(b)) })
+	if len(commands) > maxSubcommands {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "ALTER TABLE can have at most %d subcommands", maxSubcommands)
+	}
 	a := c.newAlterer(t)
 	for _, command := range commands {
+		if err := a.binder.Meter.Step((len(a.table.Columns) + len(a.table.Checks) + len(a.table.Indexes)) * bind.CompareWork); err != nil {
+			return err
+		}
 		if err := a.apply(command); err != nil {
 			return err
 		}

@@ -12,6 +12,8 @@ import (
 const (
 	// blockBytes is the unit in which a rowBuffer spills, and so what reading one row from disk costs.
 	blockBytes = 8 << 10
+	// wideBlockBytes is the most that a buffer or a cursor keeps of one block without a charge.
+	wideBlockBytes = 4 * blockBytes
 	// blockOverhead is what a block takes in memory even when it is on disk.
 	blockOverhead = 96
 )
@@ -43,7 +45,11 @@ func (x *Execution) newRowBuffer(width int) *rowBuffer {
 
 func (b *rowBuffer) add(row []datum.Datum) error {
 	b.encoded = datum.AppendValues(b.encoded[:0], row[:b.width])
-	return b.addRecord(nil, b.encoded)
+	encoded := b.encoded
+	if cap(encoded) > wideBlockBytes {
+		b.encoded = nil
+	}
+	return b.addRecord(nil, encoded)
 }
 
 func (b *rowBuffer) addRecord(key, value []byte) error {
@@ -115,13 +121,18 @@ type cursor struct {
 	data    []byte
 	offsets []int // in data, of its first few records
 	row     []datum.Datum
+	metered bool // it charges a wide block to the buffer's execution, and must be reset in the end
+	held    int
 }
 
 func (b *rowBuffer) newCursor() *cursor {
 	return &cursor{buffer: b, block: -1, row: make([]datum.Datum, b.width)}
 }
 
-func (c *cursor) reset() { c.block, c.data = -1, nil }
+func (c *cursor) reset() {
+	c.buffer.x.Env.Memory.Shrink(c.held)
+	c.block, c.data, c.held = -1, nil, 0
+}
 
 // at returns the row at a position. The slice is valid until the next call, and the values for good.
 func (c *cursor) at(position int) ([]datum.Datum, error) {
@@ -145,6 +156,12 @@ func (c *cursor) record(position int) (key, value []byte, err error) {
 	if current.data != nil {
 		c.data = current.data
 	} else if len(c.data) < blockBytes { // it has not been read, or only while it was still growing
+		if more := int(current.stored.DiskBytes()) - c.held; c.metered && more > wideBlockBytes {
+			if err := c.buffer.x.Env.Memory.Grow(more, "a window"); err != nil {
+				return nil, nil, err
+			}
+			c.held += more
+		}
 		if c.data, err = c.buffer.spool.Get(current.stored, new([]byte)); err != nil {
 			return nil, nil, err
 		}

@@ -34,7 +34,12 @@ func (k *KeptRows) Deliver(ctx context.Context, position int, send func([]datum.
 	if err != nil {
 		return err
 	}
-	return k.x.Deliver(row, send)
+	err = k.x.Deliver(row, send)
+	if len(k.reader.data) > wideBlockBytes {
+		clear(row)
+		k.reader.reset()
+	}
+	return err
 }
 
 // Close frees the rows' memory and files.

@@ -79,8 +79,9 @@ func (x *Execution) window(node *plan.Window) (_ operator, err error) {
 }
 
 func (w *windower) newCursor() *cursor {
-	w.cursors = append(w.cursors, w.rows.newCursor())
-	return w.cursors[len(w.cursors)-1]
+	c := w.rows.newCursor()
+	c.metered, w.cursors = true, append(w.cursors, c) // there may be thousands
+	return c
 }
 
 func (e *frameEdge) evalOffset(env *expr.Env) (err error) {
