@@ -115,11 +115,27 @@ func (b *buffer) removalsIn(fk *foreignKey, from, to int, wanted func(catalog.Ac
 	return removals, nil
 }
 
+// Keys that refer to each other can swap values for ever. That would take hours to fill the transaction,
+// so runActions looks now and then whether its rounds have long ceased to reach new rows.
+const cycleCheckRounds, maxRoundsPerKey = 2048, 16
+
+func (b *buffer) keysWrittenSince(position int) (keys int) {
+	for ; position < b.writes.len; position++ {
+		if !b.writes.at(position).superseded {
+			keys++
+		}
+	}
+	return keys
+}
+
 // runActions runs the actions for the writes from a position on, then those for the writes that
 // they have made, and so on. It ends because each round writes, and a transaction's size is bounded.
 func (s *Statement) runActions(ctx context.Context, from int) error {
-	b, unchecked := &s.txn.buffer, from
-	for from < b.writes.len {
+	b, unchecked, first := &s.txn.buffer, from, from
+	for round := 1; from < b.writes.len; round++ {
+		if round%cycleCheckRounds == 0 && round > maxRoundsPerKey*b.keysWrittenSince(first) {
+			return pgerr.New(pgerr.StatementTooComplex, "the actions of foreign keys change the same rows again and again")
+		}
 		if err := s.checkActions(from); err != nil {
 			return err
 		}

@@ -280,3 +280,12 @@ func TestALongAlterTableEndsSoon(t *testing.T) {
 	conn.Do("SET statement_timeout = '20s'")
 	conn.Fails(pgerr.TooManyColumns, "CREATE TABLE wide ("+list("c# int", ", ", 80000)+")")
 }
+
+func TestActionsThatSwapKeysForEverEnd(t *testing.T) {
+	t.Parallel()
+	_, conn := start(t, 1)
+	conn.Do("CREATE TABLE s (a int PRIMARY KEY, b int UNIQUE)")
+	conn.Do("ALTER TABLE s ADD FOREIGN KEY (a) REFERENCES s (b) ON UPDATE CASCADE, ADD FOREIGN KEY (b) REFERENCES s (a) ON UPDATE CASCADE")
+	conn.Do("INSERT INTO s VALUES (1, 2), (2, 1)")
+	conn.Fails(pgerr.StatementTooComplex, "UPDATE s SET a = 3 - a")
+}
