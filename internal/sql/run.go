@@ -190,7 +190,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		// TRUNCATE and DROP TABLE take a table offline for one schema version.
 		// So the loop repeats only if another of them follows.
 		if planned.Offline {
-			if err := at.AwaitSchema(ctx); err != nil {
+			if err := s.awaitOnline(ctx, at); err != nil {
 				return err
 			}
 			continue
@@ -213,6 +213,18 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		}
 		return p.run.Start(ctx, planned.Plan)
 	}
+}
+
+var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
+
+// awaitOnline waits for a table that is offline. That stands for PostgreSQL's lock on it, so lock_timeout applies.
+func (s *Session) awaitOnline(ctx context.Context, at *table.Statement) error {
+	if s.settings.LockTimeout == 0 {
+		return at.AwaitSchema(ctx)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, s.settings.LockTimeout, errLockTimeout)
+	defer cancel()
+	return at.AwaitSchema(ctx)
 }
 
 // write runs a started write to its end, and returns how many rows it wrote.

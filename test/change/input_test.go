@@ -123,6 +123,19 @@ func TestTruncateMakesOthersWait(t *testing.T) {
 	traffic.CheckIndex(t, f.admin, "by_buyer", traffic.ByBuyer)
 }
 
+func TestAWaitForAnOfflineTableSeesLockTimeout(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	before, offline := version(f.victim), f.hold("change.table")
+	truncated := f.owner.Connect().Go("TRUNCATE orders")
+	offline.AwaitHeld()
+	f.awaitVersion(f.victim, before+1)
+	conn := f.victim.Connect()
+	conn.Do("SET lock_timeout = '50ms'")
+	conn.Fails(pgerr.LockNotAvailable, "SELECT * FROM orders")
+	offline.Release()
+	f.must(<-truncated)
+}
+
 // Any two changes may race. Either may be refused, but with a reason, and what
 // is left must be whole.
 func TestEveryPairOfChanges(t *testing.T) {
