@@ -20,6 +20,7 @@ func Deparse(tree *pg.Node) (string, error) {
 	if err != nil {
 		tree = proto.CloneOf(tree)
 		Each(tree, parenthesizeOperands)
+		Each(tree, quoteWindowNames)
 		text, err = deparseAs(tree, want)
 	}
 	return text, err
@@ -56,6 +57,13 @@ func withoutLocations(tree *pg.Node) *pg.Node {
 		}
 	})
 	return tree
+}
+
+// quoteWindowNames does what the printer forgets.
+func quoteWindowNames(window *pg.WindowDef) {
+	if window.Name != "" {
+		window.Name = `"` + strings.ReplaceAll(window.Name, `"`, `""`) + `"`
+	}
 }
 
 // parenthesizeOperands makes each operand that is not a single word a row of one field, which is printed as (x).

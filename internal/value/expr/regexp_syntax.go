@@ -46,7 +46,9 @@ func unsupportedInRegexp(what string) error {
 
 // translateRegexp returns a pattern with its flags in Go's syntax.
 func translateRegexp(pattern, flags string) (string, error) {
-	if m := embeddedOptions.FindStringSubmatch(pattern); m != nil {
+	if literal, ok := strings.CutPrefix(pattern, "***="); ok {
+		pattern = regexp.QuoteMeta(literal)
+	} else if m := embeddedOptions.FindStringSubmatch(pattern); m != nil {
 		pattern, flags = pattern[len(m[0]):], flags+m[1]
 	}
 	var out strings.Builder

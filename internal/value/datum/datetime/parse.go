@@ -225,7 +225,7 @@ func (m *moment) readOffset(s *scanner) error {
 
 var daysFromToday = map[string]int64{"yesterday": -1, "today": 0, "now": 0, "tomorrow": 1}
 
-var relativeWord = regexp.MustCompile(`(?i)\b(yesterday|today|now|tomorrow)\b`)
+var relativeWord = regexp.MustCompile(`(?i)\b(yesterday|today|now|tomorrow)\b(\(\))?`)
 
 // IsRelative reports whether text has a word such as "now" or "today".
 func IsRelative(text string) bool {
@@ -237,6 +237,7 @@ func IsRelative(text string) bool {
 func Resolve(text string, now time.Time, zone *time.Location) string {
 	local := now.In(cmp.Or(zone, time.UTC))
 	return relativeWord.ReplaceAllStringFunc(text, func(word string) string {
+		word = strings.TrimSuffix(word, "()")
 		if strings.EqualFold(word, "now") {
 			return local.Format("2006-01-02 15:04:05.000000-07:00:00")
 		}
@@ -249,6 +250,7 @@ func (m *moment) readWord(s *scanner) error {
 	start := *s
 	word := strings.ToLower(s.take(isLetter))
 	if days, ok := daysFromToday[word]; ok {
+		*s = scanner(strings.TrimPrefix(string(*s), "()"))
 		now := FromTime(time.Now())
 		date, timeOfDay := Split(now + Offset(now, m.zone))
 		if word == "now" {
@@ -264,6 +266,9 @@ func (m *moment) readWord(s *scanner) error {
 		return nil
 	case "infinity":
 		return m.setDate(DateInfinity)
+	case "allballs":
+		m.hasOffset = true
+		return m.setTime("0", "0", "0", 0)
 	case "epoch":
 		m.hasOffset = true
 		return m.setDate(UnixEpoch / Day)
