@@ -2,9 +2,9 @@ package settings
 
 import (
 	"context"
-	"time"
 	"maps"
 	"strings"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 )
