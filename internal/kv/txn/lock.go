@@ -69,7 +69,8 @@ func (l *ValueLimit) spend(locked []LockedEntry) error {
 	}
 	for i := 0; l.Bytes < 0 && i < len(locked); i++ {
 		e := &locked[i].Entry
-		if e.Key = bytes.Clone(e.Key); len(e.Value) > 0 { // nothing may keep the reply alive
+		e.Key = bytes.Clone(e.Key) // nothing may keep the reply alive
+		if len(e.Value) > 0 {
 			e.Value = omittedValue
 		} else {
 			e.Value = nil
