@@ -34,6 +34,7 @@ type Txn struct {
 	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
+	wideRows     []*wideRows // those that hold memory
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead    // see copied.go
@@ -180,6 +181,9 @@ func (t *Txn) abandonScans() {
 	for len(t.longScans) > 0 {
 		t.longScans[0].releaseMemory()
 	}
+	for len(t.wideRows) > 0 {
+		t.wideRows[0].release()
+	}
 }
 
 // A Savepoint is a position in a transaction's writes.
@@ -265,8 +269,9 @@ type Statement struct {
 	reader     *txn.Txn         // if set, it reads in place of the transaction: see presentStatement
 	onlyHashes *hashspace.Range // see ScanOnly
 
-	moved      []movedRow            // waiting for Finish
-	lockedKeys map[keyName]txn.Entry // keys that it has locked, and what it found there
+	moved       []movedRow            // waiting for Finish
+	lockedKeys  map[keyName]txn.Entry // keys that it has locked, and what it found there
+	lockedBytes int                   // of the values in lockedKeys, or more
 	// followedFrom has, by their new keys, the rows that it has followed there, as they were at the snapshot.
 	followedFrom map[keyName][]byte
 	// lockedValues says that it has locked unique values since checkArbiters last ran.
