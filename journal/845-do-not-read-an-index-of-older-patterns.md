@@ -1,6 +1,6 @@
 # Do not read an index that holds older values of a pattern
 
-Status: current.
+Status: current for indexes of format version 2. For those of version 3, [1120](1120-a-function-keeps-its-values.md) replaces it.
 
 **How it showed.** By reading. This binary opens directories of format version 2, whose indexes can hold values from before [585](585-translate-regular-expressions.md), and [844](844-divide-a-match-as-postgresql-does.md) changes values again. Such an index misses rows, and keeps entries of deleted ones.
 

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/plan"
@@ -43,13 +44,14 @@ type query struct {
 // until its statistics are replaced.
 type genericPlan struct {
 	*plan.Plan
-	version, edition uint64 // of the schema
+	version, edition uint64       // of the schema
+	cluster          wire.Version // which decides between a function and its Former
 	options          plan.Options
 	serial           uint64
 }
 
-func (g *genericPlan) validFor(schema *catalog.Schema, options plan.Options) bool {
-	return g != nil && g.version == schema.Version && g.edition == schema.Edition && g.options == options && g.Current()
+func (g *genericPlan) validFor(schema *catalog.Schema, options plan.Options, cluster wire.Version) bool {
+	return g != nil && g.version == schema.Version && g.edition == schema.Edition && g.cluster == cluster && g.options == options && g.Current()
 }
 
 // A planCache holds a node's queries. Large prepared statements have a cache of

@@ -63,7 +63,7 @@ func (p planner) newEnv(ctx context.Context) *expr.Env {
 
 // generic returns the cached plan of a query, and replaces it first if it is not valid.
 func (p planner) generic(ctx context.Context, q *query, schema *catalog.Schema) (*genericPlan, error) {
-	if latest := q.latest.Load(); latest.validFor(schema, p.settings.Planner) {
+	if latest := q.latest.Load(); latest.validFor(schema, p.settings.Planner, p.engine.Plane.Version()) {
 		return latest, nil
 	}
 	fresh, err := p.build(ctx, q.tree, plan.Input{Schema: schema, Parameters: q.declared})
@@ -82,13 +82,13 @@ func (p planner) build(ctx context.Context, tree *pg.Node, in plan.Input) (*gene
 	in.Shards = p.engine.Tables.Shards()
 	in.Statistics = func(t *catalog.Table) (*stats.Handle, *stats.Table) { return p.engine.Statistics.Get(ctx, t) }
 	built, err := plan.Build(tree, in)
-	return &genericPlan{built, in.Schema.Version, in.Schema.Edition, in.Options, p.engine.plans.variants.serials.Add(1)}, err
+	return &genericPlan{built, in.Schema.Version, in.Schema.Edition, in.Env.Version, in.Options, p.engine.plans.variants.serials.Add(1)}, err
 }
 
 // forExecution returns the plan for one execution. That is the generic plan or a cached variant of it,
 // unless that reads an index which the snapshot cannot use, or the arguments may match a partial index.
 func (p planner) forExecution(ctx context.Context, statement *Statement, at *table.Statement, args []datum.Datum) (c choice, err error) {
-	if !statement.plan.validFor(at.Schema(), p.settings.Planner) {
+	if !statement.plan.validFor(at.Schema(), p.settings.Planner, p.engine.Plane.Version()) {
 		if err := p.replan(ctx, statement, at.Schema()); err != nil {
 			return c, err
 		}

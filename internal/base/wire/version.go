@@ -16,10 +16,12 @@ const (
 	First Version = 2
 	// V3 adds what test/format's golden files list beyond version 2.
 	V3 Version = 3
+	// V4 adds the revised functions of regular expressions: see expr.Func.Former.
+	V4 Version = 4
 
 	// This binary runs in a cluster, and on a directory, of any version from Oldest to Newest.
 	Oldest = First
-	Newest = V3
+	Newest = V4
 )
 
 // A Range is the versions that a binary supports, both ends included.
@@ -30,6 +32,8 @@ func Supported() Range {
 	switch {
 	case fault.On("version.next"):
 		return Range{Oldest, Newest + 1}
+	case fault.On("version.previous"):
+		return Range{Oldest, Newest - 1}
 	case fault.On("version.oldest"):
 		return Range{Oldest, Oldest}
 	}

@@ -41,6 +41,9 @@
 // a JSON record (tag it omitzero), which an older node drops when it rewrites the
 // record. Replicas learn the cluster version at different times, so applying a
 // Raft entry must never depend on it: the proposer decides, and the entry says so.
+//
+// The values of an immutable function are a format too, since indexes hold them. To
+// correct one, add a function, and keep the old one as its expr.Func.Former.
 package wire
 
 import (

@@ -122,7 +122,11 @@ func (js *Jobs) Reindex(ctx context.Context, statement, index string, notice fun
 	if err := CheckReindex(hold.Schema, index); err != nil {
 		return 0, err
 	}
-	return js.build(ctx, job{Kind: createIndex, Statement: statement, Name: index, Table: t.ID, NewIndex: old.Successor(hold.Schema), Replaces: old.ID}, notice)
+	next := old.Successor(hold.Schema)
+	if js.Plane.Version() >= wire.V4 {
+		next.Revise()
+	}
+	return js.build(ctx, job{Kind: createIndex, Statement: statement, Name: index, Table: t.ID, NewIndex: next, Replaces: old.ID}, notice)
 }
 
 func (js *Jobs) build(ctx context.Context, j job, notice func(*pgerr.Error)) (JobID, error) {

@@ -48,8 +48,8 @@ type Index struct {
 	Round uint8 `json:",omitempty"`
 	// Losses is what Schema.Losses was when the index got its id (loss.go).
 	Losses uint64 `json:",omitzero"`
-	// NewRegexps says that this release has built an index whose entries an earlier one could have derived
-	// otherwise. It is set only since wire.V3. A node that drops it only takes the index out of use.
+	// NewRegexps says that no node of version 2 has derived entries for an index that would otherwise be
+	// Outdated. It is set only since wire.V3. A node that drops it only takes the index out of use.
 	NewRegexps bool `json:",omitzero"`
 
 	// These are set only since wire.V3, and only jobs read them.
@@ -161,11 +161,11 @@ func (ix *Index) CheckReproducible() error {
 	return ix.Predicate.CheckReproducible()
 }
 
-// Outdated reports whether the index may hold what an earlier release made of a regular expression.
+// Outdated reports whether the index may hold what format version 2 made of a regular expression.
 // Then it is maintained but not read, until REINDEX. No index of format version 2 says who routed it.
 func (ix *Index) Outdated() bool {
-	differs := func(e *expr.Expr) bool { return e.HadOtherValues(ix.RoutedBy == UnknownChooser) }
-	return !ix.NewRegexps && (differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) }))
+	differs := func(e *expr.Expr) bool { return e.DifferedInVersion2() }
+	return !ix.NewRegexps && ix.RoutedBy == UnknownChooser && (differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) }))
 }
 
 // MatchesRows reports whether the index's entries are those that this node would derive. Otherwise it must not be read.
@@ -173,6 +173,14 @@ func (ix *Index) MatchesRows() bool { return ix.CheckReproducible() == nil && !i
 
 // MarkCurrent is for an index whose entries are all still to be derived.
 func (ix *Index) MarkCurrent() { ix.NewRegexps = ix.NewRegexps || ix.Outdated() }
+
+// Revise gives an index without entries the present functions (expr.Expr.Revised). It needs wire.V4.
+func (ix *Index) Revise() {
+	ix.Keys, ix.Predicate = slices.Clone(ix.Keys), ix.Predicate.Revised()
+	for i := range ix.Keys {
+		ix.Keys[i].Expr = ix.Keys[i].Expr.Revised()
+	}
+}
 
 // Definition returns the index as pg_indexes shows it.
 func (ix *Index) Definition(t *Table) string {

@@ -164,6 +164,9 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 		return nil, unresolved(name, types, len(best) > 1)
 	}
 	f := best[0]
+	if f.Former != nil && b.Version != 0 && b.Version < f.Since {
+		f = f.Former
+	}
 	if i := slices.Index(f.Args, expr.AnyArray); i >= 0 && types[i].Is(datum.Unknown) && !slices.ContainsFunc(f.Args[1:], isPseudo) {
 		return nil, pgerr.New(pgerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
 	}

@@ -116,7 +116,8 @@ func (p *planner) known(e *expr.Expr) *expr.Expr {
 
 // isBuiltIn reports whether a node can be evaluated without a session or an execution, and to no effect.
 func isBuiltIn(e *expr.Expr) bool {
-	return e.Op != expr.Subquery && (e.Op != expr.Call || e.Func.Volatility != expr.Volatile && slices.Contains(expr.Builtins(e.Func.Name), e.Func))
+	isCalled := func(f *expr.Func) bool { return f == e.Func || f.Former == e.Func }
+	return e.Op != expr.Subquery && (e.Op != expr.Call || e.Func.Volatility != expr.Volatile && slices.ContainsFunc(expr.Builtins(e.Func.Name), isCalled))
 }
 
 // share estimates the share of a table's rows that meet some conditions. If asRanges is set, it

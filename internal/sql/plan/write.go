@@ -203,10 +203,10 @@ func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.In
 	}
 	var keys []*expr.Expr
 	for _, key := range c.Keys {
-		keys = append(keys, p.simplify(key))
+		keys = append(keys, p.simplify(key).Revised())
 	}
 	enforced = slices.DeleteFunc(enforced, func(index *catalog.Index) bool {
-		return !p.hasKeys(index, keys) || !implies(p.simplify(c.Predicate).Conjuncts(), p.simplify(index.Predicate))
+		return !p.hasKeys(index, keys) || !implies(p.simplify(c.Predicate).Revised().Conjuncts(), p.simplify(index.Predicate).Revised())
 	})
 	if len(enforced) == 0 {
 		return nil, pgerr.New(pgerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
@@ -214,9 +214,10 @@ func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.In
 	return enforced, nil
 }
 
+// keysOf returns the keys Revised, so that ON CONFLICT finds an index that still calls Former functions.
 func (p *planner) keysOf(index *catalog.Index) (keys []*expr.Expr) {
 	for _, key := range index.Keys {
-		keys = append(keys, p.simplify(key.Expr))
+		keys = append(keys, p.simplify(key.Expr).Revised())
 	}
 	return keys
 }

@@ -22,6 +22,8 @@ type Env struct {
 	Session         any // for the functions that are not built in
 	Subqueries      Subqueries
 	Version         wire.Version // of the cluster, while a statement is bound
+
+	formerRegexps bool // during a call of a Former function
 }
 
 // Subqueries runs the subqueries of a statement.

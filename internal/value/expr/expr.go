@@ -162,7 +162,7 @@ func (e *Expr) Equal(other *Expr) bool {
 		return e == other
 	}
 	return e.Op == other.Op && e.Compare == other.Compare && e.Explicit == other.Explicit &&
-		e.Type == other.Type && e.Value == other.Value && e.Index == other.Index && e.Func == other.Func &&
+		e.Type == other.Type && e.Value == other.Value && e.Index == other.Index && e.callsSame(other) &&
 		e.zoneName() == other.zoneName() && slices.EqualFunc(e.Args, other.Args, (*Expr).Equal)
 }
 

@@ -38,6 +38,8 @@ type Func struct {
 
 	// These are set if it is built in.
 	Since       wire.Version // the first version whose nodes have it
+	Former      *Func        // what a call means in a cluster before Since, if it then had other values: see revision.go
+	revised     *Func        // the one whose Former this is
 	signature   string
 	copies      int  // of its arguments' bytes, that a call may allocate without reserving them
 	work        int  // of a call, however short its arguments
@@ -100,7 +102,7 @@ func Builtins(name string) []*Func { return builtins.byName[name] }
 func Library() (all []*Func) {
 	for _, l := range []library{builtins, aggregates, setFunctions} {
 		for _, signature := range slices.Sorted(maps.Keys(l.bySignature)) {
-			if 'a' <= signature[0] && signature[0] <= 'z' {
+			if 'a' <= signature[0] && signature[0] <= 'z' && l.bySignature[signature].revised == nil {
 				all = append(all, l.bySignature[signature])
 			}
 		}
@@ -131,6 +133,7 @@ type evalFunc = func(*Env, Args) (datum.Datum, error)
 //
 // It has one or more names; the arguments, optional after a question mark; the
 // result; and the properties of a function that is not immutable, strict and exact.
+// regexp marks one that takes a regular expression, and so has a Former.
 //
 // Two more properties tell the Meter what a call costs. copies=N is how many
 // times the size of its arguments it allocates: by default 2 if its result has
@@ -168,19 +171,23 @@ func index(tables ...[]builtin) library {
 		for arg := range strings.FieldsSeq(strings.ReplaceAll(args, ",", "")) {
 			arg, optional := strings.CutPrefix(arg, "?")
 			if optional {
-				l.add(f, names, declared)
+				l.add(f, names, declared, properties)
 			}
 			f.Args, declared = append(f.Args, declaredType(arg)), append(declared, arg)
 		}
-		l.add(f, names, declared)
+		l.add(f, names, declared, properties)
 	}
 	return l
 }
 
-func (l library) add(template Func, names string, args []string) {
+func (l library) add(template Func, names string, args []string, properties string) {
 	for name := range strings.FieldsSeq(names) {
 		f := template
 		f.Name, f.signature = name, name+"("+strings.Join(args, ",")+")"
+		if strings.Contains(properties, "regexp") {
+			former := f.splitOffFormer()
+			l.bySignature[former.signature] = former
+		}
 		l.byName[name], l.bySignature[f.signature] = append(l.byName[name], &f), &f
 	}
 }

@@ -14,15 +14,15 @@ import (
 var patternFunctions = slices.Concat(matchOperators(datum.Text), matchOperators(datum.Char), []builtin{
 	{"like_escape(text, text) text copies=4", metered2(likeEscape)},
 	{"similar_to_escape(text, ?text) text copies=10", similarToRegexp},
-	{"regexp_like(text, text, ?text) bool", func(env *Env, a Args) (datum.Datum, error) {
+	{"regexp_like(text, text, ?text) bool regexp", func(env *Env, a Args) (datum.Datum, error) {
 		return result(matchRegexp(env, a.At(0).Text(), a.At(1).Text(), a.or(2, datum.Null).Text()))
 	}},
-	{"regexp_match(text, text, ?text) text[] copies=0", regexpMatch},
-	{"substring(text, text) text copies=0", func(env *Env, a Args) (datum.Datum, error) {
+	{"regexp_match(text, text, ?text) text[] copies=0 regexp", regexpMatch},
+	{"substring(text, text) text copies=0 regexp", func(env *Env, a Args) (datum.Datum, error) {
 		groups, err := regexpMatch(env, a)
 		return elementAt(groups, 1), err
 	}},
-	{"regexp_replace(text, text, text, ?text) text copies=0", regexpReplace},
+	{"regexp_replace(text, text, text, ?text) text copies=0 regexp", regexpReplace},
 })
 
 type matcher = func(env *Env, s, pattern string) (bool, error)
@@ -32,9 +32,13 @@ func QuantifiedName(symbol string, quantifier Op) string { return symbol + "_" +
 
 func matchOperators(subject datum.Kind) (table []builtin) {
 	add := func(symbol string, match matcher) {
-		table = append(table, builtin{symbol + "(%s, text) bool", metered2(match)})
+		regular := " regexp"
+		if strings.Contains(symbol, "~~") {
+			regular = ""
+		}
+		table = append(table, builtin{symbol + "(%s, text) bool" + regular, metered2(match)})
 		for _, quantifier := range []Op{Any, All} {
-			table = append(table, builtin{QuantifiedName(symbol, quantifier) + "(%s, text[]) bool nulls v3", quantifiedMatch(quantifier, match)})
+			table = append(table, builtin{QuantifiedName(symbol, quantifier) + "(%s, text[]) bool nulls v3" + regular, quantifiedMatch(quantifier, match)})
 		}
 	}
 	for symbol, match := range map[string]matcher{

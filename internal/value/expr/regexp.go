@@ -60,13 +60,20 @@ type compiledRegexp struct {
 	// automaton finds the groups of a match. It is made from source when it is first needed, and kept only if it is small.
 	automaton atomic.Pointer[automaton]
 	source    string
+	// former says that this is for a Former function, which has mirror in place of automaton. That is nil unless there
+	// are groups, and choices that could change them. It is like shorter, with the mirrored pattern and without the last character.
+	former bool
+	mirror [2]program
 }
 
 func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	hash := maphash.Comparable(regexpSeed, [2]string{pattern, flags})
+	if env.formerRegexps {
+		hash++
+	}
 	small, large := &smallRegexps[hash%uint64(len(smallRegexps))], &largeRegexps[hash%uint64(len(largeRegexps))]
 	for _, cached := range [...]*compiledRegexp{small.Load(), large.Load()} {
-		if cached != nil && cached.pattern == pattern && cached.flags == flags {
+		if cached != nil && cached.pattern == pattern && cached.flags == flags && cached.former == env.formerRegexps {
 			return cached, nil
 		}
 	}
@@ -74,13 +81,16 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, instructions: instructionsOf(tree)}
+	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, former: env.formerRegexps, instructions: instructionsOf(tree)}
 	if r.instructions > maxInstructions {
 		return nil, errRegexpTooComplex
 	}
 	env.reserve(r.instructions * instructionBytes)
 	root, _ := parseTerms(source)
 	longest := root.atom.prefers != shortest
+	if r.former {
+		longest = !beginsReluctant(source)
+	}
 	compile := func(source string) (*regexp.Regexp, error) {
 		compiled, err := regexp.Compile(source)
 		if err != nil {
@@ -103,6 +113,10 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	for i, before := range []string{`\A`, `\A(?s:.)`} {
 		if !longest {
 			r.shorter[i] = between(before, tree, "(?s:.)")
+		} else if r.former && r.NumSubexp() > 0 {
+			if mirror, differs := mirrored(tree, false); differs {
+				r.mirror[i] = between(before, mirror, "")
+			}
 		}
 	}
 	if r.instructions <= smallRegexpLimit {
@@ -120,7 +134,7 @@ func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.R
 		return "", nil, errRegexpTooComplex
 	}
 	env.reserve(len(pattern) * 2 * instructionBytes)
-	marked, err := translateRegexp(pattern, flags)
+	marked, err := translateRegexp(pattern, flags, env.formerRegexps)
 	if err != nil {
 		return "", nil, err
 	}
@@ -218,6 +232,9 @@ func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err
 
 // findGroups replaces Go's bounds of a match's groups by PostgreSQL's.
 func (r *compiledRegexp) findGroups(env *Env, s string, bounds []int) (err error) {
+	if r.former {
+		return r.checkGroups(env, s, bounds)
+	}
 	if r.NumSubexp() == 0 {
 		return nil
 	}
@@ -302,13 +319,13 @@ func groupsOf(env *Env, s string, bounds []int) (datum.Datum, error) {
 }
 
 var regexpFunctions = []builtin{
-	{"regexp_split_to_array(text, text, ?text) text[] copies=0", regexpSplit},
-	{"regexp_count(text, text) int4", func(env *Env, a Args) (datum.Datum, error) {
+	{"regexp_split_to_array(text, text, ?text) text[] copies=0 regexp", regexpSplit},
+	{"regexp_count(text, text) int4 regexp", func(env *Env, a Args) (datum.Datum, error) {
 		var count int64
 		err := eachMatch(env, a.At(0).Text(), a.At(1).Text(), "g", false, func([]int) error { count++; return nil })
 		return datum.NewInt(count), err
 	}},
-	{"regexp_substr(text, text) text copies=0", func(env *Env, a Args) (found datum.Datum, err error) {
+	{"regexp_substr(text, text) text copies=0 regexp", func(env *Env, a Args) (found datum.Datum, err error) {
 		s := a.At(0).Text()
 		err = eachMatch(env, s, a.At(1).Text(), "", false, func(bounds []int) error { found = datum.NewText(s[bounds[0]:bounds[1]]); return nil })
 		return found, err

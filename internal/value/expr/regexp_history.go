@@ -22,20 +22,21 @@ var (
 	choiceOfGroups  = regexp.MustCompile(`\||\)[*+{]|[*+?}]\?`)
 )
 
-// HadOtherValues reports whether e calls a regular expression for which an earlier release may have given
-// another value. With version2, that includes the releases which passed patterns on to Go's engine.
-func (e *Expr) HadOtherValues(version2 bool) bool {
+// DifferedInVersion2 reports whether e calls a regular expression for which format version 2, which passed
+// patterns on to Go's engine under the same functions, may have given another value.
+func (e *Expr) DifferedInVersion2() bool {
 	return e.Contains(func(call *Expr) bool {
-		return call.Op == Call && patternFlags[call.Func.Name] > 0 && len(call.Args) > 1 && call.Args[1].Type.Is(datum.Text) && call.hadOtherValues(version2)
+		return call.Op == Call && patternFlags[call.Func.Name] > 0 && len(call.Args) > 1 && call.Args[1].Type.Is(datum.Text) && call.hadOtherValues(true)
 	})
 }
 
+// hadOtherValues reports whether a call may have had another value in version 3 or, with version2, in either.
 func (e *Expr) hadOtherValues(version2 bool) bool {
 	var args [4]string
 	for i := 1; i < len(e.Args); i++ {
 		arg, err := e.Args[i].Fold(nil)
-		if err != nil || arg.Op != Const {
-			return version2 || !e.Type.Is(datum.Bool)
+		if err != nil || arg.Op != Const || arg.Type.Array {
+			return true
 		}
 		args[i] = arg.Value.Text()
 	}

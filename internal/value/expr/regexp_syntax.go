@@ -44,8 +44,8 @@ func unsupportedInRegexp(what string) error {
 	return pgerr.Unsupported("%s in a regular expression", what)
 }
 
-// translateRegexp returns a pattern with its flags in Go's syntax.
-func translateRegexp(pattern, flags string) (string, error) {
+// translateRegexp returns a pattern with its flags in Go's syntax. Former functions take a bound with leading zeros for text.
+func translateRegexp(pattern, flags string, former bool) (string, error) {
 	if m := embeddedOptions.FindStringSubmatch(pattern); m != nil {
 		pattern, flags = pattern[len(m[0]):], flags+m[1]
 	}
@@ -71,7 +71,7 @@ func translateRegexp(pattern, flags string) (string, error) {
 			part, length, err = translateEscape(rest, false)
 		case rest[0] == '[':
 			part, length, err = translateBracket(rest, byLine)
-		case rest[0] == '{' && regexpBound.MatchString(rest):
+		case rest[0] == '{' && !former && regexpBound.MatchString(rest):
 			part = regexpBound.FindString(rest)
 			part, length = leadingZeros.ReplaceAllString(part, "$1$2"), len(part)
 		case strings.HasPrefix(rest, "(?") && !strings.HasPrefix(rest, "(?:"):

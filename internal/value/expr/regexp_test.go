@@ -3,6 +3,10 @@ package expr
 import (
 	"testing"
 
+	"pgregory.net/rapid"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 )
 
@@ -33,4 +37,68 @@ func TestGroupsOfARegexp(t *testing.T) {
 			t.Errorf("in %q the groups of %s are %s, not %s", c.text, c.pattern, got, c.want)
 		}
 	}
+}
+
+// The former answers are those of the last release of format version 3, whose indexes hold them.
+func TestFormerFunctionsKeepTheirValues(t *testing.T) {
+	answer := func(e *Expr) string {
+		var sent Expr
+		if err := wire.Unmarshal(wire.Marshal(e), &sent); err != nil {
+			t.Fatal(err)
+		}
+		value, err := sent.Eval(new(Env), nil)
+		if err != nil {
+			return string(pgerr.From(err).Code)
+		}
+		return datum.Format(e.Type, value)
+	}
+	for _, c := range []struct{ signature, text, pattern, former, revised string }{
+		{"substring(text,text)", "aab", `(a*)+b`, "aa", ""},
+		{"regexp_match(text,text)", "abcd", `(a|ab)(c|bcd)(d*)`, "0A000", "{ab,c,d}"},
+		{"regexp_substr(text,text)", "aab", `(a*?){0}a*`, "", "aa"},
+		{"regexp_count(text,text)", "aaaa", `a{02}`, "0", "2"},
+		{"regexp_split_to_array(text,text)", "baab", `a{02}`, "{baab}", "{b,b}"},
+		{"regexp_like(text,text)", "aa", `a{02}`, "f", "t"},
+		{"~(text,text)", "aa", `a{02}`, "f", "t"},
+		{"!~*(text,text)", "AA", `a{02}`, "t", "f"},
+		{"substring(text,text)", "a@b", `@(.*)$`, "b", "b"},
+	} {
+		former := NewCall(builtins.bySignature[c.signature], text(c.text), text(c.pattern))
+		revised := former.Revised()
+		if was, is := answer(former), answer(revised); was != c.former || is != c.revised {
+			t.Errorf("%s was %q and is %q, want %q and %q", former, was, is, c.former, c.revised)
+		}
+		if same := c.former == c.revised; former.Equal(revised) != same || revised.Equal(former) != same {
+			t.Errorf("%s: the two functions should count as equal only if they agree", former)
+		}
+	}
+}
+
+// The planner reads an index of one function for a call of the other if the two are Equal.
+func TestCallsThatCountAsEqualAgree(t *testing.T) {
+	quantifiers := []string{"", "", "", "", "", "", "*", "+", "?", "*?", "+?", "??", "{0}", "{1}", "{2}", "{1}?", "{1,1}", "{1,1}?", "{0,2}", "{1,2}?", "{02}"}
+	var sequence func(t *rapid.T, depth int) string
+	sequence = func(t *rapid.T, depth int) (pattern string) {
+		for range rapid.IntRange(1, 3).Draw(t, "terms") {
+			atom := rapid.SampledFrom([]string{"a", "b", ".", "(", "(?:"}).Draw(t, "atom")
+			if atom[0] == '(' && depth == 0 {
+				atom = "[ab]"
+			} else if atom[0] == '(' {
+				atom += sequence(t, depth-1) + rapid.SampledFrom([]string{")", ")", ")", "|ab)"}).Draw(t, "end")
+			}
+			pattern += atom + rapid.SampledFrom(quantifiers).Draw(t, "quantifier")
+		}
+		return pattern
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		s, pattern := rapid.StringMatching(`[abc]{0,7}`).Draw(t, "text"), sequence(t, 2)
+		for _, signature := range []string{"regexp_match(text,text)", "regexp_split_to_array(text,text)", "regexp_substr(text,text)", "~(text,text)"} {
+			former := NewCall(builtins.bySignature[signature], text(s), text(pattern))
+			was, failed := former.Eval(new(Env), nil)
+			is, err := former.Revised().Eval(new(Env), nil)
+			if failed == nil && former.Equal(former.Revised()) && (err != nil || was != is) {
+				t.Fatalf("%s was %v, and is %v, %v", former, was, is, err)
+			}
+		}
+	})
 }
