@@ -42,7 +42,7 @@ A fix that an old gateway or owner would have to carry out holds only once that 
 ## The cost
 
 A format version: once every node has this binary, `ee25312` cannot return. A lone node passes that point within seconds of its start. Until then, groups are as wrong as they were.
-The old rules stay in the code, in `regexp_former.go`. Until `REINDEX`, queries on an affected pattern scan the table.
+The old rules stay in the code, in `regexp_former.go`. Until `REINDEX`, queries on an affected pattern scan the table. A change of a column's type rebuilds an older index on any pattern of that column, once.
 
 ## Open
 
