@@ -559,3 +559,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1090](1090-small-writes-starved-a-large-statement.md) | A statement that is run again keeps its locks |
 | [1091](1091-row-locks-and-growth-in-the-checker.md) | Row locks, growth and missing files in torture and the simulation |
 | [1110](1110-a-second-check-of-the-changed-tests.md) | A second independent check of the changed tests |
+| [1120](1120-a-function-keeps-its-values.md) | A function keeps its values, and format version 4 corrects them by new ones |
