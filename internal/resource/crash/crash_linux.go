@@ -4,12 +4,15 @@ package crash
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
+#include <time.h>
 #include <unistd.h>
 
 extern char **environ;
 
-static int report = -1, dumps_core;
+static int report = -1, dumps_core, parent_death_signal;
 static char *program, **arguments;
+static struct timespec earliest_restart;
 
 // failed_in_etcd looks at the first stack of the report, which is that of the goroutine that failed.
 static int failed_in_etcd(void) {
@@ -39,6 +42,10 @@ static void on_abort(int number) {
 		sigemptyset(&none);
 		ssize_t ignored = write(STDERR_FILENO, message, sizeof message - 1);
 		(void)ignored;
+		signal(SIGTERM, SIG_DFL); // the runtime can no longer act on these
+		signal(SIGINT, SIG_DFL);
+		clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &earliest_restart, NULL);
+		prctl(PR_SET_PDEATHSIG, parent_death_signal); // only the first thread has it, and exec keeps only this one
 		sigprocmask(SIG_SETMASK, &none, NULL);
 		execve(program, arguments, environ);
 	}
@@ -51,6 +58,9 @@ static void on_abort(int number) {
 __attribute__((constructor)) static void install(void) {
 	struct sigaction action = {.sa_handler = on_abort, .sa_flags = SA_ONSTACK};
 	sigaction(SIGABRT, &action, NULL);
+	prctl(PR_GET_PDEATHSIG, &parent_death_signal);
+	clock_gettime(CLOCK_MONOTONIC, &earliest_restart);
+	earliest_restart.tv_sec++; // as with any restart of a node
 }
 
 static void arm(int file, char *path, char **argv, int core) {
