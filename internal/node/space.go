@@ -26,8 +26,9 @@ import (
 
 // A full node falls behind, and has no room for the log entries or the snapshots that would bring it a DROP.
 // So it asks other nodes which of its indexes their shards have removed, and deletes those ahead of its log.
-// Such a removal is committed. A replica applies it before it next serves as leader, so no statement can miss
-// the keys. The question goes over HTTP, because a node that has no space to start has no transport.
+// Such a removal is committed. A replica applies it before it next becomes leader, and one that leads already
+// refuses to read the index, so no statement can miss the keys. The question goes over HTTP, because a node
+// that has no space to start has no transport.
 
 const (
 	droppedPath = "/dropped"
@@ -82,7 +83,7 @@ func (n *node) freeSpaceBeforeStart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(discard(ctx, s, dropped), s.Close())
+	return errors.Join(discard(ctx, s.Discard, dropped), s.Close())
 }
 
 // freeSpaceWhileFull deletes dropped indexes whenever the disk is full, until ctx ends.
@@ -107,7 +108,7 @@ func (n *node) freeSpaceWhileFull(ctx context.Context) {
 				n.restart(errors.New("the store waits for space, and so cannot delete dropped tables and indexes"))
 			}
 		})
-		if err := discard(ctx, n.store, dropped); err != nil && ctx.Err() == nil {
+		if err := discard(ctx, n.shards.DiscardRemoved, dropped); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot delete dropped tables and indexes", "error", err)
 		}
 		stuck.Stop()
@@ -122,10 +123,10 @@ func (n *node) takeSpare() {
 	}
 }
 
-func discard(ctx context.Context, s *store.Store, parts []store.Part) (err error) {
+func discard(ctx context.Context, deletePart func(context.Context, base.ShardID, base.IndexID) error, parts []store.Part) (err error) {
 	slog.Debug("deleting dropped tables and indexes ahead of the log", "parts", len(parts))
 	for _, part := range parts {
-		err = errors.Join(err, s.Discard(ctx, part.Shard, part.Index))
+		err = errors.Join(err, deletePart(ctx, part.Shard, part.Index))
 	}
 	return err
 }

@@ -21,7 +21,7 @@ func (m *machine) check(in *intent) error {
 	}
 	defer reader.Close()
 	if len(a.Reads) > 0 {
-		if err := m.current().checkReadable(a.Snapshot, nil); err != nil {
+		if err := m.checkReadable(m.current(), a.Snapshot, nil); err != nil {
 			return err
 		}
 	}

@@ -262,3 +262,19 @@ func (h *Host) RemovedOn(ctx context.Context, node base.NodeID, shard base.Shard
 	reply, err := fetchMethod.Call(ctx, h.transport, node, &fetchRequest{Shard: shard, SSTSet: sstSet{Index: index}})
 	return err == nil && reply.Removed, err
 }
+
+// DiscardRemoved deletes a shard's part of an index ahead of the log, once RemovedOn has reported it. This node
+// may still lead without having applied the removal, so its reads are refused from here on. A restart
+// may forget that, because a replica applies all committed entries before it leads again.
+func (h *Host) DiscardRemoved(ctx context.Context, shard base.ShardID, index base.IndexID) error {
+	h.discarded.Store(store.Part{Shard: shard, Index: index}, nil)
+	h.hasDiscarded.Store(true)
+	return h.store.Discard(ctx, shard, index)
+}
+
+func (h *Host) isDiscarded(shard base.ShardID, index base.IndexID) (discarded bool) {
+	if h.hasDiscarded.Load() {
+		_, discarded = h.discarded.Load(store.Part{Shard: shard, Index: index})
+	}
+	return discarded
+}

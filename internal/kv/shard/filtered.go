@@ -159,7 +159,7 @@ func (p *validationPage) check(ctx context.Context, m *machine) (err error) {
 		return err
 	}
 	defer p.past.Close()
-	if err := m.current().checkReadable(p.snapshot, nil); err != nil {
+	if err := m.checkReadable(m.current(), p.snapshot, nil); err != nil {
 		return err
 	}
 	for _, keys := range p.keys {

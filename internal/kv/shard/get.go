@@ -44,7 +44,7 @@ func (l *leader) getUnlocking(keys []Span, at base.Timestamp, found []lookup) ([
 			}
 		}
 	}
-	return found, l.state.checkReadable(at, keys)
+	return found, l.checkReadable(l.state, at, keys)
 }
 
 // getStored completes the lookups that missed the cache, as far as they fit in a reply.

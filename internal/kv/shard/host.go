@@ -53,6 +53,8 @@ type Host struct {
 	dependencyTimeout time.Duration
 
 	machines     sync.Map // base.ShardID to *machine
+	discarded    sync.Map // has each store.Part that was given to DiscardRemoved
+	hasDiscarded atomic.Bool
 	latestLimits atomic.Pointer[GCLimits]
 	trimPeriod   time.Duration
 	cacheBytes   int64

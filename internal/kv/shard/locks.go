@@ -252,5 +252,5 @@ func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 			newest.Key, newest.Time = append(newest.Key[:0], cursor.Key...), cursor.Time
 		}
 	}
-	return newest, cmp.Or(cursor.Err(), m.current().checkReadable(store.Newest, []Span{span}))
+	return newest, cmp.Or(cursor.Err(), m.checkReadable(m.current(), store.Newest, []Span{span}))
 }

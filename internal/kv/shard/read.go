@@ -105,7 +105,7 @@ func (m *machine) scanTimeSlice(ctx context.Context, at base.Timestamp, spans []
 	}
 	page.reader = reader
 	defer page.closeReader()
-	if err := m.current().checkReadable(at, spans); err != nil {
+	if err := m.checkReadable(m.current(), at, spans); err != nil {
 		return false, err
 	}
 	return page.fill(ctx, reader.Scan(spans[0].Index, page.start, page.end, at, page.scan.Reverse))
@@ -126,7 +126,7 @@ func (h *Host) ReadAsLeader(ctx context.Context, shard base.ShardID, index base.
 		if err := read(h.store); err != nil {
 			return err
 		}
-		return m.current().checkReadable(at, spans)
+		return m.checkReadable(m.current(), at, spans)
 	})
 }
 
@@ -168,12 +168,12 @@ func (l *leader) markServed(ctx context.Context, at base.Timestamp) error {
 
 // checkReadable fails a read whose versions GC may have removed. Call it after opening the
 // Reader: what GC was not allowed to remove by now was still there then.
-func (s state) checkReadable(at base.Timestamp, spans []Span) error {
+func (m *machine) checkReadable(s state, at base.Timestamp, spans []Span) error {
 	if at < s.SafePoint {
 		return ErrSnapshotTooOld(at)
 	}
 	for _, span := range spans {
-		if s.indexes[span.Index].Phase == removed {
+		if s.indexes[span.Index].Phase == removed || m.host.isDiscarded(m.id, span.Index) {
 			return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old: the table or index was dropped, and its data is gone")
 		}
 	}

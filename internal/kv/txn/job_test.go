@@ -366,3 +366,29 @@ func TestTrapReadOfARemovedIndexIsAnError(t *testing.T) {
 		t.Fatalf("the rest of the scan: %v", err)
 	}
 }
+
+// A leader whose applying lags goes on serving, and so has not seen the removal that its followers report.
+func TestALeaderReadsNothingThatItDiscardedAheadOfItsLog(t *testing.T) {
+	c := start(t)
+	must(c.commit(1, put(entry("a"), "1")))
+	leader := c.Leader(0)
+	txn := c.begin(leader, RepeatableRead)
+	must(txn.Scan(c.ctx, []Scan{{Index: entries}}))
+	held, release := context.WithCancel(c.ctx)
+	defer release()
+	c.interceptor.Store(&interceptor{beforeApply: func(ctx context.Context, g *replica.Group, node base.NodeID) {
+		for node == leader && g.ID() == 0 && held.Err() == nil && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}})
+	db := c.db(leader)
+	go db.Remove(held, 0, entries)
+	c.eventually("a follower has removed the index", func() bool {
+		removed, _ := db.host.RemovedOn(c.ctx, other(leader), 0, entries)
+		return removed
+	})
+	check(db.host.DiscardRemoved(c.ctx, 0, entries))
+	if pages, err := txn.Scan(c.ctx, []Scan{{Index: entries}}); !pgerr.Is(err, pgerr.SnapshotTooOld) {
+		t.Errorf("the scan returned %v, %v", pages, err)
+	}
+}
