@@ -112,6 +112,18 @@ func (w *wideRows) resize(ctx context.Context, bytes int) error {
 	return nil
 }
 
+// resizeForRow is resize for a single row that is read by key. A transaction may hold one of an ordinary size
+// even when the quota is spent, so that others' idle cursors cannot keep it from that.
+func (w *wideRows) resizeForRow(ctx context.Context, bytes int) error {
+	q, needed := w.txn.db.wideMemory, int64(bytes)-minRoundBytes
+	if len(w.txn.wideRows) > 0 || needed <= 0 || bytes > minScanBytes || q.Used() > q.Limit()/8*9 {
+		return w.resize(ctx, bytes)
+	}
+	q.Charge(needed)
+	w.record(needed)
+	return nil
+}
+
 // release is called when the stage ends or, since a scan need not be closed, when its transaction knows that it will not go on.
 func (w *wideRows) release() { w.tryResize(0) }
 

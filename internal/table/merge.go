@@ -65,6 +65,7 @@ type mergeSource struct {
 	widest  int       // what fanOut grows to
 	bytes   int       // that the last round was allowed
 	long    bool      // it counts in the node's scanMemory
+	repeats bool      // the next round asks again for pages that were withheld
 	grouped bool      // its pages hold groups, and have a bound of their own
 
 	wide wideRows // covers the sum of its streams' wide
@@ -273,6 +274,7 @@ func (m *mergeSource) round(ctx context.Context) error {
 	if err := t.db.requireLease(ctx); err != nil {
 		return err
 	}
+	m.repeats = slices.ContainsFunc(pages, func(p txn.Page) bool { return p.Withheld > 0 })
 	held := 0 // beyond the pages' shares
 	for i, s := range asked {
 		m.statement.work.Entries += int64(max(pages[i].Examined, len(pages[i].Entries)))
@@ -337,10 +339,10 @@ func (m *mergeSource) ceiling(pageBytes, streams int) int {
 }
 
 // sizeRound sets the size of the next round, and admits the scan as a long one at its
-// second.
+// second. One that only completes the first does not count: its wide rows are charged already.
 func (m *mergeSource) sizeRound() error {
 	t := m.statement.txn
-	if m.bytes == 0 {
+	if m.bytes == 0 || m.repeats && !m.long {
 		m.bytes = minRoundBytes
 		return nil
 	}

@@ -87,7 +87,7 @@ func (s *Statement) getSome(ctx context.Context, own *bufferedTable, dst []txn.E
 		clear(dst[:cap(dst)])
 		if len(keys) > 1 {
 			keys = keys[:max(len(keys)/growth, 1)]
-		} else if err := wide.resize(ctx, bytes); err != nil {
+		} else if err := wide.resizeForRow(ctx, bytes); err != nil {
 			return nil, err
 		}
 	}
