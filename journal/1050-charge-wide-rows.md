@@ -34,4 +34,4 @@ On three nodes of 512 MB, 36 clients then read rows of up to 4 MB in six ways fo
 
 The replies of one round of a read by key or of a call for locks, while they arrive: up to 12 MB from each node. Before format version 3 a scan is charged after its pages have come.
 
-The case of 80 rows of 6 MB now peaks at 535 MB on the node of 512 MB, which held about 400 MB between those statements. That excess was not traced, and has no test.
+The case of 80 rows of 6 MB now peaks at 535 MB on the node of 512 MB, which held about 400 MB between those statements. [Journal 1215](1215-trying-to-break-the-fixes-for-wide-rows-and-timeouts.md) has its cause and a test.

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -253,6 +254,36 @@ func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
 	conn.Do("BEGIN; INSERT INTO child SELECT generate_series(0, 199); COMMIT")
 	conn.Do("SET enable_seqscan = off")
 	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
+}
+
+// The values that a call for locks returns are bounded, but not charged.
+func TestKnownBugLocksOnVeryWideRowsPassTheMemory(t *testing.T) {
+	testcluster.SkipUnlessMemoryIsMeasurable(t)
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
+	conn := node.Connect()
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
+	for id := range 32 {
+		testcluster.Eventually(t, "room for a row", func() error {
+			return conn.Try("INSERT INTO w VALUES ($1, $1, repeat('x', 6000000)) ON CONFLICT DO NOTHING", id)
+		})
+	}
+	var clients sync.WaitGroup
+	for first := 0; first < 32; first += 8 {
+		conn := node.Connect()
+		conn.Do("SET enable_seqscan = off")
+		clients.Go(func() {
+			for range 3 { // it is refused, but only after it has fetched many rows
+				_ = conn.Try("UPDATE w SET kind = -1 WHERE kind BETWEEN $1 AND $1 + 7", first)
+			}
+		})
+	}
+	clients.Wait()
+	var bug error
+	if peak := node.Memory("VmHWM") >> 20; peak > 256 {
+		bug = fmt.Errorf("a node of 256 MB took %d MB", peak)
+	}
+	knownbug.Intermittent(t, bug) // it depends on when the collector runs
 }
 
 func TestRowsThatCursorsAndWindowsKeepAreCharged(t *testing.T) {
