@@ -285,6 +285,11 @@ func (c *changePlanner) drop(statement *pg.DropStmt) error {
 		if err := check(c.schema, name.Relname); err != nil && c.options.Public(name) && !pgerr.Is(err, c.skipOn) {
 			return err
 		}
+		if kind == "index" && c.options.Public(name) {
+			if err := ddl.CheckUnnamed(c.schema, name.Relname); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -93,6 +93,17 @@ func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 	return named, nil
 }
 
+// CheckUnnamed refuses the drop of an index that a view names, for a job, which looks at no view.
+func CheckUnnamed(schema *catalog.Schema, index string) error {
+	named, err := (&Context{Edit: schema.Edit()}).namedByViews()
+	for _, view := range schema.Objects() {
+		if slices.Contains(named[view.ID], index) {
+			return errDependent(index, view)
+		}
+	}
+	return err
+}
+
 // lostName returns a relation that a view named before the statement, and that no longer has that name.
 func (c *Context) lostName(view *catalog.Table) string {
 	for _, name := range c.named[view.ID] {
