@@ -230,6 +230,9 @@ func (s *Session) Portal(name string) (*Portal, error) {
 	if portal := s.portals.get(name); portal != nil && portal.state != closed {
 		return portal, nil
 	}
+	if s.block.failed { // the failure may be what closed it
+		return nil, errInFailedBlock
+	}
 	return nil, pgerr.New(pgerr.InvalidCursorName, "portal %q does not exist", name)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/sql/pgwire"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -101,6 +102,28 @@ func TestACursorIsAPortal(t *testing.T) {
 	c.exchange("ERROR(0A000) Ready(I)", execute("c", 1), sync)
 	c.exchange("CloseComplete Ready(I)", &pgproto3.Close{ObjectType: 'P', Name: "c"}, sync)
 	c.exchange("ERROR(34000) Ready(I)", query("FETCH c"))
+}
+
+func TestAPortalInAFailedBlockReportsTheFailure(t *testing.T) {
+	c := connect(t, startNode(t))
+	for _, begin := range [][2]string{{"BEGIN", "BEGIN"}, {"BEGIN; SAVEPOINT s", "BEGIN SAVEPOINT"}} {
+		c.exchange(begin[1]+" Ready(T)", query(begin[0]))
+		c.exchange(`ParseComplete BindComplete Row["1"] PortalSuspended Ready(T)`, parse("", "SELECT generate_series(1, 3)"), bind("p", ""), execute("p", 1), sync)
+		c.exchange("ERROR(42601) Ready(E)", query("SELEC"))
+		c.exchange("ERROR(25P02) Ready(E)", execute("p", 1), sync)
+		c.exchange("ROLLBACK Ready(I) ERROR(34000) Ready(I)", query("ROLLBACK"), execute("p", 1), sync)
+	}
+}
+
+func TestKnownBugFetchDoesNotFindABoundPortal(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.exchange("BEGIN Ready(T) ParseComplete BindComplete Ready(T)", query("BEGIN"), parse("", "SELECT 1"), bind("p", ""), sync)
+	c.send(query("FETCH p"))
+	var bug error
+	if got := c.receive(); got != "RowDescription" {
+		bug = errors.New(got)
+	}
+	knownbug.Expect(t, bug)
 }
 
 func TestAPortalSeesTheRowsAsOfItsBind(t *testing.T) {
