@@ -244,7 +244,7 @@ func (h *Host) advanceEpoch(ctx context.Context, epoch DiskEpoch) error {
 // messages reach must start again, and the other must leave it alone.
 func (h *Host) keepAdvancingEpoch() {
 	for lastEnd := h.log.End(); async.Sleep(h.ctx, epochInterval); {
-		if h.log.End() == lastEnd && !h.isReached() {
+		if h.log.End() == lastEnd && !h.isReached() || fault.On("replica.keep-epoch") {
 			continue
 		}
 		reported, err := h.config.DiskEpochs.Load(h.ctx)
