@@ -72,6 +72,7 @@ type blockState struct {
 	before      settings.Snapshot // what a rollback restores
 	savepoints  []savepoint
 	committed   committedWork
+	altered     table.Altered
 	ddlText     string // of the DDL that txn has run
 	privileged  bool   // txn has run a statement as a superuser
 
@@ -217,7 +218,7 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	}
 	text := b.ddlText
 	b.txn, b.ddlText, b.privileged = nil, "", false
-	if err := t.CheckCopies(ctx); err != nil {
+	if err := t.CheckCopies(ctx, b.altered); err != nil {
 		t.Rollback()
 		return err
 	}

@@ -67,7 +67,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	if s.block.kind == explicit || s.block.txn != nil {
 		s.notices.warn(pgerr.New(pgerr.Warning, "%s is not transactional: the transaction so far is committed first, and ROLLBACK will undo neither", c.command))
 	}
-	if s.block.txn != nil && slices.ContainsFunc(c.discarded, s.block.txn.MayHaveCopied) {
+	if slices.ContainsFunc(c.discarded, s.block.mayHaveCopied) {
 		return "", errJobDiscards(c.command).WithHint("Finish the upgrade, or stop the writers and commit first.")
 	}
 	if !keepsSnapshot {

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,9 +24,26 @@ func errJobDiscards(command string) *pgerr.Error {
 		WithDetail("It runs as a job, and what others have written since the copy would be lost.")
 }
 
+func (b *txnBlock) mayHaveCopied(id catalog.TableID) bool {
+	return b.txn != nil && b.txn.MayHaveCopied(id, b.altered)
+}
+
+// tablesNamed returns the tables that a statement alters or indexes. PostgreSQL locks them even if their definitions stay as they are.
+func tablesNamed(tree *pg.Node, schema *catalog.Schema) []catalog.TableID {
+	name := cmp.Or(tree.GetAlterTableStmt().GetRelation(), tree.GetIndexStmt().GetRelation(), tree.GetReindexStmt().GetRelation()).GetRelname()
+	indexed, _ := schema.Index(name)
+	if t := cmp.Or(schema.Table(name), indexed); t != nil {
+		return []catalog.TableID{t.ID}
+	}
+	return nil
+}
+
 // alterThenDrop runs an ALTER TABLE of t, which is planned as a, as a job that discards nothing, and then drops columns in a commit that is validated.
 // Those are the statement's own DROP COLUMNs if they can wait. Otherwise the job keeps the old values in columns that are added for it.
 func (s *privateStatement) alterThenDrop(ctx context.Context, env *expr.Env, t *catalog.Table, a *catalog.Alteration) (command string, err error) {
+	if s.block.txn.KeepsSnapshot() {
+		return "", errJobDiscards("ALTER TABLE").WithHint("Stop the writers and commit first, or use READ COMMITTED.")
+	}
 	whole := s.portal.target
 	defer func() { s.portal.target = whole }()
 	var add *pg.Node

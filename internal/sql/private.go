@@ -36,6 +36,13 @@ var errSkippedTooSoon = errors.New("sql: the statement must run again")
 
 // runDDL runs a DDL statement. alone says that it is its whole transaction.
 func (s *Session) runDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
+	if !alone {
+		before, err := s.planner.schema(ctx)
+		if err != nil {
+			return "", err
+		}
+		defer s.block.altered.Note(before.Published(), tablesNamed(p.target.query.tree, before))
+	}
 	for {
 		command, err = s.tryDDL(ctx, p, alone)
 		if !errors.Is(err, errSkippedTooSoon) {
@@ -173,6 +180,9 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		err = s.requireNoRows(ctx, c.Edit, old)
 	}
 	private, failure := c.Edit.Finish()
+	if failure == nil && !s.alone {
+		defer s.block.altered.Note(schema.Published(), private.Altered())
+	}
 	switch {
 	case failure != nil:
 		return "", failure
@@ -181,7 +191,7 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			return "", err
 		}
 		s.held = nil
-		if txn := s.block.txn; len(c.Alteration.Discarded(old)) > 0 && txn != nil && txn.MayHaveCopied(old.ID) && !txn.KeepsSnapshot() {
+		if len(c.Alteration.Discarded(old)) > 0 && s.block.mayHaveCopied(old.ID) {
 			return s.alterThenDrop(ctx, env, old, c.Alteration)
 		}
 		return s.changeSchema(ctx, s.portal, s)

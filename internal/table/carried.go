@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -46,10 +47,11 @@ func (t *Txn) Inherit(from *Txn) bool {
 			if kept == nil {
 				continue
 			}
-			r.name, r.altered = kept.Name, true
+			r.name = kept.Name
 		} else if slices.ContainsFunc(from.privateReads, func(p firstRead) bool { return p.table == r.table }) {
 			continue // a savepoint has undone the table
 		}
+		r.locked = r.locked || slices.ContainsFunc(from.buffer.tables, func(b *bufferedTable) bool { return b.ID == r.table.ID })
 		t.firstReads = append(t.firstReads, r)
 	}
 	t.mayCopy, from.heir = from.mayCopy || from.buffer.writes.len > 0, t
@@ -108,9 +110,9 @@ func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now bas
 	switch {
 	case table == nil:
 	case table.Primary().ID == r.primary():
-		r.table, r.altered = table, r.altered || table.Fingerprint() != r.table.Fingerprint()
+		r.table = table
 	case altered && table.Primary().ID == a.Target.Primary().ID: // both indexes had every write until the new one was installed
-		r.table, r.altered = table, true
+		r.table = table
 		r.past = append(r.past, interval{table: table, from: min(table.Primary().ReadableAt, now), to: now})
 	}
 	r.at, r.own, r.inUse = now, ownWrites{}, false
@@ -135,31 +137,52 @@ func (t *Txn) NoteCopy(ctx context.Context, target *catalog.Table) error {
 	return nil
 }
 
-// MayHaveCopied reports whether the transaction's block has read a table, and has run a statement that writes.
-func (t *Txn) MayHaveCopied(id catalog.TableID) bool {
-	return t.hasRead(id) && (t.mayCopy || t.buffer.writes.len > 0)
+// MayHaveCopied reports whether the transaction's block has read a table, and has altered it or has run a statement that writes.
+// In the first case the client may hold the copy.
+func (t *Txn) MayHaveCopied(id catalog.TableID, altered Altered) bool {
+	return t.hasRead(id) && (altered.has(id) || t.mayCopy || t.buffer.writes.len > 0)
 }
 
-// checkInherited comes before a commit. It fails if another has written a table which the transaction gives up,
-// between the block's first read of it and the end of its last job.
-func (t *Txn) checkInherited(ctx context.Context) error {
-	for i := range t.firstReads {
-		r := &t.firstReads[i]
-		if len(r.past) == 0 && !r.changed || !t.discards(r) && !t.destroysNewer(r, r.since()) {
-			continue
-		}
-		same, err := !r.changed, error(nil)
-		for j := 0; j < len(r.past) && same && err == nil; j++ {
-			same, err = t.db.unchangedIn(ctx, r.past[j])
-		}
-		if err != nil {
+// checkPast fails if another is known to have written a table, or did so between the block's first read of it and the end of its last job.
+func (db *DB) checkPast(ctx context.Context, r *firstRead) error {
+	if r.changed {
+		return errMissedWrite(r)
+	}
+	for _, in := range r.past {
+		if same, err := db.unchangedIn(ctx, in); err != nil {
 			return err
-		}
-		if !same {
+		} else if !same {
 			return errMissedWrite(r)
 		}
 	}
 	return nil
+}
+
+// maxWrittenKeys bounds the memory of checkNoneDeleted.
+const maxWrittenKeys = 1 << 18
+
+// checkNoneDeleted fails if a row that the transaction's first read could see is gone, or is among more updated rows than it can remember.
+func (db *DB) checkNoneDeleted(ctx context.Context, r *firstRead) error {
+	written, untouched := map[uint64]bool{}, 0
+	err := db.eachRow(ctx, r.table, 0, func(row *Row) {
+		if row.Ref.entry.Time <= r.at {
+			untouched++
+		} else if len(written) < maxWrittenKeys {
+			written[xxhash.Sum64(row.Ref.entry.Key)] = true
+		}
+	})
+	if err != nil {
+		return err
+	}
+	err = db.eachRow(ctx, r.table, r.at, func(row *Row) {
+		if !written[xxhash.Sum64(row.Ref.entry.Key)] {
+			untouched--
+		}
+	})
+	if err == nil && untouched != 0 {
+		return errMissedWrite(r)
+	}
+	return err
 }
 
 func errMissedWrite(r *firstRead) error {
@@ -186,24 +209,10 @@ type summary struct {
 	checksum    uint64
 }
 
-func (db *DB) summarize(ctx context.Context, in interval, at base.Timestamp) (sum summary, _ error) {
-	t := db.Begin(txn.ReadCommitted, true)
-	defer t.Rollback()
-	s, err := t.Statement(ctx)
-	if err != nil {
-		return sum, err
-	}
-	s.snapshot = at
-	rows, err := s.Scan(&Scan{Table: in.table, Index: in.table.Primary(), Ranges: []Range{{}}, Whole: true})
-	if err != nil {
-		return sum, err
-	}
+func (db *DB) summarize(ctx context.Context, in interval, at base.Timestamp) (summary, error) {
+	var sum summary
 	var encoded []byte
-	for {
-		row, err := rows.Next(ctx)
-		if row == nil {
-			return sum, err
-		}
+	err := db.eachRow(ctx, in.table, at, func(row *Row) {
 		sum.rows++
 		if written := row.Ref.entry.Time; written == in.own.at {
 			sum.own++
@@ -217,5 +226,28 @@ func (db *DB) summarize(ctx context.Context, in interval, at base.Timestamp) (su
 			}
 		}
 		sum.checksum += xxhash.Sum64(encoded)
+	})
+	return sum, err
+}
+
+// eachRow visits a table's committed rows at a time, or at present if that is 0.
+func (db *DB) eachRow(ctx context.Context, table *catalog.Table, at base.Timestamp, visit func(*Row)) error {
+	t := db.Begin(txn.ReadCommitted, true)
+	defer t.Rollback()
+	s, err := t.Statement(ctx)
+	if err != nil {
+		return err
+	}
+	s.snapshot = cmp.Or(at, s.snapshot)
+	rows, err := s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Whole: true})
+	if err != nil {
+		return err
+	}
+	for {
+		row, err := rows.Next(ctx)
+		if row == nil {
+			return err
+		}
+		visit(row)
 	}
 }

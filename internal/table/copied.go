@@ -2,7 +2,9 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -19,8 +21,28 @@ import (
 //   - A transaction that has read a table and discards some of it (catalog.Schema.Discards) commits only
 //     if nobody has written the table since that read. The table is offline from before that check.
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
-//   - A transaction that has altered a table cannot delete a row, or change one of its old columns, if
-//     another has written that row since it read the table for anything but that write.
+//   - A block that has altered a table cannot change one of a row's old columns, if another has written
+//     that row since the block read the table for anything but that write. Nor can it then delete that row,
+//     or any at all if another has deleted one, which the copy may still have.
+
+// Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, and how many columns each had before.
+type Altered map[catalog.TableID]int
+
+// Note adds tables, as they were in a published schema.
+func (a *Altered) Note(before *catalog.Schema, tables []catalog.TableID) {
+	if *a == nil {
+		*a = Altered{}
+	}
+	for _, id := range tables {
+		columns := math.MaxInt
+		if table := before.TableByID(id); table != nil {
+			columns = len(table.Columns)
+		}
+		(*a)[id] = cmp.Or((*a)[id], columns)
+	}
+}
+
+func (a *Altered) has(id catalog.TableID) bool { return (*a)[id] > 0 }
 
 // A firstRead says at which snapshot a transaction first read a table.
 type firstRead struct {
@@ -32,13 +54,15 @@ type firstRead struct {
 	changed bool // another is known to have written it since
 
 	// These concern a block that has run a job. See carried.go.
-	past    []interval // from the block's first read until at
-	own     ownWrites  // since at
-	inUse   bool       // it has been read since at
-	altered bool       // in the past
+	past   []interval // from the block's first read until at
+	own    ownWrites  // since at
+	inUse  bool       // it has been read since at
+	locked bool       // the block has given up locks on its rows, for a job
 }
 
 func (r *firstRead) primary() base.IndexID { return r.table.Primary().ID }
+
+func (r *firstRead) wouldBeLocked(altered Altered) bool { return r.locked || altered.has(r.table.ID) }
 
 // original returns the table as others knew it at the block's first read.
 func (r *firstRead) original() *catalog.Table {
@@ -67,8 +91,16 @@ func findRead(reads []firstRead, primary base.IndexID) *firstRead {
 	return nil
 }
 
-// MayCopy says that the statement writes, and which tables it reads other than as the target of a write.
-func (s *Statement) MayCopy(sources []catalog.TableID) { s.txn.mayCopy, s.sources = true, sources }
+// MayCopy says that the statement writes, which tables it reads other than as the target of a write, and which it deletes from.
+func (s *Statement) MayCopy(sources, deletesFrom []catalog.TableID) {
+	t := s.txn
+	t.mayCopy, s.sources = true, sources
+	for _, id := range deletesFrom {
+		if !slices.Contains(t.deletesFrom, id) {
+			t.deletesFrom = append(t.deletesFrom, id)
+		}
+	}
+}
 
 // noteFirstRead returns the time of the first read, or 0 if it does not matter.
 func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
@@ -106,23 +138,35 @@ func (t *Txn) hasRead(id catalog.TableID) bool {
 
 func (t *Txn) discards(r *firstRead) bool { return t.ddl != nil && t.ddl.schema.Discards(r.table.ID) }
 
-// destroysNewer reports whether the block has altered a table, and the transaction deletes or overwrites a row of it that is newer
-// than a time. In PostgreSQL the lock of the DDL would have kept that row out, so the block may take it for one that it has copied.
-func (t *Txn) destroysNewer(r *firstRead, than base.Timestamp) bool {
-	if !r.reread || !r.altered && (t.ddl == nil || !t.ddl.schema.Drafts(r.table.ID)) {
+// destroysNewer reports whether the transaction deletes or overwrites a row that is newer than a time, in a table where PostgreSQL
+// would have the block's locks keep that row out. The block may take it for one that it has copied.
+func (t *Txn) destroysNewer(r *firstRead, altered Altered, than base.Timestamp) bool {
+	if !r.wouldBeLocked(altered) {
 		return false
 	}
-	for _, buffered := range t.buffer.tables {
-		if buffered.Primary.ID != r.primary() {
-			continue
+	columns := min(len(r.original().Columns), cmp.Or(altered[r.table.ID], math.MaxInt))
+	return t.replacesAny(r, func(w *write) bool {
+		if w.superseded || !isNewer(w.baseTime, than) || slices.ContainsFunc(r.past, func(in interval) bool { return in.own.at == w.baseTime }) {
+			return false
 		}
-		for w := range t.buffer.outcome(buffered) {
-			if w.base == nil || !isNewer(w.baseTime, than) || slices.ContainsFunc(r.past, func(in interval) bool { return in.own.at == w.baseTime }) {
-				continue
-			}
-			if w.row == nil || changesColumns(buffered.Table, w, len(r.original().Columns)) {
-				return true
-			}
+		return w.row == nil || changesColumns(w.table.Table, w, columns)
+	})
+}
+
+// clears reports whether the transaction deletes from such a table, by a statement that may have found no row, or by a foreign key's action.
+func (t *Txn) clears(r *firstRead, altered Altered) bool {
+	if !r.wouldBeLocked(altered) || t.KeepsSnapshot() {
+		return false
+	}
+	return r.reread && slices.Contains(t.deletesFrom, r.table.ID) || t.replacesAny(r, func(w *write) bool { return w.row == nil })
+}
+
+// replacesAny reports whether a table has been read again, and one of the transaction's updates or deletions of its stored rows passes a test.
+func (t *Txn) replacesAny(r *firstRead, test func(*write) bool) bool {
+	for i := range t.buffer.writes.len {
+		w := t.buffer.writes.at(i)
+		if w.table.ID == r.table.ID && (r.reread || w.table.Primary.ID != r.primary()) && w.base != nil && test(w) {
+			return true
 		}
 	}
 	return false
@@ -143,16 +187,28 @@ func changesColumns(table *codec.Table, w *write, n int) bool {
 }
 
 // CheckCopies comes before the commit of a block's transaction. It does the part of the validation for which no table need be offline.
-func (t *Txn) CheckCopies(ctx context.Context) error {
+func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 	if t.kv == nil && len(t.firstReads) > 0 { // it has inherited them, and has run only DDL
 		t.open()
 	}
 	for i := range t.firstReads {
-		if r := &t.firstReads[i]; t.destroysNewer(r, r.at) {
+		r := &t.firstReads[i]
+		if t.destroysNewer(r, altered, r.at) {
 			return errMissedWrite(r)
 		}
+		clears := t.clears(r, altered)
+		if clears || t.discards(r) || len(r.past) > 0 && t.destroysNewer(r, altered, r.since()) {
+			if err := t.db.checkPast(ctx, r); err != nil {
+				return err
+			}
+		}
+		if clears {
+			if err := t.db.checkNoneDeleted(ctx, r); err != nil {
+				return err
+			}
+		}
 	}
-	return t.checkInherited(ctx)
+	return nil
 }
 
 // checkReplaced fails if a private schema discards a table that has taken the name of one which the transaction has read.

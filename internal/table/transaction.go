@@ -35,13 +35,14 @@ type Txn struct {
 	longScans    []*mergeSource
 	buffer       buffer
 	scanned      []scanned
-	firstReads   []firstRead    // see copied.go
-	readsKeeper  *txn.Txn       // likewise
-	privateReads []firstRead    // of tables that nobody else can see yet: see carried.go
-	heir         *Txn           // which has inherited its reads
-	mayCopy      bool           // its block has run a statement that writes, even if that found no row
-	dependencies []dependency   // see dependency.go
-	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
+	firstReads   []firstRead       // see copied.go
+	readsKeeper  *txn.Txn          // likewise
+	privateReads []firstRead       // of tables that nobody else can see yet: see carried.go
+	heir         *Txn              // which has inherited its reads
+	mayCopy      bool              // its block has run a statement that writes, even if that found no row
+	deletesFrom  []catalog.TableID // see Statement.MayCopy
+	dependencies []dependency      // see dependency.go
+	committedAt  base.Timestamp    // set if a pushed-down update has committed the transaction
 
 	// upsertSchema is the schema under which an autocommit statement looked
 	// for conflicts, if it did.

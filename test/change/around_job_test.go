@@ -208,3 +208,69 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 		})
 	}
 }
+
+// In PostgreSQL, the lock of a block's first statement would keep each of these writes out until its end.
+func TestAMigrationRemembersWhatItHasAltered(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+	const (
+		reset = `DROP TABLE IF EXISTS t, copy, child; CREATE TABLE t (id int PRIMARY KEY, v int, w int); CREATE TABLE copy (id int, v int);
+			INSERT INTO t VALUES (1, 1), (2, 2); INSERT INTO copy VALUES (0, 0)`
+		alter, copyRows, otherJob = "ALTER TABLE t ADD x int; ", "INSERT INTO copy SELECT id, v FROM t", "CREATE INDEX ON copy (id)"
+		update, remove            = "UPDATE t SET v = 7 WHERE id = 2", "DELETE FROM t WHERE id = 2"
+		overwrite, empty          = "UPDATE t SET v = NULL", "DELETE FROM t"
+	)
+	for _, c := range []struct{ name, begin, write, end string }{
+		{"an index", "CREATE INDEX ON t (v); " + copyRows, update, overwrite},
+		{"a REINDEX", "REINDEX TABLE t; " + copyRows, update, empty},
+		{"a check", "ALTER TABLE t ADD CHECK (id > 0); " + copyRows, update, overwrite},
+		{"a change that a job has committed", alter + otherJob + "; " + copyRows, update, overwrite},
+		{"a change of nothing", "ALTER TABLE t ADD IF NOT EXISTS w int; " + copyRows, update, overwrite},
+		{"a reference", "CREATE TABLE child (id int REFERENCES t); " + copyRows, update, overwrite},
+		{"a copy by a job", "ALTER TABLE t ALTER w TYPE bigint USING v", update, overwrite},
+		{"row locks", "UPDATE t SET w = v; " + otherJob, update, overwrite},
+		{"a copy in the client", alter + "SELECT * FROM t", update, "ALTER TABLE t ALTER v TYPE text USING NULL"},
+		{"a function of the column", alter + "UPDATE t SET w = v % 10", "INSERT INTO t VALUES (3, 37)", "ALTER TABLE t ALTER v TYPE int USING v / 10"},
+		{"another's rewrite", "CREATE INDEX ON t (v); " + copyRows, update + "; COMMIT; ALTER TABLE t ALTER w TYPE bigint", overwrite},
+		{"a deleted row, and another's rewrite", "CREATE INDEX ON t (v); " + copyRows, remove + "; COMMIT; ALTER TABLE t ALTER w TYPE bigint", empty},
+		{"a deleted row, and an inserted one", alter + copyRows, remove + "; INSERT INTO t VALUES (3, 3)", empty + " WHERE id < 3"},
+		{"a deletion that finds no row", alter + copyRows, remove, remove + "; INSERT INTO t SELECT * FROM copy WHERE id = 2"},
+		{"a deleted row, after row locks", "UPDATE t SET w = v; " + copyRows + "; " + otherJob, remove, empty},
+		{"a deleted row", alter + copyRows, remove, empty + "; INSERT INTO t SELECT * FROM copy"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			migrator.Do(reset)
+			migrator.Do("BEGIN; " + c.begin + "; " + c.end + "; COMMIT")
+			if writer.Int("SELECT count(*) FROM information_schema.columns WHERE column_name LIKE 'former%'") != 0 {
+				t.Error("a column with old values is left")
+			}
+
+			migrator.Do(reset)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.write)
+			if err := migrator.Try(c.end + "; COMMIT"); err == nil || !strings.Contains(err.Error(), "could not serialize") {
+				t.Errorf("%s after another's write: %v", c.end, err)
+			}
+			_ = migrator.Try("ROLLBACK") // which reports what it cannot undo
+		})
+	}
+	t.Run("a backfill of a new column, and a cast, go on beside writes", func(t *testing.T) {
+		migrator.Do(reset)
+		migrator.Do("BEGIN; " + alter + otherJob + "; UPDATE t SET x = v WHERE id = 1")
+		writer.Do(update)
+		migrator.Do("UPDATE t SET x = v WHERE id = 2; ALTER TABLE t ALTER v TYPE text USING v::text; COMMIT")
+	})
+	t.Run("a deletion goes on beside inserts and updates", func(t *testing.T) {
+		migrator.Do(reset)
+		migrator.Do("BEGIN; " + alter + copyRows + "; DELETE FROM t WHERE id = 1")
+		writer.Do(update + "; INSERT INTO t VALUES (3, 3)")
+		migrator.Do("COMMIT")
+	})
+	t.Run("a copy in the client, at one snapshot", func(t *testing.T) {
+		migrator.Do(reset)
+		migrator.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE INDEX ON t (v); SELECT * FROM t")
+		writer.Do(update)
+		migrator.Fails(pgerr.ActiveTransaction, "ALTER TABLE t DROP v, ADD CHECK (id > 0)")
+	})
+}

@@ -37,6 +37,14 @@ type Conversion struct {
 	Value *expr.Expr
 }
 
+func (c Conversion) onlyCasts() bool {
+	value := c.Value
+	for value.Op == expr.Cast {
+		value = value.Args[0]
+	}
+	return value.Op == expr.Column && value.Index == c.Slot
+}
+
 // Rewrites reports whether the rows of t move to a new primary index.
 func (a *Alteration) Rewrites(t *Table) bool { return a.Target.Primary().ID != t.Primary().ID }
 
@@ -53,10 +61,10 @@ func (a *Alteration) Converts(slot int) bool {
 	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot })
 }
 
-// Discarded returns the columns of t whose values are dropped, or are replaced by others that do not come from them alone.
+// Discarded returns the columns of t whose values are dropped, or are replaced by others that are not just casts of them.
 func (a *Alteration) Discarded(t *Table) (slots []int) {
 	for slot, column := range t.Columns {
-		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !slices.Equal(c.Value.Columns(), []int{slot}) })
+		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !c.onlyCasts() })
 		if !column.Hidden && (replaced || a.Target.Columns[slot].Dropped) {
 			slots = append(slots, slot)
 		}

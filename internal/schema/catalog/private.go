@@ -81,6 +81,16 @@ func (s *Schema) Drafts(id TableID) bool {
 	return touched && s.tables[id] != s.published.tables[id]
 }
 
+// Altered returns the objects that a private schema Drafts, and the tables to which it adds a reference.
+func (s *Schema) Altered() (ids []TableID) {
+	for id, needs := range s.drafted {
+		if s.Drafts(id) || needs&Protected != 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // BytesBeyond returns about how much memory a private schema keeps that an earlier one, which may be nil, does not.
 func (s *Schema) BytesBeyond(earlier *Schema) int {
 	if s == earlier {

@@ -341,3 +341,13 @@ func (p *Plan) Sources() (tables []catalog.TableID) {
 	}
 	return tables
 }
+
+// DeletesFrom returns the tables that the statement has as the target of a DELETE.
+func (p *Plan) DeletesFrom() (tables []catalog.TableID) {
+	for _, use := range p.Uses {
+		if use.Table != nil && use.Access&logical.Deletes != 0 {
+			tables = append(tables, use.Table.ID)
+		}
+	}
+	return tables
+}
