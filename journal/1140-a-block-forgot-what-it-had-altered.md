@@ -13,11 +13,11 @@ Status: current.
 **The cause.** [820](820-a-migration-around-a-job.md) inferred that a table was altered from the present transaction's private schema, or from a read that came before the job. It looked only at the rows that the block replaced, and trusted any function of one column.
 
 **The fix.** The block keeps the set of tables that its DDL would have locked in PostgreSQL, to its end. A table whose rows it had locked before a job is treated alike.
-A read of an altered table is a possible copy. Only a cast counts as keeping a column's values. A transaction that deletes from such a table, after another read of it, commits only if every row of that read is still stored.
+A read of an altered table is a possible copy. Only a cast that loses no more than a later write would counts as keeping a column's values. A transaction that deletes from such a table, after another read of it, commits only if every row of that read is still stored.
 
 **Test.** `TestAMigrationRemembersWhatItHasAltered`.
 
 **The cost.** These blocks fail with 40001 or 2D000 beside such a write, and keep the original. One that deletes scans the table twice at its commit, and twice more for each interval before a job, in which any write fails it.
-After a possible copy, a `USING` that is more than a cast keeps the old values in a column of their own during its job. It gets 25001 with no writer at all if it is detached, must validate a foreign key, or runs above `READ COMMITTED`.
+After a possible copy, a `USING` that is not such a cast keeps the old values in a column of their own during its job. It gets 25001 with no writer at all if it is detached, must validate a foreign key, or runs above `READ COMMITTED`.
 
 **What failed.** Failing a block that deletes for any write to the table also refused the harmless deletion in `TestAMigrationAroundAJobLosesNoWrite`.

@@ -37,10 +37,15 @@ type Conversion struct {
 	Value *expr.Expr
 }
 
+// onlyCasts reports whether a conversion loses no more of a value than a later write of it to the column would.
 func (c Conversion) onlyCasts() bool {
 	value := c.Value
-	for value.Op == expr.Cast {
-		value = value.Args[0]
+	for ; value.Op == expr.Cast; value = value.Args[0] {
+		from, to := value.Args[0].Type.Kind, value.Type.Kind
+		cuts := value.Explicit && to.Type().IsString()
+		if cuts || from == datum.Int4 && to == datum.Bool || to != c.Value.Type.Kind && to != datum.Text {
+			return false
+		}
 	}
 	return value.Op == expr.Column && value.Index == c.Slot
 }
