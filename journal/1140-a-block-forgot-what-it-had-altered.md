@@ -4,7 +4,7 @@ Status: current.
 
 **How it showed.** Random migrations ran here and on PostgreSQL, with another client's write in each gap. About one block in seven lost that write where PostgreSQL's locks keep it out:
 
-- The block's first statement was a job, or a job had committed it, or it changed nothing, or only referred to the table. The block then copied the table, and overwrote or deleted the newer row.
+- The block's first statement was a job, or a job had committed it, or it only referred to the table. The block then copied the table, and overwrote or deleted the newer row.
 - The block had only locked the rows, and a job released those locks.
 - The client held the copy, and a job discarded the column before anything was written.
 - A `USING` kept only a part of its own column, as `split_part(name, ' ', 1)` does.
