@@ -532,3 +532,31 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [967](967-a-restore-locked-itself-out.md) | A restore locked itself out |
 | [968](968-a-backup-stays-in-its-directory.md) | A backup stays in its directory |
 | [969](969-a-new-user-saw-a-namesakes-sessions.md) | A new user saw the sessions of a dropped namesake |
+| [990](990-the-row-id-tells-a-whole-row.md) | The row id tells whether an outer join has found a row |
+| [991](991-a-parallel-dump-notices-new-labels.md) | A parallel dump notices new names and labels |
+| [992](992-a-postponed-drop-changed-its-statement.md) | A postponed DROP COLUMN changed what its statement did |
+| [993](993-five-more-copies.md) | Five more ways in which a migration lost a write |
+| [994](994-a-lock-at-the-end-of-a-rewrite.md) | A row's lock had two holders at the end of a rewrite |
+| [995](995-attempts-on-the-fixes-for-sql.md) | Attempts on the fixes for migrations, locks, foreign keys and the planner |
+| [1010](1010-a-frozen-node-went-by-old-users.md) | A node that was frozen went by its old users and tables |
+| [1011](1011-a-build-waited-for-a-client-behind-a-split.md) | A build waited for a client, behind a split |
+| [1012](1012-two-old-disks-of-three.md) | Two old disks of three: no fix is possible, and their age does not matter |
+| [1013](1013-attempts-on-disks-time-locks-and-backups.md) | Attempts on the fixes for disks, time, locks and backups |
+| [1030](1030-start-a-build-again.md) | A build starts again when a write has left out its entries |
+| [1031](1031-bound-the-wait-of-the-last-round.md) | A write waits for about a second at most in the last round |
+| [1032](1032-ask-the-gateway-for-its-lease.md) | A leader asks a slow commit's gateway for its node's lease |
+| [1033](1033-what-a-schema-change-waits-for.md) | A paused split gives way, and other waits that must stay |
+| [1050](1050-charge-wide-rows.md) | Wide rows are charged before they are fetched |
+| [1051](1051-deadlocks-of-advisory-and-row-locks.md) | Deadlocks that have both advisory locks and row locks are found |
+| [1052](1052-one-timeout-for-a-statement.md) | A timeout covers all of a statement, and its commit |
+| [1053](1053-a-hunt-with-hostile-statements.md) | What some 200 hostile statements found |
+| [1070](1070-a-full-node-deletes-what-was-dropped.md) | A full node deletes what was dropped, ahead of its log |
+| [1071](1071-a-broken-replica-and-sst-sets.md) | A broken replica fetches and serves SST sets, and one that waits for a set does not lead |
+| [1072](1072-a-crash-in-etcd-restarts-the-node.md) | A crash inside etcd starts the node again |
+| [1073](1073-remove-a-dead-voter-at-once.md) | Remove a dead voter of etcd as soon as its successor votes |
+| [1074](1074-scrub-idle-files.md) | Scrub the store's files in the background |
+| [1075](1075-kills-during-changes-of-a-cluster.md) | Kills during a first start, a join, a split, a drain, a removal, an upgrade and a restore |
+| [1090](1090-small-writes-starved-a-large-statement.md) | A statement that is run again keeps its locks |
+| [1091](1091-row-locks-and-growth-in-the-checker.md) | Row locks, growth and missing files in torture and the simulation |
+| [1110](1110-a-second-check-of-the-changed-tests.md) | A second independent check of the changed tests |
+| [1120](1120-a-function-keeps-its-values.md) | A function keeps its values, and format version 4 corrects them by new ones |
