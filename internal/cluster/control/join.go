@@ -65,8 +65,9 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	defer abort(nil)
 	p.connect(cfg, known, abort)
 	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
-		kv := p.KV // the caller may wrap p.KV, so the goroutine must not read it
-		p.stopLive = async.Spawn(func(ctx context.Context) { p.stayLive(ctx, kv) })
+		err = p.becomeLive(ctx)
+	}
+	if err == nil {
 		err = p.awaitSecondVoter(ctx, disk)
 	}
 	if err == nil {

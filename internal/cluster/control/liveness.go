@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,8 +24,21 @@ const (
 	shutdownTimeout = 300 * time.Millisecond
 )
 
-// stayLive keeps the node's live key in etcd until ctx ends.
-func (p *Plane) stayLive(ctx context.Context, kv clientv3.KV) {
+// becomeLive starts stayLive, and waits until the others can see that this node is live.
+func (p *Plane) becomeLive(ctx context.Context) error {
+	kv := p.KV // the caller may wrap p.KV, so the goroutine must not read it
+	live := make(chan struct{})
+	p.stopLive = async.Spawn(func(ctx context.Context) { p.stayLive(ctx, kv, sync.OnceFunc(func() { close(live) })) })
+	select {
+	case <-live:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// stayLive keeps the node's live key in etcd until ctx ends. It calls written each time that it has put the key there.
+func (p *Plane) stayLive(ctx context.Context, kv clientv3.KV, written func()) {
 	leases := pb.NewLeaseClient(p.client)
 	key := nodeKey(livePrefix, p.self.ID)
 	for ctx.Err() == nil {
@@ -36,6 +50,7 @@ func (p *Plane) stayLive(ctx context.Context, kv clientv3.KV) {
 			async.Sleep(ctx, p.ScaleInterval(retryInterval))
 			continue
 		}
+		written()
 		for beat := 1; async.Sleep(ctx, Jitter(p.ScaleInterval(heartbeatInterval))); beat++ {
 			if heartbeat(ctx, leases, lease.ID) || beat%beatsPerCheck == 0 && hasLostKey(ctx, kv, key, lease.ID) {
 				break

@@ -28,3 +28,15 @@ func TestTrapANodeRestoresItsLiveKey(t *testing.T) {
 	}
 	awaitLive()
 }
+
+func TestANodeThatHasJoinedIsLive(t *testing.T) {
+	t.Parallel()
+	etcd := controltest.Start(t)
+	first := etcd.Join(control.Config{})
+	for range 10 {
+		p := etcd.Join(control.Config{Join: []string{"node1.test:5433"}})
+		if node := must(first.Nodes(t.Context()))[p.Self()-1]; !node.Live {
+			t.Errorf("node %d is not live", node.ID)
+		}
+	}
+}
