@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -294,12 +295,15 @@ func (db *DB) releaseAbandoned(ctx context.Context, node base.NodeID, holder sha
 // one interrupts its wait, so that it finds the cycle too.
 func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.ID) (mayDeadlock bool, err error) {
 	gateway := t.db.probe(ctx, holder)
-	if !gateway.Live {
+	if gateway.forfeitsLocks() {
 		t.db.releaseAbandoned(ctx, t.db.leaderOf(req.Shard), shard.Reference{Shard: req.Shard, ID: holder}, gateway)
 		return req.MayDeadlock, nil
 	}
 	if req.Wait == NoWait {
 		return false, pgerr.New(pgerr.LockNotAvailable, "could not obtain lock on row")
+	}
+	if gateway.suspected {
+		return req.MayDeadlock, nil // it has not said what the holder waits for, so look again later
 	}
 	chain := map[shard.ID]lockWait{}
 	youngest, wait := t.id, gateway.Wait
@@ -318,7 +322,10 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 		if _, seen := chain[next]; seen || next == (shard.ID{}) {
 			return false, nil
 		}
-		wait = t.db.probe(ctx, next).Wait
+		if gateway = t.db.probe(ctx, next); gateway.suspected {
+			return req.MayDeadlock, nil
+		}
+		wait = gateway.Wait
 	}
 	if youngest == t.id {
 		return false, pgerr.New(pgerr.DeadlockDetected, "deadlock detected").
@@ -359,7 +366,13 @@ type probeReply struct {
 	Wait    lockWait
 	Outcome shard.PrepareResult // of an attempt; Unknown unless the gateway remembers it
 	silent  bool                // the gateway did not answer
+	// suspected says that the gateway has been silent only briefly, and its connection has not failed.
+	suspected bool
 }
+
+// forfeitsLocks reports whether others may have a transaction's locks. Losing them fails the
+// transaction, which is too much for a gateway that may only have stalled.
+func (r *probeReply) forfeitsLocks() bool { return !r.Live && !r.suspected }
 
 func (r *probeReply) Wire(c *wire.Codec) {
 	c.Bool(&r.Live)
@@ -375,7 +388,7 @@ func (r *probeReply) Wire(c *wire.Codec) {
 func (db *DB) probe(ctx context.Context, id shard.ID) *probeReply {
 	reply, err := probeMethod.Call(ctx, db.transport, id.Gateway, &id)
 	if err != nil {
-		return &probeReply{Live: ctx.Err() != nil, silent: true}
+		return &probeReply{Live: ctx.Err() != nil, silent: true, suspected: errors.Is(err, transport.ErrSuspected)}
 	}
 	return reply
 }

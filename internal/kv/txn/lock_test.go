@@ -267,3 +267,41 @@ func TestALostLockCausesNoDeadlock(t *testing.T) {
 		}
 	}
 }
+
+// Both the leader and the waiter's node suspect the holder's node, which then answers again.
+func TestAGatewayThatStallsKeepsItsLocks(t *testing.T) {
+	c := start(t)
+	leader, k := c.Leader(0), key(0, "a")
+	gateway, third := other(leader), other(other(leader))
+	must(c.commit(gateway, insert(k, "")))
+	suspects := func(node base.NodeID) bool { return c.Node(node).Transport.Suspects(gateway) }
+	holder, row := c.lockRow(gateway, k)
+	waiter := c.blocked("the second lock", func() error { return c.lock(c.begin(third, ReadCommitted), k, Block) })
+
+	c.Isolate(gateway)
+	began := time.Now()
+	c.eventually("the gateway is suspected", func() bool { return suspects(leader) && suspects(third) })
+	rival := c.begin(third, ReadCommitted)
+	refusal := c.lock(rival, k, NoWait)
+	rival.Rollback()
+	time.Sleep(suspiciousPrepareAge) // for a survey
+	c.Heal(gateway)
+	c.eventually("the gateway answers", func() bool { return !suspects(leader) && !suspects(third) })
+	brief := time.Since(began) < time.Second // or this machine was so slow that the connections may have failed
+
+	_, err := holder.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}})
+	holder.Rollback()
+	if brief && (refusal == nil || err != nil) {
+		t.Errorf("NOWAIT got %v, and the holder's commit %v", refusal, err)
+	}
+	check(waiter())
+}
+
+func TestLockOfAGatewayThatStaysSilentIsBroken(t *testing.T) {
+	c := start(t)
+	k, gateway := key(0, "a"), other(c.Leader(0))
+	check(c.lock(c.begin(gateway, ReadCommitted), k, Block))
+	waiter := c.blocked("the second lock", func() error { return c.lock(c.begin(other(gateway), ReadCommitted), k, Block) })
+	c.Isolate(gateway)
+	check(waiter())
+}

@@ -94,7 +94,11 @@ func (r *recovery) survey(ctx context.Context, oldLocks bool) {
 		}
 		for _, holder := range holders {
 			ref := shard.Reference{Shard: id, ID: holder}
-			r.ifAbandoned(ctx, ref, func(gateway *probeReply) { db.releaseAbandoned(ctx, db.transport.Self(), ref, gateway) })
+			r.ifAbandoned(ctx, ref, func(gateway *probeReply) {
+				if gateway.forfeitsLocks() {
+					db.releaseAbandoned(ctx, db.transport.Self(), ref, gateway)
+				}
+			})
 		}
 	}
 }

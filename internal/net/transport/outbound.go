@@ -69,6 +69,7 @@ func (t *Transport) connection(to base.NodeID) *outbound {
 	next := &outbound{t: t, to: to, calls: map[uint64]pendingCall{}}
 	next.ctx, next.cancel = context.WithCancelCause(t.ctx)
 	next.outbox = newOutbox(next.ctx, &t.patience)
+	next.redialed = o != nil
 	if o != nil && o.sinceFailure() < suspicionLifetime {
 		next.previous = context.Cause(o.ctx)
 	}
@@ -165,7 +166,7 @@ func (o *outbound) interpret(a answer, batch uint64) ([]byte, error) {
 	case a.kind == kindRefusal:
 		return nil, notSent(decodeFailure(a.message))
 	case a.abandoned:
-		return nil, fmt.Errorf("%w: node %d: %v", ErrLost, o.to, errSilent)
+		return nil, o.suspicion(ErrLost)
 	case o.outbox.mayHaveLeft(batch):
 		return nil, fmt.Errorf("%w: %v", ErrLost, context.Cause(o.ctx))
 	}

@@ -17,7 +17,8 @@ import (
 //   - After a few ticks the peer is suspected. Raft replaces it as a leader, and the calls of
 //     fail-fast methods end, so that their callers can try another node. A wrong suspicion costs
 //     a retry or an election, and it ends with the next byte from the peer.
-//   - After deadTicks the connection fails, with all its calls and streams.
+//   - After deadTicks the connection fails, with all its calls and streams. Only then do the
+//     peer's transactions lose their row locks.
 //
 // Both limits are raised while large messages stall the nodes (patience.go).
 //
@@ -77,6 +78,7 @@ type detector struct {
 
 	// previous is why the connection before this one failed, if that was just before this dial.
 	previous error
+	redialed bool // there was a connection before this one, however long ago
 }
 
 // Suspects reports whether a node seems to have failed: it has been silent for too long, or its
@@ -118,10 +120,23 @@ func (o *outbound) usable(failFast bool) error {
 	if o.ctx.Err() != nil {
 		return notSent(context.Cause(o.ctx))
 	}
-	if o.link.Load() == nil && errors.Is(o.previous, errSilent) || failFast && o.isSilent(&o.suspected) {
+	if o.link.Load() == nil && errors.Is(o.previous, errSilent) {
 		return notSent(fmt.Errorf("node %d: %w", o.to, errSilent))
 	}
+	if failFast && o.isSilent(&o.suspected) {
+		return o.suspicion(ErrNotSent)
+	}
 	return nil
+}
+
+// suspicion returns the error of a fail-fast call to a suspected peer. One that has not been
+// heard since its last connection failed is more than suspected.
+func (o *outbound) suspicion(outcome error) error {
+	cause := ErrSuspected
+	if o.redialed && o.link.Load() == nil {
+		cause = errSilent
+	}
+	return fmt.Errorf("%w: node %d: %w", outcome, o.to, cause)
 }
 
 // tick advances the detector. A dial that is under way counts as silence, but has its own timeout.

@@ -40,6 +40,9 @@ var (
 	ErrNotSent = errors.New("request not sent")
 	// ErrLost reports a request that may have been handled.
 	ErrLost = errors.New("contact lost")
+	// ErrSuspected comes with one of those if a fail-fast call ended on a mere suspicion. The
+	// connection has not failed, and the peer may only have stalled.
+	ErrSuspected = errors.New("the peer is silent")
 
 	errClosed = errors.New("transport closed")
 )
