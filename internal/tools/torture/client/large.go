@@ -33,6 +33,8 @@ const (
 	readsPerLoadInPause = 6
 	// sampleRows of each run are read by key. They are few, so that caches hold them.
 	sampleRows = 8
+	// largeTableParts is the number of statements in which the final check locks the table.
+	largeTableParts = 16
 )
 
 // runStarts are the first id of each run, and the end of the last. The run in the

@@ -75,17 +75,29 @@ func (s *session) lockAll(t *table) error {
 	if t.skewed {
 		return s.lockSkewed(t)
 	}
-	rows, err := s.ask(fmt.Sprintf("SELECT id FROM %s FOR UPDATE NOWAIT", t.name))
-	filler := 0
-	for _, row := range rows {
-		if number(row[0]) >= firstFiller {
-			filler++
+	// Under the race detector Pebble takes a stack trace for each file that a lookup opens. To lock
+	// all rows of the large table then takes longer than one statement may, even if none is held.
+	parts := []string{""}
+	if t.large {
+		parts = nil
+		for part := range largeTableParts {
+			parts = append(parts, fmt.Sprintf(" WHERE abs(id) %% %d = %d", largeTableParts, part))
 		}
 	}
-	if err == nil {
-		s.requireFiller(t, filler)
+	filler := 0
+	for _, where := range parts {
+		rows, err := s.ask(fmt.Sprintf("SELECT id FROM %s%s FOR UPDATE NOWAIT", t.name, where))
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if number(row[0]) >= firstFiller {
+				filler++
+			}
+		}
 	}
-	return err
+	s.requireFiller(t, filler)
+	return nil
 }
 
 func (s *session) requireFiller(t *table, found int) {
