@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"math"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/node"
+	"ledgerline/internal/resource/crash"
 	"ledgerline/internal/resource/tuning"
 )
 
@@ -40,10 +42,14 @@ SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch logFormat {
 			case "text":
+				flags := log.Flags()
+				slog.SetDefault(slog.New(clippingHandler{slog.Default().Handler()}))
 				slog.SetLogLoggerLevel(logLevel)
+				log.SetOutput(os.Stderr) // the default handler writes there, and SetDefault has redirected that
+				log.SetFlags(flags)
 				return runNode(command.Context(), config)
 			case "json":
-				slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel})))
+				slog.SetDefault(slog.New(clippingHandler{slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel})}))
 				return logFailure(runNode(command.Context(), config))
 			}
 			return fmt.Errorf("--log-format must be text or json, not %q", logFormat)
@@ -98,6 +104,9 @@ func init() { runtime.LockOSThread() }
 func runNode(ctx context.Context, config node.Config) error {
 	syscall.Umask(0o077) // Pebble makes its files readable by all
 	tuning.Apply(ctx, config.HeapLimit(), startAgain)
+	if err := crash.RestartAfterEtcd(); err != nil {
+		slog.Warn("a crash in the embedded etcd will end the node", "error", err)
+	}
 	config.WorkerCommand = []string{os.Args[0], workerName}
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {

@@ -74,6 +74,8 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.started.Store(true)
 	n.spawn(n.discardDamaged)
+	n.spawn(n.scrubIdleData)
+	n.spawn(n.freeSpaceWhileFull)
 	return nil
 }
 
@@ -110,6 +112,7 @@ func (n *node) openStore(context.Context) (err error) {
 		return err
 	}
 	n.closeOnStop("the store", n.store.Close)
+	n.takeSpare()
 	n.mux.HandleFunc("GET /debug/store", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, n.store.Metrics()) })
 	return nil
 }
@@ -132,7 +135,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Store: n.store, Transport: n.transport, Clock: n.clock,
 		Pushdowns: table.Pushdowns{Work: n.work}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
 		IsChild:   func(id base.ShardID) bool { return int(id) >= n.placement.Layout().Founded() },
-		Elsewhere: n.placement.OtherReplica, Version: n.plane.Version, Retention: n.plane.Cluster().Retention,
+		Elsewhere: n.placement.OtherReplica, Version: n.plane.Version, Retention: n.plane.Cluster().Retention, LeasePeriod: n.plane.Cluster().LeasePeriod,
 	})
 	if err != nil {
 		return err
@@ -144,6 +147,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	})
 	n.leases = lease.Start(lease.Config{Plane: n.plane, Clock: n.clock, OldestSnapshot: n.txns.OldestSnapshot})
 	n.onStop(n.leases.Close)
+	n.shards.ServeNodeLease(n.leases.End)
 
 	n.replicas, err = replica.Open(ctx, replica.Config{
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
@@ -221,6 +225,7 @@ func (n *node) serveSQL(context.Context) error {
 	n.spawn(counts.Run)
 	n.onStop(counts.Close)
 	advisoryLocks := advisory.New(n.plane, n.clock)
+	advisoryLocks.RowWaits = system.Cluster{Txns: n.txns}.RowWaits
 	n.onStop(advisoryLocks.Close)
 	n.engine = sql.New(sql.Config{
 		Cluster: system.Cluster{

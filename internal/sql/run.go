@@ -21,6 +21,8 @@ const (
 	// maxAttempts bounds the retries of an autocommit statement. Under READ COMMITTED
 	// only a deadlock or a lost lock causes one, so the bound is never approached.
 	maxAttempts = 200
+	// maxRetryTime bounds them too, after minAttempts, since one attempt of a large statement may take seconds.
+	minAttempts, maxRetryTime = 16, 10 * time.Second
 
 	// maxBackoff bounds the random pause before a retry.
 	maxBackoff = 20 * time.Millisecond
@@ -36,8 +38,6 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 	if err := cmp.Or(s.block.advisory.Check(), s.block.checkAllowed(tree)); err != nil {
 		return false, err
 	}
-	ctx, cancel := s.settings.WithStatementTimeout(ctx)
-	defer cancel()
 	s.block.enter()
 	s.block.statements++
 
@@ -133,7 +133,14 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		if err == nil || !autocommit || p.sent || !retryable(err, attempt) || s.block.advisory.Taken() != advisoryLocks {
 			break
 		}
-		s.block.rollbackWrites()
+		if attempt >= minAttempts && time.Since(began) > maxRetryTime {
+			break
+		}
+		if attempt > 1 && pgerr.Is(err, pgerr.SerializationFailure) {
+			s.block.restartWithLocks()
+		} else {
+			s.block.rollbackWrites()
+		}
 		backOff(ctx, attempt)
 	}
 	// Queries of system views are left out, so that watching a build does not slow it.
@@ -192,16 +199,19 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		// TRUNCATE and DROP TABLE take a table offline for one schema version.
 		// So the loop repeats only if another of them follows.
 		if planned.Offline {
-			if err := at.AwaitSchema(ctx); err != nil {
+			if err := s.awaitOnline(ctx, at); err != nil {
 				return err
 			}
 			continue
 		}
-		if err := s.restrictCopy(p.target.query, at); err != nil {
+		if err := cmp.Or(s.block.checkLabels(p.target.query, planned.Plan, at), s.restrictCopy(p.target.query, at)); err != nil {
 			return err
 		}
 		if s.block.began.IsZero() {
 			s.block.began = began
+		}
+		if planned.Writes != "" && !autocommit {
+			at.MayCopy(planned.Sources())
 		}
 		s.block.statement = at
 		p.endRun()
@@ -215,6 +225,18 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		}
 		return p.run.Start(ctx, planned.Plan)
 	}
+}
+
+var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
+
+// awaitOnline waits for a table that is offline. That stands for PostgreSQL's lock on it, so lock_timeout applies.
+func (s *Session) awaitOnline(ctx context.Context, at *table.Statement) error {
+	if s.settings.LockTimeout == 0 {
+		return at.AwaitSchema(ctx)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, s.settings.LockTimeout, errLockTimeout)
+	defer cancel()
+	return at.AwaitSchema(ctx)
 }
 
 // write runs a started write to its end, and returns how many rows it wrote.

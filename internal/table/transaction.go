@@ -21,6 +21,7 @@ type Txn struct {
 	db          *DB
 	isolation   txn.Isolation
 	autocommit  bool
+	keptLocks   bool // see TakeLocks
 	lockTimeout time.Duration
 	session     uint32
 	fencing     Fencing // may be nil
@@ -33,13 +34,14 @@ type Txn struct {
 	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
+	wideRows     []*wideRows // those that hold memory
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead    // see copied.go
 	readsKeeper  *txn.Txn       // likewise
 	privateReads []firstRead    // of tables that nobody else can see yet: see carried.go
 	heir         *Txn           // which has inherited its reads
-	wroteEarlier bool           // one whose reads it has inherited has written rows
+	mayCopy      bool           // its block has run a statement that writes, even if that found no row
 	dependencies []dependency   // see dependency.go
 	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
 
@@ -127,6 +129,16 @@ func (t *Txn) open() {
 	t.kv.SetLockTimeout(t.lockTimeout)
 }
 
+// TakeLocks gives a new transaction the locks of one whose only statement has failed, and is to be run again.
+// The rows under them cannot change, so the new snapshot will not be out of date for them.
+func (t *Txn) TakeLocks(failed *Txn) {
+	if failed.MayHoldLocks() && failed.isolation != txn.ReadCommitted {
+		t.open()
+		t.kv.TakeLocks(failed.kv)
+		t.keptLocks = true
+	}
+}
+
 // readAt returns the underlying transaction, set to read at the snapshot.
 // Statements of one transaction can be read from in turn, through portals.
 func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {
@@ -141,6 +153,9 @@ func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {
 func (t *Txn) KeepsSnapshot() bool {
 	return t.snapshot != 0 && (t.isolation != txn.ReadCommitted || t.imported)
 }
+
+// HasImported reports whether SetSnapshot has chosen the snapshot.
+func (t *Txn) HasImported() bool { return t.imported }
 
 // ForgetSnapshot lets the next statement take another. Nothing must have been read at this one.
 func (t *Txn) ForgetSnapshot() { t.readAt(0) }
@@ -165,6 +180,9 @@ func (t *Txn) EndReads() {
 func (t *Txn) abandonScans() {
 	for len(t.longScans) > 0 {
 		t.longScans[0].releaseMemory()
+	}
+	for len(t.wideRows) > 0 {
+		t.wideRows[0].release()
 	}
 }
 
@@ -244,14 +262,16 @@ type Statement struct {
 	timeSlice admission.TimeSlice // shared by its scans, which may be many and small
 	dependent bool                // it began while the transaction had commit dependencies
 	overtaken bool                // a later statement has begun
+	sources   []catalog.TableID   // see MayCopy
 	work      Work
 	workLimit float64
 
 	reader     *txn.Txn         // if set, it reads in place of the transaction: see presentStatement
 	onlyHashes *hashspace.Range // see ScanOnly
 
-	moved      []movedRow            // waiting for Finish
-	lockedKeys map[keyName]txn.Entry // keys that it has locked, and what it found there
+	moved       []movedRow            // waiting for Finish
+	lockedKeys  map[keyName]txn.Entry // keys that it has locked, and what it found there
+	lockedBytes int                   // of the values in lockedKeys, or more
 	// followedFrom has, by their new keys, the rows that it has followed there, as they were at the snapshot.
 	followedFrom map[keyName][]byte
 	// lockedValues says that it has locked unique values since checkArbiters last ran.
