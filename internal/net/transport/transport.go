@@ -42,6 +42,9 @@ var (
 	ErrNoHandler = errors.New("the peer does not serve that method yet")
 	// ErrLost reports a request that may have been handled.
 	ErrLost = errors.New("contact lost")
+	// ErrSuspected comes with one of those if a fail-fast call ended on a mere suspicion. The
+	// connection has not failed, and the peer may only have stalled.
+	ErrSuspected = errors.New("the peer is silent")
 
 	errClosed = errors.New("transport closed")
 )
