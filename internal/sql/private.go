@@ -71,7 +71,9 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 	case schema.IsProvisional(name) && (s.settings.Detach || mayDeadlock):
 		return catalog.InUse("index %q is being built or dropped", name)
 	case schema.IsProvisional(name):
-		return cmp.Or(s.engine.Leases.AwaitVersion(ctx, schema.Version+1), errSkippedTooSoon)
+		waiting, cancel := s.withLockTimeout(ctx)
+		defer cancel()
+		return cmp.Or(s.engine.Leases.AwaitVersion(waiting, schema.Version+1), errSkippedTooSoon)
 	}
 	return s.engine.Leases.AwaitEverywhere(ctx, schema.Version)
 }
@@ -81,6 +83,7 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool) (command st
 	if s.engine.Plane.Version() < wire.V3 || tree.GetReindexStmt() != nil || alone && isRoleChange(tree) || (alone || s.settings.Detach) && isIndexJob(tree, s.settings.Detach) {
 		return s.changeSchema(ctx, p, nil)
 	}
+	var waiting context.Context // one lock_timeout covers all the steps of another's job
 	for attempt := 1; ; attempt++ {
 		statement := privateStatement{Session: s, portal: p, alone: alone}
 		command, err = statement.run(ctx)
@@ -89,7 +92,12 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool) (command st
 		}
 		switch {
 		case errors.Is(err, catalog.ErrBusy):
-			err = s.engine.Leases.AwaitVersion(ctx, statement.schema.Version+1)
+			if waiting == nil {
+				var cancel context.CancelFunc
+				waiting, cancel = s.withLockTimeout(ctx)
+				defer cancel()
+			}
+			err = s.engine.Leases.AwaitVersion(waiting, statement.schema.Version+1)
 		case attempt == 1 && !statement.applied && mayPrecedeInstall(err, statement.schema):
 			err = s.planner.awaitInstalls(ctx, statement.schema)
 		case alone && retryable(err, attempt), alone && statement.applied && attempt < maxAttempts && pgerr.Is(err, pgerr.DuplicateTable):

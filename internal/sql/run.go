@@ -231,12 +231,16 @@ var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due 
 
 // awaitOnline waits for a table that is offline. That stands for PostgreSQL's lock on it, so lock_timeout applies.
 func (s *Session) awaitOnline(ctx context.Context, at *table.Statement) error {
-	if s.settings.LockTimeout == 0 {
-		return at.AwaitSchema(ctx)
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, s.settings.LockTimeout, errLockTimeout)
+	ctx, cancel := s.withLockTimeout(ctx)
 	defer cancel()
 	return at.AwaitSchema(ctx)
+}
+
+func (s *Session) withLockTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.settings.LockTimeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeoutCause(ctx, s.settings.LockTimeout, errLockTimeout)
 }
 
 // write runs a started write to its end, and returns how many rows it wrote.
