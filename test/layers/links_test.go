@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -58,6 +59,19 @@ func TestEveryTestThatTheDocumentsNameExists(t *testing.T) {
 		for _, test := range testMention.FindAllString(text, -1) {
 			if !defined[test] && !strings.HasSuffix(test, "…") {
 				t.Errorf("%s names %s, which does not exist", name, test)
+			}
+		}
+	}
+}
+
+func TestTheReadmeNamesEveryKnownBug(t *testing.T) {
+	_, issues, _ := strings.Cut(readFiles(t, "README.md")["README.md"], "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	named := testMention.FindAllString(issues, -1)
+	for name, source := range readFiles(t, "_test.go") {
+		for _, function := range testFunction.FindAllStringSubmatch(source, -1) {
+			if test := function[1]; strings.HasPrefix(test, "TestKnownBug") && !slices.Contains(named, test) {
+				t.Errorf("the README's known issues do not name %s, which is in %s", test, name)
 			}
 		}
 	}

@@ -1,0 +1,62 @@
+package sql
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// expectError runs a statement that PostgreSQL answers, and that is known to get an error here.
+func expectError(t *testing.T, conn *testcluster.Conn, code pgerr.Code, statement string) {
+	t.Helper()
+	err := conn.Try(statement)
+	if err != nil && testcluster.Code(err) != code {
+		t.Fatalf("%s: %v, which is not the known error %s", statement, err, code)
+	}
+	knownbug.Expect(t, err)
+}
+
+func TestKnownBugSubstringSimilarGetsAnError(t *testing.T) {
+	conn, _ := twoSessions(t)
+	expectError(t, conn, pgerr.InvalidTextRepresentation, `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`)
+}
+
+// With no form of three strings to choose, the literals are read as a position and a length.
+func TestKnownBugSubstringTakesAPatternOfDigitsForAPosition(t *testing.T) {
+	conn, _ := twoSessions(t)
+	var bug error
+	if got := conn.Text("SELECT coalesce(substring('foobar' SIMILAR '2' ESCAPE '3'), 'no match')"); got != "no match" {
+		bug = fmt.Errorf("the pattern has matched %q", got)
+	}
+	knownbug.Expect(t, bug)
+}
+
+func TestKnownBugARepeatableReadBlockCannotUseTheTableThatItRewrote(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+	conn.Do("ALTER TABLE t ALTER v TYPE text")
+	expectError(t, conn, pgerr.SerializationFailure, "SELECT * FROM t")
+}
+
+// The dump's statements are pg_dump's. In PostgreSQL its lock makes the migration wait.
+func TestKnownBugAMigrationFailsADump(t *testing.T) {
+	dump, migration := twoSessions(t)
+	dump.Do("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT count(*) FROM pg_class; LOCK TABLE t IN ACCESS SHARE MODE")
+	migration.Do("SET lock_timeout = 100")
+	if err := migration.Try("ALTER TABLE t RENAME v TO w"); err != nil && testcluster.Code(err) != pgerr.LockNotAvailable {
+		t.Fatal(err)
+	}
+	expectError(t, dump, pgerr.UndefinedColumn, "SELECT id, v FROM t")
+}
+
+// A backup reads ledgerline.definitions.
+func TestKnownBugAViewThatCannotBePrintedFailsABackup(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE VIEW whole AS SELECT to_json(t)::text, * FROM t JOIN generate_series(1, 2) AS g (id) USING (id)")
+	conn.Do("ALTER TABLE t ADD later int")
+	conn.Do("SELECT * FROM whole")
+	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT * FROM ledgerline.definitions")
+}
