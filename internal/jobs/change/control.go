@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/table/gate"
 )
 
 // rereadInterval is the fallback for a change that a watch fails to report.
@@ -76,6 +77,7 @@ func (js *Jobs) tryCancel(ctx context.Context, id JobID) error {
 		switch {
 		case j.cancelled():
 			return nil
+		case gate.IsInconclusive(j.Error) && !j.ended(): // it is being rolled back, but would then start again
 		case j.Error != nil && !j.ended():
 			j.SkipSearch = true
 			return nil

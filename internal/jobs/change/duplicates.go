@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/gate"
 )
 
 // These bound the list of one build's duplicates, which is one value in etcd.
@@ -77,7 +78,7 @@ func (r *run) awaitSearch(ctx context.Context) ([]clientv3.Op, error) {
 	}
 	r.waiting.setText("the search for more duplicates")
 	defer r.waiting.set(nil)
-	for j := r.current(); !j.SkipSearch && !j.cancelled(); j = r.current() {
+	for j := r.current(); !j.SkipSearch && !j.cancelled() && !gate.IsInconclusive(j.Error); j = r.current() {
 		select {
 		case <-s.done:
 			if len(s.pairs) == 0 {

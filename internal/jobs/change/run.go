@@ -209,6 +209,15 @@ func (r *run) failBuild(ctx context.Context, index base.IndexID, cause *pgerr.Er
 		if j.Error != nil || index != 0 && index != j.Index && !j.alters() {
 			return nil
 		}
+		// An index that a write has left its entries out of may have stale ones, and lack others. So it proves nothing about the rows.
+		if (cause.Code == pgerr.UniqueViolation || cause.Code == pgerr.ForeignKeyViolation) && (j.Index != 0 || len(j.LeftOpen) > 0) {
+			var err error
+			if j.Error, err = r.gates(j, j.Index).ReadInconclusive(ctx); err != nil {
+				return err
+			} else if j.Error != nil {
+				return r.save(ctx, j)
+			}
+		}
 		j.Error = catalog.OfExistingRow(cause)
 		return r.save(ctx, j, also...)
 	})

@@ -145,6 +145,7 @@ func (r *run) watchGate(ctx context.Context) {
 		if j.Kind != createIndex || !j.started() || j.State == catalog.Readable || j.Error != nil {
 			continue
 		}
+		fault.Reach("change.watching-gate")
 		// After an error, the next turn tries again.
 		if state, err := r.gates(j, j.Index).Read(ctx, j.Round); err == nil && state.Failure != nil {
 			_ = r.failForObjection(ctx, state)

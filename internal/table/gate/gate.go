@@ -43,6 +43,8 @@ const (
 	closedKey  = iota
 	failureKey // holds a Failure
 	rescanKey  // plus the round
+	// No rescan is requested in the last round, so that round's key is free. It keeps an inconclusive Failure, which another may overwrite.
+	inconclusiveKey = rescanKey + LastRound
 	// The key after those is no part of the gate, but is kept and removed with it. See package occupancy.
 	occupancyKey = rescanKey + LastRound + 1
 )
@@ -135,7 +137,12 @@ func (g Gate) FailBuild(failure Failure) []txn.Write {
 		short.Message, short.Detail = clip(short.Message), clip(short.Detail)
 		failure.Error = &short
 	}
-	return g.object(failureKey, wire.Marshal(&failure))
+	value := wire.Marshal(&failure)
+	writes := g.object(failureKey, value)
+	if IsInconclusive(failure.Error) {
+		writes = append(writes, txn.Write{Key: g.key(inconclusiveKey), Op: txn.Put, Value: value, Replaces: true})
+	}
+	return writes
 }
 
 func (g Gate) object(name uint8, value []byte) []txn.Write {
@@ -227,6 +234,22 @@ func (g Gate) Read(ctx context.Context, round uint8) (State, error) {
 		}
 	}
 	return state, nil
+}
+
+// ReadInconclusive returns the error of an Inconclusive failure that has been committed at any of the gates, or nil.
+func (g Gate) ReadInconclusive(ctx context.Context) (*pgerr.Error, error) {
+	keys := []txn.Key{g.key(inconclusiveKey)}
+	for _, index := range g.With {
+		keys = append(keys, g.at(index).key(inconclusiveKey))
+	}
+	entries, err := g.get(ctx, keys...)
+	var failure Failure
+	for i := 0; err == nil && failure.Error == nil && i < len(entries); i++ {
+		if entries[i].Time != 0 {
+			err = wire.Unmarshal(entries[i].Value, &failure)
+		}
+	}
+	return failure.Error, err
 }
 
 // Remove deletes the gate's keys. The shards must already refuse writes of every

@@ -1,0 +1,74 @@
+package unique
+
+import (
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// overtakeWith commits a statement that gives row 1 the code 1001, while an insert of that code is prepared. The insert then aborts.
+func (f *fixture) overtakeWith(statement string) {
+	undecided := f.others[0].Point("txn.after-prepare")
+	undecided.HoldNext()
+	slow := f.others[0].Connect().Go("INSERT INTO items SELECT 100 + 5000 * (n - 1000), n, '' FROM generate_series(1000, 1050) AS n")
+	undecided.AwaitHeld()
+	second := f.others[1].Connect().Go(statement)
+	f.eventually("the second write to end", func() bool { return len(second) > 0 })
+	undecided.Release()
+	f.must(<-second)
+	if err := <-slow; testcluster.Code(err) != pgerr.UniqueViolation {
+		f.Fatalf("the insert of an existing key got %v", err)
+	}
+}
+
+// A write that leaves out its entries also leaves the old ones of its rows. Those are no duplicates.
+func TestAStaleEntryDoesNotFailABuild(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	id, scanned := f.beginHeld(createUnique, "publishing")
+	f.lastRound(scanned)
+	watch := f.owner.Point("change.watching-gate")
+	watch.Hold()
+	watch.AwaitHeld()
+	f.overtakeWith("UPDATE items SET code = 1000 + id WHERE id <= 50")
+	f.admin.Do(insert, 2000, 1)
+	scanned.Release()
+	f.awaitEnd(id, "done")
+	watch.Release()
+	f.wantWhole("by_code")
+}
+
+// The rows' parents are missing only in the index that a write has left its entries out of.
+func TestAMissingEntryDoesNotFailAForeignKey(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	f.admin.Do("ALTER TABLE items ADD parent int")
+	scanning := f.owner.Point("change.scanning-keys")
+	scanning.Hold()
+	altered := f.others[1].Connect().Go("ALTER TABLE items ADD CONSTRAINT by_code UNIQUE (code), ADD FOREIGN KEY (parent) REFERENCES items (code)")
+	scanning.AwaitHeld()
+	f.catchUp()
+	f.overtake(false)
+	f.admin.Do("UPDATE items SET parent = 1001 WHERE id = 60")
+	scanning.Release()
+	f.must(<-altered)
+	f.wantWhole("by_code")
+}
+
+func TestACancelledAlterTableDoesNotStartAgain(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	scanned := f.owner.Point("change.publishing")
+	scanned.Hold()
+	altered := f.others[1].Connect().Go("ALTER TABLE items ADD UNIQUE (code), ADD UNIQUE (id, code)")
+	scanned.AwaitHeld()
+	f.catchUp()
+	id := f.admin.Int("SELECT max(id) FROM ledgerline.jobs")
+	f.overtake(false)
+	if f.total("ledgerline_table_objections_total") > 0 { // or else the shards have recovered the first insert's outcome
+		f.eventually("the job to notice", func() bool { return f.job(id, "error") != "" })
+	}
+	f.admin.Do("SELECT ledgerline.cancel_job($1)", id)
+	scanned.Release()
+	if err := <-altered; testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Errorf("the cancelled statement got %v", err)
+	}
+}
