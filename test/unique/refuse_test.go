@@ -34,6 +34,9 @@ func TestWriteTooLargeForANewIndexFailsNeitherTheBuildNorTheWrite(t *testing.T) 
 	f := start(t, testcluster.Options{Flags: []string{"--memory", "2GB"}})
 	id, job := f.beginHeld("CREATE INDEX padded ON items (repeat(note, 2000))", "publishing")
 	f.admin.Do("INSERT INTO items SELECT n, n, 'x' FROM generate_series(1000, 70000) AS n")
+	if f.total("ledgerline_table_objections_total") == 0 {
+		t.Fatal("the write has not left out its entries")
+	}
 	job.Release()
 	f.awaitEnd(id, "done")
 	f.wantWhole("padded")
