@@ -12,8 +12,8 @@ import (
 func SetFunctions(name string) []*Func { return setFunctions.byName[name] }
 
 var setFunctions = index(slices.Concat(jsonSets(datum.JSON), jsonSets(datum.JSONB), []builtin{
-	{"regexp_matches(text, text, ?text) text[] copies=0", regexpMatches},
-	{"regexp_split_to_table(text, text, ?text) text copies=0", regexpSplit},
+	{"regexp_matches(text, text, ?text) text[] copies=0 regexp", regexpMatches},
+	{"regexp_split_to_table(text, text, ?text) text copies=0 regexp", regexpSplit},
 	{"string_to_table(text, text, ?text) text nulls copies=0", stringToArray},
 }))
 
