@@ -106,9 +106,11 @@ func (d *definitions) addUnvalidated(schema *catalog.Schema) {
 	}
 }
 
-// comesAfterRows also holds for a valid check that depends on the time or the time zone. Its rows met it when they were written.
+// comesAfterRows also holds for a valid check that depends on the time or the time zone, or on the
+// former values of a function. Its rows met it when they were written.
 func comesAfterRows(check catalog.Check) bool {
-	return check.State == catalog.NotValid || check.State == catalog.Valid && check.Expr.Volatility() != expr.Immutable
+	mayDiffer := check.Expr.Volatility() != expr.Immutable || !check.Expr.Equal(check.Expr.Revised())
+	return check.State == catalog.NotValid || check.State == catalog.Valid && mayDiffer
 }
 
 // addForeignKeys come after the rows, which are restored in any order, and after the indexes that they refer to.

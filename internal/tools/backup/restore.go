@@ -9,10 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +48,10 @@ type restore struct {
 	// unrefreshed says why materialized views could not be computed. A view's query may fail on rows that were
 	// written after its last refresh, and that must not keep the rest of the backup from being restored.
 	unrefreshed error
+	// omitted has the statements of the indexes that the rows do not fit, as after a function has been corrected,
+	// and those that needed such an index. They must not keep the rest from being restored either.
+	omitted   error
+	omittedMu sync.Mutex
 }
 
 type batchID struct{ Part, Batch int }
@@ -76,6 +83,9 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		if err := stage(ctx); err != nil {
 			return Summary{}, err
 		}
+	}
+	if r.omitted != nil {
+		return Summary{}, fmt.Errorf("all rows are restored, but these statements failed; correct the rows, and run them:\n%w", errors.Join(r.omitted, r.unrefreshed))
 	}
 	if r.unrefreshed != nil {
 		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
@@ -144,7 +154,7 @@ func (r *restore) define(ctx context.Context, definitions []definition) error {
 			statements.Go(func() error {
 				if err := r.do(ctx, 0, d.run); err != nil && kind == "refresh" && ctx.Err() == nil {
 					r.unrefreshed = errors.Join(r.unrefreshed, fmt.Errorf("%s: %w", d.Name, err))
-				} else if err != nil {
+				} else if err != nil && !r.omit(d, err) {
 					return fmt.Errorf("restoring the %s %q: %w", d.Kind, d.Name, err)
 				}
 				return nil
@@ -159,6 +169,20 @@ func (r *restore) define(ctx context.Context, definitions []definition) error {
 		definitions = definitions[end:]
 	}
 	return nil
+}
+
+// omit records a definition that has failed, if the restore can go on without it.
+func (r *restore) omit(d definition, err error) bool {
+	r.omittedMu.Lock()
+	defer r.omittedMu.Unlock()
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	const dataException = "22"
+	unfit := ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
+	orphaned := r.omitted != nil && d.Kind == "option" && (hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject))
+	if unfit || orphaned {
+		r.omitted = errors.Join(r.omitted, fmt.Errorf("%s: %w", d.Statement, err))
+	}
+	return unfit || orphaned
 }
 
 // run takes an object that exists already for the work of an earlier try.
