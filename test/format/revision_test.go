@@ -1,15 +1,9 @@
 package format
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,7 +12,6 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
-	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -119,64 +112,6 @@ func TestFunctionsThatReturnRowsChangeWithTheVersionToo(t *testing.T) {
 	if got := c.Node(1).Connect().Text(query); got != `{""}|2` {
 		t.Errorf("version 4 gives %s", got)
 	}
-}
-
-func backUp(t *testing.T, c *testcluster.Cluster) backup.Options {
-	options := backup.Options{DSNs: c.DSNs(), Dir: t.TempDir(), RetryTimeout: testcluster.WaitTimeout, Progress: io.Discard, ResumeFor: backup.DefaultResumeFor}
-	must(backup.Backup(t.Context(), options))
-	return options
-}
-
-// A restore makes checks and indexes from their text, so with the corrected functions, which the rows may violate.
-func TestRowsThatMetOnlyAPatternsFormerValuesAreRestored(t *testing.T) {
-	t.Parallel()
-	c := startPrevious(t, 1)
-	conn := c.Node(1).Connect()
-	conn.Do("CREATE TABLE t (id serial, s text CONSTRAINT plain CHECK (s ~ 'b$') CONSTRAINT former CHECK (s = 'b' OR " + group + " = 'aa'))")
-	conn.Do("CREATE UNIQUE INDEX by_group ON t (" + group + ")")
-	conn.Do("CREATE UNIQUE INDEX by_id ON t (id)")
-	conn.Do("COMMENT ON INDEX by_group IS 'a comment'")
-	conn.Do("INSERT INTO t (s) VALUES ('aab'), ('b')")
-	leavePrevious(c.Node(1))
-	awaitNewest(t, c)
-
-	options := backUp(t, c)
-	conn = c.Node(1).Connect()
-	conn.Do("DROP TABLE t")
-	if _, err := backup.Restore(t.Context(), options); err == nil || !strings.Contains(err.Error(), "CREATE UNIQUE INDEX by_group") {
-		t.Errorf("got %v, want an error with the index that is missing", err)
-	}
-	got := conn.Text(`SELECT count(*), nextval('t_id_seq') > 2, (SELECT string_agg(indexname, ',') FROM pg_indexes WHERE tablename = 't'),
-		(SELECT string_agg(conname, ',') FROM pg_constraint WHERE contype = 'c' AND convalidated) FROM t`)
-	if got != "2|t|by_id|plain" {
-		t.Errorf("the rows, the sequence, the indexes and the valid checks are %s", got)
-	}
-	conn.Fails(pgerr.CheckViolation, "INSERT INTO t (s) VALUES ('aab')")
-}
-
-// The last release put every valid check into its table's definition, as this test does by hand.
-func TestKnownBugAnOlderBackupsCheckStopsItsRestore(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
-	conn := c.Node(1).Connect()
-	conn.Do("CREATE TABLE t (s text CONSTRAINT former CHECK (s <> 'placeholder')); INSERT INTO t VALUES ('aab')")
-	options := backUp(t, c)
-	conn.Do("DROP TABLE t")
-	path := filepath.Join(options.Dir, "manifest.json")
-	var stored struct{ Manifest json.RawMessage }
-	must(0, json.Unmarshal(must(os.ReadFile(path)), &stored))
-	manifest := bytes.Replace(stored.Manifest, []byte("'placeholder'"), []byte("replace(s, "+group+", '')"), 1)
-	must(0, os.WriteFile(path, fmt.Appendf(nil, `{"SHA256": "%x", "Manifest": %s}`, sha256.Sum256(manifest), manifest), 0o600))
-
-	_, bug := backup.Restore(t.Context(), options)
-	if testcluster.Code(bug) == pgerr.CheckViolation {
-		conn.Do("ALTER TABLE t DROP CONSTRAINT former")
-		must(backup.Restore(t.Context(), options))
-	}
-	if got := conn.Text("TABLE t"); got != "aab" {
-		t.Fatalf("the table has %q, after %v", got, bug)
-	}
-	knownbug.Expect(t, bug)
 }
 
 // The index goes on refusing what it refused before. But the rows that it has can be duplicates by the new

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// For 'aab' this is 'aa' in format version 3, and empty since version 4. For 'b' it is empty in both.
+const group = "substring(s from '(a*)+b')"
+
+// A restore makes checks and indexes from their text, so with the corrected functions, which the rows may violate.
+func TestRowsThatMetOnlyAPatternsFormerValuesAreRestored(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"version.previous"}})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (id serial, s text CONSTRAINT plain CHECK (s ~ 'b$') CONSTRAINT former CHECK (s = 'b' OR " + group + " = 'aa'))")
+	conn.Do("CREATE UNIQUE INDEX by_group ON t (" + group + ")")
+	conn.Do("CREATE UNIQUE INDEX by_id ON t (id)")
+	conn.Do("COMMENT ON INDEX by_group IS 'a comment'")
+	conn.Do("INSERT INTO t (s) VALUES ('aab'), ('b')")
+	n := c.Node(1)
+	n.Argv = slices.Concat([]string{must(exec.LookPath("env")), fault.Variable + "="}, n.Argv)
+	<-n.Signal(syscall.SIGTERM)
+	n.Restart()
+	conn = n.Connect()
+	testcluster.Eventually(t, "the version to rise", func() error {
+		if got := conn.Int("SELECT cluster_version FROM ledgerline.nodes"); got != int64(wire.Newest) {
+			return fmt.Errorf("it is %d", got)
+		}
+		return nil
+	})
+
+	dir := t.TempDir()
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t")
+	refused(t, "CREATE UNIQUE INDEX by_group")(backup.Restore(t.Context(), options(c, dir)))
+	got := conn.Text(`SELECT count(*), nextval('t_id_seq') > 2, (SELECT string_agg(indexname, ',') FROM pg_indexes WHERE tablename = 't'),
+		(SELECT string_agg(conname, ',') FROM pg_constraint WHERE contype = 'c' AND convalidated) FROM t`)
+	if got != "2|t|by_id|plain" {
+		t.Errorf("the rows, the sequence, the indexes and the valid checks are %s", got)
+	}
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO t (s) VALUES ('aab')")
+}
+
+// The last release put every valid check into its table's definition, as this test does by hand.
+func TestKnownBugAnOlderBackupsCheckStopsItsRestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (s text CONSTRAINT former CHECK (s <> 'placeholder')); INSERT INTO t VALUES ('aab')")
+	dir := t.TempDir()
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t")
+	path := filepath.Join(dir, "manifest.json")
+	var stored struct{ Manifest json.RawMessage }
+	must(0, json.Unmarshal(must(os.ReadFile(path)), &stored))
+	manifest := bytes.Replace(stored.Manifest, []byte("'placeholder'"), []byte("replace(s, "+group+", '')"), 1)
+	must(0, os.WriteFile(path, fmt.Appendf(nil, `{"SHA256": "%x", "Manifest": %s}`, sha256.Sum256(manifest), manifest), 0o600))
+
+	_, bug := backup.Restore(t.Context(), options(c, dir))
+	if testcluster.Code(bug) == pgerr.CheckViolation {
+		conn.Do("ALTER TABLE t DROP CONSTRAINT former")
+		must(backup.Restore(t.Context(), options(c, dir)))
+	}
+	if got := conn.Text("TABLE t"); got != "aab" {
+		t.Fatalf("the table has %q, after %v", got, bug)
+	}
+	knownbug.Expect(t, bug)
+}
