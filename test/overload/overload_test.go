@@ -129,6 +129,31 @@ func TestABusyNodeRefusesNewWorkAndFinishesOld(t *testing.T) {
 	}
 }
 
+// A request that is refused for want of a lease never reaches the admission queue. A flood of them
+// must still leave the cores to the renewal.
+func TestAFloodGivesWayToALateRenewal(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "1")
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	node := cluster.Nodes[0]
+	s := startOverload(t, cluster.DSNs(), manyClients, func(ctx context.Context, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "SELECT 1")
+		return err
+	})
+	defer s.Stop()
+	node.SetFault("cut-etcd", true)
+	s.await(0, pgerr.CannotConnectNow)
+	gaveWay := node.Point("admission.give-way")
+	before := gaveWay.Hits()
+	testcluster.Eventually(t, "requests to give way", func() error {
+		if hits := gaveWay.Hits() - before; hits <= manyClients { // more than the logins
+			return fmt.Errorf("%d have", hits)
+		}
+		return nil
+	})
+	node.SetFault("cut-etcd", false)
+	s.await(2 * manyClients)
+}
+
 var someIDs = func() (ids []int64) {
 	for id := range int64(300) {
 		ids = append(ids, id)

@@ -18,6 +18,7 @@
 //  4. The controller wakes only a few goroutines at a time, even to refuse them.
 //  5. Below the limit a statement costs two short critical sections and one
 //     reading of the clock, and the controller has no timer.
+//  6. While a call to the control plane is late, clients get only what it leaves of the cores.
 package admission
 
 import (
@@ -52,6 +53,9 @@ const (
 	// favorPeriod is how long FavorLockHolders lasts. On a large cluster, a gateway sees only a few of a
 	// row's waits in a second.
 	favorPeriod = 2 * time.Second
+	// lateAfter is how long a call to the control plane may take before clients give way to it. The
+	// timekeeper has to get one through every two seconds.
+	lateAfter = 400 * time.Millisecond
 )
 
 var (
@@ -91,6 +95,15 @@ func Continue() Ticket { return process.Get().force() }
 // many milliseconds. So for a while no statement is admitted unless the run queue is short. That costs
 // a saturated node some of its throughput, and a node with spare cores nothing.
 func FavorLockHolders() { process.Get().favorLockHolders() }
+
+// Prioritize brackets a call on which the node's leases may depend. Once the call is late, and until done is
+// called, the controller keeps the run queue as short as it can. Its usual limits are too wide for a node that
+// has a small part of a core, and do not cover requests that are cheap, but many.
+func Prioritize() (done func()) { return process.Get().prioritize() }
+
+// GiveWay comes before any work on a client's request, even that of refusing it. It waits only if a
+// prioritized call is late and the run queue is slow, and no longer than ctx lasts.
+func GiveWay(ctx context.Context) { process.Get().giveWay(ctx) }
 
 // Admitted returns how many statements have been admitted so far.
 func Admitted() int64 {

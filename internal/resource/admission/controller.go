@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 )
 
@@ -24,12 +25,13 @@ const (
 // briefly, and pile up in the run queue instead. So nobody gets a slot while the scheduling
 // latency is high.
 //
-// Long work that has yielded waits in a queue of its own, and is never refused.
+// Long work that has yielded waits in a queue of its own, and is never refused. Requests that give way join it.
 type controller struct {
 	slots       int
 	maxRefusals int // in one check
 	cores       cores
 	favorUntil  atomic.Pointer[time.Time] // the end of FavorLockHolders; nil once that has passed
+	lateCalls   atomic.Int32              // see Prioritize
 
 	mu          sync.Mutex
 	generation  uint64 // rises each time that the slots are reclaimed
@@ -109,6 +111,22 @@ func (c *controller) enter(ctx context.Context, credit *Credit) (Ticket, error) 
 }
 
 func (c *controller) favorLockHolders() { c.favorUntil.Store(new(time.Now().Add(favorPeriod))) }
+
+func (c *controller) prioritize() (done func()) {
+	late := time.AfterFunc(lateAfter, func() { c.lateCalls.Add(1) })
+	return func() {
+		if !late.Stop() {
+			c.lateCalls.Add(-1)
+		}
+	}
+}
+
+func (c *controller) giveWay(ctx context.Context) {
+	if c.lateCalls.Load() > 0 && c.saturated() {
+		fault.Reach("admission.give-way")
+		_ = c.waitForCores(ctx) // the request finds ctx ended
+	}
+}
 
 // lagging reports whether the run queue is too slow to take another statement, even if a slot is free.
 func (c *controller) lagging() bool {
@@ -200,21 +218,34 @@ func (c *controller) step(spare int, joined, now clockReading) bool {
 	if c.idleChecks == idleChecksToReclaim {
 		c.generation, c.running, c.idleChecks = c.generation+1, 0, 0
 	}
-	c.admit(spare)
-	c.shed(now)
-	if now.wall.Sub(joined.wall) > maxLag {
-		spare = 0 // even if the machine caused the delay: long work can wait, and a lease cannot
+	late := c.lateCalls.Load() > 0
+	if late {
+		spare = divideUp(spare, readyPerCore) // one for each core
 	}
+	resumed := spare
+	if now.wall.Sub(joined.wall) > maxLag {
+		resumed = 0 // even if the machine caused the delay: long work can wait, and a lease cannot
+	}
+	if late {
+		spare = resumed
+	}
+	c.admit(spare)
 	// One goes on even without spare cores, so that long work ends under any load.
-	for range min(max(spare, 1), len(c.yielded)) {
+	for range min(max(resumed, 1), len(c.yielded)) {
 		close(pop(&c.yielded).woken)
+	}
+	// A refused client is back at once, so refusals must not take the cores from work that was let in.
+	if late || len(c.yielded) > 0 {
+		c.shed(now, divideUp(c.maxRefusals, refusalsPerCore))
+	} else {
+		c.shed(now, c.maxRefusals)
 	}
 	c.monitoring = len(c.arrivals)+len(c.yielded) > 0
 	return c.monitoring
 }
 
 // shed refuses or admits the statements that have waited too long.
-func (c *controller) shed(now clockReading) {
+func (c *controller) shed(now clockReading, maxRefusals int) {
 	overdue := func() bool { return len(c.arrivals) > 0 && now.since(c.arrivals[0].since) > maxWait }
 	if len(c.arrivals) <= c.slots {
 		// Refusing a short queue would relieve nothing, so one statement is admitted at each check.
@@ -226,7 +257,7 @@ func (c *controller) shed(now clockReading) {
 	if now.since(c.queuedSince) < grace {
 		return
 	}
-	for n := 0; n < c.maxRefusals && len(c.arrivals) > c.slots && overdue(); n++ {
+	for n := 0; n < maxRefusals && len(c.arrivals) > c.slots && overdue(); n++ {
 		c.refusing = true
 		close(pop(&c.arrivals).woken)
 	}
@@ -266,6 +297,8 @@ func (c *controller) enqueue(queue *[]*waiter) *waiter {
 	*queue = append(*queue, w)
 	return w
 }
+
+func divideUp(n, by int) int { return (n + by - 1) / by }
 
 func pop(queue *[]*waiter) *waiter {
 	w := (*queue)[0]

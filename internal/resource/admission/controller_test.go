@@ -143,6 +143,74 @@ func TestAQueueIsWokenAFewAtATime(t *testing.T) {
 	})
 }
 
+// refusedAtFirst returns how many of the statements are refused at the first check that refuses any.
+func refusedAtFirst(queued []<-chan error) int {
+	<-queued[0]
+	synctest.Wait()
+	refused := 1
+	for _, outcome := range queued {
+		refused += len(outcome)
+	}
+	return refused
+}
+
+func TestRefusalsLeaveTheCoresToLongWork(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range 3 {
+			go func() {
+				for f.yield(ctx) == nil {
+				}
+			}()
+		}
+		if refused := refusedAtFirst(f.queue(t.Context(), 8)); refused != 1 {
+			t.Errorf("%d were refused at once", refused)
+		}
+	})
+}
+
+func TestClientsGiveWayToALateCall(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		expect := func(when string, want bool) {
+			before := time.Now()
+			f.giveWay(t.Context())
+			if waited := time.Since(before) > 0; waited != want {
+				t.Errorf("%s, a request waited: %v", when, waited)
+			}
+		}
+		f.prioritize()()
+		done := f.prioritize()
+		expect("before the call was late", false)
+		time.Sleep(lateAfter + 1)
+		expect("once it was late", true)
+		f.free.Store(1)
+		expect("with cores to spare", false)
+		f.free.Store(0)
+		if refused := refusedAtFirst(f.queue(t.Context(), 8)); refused != 1 {
+			t.Errorf("%d were refused at once", refused)
+		}
+		done()
+		expect("after the call", false)
+	})
+}
+
+func TestALateCallLetsInOneStatementAtATime(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		defer f.prioritize()()
+		time.Sleep(lateAfter)
+		f.slots = 10
+		f.lags.Store(true)
+		f.free.Store(readyPerCore)
+		first, second := f.arrive(t.Context()), f.arrive(t.Context())
+		<-first
+		synctest.Wait()
+		if len(second) > 0 {
+			t.Error("two came in at once")
+		}
+	})
+}
+
 func TestAnAdmissionCoversAFewStatementsWhileOthersAreRefused(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
 		var credit Credit

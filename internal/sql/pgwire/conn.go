@@ -79,6 +79,7 @@ func (c *conn) run() (err error) {
 	if parameters == nil {
 		return err
 	}
+	admission.GiveWay(c.server.open)
 	login, err := c.authenticate(parameters["user"])
 	if err != nil {
 		return err
@@ -111,8 +112,12 @@ func (c *conn) run() (err error) {
 			return nil
 		}
 		c.setReadTimeout(0)
+		ctx := c.control.begin()
+		if c.idle { // an open transaction may hold locks, and goes on at once
+			admission.GiveWay(ctx)
+		}
 		c.idle = false
-		c.handle(c.control.begin(), f)
+		c.handle(ctx, f)
 		c.endMessage()
 		if c.skipping || f.kind != typeBind && f.kind != typeDescribe { // otherwise a Bind's arguments stay reserved until Execute
 			c.releaseMessageMemory()

@@ -32,6 +32,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/net/dial"
+	"ledgerline/internal/resource/admission"
 )
 
 const (
@@ -80,6 +81,7 @@ func (c *Client) Close() {
 // Invoke makes a call. It retries a write only if the write cannot have been applied, or is marked
 // Idempotent. So the outcome of a write that fails is unknown.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	defer admission.Prioritize()()
 	bounded, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
 	defer cancel()
 	request = proto.Clone(request.(proto.Message)) // the caller may send it again
