@@ -213,3 +213,41 @@ func TestAnElectionBeforeTheSessionFailsNoWrite(t *testing.T) {
 		}
 	}
 }
+
+// A starvedMember is etcd's only voter. While it has a write to do, it is slow to answer a check.
+type starvedMember struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedClusterServer
+	writing atomic.Bool
+	checked chan struct{}
+}
+
+func (m *starvedMember) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
+	if m.writing.Swap(false) {
+		select {
+		case <-time.After(1200 * time.Millisecond):
+			close(m.checked)
+		case <-ctx.Done():
+		}
+	}
+	return &pb.MemberListResponse{Header: &pb.ResponseHeader{}, Members: []*pb.Member{{}}}, ctx.Err()
+}
+
+func (m *starvedMember) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {
+	m.writing.Store(true)
+	select {
+	case <-m.checked:
+	case <-ctx.Done():
+	}
+	return &pb.PutResponse{}, ctx.Err()
+}
+
+func TestASlowCheckOfTheOnlyVoterFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	client := etcdclient.New(nil, []string{serve(t, &starvedMember{checked: make(chan struct{})})}, 0, etcdclient.CheckInterval, nil)
+	defer client.Close()
+	<-client.Voters()
+	if _, err := pb.NewKVClient(client).Put(t.Context(), &pb.PutRequest{Key: read.Key}); err != nil {
+		t.Error(err)
+	}
+}

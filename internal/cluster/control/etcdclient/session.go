@@ -33,6 +33,9 @@ const (
 	slowCall      = 200 * time.Millisecond
 	// checkTimeout is the silence after which a member counts as paused.
 	checkTimeout = time.Second
+	// loneCheckTimeout replaces it for etcd's only voter. There is no other member to turn to, and to end
+	// the session would only fail the calls that a slow one is about to complete.
+	loneCheckTimeout = callTimeout
 	// stuckTimeout is how long a call may wait on a member that passes its health checks. A member
 	// with a hung disk passes them, but completes no write.
 	stuckTimeout = 2 * time.Second
@@ -47,6 +50,7 @@ type session struct {
 	address       string
 	conn          *grpc.ClientConn
 	cluster, term uint64
+	checkTimeout  time.Duration
 	firstCheck    *pb.MemberListResponse
 	calls         atomic.Int32 // in progress
 	slowCalls     atomic.Int32 // of those
@@ -146,7 +150,7 @@ func (c *Client) connect(ctx context.Context, address string) (*session, error) 
 	if err != nil {
 		return nil, err
 	}
-	s := &session{address: address, conn: conn, checkRequests: make(chan struct{}, 1)}
+	s := &session{address: address, conn: conn, checkTimeout: c.checkTimeout(), checkRequests: make(chan struct{}, 1)}
 	reply, err := s.check(ctx, false)
 	if err != nil {
 		conn.Close()
@@ -163,13 +167,20 @@ func (c *Client) connect(ctx context.Context, address string) (*session, error) 
 	return s, nil
 }
 
+func (c *Client) checkTimeout() time.Duration {
+	if members, _ := c.currentMembers(); len(members) == 1 && len(c.lastVoters) == 1 {
+		return loneCheckTimeout
+	}
+	return checkTimeout
+}
+
 // check fails unless the member answers and has a leader. Listing the members involves neither the
 // leader nor the disk, unless caughtUp asks for a linearizable read.
 func (s *session) check(ctx context.Context, caughtUp bool) (*pb.MemberListResponse, error) {
 	if fault.On("cut-etcd") {
 		return nil, errors.New("cut off by a test")
 	}
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), checkTimeout)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), s.checkTimeout)
 	defer cancel()
 	return pb.NewClusterClient(s.conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: caughtUp})
 }
@@ -191,6 +202,7 @@ func (c *Client) monitor(ctx context.Context, s *session) error {
 		if members, _ := c.currentMembers(); s.stuck.Load() && len(members) > 1 {
 			return errors.New("a call is stuck")
 		}
+		s.checkTimeout = c.checkTimeout()
 		reply, err := s.check(ctx, false)
 		if err != nil {
 			return err
