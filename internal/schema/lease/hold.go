@@ -20,8 +20,9 @@ const (
 	// for a lease. The first renewal after a stall often fails, and the next does not. A
 	// node that is cut off passes this delay before a lease of the default length ends.
 	outageDelay = 2 * time.Second
-	// gapPoll is how often a waiting statement looks whether the lease has lapsed.
-	gapPoll = 50 * time.Millisecond
+	// gapPoll is how often a waiting statement looks whether the lease has lapsed. Once it has, the pause
+	// doubles up to maxGapPoll, or hundreds of waiters would take the cores from the renewal that they wait for.
+	gapPoll, maxGapPoll = 50 * time.Millisecond, time.Second
 )
 
 var errNoLease = pgerr.New(pgerr.CannotConnectNow, "this node has no schema lease").
@@ -122,17 +123,18 @@ func (h *Holder) AwaitNewer(ctx context.Context, stale Hold) error {
 // await waits for a usable lease that is wanted. It gives up when the node has
 // had none for gapTimeout, or at once in an outage.
 func (h *Holder) await(ctx context.Context, wanted func(*grant) bool) error {
-	poll := time.NewTicker(gapPoll)
+	pause := gapPoll
+	poll := time.NewTimer(pause)
 	defer poll.Stop()
-	for lapses := time.Duration(0); ; {
+	for lapsed := time.Duration(0); ; {
 		renewed, g := h.renewed.Next(), h.current.Load()
 		err := h.check(g)
 		switch {
 		case err == nil && wanted(g):
 			return nil
 		case err == nil:
-			lapses = 0
-		case h.inOutage() || lapses*gapPoll >= gapTimeout:
+			lapsed = 0
+		case h.inOutage() || lapsed >= gapTimeout:
 			return err
 		default:
 			signal(h.renewNow)
@@ -140,7 +142,9 @@ func (h *Holder) await(ctx context.Context, wanted func(*grant) bool) error {
 		select {
 		case <-renewed:
 		case <-poll.C:
-			lapses++
+			lapsed += pause
+			pause = max(gapPoll, min(lapsed, maxGapPoll, gapTimeout-lapsed))
+			poll.Reset(pause)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -233,6 +234,30 @@ func TestAStatementWaitsForALeaseThatIsOnItsWay(t *testing.T) {
 		hold = c.hold(h)
 	}
 	hold.Release()
+}
+
+// A watchedContext counts how often its user begins to wait.
+type watchedContext struct {
+	context.Context
+	waits int
+}
+
+func (c *watchedContext) Done() <-chan struct{} {
+	c.waits++
+	return c.Context.Done()
+}
+
+// Hundreds of statements may wait, and the renewal needs the cores.
+func TestAStatementThatWaitsForALeaseSeldomWakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Holder{clock: clock.Local()}
+		h.current.Store(newGrant(catalog.Empty()))
+		ctx, began := &watchedContext{Context: t.Context()}, time.Now()
+		_, err := h.Hold(ctx)
+		if took := time.Since(began); err != errNoLease || took != gapTimeout || ctx.waits > 20 {
+			t.Errorf("after %v and %d waits: %v", took, ctx.waits, err)
+		}
+	})
 }
 
 func TestOneFailedRenewalIsNoOutage(t *testing.T) {
