@@ -68,7 +68,7 @@ func TestAStalledClientGivesUpMemoryThatOthersWaitFor(t *testing.T) {
 			"SELECT 1 -- " + strings.Repeat("x", 20000),
 		},
 		"rows that are not read": {
-			[]pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT repeat('x', 100000), length('" + strings.Repeat("x", 12<<20) + "') FROM generate_series(1, 10000)"}},
+			[]pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT repeat('x', 100000) FROM generate_series(1, least(10000, octet_length('" + strings.Repeat("x", 12<<20) + "')))"}},
 			"SELECT 1 IN (" + list("#", ",", 500) + ")",
 		},
 	} {
@@ -152,7 +152,7 @@ func TestASlowReaderGivesUpMemoryThatOthersWaitFor(t *testing.T) {
 	cluster, _ := start(t, 1)
 	slow := cluster.Node(1).Connect().PgConn()
 	frontend := slow.Frontend()
-	frontend.Send(&pgproto3.Query{String: "SELECT repeat('x', 100000), length('" + strings.Repeat("x", 12<<20) + "') FROM generate_series(1, 10000)"})
+	frontend.Send(&pgproto3.Query{String: "SELECT repeat('x', 100000) FROM generate_series(1, least(10000, octet_length('" + strings.Repeat("x", 12<<20) + "')))"})
 	if err := frontend.Flush(); err != nil {
 		t.Fatal(err)
 	}
