@@ -47,7 +47,7 @@ const (
 	// its connection, and most clients are back at once.
 	refusalsPerCore = 8
 	// followUpStatements is how many more statements of an admitted session skip the queue while
-	// others are being refused. A client's request is often several statements. If each could be
+	// others are about to be refused. A client's request is often several statements. If each could be
 	// refused, the node would start many requests and finish few.
 	followUpStatements = 3
 	// favorPeriod is how long FavorLockHolders lasts. On a large cluster, a gateway sees only a few of a

@@ -43,7 +43,7 @@ type controller struct {
 	idleChecks  int           // checks in a row that have found spare cores while arrivals waited
 	used        time.Duration // cores.used, at the last check
 	queuedSince clockReading  // when arrivals was last empty
-	refusing    bool          // some have been refused since then
+	crowded     bool          // since then, some have been overdue in a long queue
 }
 
 // A waiter is a blocked goroutine. One that has given up stays in its queue until it reaches the front.
@@ -87,7 +87,7 @@ func (c *controller) enter(ctx context.Context, credit *Credit) (Ticket, error) 
 		defer c.mu.Unlock()
 		credit.left = followUpStatements
 		return c.issue(), nil
-	case len(c.arrivals) > 0 && c.refusing && credit.left > 0 && c.running < 2*c.slots:
+	case len(c.arrivals) > 0 && c.crowded && credit.left > 0 && c.running < 2*c.slots:
 		defer c.mu.Unlock()
 		credit.left--
 		return c.issue(), nil
@@ -95,7 +95,7 @@ func (c *controller) enter(ctx context.Context, credit *Credit) (Ticket, error) 
 	credit.left = 0
 	w := c.enqueue(&c.arrivals)
 	if len(c.arrivals) == 1 {
-		c.queuedSince, c.refusing = w.since, false
+		c.queuedSince, c.crowded = w.since, false
 	}
 	c.mu.Unlock()
 	if err := c.await(ctx, w); err != nil {
@@ -254,11 +254,11 @@ func (c *controller) shed(now clockReading, maxRefusals int) {
 		}
 		return
 	}
+	c.crowded = c.crowded || overdue()
 	if now.since(c.queuedSince) < grace {
 		return
 	}
 	for n := 0; n < maxRefusals && len(c.arrivals) > c.slots && overdue(); n++ {
-		c.refusing = true
 		close(pop(&c.arrivals).woken)
 	}
 }

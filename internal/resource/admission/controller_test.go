@@ -228,6 +228,21 @@ func TestAnAdmissionCoversAFewStatementsWhileOthersAreRefused(t *testing.T) {
 	})
 }
 
+// It would otherwise reach the front just when refusals begin, and the first statement would be wasted.
+func TestAFollowUpSkipsALongQueueThatIsOverdue(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		var credit Credit
+		first, _ := f.enter(t.Context(), &credit)
+		first.Leave()
+		f.queue(t.Context(), 100)
+		time.Sleep(2 * maxWait)
+		before := time.Now()
+		if _, err := f.enter(t.Context(), &credit); err != nil || time.Since(before) > 0 {
+			t.Errorf("after %v: %v", time.Since(before), err)
+		}
+	})
+}
+
 func TestATimeSliceOfCostlyStepsEndsSoon(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var slice TimeSlice
