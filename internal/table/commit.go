@@ -73,6 +73,7 @@ type commit struct {
 	objections map[round][]txn.Write // what to add to an attempt in that round
 	objectedTo []round               // by the last attempt
 	closed     map[base.IndexID]bool // the gates that were found closed
+	leftOut    map[base.IndexID]bool // the indexes in which it has waited too long for another commit
 }
 
 var (
@@ -108,7 +109,8 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 		return 0, err
 	}
 	fault.Reach("table.commit")
-	if c.leaseDuration > 0 { // the shards enforce only the commit's own lease, which may have outlasted the node's
+	if c.leaseDuration > 0 { // the commit's own lease may outlast the node's
+		batch.NodeLeaseEnd = c.db.leases.End
 		if err := c.db.requireLease(ctx); err != nil {
 			return 0, err
 		}
@@ -184,6 +186,9 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 			return errConcurrentUpdate // the statement found the key free, under a lock that was then lost
 		}
 		return c.index(refusal.Key.Index).Duplicate(refusal.Key.Bytes)
+	case txn.Busy:
+		c.leaveOut(refusal.Key.Index)
+		return nil
 	case txn.Duplicate:
 		return c.settleDuplicate(ctx, refusal)
 	case txn.Changed:
@@ -238,10 +243,10 @@ func (c *commit) staysTaken(ctx context.Context, index *codec.Index, entry []byt
 	if err != nil {
 		return true, err
 	}
-	if _, err := c.lock(ctx, []txn.Lock{{Key: row, Existing: true}}, txn.Block); err != nil {
+	if _, err := c.lock(ctx, []txn.Lock{{Key: row, Existing: true}}, txn.Block, c.db.allValues()); err != nil {
 		return true, err
 	}
-	found, err := c.lock(ctx, []txn.Lock{{Key: key, Mode: txn.Peek}}, txn.Block)
+	found, err := c.lock(ctx, []txn.Lock{{Key: key, Mode: txn.Peek}}, txn.Block, c.db.allValues())
 	return err != nil || !absent(found[0].Entry), err
 }
 

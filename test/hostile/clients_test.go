@@ -124,27 +124,62 @@ func TestAScanOfWideRowsOnManyShardsIsBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, lengths+"WHERE id >= 0 ORDER BY id LIMIT 1")
 }
 
-// Each cursor holds a row of every shard, and is charged 64 KB.
-func TestKnownBugManyScansOfWideRowsPassTheMemory(t *testing.T) {
+// startWide returns a node of 256 MB with 45 MB of wide rows on 8 shards. It fails the test if the node goes far past that.
+func startWide(t *testing.T) *testcluster.Node {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
 	conn := node.Connect()
-	conn.Do("CREATE TABLE w (id int PRIMARY KEY, body text)")
-	for id := range 20 {
-		conn.Do("INSERT INTO w VALUES ($1, repeat('x', 1500000))", id)
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
+	for id := range 30 {
+		conn.Do("INSERT INTO w VALUES ($1, $1, repeat('x', 1500000))", id)
 	}
-	conn.Do("BEGIN")
-	var bug error
-	for n := 0; n < 60 && bug == nil; n++ {
-		if conn.Try(fmt.Sprint("DECLARE c", n, " CURSOR FOR SELECT * FROM w ORDER BY id; MOVE 1 IN c", n)) != nil {
-			break
+	t.Cleanup(func() {
+		peak := node.Memory("VmHWM") >> 20
+		t.Logf("a node of 256 MB took %d MB", peak)
+		if peak > 320 {
+			t.Fail()
 		}
-		if resident := node.Memory("VmRSS") >> 20; resident > 320 {
-			bug = fmt.Errorf("%d cursors took a node of 256 MB to %d MB", n+1, resident)
+	})
+	return node
+}
+
+var wideScans = []string{
+	"FROM w ORDER BY id", "FROM w", "FROM w WHERE id IN (0, " + list("#", ",", 30) + ")", "FROM w WHERE kind >= 0 ORDER BY kind",
+}
+
+func TestCursorsOnWideRowsAreCharged(t *testing.T) {
+	conn := startWide(t).Connect()
+	for _, scan := range wideScans {
+		conn.Do("SET enable_seqscan = " + fmt.Sprint(!strings.Contains(scan, "WHERE")) + "; BEGIN; DECLARE stays CURSOR FOR SELECT id FROM w")
+		for range 30 { // one that is closed gives its memory back
+			conn.Do("DECLARE c CURSOR FOR SELECT * " + scan + "; MOVE 1 IN c; CLOSE c")
 		}
+		var err error
+		for n := 0; n < 30 && err == nil; n++ {
+			err = conn.Try(fmt.Sprint("DECLARE c", n, " CURSOR FOR SELECT * ", scan, "; MOVE 1 IN c", n))
+		}
+		if testcluster.Code(err) != pgerr.OutOfMemory {
+			t.Errorf("30 cursors %s got %v", scan, err)
+		}
+		conn.Do("ROLLBACK")
 	}
-	knownbug.Intermittent(t, bug) // admission control may refuse a cursor first
+}
+
+func TestManyScansOfWideRowsTakeTurns(t *testing.T) {
+	node := startWide(t)
+	var clients sync.WaitGroup
+	for n := range 12 {
+		conn := node.Connect()
+		clients.Go(func() {
+			// The volatile function keeps the shards from measuring the rows themselves.
+			query, rows, bytes := "SELECT count(*), sum(n) FROM (SELECT octet_length(CASE WHEN random() < 2 THEN body END) n "+wideScans[n%len(wideScans)]+" LIMIT 99) q", 0, 0
+			if err := conn.QueryRow(t.Context(), query).Scan(&rows, &bytes); err != nil || rows != 30 || bytes != 30*1500000 {
+				t.Errorf("%s gave %d rows of %d bytes, and %v", query, rows, bytes, err)
+			}
+		})
+	}
+	clients.Wait()
 }
 
 func TestASlowReaderGivesUpMemoryThatOthersWaitFor(t *testing.T) {
@@ -202,4 +237,88 @@ func TestHeldHTTPConnectionsKeepNobodyOut(t *testing.T) {
 		t.Fatalf("only %d of %d were answered", answered, limit)
 	}
 	node.Connect().Do("SELECT 1")
+}
+
+func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
+	conn := startWide(t).Connect()
+	for id := 30; id < 200; id++ {
+		conn.Do("INSERT INTO w VALUES ($1, $1, repeat('x', 1500000))", id)
+	}
+	const again = "INSERT INTO w SELECT n, 0, '' FROM generate_series(0, 199) n "
+	conn.Do(again + "ON CONFLICT DO NOTHING")
+	if got := conn.Rows(again + "ON CONFLICT (id) DO UPDATE SET kind = octet_length(w.body) WHERE w.id IN (0, 199) RETURNING kind"); !slices.Equal(got, []string{"1500000", "1500000"}) {
+		t.Errorf("an upsert gave %v", got)
+	}
+	conn.Fails(pgerr.UniqueViolation, "BEGIN; "+again)
+	conn.Do("ROLLBACK; CREATE TABLE child (w int REFERENCES w)")
+	conn.Do("BEGIN; INSERT INTO child SELECT generate_series(0, 199); COMMIT")
+	conn.Do("SET enable_seqscan = off")
+	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
+}
+
+// The values that a call for locks returns are bounded, but not charged.
+func TestKnownBugLocksOnVeryWideRowsPassTheMemory(t *testing.T) {
+	testcluster.SkipUnlessMemoryIsMeasurable(t)
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
+	conn := node.Connect()
+	conn.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
+	for id := range 32 {
+		testcluster.Eventually(t, "room for a row", func() error {
+			return conn.Try("INSERT INTO w VALUES ($1, $1, repeat('x', 6000000)) ON CONFLICT DO NOTHING", id)
+		})
+	}
+	var clients sync.WaitGroup
+	for first := 0; first < 32; first += 8 {
+		conn := node.Connect()
+		conn.Do("SET enable_seqscan = off")
+		clients.Go(func() {
+			for range 3 { // it is refused, but only after it has fetched many rows
+				_ = conn.Try("UPDATE w SET kind = -1 WHERE kind BETWEEN $1 AND $1 + 7", first)
+			}
+		})
+	}
+	clients.Wait()
+	var bug error
+	if peak := node.Memory("VmHWM") >> 20; peak > 256 {
+		bug = fmt.Errorf("a node of 256 MB took %d MB", peak)
+	}
+	knownbug.Intermittent(t, bug) // it depends on when the collector runs
+}
+
+func TestRowsThatCursorsAndWindowsKeepAreCharged(t *testing.T) {
+	conn := startWide(t).Connect()
+	for n := range 150 {
+		conn.Do(fmt.Sprint("DECLARE c", n, " CURSOR WITH HOLD FOR SELECT body FROM w WHERE id = 1"))
+		conn.Do(fmt.Sprint("FETCH c", n))
+	}
+	conn.Do("CLOSE ALL")
+	conn.Fails(pgerr.OutOfMemory, "SELECT "+list("lead(body, 1 + # % 9) OVER () IS NULL", ", ", 300)+" FROM w")
+}
+
+func TestAnErrorThatQuotesAWideValueDoesNotFillTheLog(t *testing.T) {
+	t.Parallel()
+	cluster, conn := start(t, 1)
+	conn.Do("INSERT INTO t VALUES (0, repeat('x', 2000000))")
+	conn.Fails(pgerr.InvalidTextRepresentation, "CREATE INDEX ON t ((s::int)) WHERE id = 0")
+	if log := cluster.Node(1).Log(); len(log) > 1000000 || !strings.Contains(log, "WARN backfill: a task failed") {
+		t.Errorf("the log has %d bytes, and begins %.2000s", len(log), log)
+	}
+}
+
+func TestALongAlterTableEndsSoon(t *testing.T) {
+	t.Parallel()
+	_, conn := start(t, 1)
+	conn.Fails(pgerr.ProgramLimitExceeded, "ALTER TABLE t "+list("ADD CHECK (id > -#)", ", ", 4000))
+	// The columns are counted before the last name is compared with the others.
+	conn.Fails(pgerr.TooManyColumns, "CREATE TABLE wide ("+list("c# int", ", ", 1700)+", c1 int)")
+}
+
+func TestActionsThatSwapKeysForEverEnd(t *testing.T) {
+	t.Parallel()
+	_, conn := start(t, 1)
+	conn.Do("CREATE TABLE s (a int PRIMARY KEY, b int UNIQUE)")
+	conn.Do("ALTER TABLE s ADD FOREIGN KEY (a) REFERENCES s (b) ON UPDATE CASCADE, ADD FOREIGN KEY (b) REFERENCES s (a) ON UPDATE CASCADE")
+	conn.Do("INSERT INTO s VALUES (1, 2), (2, 1)")
+	conn.Fails(pgerr.StatementTooComplex, "UPDATE s SET a = 3 - a")
 }

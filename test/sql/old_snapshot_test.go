@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func TestARowOfNullsFromBeforeNotNullIsPresent(t *testing.T) {
@@ -61,4 +62,13 @@ func TestAParallelDumpNoticesNewLabels(t *testing.T) {
 		worker.Do("SELECT s, a, b, at FROM d; COMMIT")
 		leader.Do("ROLLBACK")
 	}
+}
+
+func twoSessions(t *testing.T) (a, b *testcluster.Conn) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	a, b = n.Connect(), n.Connect()
+	a.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
+	a.Do("INSERT INTO t VALUES (1, 10), (2, 20)")
+	return a, b
 }

@@ -34,6 +34,7 @@ import (
 // the next round. That could go on for ever without any duplicate. So in
 // gate.LastRound a check waits for prepared writes of its value, as it will once
 // the index is readable, and a write objects only with a duplicate that fails the build.
+// A write that has waited for a second goes on without its entries, and the build starts again.
 
 // validate does the scan of one round.
 func (r *run) validate(ctx context.Context, j job) error {
@@ -161,7 +162,7 @@ func (r *run) gates(j job, index base.IndexID) gate.Gate {
 func (r *run) failForObjection(ctx context.Context, state gate.State) error {
 	failure := state.Failure
 	if failure.Error != nil {
-		return r.fail(ctx, failure.Error)
+		return r.failBuild(ctx, state.Failed, failure.Error)
 	}
 	schema, err := r.Leases.Newest(ctx)
 	if err != nil {
