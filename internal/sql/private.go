@@ -392,5 +392,9 @@ func (b *txnBlock) commitDDL(ctx context.Context, t *table.Txn, text string) err
 		return err
 	}
 	b.lastCommit = max(b.lastCommit, committed)
-	return c.jobs.AwaitCommit(ctx, id)
+	err = c.jobs.AwaitCommit(ctx, id)
+	if committed == 0 && pgerr.Is(err, pgerr.CompletionUnknown) { // the rows may still be on their way
+		b.advisory.AwaitDeadline()
+	}
+	return err
 }

@@ -66,6 +66,7 @@ func (b *prepareBatch) done() {
 }
 
 func (h *Host) servePrepares(ctx context.Context, requests *PrepareRequests, answer func(*PrepareReplies, error)) {
+	fault.Reach("shard.before-prepare")
 	withReceipts := func(replies *PrepareReplies, err error) {
 		for i := 0; err == nil && i < len(*replies); i++ {
 			h.addReceipt(&(*replies)[i], (*requests)[i].Shard)
