@@ -30,4 +30,6 @@ These also held for 40 s, while a node was killed three times: `nextval` on all 
 a row lock kept across `ROLLBACK TO` with a cursor, `REFRESH` beside writers and readers, and `ADD VALUE` under prepared statements.
 A long statement drew no value twice while its sequence was restarted, altered, set or dropped.
 
-Not tried: a disconnect as the cause of giving up, `CYCLE`, and sequences across a restore.
+With a disconnect for the timeout, the mutex, the index and the advisory lock held too, and a block with DDL committed whole. `CYCLE` on three nodes gave no value twice in the first 480 of 500.
+
+Not tried: sequences across a restore.
