@@ -210,7 +210,7 @@ func (n *node) rebuildIfSafe(cause error) peerHealth {
 	defer n.damage.dropping.Store(false)
 	peers = n.askPeers(context.Background())
 	if peers.canRestore() {
-		n.replicas.Resign()
+		n.replicas.Resign(time.Now().Add(resignTimeout))
 		n.restartWithoutStore(cause)
 	}
 	return peers

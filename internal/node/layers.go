@@ -172,7 +172,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.spawn(func(ctx context.Context) { n.plane.FollowVersion(ctx, n.Dir) })
 	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed) })
 	n.spawn(n.txns.Recover)
-	n.onStop(n.replicas.Resign)
+	n.onStop(func() { n.replicas.Resign(n.stopBegan.Add(resignTimeout)) })
 	n.spawn(func(ctx context.Context) { n.txns.RunGCCoordinator(ctx, n.plane, n.leases.OldestSnapshot) })
 	return nil
 }

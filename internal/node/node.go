@@ -33,6 +33,8 @@ const (
 	// stopTimeout bounds a clean stop. After it the node stops as if it had
 	// crashed, which loses nothing.
 	stopTimeout = 14 * time.Second
+	// resignTimeout is the part of that by whose end the shards must have other leaders.
+	resignTimeout = 10 * time.Second
 	// minLifetime spaces out restarts.
 	minLifetime = time.Second
 )
@@ -57,11 +59,12 @@ type node struct {
 
 	etcdAwaits atomic.Pointer[[]string] // see selfReport
 
-	started  atomic.Bool             // set once every layer has
-	leaving  atomic.Bool             // set before any layer stops
-	fail     context.CancelCauseFunc // stops the node
-	restarts chan error
-	stops    []func()
+	started   atomic.Bool             // set once every layer has
+	leaving   atomic.Bool             // set before any layer stops
+	fail      context.CancelCauseFunc // stops the node
+	restarts  chan error
+	stops     []func()
+	stopBegan time.Time // for the stops to read
 }
 
 // Run runs a node. It returns nil after ctx has ended, or else the reason that
@@ -196,6 +199,7 @@ func (n *node) stopOn(failed <-chan error) {
 // transfer its leaderships while the layers below it still work.
 func (n *node) stop() error {
 	n.leaving.Store(true)
+	n.stopBegan = time.Now()
 	stopped := make(chan struct{})
 	go func() {
 		for _, stop := range slices.Backward(n.stops) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -164,5 +165,42 @@ func TestAStoppingNodeLetsTransactionsFinish(t *testing.T) {
 	n.AwaitExit()
 	if got := c.Node(2).Connect().Int("SELECT sum(balance) FROM accounts"); got != 2*accounts {
 		t.Errorf("the accounts hold %d", got)
+	}
+}
+
+// On a starved machine the peers of a stopping node are often unable to lead, for a while or for longer than it can wait.
+func TestAStoppingNodeKeepsLocksThoughNoPeerCanLead(t *testing.T) {
+	t.Parallel()
+	for name, recovers := range map[string]bool{"for a while": true, "at all": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Shards: 3, Faults: onlyTransfers})
+			holder, rival, stopping := c.Node(1).Connect(), c.Node(1).Connect(), c.Node(3)
+			openAccounts(holder)
+			setPeersUnable := func(on bool) {
+				c.Node(1).SetFault("node.cannot-lead", on)
+				c.Node(2).SetFault("node.cannot-lead", on)
+			}
+			setPeersUnable(true)
+			testcluster.Eventually(t, "node 3 to lead every shard", func() error {
+				if leaders := rival.Rows("SELECT DISTINCT leader FROM ledgerline.shards"); !slices.Equal(leaders, []string{"3"}) {
+					return fmt.Errorf("the leaders are %v", leaders)
+				}
+				return nil
+			})
+			holder.Do("BEGIN")
+			holder.Do("UPDATE accounts SET balance = 1")
+
+			stopping.Signal(syscall.SIGTERM)
+			if recovers {
+				time.Sleep(2 * time.Second)
+				setPeersUnable(false)
+			}
+			stopping.AwaitExit()
+			if free := rival.Rows("SELECT id FROM accounts FOR UPDATE SKIP LOCKED"); len(free) > 0 {
+				t.Errorf("rows %v have lost their locks", free)
+			}
+			holder.Do("COMMIT")
+		})
 	}
 }

@@ -409,6 +409,7 @@ func (g *Group) send(raw *raftpb.Message) {
 		urgency = byTick // the tick that made it sends them all when it ends
 	case m.kind == raftpb.MsgHeartbeatResp:
 		m.able, m.full, m.load, urgency = g.ableToLead(), g.host.config.Full(), g.host.advertisedLoad(), byTick
+		m.stopping = g.host.stopping.Load()
 	case m.kind == raftpb.MsgTimeoutNow:
 		m.forLoad = g.leadership.lastTransferForLoad
 	case m.kind == raftpb.MsgApp && len(m.entries) == 0 && m.index >= g.logEnd().index:

@@ -110,6 +110,7 @@ type Host struct {
 
 	ticks      atomic.Int64  // since the start
 	lastFit    atomic.Int64  // the last tick at which the node was fit
+	stopping   atomic.Bool   // Resign has been called
 	stalled    atomic.Bool   // its disk is slow or hung
 	catchingUp atomic.Int64  // how many groups have a catchUp that is not stuck
 	receivedAt atomic.Int64  // the last tick at which an incoming snapshot made progress

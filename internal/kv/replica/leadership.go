@@ -44,11 +44,12 @@ type leadership struct {
 
 // A followerStatus summarizes a member's heartbeat responses.
 type followerStatus struct {
-	heard  int64 // the tick of the last
-	unable int64 // the last tick at which it was absent, or could not lead
-	full   bool  // its disk is full
-	able   bool  // it last said that it could lead
-	load   loadbalance.Load
+	heard    int64 // the tick of the last
+	unable   int64 // the last tick at which it was absent, or could not lead
+	full     bool  // its disk is full
+	able     bool  // it last said that it could lead
+	stopping bool  // it last said that it is stopping
+	load     loadbalance.Load
 
 	match     uint64 // its last acknowledged entry, when FollowerLag last looked
 	matchedAt int64  // the tick at which that was first seen
@@ -75,7 +76,7 @@ func (l *leadership) hear(from base.NodeID, reply *message, now int64) {
 	if !reply.able || !l.present(from, now) {
 		c.unable = now
 	}
-	c.heard, c.full, c.able, c.load = now, reply.full, reply.able, reply.load
+	c.heard, c.full, c.able, c.stopping, c.load = now, reply.full, reply.able, reply.stopping, reply.load
 	l.followers[from] = c
 }
 

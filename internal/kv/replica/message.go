@@ -48,7 +48,7 @@ type message struct {
 	reject     bool
 	able       bool             // in MsgHeartbeatResp: the sender could lead
 	full       bool             // in MsgHeartbeatResp: the sender's disk is full
-	nonUrgent  bool             // sent by version 2, and ignored
+	stopping   bool             // in MsgHeartbeatResp: the sender is stopping; elsewhere sent by version 2, and ignored
 	forLoad    bool             // in MsgTimeoutNow: this is a load-based transfer
 	load       loadbalance.Load // in MsgHeartbeatResp: the sender's load
 	context    []byte
@@ -120,7 +120,7 @@ func (m *message) Wire(c *wire.Codec) {
 	c.Bool(&m.reject)
 	c.Bool(&m.able)
 	c.Bool(&m.full)
-	c.Bool(&m.nonUrgent)
+	c.Bool(&m.stopping)
 	switch m.kind {
 	case raftpb.MsgTimeoutNow:
 		c.Bool(&m.forLoad)

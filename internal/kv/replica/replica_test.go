@@ -125,10 +125,25 @@ func TestResigningTransfersLeadership(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
 	h.settle()
 	h.Await("another leader", func() bool {
-		h.Node(1).Host.Resign()
+		h.Node(1).Host.Resign(time.Now().Add(4 * time.Second))
 		return h.Group(2, 0).Leader() > 1
 	})
 	h.converge(0)
+}
+
+func TestNodesThatAllStopDoNotWaitForEachOther(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 3})
+	h.settle()
+	deadline := time.Now().Add(time.Minute)
+	var nodes sync.WaitGroup
+	for id := base.NodeID(1); id <= 3; id++ {
+		h.Node(id).Unfit.Store(true)
+		nodes.Go(func() { h.Node(id).Host.Resign(deadline) })
+	}
+	nodes.Wait()
+	if time.Until(deadline) < 30*time.Second {
+		t.Error("they waited")
+	}
 }
 
 func (h *harness) logBytes(node base.NodeID) (total int64) {

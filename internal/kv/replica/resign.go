@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// resignTimeout bounds a stopping node's wait for its successors. It allows for one that must first
-	// keep up for steadyTicks, and for a transfer that fails once.
-	resignTimeout = 4 * time.Second
-	resignPoll    = 5 * time.Millisecond
+	// For the last lastResortTime before its deadline, a stopping node takes any successor that answers.
+	// That allows for a transfer that fails twice.
+	lastResortTime = 3 * time.Second
+	resignPoll     = 5 * time.Millisecond
 	// electedTicks is how long this node waits to hear from a successor as the new leader.
 	electedTicks = 5
 	// minWaitTicks is how long it waits although no peer says that it can lead. What a peer has said may be
@@ -19,13 +19,14 @@ const (
 	minWaitTicks = 6
 )
 
-// Resign transfers every leadership that a peer can take, so that stopping this node costs no election
-// timeout. It returns once they have moved, or once no peer could take one, as when all are stopping. The
-// node should be unfit by then, or leaderships may come back.
-func (h *Host) Resign() {
+// Resign transfers this node's leaderships, so that stopping it costs no election and no row locks. It returns
+// once they have moved, or at the deadline. It does not wait for a shard that has no able peer and halts
+// without this node anyway, as when all are stopping. The node should be unfit by then, or leaderships may come back.
+func (h *Host) Resign(deadline time.Time) {
+	h.stopping.Store(true)
 	transferredAt := map[*Group]int64{} // at which tick
 	began := h.ticks.Load()
-	for end := time.Now().Add(resignTimeout); time.Now().Before(end); time.Sleep(resignPoll) {
+	for ; time.Now().Before(deadline); time.Sleep(resignPoll) {
 		now, waiting := h.ticks.Load(), false
 		h.eachGroup(func(g *Group) {
 			at, tried := transferredAt[g]
@@ -33,11 +34,16 @@ func (h *Host) Resign() {
 				waiting = waiting || tried && g.Leader() == 0 && now-at <= electedTicks
 				return
 			}
-			if to := g.leadership.successorOnStop(now); to != 0 && g.leading() && (!tried || now-at > electionTicks) {
+			to, staying := g.leadership.successorOnStop(now), g.leadership.stayingVoters(now)
+			goesOn := len(staying) > len(g.applied.voters)/2
+			if to == 0 && goesOn && time.Until(deadline) < lastResortTime {
+				to = g.leadership.lastResort(staying, now)
+			}
+			if to != 0 && g.leading() && (!tried || now-at > electionTicks) {
 				g.leadership.transferTo(to, now)
 				transferredAt[g] = now
 			}
-			waiting = waiting || g.leadership.mayFindSuccessor(now) || len(g.applied.voters) > 1 && now-began <= minWaitTicks
+			waiting = waiting || goesOn || g.leadership.mayFindSuccessor(now) || len(g.applied.voters) > 1 && now-began <= minWaitTicks
 		})
 		if !waiting {
 			return
@@ -49,6 +55,28 @@ func (h *Host) Resign() {
 func (l *leadership) successorOnStop(now int64) base.NodeID {
 	g := l.group
 	return l.firstAble(slices.Concat(g.host.config.Placement.Replicas(g.shard), g.applied.voters), now)
+}
+
+// stayingVoters returns the other voters that seem to be up, if only slowly, and are neither stopping nor full.
+func (l *leadership) stayingVoters(now int64) []base.NodeID {
+	g := l.group
+	return slices.DeleteFunc(slices.Clone(g.applied.voters), func(node base.NodeID) bool {
+		follower := l.followers[node]
+		return node == g.host.self || follower.stopping || follower.full || now-max(follower.heard, l.began) > goneTicks
+	})
+}
+
+// lastResort returns one of the given voters that answers, or 0. An election would choose among them too, and
+// lose the row locks. If none says that it can lead they take turns, since a transfer to one may keep failing.
+func (l *leadership) lastResort(voters []base.NodeID, now int64) base.NodeID {
+	present := slices.DeleteFunc(slices.Clone(voters), func(node base.NodeID) bool { return !l.present(node, now) })
+	if len(present) == 0 {
+		return 0
+	}
+	if i := slices.IndexFunc(present, func(node base.NodeID) bool { return l.followers[node].able }); i >= 0 {
+		return present[i]
+	}
+	return present[int(now/electionTicks)%len(present)]
 }
 
 // mayFindSuccessor reports whether another voter says that it can lead, or has had no
