@@ -156,3 +156,35 @@ func TestASlowStatementIsNotRunAgainForMinutes(t *testing.T) {
 		t.Errorf("it got %v after %d attempts", err, attempts)
 	}
 }
+
+// Both lock their rows in order. But the statement comes to want an earlier row than the one whose lock it has kept.
+func TestKeptLocksCostNoOtherTransactionADeadlock(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+	gateway := cluster.Node(1)
+	conn, rival := gateway.Connect(), cluster.Node(2).Connect()
+	conn.Do("create table items (id int primary key, n int); insert into items values (1, -1), (2, 1)")
+	conn.Do("set default_transaction_isolation = 'repeatable read'")
+
+	// Two attempts find that row 2 has changed. The third begins with its lock, and chooses row 1 too.
+	snapshotTaken, locking := gateway.Point("table.statement"), gateway.Point("table.lock")
+	locking.Hold()
+	done := conn.Go("select id from items where n > 0 order by id for update")
+	for range 2 {
+		locking.AwaitHeld()
+		rival.Do("update items set n = n + 1")
+		snapshotTaken.Hold()
+		locking.Release()
+		snapshotTaken.AwaitHeld()
+		locking.Hold()
+		snapshotTaken.Release()
+	}
+	locking.AwaitHeld()
+	rival.Do("begin; select from items where id = 1 for update")
+	locking.Release()
+	rival.Do("select from items where id = 2 for update")
+	rival.Do("commit")
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}

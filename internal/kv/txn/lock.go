@@ -291,7 +291,7 @@ func (db *DB) releaseAbandoned(ctx context.Context, node base.NodeID, holder sha
 //
 // It follows the waits-for graph. Only a transaction that holds a lock and begins to wait
 // can close a cycle, and a leader soon returns each such request to its gateway, which
-// calls contend. The youngest in the cycle aborts. If that is another transaction, this
+// calls contend. The one that is last by compareVictims aborts. If that is another transaction, this
 // one interrupts its wait, so that it finds the cycle too.
 func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.ID) (mayDeadlock bool, err error) {
 	gateway := t.db.probe(ctx, holder)
@@ -306,11 +306,11 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 		return req.MayDeadlock, nil // it has not said what the holder waits for, so look again later
 	}
 	chain := map[shard.ID]lockWait{}
-	youngest, wait := t.id, gateway.Wait
+	victim, wait := t.id, gateway.Wait
 	for next := holder; ; {
 		chain[next] = wait
-		if next.Compare(youngest) > 0 {
-			youngest = next
+		if compareVictims(next, victim) > 0 {
+			victim = next
 		}
 		next, err = t.db.blocker(ctx, next, wait, false)
 		if err != nil {
@@ -327,12 +327,17 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 		}
 		wait = gateway.Wait
 	}
-	if youngest == t.id {
+	if victim == t.id {
 		return false, pgerr.New(pgerr.DeadlockDetected, "deadlock detected").
 			WithDetail("%d transactions wait for each other's row locks.", len(chain)+1)
 	}
-	_, _ = t.db.blocker(ctx, youngest, chain[youngest], true) // repeated for as long as the cycle stands
+	_, _ = t.db.blocker(ctx, victim, chain[victim], true) // repeated for as long as the cycle stands
 	return true, nil
+}
+
+// compareVictims orders the transactions of a deadlock by age, but with those that yield after the others.
+func compareVictims(a, b shard.ID) int {
+	return cmp.Or(cmp.Compare(a.Sequence&yieldsBit, b.Sequence&yieldsBit), a.Compare(b))
 }
 
 // A lockWait is what a gateway knows of a transaction's wait for a lock.

@@ -153,6 +153,9 @@ func (db *DB) atVersion(v wire.Version) bool { return db.version == nil || db.ve
 // whoever lists a shard's locks can tell whose they are, and no node keeps a table for that.
 const counterBits = 40
 
+// yieldsBit, the top bit of the counter, marks a transaction that ends a deadlock in preference to those without it.
+const yieldsBit = 1 << (counterBits - 1)
+
 // SetSession gives the number, on this node, of the session that runs the transaction.
 func (t *Txn) SetSession(number uint32) { t.session = number }
 
@@ -169,7 +172,7 @@ func (db *DB) newIDAbove(session uint32, above base.Timestamp) (shard.ID, error)
 	if err != nil {
 		return shard.ID{}, err
 	}
-	id := shard.ID{Time: max(now.Latest, above+1), Gateway: db.transport.Self(), Sequence: uint64(session)<<counterBits | db.sequence.Add(1)%(1<<counterBits)}
+	id := shard.ID{Time: max(now.Latest, above+1), Gateway: db.transport.Self(), Sequence: uint64(session)<<counterBits | db.sequence.Add(1)%yieldsBit}
 	db.setWaiting(id, lockWait{})
 	return id, nil
 }
@@ -225,8 +228,16 @@ func (t *Txn) TakeLocks(from *Txn) {
 
 // identify gives the transaction its ID, if it has none.
 func (t *Txn) identify() (err error) {
-	if t.id == (shard.ID{}) {
-		t.id, err = t.db.newID(t.session)
+	if t.id != (shard.ID{}) {
+		return nil
+	}
+	t.id, err = t.db.newID(t.session)
+	// An autocommit statement that keeps its locks for another attempt (TakeLocks) may take more out of order.
+	// That must not cost anyone else a deadlock, and the statement is simply run again.
+	if err == nil && !t.interactive && t.isolation != ReadCommitted {
+		t.db.retire(t.id)
+		t.id.Sequence |= yieldsBit
+		t.db.setWaiting(t.id, lockWait{})
 	}
 	return err
 }
