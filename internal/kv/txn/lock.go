@@ -370,7 +370,8 @@ func (t *Txn) contend(ctx context.Context, req *shard.LockRequest, holder shard.
 		if _, seen := chain[next]; seen || next == (shard.ID{}) {
 			return false, nil
 		}
-		if gateway = t.db.probe(ctx, next); gateway.suspected {
+		gateway = t.db.probe(ctx, next)
+		if gateway.suspected {
 			return req.MayDeadlock, nil
 		}
 		wait = gateway.Wait
