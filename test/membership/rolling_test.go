@@ -14,6 +14,7 @@ import (
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -203,4 +204,20 @@ func TestAStoppingNodeKeepsLocksThoughNoPeerCanLead(t *testing.T) {
 			holder.Do("COMMIT")
 		})
 	}
+}
+
+// The pause stands for a node that gets no core for over a second. Its peers cannot tell it from a dead one.
+func TestKnownBugAStarvedNodeFailsATransactionInARollingRestart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 3})
+	starved := c.Node(1)
+	holder, rival := starved.Connect(), c.Node(2).Connect()
+	openAccounts(holder)
+	holder.Do("BEGIN")
+	holder.Do("UPDATE accounts SET balance = 1")
+	restart(t, c.Node(3))
+	starved.Pause()
+	testcluster.Eventually(t, "the locks to be broken", func() error { return rival.Try("UPDATE accounts SET balance = 2") })
+	starved.Resume()
+	knownbug.Expect(t, holder.Try("COMMIT"))
 }
