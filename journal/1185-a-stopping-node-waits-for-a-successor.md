@@ -11,6 +11,9 @@ For the last 3 s it takes any of them that answers, able or not. An election wou
 
 **The tests.** `TestAStoppingNodeKeepsLocksThoughNoPeerCanLead` has the peers unable for 2 s, and for good. Both cases fail without the fix. `TestNodesThatAllStopDoNotWaitForEachOther` guards the other side.
 
+**The first case.** Seed 111031 passed with its twelve nodes on three cores that other work shared, as such runs had before. On one shared core we tried twice, and have no verdict.
+In the first run the nodes kept losing their leases, and the restarts ended after two. The second ran out of time.
+
 **The cost.** A stop takes over 7 s if no peer can lead. The limit of 14 s stands. A peer that has just exited counts as up for 2 s at most: three nodes that were stopped together on a busy machine took 1.7 s.
 The flag is a bit of Raft's messages that earlier releases ignore, so no byte moves. Such a release never says that it is stopping, and is waited for until it has gone.
 

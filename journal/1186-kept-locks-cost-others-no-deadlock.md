@@ -22,4 +22,5 @@ A node of an earlier release still goes by age, so during an upgrade its transac
 - **Load.** Three nodes ran large and small updates at all three levels, a write skew, `NOWAIT` and `SKIP LOCKED`, with statement and lock timeouts, through a split and a change of a column's type.
   The sums matched 8,823 small and 184 large updates, no skew showed, and no lock was left.
 - **A paused gateway** held up a writer of its rows for 1.5 and 1.6 s, and its commit then got 40001. By reading, every suspicion ends with an answer, a failed connection or a failed dial.
+- **`TestASlowStatementIsNotRunAgainForMinutes`** fails without its fix, after 200 attempts.
 - **The wait of a joining node for its live key** needs nothing of etcd that its registration did not.
