@@ -560,3 +560,19 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1091](1091-row-locks-and-growth-in-the-checker.md) | Row locks, growth and missing files in torture and the simulation |
 | [1110](1110-a-second-check-of-the-changed-tests.md) | A second independent check of the changed tests |
 | [1120](1120-a-function-keeps-its-values.md) | A function keeps its values, and format version 4 corrects them by new ones |
+| [1130](1130-a-stalled-gateway-keeps-its-locks.md) | A gateway keeps its row locks until its connection fails |
+| [1131](1131-live-before-serving.md) | A node is live before it serves |
+| [1132](1132-failures-under-a-load-of-200.md) | Failures under the race detector, at a load of 200 |
+| [1140](1140-a-block-forgot-what-it-had-altered.md) | A block forgot what it had altered |
+| [1141](1141-attempts-on-migrations-and-row-locks.md) | Attempts on the fixes for migrations and row locks |
+| [1155](1155-breaking-the-fixes-for-full-disks-and-crashes.md) | Breaking the fixes for full disks, broken replicas and crashes in etcd |
+| [1170](1170-give-way-to-a-late-renewal.md) | Clients give way to a late renewal |
+| [1185](1185-a-stopping-node-waits-for-a-successor.md) | A stopping node waits for a successor |
+| [1186](1186-kept-locks-cost-others-no-deadlock.md) | Kept locks cost no other transaction a deadlock |
+| [1200](1200-an-incomplete-index-proves-nothing.md) | An index that lacks a write's entries proves nothing about the rows |
+| [1201](1201-a-cancelled-alter-table-started-again.md) | A cancelled ALTER TABLE started again |
+| [1202](1202-attempts-on-the-builds-that-start-again.md) | Attempts on the builds that start again |
+| [1215](1215-trying-to-break-the-fixes-for-wide-rows-and-timeouts.md) | Trying to break the fixes for wide rows and timeouts |
+| [1230](1230-restore-rows-that-met-former-values.md) | Restore rows that met only a pattern's former values |
+| [1231](1231-trying-to-break-format-version-4.md) | Trying to break format version 4 |
+| [1255](1255-attempts-on-a-commit-that-gives-up.md) | Attempts on a commit that gives up |

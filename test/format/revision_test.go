@@ -100,6 +100,20 @@ func TestAnIndexOnAPatternAgreesWithItsTableThroughAnUpgrade(t *testing.T) {
 	expect("after REINDEX", "", true)
 }
 
+func TestFunctionsThatReturnRowsChangeWithTheVersionToo(t *testing.T) {
+	t.Parallel()
+	c := startPrevious(t, 1)
+	const query = `SELECT m, (SELECT count(*) FROM regexp_split_to_table('baab', 'a{02}')) FROM regexp_matches('aab', '(a*)+b') m`
+	if got := c.Node(1).Connect().Text(query); got != "{aa}|1" {
+		t.Errorf("version 3 gives %s", got)
+	}
+	leavePrevious(c.Node(1))
+	awaitNewest(t, c)
+	if got := c.Node(1).Connect().Text(query); got != `{""}|2` {
+		t.Errorf("version 4 gives %s", got)
+	}
+}
+
 // The index goes on refusing what it refused before. But the rows that it has can be duplicates by the new
 // values already, so only a REINDEX can hold the table to those.
 func TestKnownBugAnOlderUniqueIndexKeepsAPatternsFormerValues(t *testing.T) {
