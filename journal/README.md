@@ -575,4 +575,9 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1215](1215-trying-to-break-the-fixes-for-wide-rows-and-timeouts.md) | Trying to break the fixes for wide rows and timeouts |
 | [1230](1230-restore-rows-that-met-former-values.md) | Restore rows that met only a pattern's former values |
 | [1231](1231-trying-to-break-format-version-4.md) | Trying to break format version 4 |
+| [1240](1240-a-view-keeps-an-index-that-it-names.md) | A view keeps an index that it names |
+| [1241](1241-a-portal-in-a-failed-block.md) | A portal in a failed block reports the failure |
+| [1242](1242-ddl-obeys-lock-timeout.md) | DDL's wait for another's change obeys lock_timeout |
+| [1243](1243-a-test-for-each-open-bug.md) | A test for each open wrong answer and error |
+| [1244](1244-substring-took-a-pattern-for-a-position.md) | `substring` took a pattern for a position |
 | [1255](1255-attempts-on-a-commit-that-gives-up.md) | Attempts on a commit that gives up |

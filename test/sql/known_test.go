@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -21,17 +20,19 @@ func expectError(t *testing.T, conn *testcluster.Conn, code pgerr.Code, statemen
 
 func TestKnownBugSubstringSimilarGetsAnError(t *testing.T) {
 	conn, _ := twoSessions(t)
-	expectError(t, conn, pgerr.InvalidTextRepresentation, `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`)
+	expectError(t, conn, pgerr.FeatureNotSupported, `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`)
 }
 
-// With no form of three strings to choose, the literals are read as a position and a length.
-func TestKnownBugSubstringTakesAPatternOfDigitsForAPosition(t *testing.T) {
+func TestSubstringTakesNoPatternForAPosition(t *testing.T) {
 	conn, _ := twoSessions(t)
-	var bug error
-	if got := conn.Text("SELECT coalesce(substring('foobar' SIMILAR '2' ESCAPE '3'), 'no match')"); got != "no match" {
-		bug = fmt.Errorf("the pattern has matched %q", got)
+	for _, form := range []string{"SIMILAR '2' ESCAPE '3'", "FROM '2' FOR '3'", ", '2', '3'"} {
+		if err := conn.Try("SELECT substring('foobar' " + form + ")"); testcluster.Code(err) != pgerr.FeatureNotSupported {
+			t.Errorf("%s: got %v", form, err)
+		}
 	}
-	knownbug.Expect(t, bug)
+	if got := conn.Text("SELECT substring('foobar' FROM 2 FOR '3') || substr('foobar', '2', '3')"); got != "ooboob" {
+		t.Errorf("got %q", got)
+	}
 }
 
 func TestKnownBugARepeatableReadBlockCannotUseTheTableThatItRewrote(t *testing.T) {

@@ -159,6 +159,10 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 		args[i] = b.refresh(args[i])
 	}
 	types := typesOf(args)
+	// PostgreSQL prefers its form of three strings, so such literals must not be read as a position and a length.
+	if name == "substring" && len(types) == 3 && !slices.ContainsFunc(types, func(t datum.Type) bool { return !t.IsString() && !t.Is(datum.Unknown) }) {
+		return nil, pgerr.Unsupported("substring with a SIMILAR pattern").WithHint("For a position and a length, cast them to integer.")
+	}
 	best := resolve(overloads, types)
 	if len(best) != 1 {
 		return nil, unresolved(name, types, len(best) > 1)
