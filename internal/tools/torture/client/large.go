@@ -33,7 +33,8 @@ const (
 	readsPerLoadInPause = 6
 	// sampleRows of each run are read by key. They are few, so that caches hold them.
 	sampleRows = 8
-	// largeTableParts is the number of statements in which the final check locks the table.
+	// largeTableParts is the number of statements in which the final check locks the table,
+	// under the race detector.
 	largeTableParts = 16
 )
 

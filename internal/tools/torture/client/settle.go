@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -81,7 +82,7 @@ func (s *session) lockAll(t *table) error {
 	// Under the race detector Pebble takes a stack trace for each file that a lookup opens. To lock
 	// all rows of the large table then takes longer than one statement may, even if none is held.
 	parts := []string{""}
-	if t.large {
+	if t.large && underRaceDetector() {
 		parts = nil
 		for part := range largeTableParts {
 			parts = append(parts, fmt.Sprintf(" WHERE abs(id) %% %d = %d", largeTableParts, part))
@@ -101,6 +102,11 @@ func (s *session) lockAll(t *table) error {
 	}
 	s.requireFiller(t, filler)
 	return nil
+}
+
+func underRaceDetector() bool {
+	build, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func (s *session) requireFiller(t *table, found int) {
