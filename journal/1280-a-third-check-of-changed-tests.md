@@ -30,4 +30,4 @@ Under the detector the parts stay. The test was wrong there, since it reported t
 
 The old script was wrong twice: it founded a cluster with both releases ([1231](1231-trying-to-break-format-version-4.md)), and it could start the old binary after the version had risen.
 Its proposed replacement has the same checks, but never upgrades the fifth node. So the version rises under load only if that node is retired, and it is not as strict.
-A script should upgrade that node too, and start only the new binary once every node has it.
+A script should upgrade that node too, and start only the new binary once every node has it. We ran such a one with every restart an upgrade: the version rose to 4 under load, and no promise was seen broken.
