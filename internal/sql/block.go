@@ -182,6 +182,9 @@ func (b *txnBlock) transaction(autocommit bool) *table.Txn {
 	if b.txn == nil {
 		b.txn = b.beginTxn(autocommit)
 	}
+	if len(b.altered) > 0 {
+		b.txn.KeepReads()
+	}
 	return b.txn
 }
 

@@ -222,15 +222,20 @@ func (t *Txn) checkReplaced(private *catalog.Schema) error {
 	return nil
 }
 
+// KeepReads has later reads hold garbage collection back. It is for a block whose DDL was not in this transaction, or changed nothing.
+func (t *Txn) KeepReads() {
+	if t.readsKeeper == nil {
+		t.readsKeeper = t.db.txns.Begin(txn.ReadCommitted)
+	}
+}
+
 // keepFirstReads holds garbage collection back, so that the commit can tell what has changed. It is for a transaction
 // with DDL, or with a statement that has written several rows, since that may be a copy whose DDL is still to come.
 func (t *Txn) keepFirstReads() {
 	if len(t.firstReads) == 0 {
 		return
 	}
-	if t.readsKeeper == nil {
-		t.readsKeeper = t.db.txns.Begin(txn.ReadCommitted)
-	}
+	t.KeepReads()
 	oldest := t.firstReads[0].since()
 	for i := range t.firstReads {
 		oldest = min(oldest, t.firstReads[i].since())

@@ -3,6 +3,7 @@ package change
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
@@ -233,6 +234,7 @@ func TestAMigrationRemembersWhatItHasAltered(t *testing.T) {
 		{"a copy in the client", alter + "SELECT * FROM t", update, "ALTER TABLE t ALTER v TYPE text USING NULL"},
 		{"a function of the column", alter + "UPDATE t SET w = v % 10", "INSERT INTO t VALUES (3, 37)", "ALTER TABLE t ALTER v TYPE int USING v / 10"},
 		{"a cast that cuts", alter + copyRows, update, "ALTER TABLE t ALTER v TYPE char(1) USING v::char(1)"},
+		{"a cast that rounds", alter + copyRows, update, "ALTER TABLE t ALTER v TYPE numeric(9, 2) USING v::numeric(2, -1)"},
 		{"a cast to boolean", alter + copyRows, update, "ALTER TABLE t ALTER v TYPE bool USING v::bool"},
 		{"a cast through another type", alter + copyRows, update, "ALTER TABLE t ALTER v TYPE bigint USING v::real::bigint"},
 		{"another's rewrite", "CREATE INDEX ON t (v); " + copyRows, update + "; COMMIT; ALTER TABLE t ALTER w TYPE bigint", overwrite},
@@ -276,4 +278,40 @@ func TestAMigrationRemembersWhatItHasAltered(t *testing.T) {
 		writer.Do(update)
 		migrator.Fails(pgerr.ActiveTransaction, "ALTER TABLE t DROP v, ADD CHECK (id > 0)")
 	})
+}
+
+// PostgreSQL locks the table that a foreign key refers to, when the key is dropped or its columns change their type.
+func TestAMigrationThatChangesAReferenceLosesNoWriteToItsParent(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+	for change, locks := range map[string]bool{
+		"ALTER TABLE child DROP CONSTRAINT link": true,
+		"ALTER TABLE child DROP id":              true,
+		"ALTER TABLE child ALTER id TYPE bigint": true,
+		"DROP TABLE child":                       true,
+		"ALTER TABLE child ALTER n TYPE bigint":  false,
+		"ALTER TABLE child RENAME id TO t_id":    false,
+	} {
+		migrator.Do(`DROP TABLE IF EXISTS child, t; CREATE TABLE t (id int PRIMARY KEY, v int, w int); CREATE TABLE child (id int CONSTRAINT link REFERENCES t, n int);
+			INSERT INTO t VALUES (1, 1); INSERT INTO child VALUES (1, 1)`)
+		migrator.Do("BEGIN; " + change + "; UPDATE t SET w = v")
+		writer.Do("INSERT INTO t VALUES (2, 2)")
+		err := migrator.Try("UPDATE t SET v = NULL; COMMIT")
+		if locks != (err != nil) || locks && !strings.Contains(err.Error(), "could not serialize") {
+			t.Errorf("after %s: %v", change, err)
+		}
+		_ = migrator.Try("ROLLBACK") // which reports what it cannot undo
+	}
+}
+
+// The commit looks at the table as it was at the read, though the job has left the transaction with no DDL of its own.
+func TestAMigrationKeepsWhatItReadsAfterAJob(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--retention", "1s"}}).Node(1)
+	migrator := testcluster.Connect(t, n.DSN)
+	migrator.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1), (2, 2)")
+	migrator.Do("BEGIN; CREATE INDEX ON t (v); SELECT * FROM t")
+	time.Sleep(8 * time.Second) // the retention, and some rounds of garbage collection
+	migrator.Do("DELETE FROM t WHERE id = 1; COMMIT")
 }

@@ -37,12 +37,12 @@ type Conversion struct {
 	Value *expr.Expr
 }
 
-// onlyCasts reports whether a conversion loses no more of a value than a later write of it to the column would.
-func (c Conversion) onlyCasts() bool {
+// onlyCasts reports whether a conversion loses no more of a value than a later write of it to the column, of its new type, would.
+func (c Conversion) onlyCasts(column datum.Type) bool {
 	value := c.Value
 	for ; value.Op == expr.Cast; value = value.Args[0] {
 		from, to := value.Args[0].Type.Kind, value.Type.Kind
-		cuts := value.Explicit && to.Type().IsString()
+		cuts := value.Explicit && (to.Type().IsString() || value.Type.Mod != column.Mod)
 		if cuts || from == datum.Int4 && to == datum.Bool || to != c.Value.Type.Kind && to != datum.Text {
 			return false
 		}
@@ -69,7 +69,7 @@ func (a *Alteration) Converts(slot int) bool {
 // Discarded returns the columns of t whose values are dropped, or are replaced by others that are not just casts of them.
 func (a *Alteration) Discarded(t *Table) (slots []int) {
 	for slot, column := range t.Columns {
-		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !c.onlyCasts() })
+		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !c.onlyCasts(a.Target.Columns[slot].Type) })
 		if !column.Hidden && (replaced || a.Target.Columns[slot].Dropped) {
 			slots = append(slots, slot)
 		}

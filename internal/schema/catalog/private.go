@@ -81,11 +81,17 @@ func (s *Schema) Drafts(id TableID) bool {
 	return touched && s.tables[id] != s.published.tables[id]
 }
 
-// Altered returns the objects that a private schema Drafts, and the tables to which it adds a reference.
+// Altered returns the objects that a private schema Drafts, and the tables to which it adds, drops or retypes a reference.
 func (s *Schema) Altered() (ids []TableID) {
 	for id, needs := range s.drafted {
 		if s.Drafts(id) || needs&Protected != 0 {
 			ids = append(ids, id)
+		}
+		old, t := s.published.tables[id], cmp.Or(s.tables[id], new(Table))
+		for _, fk := range cmp.Or(old, new(Table)).ForeignKeys {
+			if t.ForeignKey(fk.ID) == nil || slices.ContainsFunc(fk.Columns, func(slot int) bool { return t.Columns[slot].Type.Kind != old.Columns[slot].Type.Kind }) {
+				ids = append(ids, fk.Parent)
+			}
 		}
 	}
 	return ids
