@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/pgwire"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -259,4 +260,28 @@ func TestConnectionsAreBounded(t *testing.T) {
 	dial(t, node).exchange("FATAL(53300) Closed", startup(pgproto3.ProtocolVersion30))
 	last.exchange("Closed", &pgproto3.Terminate{})
 	connect(t, node)
+}
+
+// A request may wait for seconds before its first message is handled, when it gives way to a late call to etcd.
+func TestACancelBeforeTheBindStopsTheStatement(t *testing.T) {
+	node := startNode(t)
+	conn := node.Connect()
+	conn.Do("CREATE TABLE t (k int PRIMARY KEY)")
+	const insert = "INSERT INTO t VALUES ($1)"
+	conn.Do(insert, 1) // which prepares it
+
+	request := node.Point("pgwire.request")
+	request.Hold()
+	done := conn.Go(insert, 2)
+	request.AwaitHeld()
+	if err := conn.PgConn().CancelRequest(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	request.Release()
+	if err := <-done; testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Errorf("the statement got %v", err)
+	}
+	if rows := conn.Int("SELECT count(*) FROM t"); rows != 1 {
+		t.Errorf("there are %d rows", rows)
+	}
 }

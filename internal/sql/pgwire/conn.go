@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/sql"
@@ -114,6 +115,7 @@ func (c *conn) run() (err error) {
 		c.setReadTimeout(0)
 		ctx := c.control.begin()
 		if c.idle { // an open transaction may hold locks, and goes on at once
+			fault.Reach("pgwire.request")
 			admission.GiveWay(ctx)
 		}
 		c.idle = false

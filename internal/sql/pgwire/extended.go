@@ -41,6 +41,11 @@ func (f formats) check(what string, count int) error {
 // extended handles a message of the extended protocol. If it returns an
 // error, it has failed the transaction.
 func (c *conn) extended(ctx context.Context, f frame) (err error) {
+	// Most messages never look at ctx, and the next one gets a new one. So a cancel that
+	// came while the request gave way would be lost.
+	if ctx.Err() != nil {
+		return c.session.Fail(context.Cause(ctx))
+	}
 	switch f.kind {
 	case typeParse:
 		err = c.parse(ctx, f)
