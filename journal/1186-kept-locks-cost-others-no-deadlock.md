@@ -1,6 +1,6 @@
 # Kept locks cost no other transaction a deadlock
 
-Status: current.
+Status: current, but [journal 1290](1290-attempts-on-giving-way-and-deadlock-victims.md) narrows the mark.
 
 An independent check tried to break the fix of [journal 1090](1090-small-writes-starved-a-large-statement.md), and the rule that a gateway keeps its row locks until its connection fails.
 

@@ -136,7 +136,7 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		if attempt >= minAttempts && time.Since(began) > maxRetryTime {
 			break
 		}
-		if attempt > 1 && pgerr.Is(err, pgerr.SerializationFailure) {
+		if pgerr.Is(err, pgerr.SerializationFailure) {
 			s.block.restartWithLocks()
 		} else {
 			s.block.rollbackWrites()

@@ -131,12 +131,13 @@ func (t *Txn) open() {
 }
 
 // TakeLocks gives a new transaction the locks of one whose only statement has failed, and is to be run again.
-// The rows under them cannot change, so the new snapshot will not be out of date for them.
+// The rows under them cannot change, so the new snapshot will not be out of date for them. It takes two
+// such failures in a row: see txn.Txn.TakeLocks.
 func (t *Txn) TakeLocks(failed *Txn) {
 	if failed.MayHoldLocks() && failed.isolation != txn.ReadCommitted {
 		t.open()
 		t.kv.TakeLocks(failed.kv)
-		t.keptLocks = true
+		t.keptLocks = t.kv.MayHoldLocks()
 	}
 }
 

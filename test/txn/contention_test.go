@@ -188,3 +188,28 @@ func TestKeptLocksCostNoOtherTransactionADeadlock(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// If it lost every deadlock, a steady flow of small transactions would keep a large statement from ever ending.
+func TestAStatementThatKeepsNoLocksWinsADeadlockByAge(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn, gate, younger := node.Connect(), node.Connect(), node.Connect()
+	conn.Do("create table items (id int primary key, n int); insert into items values (1, 0), (2, 0), (3, 0)")
+	conn.Do("set default_transaction_isolation = 'repeatable read'")
+
+	gate.Do("begin; select from items where id = 2 for update")
+	done := conn.Go("update items set n = n + 1")
+	testcluster.Eventually(t, "the statement to lock row 1", func() error {
+		if free := younger.Rows("select id from items where id = 1 for update skip locked"); len(free) > 0 {
+			return fmt.Errorf("row %s is free", free[0])
+		}
+		return nil
+	})
+	younger.Do("begin; select from items where id = 3 for update")
+	gate.Do("rollback")
+	younger.Fails(pgerr.DeadlockDetected, "select from items where id = 1 for update")
+	younger.Do("rollback")
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}

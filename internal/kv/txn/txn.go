@@ -210,6 +210,7 @@ type Txn struct {
 	chained     *base.ShardID // a shard where it is at the end of a long chain of dependencies
 	session     uint32
 	interactive bool              // see SetInteractive
+	yields      bool              // see TakeLocks
 	tentative   []shard.RowDigest // of the tentative rows that LockEarly has returned
 }
 
@@ -219,11 +220,16 @@ func (db *DB) Begin(isolation Isolation) *Txn { return &Txn{db: db, isolation: i
 // MayHoldLocks reports whether the transaction has asked for a lock.
 func (t *Txn) MayHoldLocks() bool { return len(t.locksOn) > 0 }
 
-// TakeLocks moves the locks of a transaction that has not tried to commit to one that has none yet.
-// The former must then be rolled back.
+// TakeLocks makes a new transaction the next attempt of one that has failed, and must then be rolled back.
+//
+// With kept locks it may take more out of order. That must not cost anyone else a deadlock, so locks pass only between
+// transactions that yield. A first attempt does not yield, or a large statement would lose to every small transaction.
 func (t *Txn) TakeLocks(from *Txn) {
-	t.id, t.locksOn = from.id, from.locksOn
-	from.id, from.locksOn = shard.ID{}, nil
+	t.yields = true
+	if from.yields && from.MayHoldLocks() {
+		t.id, t.locksOn = from.id, from.locksOn
+		from.id, from.locksOn = shard.ID{}, nil
+	}
 }
 
 // identify gives the transaction its ID, if it has none.
@@ -232,9 +238,7 @@ func (t *Txn) identify() (err error) {
 		return nil
 	}
 	t.id, err = t.db.newID(t.session)
-	// An autocommit statement that keeps its locks for another attempt (TakeLocks) may take more out of order.
-	// That must not cost anyone else a deadlock, and the statement is simply run again.
-	if err == nil && !t.interactive && t.isolation != ReadCommitted {
+	if err == nil && t.yields {
 		t.db.retire(t.id)
 		t.id.Sequence |= yieldsBit
 		t.db.setWaiting(t.id, lockWait{})
