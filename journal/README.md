@@ -581,3 +581,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1243](1243-a-test-for-each-open-bug.md) | A test for each open wrong answer and error |
 | [1244](1244-substring-took-a-pattern-for-a-position.md) | `substring` took a pattern for a position |
 | [1255](1255-attempts-on-a-commit-that-gives-up.md) | Attempts on a commit that gives up |
+| [1270](1270-breaking-what-a-block-remembers.md) | Breaking what a block remembers |
+| [1280](1280-a-third-check-of-changed-tests.md) | An independent check of the last changes to tests |
+| [1290](1290-attempts-on-giving-way-and-deadlock-victims.md) | Attempts on giving way, stopping, and deadlock victims |
