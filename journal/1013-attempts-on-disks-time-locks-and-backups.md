@@ -16,7 +16,7 @@ What held on running processes. Each cluster had a client on its nodes that wrot
 
 By reading only:
 
-- No commit in the history before `254692c` declares a method with the id 12.
+- No commit in the history before `40357e7` declares a method with the id 12.
 - A commit is refused for the lock of its own row only if it has lost that lock. One that took the row early waits for its dependencies first ([941](941-a-lost-lock-is-not-waited-for.md)).
 - No HTTP handler takes its connection over, which would leave that counted for ever ([964](964-held-http-connections-keep-nobody-out.md)).
 - Journals 860, 862, 864, 866, 881, 960, 961 and 965 to 969.
