@@ -1,6 +1,6 @@
 # A leader asks a slow commit's gateway for its node's lease
 
-Status: current.
+Status: current. [Journal 1320](1320-a-starting-node-has-no-lease.md) closes the last case below from format version 4 on.
 
 **How it showed.** A commit with a lease of its own was held just before its prepares, and its node was cut off from etcd until it answered 57P03. The rows were then committed, which breaks P3 ([journal 881](881-a-slow-commit-needs-the-nodes-lease.md)).
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -64,8 +65,8 @@ func TestACommitThatIsSlowerThanTheLease(t *testing.T) {
 
 // commitAfterTheNodesLease makes a commit so slow that it takes a lease of its own, and holds it at a
 // point until its node has lost its lease. It returns an error if the rows are committed then.
-func commitAfterTheNodesLease(t *testing.T, point string) error {
-	f := start(t, testcluster.Options{Flags: withShortLease})
+func commitAfterTheNodesLease(t *testing.T, point string, faults ...string) error {
+	f := start(t, testcluster.Options{Flags: withShortLease, Faults: faults})
 	slow, refused, held := f.victim.Point("table.commit"), f.victim.Point("table.stale-lease"), f.victim.Point(point)
 	probe := f.victim.Connect()
 	slow.Hold()
@@ -104,6 +105,18 @@ func TestASlowCommitThatIsUnderWayEndsWithTheNodesLease(t *testing.T) {
 	if err := commitAfterTheNodesLease(t, "txn.before-prepare"); err != nil {
 		t.Error(err)
 	}
+}
+
+// A node that is starting has no handler for the leaders' question about its predecessor's commit.
+func TestASlowCommitIsRefusedIfItsNodeCannotBeAsked(t *testing.T) {
+	if err := commitAfterTheNodesLease(t, "txn.before-prepare", "shard.no-lease-handler"); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nor has a gateway of ee25312, whose slow commits must go on succeeding until the upgrade is over.
+func TestKnownBugASlowCommitOutlastsItsNodesLeaseDuringAnUpgrade(t *testing.T) {
+	knownbug.Expect(t, commitAfterTheNodesLease(t, "txn.before-prepare", "shard.no-lease-handler", "version.previous"))
 }
 
 // changeConstantly drops and builds by_buyer until it is stopped, and leaves it built.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/net/transport"
 )
@@ -25,6 +26,9 @@ func (*nodeLease) Urgent() bool { return true }
 
 // ServeNodeLease tells the leaders that ask when this node's schema lease ends.
 func (h *Host) ServeNodeLease(end func() base.Timestamp) {
+	if fault.On("shard.no-lease-handler") {
+		return
+	}
 	nodeLeaseMethod.Handle(h.transport, func(context.Context, base.NodeID, *wire.Empty) (*nodeLease, error) {
 		return &nodeLease{end()}, nil
 	})
@@ -48,7 +52,8 @@ func (l *leader) limitToNodeLease(ctx context.Context, in *intent) error {
 		return err
 	})
 	switch {
-	case errors.Is(err, transport.ErrNoHandler): // the gateway has yet to be upgraded
+	case errors.Is(err, transport.ErrNoHandler) && l.host.version() < wire.V4:
+		// The gateway may have yet to be upgraded. From version 4 on it can only be starting, and so has no lease.
 		return nil
 	case err != nil || reply.End == 0:
 		return &Refusal{Reason: StaleLease}
