@@ -15,7 +15,7 @@ The leader must not yet have seen the old connection end, since that cancels the
 **Cost.** None. Only a commit whose gateway has died is refused.
 
 **Still open.** Below version 4, a slow commit outlasts its node's lease if its gateway is of `ee25312` or is starting, or if its leaders are of `ee25312`
-(`TestKnownBugASlowCommitOutlastsItsNodesLeaseDuringAnUpgrade`, which has a gateway without the handler). These were rejected by reasoning:
+(`TestKnownBugASlowCommitOutlastsItsNodesLeaseDuringAnUpgrade`, which has a gateway without the handler). The same steps show it on a cluster of the real `ee25312`. These were rejected by reasoning:
 
 - To refuse whenever there is no handler, or to send only the node's lease, would fail every commit that is slower than a lease until the upgrade is over. `ee25312` allows those.
 - A new leader could read an old gateway's lease from etcd, and a node could have the handler before it listens. But an old leader asks nobody, so no change to this binary closes the case.
