@@ -82,3 +82,32 @@ func TestKnownBugAnOlderBackupsCheckStopsItsRestore(t *testing.T) {
 	}
 	knownbug.Expect(t, bug)
 }
+
+// The last release took two quoted numbers for a position and a length, and put them into its backups.
+func TestAViewThatIsNowRefusedDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (s text); INSERT INTO t VALUES ('abc')")
+	conn.Do("CREATE MATERIALIZED VIEW older AS SELECT substring(s, 111, 444) AS part FROM t; CREATE VIEW above AS TABLE older; CREATE VIEW other AS TABLE t")
+	conn.Do("CREATE INDEX by_part ON older (part)")
+	conn.Do("CREATE ROLE reader LOGIN; GRANT SELECT ON above TO reader")
+	dir := t.TempDir()
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t CASCADE")
+	conn.Do("DROP ROLE reader")
+	path := filepath.Join(dir, "manifest.json")
+	var stored struct{ Manifest json.RawMessage }
+	must(0, json.Unmarshal(must(os.ReadFile(path)), &stored))
+	manifest := bytes.Replace(stored.Manifest, []byte("111, 444"), []byte("'1', '4'"), 1)
+	must(0, os.WriteFile(path, fmt.Appendf(nil, `{"SHA256": "%x", "Manifest": %s}`, sha256.Sum256(manifest), manifest), 0o600))
+
+	summary, err := backup.Restore(t.Context(), options(c, dir))
+	for _, statement := range []string{"CREATE MATERIALIZED VIEW public.older", "CREATE INDEX by_part", "CREATE VIEW public.above", "GRANT SELECT ON public.above"} {
+		refused(t, statement)(summary, err)
+	}
+	got := conn.Text("SELECT s, (SELECT string_agg(tablename, ',') FROM pg_tables), (SELECT rolcanlogin FROM pg_roles WHERE rolname = 'reader') FROM other")
+	if got != "abc|t|t" {
+		t.Errorf("the other view, the tables and the user's login are %s", got)
+	}
+}

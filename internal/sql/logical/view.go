@@ -69,7 +69,21 @@ func translatedQuery(schema *catalog.Schema, view *catalog.View, meter *expr.Met
 			name.Names[len(name.Names)-1] = pg.MakeStrNode(now.Name)
 		}
 	})
+	syntax.Each(tree, castPositions)
 	return tree, nil
+}
+
+// castPositions keeps the meaning that substring(s, '1', '4') had when an earlier release stored it in a view.
+// The binder now refuses that, since PostgreSQL takes such literals for a pattern and its escape.
+func castPositions(call *pg.FuncCall) {
+	hasType := func(n *pg.Node) bool { return n.GetAConst().GetSval() == nil && !n.GetAConst().GetIsnull() }
+	if len(call.Args) != 3 || bind.BuiltinName(call.Funcname) != "substring" || slices.ContainsFunc(call.Args[1:], hasType) {
+		return
+	}
+	for _, n := range call.Args[1:] {
+		name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("int4")}, Typemod: -1, Location: -1}
+		n.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: n.Node}, TypeName: name, Location: -1}}
+	}
 }
 
 func bound(schema *catalog.Schema, bindings []catalog.Binding, name *pg.RangeVar) (catalog.Binding, *catalog.Table) {

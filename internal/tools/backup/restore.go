@@ -49,7 +49,7 @@ type restore struct {
 	// written after its last refresh, and that must not keep the rest of the backup from being restored.
 	unrefreshed error
 	// omitted has the statements of the indexes that the rows do not fit, as after a function has been corrected,
-	// and those that needed such an index. They must not keep the rest from being restored either.
+	// of the views that this release refuses, and those that needed either. They must not keep the rest from being restored either.
 	omitted   error
 	omittedMu sync.Mutex
 }
@@ -85,7 +85,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		}
 	}
 	if r.omitted != nil {
-		return Summary{}, fmt.Errorf("all rows are restored, but these statements failed; correct the rows, and run them:\n%w", errors.Join(r.omitted, r.unrefreshed))
+		return Summary{}, fmt.Errorf("all rows are restored, but these statements failed; correct them or the rows, and run them:\n%w", errors.Join(r.omitted, r.unrefreshed))
 	}
 	if r.unrefreshed != nil {
 		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
@@ -178,7 +178,9 @@ func (r *restore) omit(d definition, err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	const dataException = "22"
 	unfit := ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
-	orphaned := r.omitted != nil && d.Kind == "option" && (hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject))
+	unfit = unfit || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported)
+	missing := hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject)
+	orphaned := r.omitted != nil && missing && slices.Contains([]string{"view", "index", "grant", "option"}, d.Kind)
 	if unfit || orphaned {
 		r.omitted = errors.Join(r.omitted, fmt.Errorf("%s: %w", d.Statement, err))
 	}
