@@ -28,6 +28,20 @@ func (b *txnBlock) mayHaveCopied(id catalog.TableID) bool {
 	return b.txn != nil && b.txn.MayHaveCopied(id, b.altered)
 }
 
+// noteCopiesByDDL follows a statement that leaves a private schema. It concerns two kinds of table that the block has not read, but that others
+// must not write unnoticed once a job has committed it: one that had no rows, and in which a has copied a column without a job, and one in which
+// a column has taken another's name. What others then write under that name, the block's copy would overwrite. a may be nil.
+func (b *txnBlock) noteCopiesByDDL(private *catalog.Schema, a *catalog.Alteration, withoutJob bool) {
+	if a != nil && withoutJob && a.Copies() {
+		b.transaction(false).ReadAtCommit(private, a.Target.ID)
+	}
+	for _, id := range private.Altered() {
+		if t := private.TableByID(id); t != nil && t.HasHeir(b.altered[id]) {
+			b.transaction(false).ReadAtCommit(private, id)
+		}
+	}
+}
+
 // tablesNamed returns the tables that a statement alters or indexes. PostgreSQL locks them even if their definitions stay as they are.
 func tablesNamed(tree *pg.Node, schema *catalog.Schema) []catalog.TableID {
 	name := cmp.Or(tree.GetAlterTableStmt().GetRelation(), tree.GetIndexStmt().GetRelation(), tree.GetReindexStmt().GetRelation()).GetRelname()

@@ -190,6 +190,7 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 	private, failure := c.Edit.Finish()
 	if failure == nil && !s.alone {
 		defer s.block.altered.Note(schema.Published(), private.Altered())
+		s.block.noteCopiesByDDL(private, c.Alteration, err == nil)
 	}
 	switch {
 	case failure != nil:
@@ -397,6 +398,7 @@ func (b *txnBlock) authorizeDDL(ctx context.Context) error {
 
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.
 func (b *txnBlock) commitDDL(ctx context.Context, t *table.Txn, text string) error {
+	defer t.Rollback() // a cancelled statement submits no job
 	c := schemaChange{jobs: b.jobs()}
 	if _, commits := t.Payload(); !commits {
 		_, err := c.runJob(ctx, func(ctx context.Context) (change.JobID, error) {

@@ -31,12 +31,23 @@ type interval struct {
 type ownWrites struct {
 	stored, growth int
 	at             base.Timestamp
+	overNewer      bool // it has updated a row that may be another's, whose values are now in a version of its own
+}
+
+// ReadAtCommit has a table count as read from the transaction's commit on, if the block goes on after that and has not read it.
+// schema is the one that a DDL statement has seen.
+func (t *Txn) ReadAtCommit(schema *catalog.Schema, id catalog.TableID) {
+	if t.readAtCommit == nil {
+		t.readAtCommit = map[catalog.TableID]*catalog.Table{}
+	}
+	t.readAtCommit[id] = schema.Published().TableByID(id)
 }
 
 // Inherit has a new transaction take over the reads of one that is about to commit, and reports whether
 // there are any. Checkpoint must follow that commit.
 func (t *Txn) Inherit(from *Txn) bool {
-	if now, err := t.db.clock.Now(); err == nil {
+	now, err := t.db.clock.Now()
+	if err == nil {
 		for i := range from.privateReads {
 			from.privateReads[i].at = now.Earliest // nothing is stored before the commit, and the read's own snapshot may be gone
 		}
@@ -44,7 +55,8 @@ func (t *Txn) Inherit(from *Txn) bool {
 	for _, r := range slices.Concat(from.firstReads, from.privateReads) {
 		if from.ddl != nil && from.ddl.schema.Drafts(r.table.ID) {
 			kept, _ := from.ddl.schema.IndexByID(r.primary())
-			if kept == nil {
+			if kept == nil { // it is dropped, or it goes on in another primary index
+				from.ReadAtCommit(from.ddl.schema, r.table.ID)
 				continue
 			}
 			r.name = kept.Name
@@ -53,6 +65,14 @@ func (t *Txn) Inherit(from *Txn) bool {
 		}
 		r.locked = r.locked || slices.ContainsFunc(from.buffer.tables, func(b *bufferedTable) bool { return b.ID == r.table.ID })
 		t.firstReads = append(t.firstReads, r)
+	}
+	for id, table := range from.readAtCommit {
+		if from.ddl != nil {
+			table = from.ddl.schema.TableByID(id)
+		}
+		if table != nil && !t.hasRead(id) {
+			t.firstReads = append(t.firstReads, firstRead{table: table, name: table.Name, at: now.Earliest, changed: err != nil})
+		}
 	}
 	t.mayCopy, from.heir = from.mayCopy || from.buffer.writes.len > 0, t
 	t.keepFirstReads()
@@ -75,6 +95,7 @@ func (t *Txn) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 			if w.Expect != txn.Absent {
 				r.own.growth--
 				r.changed = r.changed || isNewer(w.Expect, r.at)
+				r.own.overNewer = r.own.overNewer || isNewer(w.Expect, r.since()) && !r.isOwn(w.Expect)
 			}
 		}
 	}
@@ -228,6 +249,31 @@ func (db *DB) summarize(ctx context.Context, in interval, at base.Timestamp) (su
 		sum.checksum += xxhash.Sum64(encoded)
 	})
 	return sum, err
+}
+
+// hadAny reports whether a table had a row with any of some primary keys, at a time.
+func (db *DB) hadAny(ctx context.Context, table *catalog.Table, at base.Timestamp, keys []txn.Key) (bool, error) {
+	if len(keys) == 0 {
+		return false, nil
+	}
+	t := db.Begin(txn.ReadCommitted, true)
+	defer t.Rollback()
+	s, err := t.Statement(ctx)
+	if err != nil {
+		return false, err
+	}
+	s.snapshot = at
+	for i := range keys {
+		keys[i].Index = table.Primary().ID // which a job may have replaced since
+	}
+	for len(keys) > 0 {
+		rows, err := s.getWithin(ctx, nil, keys[:min(len(keys), maxBatch)], maxRoundBytes)
+		if err != nil || slices.ContainsFunc(rows, func(e txn.Entry) bool { return !absent(e) }) {
+			return err == nil, err
+		}
+		take(&keys, len(rows))
+	}
+	return false, nil
 }
 
 // eachRow visits a table's committed rows at a time, or at present if that is 0.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -23,10 +22,10 @@ import (
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
 //   - A block that has altered a table cannot change one of a row's old columns, if another has written
 //     that row since the block read the table for anything but that write. Nor can it then delete that row,
-//     or any at all if another has deleted one, which the copy may still have.
+//     or any at all if another has deleted one, which the copy may still have, or insert that one again.
 
-// Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, and how many columns each had before.
-type Altered map[catalog.TableID]int
+// Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, as they were before it. One that it has made is nil.
+type Altered map[catalog.TableID]*catalog.Table
 
 // Note adds tables, as they were in a published schema.
 func (a *Altered) Note(before *catalog.Schema, tables []catalog.TableID) {
@@ -34,15 +33,16 @@ func (a *Altered) Note(before *catalog.Schema, tables []catalog.TableID) {
 		*a = Altered{}
 	}
 	for _, id := range tables {
-		columns := math.MaxInt
-		if table := before.TableByID(id); table != nil {
-			columns = len(table.Columns)
+		if !a.has(id) {
+			(*a)[id] = before.TableByID(id)
 		}
-		(*a)[id] = cmp.Or((*a)[id], columns)
 	}
 }
 
-func (a *Altered) has(id catalog.TableID) bool { return (*a)[id] > 0 }
+func (a *Altered) has(id catalog.TableID) bool {
+	_, found := (*a)[id]
+	return found
+}
 
 // A firstRead says at which snapshot a transaction first read a table.
 type firstRead struct {
@@ -78,6 +78,11 @@ func (r *firstRead) since() base.Timestamp {
 		return r.past[0].from
 	}
 	return r.at
+}
+
+// isOwn reports whether a version is from a commit of the block, and holds nothing that another has written since the first read.
+func (r *firstRead) isOwn(version base.Timestamp) bool {
+	return slices.ContainsFunc(r.past, func(in interval) bool { return in.own.at == version && !in.own.overNewer })
 }
 
 func isNewer(version, than base.Timestamp) bool { return version > than || version == txn.Tentative }
@@ -144,12 +149,13 @@ func (t *Txn) destroysNewer(r *firstRead, altered Altered, than base.Timestamp) 
 	if !r.wouldBeLocked(altered) {
 		return false
 	}
-	columns := min(len(r.original().Columns), cmp.Or(altered[r.table.ID], math.MaxInt))
+	was := cmp.Or(altered[r.table.ID], r.original())
+	columns := min(len(r.original().Columns), len(was.Columns))
 	return t.replacesAny(r, func(w *write) bool {
-		if w.superseded || !isNewer(w.baseTime, than) || slices.ContainsFunc(r.past, func(in interval) bool { return in.own.at == w.baseTime }) {
+		if w.superseded || !isNewer(w.baseTime, than) || r.isOwn(w.baseTime) {
 			return false
 		}
-		return w.row == nil || changesColumns(w.table.Table, w, columns)
+		return w.row == nil || changesColumns(w.table.Table, w, columns, was)
 	})
 }
 
@@ -159,6 +165,25 @@ func (t *Txn) clears(r *firstRead, altered Altered) bool {
 		return false
 	}
 	return r.reread && slices.Contains(t.deletesFrom, r.table.ID) || t.replacesAny(r, func(w *write) bool { return w.row == nil })
+}
+
+// bringsBack reports whether the transaction inserts a row under a key that a read could see. The block or another has deleted it since.
+func (t *Txn) bringsBack(ctx context.Context, r *firstRead) (bool, error) {
+	var keys []txn.Key
+	for i := range t.buffer.writes.len {
+		if w := t.buffer.writes.at(i); w.table.Primary.ID == r.primary() && w.base == nil && w.row != nil && !w.superseded {
+			key, err := t.db.locate(w.table.Primary, w.key)
+			if err != nil {
+				return false, err
+			}
+			keys = append(keys, key)
+		}
+	}
+	found, err := t.db.hadAny(ctx, r.original(), r.since(), keys)
+	if pgerr.Is(err, pgerr.SnapshotTooOld) { // the read came long before the DDL, so no lock would have protected it
+		return false, nil
+	}
+	return found, err
 }
 
 // replacesAny reports whether a table has been read again, and one of the transaction's updates or deletions of its stored rows passes a test.
@@ -172,14 +197,15 @@ func (t *Txn) replacesAny(r *firstRead, test func(*write) bool) bool {
 	return false
 }
 
-// changesColumns reports whether an update changes one of its table's first n columns.
-func changesColumns(table *codec.Table, w *write, n int) bool {
+// changesColumns reports whether an update changes one of its table's first n columns, or one that has taken a name from the table as it was.
+func changesColumns(table *codec.Table, w *write, n int, was *catalog.Table) bool {
 	before, after := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
 	if table.Decode(w.base, before) != nil || table.Decode(w.row, after) != nil {
 		return true
 	}
-	for slot, column := range table.Columns[:min(n, len(table.Columns))] {
-		if !column.Dropped && !bytes.Equal(datum.AppendValues(nil, before[slot:slot+1]), datum.AppendValues(nil, after[slot:slot+1])) {
+	for slot, column := range table.Columns {
+		_, heir := was.Column(column.Name)
+		if (slot < n || heir) && !column.Dropped && !bytes.Equal(datum.AppendValues(nil, before[slot:slot+1]), datum.AppendValues(nil, after[slot:slot+1])) {
 			return true
 		}
 	}
@@ -193,10 +219,23 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 	}
 	for i := range t.firstReads {
 		r := &t.firstReads[i]
+		if t.ddl != nil {
+			schema, err := t.ddl.schema.CompleteSwap(cmp.Or(altered[r.table.ID], r.original()))
+			if err != nil {
+				return err
+			}
+			t.ddl.schema = schema
+		}
 		if t.destroysNewer(r, altered, r.at) {
 			return errMissedWrite(r)
 		}
 		clears := t.clears(r, altered)
+		if !clears && r.wouldBeLocked(altered) && !t.KeepsSnapshot() {
+			var err error
+			if clears, err = t.bringsBack(ctx, r); err != nil {
+				return err
+			}
+		}
 		if clears || t.discards(r) || len(r.past) > 0 && t.destroysNewer(r, altered, r.since()) {
 			if err := t.db.checkPast(ctx, r); err != nil {
 				return err

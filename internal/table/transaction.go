@@ -46,6 +46,8 @@ type Txn struct {
 	dependencies []dependency      // see dependency.go
 	committedAt  base.Timestamp    // set if a pushed-down update has committed the transaction
 
+	readAtCommit map[catalog.TableID]*catalog.Table // see ReadAtCommit
+
 	// upsertSchema is the schema under which an autocommit statement looked
 	// for conflicts, if it did.
 	upsertSchema *catalog.Schema

@@ -90,6 +90,9 @@ func (s *Schema) Changes(wrote, read func(TableID) bool) (changes []Change) {
 // Discards reports whether a private schema gives up the values of a published table or of one of its
 // columns, or gives their name to others.
 func (s *Schema) Discards(id TableID) bool {
+	if s.drafted[id]&MustBeUnchanged != 0 { // see CompleteSwap
+		return true
+	}
 	old, t := s.published.tables[id], s.tables[id]
 	if old == nil || !old.IsTable() || !s.Drafts(id) {
 		return false
@@ -103,6 +106,45 @@ func (s *Schema) Discards(id TableID) bool {
 		}
 	}
 	return false
+}
+
+// CompleteSwap returns a private schema that Discards a table, if s gives a name to another which an earlier commit has
+// taken from that table or from one of its columns. was is the table before that. Otherwise it returns s.
+func (s *Schema) CompleteSwap(was *Table) (*Schema, error) {
+	old, t := s.published.tables[was.ID], s.tables[was.ID]
+	if old == nil || t == nil || s.Discards(was.ID) {
+		return s, nil
+	}
+	heir := s.Object(was.Name)
+	swaps := heir != nil && heir.ID != was.ID && s.published.Object(was.Name) == nil
+	for slot, column := range was.Columns {
+		_, taken := old.Column(column.Name)
+		swaps = swaps || !taken && t.hasHeirTo(was, slot)
+	}
+	if !swaps {
+		return s, nil
+	}
+	if s.published.CheckIdle(old) != nil {
+		return nil, ErrConflict(old.Name)
+	}
+	next := s.private()
+	next.drafted[was.ID] |= Offline | MustBeUnchanged
+	return next, nil
+}
+
+// HasHeir reports whether a column of t has the name that another of its columns had in an earlier definition, which may be nil.
+func (t *Table) HasHeir(was *Table) bool {
+	for slot := range cmp.Or(was, new(Table)).Columns {
+		if t.hasHeirTo(was, slot) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Table) hasHeirTo(was *Table, slot int) bool {
+	heir, found := t.Column(was.Columns[slot].Name)
+	return found && heir != slot && !was.Columns[slot].Hidden && slot < len(t.Columns) && !t.Columns[slot].Dropped
 }
 
 // ChangesAccess reports whether a private schema may let a user read less than its published one does.

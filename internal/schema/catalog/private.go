@@ -81,16 +81,25 @@ func (s *Schema) Drafts(id TableID) bool {
 	return touched && s.tables[id] != s.published.tables[id]
 }
 
-// Altered returns the objects that a private schema Drafts, and the tables to which it adds, drops or retypes a reference.
+// Altered returns the objects that a private schema Drafts, the tables to which it adds, drops or retypes a reference,
+// and those that refer to a column which it retypes.
 func (s *Schema) Altered() (ids []TableID) {
 	for id, needs := range s.drafted {
 		if s.Drafts(id) || needs&Protected != 0 {
 			ids = append(ids, id)
 		}
 		old, t := s.published.tables[id], cmp.Or(s.tables[id], new(Table))
+		retyped := func(slot int) bool {
+			return slot < len(t.Columns) && (t.Columns[slot].Type.Kind != old.Columns[slot].Type.Kind || t.Columns[slot].Type.Mod != old.Columns[slot].Type.Mod)
+		}
 		for _, fk := range cmp.Or(old, new(Table)).ForeignKeys {
-			if t.ForeignKey(fk.ID) == nil || slices.ContainsFunc(fk.Columns, func(slot int) bool { return t.Columns[slot].Type.Kind != old.Columns[slot].Type.Kind }) {
+			if t.ForeignKey(fk.ID) == nil || slices.ContainsFunc(fk.Columns, retyped) {
 				ids = append(ids, fk.Parent)
+			}
+		}
+		for _, child := range s.published.children[id] {
+			if slices.ContainsFunc(s.published.tables[child].ForeignKeys, func(fk ForeignKey) bool { return fk.Parent == id && slices.ContainsFunc(fk.ParentColumns, retyped) }) {
+				ids = append(ids, child)
 			}
 		}
 	}
