@@ -585,3 +585,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1280](1280-a-third-check-of-changed-tests.md) | An independent check of the last changes to tests |
 | [1290](1290-attempts-on-giving-way-and-deadlock-victims.md) | Attempts on giving way, stopping, and deadlock victims |
 | [1300](1300-writes-lost-between-a-blocks-commits.md) | Writes lost between a block's commits |
+| [1301](1301-a-block-took-its-job-for-a-writer.md) | A block took its own job for another writer |

@@ -217,6 +217,12 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 	if t.kv == nil && len(t.firstReads) > 0 { // it has inherited them, and has run only DDL
 		t.open()
 	}
+	// A tentative row looks newer than any read, though it may be from the block's own job, whose outcome has yet to reach the shard.
+	if len(altered) > 0 || t.heir != nil {
+		if err := t.AwaitDependencies(ctx); err != nil {
+			return err
+		}
+	}
 	for i := range t.firstReads {
 		r := &t.firstReads[i]
 		if t.ddl != nil {

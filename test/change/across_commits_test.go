@@ -85,3 +85,13 @@ func TestAMigrationLosesNoWriteBetweenItsCommits(t *testing.T) {
 		})
 	}
 }
+
+// An update by key may take its row from the job's last commit, before the shard has heard that commit's outcome.
+func TestABlockDoesNotTakeItsOwnJobForAnotherWriter(t *testing.T) {
+	t.Parallel()
+	migrator := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1).Connect()
+	for range 10 {
+		migrator.Do(freshTables + "INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)")
+		migrator.Do("BEGIN; SELECT * FROM t; ALTER TABLE t ADD n serial; UPDATE t SET v = 5 WHERE id = 1; COMMIT")
+	}
+}
