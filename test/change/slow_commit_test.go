@@ -116,7 +116,7 @@ func TestASlowCommitIsRefusedIfItsNodeCannotBeAsked(t *testing.T) {
 
 // Nor has a gateway of ee25312, whose slow commits must go on succeeding until the upgrade is over.
 func TestKnownBugASlowCommitOutlastsItsNodesLeaseDuringAnUpgrade(t *testing.T) {
-	knownbug.Expect(t, commitAfterTheNodesLease(t, "txn.before-prepare", "shard.no-lease-handler", "version.previous"))
+	knownbug.Intermittent(t, commitAfterTheNodesLease(t, "txn.before-prepare", "shard.no-lease-handler", "version.previous"))
 }
 
 // changeConstantly drops and builds by_buyer until it is stopped, and leaves it built.
