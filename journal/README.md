@@ -584,3 +584,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1270](1270-breaking-what-a-block-remembers.md) | Breaking what a block remembers |
 | [1280](1280-a-third-check-of-changed-tests.md) | An independent check of the last changes to tests |
 | [1290](1290-attempts-on-giving-way-and-deadlock-victims.md) | Attempts on giving way, stopping, and deadlock victims |
+| [1330](1330-check-the-promises-before-the-release.md) | An independent check of the promises at c440a16 |
