@@ -589,3 +589,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1310](1310-attempts-on-the-last-small-fixes.md) | Attempts on the last small fixes |
 | [1320](1320-a-starting-node-has-no-lease.md) | A node that is starting has no lease for a slow commit |
 | [1330](1330-check-the-promises-before-the-release.md) | An independent check of the promises at c440a16 |
+| [1331](1331-the-scale-of-a-logarithm.md) | A logarithm had one digit fewer than in PostgreSQL |
+| [1332](1332-the-last-bit-of-an-intervals-epoch.md) | The last bit of an interval's epoch |

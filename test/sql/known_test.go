@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -60,4 +61,18 @@ func TestKnownBugAViewThatCannotBePrintedFailsABackup(t *testing.T) {
 	conn.Do("ALTER TABLE t ADD later int")
 	conn.Do("SELECT * FROM whole")
 	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT * FROM ledgerline.definitions")
+}
+
+// PostgreSQL rounds each of the floats that it adds up. Ours is the float nearest to the exact value.
+func TestKnownBugAnIntervalsEpochDiffersInItsLastBit(t *testing.T) {
+	conn, _ := twoSessions(t)
+	var bug error
+	switch got := conn.Text("SELECT date_part('epoch', '1 year 5 mons 20.37 secs'::interval)::text"); got {
+	case "44517620.370000005":
+	case "44517620.37":
+		bug = fmt.Errorf("the epoch is %s", got)
+	default:
+		t.Fatalf("the epoch is %s", got)
+	}
+	knownbug.Expect(t, bug)
 }

@@ -55,3 +55,13 @@ func BenchmarkAdd(b *testing.B) {
 		_, _ = Add(x, y)
 	}
 }
+
+// The scale falls by one where the logarithm reaches 10, but PostgreSQL estimates that from the leading digits.
+func TestALogarithmHasPostgreSQLsScale(t *testing.T) {
+	for text, want := range map[string]string{"22026.47": "10.0000001909154615", "22027": "10.000024252584158"} {
+		d, _ := Parse(text)
+		if got, err := Ln(d); got.String() != want {
+			t.Errorf("ln(%s) is %s (%v), not %s", text, got, err, want)
+		}
+	}
+}

@@ -163,7 +163,9 @@ func (d Decimal) lnMagnitude() int {
 	case Compare(excess.Abs(), tenth) <= 0:
 		return excess.exponent() - 1
 	}
-	return int(math.Log10(math.Abs(d.ln())))
+	weight, _ := d.leadingGroup()
+	leading := d.rescale(int32((1-weight)*groupDigits), TowardZero) // PostgreSQL looks only at two groups of digits
+	return int(math.Log10(math.Abs(leading.ln())))
 }
 
 // ln estimates the natural logarithm of d, which may be beyond a float's range.
