@@ -36,7 +36,7 @@ func (b *txnBlock) noteCopiesByDDL(private *catalog.Schema, a *catalog.Alteratio
 		b.transaction(false).ReadAtCommit(private, a.Target.ID)
 	}
 	for _, id := range private.Altered() {
-		if t := private.TableByID(id); t != nil && t.HasHeir(b.altered[id]) {
+		if t := private.TableByID(id); t != nil && t.IsTable() && t.HasHeir(b.altered[id]) {
 			b.transaction(false).ReadAtCommit(private, id)
 		}
 	}

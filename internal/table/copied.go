@@ -225,12 +225,8 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 	}
 	for i := range t.firstReads {
 		r := &t.firstReads[i]
-		if t.ddl != nil {
-			schema, err := t.ddl.schema.CompleteSwap(cmp.Or(altered[r.table.ID], r.original()))
-			if err != nil {
-				return err
-			}
-			t.ddl.schema = schema
+		if err := t.completeSwaps(r, altered); err != nil {
+			return err
 		}
 		if t.destroysNewer(r, altered, r.at) {
 			return errMissedWrite(r)
@@ -252,6 +248,25 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// completeSwaps has the transaction discard a table, if it gives away a name that was in use before the block altered the table, or at one of its reads.
+func (t *Txn) completeSwaps(r *firstRead, altered Altered) error {
+	if t.ddl == nil {
+		return nil
+	}
+	definitions := []*catalog.Table{cmp.Or(altered[r.table.ID], r.original())}
+	for _, in := range r.past {
+		definitions = append(definitions, in.table)
+	}
+	for _, was := range definitions {
+		schema, err := t.ddl.schema.CompleteSwap(was)
+		if err != nil {
+			return err
+		}
+		t.ddl.schema = schema
 	}
 	return nil
 }
