@@ -26,4 +26,4 @@ A block that has read and altered a table reads each key that it inserts there o
 The wait of [1255](1255-attempts-on-a-commit-that-gives-up.md) was only read: every path on which rows may still commit reaches it.
 A commit of DDL alone that was cancelled just before its job was submitted would have kept its transaction open. It now rolls back. No attempt hit that moment, so this has no test.
 
-**Not covered.** What others write after a job, and before the block first reads the table, is older than that read. The block may overwrite it, as a later transaction could. So it may a column that it has added under a new name.
+**Not covered.** What others write after a job, and before the block first reads the table, is older than that read. The block may overwrite it, as a later transaction could. So it may a column that it has added under a new name. [1345](1345-a-backfill-overwrote-its-new-column.md) takes up both.

@@ -588,3 +588,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1301](1301-a-block-took-its-job-for-a-writer.md) | A block took its own job for another writer |
 | [1310](1310-attempts-on-the-last-small-fixes.md) | Attempts on the last small fixes |
 | [1320](1320-a-starting-node-has-no-lease.md) | A node that is starting has no lease for a slow commit |
+| [1345](1345-a-backfill-overwrote-its-new-column.md) | A backfill overwrote a write to its new column |

@@ -253,6 +253,14 @@ func (db *DB) summarize(ctx context.Context, in interval, at base.Timestamp) (su
 
 // hadAny reports whether a table had a row with any of some primary keys, at a time.
 func (db *DB) hadAny(ctx context.Context, table *catalog.Table, at base.Timestamp, keys []txn.Key) (bool, error) {
+	for i := range keys {
+		keys[i].Index = table.Primary().ID // which a job may have replaced since
+	}
+	return db.anyRowAt(ctx, at, keys, func(_ int, e txn.Entry) bool { return !absent(e) })
+}
+
+// anyRowAt reports whether what one of some keys held at a time passes a test, which is also given the key's position.
+func (db *DB) anyRowAt(ctx context.Context, at base.Timestamp, keys []txn.Key, test func(int, txn.Entry) bool) (bool, error) {
 	if len(keys) == 0 {
 		return false, nil
 	}
@@ -263,15 +271,17 @@ func (db *DB) hadAny(ctx context.Context, table *catalog.Table, at base.Timestam
 		return false, err
 	}
 	s.snapshot = at
-	for i := range keys {
-		keys[i].Index = table.Primary().ID // which a job may have replaced since
-	}
-	for len(keys) > 0 {
-		rows, err := s.getWithin(ctx, nil, keys[:min(len(keys), maxBatch)], maxRoundBytes)
-		if err != nil || slices.ContainsFunc(rows, func(e txn.Entry) bool { return !absent(e) }) {
-			return err == nil, err
+	for done := 0; done < len(keys); {
+		rows, err := s.getWithin(ctx, nil, keys[done:min(len(keys), done+maxBatch)], maxRoundBytes)
+		if err != nil {
+			return false, err
 		}
-		take(&keys, len(rows))
+		for _, row := range rows {
+			if test(done, row) {
+				return true, nil
+			}
+			done++
+		}
 	}
 	return false, nil
 }

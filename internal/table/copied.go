@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -70,6 +69,11 @@ func (r *firstRead) original() *catalog.Table {
 		return r.past[0].table
 	}
 	return r.table
+}
+
+// oldColumns returns how many columns the table had before the block read or altered it.
+func (r *firstRead) oldColumns(altered Altered) int {
+	return min(len(r.original().Columns), len(cmp.Or(altered[r.table.ID], r.original()).Columns))
 }
 
 // since returns the time of the block's first read.
@@ -149,8 +153,7 @@ func (t *Txn) destroysNewer(r *firstRead, altered Altered, than base.Timestamp) 
 	if !r.wouldBeLocked(altered) {
 		return false
 	}
-	was := cmp.Or(altered[r.table.ID], r.original())
-	columns := min(len(r.original().Columns), len(was.Columns))
+	was, columns := cmp.Or(altered[r.table.ID], r.original()), r.oldColumns(altered)
 	return t.replacesAny(r, func(w *write) bool {
 		if w.superseded || !isNewer(w.baseTime, than) || r.isOwn(w.baseTime) {
 			return false
@@ -205,7 +208,7 @@ func changesColumns(table *codec.Table, w *write, n int, was *catalog.Table) boo
 	}
 	for slot, column := range table.Columns {
 		_, heir := was.Column(column.Name)
-		if (slot < n || heir) && !column.Dropped && !bytes.Equal(datum.AppendValues(nil, before[slot:slot+1]), datum.AppendValues(nil, after[slot:slot+1])) {
+		if (slot < n || heir) && !column.Dropped && !sameValue(before[slot], after[slot]) {
 			return true
 		}
 	}
@@ -233,6 +236,11 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 			t.ddl.schema = schema
 		}
 		if t.destroysNewer(r, altered, r.at) {
+			return errMissedWrite(r)
+		}
+		if overwrites, err := t.overwritesAdded(ctx, r, altered); err != nil {
+			return err
+		} else if overwrites {
 			return errMissedWrite(r)
 		}
 		clears := t.clears(r, altered)
