@@ -591,5 +591,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1330](1330-check-the-promises-before-the-release.md) | An independent check of the promises at c440a16 |
 | [1331](1331-the-scale-of-a-logarithm.md) | A logarithm had one digit fewer than in PostgreSQL |
 | [1332](1332-the-last-bit-of-an-intervals-epoch.md) | The last bit of an interval's epoch |
+| [1333](1333-a-cost-of-two-digits.md) | A function's cost of two digits was read as its first |
 | [1340](1340-breaking-the-fixes-between-commits.md) | Breaking the fixes for writes between a block's commits |
 | [1345](1345-a-backfill-overwrote-its-new-column.md) | A backfill overwrote a write to its new column |

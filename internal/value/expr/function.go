@@ -3,6 +3,7 @@ package expr
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ledgerline/internal/base/wire"
@@ -197,7 +198,7 @@ func declaredCost(result datum.Type, properties string) (copies, work int) {
 		copies = 2
 	}
 	if _, declared, ok := strings.Cut(properties, "copies="); ok {
-		copies = int(declared[0] - '0')
+		copies, _ = strconv.Atoi(strings.Fields(declared)[0])
 	}
 	if strings.Contains(properties, "slow") {
 		work = checkInterval

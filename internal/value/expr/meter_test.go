@@ -208,3 +208,9 @@ func TestGlobalSearchAgreesWithGo(t *testing.T) {
 		}
 	})
 }
+
+func TestADeclaredCostMayHaveTwoDigits(t *testing.T) {
+	if copies, _ := declaredCost(datum.Text.Type(), "copies=10 slow"); copies != 10 {
+		t.Errorf("got %d copies", copies)
+	}
+}
