@@ -1,6 +1,6 @@
 # Breaking the fixes for writes between a block's commits
 
-Status: current. One case is open.
+Status: current. [1350](1350-a-refill-brought-a-deleted-row-back.md) fixes the open case, except for rows that pass through the client.
 
 An independent check attacked journals [1300](1300-writes-lost-between-a-blocks-commits.md) and 1301, and more briefly 1310 and 1320.
 
@@ -12,7 +12,7 @@ The swap was looked for only in the definition from before the block. Now it is 
 The cost is that of any swap: it fails beside a write to that table.
 
 **Open: a deleted row comes back under another key.** The commit looks up the primary keys that it inserts. That finds nothing if the table has no key, if the key is generated, or if its encoding has changed
-(`TestKnownBugADeletedRowComesBackUnderAnotherKey`). It was so before 1300 too. To check for deletions after every insert would close it, but would fail a migration that only adds a row, beside any deletion or any write before its last job.
+(see 1350 for the tests). It was so before 1300 too. To check for deletions after every insert would close it, but would fail a migration that only adds a row, beside any deletion or any write before its last job.
 That was not tried. What is left to try is that check only after an `INSERT` whose rows come from a table.
 
 **What held.** About 1,500 random blocks ran with no writer, some under the race detector. They had renames, swaps, rewrites, truncations, savepoints, sequences and materialized views. None failed that had passed before 1300.

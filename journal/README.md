@@ -592,3 +592,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1331](1331-the-scale-of-a-logarithm.md) | A logarithm had one digit fewer than in PostgreSQL |
 | [1332](1332-the-last-bit-of-an-intervals-epoch.md) | The last bit of an interval's epoch |
 | [1340](1340-breaking-the-fixes-between-commits.md) | Breaking the fixes for writes between a block's commits |
+| [1350](1350-a-refill-brought-a-deleted-row-back.md) | A refill brought a deleted row back under another key |

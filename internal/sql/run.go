@@ -211,7 +211,7 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 			s.block.began = began
 		}
 		if planned.Writes != "" && !autocommit {
-			at.MayCopy(planned.Sources(), planned.DeletesFrom())
+			at.MayCopy(planned.Sources(), planned.Refills())
 		}
 		s.block.statement = at
 		p.endRun()

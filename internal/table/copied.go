@@ -22,7 +22,8 @@ import (
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
 //   - A block that has altered a table cannot change one of a row's old columns, if another has written
 //     that row since the block read the table for anything but that write. Nor can it then delete that row,
-//     or any at all if another has deleted one, which the copy may still have, or insert that one again.
+//     or any at all if another has deleted one, which the copy may still have, or insert that one again,
+//     or insert any rows that come from a table, since they may have it under another key.
 
 // Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, as they were before it. One that it has made is nil.
 type Altered map[catalog.TableID]*catalog.Table
@@ -96,13 +97,14 @@ func findRead(reads []firstRead, primary base.IndexID) *firstRead {
 	return nil
 }
 
-// MayCopy says that the statement writes, which tables it reads other than as the target of a write, and which it deletes from.
-func (s *Statement) MayCopy(sources, deletesFrom []catalog.TableID) {
+// MayCopy says that the statement writes, which tables it reads other than as the target of a write, and which it deletes from
+// or fills from a table.
+func (s *Statement) MayCopy(sources, refills []catalog.TableID) {
 	t := s.txn
 	t.mayCopy, s.sources = true, sources
-	for _, id := range deletesFrom {
-		if !slices.Contains(t.deletesFrom, id) {
-			t.deletesFrom = append(t.deletesFrom, id)
+	for _, id := range refills {
+		if !slices.Contains(t.refills, id) {
+			t.refills = append(t.refills, id)
 		}
 	}
 }
@@ -160,11 +162,12 @@ func (t *Txn) destroysNewer(r *firstRead, altered Altered, than base.Timestamp) 
 }
 
 // clears reports whether the transaction deletes from such a table, by a statement that may have found no row, or by a foreign key's action.
+// To fill it from a table counts too.
 func (t *Txn) clears(r *firstRead, altered Altered) bool {
 	if !r.wouldBeLocked(altered) || t.KeepsSnapshot() {
 		return false
 	}
-	return r.reread && slices.Contains(t.deletesFrom, r.table.ID) || t.replacesAny(r, func(w *write) bool { return w.row == nil })
+	return r.reread && slices.Contains(t.refills, r.table.ID) || t.replacesAny(r, func(w *write) bool { return w.row == nil })
 }
 
 // bringsBack reports whether the transaction inserts a row under a key that a read could see. The block or another has deleted it since.

@@ -42,7 +42,7 @@ type Txn struct {
 	privateReads []firstRead       // of tables that nobody else can see yet: see carried.go
 	heir         *Txn              // which has inherited its reads
 	mayCopy      bool              // its block has run a statement that writes, even if that found no row
-	deletesFrom  []catalog.TableID // see Statement.MayCopy
+	refills      []catalog.TableID // see Statement.MayCopy
 	dependencies []dependency      // see dependency.go
 	committedAt  base.Timestamp    // set if a pushed-down update has committed the transaction
 
