@@ -17,3 +17,6 @@ The source need not be a copy, so this includes a seed with `WHERE NOT EXISTS (S
 
 **Open.** A row that the client reads and sends back, as `VALUES`, parameters or `COPY`, is still known only by its primary key (`TestKnownBugAClientBringsADeletedRowBackUnderAnotherKey`).
 Under another key it looks like a seed. To check after every insert would close this, but would fail those seeds too. That was not tried.
+
+**An independent attempt to break it** tried savepoints, prepared statements, a rename, a job, a materialized view and writes in `WITH`. One got through: rows returned by an upsert of the copy.
+So any second use of a table in the statement now counts, and the test has that case.

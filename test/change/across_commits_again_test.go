@@ -70,6 +70,8 @@ func TestARefillBringsNoDeletedRowBackUnderAnotherKey(t *testing.T) {
 				"INSERT INTO t (id, v) VALUES (2, (SELECT v FROM copy WHERE id = 2))",
 				"CREATE VIEW shown AS TABLE copy; INSERT INTO t (id, v) SELECT * FROM shown WHERE id = 2",
 				"WITH moved AS (DELETE FROM copy WHERE id = 2 RETURNING *) INSERT INTO t (id, v) TABLE moved",
+				`CREATE UNIQUE INDEX ON copy (id);
+					WITH found AS (INSERT INTO copy VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET v = copy.v RETURNING *) INSERT INTO t (id, v) TABLE found`,
 			} {
 				begin()
 				writer.Do("DELETE FROM t WHERE id = 2")

@@ -344,12 +344,9 @@ func (p *Plan) Sources() (tables []catalog.TableID) {
 
 // Refills returns the tables that the statement deletes from, and those that it inserts into if its rows may come from a table.
 func (p *Plan) Refills() (tables []catalog.TableID) {
-	access := logical.Deletes
-	if slices.ContainsFunc(p.Uses, func(use logical.Use) bool { return use.Table != nil && use.Access&logical.Inserts == 0 }) {
-		access |= logical.Inserts
-	}
-	for _, use := range p.Uses {
-		if use.Table != nil && use.Access&access != 0 {
+	uses := slices.DeleteFunc(slices.Clone(p.Uses), func(use logical.Use) bool { return use.Table == nil })
+	for _, use := range uses {
+		if use.Access&logical.Deletes != 0 || use.Access&logical.Inserts != 0 && len(uses) > 1 {
 			tables = append(tables, use.Table.ID)
 		}
 	}
