@@ -1,8 +1,10 @@
 package ddl
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -38,7 +40,8 @@ func (c *Context) createEnum(s *pg.CreateEnumStmt) error {
 	// Its array type has the next id. Two in a row are not consecutive if another session draws between them.
 	id, next := c.Edit.NewID(), c.Edit.NewID()
 	for next != id+1 && next != 0 {
-		id, next = next, c.Edit.NewID()
+		time.Sleep(rand.N(time.Millisecond)) // waiters draw in strict turns, so two of them would go on for ever
+		id, next = c.Edit.NewID(), c.Edit.NewID()
 	}
 	t.ID = catalog.TableID(id)
 	c.Edit.Put(t)
