@@ -594,3 +594,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1333](1333-a-cost-of-two-digits.md) | A function's cost of two digits was read as its first |
 | [1340](1340-breaking-the-fixes-between-commits.md) | Breaking the fixes for writes between a block's commits |
 | [1345](1345-a-backfill-overwrote-its-new-column.md) | A backfill overwrote a write to its new column |
+| [1355](1355-breaking-the-fix-for-a-backfill.md) | Breaking the fix for a backfill's new column |

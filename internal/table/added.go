@@ -34,7 +34,7 @@ func (t *Txn) overwritesAdded(ctx context.Context, r *firstRead, altered Altered
 		}
 		suspects, keys = append(suspects, w), append(keys, key)
 	}
-	return t.db.anyRowAt(ctx, since, keys, func(i int, then txn.Entry) bool { return replacesNewerValue(suspects[i], old, then) })
+	return t.db.anyRowAt(ctx, since, keys, func(i int, then txn.Entry) bool { return r.replacesNewerValue(suspects[i], old, then) })
 }
 
 // unwrittenSince returns the earliest time, from the first read on, after which neither the block nor its jobs have stored a row of the table.
@@ -70,14 +70,14 @@ func replacedValues(w *write, n int) map[int]datum.Datum {
 
 // replacesNewerValue reports whether one of an update's replacedValues was not in an earlier version of its row. If there was none,
 // a column's default may have given the value.
-func replacesNewerValue(w *write, n int, then txn.Entry) bool {
+func (r *firstRead) replacesNewerValue(w *write, n int, then txn.Entry) bool {
 	earlier := make([]datum.Datum, len(w.table.Columns))
 	if !absent(then) && w.table.Decode(then.Value, earlier) != nil {
 		return true
 	}
 	for slot, value := range replacedValues(w, n) {
 		if column := w.table.Columns[slot]; absent(then) {
-			if column.Default == nil && column.Sequence == nil && !column.Filled && !value.IsNull() {
+			if column.Default == nil && column.Sequence == nil && !column.Filled && !r.hadDefault(slot) && !value.IsNull() {
 				return true
 			}
 		} else if !sameValue(value, earlier[slot]) {
@@ -85,6 +85,20 @@ func replacesNewerValue(w *write, n int, then txn.Entry) bool {
 		}
 	}
 	return false
+}
+
+// hadDefault reports whether others have seen a column with a default since the first read. The block may have dropped it.
+func (r *firstRead) hadDefault(slot int) bool {
+	return slices.Contains(r.defaults, slot) || slot < len(r.table.Columns) && r.table.Columns[slot].Default != nil
+}
+
+// noteDefaults comes before r.table is replaced.
+func (r *firstRead) noteDefaults() {
+	for slot, column := range r.table.Columns {
+		if column.Default != nil && !slices.Contains(r.defaults, slot) {
+			r.defaults = append(r.defaults, slot)
+		}
+	}
 }
 
 func sameValue(a, b datum.Datum) bool {

@@ -121,6 +121,7 @@ func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
 
 func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now base.Timestamp) {
 	now = max(now, r.at)
+	r.noteDefaults()
 	altered := a != nil && a.Target.ID == r.table.ID
 	next := interval{table: r.table, from: r.at, to: now, own: r.own, filled: altered && a.Fills(r.table)}
 	if n := len(r.past) - 1; n >= 0 && !r.inUse && next.own == (ownWrites{}) && !next.filled && !r.past[n].filled {

@@ -57,6 +57,8 @@ type firstRead struct {
 	own    ownWrites  // since at
 	inUse  bool       // it has been read since at
 	locked bool       // the block has given up locks on its rows, for a job
+
+	defaults []int // the slots of the columns that had a default in the past. See added.go.
 }
 
 func (r *firstRead) primary() base.IndexID { return r.table.Primary().ID }
