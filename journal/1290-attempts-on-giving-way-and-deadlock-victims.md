@@ -17,7 +17,7 @@ The test is `TestAStatementThatKeepsNoLocksWinsADeadlockByAge`.
 Against blocks that only lock, where PostgreSQL has no serialization failure, the statement now succeeded 19 times of 19.
 
 **What remains.** Against blocks that update in the opposite order it still failed two times of three. It needs kept locks to get through, and with them it yields.
-PostgreSQL gives 40001 at the first such update. To let the statement win would bring back the deadlocks of journal 1186, for clients that did nothing wrong.
+PostgreSQL gives 40001 at the first such update. To let the statement win would bring back the deadlocks of journal 1186, for clients that did nothing wrong. Since [1360](1360-deadlocks-used-up-the-retries.md) its error is 40001 too.
 
 **The cost.** After a deadlock it takes two serialization failures, not one, before a statement keeps its locks.
 

@@ -5,7 +5,7 @@ Status: current.
 An independent check attacked journal [1345](1345-a-backfill-overwrote-its-new-column.md), and more briefly 1340, 1331 and 1333. It compared answers with those of c440a16.
 
 **A new bug: a dropped default.** A block added a column, gave it a default and ran a job. Another client inserted a row without naming the column. The block dropped the default, filled the column, and failed with 2D000.
-The commit had looked only at the column's last definition. It now counts each default that the block has published since its read (`TestABackfillReplacesTheValueOfADroppedDefault`). Such inserts join 1345's open case.
+The commit had looked only at the column's last definition. It now counts each default that the block has published since its read (`TestABackfillReplacesTheValueOfADroppedDefault`). So any insert joins 1345's open case if the column has had a default, even one that names the column after the default is gone. To record when it was dropped would narrow that.
 
 **An old bug, met by chance: concurrent `CREATE TYPE` hung, and used up the cluster's ids.** An enum needs two ids in a row, and drew until it had them. Waiters get the counter in strict turns, so none of them ever did.
 Twelve sessions used 77 million of the 2 billion ids in about half a minute. A session now sleeps for up to a millisecond, at random, before it draws another pair (`TestSessionsCreateEnumsAtTheSameTime`).

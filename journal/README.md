@@ -596,3 +596,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1345](1345-a-backfill-overwrote-its-new-column.md) | A backfill overwrote a write to its new column |
 | [1350](1350-a-refill-brought-a-deleted-row-back.md) | A refill brought a deleted row back under another key |
 | [1355](1355-breaking-the-fix-for-a-backfill.md) | Breaking the fix for a backfill's new column |
+| [1360](1360-deadlocks-used-up-the-retries.md) | Lost deadlocks used up a statement's time for retries |

@@ -21,8 +21,9 @@ const (
 	// maxAttempts bounds the retries of an autocommit statement. Under READ COMMITTED
 	// only a deadlock or a lost lock causes one, so the bound is never approached.
 	maxAttempts = 200
-	// maxRetryTime bounds them too, after minAttempts, since one attempt of a large statement may take seconds.
-	minAttempts, maxRetryTime = 16, 10 * time.Second
+	// maxRetryTime bounds them too, after minConflicts serialization failures, since one attempt of a large statement
+	// may take seconds. Deadlocks do not count: their time is spent in waiting, and even a small statement can lose many.
+	minConflicts, maxRetryTime = 16, 10 * time.Second
 
 	// maxBackoff bounds the random pause before a retry.
 	maxBackoff = 20 * time.Millisecond
@@ -114,7 +115,7 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, autocommit bool) (tag Tag, err error) {
 	began, planned, advisoryLocks := time.Now(), p.target.plan.Plan, s.block.advisory.Taken()
 	writes := planned.Writes != "" && planned.Writes != plan.LocksRows
-	for attempt := 1; ; attempt++ {
+	for attempt, conflicts := 1, 0; ; attempt++ {
 		var written int64
 		err = s.start(ctx, p, autocommit, began)
 		if err == nil && writes {
@@ -133,10 +134,11 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		if err == nil || !autocommit || p.sent || !retryable(err, attempt) || s.block.advisory.Taken() != advisoryLocks {
 			break
 		}
-		if attempt >= minAttempts && time.Since(began) > maxRetryTime {
-			break
-		}
 		if pgerr.Is(err, pgerr.SerializationFailure) {
+			conflicts++
+			if conflicts >= minConflicts && time.Since(began) > maxRetryTime {
+				break
+			}
 			s.block.restartWithLocks()
 		} else {
 			s.block.rollbackWrites()
