@@ -8,12 +8,11 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
 // The statement needs to keep its locks to get through, and with them it loses each deadlock. PostgreSQL gives 40001.
-func TestKnownBugALargeStatementLosesEveryDeadlock(t *testing.T) {
+func TestLostDeadlocksDoNotEndAStatementsRetries(t *testing.T) {
 	t.Parallel()
 	const rows, rivals = 3000, 8
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4}).Node(1)
@@ -38,11 +37,7 @@ func TestKnownBugALargeStatementLosesEveryDeadlock(t *testing.T) {
 	err := conn.Try("update items set n = n + 1")
 	stopped.Store(true)
 	running.Wait()
-	var bug error
-	if code := testcluster.Code(err); code == pgerr.DeadlockDetected {
-		bug = err
-	} else if err != nil && code != pgerr.SerializationFailure {
-		t.Fatal(err)
+	if err != nil && testcluster.Code(err) != pgerr.SerializationFailure {
+		t.Error(err)
 	}
-	knownbug.Intermittent(t, bug)
 }
