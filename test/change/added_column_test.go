@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
@@ -71,4 +72,36 @@ func TestKnownBugABackfillOverwritesAWriteThatLeftItsColumnAsItWas(t *testing.T)
 		bug = fmt.Errorf("the block has replaced an acknowledged NULL with %d", writer.Int("SELECT n FROM t WHERE id = 2"))
 	}
 	knownbug.Expect(t, bug)
+}
+
+// The new row's serial value looks like an update of the column. In PostgreSQL the writer waits, and both commit.
+func TestKnownBugABackfillFailsBesideAKeyThatIsInsertedAgain(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	migrator, writer := n.Connect(), n.Connect()
+	migrator.Do(freshTables + twoRows)
+	migrator.Do("BEGIN; " + copyOfTable + "ALTER TABLE t ADD n serial")
+	writer.Do("DELETE FROM t WHERE id = 2; INSERT INTO t (id, v) VALUES (2, 77)")
+	bug := migrator.Try("UPDATE t SET n = v; COMMIT")
+	if bug != nil && !strings.Contains(bug.Error(), "could not serialize") {
+		t.Fatal(bug)
+	}
+	knownbug.Expect(t, bug)
+}
+
+// The commit cannot read the versions that would show who has stored the value that it replaces.
+func TestKnownBugABackfillFailsIfItsFirstReadIsOlderThanTheRetention(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--retention", "1s"}}).Node(1)
+	migrator, writer := n.Connect(), n.Connect()
+	migrator.Do(freshTables + twoRows)
+	migrator.Do("BEGIN; SELECT * FROM t")
+	time.Sleep(8 * time.Second) // the retention, and some rounds of garbage collection
+	migrator.Do("ALTER TABLE t ADD n int, ALTER n SET DEFAULT 5; " + jobOnOther)
+	writer.Do("INSERT INTO t (id, v) VALUES (3, 77)")
+	bug := migrator.Try("UPDATE t SET n = v; COMMIT")
+	if bug != nil && !strings.Contains(bug.Error(), "72000") {
+		t.Fatal(bug)
+	}
+	knownbug.Intermittent(t, bug) // garbage collection may be late
 }
