@@ -2,8 +2,10 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 )
 
@@ -14,9 +16,29 @@ const announceRetryDelay = time.Second
 // against evidence: it has lost data that its peers do not make up for, or no log has an entry for which
 // there is a receipt. A silent peer alone is none, since the operator vouches for this disk. It needs g.mu.
 func (g *Group) givesUpWrites(minLog entryID) bool {
-	return g.recovery.mayHaveLostWithRemoved() || g.host.config.TrustDisk &&
+	return g.host.config.TrustDisk &&
 		(g.state.LostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
 			minLog.before(g.waived) && g.logEnd().before(g.waived))
+}
+
+// mayIgnoreRemoved reports whether a replica may go on without the logs of its removedHolders. That gives up
+// writes only if the voter record still named one of them after its removal. The recovery's own reading may be
+// older than the end of a drain, so the record is read again. It needs g.mu.
+func (g *Group) mayIgnoreRemoved() bool {
+	r := g.recovery
+	holders := r.removedHolders()
+	if len(holders) == 0 {
+		return true
+	}
+	if slices.Equal(holders, r.checkedHolders) {
+		return !r.holderWasVoter || g.host.mayGiveUpWrites()
+	}
+	g.voterRecord.load(func(record VoterRecord) {
+		r.checkedHolders = holders
+		r.holderWasVoter = slices.ContainsFunc(holders, func(node base.NodeID) bool { return slices.Contains(record.Nodes, node) })
+		g.useVoterRecord(r, record)
+	})
+	return false
 }
 
 // mayGiveUpWrites reports whether the loss has been announced. If not, it has that done.

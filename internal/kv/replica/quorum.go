@@ -59,10 +59,18 @@ func (q recoveryQuorum) awaited() (missing []base.NodeID) {
 	return missing
 }
 
-// mayHaveLostWithRemoved reports whether the replica has lost entries whose only other copy may have been on
-// a node that an operator has removed.
-func (q recoveryQuorum) mayHaveLostWithRemoved() bool {
-	return q.lostData && slices.Contains(q.voters, q.self) && slices.ContainsFunc(without(q.voters, q.self), q.removed)
+// removedHolders returns the nodes that an operator has removed, and that may have had the only other copy
+// of entries which the replica has lost.
+func (q recoveryQuorum) removedHolders() (nodes []base.NodeID) {
+	if !q.lostData || !slices.Contains(q.voters, q.self) {
+		return nil
+	}
+	for _, node := range without(q.voters, q.self) {
+		if q.removed(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // highest returns the highest term in the responses, and the most up-to-date log of

@@ -54,6 +54,9 @@ type recovery struct {
 
 	lacksReceipts bool // see hasLateReceipts
 	receiptsRound int  // the Witness's round that it waits for, or 0
+
+	checkedHolders []base.NodeID // see mayIgnoreRemoved
+	holderWasVoter bool          // the voter record named one of them after their removal
 }
 
 // A recoveryRequest asks a peer for its state.
@@ -100,7 +103,7 @@ func (r *recovery) isBelowMinLog(logEnd entryID) bool { return r != nil && logEn
 // earlier responses no longer count.
 func (r *recovery) setVoters(voters []base.NodeID) {
 	if !slices.Equal(r.voters, voters) {
-		r.voters = voters
+		r.voters, r.checkedHolders = voters, nil
 		clear(r.responses)
 		r.nonce |= 1
 		if slices.Contains(voters, r.self) {
@@ -185,19 +188,22 @@ func (g *Group) beginRecovery(lostData bool, trustTicks int) {
 // names. A read that began before the recovery could miss a promotion, and is not used.
 func (g *Group) readVoters() {
 	r := g.recovery
-	g.voterRecord.load(func(record VoterRecord) {
-		if g.recovery != r || g.phase != recovering {
-			return
+	g.voterRecord.load(func(record VoterRecord) { g.useVoterRecord(r, record) })
+}
+
+// useVoterRecord takes a reading that began during the given recovery, unless Raft has started since.
+func (g *Group) useVoterRecord(r *recovery, record VoterRecord) {
+	if g.recovery != r || g.phase != recovering {
+		return
+	}
+	if fault.On("replica.no-voter-record") {
+		if !g.applied.blank() {
+			record.Nodes = g.committedMembers().voters
 		}
-		if fault.On("replica.no-voter-record") {
-			if !g.applied.blank() {
-				record.Nodes = g.committedMembers().voters
-			}
-		}
-		r.setVoters(record.Nodes)
-		g.requestFromAll(r.nonce)
-		g.startIfRecovered(false)
-	})
+	}
+	r.setVoters(record.Nodes)
+	g.requestFromAll(r.nonce)
+	g.startIfRecovered(false)
 }
 
 // requestFromAll asks every node that is, or may be, in the group.
@@ -288,7 +294,7 @@ func (g *Group) lowerMinLog() {
 	if !minLog.before(r.minLog) {
 		return
 	}
-	if r.isBelowMinLog(g.logEnd()) && r.mayHaveLostWithRemoved() && !g.host.mayGiveUpWrites() {
+	if r.isBelowMinLog(g.logEnd()) && !g.mayIgnoreRemoved() {
 		return // it asks again at each tick without a leader
 	}
 	r.minLog = minLog
@@ -301,7 +307,7 @@ func (g *Group) startIfRecovered(force bool) {
 		return
 	}
 	term, minLog := r.highest()
-	if !g.hasLateReceipts() || g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
+	if !g.hasLateReceipts() || !g.mayIgnoreRemoved() || g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
 		if force {
 			r.trustTicks = 1
 		}

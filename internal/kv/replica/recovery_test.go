@@ -423,6 +423,31 @@ func TestALossWithARemovedPeerIsAnnounced(t *testing.T) {
 	}
 }
 
+// Node 2 has read the voter record before node 3's drain ended, and learns of the removal before it reads it again.
+func TestTheRemovalOfADrainedPeerIsNoLoss(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.Move(0, 1, 2, 3, 4)
+	h.awaitMembership(0, 4)
+	h.write(0, 5, 8)
+	h.Voters.ReadOnly.Store(true)
+	h.Move(0, 1, 2, 4)
+	h.Await("node 3 to leave", func() bool { return len(h.Group(1, 0).Members()) == 3 })
+	h.Stop(3)
+	h.Stop(2)
+	h.Wipe(2)
+	h.Start(2)
+	h.Await("the others to respond", func() bool { return maps.Equal(h.Node(2).Host.Awaited(), map[base.NodeID]bool{3: true}) })
+
+	record, _ := h.Voters.Load(t.Context(), 0)
+	h.Voters.ReadOnly.Store(false)
+	_, _ = h.Voters.Replace(t.Context(), 0, record.Version, []base.NodeID{1, 2, 4}) // it fails if the leader has done so
+	h.Remove(3)
+	h.converge(0)
+	if n := h.LossesAnnounced.Load(); n != 0 {
+		t.Errorf("a loss was announced %d times", n)
+	}
+}
+
 // The trap: a founder whose log has no record of the shard counts as a lost disk once the split has switched.
 func TestTrapANewShardWaitsForTheLogsOfAllItsFounders(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
