@@ -597,3 +597,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1350](1350-a-refill-brought-a-deleted-row-back.md) | A refill brought a deleted row back under another key |
 | [1355](1355-breaking-the-fix-for-a-backfill.md) | Breaking the fix for a backfill's new column |
 | [1360](1360-deadlocks-used-up-the-retries.md) | Lost deadlocks used up a statement's time for retries |
+| [1370](1370-a-drained-nodes-removal-counted-as-a-loss.md) | A drained node's removal counted as a loss |
+| [1371](1371-a-count-was-shown-before-it-was-stored.md) | A count of reads was shown before it was stored |

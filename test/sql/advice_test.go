@@ -152,6 +152,26 @@ func TestAdviceOnIndexes(t *testing.T) {
 	})
 }
 
+// The counts are asked for more often than a node may store them.
+func TestACountOfReadsThatWasShownSurvivesACrash(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	const reads = "SELECT reads FROM ledgerline.indexes WHERE name = 't_pkey'"
+	var shown int64
+	for range 3 {
+		conn.Do("SELECT * FROM t WHERE id = 1")
+		shown = conn.Int(reads)
+	}
+	n.Kill()
+	n.Start()
+	n.AwaitReady()
+	if got := n.Connect().Int(reads); shown < 3 || got < shown {
+		t.Errorf("%d reads were shown before the crash, and %d after it", shown, got)
+	}
+}
+
 // awaitBlocked returns the node that is held at a fault point.
 func awaitBlocked(t *testing.T, cluster *testcluster.Cluster, point string) (blocked *testcluster.Node) {
 	testcluster.Eventually(t, "a job at "+point, func() error {

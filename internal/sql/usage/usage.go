@@ -5,7 +5,7 @@
 // sums over all nodes, so it does not matter who leads a shard.
 //
 // A node stores its record every half minute if it has changed, when it stops, and before it reports a count.
-// So a crash loses the reads of at most half a minute, and hardly ever one that has been shown.
+// So a crash loses the reads of at most half a minute, and none that has been shown unless etcd had refused the record.
 package usage
 
 import (
@@ -110,7 +110,7 @@ func (c *Counter) Close() {
 	_, _ = c.update(ctx)
 }
 
-// update takes in the replicas' new reads, stores the counts if it may, and returns them.
+// update takes in the replicas' new reads, stores the counts, and returns them. It waits if it has only just stored them.
 func (c *Counter) update(ctx context.Context) (*record, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -123,15 +123,17 @@ func (c *Counter) update(ctx context.Context) (*record, error) {
 	c.Shards.TakeReads(func(index base.IndexID, reads shard.IndexReport) {
 		c.counts[index], c.changed = c.counts[index].plus(Count{reads.Reads, reads.LastRead}), true
 	})
-	due := c.changed && time.Since(c.storedAt) > c.Plane.ScaleInterval(minInterval)
-	if due {
+	if c.changed {
+		if !async.Sleep(ctx, time.Until(c.storedAt.Add(c.Plane.ScaleInterval(minInterval)))) {
+			return nil, ctx.Err()
+		}
 		c.forgetDropped(ctx)
 	}
 	r := new(record)
 	for _, index := range slices.Sorted(maps.Keys(c.counts)) {
 		r.Entries = append(r.Entries, entry{index, c.counts[index]})
 	}
-	if due {
+	if c.changed {
 		_, err := c.Plane.Put(ctx, fmt.Sprint(prefix, c.Plane.Self()), string(wire.Marshal(r)))
 		c.changed, c.storedAt = err != nil, time.Now()
 	}
