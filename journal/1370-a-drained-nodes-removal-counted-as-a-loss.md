@@ -9,6 +9,6 @@ But the recovering replica joined a fresh view of the removals with its own read
 
 **The fix.** Before it has such a loss announced, a replica reads the record again, after it has seen the removal. If the node is no longer named, there is no loss.
 
-**The test.** `TestTheRemovalOfADrainedPeerIsNoLoss`. `TestALossWithARemovedPeerIsAnnounced` still covers the real loss.
+**The tests.** `TestTheRemovalOfADrainedPeerIsNoLoss`, and from an independent check `TestADrainAfterRaftHasStartedIsNoLoss`. `TestALossWithARemovedPeerIsAnnounced` still covers the real loss.
 
 **The cost.** One more read from etcd, by a replica that has lost data and whose peer has been removed.

@@ -448,6 +448,42 @@ func TestTheRemovalOfADrainedPeerIsNoLoss(t *testing.T) {
 	}
 }
 
+// Node 2 has started Raft with a minimum log position from node 1, and is cut off while node 1 is drained and removed.
+func TestADrainAfterRaftHasStartedIsNoLoss(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h.settle()
+	h.Stop(3)
+	h.write(0, 5, 8)
+	h.Stop(2)
+	h.Wipe(2)
+	h.Stop(1)
+	h.Start(2)
+	h.Start(1)
+	h.Await("node 1 to respond", func() bool { return maps.Equal(h.Node(2).Host.Awaited(), map[base.NodeID]bool{3: true}) })
+	h.Isolate(1)
+	h.Start(3)
+	h.Await("node 2 to start Raft", func() bool { return len(h.Node(2).Host.Awaited()) == 0 })
+	h.Isolate(2)
+	h.Heal(1)
+	h.write(0, 2, 8)
+	h.Move(0, 3, 1, 2, 4)
+	h.Await("node 4 to vote", func() bool { return len(h.Group(3, 0).Voters()) == 4 })
+	h.Move(0, 3, 2, 4)
+	h.Await("the drain's end", func() bool {
+		record, _ := h.Voters.Load(t.Context(), 0)
+		return slices.Equal(record.Nodes, []base.NodeID{2, 3, 4})
+	})
+	h.Stop(1)
+	h.Remove(1)
+	h.Isolate(4)
+	time.Sleep(3 * time.Second) // until the shard has no leader, so that node 2 asks its peers again
+	h.Heal(2)
+	h.write(0, 1, 8)
+	if n := h.LossesAnnounced.Load(); n != 0 {
+		t.Errorf("a loss was announced %d times", n)
+	}
+}
+
 // The trap: a founder whose log has no record of the shard counts as a lost disk once the split has switched.
 func TestTrapANewShardWaitsForTheLogsOfAllItsFounders(t *testing.T) {
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
