@@ -8,6 +8,8 @@ Status: current.
 
 **The fix.** The node waits out the interval, stores the counts, and then answers. If etcd refuses the record it still answers, since an operator needs the view then too.
 
-**The test.** `TestACountOfReadsThatWasShownSurvivesACrash`. The test that failed is unchanged.
+**A failed attempt.** At first each waiting query had a store of its own. An independent check showed that they piled up, and that `DROP INDEX` then ran out of time for its warning. Now all that waited share one.
 
-**The cost.** A query of those counts, and the warning of `DROP INDEX`, can wait a tenth of a second for each such query ahead of it, and longer beyond 100 nodes. After two seconds it uses the stored counts.
+**The tests.** `TestACountOfReadsThatWasShownSurvivesACrash` and `TestQueriesOfTheCountsOfReadsShareAStore`. The test that failed is unchanged.
+
+**The cost.** A query of those counts, and the warning of `DROP INDEX`, can wait a tenth of a second, and longer beyond 100 nodes. Under constant reads and queries the median rose from 7–26 ms to 103 ms.

@@ -599,3 +599,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1360](1360-deadlocks-used-up-the-retries.md) | Lost deadlocks used up a statement's time for retries |
 | [1370](1370-a-drained-nodes-removal-counted-as-a-loss.md) | A drained node's removal counted as a loss |
 | [1371](1371-a-count-was-shown-before-it-was-stored.md) | A count of reads was shown before it was stored |
+| [1372](1372-a-clean-stop-lost-counts-of-reads.md) | A clean stop lost some counts of reads |

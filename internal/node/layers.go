@@ -50,6 +50,7 @@ type layers struct {
 	txns      *txn.DB
 	leases    *lease.Holder
 	replicas  *replica.Host
+	usage     *usage.Counter
 	backfill  *backfill.Service
 	jobs      *change.Jobs
 	engine    *sql.Engine
@@ -173,6 +174,9 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.spawn(func(ctx context.Context) { n.plane.FollowVersion(ctx, n.Dir) })
 	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed) })
 	n.spawn(n.txns.Recover)
+	n.usage = usage.New(usage.Config{Plane: n.plane, Transport: n.transport, Shards: n.shards, Leases: n.leases})
+	n.spawn(n.usage.Run)
+	n.onStop(n.usage.Close) // once the shards have resigned, and serve no more reads
 	n.onStop(func() { n.replicas.Resign(n.stopBegan.Add(resignTimeout)) })
 	n.spawn(func(ctx context.Context) { n.txns.RunGCCoordinator(ctx, n.plane, n.leases.OldestSnapshot) })
 	return nil
@@ -221,16 +225,13 @@ func (n *node) serveSQL(context.Context) error {
 	statistics := stats.NewCache(stats.Config{Shards: n.txns, Plane: n.plane, Leases: n.leases, Bytes: n.budget.statistics})
 	n.spawn(statistics.Run)
 	n.spawn(statistics.Follow)
-	counts := usage.New(usage.Config{Plane: n.plane, Transport: n.transport, Shards: n.shards, Leases: n.leases})
-	n.spawn(counts.Run)
-	n.onStop(counts.Close)
 	advisoryLocks := advisory.New(n.plane, n.clock)
 	advisoryLocks.RowWaits = system.Cluster{Txns: n.txns}.RowWaits
 	n.onStop(advisoryLocks.Close)
 	n.engine = sql.New(sql.Config{
 		Cluster: system.Cluster{
 			Plane: n.plane, Placement: n.placement, Leases: n.leases, Txns: n.txns, Jobs: n.jobs, Backfill: n.backfill,
-			Statistics: statistics, Usage: counts, Store: n.store,
+			Statistics: statistics, Usage: n.usage, Store: n.store,
 			Activity: activity.Service{Plane: n.plane, Transport: n.transport}, Advisory: advisoryLocks,
 		},
 		Tables:         n.jobs.Tables,

@@ -1,12 +1,15 @@
 package sql
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -170,6 +173,68 @@ func TestACountOfReadsThatWasShownSurvivesACrash(t *testing.T) {
 	if got := n.Connect().Int(reads); shown < 3 || got < shown {
 		t.Errorf("%d reads were shown before the crash, and %d after it", shown, got)
 	}
+}
+
+// repeat runs a statement on a connection of its own until it is stopped, and then returns how often it succeeded.
+func repeat(n *testcluster.Node, sql string) (stop func() int64) {
+	conn, succeeded := n.Connect(), int64(0)
+	wait := async.Spawn(func(ctx context.Context) {
+		for ctx.Err() == nil {
+			if conn.Try(sql) == nil {
+				succeeded++
+			}
+		}
+	})
+	return func() int64 {
+		wait()
+		return succeeded
+	}
+}
+
+// DROP INDEX waits one second for the counts. That is too little if each query ahead of it waits for a store of its own.
+func TestQueriesOfTheCountsOfReadsShareAStore(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	defer repeat(n, "SELECT * FROM t WHERE id = 1")()
+	for range 15 {
+		defer repeat(n, "SELECT * FROM ledgerline.indexes")()
+	}
+	time.Sleep(2 * time.Second) // for a queue to form
+	testcluster.Eventually(t, "an answer within a second", func() error {
+		began := time.Now()
+		conn.Do("SELECT * FROM ledgerline.indexes")
+		if took := time.Since(began); took > time.Second {
+			return fmt.Errorf("it took %v", took)
+		}
+		return nil
+	})
+}
+
+// A node serves reads until it has handed its shards over. A busy machine may run out of time for that, so one stop in five will do.
+func TestACleanStopKeepsTheCountOfReads(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 3, Shards: 6})
+	cluster.Node(1).Connect().Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 60)")
+	const reads = "SELECT reads FROM ledgerline.indexes WHERE name = 't_pkey'"
+	var lost []int64
+	for range 5 {
+		leader := int(cluster.Node(1).Connect().Int("SELECT coalesce(min(leader), 1) FROM ledgerline.shards"))
+		other := cluster.Node(leader%3 + 1)
+		before := other.Connect().Int(reads)
+		stop := repeat(other, "SELECT sum(id) FROM t") // one read of each shard
+		cluster.Node(leader).Stop()
+		served := 6 * stop()
+		cluster.Node(leader).Start()
+		cluster.Node(leader).AwaitReady()
+		counted := other.Connect().Int(reads) - before
+		if counted >= served {
+			return
+		}
+		lost = append(lost, served-counted)
+	}
+	t.Errorf("each stop lost reads: %v", lost)
 }
 
 // awaitBlocked returns the node that is held at a fault point.

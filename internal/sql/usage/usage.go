@@ -81,6 +81,7 @@ type Counter struct {
 	counts   map[base.IndexID]Count // nil until the stored record has been read
 	changed  bool                   // since they were stored
 	storedAt time.Time
+	takenAt  time.Time // when they last took in the replicas' reads
 }
 
 // New returns a Counter that answers the other nodes.
@@ -112,6 +113,7 @@ func (c *Counter) Close() {
 
 // update takes in the replicas' new reads, stores the counts, and returns them. It waits if it has only just stored them.
 func (c *Counter) update(ctx context.Context) (*record, error) {
+	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.Enabled() {
@@ -120,13 +122,14 @@ func (c *Counter) update(ctx context.Context) (*record, error) {
 	if err := c.load(ctx); err != nil {
 		return nil, err
 	}
-	c.Shards.TakeReads(func(index base.IndexID, reads shard.IndexReport) {
-		c.counts[index], c.changed = c.counts[index].plus(Count{reads.Reads, reads.LastRead}), true
-	})
+	if !c.takenAt.After(asked) { // or else a call ahead has done it, so that all who waited share one store
+		c.takeReads()
+	}
 	if c.changed {
 		if !async.Sleep(ctx, time.Until(c.storedAt.Add(c.Plane.ScaleInterval(minInterval)))) {
 			return nil, ctx.Err()
 		}
+		c.takeReads() // for the calls that have come meanwhile
 		c.forgetDropped(ctx)
 	}
 	r := new(record)
@@ -138,6 +141,13 @@ func (c *Counter) update(ctx context.Context) (*record, error) {
 		c.changed, c.storedAt = err != nil, time.Now()
 	}
 	return r, nil
+}
+
+func (c *Counter) takeReads() {
+	c.takenAt = time.Now()
+	c.Shards.TakeReads(func(index base.IndexID, reads shard.IndexReport) {
+		c.counts[index], c.changed = c.counts[index].plus(Count{reads.Reads, reads.LastRead}), true
+	})
 }
 
 func (c *Counter) load(ctx context.Context) error {
