@@ -103,7 +103,7 @@ func TestAViewThatIsNowRefusedDoesNotStopARestore(t *testing.T) {
 	must(0, os.WriteFile(path, fmt.Appendf(nil, `{"SHA256": "%x", "Manifest": %s}`, sha256.Sum256(manifest), manifest), 0o600))
 
 	summary, err := backup.Restore(t.Context(), options(c, dir))
-	for _, statement := range []string{"CREATE MATERIALIZED VIEW public.older", "CREATE INDEX by_part", "CREATE VIEW public.above", "GRANT SELECT ON public.above"} {
+	for _, statement := range []string{"CREATE MATERIALIZED VIEW public.older", "CREATE INDEX by_part", "REFRESH MATERIALIZED VIEW public.older", "CREATE VIEW public.above", "GRANT SELECT ON public.above"} {
 		refused(t, statement)(summary, err)
 	}
 	got := conn.Text("SELECT s, (SELECT string_agg(tablename, ',') FROM pg_tables), (SELECT rolcanlogin FROM pg_roles WHERE rolname = 'reader') FROM other")

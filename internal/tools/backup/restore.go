@@ -152,9 +152,11 @@ func (r *restore) define(ctx context.Context, definitions []definition) error {
 		}
 		for i, d := range definitions[:end] {
 			statements.Go(func() error {
-				if err := r.do(ctx, 0, d.run); err != nil && kind == "refresh" && ctx.Err() == nil {
+				switch err := r.do(ctx, 0, d.run); {
+				case err == nil || r.omit(d, err):
+				case kind == "refresh" && ctx.Err() == nil:
 					r.unrefreshed = errors.Join(r.unrefreshed, fmt.Errorf("%s: %w", d.Name, err))
-				} else if err != nil && !r.omit(d, err) {
+				default:
 					return fmt.Errorf("restoring the %s %q: %w", d.Kind, d.Name, err)
 				}
 				return nil
@@ -180,7 +182,7 @@ func (r *restore) omit(d definition, err error) bool {
 	unfit := ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
 	unfit = unfit || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported)
 	missing := hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject)
-	orphaned := r.omitted != nil && missing && slices.Contains([]string{"view", "index", "grant", "option"}, d.Kind)
+	orphaned := r.omitted != nil && missing && slices.Contains([]string{"view", "index", "refresh", "grant", "option"}, d.Kind)
 	if unfit || orphaned {
 		r.omitted = errors.Join(r.omitted, fmt.Errorf("%s: %w", d.Statement, err))
 	}
