@@ -600,3 +600,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1370](1370-a-drained-nodes-removal-counted-as-a-loss.md) | A drained node's removal counted as a loss |
 | [1371](1371-a-count-was-shown-before-it-was-stored.md) | A count of reads was shown before it was stored |
 | [1372](1372-a-clean-stop-lost-counts-of-reads.md) | A clean stop lost some counts of reads |
+| [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock |
+| [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |

@@ -185,7 +185,7 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 		if !c.autocommit || c.upsertSchema != nil {
 			return errConcurrentUpdate // the statement found the key free, under a lock that was then lost
 		}
-		return c.index(refusal.Key.Index).Duplicate(refusal.Key.Bytes)
+		return c.confirmDuplicate(ctx, refusal.Key)
 	case txn.Busy:
 		c.leaveOut(refusal.Key.Index)
 		return nil
@@ -215,7 +215,7 @@ func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) er
 		if taken, err := c.staysTaken(ctx, index, duplicate.Other); !taken || err != nil {
 			return err
 		}
-		return index.Duplicate(key.Bytes)
+		return c.confirmDuplicate(ctx, key)
 	}
 	// ON CONFLICT would have handled the row, had it known of the index or kept its lock.
 	// After this error the gateway retries an autocommit statement, unseen by the client.
@@ -225,6 +225,26 @@ func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) er
 		}
 	}
 	return errConcurrentUpdate
+}
+
+// confirmDuplicate is Statement.ConfirmFailure for an autocommit statement, which leaves its checks to the commit. A shard
+// refuses an attempt for the first reason that it finds, or may not answer, so a row that was locked may have changed as well.
+func (c *commit) confirmDuplicate(ctx context.Context, key txn.Key) error {
+	duplicate := c.index(key.Index).Duplicate(key.Bytes)
+	var checks []txn.Write
+	for _, w := range c.writes {
+		if _, index := c.schema.IndexByID(w.Index); c.autocommit && w.Expect > txn.Tentative && index != nil && index.Primary {
+			checks = append(checks, txn.Write{Key: w.Key, Op: txn.Check, Expect: w.Expect})
+		}
+	}
+	if len(checks) == 0 {
+		return duplicate
+	}
+	_, err := c.kv.Commit(ctx, txn.Batch{Writes: checks})
+	if _, refused := errors.AsType[*txn.Refusal](err); refused {
+		return errConcurrentUpdate
+	}
+	return cmp.Or[error](err, duplicate)
 }
 
 // staysTaken waits for whoever has locked the row of an entry in a unique index, since they may be giving

@@ -2,11 +2,13 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
@@ -263,12 +265,9 @@ type grant struct {
 	changed base.Timestamp
 }
 
-// rememberLocks keeps what ConfirmLocks needs. The other isolation levels never use a row that is newer than their snapshot.
+// rememberLocks keeps what ConfirmLocks and ConfirmFailure need.
 // A grant is not charged to the transaction's memory, because the write or the locked read that goes with it is.
 func (s *Statement) rememberLocks(locks []txn.Lock, locked []txn.LockedEntry) {
-	if s.txn.isolation != txn.ReadCommitted {
-		return
-	}
 	if s.grants == nil {
 		s.grants = s.firstGrant[:0]
 	}
@@ -291,10 +290,28 @@ func (s *Statement) rememberLocks(locks []txn.Lock, locked []txn.LockedEntry) {
 // as they were before another transaction and others as they are after. A leader that fails loses its
 // locks. So a statement that has met a change from after its snapshot locks everything again, and gets
 // 40001 if any of it has changed. Its commit would fail too, but the client would have seen the rows by then.
+// The other isolation levels never show a row that is newer than their snapshot.
 func (s *Statement) ConfirmLocks(ctx context.Context) error {
+	commitsFirst := s.txn.autocommit && s.txn.buffer.writes.len > 0
+	if commitsFirst || s.txn.isolation != txn.ReadCommitted {
+		s.passedSnapshot = false
+	}
+	return s.confirmGrants(ctx)
+}
+
+// ConfirmFailure ends a statement that has failed, and returns the error to report. At any isolation level, constraints
+// are checked against the latest rows. So after a lost lock, a row can seem to clash with a later version of itself.
+func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
+	if !pgerr.Is(failure, pgerr.UniqueViolation) && !pgerr.Is(failure, pgerr.ForeignKeyViolation) {
+		return failure
+	}
+	return cmp.Or(s.confirmGrants(ctx), failure)
+}
+
+func (s *Statement) confirmGrants(ctx context.Context) error {
 	grants, passed := s.grants, s.passedSnapshot
 	s.grants, s.passedSnapshot = nil, false
-	if commitsFirst := s.txn.autocommit && s.txn.buffer.writes.len > 0; !passed || s.lockRequests < 2 || commitsFirst {
+	if !passed || s.lockRequests < 2 {
 		return nil
 	}
 	for chunk := range slices.Chunk(grants, maxConfirmedLocks) {

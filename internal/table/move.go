@@ -123,7 +123,7 @@ type trail struct {
 // longer there, it puts that row in its place, locked, or else nothing. A row that was inserted after the snapshot is
 // not the one that the statement chose, although it has the same key.
 func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entry) error {
-	if !l.passedSnapshot {
+	if !l.passedSnapshot || l.txn.isolation != txn.ReadCommitted {
 		return nil
 	}
 	var left []txn.Key

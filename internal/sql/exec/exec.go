@@ -111,7 +111,9 @@ func (x *Execution) Next(ctx context.Context) ([]datum.Datum, error) {
 	x.Env.Context = ctx
 	x.Statement.EvaluateIn(&x.Env)
 	row, err := x.root.next()
-	if row == nil && err == nil && x.parent == nil {
+	if x.parent == nil && err != nil {
+		err = x.Statement.ConfirmFailure(ctx, err)
+	} else if x.parent == nil && row == nil {
 		err = x.Statement.ConfirmLocks(ctx)
 	}
 	return row, err
