@@ -1,6 +1,6 @@
 # DDL's wait for another's change obeys lock_timeout
 
-Status: current. A neighbouring case is open: see the end.
+Status: current. [Journal 1420](1420-a-job-obeys-lock-timeout.md) fixes the case that was left open.
 
 **How it showed.** An `ALTER TABLE` behind a slow `DROP INDEX`, and a `CREATE INDEX IF NOT EXISTS` behind a build of that name, waited without limit under `lock_timeout`. In PostgreSQL both wait for a lock.
 
@@ -12,5 +12,5 @@ Status: current. A neighbouring case is open: see the end.
 
 **The cost.** DDL under a short `lock_timeout` can now fail where it used to wait.
 
-**What is still open.** A statement that has become a job waits at the owner, which does not know the setting (`TestKnownBugAQueuedJobIgnoresLockTimeout`).
+**What is still open.** A statement that has become a job waits at the owner, which does not know the setting.
 That needs a field in the job's record, or a gateway that can tell this wait from a job's others. Neither was tried.

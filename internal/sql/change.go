@@ -27,10 +27,21 @@ func isDetachable(tree *pg.Node) bool {
 
 // jobs returns the node's jobs, as the session's user may use them.
 func (s *Session) jobs() *change.Jobs {
+	jobs := s.engine.Jobs.WithLockTimeout(s.settings.LockTimeout)
 	if s.restrictedBy != nil {
-		return s.engine.Jobs.Restricted()
+		return jobs.Restricted()
 	}
-	return s.engine.Jobs
+	return jobs
+}
+
+func (s *Session) detaches(tree *pg.Node) bool { return s.settings.Detach && isDetachable(tree) }
+
+// jobsFor is jobs for one statement. If that does not wait for its job, it has no wait for lock_timeout to end.
+func (s *Session) jobsFor(tree *pg.Node) *change.Jobs {
+	if s.detaches(tree) {
+		return s.jobs().WithLockTimeout(0)
+	}
+	return s.jobs()
 }
 
 // changeSchema runs DDL as jobs of its own. A job cannot be part of a transaction, so the block's
@@ -43,7 +54,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 		return "", err
 	}
 	c := changePlanner{
-		schemaChange: schemaChange{jobs: s.jobs(), notices: s.notices, detach: s.settings.Detach && isDetachable(q.tree)},
+		schemaChange: schemaChange{jobs: s.jobsFor(q.tree), notices: s.notices, detach: s.detaches(q.tree)},
 		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
 		cluster: s.engine.Cluster,
 	}

@@ -357,7 +357,7 @@ func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error)
 	never := func(catalog.TableID) bool { return false }
 	changes := private.Changes(never, never)
 	s.alteration = c.Alteration
-	return s.jobs().Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
+	return s.jobsFor(q.tree).Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
 }
 
 // mayPrecedeInstall reports whether a statement may have failed only because another transaction's DDL

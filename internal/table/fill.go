@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/txn"
@@ -16,8 +17,9 @@ const fillBatchRows, fillBatchBytes = 256, 256 << 10
 // Fill gives the stored rows in a range of hashes the volatile defaults of their table's Alteration. Every
 // commit must be doing so already for the rows that it writes. Fill only writes the other rows
 // again as they are, in small transactions, so it can be repeated and run twice at once. It calls
-// step between batches with the number of rows that it has passed, and stops if that fails.
-func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.Range, step func(rows int) error) error {
+// step between batches with the number of rows that it has passed, and stops if that fails. It waits for
+// a locked row, for lockTimeout at most unless that is 0.
+func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.Range, lockTimeout time.Duration, step func(rows int) error) error {
 	reading := db.Begin(txn.ReadCommitted, false)
 	defer reading.Rollback()
 	s, err := reading.Statement(ctx)
@@ -46,7 +48,7 @@ func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.R
 				keys, size = append(keys, key), size+len(e.Value)
 			}
 		}
-		if err := db.fillBatch(ctx, table, keys); err != nil {
+		if err := db.fillBatch(ctx, table, keys, lockTimeout); err != nil {
 			return err
 		}
 		if err := step(passed); err != nil {
@@ -57,18 +59,19 @@ func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.R
 }
 
 // fillBatch never waits for a lock while it holds one, so it cannot deadlock with a client.
-func (db *DB) fillBatch(ctx context.Context, table *catalog.Table, keys []txn.Key) error {
-	locked, err := db.rewriteRows(ctx, table, keys, txn.SkipLocked)
+func (db *DB) fillBatch(ctx context.Context, table *catalog.Table, keys []txn.Key, lockTimeout time.Duration) error {
+	locked, err := db.rewriteRows(ctx, table, keys, txn.SkipLocked, lockTimeout)
 	for i := 0; i < len(locked) && err == nil; i++ {
-		_, err = db.rewriteRows(ctx, table, locked[i:i+1], txn.Block)
+		_, err = db.rewriteRows(ctx, table, locked[i:i+1], txn.Block, lockTimeout)
 	}
 	return err
 }
 
 // rewriteRows commits rows again as they are, and returns the keys of those that it has skipped.
-func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.Key, wait txn.Wait) (left []txn.Key, err error) {
+func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.Key, wait txn.Wait, lockTimeout time.Duration) (left []txn.Key, err error) {
 	t := db.Begin(txn.ReadCommitted, true) // nothing relies on its locks, so it need not fail with their leader
 	defer t.Rollback()
+	t.SetLockTimeout(lockTimeout)
 	s, err := t.Statement(ctx)
 	if err != nil {
 		return nil, err

@@ -50,23 +50,52 @@ func TestDDLThatWaitsForAJobObeysLockTimeout(t *testing.T) {
 }
 
 // A statement that is a job from its start waits in the queue of jobs, and not at its gateway.
-func TestKnownBugAQueuedJobIgnoresLockTimeout(t *testing.T) {
+func TestAQueuedJobObeysLockTimeout(t *testing.T) {
 	f := startAlone(t)
 	held := f.hold("change.committed")
 	altered := f.owner.Connect().Go("BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (2, 2, 2); COMMIT")
 	held.AwaitHeld()
 	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = 1000")
-	err := f.admin.Try("CREATE INDEX ON t (id)")
+	f.admin.Fails(pgerr.LockNotAvailable, "CREATE INDEX ON t (id)")
 	held.Release()
 	f.must(<-altered)
-	switch testcluster.Code(err) {
-	case pgerr.LockNotAvailable:
-		err = nil
-	case pgerr.QueryCanceled:
-	default:
-		t.Fatalf("the build ended with %v", err)
+}
+
+func TestLockTimeoutEndsOnlyTheQueuedJobsThatAClientWaitsFor(t *testing.T) {
+	f := startAlone(t)
+	late := f.owner.Connect()
+	late.Do("BEGIN; ALTER TABLE t ADD c int; INSERT INTO t VALUES (3, 3, 3); SET LOCAL lock_timeout = 100")
+	reserved := f.owner.Point("change.table")
+	reserved.HoldNext()
+	altered := f.owner.Connect().Go("BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (2, 2, 2); COMMIT")
+	reserved.AwaitHeld()
+	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'; SET ledgerline.detach = on")
+	detached := f.admin.Int("CREATE INDEX detached ON t (id)")
+	f.admin.Do("RESET ledgerline.detach")
+	f.admin.Fails(pgerr.LockNotAvailable, "CREATE INDEX ON t (id)")
+	late.Fails(pgerr.LockNotAvailable, "COMMIT")
+	f.admin.Do("CREATE TABLE nothing_is_in_its_way (id int)")
+	reserved.Release()
+	f.must(<-altered)
+	f.awaitEnd(detached, "done")
+	if indexes, rows := f.admin.Int("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), f.admin.Int("SELECT count(*) FROM t"); indexes != 2 || rows != 2 {
+		t.Errorf("there are %d indexes and %d rows, want 2 of each", indexes, rows)
 	}
-	knownbug.Expect(t, err)
+}
+
+func TestAVolatileDefaultObeysLockTimeout(t *testing.T) {
+	f := startAlone(t)
+	const alter = "ALTER TABLE t ADD r float DEFAULT random()"
+	holder := f.owner.Connect()
+	holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
+	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'")
+	f.admin.Fails(pgerr.LockNotAvailable, alter)
+	holder.Do("UPDATE t SET a = 2; COMMIT")
+	f.admin.Do("RESET ALL")
+	f.admin.Do(alter)
+	if filled := f.admin.Int("SELECT count(r) FROM t WHERE a = 2"); filled != 1 {
+		t.Errorf("%d rows have the update and the default", filled)
+	}
 }
 
 func TestKnownBugASchemaChangeWaitsForASlowCommit(t *testing.T) {

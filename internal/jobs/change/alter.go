@@ -207,14 +207,16 @@ func (r *run) fill(ctx context.Context, j job) error {
 	for _, shard := range layout.Live() {
 		group.Go(func() error {
 			paced := r.Backfill.NewPacedWorker()
-			return r.Tables.Fill(filling, t, layout.Range(shard), func(rows int) error {
+			return r.Tables.Fill(filling, t, layout.Range(shard), j.LockTimeout, func(rows int) error {
 				fault.Reach("change.filling")
 				paced.Yield(r.current().FullPace)
 				return count(rows)
 			})
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); pgerr.Is(err, pgerr.LockNotAvailable) && j.LockTimeout != 0 {
+		return r.fail(ctx, errLockTimeout)
+	} else if err != nil {
 		return r.failForRows(ctx, err)
 	}
 	now, err := r.Clock.Now()

@@ -59,6 +59,7 @@ type job struct {
 	Visible         bool                `json:",omitempty"`
 	RestartIdentity bool                `json:",omitempty"`
 	Rows            int64               `json:",omitempty"` // an estimate, until the backfill has counted them
+	LockTimeout     time.Duration       `json:",omitzero"`  // see Jobs.WithLockTimeout
 	// SideLog says that the backfill runs while the index is absent, and a catch-up follows. A job that
 	// was recorded before the cluster had reached wire.V3 backfills in the write-only state.
 	SideLog bool `json:",omitzero"`
@@ -115,6 +116,9 @@ type job struct {
 }
 
 func (j *job) started() bool { return j.Version != 0 }
+
+// queued reports whether the job has yet to reserve or change anything.
+func (j *job) queued() bool { return !j.started() || j.Kind == changeTables && j.Phase == admitting }
 
 func (j *job) ended() bool { return !j.FinishedAt.IsZero() }
 

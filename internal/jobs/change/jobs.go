@@ -53,7 +53,8 @@ type Config struct {
 // it.
 type Jobs struct {
 	Config
-	restricted bool // see Restricted
+	restricted  bool          // see Restricted
+	lockTimeout time.Duration // see WithLockTimeout
 }
 
 // New returns a node's Jobs.
@@ -61,6 +62,14 @@ func New(config Config) *Jobs {
 	js := &Jobs{Config: config}
 	shardCommandMethod.Handle(config.Transport, js.handleShardCommand)
 	return js
+}
+
+// WithLockTimeout returns Jobs for a client with that lock_timeout. Unless it is 0, a job fails once it
+// has been queued for so long behind another, or has waited for so long for a locked row.
+func (js *Jobs) WithLockTimeout(timeout time.Duration) *Jobs {
+	limited := *js
+	limited.lockTimeout = timeout
+	return &limited
 }
 
 func (js *Jobs) gate(index base.IndexID) gate.Gate {
@@ -282,6 +291,7 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 		return 0, err
 	}
 	j.ID, j.StartedAt = JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version), now.Latest.Time()
+	j.LockTimeout = js.lockTimeout
 	limit := js.queueLimit(&j)
 	free := limit - reply.Responses[2].GetResponseRange().Count
 	if free <= 0 {

@@ -34,6 +34,7 @@ type run struct {
 	times        stepTimes
 	search       atomic.Pointer[search] // the last one for duplicates
 	awaitsBuilds atomic.Bool            // it would split shards, but for the builds
+	blockedSince time.Time              // when awaitTurn first found another job in its way
 
 	mu        sync.Mutex
 	job       job  // the newest record seen
@@ -138,6 +139,14 @@ func (j *job) faultPoint() string {
 }
 
 func (r *run) transition(ctx context.Context, j job) error {
+	if j.LockTimeout != 0 && j.queued() && j.Error == nil {
+		if err := r.awaitTurn(ctx, j); errors.Is(err, errLockTimeout) {
+			j.Error = errLockTimeout
+			return r.save(ctx, j)
+		} else if err != nil {
+			return err
+		}
+	}
 	if j.Kind == createIndex && !j.started() {
 		r.yieldToSplits(ctx)
 	}
@@ -145,6 +154,35 @@ func (r *run) transition(ctx context.Context, j job) error {
 		r.Backfill.Discard(ctx, j.Index)
 	}
 	return r.propose(ctx, j)
+}
+
+var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
+
+// awaitTurn waits until no other job is in the way of a queued one, or returns errLockTimeout. One timeout
+// covers all the steps of the others. It does not ask the publisher, which may be waiting for one of those.
+func (r *run) awaitTurn(ctx context.Context, j job) error {
+	defer r.waiting.set(nil)
+	for {
+		schema, err := r.Leases.Newest(ctx)
+		if err != nil {
+			return err
+		}
+		trial := j
+		_, err = trial.transition(schema.Edit(), 0)
+		if !isBusy(err) {
+			return nil
+		}
+		r.waiting.setText(err.Error())
+		if r.blockedSince.IsZero() {
+			r.blockedSince = time.Now()
+		}
+		waiting, cancel := context.WithDeadlineCause(ctx, r.blockedSince.Add(j.LockTimeout), errLockTimeout)
+		err = r.Leases.AwaitVersion(waiting, schema.Version+1)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // transitionName names the transition that the job has just made.
