@@ -11,6 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
@@ -399,6 +400,7 @@ func (b *txnBlock) authorizeDDL(ctx context.Context) error {
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.
 func (b *txnBlock) commitDDL(ctx context.Context, t *table.Txn, text string) error {
 	defer t.Rollback() // a cancelled statement submits no job
+	fault.Reach("sql.committing-ddl")
 	c := schemaChange{jobs: b.jobs()}
 	if _, commits := t.Payload(); !commits {
 		_, err := c.runJob(ctx, func(ctx context.Context) (change.JobID, error) {

@@ -98,6 +98,23 @@ func TestAVolatileDefaultObeysLockTimeout(t *testing.T) {
 	}
 }
 
+// The block has no rows to commit, but has kept a lock from before its ROLLBACK TO. Its commit is cancelled before it has a job.
+func TestACancelledCommitOfDDLReleasesItsLocks(t *testing.T) {
+	f := startAlone(t)
+	block := f.owner.Connect()
+	block.Do("BEGIN; SAVEPOINT s; SELECT * FROM t FOR UPDATE; ROLLBACK TO s; CREATE TABLE u (id int)")
+	committing := f.hold("sql.committing-ddl")
+	committed := block.Go("COMMIT")
+	committing.AwaitHeld()
+	f.admin.Do("SELECT pg_cancel_backend($1)", block.PgConn().PID())
+	committing.Release()
+	if err := <-committed; testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Fatalf("the commit ended with %v", err)
+	}
+	f.admin.Do("SELECT * FROM t FOR UPDATE NOWAIT")
+	f.admin.Fails(pgerr.UndefinedTable, "SELECT * FROM u")
+}
+
 func TestKnownBugASchemaChangeWaitsForASlowCommit(t *testing.T) {
 	f := startAlone(t)
 	slow := f.owner.Point("table.commit")
