@@ -603,3 +603,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock |
 | [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |
 | [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout |
+| [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart |

@@ -164,7 +164,7 @@ func TestKnownBugABuildWaitsForASplitThatIsCopying(t *testing.T) {
 	knownbug.Expect(t, bug)
 }
 
-func TestKnownBugAForeignKeysScanStartsAgainAfterARestart(t *testing.T) {
+func TestAForeignKeysScanIsNotRepeatedAfterARestart(t *testing.T) {
 	f := startAlone(t)
 	scanned := f.hold("change.keys-scanned")
 	id := f.detach(f.owner, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t")
@@ -173,9 +173,36 @@ func TestKnownBugAForeignKeysScanStartsAgainAfterARestart(t *testing.T) {
 	f.owner.Restart()
 	f.admin = f.owner.Connect()
 	f.awaitEnd(id, "done")
-	var bug error
 	if f.owner.Point("change.scanning-keys").Hits() > 0 {
-		bug = errors.New("the rows were scanned again")
+		t.Error("the rows were scanned again")
 	}
-	knownbug.Expect(t, bug)
+}
+
+// The node fails when it has scanned some shards, and not all. The second time, an orphan is made just before.
+func TestAForeignKeysScanGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4})
+	n := c.Node(1)
+	f := &fixture{T: t, Cluster: c, owner: n, admin: n.Connect()}
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t SELECT n, n FROM generate_series(1, 100) AS n")
+	for _, want := range []string{"done", "failed"} {
+		slow := n.Point("change.scanning-shard")
+		slow.HoldNext()
+		recorded := n.Point("change.scan-recorded")
+		before := recorded.Hits()
+		id := f.detach(n, "ALTER TABLE t ADD CONSTRAINT k FOREIGN KEY (a) REFERENCES t")
+		slow.AwaitHeld()
+		f.eventually("a shard to be recorded", func() bool { return recorded.Hits() > before })
+		if want == "failed" {
+			f.admin.Do("UPDATE t SET a = 0 WHERE id = 1")
+		}
+		n.Kill()
+		n.Restart()
+		f.admin = n.Connect()
+		f.awaitEnd(id, want)
+		if again := n.Point("change.scanning-shard").Hits(); again == 0 || again == 4 {
+			t.Errorf("%d shards of 4 were scanned after the restart", again)
+		}
+		f.admin.Do("ALTER TABLE t DROP CONSTRAINT IF EXISTS k")
+	}
 }

@@ -1,13 +1,18 @@
 package change
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
 )
@@ -98,31 +103,91 @@ func (r *run) scanForOrphans(ctx context.Context, j job, t *catalog.Table) error
 	if err := r.Leases.AwaitVersion(ctx, j.Version); err != nil {
 		return err
 	}
-	fault.Reach("change.scanning-keys")
 	for _, key := range t.Alteration.References {
-		group, scanning := errgroup.WithContext(ctx)
-		group.SetLimit(maxFills)
-		count := r.countRows(scanning, "validating a foreign key")
-		layout := r.Txns.Layout()
-		for _, id := range layout.Live() {
-			group.Go(func() error {
-				paced := r.Backfill.NewPacedWorker()
-				return r.Tables.ValidateReference(scanning, t, key, layout.Range(id), func(rows int) error {
-					paced.Yield(r.current().FullPace)
-					return count(rows)
-				})
-			})
-		}
-		if err := group.Wait(); err != nil {
+		if err := r.scanKey(ctx, t, key); err != nil {
 			return r.failForRows(ctx, err)
 		}
 	}
 	r.times.end("validate")
 	fault.Reach("change.keys-scanned")
 	return r.retryWithLatest(ctx, func(j job) error {
-		j.Closing = true
+		j.Closing, j.Scanned = true, nil
 		return r.save(ctx, j)
 	})
+}
+
+// scanKey validates one foreign key, shard by shard. It records the shards that it has done, and passes
+// over those that are recorded already. They need no second scan, since any later orphan comes with an objection.
+func (r *run) scanKey(ctx context.Context, t *catalog.Table, key base.IndexID) error {
+	layout, scanned := r.Txns.Layout(), r.current().Scanned[key]
+	left := slices.DeleteFunc(slices.Clone(layout.Live()), func(id base.ShardID) bool { return scanned.covers(layout.Range(id)) })
+	if len(left) == 0 {
+		return nil
+	}
+	slices.SortFunc(left, layout.Compare) // so that the ranges join, and the record stays small
+	fault.Reach("change.scanning-keys")
+	done := make(chan hashspace.Range, len(left))
+	var recording sync.WaitGroup
+	recording.Go(func() { r.recordScanned(ctx, key, done) })
+	defer recording.Wait()
+	defer close(done)
+
+	group, scanning := errgroup.WithContext(ctx)
+	group.SetLimit(maxFills)
+	count := r.countRows(scanning, "validating a foreign key")
+	for _, id := range left {
+		group.Go(func() error {
+			fault.Reach("change.scanning-shard")
+			paced := r.Backfill.NewPacedWorker()
+			err := r.Tables.ValidateReference(scanning, t, key, layout.Range(id), func(rows int) error {
+				paced.Yield(r.current().FullPace)
+				return count(rows)
+			})
+			if err == nil {
+				done <- layout.Range(id)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// recordScanned adds ranges to the job's record until the channel is closed. One write takes all that are waiting.
+func (r *run) recordScanned(ctx context.Context, key base.IndexID, done <-chan hashspace.Range) {
+	scanned := r.current().Scanned[key]
+	for hashes := range done {
+		scanned = scanned.with(hashes)
+		if len(done) > 0 {
+			continue
+		}
+		_ = r.retryWithLatest(ctx, func(j job) error { // it fails only if the step is over
+			all := map[base.IndexID]hashRanges{}
+			maps.Copy(all, j.Scanned)
+			all[key], j.Scanned = scanned, all
+			return r.save(ctx, j)
+		})
+		fault.Reach("change.scan-recorded")
+	}
+}
+
+// hashRanges is a set of hashes. Its ranges are in order, and no two touch.
+type hashRanges []hashspace.Range
+
+func (set hashRanges) covers(hashes hashspace.Range) bool {
+	return slices.ContainsFunc(set, func(r hashspace.Range) bool { return r.Contains(hashes.First) && r.Contains(hashes.Last) })
+}
+
+func (set hashRanges) with(hashes hashspace.Range) (joined hashRanges) {
+	all := append(slices.Clone(set), hashes)
+	slices.SortFunc(all, func(a, b hashspace.Range) int { return cmp.Compare(a.First, b.First) })
+	for _, next := range all {
+		if n := len(joined) - 1; n >= 0 && (next.First <= joined[n].Last || next.First-1 == joined[n].Last) {
+			joined[n].Last = max(joined[n].Last, next.Last)
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
 }
 
 // checkUnreferenced refuses to drop an index in which a foreign key looks up its values.
