@@ -18,7 +18,7 @@ The version that removes it adds it again under a new id, and the job begins a n
 
 **Cost.** The backfill is done again. `ledgerline.jobs` shows the error during the rollback, and then the build from its start.
 
-**Still open.** The fourth such failure is final, because a retry must end. A detached `ALTER TABLE` has no gateway to submit it again (`TestKnownBugADetachedAlterTableDoesNotStartAgain`).
+**Still open.** The fourth such failure is final, because a retry must end. A detached `ALTER TABLE` has no gateway to submit it again, which [journal 1422](1422-a-detached-alter-table-starts-again.md) fixes.
 A row whose expression takes over a second still fails the build, since that cannot be told from one that never ends.
 
 **Not built.** The job could replay only the missing entries from the side logs. That needs the pins until every gate has closed, and a new kind of objection that an older owner would ignore, and then publish a short index.

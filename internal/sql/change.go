@@ -36,10 +36,10 @@ func (s *Session) jobs() *change.Jobs {
 
 func (s *Session) detaches(tree *pg.Node) bool { return s.settings.Detach && isDetachable(tree) }
 
-// jobsFor is jobs for one statement. If that does not wait for its job, it has no wait for lock_timeout to end.
+// jobsFor is jobs for one statement.
 func (s *Session) jobsFor(tree *pg.Node) *change.Jobs {
 	if s.detaches(tree) {
-		return s.jobs().WithLockTimeout(0)
+		return s.jobs().Detached()
 	}
 	return s.jobs()
 }

@@ -33,7 +33,7 @@ type schemaChange struct {
 	submits []submitFunc
 	skipOn  pgerr.Code // the error that IF EXISTS or IF NOT EXISTS turns into a notice
 
-	resubmits bool // its job cannot start again by itself: see change.MaxRestarts
+	resubmits bool // its job does not start again by itself unless it is detached: see change.MaxRestarts
 
 	confirmSkip func(context.Context) error // comes before that notice
 }

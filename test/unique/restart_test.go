@@ -1,6 +1,7 @@
 package unique
 
 import (
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -70,5 +71,59 @@ func TestACancelledAlterTableDoesNotStartAgain(t *testing.T) {
 	scanned.Release()
 	if err := <-altered; testcluster.Code(err) != pgerr.QueryCanceled {
 		t.Errorf("the cancelled statement got %v", err)
+	}
+}
+
+// A write leaves out its entries when the statement has nearly ended. The second try must build and validate everything again.
+func TestADetachedAlterTableDoesAllItsWorkAgain(t *testing.T) {
+	const (
+		withKey     = "ADD CONSTRAINT by_code UNIQUE (code), ADD FOREIGN KEY (parent) REFERENCES items (code)"
+		withRewrite = "ALTER note TYPE int USING length(note), ADD serial serial, ADD CONSTRAINT by_code UNIQUE (code), ADD UNIQUE (id, code)"
+	)
+	for name, c := range map[string]struct {
+		commands, point string
+		parent          int
+		want            string
+	}{
+		"a foreign key": {withKey, "scanning-keys", 1001, "done"},
+		"an orphan":     {withKey, "keys-scanned", 9999, "failed"},
+		"a rewrite":     {withRewrite, "publishing", 1001, "done"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, testcluster.Options{})
+			f.admin.Do("ALTER TABLE items ADD parent int")
+			id, held := f.beginHeld("ALTER TABLE items "+c.commands, c.point)
+			for c.point == "publishing" && f.job(id, "index_name") != "by_code" {
+				closing := f.owner.Point("change.closing")
+				closing.Hold()
+				held.Release()
+				closing.AwaitHeld()
+				held.Hold()
+				closing.Release()
+				held.AwaitHeld()
+			}
+			f.catchUp()
+			f.overtake(false)
+			f.admin.Do("UPDATE items SET parent = $1 WHERE id = 60", c.parent)
+			held.Release()
+			f.awaitEnd(id, c.want)
+			if rows := f.admin.Int("SELECT count(*) FROM items"); rows != loadedRows+50 {
+				t.Errorf("there are %d rows", rows)
+			}
+			if c.want == "failed" {
+				if cause := f.job(id, "error"); !strings.Contains(cause, "foreign key") {
+					t.Errorf("the job failed with %q", cause)
+				}
+				return
+			}
+			f.wantWhole("by_code")
+			f.admin.Fails(pgerr.UniqueViolation, "INSERT INTO items (id, code) VALUES (3000, 1001)")
+			if c.commands == withKey {
+				f.admin.Fails(pgerr.ForeignKeyViolation, "DELETE FROM items WHERE code = 1001")
+			} else if numbered := f.admin.Int("SELECT count(DISTINCT serial) FROM items"); numbered != loadedRows+50 {
+				t.Errorf("%d rows have a number of their own", numbered)
+			}
+			f.eventually("the pins to end", func() bool { return f.total("ledgerline_shard_pins") == 0 })
+		})
 	}
 }

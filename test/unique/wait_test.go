@@ -254,17 +254,17 @@ func TestAnAlterTableStartsAgainWhenAWriteHasOvertakenAnother(t *testing.T) {
 	f.wantWhole("by_code")
 }
 
-func TestKnownBugADetachedAlterTableDoesNotStartAgain(t *testing.T) {
+func TestADetachedAlterTableStartsAgain(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	id, scanned := f.beginHeld("ALTER TABLE items ADD UNIQUE (code), ADD UNIQUE (id, code)", "publishing")
 	f.overtake(false)
 	scanned.Release()
-	f.eventually("the job to end", func() bool { return f.ended(id) })
-	var bug error
+	f.awaitEnd(id, "done")
 	if cause := f.job(id, "error"); cause != "" {
-		bug = errors.New(cause)
+		t.Error(cause)
 	}
-	knownbug.Intermittent(t, bug) // the shards may have recovered the first insert's outcome by themselves
+	f.wantWhole("items_code_key")
+	f.wantWhole("items_id_code_key")
 }
 
 // The first of two builds has only the last round, in which a write waits for a prepared one of its value.

@@ -30,7 +30,8 @@ import (
 // No write may be refused while the statement can still fail, so all the gates close together, with the
 // last. An index whose gate is left open is not scanned again, so it has only the last round of validation.
 //
-// A failure or a cancellation retires the hidden indexes, and with them the alteration.
+// A failure or a cancellation retires the hidden indexes, and with them the alteration. After an inconclusive
+// failure, a detached job keeps the alteration, and goes back to step 3.
 
 // maxFills is how many shards are filled at once.
 const maxFills = 8
@@ -149,6 +150,21 @@ func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *c
 	changes[j.alteredAt()].New = target
 	j.Changes = changes
 	return j.admit(e, now, garbage)
+}
+
+// restartAlteration takes what the job has built one state down. When nothing is left, it has it built again under new ids.
+func (j *job) restartAlteration(e *catalog.Edit, garbage *catalog.Garbage) error {
+	if e.Schema().Reserved([]catalog.TableID{j.Table}, nil) {
+		return catalog.ErrBusy
+	}
+	if e.RetireBuilds(j.Table, garbage) {
+		return nil
+	}
+	j.Changes = slices.Clone(j.Changes)
+	j.Changes[j.alteredAt()].New = e.RenumberBuilds(j.Table)
+	j.Spare, j.LeftOpen, j.Scanned, j.CopiedAt, j.Closing = base.IndexID(e.NewID()), nil, nil, 0, false
+	j.Phase, j.Error, j.Restarts = building, nil, j.Restarts+1
+	return nil
 }
 
 // endBuild makes the job an ALTER TABLE again, when one of its indexes has been built or rolled back.

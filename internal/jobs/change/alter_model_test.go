@@ -13,13 +13,14 @@ import (
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/table/gate"
 	"ledgerline/internal/tools/modelcheck"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
 // This model takes each form of ALTER TABLE through every sequence of versions that its job can
-// publish: to the end, or to a failure or a cancellation at any step. The statements, the job's
+// publish: to the end, or to a failure or a cancellation at any step, or through one restart. The statements, the job's
 // transitions and the catalog are the shipped ones. It checks that each two neighbouring versions
 // are safe together. That no others are in use at once, and that a build in these states is right,
 // is shown by the models of the index states, the side log and unique indexes.
@@ -99,6 +100,9 @@ func (m alterModel) Next(s *modelJob, visit func(string, *modelJob)) {
 	if s.cancellable() && s.Error == nil {
 		visit("the job fails or is cancelled", m.amend(s, func(j *job) { j.Error = errModel }))
 	}
+	if s.cancellable() && s.Error == nil && s.Restarts == 0 && s.Kind == createIndex {
+		visit("a write leaves out its entries", m.amend(s, func(j *job) { j.Error = gate.Inconclusive(errModel).Error }))
+	}
 	j := s.job
 	switch s.next() {
 	case stepFinish:
@@ -134,6 +138,21 @@ func (m alterModel) Broken(s *modelJob) string {
 	want := m.last
 	if s.Error != nil {
 		want = m.first
+	}
+	if s.next() == stepFinish && gate.IsInconclusive(s.Error) {
+		return "the job has not started again"
+	}
+	if s.next() == stepFinish && s.Error == nil && s.Restarts > 0 {
+		want = want.Clone()
+		for i, ix := range want.Indexes {
+			if m.first.Index(ix.ID) != nil || i >= len(next.Indexes) {
+				continue
+			}
+			if next.Index(ix.ID) != nil {
+				return "an index has been built again under its old id"
+			}
+			want.ChangeIndex(ix.ID, func(ix *catalog.Index) { ix.ID = next.Indexes[i].ID })
+		}
 	}
 	if s.next() == stepFinish && (describeTable(next) != describeTable(want) || len(s.schema.Reservers()) > 0) {
 		return fmt.Sprintf("the job ends with\n%s\nand not\n%s", describeTable(next), describeTable(want))
@@ -203,7 +222,7 @@ func TestEveryVersionOfAnAlterTableIsSafeBesideTheLast(t *testing.T) {
 			schema := modelSchema(t, &ids, "CREATE TABLE public.t (id int PRIMARY KEY, a int NOT NULL, b int UNIQUE, c int)")
 			private, a := modelDDL(t, schema, &ids, "ALTER TABLE public.t "+commands)
 			m := alterModel{modelJobs{}, schema.Table("t"), private.Table("t")}
-			j := job{ID: 1, Kind: changeTables, Changes: private.Changes(noRows, noRows), Alteration: a}
+			j := job{ID: 1, Kind: changeTables, Changes: private.Changes(noRows, noRows), Alteration: a, Detached: true}
 			if a != nil {
 				j.Table, j.Spare = a.Target.ID, 1<<25
 			}

@@ -171,6 +171,8 @@ func (j *job) transitionTables(e *catalog.Edit, now base.Timestamp) (*gcRecord, 
 	switch {
 	case j.Error != nil && j.Phase == reserved:
 		j.abandon(e, &dropped.Garbage)
+	case j.Detached && j.mayRestart() && (j.Phase == building || j.Phase == validating):
+		return dropped, j.restartAlteration(e, &dropped.Garbage)
 	case j.Error != nil, j.Phase == retiring:
 		return dropped, j.retire(e, &dropped.Garbage)
 	case j.Alteration != nil:

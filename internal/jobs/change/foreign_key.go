@@ -86,6 +86,8 @@ func (r *run) validateReferences(ctx context.Context, j job) error {
 		switch state, err := r.gates(j, last).Close(ctx, 0); {
 		case err != nil:
 			return err
+		case state.Failure != nil && state.Failure.Error != nil: // which may be at the keys' gate, and not at an index's
+			return r.fail(ctx, state.Failure.Error)
 		case state.Failure != nil:
 			return r.failForObjection(ctx, state)
 		case !state.Closed:

@@ -60,6 +60,7 @@ type job struct {
 	RestartIdentity bool                `json:",omitempty"`
 	Rows            int64               `json:",omitempty"` // an estimate, until the backfill has counted them
 	LockTimeout     time.Duration       `json:",omitzero"`  // see Jobs.WithLockTimeout
+	Detached        bool                `json:",omitzero"`  // see Jobs.Detached
 	// SideLog says that the backfill runs while the index is absent, and a catch-up follows. A job that
 	// was recorded before the cluster had reached wire.V3 backfills in the write-only state.
 	SideLog bool `json:",omitzero"`

@@ -55,6 +55,7 @@ type Jobs struct {
 	Config
 	restricted  bool          // see Restricted
 	lockTimeout time.Duration // see WithLockTimeout
+	detached    bool          // see Detached
 }
 
 // New returns a node's Jobs.
@@ -70,6 +71,14 @@ func (js *Jobs) WithLockTimeout(timeout time.Duration) *Jobs {
 	limited := *js
 	limited.lockTimeout = timeout
 	return &limited
+}
+
+// Detached returns Jobs for a client that does not wait for them. So it has no wait for lock_timeout
+// to end, and cannot submit an ALTER TABLE again.
+func (js *Jobs) Detached() *Jobs {
+	detached := *js
+	detached.lockTimeout, detached.detached = 0, true
+	return &detached
 }
 
 func (js *Jobs) gate(index base.IndexID) gate.Gate {
@@ -291,7 +300,7 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 		return 0, err
 	}
 	j.ID, j.StartedAt = JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version), now.Latest.Time()
-	j.LockTimeout = js.lockTimeout
+	j.LockTimeout, j.Detached = js.lockTimeout, js.detached
 	limit := js.queueLimit(&j)
 	free := limit - reply.Responses[2].GetResponseRange().Count
 	if free <= 0 {

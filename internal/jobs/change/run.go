@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,7 +245,7 @@ func (r *run) fail(ctx context.Context, cause *pgerr.Error, also ...clientv3.Op)
 // failBuild is fail for a cause that lies in one index. It does nothing if the job has since started again with another.
 func (r *run) failBuild(ctx context.Context, index base.IndexID, cause *pgerr.Error, also ...clientv3.Op) error {
 	return r.retryWithLatest(ctx, func(j job) error {
-		if j.Error != nil || index != 0 && index != j.Index && !j.alters() {
+		if j.Error != nil || index != 0 && index != j.Index && !slices.Contains(j.LeftOpen, index) {
 			return nil
 		}
 		// An index that a write has left its entries out of may have stale ones, and lack others. So it proves nothing about the rows.

@@ -256,15 +256,19 @@ func (j *job) transitionIndex(e *catalog.Edit, now base.Timestamp) (*gcRecord, e
 	if ix.Published {
 		dropped.ReadUntil = now
 	}
-	if gate.IsInconclusive(j.Error) && !j.alters() && !j.SkipSearch && j.Restarts < MaxRestarts {
+	if j.mayRestart() && !j.alters() {
 		j.restart(e, t, *ix)
 	}
 	return dropped, nil
 }
 
 // MaxRestarts is how often a build starts again after an inconclusive failure (package gate), before it fails with that.
-// An ALTER TABLE needs new ids throughout, so its gateway starts a new job.
+// An ALTER TABLE needs new ids, which its gateway must know if it waits for the job. So that starts a new job, unless it is detached.
 const MaxRestarts = 3
+
+func (j *job) mayRestart() bool {
+	return gate.IsInconclusive(j.Error) && !j.SkipSearch && j.Restarts < MaxRestarts
+}
 
 // restart begins a build again, in the version that removes its index. So nobody else can take the name.
 func (j *job) restart(e *catalog.Edit, t *catalog.Table, definition catalog.Index) {

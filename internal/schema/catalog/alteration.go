@@ -188,6 +188,39 @@ func (a *Alteration) Builds(t *Table, spare base.IndexID) (builds []*Index) {
 	return builds
 }
 
+// RetireBuilds is Retire for an Alteration that is to start again, and so stays. It reports whether there was anything left to retire.
+func (e *Edit) RetireBuilds(id TableID, garbage *Garbage) bool {
+	old := e.next.tables[id]
+	if old.Alteration.Gate == 0 && !slices.ContainsFunc(old.Indexes, func(ix *Index) bool { return ix.Hidden }) {
+		return false
+	}
+	t := old.withHiddenDown()
+	garbage.AddLost(old, t)
+	e.Put(t)
+	return true
+}
+
+// RenumberBuilds follows RetireBuilds, and returns the new Target. It gives new ids to the indexes and foreign
+// keys that the Alteration adds, because the old ones' entries and gates are garbage.
+func (e *Edit) RenumberBuilds(id TableID) *Table {
+	t := e.next.tables[id]
+	a := *t.Alteration
+	a.Target, a.References = a.Target.Clone(), slices.Clone(a.References)
+	for _, ix := range t.Alteration.Target.Indexes {
+		if t.Index(ix.ID) == nil {
+			a.Target.ChangeIndex(ix.ID, func(ix *Index) { ix.ID = base.IndexID(e.NewID()) })
+		}
+	}
+	for i, fk := range a.Target.ForeignKeys {
+		if at := slices.Index(a.References, fk.ID); at >= 0 && t.ForeignKey(fk.ID) == nil {
+			a.References[at] = base.IndexID(e.NewID())
+			a.Target.ForeignKeys[i].ID = a.References[at]
+		}
+	}
+	e.Put(a.Begin(t))
+	return a.Target
+}
+
 // EmptyIndex returns an index that no row is in.
 func EmptyIndex(id base.IndexID) *Index {
 	never := expr.NewConst(datum.NewBool(false), datum.Bool.Type())

@@ -498,21 +498,27 @@ func (t *Table) IsRetiring() bool {
 // of the indexes goes its Alteration, if that has failed.
 func (e *Edit) Retire(id TableID, garbage *Garbage) {
 	old := e.next.tables[id]
-	t := old.Clone()
-	if t.Alteration != nil {
-		t = t.withGate(0)
-	}
+	t := old.withHiddenDown()
 	t.Checks = slices.DeleteFunc(t.Checks, func(check Check) bool { return check.State == Dropping })
-	for _, ix := range old.Indexes {
-		if ix.Hidden && ix.State.Down() == Absent {
-			t.RemoveIndex(ix.ID)
-		} else if ix.Hidden {
-			t.ChangeIndex(ix.ID, func(ix *Index) { ix.State = ix.State.Down() })
-		}
-	}
 	if t.Alteration != nil && !slices.ContainsFunc(t.Indexes, func(ix *Index) bool { return ix.Hidden }) {
 		t.abandonAlteration(garbage)
 	}
 	garbage.AddLost(old, t)
 	e.Put(t)
+}
+
+// withHiddenDown returns a Clone of t whose hidden indexes are one state nearer to absent, and whose Alteration has no Gate.
+func (t *Table) withHiddenDown() *Table {
+	next := t.Clone()
+	if t.Alteration != nil {
+		next = t.withGate(0)
+	}
+	for _, ix := range t.Indexes {
+		if ix.Hidden && ix.State.Down() == Absent {
+			next.RemoveIndex(ix.ID)
+		} else if ix.Hidden {
+			next.ChangeIndex(ix.ID, func(ix *Index) { ix.State = ix.State.Down() })
+		}
+	}
+	return next
 }
