@@ -605,3 +605,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout |
 | [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart |
 | [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself |
+| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves |
