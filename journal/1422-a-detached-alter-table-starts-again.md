@@ -12,6 +12,6 @@ A late report from an old gate no longer fails an `ALTER TABLE`, as it already c
 
 A job whose client waits is still submitted again, because the client's block follows a rewrite by the id of the new primary index. If that client is lost, the job fails as before.
 
-**Tests.** `TestADetachedAlterTableStartsAgain` and `TestADetachedAlterTableDoesAllItsWorkAgain`. The model in `TestEveryVersionOfAnAlterTableIsSafeBesideTheLast` now includes a restart at each step of a build.
+**Tests.** `TestADetachedAlterTableStartsAgain`, `TestADetachedAlterTableDoesAllItsWorkAgain` and `TestALateReportFromAnOldGateDoesNotFailAnAlterTable`. The model in `TestEveryVersionOfAnAlterTableIsSafeBesideTheLast` now includes a restart at each step of a build.
 
 **Cost.** All the statement's builds are done again. The record has a new field. An owner of the last release drops it, and rolls the job back from wherever it stands, as it did before.

@@ -127,3 +127,30 @@ func TestADetachedAlterTableDoesAllItsWorkAgain(t *testing.T) {
 		})
 	}
 }
+
+// The owner's look at the gates of the first try is held up until the second is under way.
+func TestALateReportFromAnOldGateDoesNotFailAnAlterTable(t *testing.T) {
+	f := start(t, testcluster.Options{})
+	id, scanned := f.beginHeld("ALTER TABLE items ADD CONSTRAINT by_code UNIQUE (code), ADD UNIQUE (id, code)", "publishing")
+	watch, rollingBack := f.owner.Point("change.watching-gate"), f.owner.Point("change.down.backfilled")
+	watch.Hold()
+	watch.AwaitHeld()
+	f.overtake(false)
+	if f.total("ledgerline_table_objections_total") > 0 { // or else the shards have recovered the first insert's outcome
+		rollingBack.Hold()
+		scanned.Release()
+		rollingBack.AwaitHeld()
+		scanned.Hold()
+		rollingBack.Release()
+		scanned.AwaitHeld()
+	}
+	looks := watch.Hits()
+	watch.Release()
+	f.eventually("the report", func() bool { return watch.Hits() > looks || f.job(id, "error") != "" })
+	if cause := f.job(id, "error"); cause != "" {
+		t.Errorf("the second try failed with %q", cause)
+	}
+	scanned.Release()
+	f.awaitEnd(id, "done")
+	f.wantWhole("by_code")
+}
