@@ -59,6 +59,8 @@ type job struct {
 	Visible         bool                `json:",omitempty"`
 	RestartIdentity bool                `json:",omitempty"`
 	Rows            int64               `json:",omitempty"` // an estimate, until the backfill has counted them
+	LockTimeout     time.Duration       `json:",omitzero"`  // see Jobs.WithLockTimeout
+	Detached        bool                `json:",omitzero"`  // see Jobs.Detached
 	// SideLog says that the backfill runs while the index is absent, and a catch-up follows. A job that
 	// was recorded before the cluster had reached wire.V3 backfills in the write-only state.
 	SideLog bool `json:",omitzero"`
@@ -80,6 +82,8 @@ type job struct {
 	LeftOpen   []base.IndexID       `json:",omitempty"` // the indexes of an ALTER TABLE whose gates close only with its last
 	CopiedAt   base.Timestamp       `json:",omitzero"`  // the snapshot of a new primary index
 	FilledAt   base.Timestamp       `json:",omitzero"`
+	// Scanned lists, for each foreign key that is being validated, the hashes whose rows have parents.
+	Scanned map[base.IndexID]hashRanges `json:",omitempty"`
 	// EnforcesKeys says that it has added a foreign key as NOT VALID. It ends only when no commit can escape that.
 	EnforcesKeys bool `json:",omitzero"`
 
@@ -115,6 +119,9 @@ type job struct {
 }
 
 func (j *job) started() bool { return j.Version != 0 }
+
+// queued reports whether the job has yet to reserve or change anything.
+func (j *job) queued() bool { return !j.started() || j.Kind == changeTables && j.Phase == admitting }
 
 func (j *job) ended() bool { return !j.FinishedAt.IsZero() }
 
