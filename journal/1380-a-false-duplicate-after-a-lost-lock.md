@@ -1,6 +1,6 @@
 # A row was reported as its own duplicate after a lost lock
 
-Status: current.
+Status: [journal 1390](1390-a-false-error-after-a-lost-lock.md) completes the fix.
 
 **How it showed.** In an independent check under network cuts, `UPDATE rovers SET id = -id` got 23505 on a table of one row. `ee25312` does the same.
 
@@ -13,7 +13,7 @@ That left the first reproduction failing in autocommit, where the commit finds t
 
 **The cost.** One or two more rounds of requests for such a failure. A statement remembers its locks at every isolation level, and no longer only at `READ COMMITTED`.
 
-**The fix is incomplete.** An independent check found no regression, but still got a false 23505 when an earlier statement had taken the lost lock. It also got a false 23503, even from a single statement, since the checks of foreign keys do not note that they have passed the snapshot (`TestKnownBugALostLockGivesAFalseViolation`).
+**The fix is incomplete.** An independent check found no regression, but still got a false 23505 when an earlier statement had taken the lost lock. It also got a false 23503, even from a single statement, since the checks of foreign keys do not note that they have passed the snapshot.
 The statement writes nothing, and its transaction could not have committed that row. Left to try: on either error, compare the versions of all the rows that the transaction has written or locked. That would replace both parts of the fix, but needs a bound for a block that catches many such errors with savepoints.
 
 **Also seen, and open.** A transaction got 40001 for a lost lock on a row that nobody else wanted, which breaks the letter of E5 (`TestKnownBugFailoversFailATransactionThatHasNoRival`).

@@ -48,7 +48,7 @@ func (t *Txn) Commit(ctx context.Context) (base.Timestamp, error) {
 			return committed, nil
 		}
 		if err := c.recover(ctx, err); err != nil {
-			return 0, err
+			return 0, t.confirmFailure(ctx, c.schema, err)
 		}
 	}
 	return 0, pgerr.New(pgerr.CannotConnectNow, "could not commit in %d attempts", maxDerivations)
@@ -185,7 +185,7 @@ func (c *commit) recover(ctx context.Context, failure error) error {
 		if !c.autocommit || c.upsertSchema != nil {
 			return errConcurrentUpdate // the statement found the key free, under a lock that was then lost
 		}
-		return c.confirmDuplicate(ctx, refusal.Key)
+		return c.index(refusal.Key.Index).Duplicate(refusal.Key.Bytes)
 	case txn.Busy:
 		c.leaveOut(refusal.Key.Index)
 		return nil
@@ -211,11 +211,14 @@ func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) er
 		c.objectToDuplicate(index, duplicate)
 		return nil
 	}
+	if !c.autocommit && slices.Contains(c.arbiters, index.ID) {
+		return errConcurrentUpdate // ON CONFLICT found the value free, under a lock that was then lost
+	}
 	if c.upsertSchema == nil {
 		if taken, err := c.staysTaken(ctx, index, duplicate.Other); !taken || err != nil {
 			return err
 		}
-		return c.confirmDuplicate(ctx, key)
+		return index.Duplicate(key.Bytes)
 	}
 	// ON CONFLICT would have handled the row, had it known of the index or kept its lock.
 	// After this error the gateway retries an autocommit statement, unseen by the client.
@@ -225,26 +228,6 @@ func (c *commit) settleDuplicate(ctx context.Context, duplicate *txn.Refusal) er
 		}
 	}
 	return errConcurrentUpdate
-}
-
-// confirmDuplicate is Statement.ConfirmFailure for an autocommit statement, which leaves its checks to the commit. A shard
-// refuses an attempt for the first reason that it finds, or may not answer, so a row that was locked may have changed as well.
-func (c *commit) confirmDuplicate(ctx context.Context, key txn.Key) error {
-	duplicate := c.index(key.Index).Duplicate(key.Bytes)
-	var checks []txn.Write
-	for _, w := range c.writes {
-		if _, index := c.schema.IndexByID(w.Index); c.autocommit && w.Expect > txn.Tentative && index != nil && index.Primary {
-			checks = append(checks, txn.Write{Key: w.Key, Op: txn.Check, Expect: w.Expect})
-		}
-	}
-	if len(checks) == 0 {
-		return duplicate
-	}
-	_, err := c.kv.Commit(ctx, txn.Batch{Writes: checks})
-	if _, refused := errors.AsType[*txn.Refusal](err); refused {
-		return errConcurrentUpdate
-	}
-	return cmp.Or[error](err, duplicate)
 }
 
 // staysTaken waits for whoever has locked the row of an entry in a unique index, since they may be giving

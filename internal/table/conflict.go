@@ -106,6 +106,11 @@ func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbi
 	if s.txn.autocommit {
 		s.txn.upsertSchema = s.schema
 	}
+	for _, arbiter := range arbiters {
+		if !slices.Contains(s.txn.arbiters, arbiter.ID) {
+			s.txn.arbiters = append(s.txn.arbiters, arbiter.ID)
+		}
+	}
 	table := s.txn.db.compile(definition)
 	uniqueKeys := make([]uniqueKey, 0, len(rows)*len(arbiters))
 	for _, values := range rows {

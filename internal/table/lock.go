@@ -2,13 +2,11 @@ package table
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
@@ -297,15 +295,6 @@ func (s *Statement) ConfirmLocks(ctx context.Context) error {
 		s.passedSnapshot = false
 	}
 	return s.confirmGrants(ctx)
-}
-
-// ConfirmFailure ends a statement that has failed, and returns the error to report. At any isolation level, constraints
-// are checked against the latest rows. So after a lost lock, a row can seem to clash with a later version of itself.
-func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
-	if !pgerr.Is(failure, pgerr.UniqueViolation) && !pgerr.Is(failure, pgerr.ForeignKeyViolation) {
-		return failure
-	}
-	return cmp.Or(s.confirmGrants(ctx), failure)
 }
 
 func (s *Statement) confirmGrants(ctx context.Context) error {

@@ -459,7 +459,8 @@ func (t *Txn) SetConstraints(ctx context.Context, keys []base.IndexID, deferred 
 			pending := slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
 				return !t.defers(r.ForeignKey) || keys != nil && !slices.Contains(keys, r.ID)
 			})
-			return s.eachKey(ctx, pending, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, true) })
+			err := s.eachKey(ctx, pending, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, true) })
+			return s.ConfirmFailure(ctx, err)
 		})
 		if err != nil {
 			return err

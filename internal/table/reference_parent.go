@@ -258,13 +258,12 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 		r.encoded = fk.encode(fk.index, r.old) // the index may be another by now
 		byKey[string(r.encoded)] = r
 	}
-	if err := s.visitChildren(ctx, fk, removals, byKey, mode); err != nil {
-		return err
+	err = s.visitChildren(ctx, fk, removals, byKey, mode)
+	if err == nil && t.buffer.writes.len > s.start || dependsOnRows(err) {
+		err = cmp.Or(t.confirmTakenKeys(ctx, fk, removals), err)
 	}
-	if t.buffer.writes.len > s.start {
-		if err := t.confirmTakenKeys(ctx, fk, removals); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	fault.Reach("table.searched")
 	for _, r := range removals {
@@ -276,8 +275,8 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 	return s.insertMoved()
 }
 
-// confirmTakenKeys follows an action. It fails if the transaction itself had given a row one of the removed keys,
-// and another's row has that too, as it can once the lock on the key is lost. The action has then taken that row's children.
+// confirmTakenKeys follows an action or a refusal. It fails if the transaction itself had given a row one of the removed keys,
+// and another's row has that too, as it can once the lock on the key is lost. The search has then found that row's children.
 func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []removal) error {
 	var keys []uniqueKey
 	for _, r := range removals {

@@ -51,6 +51,9 @@ type Txn struct {
 	// upsertSchema is the schema under which an autocommit statement looked
 	// for conflicts, if it did.
 	upsertSchema *catalog.Schema
+	arbiters     []base.IndexID // the indexes in which any of its statements did
+
+	comparedRows int // see confirmFailure
 
 	references *referenceState // nil until a foreign key needs it
 	deferral   *deferral       // nil until SET CONSTRAINTS

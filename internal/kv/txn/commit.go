@@ -125,12 +125,24 @@ func (t *Txn) Commit(ctx context.Context, batch Batch) (base.Timestamp, error) {
 	return result.Time, nil
 }
 
-// maxChecksPerRead bounds the rows that commitChecks holds at once.
+// maxChecksPerRead bounds the rows that CheckVersions holds at once.
 const maxChecksPerRead = 256
 
 // commitChecks commits a transaction that writes nothing, but expects some keys to
 // have certain versions. With nothing to make atomic, a read of the present is enough.
 func (t *Txn) commitChecks(ctx context.Context, checks []Write) error {
+	if err := t.CheckVersions(ctx, checks); err != nil {
+		return err
+	}
+	if err := t.confirmLocks(ctx, checks); err != nil {
+		return err
+	}
+	t.Rollback()
+	return nil
+}
+
+// CheckVersions returns a *Refusal unless each key has the version that is expected of it. It takes no lock.
+func (t *Txn) CheckVersions(ctx context.Context, checks []Write) error {
 	for chunk := range slices.Chunk(checks, maxChecksPerRead) {
 		now, err := t.db.clock.Now()
 		if err != nil {
@@ -149,10 +161,6 @@ func (t *Txn) commitChecks(ctx context.Context, checks []Write) error {
 			}
 		}
 	}
-	if err := t.confirmLocks(ctx, checks); err != nil {
-		return err
-	}
-	t.Rollback()
 	return nil
 }
 
@@ -251,7 +259,7 @@ func (t *Txn) retryAttempts(ctx context.Context, optional []base.IndexID, attemp
 		case reply.Refusal.Reason == shard.ReadChanged:
 			return shard.PrepareResult{}, cmp.Or(db.commitWait(ctx, reply.Refusal.Seen), error(errReadChanged))
 		case reply.Refusal.Reason == shard.LocksLost:
-			return shard.PrepareResult{}, errLocksLost
+			return shard.PrepareResult{}, ErrLocksLost
 		case reply.Refusal.Reason == shard.Leaderless: // wait for a leader, now that the attempt blocks no keys
 			if _, err := db.Status(ctx, reply.Refusal.Key.Shard); err != nil && err != ErrRetired {
 				return shard.PrepareResult{}, err

@@ -28,7 +28,8 @@ const (
 	longLockWait = 100 * time.Millisecond
 )
 
-var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
+// ErrLocksLost fails a transaction that cannot be sure of having had its row locks to itself.
+var ErrLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
 	WithDetail("The leader of the row's shard has failed, or could not reach this node. Another transaction may have had the lock since.").WithHint("The transaction might succeed if retried.")
 
 // Lock takes exclusive locks, which last until the transaction ends, and
@@ -217,7 +218,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
 		if holder != (shard.ID{}) && isDoomedByRival(&req) {
-			return nil, errLocksLost
+			return nil, ErrLocksLost
 		}
 		if time.Since(began) > longLockWait {
 			admission.FavorLockHolders()
@@ -276,6 +277,30 @@ func (t *Txn) HasLostLocks() bool {
 	return false
 }
 
+// MayHaveLostLocks asks the leaders whether the transaction has had its row locks all along. That takes
+// one request for each shard, however many locks there are. Leaders tell only an interactive transaction.
+func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
+	if !t.interactive || t.HasLostLocks() {
+		return true, nil
+	}
+	now, err := t.db.clock.Now()
+	if err != nil {
+		return false, err
+	}
+	t.followSplits(t.db.Layout())
+	var requests []shard.LockRequest
+	for _, id := range slices.Sorted(maps.Keys(t.locksOn)) {
+		if tenure := t.locksOn[id]; tenure.Term != 0 {
+			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Tenure: tenure})
+		}
+	}
+	err = t.askWhetherLost(ctx, requests)
+	if err == ErrLocksLost || err == ErrRetired {
+		return true, nil
+	}
+	return false, err
+}
+
 // tenureFor returns what a shard must confirm before it prepares some writes. If they only insert,
 // none of the transaction's locks there is one that its client can be relying on.
 func (t *Txn) tenureFor(req *shard.PrepareRequest) shard.Tenure {
@@ -309,16 +334,24 @@ func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
 			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Locks: chunk, Tenure: t.locksOn[id], Confirm: true})
 		}
 	}
+	if err := t.askWhetherLost(ctx, requests); err != ErrRetired {
+		return err
+	}
+	return t.confirmLocks(ctx, checks)
+}
+
+// askWhetherLost sends requests that take no lock, and returns ErrLocksLost if a leader says so.
+func (t *Txn) askWhetherLost(ctx context.Context, requests []shard.LockRequest) error {
 	errs := make([]error, len(requests))
 	inParallel(len(requests), func(i int) {
 		reply, err := ask(ctx, t.db, requests[i].Shard, shard.LockMethod, &requests[i])
 		if err == nil && reply.Lost {
-			err = errLocksLost
+			err = ErrLocksLost
 		}
 		errs[i] = err
 	})
 	if slices.Contains(errs, ErrRetired) {
-		return t.confirmLocks(ctx, checks)
+		return ErrRetired
 	}
 	return cmp.Or(errs...)
 }

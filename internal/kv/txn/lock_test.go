@@ -148,7 +148,7 @@ func TestATransactionThatHasLostARowLockCannotCommit(t *testing.T) {
 	for i, commit := range commits {
 		rival, _ := c.lockRow(other(gateway), locked[i].Key)
 		rival.Rollback()
-		if _, err := txns[i].Commit(c.ctx, Batch{Lease: forever, Writes: commit.writes(txns[i], locked[i])}); err != errLocksLost {
+		if _, err := txns[i].Commit(c.ctx, Batch{Lease: forever, Writes: commit.writes(txns[i], locked[i])}); err != ErrLocksLost {
 			t.Errorf("the %s got %v", commit.name, err)
 		}
 		txns[i].Rollback()
@@ -218,7 +218,7 @@ func TestAnElectionAloneFailsNoLockHolder(t *testing.T) {
 	// Only the very next leader can know that nobody has had the locks.
 	later, _ := c.lockRow(gateway, a)
 	for _, err := range []error{readErr, writeErr} {
-		if err != nil && (err != errLocksLost || later.locksOn[0].Term == before+1) {
+		if err != nil && (err != ErrLocksLost || later.locksOn[0].Term == before+1) {
 			t.Errorf("in the term after the lock's, the commit got %v", err)
 		}
 	}
@@ -234,7 +234,7 @@ func TestTheNextLeaderDoesNotVouchForALockThatWasBroken(t *testing.T) {
 	rival, _ := c.lockRow(leader, k)
 	must(rival.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}}))
 	c.Stop(leader)
-	if _, err := holder.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}}); err != errLocksLost {
+	if _, err := holder.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}}); err != ErrLocksLost {
 		t.Errorf("the commit got %v", err)
 	}
 }
@@ -258,7 +258,7 @@ func TestALostLockCausesNoDeadlock(t *testing.T) {
 			defer second.Rollback()
 			return c.lock(second, b, Block)
 		})
-		if err := lockAgain(first, a); err != errLocksLost {
+		if err := lockAgain(first, a); err != ErrLocksLost {
 			t.Errorf("the %s lock got %v", name, err)
 		}
 		first.Rollback()

@@ -90,7 +90,7 @@ func (x *Execution) Start(ctx context.Context, p *plan.Plan) (err error) {
 		return nil
 	}
 	x.root, err = x.open(p.Root, everything)
-	return err
+	return x.Statement.ConfirmFailure(ctx, err)
 }
 
 // IsBlindWrite reports whether a plan is likely to write without reading at its snapshot. It can
