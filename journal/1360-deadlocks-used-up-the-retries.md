@@ -1,6 +1,6 @@
 # Lost deadlocks used up a statement's time for retries
 
-Status: current.
+Status: current, but since [journal 1391](1391-retries-after-deadlocks-starved.md) a statement keeps its age.
 
 **How it showed.** `TestSessions` failed once in CI: a small autocommit statement got 40P01, beside upserts of the same three rows in opposite orders.
 

@@ -143,6 +143,7 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		} else {
 			s.block.rollbackWrites()
 		}
+		s.block.transaction(true).SetRetry(began)
 		backOff(ctx, attempt)
 	}
 	// Queries of system views are left out, so that watching a build does not slow it.

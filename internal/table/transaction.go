@@ -146,6 +146,14 @@ func (t *Txn) TakeLocks(failed *Txn) {
 	}
 }
 
+// SetRetry is txn.Txn.SetRetry, for an autocommit transaction that has run no statement.
+func (t *Txn) SetRetry(firstBegan time.Time) {
+	if t.kv == nil {
+		t.open()
+	}
+	t.kv.SetRetry(firstBegan)
+}
+
 // readAt returns the underlying transaction, set to read at the snapshot.
 // Statements of one transaction can be read from in turn, through portals.
 func (t *Txn) readAt(snapshot base.Timestamp) *txn.Txn {

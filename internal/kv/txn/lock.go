@@ -24,6 +24,9 @@ const (
 	// blockerTimeout bounds the wait for a leader in the walk that looks for a deadlock. During the walk the
 	// transaction is not in the queue for its own lock, which may be on a healthy shard.
 	blockerTimeout = time.Second
+	// retryDeadlockCheck is how long a statement that is being run again waits before it looks for a deadlock. It is likely
+	// to meet many in a row, and a leader's usual delay would add up to minutes.
+	retryDeadlockCheck = 5 * time.Millisecond
 	// longLockWait is how long a call for locks may take before this node favors the holders of locks.
 	longLockWait = 100 * time.Millisecond
 )
@@ -204,6 +207,9 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		}
 		t.db.setWaiting(t.id, lockWait{Holder: holder, Calling: true, Shard: req.Shard})
 		call := req
+		if t.isRetry() && req.Wait == Block && t.db.atVersion(wire.V3) {
+			checkSooner(&call)
+		}
 		if isDoomedByRival(&req) {
 			call.Wait, call.Early, call.Pushdown = NoWait, false, nil
 		}
@@ -237,6 +243,15 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		}
 	}
 	return locked, nil
+}
+
+// checkSooner makes a request return after retryDeadlockCheck from any wait that may be part of a deadlock.
+func checkSooner(req *shard.LockRequest) {
+	if req.MayDeadlock {
+		req.Timeout = min(cmp.Or(req.Timeout, retryDeadlockCheck), retryDeadlockCheck)
+	} else {
+		req.Locks = req.Locks[:1] // a timeout would apply to this wait too
+	}
 }
 
 // isDoomedByRival reports whether a transaction should fail at once if another holds the row that it asks for next. After

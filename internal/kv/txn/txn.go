@@ -211,6 +211,7 @@ type Txn struct {
 	session     uint32
 	interactive bool              // see SetInteractive
 	yields      bool              // see TakeLocks
+	firstBegan  time.Time         // see SetRetry
 	tentative   []shard.RowDigest // of the tentative rows that LockEarly has returned
 }
 
@@ -232,18 +233,30 @@ func (t *Txn) TakeLocks(from *Txn) {
 	}
 }
 
+// SetRetry says that the transaction repeats a statement which began at the given time. It is then as
+// old as that in a deadlock. Otherwise it would be the youngest each time, and lose again.
+func (t *Txn) SetRetry(firstBegan time.Time) { t.firstBegan = firstBegan }
+
+func (t *Txn) isRetry() bool { return !t.firstBegan.IsZero() }
+
 // identify gives the transaction its ID, if it has none.
 func (t *Txn) identify() (err error) {
 	if t.id != (shard.ID{}) {
 		return nil
 	}
 	t.id, err = t.db.newID(t.session)
-	if err == nil && t.yields {
-		t.db.retire(t.id)
-		t.id.Sequence |= yieldsBit
-		t.db.setWaiting(t.id, lockWait{})
+	if err != nil || !t.yields && !t.isRetry() {
+		return err
 	}
-	return err
+	t.db.retire(t.id)
+	if t.yields {
+		t.id.Sequence |= yieldsBit
+	}
+	if t.isRetry() {
+		t.id.Time = t.id.Time.Add(-time.Since(t.firstBegan))
+	}
+	t.db.setWaiting(t.id, lockWait{})
+	return nil
 }
 
 // Rollback ends the transaction, if it has not ended.
