@@ -203,6 +203,36 @@ func TestABlockCatchesViolationsInLinearTime(t *testing.T) {
 	}
 }
 
+// The rival has the row under a second leader, and commits without a trace in the log. A third leader must not vouch for the first holder.
+func TestALockThatARivalHadBetweenTwoFailoversIsLost(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1})
+	conn := cluster.Nodes[0].Connect()
+	conn.Do("create table items (id int primary key, n int); insert into items values (1, 0), (2, 0)")
+	gateway := cluster.Node(int(conn.Int("select id from ledgerline.nodes order by replicas limit 1")))
+	writer, locker, rival := gateway.Connect(), gateway.Connect(), gateway.Connect()
+	failOver := func() {
+		if leader := cluster.Node(int(rival.Int("select coalesce(min(leader), $1) from ledgerline.shards", gateway.ID))); leader != gateway {
+			leader.Kill()
+			testcluster.Eventually(t, "a new leader", func() error { return rival.Try("select * from items") })
+			leader.Start()
+			leader.AwaitReady()
+		}
+	}
+	writer.Do("begin; update items set n = 1 where id = 1")
+	locker.Do("begin; select * from items where id = 2 for update")
+	failOver()
+	// If the leadership had moved before the kill, the locks are not lost.
+	overtaken := rival.Try("begin; select * from items for update nowait; commit") == nil
+	rival.Do("rollback")
+	failOver()
+	for name, holder := range map[string]*testcluster.Conn{"writer": writer, "locker": locker} {
+		if holder.Try("commit") == nil && overtaken {
+			t.Errorf("the %s and the rival held one row, and both committed", name)
+		}
+	}
+}
+
 // Locks are not in the log, so a new leader cannot always tell that nobody else has had one.
 func TestKnownBugFailoversFailATransactionThatHasNoRival(t *testing.T) {
 	t.Parallel()
