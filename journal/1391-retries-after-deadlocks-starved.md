@@ -19,6 +19,9 @@ Twelve clients began statements for 8 s, on three nodes and four cores of a busy
 | With the age alone | 18, 0, 15 s | 4, 9, 20 s |
 | With both | 110, 0, 1.9 s | 47, 0, 3.3 s |
 
+**A bug that this caused.** `TestLostDeadlocksDoNotEndAStatementsRetries` then failed. Its statement now reached 200 attempts within 10 s, and the last was one that keeps locks, and so gives way.
+Such a deadlock is now always followed by one more attempt.
+
 **Not taken.** To sort each batch of an upsert would prevent the deadlocks of small statements. But two that keep to an order of their own, and whose batches end at different rows, could then deadlock where they now do not.
 
 **The tests.** `TestARetriedStatementKeepsItsAge` fails without the fix. `TestUpsertsInDifferentOrdersAllEnd` has the load, but no bound on time beyond that of every test.

@@ -115,7 +115,7 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, autocommit bool) (tag Tag, err error) {
 	began, planned, advisoryLocks := time.Now(), p.target.plan.Plan, s.block.advisory.Taken()
 	writes := planned.Writes != "" && planned.Writes != plan.LocksRows
-	for attempt, conflicts := 1, 0; ; attempt++ {
+	for attempt, conflicts, afterConflict := 1, 0, false; ; attempt++ {
 		var written int64
 		err = s.start(ctx, p, autocommit, began)
 		if err == nil && writes {
@@ -130,11 +130,17 @@ func (s *Session) runPlanned(ctx context.Context, p *Portal, maxRows int64, auto
 		default:
 			tag = tagOf(planned, written)
 		}
+		// An attempt after a conflict gives way in any deadlock, which its kept locks may have caused. So that is never the last.
+		counted := attempt
+		if afterConflict && pgerr.Is(err, pgerr.DeadlockDetected) {
+			counted = 0
+		}
 		// Another attempt would take the session's advisory locks once more, and nobody would unlock them.
-		if err == nil || !autocommit || p.sent || !retryable(err, attempt) || s.block.advisory.Taken() != advisoryLocks {
+		if err == nil || !autocommit || p.sent || !retryable(err, counted) || s.block.advisory.Taken() != advisoryLocks {
 			break
 		}
-		if pgerr.Is(err, pgerr.SerializationFailure) {
+		afterConflict = pgerr.Is(err, pgerr.SerializationFailure)
+		if afterConflict {
 			conflicts++
 			if conflicts >= minConflicts && time.Since(began) > maxRetryTime {
 				break
