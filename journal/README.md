@@ -606,3 +606,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart |
 | [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself |
 | [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves |
+| [1390](1390-a-false-error-after-a-lost-lock.md) | A lost lock gave false errors of every kind that depends on rows |
+| [1391](1391-retries-after-deadlocks-starved.md) | Statements that were run again after deadlocks starved |
+| [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival |

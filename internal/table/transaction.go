@@ -51,6 +51,9 @@ type Txn struct {
 	// upsertSchema is the schema under which an autocommit statement looked
 	// for conflicts, if it did.
 	upsertSchema *catalog.Schema
+	arbiters     []base.IndexID // the indexes in which any of its statements did
+
+	comparedRows int // see confirmFailure
 
 	references *referenceState // nil until a foreign key needs it
 	deferral   *deferral       // nil until SET CONSTRAINTS
@@ -141,6 +144,14 @@ func (t *Txn) TakeLocks(failed *Txn) {
 		t.kv.TakeLocks(failed.kv)
 		t.keptLocks = t.kv.MayHoldLocks()
 	}
+}
+
+// SetRetry is txn.Txn.SetRetry, for an autocommit transaction that has run no statement.
+func (t *Txn) SetRetry(firstBegan time.Time) {
+	if t.kv == nil {
+		t.open()
+	}
+	t.kv.SetRetry(firstBegan)
 }
 
 // readAt returns the underlying transaction, set to read at the snapshot.

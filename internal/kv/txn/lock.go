@@ -24,11 +24,15 @@ const (
 	// blockerTimeout bounds the wait for a leader in the walk that looks for a deadlock. During the walk the
 	// transaction is not in the queue for its own lock, which may be on a healthy shard.
 	blockerTimeout = time.Second
+	// retryDeadlockCheck is how long a statement that is being run again waits before it looks for a deadlock. It is likely
+	// to meet many in a row, and a leader's usual delay would add up to minutes.
+	retryDeadlockCheck = 5 * time.Millisecond
 	// longLockWait is how long a call for locks may take before this node favors the holders of locks.
 	longLockWait = 100 * time.Millisecond
 )
 
-var errLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
+// ErrLocksLost fails a transaction that cannot be sure of having had its row locks to itself.
+var ErrLocksLost = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the transaction has lost a row lock").
 	WithDetail("The leader of the row's shard has failed, or could not reach this node. Another transaction may have had the lock since.").WithHint("The transaction might succeed if retried.")
 
 // Lock takes exclusive locks, which last until the transaction ends, and
@@ -203,6 +207,9 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		}
 		t.db.setWaiting(t.id, lockWait{Holder: holder, Calling: true, Shard: req.Shard})
 		call := req
+		if t.isRetry() && req.Wait == Block && t.db.atVersion(wire.V3) {
+			checkSooner(&call)
+		}
 		if isDoomedByRival(&req) {
 			call.Wait, call.Early, call.Pushdown = NoWait, false, nil
 		}
@@ -217,7 +224,7 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		locked, req.Locks = append(locked, reply.Locked...), req.Locks[len(reply.Locked):]
 		holder, req.MayDeadlock = reply.Holder, true
 		if holder != (shard.ID{}) && isDoomedByRival(&req) {
-			return nil, errLocksLost
+			return nil, ErrLocksLost
 		}
 		if time.Since(began) > longLockWait {
 			admission.FavorLockHolders()
@@ -236,6 +243,15 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		}
 	}
 	return locked, nil
+}
+
+// checkSooner makes a request return after retryDeadlockCheck from any wait that may be part of a deadlock.
+func checkSooner(req *shard.LockRequest) {
+	if req.MayDeadlock {
+		req.Timeout = min(cmp.Or(req.Timeout, retryDeadlockCheck), retryDeadlockCheck)
+	} else {
+		req.Locks = req.Locks[:1] // a timeout would apply to this wait too
+	}
 }
 
 // isDoomedByRival reports whether a transaction should fail at once if another holds the row that it asks for next. After
@@ -276,6 +292,30 @@ func (t *Txn) HasLostLocks() bool {
 	return false
 }
 
+// MayHaveLostLocks asks the leaders whether the transaction has had its row locks all along. That takes
+// one request for each shard, however many locks there are. Leaders tell only an interactive transaction.
+func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
+	if !t.interactive || t.HasLostLocks() {
+		return true, nil
+	}
+	now, err := t.db.clock.Now()
+	if err != nil {
+		return false, err
+	}
+	t.followSplits(t.db.Layout())
+	var requests []shard.LockRequest
+	for _, id := range slices.Sorted(maps.Keys(t.locksOn)) {
+		if tenure := t.locksOn[id]; tenure.Term != 0 {
+			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Tenure: tenure})
+		}
+	}
+	err = t.askWhetherLost(ctx, requests)
+	if err == ErrLocksLost || err == ErrRetired {
+		return true, nil
+	}
+	return false, err
+}
+
 // tenureFor returns what a shard must confirm before it prepares some writes. If they only insert,
 // none of the transaction's locks there is one that its client can be relying on.
 func (t *Txn) tenureFor(req *shard.PrepareRequest) shard.Tenure {
@@ -309,16 +349,24 @@ func (t *Txn) confirmLocks(ctx context.Context, checks []Write) error {
 			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Locks: chunk, Tenure: t.locksOn[id], Confirm: true})
 		}
 	}
+	if err := t.askWhetherLost(ctx, requests); err != ErrRetired {
+		return err
+	}
+	return t.confirmLocks(ctx, checks)
+}
+
+// askWhetherLost sends requests that take no lock, and returns ErrLocksLost if a leader says so.
+func (t *Txn) askWhetherLost(ctx context.Context, requests []shard.LockRequest) error {
 	errs := make([]error, len(requests))
 	inParallel(len(requests), func(i int) {
 		reply, err := ask(ctx, t.db, requests[i].Shard, shard.LockMethod, &requests[i])
 		if err == nil && reply.Lost {
-			err = errLocksLost
+			err = ErrLocksLost
 		}
 		errs[i] = err
 	})
 	if slices.Contains(errs, ErrRetired) {
-		return t.confirmLocks(ctx, checks)
+		return ErrRetired
 	}
 	return cmp.Or(errs...)
 }
