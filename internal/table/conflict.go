@@ -73,8 +73,7 @@ func (s *Statement) checkArbiters(ctx context.Context, arbiters []*catalog.Index
 // Reserve takes, in one batch, the locks that Conflict will need for the rows.
 func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) error {
 	if len(s.lockedKeys)+len(rows)*len(arbiters) > maxUniqueKeys || s.lockedBytes > maxLockedBytes/2 {
-		clear(s.lockedKeys)
-		s.lockedBytes = 0
+		s.forgetLockedKeys()
 	}
 	uniqueKeys, err := s.reserve(ctx, table, arbiters, rows)
 	if err != nil {
@@ -96,6 +95,13 @@ func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters 
 		_, err = s.lock(ctx, holders, txn.Block, txn.NoValues)
 	}
 	return err
+}
+
+// forgetLockedKeys gives back the memory of what the statement has found under its unique keys.
+func (s *Statement) forgetLockedKeys() {
+	clear(s.lockedKeys)
+	s.lockedBytes = 0
+	s.txn.uniqueRows.release()
 }
 
 // reserve locks the rows' unique keys, and remembers the committed entry under each.
@@ -203,7 +209,7 @@ func (s *Statement) lockRowOf(ctx context.Context, c uniqueKey, entry txn.Entry)
 	if err != nil {
 		return txn.Entry{}, err
 	}
-	rows, err := locker{s, c.table, Locking{Wait: txn.Block}, true}.acquire(ctx, []txn.Key{key})
+	rows, err := locker{s, c.table, Locking{Wait: txn.Block}, true}.acquire(ctx, []txn.Key{key}, s.txn.db.allValues())
 	if err != nil || absent(rows[0]) {
 		return txn.Entry{}, err
 	}

@@ -74,7 +74,7 @@ func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.
 		return nil, err
 	}
 	format := db.compile(table)
-	rows, err := locker{s, format, Locking{Wait: wait}, false}.acquire(ctx, keys)
+	rows, err := locker{s, format, Locking{Wait: wait}, false}.acquire(ctx, keys, db.allValues())
 	for i := 0; i < len(rows) && err == nil; i++ {
 		row := rows[i]
 		if row.Time == skipped {

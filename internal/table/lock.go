@@ -41,18 +41,29 @@ func (p Predicate) holds(row []datum.Datum) (bool, error) {
 // A lockSource locks the rows of a scan.
 type lockSource struct {
 	locker
-	rows source
+	rows    source
+	waiting []txn.Entry // which have been read, and not yet locked with their newest values
+	sizer   batchSizer  // for what a batch has left waiting
+	wide    wideRows
 }
 
 func (l *lockSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
 	for {
-		rows, err := l.rows.next(ctx, limit)
-		if len(rows) == 0 {
+		l.wide.release()
+		size := l.sizer.size(limit)
+		if len(l.waiting) == 0 {
+			read, err := l.rows.next(ctx, limit)
+			if len(read) == 0 {
+				return nil, err
+			}
+			l.waiting, size = read, limit
+		}
+		rows, err := l.lockRows(ctx, l.waiting[:min(size, len(l.waiting))], &l.wide)
+		if err != nil {
 			return nil, err
 		}
-		if err := l.lockRows(ctx, rows); err != nil {
-			return nil, err
-		}
+		take(&l.waiting, len(rows))
+		l.sizer.rows = 2 * len(rows)
 		rows = slices.DeleteFunc(rows, absent)
 		if len(rows) > 0 {
 			return rows, nil
@@ -72,8 +83,8 @@ type locker struct {
 const skipped base.Timestamp = -2
 
 // lockRows locks rows read at the snapshot. It replaces each by the version
-// that the statement is to use, which may be absent.
-func (l locker) lockRows(ctx context.Context, rows []txn.Entry) error {
+// that the statement is to use, which may be absent. It returns as many as it has memory for in wide, and at least one.
+func (l locker) lockRows(ctx context.Context, rows []txn.Entry, wide *wideRows) ([]txn.Entry, error) {
 	keys := make([]txn.Key, 0, len(rows))
 	for _, row := range rows {
 		if row.Time == uncommitted {
@@ -81,22 +92,23 @@ func (l locker) lockRows(ctx context.Context, rows []txn.Entry) error {
 		}
 		key, err := l.txn.db.locate(l.table.Primary, row.Key)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		keys = append(keys, key)
 	}
-	newest, err := l.acquire(ctx, keys)
-	if err == nil && l.txn.isolation == txn.ReadCommitted {
-		err = l.followMoves(ctx, keys, newest)
-	}
+	newest, err := l.lockSome(ctx, keys, rows, wide)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if rows[i].Time != uncommitted {
+		switch {
+		case rows[i].Time == uncommitted:
+		case len(newest) == 0:
+			rows = rows[:i]
+		default:
 			row := take(&newest, 1)[0]
 			rows[i], err = l.reconcile(row, row.Time != rows[i].Time)
 		}
 	}
 	l.dropOverwritten(rows)
-	return err
+	return rows, err
 }
 
 // reconcile returns the version to use of a row that is now locked, and may have changed since the snapshot.
@@ -147,16 +159,12 @@ func (l locker) stillChosen(newest txn.Entry) (bool, error) {
 
 // lockKeys locks rows by primary key without reading them first, which saves a
 // round trip. It is only for keys whose rows the statement chooses whatever they
-// hold. It returns the version of each that the statement is to use.
-func (l locker) lockKeys(ctx context.Context, keys []txn.Key) ([]txn.Entry, error) {
+// hold. It returns the version of each that the statement is to use, for as many as it has memory for in wide, and at least one.
+func (l locker) lockKeys(ctx context.Context, keys []txn.Key, wide *wideRows) ([]txn.Entry, error) {
 	rows, err := l.overlayRows(l.txn.buffer.find(l.table), keys, func(keys []txn.Key) ([]txn.Entry, error) {
-		l.work.Fetches += int64(len(keys)) // the locks take the place of fetches
-		rows, err := l.acquire(ctx, keys)
-		switch {
-		case err != nil:
-		case l.txn.isolation == txn.ReadCommitted:
-			err = l.followMoves(ctx, keys, rows)
-		default:
+		rows, err := l.lockSome(ctx, keys, nil, wide)
+		l.work.Fetches += int64(len(rows)) // the locks take the place of fetches
+		if err == nil && l.txn.isolation != txn.ReadCommitted {
 			err = l.holdToSnapshot(ctx, keys, rows)
 		}
 		for i := 0; i < len(rows) && err == nil; i++ {
@@ -189,23 +197,20 @@ func (s *Statement) requireAbsent(ctx context.Context, keys []txn.Key) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	seen, err := s.getStored(ctx, nil, keys)
-	if err != nil {
-		return err
-	}
-	if len(slices.DeleteFunc(seen, absent)) > 0 {
+	seen, err := s.getWithin(ctx, nil, keys, minRoundBytes)
+	if err == txn.ErrTooWide || len(slices.DeleteFunc(seen, absent)) > 0 {
 		return errConcurrentUpdate
 	}
-	return nil
+	return err
 }
 
 // acquire locks those of the rows that exist, and returns their newest versions.
-func (l locker) acquire(ctx context.Context, keys []txn.Key) ([]txn.Entry, error) {
+func (l locker) acquire(ctx context.Context, keys []txn.Key, limit txn.ValueLimit) ([]txn.Entry, error) {
 	locks := make([]txn.Lock, len(keys))
 	for i, key := range keys {
 		locks[i] = txn.Lock{Key: key, Existing: true}
 	}
-	rows, limit := make([]txn.Entry, 0, len(keys)), l.txn.db.allValues()
+	rows := make([]txn.Entry, 0, len(keys))
 	for len(locks) > 0 {
 		locked, err := l.lock(ctx, take(&locks, l.together(locks)), l.how.Wait, limit)
 		if err != nil {

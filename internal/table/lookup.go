@@ -22,8 +22,8 @@ type lookupSource struct {
 }
 
 func (l *lookupSource) next(ctx context.Context, limit int) ([]txn.Entry, error) {
-	l.wide.release()
 	for size := l.sizer.size(limit); ; size = l.sizer.size(limit) {
+		l.wide.release()
 		if len(l.waiting) == 0 {
 			entries, err := l.entries.next(ctx, size)
 			if len(entries) == 0 {
@@ -56,7 +56,7 @@ func (l *lookupSource) fetch(ctx context.Context, entries []txn.Entry) ([]txn.En
 		l.keys = append(l.keys, key)
 	}
 	if l.locking {
-		return locker{s, p.table, *p.Lock, p.Ordered}.lockKeys(ctx, l.keys)
+		return locker{s, p.table, *p.Lock, p.Ordered}.lockKeys(ctx, l.keys, &l.wide)
 	}
 	rows, err := s.getSome(ctx, p.own, nil, l.keys, &l.wide)
 	// The entry and the row were read at one snapshot, so a missing row means that the

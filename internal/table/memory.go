@@ -65,7 +65,7 @@ func (db *DB) roundBytes() int {
 // wideRowBytes returns the size of DB.wideMemory, in which a row always fits.
 func wideRowBytes(scanBytes int64) int64 { return max(2*scanBytes, 4*codec.MaxRowBytes) }
 
-// A wideRows is what one stage of a scan holds of DB.wideMemory. That quota is for the bytes by which
+// A wideRows is what one stage of a scan, or a statement's unique keys, hold of DB.wideMemory. That quota is for the bytes by which
 // reads run over their rounds, as a page has at least one row, and rows that are read by key may have any size.
 type wideRows struct {
 	txn   *Txn
@@ -122,6 +122,20 @@ func (w *wideRows) resizeForRow(ctx context.Context, bytes int) error {
 	q.Charge(needed)
 	w.record(needed)
 	return nil
+}
+
+// tryGrowBeforeWait is tryResize for bytes that may be held during a wait for a row's lock. The lock's
+// holder may need the quota too, so they get only a part of it.
+func (w *wideRows) tryGrowBeforeWait(bytes int) bool {
+	q, more := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes
+	if more <= 0 {
+		return true
+	}
+	if !q.TryAcquireWithin(more, q.Limit()/2) {
+		return false
+	}
+	w.record(w.bytes + more)
+	return true
 }
 
 // release is called when the stage ends or, since a scan need not be closed, when its transaction knows that it will not go on.

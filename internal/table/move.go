@@ -121,8 +121,8 @@ type trail struct {
 
 // followMoves is given the newest versions under some locked keys. Where the row that the snapshot has is no
 // longer there, it puts that row in its place, locked, or else nothing. A row that was inserted after the snapshot is
-// not the one that the statement chose, although it has the same key.
-func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entry) error {
+// not the one that the statement chose, although it has the same key. If the values on the way pass the limit, the error is txn.ErrTooWide.
+func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entry, limit txn.ValueLimit) error {
 	if !l.passedSnapshot || l.txn.isolation != txn.ReadCommitted {
 		return nil
 	}
@@ -136,7 +136,10 @@ func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entr
 	if len(left) == 0 || !l.txn.db.reached(wire.V3) || fault.On("table.ignore-moves") {
 		return nil
 	}
-	seen, err := l.getStored(ctx, nil, left)
+	seen, err := l.getWithin(ctx, nil, left, limit.Bytes)
+	if err == nil && limit.Charge != nil && !limit.Charge(valueBytes(seen)) {
+		return txn.ErrTooWide
+	}
 	for i, row := range seen {
 		trails[i].chosen, trails[i].key, trails[i].inserted = row.Value, row.Key, codec.InsertTime(row.Value, row.Time)
 		if absent(row) {
@@ -145,13 +148,13 @@ func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entr
 	}
 	trails = slices.DeleteFunc(trails, func(t trail) bool { return t.row == nil })
 	for len(trails) > 0 && err == nil {
-		trails, err = l.followOnce(ctx, trails)
+		trails, err = l.followOnce(ctx, trails, limit)
 	}
 	return err
 }
 
 // followOnce takes each trail one move further, and returns those whose rows have left that key too.
-func (l locker) followOnce(ctx context.Context, trails []trail) (further []trail, err error) {
+func (l locker) followOnce(ctx context.Context, trails []trail, limit txn.ValueLimit) (further []trail, err error) {
 	db, peeks := l.txn.db, make([]txn.Lock, len(trails))
 	for i, t := range trails {
 		peeks[i] = txn.Lock{Prefix: true, Mode: txn.Peek}
@@ -176,7 +179,10 @@ func (l locker) followOnce(ctx context.Context, trails []trail) (further []trail
 		}
 		moved, keys = append(moved, t), append(keys, key)
 	}
-	rows, err := l.acquire(ctx, keys)
+	rows, err := l.acquire(ctx, keys, limit)
+	if slices.ContainsFunc(rows, txn.IsOmitted) {
+		return nil, txn.ErrTooWide
+	}
 	for i := 0; i < len(rows) && err == nil; i++ {
 		switch t, row := moved[i], rows[i]; {
 		case row.Time == skipped:

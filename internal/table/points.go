@@ -49,7 +49,7 @@ func (p *pointSource) next(ctx context.Context, limit int) (rows []txn.Entry, er
 		if !p.path.locksUnread() {
 			rows, err = p.statement.getSome(ctx, p.path.own, p.firstRow[:0], keys, &p.wide)
 		} else {
-			rows, err = locker{p.statement, p.path.table, *p.path.Lock, p.path.Ordered}.lockKeys(ctx, keys)
+			rows, err = locker{p.statement, p.path.table, *p.path.Lock, p.path.Ordered}.lockKeys(ctx, keys, &p.wide)
 		}
 		if err != nil {
 			return nil, err
@@ -112,7 +112,7 @@ func (s *Statement) getWithin(ctx context.Context, dst []txn.Entry, keys []txn.K
 }
 
 // overlayRows returns a row for each key: from the buffer if it is there, and
-// otherwise from one call of fetch.
+// otherwise from one call of fetch. If that returns only the first rows, so does this.
 func (s *Statement) overlayRows(own *bufferedTable, keys []txn.Key, fetch func([]txn.Key) ([]txn.Entry, error)) (_ []txn.Entry, err error) {
 	isOwn := func(key txn.Key) bool { return s.ownWrite(own, key.Bytes) != nil }
 	if !slices.ContainsFunc(keys, isOwn) {
@@ -128,6 +128,8 @@ func (s *Statement) overlayRows(own *bufferedTable, keys []txn.Key, fetch func([
 	for i, key := range keys {
 		if w := s.ownWrite(own, key.Bytes); w != nil {
 			rows[i] = w.entry()
+		} else if len(stored) == 0 {
+			return rows[:i], nil
 		} else {
 			rows[i] = take(&stored, 1)[0]
 		}

@@ -74,6 +74,7 @@ func take[T any](queue *[]T, limit int) []T {
 type Rows struct {
 	stored       *mergeSource  // nil for a read by key
 	lookup       *lookupSource // nil if the entries have all that is needed
+	locks        *lockSource   // nil unless rows are locked after they are read
 	source       source
 	statement    *Statement
 	table        *catalog.Table
@@ -133,6 +134,9 @@ func (r *Rows) Close() {
 	}
 	if r.lookup != nil {
 		r.lookup.wide.release()
+	}
+	if r.locks != nil {
+		r.locks.wide.release()
 	}
 	r.points.wide.release()
 }
@@ -284,7 +288,8 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 		r.filter = nil
 	}
 	if scan.Lock != nil {
-		r.source = &lockSource{locker: locker{s, p.table, *scan.Lock, scan.Ordered}, rows: r.source}
+		r.locks = &lockSource{locker: locker{s, p.table, *scan.Lock, scan.Ordered}, rows: r.source, wide: wideRows{txn: s.txn}}
+		r.source = r.locks
 	}
 	return nil
 }

@@ -35,6 +35,7 @@ type Txn struct {
 
 	longScans    []*mergeSource
 	wideRows     []*wideRows // those that hold memory
+	uniqueRows   wideRows    // for the rows under the unique keys that a statement has locked
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead       // see copied.go
@@ -124,7 +125,7 @@ func (t *Txn) SetSnapshot(snapshot base.Timestamp) error {
 // open begins the underlying transaction, which fixes the isolation level.
 func (t *Txn) open() {
 	t.kvStorage = *t.db.txns.Begin(t.isolation)
-	t.kv = &t.kvStorage
+	t.kv, t.uniqueRows.txn = &t.kvStorage, t
 	t.kv.SetSession(t.session)
 	if !t.autocommit {
 		t.kv.SetInteractive()

@@ -240,7 +240,12 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 	}
 	var locked []txn.LockedEntry
 	if len(locks) > 0 {
-		if locked, err = s.lock(ctx, locks, txn.Block, txn.ValueLimit{Bytes: maxLockedBytes - s.lockedBytes, Omit: true}); err != nil {
+		held := s.lockedBytes
+		limit := txn.ValueLimit{Bytes: maxLockedBytes - held, Omit: true, Charge: func(bytes int) bool {
+			held += bytes
+			return s.txn.uniqueRows.tryGrowBeforeWait(held)
+		}}
+		if locked, err = s.lock(ctx, locks, txn.Block, limit); err != nil {
 			return nil, err
 		}
 	}

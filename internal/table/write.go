@@ -60,6 +60,7 @@ func (s *Statement) Delete(table *catalog.Table, old Ref) (bool, error) {
 // Finish ends a statement that has written. As the SQL standard has it, keys
 // must be unique, and foreign keys must hold, now and not after each row.
 func (s *Statement) Finish(ctx context.Context) error {
+	defer s.forgetLockedKeys()
 	if s.txn.buffer.writes.len > s.start+1 {
 		s.txn.keepFirstReads()
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -256,8 +255,8 @@ func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
 }
 
-// The values that a call for locks returns are bounded, but not charged.
-func TestKnownBugLocksOnVeryWideRowsPassTheMemory(t *testing.T) {
+// startVeryWide starts a node of 256 MB with 32 rows of 6 MB. The test fails if the node passes that.
+func startVeryWide(t *testing.T) *testcluster.Node {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 8, Flags: []string{"--memory", "256MiB"}}).Node(1)
@@ -268,6 +267,18 @@ func TestKnownBugLocksOnVeryWideRowsPassTheMemory(t *testing.T) {
 			return conn.Try("INSERT INTO w VALUES ($1, $1, repeat('x', 6000000)) ON CONFLICT DO NOTHING", id)
 		})
 	}
+	t.Cleanup(func() {
+		peak := node.Memory("VmHWM") >> 20
+		t.Logf("a node of 256 MB took %d MB", peak)
+		if peak > 256 {
+			t.Fail()
+		}
+	})
+	return node
+}
+
+func TestLocksOnVeryWideRowsStayWithinTheMemory(t *testing.T) {
+	node := startVeryWide(t)
 	var clients sync.WaitGroup
 	for first := 0; first < 32; first += 8 {
 		conn := node.Connect()
@@ -279,11 +290,61 @@ func TestKnownBugLocksOnVeryWideRowsPassTheMemory(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	var bug error
-	if peak := node.Memory("VmHWM") >> 20; peak > 256 {
-		bug = fmt.Errorf("a node of 256 MB took %d MB", peak)
+}
+
+func TestManyClientsTakeTurnsWithAVeryWideRowEach(t *testing.T) {
+	node := startVeryWide(t)
+	var clients sync.WaitGroup
+	for id := range 32 {
+		conn := node.Connect()
+		clients.Go(func() {
+			for _, statement := range []string{
+				"SELECT FROM w WHERE id = $1",
+				"SELECT FROM w WHERE id = $1 FOR UPDATE",
+				"INSERT INTO w VALUES ($1, 0, '') ON CONFLICT DO NOTHING",
+			} {
+				if err := conn.Try(statement, id); err != nil && testcluster.Code(err) != pgerr.OutOfMemory {
+					t.Errorf("%s: %v", statement, err)
+				}
+			}
+		})
 	}
-	knownbug.Intermittent(t, bug) // it depends on when the collector runs
+	clients.Wait()
+}
+
+// The newest versions of a batch's rows do not fit in one call for locks. Some rows have moved, or are gone, or are the reader's own.
+func TestABatchOfLocksGetsRowsThatHaveGrownWide(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4, Flags: []string{"--memory", "1GiB"}}).Node(1)
+	writer, reader := node.Connect(), node.Connect()
+	writer.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); CREATE INDEX ON w (kind)")
+	reader.Do("SET enable_seqscan = off; SET enable_sort = off")
+	for _, scan := range []string{"WHERE kind >= 0 ORDER BY kind", "ORDER BY id"} {
+		for _, width := range []int{1, 450_000} {
+			writer.Do("DELETE FROM w")
+			writer.Do("INSERT INTO w SELECT n, n, repeat('x', $1) FROM generate_series(1, 40) n WHERE n % 10 <> 5", width)
+			reader.Do("BEGIN; INSERT INTO w SELECT n, n, 'own' FROM generate_series(5, 40, 10) n")
+			reader.Do("DECLARE c CURSOR FOR SELECT format('%s %s %s', kind, id, length(body)) FROM (SELECT * FROM w " + scan + " FOR UPDATE) q")
+			writer.Do("BEGIN; DELETE FROM w WHERE id % 7 = 0")
+			writer.Do("UPDATE w SET body = repeat('y', 500000), id = CASE WHEN id % 4 > 0 THEN id + 100 ELSE id END WHERE id % 11 > 0; COMMIT")
+			var want []string
+			for n := 1; n <= 40; n++ {
+				switch {
+				case n%10 == 5:
+					want = append(want, fmt.Sprint(n, n, 3))
+				case n%7 == 0:
+				case n%11 == 0:
+					want = append(want, fmt.Sprint(n, n, width))
+				default:
+					want = append(want, fmt.Sprint(n, n+100*min(n%4, 1), 500000))
+				}
+			}
+			if got := reader.Rows("FETCH ALL c"); !slices.Equal(got, want) {
+				t.Errorf("%s, from %d bytes: got %q, want %q", scan, width, got, want)
+			}
+			reader.Do("ROLLBACK")
+		}
+	}
 }
 
 func TestRowsThatCursorsAndWindowsKeepAreCharged(t *testing.T) {

@@ -21,7 +21,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -74,6 +76,16 @@ func (Host) Heap() Heap {
 	samples := [...]metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples[:])
 	return Heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+}
+
+// heapLimit guards changes to the runtime's limit.
+var heapLimit sync.Mutex
+
+// ReserveHeap implements Process.
+func (Host) ReserveHeap(bytes int64) {
+	heapLimit.Lock()
+	defer heapLimit.Unlock()
+	debug.SetMemoryLimit(debug.SetMemoryLimit(-1) - bytes)
 }
 
 // Pause implements Process. A signal takes effect a moment after it is sent, so Pause waits for

@@ -82,6 +82,8 @@ type Process interface {
 	Getenv(name string) string
 	// Heap returns the state of its heap.
 	Heap() Heap
+	// ReserveHeap lowers the soft limit on its heap, for memory that is in use elsewhere. A negative amount gives that back.
+	ReserveHeap(bytes int64)
 	// Pause stops the whole process, and returns once someone has let it go on.
 	Pause()
 	// Kill ends the process as a crash would. It does not return.

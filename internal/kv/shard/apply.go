@@ -147,7 +147,7 @@ func (a *applier) record(r *loggedAttempt, entry []byte) {
 		a.prepares[attempt.ID], a.prepared = p, append(a.prepared, p)
 		return
 	}
-	a.setVersions(attempt, r.Time)
+	a.setVersions(a.host.store, attempt, r.Time)
 	a.conclude(attempt.ID, r.PrepareResult)
 }
 
@@ -174,7 +174,7 @@ func (a *applier) resolve(outcome Outcome) {
 		a.delete(attemptKey(a.id, irrevocableKind, p.ID))
 	}
 	if outcome.Status == Committed && !p.stored.Load() {
-		a.setVersions(p.Attempt, outcome.Time)
+		a.setVersions(a.host.store, p.Attempt, outcome.Time)
 	}
 	a.conclude(outcome.ID, outcome.PrepareResult)
 }
@@ -266,7 +266,7 @@ func (w *writer) setRecord(key []byte, m wire.Message) {
 }
 
 // setVersions stores what a committed attempt wrote. Doing so twice is harmless.
-func (w *writer) setVersions(attempt *Attempt, at base.Timestamp) {
+func (w *writer) setVersions(s *store.Store, attempt *Attempt, at base.Timestamp) {
 	large := attempt.Size() >= bulkBytes
 	if large {
 		w.bulk.runs = append(w.bulk.runs, run{rest: attempt.Writes, time: at})
@@ -274,6 +274,7 @@ func (w *writer) setVersions(attempt *Attempt, at base.Timestamp) {
 	}
 	var overwritten garbage
 	for write := range attempt.Writes.All() {
+		s.NoteValue(write.Value)
 		if large {
 			w.bulk.indexes |= setOf(write.Index)
 		} else {

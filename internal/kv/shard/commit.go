@@ -37,7 +37,7 @@ func (l *leader) prepareAttempt(ctx context.Context, req *PrepareRequest, batch 
 		return nil, err
 	}
 	in.releasesEarly = req.ReleaseEarly && len(a.Reads)+len(req.Filtered) == 0
-	err := l.checkTentativeUnlocking(in, req.Tentative)
+	err := l.checkTentativeUnlocking(ctx, in, req.Tentative)
 	if err == nil {
 		err = l.runUnlocking(func() error { return l.machine.check(in) })
 	}

@@ -192,7 +192,7 @@ func (l *leader) readEarly(ctx context.Context, txn ID, key Key) (LockedEntry, e
 		return LockedEntry{Entry: Entry{Value: written, Time: Tentative}}, nil
 	}
 	behind := l.locks.Blocks(key.Index, key.Bytes, txn, locktable.Ended)
-	latest, in, err := l.latestUnlocking(row)
+	latest, in, err := l.latestUnlocking(ctx, row)
 	if err != nil || !latest.Live {
 		return LockedEntry{Changed: latest.Time}, err
 	}
@@ -248,7 +248,7 @@ func (l *leader) awaitTurn(ctx context.Context, txn ID, key Key) error {
 
 // checkTentativeUnlocking compares each row that a latched intent expects as Tentative with the
 // row's latest version.
-func (l *leader) checkTentativeUnlocking(in *intent, digests []RowDigest) error {
+func (l *leader) checkTentativeUnlocking(ctx context.Context, in *intent, digests []RowDigest) error {
 	if in.latches.len() == 0 {
 		return nil
 	}
@@ -256,7 +256,7 @@ func (l *leader) checkTentativeUnlocking(in *intent, digests []RowDigest) error 
 		if w.Expect != Tentative {
 			continue
 		}
-		latest, earlier, err := l.latestUnlocking(PrefixSpan(w.Index, w.Bytes))
+		latest, earlier, err := l.latestUnlocking(ctx, PrefixSpan(w.Index, w.Bytes))
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"context"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/shard/rowcache"
@@ -19,7 +20,7 @@ type lookup struct {
 // getUnlocking appends to found the versions of keys as of a timestamp, from the row cache or
 // else the store. The caller has waited for the intents that matter to it. If the values are
 // large, it returns only the first of them.
-func (l *leader) getUnlocking(keys []Span, at base.Timestamp, found []lookup) ([]lookup, error) {
+func (l *leader) getUnlocking(ctx context.Context, keys []Span, at base.Timestamp, found []lookup) ([]lookup, error) {
 	budget, misses, size := l.host.cacheShare(), 0, 0
 	for _, key := range keys {
 		version, t := l.cache.Get(key.Index, key.Start, at, budget)
@@ -35,7 +36,7 @@ func (l *leader) getUnlocking(keys []Span, at base.Timestamp, found []lookup) ([
 	cacheHits.Add(float64(len(found) - misses))
 	if misses > 0 {
 		cacheMisses.Add(float64(misses))
-		if err := l.runUnlocking(func() (err error) { found, err = l.getStored(keys, at, found); return err }); err != nil {
+		if err := l.runUnlocking(func() (err error) { found, err = l.getStored(ctx, keys, at, found); return err }); err != nil {
 			return nil, err
 		}
 		for i := range found {
@@ -48,8 +49,8 @@ func (l *leader) getUnlocking(keys []Span, at base.Timestamp, found []lookup) ([
 }
 
 // getStored completes the lookups that missed the cache, as far as they fit in a reply.
-func (m *machine) getStored(keys []Span, at base.Timestamp, found []lookup) ([]lookup, error) {
-	reader, err := m.host.store.NewReader(m.id)
+func (m *machine) getStored(ctx context.Context, keys []Span, at base.Timestamp, found []lookup) ([]lookup, error) {
+	reader, err := m.host.store.AwaitReader(ctx, m.id, store.BlocksPerGet)
 	if err != nil {
 		return nil, err
 	}
@@ -77,9 +78,9 @@ func (m *machine) getStored(keys []Span, at base.Timestamp, found []lookup) ([]l
 }
 
 // newestUnlocking returns the newest stored version of one key.
-func (l *leader) newestUnlocking(key Span) (store.Version, error) {
+func (l *leader) newestUnlocking(ctx context.Context, key Span) (store.Version, error) {
 	var one [1]lookup
-	found, err := l.getUnlocking([]Span{key}, store.Newest, one[:0])
+	found, err := l.getUnlocking(ctx, []Span{key}, store.Newest, one[:0])
 	if err != nil {
 		return store.Version{}, err
 	}

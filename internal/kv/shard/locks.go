@@ -228,7 +228,7 @@ func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry
 	if target.Prefix {
 		err = l.runUnlocking(func() (err error) { newest, err = l.newestUnder(span); return err })
 	} else {
-		newest, err = l.newestUnlocking(span)
+		newest, err = l.newestUnlocking(ctx, span)
 	}
 	entry.Changed = newest.Time
 	if newest.Live {

@@ -43,7 +43,7 @@ func (l *leader) readKeys(ctx context.Context, at base.Timestamp, keys []Key, an
 		return nil, err
 	}
 	l.countRead(keys[0].Index, at)
-	found, err := l.getUnlocking(spans, at, make([]lookup, 0, few))
+	found, err := l.getUnlocking(ctx, spans, at, make([]lookup, 0, few))
 	for _, f := range found {
 		answer := Answer[Entry]{Seen: f.Time}
 		if f.Live {
@@ -99,7 +99,7 @@ func (m *machine) yieldWithinEntry(ctx context.Context, page *pageWriter) error 
 // scanTimeSlice adds to a page until the page is done or the time slice is over. A scan must not
 // wait with a Reader open, because that keeps memtables alive which no budget counts.
 func (m *machine) scanTimeSlice(ctx context.Context, at base.Timestamp, spans []Span, page *pageWriter) (done bool, err error) {
-	reader, err := m.host.store.NewReader(m.id)
+	reader, err := m.host.store.AwaitReader(ctx, m.id, store.BlocksPerScan)
 	if err != nil {
 		return false, err
 	}

@@ -97,7 +97,7 @@ func (m *machine) storeAhead(l *leader, in *intent) error {
 		w := newWriter(m.host.store, m.id)
 		defer w.batch.Close()
 		w.pinState = pinState
-		w.setVersions(in.Attempt, in.committed)
+		w.setVersions(m.host.store, in.Attempt, in.committed)
 		return m.storeBatch(&w)
 	})
 	in.storing = false

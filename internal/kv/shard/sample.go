@@ -319,7 +319,7 @@ func (s *sampler) refreshReader() (err error) {
 		}
 	}
 	if s.reader == nil {
-		s.reader, err = s.store.NewReader(s.request.Shard)
+		s.reader, err = s.store.AwaitReader(s.ctx, s.request.Shard, store.BlocksPerScan)
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func (l *leader) pushedUpdate(ctx context.Context, req *PushedUpdateRequest, bat
 		// answer, since it holds no latch and may have read a version that is not yet durable. So
 		// an update that does not apply is refused, which has the gateway run the statement the
 		// ordinary way, with a read at its snapshot.
-		updated, _, _, err := l.evaluateUnlocking(req)
+		updated, _, _, err := l.evaluateUnlocking(ctx, req)
 		if err == nil && updated.Op == Check {
 			err = &Refusal{Reason: LockHeld, Key: req.Key}
 		}
@@ -40,7 +40,7 @@ func (l *leader) pushedUpdate(ctx context.Context, req *PushedUpdateRequest, bat
 		return asReply(nil, err)
 	}
 
-	updated, old, oldIntent, err := l.evaluateUnlocking(req)
+	updated, old, oldIntent, err := l.evaluateUnlocking(ctx, req)
 	if err == nil && updated.Op != Check {
 		w := Write{Key: req.Key, Op: updated.Op, Value: updated.Value, Expect: Absent}
 		if old.Live {
@@ -89,8 +89,8 @@ func (l *leader) lockForUpdate(ctx context.Context, req *PushedUpdateRequest) er
 
 // evaluateUnlocking evaluates an update on its row's latest version. It also returns what
 // latestUnlocking does.
-func (l *leader) evaluateUnlocking(req *PushedUpdateRequest) (updated UpdateResult, old store.Version, oldIntent *intent, err error) {
-	old, oldIntent, err = l.latestUnlocking(PrefixSpan(req.Key.Index, req.Key.Bytes))
+func (l *leader) evaluateUnlocking(ctx context.Context, req *PushedUpdateRequest) (updated UpdateResult, old store.Version, oldIntent *intent, err error) {
+	old, oldIntent, err = l.latestUnlocking(ctx, PrefixSpan(req.Key.Index, req.Key.Bytes))
 	if err != nil {
 		return updated, old, oldIntent, err
 	}
@@ -115,10 +115,10 @@ func (l *leader) updateUnlocking(pushdown []byte, key Key, old store.Version) (u
 
 // latestUnlocking returns a row's latest version, and its intent if that version is
 // proposed but not yet stored. The version's Time is Tentative if that intent is undecided.
-func (l *leader) latestUnlocking(row Span) (store.Version, *intent, error) {
+func (l *leader) latestUnlocking(ctx context.Context, row Span) (store.Version, *intent, error) {
 	if in := l.intents.lastProposed(row); in != nil {
 		return in.version(row), in, nil
 	}
-	stored, err := l.newestUnlocking(row)
+	stored, err := l.newestUnlocking(ctx, row)
 	return stored, nil, err
 }

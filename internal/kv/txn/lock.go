@@ -45,6 +45,8 @@ func (t *Txn) Lock(ctx context.Context, locks []Lock, wait Wait) ([]LockedEntry,
 type ValueLimit struct {
 	Bytes int
 	Omit  bool // those beyond it are omitted, and do not fail the call
+	// Charge, if set, is asked for the memory of each reply's values. A refusal ends the limit there.
+	Charge func(bytes int) bool
 }
 
 // NoValues is for a caller that reads none.
@@ -62,8 +64,13 @@ func IsOmitted(e Entry) bool { return len(e.Value) == 1 && &e.Value[0] == &omitt
 
 // spend takes a reply's values out of the limit.
 func (l *ValueLimit) spend(locked []LockedEntry) error {
+	size := 0
 	for i := range locked {
-		l.Bytes -= len(locked[i].Value)
+		size += len(locked[i].Value)
+	}
+	l.Bytes -= size
+	if l.Bytes >= 0 && l.Charge != nil && !l.Charge(size) {
+		l.Bytes = -1
 	}
 	if l.Bytes < 0 && !l.Omit {
 		return errLockedTooWide

@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"ledgerline/internal/base/machine"
 )
 
 // controlDescriptor is the child's end of a socket over which the parent passes it one socket for
@@ -167,7 +169,7 @@ func (p *Process) Check() (time.Duration, bool) {
 // reserve needs p.mu.
 func (p *Process) reserve(bytes int64) {
 	if bytes != p.reserved && !p.killed {
-		debug.SetMemoryLimit(debug.SetMemoryLimit(-1) + p.reserved - bytes)
+		machine.Current().ReserveHeap(bytes - p.reserved)
 		p.reserved = bytes
 	}
 }

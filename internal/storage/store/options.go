@@ -52,6 +52,9 @@ func tunedOptions(memoryBytes int64) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	options.Levels[0].BlockSize = blockBytes
+	// A block ends before a value that would overfill it, however little it holds. Otherwise whoever read the
+	// small entries in front of a row of megabytes would load that too.
+	options.Levels[0].BlockSizeThreshold = 1
 	options.Levels[0].IndexBlockSize = 64 << 10
 
 	// Pebble would take a long scan as a reason to rewrite what it read.

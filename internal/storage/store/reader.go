@@ -23,6 +23,8 @@ type Version struct {
 // one Get or one Cursor at a time.
 type Reader struct {
 	iter    *pebble.Iterator
+	store   *Store
+	charged int64 // see AwaitReader
 	shard   base.ShardID
 	bounded bool // by the span of an earlier Scan
 	scratch []byte
@@ -35,13 +37,18 @@ func (s *Store) NewReader(shard base.ShardID) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{iter: iter, shard: shard}
+	r := &Reader{iter: iter, store: s, shard: shard}
 	r.scratch = r.inline[:0]
 	return r, nil
 }
 
 // Close releases the Reader.
-func (r *Reader) Close() error { return r.iter.Close() }
+func (r *Reader) Close() error {
+	if r.charged > 0 {
+		defer r.store.wideBlocks.readers.Release(r.charged)
+	}
+	return r.iter.Close()
+}
 
 // Get returns the state of one key at the given time.
 func (r *Reader) Get(index base.IndexID, key []byte, at base.Timestamp) (Version, error) {
@@ -89,6 +96,7 @@ func (r *Reader) version() (v Version, err error) {
 	v = Version{Key: keyOf(stored), Time: timeOf(stored), Live: isLive(stored)}
 	if v.Live {
 		v.Value, err = r.iter.ValueAndErr()
+		r.store.NoteValue(v.Value)
 	}
 	return v, err
 }

@@ -58,6 +58,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/sst"
 )
@@ -76,6 +77,7 @@ type Store struct {
 
 	sublevels    sublevelsReading
 	replacements *replacements
+	wideBlocks   *wideBlocks
 
 	ingesting chan struct{} // a semaphore that lets one ingest run at a time
 }
@@ -105,10 +107,17 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	paced := &pacedFS{FS: strictFS{retrying}}
 	options := tunedOptions(memoryBytes)
 	options.FS, options.Comparer, options.Logger, options.DisableWAL = paced, comparer, logger{}, true
+	options.Cache = pebble.NewCache(memoryBytes)
+	defer options.Cache.Unref() // the database has a reference of its own
+	wide := &wideBlocks{cache: options.Cache, readers: quota.New(memoryBytes / 4)}
 	collected := &collectedTombstones{limit: int(options.MemTableSize / rememberedDivisor)}
 	options.EventListener = &pebble.EventListener{
 		FlushEnd:        collected.noteFlush,
-		CompactionEnd:   countCompaction,
+		CompactionBegin: func(pebble.CompactionInfo) { wide.addCompactions(1) },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			wide.addCompactions(-1)
+			countCompaction(info)
+		},
 		BackgroundError: logBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			damaged(info.Details)
@@ -126,7 +135,7 @@ func open(fs vfs.FS, dir string, memoryBytes int64, damaged func(error)) (*Store
 	boundaries.reset(db)
 	return &Store{
 		DB: db, dir: dir, fs: fs, retrying: retrying, options: options, boundaries: boundaries, paced: paced, collected: collected,
-		replacements: &replacements{counts: make(map[base.ShardID]uint64)}, ingesting: make(chan struct{}, 1),
+		replacements: &replacements{counts: make(map[base.ShardID]uint64)}, wideBlocks: wide, ingesting: make(chan struct{}, 1),
 	}, nil
 }
 

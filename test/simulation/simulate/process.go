@@ -175,6 +175,7 @@ func (*process) Runnable() int                                  { return 0 }
 func (*process) SchedulingLatencies() *metrics.Float64Histogram { return new(metrics.Float64Histogram) }
 func (*process) OfferCore()                                     {}
 func (*process) Heap() machine.Heap                             { return machine.Heap{} }
+func (*process) ReserveHeap(int64)                              {}
 
 // Getenv implements machine.Process.
 func (p *process) Getenv(name string) string {
