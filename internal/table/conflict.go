@@ -125,20 +125,41 @@ func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbi
 			}
 		}
 	}
-	// The answer must agree with the snapshot. If a leader had lost some of the statement's locks, it could
-	// otherwise report half of another transaction's deletions: some rows as updated, and some as inserted.
-	found, err := s.lockUniqueKeys(ctx, uniqueKeys, s.txn.isolation != txn.ReadCommitted)
-	if err != nil {
-		return nil, err
-	}
 	if s.lockedKeys == nil || len(s.lockedKeys) > maxUniqueKeys {
 		s.lockedKeys, s.lockedBytes = map[keyName]txn.Entry{}, 0
 	}
-	for i, c := range uniqueKeys {
-		s.lockedBytes += len(found[i].Value) - len(s.lockedKeys[c.name()].Value)
+	wanted, err := s.withoutKnownKeys(uniqueKeys)
+	if err != nil {
+		return nil, err
+	}
+	// The answer must agree with the snapshot. If a leader had lost some of the statement's locks, it could
+	// otherwise report half of another transaction's deletions: some rows as updated, and some as inserted.
+	found, err := s.lockUniqueKeys(ctx, wanted, s.txn.isolation != txn.ReadCommitted)
+	if err != nil {
+		return nil, err
+	}
+	for i, c := range wanted {
+		s.lockedBytes += len(found[i].Value)
 		s.lockedKeys[c.name()] = found[i]
 	}
 	return uniqueKeys, nil
+}
+
+// withoutKnownKeys returns, once each, the keys that the statement has not reserved and that none of the transaction's
+// rows has. So an upsert that drops any number of duplicates of its own rows takes no memory for them.
+func (s *Statement) withoutKnownKeys(uniqueKeys []uniqueKey) (wanted []uniqueKey, _ error) {
+	listed := map[keyName]bool{}
+	for _, c := range uniqueKeys {
+		if _, known := s.lockedKeys[c.name()]; known || listed[c.name()] {
+			continue
+		}
+		if position, err := s.txn.buffer.ownHolder(c); err != nil {
+			return nil, err
+		} else if position == none {
+			wanted, listed[c.name()] = append(wanted, c), true
+		}
+	}
+	return wanted, nil
 }
 
 // uniqueKeyOf returns a row's key in a unique index, unless the row cannot conflict

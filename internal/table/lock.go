@@ -248,6 +248,9 @@ func (db *DB) allValues() txn.ValueLimit { return txn.ValueLimit{Bytes: int(db.w
 // lock takes locks, which is also a read of what they cover.
 func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit txn.ValueLimit) ([]txn.LockedEntry, error) {
 	fault.Reach("table.lock")
+	if err := t.chargeLocks(locks); err != nil {
+		return nil, err
+	}
 	locked, err := t.kv.LockWithin(ctx, locks, wait, limit)
 	if err != nil {
 		return nil, err
@@ -271,7 +274,7 @@ type grant struct {
 }
 
 // rememberLocks keeps what ConfirmLocks and ConfirmFailure need.
-// A grant is not charged to the transaction's memory, because the write or the locked read that goes with it is.
+// A grant is not charged to the transaction's memory, because its lock is, or the locked read that goes with it.
 func (s *Statement) rememberLocks(locks []txn.Lock, locked []txn.LockedEntry) {
 	if s.grants == nil {
 		s.grants = s.firstGrant[:0]

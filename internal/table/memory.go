@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/table/codec"
@@ -34,6 +35,24 @@ func chargeWrites(q *quota.Quota, bytes, held int64) error {
 	}
 	return pgerr.New(pgerr.OutOfMemory, "out of memory").
 		WithDetail("Open transactions hold too much of the %d MB that this node has for uncommitted writes.", q.Limit()>>20)
+}
+
+// chargeLocks comes before a call for locks. A lock takes memory at its leader, and here as a grant. The charge for a write
+// or a locked read covers about one, so the transaction pays only for the locks that its other charges do not cover.
+func (t *Txn) chargeLocks(locks []txn.Lock) error {
+	bytes := t.lockBytes
+	for i := range locks {
+		if !locks[i].Existing && locks[i].Mode != txn.Peek { // the lock on a row that exists goes with a locked read
+			bytes += int64(2*len(locks[i].Bytes) + lockedReadOverhead)
+		}
+	}
+	if more := bytes - t.buffer.charged; more > 0 {
+		if err := t.buffer.charge(int(more)); err != nil {
+			return err
+		}
+	}
+	t.lockBytes = bytes
+	return nil
 }
 
 const (

@@ -36,6 +36,7 @@ type Txn struct {
 	longScans    []*mergeSource
 	wideRows     []*wideRows // those that hold memory
 	uniqueRows   wideRows    // for the rows under the unique keys that a statement has locked
+	lockBytes    int64       // see chargeLocks
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead       // see copied.go
@@ -249,6 +250,7 @@ func (t *Txn) Rollback() {
 	}
 	t.abandonScans()
 	t.buffer.release()
+	t.lockBytes = 0
 	t.dependencies, t.ddl, t.references = nil, nil, nil
 	if len(t.newSequences) > 0 {
 		t.db.sequences.Forget(t.newSequences)

@@ -255,6 +255,21 @@ func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
 }
 
+func TestLocksOnKeysThatAreNotWrittenAreCharged(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--memory", "256MiB"}}).Node(1).Connect()
+	conn.Do("CREATE TABLE n (id text PRIMARY KEY, u int UNIQUE)")
+	const upsert = "INSERT INTO n SELECT repeat('x', 1000) || %s, %s FROM generate_series(1, 40000) g ON CONFLICT DO NOTHING"
+	// Each row locks a free primary key, and is then dropped for the first one's unique value.
+	conn.Fails(pgerr.ProgramLimitExceeded, fmt.Sprintf(upsert, "g", "0"))
+	// Duplicates need no more locks, whether they are adjacent or far apart.
+	conn.Do("BEGIN; " + fmt.Sprintf(upsert, "g / 100", "NULL") + "; ROLLBACK")
+	conn.Do(fmt.Sprintf(upsert, "g % 2000", "g % 2000"))
+	if rows := conn.Int("SELECT count(*) FROM n"); rows != 2000 {
+		t.Errorf("there are %d rows", rows)
+	}
+}
+
 // startVeryWide starts a node of 256 MB with 32 rows of 6 MB. The test fails if the node passes that.
 func startVeryWide(t *testing.T) *testcluster.Node {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
