@@ -141,7 +141,10 @@ func (s *Session) Sync(ctx context.Context) (err error) {
 }
 
 // Fail fails the transaction block for an error, and returns the error to send the client.
-func (s *Session) Fail(err error) error { return s.block.fail(err) }
+func (s *Session) Fail(err error) error {
+	s.spent = 0 // the statement has ended
+	return s.block.fail(err)
+}
 
 // finishCall is deferred by every method that runs SQL. It fails the block on an
 // error, and reports changed settings. It also turns a panic into an error: a bug
@@ -178,6 +181,13 @@ func (s *Session) startTimer(ctx context.Context) (context.Context, statementTim
 	}
 	ctx, timer.cancel = s.settings.WithStatementTimeout(ctx, s.spent)
 	return ctx, timer
+}
+
+// Await runs a wait that comes before the next statement's own work. It counts toward statement_timeout, which also ends it.
+func (s *Session) Await(ctx context.Context, wait func(context.Context) error) error {
+	ctx, timer := s.startTimer(ctx)
+	defer timer.pause()
+	return wait(ctx)
 }
 
 // pause leaves the rest of the time to the next call.

@@ -2,11 +2,13 @@ package wire
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/base/pgerr"
@@ -304,6 +306,35 @@ func TestACancelBeforeTheBindStopsTheStatement(t *testing.T) {
 	if err := <-done; testcluster.Code(err) != pgerr.QueryCanceled {
 		t.Errorf("the statement got %v", err)
 	}
+	if rows := conn.Int("SELECT count(*) FROM t"); rows != 1 {
+		t.Errorf("there are %d rows", rows)
+	}
+}
+
+func TestTheTimeThatARequestGivesWayCountsTowardItsTimeout(t *testing.T) {
+	node := startNode(t)
+	conn, other := node.Connect(), node.Connect()
+	other.Do("CREATE TABLE t (k int PRIMARY KEY)")
+	const insert, timeout = "INSERT INTO t VALUES ($1)", 3 * time.Second
+	conn.Do(insert, 1) // which prepares it
+	conn.Do(fmt.Sprint("SET statement_timeout = ", timeout.Milliseconds()))
+
+	request := node.Point("pgwire.request")
+	for _, sql := range []string{"INSERT INTO t VALUES ($1 + 1)", insert} {
+		args := []any{2}
+		if sql != insert {
+			args = []any{pgx.QueryExecModeSimpleProtocol, 2}
+		}
+		request.Hold()
+		done := conn.Go(sql, args...)
+		request.AwaitHeld()
+		time.Sleep(timeout)
+		request.Release()
+		if err := <-done; testcluster.Code(err) != pgerr.QueryCanceled {
+			t.Errorf("with %v the statement got %v", args, err)
+		}
+	}
+	conn.Do("RESET statement_timeout")
 	if rows := conn.Int("SELECT count(*) FROM t"); rows != 1 {
 		t.Errorf("there are %d rows", rows)
 	}

@@ -115,8 +115,7 @@ func (c *conn) run() (err error) {
 		c.setReadTimeout(0)
 		ctx := c.control.begin()
 		if c.idle { // an open transaction may hold locks, and goes on at once
-			fault.Reach("pgwire.request")
-			admission.GiveWay(ctx)
+			_ = c.await(ctx, f, giveWay) // the statement finds its time used up
 		}
 		c.idle = false
 		c.handle(ctx, f)
@@ -128,6 +127,21 @@ func (c *conn) run() (err error) {
 			return fatal
 		}
 	}
+}
+
+func giveWay(ctx context.Context) error {
+	fault.Reach("pgwire.request")
+	admission.GiveWay(ctx)
+	return nil
+}
+
+// await runs a wait that comes before a message is handled, under statement_timeout. The messages of
+// a COPY are under its timer already, and those that it has left over must not cost the next statement its time.
+func (c *conn) await(ctx context.Context, f frame, wait func(context.Context) error) error {
+	if f.kind == typeCopyData || f.kind == typeCopyDone || f.kind == typeCopyFail {
+		return wait(ctx)
+	}
+	return c.session.Await(ctx, wait)
 }
 
 // readFailed ends the connection, and returns why.

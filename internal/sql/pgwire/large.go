@@ -29,7 +29,9 @@ func (c *conn) readLargeBody(ctx context.Context, f *frame) error {
 	}
 	bytes := messageCopies * int64(length)
 	if length > smallMessageBytes {
-		if err := admission.Reserve(ctx, c.server.messages, "message", bytes, c.session.MayHoldLocks()); err != nil {
+		if err := c.await(ctx, *f, func(ctx context.Context) error {
+			return admission.Reserve(ctx, c.server.messages, "message", bytes, c.session.MayHoldLocks())
+		}); err != nil {
 			return err
 		}
 		c.reserved = bytes
