@@ -121,7 +121,7 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	defer func() { p.run.Feed = nil }() // otherwise an idle session would keep the saved rows in memory
 	for attempt := 1; ; attempt++ {
 		if err = s.start(ctx, p, l.autocommit, time.Now()); err == nil {
-			l.replay, p.run.Feed = slices.Clone(l.saved), l.nextRow
+			l.replay, p.run.Feed = slices.Clone(l.saved), func(row []datum.Datum) (bool, error) { return l.nextRow(ctx, row) }
 			count, err = s.write(ctx, p, l.autocommit)
 		}
 		if err == nil || !l.autocommit || !retryable(err, attempt) {
@@ -133,7 +133,7 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 }
 
 // nextRow fills in the batch's next row: first those saved by earlier attempts, then the client's.
-func (l *copyLoader) nextRow(row []datum.Datum) (ok bool, err error) {
+func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, err error) {
 	l.onLine = false
 	if len(l.replay) > 0 {
 		l.replay[0], err = datum.DecodeValues(l.replay[0], row)
@@ -146,7 +146,7 @@ func (l *copyLoader) nextRow(row []datum.Datum) (ok bool, err error) {
 		return false, nil
 	}
 	if l.reader == nil {
-		if l.reader, err = l.session.client.CopyIn(l.portal.target.plan.Copy); err != nil {
+		if l.reader, err = l.session.client.CopyIn(ctx, l.portal.target.plan.Copy); err != nil {
 			return false, err
 		}
 	}

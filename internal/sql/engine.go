@@ -35,6 +35,7 @@
 package sql
 
 import (
+	"context"
 	"strconv"
 
 	"ledgerline/internal/base/pgerr"
@@ -97,7 +98,7 @@ type Client interface {
 	Row(row []datum.Datum) error
 	Complete(tag Tag) error // called after the commit, if the statement ends a transaction
 	Empty() error           // the query held no statement
-	CopyIn(c *plan.Copy) (CopyReader, error)
+	CopyIn(ctx context.Context, c *plan.Copy) (CopyReader, error)
 	CopyOut(c *plan.Copy) (CopyWriter, error)
 	Terminate(cause *pgerr.Error) // ends the connection; any goroutine may call it
 }

@@ -255,6 +255,37 @@ func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
 }
 
+func TestLongRowsOfACopyAreCharged(t *testing.T) {
+	t.Parallel()
+	cluster, _ := start(t, 1)
+	watchMemory(t, cluster)
+	endless, wide := strings.Repeat("x\n", 33<<20), strings.Repeat("x", 1500000)
+	var clients sync.WaitGroup
+	copyIn := func(format string, want []pgerr.Code, parts ...string) {
+		conn := cluster.Node(1).Connect()
+		var readers []io.Reader
+		for _, part := range parts {
+			readers = append(readers, strings.NewReader(part))
+		}
+		clients.Go(func() {
+			_, err := conn.PgConn().CopyFrom(t.Context(), io.MultiReader(readers...), "COPY t FROM STDIN "+format)
+			if err == nil && want != nil || err != nil && !slices.Contains(want, testcluster.Code(err)) {
+				t.Errorf("COPY %s gave %.200v", format, err)
+			}
+		})
+	}
+	refused := []pgerr.Code{pgerr.ProgramLimitExceeded, pgerr.OutOfMemory}
+	for range 3 {
+		copyIn("CSV", refused, `0,"`, endless)
+		copyIn("BINARY", refused, "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x03\xff\x00\x00", endless)
+	}
+	clients.Wait()
+	for id := 100; id < 106; id++ { // these take turns
+		copyIn("", nil, fmt.Sprint(id, "\t"), wide, "\n")
+	}
+	clients.Wait()
+}
+
 func TestLocksOnKeysThatAreNotWrittenAreCharged(t *testing.T) {
 	t.Parallel()
 	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--memory", "256MiB"}}).Node(1).Connect()

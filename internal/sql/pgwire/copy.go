@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/sql"
 	"ledgerline/internal/sql/pgwire/copydata"
 	"ledgerline/internal/sql/plan"
@@ -25,10 +26,56 @@ func copyFormats(options *plan.Copy) (overall byte, columns []uint16) {
 }
 
 // CopyIn implements sql.Client.
-func (c *conn) CopyIn(options *plan.Copy) (sql.CopyReader, error) {
+func (c *conn) CopyIn(ctx context.Context, options *plan.Copy) (sql.CopyReader, error) {
 	overall, columns := copyFormats(options)
 	c.send(&pgproto3.CopyInResponse{OverallFormat: overall, ColumnFormatCodes: columns})
-	return copydata.NewReader(&copySource{conn: c}, options, c.session.Location(), c.session.TransactionTime()), c.flush()
+	return copydata.NewReader(&copySource{conn: c}, &copyMemory{conn: c, ctx: ctx}, options, c.session.Location(), c.session.TransactionTime()), c.flush()
+}
+
+// A copyMemory charges a long row of a COPY as a message. The row's length is not known at first, so it takes the memory in steps.
+// The first steps of all rows fill at most half of the quota, and a second step fits in the other half. A row that needs still more does not wait, since others may be waiting for it.
+type copyMemory struct {
+	conn *conn
+	ctx  context.Context
+	held int64 // a part of conn.reserved
+}
+
+const firstCopyStep, secondCopyStep = messageCopies << 20, messageCopies * MaxMessageBytes
+
+// Cover implements copydata.Memory.
+func (m *copyMemory) Cover(rowBytes int) error {
+	q, needed := m.conn.server.messages, messageCopies*int64(rowBytes)
+	if needed > q.Limit() {
+		return pgerr.New(pgerr.ProgramLimitExceeded, "row is longer than %d MB", q.Limit()/messageCopies>>20).WithHint("Give the node more --memory.")
+	}
+	for m.held < needed {
+		step, err := min(q.Limit()/2, secondCopyStep), error(nil)
+		switch {
+		case m.held == 0:
+			step = min(step, firstCopyStep)
+			err = admission.Reserve(m.ctx, q, "row", step, false)
+		case m.held <= firstCopyStep:
+			err = admission.Reserve(m.ctx, q, "row", step, true)
+		default:
+			step = needed - m.held
+			taken := q.TryAcquire(step)
+			if !taken {
+				err = pgerr.New(pgerr.OutOfMemory, "out of memory for a long row").WithHint("Try again after a pause, or give the node more --memory.")
+			}
+		}
+		if err != nil {
+			return err
+		}
+		m.held, m.conn.reserved = m.held+step, m.conn.reserved+step
+	}
+	return nil
+}
+
+// Release implements copydata.Memory.
+func (m *copyMemory) Release() {
+	m.conn.server.messages.Release(m.held)
+	m.held, m.conn.reserved = 0, m.conn.reserved-m.held
+	m.conn.control.delays.Store(0)
 }
 
 // A copySource joins a client's CopyData messages, which may break anywhere,

@@ -23,6 +23,11 @@ type binaryReader struct {
 
 // Next implements sql.CopyReader.
 func (r *binaryReader) Next(row []datum.Datum) error {
+	defer func() {
+		if r.release() {
+			r.long = bytes.Buffer{}
+		}
+	}()
 	r.line++
 	if r.line == 1 {
 		if err := r.readHeader(); err != nil {
@@ -36,9 +41,9 @@ func (r *binaryReader) Next(row []datum.Datum) error {
 	if !more {
 		return io.EOF
 	}
-	limit, decoded := maxRowBytes, 0
+	length, decoded := 0, 0
 	for i, column := range r.options.Columns {
-		data, null, err := r.readField(limit)
+		data, null, err := r.readField(length)
 		row[i] = datum.Null
 		if err == nil && !null {
 			row[i], err = datum.ParseBinary(column.Type, data)
@@ -46,8 +51,8 @@ func (r *binaryReader) Next(row []datum.Datum) error {
 		if err != nil {
 			return r.locate(err, ", column "+column.Name)
 		}
-		limit, decoded = limit-len(data), decoded+len(row[i].Text())
-		if decoded > datum.MaxDecodedBytes(maxRowBytes-limit) {
+		length, decoded = length+len(data), decoded+len(row[i].Text())
+		if decoded > datum.MaxDecodedBytes(length) {
 			return r.locate(datum.ErrDecodedTooLarge, "")
 		}
 	}
@@ -65,7 +70,7 @@ func (r *binaryReader) readHeader() error {
 	if binary.BigEndian.Uint32(header[len(signature):])&criticalFlags != 0 {
 		return malformed("unrecognized critical flags in COPY file header")
 	}
-	_, null, err := r.readField(maxRowBytes) // the header's extension, which means nothing yet
+	_, null, err := r.readField(0) // the header's extension, which means nothing yet
 	if null {
 		return malformed("invalid COPY file header (wrong length)")
 	}
@@ -102,7 +107,8 @@ func (r *binaryReader) more() (bool, error) {
 	return err == nil, err
 }
 
-func (r *binaryReader) readField(limit int) (data []byte, null bool, err error) {
+// readField reads the field that follows so many bytes of its row.
+func (r *binaryReader) readField(before int) (data []byte, null bool, err error) {
 	word, err := r.read(4)
 	if err != nil {
 		return nil, false, err
@@ -112,9 +118,10 @@ func (r *binaryReader) readField(limit int) (data []byte, null bool, err error) 
 		return nil, true, nil
 	case length > math.MaxInt32:
 		return nil, false, malformed("invalid field size")
-	case int(length) > limit:
-		return nil, false, errRowTooLong
 	default:
+		if err := r.admit(before + int(length)); err != nil {
+			return nil, false, err
+		}
 		data, err = r.read(int(length))
 		return data, false, err
 	}

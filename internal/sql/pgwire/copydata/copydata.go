@@ -28,10 +28,17 @@ const (
 
 var errRowTooLong = pgerr.New(pgerr.ProgramLimitExceeded, "row is longer than %d MB", maxRowBytes>>20)
 
+// Memory is charged for a row that is longer than the reader's buffer, while the row is read.
+type Memory interface {
+	// Cover makes sure that there is memory for a row of some length.
+	Cover(rowBytes int) error
+	Release()
+}
+
 // NewReader returns a reader of the rows in source. Times that name no zone
 // are taken to be in zone, and words such as "today" to be said at now.
-func NewReader(source io.Reader, options *plan.Copy, zone *time.Location, now time.Time) sql.CopyReader {
-	in := input{source: bufio.NewReaderSize(source, bufferBytes), options: options}
+func NewReader(source io.Reader, memory Memory, options *plan.Copy, zone *time.Location, now time.Time) sql.CopyReader {
+	in := input{source: bufio.NewReaderSize(source, bufferBytes), memory: memory, options: options}
 	if options.Format == plan.CopyBinary {
 		return &binaryReader{input: in}
 	}
@@ -41,12 +48,35 @@ func NewReader(source io.Reader, options *plan.Copy, zone *time.Location, now ti
 // input is the state that the readers of all formats share.
 type input struct {
 	source  *bufio.Reader
+	memory  Memory
+	covered bool // memory is charged for this row
 	options *plan.Copy
 	line    int64 // the last that was begun; in the binary format, a row
 }
 
 // Line implements sql.CopyReader.
 func (in *input) Line() int64 { return in.line }
+
+// admit comes before the current row grows to some length.
+func (in *input) admit(rowBytes int) error {
+	switch {
+	case rowBytes <= bufferBytes:
+		return nil
+	case rowBytes > maxRowBytes:
+		return errRowTooLong
+	}
+	in.covered = true
+	return in.memory.Cover(rowBytes)
+}
+
+// release ends a row, and reports whether it was charged. The reader must then drop its copies.
+func (in *input) release() (wasCovered bool) {
+	wasCovered, in.covered = in.covered, false
+	if wasCovered {
+		in.memory.Release()
+	}
+	return wasCovered
+}
 
 // locate returns err with the current line, followed by more, as its context.
 func (in *input) locate(err error, more string) error {

@@ -34,7 +34,7 @@ func options(format plan.CopyFormat, changes ...func(*plan.Copy)) *plan.Copy {
 }
 
 func readAll(source io.Reader, o *plan.Copy) (rows [][]datum.Datum, err error) {
-	for reader := NewReader(source, o, nil, time.Now()); ; {
+	for reader := NewReader(source, unlimited{}, o, nil, time.Now()); ; {
 		row := make([]datum.Datum, len(o.Columns))
 		if err := reader.Next(row); err == io.EOF {
 			return rows, nil
@@ -172,3 +172,8 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+type unlimited struct{}
+
+func (unlimited) Cover(int) error { return nil }
+func (unlimited) Release()        {}

@@ -38,6 +38,11 @@ type field struct {
 
 // Next implements sql.CopyReader.
 func (r *lineReader) Next(row []datum.Datum) error {
+	defer func() {
+		if r.release() {
+			r.raw, r.values = nil, nil
+		}
+	}()
 	if r.line == 0 && (r.options.Header || r.options.MatchHeader) {
 		if err := r.readFields(); err != nil {
 			return err
@@ -133,16 +138,18 @@ func (r *lineReader) readLine() (bool, error) {
 	before := len(r.raw)
 	for {
 		fragment, err := r.source.ReadSlice('\n')
+		if err := r.admit(len(r.raw) + len(fragment)); err != nil {
+			r.line++
+			return true, err
+		}
 		r.raw = append(r.raw, fragment...)
 		if err == io.EOF && len(r.raw) == before {
 			return false, nil
 		}
-		switch {
-		case len(r.raw) > maxRowBytes:
-			err = errRowTooLong
-		case err == bufio.ErrBufferFull:
+		switch err {
+		case bufio.ErrBufferFull:
 			continue
-		case err == io.EOF:
+		case io.EOF:
 			err = nil
 		}
 		r.line++
