@@ -606,3 +606,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1411](1411-charge-locks-that-no-write-covers.md) | Locks that no write covered were not charged |
 | [1412](1412-count-waits-before-a-statement.md) | `statement_timeout` did not count the waits before a statement |
 | [1413](1413-charge-a-long-row-of-a-copy.md) | A long row of a `COPY` was not charged |
+| [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged |

@@ -220,6 +220,14 @@ func (b *buffer) charge(bytes int) error {
 	return nil
 }
 
+// chargeAtLeast raises the transaction's whole charge to some bytes, if it is less.
+func (b *buffer) chargeAtLeast(bytes int64) error {
+	if bytes <= b.charged {
+		return nil
+	}
+	return b.charge(int(bytes - b.charged))
+}
+
 // release empties the buffer and returns its memory to the node.
 func (b *buffer) release() {
 	if b.charged > 0 {

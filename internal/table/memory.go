@@ -46,10 +46,8 @@ func (t *Txn) chargeLocks(locks []txn.Lock) error {
 			bytes += int64(2*len(locks[i].Bytes) + lockedReadOverhead)
 		}
 	}
-	if more := bytes - t.buffer.charged; more > 0 {
-		if err := t.buffer.charge(int(more)); err != nil {
-			return err
-		}
+	if err := t.buffer.chargeAtLeast(bytes); err != nil {
+		return err
 	}
 	t.lockBytes = bytes
 	return nil

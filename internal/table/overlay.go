@@ -136,9 +136,40 @@ type overlaySource struct {
 	pending []txn.Entry // from stored
 	own     []txn.Entry // in the order of the scan
 	out     []txn.Entry
+	bytes   int64 // of own, if the transaction counts it
 }
 
-func (s *Statement) newOverlaySource(stored source, t *bufferedTable, index *codec.Index, spans []span, reverse bool) (_ source, err error) {
+// entryBytes is the size of a txn.Entry, with room for a slice of them to grow.
+const entryBytes = 72
+
+// charge counts the source's list of the transaction's rows. The charge for those rows covers a few such lists, but not one for each of many cursors.
+func (o *overlaySource) charge() error {
+	t, size := o.statement.txn, int64(entryBytes*len(o.own))
+	if !o.index.Primary {
+		size += int64(valueBytes(o.own))
+	}
+	if size <= minRoundBytes {
+		return nil
+	}
+	total := size
+	for _, other := range t.overlayScans {
+		total += other.bytes
+	}
+	if err := t.buffer.chargeAtLeast(total); err != nil {
+		return err
+	}
+	o.bytes, t.overlayScans = size, append(t.overlayScans, o)
+	return nil
+}
+
+// release is called when the scan ends or is closed.
+func (o *overlaySource) release() {
+	if t := o.statement.txn; o.bytes > 0 {
+		o.bytes, t.overlayScans = 0, slices.DeleteFunc(t.overlayScans, func(other *overlaySource) bool { return other == o })
+	}
+}
+
+func (s *Statement) newOverlaySource(stored source, t *bufferedTable, index *codec.Index, spans []span, reverse bool) (_ *overlaySource, err error) {
 	var own []txn.Entry
 	for _, span := range spans {
 		if own, err = s.txn.buffer.appendEntries(own, t, index, span.start, span.end, s.start); err != nil {
@@ -148,7 +179,8 @@ func (s *Statement) newOverlaySource(stored source, t *bufferedTable, index *cod
 	if reverse {
 		slices.Reverse(own)
 	}
-	return &overlaySource{statement: s, table: t, index: index, reverse: reverse, stored: stored, own: own}, nil
+	o := &overlaySource{statement: s, table: t, index: index, reverse: reverse, stored: stored, own: own}
+	return o, o.charge()
 }
 
 func (o *overlaySource) next(ctx context.Context, limit int) (_ []txn.Entry, err error) {
@@ -159,6 +191,9 @@ func (o *overlaySource) next(ctx context.Context, limit int) (_ []txn.Entry, err
 				return nil, err
 			}
 			if len(o.pending) == 0 {
+				if len(o.own) == 0 {
+					o.release()
+				}
 				return take(&o.own, limit), nil
 			}
 		}

@@ -72,9 +72,10 @@ func take[T any](queue *[]T, limit int) []T {
 // Rows is a scan in progress. It does nothing between calls, so it need not be
 // closed, unless its statement goes on to start many more.
 type Rows struct {
-	stored       *mergeSource  // nil for a read by key
-	lookup       *lookupSource // nil if the entries have all that is needed
-	locks        *lockSource   // nil unless rows are locked after they are read
+	stored       *mergeSource   // nil for a read by key
+	lookup       *lookupSource  // nil if the entries have all that is needed
+	locks        *lockSource    // nil unless rows are locked after they are read
+	overlay      *overlaySource // nil unless the transaction has written the table
 	source       source
 	statement    *Statement
 	table        *catalog.Table
@@ -134,6 +135,9 @@ func (r *Rows) Close() {
 	}
 	if r.lookup != nil {
 		r.lookup.wide.release()
+	}
+	if r.overlay != nil {
+		r.overlay.release()
 	}
 	if r.locks != nil {
 		r.locks.wide.release()
@@ -316,7 +320,8 @@ func (r *Rows) openEntries(p path) (err error) {
 	// Shards are sent no work. They would do it on rows that the transaction
 	// has replaced, and a filter can fail on those.
 	r.stored = s.newMergeSource(p, spans, nil)
-	r.source, err = s.newOverlaySource(r.stored, p.own, p.index, spans, p.Reverse)
+	r.overlay, err = s.newOverlaySource(r.stored, p.own, p.index, spans, p.Reverse)
+	r.source = r.overlay
 	return err
 }
 

@@ -34,9 +34,10 @@ type Txn struct {
 	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
-	wideRows     []*wideRows // those that hold memory
-	uniqueRows   wideRows    // for the rows under the unique keys that a statement has locked
-	lockBytes    int64       // see chargeLocks
+	wideRows     []*wideRows      // those that hold memory
+	overlayScans []*overlaySource // those with long lists of its rows
+	uniqueRows   wideRows         // for the rows under the unique keys that a statement has locked
+	lockBytes    int64            // see chargeLocks
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead       // see copied.go
@@ -184,6 +185,7 @@ func (t *Txn) EndReads() {
 }
 
 func (t *Txn) abandonScans() {
+	t.overlayScans = nil
 	for len(t.longScans) > 0 {
 		t.longScans[0].releaseMemory()
 	}

@@ -255,6 +255,16 @@ func TestLocksOnManyWideRowsAreBounded(t *testing.T) {
 	conn.Fails(pgerr.ProgramLimitExceeded, "UPDATE w SET kind = 0 WHERE kind >= 0")
 }
 
+func TestCursorsOnATransactionsOwnRowsAreCharged(t *testing.T) {
+	t.Parallel()
+	_, conn := start(t, 1)
+	conn.Do("BEGIN; INSERT INTO other SELECT generate_series(1, 40000); DECLARE stays CURSOR FOR SELECT * FROM other")
+	for range 30 { // one that is closed, or has ended, no longer counts
+		conn.Do("DECLARE c CURSOR FOR SELECT * FROM other; MOVE 1 IN c; CLOSE c; SELECT FROM other LIMIT 1")
+	}
+	conn.Fails(pgerr.ProgramLimitExceeded, list("DECLARE c# CURSOR FOR SELECT * FROM other; MOVE 1 IN c#", "; ", 30))
+}
+
 func TestLongRowsOfACopyAreCharged(t *testing.T) {
 	t.Parallel()
 	cluster, _ := start(t, 1)
