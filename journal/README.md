@@ -609,3 +609,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1390](1390-a-false-error-after-a-lost-lock.md) | A lost lock gave false errors of every kind that depends on rows |
 | [1391](1391-retries-after-deadlocks-starved.md) | Statements that were run again after deadlocks starved |
 | [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival |
+| [1410](1410-charge-locked-wide-rows.md) | Locks on wide rows, and the blocks under them, passed the memory |
+| [1411](1411-charge-locks-that-no-write-covers.md) | Locks that no write covered were not charged |
+| [1412](1412-count-waits-before-a-statement.md) | `statement_timeout` did not count the waits before a statement |
+| [1413](1413-charge-a-long-row-of-a-copy.md) | A long row of a `COPY` was not charged |
+| [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged |

@@ -73,8 +73,7 @@ func (s *Statement) checkArbiters(ctx context.Context, arbiters []*catalog.Index
 // Reserve takes, in one batch, the locks that Conflict will need for the rows.
 func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) error {
 	if len(s.lockedKeys)+len(rows)*len(arbiters) > maxUniqueKeys || s.lockedBytes > maxLockedBytes/2 {
-		clear(s.lockedKeys)
-		s.lockedBytes = 0
+		s.forgetLockedKeys()
 	}
 	uniqueKeys, err := s.reserve(ctx, table, arbiters, rows)
 	if err != nil {
@@ -96,6 +95,13 @@ func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters 
 		_, err = s.lock(ctx, holders, txn.Block, txn.NoValues)
 	}
 	return err
+}
+
+// forgetLockedKeys gives back the memory of what the statement has found under its unique keys.
+func (s *Statement) forgetLockedKeys() {
+	clear(s.lockedKeys)
+	s.lockedBytes = 0
+	s.txn.uniqueRows.release()
 }
 
 // reserve locks the rows' unique keys, and remembers the committed entry under each.
@@ -124,20 +130,41 @@ func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbi
 			}
 		}
 	}
-	// The answer must agree with the snapshot. If a leader had lost some of the statement's locks, it could
-	// otherwise report half of another transaction's deletions: some rows as updated, and some as inserted.
-	found, err := s.lockUniqueKeys(ctx, uniqueKeys, s.txn.isolation != txn.ReadCommitted)
-	if err != nil {
-		return nil, err
-	}
 	if s.lockedKeys == nil || len(s.lockedKeys) > maxUniqueKeys {
 		s.lockedKeys, s.lockedBytes = map[keyName]txn.Entry{}, 0
 	}
-	for i, c := range uniqueKeys {
-		s.lockedBytes += len(found[i].Value) - len(s.lockedKeys[c.name()].Value)
+	wanted, err := s.withoutKnownKeys(uniqueKeys)
+	if err != nil {
+		return nil, err
+	}
+	// The answer must agree with the snapshot. If a leader had lost some of the statement's locks, it could
+	// otherwise report half of another transaction's deletions: some rows as updated, and some as inserted.
+	found, err := s.lockUniqueKeys(ctx, wanted, s.txn.isolation != txn.ReadCommitted)
+	if err != nil {
+		return nil, err
+	}
+	for i, c := range wanted {
+		s.lockedBytes += len(found[i].Value)
 		s.lockedKeys[c.name()] = found[i]
 	}
 	return uniqueKeys, nil
+}
+
+// withoutKnownKeys returns, once each, the keys that the statement has not reserved and that none of the transaction's
+// rows has. So an upsert that drops any number of duplicates of its own rows takes no memory for them.
+func (s *Statement) withoutKnownKeys(uniqueKeys []uniqueKey) (wanted []uniqueKey, _ error) {
+	listed := map[keyName]bool{}
+	for _, c := range uniqueKeys {
+		if _, known := s.lockedKeys[c.name()]; known || listed[c.name()] {
+			continue
+		}
+		if position, err := s.txn.buffer.ownHolder(c); err != nil {
+			return nil, err
+		} else if position == none {
+			wanted, listed[c.name()] = append(wanted, c), true
+		}
+	}
+	return wanted, nil
 }
 
 // uniqueKeyOf returns a row's key in a unique index, unless the row cannot conflict
@@ -208,7 +235,7 @@ func (s *Statement) lockRowOf(ctx context.Context, c uniqueKey, entry txn.Entry)
 	if err != nil {
 		return txn.Entry{}, err
 	}
-	rows, err := locker{s, c.table, Locking{Wait: txn.Block}, true}.acquire(ctx, []txn.Key{key})
+	rows, err := locker{s, c.table, Locking{Wait: txn.Block}, true}.acquire(ctx, []txn.Key{key}, s.txn.db.allValues())
 	if err != nil || absent(rows[0]) {
 		return txn.Entry{}, err
 	}

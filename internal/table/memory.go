@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/table/codec"
@@ -36,6 +37,22 @@ func chargeWrites(q *quota.Quota, bytes, held int64) error {
 		WithDetail("Open transactions hold too much of the %d MB that this node has for uncommitted writes.", q.Limit()>>20)
 }
 
+// chargeLocks comes before a call for locks. A lock takes memory at its leader, and here as a grant. The charge for a write
+// or a locked read covers about one, so the transaction pays only for the locks that its other charges do not cover.
+func (t *Txn) chargeLocks(locks []txn.Lock) error {
+	bytes := t.lockBytes
+	for i := range locks {
+		if !locks[i].Existing && locks[i].Mode != txn.Peek { // the lock on a row that exists goes with a locked read
+			bytes += int64(2*len(locks[i].Bytes) + lockedReadOverhead)
+		}
+	}
+	if err := t.buffer.chargeAtLeast(bytes); err != nil {
+		return err
+	}
+	t.lockBytes = bytes
+	return nil
+}
+
 const (
 	// roundsPerScan is what a scan takes of memory, in rounds: the two that it may
 	// hold, the rows that it looks up, and a page's copies on their way to it.
@@ -65,7 +82,7 @@ func (db *DB) roundBytes() int {
 // wideRowBytes returns the size of DB.wideMemory, in which a row always fits.
 func wideRowBytes(scanBytes int64) int64 { return max(2*scanBytes, 4*codec.MaxRowBytes) }
 
-// A wideRows is what one stage of a scan holds of DB.wideMemory. That quota is for the bytes by which
+// A wideRows is what one stage of a scan, or a statement's unique keys, hold of DB.wideMemory. That quota is for the bytes by which
 // reads run over their rounds, as a page has at least one row, and rows that are read by key may have any size.
 type wideRows struct {
 	txn   *Txn
@@ -122,6 +139,20 @@ func (w *wideRows) resizeForRow(ctx context.Context, bytes int) error {
 	q.Charge(needed)
 	w.record(needed)
 	return nil
+}
+
+// tryGrowBeforeWait is tryResize for bytes that may be held during a wait for a row's lock. The lock's
+// holder may need the quota too, so they get only a part of it.
+func (w *wideRows) tryGrowBeforeWait(bytes int) bool {
+	q, more := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes
+	if more <= 0 {
+		return true
+	}
+	if !q.TryAcquireWithin(more, q.Limit()/2) {
+		return false
+	}
+	w.record(w.bytes + more)
+	return true
 }
 
 // release is called when the stage ends or, since a scan need not be closed, when its transaction knows that it will not go on.

@@ -72,8 +72,10 @@ func take[T any](queue *[]T, limit int) []T {
 // Rows is a scan in progress. It does nothing between calls, so it need not be
 // closed, unless its statement goes on to start many more.
 type Rows struct {
-	stored       *mergeSource  // nil for a read by key
-	lookup       *lookupSource // nil if the entries have all that is needed
+	stored       *mergeSource   // nil for a read by key
+	lookup       *lookupSource  // nil if the entries have all that is needed
+	locks        *lockSource    // nil unless rows are locked after they are read
+	overlay      *overlaySource // nil unless the transaction has written the table
 	source       source
 	statement    *Statement
 	table        *catalog.Table
@@ -133,6 +135,12 @@ func (r *Rows) Close() {
 	}
 	if r.lookup != nil {
 		r.lookup.wide.release()
+	}
+	if r.overlay != nil {
+		r.overlay.release()
+	}
+	if r.locks != nil {
+		r.locks.wide.release()
 	}
 	r.points.wide.release()
 }
@@ -284,7 +292,8 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 		r.filter = nil
 	}
 	if scan.Lock != nil {
-		r.source = &lockSource{locker: locker{s, p.table, *scan.Lock, scan.Ordered}, rows: r.source}
+		r.locks = &lockSource{locker: locker{s, p.table, *scan.Lock, scan.Ordered}, rows: r.source, wide: wideRows{txn: s.txn}}
+		r.source = r.locks
 	}
 	return nil
 }
@@ -311,7 +320,8 @@ func (r *Rows) openEntries(p path) (err error) {
 	// Shards are sent no work. They would do it on rows that the transaction
 	// has replaced, and a filter can fail on those.
 	r.stored = s.newMergeSource(p, spans, nil)
-	r.source, err = s.newOverlaySource(r.stored, p.own, p.index, spans, p.Reverse)
+	r.overlay, err = s.newOverlaySource(r.stored, p.own, p.index, spans, p.Reverse)
+	r.source = r.overlay
 	return err
 }
 

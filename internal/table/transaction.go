@@ -34,7 +34,10 @@ type Txn struct {
 	last      *Statement     // the one that began last
 
 	longScans    []*mergeSource
-	wideRows     []*wideRows // those that hold memory
+	wideRows     []*wideRows      // those that hold memory
+	overlayScans []*overlaySource // those with long lists of its rows
+	uniqueRows   wideRows         // for the rows under the unique keys that a statement has locked
+	lockBytes    int64            // see chargeLocks
 	buffer       buffer
 	scanned      []scanned
 	firstReads   []firstRead       // see copied.go
@@ -127,7 +130,7 @@ func (t *Txn) SetSnapshot(snapshot base.Timestamp) error {
 // open begins the underlying transaction, which fixes the isolation level.
 func (t *Txn) open() {
 	t.kvStorage = *t.db.txns.Begin(t.isolation)
-	t.kv = &t.kvStorage
+	t.kv, t.uniqueRows.txn = &t.kvStorage, t
 	t.kv.SetSession(t.session)
 	if !t.autocommit {
 		t.kv.SetInteractive()
@@ -193,6 +196,7 @@ func (t *Txn) EndReads() {
 }
 
 func (t *Txn) abandonScans() {
+	t.overlayScans = nil
 	for len(t.longScans) > 0 {
 		t.longScans[0].releaseMemory()
 	}
@@ -259,6 +263,7 @@ func (t *Txn) Rollback() {
 	}
 	t.abandonScans()
 	t.buffer.release()
+	t.lockBytes = 0
 	t.dependencies, t.ddl, t.references = nil, nil, nil
 	if len(t.newSequences) > 0 {
 		t.db.sequences.Forget(t.newSequences)
