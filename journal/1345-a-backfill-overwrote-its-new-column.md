@@ -1,6 +1,6 @@
 # A backfill overwrote a write to its new column
 
-Status: current.
+Status: current. [1400](1400-judge-tainted-writes-by-versions.md) fixes the open case.
 
 [1300](1300-writes-lost-between-a-blocks-commits.md) left two cases. We ran both here and on PostgreSQL 15. The row is `v = 2`, and the block begins with `ADD n int` and `CREATE INDEX`, which is a job.
 
@@ -24,6 +24,6 @@ For a row that was not there, it fails if the column has a value and no default.
 
 **The cost.** Such a block fails with 2D000, with its earlier part committed. It does so even if it has computed the value from the latest row, provided that an earlier statement read the table. Each such row is read once more. No format has changed.
 
-**What stays open** (`TestKnownBugABackfillOverwritesAWriteThatLeftItsColumnAsItWas`). A row does not record which columns a write has named. `SET v = NULL, n = NULL` stores the same row as `SET v = NULL`, and an inserted value may be a default.
+**What stays open**. A row does not record which columns a write has named. `SET v = NULL, n = NULL` stores the same row as `SET v = NULL`, and an inserted value may be a default.
 To fail on those is to fail the ordinary backfill beside ordinary traffic. A return to the column's initial value is also passed over, which spares ordinary backfills the second read.
 The comparison goes back only to the block's last commit or job that stored rows in the table, since earlier values may be its own.

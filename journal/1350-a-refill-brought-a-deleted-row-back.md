@@ -1,6 +1,6 @@
 # A refill brought a deleted row back under another key
 
-Status: current. One case is open.
+Status: current. [1401](1401-a-client-brought-a-deleted-row-back.md) fixes the open case.
 
 **How it showed.** A block altered a table and copied it. Another deleted a row, and the block's `INSERT ... SELECT` from the copy brought it back ([1340](1340-breaking-the-fixes-between-commits.md)).
 
@@ -15,7 +15,7 @@ A view, a subquery and a `WITH` count. `MERGE` is not supported.
 It gets 72000 if that read was more than `--retention` before its first DDL.
 The source need not be a copy, so this includes a seed with `WHERE NOT EXISTS (SELECT ...)`, or with a subquery in `VALUES`. Plain `VALUES`, with or without `ON CONFLICT`, and `generate_series` are as before. No format has changed.
 
-**Open.** A row that the client reads and sends back, as `VALUES`, parameters or `COPY`, is still known only by its primary key (`TestKnownBugAClientBringsADeletedRowBackUnderAnotherKey`).
+**Open.** A row that the client reads and sends back, as `VALUES`, parameters or `COPY`, is still known only by its primary key.
 Under another key it looks like a seed. To check after every insert would close this, but would fail those seeds too. That was not tried.
 
 **An independent attempt to break it** tried savepoints, prepared statements, a rename, a job, a materialized view and writes in `WITH`. One got through: rows returned by an upsert of the copy.

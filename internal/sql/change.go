@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
@@ -86,6 +87,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 		return nil
 	})
 	if s.block.txn != nil {
+		fault.Reach("sql.job-ended")
 		s.block.txn.Checkpoint(ctx, alter.submitted())
 	}
 	// An unknown outcome is noted only in an explicit block. An implicit one ends with this error, which says as much.
@@ -93,7 +95,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 		s.block.noteCommitted(q.text, err)
 	}
 	if a := alter.submitted(); a != nil && a.Copies() && err == nil && !alter.alone && !c.detach {
-		err = s.block.transaction(false).NoteCopy(ctx, a.Target)
+		err = s.block.transaction(false).NoteCopy(ctx, a)
 	}
 	if err == nil && p.Statement.Columns != nil {
 		err = p.sendHeader(s.client)

@@ -12,7 +12,10 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/table"
 	"ledgerline/internal/value/expr"
 )
 
@@ -26,6 +29,25 @@ func errJobDiscards(command string) *pgerr.Error {
 
 func (b *txnBlock) mayHaveCopied(id catalog.TableID) bool {
 	return b.txn != nil && b.txn.MayHaveCopied(id, b.altered)
+}
+
+// writeTargets describes what a statement does to each table that it writes.
+func writeTargets(p *plan.Plan) (targets []table.Target) {
+	tables := 0
+	for _, use := range p.Uses {
+		if use.Table != nil {
+			tables++
+		}
+	}
+	for _, use := range p.Uses {
+		if use.Table != nil && use.Access != logical.Selects {
+			targets = append(targets, table.Target{
+				ID: use.Table.ID, Inserts: use.Access&logical.Inserts != 0, Deletes: use.Access&logical.Deletes != 0,
+				Reads: use.Reads, Assigns: use.Assigns, HasValues: use.HasValues, Joined: tables > 1,
+			})
+		}
+	}
+	return targets
 }
 
 // noteCopiesByDDL follows a statement that leaves a private schema. It concerns two kinds of table that the block has not read, but that others

@@ -213,7 +213,10 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 			s.block.began = began
 		}
 		if planned.Writes != "" && !autocommit {
-			at.MayCopy(planned.Sources(), planned.Refills())
+			at.MayCopy(planned.Sources(), writeTargets(planned.Plan))
+		}
+		if planned.Columns != nil || planned.Copy != nil && planned.Writes == "" {
+			at.ReturnsRows()
 		}
 		s.block.statement = at
 		p.endRun()

@@ -11,8 +11,8 @@ import (
 )
 
 // Once a job has committed a block's ADD COLUMN, others can write the new column, and the block's backfill could overwrite that
-// from an older read. The rule for old columns (copied.go) would fail a backfill beside any write to its rows. So for a new column
-// the values are compared: the block fails only if it replaces one that another has stored since the read.
+// from an older read. Versions decide that for a tainted backfill (tainted.go). Any other works from the latest rows, so it simply
+// comes after the other's write. Even so, it fails if the values show that it replaces one which another has stored since the read.
 
 // overwritesAdded reports whether the transaction does that.
 func (t *Txn) overwritesAdded(ctx context.Context, r *firstRead, altered Altered) (bool, error) {

@@ -213,7 +213,7 @@ func (s *Statement) Alter(ctx context.Context, old *catalog.Table, a *catalog.Al
 		case a.Rewrites(old):
 			err = s.Insert(a.Target, row)
 		case a.Fills(old):
-			if _, next.row, err = b.encode(target, row, txn.Entry{}); err == nil {
+			if _, next.row, err = b.encode(target, row, txn.Entry{}, len(row)); err == nil {
 				err = b.add(next, b.last(buffered, next.key))
 			}
 		}

@@ -64,6 +64,7 @@ func (t *Txn) Inherit(from *Txn) bool {
 			continue // a savepoint has undone the table
 		}
 		r.locked = r.locked || slices.ContainsFunc(from.buffer.tables, func(b *bufferedTable) bool { return b.ID == r.table.ID })
+		r.copies = slices.Concat(r.copies, from.wrote(&r).assigned)
 		t.firstReads = append(t.firstReads, r)
 	}
 	for id, table := range from.readAtCommit {
@@ -133,6 +134,9 @@ func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now bas
 	case table == nil:
 	case table.Primary().ID == r.primary():
 		r.table = table
+		if filledAt := table.Primary().ReadableAt; next.filled && filledAt > r.at { // from then on, a new version is another's
+			r.past = append(r.past, interval{table: table, from: min(filledAt, now), to: now})
+		}
 	case altered && table.Primary().ID == a.Target.Primary().ID: // both indexes had every write until the new one was installed
 		r.table = table
 		r.past = append(r.past, interval{table: table, from: min(table.Primary().ReadableAt, now), to: now})
@@ -140,9 +144,10 @@ func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now bas
 	r.at, r.own, r.inUse = now, ownWrites{}, false
 }
 
-// NoteCopy follows a job of the block that has rewritten a table as target, and has copied one column to another.
+// NoteCopy follows a job of the block that has rewritten a table, and has copied one column to another.
 // That counts as a read at the job's end, after which writes no longer reach the copy.
-func (t *Txn) NoteCopy(ctx context.Context, target *catalog.Table) error {
+func (t *Txn) NoteCopy(ctx context.Context, a *catalog.Alteration) error {
+	target := a.Target
 	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return err
@@ -155,6 +160,11 @@ func (t *Txn) NoteCopy(ctx context.Context, target *catalog.Table) error {
 		}
 		t.firstReads = append(t.firstReads, firstRead{table: table, name: target.Name, at: min(table.Primary().ReadableAt, hold.Now)})
 		t.keepFirstReads()
+	}
+	if r := t.readOf(target.ID); r != nil {
+		for _, c := range a.Conversions {
+			r.copies = append(r.copies, c.Slot)
+		}
 	}
 	return nil
 }
@@ -183,13 +193,14 @@ func (db *DB) checkPast(ctx context.Context, r *firstRead) error {
 // maxWrittenKeys bounds the memory of checkNoneDeleted.
 const maxWrittenKeys = 1 << 18
 
-// checkNoneDeleted fails if a row that the transaction's first read could see is gone, or is among more updated rows than it can remember.
-func (db *DB) checkNoneDeleted(ctx context.Context, r *firstRead) error {
+// checkNoneDeleted fails if a row that the transaction's first read could see is gone, or has been updated and norUpdated is set,
+// or is among more updated rows than it can remember.
+func (db *DB) checkNoneDeleted(ctx context.Context, r *firstRead, norUpdated bool) error {
 	written, untouched := map[uint64]bool{}, 0
 	err := db.eachRow(ctx, r.table, 0, func(row *Row) {
 		if row.Ref.entry.Time <= r.at {
 			untouched++
-		} else if len(written) < maxWrittenKeys {
+		} else if !norUpdated && len(written) < maxWrittenKeys {
 			written[xxhash.Sum64(row.Ref.entry.Key)] = true
 		}
 	})

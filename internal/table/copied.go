@@ -21,8 +21,9 @@ import (
 //   - A transaction that has written the table under its old definition cannot commit afterwards.
 //   - A block that has altered a table cannot change one of a row's old columns, if another has written
 //     that row since the block read the table for anything but that write. Nor can it then delete that row,
-//     or any at all if another has deleted one, which the copy may still have, or insert that one again,
-//     or insert any rows that come from a table, since they may have it under another key.
+//     or any at all if another has deleted one, which the copy may still have, or insert that one again.
+//   - Nor can it insert tainted rows (tainted.go), if another has updated or deleted any row that it could have read.
+//   - For a tainted update, every column that the row has stored counts as an old one.
 
 // Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, as they were before it. One that it has made is nil.
 type Altered map[catalog.TableID]*catalog.Table
@@ -52,12 +53,14 @@ type firstRead struct {
 
 	reread  bool // it has been read other than by one statement, as its target
 	changed bool // another is known to have written it since
+	shown   bool // the client has been sent rows of any table since
 
 	// These concern a block that has run a job. See carried.go.
 	past   []interval // from the block's first read until at
 	own    ownWrites  // since at
 	inUse  bool       // it has been read since at
 	locked bool       // the block has given up locks on its rows, for a job
+	copies []int      // the slots of the columns that its commits and jobs have assigned
 
 	defaults []int // the slots of the columns that had a default in the past. See added.go.
 }
@@ -103,18 +106,6 @@ func findRead(reads []firstRead, primary base.IndexID) *firstRead {
 	return nil
 }
 
-// MayCopy says that the statement writes, which tables it reads other than as the target of a write, and which it deletes from
-// or fills from a table.
-func (s *Statement) MayCopy(sources, refills []catalog.TableID) {
-	t := s.txn
-	t.mayCopy, s.sources = true, sources
-	for _, id := range refills {
-		if !slices.Contains(t.refills, id) {
-			t.refills = append(t.refills, id)
-		}
-	}
-}
-
 // noteFirstRead returns the time of the first read, or 0 if it does not matter.
 func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 	t, primary := s.txn, table.Primary().ID
@@ -131,6 +122,9 @@ func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 	} else if findRead(t.privateReads, primary) == nil {
 		t.privateReads = append(t.privateReads, firstRead{table: table, at: at})
 	}
+	for i := 0; s.returnsRows && i < len(t.firstReads); i++ {
+		t.firstReads[i].shown = true
+	}
 	if t.ddl != nil || t.readsKeeper != nil {
 		t.keepFirstReads()
 	}
@@ -145,8 +139,15 @@ func (t *Txn) noteNewerRow(table *catalog.Table) {
 	}
 }
 
-func (t *Txn) hasRead(id catalog.TableID) bool {
-	return slices.ContainsFunc(t.firstReads, func(r firstRead) bool { return r.table.ID == id })
+func (t *Txn) hasRead(id catalog.TableID) bool { return t.readOf(id) != nil }
+
+func (t *Txn) readOf(id catalog.TableID) *firstRead {
+	for i := range t.firstReads {
+		if t.firstReads[i].table.ID == id {
+			return &t.firstReads[i]
+		}
+	}
+	return nil
 }
 
 func (t *Txn) discards(r *firstRead) bool { return t.ddl != nil && t.ddl.schema.Discards(r.table.ID) }
@@ -162,17 +163,25 @@ func (t *Txn) destroysNewer(r *firstRead, altered Altered, than base.Timestamp) 
 		if w.superseded || !isNewer(w.baseTime, than) || r.isOwn(w.baseTime) {
 			return false
 		}
+		if t.wrote(r).tainted {
+			return w.row == nil || changesColumns(w.table.Table, w, max(columns, codec.RemainderOf(w.base, 0, 0).Columns), was)
+		}
 		return w.row == nil || changesColumns(w.table.Table, w, columns, was)
 	})
 }
 
 // clears reports whether the transaction deletes from such a table, by a statement that may have found no row, or by a foreign key's action.
-// To fill it from a table counts too.
+// To insert tainted rows counts too.
 func (t *Txn) clears(r *firstRead, altered Altered) bool {
-	if !r.wouldBeLocked(altered) || t.KeepsSnapshot() {
+	if !r.wouldBeLocked(altered) {
 		return false
 	}
-	return r.reread && slices.Contains(t.refills, r.table.ID) || t.replacesAny(r, func(w *write) bool { return w.row == nil })
+	wrote := t.wrote(r)
+	if r.reread && wrote.refilled {
+		return true
+	}
+	// At one snapshot, a deletion conflicts with another's by itself.
+	return !t.KeepsSnapshot() && (r.reread && wrote.deleted || t.replacesAny(r, func(w *write) bool { return w.row == nil }))
 }
 
 // bringsBack reports whether the transaction inserts a row under a key that a read could see. The block or another has deleted it since.
@@ -257,7 +266,8 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 			}
 		}
 		if clears {
-			if err := t.db.checkNoneDeleted(ctx, r); err != nil {
+			// An update can free a row's unique values as a deletion does, and a tainted INSERT would then add the row as it was.
+			if err := t.db.checkNoneDeleted(ctx, r, t.wrote(r).refilled); err != nil {
 				return err
 			}
 		}

@@ -223,7 +223,7 @@ func (m *model) change(t *rapid.T, to func([]datum.Datum) []datum.Datum) {
 	m.write(t, slices.AppendSeq(changed, maps.Values(after)), func(s *Statement, table *catalog.Table) error {
 		rows := must(s.Scan(scan))
 		for row := must(rows.Next(m.ctx)); row != nil; row = must(rows.Next(m.ctx)) {
-			if values := to(row.Values); values == nil && !must(s.Delete(table, row.Ref)) || values != nil && !must(s.Update(table, row.Ref, values)) {
+			if values := to(row.Values); values == nil && !must(s.Delete(table, row.Ref)) || values != nil && !must(s.Update(table, row.Ref, values, len(values))) {
 				t.Fatalf("met %v twice", row.Values)
 			}
 		}

@@ -450,6 +450,6 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 	if err := child.CheckRow(env, values, row.Values); err != nil {
 		return err
 	}
-	_, err = s.Update(child, row.Ref, values)
+	_, err = s.Update(child, row.Ref, values, slices.Max(fk.Columns)+1)
 	return err
 }

@@ -37,16 +37,16 @@ type Txn struct {
 	wideRows     []*wideRows // those that hold memory
 	buffer       buffer
 	scanned      []scanned
-	firstReads   []firstRead       // see copied.go
-	readsKeeper  *txn.Txn          // likewise
-	privateReads []firstRead       // of tables that nobody else can see yet: see carried.go
-	heir         *Txn              // which has inherited its reads
-	mayCopy      bool              // its block has run a statement that writes, even if that found no row
-	refills      []catalog.TableID // see Statement.MayCopy
-	dependencies []dependency      // see dependency.go
-	committedAt  base.Timestamp    // set if a pushed-down update has committed the transaction
+	firstReads   []firstRead    // see copied.go
+	readsKeeper  *txn.Txn       // likewise
+	privateReads []firstRead    // of tables that nobody else can see yet: see carried.go
+	heir         *Txn           // which has inherited its reads
+	mayCopy      bool           // its block has run a statement that writes, even if that found no row
+	dependencies []dependency   // see dependency.go
+	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction
 
 	readAtCommit map[catalog.TableID]*catalog.Table // see ReadAtCommit
+	targets      map[catalog.TableID]writtenTable   // see tainted.go
 
 	// upsertSchema is the schema under which an autocommit statement looked
 	// for conflicts, if it did.
@@ -259,16 +259,17 @@ func (t *Txn) Rollback() {
 // the transaction's earlier statements and never its own, so it cannot meet a
 // row again that it has moved.
 type Statement struct {
-	txn       *Txn
-	schema    *catalog.Schema
-	snapshot  base.Timestamp
-	start     int                 // the number of buffered writes that it sees
-	timeSlice admission.TimeSlice // shared by its scans, which may be many and small
-	dependent bool                // it began while the transaction had commit dependencies
-	overtaken bool                // a later statement has begun
-	sources   []catalog.TableID   // see MayCopy
-	work      Work
-	workLimit float64
+	txn         *Txn
+	schema      *catalog.Schema
+	snapshot    base.Timestamp
+	start       int                 // the number of buffered writes that it sees
+	timeSlice   admission.TimeSlice // shared by its scans, which may be many and small
+	dependent   bool                // it began while the transaction had commit dependencies
+	overtaken   bool                // a later statement has begun
+	sources     []catalog.TableID   // see MayCopy
+	returnsRows bool                // see ReturnsRows
+	work        Work
+	workLimit   float64
 
 	reader     *txn.Txn         // if set, it reads in place of the transaction: see presentStatement
 	onlyHashes *hashspace.Range // see ScanOnly

@@ -256,12 +256,13 @@ func (p *updatePushdown) evaluate(env *expr.Env, old []byte, written base.Timest
 		return updated, nil
 	}
 	copy(after, before)
+	assigned := 0
 	for _, a := range p.set {
 		value, err := a.Value.Eval(env, before)
 		if err != nil || value.IsNull() && p.notNull[a.Slot] == 1 {
 			return declined, nil
 		}
-		after[a.Slot] = value
+		after[a.Slot], assigned = value, max(assigned, a.Slot+1)
 	}
 	for _, check := range p.checks {
 		if passed, err := check.Eval(env, after); err != nil || !passed.IsNull() && !passed.Bool() {
@@ -273,5 +274,5 @@ func (p *updatePushdown) evaluate(env *expr.Env, old []byte, written base.Timest
 	if err != nil {
 		return declined, nil
 	}
-	return updated, remainder.AppendTo(row, width)
+	return updated, remainder.AppendSparing(row, width, assigned)
 }

@@ -16,7 +16,7 @@ func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) error {
 	b := &s.txn.buffer
 	format := s.txn.db.compile(table)
 	t := b.open(format)
-	key, row, err := b.encode(format, values, txn.Entry{})
+	key, row, err := b.encode(format, values, txn.Entry{}, len(table.Columns))
 	if err != nil {
 		return err
 	}
@@ -24,12 +24,12 @@ func (s *Statement) Insert(table *catalog.Table, values []datum.Datum) error {
 }
 
 // Update replaces a locked row. It reports false, and does nothing, if the
-// statement has written that row before.
-func (s *Statement) Update(table *catalog.Table, old Ref, values []datum.Datum) (bool, error) {
+// statement has written that row before. No column after the first n has been assigned.
+func (s *Statement) Update(table *catalog.Table, old Ref, values []datum.Datum, n int) (bool, error) {
 	b := &s.txn.buffer
 	format := s.txn.db.compile(table)
 	t := b.open(format)
-	key, row, err := b.encode(format, values, old.entry)
+	key, row, err := b.encode(format, values, old.entry, n)
 	if err != nil {
 		return false, err
 	}
@@ -113,8 +113,8 @@ func (b *buffer) insert(t *bufferedTable, key, row []byte) error {
 	return b.add(write{table: t, key: key, row: row}, previous)
 }
 
-// encode returns a row's primary entry. old is the version that an UPDATE replaces.
-func (b *buffer) encode(t *codec.Table, values []datum.Datum, old txn.Entry) (key, row []byte, err error) {
+// encode returns a row's primary entry. old is the version that an UPDATE replaces, and assigned is as for Update.
+func (b *buffer) encode(t *codec.Table, values []datum.Datum, old txn.Entry, assigned int) (key, row []byte, err error) {
 	if b.scratch == nil {
 		b.scratch = make([]byte, 0, minChunkBytes)
 	}
@@ -129,7 +129,10 @@ func (b *buffer) encode(t *codec.Table, values []datum.Datum, old txn.Entry) (ke
 	if !bytes.Equal(key, old.Key) {
 		remainder.Inserted = 0 // the row is new under its key
 	}
-	b.scratch = remainder.AppendTo(b.scratch, len(t.Columns))
+	if lacksDefaults(t.Table, remainder.Columns) {
+		assigned = len(t.Columns)
+	}
+	b.scratch = append(b.scratch[:n], remainder.AppendSparing(b.scratch[n:], len(t.Columns), assigned)...)
 	both := b.arena.copy(b.scratch)
 	return both[:n:n], both[n:], nil
 }

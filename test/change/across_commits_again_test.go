@@ -1,11 +1,9 @@
 package change
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -103,8 +101,8 @@ func TestAMigrationSeedsATableBesideADeletion(t *testing.T) {
 	}
 }
 
-// The commit knows a row that the client sends back only by the bytes of its primary key.
-func TestKnownBugAClientBringsADeletedRowBackUnderAnotherKey(t *testing.T) {
+// Nothing in the row that the client sends back shows that it is the deleted one.
+func TestAClientBringsNoDeletedRowBackUnderAnotherKey(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
 	for _, c := range otherKeys {
@@ -115,11 +113,9 @@ func TestKnownBugAClientBringsADeletedRowBackUnderAnotherKey(t *testing.T) {
 			rows := migrator.Text("SELECT string_agg('(' || id || ', ' || v || ')', ', ') FROM t")
 			writer.Do("DELETE FROM t WHERE id = 2")
 			_ = migrator.Try(c.change + "INSERT INTO t (id, v) VALUES " + rows + " ON CONFLICT (id) DO NOTHING; COMMIT") // it ought to fail
-			var bug error
 			if writer.Int("SELECT count(*) FROM t WHERE id = 2") > 0 {
-				bug = errors.New("the deleted row is back")
+				t.Error("the deleted row is back")
 			}
-			knownbug.Expect(t, bug)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package change
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -59,19 +58,17 @@ func TestABackfillKeepsWhatAnotherHasStoredInItsColumn(t *testing.T) {
 	}
 }
 
-// The row is the same as if the writer had set only v. PostgreSQL has it wait, and ends with NULL in both columns.
-func TestKnownBugABackfillOverwritesAWriteThatLeftItsColumnAsItWas(t *testing.T) {
+// The values are the same as if the writer had set only v. PostgreSQL has it wait, and ends with NULL in both columns.
+func TestABackfillKeepsAWriteThatLeftItsColumnAsItWas(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
 	migrator, writer := n.Connect(), n.Connect()
 	migrator.Do(freshTables + twoRows)
 	migrator.Do("BEGIN; " + addIndexed + copyOfTable)
 	writer.Do("UPDATE t SET v = NULL, n = NULL WHERE id = 2")
-	var bug error
 	if err := migrator.Try(fillFromCopy + "COMMIT"); err == nil && writer.Int("SELECT count(n) FROM t WHERE id = 2") != 0 {
-		bug = fmt.Errorf("the block has replaced an acknowledged NULL with %d", writer.Int("SELECT n FROM t WHERE id = 2"))
+		t.Errorf("the block has replaced an acknowledged NULL with %d", writer.Int("SELECT n FROM t WHERE id = 2"))
 	}
-	knownbug.Expect(t, bug)
 }
 
 // The new row's serial value looks like an update of the column. In PostgreSQL the writer waits, and both commit.

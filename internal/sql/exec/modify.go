@@ -106,8 +106,9 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 func (x *Execution) update(t *catalog.Table, old *table.Row, set []logical.Assignment, input, dst []datum.Datum) (_ []datum.Datum, err error) {
 	copy(dst, old.Values)
 	x.Env.Release(x.assigned)
-	mark := x.Env.Held()
+	mark, width := x.Env.Held(), 0
 	for _, assignment := range set {
+		width = max(width, assignment.Slot+1)
 		if dst[assignment.Slot], err = assignment.Value.Eval(&x.Env, input); err != nil {
 			return nil, err
 		}
@@ -116,7 +117,7 @@ func (x *Execution) update(t *catalog.Table, old *table.Row, set []logical.Assig
 	if err := t.CheckRow(&x.Env, dst, old.Values); err != nil {
 		return nil, err
 	}
-	if ok, err := x.Statement.Update(t, old.Ref, dst); !ok || err != nil {
+	if ok, err := x.Statement.Update(t, old.Ref, dst, width); !ok || err != nil {
 		return nil, err
 	}
 	return dst, nil

@@ -91,6 +91,10 @@ type Use struct {
 	// These are set for a name in FROM.
 	Name *pg.RangeVar
 	IDs  []int // of a table's columns, by slot
+
+	// These are set for the target of a write.
+	Reads, Assigns []int // slots
+	HasValues      bool  // its assignments or its condition may depend on more than its own columns
 }
 
 // A Result is a node, and the columns of it that a client or an outer query sees.

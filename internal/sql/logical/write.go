@@ -41,12 +41,25 @@ func (b *Builder) written(name *pg.RangeVar, access Access, command string) (sou
 	return s, s.items[0].scan, nil
 }
 
+// lastTarget returns the table of the write that is being bound. No other write can stand in its clauses.
+func (b *Builder) lastTarget() *Use { return &b.Uses[b.targets[len(b.targets)-1].use] }
+
+func (u *Use) noteValues(e *expr.Expr) {
+	e.Walk(func(e *expr.Expr) bool {
+		u.HasValues = u.HasValues || e.Op == expr.Const || e.Op == expr.Param || e.Op == expr.Subquery
+		return !u.HasValues
+	})
+}
+
 // noteTargetReads records which of the written tables the statement also reads columns of.
 func (b *Builder) noteTargetReads(root Node) {
 	reads := Describe(root).Reads
 	for _, target := range b.targets {
-		if slices.ContainsFunc(target.ids, func(id int) bool { return reads[id] }) {
-			b.Uses[target.use].Access |= Selects
+		use := &b.Uses[target.use]
+		for slot, id := range target.ids {
+			if reads[id] {
+				use.Access, use.Reads = use.Access|Selects, append(use.Reads, slot)
+			}
 		}
 	}
 }
@@ -82,6 +95,9 @@ func (b *Builder) modify(name *pg.RangeVar, access Access, command string, other
 		return nil, nil, err
 	}
 	where, err := b.binder.Condition(condition, all.scope, bind.Clause{Name: "WHERE"})
+	use := b.lastTarget()
+	use.HasValues = len(others) > 0
+	use.noteValues(where)
 	return all.scope, &Modify{Input: b.where(all.node, where), Target: target}, err
 }
 
@@ -147,6 +163,9 @@ func (b *Builder) assignments(t *catalog.Table, list []*pg.Node, scope bind.Scop
 			return nil, err
 		}
 		set = append(set, Assignment{slot, value})
+		use := b.lastTarget()
+		use.Assigns = append(use.Assigns, slot)
+		use.noteValues(value)
 	}
 	return set, nil
 }

@@ -341,14 +341,3 @@ func (p *Plan) Sources() (tables []catalog.TableID) {
 	}
 	return tables
 }
-
-// Refills returns the tables that the statement deletes from, and those that it inserts into if its rows may come from a table.
-func (p *Plan) Refills() (tables []catalog.TableID) {
-	uses := slices.DeleteFunc(slices.Clone(p.Uses), func(use logical.Use) bool { return use.Table == nil })
-	for _, use := range uses {
-		if use.Access&logical.Deletes != 0 || use.Access&logical.Inserts != 0 && len(uses) > 1 {
-			tables = append(tables, use.Table.ID)
-		}
-	}
-	return tables
-}

@@ -41,6 +41,17 @@ func RemainderOf(row []byte, known int, written base.Timestamp) Remainder {
 	return Remainder{columns, unknown, base.Timestamp(value[0].Int())}
 }
 
+// AppendSparing is AppendTo for an UPDATE that has assigned no column after the first n. It leaves out those of the rest that the old
+// version lacks, which still have the values that they were added with. So a row that lacks a column shows that nobody has assigned it.
+func (r Remainder) AppendSparing(row []byte, known, n int) []byte {
+	n = max(n, r.Columns)
+	if n < known {
+		_, spared, _ := datum.SplitRow(row, n)
+		row, known = row[:len(row)-len(spared)], n
+	}
+	return r.AppendTo(row, known)
+}
+
 // AppendTo completes an updated row, which has just been encoded with the known columns.
 func (r Remainder) AppendTo(row []byte, known int) []byte {
 	row = append(row, r.unknown...)

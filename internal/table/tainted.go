@@ -1,0 +1,67 @@
+package table
+
+import (
+	"slices"
+
+	"ledgerline/internal/schema/catalog"
+)
+
+// What a block has read of a table can reach a later write to it in three ways: through a table that the writing statement reads,
+// through a column of the same row that an earlier commit or job of the block has assigned, or through the client, which sends it
+// back as values. A write for which one of them is open is tainted. It may be out of date, whatever its values and its keys are,
+// so it is judged by versions alone (copied.go). Any other write does what it would do in a transaction of its own.
+
+// A Target says what a statement does to a table that it writes.
+type Target struct {
+	ID               catalog.TableID
+	Inserts, Deletes bool
+	Reads, Assigns   []int // slots
+	HasValues        bool  // it has a constant, a parameter, a subquery or a FROM
+	Joined           bool  // the statement uses another table too, or this one twice
+}
+
+// A writtenTable sums up a transaction's Targets for one table. A savepoint undoes none of it.
+type writtenTable struct {
+	tainted  bool
+	refilled bool // by a tainted INSERT
+	deleted  bool // by a DELETE, even one that found no row
+	assigned []int
+}
+
+func (t *Txn) wrote(r *firstRead) writtenTable { return t.targets[r.table.ID] }
+
+// ReturnsRows says that the client may learn what the statement reads.
+func (s *Statement) ReturnsRows() { s.returnsRows = true }
+
+// MayCopy says that the statement writes, and which tables it reads other than as the target of a write.
+func (s *Statement) MayCopy(sources []catalog.TableID, targets []Target) {
+	t := s.txn
+	t.mayCopy, s.sources = true, sources
+	if t.targets == nil {
+		t.targets = map[catalog.TableID]writtenTable{}
+	}
+	for _, target := range targets {
+		tainted := target.Joined
+		if r := t.readOf(target.ID); r != nil {
+			tainted = tainted || r.shown && (target.Inserts || target.HasValues) || target.readsCopy(r)
+			r.reread = r.reread || tainted && target.Inserts // which is a use of the read, though it need not scan
+		}
+		w := t.targets[target.ID]
+		w.tainted = w.tainted || tainted
+		w.refilled = w.refilled || target.Inserts && tainted
+		w.deleted = w.deleted || target.Deletes
+		for _, slot := range target.Assigns {
+			if !slices.Contains(w.assigned, slot) {
+				w.assigned = append(w.assigned, slot)
+			}
+		}
+		t.targets[target.ID] = w
+	}
+}
+
+// readsCopy reports whether a statement may take a column's value from another column, which the block has filled before a job.
+func (target Target) readsCopy(r *firstRead) bool {
+	return slices.ContainsFunc(target.Reads, func(read int) bool {
+		return slices.Contains(r.copies, read) && slices.ContainsFunc(target.Assigns, func(slot int) bool { return slot != read })
+	})
+}
