@@ -64,6 +64,7 @@ func (t *Txn) Inherit(from *Txn) bool {
 			continue // a savepoint has undone the table
 		}
 		r.locked = r.locked || slices.ContainsFunc(from.buffer.tables, func(b *bufferedTable) bool { return b.ID == r.table.ID })
+		r.copies = slices.Concat(r.copies, from.wrote(&r).assigned)
 		t.firstReads = append(t.firstReads, r)
 	}
 	for id, table := range from.readAtCommit {
@@ -102,8 +103,12 @@ func (t *Txn) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 }
 
 // Checkpoint ends an interval, after a commit or a job of the block. a is the job's Alteration, if it has one.
+// A block with one snapshot has stored no rows, so its intervals end only where a job has.
 func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
-	if len(t.firstReads) == 0 || t.KeepsSnapshot() {
+	ends := func(r firstRead) bool {
+		return !t.KeepsSnapshot() || a != nil && a.Target.ID == r.table.ID && (a.Fills(r.table) || a.Rewrites(r.table))
+	}
+	if !slices.ContainsFunc(t.firstReads, ends) {
 		return
 	}
 	hold, err := t.db.leases.Hold(ctx)
@@ -111,9 +116,11 @@ func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
 		hold.Release()
 	}
 	for i := range t.firstReads {
-		if r := &t.firstReads[i]; err != nil {
+		switch r := &t.firstReads[i]; {
+		case !ends(*r):
+		case err != nil:
 			r.changed = true // for all that we can tell
-		} else {
+		default:
 			r.advance(hold.Schema.TableByID(r.table.ID), a, hold.Now)
 		}
 	}
@@ -133,6 +140,9 @@ func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now bas
 	case table == nil:
 	case table.Primary().ID == r.primary():
 		r.table = table
+		if filledAt := table.Primary().ReadableAt; next.filled && filledAt > r.at { // from then on, a new version is another's
+			r.past = append(r.past, interval{table: table, from: min(filledAt, now), to: now})
+		}
 	case altered && table.Primary().ID == a.Target.Primary().ID: // both indexes had every write until the new one was installed
 		r.table = table
 		r.past = append(r.past, interval{table: table, from: min(table.Primary().ReadableAt, now), to: now})
@@ -140,9 +150,10 @@ func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now bas
 	r.at, r.own, r.inUse = now, ownWrites{}, false
 }
 
-// NoteCopy follows a job of the block that has rewritten a table as target, and has copied one column to another.
+// NoteCopy follows a job of the block that has rewritten a table, and has copied one column to another.
 // That counts as a read at the job's end, after which writes no longer reach the copy.
-func (t *Txn) NoteCopy(ctx context.Context, target *catalog.Table) error {
+func (t *Txn) NoteCopy(ctx context.Context, a *catalog.Alteration) error {
+	target := a.Target
 	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return err
@@ -155,6 +166,11 @@ func (t *Txn) NoteCopy(ctx context.Context, target *catalog.Table) error {
 		}
 		t.firstReads = append(t.firstReads, firstRead{table: table, name: target.Name, at: min(table.Primary().ReadableAt, hold.Now)})
 		t.keepFirstReads()
+	}
+	if r := t.readOf(target.ID); r != nil {
+		for _, c := range a.Conversions {
+			r.copies = append(r.copies, c.Slot)
+		}
 	}
 	return nil
 }
@@ -183,13 +199,14 @@ func (db *DB) checkPast(ctx context.Context, r *firstRead) error {
 // maxWrittenKeys bounds the memory of checkNoneDeleted.
 const maxWrittenKeys = 1 << 18
 
-// checkNoneDeleted fails if a row that the transaction's first read could see is gone, or is among more updated rows than it can remember.
-func (db *DB) checkNoneDeleted(ctx context.Context, r *firstRead) error {
+// checkNoneDeleted fails if a row that the transaction's first read could see is gone, or has been updated and norUpdated is set,
+// or is among more updated rows than it can remember.
+func (db *DB) checkNoneDeleted(ctx context.Context, r *firstRead, norUpdated bool) error {
 	written, untouched := map[uint64]bool{}, 0
 	err := db.eachRow(ctx, r.table, 0, func(row *Row) {
 		if row.Ref.entry.Time <= r.at {
 			untouched++
-		} else if len(written) < maxWrittenKeys {
+		} else if !norUpdated && len(written) < maxWrittenKeys {
 			written[xxhash.Sum64(row.Ref.entry.Key)] = true
 		}
 	})
