@@ -62,8 +62,9 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 		return err
 	}
 	name := tree.GetIndexStmt().GetIdxname()
-	// An alteration may wait for row locks, and the search for deadlocks knows of no wait for a job.
-	mayDeadlock := s.block.txn != nil && s.block.txn.MayHoldLocks() && schema.IsBeingAltered(name)
+	// An alteration may wait for row locks, and the search for deadlocks among those knows of no wait for a job.
+	altered := schema.BeingAltered(name)
+	mayDeadlock := s.block.txn != nil && s.block.txn.MayHoldLocks() && altered != nil
 	switch {
 	case name == "":
 	case !schema.Has(name):
@@ -71,6 +72,9 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 	case schema.IsProvisional(name) && (s.settings.Detach || mayDeadlock):
 		return catalog.InUse("index %q is being built or dropped", name)
 	case schema.IsProvisional(name):
+		if altered != nil {
+			defer s.block.advisory.AwaitsJob(ctx, altered.Primary().ID)()
+		}
 		waiting, cancel := s.withLockTimeout(ctx)
 		defer cancel()
 		return cmp.Or(s.engine.Leases.AwaitVersion(waiting, schema.Version+1), errSkippedTooSoon)
@@ -200,6 +204,9 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			return "", err
 		}
 		s.held = nil
+		if c.Alteration.Fills(old) {
+			defer s.block.advisory.AwaitsJob(ctx, old.Primary().ID)()
+		}
 		if len(c.Alteration.Discarded(old)) > 0 && s.block.mayHaveCopied(old.ID) {
 			return s.alterThenDrop(ctx, env, old, c.Alteration)
 		}

@@ -87,3 +87,45 @@ func TestADeadlockOfAdvisoryLocksAndRowLocksCostsOneStatement(t *testing.T) {
 		}
 	}
 }
+
+// A migration tool holds its advisory lock while the job of its ALTER TABLE waits for a row.
+func TestADeadlockThroughAJobCostsOneStatement(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	migrator, writer, admin := c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()
+	admin.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
+	migrator.Do("SELECT pg_advisory_lock(1)")
+	awaitWaiters := func(n int64) {
+		testcluster.Eventually(t, "the waits for locks", func() error {
+			if got := admin.Int("SELECT count(*) FROM pg_locks WHERE NOT granted"); got != n {
+				return fmt.Errorf("there are %d", got)
+			}
+			return nil
+		})
+	}
+	for _, wait := range []struct{ detached, statement string }{
+		{"", "ALTER TABLE t ADD a float DEFAULT random()"},
+		{"ALTER TABLE t ADD b float DEFAULT random(), ADD CONSTRAINT u UNIQUE (v)", "CREATE INDEX IF NOT EXISTS u ON t (v)"},
+	} {
+		writer.Do("BEGIN; UPDATE t SET v = v + 1")
+		if wait.detached != "" {
+			admin.Do("SET ledgerline.detach = on; " + wait.detached)
+		}
+		migrated := migrator.Go(wait.statement)
+		awaitWaiters(1)
+		writer.Fails(pgerr.DeadlockDetected, "SELECT pg_advisory_xact_lock(1)")
+		writer.Do("ROLLBACK")
+		if err := <-migrated; err != nil {
+			t.Fatal(err)
+		}
+	}
+	if locks := admin.Int("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"); locks != 1 {
+		t.Errorf("%d advisory locks are left", locks)
+	}
+
+	// A job that nobody waits for closes no cycle.
+	writer.Do("BEGIN; UPDATE t SET v = v + 1")
+	migrator.Do("SET ledgerline.detach = on; ALTER TABLE t ADD c float DEFAULT random()")
+	awaitWaiters(1)
+	writer.Fails(pgerr.LockNotAvailable, "SET lock_timeout = '3s'; SELECT pg_advisory_xact_lock(1)")
+}

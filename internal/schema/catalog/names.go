@@ -88,9 +88,12 @@ func (s *Schema) CheckFree(names ...string) error {
 	return nil
 }
 
-// IsBeingAltered reports whether a name belongs to a table that has an Alteration.
-func (s *Schema) IsBeingAltered(name string) bool {
-	return s.Has(name) && s.byName[name].Alteration != nil
+// BeingAltered returns the table that a name belongs to, if that has an Alteration.
+func (s *Schema) BeingAltered(name string) *Table {
+	if s.Has(name) && s.byName[name].Alteration != nil {
+		return s.byName[name]
+	}
+	return nil
 }
 
 // IsProvisional reports whether a name belongs to something that a job is still adding, or is dropping.

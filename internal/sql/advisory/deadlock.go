@@ -5,12 +5,33 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/sql/activity"
 )
 
 // This file finds the deadlocks that have both advisory locks and row locks. Going on from a wait for a row,
 // such a cycle comes to a session that holds a row and waits for an advisory lock. So it is those that look,
 // and again and again, since it may be a wait for a row that closes the cycle.
+//
+// A cycle can also pass through a job, which waits for a row while a session waits for the job: see AwaitsJob.
+
+// jobLockClass is the first half of the lock that AwaitsJob takes. It is the OID of pg_index.
+const jobLockClass = 2610
+
+func jobKey(primary base.IndexID) Key {
+	return Key{Value: jobLockClass<<32 | int64(primary), Pair: true}
+}
+
+// AwaitsJob says, until done is called, that the session waits for a job which may wait for the rows in a primary index.
+// It does so by a shared lock, which every node can see and which ends with the session. Only a session
+// with other locks needs that, since it holds no row of that table, and nobody else could be waiting for it.
+func (s *Session) AwaitsJob(ctx context.Context, primary base.IndexID) (done func()) {
+	before := s.Savepoint()
+	if s.HoldsAny() {
+		_, _ = s.Lock(ctx, Request{Key: jobKey(primary), Mode: Shared, Transaction: true, Try: true}) // the job can do without
+	}
+	return func() { s.RollbackTo(before) }
+}
 
 // surveyTimeout is how long a shard without a leader holds up the search for a deadlock on the others.
 const surveyTimeout = time.Second
@@ -20,6 +41,8 @@ type Wait struct {
 	Waiter, Holder activity.PID
 	// Transactions tells apart the waits for rows of the same two sessions.
 	Transactions [2]uint64
+	// Index is that of the row. If it is a job that waits for the row, Waiter is 0.
+	Index base.IndexID
 
 	since int64 // the revision at which an advisory lock was asked for, or 0 for a row
 }
@@ -41,7 +64,9 @@ func (s *Service) survey(ctx context.Context, after time.Time) survey {
 	if !s.surveyed.began.After(after) {
 		began, waits := time.Now(), map[Wait]bool{}
 		entries, _ := s.List(ctx) // what is missed now is found the next time
+		sessions := map[Key][]activity.PID{}
 		for _, entry := range entries {
+			sessions[entry.Key] = append(sessions[entry.Key], entry.PID)
 			for _, holder := range entry.Blockers {
 				waits[Wait{Waiter: entry.PID, Holder: holder, since: entry.since}] = true
 			}
@@ -49,7 +74,13 @@ func (s *Service) survey(ctx context.Context, after time.Time) survey {
 		limited, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
 		for _, wait := range s.RowWaits(limited) {
-			waits[wait] = true
+			waiters := []activity.PID{wait.Waiter}
+			if wait.Waiter == 0 {
+				waiters = sessions[jobKey(wait.Index)]
+			}
+			for _, wait.Waiter = range waiters {
+				waits[wait] = true
+			}
 		}
 		s.surveyed = survey{began, time.Now(), waits}
 	}

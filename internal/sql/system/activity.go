@@ -39,13 +39,15 @@ func (c Cluster) locks(env *expr.Env) ([]shard.LocksReply, error) {
 	return reports, cmp.Or(err, context.Cause(env.Context))
 }
 
-// RowWaits returns the sessions' waits for row locks, on the shards that answer before ctx ends.
+// RowWaits returns the waits for the sessions' row locks, on the shards that answer before ctx ends.
 func (c Cluster) RowWaits(ctx context.Context) (waits []advisory.Wait) {
 	reports, _ := c.Txns.Locks(ctx, true) // it fails only before there are advisory locks
 	for _, report := range reports {
 		for _, entry := range report.Entries {
-			if waiter, holder := pidOf(entry.Txn), pidOf(entry.Blocker); waiter != 0 && holder != 0 {
-				waits = append(waits, advisory.Wait{Waiter: waiter, Holder: holder, Transactions: [2]uint64{entry.Txn.Sequence, entry.Blocker.Sequence}})
+			if waiter, holder := pidOf(entry.Txn), pidOf(entry.Blocker); holder != 0 {
+				waits = append(waits, advisory.Wait{
+					Waiter: waiter, Holder: holder, Transactions: [2]uint64{entry.Txn.Sequence, entry.Blocker.Sequence}, Index: entry.Index,
+				})
 			}
 		}
 	}
