@@ -43,6 +43,9 @@ func (s *Session) execute(ctx context.Context, p *Portal, maxRows int64, last bo
 	s.block.statements++
 
 	tag, err := s.dispatch(ctx, p, maxRows, last)
+	if s.block.txn != nil { // the statement may have changed it, and a FETCH or a COMMIT can wait too
+		s.block.txn.SetLockTimeout(s.settings.LockTimeout)
+	}
 	if err == nil && p.state == suspended {
 		err = s.portals.suspend(p)
 	}

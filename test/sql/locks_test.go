@@ -61,3 +61,16 @@ func TestALookupJoinLocksNoRowBeyondItsLimit(t *testing.T) {
 		a.Do("ROLLBACK")
 	}
 }
+
+func TestLockTimeoutAppliesFromTheNextStatement(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	holder, waiter := node.Connect(), node.Connect()
+	holder.Do("CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (p int REFERENCES p INITIALLY DEFERRED); INSERT INTO p VALUES (1)")
+	holder.Do("BEGIN; SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM p")
+	for _, statement := range []string{"FETCH k", "SET CONSTRAINTS ALL IMMEDIATE", "COMMIT"} {
+		waiter.Do("BEGIN; INSERT INTO c VALUES (1); DECLARE k CURSOR FOR SELECT * FROM p FOR UPDATE; SET LOCAL lock_timeout = 50")
+		waiter.Fails(pgerr.LockNotAvailable, statement)
+		waiter.Do("ROLLBACK")
+	}
+}
