@@ -1,10 +1,15 @@
 package sql
 
 import (
+	"maps"
+	"slices"
 	"unsafe"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/exec"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 )
 
@@ -237,4 +242,12 @@ func (set *portalSet) anySuspended() bool {
 		}
 	}
 	return set.unnamed.state == suspended
+}
+
+// anyLocking reports whether a suspended portal locks rows as it goes, and uses a table.
+func (set *portalSet) anyLocking(id catalog.TableID) bool {
+	usesTable := func(use logical.Use) bool { return use.Table != nil && use.Table.ID == id }
+	return slices.ContainsFunc(append(slices.Collect(maps.Values(set.named)), &set.unnamed), func(p *Portal) bool {
+		return p.state == suspended && p.choice.Writes == plan.LocksRows && slices.ContainsFunc(p.choice.Uses, usesTable)
+	})
 }

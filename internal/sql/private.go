@@ -213,6 +213,8 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		return s.changeSchema(ctx, s.portal, s)
 	case err != nil:
 		return "", err
+	case old != nil && c.Alteration.Fills(old) && s.portals.anyLocking(old.ID): // it would skip the rows as updated
+		return "", pgerr.New(pgerr.ObjectInUse, "cannot ALTER TABLE %q because it is being used by active queries in this session", old.Name)
 	case !c.Edit.Changed() && len(s.held) > 0:
 		if err := s.confirmSkip(ctx, q.tree); err != nil {
 			return "", err

@@ -74,3 +74,17 @@ func TestLockTimeoutAppliesFromTheNextStatement(t *testing.T) {
 		waiter.Do("ROLLBACK")
 	}
 }
+
+// The defaults are written to the transaction's own rows, and the cursor would skip them all as updated.
+func TestAVolatileDefaultHidesNoRowFromALockingCursor(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1).Connect()
+	conn.Do("BEGIN; CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE other (id int); INSERT INTO t VALUES (1), (2), (3)")
+	conn.Do("DECLARE k CURSOR FOR SELECT id FROM t FOR UPDATE; ALTER TABLE other ADD n serial; SAVEPOINT s")
+	conn.Fails(pgerr.ObjectInUse, "ALTER TABLE t ADD n serial")
+	conn.Do("ROLLBACK TO s")
+	if rows := conn.Rows("FETCH ALL k"); len(rows) != 3 {
+		t.Errorf("the cursor has the rows %v", rows)
+	}
+	conn.Do("CLOSE k; ALTER TABLE t ADD n serial; COMMIT")
+}
