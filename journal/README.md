@@ -605,3 +605,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found |
 | [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` |
 | [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
+| [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |

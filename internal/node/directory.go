@@ -113,6 +113,7 @@ const (
 	backfillDir = "backfill"
 	spillDir    = "spill"
 	damagedDir  = "damaged"
+	usageFile   = "usage"
 )
 
 // temporaryDirs hold nothing that is of use after a restart.

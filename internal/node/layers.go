@@ -94,7 +94,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 			return err
 		}
 		// The identity goes last, so that a crash cannot leave data without one.
-		if err := n.setAside(slices.Concat([]string{control.EtcdDir, storeDir, raftDir}, control.IdentityFiles)...); err != nil {
+		if err := n.setAside(slices.Concat([]string{control.EtcdDir, storeDir, raftDir, usageFile}, control.IdentityFiles)...); err != nil {
 			return err
 		}
 		n.restart(err)
@@ -174,7 +174,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.spawn(func(ctx context.Context) { n.plane.FollowVersion(ctx, n.Dir) })
 	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed) })
 	n.spawn(n.txns.Recover)
-	n.usage = usage.New(usage.Config{Plane: n.plane, Transport: n.transport, Shards: n.shards, Leases: n.leases})
+	n.usage = usage.New(usage.Config{Plane: n.plane, Transport: n.transport, Shards: n.shards, Leases: n.leases, File: filepath.Join(n.Dir, usageFile)})
 	n.spawn(n.usage.Run)
 	n.onStop(n.usage.Close) // once the shards have resigned, and serve no more reads
 	n.onStop(func() { n.replicas.Resign(n.stopBegan.Add(resignTimeout)) })

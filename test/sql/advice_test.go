@@ -237,6 +237,37 @@ func TestACleanStopKeepsTheCountOfReads(t *testing.T) {
 	t.Errorf("each stop lost reads: %v", lost)
 }
 
+// The last node to stop has no etcd to store its counts in.
+func TestACleanStopOfAllNodesKeepsTheCountOfReads(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 3, Shards: 6})
+	cluster.Node(1).Connect().Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 60)")
+	const reads, scans = "SELECT reads FROM ledgerline.indexes WHERE name = 't_pkey'", 50
+	for range 2 {
+		conn := cluster.Node(1).Connect()
+		before := conn.Int(reads)
+		for range scans {
+			conn.Do("SELECT sum(id) FROM t") // one read of each shard
+		}
+		for _, node := range cluster.Nodes {
+			node.Stop()
+		}
+		for _, node := range cluster.Nodes {
+			node.Start()
+		}
+		for _, node := range cluster.Nodes {
+			node.AwaitReady()
+		}
+		conn = cluster.Node(1).Connect()
+		testcluster.Eventually(t, "the count of all reads", func() error {
+			if counted := conn.Int(reads) - before; counted < 6*scans {
+				return fmt.Errorf("it has %d of %d", counted, 6*scans)
+			}
+			return nil
+		})
+	}
+}
+
 // awaitBlocked returns the node that is held at a fault point.
 func awaitBlocked(t *testing.T, cluster *testcluster.Cluster, point string) (blocked *testcluster.Node) {
 	testcluster.Eventually(t, "a job at "+point, func() error {

@@ -6,12 +6,15 @@
 //
 // A node stores its record every half minute if it has changed, when it stops, and before it reports a count.
 // So a crash loses the reads of at most half a minute, and none that has been shown unless etcd had refused the record.
+// The last nodes of a cluster to stop have no etcd. They leave their records in files, and store them after their next start.
 package usage
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +74,7 @@ type Config struct {
 	Transport *transport.Transport
 	Shards    *shard.Host
 	Leases    *lease.Holder
+	File      string // for the record that etcd has not taken when the node stops
 }
 
 // A Counter keeps one node's counts.
@@ -96,7 +100,8 @@ func (c *Counter) Enabled() bool { return c.Plane.Version() >= wire.V3 }
 
 // Run stores the counts from time to time, until ctx ends.
 func (c *Counter) Run(ctx context.Context) {
-	for async.Sleep(ctx, control.Jitter(c.Plane.ScaleInterval(storeInterval))) {
+	// The first turn reads the record, which Close may no longer be able to.
+	for going := true; going; going = async.Sleep(ctx, control.Jitter(c.Plane.ScaleInterval(storeInterval))) {
 		_, _ = c.update(ctx) // the counts stay in memory until a later try succeeds
 	}
 }
@@ -109,6 +114,15 @@ func (c *Counter) Close() {
 	c.storedAt = time.Time{}
 	c.mu.Unlock()
 	_, _ = c.update(ctx)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.changed {
+		return
+	}
+	if err := os.WriteFile(c.File, wire.Marshal(c.record()), 0o600); err != nil {
+		slog.Warn("the latest counts of reads are lost", "error", err)
+	}
 }
 
 // update takes in the replicas' new reads, stores the counts, and returns them. It waits if it has only just stored them.
@@ -132,15 +146,20 @@ func (c *Counter) update(ctx context.Context) (*record, error) {
 		c.takeReads() // for the calls that have come meanwhile
 		c.forgetDropped(ctx)
 	}
-	r := new(record)
-	for _, index := range slices.Sorted(maps.Keys(c.counts)) {
-		r.Entries = append(r.Entries, entry{index, c.counts[index]})
-	}
+	r := c.record()
 	if c.changed {
 		_, err := c.Plane.Put(ctx, fmt.Sprint(prefix, c.Plane.Self()), string(wire.Marshal(r)))
 		c.changed, c.storedAt = err != nil, time.Now()
 	}
 	return r, nil
+}
+
+func (c *Counter) record() *record {
+	r := new(record)
+	for _, index := range slices.Sorted(maps.Keys(c.counts)) {
+		r.Entries = append(r.Entries, entry{index, c.counts[index]})
+	}
+	return r
 }
 
 func (c *Counter) takeReads() {
@@ -161,6 +180,16 @@ func (c *Counter) load(ctx context.Context) error {
 	c.counts = map[base.IndexID]Count{}
 	for _, kv := range reply.Kvs {
 		addStored(c.counts, kv.Value)
+	}
+	// Counts only grow, so a file that is older than etcd's record changes nothing.
+	if file, err := os.ReadFile(c.File); err == nil {
+		left := map[base.IndexID]Count{}
+		addStored(left, file)
+		for index, count := range left {
+			if count.Reads > c.counts[index].Reads {
+				c.counts[index], c.changed = count, true
+			}
+		}
 	}
 	return nil
 }
