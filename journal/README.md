@@ -619,3 +619,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |
 | [1403](1403-a-block-took-its-own-job-for-a-writer.md) | A block with one snapshot took its own job for a writer |
 | [1404](1404-three-limits-of-taint-are-bugs.md) | Three limits of taint are open bugs |
+| [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found |
+| [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` |
+| [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
+| [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |
+| [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |
