@@ -37,6 +37,9 @@ func Suspensions() uint64 {
 		if fault.Enabled && fault.On("clock.suspended") {
 			clocks.Boot += int64(time.Hour)
 		}
+		if fault.Enabled && fault.On("clock.stepped") {
+			clocks.Wall += int64(50 * time.Millisecond)
+		}
 		if next := last.after(clocks); next == last || current.CompareAndSwap(last, next) {
 			return next.count
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"strconv"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/rawtime"
 	"ledgerline/internal/base/wire"
@@ -161,11 +163,30 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 			return timekeeper{}, context.Cause(ctx)
 		}
 	}
-	wall := base.Timestamp(time.Now().UnixNano())
+	wall := wallSeed()
 	if limit != 0 && c.countSuspensions() != 0 {
 		wall = 0 // it has jumped, and to follow it would end every open snapshot
 	}
 	return newTimekeeper(term, coldStart(limit, wall), rawtime.Now()), nil
+}
+
+// lastSeed leaves cluster time some decades before it overflows, which it does in 2262.
+var lastSeed = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// wallSeed returns the wall clock's time, or 0 if that is absurd. Cluster time could never come back from it.
+func wallSeed() base.Timestamp {
+	wall := time.Now()
+	switch {
+	case fault.On("clock.wall-ahead"):
+		wall = wall.Add(2 * time.Hour)
+	case fault.On("clock.wall-at-end"):
+		wall = time.Unix(0, math.MaxInt64).Add(-time.Second)
+	}
+	if wall.Unix() < 0 || wall.After(lastSeed) {
+		slog.Warn("the wall clock is absurd, so cluster time does not follow it", "wall", wall)
+		return 0
+	}
+	return base.Timestamp(wall.UnixNano())
 }
 
 var errFound = errors.New("a node has the time")

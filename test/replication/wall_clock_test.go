@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// restartWith restarts a node with a switch that is on from the start, for this once.
+func restartWith(n *testcluster.Node, name string) {
+	argv := n.Argv
+	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=" + name}, argv)
+	n.Restart()
+	n.Argv = argv
+}
+
+func TestAStartWithAnAbsurdWallClockLosesNothing(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	n.Connect().Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	restartWith(n, "clock.wall-at-end")
+	n.Connect().Do("INSERT INTO t VALUES (2)")
+	n.Restart()
+	if got := n.Connect().Text("SELECT count(*) FROM t"); got != "2" {
+		t.Errorf("%s rows, want 2", got)
+	}
+}
+
+func TestKnownBugAStartWithAFastWallClockEndsARetainedSnapshot(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "5s"}}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+	snapshot := conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do(fmt.Sprintf("SELECT ledgerline.retain_snapshot(%s, 3600)", snapshot))
+	restartWith(n, "clock.wall-ahead")
+
+	read := fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; TABLE t; COMMIT", snapshot)
+	var err error
+	conn = n.Connect()
+	for end := time.Now().Add(20 * time.Second); err == nil && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		err = conn.Try(read)
+	}
+	if err != nil && testcluster.Code(err) != pgerr.SnapshotTooOld {
+		t.Fatal(err)
+	}
+	knownbug.Intermittent(t, err)
+}
+
+func TestKnownBugAStepOfEveryWallClockEndsAdvisoryLocks(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Shards: 1})
+	holder := c.Node(1).Connect()
+	holder.Do("SELECT pg_advisory_lock(7)")
+	for _, n := range c.Nodes {
+		n.SetFault("clock.stepped", true)
+	}
+	knownbug.Intermittent(t, holder.Try("SELECT pg_sleep(5), pg_advisory_unlock(7)"))
+}
