@@ -624,3 +624,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
 | [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |
 | [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |
+| [1470](1470-a-start-in-2262-made-rows-unreadable.md) | One start with an absurd wall clock made all rows unreadable |
+| [1471](1471-what-the-wall-clock-can-still-end.md) | The wall clock can still end advisory locks and retained snapshots |
