@@ -136,6 +136,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Store: n.store, Transport: n.transport, Clock: n.clock,
 		Pushdowns: table.Pushdowns{Work: n.work}, CacheBytes: n.budget.rows, ScratchDir: filepath.Join(n.Dir, ingestDir),
 		IsChild:   func(id base.ShardID) bool { return int(id) >= n.placement.Layout().Founded() },
+		KeepBuilt: placement.Builds{Plane: n.plane}.Keep,
 		Elsewhere: n.placement.OtherReplica, Version: n.plane.Version, Retention: n.plane.Cluster().Retention, LeasePeriod: n.plane.Cluster().LeasePeriod,
 	})
 	if err != nil {
@@ -188,7 +189,10 @@ func (n *node) announceLoss(ctx context.Context) error {
 		return errors.New("the node is still starting")
 	}
 	slog.Warn("--trust-disk or a node's removal gives up writes: every secondary index needs a REINDEX")
-	return n.jobs.NoteLoss(ctx)
+	if err := n.jobs.NoteLoss(ctx); err != nil {
+		return err
+	}
+	return placement.Builds{Plane: n.plane}.Forget(ctx)
 }
 
 // runJobs starts the node's services for backfills and splits, and campaigns to own the schema-change jobs.

@@ -28,16 +28,23 @@ type storedVoters []base.NodeID
 func (v *storedVoters) Wire(c *wire.Codec) { wireNodes(c, (*[]base.NodeID)(v)) }
 
 // Load returns a shard's record. Its version is the revision of its last write.
-func (v Voters) Load(ctx context.Context, shard base.ShardID) (replica.VoterRecord, error) {
-	response, err := v.Plane.Get(ctx, votersKey(shard))
-	if err != nil || len(response.Kvs) == 0 {
-		return replica.VoterRecord{}, err
+func (v Voters) Load(ctx context.Context, shard base.ShardID) (record replica.VoterRecord, err error) {
+	response, err := v.Plane.IdempotentTxn(ctx).Then(clientv3.OpGet(votersKey(shard)), clientv3.OpGet(builtKey(shard))).Commit()
+	if err != nil {
+		return record, err
 	}
-	var nodes storedVoters
-	if err := wire.Unmarshal(response.Kvs[0].Value, &nodes); err != nil {
-		return replica.VoterRecord{}, fmt.Errorf("etcd key %s: %w", votersKey(shard), err)
+	for _, kv := range response.Responses[0].GetResponseRange().Kvs {
+		if err := wire.Unmarshal(kv.Value, (*storedVoters)(&record.Nodes)); err != nil {
+			return record, fmt.Errorf("etcd key %s: %w", votersKey(shard), err)
+		}
+		record.Version = kv.ModRevision
 	}
-	return replica.VoterRecord{Nodes: nodes, Version: response.Kvs[0].ModRevision}, nil
+	for _, kv := range response.Responses[1].GetResponseRange().Kvs {
+		if err := record.Built.UnmarshalText(kv.Value); err != nil {
+			return record, fmt.Errorf("etcd key %s: %w", builtKey(shard), err)
+		}
+	}
+	return record, nil
 }
 
 // Replace writes a shard's record, if that still has the given version.

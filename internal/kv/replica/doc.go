@@ -31,7 +31,7 @@
 //   - One group: group.go (driving Raft), storage.go (raft.Storage), callback.go (commit callbacks),
 //     apply.go and batching.go (applying), broken.go (when applying fails), sideload.go (invariant 5),
 //     snapshot.go (with package snapstream).
-//   - Restart: recovery.go and quorum.go (invariant 4), witness.go (when two disks go back),
+//   - Restart: recovery.go and quorum.go (invariant 4), witness.go and built.go (when two disks go back),
 //     catchup.go (readiness).
 //   - Membership and leadership: election.go (replacing a failed leader), leadership.go (following the
 //     placement), voters.go (invariant 6), progress.go (reports to the balancer),

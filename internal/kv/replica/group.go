@@ -235,6 +235,7 @@ func (g *Group) tick(now int64) {
 	g.eraseIfGone()
 	g.tickRecovery(now)
 	g.tickWitnessed(now)
+	g.tickBuilt(now)
 	g.tickCatchUp(now)
 	g.tickRetry(now)
 	if g.phase != running {

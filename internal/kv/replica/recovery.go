@@ -51,6 +51,7 @@ type recovery struct {
 	trustTicks int
 	term       uint64  // the highest, when the quorum was complete
 	minLog     entryID // the replica supports no candidate whose log ends before this
+	built      entryID // nor before this: see built.go
 
 	lacksReceipts bool // see hasLateReceipts
 	receiptsRound int  // the Witness's round that it waits for, or 0
@@ -201,6 +202,7 @@ func (g *Group) useVoterRecord(r *recovery, record VoterRecord) {
 			record.Nodes = g.committedMembers().voters
 		}
 	}
+	r.noteBuilt(record.Built)
 	r.setVoters(record.Nodes)
 	g.requestFromAll(r.nonce)
 	g.startIfRecovered(false)

@@ -46,6 +46,8 @@ const (
 type VoterRecord struct {
 	Nodes   []base.NodeID // none if it was never written: the founders vote
 	Version int64         // changes with every write
+	// Built is no part of the record, but is read with it: see built.go.
+	Built Receipt
 }
 
 // A VoterStore keeps the voter records somewhere other than on the replicas' disks.
@@ -85,7 +87,7 @@ func (l *leadership) recordVoters(nodes []base.NodeID, changing bool) bool {
 		version := u.Version
 		*u = recordUpdate{}
 		g.voterRecord.replace(version, nodes, func(version int64) {
-			*u = recordUpdate{VoterRecord: VoterRecord{nodes, version}, written: true}
+			*u = recordUpdate{VoterRecord: VoterRecord{Nodes: nodes, Version: version}, written: true}
 		})
 	}
 	return false
@@ -114,7 +116,8 @@ func (c *recordClient) load(done func(VoterRecord)) {
 		if len(record.Nodes) == 0 {
 			record.Nodes = c.host.config.Placement.Founders(c.shard)
 		}
-		done(VoterRecord{union(record.Nodes), record.Version})
+		record.Nodes = union(record.Nodes)
+		done(record)
 	})
 }
 

@@ -332,13 +332,17 @@ func (g *Group) expect(committed entryID) {
 
 // refusesLog reports whether the replica supports no candidate whose log ends at the given entry.
 func (g *Group) refusesLog(end entryID) bool {
-	return g.recovery.isBelowMinLog(end) || end.before(g.witnessed)
+	return g.recovery.isBelowMinLog(end) || end.before(g.witnessed) || g.lacksBuild(end)
 }
 
 func (g *Group) tickWitnessed(now int64) {
-	if now%warnTicks == 0 && g.phase == running && g.Leader() == 0 && g.logEnd().before(g.witnessed) {
+	if now%warnTicks == 0 && g.phase == running && g.Leader() == 0 && (g.logEnd().before(g.witnessed) || g.lacksBuild(g.logEnd())) {
+		acknowledged := g.witnessed
+		if g.lacksBuild(acknowledged) {
+			acknowledged = g.recovery.built
+		}
 		slog.Error("a shard has acknowledged writes that this replica lacks, and stays down until a replica that has them is back; "+
 			"if none has, restart each node that says this: "+trustHint,
-			"shard", g.shard, "acknowledged", g.witnessed.index, "has", g.logEnd().index)
+			"shard", g.shard, "acknowledged", acknowledged.index, "has", g.logEnd().index)
 	}
 }

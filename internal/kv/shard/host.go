@@ -38,6 +38,8 @@ type Config struct {
 	IsChild func(base.ShardID) bool
 	// Version returns the cluster version. If it is nil, that is the newest.
 	Version func() wire.Version
+	// KeepBuilt, if not nil, stores a shard's receipt for the end of a build somewhere other than on its replicas' disks.
+	KeepBuilt func(context.Context, base.ShardID, replica.Receipt) error
 	// DependencyTimeout, if not 0, replaces the default time for which an attempt may wait for those that it is built on.
 	DependencyTimeout time.Duration
 }
@@ -51,6 +53,7 @@ type Host struct {
 	elsewhere func(base.ShardID) base.NodeID
 	isChild   func(base.ShardID) bool
 	version   func() wire.Version
+	keepBuilt func(context.Context, base.ShardID, replica.Receipt) error
 
 	dependencyTimeout time.Duration
 	leasePeriod       time.Duration
@@ -75,7 +78,7 @@ func NewHost(cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, pushdowns: cfg.Pushdowns, elsewhere: cfg.Elsewhere,
-		isChild: cfg.IsChild, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
+		isChild: cfg.IsChild, keepBuilt: cfg.KeepBuilt, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
 		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
 		takeovers:  make(chan struct{}, 1), version: cfg.Version, dependencyTimeout: cmp.Or(cfg.DependencyTimeout, maxWait/2),
 	}

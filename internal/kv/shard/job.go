@@ -107,14 +107,21 @@ func (l *leader) markIngested(ctx context.Context, req *IndexOpRequest) (refused
 	return false, l.runUnlocking(l.host.store.Flush)
 }
 
-// unpin also waits for the read leases of earlier leaders to end. One of them may lack the SST
+// unpin has the receipt for the build stored, and waits for the read leases of earlier leaders to end. One of them may lack the SST
 // set and still serve reads under its lease, so the index must become readable only later.
 func (l *leader) unpin(ctx context.Context, index base.IndexID) error {
 	if err := l.proposeAndWait(ctx, &command{Index: &indexTransition{index, indexState{Phase: unpinned}}}); err != nil {
 		return err
 	}
 	highest := l.highest
-	return l.runUnlocking(func() error { return l.host.clock.WaitPast(ctx, highest) })
+	return l.runUnlocking(func() error {
+		if l.host.keepBuilt != nil {
+			if err := l.host.keepBuilt(ctx, l.id, l.group.Receipt()); err != nil {
+				return err
+			}
+		}
+		return l.host.clock.WaitPast(ctx, highest)
+	})
 }
 
 // awaitPin returns once this replica has applied a pin that is still in force.
