@@ -4,21 +4,30 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
 // loseABuild stops a lone node, whose shard has gone back to just before the build of by_buyer. Its catalog has not.
 func loseABuild(t *testing.T, faults ...string) *testcluster.Node {
+	return loseAJob(t, "CREATE INDEX by_buyer ON orders (buyer)", faults...)
+}
+
+func loseAJob(t *testing.T, statement string, faults ...string) *testcluster.Node {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: append(faults, "replica.keep-epoch")}).Node(1)
 	conn := n.Connect()
 	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
 	conn.Do("INSERT INTO orders SELECT n, n FROM generate_series(1, 1000) n")
 	before := n.CopyDisk()
-	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
+	conn.Do(statement)
 	n.Kill()
 	etcd, aside := filepath.Join(n.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")
 	must(t, os.Rename(etcd, aside))
@@ -38,14 +47,81 @@ func missesRows(t *testing.T, conn *testcluster.Conn) error {
 	return nil
 }
 
-func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
-	n := loseABuild(t)
+// awaitRefusal starts a node whose shard has lost a job's work, and checks that the shard stays down.
+func awaitRefusal(t *testing.T, n *testcluster.Node) {
 	n.Restart()
-	knownbug.Expect(t, missesRows(t, n.Connect()))
+	n.Connect().Fails(pgerr.CannotConnectNow, "SELECT count(*) FROM orders")
+	awaitText(t, n, "a shard has acknowledged writes that this replica lacks")
 }
 
-// The catalog of format version 2 has no count of losses.
-func TestKnownBugAnIndexOfTheOldestFormatStaysInUseAfterAnAcceptedLoss(t *testing.T) {
+func awaitText(t *testing.T, n *testcluster.Node, text string) {
+	testcluster.Eventually(t, "the log to say: "+text, func() error {
+		if !strings.Contains(n.Log(), text) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+}
+
+func TestAShardThatHasLostABuildWaitsForTheOperator(t *testing.T) {
+	n := loseABuild(t)
+	awaitRefusal(t, n)
+	argv := n.Argv
+	n.Argv = slices.Concat(argv, []string{"--trust-disk"})
+	n.Restart()
+	must(t, missesRows(t, n.Connect()))
+
+	n.Argv = argv // the loss need be accepted only once
+	n.Restart()
+	must(t, missesRows(t, n.Connect()))
+}
+
+// The shard has nothing under the table's new primary index, so it would serve the table as empty.
+func TestAShardThatHasLostARewriteWaitsForTheOperator(t *testing.T) {
+	awaitRefusal(t, loseAJob(t, "ALTER TABLE orders ALTER buyer TYPE text"))
+}
+
+// The catalog of format version 2 has no count of losses, so the shard waits for the upgrade.
+func TestAClusterOfTheOldestFormatAcceptsALossOnlyOnceItIsUpgraded(t *testing.T) {
 	n := loseABuild(t, "version.oldest")
-	knownbug.Expect(t, missesRows(t, acceptALostEnd(t, n)))
+	acceptALostEnd(t, n).Fails(pgerr.CannotConnectNow, "SELECT count(*) FROM orders")
+	awaitText(t, n, "cannot record a loss")
+	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "="}, n.Argv)
+	n.Restart()
+	must(t, missesRows(t, n.Connect()))
+}
+
+// Nodes 1 and 2 go back to old disks, node 3 was down, and node 4 loses its receipts. The shards that have
+// a replica on node 4 keep their part of a commit, and the others lose theirs.
+func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
+	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
+	c.Node(3).Kill()
+	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
+	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
+	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
+	time.Sleep(2 * time.Second) // for every shard to log the outcome
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	c.Node(1).RestoreDisk(first)
+	c.Node(2).RestoreDisk(second)
+	must(t, os.RemoveAll(filepath.Join(c.Node(4).Dir, "raft", "RECEIPTS")))
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	c.Node(4).AwaitServing()
+	conn = c.Node(4).Connect()
+	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
+	var bug error
+	for deadline := time.Now().Add(15 * time.Second); bug == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		// The cluster's time may have gone back too, and hide the rows for a while.
+		if rows, err := conn.TryRows("SELECT * FROM ledgerline.check_index('by_buyer')"); err == nil && !strings.HasSuffix(rows[0], "|0|0") {
+			bug = fmt.Errorf("an index that is in use differs from its table: %s", rows[0])
+		}
+	}
+	knownbug.Intermittent(t, bug)
 }
