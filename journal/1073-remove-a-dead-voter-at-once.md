@@ -1,6 +1,6 @@
 # Remove a dead voter of etcd as soon as its successor votes
 
-Status: current. Two waits remain.
+Status: current. One wait remains.
 
 ## A restart between the promotion and the removal
 
@@ -23,7 +23,7 @@ We paused one of five members, removed its node, and restarted another ([346](34
 All voted again after 48 and 55 s, with no operator. Each failure takes a change of members, and a replacement has three.
 
 The wait is inside etcd's start, which asks the members in turn, with fixed timeouts and its own HTTP client. Holding the replacement back meanwhile would only put the two waits one after the other, so we did not.
-`TestKnownBugAPausedMemberDelaysOneThatRejoins` shows the wait.
+[1442](1442-rejoin-without-asking-a-silent-member.md) has since removed that wait.
 
 ## `/ready` gave up after 30 s
 

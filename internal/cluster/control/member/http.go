@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/version"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control/peerhttp"
 )
 
@@ -44,6 +45,7 @@ func (m *Member) serveHTTP() {
 		if err := s.transferLeadership(r.Context(), r.FormValue("to")); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
+		fault.Reach("member.transferred")
 	}))
 	m.Mux.Handle("GET "+removedPath, m.ifRunning((*server).serveRemoved))
 	m.Mux.Handle("GET "+digestPath, m.ifRunning((*server).serveDigest))

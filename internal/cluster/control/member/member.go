@@ -164,6 +164,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 		go m.watchForFork(ctx, s)
 		go m.recoverMinLog(ctx, s)
+		go m.stopIfRemoved(ctx, s)
 		if err := s.serve(ctx, m.Listen()); err != errRemoved {
 			return err
 		}
@@ -341,7 +342,7 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 		}
 	case rejoin:
 		if err = st.requestTransfer(ctx, self, others); err == nil {
-			s, err = st.startEmpty(membership, rejoin)
+			s, err = st.rejoin(heard)
 		}
 	}
 	if s == nil {

@@ -213,6 +213,9 @@ func (s *server) guard(work func()) {
 
 // guardCalls is guard for clients' calls.
 func (s *server) guardCalls(ctx context.Context, request any, _ *grpc.UnaryServerInfo, serve grpc.UnaryHandler) (reply any, err error) {
+	if _, isStatus := request.(*pb.StatusRequest); isStatus && !s.etcd.IsMemberExist(s.etcd.MemberID()) {
+		return nil, rpctypes.ErrGRPCNoLeader // etcd would panic
+	}
 	err = rpctypes.ErrGRPCStopped
 	s.guard(func() { reply, err = serve(ctx, request) })
 	return reply, err
