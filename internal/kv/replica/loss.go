@@ -19,7 +19,7 @@ func (g *Group) givesUpWrites(minLog entryID) bool {
 	return g.host.config.TrustDisk &&
 		(g.state.LostData && (len(g.recovery.awaited()) > 0 || g.host.isSoleReplica(g.shard)) ||
 			minLog.before(g.waived) && g.logEnd().before(g.waived) ||
-			g.lacksBuild(minLog) && g.lacksBuild(g.logEnd()))
+			g.lacksBuild(minLog) && g.lacksBuild(g.logEnd()) && slices.Contains(g.recovery.voters, g.host.self))
 }
 
 // mayIgnoreRemoved reports whether a replica may go on without the logs of its removedHolders. That gives up
