@@ -626,3 +626,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |
 | [1470](1470-a-start-in-2262-made-rows-unreadable.md) | One start with an absurd wall clock made all rows unreadable |
 | [1471](1471-what-the-wall-clock-can-still-end.md) | The wall clock can still end advisory locks and retained snapshots |
+| [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build |
+| [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
+| [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
