@@ -1,6 +1,6 @@
 # The last bit of an interval's epoch
 
-Status: open.
+Status: superseded by [1430](1430-date-part-rounds-as-postgresql-does.md), which fixes it.
 
 **How it showed.** Random expressions ([journal 1330](1330-check-the-promises-before-the-release.md)): `date_part('epoch', '1 year 5 mons 20.37 secs'::interval)` is `44517620.37`, and `44517620.370000005` in PostgreSQL 15.
 

@@ -64,36 +64,41 @@ func TestDirectoriesOfEverySupportedVersionOpen(t *testing.T) {
 		t.Run("write", writeDirectory)
 	}
 	for version := wire.Oldest; version <= wire.Newest; version++ {
-		n := restore(t, version)
-		n.Restart()
-		conn := n.Connect()
-		for query, want := range map[string]string{
-			"SELECT count(*), sum(price) FROM orders":                                          "191|6535.25",
-			"SELECT id, price FROM orders WHERE lower(email) = 'logged'":                       "-1|999.00",
-			"SELECT tags[1], placed = '2024-02-29 12:00Z' FROM orders WHERE id = 50":           "t50|t",
-			"SELECT email FROM orders WHERE price > 10 ORDER BY price DESC LIMIT 2":            "Logged User10",
-			"SELECT count(*) FROM orders WHERE price > 10":                                     "161",
-			"SELECT count(*) > 0 FROM ledgerline.jobs WHERE statement LIKE 'CREATE%by_email%'": "t",
-		} {
-			if got := strings.Join(conn.Rows(query), " "); got != want {
-				t.Errorf("version %d: %s: got %s, want %s", version, query, got, want)
-			}
+		// A subtest gives its turn back. There may be fewer turns than versions.
+		t.Run(fmt.Sprint(version), func(t *testing.T) { openDirectory(t, version) })
+	}
+}
+
+func openDirectory(t *testing.T, version wire.Version) {
+	n := restore(t, version)
+	n.Restart()
+	conn := n.Connect()
+	for query, want := range map[string]string{
+		"SELECT count(*), sum(price) FROM orders":                                          "191|6535.25",
+		"SELECT id, price FROM orders WHERE lower(email) = 'logged'":                       "-1|999.00",
+		"SELECT tags[1], placed = '2024-02-29 12:00Z' FROM orders WHERE id = 50":           "t50|t",
+		"SELECT email FROM orders WHERE price > 10 ORDER BY price DESC LIMIT 2":            "Logged User10",
+		"SELECT count(*) FROM orders WHERE price > 10":                                     "161",
+		"SELECT count(*) > 0 FROM ledgerline.jobs WHERE statement LIKE 'CREATE%by_email%'": "t",
+	} {
+		if got := strings.Join(conn.Rows(query), " "); got != want {
+			t.Errorf("version %d: %s: got %s, want %s", version, query, got, want)
 		}
-		for index, condition := range map[string]string{"by_email": "lower(email) = 'logged'", "by_price": "price > 10 ORDER BY price DESC LIMIT 2"} {
-			if plan := fmt.Sprint(conn.Rows("EXPLAIN SELECT email FROM orders WHERE " + condition)); !strings.Contains(plan, index) {
-				t.Errorf("version %d: %s is not used: %s", version, index, plan)
-			}
+	}
+	for index, condition := range map[string]string{"by_email": "lower(email) = 'logged'", "by_price": "price > 10 ORDER BY price DESC LIMIT 2"} {
+		if plan := fmt.Sprint(conn.Rows("EXPLAIN SELECT email FROM orders WHERE " + condition)); !strings.Contains(plan, index) {
+			t.Errorf("version %d: %s is not used: %s", version, index, plan)
 		}
-		conn.Fails(pgerr.UniqueViolation, "INSERT INTO orders (email) VALUES ('USER7')")
-		conn.Fails(pgerr.CheckViolation, "INSERT INTO orders (email, price) VALUES ('negative', -1)")
-		conn.Fails(pgerr.UndefinedTable, "SELECT * FROM dropped")
-		conn.Do("INSERT INTO orders (email) VALUES ('User200')")
-		conn.Do("CREATE INDEX ON orders (placed)")
-		testcluster.Eventually(t, "the upgrade", func() error { return conn.Try("SELECT setval('orders_id_seq', 7000)") })
-		conn.Do("ALTER TABLE orders RENAME TO sales")
-		if got := conn.Text("INSERT INTO sales (email) VALUES ('last') RETURNING id, currval('orders_id_seq')"); got != "7001|7001" {
-			t.Errorf("version %d: after setval, the identity column gave %s", version, got)
-		}
+	}
+	conn.Fails(pgerr.UniqueViolation, "INSERT INTO orders (email) VALUES ('USER7')")
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO orders (email, price) VALUES ('negative', -1)")
+	conn.Fails(pgerr.UndefinedTable, "SELECT * FROM dropped")
+	conn.Do("INSERT INTO orders (email) VALUES ('User200')")
+	conn.Do("CREATE INDEX ON orders (placed)")
+	testcluster.Eventually(t, "the upgrade", func() error { return conn.Try("SELECT setval('orders_id_seq', 7000)") })
+	conn.Do("ALTER TABLE orders RENAME TO sales")
+	if got := conn.Text("INSERT INTO sales (email) VALUES ('last') RETURNING id, currval('orders_id_seq')"); got != "7001|7001" {
+		t.Errorf("version %d: after setval, the identity column gave %s", version, got)
 	}
 }
 

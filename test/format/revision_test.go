@@ -139,3 +139,51 @@ func TestKnownBugAnOlderUniqueIndexKeepsAPatternsFormerValues(t *testing.T) {
 	conn.Fails(pgerr.UniqueViolation, "INSERT INTO t VALUES ('b')")
 	knownbug.Expect(t, bug)
 }
+
+func TestAnIndexOnDatePartAgreesWithItsTableThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Faults: []string{"version.four"}})
+	rows := 0
+	// expect adds a row through each node, and checks on each that all rows have an epoch, and whether an index finds them.
+	expect := func(when, epoch string, indexed bool) {
+		t.Helper()
+		for _, n := range c.Nodes {
+			rows++
+			conn, insert := n.Connect(), fmt.Sprintf("INSERT INTO t VALUES (%d, '1 year 5 mons 20.37 secs') ON CONFLICT DO NOTHING", rows)
+			testcluster.Eventually(t, insert, func() error { return conn.Try(insert) })
+		}
+		for _, n := range c.Nodes {
+			conn := n.Connect()
+			conn.Do("SET enable_seqscan = off")
+			for condition, wantsIndex := range map[string]bool{"date_part('epoch', d) = " + epoch: indexed, "date_part('month', d) = 5": true} {
+				query := "SELECT count(*) FROM t WHERE " + condition
+				if got := conn.Int(query); got != int64(rows) {
+					t.Errorf("%s, on node %d, %s gives %d, want %d", when, n.ID, query, got, rows)
+				}
+				if plan := fmt.Sprint(conn.Rows("EXPLAIN " + query)); strings.Contains(plan, "Index Cond") != wantsIndex {
+					t.Errorf("%s, on node %d, %s has the plan %s", when, n.ID, query, plan)
+				}
+			}
+		}
+		if got := c.Node(1).Connect().Int("SELECT sum(missing + extra)::int FROM ledgerline.check_index('by_epoch')"); got != 0 {
+			t.Errorf("%s, the index has %d wrong entries", when, got)
+		}
+	}
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, d interval)")
+	conn.Do("CREATE INDEX by_epoch ON t (date_part('epoch', d))")
+	conn.Do("CREATE INDEX by_month ON t (date_part('month', d))")
+	expect("before the upgrade", "44517620.37", true)
+
+	leavePrevious(c.Node(1))
+	conn = c.Node(1).Connect()
+	testcluster.Eventually(t, "a REINDEX", func() error { return conn.Try("REINDEX INDEX by_epoch") })
+	expect("during the upgrade", "44517620.37", true)
+
+	leavePrevious(c.Node(2))
+	leavePrevious(c.Node(3))
+	awaitNewest(t, c)
+	expect("after the upgrade", "44517620.370000005", false)
+	c.Node(1).Connect().Do("REINDEX INDEX by_epoch")
+	expect("after REINDEX", "44517620.370000005", true)
+}

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -63,16 +62,18 @@ func TestKnownBugAViewThatCannotBePrintedFailsABackup(t *testing.T) {
 	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT * FROM ledgerline.definitions")
 }
 
-// PostgreSQL rounds each of the floats that it adds up. Ours is the float nearest to the exact value.
-func TestKnownBugAnIntervalsEpochDiffersInItsLastBit(t *testing.T) {
+// PostgreSQL rounds each of the floats that it adds up, so these are not the nearest to the exact values.
+func TestDatePartRoundsAsPostgresDoes(t *testing.T) {
 	conn, _ := twoSessions(t)
-	var bug error
-	switch got := conn.Text("SELECT date_part('epoch', '1 year 5 mons 20.37 secs'::interval)::text"); got {
-	case "44517620.370000005":
-	case "44517620.37":
-		bug = fmt.Errorf("the epoch is %s", got)
-	default:
-		t.Fatalf("the epoch is %s", got)
+	for args, want := range map[string]string{
+		"'epoch', '1 year 5 mons 20.37 secs'::interval":     "44517620.370000005",
+		"'second', '-1.118 secs'::interval":                 "-1.1179999999999999",
+		"'second', '00:00:01.118'::time":                    "1.1179999999999999",
+		"'second', '2020-01-01 00:00:01.118Z'::timestamptz": "1.1179999999999999",
+		"'epoch', 'infinity'::timestamp":                    "Infinity",
+	} {
+		if got := conn.Text("SELECT date_part(" + args + ")::text"); got != want {
+			t.Errorf("date_part(%s) is %s, want %s", args, got, want)
+		}
 	}
-	knownbug.Expect(t, bug)
 }

@@ -18,10 +18,12 @@ const (
 	V3 Version = 3
 	// V4 adds the revised functions of regular expressions: see expr.Func.Former.
 	V4 Version = 4
+	// V5 adds the revised date_part, likewise.
+	V5 Version = 5
 
 	// This binary runs in a cluster, and on a directory, of any version from Oldest to Newest.
 	Oldest = First
-	Newest = V4
+	Newest = V5
 )
 
 // A Range is the versions that a binary supports, both ends included.
@@ -32,8 +34,10 @@ func Supported() Range {
 	switch {
 	case fault.On("version.next"):
 		return Range{Oldest, Newest + 1}
+	case fault.On("version.four"):
+		return Range{Oldest, V4}
 	case fault.On("version.previous"):
-		return Range{Oldest, Newest - 1}
+		return Range{Oldest, V3}
 	case fault.On("version.oldest"):
 		return Range{Oldest, Oldest}
 	}

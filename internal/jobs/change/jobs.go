@@ -123,9 +123,7 @@ func (js *Jobs) Reindex(ctx context.Context, statement, index string, notice fun
 		return 0, err
 	}
 	next := old.Successor(hold.Schema)
-	if js.Plane.Version() >= wire.V4 {
-		next.Revise()
-	}
+	next.Revise(js.Plane.Version())
 	return js.build(ctx, job{Kind: createIndex, Statement: statement, Name: index, Table: t.ID, NewIndex: next, Replaces: old.ID}, notice)
 }
 

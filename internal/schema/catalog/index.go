@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -174,11 +175,11 @@ func (ix *Index) MatchesRows() bool { return ix.CheckReproducible() == nil && !i
 // MarkCurrent is for an index whose entries are all still to be derived.
 func (ix *Index) MarkCurrent() { ix.NewRegexps = ix.NewRegexps || ix.Outdated() }
 
-// Revise gives an index without entries the present functions (expr.Expr.Revised). It needs wire.V4.
-func (ix *Index) Revise() {
-	ix.Keys, ix.Predicate = slices.Clone(ix.Keys), ix.Predicate.Revised()
+// Revise gives an index without entries the functions of a cluster version (expr.Expr.Revised).
+func (ix *Index) Revise(version wire.Version) {
+	ix.Keys, ix.Predicate = slices.Clone(ix.Keys), ix.Predicate.Revised(version)
 	for i := range ix.Keys {
-		ix.Keys[i].Expr = ix.Keys[i].Expr.Revised()
+		ix.Keys[i].Expr = ix.Keys[i].Expr.Revised(version)
 	}
 }
 

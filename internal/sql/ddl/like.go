@@ -26,10 +26,7 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 		}
 	}
 	moved := func(e *expr.Expr) *expr.Expr {
-		if b.binder.Version >= wire.V4 {
-			e = e.Revised()
-		}
-		return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		return e.Revised(b.binder.Version).Rewrite(func(part *expr.Expr) *expr.Expr {
 			if part.Op == expr.Column {
 				return expr.NewColumn(slots[part.Index], part.Type)
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/expr"
@@ -203,10 +204,10 @@ func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.In
 	}
 	var keys []*expr.Expr
 	for _, key := range c.Keys {
-		keys = append(keys, p.simplify(key).Revised())
+		keys = append(keys, p.simplify(key).Revised(wire.Newest))
 	}
 	enforced = slices.DeleteFunc(enforced, func(index *catalog.Index) bool {
-		return !p.hasKeys(index, keys) || !implies(p.simplify(c.Predicate).Revised().Conjuncts(), p.simplify(index.Predicate).Revised())
+		return !p.hasKeys(index, keys) || !implies(p.simplify(c.Predicate).Revised(wire.Newest).Conjuncts(), p.simplify(index.Predicate).Revised(wire.Newest))
 	})
 	if len(enforced) == 0 {
 		return nil, pgerr.New(pgerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
@@ -217,7 +218,7 @@ func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.In
 // keysOf returns the keys Revised, so that ON CONFLICT finds an index that still calls Former functions.
 func (p *planner) keysOf(index *catalog.Index) (keys []*expr.Expr) {
 	for _, key := range index.Keys {
-		keys = append(keys, p.simplify(key.Expr).Revised())
+		keys = append(keys, p.simplify(key.Expr).Revised(wire.Newest))
 	}
 	return keys
 }

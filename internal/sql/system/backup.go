@@ -14,6 +14,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
@@ -109,7 +110,7 @@ func (d *definitions) addUnvalidated(schema *catalog.Schema) {
 // comesAfterRows also holds for a valid check that depends on the time or the time zone, or on the
 // former values of a function. Its rows met it when they were written.
 func comesAfterRows(check catalog.Check) bool {
-	mayDiffer := check.Expr.Volatility() != expr.Immutable || !check.Expr.Equal(check.Expr.Revised())
+	mayDiffer := check.Expr.Volatility() != expr.Immutable || !check.Expr.Equal(check.Expr.Revised(wire.Newest))
 	return check.State == catalog.NotValid || check.State == catalog.Valid && mayDiffer
 }
 

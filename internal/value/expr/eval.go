@@ -23,7 +23,7 @@ type Env struct {
 	Subqueries      Subqueries
 	Version         wire.Version // of the cluster, while a statement is bound
 
-	formerRegexps bool // during a call of a Former function
+	inFormer bool // during a call of a Former function
 }
 
 // Subqueries runs the subqueries of a statement.

@@ -27,7 +27,7 @@ func bigint(n int64) *Expr { return NewConst(datum.NewInt(n), datum.Int8.Type())
 func text(s string) *Expr  { return NewConst(datum.NewText(s), datum.Text.Type()) }
 
 func call(signature string, args ...*Expr) *Expr {
-	return NewCall(builtins.bySignature[signature], args...).Revised()
+	return NewCall(builtins.bySignature[signature], args...).Revised(wire.Newest)
 }
 
 // predicate is lower(name) LIKE 'wid%' AND quantity * 2 > 10.

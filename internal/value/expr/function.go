@@ -134,7 +134,7 @@ type evalFunc = func(*Env, Args) (datum.Datum, error)
 //
 // It has one or more names; the arguments, optional after a question mark; the
 // result; and the properties of a function that is not immutable, strict and exact.
-// regexp marks one that takes a regular expression, and so has a Former.
+// regexp marks one that takes a regular expression, and rounded one whose rounding has been corrected. Each has a Former.
 //
 // Two more properties tell the Meter what a call costs. copies=N is how many
 // times the size of its arguments it allocates: by default 2 if its result has
@@ -185,9 +185,11 @@ func (l library) add(template Func, names string, args []string, properties stri
 	for name := range strings.FieldsSeq(names) {
 		f := template
 		f.Name, f.signature = name, name+"("+strings.Join(args, ",")+")"
-		if strings.Contains(properties, "regexp") {
-			former := f.splitOffFormer()
-			l.bySignature[former.signature] = former
+		for property, since := range map[string]wire.Version{"regexp": wire.V4, "rounded": wire.V5} {
+			if strings.Contains(properties, property) {
+				former := f.splitOffFormer(since)
+				l.bySignature[former.signature] = former
+			}
 		}
 		l.byName[name], l.bySignature[f.signature] = append(l.byName[name], &f), &f
 	}

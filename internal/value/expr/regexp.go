@@ -68,12 +68,12 @@ type compiledRegexp struct {
 
 func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	hash := maphash.Comparable(regexpSeed, [2]string{pattern, flags})
-	if env.formerRegexps {
+	if env.inFormer {
 		hash++
 	}
 	small, large := &smallRegexps[hash%uint64(len(smallRegexps))], &largeRegexps[hash%uint64(len(largeRegexps))]
 	for _, cached := range [...]*compiledRegexp{small.Load(), large.Load()} {
-		if cached != nil && cached.pattern == pattern && cached.flags == flags && cached.former == env.formerRegexps {
+		if cached != nil && cached.pattern == pattern && cached.flags == flags && cached.former == env.inFormer {
 			return cached, nil
 		}
 	}
@@ -81,7 +81,7 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, former: env.formerRegexps, instructions: instructionsOf(tree)}
+	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, former: env.inFormer, instructions: instructionsOf(tree)}
 	if r.instructions > maxInstructions {
 		return nil, errRegexpTooComplex
 	}
@@ -134,7 +134,7 @@ func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.R
 		return "", nil, errRegexpTooComplex
 	}
 	env.reserve(len(pattern) * 2 * instructionBytes)
-	marked, err := translateRegexp(pattern, flags, env.formerRegexps)
+	marked, err := translateRegexp(pattern, flags, env.inFormer)
 	if err != nil {
 		return "", nil, err
 	}

@@ -64,7 +64,7 @@ func TestFormerFunctionsKeepTheirValues(t *testing.T) {
 		{"substring(text,text)", "a@b", `@(.*)$`, "b", "b"},
 	} {
 		former := NewCall(builtins.bySignature[c.signature], text(c.text), text(c.pattern))
-		revised := former.Revised()
+		revised := former.Revised(wire.Newest)
 		if was, is := answer(former), answer(revised); was != c.former || is != c.revised {
 			t.Errorf("%s was %q and is %q, want %q and %q", former, was, is, c.former, c.revised)
 		}
@@ -95,8 +95,8 @@ func TestCallsThatCountAsEqualAgree(t *testing.T) {
 		for _, signature := range []string{"regexp_match(text,text)", "regexp_split_to_array(text,text)", "regexp_substr(text,text)", "~(text,text)"} {
 			former := NewCall(builtins.bySignature[signature], text(s), text(pattern))
 			was, failed := former.Eval(new(Env), nil)
-			is, err := former.Revised().Eval(new(Env), nil)
-			if failed == nil && former.Equal(former.Revised()) && (err != nil || was != is) {
+			is, err := former.Revised(wire.Newest).Eval(new(Env), nil)
+			if failed == nil && former.Equal(former.Revised(wire.Newest)) && (err != nil || was != is) {
 				t.Fatalf("%s was %v, and is %v, %v", former, was, is, err)
 			}
 		}

@@ -104,10 +104,10 @@ var timeFunctions = []builtin{
 	{"extract(text, timestamptz) numeric stable", extract},
 	{"extract(text, interval) numeric", extract},
 	{"date_part(text, date) float8", datePart},
-	{"date_part(text, time) float8", datePart},
-	{"date_part(text, timestamp) float8", datePart},
-	{"date_part(text, timestamptz) float8 stable", datePart},
-	{"date_part(text, interval) float8", datePart},
+	{"date_part(text, time) float8 rounded", datePart},
+	{"date_part(text, timestamp) float8 rounded", datePart},
+	{"date_part(text, timestamptz) float8 stable rounded", datePart},
+	{"date_part(text, interval) float8 rounded", datePart},
 	{"date_trunc(text, timestamp) timestamp", func(_ *Env, a Args) (datum.Datum, error) { return truncate(&a, nil) }},
 	{"date_trunc(text, timestamptz) timestamptz stable", func(env *Env, a Args) (datum.Datum, error) { return truncate(&a, env.Zone) }},
 	{"date_trunc(text, timestamptz, text) timestamptz copies=9", func(_ *Env, a Args) (datum.Datum, error) {
@@ -205,7 +205,37 @@ func datePart(env *Env, a Args) (d datum.Datum, err error) {
 	if err != nil || d.IsNull() {
 		return datum.Null, err
 	}
-	return toFloat(d, datum.Numeric, datum.Float8)
+	d, err = toFloat(d, datum.Numeric, datum.Float8)
+	// A date is a whole number of seconds, so both ways of rounding agree on it.
+	if field := datetime.ParseField(a.At(0).Text()); err == nil && !env.inFormer && roundsInSteps(field, kind) && !math.IsInf(d.Float(), 0) {
+		d = datum.NewFloat(roundInSteps(field, kind, value, d.Float()))
+	}
+	return d, err
+}
+
+// roundsInSteps reports whether PostgreSQL's date_part of a field can differ from the float that is nearest to its exact value.
+func roundsInSteps(field datetime.Field, kind datum.Kind) bool {
+	return field == datetime.Seconds || field == datetime.Milliseconds || field == datetime.Epoch && kind != datum.Time
+}
+
+// roundInSteps computes such a field as PostgreSQL does, given the nearest float. Each product in a sum is
+// exact, so it does not matter whether the processor fuses the two.
+func roundInSteps(field datetime.Field, kind datum.Kind, value datum.Datum, nearest float64) float64 {
+	const second, day = datetime.Second, float64(datetime.Day / datetime.Second)
+	switch {
+	case field == datetime.Seconds:
+		micros := int64(math.Round(nearest * 1e6))
+		return float64(micros/second) + float64(micros%second)/1e6
+	case field == datetime.Milliseconds:
+		micros := int64(math.Round(nearest * 1e3))
+		return float64(micros/second*1000) + float64(micros%second)/1e3
+	case kind == datum.Interval:
+		v := value.Interval()
+		return float64(v.Micros)/1e6 + 365.25*day*float64(v.Months/12) + 30*day*float64(v.Months%12) + day*float64(v.Days)
+	case value.Int() < math.MaxInt64+datetime.UnixEpoch:
+		return float64(value.Int()-datetime.UnixEpoch) / 1e6
+	}
+	return (float64(value.Int()) - float64(datetime.UnixEpoch)) / 1e6
 }
 
 func extractAs(kind datum.Kind, env *Env, a *Args, value datum.Datum) (datum.Datum, error) {
