@@ -1,6 +1,6 @@
 # A function keeps its values, and format version 4 corrects them by new ones
 
-Status: current. A neighbouring case is open: see the end.
+Status: current. The case that it left open is fixed in [1431](1431-older-constraints-go-by-corrected-values.md).
 
 ## How it showed
 

@@ -603,3 +603,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock |
 | [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |
 | [1430](1430-date-part-rounds-as-postgresql-does.md) | `date_part` rounds as PostgreSQL does, from format version 5 |
+| [1431](1431-older-constraints-go-by-corrected-values.md) | Older constraints go by the corrected values |

@@ -51,7 +51,7 @@ func (d *derivation) bringUpToDate(buffered *bufferedTable, table *codec.Table) 
 		if w.base == nil || table.Decode(w.base, old) != nil {
 			before = nil
 		}
-		if err := table.CheckRow(env, row, before); err != nil {
+		if err := table.CheckRow(env, d.db.clusterVersion(), row, before); err != nil {
 			return err
 		}
 		env.Reset()

@@ -30,7 +30,10 @@ func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters
 		if !absent(holder) {
 			s.noteFirstRead(table)
 			row = &Row{Values: make([]datum.Datum, len(table.Columns)), Ref: Ref{holder}}
-			return row, own, c.table.Decode(holder.Value, row.Values)
+			if err := c.table.Decode(holder.Value, row.Values); err != nil {
+				return nil, false, err
+			}
+			return row, own, s.checkSameValue(c.index.Index, row.Values, values)
 		}
 	}
 	return nil, false, s.checkArbiters(ctx, arbiters)

@@ -447,7 +447,7 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 			return err
 		}
 	}
-	if err := child.CheckRow(env, values, row.Values); err != nil {
+	if err := child.CheckRow(env, s.Version(), values, row.Values); err != nil {
 		return err
 	}
 	_, err = s.Update(child, row.Ref, values)

@@ -212,7 +212,7 @@ func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *c
 			err = alteration.Convert(env, row, stored)
 		}
 		if err == nil && check {
-			err = table.CheckRow(env, row, nil)
+			err = table.CheckRow(env, t.db.clusterVersion(), row, nil)
 		}
 		if err == nil {
 			converted, err = table.AppendRow(nil, row)

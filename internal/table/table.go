@@ -80,6 +80,7 @@ type DB struct {
 	compilations atomic.Int64
 	lostRounds   sync.Map // the set of rounds to which this node has committed an objection
 	records      sync.Map // base.IndexID to *occupancy.Record
+	searches     sync.Map // base.IndexID to *misplacedSearch
 }
 
 // New returns a DB. It has no goroutines of its own.
@@ -98,6 +99,13 @@ func New(config Config) *DB {
 
 // Shards returns the number of shards in the cluster.
 func (db *DB) Shards() int { return db.txns.Shards() }
+
+func (db *DB) clusterVersion() wire.Version {
+	if db.version == nil {
+		return wire.Oldest
+	}
+	return db.version()
+}
 
 // reached reports whether every node understands a format version.
 func (db *DB) reached(v wire.Version) bool { return db.version != nil && db.version() >= v }

@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/txn"
@@ -60,6 +61,7 @@ type Txn struct {
 	ddl          *privateDDL          // nil unless it has run DDL
 	newSequences []catalog.SequenceID // that its DDL has made, and that end with it
 	zone         *time.Location       // of its last statement
+	firstVersion wire.Version         // of the cluster, when it first wrote: see former.go
 }
 
 // Begin starts a transaction. An autocommit transaction is one statement that

@@ -69,6 +69,9 @@ func (s *Statement) Finish(ctx context.Context) error {
 			err = s.runActions(ctx, s.start)
 		}
 	}
+	if err == nil {
+		err = s.checkFormerValues(ctx)
+	}
 	// The commit checks the same, without a call of its own.
 	if err == nil && (!s.txn.autocommit || s.txn.upsertSchema != nil) {
 		err = s.checkUnique(ctx, s.start)

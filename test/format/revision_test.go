@@ -1,7 +1,6 @@
 package format
 
 import (
-	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -114,9 +112,8 @@ func TestFunctionsThatReturnRowsChangeWithTheVersionToo(t *testing.T) {
 	}
 }
 
-// The index goes on refusing what it refused before. But the rows that it has can be duplicates by the new
-// values already, so only a REINDEX can hold the table to those.
-func TestKnownBugAnOlderUniqueIndexKeepsAPatternsFormerValues(t *testing.T) {
+// The index goes on refusing what it refused before. It has 'aab' under another value than 'b' would get.
+func TestAnOlderUniqueIndexAdmitsNoDuplicateOfACorrectedValue(t *testing.T) {
 	t.Parallel()
 	c := startPrevious(t, 1)
 	conn := c.Node(1).Connect()
@@ -129,15 +126,9 @@ func TestKnownBugAnOlderUniqueIndexKeepsAPatternsFormerValues(t *testing.T) {
 	conn = c.Node(1).Connect()
 	conn.Fails(pgerr.UniqueViolation, "INSERT INTO t VALUES ('aab')")
 	conn.Do("INSERT INTO t VALUES ('aab') ON CONFLICT (" + group + ") DO NOTHING")
-	var bug error
-	if conn.Try("INSERT INTO t VALUES ('b')") == nil {
-		bug = errors.New("two rows have an empty group")
-		conn.Fails(pgerr.UniqueViolation, "REINDEX INDEX by_group")
-		conn.Do("DELETE FROM t WHERE s = 'b'")
-	}
+	conn.Fails(pgerr.NotInPrerequisiteState, "INSERT INTO t VALUES ('b')")
 	conn.Do("REINDEX INDEX by_group")
 	conn.Fails(pgerr.UniqueViolation, "INSERT INTO t VALUES ('b')")
-	knownbug.Expect(t, bug)
 }
 
 func TestAnIndexOnDatePartAgreesWithItsTableThroughAnUpgrade(t *testing.T) {
@@ -186,4 +177,58 @@ func TestAnIndexOnDatePartAgreesWithItsTableThroughAnUpgrade(t *testing.T) {
 	expect("after the upgrade", "44517620.370000005", false)
 	c.Node(1).Connect().Do("REINDEX INDEX by_epoch")
 	expect("after REINDEX", "44517620.370000005", true)
+}
+
+func TestOlderConstraintsRefuseOnlyWhatTheCorrectedValuesPutInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startPrevious(t, 1)
+	conn := c.Node(1).Connect()
+	for _, table := range []string{"clean", "misplaced"} {
+		conn.Do("CREATE TABLE " + table + " (id int PRIMARY KEY, s text, n int)")
+		conn.Do("CREATE UNIQUE INDEX ON " + table + " (" + group + ", length(s))")
+	}
+	conn.Do("INSERT INTO clean VALUES (1, 'b'); INSERT INTO misplaced VALUES (1, 'aab')")
+	conn.Do("CREATE TABLE partial (s text, d interval)")
+	conn.Do("CREATE UNIQUE INDEX ON partial (date_part('epoch', d)) WHERE " + group + " = ''")
+	conn.Do("CREATE TABLE checked (id int PRIMARY KEY, s text CHECK (s = 'b' OR " + group + " <> '' AND s = 'aab' OR " + group + " = '' AND s = 'ab'))")
+	leavePrevious(c.Node(1))
+	awaitNewest(t, c)
+
+	conn = c.Node(1).Connect()
+	conn.Do("INSERT INTO clean VALUES (2, 'xb'), (3, 'none')")
+	conn.Fails(pgerr.UniqueViolation, "INSERT INTO clean VALUES (4, 'yb')")
+	conn.Do("INSERT INTO clean VALUES (4, 'yb') ON CONFLICT DO NOTHING")
+	conn.Do("UPDATE misplaced SET n = 1; INSERT INTO misplaced VALUES (2, 'none')")
+	conn.Do("INSERT INTO partial VALUES ('b', '1 day'), ('none', '1 year 5 mons 20.37 secs')")
+	for _, statement := range []string{
+		"INSERT INTO clean VALUES (4, 'ab')",
+		"UPDATE clean SET s = 'ab' WHERE id = 1",
+		"INSERT INTO misplaced VALUES (3, 'xxb')",
+		"INSERT INTO misplaced VALUES (3, 'aab'), (4, 'xxb') ON CONFLICT DO NOTHING",
+		"INSERT INTO partial VALUES ('ab', '1 day')",
+		"INSERT INTO partial VALUES ('b', '1 year 5 mons 20.37 secs')",
+	} {
+		conn.Fails(pgerr.NotInPrerequisiteState, statement)
+	}
+	conn.Do("DELETE FROM misplaced WHERE id = 1")
+	conn.Do("INSERT INTO misplaced VALUES (3, 'xxb')")
+
+	conn.Do("INSERT INTO checked VALUES (1, 'b'), (2, 'ab')")
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO checked VALUES (3, 'aab')")
+	conn.Fails(pgerr.CheckViolation, "UPDATE checked SET s = 'aab' WHERE id = 1")
+}
+
+func TestABlockCannotMisplaceARowAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Faults: []string{"version.four"}})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (d interval)")
+	conn.Do("CREATE UNIQUE INDEX by_epoch ON t (date_part('epoch', d))")
+	leavePrevious(c.Node(1))
+	leavePrevious(c.Node(2))
+	conn = c.Node(1).Connect()
+	testcluster.Eventually(t, "a write", func() error { return conn.Try("ROLLBACK; BEGIN; INSERT INTO t VALUES ('1 year 5 mons 20.37 secs')") })
+	leavePrevious(c.Node(3))
+	awaitNewest(t, c)
+	conn.Fails(pgerr.SerializationFailure, "COMMIT")
 }

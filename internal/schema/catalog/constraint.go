@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -141,13 +142,20 @@ func (t *Table) NameConstraints() error {
 
 // CheckRow enforces NOT NULL and CHECK on a new row. old is the row that it replaces, or nil. That
 // may have a NULL from a node whose later version has dropped the column, and the new row may keep it.
-func (t *Table) CheckRow(env *expr.Env, row, old []datum.Datum) error {
+// A check goes by the functions of the cluster's version, whichever it was made with.
+func (t *Table) CheckRow(env *expr.Env, version wire.Version, row, old []datum.Datum) error {
 	for slot := range t.Columns {
 		if t.Columns[slot].NotNull && row[slot].IsNull() && (old == nil || !old[slot].IsNull()) {
 			return t.nullViolation(row, slot)
 		}
 	}
-	return t.Enforce(env, t.Checks, row)
+	for _, check := range t.Checks {
+		check.Expr = check.Expr.Revised(version)
+		if err := t.Enforce(env, []Check{check}, row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Enforce returns the error for a write of a row that violates one of the checks, if it does.

@@ -183,6 +183,12 @@ func (ix *Index) Revise(version wire.Version) {
 	}
 }
 
+// RevisedBetween reports whether a later cluster version corrects values of the index that an earlier one does not.
+func (ix *Index) RevisedBetween(earlier, later wire.Version) bool {
+	differs := func(e *expr.Expr) bool { return !e.Revised(earlier).Equal(e.Revised(later)) }
+	return differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) })
+}
+
 // Definition returns the index as pg_indexes shows it.
 func (ix *Index) Definition(t *Table) string {
 	return ix.definition("public."+expr.QuoteIdentifier(t.Name), ix.keysDefinition(t), t.print)

@@ -337,6 +337,7 @@ func (a *alterer) asserts() (checks []catalog.Check) {
 	}
 	for i, check := range t.Checks {
 		if check.State == catalog.Valid && (i >= a.oldChecks || slices.Contains(a.unproven, check.Name)) {
+			check.Expr = check.Expr.Revised(a.binder.Version)
 			checks = append(checks, check)
 		}
 	}

@@ -59,7 +59,7 @@ func (in *inserter) propose() ([]datum.Datum, error) {
 	if err := in.x.Env.EvalRow(in.row, in.node.Row, given, &in.held); err != nil {
 		return nil, err
 	}
-	return in.row, in.node.Table.CheckRow(&in.x.Env, in.row, nil)
+	return in.row, in.node.Table.CheckRow(&in.x.Env, in.x.Statement.Version(), in.row, nil)
 }
 
 func (in *inserter) nextProposed() (row []datum.Datum, err error) {

@@ -81,7 +81,7 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 		}
 	}
 	for _, check := range request.Table.Checks {
-		folded, err := check.Expr.Fold(env)
+		folded, err := check.Expr.Revised(m.x.Statement.Version()).Fold(env)
 		if err != nil || folded.Volatility() == expr.Volatile || folded.NeedsSession() {
 			return nil, err
 		}
@@ -113,7 +113,7 @@ func (x *Execution) update(t *catalog.Table, old *table.Row, set []logical.Assig
 		}
 	}
 	x.assigned = x.Env.Held() - mark
-	if err := t.CheckRow(&x.Env, dst, old.Values); err != nil {
+	if err := t.CheckRow(&x.Env, x.Statement.Version(), dst, old.Values); err != nil {
 		return nil, err
 	}
 	if ok, err := x.Statement.Update(t, old.Ref, dst); !ok || err != nil {
