@@ -111,3 +111,22 @@ func TestAViewThatIsNowRefusedDoesNotStopARestore(t *testing.T) {
 		t.Errorf("the other view, the tables and the user's login are %s", got)
 	}
 }
+
+func TestAViewThatCannotBePrintedStopsNeitherABackupNorItsRestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
+	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN abs(1) ON to_json(t) IS NOT NULL) j (p, q); CREATE VIEW above AS TABLE whole; CREATE VIEW other AS TABLE t")
+	conn.Do("ALTER TABLE t ADD later int")
+	dir := t.TempDir()
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t CASCADE")
+	summary, err := backup.Restore(t.Context(), options(c, dir))
+	for _, statement := range []string{"CREATE VIEW public.whole", "CREATE VIEW public.above"} {
+		refused(t, statement)(summary, err)
+	}
+	if got := conn.Text("SELECT n, to_regclass('whole') IS NULL FROM other"); got != "1|t" {
+		t.Errorf("the row, and whether the view is missing, are %s", got)
+	}
+}

@@ -54,12 +54,19 @@ func TestKnownBugAMigrationFailsADump(t *testing.T) {
 }
 
 // A backup reads ledgerline.definitions.
-func TestKnownBugAViewThatCannotBePrintedFailsABackup(t *testing.T) {
+func TestAViewWithAWholeRowAndAFunctionDoesNotFailABackup(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE VIEW whole AS SELECT to_json(t)::text, * FROM t JOIN generate_series(1, 2) AS g (id) USING (id)")
 	conn.Do("ALTER TABLE t ADD later int")
 	conn.Do("SELECT * FROM whole")
-	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT * FROM ledgerline.definitions")
+	conn.Do("SELECT * FROM ledgerline.definitions")
+}
+
+func TestKnownBugAStarOverAJoinWithColumnAliasesCannotBePrinted(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN abs(1) ON to_json(t) IS NOT NULL) j (p, q, r)")
+	conn.Do("ALTER TABLE t ADD later int")
+	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT pg_get_viewdef('whole')")
 }
 
 // PostgreSQL rounds each of the floats that it adds up, so these are not the nearest to the exact values.

@@ -22,6 +22,15 @@ func TestAViewWithAWholeRowIsPrintedAsItIsRead(t *testing.T) {
 		"SELECT to_json(t)::text, * FROM t JOIN (SELECT * FROM u) s USING (a)",
 		"WITH w AS (SELECT * FROM u) SELECT to_json(t)::text, * FROM t NATURAL JOIN w",
 		"SELECT to_json(t)::text, s.* FROM t, LATERAL (SELECT t.*) s",
+		"SELECT to_json(t)::text, * FROM t JOIN generate_series(1, 2) AS a USING (a)",
+		"SELECT to_json(t)::text, * FROM t JOIN unnest(ARRAY[1], ARRAY[7]) WITH ORDINALITY AS g (a) USING (a)",
+		`SELECT to_json(t)::text, * FROM t NATURAL JOIN json_each_text('{"k": 1}') e`,
+		`SELECT to_json(t)::text, * FROM t NATURAL JOIN jsonb_array_elements_text('[1]') e`,
+		`SELECT to_json(t)::text, * FROM t JOIN json_to_record('{"a": 1}') AS r (q int, a int) USING (a)`,
+		"SELECT to_json(t)::text, * FROM t JOIN abs(-1) a USING (a)",
+		"SELECT to_json(t)::text, * FROM (VALUES (1, 8)) v (a) JOIN t USING (a)",
+		"SELECT * FROM (t JOIN (SELECT c FROM u) s ON to_json(t)::text LIKE '%3%') j",
+		"SELECT to_json(t)::text, * FROM t JOIN (u CROSS JOIN abs(1)) j (p) USING (a)",
 	} {
 		conn.Do("DROP TABLE IF EXISTS t, u CASCADE; CREATE TABLE t (a int, z int); CREATE TABLE u (c int, a int); INSERT INTO t VALUES (1, 2); INSERT INTO u VALUES (4, 1)")
 		conn.Do("CREATE VIEW v AS " + query + "; ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD c int DEFAULT 3")

@@ -210,16 +210,15 @@ func (b *Builder) listed(name string, args []*expr.Expr) (Call, error) {
 	if err != nil {
 		return Call{}, err
 	}
-	list, columns := expr.NewCall(resolved.Func), []Column{{name, resolved.Type}}
+	list := expr.NewCall(resolved.Func)
 	for slot, arg := range args {
 		list.Args = append(list.Args, expr.NewColumn(slot, arg.Type))
 	}
-	switch {
-	case strings.Contains(name, "_each"):
-		columns = []Column{{"key", datum.Text.Type()}, {"value", resolved.Type}}
-	case strings.Contains(name, "_array_elements"):
-		columns[0].Name = "value"
+	var columns []Column
+	for _, column := range listedNames(name) {
+		columns = append(columns, Column{column, datum.Text.Type()})
 	}
+	columns[len(columns)-1].Type = resolved.Type
 	return Call{Name: name, Args: args, Columns: columns, Open: func(env *expr.Env, args []datum.Datum) (Iterator, error) {
 		values, err := list.Eval(env, args)
 		if err != nil {
@@ -227,6 +226,17 @@ func (b *Builder) listed(name string, args []*expr.Expr) (Call, error) {
 		}
 		return rowsOf(env, values)
 	}}, nil
+}
+
+// listedNames returns the names of the columns of one of expr.SetFunctions. Any before the last is of type text.
+func listedNames(function string) []string {
+	switch {
+	case strings.Contains(function, "_each"):
+		return []string{"key", "value"}
+	case strings.Contains(function, "_array_elements"):
+		return []string{"value"}
+	}
+	return []string{function}
 }
 
 func (b *Builder) subscripts(args []*expr.Expr) (Call, error) {

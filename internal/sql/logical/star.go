@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/expr"
 )
 
 // A view's star keeps the columns that a table had, and its whole row has those that the table has now. A query
@@ -33,7 +34,7 @@ func usesWholeRow(tree *pg.Node, relation string) bool {
 }
 
 // exposeWholeRows gives names to the later columns of the relations whose whole row a query uses. It returns
-// false if it cannot tell what a star stands for.
+// false if it cannot tell what a star stands for, and leaves that star.
 func exposeWholeRows(schema *catalog.Schema, tree *pg.Node) bool {
 	x := starExpander{schema: schema, tree: tree}
 	syntax.Each(tree, func(name *pg.RangeVar) {
@@ -43,8 +44,13 @@ func exposeWholeRows(schema *catalog.Schema, tree *pg.Node) bool {
 	})
 	known := true
 	syntax.Each(tree, func(query *pg.SelectStmt) {
-		if known && len(x.grown) > 0 {
-			query.TargetList, known = x.targets(query)
+		if len(x.grown) == 0 {
+			return
+		}
+		if targets, ok := x.targets(query); ok {
+			query.TargetList = targets
+		} else {
+			known = false
 		}
 	})
 	next := 0
@@ -166,7 +172,7 @@ func (x *starExpander) eachColumn(item *pg.Node) (columns []starColumn, known bo
 		for _, name := range names {
 			columns = append(columns, starColumn{itemName(item), name})
 		}
-		return columns, known
+		return columns, known && areDistinct(columns)
 	}
 	left, leftKnown := x.eachColumn(join.Larg)
 	right, rightKnown := x.eachColumn(join.Rarg)
@@ -180,7 +186,56 @@ func (x *starExpander) eachColumn(item *pg.Node) (columns []starColumn, known bo
 		columns = append(columns, starColumn{name: name})
 	}
 	rest := slices.DeleteFunc(append(left, right...), func(c starColumn) bool { return slices.Contains(using, c.name) })
-	return append(columns, rest...), leftKnown && rightKnown && join.Alias == nil
+	columns, known = append(columns, rest...), leftKnown && rightKnown
+	if join.Alias == nil {
+		return columns, known
+	}
+	aliases := syntax.Names(join.Alias.Colnames)
+	for i := range columns {
+		columns[i].relation = join.Alias.Aliasname
+		if i < len(aliases) {
+			columns[i].name = aliases[i]
+		}
+	}
+	// A list of aliases would count the later columns too.
+	return columns, known && areDistinct(columns) && (len(aliases) == 0 || !x.hasGrown(item))
+}
+
+func areDistinct(columns []starColumn) bool {
+	seen := map[starColumn]bool{}
+	for _, column := range columns {
+		seen[column] = true
+	}
+	return len(seen) == len(columns)
+}
+
+// functionColumns returns the names that Builder.functionItem gives, if its functions are built in.
+func functionColumns(item *pg.RangeFunction) (names []string, known bool) {
+	known = true
+	for _, entry := range item.Functions {
+		parts := entry.GetList().Items
+		call, definitions := parts[0].GetFuncCall(), slices.Concat(item.Coldeflist, parts[1].GetList().GetItems())
+		switch name := functionName(call); {
+		case len(definitions) > 0:
+			for _, definition := range definitions {
+				names = append(names, definition.GetColumnDef().Colname)
+			}
+		case name == "unnest":
+			names = append(names, slices.Repeat([]string{name}, len(call.Args))...)
+		case expr.SetFunctions(name) != nil:
+			names = append(names, listedNames(name)...)
+		default:
+			names = append(names, bind.ColumnName(parts[0]))
+			known = known && (call == nil || name == "generate_series" || name == "generate_subscripts" || expr.Builtins(name) != nil)
+		}
+	}
+	if len(names) == 1 && item.Alias != nil && len(item.Coldeflist) == 0 && names[0] == bind.ColumnName(item.Functions[0].GetList().Items[0]) {
+		names[0] = item.Alias.Aliasname
+	}
+	if item.Ordinality {
+		names = append(names, "ordinality")
+	}
+	return names, known
 }
 
 // columnNames returns those of an item that is not a join, without the later ones.
@@ -189,6 +244,9 @@ func (x *starExpander) columnNames(item *pg.Node) (names []string, known bool) {
 	if subquery := item.GetRangeSubselect(); subquery != nil {
 		alias = subquery.Alias
 		names, known = x.resultNames(subquery.Subquery.GetSelectStmt())
+	} else if function := item.GetRangeFunction(); function != nil {
+		alias = function.Alias
+		names, known = functionColumns(function)
 	} else if t := x.schema.Object(name.GetRelname()); t != nil && name.Schemaname == "public" {
 		names, known = columnNames(t), true
 	} else if cte := x.onlyCTE(name.GetRelname()); cte != nil && name.Schemaname == "" {
@@ -216,6 +274,11 @@ func (x *starExpander) onlyCTE(name string) *pg.CommonTableExpr {
 func (x *starExpander) resultNames(query *pg.SelectStmt) (names []string, known bool) {
 	for query.GetLarg() != nil {
 		query = query.Larg
+	}
+	if rows := query.GetValuesLists(); len(rows) > 0 {
+		for i := range rows[0].GetList().Items {
+			names = append(names, "column"+strconv.Itoa(i+1))
+		}
 	}
 	for _, target := range query.GetTargetList() {
 		items, isStar := x.star(query, target)

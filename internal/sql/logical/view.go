@@ -131,14 +131,21 @@ func aliasAsBound(name *pg.RangeVar, binding catalog.Binding, now *catalog.Table
 
 // ViewQuery returns the text of a query that means what a view does, under the names that things have now.
 func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
-	tree, err := translatedQuery(schema, view.Query(), nil)
-	if err != nil {
-		return "", err
-	}
-	if !exposeWholeRows(schema, tree) {
+	query, exact, err := DraftViewQuery(schema, view)
+	if err == nil && !exact {
 		return "", pgerr.Unsupported("printing view %q, which has a star over a join and the whole row of a table that has gained a column,", view.Name).
 			WithHint("Replace the view by one that names its columns.")
 	}
+	return query, err
+}
+
+// DraftViewQuery is ViewQuery that does not fail for a star. Unless the text is exact, a star in it has too many columns.
+func DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (text string, exact bool, err error) {
+	tree, err := translatedQuery(schema, view.Query(), nil)
+	if err != nil {
+		return "", false, err
+	}
+	exact = exposeWholeRows(schema, tree)
 	// A column that has been added is in the way only if the query would take it for one that it means.
 	inTheWay := syntax.Contains(tree, func(*pg.A_Star) bool { return true }) || syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural })
 	syntax.Each(tree, func(n *pg.Node) {
@@ -160,7 +167,8 @@ func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
 		query.TargetList = []*pg.Node{StarTarget}
 		tree.Node = &pg.Node_SelectStmt{SelectStmt: query}
 	}
-	return syntax.Deparse(tree)
+	text, err = syntax.Deparse(tree)
+	return text, exact, err
 }
 
 func mentionsName(tree *pg.Node, name string) bool {

@@ -228,15 +228,19 @@ func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, 
 // addViews has the rows of materialized views computed again, as pg_dump does.
 func (d *definitions) addViews(schema *catalog.Schema) error {
 	for _, view := range schema.Views() {
-		query, err := logical.ViewQuery(schema, view)
+		query, exact, err := logical.DraftViewQuery(schema, view)
 		if err != nil {
 			return err
 		}
+		kind, advice := "view", ""
+		if !exact { // then the statement must not run as it is, so the advice is no comment
+			kind, advice = "draft", "Spell out each * without the columns added_N in: "
+		}
 		if view.Materialized == nil {
-			d.add("view", view.Name, "CREATE VIEW %s WITH (security_barrier = %t) AS %s", qualified(view.Name), view.View.Barrier, query)
+			d.add(kind, view.Name, "%sCREATE VIEW %s WITH (security_barrier = %t) AS %s", advice, qualified(view.Name), view.View.Barrier, query)
 			continue
 		}
-		d.add("view", view.Name, "CREATE MATERIALIZED VIEW %s AS %s WITH NO DATA", qualified(view.Name), query)
+		d.add(kind, view.Name, "%sCREATE MATERIALIZED VIEW %s AS %s WITH NO DATA", advice, qualified(view.Name), query)
 		d.addIndexes(view)
 	}
 	return nil

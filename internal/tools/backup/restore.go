@@ -49,7 +49,7 @@ type restore struct {
 	// written after its last refresh, and that must not keep the rest of the backup from being restored.
 	unrefreshed error
 	// omitted has the statements of the indexes that the rows do not fit, as after a function has been corrected,
-	// of the views that this release refuses, and those that needed either. They must not keep the rest from being restored either.
+	// of the views that this release refuses or that could not be printed, and those that needed either. They must not keep the rest from being restored either.
 	omitted   error
 	omittedMu sync.Mutex
 }
@@ -135,7 +135,7 @@ func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named
 }
 
 // objectKinds are the kinds of definition whose names are of one namespace.
-var objectKinds = []string{"type", "sequence", "table", "index", "view"}
+var objectKinds = []string{"type", "sequence", "table", "index", "view", "draft"}
 
 // define runs statements. Tables do not depend on each other, and nor do indexes.
 func (r *restore) define(ctx context.Context, definitions []definition) error {
@@ -180,7 +180,7 @@ func (r *restore) omit(d definition, err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	const dataException = "22"
 	unfit := ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
-	unfit = unfit || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported)
+	unfit = unfit || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported) || d.Kind == "draft" && hasCode(err, pgerr.SyntaxError)
 	missing := hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject)
 	orphaned := r.omitted != nil && missing && slices.Contains([]string{"view", "index", "refresh", "grant", "option"}, d.Kind)
 	if unfit || orphaned {
