@@ -1,6 +1,6 @@
 # Restore rows that met only a pattern's former values
 
-Status: current. A neighbouring case is open: see the end.
+Status: current. The case that it left open is fixed in [1433](1433-a-restore-sets-a-check-aside.md).
 
 **How it showed.** A table had `CHECK (substring(s from '(a*)+b') = 'aa')` and the row `'aab'` from before format version 4 ([1120](1120-a-function-keeps-its-values.md)). Its backup succeeded, and the restore failed with 23514 and loaded nothing more.
 An older unique index whose rows are duplicates by the corrected values would stop it too, before the foreign keys, the sequences' values, the views and the users.

@@ -16,7 +16,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/tools/backup"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -58,7 +57,7 @@ func TestRowsThatMetOnlyAPatternsFormerValuesAreRestored(t *testing.T) {
 }
 
 // The last release put every valid check into its table's definition, as this test does by hand.
-func TestKnownBugAnOlderBackupsCheckStopsItsRestore(t *testing.T) {
+func TestAnOlderBackupsCheckDoesNotStopItsRestore(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	conn := c.Node(1).Connect()
@@ -72,15 +71,14 @@ func TestKnownBugAnOlderBackupsCheckStopsItsRestore(t *testing.T) {
 	manifest := bytes.Replace(stored.Manifest, []byte("'placeholder'"), []byte("replace(s, "+group+", '')"), 1)
 	must(0, os.WriteFile(path, fmt.Appendf(nil, `{"SHA256": "%x", "Manifest": %s}`, sha256.Sum256(manifest), manifest), 0o600))
 
-	_, bug := backup.Restore(t.Context(), options(c, dir))
-	if testcluster.Code(bug) == pgerr.CheckViolation {
-		conn.Do("ALTER TABLE t DROP CONSTRAINT former")
-		must(backup.Restore(t.Context(), options(c, dir)))
-	}
+	must(backup.Restore(t.Context(), options(c, dir)))
 	if got := conn.Text("TABLE t"); got != "aab" {
-		t.Fatalf("the table has %q, after %v", got, bug)
+		t.Fatalf("the table has %q", got)
 	}
-	knownbug.Expect(t, bug)
+	if got := conn.Text("SELECT conname, convalidated, (SELECT count(*) FROM pg_tables) FROM pg_constraint WHERE contype = 'c'"); got != "former|f|1" {
+		t.Errorf("the check, its validity and the number of tables are %s", got)
+	}
+	conn.Fails(pgerr.CheckViolation, "INSERT INTO t VALUES ('aab')")
 }
 
 // The last release took two quoted numbers for a position and a length, and put them into its backups.

@@ -75,8 +75,9 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	for _, stage := range []func(context.Context) error{
 		r.begin,
 		func(ctx context.Context) error { return r.define(ctx, tables) },
-		r.load,
+		r.loadPastChecks,
 		r.countRows,
+		r.addChecks,
 		func(ctx context.Context) error { return r.define(ctx, m.Definitions[len(tables):]) },
 		func(ctx context.Context) error { return r.exec(ctx, "DROP TABLE IF EXISTS "+r.marker) },
 	} {
