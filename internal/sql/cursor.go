@@ -96,9 +96,9 @@ func (s *Session) open(ctx context.Context, p *Portal) error {
 	return s.portals.suspend(p)
 }
 
-// cursor returns the portal of an open cursor.
+// cursor returns the portal of an open cursor, or one that Bind has made.
 func (set *portalSet) cursor(name string) (*Portal, error) {
-	if p := set.named[name]; p != nil && p.cursor != nil {
+	if p := set.named[name]; p != nil && p.state != closed {
 		return p, nil
 	}
 	return nil, pgerr.New(pgerr.InvalidCursorName, "cursor %q does not exist", name)
@@ -117,7 +117,10 @@ func (set *portalSet) closeCursor(name string, running *Portal) (command string,
 		set.closeAllBut(running)
 		return "CLOSE CURSOR ALL", nil
 	}
-	_, err = set.cursor(name)
+	p, err := set.cursor(name)
+	if p == running {
+		err = pgerr.New(pgerr.InvalidCursorState, "cannot drop active portal %q", name)
+	}
 	if err == nil {
 		set.close(name)
 	}
@@ -129,6 +132,17 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	source, err := s.portals.cursor(statement.Portalname)
 	if err != nil {
 		return tag, err
+	}
+	if source.cursor == nil { // for this FETCH it is a cursor without SCROLL
+		if planned := source.target.plan; source.state == bound || planned == nil || planned.Columns == nil {
+			return tag, pgerr.Unsupported("FETCH from a portal that is not a query")
+		}
+		c := &cursor{position: source.position, count: source.position, complete: source.state == finished}
+		if c.complete {
+			c.position++
+		}
+		source.cursor = c
+		defer func() { source.cursor, source.position = nil, c.count }()
 	}
 	if !sameColumns(p.Statement.Columns, s.portals.fetchColumns(statement)) {
 		return tag, pgerr.ErrResultChanged

@@ -37,6 +37,7 @@ type Portal struct {
 	needsHeader bool   // the client has yet to be told the columns
 	sent        bool   // the client has received part of the result, so a retry is impossible
 	sequence    uint64 // its place among the portals that the session has bound or started
+	position    int64  // the rows that it has sent or skipped, unless it is a cursor
 	choice      choice
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
@@ -53,7 +54,7 @@ func (p *Portal) bind(statement *Statement, args []datum.Datum, formats []int16)
 	p.close()
 	p.Statement, p.Formats = statement, append(p.Formats[:0], formats...)
 	p.state, p.target, p.args = bound, statement, append(p.args[:0], args...)
-	p.needsHeader, p.sent, p.sequence = false, false, 0
+	p.needsHeader, p.sent, p.sequence, p.position = false, false, 0, 0
 }
 
 func (p *Portal) close() {
@@ -110,6 +111,7 @@ func (p *Portal) sendRow(client Client, row []datum.Datum) error {
 	if err := p.sendHeader(client); err != nil {
 		return err
 	}
+	p.position++
 	return p.run.Deliver(row, client.Row)
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/pgwire"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -116,15 +115,20 @@ func TestAPortalInAFailedBlockReportsTheFailure(t *testing.T) {
 	}
 }
 
-func TestKnownBugFetchDoesNotFindABoundPortal(t *testing.T) {
+func TestFetchFindsABoundPortal(t *testing.T) {
 	c := connect(t, startNode(t))
 	c.exchange("BEGIN Ready(T) ParseComplete BindComplete Ready(T)", query("BEGIN"), parse("", "SELECT 1"), bind("p", ""), sync)
-	c.send(query("FETCH p"))
-	var bug error
-	if got := c.receive(); got != "RowDescription" {
-		bug = errors.New(got)
+	c.exchange(`RowDescription Row["1"] FETCH_1 Ready(T)`, query("FETCH p"))
+
+	c.exchange(`ParseComplete BindComplete Row["1"] PortalSuspended Ready(T)`, parse("", "SELECT generate_series(1, 6)"), bind("q", ""), execute("q", 1), sync)
+	c.exchange(`RowDescription Row["3"] FETCH_1 MOVE_1 Ready(T)`, query("FETCH ABSOLUTE 3 FROM q; MOVE q"))
+	c.exchange(`Row["5"] Row["6"] SELECT_2 Ready(T)`, execute("q", 0), sync)
+	c.exchange("RowDescription FETCH_0 CLOSE_CURSOR Ready(T)", query("FETCH ALL FROM q; CLOSE q"))
+	c.exchange("ERROR(34000) Ready(E)", execute("q", 0), sync)
+	for statement, code := range map[string]string{"FETCH r": "0A000", "CLOSE r": "24000"} {
+		c.exchange("ROLLBACK BEGIN Ready(T)", query("ROLLBACK; BEGIN"))
+		c.exchange("ParseComplete BindComplete ERROR("+code+") Ready(E)", parse("", statement), bind("r", ""), execute("r", 0), sync)
 	}
-	knownbug.Expect(t, bug)
 }
 
 func TestAPortalSeesTheRowsAsOfItsBind(t *testing.T) {

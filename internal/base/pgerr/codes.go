@@ -42,6 +42,7 @@ const (
 	ForeignKeyViolation           Code = "23503"
 	UniqueViolation               Code = "23505"
 	CheckViolation                Code = "23514"
+	InvalidCursorState            Code = "24000"
 	ActiveTransaction             Code = "25001"
 	ReadOnlyTransaction           Code = "25006"
 	NoActiveTransaction           Code = "25P01"
