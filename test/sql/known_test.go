@@ -18,9 +18,15 @@ func expectError(t *testing.T, conn *testcluster.Conn, code pgerr.Code, statemen
 	knownbug.Expect(t, err)
 }
 
-func TestKnownBugSubstringSimilarGetsAnError(t *testing.T) {
+func TestSubstringSimilar(t *testing.T) {
 	conn, _ := twoSessions(t)
-	expectError(t, conn, pgerr.FeatureNotSupported, `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`)
+	const query = `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`
+	conn.Do("CREATE VIEW part AS " + query)
+	for _, query := range []string{query, "TABLE part", conn.Text("SELECT pg_get_viewdef('part')")} {
+		if got := conn.Text(query); got != "oob" {
+			t.Errorf("%s gives %q", query, got)
+		}
+	}
 }
 
 func TestSubstringTakesNoPatternForAPosition(t *testing.T) {

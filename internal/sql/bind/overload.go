@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -159,9 +160,8 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 		args[i] = b.refresh(args[i])
 	}
 	types := typesOf(args)
-	// PostgreSQL prefers its form of three strings, so such literals must not be read as a position and a length.
 	if name == "substring" && len(types) == 3 && !slices.ContainsFunc(types, func(t datum.Type) bool { return !t.IsString() && !t.Is(datum.Unknown) }) {
-		return nil, pgerr.Unsupported("substring with a SIMILAR pattern").WithHint("For a position and a length, cast them to integer.")
+		return b.substringSimilar(args)
 	}
 	best := resolve(overloads, types)
 	if len(best) != 1 {
@@ -201,4 +201,30 @@ func unresolved(name string, args []datum.Type, ambiguous bool) error {
 		err = pgerr.New(code, "operator %s: %s", problem, strings.Join(slices.Insert(names, len(names)-1, name), " "))
 	}
 	return err.WithHint("You might need to add explicit type casts.")
+}
+
+// substringSimilar binds the form of three strings, which PostgreSQL prefers. An earlier release took a
+// pattern and an escape without types for a position and a length, so those that could be such are refused.
+func (b *Binder) substringSimilar(args []*expr.Expr) (*expr.Expr, error) {
+	isText := func(e *expr.Expr) bool {
+		return !e.Type.Is(datum.Unknown) || e.Op == expr.Const && !e.Value.IsNull() && !IsPosition(e.Value.Text())
+	}
+	if !slices.ContainsFunc(args[1:], isText) {
+		return nil, pgerr.Unsupported("substring with arguments that may be a SIMILAR pattern or a position").
+			WithHint("For a position and a length, cast them to integer. For a pattern, cast it to text.")
+	}
+	if b.Version != 0 && b.Version < wire.V5 { // an older node could not read such a view
+		return nil, pgerr.New(pgerr.NotInPrerequisiteState, "substring with a SIMILAR pattern cannot be used until every node has been upgraded")
+	}
+	pattern, err := b.Apply("similar_to_escape", expr.Builtins("similar_to_escape"), args[1:])
+	if err != nil {
+		return nil, err
+	}
+	return b.Apply("substring", expr.Builtins("substring"), []*expr.Expr{args[0], pattern})
+}
+
+// IsPosition reports whether a literal can be read as an integer.
+func IsPosition(literal string) bool {
+	_, err := datum.ParseText(datum.Int4.Type(), literal, nil)
+	return err == nil
 }

@@ -76,8 +76,10 @@ func translatedQuery(schema *catalog.Schema, view *catalog.View, meter *expr.Met
 // castPositions keeps the meaning that substring(s, '1', '4') had when an earlier release stored it in a view.
 // The binder now refuses that, since PostgreSQL takes such literals for a pattern and its escape.
 func castPositions(call *pg.FuncCall) {
-	hasType := func(n *pg.Node) bool { return n.GetAConst().GetSval() == nil && !n.GetAConst().GetIsnull() }
-	if len(call.Args) != 3 || bind.BuiltinName(call.Funcname) != "substring" || slices.ContainsFunc(call.Args[1:], hasType) {
+	isOther := func(n *pg.Node) bool {
+		return !n.GetAConst().GetIsnull() && !bind.IsPosition(n.GetAConst().GetSval().GetSval())
+	}
+	if len(call.Args) != 3 || bind.BuiltinName(call.Funcname) != "substring" || slices.ContainsFunc(call.Args[1:], isOther) {
 		return
 	}
 	for _, n := range call.Args[1:] {
