@@ -12,6 +12,7 @@ The planner takes one function for the other if the field is a constant on which
 A fix without a version would have let two releases derive different entries for one row. One for gateways alone would have made a value depend on where its filter runs.
 
 **The tests.** `TestDatePartRoundsAsPostgresDoes` and `TestAnIndexOnDatePartAgreesWithItsTableThroughAnUpgrade`.
+By hand, 30,000 random values equalled PostgreSQL 15's. Three processes went from the real `2f7de1f` node by node, with a `REINDEX` on the way, and at each step all agreed, and the index matched its table.
 
 **The cost.** A format version: once every node has this binary, `2f7de1f` cannot return. A lone node passes that point within seconds of its start.
 Until `REINDEX`, queries on those three fields do not use an older index on them. A value that was stored in a column can differ in its last bit from the same call now.
