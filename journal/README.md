@@ -629,3 +629,9 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build |
 | [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
 | [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
+| [1430](1430-date-part-rounds-as-postgresql-does.md) | `date_part` rounds as PostgreSQL does, from format version 5 |
+| [1431](1431-older-constraints-go-by-corrected-values.md) | Older constraints go by the corrected values |
+| [1432](1432-a-view-does-not-fail-a-backup.md) | A view that cannot be printed does not fail a backup |
+| [1433](1433-a-restore-sets-a-check-aside.md) | A restore sets aside a check that the rows no longer meet |
+| [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made |
+| [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern |

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -19,9 +18,15 @@ func expectError(t *testing.T, conn *testcluster.Conn, code pgerr.Code, statemen
 	knownbug.Expect(t, err)
 }
 
-func TestKnownBugSubstringSimilarGetsAnError(t *testing.T) {
+func TestSubstringSimilar(t *testing.T) {
 	conn, _ := twoSessions(t)
-	expectError(t, conn, pgerr.FeatureNotSupported, `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`)
+	const query = `SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#')`
+	conn.Do("CREATE VIEW part AS " + query)
+	for _, query := range []string{query, "TABLE part", conn.Text("SELECT pg_get_viewdef('part')")} {
+		if got := conn.Text(query); got != "oob" {
+			t.Errorf("%s gives %q", query, got)
+		}
+	}
 }
 
 func TestSubstringTakesNoPatternForAPosition(t *testing.T) {
@@ -55,24 +60,33 @@ func TestKnownBugAMigrationFailsADump(t *testing.T) {
 }
 
 // A backup reads ledgerline.definitions.
-func TestKnownBugAViewThatCannotBePrintedFailsABackup(t *testing.T) {
+func TestAViewWithAWholeRowAndAFunctionDoesNotFailABackup(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE VIEW whole AS SELECT to_json(t)::text, * FROM t JOIN generate_series(1, 2) AS g (id) USING (id)")
 	conn.Do("ALTER TABLE t ADD later int")
 	conn.Do("SELECT * FROM whole")
-	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT * FROM ledgerline.definitions")
+	conn.Do("SELECT * FROM ledgerline.definitions")
 }
 
-// PostgreSQL rounds each of the floats that it adds up. Ours is the float nearest to the exact value.
-func TestKnownBugAnIntervalsEpochDiffersInItsLastBit(t *testing.T) {
+func TestKnownBugAStarOverAJoinWithColumnAliasesCannotBePrinted(t *testing.T) {
 	conn, _ := twoSessions(t)
-	var bug error
-	switch got := conn.Text("SELECT date_part('epoch', '1 year 5 mons 20.37 secs'::interval)::text"); got {
-	case "44517620.370000005":
-	case "44517620.37":
-		bug = fmt.Errorf("the epoch is %s", got)
-	default:
-		t.Fatalf("the epoch is %s", got)
+	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN abs(1) ON to_json(t) IS NOT NULL) j (p, q, r)")
+	conn.Do("ALTER TABLE t ADD later int")
+	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT pg_get_viewdef('whole')")
+}
+
+// PostgreSQL rounds each of the floats that it adds up, so these are not the nearest to the exact values.
+func TestDatePartRoundsAsPostgresDoes(t *testing.T) {
+	conn, _ := twoSessions(t)
+	for args, want := range map[string]string{
+		"'epoch', '1 year 5 mons 20.37 secs'::interval":     "44517620.370000005",
+		"'second', '-1.118 secs'::interval":                 "-1.1179999999999999",
+		"'second', '00:00:01.118'::time":                    "1.1179999999999999",
+		"'second', '2020-01-01 00:00:01.118Z'::timestamptz": "1.1179999999999999",
+		"'epoch', 'infinity'::timestamp":                    "Infinity",
+	} {
+		if got := conn.Text("SELECT date_part(" + args + ")::text"); got != want {
+			t.Errorf("date_part(%s) is %s, want %s", args, got, want)
+		}
 	}
-	knownbug.Expect(t, bug)
 }

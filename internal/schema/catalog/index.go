@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -174,12 +175,18 @@ func (ix *Index) MatchesRows() bool { return ix.CheckReproducible() == nil && !i
 // MarkCurrent is for an index whose entries are all still to be derived.
 func (ix *Index) MarkCurrent() { ix.NewRegexps = ix.NewRegexps || ix.Outdated() }
 
-// Revise gives an index without entries the present functions (expr.Expr.Revised). It needs wire.V4.
-func (ix *Index) Revise() {
-	ix.Keys, ix.Predicate = slices.Clone(ix.Keys), ix.Predicate.Revised()
+// Revise gives an index without entries the functions of a cluster version (expr.Expr.Revised).
+func (ix *Index) Revise(version wire.Version) {
+	ix.Keys, ix.Predicate = slices.Clone(ix.Keys), ix.Predicate.Revised(version)
 	for i := range ix.Keys {
-		ix.Keys[i].Expr = ix.Keys[i].Expr.Revised()
+		ix.Keys[i].Expr = ix.Keys[i].Expr.Revised(version)
 	}
+}
+
+// RevisedBetween reports whether a later cluster version corrects values of the index that an earlier one does not.
+func (ix *Index) RevisedBetween(earlier, later wire.Version) bool {
+	differs := func(e *expr.Expr) bool { return !e.Revised(earlier).Equal(e.Revised(later)) }
+	return differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) })
 }
 
 // Definition returns the index as pg_indexes shows it.
