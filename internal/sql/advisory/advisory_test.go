@@ -230,3 +230,28 @@ func TestASessionThatIsCutOffEndsBeforeAnotherHasItsLock(t *testing.T) {
 		t.Errorf("the first holder may commit until %d, at %d: %v", deadline, now.Earliest, err)
 	}
 }
+
+func TestADeadSessionsJobLockClosesNoCycle(t *testing.T) {
+	c := newCluster(t, time.Hour)
+	for i, node := range c.nodes { // leases without their goroutines, which would sweep
+		node.lease = &lease{Service: node, id: uint64(i), alive: t.Context(), lose: func() {}}
+		if err := node.lease.renew(t.Context(), time.Hour); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const index = 5
+	dead, _ := c.session(0)
+	c.lock(dead, 1, Exclusive)
+	dead.AwaitsJob(t.Context(), index)
+	if _, err := c.nodes[0].kv.Put(t.Context(), leaseKey(0), "1"); err != nil { // it ended long ago
+		t.Fatal(err)
+	}
+	c.lock(new(c.nodes[1].Session(dead.pid, func(*pgerr.Error) {})), 2, Exclusive)
+
+	writer, _ := c.session(1)
+	writer.MayHoldRows = func() bool { return true }
+	c.nodes[1].RowWaits = func(context.Context) []Wait { return []Wait{{Holder: writer.pid, Index: index}} }
+	if _, err := writer.Lock(t.Context(), Request{Key: Key{Value: 2}, Mode: Exclusive, Timeout: 3 * time.Second}); err != errLockTimeout {
+		t.Errorf("got %v, want a timeout", err)
+	}
+}

@@ -73,14 +73,19 @@ func (s *Service) survey(ctx context.Context, after time.Time) survey {
 		}
 		limited, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
+		throughJob := false
 		for _, wait := range s.RowWaits(limited) {
 			waiters := []activity.PID{wait.Waiter}
 			if wait.Waiter == 0 {
 				waiters = sessions[jobKey(wait.Index)]
+				throughJob = throughJob || len(waiters) > 0
 			}
 			for _, wait.Waiter = range waiters {
 				waits[wait] = true
 			}
+		}
+		if throughJob { // nobody else clears a dead session's job lock, and after a restart its PID is another's
+			s.sweep(ctx)
 		}
 		s.surveyed = survey{began, time.Now(), waits}
 	}
