@@ -607,3 +607,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
 | [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |
 | [1454](1454-a-dead-sessions-job-lock-gave-a-false-deadlock.md) | A dead session's job lock gave a false deadlock |
+| [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |

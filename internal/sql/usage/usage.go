@@ -11,7 +11,9 @@ package usage
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"os"
@@ -120,7 +122,7 @@ func (c *Counter) Close() {
 	if !c.changed {
 		return
 	}
-	if err := os.WriteFile(c.File, wire.Marshal(c.record()), 0o600); err != nil {
+	if err := writeFile(c.File, c.record()); err != nil {
 		slog.Warn("the latest counts of reads are lost", "error", err)
 	}
 }
@@ -182,16 +184,28 @@ func (c *Counter) load(ctx context.Context) error {
 		addStored(c.counts, kv.Value)
 	}
 	// Counts only grow, so a file that is older than etcd's record changes nothing.
-	if file, err := os.ReadFile(c.File); err == nil {
-		left := map[base.IndexID]Count{}
-		addStored(left, file)
-		for index, count := range left {
-			if count.Reads > c.counts[index].Reads {
-				c.counts[index], c.changed = count, true
-			}
+	for index, count := range readFile(c.File) {
+		if count.Reads > c.counts[index].Reads {
+			c.counts[index], c.changed = count, true
 		}
 	}
 	return nil
+}
+
+// writeFile puts a checksum before the record, since a count that damage has raised would stay for good.
+func writeFile(path string, r *record) error {
+	data := wire.Marshal(r)
+	return os.WriteFile(path, append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...), 0o600)
+}
+
+// readFile returns no counts if the file is missing or damaged.
+func readFile(path string) map[base.IndexID]Count {
+	counts := map[base.IndexID]Count{}
+	file, err := os.ReadFile(path)
+	if err == nil && len(file) >= crc32.Size && binary.BigEndian.Uint32(file) == crc32.ChecksumIEEE(file[crc32.Size:]) {
+		addStored(counts, file[crc32.Size:])
+	}
+	return counts
 }
 
 // addStored ignores a damaged record. The counts are only advice, and its node will overwrite it.
