@@ -3,7 +3,6 @@ package ddl
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -122,7 +121,14 @@ func (c *Context) renameLabel(t *catalog.Table, position int, label string) erro
 	value := &t.Enum.Values[position]
 	// A view keeps its query as text, in which a literal does not say of which type it is.
 	for _, view := range c.Schema().Objects() {
-		if view.Query() != nil && slices.Contains(view.Enums(), t.ID) && strings.Contains(view.Query().Query, strings.ReplaceAll(value.Label, "'", "''")) {
+		if view.Query() == nil || !slices.Contains(view.Enums(), t.ID) {
+			continue
+		}
+		query, err := syntax.Parse(view.Query().Query)
+		if err != nil {
+			return err
+		}
+		if syntax.Contains(query, func(constant *pg.A_Const) bool { return spellsLabel(constant, value.Label) }) {
 			return pgerr.Unsupported("renaming an enum label that the view %s mentions", view.Name).WithHint("Drop the view, and create it again afterwards.")
 		}
 	}
@@ -132,6 +138,16 @@ func (c *Context) renameLabel(t *catalog.Table, position int, label string) erro
 	value.Label = label
 	value.Renames++
 	return nil
+}
+
+// spellsLabel reports whether a constant is a label, or an array that has it.
+func spellsLabel(constant *pg.A_Const, label string) bool {
+	literal := constant.GetSval()
+	if literal == nil {
+		return false
+	}
+	array, err := datum.ParseText(datum.Text.Type().ArrayOf(), literal.Sval, time.UTC)
+	return literal.Sval == label || err == nil && slices.ContainsFunc(slices.Collect(array.Elements()), func(d datum.Datum) bool { return !d.IsNull() && d.Text() == label })
 }
 
 func (c *Context) renameEnum(s *pg.RenameStmt) error {

@@ -61,6 +61,9 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
 		instants.note(location, text, value)
 		relations.note(location, text, value)
+		if enum := value.Type.Enum; enum != nil { // it may stand where no column is read, as in the select list of an EXISTS
+			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
+		}
 	}
 	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
 	if err != nil {
@@ -183,7 +186,8 @@ func (c *Context) bindTypesAndFunctions(view *catalog.View, query *pg.Node) {
 	view.Functions = slices.Compact(view.Functions)
 }
 
-func enumsOf(binder *bind.Binder, read map[int]bool, view *catalog.View) (ids []catalog.TableID) {
+func enumsOf(binder *bind.Binder, read map[int]bool, view *catalog.View) []catalog.TableID {
+	ids := view.Enums
 	for id := range read {
 		if enum := binder.Columns[id].Type.Enum; enum != nil {
 			ids = append(ids, catalog.TableID(enum.ID))
