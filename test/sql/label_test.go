@@ -43,3 +43,21 @@ func TestATableFollowsTheRenameOfALabelWithEscapes(t *testing.T) {
 		t.Errorf("the former label is in %s", got)
 	}
 }
+
+func TestAnEmptyLabelIsALabel(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	conn.Do("CREATE TYPE before AS ENUM ('', 'z')")
+	for _, change := range []string{
+		"ADD VALUE 'a' BEFORE ''", "ADD VALUE IF NOT EXISTS 'b' after $$$$", "ADD VALUE 'to' /* before */",
+		"RENAME VALUE E'' TO 'none'", "ADD VALUE '' AFTER 'z'", "RENAME VALUE U&'' TO 'y'", "RENAME VALUE 'y' TO ''", "RENAME VALUE '' TO 'x'",
+	} {
+		conn.Do("ALTER TYPE before " + change)
+	}
+	for _, change := range []string{"ADD VALUE 'c' BEFORE ''", "ADD VALUE 'c' AFTER ''", "RENAME VALUE '' TO 'c'"} {
+		conn.Fails("22023", "ALTER TYPE before "+change)
+	}
+	if got := conn.Text("SELECT enum_range(NULL::before)::text"); got != "{a,none,b,z,x,to}" {
+		t.Errorf("the labels are %s", got)
+	}
+}

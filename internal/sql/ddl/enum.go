@@ -98,7 +98,11 @@ func (c *Context) alterEnum(s *pg.AlterEnumStmt) error {
 	t.Enum = &catalog.Enum{Values: slices.Clone(t.Enum.Values)}
 	position := len(t.Enum.Values)
 	existing := s.OldVal + s.NewValNeighbor // at most one is given
-	if existing != "" {
+	given := existing != ""
+	if existing == syntax.EmptyLabel {
+		existing = ""
+	}
+	if given {
 		position = t.Enum.Position(existing)
 	}
 	switch {
@@ -108,7 +112,7 @@ func (c *Context) alterEnum(s *pg.AlterEnumStmt) error {
 		return pgerr.New(pgerr.InvalidParameterValue, "%q is not an existing enum label", existing)
 	case s.OldVal != "":
 		err = c.renameLabel(t, position, s.NewVal)
-	case existing != "" && s.NewValIsAfter:
+	case given && s.NewValIsAfter:
 		err = addLabel(t.Enum, s.NewVal, position+1)
 	default:
 		err = addLabel(t.Enum, s.NewVal, position)

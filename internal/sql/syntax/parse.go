@@ -10,6 +10,7 @@
 package syntax
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -39,7 +40,29 @@ func Parse(text string) (*pg.Node, error) {
 	if len(result.Stmts) != 1 {
 		return nil, pgerr.New(pgerr.SyntaxError, "syntax error: expected one statement")
 	}
+	if alter := result.Stmts[0].Stmt.GetAlterEnumStmt(); alter != nil {
+		markEmptyLabel(alter, text)
+	}
 	return result.Stmts[0].Stmt, nil
+}
+
+// EmptyLabel stands for an empty old label or neighbor in ALTER TYPE, where "" means that there is none. No statement can spell it.
+const EmptyLabel = "\x00"
+
+// markEmptyLabel tells the forms of the statement apart by their last keyword, which comes after the type's name.
+func markEmptyLabel(s *pg.AlterEnumStmt, text string) {
+	var last token
+	l := lexer{text: text}
+	for t := l.next(); t.kind != end; t = l.next() {
+		if t.isAny("value", "to", "before", "after") {
+			last = t
+		}
+	}
+	if last.is("to") {
+		s.OldVal = cmp.Or(s.OldVal, EmptyLabel)
+	} else if last.isAny("before", "after") {
+		s.NewValNeighbor = cmp.Or(s.NewValNeighbor, EmptyLabel)
+	}
 }
 
 // bytePosition converts a position in characters. Both count from 1; 0 is none.
