@@ -14,7 +14,8 @@ import (
 )
 
 // A view's star keeps the columns that a table had, and its whole row has those that the table has now. A query
-// that means the same must leave the table in FROM for the second, and so must spell out the first.
+// that means the same must leave the table in FROM for the second, and so must spell out the first. A table that is
+// grouped by its primary key must stay in FROM too, since a subquery has no key.
 
 // A starExpander does that for the relations of a translated query whose later columns cannot be hidden in a subquery.
 type starExpander struct {
@@ -33,12 +34,13 @@ func usesWholeRow(tree *pg.Node, relation string) bool {
 	})
 }
 
-// exposeWholeRows gives names to the later columns of the relations whose whole row a query uses. It returns
-// false if it cannot tell what a star stands for, and leaves that star.
-func exposeWholeRows(schema *catalog.Schema, tree *pg.Node) bool {
+// exposeLaterColumns gives names to the later columns of the relations whose whole row or primary key a query uses.
+// It returns false if it cannot tell what a star or a join's aliases stand for, and leaves those.
+func exposeLaterColumns(schema *catalog.Schema, tree *pg.Node) bool {
 	x := starExpander{schema: schema, tree: tree}
+	keyed := groupedByKey(schema, tree)
 	syntax.Each(tree, func(name *pg.RangeVar) {
-		if slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) && usesWholeRow(tree, name.Alias.Aliasname) {
+		if slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) && (usesWholeRow(tree, name.Alias.Aliasname) || slices.Contains(keyed, name)) {
 			x.grown = append(x.grown, name)
 		}
 	})
@@ -53,14 +55,34 @@ func exposeWholeRows(schema *catalog.Schema, tree *pg.Node) bool {
 			known = false
 		}
 	})
-	next := 0
+	next, added := 0, map[string]bool{}
 	for _, name := range x.grown {
 		for _, alias := range name.Alias.Colnames {
 			for column := alias.GetString_(); column.Sval == laterColumn; next++ {
 				if unused := "added_" + strconv.Itoa(next); !mentionsName(tree, unused) {
-					column.Sval = unused
+					column.Sval, added[unused] = unused, true
 				}
 			}
+		}
+	}
+	syntax.Each(tree, func(n *pg.Node) {
+		if join := n.GetJoinExpr(); len(join.GetAlias().GetColnames()) > 0 && x.hasGrown(n) {
+			known = known && x.widenAliases(n, added)
+		}
+	})
+	return known
+}
+
+// widenAliases makes room for the added columns among a join's aliases, which go by position.
+func (x *starExpander) widenAliases(item *pg.Node, added map[string]bool) (known bool) {
+	join := item.GetJoinExpr()
+	alias := join.Alias
+	join.Alias = nil
+	columns, known := x.eachColumn(item)
+	join.Alias = alias
+	for i, column := range columns {
+		if known && added[column.name] && i < len(alias.Colnames) {
+			alias.Colnames = slices.Insert(alias.Colnames, i, pg.MakeStrNode(column.name))
 		}
 	}
 	return known

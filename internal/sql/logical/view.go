@@ -135,7 +135,7 @@ func aliasAsBound(name *pg.RangeVar, binding catalog.Binding, now *catalog.Table
 func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
 	query, exact, err := DraftViewQuery(schema, view)
 	if err == nil && !exact {
-		return "", pgerr.Unsupported("printing view %q, which has a star over a join and the whole row of a table that has gained a column,", view.Name).
+		return "", pgerr.Unsupported("printing view %q, which has a star over a join and the whole row or the key of a table that has gained a column,", view.Name).
 			WithHint("Replace the view by one that names its columns.")
 	}
 	return query, err
@@ -147,9 +147,9 @@ func DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (text string, e
 	if err != nil {
 		return "", false, err
 	}
-	exact = exposeWholeRows(schema, tree)
+	exact = exposeLaterColumns(schema, tree)
 	// A column that has been added is in the way only if the query would take it for one that it means.
-	inTheWay := syntax.Contains(tree, func(*pg.A_Star) bool { return true }) || syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural })
+	inTheWay := hasStar(tree) || syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural || len(j.Alias.GetColnames()) > 0 })
 	syntax.Each(tree, func(n *pg.Node) {
 		name := n.GetRangeVar()
 		if name == nil || !slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) {
