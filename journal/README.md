@@ -611,3 +611,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled |
 | [1461](1461-an-empty-label.md) | `ALTER TYPE` can refer to the empty label |
 | [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown |
+| [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by |

@@ -65,3 +65,22 @@ func moveTheShop(t *testing.T, cluster *testcluster.Cluster, ours, postgres serv
 		move.to.connect().Fails("23503", "UPDATE order_line SET order_id = -1")
 	}
 }
+
+// pg_dump adds primary keys after the rows, so a view that relies on one must come later still.
+func TestADumpOfViewsThatGroupByAKeyLoads(t *testing.T) {
+	t.Parallel()
+	cluster, ours := startLedgerline(t, 1)
+	ours.psql(`CREATE TYPE e AS ENUM ('a');
+		CREATE TABLE t (id int PRIMARY KEY, s varchar(9), n numeric(5, 2), v e[]); INSERT INTO t VALUES (1, 'x', 2, '{a}');
+		CREATE VIEW named WITH (security_barrier) AS SELECT id, s, n, v, count(*) FROM t GROUP BY id;
+		CREATE VIEW star (p) AS SELECT t.*, count(*) FROM t GROUP BY 1;
+		CREATE MATERIALIZED VIEW kept AS SELECT id AS k, s FROM t GROUP BY k; CREATE UNIQUE INDEX ON kept (k);
+		CREATE VIEW above AS SELECT k, n FROM kept, named;
+		CREATE MATERIALIZED VIEW top AS TABLE above;
+		ALTER TABLE t ADD later int;`)
+	const contents = "TABLE named; TABLE star; TABLE kept; TABLE above; TABLE top; SELECT reloptions FROM pg_class WHERE relname = 'named';"
+	for _, to := range []server{startPostgres(t), {t: t, dsn: cluster.Beside(t, testcluster.Options{Nodes: 1}).DSNs()[0]}} {
+		to.psql(ours.dump())
+		wantSame(t, "the restored views", to.psql(contents), ours.psql(contents))
+	}
+}

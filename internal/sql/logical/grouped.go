@@ -3,6 +3,7 @@ package logical
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,6 +14,22 @@ import (
 
 // A query that groups by a table's primary key may select the table's other columns, and then relies on that key.
 // A view does not record this, so it is read from the query's names. That may find a key too many, but misses none.
+
+// KeysUnder returns the tables on whose primary keys a view may rely.
+func KeysUnder(schema *catalog.Schema, view *catalog.Table) (tables []catalog.TableID) {
+	if !strings.Contains(view.Query().Query, "GROUP BY") { // as the printer spells it
+		return nil
+	}
+	tree, err := translatedQuery(schema, view.Query(), nil)
+	if err != nil { // whoever asks for the view's definition gets the error
+		return nil
+	}
+	for _, name := range groupedByKey(schema, tree) {
+		tables = append(tables, schema.Table(name.Relname).ID)
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
+}
 
 // groupedByKey returns the tables of a translated query that it may group by their primary keys.
 func groupedByKey(schema *catalog.Schema, tree *pg.Node) (tables []*pg.RangeVar) {

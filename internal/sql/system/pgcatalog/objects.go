@@ -125,6 +125,15 @@ func (s *snapshot) addObjectDependencies(r *relation, add func(...any)) {
 			add(rewriteClass, rule, 0, relationClass, uint32(binding.ID), 0, normalDependency)
 		}
 	}
+	for _, id := range logical.KeysUnder(s.schema, r.table) {
+		if table := s.byOID[uint32(id)]; table != nil {
+			for _, c := range table.constraints {
+				if c.kind == primaryConstraint {
+					add(rewriteClass, rule, 0, constraintClass, c.oid, 0, normalDependency)
+				}
+			}
+		}
+	}
 }
 
 // drawnFrom returns the visible sequences that a column's default names.
