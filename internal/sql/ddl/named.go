@@ -2,13 +2,11 @@ package ddl
 
 import (
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/sql/bind"
-	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -16,27 +14,6 @@ import (
 
 // A view's query can name a relation in a literal: a sequence that it draws from, or any that it casts to regclass. Such a
 // name is looked up whenever the view is read. So, as with a default, a rename rewrites it, and a drop is refused or cascades.
-
-var sequenceFunctions = []string{"nextval", "currval", "setval"}
-
-// eachNamedRelation visits those literals. It leaves out the names that are not of the schema public.
-func eachNamedRelation(query *pg.Node, visit func(name string, literal *pg.String)) {
-	note := func(n *pg.Node) {
-		literal := n.GetAConst().GetSval()
-		if parts, err := syntax.SplitName(literal.GetSval()); literal != nil && err == nil && len(parts) > 0 {
-			if last := len(parts) - 1; slices.Contains([]string{"", "public", plan.Database + ".public"}, strings.Join(parts[:last], ".")) {
-				visit(parts[last], literal)
-			}
-		}
-	}
-	syntax.Each(query, func(n *pg.Node) {
-		if cast := n.GetTypeCast(); cast != nil && bind.BuiltinName(cast.TypeName.Names) == "regclass" && len(cast.TypeName.ArrayBounds) == 0 {
-			note(cast.Arg)
-		} else if call := n.GetFuncCall(); len(call.GetArgs()) > 0 && slices.Contains(sequenceFunctions, bind.BuiltinName(call.Funcname)) {
-			note(call.Args[0])
-		}
-	})
-}
 
 // relationLiterals has the literals of a query that are read as regclass. A view stores each with a cast, which says so.
 type relationLiterals map[writtenLiteral]bool
@@ -76,19 +53,15 @@ func (c *Context) relationNamed(name string) *catalog.Table {
 func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 	named := map[catalog.TableID][]string{}
 	for _, t := range c.Schema().Objects() {
-		view := t.Query()
-		if view == nil || !strings.Contains(view.Query, "regclass") && !slices.ContainsFunc(sequenceFunctions, func(f string) bool { return slices.Contains(view.Functions, f) }) {
-			continue
-		}
-		query, err := syntax.Parse(view.Query)
+		names, err := logical.NamedRelations(t.Query())
 		if err != nil {
 			return nil, err
 		}
-		eachNamedRelation(query, func(name string, _ *pg.String) {
+		for _, name := range names {
 			if c.relationNamed(name) != nil {
 				named[t.ID] = append(named[t.ID], name)
 			}
-		})
+		}
 	}
 	return named, nil
 }
@@ -126,7 +99,7 @@ func (c *Context) renameInViews(to string) error {
 		if err != nil {
 			return err
 		}
-		eachNamedRelation(query, func(name string, literal *pg.String) {
+		logical.EachNamedRelation(query, func(name string, literal *pg.String) {
 			if name == from {
 				literal.Sval = "public." + expr.QuoteIdentifier(to)
 			}

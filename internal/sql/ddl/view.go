@@ -71,7 +71,7 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	}
 	instants.spellOut(query)
 	relations.spellOut(query)
-	eachNamedRelation(query, func(name string, _ *pg.String) {
+	logical.EachNamedRelation(query, func(name string, _ *pg.String) {
 		if t := c.relationNamed(name); t != nil {
 			c.Edit.Touch(t.ID)
 		}
