@@ -636,3 +636,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made |
 | [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern |
 | [1454](1454-a-dead-sessions-job-lock-gave-a-false-deadlock.md) | A dead session's job lock gave a false deadlock |
+| [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled |
+| [1461](1461-an-empty-label.md) | `ALTER TYPE` can refer to the empty label |
+| [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown |
+| [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by |
+| [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
