@@ -608,3 +608,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1433](1433-a-restore-sets-a-check-aside.md) | A restore sets aside a check that the rows no longer meet |
 | [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made |
 | [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern |
+| [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |

@@ -138,10 +138,12 @@ func (s *Statement) checkSameValue(index *catalog.Index, a, b []datum.Datum) err
 // A misplacedSearch is a node's search of one index for misplaced rows.
 type misplacedSearch struct {
 	turn      chan struct{}
+	left      []span // what an interrupted scan has yet to read, or nil for all
 	foundNone bool
 }
 
-// hasNoneMisplaced scans the committed rows, until it once has found none.
+// hasNoneMisplaced scans the committed rows, until it once has found none. It goes on from where
+// the last statement was interrupted, or a statement_timeout could keep every write from the table.
 func (s *Statement) hasNoneMisplaced(ctx context.Context, index *catalog.Index, condition *expr.Expr) (bool, error) {
 	db := s.txn.db
 	stored, _ := db.searches.LoadOrStore(index.ID, &misplacedSearch{turn: make(chan struct{}, 1)})
@@ -174,7 +176,15 @@ func (s *Statement) hasNoneMisplaced(ctx context.Context, index *catalog.Index, 
 	if err != nil {
 		return false, err
 	}
+	if search.left != nil {
+		rows.stored.spans = slices.Clone(search.left)
+	}
 	row, err := rows.Next(ctx)
+	if err != nil && rows.stored.given == 0 {
+		if left, ok := rows.stored.unread(); ok {
+			search.left = left
+		}
+	}
 	search.foundNone = row == nil && err == nil
 	return search.foundNone, err
 }

@@ -180,6 +180,19 @@ func (m *mergeSource) followSplits() {
 	m.streams, m.primed = slices.DeleteFunc(m.streams, (*stream).finished), false
 }
 
+// unread returns the spans that the shards have yet to read, unless entries are waiting to be taken.
+func (m *mergeSource) unread() (spans []span, ok bool) {
+	for _, s := range m.streams {
+		if len(s.entries) > 0 {
+			return nil, false
+		}
+		if !s.done {
+			spans = append(spans, span{s.start, s.end, []base.ShardID{s.shard}})
+		}
+	}
+	return append(spans, m.spans...), true
+}
+
 // takeAny moves waiting entries to out, stream by stream.
 func (m *mergeSource) takeAny(limit int) {
 	for _, s := range m.streams {

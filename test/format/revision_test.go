@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
@@ -231,4 +232,51 @@ func TestABlockCannotMisplaceARowAcrossAnUpgrade(t *testing.T) {
 	leavePrevious(c.Node(3))
 	awaitNewest(t, c)
 	conn.Fails(pgerr.SerializationFailure, "COMMIT")
+}
+
+// Each write is cancelled after one round of the scan, as by a statement_timeout, and a table takes several.
+func TestASearchForMisplacedRowsOutlastsItsStatements(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"version.four"}})
+	n, outcomes := c.Node(1), map[string]pgerr.Code{"clean": "", "misplaced": pgerr.NotInPrerequisiteState}
+	conn := n.Connect()
+	for table := range outcomes {
+		conn.Do("CREATE TABLE " + table + " (id int PRIMARY KEY, d interval)")
+		conn.Do("INSERT INTO " + table + " SELECT n FROM generate_series(1, 34000) n")
+		conn.Do("CREATE UNIQUE INDEX ON " + table + " (date_part('epoch', d))")
+	}
+	conn.Do("INSERT INTO misplaced VALUES (34001, '1 year 5 mons 20.37 secs')")
+	leavePrevious(n)
+	awaitNewest(t, c)
+
+	conn = n.Connect()
+	round := n.Point("table.scan")
+	write := func(table string) error {
+		round.HoldNext()
+		done := conn.Go("INSERT INTO " + table + " VALUES (0, '1 hour')")
+		round.AwaitHeld()
+		round.Release()
+		round.HoldNext()
+		for round.Held() == 0 {
+			select {
+			case err := <-done:
+				return err
+			case <-time.After(time.Millisecond):
+			}
+		}
+		if err := conn.PgConn().CancelRequest(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		round.Release()
+		return <-done
+	}
+	for table, want := range outcomes {
+		err := write(table)
+		for tries := 0; tries < 20 && testcluster.Code(err) == pgerr.QueryCanceled; tries++ {
+			err = write(table)
+		}
+		if testcluster.Code(err) != want || want == "" && err != nil {
+			t.Errorf("writes to %s end with %v", table, err)
+		}
+	}
 }
