@@ -16,8 +16,7 @@ To refuse every write until `REINDEX` would have been simpler, but most patterns
 
 **The tests.** `TestAnOlderUniqueIndexAdmitsNoDuplicateOfACorrectedValue`, `TestOlderConstraintsRefuseOnlyWhatTheCorrectedValuesPutInDoubt` and `TestABlockCannotMisplaceARowAcrossAnUpgrade`.
 
-**The cost.** Until `REINDEX`: those refusals, and a scan of the table in each node's first write after a start, which its other writes of new values wait for. A `statement_timeout` shorter than the scan fails them all.
+**The cost.** Until `REINDEX`: those refusals, and a scan of the table in each node's first write after a start, which its other writes of new values wait for. They fail if their `statement_timeout` ends first ([1436](1436-a-search-outlasts-its-statement.md)).
 Duplicates of the former values still get 23505. An update of a row that met a check only by the former values gets 23514.
 
-**Its limits.** Duplicates that a table has already stay, and `REINDEX` reports them. Nodes learn of a version at different moments.
-By reading, a commit that is under way just then can misplace a row after another node's scan, which that node then misses until it restarts. That does not apply to patterns in a cluster that had version 4 already.
+**Its limits.** Duplicates that a table has already stay, and `REINDEX` reports them. Nodes learn of a version at different moments: see [1437](1437-a-commit-slipped-past-a-search.md).

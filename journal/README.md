@@ -609,3 +609,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made |
 | [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern |
 | [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
+| [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |

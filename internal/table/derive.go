@@ -107,6 +107,7 @@ func (d *derivation) addTable(buffered *bufferedTable) error {
 	}
 	entries := min(buffered.latest.rows*(len(table.Indexes)-1), int(d.buffer.memory.Limit()/entryOverhead))
 	d.batch.Writes = append(make([]txn.Write, 0, len(d.batch.Writes)+buffered.latest.rows+entries), d.batch.Writes...)
+	d.precedeSearches(buffered, table)
 	for w := range d.buffer.outcome(buffered) {
 		if err := d.addRow(table, w); err != nil {
 			return err

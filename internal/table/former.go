@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
@@ -139,6 +140,7 @@ func (s *Statement) checkSameValue(index *catalog.Index, a, b []datum.Datum) err
 type misplacedSearch struct {
 	turn      chan struct{}
 	left      []span // what an interrupted scan has yet to read, or nil for all
+	marked    bool   // it has called gate.Gate.MarkSearched
 	foundNone bool
 }
 
@@ -156,6 +158,15 @@ func (s *Statement) hasNoneMisplaced(ctx context.Context, index *catalog.Index, 
 	}
 	if search.foundNone {
 		return true, nil
+	}
+	if !search.marked {
+		err := db.gate(index.ID).MarkSearched(ctx)
+		if _, refused := errors.AsType[*txn.Refusal](err); refused || pgerr.Is(err, pgerr.CompletionUnknown) {
+			return false, errCorrectedMeanwhile(index) // the statement itself has committed nothing
+		} else if err != nil {
+			return false, err
+		}
+		search.marked = true
 	}
 	t := db.Begin(txn.ReadCommitted, true)
 	defer t.Rollback()
@@ -198,9 +209,30 @@ func (t *Txn) checkVersion() error {
 	for _, table := range t.buffer.tables {
 		for _, index := range table.Indexes {
 			if misplaced(index, version) != nil && index.RevisedBetween(t.firstVersion, version) {
-				return pgerr.New(pgerr.SerializationFailure, "could not serialize access: an upgrade has corrected a function of index %q", index.Name)
+				return errCorrectedMeanwhile(index)
 			}
 		}
 	}
 	return nil
+}
+
+func errCorrectedMeanwhile(index *catalog.Index) error {
+	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: an upgrade has corrected a function of index %q", index.Name)
+}
+
+// precedeSearches makes a commit come before every search of an index in which its statements may have misplaced
+// a row. They may have if their node had yet to learn of the version, or of the index's publication.
+func (d *derivation) precedeSearches(buffered *bufferedTable, table *codec.Table) {
+	if d.firstVersion == 0 { // a job's writes, which change no key of an index
+		return
+	}
+	for _, index := range table.Table.Indexes {
+		if !index.Unique || !index.RevisedBetween(wire.Oldest, wire.Newest) {
+			continue
+		}
+		known := buffered.Index(index.ID)
+		if known == nil || misplaced(known.Index, wire.Newest) == nil || index.RevisedBetween(d.firstVersion, wire.Newest) {
+			d.batch.Writes = append(d.batch.Writes, d.db.gate(index.ID).RequireUnsearched())
+		}
+	}
 }

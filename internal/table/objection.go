@@ -76,6 +76,9 @@ func (c *commit) objectToDuplicate(index *codec.Index, duplicate *txn.Refusal) {
 // closing.
 func (c *commit) recoverAtGate(ctx context.Context, refusal *txn.Refusal) error {
 	index := gate.IndexOf(refusal.Key)
+	if gate.IsSearchedKey(refusal.Key) {
+		return errCorrectedMeanwhile(c.index(index).Index)
+	}
 	if c.closes() && index == c.ddl.gate {
 		return ErrAbandoned
 	}

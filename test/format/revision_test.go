@@ -1,6 +1,7 @@
 package format
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -279,4 +280,80 @@ func TestASearchForMisplacedRowsOutlastsItsStatements(t *testing.T) {
 			t.Errorf("writes to %s end with %v", table, err)
 		}
 	}
+}
+
+// expectNoneMisplaced takes the outcome of a misplaced row's commit, which came after another write had searched t.
+func expectNoneMisplaced(t *testing.T, conn *testcluster.Conn, outcome error) {
+	t.Helper()
+	if got := conn.Int("SELECT count(*) FROM t WHERE d > '1 year'"); got != 0 || outcome == nil {
+		t.Errorf("the commit ends with %v, and leaves %d misplaced rows", outcome, got)
+	}
+	conn.Do("INSERT INTO t VALUES ('2 days')")
+}
+
+func TestACommitCannotMisplaceARowAsTheVersionRises(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Faults: []string{"version.four"}})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE t (d interval)")
+	conn.Do("CREATE UNIQUE INDEX by_epoch ON t (date_part('epoch', d))")
+	leavePrevious(c.Node(1))
+	leavePrevious(c.Node(2))
+	conn = c.Node(1).Connect()
+	testcluster.Eventually(t, "a write", func() error { return conn.Try("ROLLBACK; BEGIN; INSERT INTO t VALUES ('1 year 5 mons 20.37 secs')") })
+	sending := c.Node(1).Point("table.commit")
+	sending.HoldNext()
+	committed := conn.Go("COMMIT")
+	sending.AwaitHeld()
+	leavePrevious(c.Node(3))
+	awaitNewest(t, c)
+	other := c.Node(2).Connect()
+	testcluster.Eventually(t, "a search", func() error { return other.Try("INSERT INTO t VALUES ('1 day') ON CONFLICT DO NOTHING") })
+	sending.Release()
+	expectNoneMisplaced(t, other, <-committed)
+}
+
+// The index is not there yet to refuse the block's row, and its build began with the former function.
+func TestABlockCannotMisplaceARowInAnIndexThatIsBuiltAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 3, Faults: []string{"version.four"}})
+	c.Node(1).Connect().Do("CREATE TABLE t (d interval)")
+	leavePrevious(c.Node(1))
+	leavePrevious(c.Node(2))
+	<-c.Node(3).Signal(syscall.SIGTERM)
+	queued := []*testcluster.Point{c.Node(1).Point("change.queued"), c.Node(2).Point("change.queued")}
+	for _, point := range queued {
+		point.Hold()
+	}
+	other := c.Node(2).Connect()
+	other.Do("SET ledgerline.detach = on")
+	testcluster.Eventually(t, "a job", func() error {
+		if jobs, err := other.TryRows("SELECT id FROM ledgerline.jobs WHERE statement LIKE '%by_epoch%'"); err != nil || len(jobs) > 0 {
+			return err
+		}
+		return other.Try("CREATE UNIQUE INDEX by_epoch ON t (date_part('epoch', d))")
+	})
+	testcluster.Eventually(t, "its start", func() error {
+		if queued[0].Held()+queued[1].Held() == 0 {
+			return errors.New("no node has it")
+		}
+		return nil
+	})
+	c.Node(3).Argv = slices.Concat([]string{must(exec.LookPath("env")), fault.Variable + "="}, c.Node(3).Argv)
+	c.Node(3).Restart()
+	awaitNewest(t, c)
+
+	conn := c.Node(1).Connect()
+	outcome := conn.Try("BEGIN; INSERT INTO t VALUES ('1 year 5 mons 20.37 secs')")
+	for _, point := range queued {
+		point.Release()
+	}
+	testcluster.Eventually(t, "the build", func() error {
+		return other.Try("SELECT ledgerline.wait_job(id) FROM ledgerline.jobs WHERE statement LIKE '%by_epoch%'")
+	})
+	testcluster.Eventually(t, "a search", func() error { return other.Try("INSERT INTO t VALUES ('1 day') ON CONFLICT DO NOTHING") })
+	if outcome == nil {
+		outcome = conn.Try("COMMIT")
+	}
+	expectNoneMisplaced(t, other, outcome)
 }

@@ -47,6 +47,8 @@ const (
 	inconclusiveKey = rescanKey + LastRound
 	// The key after those is no part of the gate, but is kept and removed with it. See package occupancy.
 	occupancyKey = rescanKey + LastRound + 1
+	// Nor is this one, which says that a node has begun to search a published index for misplaced rows. See table/former.go.
+	searchedKey = occupancyKey + 1
 )
 
 // maxErrorTextBytes bounds the message and the detail of a stored error, which may quote a value.
@@ -110,6 +112,21 @@ func (g Gate) key(name uint8) txn.Key {
 
 // OccupancyKey returns the key of the index's occupancy record.
 func (g Gate) OccupancyKey() txn.Key { return g.anyKey(occupancyKey) }
+
+// MarkSearched refuses every later commit that has RequireUnsearched. The earlier ones are visible once it returns.
+func (g Gate) MarkSearched(ctx context.Context) error {
+	t := g.Txns.Begin(txn.ReadCommitted)
+	defer t.Rollback()
+	return g.commit(ctx, t, txn.Write{Key: g.anyKey(searchedKey), Op: txn.Put, Replaces: true})
+}
+
+// RequireUnsearched returns what a commit adds to its writes if it must come before MarkSearched.
+func (g Gate) RequireUnsearched() txn.Write {
+	return txn.Write{Key: g.anyKey(searchedKey), Op: txn.Check, Expect: txn.Absent}
+}
+
+// IsSearchedKey reports whether a key of store.GateIndex is that of MarkSearched.
+func IsSearchedKey(key txn.Key) bool { return key.Bytes[len(key.Bytes)-1] == searchedKey }
 
 func (g Gate) anyKey(name uint8) txn.Key {
 	bytes := append(binary.BigEndian.AppendUint32(nil, uint32(g.Index)), name)
@@ -256,7 +273,7 @@ func (g Gate) ReadInconclusive(ctx context.Context) (*pgerr.Error, error) {
 // schema version that has the index, since the gate looks open afterwards.
 func (g Gate) Remove(ctx context.Context) error {
 	var writes []txn.Write
-	for name := range uint8(occupancyKey + 1) {
+	for name := range uint8(searchedKey + 1) {
 		writes = append(writes, txn.Write{Key: g.anyKey(name), Op: txn.Delete})
 	}
 	t := g.Txns.Begin(txn.ReadCommitted)
