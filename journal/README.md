@@ -641,3 +641,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown |
 | [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by |
 | [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
+| [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
+| [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |
