@@ -604,3 +604,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |
 | [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
 | [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
+| [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |
+| [1403](1403-a-block-took-its-own-job-for-a-writer.md) | A block with one snapshot took its own job for a writer |
+| [1404](1404-three-limits-of-taint-are-bugs.md) | Three limits of taint are open bugs |

@@ -103,8 +103,12 @@ func (t *Txn) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 }
 
 // Checkpoint ends an interval, after a commit or a job of the block. a is the job's Alteration, if it has one.
+// A block with one snapshot has stored no rows, so its intervals end only where a job has.
 func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
-	if len(t.firstReads) == 0 || t.KeepsSnapshot() {
+	ends := func(r firstRead) bool {
+		return !t.KeepsSnapshot() || a != nil && a.Target.ID == r.table.ID && (a.Fills(r.table) || a.Rewrites(r.table))
+	}
+	if !slices.ContainsFunc(t.firstReads, ends) {
 		return
 	}
 	hold, err := t.db.leases.Hold(ctx)
@@ -112,9 +116,11 @@ func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
 		hold.Release()
 	}
 	for i := range t.firstReads {
-		if r := &t.firstReads[i]; err != nil {
+		switch r := &t.firstReads[i]; {
+		case !ends(*r):
+		case err != nil:
 			r.changed = true // for all that we can tell
-		} else {
+		default:
 			r.advance(hold.Schema.TableByID(r.table.ID), a, hold.Now)
 		}
 	}

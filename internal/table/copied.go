@@ -23,7 +23,7 @@ import (
 //     that row since the block read the table for anything but that write. Nor can it then delete that row,
 //     or any at all if another has deleted one, which the copy may still have, or insert that one again.
 //   - Nor can it insert tainted rows (tainted.go), if another has updated or deleted any row that it could have read.
-//   - For a tainted update, every column that the row has stored counts as an old one.
+//   - For a tainted update, every column that the row has stored counts as an old one, and all do in a row that is new under its key.
 
 // Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, as they were before it. One that it has made is nil.
 type Altered map[catalog.TableID]*catalog.Table
@@ -164,7 +164,7 @@ func (t *Txn) destroysNewer(r *firstRead, altered Altered, than base.Timestamp) 
 			return false
 		}
 		if t.wrote(r).tainted {
-			return w.row == nil || changesColumns(w.table.Table, w, max(columns, codec.RemainderOf(w.base, 0, 0).Columns), was)
+			return w.row == nil || changesColumns(w.table.Table, w, max(columns, writtenColumns(w, than)), was)
 		}
 		return w.row == nil || changesColumns(w.table.Table, w, columns, was)
 	})

@@ -3,7 +3,9 @@ package table
 import (
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
 )
 
 // What a block has read of a table can reach a later write to it in three ways: through a table that the writing statement reads,
@@ -64,4 +66,14 @@ func (target Target) readsCopy(r *firstRead) bool {
 	return slices.ContainsFunc(target.Reads, func(read int) bool {
 		return slices.Contains(r.copies, read) && slices.ContainsFunc(target.Assigns, func(slot int) bool { return slot != read })
 	})
+}
+
+// writtenColumns returns how many columns another may have given their values since a time, in the version that an update replaces.
+// A row that has been inserted or has got its key since then is not the one that was read, so the columns that it lacks count too.
+func writtenColumns(w *write, since base.Timestamp) int {
+	stored := codec.RemainderOf(w.base, 0, w.baseTime)
+	if isNewer(stored.Inserted, since) {
+		return len(w.table.Columns)
+	}
+	return stored.Columns
 }
