@@ -11,3 +11,5 @@ These three give what neither order does. The last release gives the same.
 
 **The cause** of all three is that DDL takes no lock, so the block can only fail afterwards, and the stored rows do not tell these writes from harmless ones.
 
+**What was tried.** To taint every write to a table that has been read closes the third, but not the first, which needs no read. It fails plain seeds and `SET n = v` beside harmless writes, in five existing tests.
+To fail every tainted update if another has updated or deleted any row closes the second. Then no backfill from a copy can commit beside updates, which two existing tests require. Neither was kept.
