@@ -11,7 +11,7 @@ A fill gives the timeout to its transactions, and is rolled back as after any ot
 
 **Tests.** `TestAQueuedJobObeysLockTimeout`, `TestLockTimeoutEndsOnlyTheQueuedJobsThatAClientWaitsFor` and `TestAVolatileDefaultObeysLockTimeout`.
 
-**Cost.** DDL under a short `lock_timeout` can fail where it used to wait, and a fill can do so late in its work. The record has a new field. An owner of the last release ignores it, and waits as before. A new owner starts the timeout again.
+**Cost.** DDL under a short `lock_timeout` can fail where it used to wait, and a fill can do so late in its work. The record has a new field, so this needs format version 5. A new owner starts the timeout again.
 
 **What it does not bound.** A job that has begun and meets another's reservation goes on waiting, since its rollback would have to wait for that too. So does one that waits for leases, a slow commit or a split ([journal 1033](1033-what-a-schema-change-waits-for.md)).
 A volatile default still waits for a locked row, as `ALTER TABLE` does in PostgreSQL.

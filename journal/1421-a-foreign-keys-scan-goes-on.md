@@ -11,5 +11,5 @@ A range needs no second scan. Its first came after the fence, and any later orph
 
 **Tests.** `TestAForeignKeysScanIsNotRepeatedAfterARestart`, `TestAForeignKeysScanGoesOnAfterARestart` and `TestHashRangesCoverOnlyWhatWasAdded`.
 
-**Cost.** Up to one write to etcd for each shard and key, beside the scan. The record has a new field. An owner of the last release drops it, and scans everything.
+**Cost.** Up to one write to etcd for each shard and key, beside the scan. The record has a new field, so this needs format version 5.
 The shards that were under way, eight at most, are scanned again from their start. `rows_done` counts only what the present owner has scanned.

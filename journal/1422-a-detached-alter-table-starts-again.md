@@ -14,4 +14,4 @@ A job whose client waits is still submitted again, because the client's block fo
 
 **Tests.** `TestADetachedAlterTableStartsAgain`, `TestADetachedAlterTableDoesAllItsWorkAgain` and `TestALateReportFromAnOldGateDoesNotFailAnAlterTable`. The model in `TestEveryVersionOfAnAlterTableIsSafeBesideTheLast` now includes a restart at each step of a build.
 
-**Cost.** All the statement's builds are done again. The record has a new field. An owner of the last release drops it, and rolls the job back from wherever it stands, as it did before.
+**Cost.** All the statement's builds are done again. The record has a new field, so this needs format version 5.

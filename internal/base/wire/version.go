@@ -18,7 +18,7 @@ const (
 	V3 Version = 3
 	// V4 adds the revised functions of regular expressions: see expr.Func.Former.
 	V4 Version = 4
-	// V5 adds the revised date_part, likewise.
+	// V5 adds the revised date_part, likewise, and a job's lock timeout, detachment and scanned ranges.
 	V5 Version = 5
 
 	// This binary runs in a cluster, and on a directory, of any version from Oldest to Newest.

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
@@ -159,7 +160,7 @@ func (r *run) recordScanned(ctx context.Context, key base.IndexID, done <-chan h
 	scanned := r.current().Scanned[key]
 	for hashes := range done {
 		scanned = scanned.with(hashes)
-		if len(done) > 0 {
+		if len(done) > 0 || r.Plane.Version() < wire.V5 {
 			continue
 		}
 		_ = r.retryWithLatest(ctx, func(j job) error { // it fails only if the step is over

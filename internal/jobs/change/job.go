@@ -83,7 +83,7 @@ type job struct {
 	CopiedAt   base.Timestamp       `json:",omitzero"`  // the snapshot of a new primary index
 	FilledAt   base.Timestamp       `json:",omitzero"`
 	// Scanned lists, for each foreign key that is being validated, the hashes whose rows have parents.
-	Scanned map[base.IndexID]hashRanges `json:",omitempty"`
+	Scanned map[base.IndexID]hashRanges `json:",omitzero"`
 	// EnforcesKeys says that it has added a foreign key as NOT VALID. It ends only when no commit can escape that.
 	EnforcesKeys bool `json:",omitzero"`
 

@@ -298,7 +298,9 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 		return 0, err
 	}
 	j.ID, j.StartedAt = JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version), now.Latest.Time()
-	j.LockTimeout, j.Detached = js.lockTimeout, js.detached
+	if js.Plane.Version() >= wire.V5 {
+		j.LockTimeout, j.Detached = js.lockTimeout, js.detached
+	}
 	limit := js.queueLimit(&j)
 	free := limit - reply.Responses[2].GetResponseRange().Count
 	if free <= 0 {
