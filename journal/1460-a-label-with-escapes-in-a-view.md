@@ -11,4 +11,4 @@ Defaults, checks and index predicates keep values and not text, and were right.
 
 **The tests.** `TestALabelThatAViewSpellsIsNotRenamed`, and `TestATableFollowsTheRenameOfALabelWithEscapes`, which passed before too.
 
-**The cost.** None. A label that is only a part of a name or of a string no longer prevents a rename. An older view that has the enum only in such a select list still does not prevent one, and then gets 22P02 until it is replaced.
+**The cost.** None. A label that is only a part of a name or of a string no longer prevents a rename. For older views see [1465](1465-a-label-in-an-older-view.md).

@@ -10,8 +10,10 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 const (
@@ -125,14 +127,14 @@ func (c *Context) renameLabel(t *catalog.Table, position int, label string) erro
 	value := &t.Enum.Values[position]
 	// A view keeps its query as text, in which a literal does not say of which type it is.
 	for _, view := range c.Schema().Objects() {
-		if view.Query() == nil || !slices.Contains(view.Enums(), t.ID) {
+		if view.Query() == nil {
 			continue
 		}
 		query, err := syntax.Parse(view.Query().Query)
 		if err != nil {
 			return err
 		}
-		if syntax.Contains(query, func(constant *pg.A_Const) bool { return spellsLabel(constant, value.Label) }) {
+		if syntax.Contains(query, func(constant *pg.A_Const) bool { return spellsLabel(constant, value.Label) }) && c.mayUseEnum(view, t.ID) {
 			return pgerr.Unsupported("renaming an enum label that the view %s mentions", view.Name).WithHint("Drop the view, and create it again afterwards.")
 		}
 	}
@@ -142,6 +144,22 @@ func (c *Context) renameLabel(t *catalog.Table, position int, label string) erro
 	value.Label = label
 	value.Renames++
 	return nil
+}
+
+// mayUseEnum binds a view that does not list the enum, since an earlier release left out those of literals in the select list of an EXISTS.
+func (c *Context) mayUseEnum(view *catalog.Table, enum catalog.TableID) (uses bool) {
+	if slices.Contains(view.Enums(), enum) {
+		return true
+	}
+	binder := c.newBinder()
+	binder.OnLiteral = func(_ int32, _ string, value *expr.Expr) {
+		uses = uses || value.Type.Enum != nil && catalog.TableID(value.Type.Enum.ID) == enum
+	}
+	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
+	if err == nil {
+		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
+	}
+	return uses || err != nil
 }
 
 // spellsLabel reports whether a constant is a label, or an array that has it.
