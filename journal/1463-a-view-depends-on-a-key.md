@@ -10,4 +10,4 @@ Status: current.
 
 **The test.** `TestADumpOfViewsThatGroupByAKeyLoads`, which loads into PostgreSQL and into Ledgerline.
 
-**The cost.** A view that groups by a key and does not need it has the row too, unlike in PostgreSQL. That only moves it later in a dump.
+**The cost.** A view that groups by a key and does not need it may have the row too, unlike in PostgreSQL. See [1466](1466-a-view-that-needs-no-key.md).

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -98,4 +99,34 @@ func TestADumpOfViewsThatNameRelationsInLiteralsLoads(t *testing.T) {
 		to.psql(ours.dump())
 		wantSame(t, "the restored views", to.psql(contents), ours.psql(contents))
 	}
+}
+
+// pg_dump declares the columns of a view that depends on a key before its query, and PostgreSQL then wants its own types and collations.
+func TestADumpOfGroupedViewsThatNeedNoKeyLoads(t *testing.T) {
+	t.Parallel()
+	_, ours := startLedgerline(t, 1)
+	ours.psql(`CREATE TABLE t (id int PRIMARY KEY, s text, tags varchar(4)[]); INSERT INTO t VALUES (1, 'x', '{a}');
+		CREATE VIEW a AS SELECT id, s COLLATE "C", count(tags) AS n FROM t GROUP BY id, s ORDER BY n;
+		CREATE VIEW b AS SELECT t.id, unnest(tags) FROM t GROUP BY 1, tags HAVING max(s) > '';
+		CREATE VIEW having_key AS SELECT id FROM t GROUP BY id HAVING s > '';
+		CREATE VIEW order_key AS SELECT id, count(*) AS s FROM t GROUP BY id ORDER BY s || 'y';
+		CREATE VIEW window_key AS SELECT id, max(s) OVER () FROM t GROUP BY id;
+		CREATE VIEW subquery_key AS SELECT id, (SELECT max(s || g) FROM generate_series(1, 2) g) FROM t GROUP BY id;`)
+	const contents = "TABLE a; TABLE b; TABLE having_key; TABLE order_key; TABLE window_key; TABLE subquery_key;"
+	to := startPostgres(t)
+	to.psql(ours.dump())
+	wantSame(t, "the restored views", ours.psql(contents), to.psql(contents))
+}
+
+func TestKnownBugAViewThatNeedsAKeyAndHasACollationDoesNotLoadIntoPostgres(t *testing.T) {
+	t.Parallel()
+	_, ours := startLedgerline(t, 1)
+	ours.psql(`CREATE TABLE t (id int PRIMARY KEY, s text); CREATE VIEW v AS SELECT id, s COLLATE "C" FROM t GROUP BY id;`)
+	load := startPostgres(t).command(postgresBin+"psql", "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1")
+	load.Stdin = strings.NewReader(ours.dump())
+	output, err := load.CombinedOutput()
+	if err != nil && !strings.Contains(string(output), "cannot change collation") {
+		t.Fatalf("%v, which is not the known error: %s", err, output)
+	}
+	knownbug.Expect(t, err)
 }

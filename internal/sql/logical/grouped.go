@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/expr"
 )
 
 // A query that groups by a table's primary key may select the table's other columns, and then relies on that key.
@@ -34,7 +35,7 @@ func KeysUnder(schema *catalog.Schema, view *catalog.Table) (tables []catalog.Ta
 // groupedByKey returns the tables of a translated query that it may group by their primary keys.
 func groupedByKey(schema *catalog.Schema, tree *pg.Node) (tables []*pg.RangeVar) {
 	syntax.Each(tree, func(query *pg.SelectStmt) {
-		if len(query.GroupClause) == 0 {
+		if len(query.GroupClause) == 0 || !mayReadUngrouped(query) {
 			return
 		}
 		var search func(item *pg.Node, renamed bool)
@@ -63,6 +64,40 @@ func groupedByKey(schema *catalog.Schema, tree *pg.Node) (tables []*pg.RangeVar)
 		}
 	})
 	return tables
+}
+
+// mayReadUngrouped reports whether a grouped query may read a column that is neither in GROUP BY nor in an aggregate.
+// If not it needs no key, and had better not depend on one: pg_dump would declare the view's columns before its query.
+func mayReadUngrouped(query *pg.SelectStmt) bool {
+	keys := slices.Clone(query.GroupClause)
+	for i, key := range keys {
+		if n := int(key.GetAConst().GetIval().GetIval()); n > 0 && n <= len(query.TargetList) && !slices.ContainsFunc(query.TargetList, hasStar) {
+			keys[i] = query.TargetList[n-1].GetResTarget().Val
+		}
+	}
+	clauses := &pg.List{Items: slices.Concat(query.TargetList, query.DistinctClause, query.WindowClause, []*pg.Node{query.HavingClause})}
+	for _, item := range query.SortClause {
+		name := syntax.Names(item.GetSortBy().Node.GetColumnRef().GetFields())
+		if len(name) != 1 || !slices.ContainsFunc(query.TargetList, func(n *pg.Node) bool { return n.GetResTarget().Name == name[0] }) {
+			clauses.Items = append(clauses.Items, item)
+		}
+	}
+	nested, grouped := map[*pg.FuncCall]bool{}, map[*pg.ColumnRef]bool{}
+	syntax.Each(clauses, func(link *pg.SubLink) { // an aggregate there may be the subquery's own
+		syntax.Each(link.Subselect, func(call *pg.FuncCall) { nested[call] = true })
+	})
+	syntax.Each(clauses, func(n *pg.Node) {
+		call := n.GetFuncCall()
+		isAggregate := call != nil && call.Over == nil && !nested[call] && expr.AggregateSignatures(bind.BuiltinName(call.Funcname)) != nil
+		if isAggregate || slices.ContainsFunc(keys, func(key *pg.Node) bool { return key == n || isSameColumn(key, n) }) {
+			syntax.Each(n, func(ref *pg.ColumnRef) { grouped[ref] = true })
+		}
+	})
+	return syntax.Contains(clauses, func(ref *pg.ColumnRef) bool { return !grouped[ref] })
+}
+
+func isSameColumn(a, b *pg.Node) bool {
+	return a.GetColumnRef() != nil && !hasStar(a) && slices.Equal(syntax.Names(a.GetColumnRef().Fields), syntax.Names(b.GetColumnRef().GetFields()))
 }
 
 // mayGroupBy reports whether GROUP BY has a column's name, itself or in a target that it refers to.

@@ -1,0 +1,15 @@
+# A view that reads only grouped columns does not depend on a key
+
+Status: current. A neighbouring case is open: see the end.
+
+**How it showed.** After [1463](1463-a-view-depends-on-a-key.md), an independent check found that PostgreSQL refused the dump of `SELECT id, s COLLATE "C" FROM t GROUP BY id, s`, which needs no key. A load that goes on after errors left a view of one row of nulls.
+
+**The cause.** Every view with a key in `GROUP BY` depended on it. `pg_dump` first declares such a view with the columns in our catalog, and PostgreSQL does not replace it by a query whose columns differ in collation or type modifier.
+
+**The fix.** A query whose columns are all in `GROUP BY` or in aggregates has no such dependency.
+
+**The test.** `TestADumpOfGroupedViewsThatNeedNoKeyLoads`.
+
+**The cost.** None.
+
+**Open.** The load still fails for such a column if the view needs the key, or seems to by its names: it has a star, or spells a column or an expression otherwise than `GROUP BY` does, or groups by an output's name (`TestKnownBugAViewThatNeedsAKeyAndHasACollationDoesNotLoadIntoPostgres`). A fix needs PostgreSQL's collations and modifiers of expressions, which we do not keep.
