@@ -12,4 +12,4 @@ Status: current. A neighbouring case is open: see the end.
 
 **The cost.** The backup does not warn of a draft. The restore command of an earlier release stops at one, after the rows and the indexes.
 
-**Open.** A join with column aliases, or with a side whose names repeat, are those of a system catalog, or come from one of two `WITH` queries of one name, still gives a draft (`TestKnownBugAStarOverAJoinWithColumnAliasesCannotBePrinted`).
+**Open.** A join with a side whose names repeat, are those of a system catalog, or come from one of two `WITH` queries of one name, still gives a draft (`TestKnownBugAStarOverAJoinWithASystemCatalogCannotBePrinted`). Column aliases no longer do ([1467](1467-a-star-over-a-join-with-aliases.md)).

@@ -615,3 +615,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
 | [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum |
 | [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key |
+| [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |

@@ -26,6 +26,9 @@ func TestViewsThatGroupByAKeyAreRestoredAfterTheirTablesGrow(t *testing.T) {
 		"SELECT a, b, d FROM (t CROSS JOIN u) w (a, b, c, d) GROUP BY a, d",
 		"SELECT a, b, d FROM (t CROSS JOIN u) w (a, b, c, d)",
 		"SELECT d FROM (t JOIN u ON to_json(t) IS NOT NULL) w (a, b, c, d)",
+		"SELECT * FROM (t JOIN u USING (id)) w (a) WHERE a > 0 GROUP BY a, k",
+		"SELECT w.* FROM ((t JOIN u USING (id)) i (a, b) CROSS JOIN abs(1)) w (c, d, e, f, g, h) GROUP BY c, f, h",
+		"SELECT b, e FROM ((t CROSS JOIN u) i CROSS JOIN abs(1)) w (a, b, c, d, e) GROUP BY a, d",
 	}
 	var views []string
 	for i, query := range queries {

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -68,9 +69,18 @@ func TestAViewWithAWholeRowAndAFunctionDoesNotFailABackup(t *testing.T) {
 	conn.Do("SELECT * FROM ledgerline.definitions")
 }
 
-func TestKnownBugAStarOverAJoinWithColumnAliasesCannotBePrinted(t *testing.T) {
+func TestAStarOverAJoinWithColumnAliasesIsPrinted(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN abs(1) ON to_json(t) IS NOT NULL) j (p, q, r)")
+	conn.Do("ALTER TABLE t ADD later int")
+	if got, want := conn.Text("SELECT * FROM ("+strings.TrimSuffix(conn.Text("SELECT pg_get_viewdef('whole')"), ";")+") q ORDER BY 1 LIMIT 1"), conn.Text("TABLE whole ORDER BY 1 LIMIT 1"); got != want {
+		t.Errorf("the printed query gives %s, and the view %s", got, want)
+	}
+}
+
+func TestKnownBugAStarOverAJoinWithASystemCatalogCannotBePrinted(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN pg_am ON to_json(t) IS NOT NULL) j")
 	conn.Do("ALTER TABLE t ADD later int")
 	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT pg_get_viewdef('whole')")
 }

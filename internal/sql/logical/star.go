@@ -65,11 +65,15 @@ func exposeLaterColumns(schema *catalog.Schema, tree *pg.Node) bool {
 			}
 		}
 	}
+	var joins []*pg.Node
 	syntax.Each(tree, func(n *pg.Node) {
 		if join := n.GetJoinExpr(); len(join.GetAlias().GetColnames()) > 0 && x.hasGrown(n) {
-			known = known && x.widenAliases(n, added)
+			joins = append(joins, n)
 		}
 	})
+	for _, join := range slices.Backward(joins) { // the inner ones first
+		known = known && x.widenAliases(join, added)
+	}
 	return known
 }
 
@@ -179,7 +183,8 @@ func (x *starExpander) columns(item *pg.Node) (columns []starColumn, known bool)
 	case relation != "" && !x.hasGrown(item):
 		return []starColumn{{relation: relation}}, true
 	case join == nil || join.Alias != nil || join.IsNatural || len(join.UsingClause) > 0:
-		return x.eachColumn(item)
+		columns, known = x.eachColumn(item)
+		return columns, known && areDistinct(columns)
 	}
 	left, leftKnown := x.columns(join.Larg)
 	right, rightKnown := x.columns(join.Rarg)
@@ -194,7 +199,7 @@ func (x *starExpander) eachColumn(item *pg.Node) (columns []starColumn, known bo
 		for _, name := range names {
 			columns = append(columns, starColumn{itemName(item), name})
 		}
-		return columns, known && areDistinct(columns)
+		return columns, known
 	}
 	left, leftKnown := x.eachColumn(join.Larg)
 	right, rightKnown := x.eachColumn(join.Rarg)
@@ -219,8 +224,7 @@ func (x *starExpander) eachColumn(item *pg.Node) (columns []starColumn, known bo
 			columns[i].name = aliases[i]
 		}
 	}
-	// A list of aliases would count the later columns too.
-	return columns, known && areDistinct(columns) && (len(aliases) == 0 || !x.hasGrown(item))
+	return columns, known
 }
 
 func areDistinct(columns []starColumn) bool {
