@@ -85,6 +85,14 @@ func TestKnownBugAStarOverAJoinWithASystemCatalogCannotBePrinted(t *testing.T) {
 	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT pg_get_viewdef('whole')")
 }
 
+func TestKnownBugAViewDoesNotFollowANameInARegtypeOrAnArray(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE TYPE e AS ENUM ('a'); CREATE VIEW typed AS SELECT 'e'::regtype::text; CREATE VIEW listed AS SELECT '{t}'::regclass[]::text")
+	conn.Do("ALTER TYPE e RENAME TO f; ALTER TABLE t RENAME TO renamed")
+	expectError(t, conn, pgerr.UndefinedObject, "TABLE typed")
+	expectError(t, conn, pgerr.UndefinedTable, "TABLE listed")
+}
+
 // PostgreSQL rounds each of the floats that it adds up, so these are not the nearest to the exact values.
 func TestDatePartRoundsAsPostgresDoes(t *testing.T) {
 	conn, _ := twoSessions(t)
