@@ -643,3 +643,7 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
 | [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
 | [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |
+| [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum |
+| [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key |
+| [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |
+| [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` |
