@@ -79,6 +79,36 @@ func TestAnAutocommitStatementThatLostALockReportsNoFalseDuplicate(t *testing.T)
 	}
 }
 
+// The writer's first statement locks the row. Its second would succeed whether it came before the rival or after it, and should get 40001.
+func TestALockLostBetweenStatementsGivesNoFalseViolation(t *testing.T) {
+	t.Parallel()
+	for code, c := range map[string]struct{ rival, writer string }{
+		"23505": {"update items set id = -id", "update items set id = -id where id = 1"},
+		"23503": {"update items set parent = 2; delete from parents where id = 11", "update items set parent = parent + 10"},
+	} {
+		t.Run(code, func(t *testing.T) {
+			cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+			conn := cluster.Nodes[0].Connect()
+			conn.Do("create table parents (id int primary key); create table items (id int primary key, parent int references parents, n int)")
+			conn.Do("insert into parents values (1), (2), (11), (12); insert into items values (1, 1, 0)")
+			leader := cluster.Node(int(conn.Int("select coalesce(min(leader), 1) from ledgerline.shards")))
+			survivor := cluster.Nodes[leader.ID%3]
+			writer, rival := survivor.Connect(), survivor.Connect()
+			writer.Do("begin; update items set n = 1")
+			leader.Kill()
+			testcluster.Eventually(t, "a new leader", func() error { return rival.Try("select * from items") })
+			// If the leadership had moved before the kill, the lock is not lost.
+			if rival.Try("begin; select * from items for update nowait") == nil {
+				_ = rival.Try(c.rival + "; commit")
+			}
+			rival.Do("rollback")
+			if err := writer.Try(c.writer); err != nil && strings.Contains(err.Error(), code) {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 // A lossOfLocks is a cluster of one shard, with two sessions on a node that does not lead it.
 type lossOfLocks struct {
 	leader, survivor *testcluster.Node
