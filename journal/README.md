@@ -605,3 +605,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1390](1390-a-false-error-after-a-lost-lock.md) | A lost lock gave false errors of every kind that depends on rows |
 | [1391](1391-retries-after-deadlocks-starved.md) | Statements that were run again after deadlocks starved |
 | [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival |
+| [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |

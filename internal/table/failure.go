@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/expr"
 )
 
 // A transaction that has lost a lock can put its own version of a row together with what another has committed
@@ -36,11 +38,12 @@ func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
 			return err
 		}
 	}
-	return s.txn.confirmFailure(ctx, s.schema, failure)
+	return s.txn.confirmFailure(ctx, s.schema, s.start, failure)
 }
 
-// confirmFailure returns 40001 in place of an error that depends on rows, if another has changed one that the transaction had locked.
-func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, failure error) error {
+// confirmFailure returns 40001 in place of an error that depends on rows, if another has changed one that the transaction had locked,
+// or has taken a key of one of the first so many writes, which earlier statements have made.
+func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, earlier int, failure error) error {
 	if !dependsOnRows(failure) || !t.MayHoldLocks() || schema == nil {
 		return failure
 	}
@@ -66,7 +69,79 @@ func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, failur
 	if _, changed := errors.AsType[*txn.Refusal](err); changed {
 		return errConcurrentUpdate
 	}
+	if err == nil && !t.autocommit {
+		err = t.confirmFreeKeys(ctx, schema, earlier)
+	}
 	return cmp.Or(err, failure)
+}
+
+// confirmFreeKeys fails if another's row has a primary key or a unique value that one of the first n writes has found free.
+func (t *Txn) confirmFreeKeys(ctx context.Context, schema *catalog.Schema, n int) error {
+	var keys []uniqueKey
+	for i := range min(n, t.buffer.writes.len) {
+		var err error
+		if keys, err = t.appendTakenKeys(keys, schema, t.buffer.writes.at(i)); err != nil {
+			return err
+		}
+	}
+	t.comparedRows += len(keys)
+	for some := range slices.Chunk(keys, maxUniqueKeys) {
+		locks := make([]txn.Lock, len(some))
+		for i, c := range some {
+			locks[i] = c.lock
+			locks[i].Mode = txn.Peek
+		}
+		found, err := t.lock(ctx, locks, txn.Block, txn.NoValues)
+		if err != nil {
+			return err
+		}
+		for i, c := range some {
+			taken := !absent(found[i].Entry)
+			if taken && !c.index.Primary {
+				if taken, err = t.rowIsUnwritten(c, found[i].Entry); err != nil {
+					return err
+				}
+			}
+			if taken {
+				return errConcurrentUpdate
+			}
+		}
+	}
+	return nil
+}
+
+// appendTakenKeys appends the primary key and the unique values that a write has and its committed row has not.
+func (t *Txn) appendTakenKeys(keys []uniqueKey, schema *catalog.Schema, w *write) ([]uniqueKey, error) {
+	definition, _ := schema.IndexByID(w.table.Primary.ID)
+	if definition == nil || w.row == nil {
+		return keys, nil
+	}
+	table := t.db.compile(definition)
+	if w.base == nil {
+		c, err := t.db.newUniqueKey(table, table.Primary, w.key)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, c)
+	}
+	for _, index := range table.Secondary {
+		if !index.Unique || !index.Published || !index.State.Inserts() || index.ForTarget {
+			continue
+		}
+		value, err := t.buffer.newUniqueValue(w, index, w.base)
+		if expr.Interrupted(err) {
+			return nil, err
+		}
+		if value == nil { // also if the index is newer than the write, and cannot hold it
+			continue
+		}
+		c, err := t.db.newUniqueKey(table, index, value)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, c)
+	}
+	return keys, nil
 }
 
 // lockedRows yields the committed versions that the transaction has replaced, or read under a lock.

@@ -214,6 +214,11 @@ func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
 	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)
 }
 
+// TookFreeKey reports whether a lock, which was answered with an entry, is now held on a key or a unique value that no row has.
+func (l *Lock) TookFreeKey(entry *LockedEntry) bool {
+	return !entry.Skipped && entry.Time == 0 && (l.Mode == Exclusive && !l.Existing || l.Mode == IfFree)
+}
+
 // Wait says what to do about a lock that another transaction holds.
 type Wait uint8
 

@@ -210,12 +210,18 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		if t.isRetry() && req.Wait == Block && t.db.atVersion(wire.V3) {
 			checkSooner(&call)
 		}
+		call.Tenure = t.tenureOfAll(req.Shard)
 		if isDoomedByRival(&req) {
 			call.Wait, call.Early, call.Pushdown = NoWait, false, nil
 		}
 		reply, err := ask(ctx, t.db, req.Shard, shard.LockMethod, &call)
 		if err != nil {
 			return nil, err
+		}
+		if reply.Lost && req.Tenure.Term == 0 { // it had only free keys there, which fails no commit
+			t.lostFreeKeys = true
+			delete(t.freeKeysOn, req.Shard)
+			continue
 		}
 		t.noteTenure(&req, reply)
 		if err := limit.spend(reply.Locked); err != nil {
@@ -274,12 +280,30 @@ func (t *Txn) noteTenure(req *shard.LockRequest, reply *shard.LockReply) {
 	relies := tenure.Term != 0
 	for i := range reply.Locked {
 		relies = relies || req.Locks[i].NeedsConfirming(&reply.Locked[i])
+		if req.Interactive && req.Locks[i].TookFreeKey(&reply.Locked[i]) {
+			t.noteFreeKey(req.Shard)
+		}
 	}
 	tenure.Lost = tenure.Lost || reply.Lost
 	if relies && !tenure.Lost {
 		tenure.Term = reply.Term
 	}
 	t.locksOn[req.Shard] = tenure
+}
+
+func (t *Txn) noteFreeKey(id base.ShardID) {
+	if t.freeKeysOn == nil {
+		t.freeKeysOn = map[base.ShardID]bool{}
+	}
+	t.freeKeysOn[id] = true
+}
+
+// tenureOfAll returns a Tenure that makes a leader report the loss of any lock, even if all were of free keys.
+func (t *Txn) tenureOfAll(id base.ShardID) shard.Tenure {
+	if t.locksOn[id].Term == 0 && t.freeKeysOn[id] {
+		return shard.Tenure{Term: math.MaxUint64}
+	}
+	return t.locksOn[id]
 }
 
 // HasLostLocks reports whether a leader has said that it does not have the locks which the transaction relies on.
@@ -292,10 +316,10 @@ func (t *Txn) HasLostLocks() bool {
 	return false
 }
 
-// MayHaveLostLocks asks the leaders whether the transaction has had its row locks all along. That takes
+// MayHaveLostLocks asks the leaders whether the transaction has had its locks all along. That takes
 // one request for each shard, however many locks there are. Leaders tell only an interactive transaction.
 func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
-	if !t.interactive || t.HasLostLocks() {
+	if !t.interactive || t.lostFreeKeys || t.HasLostLocks() {
 		return true, nil
 	}
 	now, err := t.db.clock.Now()
@@ -305,7 +329,7 @@ func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
 	t.followSplits(t.db.Layout())
 	var requests []shard.LockRequest
 	for _, id := range slices.Sorted(maps.Keys(t.locksOn)) {
-		if tenure := t.locksOn[id]; tenure.Term != 0 {
+		if tenure := t.tenureOfAll(id); tenure.Term != 0 {
 			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Tenure: tenure})
 		}
 	}

@@ -81,6 +81,9 @@ func (t *Txn) followSplits(layout *hashspace.Layout) {
 			}
 			for _, child := range layout.Current([]base.ShardID{id}) {
 				t.locksOn[child] = tenure
+				if t.freeKeysOn[id] {
+					t.freeKeysOn[child] = true
+				}
 			}
 		}
 	}

@@ -213,6 +213,10 @@ type Txn struct {
 	yields      bool              // see TakeLocks
 	firstBegan  time.Time         // see SetRetry
 	tentative   []shard.RowDigest // of the tentative rows that LockEarly has returned
+
+	// An interactive transaction can commit without the locks of its free keys, but must know whether it has them: see MayHaveLostLocks.
+	freeKeysOn   map[base.ShardID]bool
+	lostFreeKeys bool
 }
 
 // Begin starts a transaction, which costs nothing until it is used.
@@ -278,6 +282,7 @@ func (t *Txn) Rollback() {
 	}
 	t.db.awaitDelivery(told)
 	t.id, t.locksOn, t.reads, t.readsSince, t.filtered, t.validated = shard.ID{}, nil, nil, 0, nil, 0
+	t.freeKeysOn, t.lostFreeKeys = nil, false
 	t.ForgetTentative()
 }
 
