@@ -9,7 +9,7 @@ After an `ALTER TABLE` that rewrites, the same loss leaves nothing under the tab
 
 **The fix.** When a build releases its snapshot, which comes before it is published, each shard's leader stores a receipt in etcd. A replica that restarts after a crash reads it with the voter record,
 and supports no candidate whose log is behind it. That cannot stop a sound shard, whose leader must have every committed entry anyway.
-The shard stays down and says why. `--trust-disk` on one of its nodes announces the loss, and then deletes all these receipts, which lets the other replicas go on.
+The shard stays down and says why. `--trust-disk` on one of its nodes announces the loss, and then deletes the shard's receipt ([1443](1443-one-accepted-loss-released-every-shard.md)), which lets the other replicas go on.
 
 **The tests.** `TestAShardThatHasLostABuildWaitsForTheOperator` and `TestAShardThatHasLostARewriteWaitsForTheOperator`.
 

@@ -605,3 +605,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build |
 | [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
 | [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
+| [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |

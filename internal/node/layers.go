@@ -155,7 +155,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 		Dir: filepath.Join(n.Dir, raftDir), Store: n.store, Transport: n.transport,
 		Placement: n.placement, DiskEpochs: placement.DiskEpochs{Plane: n.plane}, Voters: placement.Voters{Plane: n.plane}, Witness: witness,
 		TrustDisk: n.TrustDisk, AnnounceLoss: n.announceLoss, NewMachine: n.shards.NewMachine, BacklogBytes: n.budget.backlog, MoveRate: n.MoveRate,
-		Fit: n.canLead, Full: n.disk.Full, Usage: new(usageMeter).read,
+		ForgetBuilt: placement.Builds{Plane: n.plane}.Forget, Fit: n.canLead, Full: n.disk.Full, Usage: new(usageMeter).read,
 	})
 	if err != nil {
 		return err
@@ -189,10 +189,7 @@ func (n *node) announceLoss(ctx context.Context) error {
 		return errors.New("the node is still starting")
 	}
 	slog.Warn("--trust-disk or a node's removal gives up writes: every secondary index needs a REINDEX")
-	if err := n.jobs.NoteLoss(ctx); err != nil {
-		return err
-	}
-	return placement.Builds{Plane: n.plane}.Forget(ctx)
+	return n.jobs.NoteLoss(ctx)
 }
 
 // runJobs starts the node's services for backfills and splits, and campaigns to own the schema-change jobs.

@@ -125,3 +125,46 @@ func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
 	}
 	knownbug.Intermittent(t, bug)
 }
+
+// Every shard loses a rewrite. The operator accepts that only for the shards of one node, and may yet find the last one's disks.
+func TestTheAcceptedLossOfOneShardsBuildLeavesAnotherWaiting(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch"}})
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
+	conn.Do("INSERT INTO orders SELECT n, n FROM generate_series(1, 1000) n")
+	var before []testcluster.Disk
+	for _, n := range c.Nodes {
+		before = append(before, n.CopyDisk())
+	}
+	conn.Do("ALTER TABLE orders ALTER buyer TYPE text")
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	c.Node(1).Argv = append(c.Node(1).Argv, "--trust-disk")
+	for i, n := range c.Nodes {
+		restoreShards(t, n, before[i])
+		n.Start()
+	}
+	c.Node(1).AwaitServing()
+	awaitText(t, c.Node(1), "every secondary index needs a REINDEX")
+	conn = c.Node(1).Connect()
+	for range 2 {
+		conn.Fails(pgerr.CannotConnectNow, "SELECT count(*) FROM orders")
+	}
+
+	c.Node(2).Argv = append(c.Node(2).Argv, "--trust-disk")
+	c.Node(2).Kill()
+	c.Node(2).Start()
+	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
+}
+
+// restoreShards gives a dead node an old disk, but for its member of etcd.
+func restoreShards(t *testing.T, n *testcluster.Node, disk testcluster.Disk) {
+	etcd, aside := filepath.Join(n.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")
+	must(t, os.MkdirAll(etcd, 0o700)) // it may have no member
+	must(t, os.Rename(etcd, aside))
+	n.RestoreDisk(disk)
+	must(t, os.RemoveAll(etcd))
+	must(t, os.Rename(aside, etcd))
+}

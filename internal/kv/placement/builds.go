@@ -11,9 +11,7 @@ import (
 	"ledgerline/internal/kv/replica"
 )
 
-const builtPrefix = "built/"
-
-func builtKey(shard base.ShardID) string { return fmt.Sprint(builtPrefix, shard) }
+func builtKey(shard base.ShardID) string { return fmt.Sprint("built/", shard) }
 
 // Builds keeps each shard's receipt for its last build in etcd. Voters.Load reads them. A node of an
 // earlier release neither writes nor reads them.
@@ -32,8 +30,8 @@ func (b Builds) Keep(ctx context.Context, shard base.ShardID, receipt replica.Re
 	})
 }
 
-// Forget deletes all receipts, once no index is trusted anyway.
-func (b Builds) Forget(ctx context.Context) error {
-	_, err := b.Plane.Delete(ctx, builtPrefix, clientv3.WithPrefix())
+// Forget deletes the receipt of a shard whose loss has been accepted.
+func (b Builds) Forget(ctx context.Context, shard base.ShardID) error {
+	_, err := b.Plane.Delete(ctx, builtKey(shard))
 	return err
 }

@@ -5,8 +5,8 @@ import "fmt"
 // A build ends with a change of the catalog, which is in etcd. If a shard's disks then go back to copies
 // from a moment earlier, the catalog has an index, or a rewritten table, of which the shard has nothing.
 // So before a build is published, each shard's leader stores a Receipt in etcd. A recovering replica reads it
-// with the voter record, and treats it as it does those of witness.go. The announcement of a loss
-// deletes all such receipts, which lets their replicas go on.
+// with the voter record, and treats it as it does those of witness.go. A replica that accepts the loss
+// deletes its shard's receipt, which lets the other replicas go on.
 
 // receiptFormat has a fixed width, so that etcd can compare two receipts of a shard as strings.
 const receiptFormat = "%020d %020d %d"
@@ -37,7 +37,7 @@ func (g *Group) lacksBuild(end entryID) bool {
 	return g.recovery != nil && end.before(g.recovery.built)
 }
 
-// tickBuilt has a replica that waits for a lost build find out when the loss has been announced.
+// tickBuilt has a replica that waits for a lost build find out when the loss has been accepted.
 func (g *Group) tickBuilt(now int64) {
 	if r := g.recovery; now%rereadTicks == 0 && g.phase == running && g.Leader() == 0 && g.lacksBuild(g.logEnd()) {
 		g.voterRecord.load(func(record VoterRecord) { r.noteBuilt(record.Built) })

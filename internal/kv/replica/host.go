@@ -84,6 +84,8 @@ type Config struct {
 	// AnnounceLoss, if set, must succeed before TrustDisk, or a node's removal, lets a replica go on without
 	// writes that its shard may have acknowledged. It must need no shard.
 	AnnounceLoss func(context.Context) error
+	// ForgetBuilt, if set, deletes a shard's VoterRecord.Built. It tries only once.
+	ForgetBuilt func(context.Context, base.ShardID) error
 	// MaxLogBytes is the size at which the log is truncated; 0 for the default.
 	MaxLogBytes int64
 	// BacklogBytes bounds a group's entries that are not applied yet, and the part

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (g *Group) mayIgnoreRemoved() bool {
 		return true
 	}
 	if slices.Equal(holders, r.checkedHolders) {
-		return !r.holderWasVoter || g.host.mayGiveUpWrites()
+		return !r.holderWasVoter || g.mayGiveUpWrites()
 	}
 	g.voterRecord.load(func(record VoterRecord) {
 		r.checkedHolders = holders
@@ -42,8 +43,22 @@ func (g *Group) mayIgnoreRemoved() bool {
 	return false
 }
 
-// mayGiveUpWrites reports whether the loss has been announced. If not, it has that done.
-func (h *Host) mayGiveUpWrites() bool {
+// mayGiveUpWrites reports whether the loss has been announced, and the receipt of a build that the replica lacks
+// has been deleted. If not, it has that done. It needs g.mu.
+func (g *Group) mayGiveUpWrites() bool {
+	if !g.host.hasAnnouncedLoss() {
+		return false
+	}
+	r, forget := g.recovery, g.host.config.ForgetBuilt
+	if forget == nil || !g.lacksBuild(g.logEnd()) {
+		return true
+	}
+	g.voterRecord.call(func(ctx context.Context) error { return forget(ctx, g.shard) }, func() { r.built = entryID{} })
+	return false
+}
+
+// hasAnnouncedLoss reports whether the loss has been announced. If not, it has that done.
+func (h *Host) hasAnnouncedLoss() bool {
 	select {
 	case h.lossDue <- struct{}{}:
 	default:

@@ -309,7 +309,7 @@ func (g *Group) startIfRecovered(force bool) {
 		return
 	}
 	term, minLog := r.highest()
-	if !g.hasLateReceipts() || !g.mayIgnoreRemoved() || g.givesUpWrites(minLog) && !g.host.mayGiveUpWrites() {
+	if !g.hasLateReceipts() || !g.mayIgnoreRemoved() || g.givesUpWrites(minLog) && !g.mayGiveUpWrites() {
 		if force {
 			r.trustTicks = 1
 		}
