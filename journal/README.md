@@ -606,3 +606,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
 | [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
 | [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
+| [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |

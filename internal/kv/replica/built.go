@@ -25,7 +25,7 @@ func (r *Receipt) UnmarshalText(text []byte) error {
 // noteBuilt takes a reading of the last build's receipt. Only the first reading can raise the recovery's,
 // since the responses that it is compared with may be older than any other.
 func (r *recovery) noteBuilt(built Receipt) {
-	if r.voters == nil || built.entry.before(r.built) {
+	if !ignoresReceipts() && (r.voters == nil || built.entry.before(r.built)) {
 		r.built = built.entry
 	}
 }

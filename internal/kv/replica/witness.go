@@ -243,13 +243,14 @@ func (w *Witness) serve(h *Host) {
 	})
 }
 
+// ignoresReceipts serves the tests that take a safeguard away. They must see writes lost, and not a shard that stops.
+func ignoresReceipts() bool {
+	return fault.On("replica.trust-disk") || fault.On("replica.no-voter-record") || fault.On("raftlog.no-fsync")
+}
+
 // collect adds the receipts of the other nodes that answer promptly, and returns all that it has then.
 func (w *Witness) collect(ctx context.Context) map[base.ShardID]entryID {
-	if w == nil {
-		return nil
-	}
-	// The tests that take a safeguard away must see writes lost, and not a shard that stops.
-	if fault.On("replica.trust-disk") || fault.On("replica.no-voter-record") || fault.On("raftlog.no-fsync") {
+	if w == nil || ignoresReceipts() {
 		return nil
 	}
 	nodes := without(w.nodes(ctx), w.transport.Self())
