@@ -89,6 +89,8 @@ func (s *server) servePeer(w http.ResponseWriter, r *http.Request) {
 		fault.Reach("member.vote-withheld")
 		http.Error(w, "this member has yet to begin a new term", http.StatusServiceUnavailable)
 		return
+	case r.URL.Path == "/members":
+		fault.Reach("member.asked-for-members")
 	case r.URL.Path == snapshotPath:
 		s.serveSnapshot(w, r)
 		return
