@@ -2,7 +2,6 @@ package membership
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -63,24 +62,28 @@ func TestKnownBugAVoterThatRestartsJustAfterAPromotionWaitsForTheDeadOne(t *test
 	voter.AwaitServing()
 }
 
-// etcd's own start waits 6 s for a member that is paused, every time. A busy machine may be as slow, so one fast rejoin will do.
+// etcd's own start asks for the members, and then each of them for its version, which takes 6 s if one is paused.
+// A busy machine may be as slow, so the test counts the questions and not the seconds.
 func TestAPausedMemberDoesNotDelayOneThatRejoins(t *testing.T) {
 	t.Parallel()
 	c, l := start(t, testcluster.Options{Nodes: 5, Shards: 1})
+	awaitVoters(t, c, c.Nodes...)
+	questions := func() (count int) {
+		for _, n := range c.Nodes[:3] {
+			count += n.Point("member.asked-for-members").Hits()
+		}
+		return count
+	}
+	before := questions()
 	paused, rejoining := c.Node(5), c.Node(4)
 	paused.Pause()
-	testcluster.Eventually(t, "a rejoin that does not wait for the paused member", func() error {
-		rejoining.Kill()
-		rejoining.Start()
-		rejoining.AwaitServing()
-		rejoining.Point("member.starting").AwaitHits(1)
-		began := time.Now()
-		awaitMembers(t, []*testcluster.Node{rejoining})
-		if took := time.Since(began); took > 4*time.Second {
-			return fmt.Errorf("it took %v", took)
-		}
-		return nil
-	})
+	rejoining.Kill()
+	rejoining.Start()
+	rejoining.AwaitServing()
+	holder(t, []*testcluster.Node{rejoining}, etcdVoter)
+	if asked, starts := questions()-before, rejoining.Point("member.starting").Hits(); asked != 0 || starts != 1 {
+		t.Errorf("the member asked for the others %d times, in %d starts", asked, starts)
+	}
 	l.write(rejoining)
 	paused.Resume()
 	awaitVoters(t, c, c.Nodes...)
