@@ -11,6 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
@@ -357,7 +358,7 @@ func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error)
 	never := func(catalog.TableID) bool { return false }
 	changes := private.Changes(never, never)
 	s.alteration = c.Alteration
-	return s.jobs().Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
+	return s.jobsFor(q.tree).Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
 }
 
 // mayPrecedeInstall reports whether a statement may have failed only because another transaction's DDL
@@ -399,6 +400,7 @@ func (b *txnBlock) authorizeDDL(ctx context.Context) error {
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.
 func (b *txnBlock) commitDDL(ctx context.Context, t *table.Txn, text string) error {
 	defer t.Rollback() // a cancelled statement submits no job
+	fault.Reach("sql.committing-ddl")
 	c := schemaChange{jobs: b.jobs()}
 	if _, commits := t.Payload(); !commits {
 		_, err := c.runJob(ctx, func(ctx context.Context) (change.JobID, error) {

@@ -50,23 +50,69 @@ func TestDDLThatWaitsForAJobObeysLockTimeout(t *testing.T) {
 }
 
 // A statement that is a job from its start waits in the queue of jobs, and not at its gateway.
-func TestKnownBugAQueuedJobIgnoresLockTimeout(t *testing.T) {
+func TestAQueuedJobObeysLockTimeout(t *testing.T) {
 	f := startAlone(t)
 	held := f.hold("change.committed")
 	altered := f.owner.Connect().Go("BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (2, 2, 2); COMMIT")
 	held.AwaitHeld()
-	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = 1000")
-	err := f.admin.Try("CREATE INDEX ON t (id)")
+	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'")
+	f.admin.Fails(pgerr.LockNotAvailable, "CREATE INDEX ON t (id)")
 	held.Release()
 	f.must(<-altered)
-	switch testcluster.Code(err) {
-	case pgerr.LockNotAvailable:
-		err = nil
-	case pgerr.QueryCanceled:
-	default:
-		t.Fatalf("the build ended with %v", err)
+}
+
+func TestLockTimeoutEndsOnlyTheQueuedJobsThatAClientWaitsFor(t *testing.T) {
+	f := startAlone(t)
+	late := f.owner.Connect()
+	late.Do("BEGIN; ALTER TABLE t ADD c int; INSERT INTO t VALUES (3, 3, 3); SET LOCAL lock_timeout = 100")
+	reserved := f.owner.Point("change.table")
+	reserved.HoldNext()
+	altered := f.owner.Connect().Go("BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (2, 2, 2); COMMIT")
+	reserved.AwaitHeld()
+	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'; SET ledgerline.detach = on")
+	detached := f.admin.Int("CREATE INDEX detached ON t (id)")
+	f.admin.Do("RESET ledgerline.detach")
+	f.admin.Fails(pgerr.LockNotAvailable, "CREATE INDEX ON t (id)")
+	late.Fails(pgerr.LockNotAvailable, "COMMIT")
+	f.admin.Do("CREATE TABLE nothing_is_in_its_way (id int)")
+	reserved.Release()
+	f.must(<-altered)
+	f.awaitEnd(detached, "done")
+	if indexes, rows := f.admin.Int("SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), f.admin.Int("SELECT count(*) FROM t"); indexes != 2 || rows != 2 {
+		t.Errorf("there are %d indexes and %d rows, want 2 of each", indexes, rows)
 	}
-	knownbug.Expect(t, err)
+}
+
+func TestAVolatileDefaultObeysLockTimeout(t *testing.T) {
+	f := startAlone(t)
+	const alter = "ALTER TABLE t ADD r float DEFAULT random()"
+	holder := f.owner.Connect()
+	holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
+	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'")
+	f.admin.Fails(pgerr.LockNotAvailable, alter)
+	holder.Do("UPDATE t SET a = 2; COMMIT")
+	f.admin.Do("RESET ALL")
+	f.admin.Do(alter)
+	if filled := f.admin.Int("SELECT count(r) FROM t WHERE a = 2"); filled != 1 {
+		t.Errorf("%d rows have the update and the default", filled)
+	}
+}
+
+// The block has no rows to commit, but has kept a lock from before its ROLLBACK TO. Its commit is cancelled before it has a job.
+func TestACancelledCommitOfDDLReleasesItsLocks(t *testing.T) {
+	f := startAlone(t)
+	block := f.owner.Connect()
+	block.Do("BEGIN; SAVEPOINT s; SELECT * FROM t FOR UPDATE; ROLLBACK TO s; CREATE TABLE u (id int)")
+	committing := f.hold("sql.committing-ddl")
+	committed := block.Go("COMMIT")
+	committing.AwaitHeld()
+	f.admin.Do("SELECT pg_cancel_backend($1)", block.PgConn().PID())
+	committing.Release()
+	if err := <-committed; testcluster.Code(err) != pgerr.QueryCanceled {
+		t.Fatalf("the commit ended with %v", err)
+	}
+	f.admin.Do("SELECT * FROM t FOR UPDATE NOWAIT")
+	f.admin.Fails(pgerr.UndefinedTable, "SELECT * FROM u")
 }
 
 func TestKnownBugASchemaChangeWaitsForASlowCommit(t *testing.T) {
@@ -118,7 +164,7 @@ func TestKnownBugABuildWaitsForASplitThatIsCopying(t *testing.T) {
 	knownbug.Expect(t, bug)
 }
 
-func TestKnownBugAForeignKeysScanStartsAgainAfterARestart(t *testing.T) {
+func TestAForeignKeysScanIsNotRepeatedAfterARestart(t *testing.T) {
 	f := startAlone(t)
 	scanned := f.hold("change.keys-scanned")
 	id := f.detach(f.owner, "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t")
@@ -127,9 +173,36 @@ func TestKnownBugAForeignKeysScanStartsAgainAfterARestart(t *testing.T) {
 	f.owner.Restart()
 	f.admin = f.owner.Connect()
 	f.awaitEnd(id, "done")
-	var bug error
 	if f.owner.Point("change.scanning-keys").Hits() > 0 {
-		bug = errors.New("the rows were scanned again")
+		t.Error("the rows were scanned again")
 	}
-	knownbug.Expect(t, bug)
+}
+
+// The node fails when it has scanned some shards, and not all. The second time, an orphan is made just before.
+func TestAForeignKeysScanGoesOnAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 4})
+	n := c.Node(1)
+	f := &fixture{T: t, Cluster: c, owner: n, admin: n.Connect()}
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t SELECT n, n FROM generate_series(1, 100) AS n")
+	for _, want := range []string{"done", "failed"} {
+		slow := n.Point("change.scanning-shard")
+		slow.HoldNext()
+		recorded := n.Point("change.scan-recorded")
+		before := recorded.Hits()
+		id := f.detach(n, "ALTER TABLE t ADD CONSTRAINT k FOREIGN KEY (a) REFERENCES t")
+		slow.AwaitHeld()
+		f.eventually("a shard to be recorded", func() bool { return recorded.Hits() > before })
+		if want == "failed" {
+			f.admin.Do("UPDATE t SET a = 0 WHERE id = 1")
+		}
+		n.Kill()
+		n.Restart()
+		f.admin = n.Connect()
+		f.awaitEnd(id, want)
+		if again := n.Point("change.scanning-shard").Hits(); again == 0 || again == 4 {
+			t.Errorf("%d shards of 4 were scanned after the restart", again)
+		}
+		f.admin.Do("ALTER TABLE t DROP CONSTRAINT IF EXISTS k")
+	}
 }
