@@ -65,8 +65,14 @@ func forgetATable(t *testing.T) (*testcluster.Cluster, *ledger) {
 
 func awaitLog(t *testing.T, n *testcluster.Node, text string) {
 	t.Helper()
+	awaitLogAfter(t, n, 0, text)
+}
+
+// awaitLogAfter ignores the first bytes of the log, in which an earlier start may have said the same.
+func awaitLogAfter(t *testing.T, n *testcluster.Node, earlier int, text string) {
+	t.Helper()
 	testcluster.Eventually(t, fmt.Sprintf("%q in the log of node %d", text, n.ID), func() error {
-		if !strings.Contains(n.Log(), text) {
+		if !strings.Contains(n.Log()[earlier:], text) {
 			return os.ErrNotExist
 		}
 		return nil
@@ -78,9 +84,10 @@ func awaitLog(t *testing.T, n *testcluster.Node, text string) {
 func TestTrapOldDiskOfAnEtcdMember(t *testing.T) {
 	t.Parallel()
 	c, l := forgetATable(t)
+	earlier := len(c.Node(2).Log())
 	c.Node(2).Start()
 	c.Node(3).Start()
-	awaitLog(t, c.Node(2), "etcd waits for its other members")
+	awaitLogAfter(t, c.Node(2), earlier, "etcd waits for its other members")
 	if _, err := c.Node(2).Dial(t.Context()); testcluster.Code(err) != pgerr.CannotConnectNow {
 		t.Errorf("while waiting: %v", err)
 	}

@@ -108,8 +108,9 @@ func TestTrapALoneFounderHearsFromMembersThatWaitToStart(t *testing.T) {
 			n.Kill()
 		}
 		g.forget()
+		earlier := len(g.Node(2).Log())
 		g.Node(2).Start()
-		awaitLog(t, g.Node(2), "etcd waits for its other members")
+		awaitLogAfter(t, g.Node(2), earlier, "etcd waits for its other members")
 		g.startsAndWaits(t)
 		g.Node(3).Start()
 		g.founder.AwaitReady()
