@@ -614,6 +614,7 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1412](1412-count-waits-before-a-statement.md) | `statement_timeout` did not count the waits before a statement |
 | [1413](1413-charge-a-long-row-of-a-copy.md) | A long row of a `COPY` was not charged |
 | [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged |
+| [1415](1415-a-scan-kept-its-turn.md) | A slow scan kept its turn, and stalled the node's other reads |
 | [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
 | [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
 | [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |

@@ -254,7 +254,7 @@ func (p *pageWriter) fill(ctx context.Context, cursor *store.Cursor) (done bool,
 			p.pass(e.Key)
 			return false, nil
 		}
-		if p.timeSlice.Expired(ctx) {
+		if p.timeSlice.Expired(ctx) || p.reader.TurnIsOver() {
 			p.pass(e.Key)
 			return false, cursor.Err()
 		}

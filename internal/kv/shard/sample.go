@@ -313,7 +313,7 @@ func (s *sampler) read(start, end []byte, reverse bool, limit readLimit, wanted 
 
 // refreshReader yields at the end of a time slice. A Reader must not stay open meanwhile, since it keeps memtables alive.
 func (s *sampler) refreshReader() (err error) {
-	if s.reader != nil && s.timeSlice.Expired(s.ctx) {
+	if s.reader != nil && (s.timeSlice.Expired(s.ctx) || s.reader.TurnIsOver()) {
 		if err := errors.Join(s.closeReader(), s.timeSlice.Wait(s.ctx)); err != nil {
 			return err
 		}

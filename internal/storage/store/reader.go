@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,13 +23,14 @@ type Version struct {
 // A Reader sees a shard as it was stored when the Reader was made. It serves
 // one Get or one Cursor at a time.
 type Reader struct {
-	iter    *pebble.Iterator
-	store   *Store
-	charged int64 // see AwaitReader
-	shard   base.ShardID
-	bounded bool // by the span of an earlier Scan
-	scratch []byte
-	inline  [96]byte
+	iter      *pebble.Iterator
+	store     *Store
+	charged   int64 // see AwaitReader
+	turnBegan time.Time
+	shard     base.ShardID
+	bounded   bool // by the span of an earlier Scan
+	scratch   []byte
+	inline    [96]byte
 }
 
 // NewReader returns a Reader, which the caller must close.

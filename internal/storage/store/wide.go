@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,6 +22,9 @@ const (
 
 // minWideBytes is the size from which a value counts as wide.
 const minWideBytes = 256 << 10
+
+// turnLength is how long a Reader may keep others waiting.
+const turnLength = 2 * time.Millisecond
 
 // wideBlocks makes room for the blocks in use, which matter once they have wide values. A block's size is not known until it is in
 // memory, and a seek may load a neighbour's. So each is taken to be as large as the widest value that the store has met since it was opened.
@@ -60,8 +64,15 @@ func (s *Store) AwaitReader(ctx context.Context, shard base.ShardID, blocks int6
 		q.Release(bytes)
 		return nil, err
 	}
-	r.charged = bytes
+	if bytes > 0 {
+		r.charged, r.turnBegan = bytes, time.Now()
+	}
 	return r, nil
+}
+
+// TurnIsOver reports whether a long user of the Reader must close it, because others wait for its memory.
+func (r *Reader) TurnIsOver() bool {
+	return r.charged > 0 && r.store.wideBlocks.readers.HasWaiters() && time.Since(r.turnBegan) >= turnLength
 }
 
 func (w *wideBlocks) addCompactions(n int) {
