@@ -615,6 +615,7 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1413](1413-charge-a-long-row-of-a-copy.md) | A long row of a `COPY` was not charged |
 | [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged |
 | [1415](1415-a-scan-kept-its-turn.md) | A slow scan kept its turn, and stalled the node's other reads |
+| [1416](1416-a-locks-holder-waited-for-its-waiters.md) | The holder of a wide row's lock waited for its waiters' memory |
 | [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
 | [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
 | [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |

@@ -30,7 +30,7 @@ func (l locker) lockSome(ctx context.Context, keys []txn.Key, read []txn.Entry, 
 	}
 	for {
 		rows, bytes, err := l.lockNewest(ctx, keys, read, l.txn.db.allValues())
-		if err != nil || wide.tryResize(bytes) {
+		if err != nil || wide.tryResize(bytes) || wide.tryGrowAfterLock(bytes) {
 			return rows, err
 		}
 		if err := wide.resizeForRow(ctx, bytes); err != nil {

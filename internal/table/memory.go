@@ -155,6 +155,19 @@ func (w *wideRows) tryGrowBeforeWait(bytes int) bool {
 	return true
 }
 
+// tryGrowAfterLock is tryResize for a row whose lock the transaction has. Those that wait for the lock may
+// hold the whole quota, so such rows go first, and together may pass it by the size of the widest.
+func (w *wideRows) tryGrowAfterLock(bytes int) bool {
+	q, more := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes
+	q.Charge(more)
+	if q.Used() > q.Limit()+codec.MaxRowBytes {
+		q.Release(more)
+		return false
+	}
+	w.record(w.bytes + more)
+	return true
+}
+
 // release is called when the stage ends or, since a scan need not be closed, when its transaction knows that it will not go on.
 func (w *wideRows) release() { w.tryResize(0) }
 

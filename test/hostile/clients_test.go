@@ -368,6 +368,34 @@ func TestManyClientsTakeTurnsWithAVeryWideRowEach(t *testing.T) {
 	clients.Wait()
 }
 
+// The waiters have read the row, and hold all the memory for wide rows until they get its lock.
+func TestTheHolderOfAWideRowDoesNotWaitForItsWaitersMemory(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--memory", "256MiB"}}).Node(1)
+	holder := node.Connect()
+	holder.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); INSERT INTO w SELECT n, 0, '' FROM generate_series(1, 10) n")
+	holder.Do("INSERT INTO w VALUES (0, 0, repeat('x', 5000000))")
+	holder.Do("BEGIN; SELECT FROM w WHERE id = 0 FOR UPDATE")
+	var waiters sync.WaitGroup
+	for id := 1; id <= 10; id++ {
+		conn := node.Connect()
+		conn.Do(fmt.Sprintf("BEGIN; SELECT FROM w WHERE id = %d FOR UPDATE", id))
+		waiters.Go(func() {
+			_ = conn.Try("SELECT FROM w WHERE id = 0 AND kind = 0 FOR UPDATE") // it may wait too long for memory
+			_ = conn.Try("ROLLBACK")
+		})
+	}
+	for range 10 {
+		time.Sleep(200 * time.Millisecond)
+		if err := holder.Try("SELECT FROM w WHERE id = 0 FOR UPDATE"); err != nil {
+			t.Error(err)
+			break
+		}
+	}
+	holder.Do("ROLLBACK")
+	waiters.Wait()
+}
+
 // The newest versions of a batch's rows do not fit in one call for locks. Some rows have moved, or are gone, or are the reader's own.
 func TestABatchOfLocksGetsRowsThatHaveGrownWide(t *testing.T) {
 	t.Parallel()
