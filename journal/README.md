@@ -643,3 +643,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
 | [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
 | [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |
+| [1480](1480-the-drop-of-a-searched-index-failed-writes.md) | The drop of a searched index failed every write |

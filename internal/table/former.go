@@ -227,7 +227,8 @@ func (d *derivation) precedeSearches(buffered *bufferedTable, table *codec.Table
 		return
 	}
 	for _, index := range table.Table.Indexes {
-		if !index.Unique || !index.RevisedBetween(wire.Oldest, wire.Newest) {
+		dropping := index.Published && index.State < catalog.Backfilled // no statement judges rows for it any more
+		if !index.Unique || dropping || !index.RevisedBetween(wire.Oldest, wire.Newest) {
 			continue
 		}
 		known := buffered.Index(index.ID)

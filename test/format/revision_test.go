@@ -357,3 +357,35 @@ func TestABlockCannotMisplaceARowInAnIndexThatIsBuiltAcrossAnUpgrade(t *testing.
 	}
 	expectNoneMisplaced(t, other, outcome)
 }
+
+// No statement judges its rows for an index on its way down, which a node has searched before.
+func TestTheDropOfASearchedIndexFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Faults: []string{"version.four"}})
+	n, drops := c.Node(1), map[string]string{"a": "DROP INDEX a_epoch", "b": "REINDEX INDEX b_epoch"}
+	conn := n.Connect()
+	for table := range drops {
+		conn.Do("CREATE TABLE " + table + " (d interval)")
+		conn.Do("CREATE UNIQUE INDEX " + table + "_epoch ON " + table + " (date_part('epoch', d))")
+	}
+	leavePrevious(n)
+	awaitNewest(t, c)
+
+	conn, dropper := n.Connect(), n.Connect()
+	for table, drop := range drops {
+		conn.Do("INSERT INTO " + table + " VALUES ('1 day')")
+		down := n.Point("change.down.write-only")
+		down.Hold()
+		dropped := dropper.Go(drop)
+		down.AwaitHeld()
+		for _, write := range []string{"INSERT INTO %s VALUES ('2 days')", "BEGIN; DELETE FROM %s; COMMIT"} {
+			if err := conn.Try(fmt.Sprintf(write, table)); err != nil {
+				t.Errorf("during %s, %s ends with %v", drop, write, err)
+			}
+		}
+		down.Release()
+		if err := <-dropped; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
