@@ -647,3 +647,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key |
 | [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |
 | [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` |
+| [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |

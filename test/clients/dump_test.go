@@ -101,6 +101,19 @@ func TestADumpOfViewsThatNameRelationsInLiteralsLoads(t *testing.T) {
 	}
 }
 
+func TestADumpOfViewsWithRegtypesAndArraysOfNamesLoads(t *testing.T) {
+	t.Parallel()
+	cluster, ours := startLedgerline(t, 1)
+	ours.psql(`CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int PRIMARY KEY);
+		CREATE VIEW a AS SELECT '{t,t_pkey}'::regclass[]::text AS relations, '{e[],int4}'::regtype[]::text AS types;
+		CREATE MATERIALIZED VIEW b AS SELECT 'e'::regtype = 'int4'::regtype AS same, cardinality('{t}'::regclass[]);`)
+	const contents = "TABLE a; TABLE b;"
+	for _, to := range []server{startPostgres(t), {t: t, dsn: cluster.Beside(t, testcluster.Options{Nodes: 1}).DSNs()[0]}} {
+		to.psql(ours.dump())
+		wantSame(t, "the restored views", to.psql(contents), ours.psql(contents))
+	}
+}
+
 // pg_dump declares the columns of a view that depends on a key before its query, and PostgreSQL then wants its own types and collations.
 func TestADumpOfGroupedViewsThatNeedNoKeyLoads(t *testing.T) {
 	t.Parallel()

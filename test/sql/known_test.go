@@ -85,12 +85,26 @@ func TestKnownBugAStarOverAJoinWithASystemCatalogCannotBePrinted(t *testing.T) {
 	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT pg_get_viewdef('whole')")
 }
 
-func TestKnownBugAViewDoesNotFollowANameInARegtypeOrAnArray(t *testing.T) {
+func TestAViewFollowsANameInARegtypeOrAnArray(t *testing.T) {
 	conn, _ := twoSessions(t)
-	conn.Do("CREATE TYPE e AS ENUM ('a'); CREATE VIEW typed AS SELECT 'e'::regtype::text; CREATE VIEW listed AS SELECT '{t}'::regclass[]::text")
-	conn.Do("ALTER TYPE e RENAME TO f; ALTER TABLE t RENAME TO renamed")
-	expectError(t, conn, pgerr.UndefinedObject, "TABLE typed")
-	expectError(t, conn, pgerr.UndefinedTable, "TABLE listed")
+	conn.Do(`CREATE TYPE e AS ENUM ('a'); CREATE TYPE date AS ENUM ('a'); CREATE TABLE int4 (); CREATE TABLE u ();
+		CREATE VIEW typed AS SELECT concat_ws(' ', 'e'::regtype, 'public.E []'::regtype, '_e'::regtype, '{e,date,int4}'::regtype[], pg_typeof(NULL::e) IN ('e', 'text'));
+		CREATE VIEW listed AS SELECT concat_ws(' ', '{t,NULL,pg_class}'::regclass[], ARRAY['t']::regclass[], array_cat(ARRAY['u'::regclass], '{t}'))`)
+	conn.Do(`ALTER TYPE e RENAME TO "F f"; ALTER TABLE t RENAME TO renamed; ALTER TYPE public.date RENAME TO day; ALTER TABLE int4 RENAME TO other`)
+	conn.Do("CREATE TYPE e AS ENUM ('b'); CREATE TABLE t ()")
+	for view, want := range map[string]string{
+		"typed":  `"F f" "F f"[] "F f"[] {"\"F f\"",date,integer} t`,
+		"listed": "{renamed,NULL,pg_class} {renamed} {u,renamed}",
+	} {
+		if got := conn.Text("TABLE " + view); got != want {
+			t.Errorf("%s has %s, want %s", view, got, want)
+		}
+	}
+	conn.Do("CREATE TYPE g AS ENUM (); CREATE VIEW only_named AS SELECT 'g'::regtype::text")
+	conn.Fails(pgerr.DependentObjectsStillExist, "DROP TYPE g")
+	conn.Fails(pgerr.DependentObjectsStillExist, "DROP TABLE renamed")
+	conn.Do("DROP TYPE g CASCADE; DROP TYPE e; DROP TABLE t")
+	conn.Fails(pgerr.UndefinedTable, "TABLE only_named")
 }
 
 // PostgreSQL rounds each of the floats that it adds up, so these are not the nearest to the exact values.

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -12,30 +13,34 @@ import (
 	"ledgerline/internal/value/expr"
 )
 
-// A view's query can name a relation in a literal: a sequence that it draws from, or any that it casts to regclass. Such a
+// A view's query can name a relation or an enum in a literal: see logical.NameVisitor. Such a
 // name is looked up whenever the view is read. So, as with a default, a rename rewrites it, and a drop is refused or cascades.
 
-// relationLiterals has the literals of a query that are read as regclass. A view stores each with a cast, which says so.
-type relationLiterals map[writtenLiteral]bool
+// nameLiterals has the literals of a query that are read as regclass, regtype or arrays of them. A view stores each with a cast, which says so.
+type nameLiterals map[writtenLiteral]datum.Type
 
-func (r relationLiterals) note(location int32, text string, value *expr.Expr) {
-	if value.Type.Is(datum.RegClass) {
-		r[writtenLiteral{location, text}] = true
+func (r nameLiterals) note(location int32, text string, value *expr.Expr) {
+	if value.Type.Kind == datum.RegClass || value.Type.Kind == datum.RegType {
+		r[writtenLiteral{location, text}] = value.Type
 	}
 }
 
-func (r relationLiterals) spellOut(query *pg.Node) {
+func (r nameLiterals) spellOut(query *pg.Node) {
 	hasCast := map[*pg.Node]bool{}
 	syntax.Each(query, func(n *pg.Node) { // a cast comes before its operand
-		if constant := n.GetAConst(); constant != nil && !hasCast[n] && r[writtenLiteral{constant.Location, constant.GetSval().GetSval()}] {
-			name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("regclass")}, Typemod: -1, Location: -1}
+		constant := n.GetAConst()
+		if t, found := r[writtenLiteral{constant.GetLocation(), constant.GetSval().GetSval()}]; found && constant != nil && !hasCast[n] {
+			name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(t.Elem().String())}, Typemod: -1, Location: -1}
+			if t.Array {
+				name.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
+			}
 			n.Node = &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: &pg.Node{Node: n.Node}, TypeName: name, Location: -1}}
 		}
 		hasCast[n.GetTypeCast().GetArg()] = true
 	})
 }
 
-// relationNamed returns the record that has a relation, or nil.
+// relationNamed returns the record that has a relation or an enum, or nil.
 func (c *Context) relationNamed(name string) *catalog.Table {
 	if found, ok := c.Schema().Sequence(name); ok {
 		if !c.hasSequence(name) {
@@ -49,11 +54,11 @@ func (c *Context) relationNamed(name string) *catalog.Table {
 	return c.Schema().Object(name)
 }
 
-// namedByViews returns, for each view, the relations that its literals name and that exist.
+// namedByViews returns, for each view, the objects that its literals name and that exist.
 func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 	named := map[catalog.TableID][]string{}
 	for _, t := range c.Schema().Objects() {
-		names, err := logical.NamedRelations(t.Query())
+		names, err := logical.NamedObjects(c.Schema(), t.Query())
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +82,7 @@ func CheckUnnamed(schema *catalog.Schema, index string) error {
 	return err
 }
 
-// lostName returns a relation that a view named before the statement, and that no longer has that name.
+// lostName returns an object that a view named before the statement, and that no longer has that name.
 func (c *Context) lostName(view *catalog.Table) string {
 	for _, name := range c.named[view.ID] {
 		if c.relationNamed(name) == nil {
@@ -99,11 +104,11 @@ func (c *Context) renameInViews(to string) error {
 		if err != nil {
 			return err
 		}
-		logical.EachNamedRelation(query, func(name string, literal *pg.String) {
-			if name == from {
-				literal.Sval = "public." + expr.QuoteIdentifier(to)
-			}
-		})
+		renamed, isEnum := map[string]string{from: to}, logical.EnumsOf(c.Schema())
+		logical.NameVisitor{
+			IsEnum: func(name string) bool { return name != to && isEnum(cmp.Or(renamed[name], name)) }, // before the statement
+			Visit:  func(name string) string { return renamed[name] },
+		}.Walk(query)
 		if view.Query, err = syntax.Deparse(query); err != nil {
 			return err
 		}

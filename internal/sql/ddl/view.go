@@ -57,10 +57,10 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		}
 	}
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
-	binder, instants, relations := c.newBinder(), zonedLiterals{}, relationLiterals{}
+	binder, instants, names := c.newBinder(), zonedLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
 		instants.note(location, text, value)
-		relations.note(location, text, value)
+		names.note(location, text, value)
 		if enum := value.Type.Enum; enum != nil { // it may stand where no column is read, as in the select list of an EXISTS
 			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
 		}
@@ -70,12 +70,13 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		return err
 	}
 	instants.spellOut(query)
-	relations.spellOut(query)
-	logical.EachNamedRelation(query, func(name string, _ *pg.String) {
+	names.spellOut(query)
+	logical.NameVisitor{IsEnum: logical.EnumsOf(c.Schema()), Visit: func(name string) string {
 		if t := c.relationNamed(name); t != nil {
 			c.Edit.Touch(t.ID)
 		}
-	})
+		return ""
+	}}.Walk(query)
 	if builder.Writes != "" {
 		return pgerr.Unsupported("%s in a view", builder.Writes)
 	}

@@ -148,11 +148,12 @@ func DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (text string, e
 	if err != nil {
 		return "", false, err
 	}
-	EachNamedRelation(tree, func(name string, literal *pg.String) { // a dump is loaded with an empty search_path
+	NameVisitor{EnumsOf(schema), func(name string) string { // a dump is loaded with an empty search_path
 		if schema.Has(name) && !strings.HasPrefix(name, "pg_") {
-			literal.Sval = "public." + expr.QuoteIdentifier(name)
+			return name
 		}
-	})
+		return ""
+	}}.Walk(tree)
 	exact = exposeLaterColumns(schema, tree)
 	// A column that has been added is in the way only if the query would take it for one that it means.
 	inTheWay := hasStar(tree) || syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural || len(j.Alias.GetColnames()) > 0 })

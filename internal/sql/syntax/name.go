@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
 )
@@ -39,4 +41,17 @@ func lowerASCII(r rune) rune {
 		return r - 'A' + 'a'
 	}
 	return r
+}
+
+// ParseTypeName has the parser read a type's name, since SQL has many ways to spell one.
+func ParseTypeName(text string) (*pg.TypeName, error) {
+	errInvalid := pgerr.New(pgerr.SyntaxError, "invalid type name %q", text[:min(len(text), MaxNameBytes)])
+	if len(text) > MaxNameBytes {
+		return nil, errInvalid
+	}
+	tree, err := Parse("PREPARE p (" + text + "\n) AS SELECT")
+	if err != nil || len(tree.GetPrepareStmt().GetArgtypes()) != 1 {
+		return nil, errInvalid
+	}
+	return tree.GetPrepareStmt().Argtypes[0].GetTypeName(), nil
 }

@@ -52,17 +52,11 @@ func (s *snapshot) relationNamed(text string) (*relation, error) {
 	return nil, pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", strings.Join(parts, "."))
 }
 
-// typeNamed has the parser read the name, since SQL has many ways to spell a type.
 func (s *snapshot) typeNamed(text string) (uint32, error) {
-	errInvalid := pgerr.New(pgerr.SyntaxError, "invalid type name %q", text[:min(len(text), syntax.MaxNameBytes)])
-	if len(text) > syntax.MaxNameBytes {
-		return 0, errInvalid
+	name, err := syntax.ParseTypeName(text)
+	if err != nil {
+		return 0, err
 	}
-	tree, err := syntax.Parse("PREPARE p (" + text + "\n) AS SELECT")
-	if err != nil || len(tree.GetPrepareStmt().GetArgtypes()) != 1 {
-		return 0, errInvalid
-	}
-	name := tree.GetPrepareStmt().Argtypes[0].GetTypeName()
 	candidates, err := s.candidates(syntax.Names(name.Names))
 	if err != nil {
 		return 0, err

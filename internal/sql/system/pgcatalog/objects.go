@@ -125,7 +125,7 @@ func (s *snapshot) addObjectDependencies(r *relation, add func(...any)) {
 			add(rewriteClass, rule, 0, relationClass, uint32(binding.ID), 0, normalDependency)
 		}
 	}
-	names, _ := logical.NamedRelations(r.table.Query()) // whoever asks for the view's definition gets the error
+	names, _ := logical.NamedObjects(s.schema, r.table.Query()) // whoever asks for the view's definition gets the error
 	for _, name := range names {
 		if named := s.byName[qualifiedName{publicNamespace, name}]; named != nil && named != r {
 			add(rewriteClass, rule, 0, relationClass, named.oid, 0, normalDependency)
