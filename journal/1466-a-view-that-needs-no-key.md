@@ -1,6 +1,6 @@
 # A view that reads only grouped columns does not depend on a key
 
-Status: current. A neighbouring case is open: see the end.
+Status: superseded in part by [1501](1501-the-binder-finds-a-views-keys.md). A neighbouring case is open: see the end.
 
 **How it showed.** After [1463](1463-a-view-depends-on-a-key.md), an independent check found that PostgreSQL refused the dump of `SELECT id, s COLLATE "C" FROM t GROUP BY id, s`, which needs no key. A load that goes on after errors left a view of one row of nulls.
 
@@ -12,4 +12,4 @@ Status: current. A neighbouring case is open: see the end.
 
 **The cost.** None.
 
-**Open.** The load still fails for such a column if the view needs the key, or seems to by its names: it has a star, or spells a column or an expression otherwise than `GROUP BY` does, or groups by an output's name (`TestKnownBugAViewThatNeedsAKeyAndHasACollationDoesNotLoadIntoPostgres`). A fix needs PostgreSQL's collations and modifiers of expressions, which we do not keep.
+**Open.** The load still fails for such a column if the view needs the key (`TestKnownBugAViewThatNeedsAKeyAndHasACollationDoesNotLoadIntoPostgres`). A fix needs PostgreSQL's collations and modifiers of expressions, which we do not keep.

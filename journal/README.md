@@ -648,3 +648,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |
 | [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` |
 | [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
+| [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |

@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -126,6 +127,32 @@ func TestADumpOfGroupedViewsThatNeedNoKeyLoads(t *testing.T) {
 		CREATE VIEW window_key AS SELECT id, max(s) OVER () FROM t GROUP BY id;
 		CREATE VIEW subquery_key AS SELECT id, (SELECT max(s || g) FROM generate_series(1, 2) g) FROM t GROUP BY id;`)
 	const contents = "TABLE a; TABLE b; TABLE having_key; TABLE order_key; TABLE window_key; TABLE subquery_key;"
+	to := startPostgres(t)
+	to.psql(ours.dump())
+	wantSame(t, "the restored views", ours.psql(contents), to.psql(contents))
+}
+
+func TestADumpOfViewsThatOnlySeemToNeedAKeyLoads(t *testing.T) {
+	t.Parallel()
+	_, ours := startLedgerline(t, 1)
+	script, contents := `CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t VALUES (1, 'x'); CREATE VIEW base AS TABLE t;`, ""
+	for i, query := range []string{
+		`SELECT *, s COLLATE "C" AS c FROM t GROUP BY 1, 2`,
+		`SELECT id AS k, s COLLATE "C" AS c FROM t GROUP BY k, c`,
+		`SELECT t.id, s COLLATE "C" FROM t GROUP BY id, t.s`,
+		`SELECT id, lower(s) COLLATE "C" FROM t GROUP BY id, lower(s)`,
+		`SELECT id, max(s) COLLATE "C", json_agg(t)::text FROM t WHERE EXISTS (SELECT FROM base WHERE base.s = t.s) GROUP BY id`,
+		// These do need the key, though it may not seem so.
+		`SELECT id FROM t GROUP BY id HAVING EXISTS (SELECT s)`,
+		`SELECT id FROM t GROUP BY id WINDOW unused AS (ORDER BY s)`,
+		`SELECT to_json(t)::text FROM t GROUP BY id, s`,
+		`SELECT t.s, 't'::regclass::text FROM t JOIN base USING (id), pg_namespace n WHERE nspname = 'public' GROUP BY id`,
+		`WITH unused AS (SELECT s FROM t GROUP BY id) SELECT 1 AS one`,
+	} {
+		script += fmt.Sprintf("CREATE VIEW v%d AS %s;", i, query)
+		contents += fmt.Sprintf("TABLE v%d;", i)
+	}
+	ours.psql(script)
 	to := startPostgres(t)
 	to.psql(ours.dump())
 	wantSame(t, "the restored views", ours.psql(contents), to.psql(contents))

@@ -1,7 +1,6 @@
 package logical
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -14,10 +13,16 @@ import (
 )
 
 // A query that groups by a table's primary key may select the table's other columns, and then relies on that key.
-// A view does not record this, so it is read from the query's names. That may find a key too many, but misses none.
+// A view does not record this, so its query is bound again to find out.
 
-// KeysUnder returns the tables on whose primary keys a view may rely.
-func KeysUnder(schema *catalog.Schema, view *catalog.Table) (tables []catalog.TableID) {
+// keyUses is what a Builder notes for that purpose.
+type keyUses struct {
+	tables []*pg.RangeVar
+	unread []int // columns that the query mentions where nothing reads them. PostgreSQL wants those grouped too.
+}
+
+// KeysUnder returns the tables on whose primary keys a view relies. It uses up the Builder.
+func (b *Builder) KeysUnder(schema *catalog.Schema, view *catalog.Table) (tables []catalog.TableID) {
 	if !strings.Contains(view.Query().Query, "GROUP BY") { // as the printer spells it
 		return nil
 	}
@@ -25,99 +30,61 @@ func KeysUnder(schema *catalog.Schema, view *catalog.Table) (tables []catalog.Ta
 	if err != nil { // whoever asks for the view's definition gets the error
 		return nil
 	}
-	for _, name := range groupedByKey(schema, tree) {
+	for _, name := range b.groupedByKey(tree) {
 		tables = append(tables, schema.Table(name.Relname).ID)
 	}
 	slices.Sort(tables)
 	return slices.Compact(tables)
 }
 
-// groupedByKey returns the tables of a translated query that it may group by their primary keys.
-func groupedByKey(schema *catalog.Schema, tree *pg.Node) (tables []*pg.RangeVar) {
-	syntax.Each(tree, func(query *pg.SelectStmt) {
-		if len(query.GroupClause) == 0 || !mayReadUngrouped(query) {
-			return
-		}
-		var search func(item *pg.Node, renamed bool)
-		search = func(item *pg.Node, renamed bool) {
-			if join := item.GetJoinExpr(); join != nil {
-				renamed = renamed || len(join.Alias.GetColnames()) > 0
-				search(join.Larg, renamed)
-				search(join.Rarg, renamed)
-			}
-			name := item.GetRangeVar()
-			t := schema.Table(name.GetRelname())
-			if t == nil || name.Schemaname != "public" || !t.Primary().Constraint {
-				return
-			}
-			names, aliases := columnNames(t), columnNames(t)
-			copy(aliases, syntax.Names(name.Alias.GetColnames()))
-			if renamed || every(t.Primary().Columns(), func(slot int) bool {
-				i := slices.Index(names, t.Columns[slot].Name)
-				return i >= 0 && mayGroupBy(query, aliases[i])
-			}) {
-				tables = append(tables, name)
-			}
-		}
-		for _, item := range query.FromClause {
-			search(item, false)
-		}
-	})
-	return tables
+// groupedByKey returns the tables of a translated query on whose primary keys it relies.
+func (b *Builder) groupedByKey(tree *pg.Node) []*pg.RangeVar {
+	if !syntax.Contains(tree, func(query *pg.SelectStmt) bool { return len(query.GroupClause) > 0 }) {
+		return nil
+	}
+	b.keys = new(keyUses)
+	_, _ = b.Statement(tree) // whoever reads the view gets the error
+	return b.keys.tables
 }
 
-// mayReadUngrouped reports whether a grouped query may read a column that is neither in GROUP BY nor in an aggregate.
-// If not it needs no key, and had better not depend on one: pg_dump would declare the view's columns before its query.
-func mayReadUngrouped(query *pg.SelectStmt) bool {
-	keys := slices.Clone(query.GroupClause)
-	for i, key := range keys {
-		if n := int(key.GetAConst().GetIval().GetIval()); n > 0 && n <= len(query.TargetList) && !slices.ContainsFunc(query.TargetList, hasStar) {
-			keys[i] = query.TargetList[n-1].GetResTarget().Val
+// noteStripped notes the outer columns that an EXISTS mentions only in what has been stripped from it.
+func (k *keyUses) noteStripped(whole, stripped Node) {
+	read := Describe(stripped).Free
+	for _, id := range Describe(whole).Free {
+		if !slices.Contains(read, id) {
+			k.unread = append(k.unread, id)
 		}
 	}
-	clauses := &pg.List{Items: slices.Concat(query.TargetList, query.DistinctClause, query.WindowClause, []*pg.Node{query.HavingClause})}
-	for _, item := range query.SortClause {
-		name := syntax.Names(item.GetSortBy().Node.GetColumnRef().GetFields())
-		if len(name) != 1 || !slices.ContainsFunc(query.TargetList, func(n *pg.Node) bool { return n.GetResTarget().Name == name[0] }) {
-			clauses.Items = append(clauses.Items, item)
-		}
-	}
-	nested, grouped := map[*pg.FuncCall]bool{}, map[*pg.ColumnRef]bool{}
-	syntax.Each(clauses, func(link *pg.SubLink) { // an aggregate there may be the subquery's own
-		syntax.Each(link.Subselect, func(call *pg.FuncCall) { nested[call] = true })
-	})
-	syntax.Each(clauses, func(n *pg.Node) {
-		call := n.GetFuncCall()
-		isAggregate := call != nil && call.Over == nil && !nested[call] && expr.AggregateSignatures(bind.BuiltinName(call.Funcname)) != nil
-		if isAggregate || slices.ContainsFunc(keys, func(key *pg.Node) bool { return key == n || isSameColumn(key, n) }) {
-			syntax.Each(n, func(ref *pg.ColumnRef) { grouped[ref] = true })
-		}
-	})
-	return syntax.Contains(clauses, func(ref *pg.ColumnRef) bool { return !grouped[ref] })
 }
 
-func isSameColumn(a, b *pg.Node) bool {
-	return a.GetColumnRef() != nil && !hasStar(a) && slices.Equal(syntax.Names(a.GetColumnRef().Fields), syntax.Names(b.GetColumnRef().GetFields()))
-}
-
-// mayGroupBy reports whether GROUP BY has a column's name, itself or in a target that it refers to.
-func mayGroupBy(query *pg.SelectStmt, column string) bool {
-	shifted := slices.ContainsFunc(query.TargetList, hasStar) // then a position may be that of any target
-	for _, key := range query.GroupClause {
-		if mentionsName(key, column) || hasStar(key) {
+// noteWindow notes the columns of a window's definition, which no call may use.
+func (k *keyUses) noteWindow(w *Window) {
+	w.Rewrite(func(e *expr.Expr) *expr.Expr {
+		e.Walk(func(node *expr.Expr) bool {
+			if node.Op == expr.Column {
+				k.unread = append(k.unread, node.Index)
+			}
 			return true
-		}
-		for i, target := range query.TargetList {
-			result := target.GetResTarget()
-			byPosition := syntax.Contains(key, func(n *pg.Integer) bool { return int(n.Ival) == i+1 || shifted })
-			if (byPosition || mentionsName(key, cmp.Or(result.Name, bind.ColumnName(result.Val)))) && (mentionsName(target, column) || hasStar(target)) {
-				return true
-			}
-		}
-	}
-	return false
+		})
+		return e
+	})
 }
 
-func hasStar(tree *pg.Node) bool {
-	return syntax.Contains(tree, func(*pg.A_Star) bool { return true })
+// noteKeys runs once a query has been rewritten to read its groups, which adds the columns that depend on a key to those of GROUP BY.
+func (g *grouping) noteKeys(c *clauses) {
+	listed, added := g.node.IDs[:len(c.groupBy)], g.node.IDs[len(c.groupBy):]
+	for _, item := range c.items {
+		if item.scan == nil || !slices.Contains(g.dependent, item.scan.IDs[0]) {
+			continue
+		}
+		needed := slices.ContainsFunc(item.scan.IDs, func(id int) bool {
+			return !slices.Contains(listed, id) && (slices.Contains(added, id) || slices.Contains(g.keys.unread, id))
+		})
+		// To PostgreSQL, a whole row is not grouped just because all its columns are.
+		wholeRow := usesWholeRow(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: c.statement}}, item.name) &&
+			every(TableRelation(item.scan.Table).Columns, func(column bind.Column) bool { return slices.Contains(listed, item.scan.IDs[column.Slot]) })
+		if needed || wholeRow {
+			g.keys.tables = append(g.keys.tables, g.Uses[item.use].Name)
+		}
+	}
 }

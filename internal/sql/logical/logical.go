@@ -125,6 +125,7 @@ type Builder struct {
 	barriers []string // what encloses this place and may not hold a recursive reference
 	depth    int      // of nested queries
 	targets  []writeTarget
+	keys     *keyUses // nil unless they are asked for
 }
 
 // LocksRows is the Writes of a statement that only locks.

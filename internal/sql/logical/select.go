@@ -252,6 +252,9 @@ func (b *Builder) group(c *clauses, input Node) (Node, error) {
 	}
 	g.rewriteAll(c.targets)
 	having := g.rewrite(c.having)
+	if b.keys != nil {
+		g.noteKeys(c)
+	}
 	for _, call := range aggregates {
 		g.node.Aggregates, g.node.IDs = append(g.node.Aggregates, call.Aggregate), append(g.node.IDs, call.ID)
 	}

@@ -36,9 +36,9 @@ func usesWholeRow(tree *pg.Node, relation string) bool {
 
 // exposeLaterColumns gives names to the later columns of the relations whose whole row or primary key a query uses.
 // It returns false if it cannot tell what a star or a join's aliases stand for, and leaves those.
-func exposeLaterColumns(schema *catalog.Schema, tree *pg.Node) bool {
+func (b *Builder) exposeLaterColumns(schema *catalog.Schema, tree *pg.Node) bool {
 	x := starExpander{schema: schema, tree: tree}
-	keyed := groupedByKey(schema, tree)
+	keyed := b.groupedByKey(tree)
 	syntax.Each(tree, func(name *pg.RangeVar) {
 		if slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) && (usesWholeRow(tree, name.Alias.Aliasname) || slices.Contains(keyed, name)) {
 			x.grown = append(x.grown, name)

@@ -88,6 +88,9 @@ func (b *Builder) subLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope 
 	switch kind := n.SubLinkType; {
 	case kind == pg.SubLinkType_EXISTS_SUBLINK:
 		sub.Kind, sub.Result = Exists, Result{Node: existence(result.Node)}
+		if b.keys != nil {
+			b.keys.noteStripped(result.Node, sub.Node)
+		}
 		return []*expr.Expr{b.addSubquery(sub, datum.Bool.Type(), nil)}, nil
 	case left != nil:
 		e, err := b.quantified(n, left, sub)

@@ -132,9 +132,9 @@ func aliasAsBound(name *pg.RangeVar, binding catalog.Binding, now *catalog.Table
 	name.Alias.Colnames = then
 }
 
-// ViewQuery returns the text of a query that means what a view does, under the names that things have now.
-func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
-	query, exact, err := DraftViewQuery(schema, view)
+// ViewQuery returns the text of a query that means what a view does, under the names that things have now. It uses up the Builder.
+func (b *Builder) ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
+	query, exact, err := b.DraftViewQuery(schema, view)
 	if err == nil && !exact {
 		return "", pgerr.Unsupported("printing view %q, which has a star over a join and the whole row or the key of a table that has gained a column,", view.Name).
 			WithHint("Replace the view by one that names its columns.")
@@ -143,7 +143,7 @@ func ViewQuery(schema *catalog.Schema, view *catalog.Table) (string, error) {
 }
 
 // DraftViewQuery is ViewQuery that does not fail for a star. Unless the text is exact, a star in it has too many columns.
-func DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (text string, exact bool, err error) {
+func (b *Builder) DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (text string, exact bool, err error) {
 	tree, err := translatedQuery(schema, view.Query(), nil)
 	if err != nil {
 		return "", false, err
@@ -154,9 +154,10 @@ func DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (text string, e
 		}
 		return ""
 	}}.Walk(tree)
-	exact = exposeLaterColumns(schema, tree)
+	exact = b.exposeLaterColumns(schema, tree)
 	// A column that has been added is in the way only if the query would take it for one that it means.
-	inTheWay := hasStar(tree) || syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural || len(j.Alias.GetColnames()) > 0 })
+	inTheWay := syntax.Contains(tree, func(*pg.A_Star) bool { return true }) ||
+		syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural || len(j.Alias.GetColnames()) > 0 })
 	syntax.Each(tree, func(n *pg.Node) {
 		name := n.GetRangeVar()
 		if name == nil || !slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) {

@@ -15,7 +15,7 @@ func TestAnOlderViewKeepsThePositionsOfItsSubstring(t *testing.T) {
 		`SELECT "substring"(s, n, '4')`:                     `SELECT "substring"(s, n, '4')`,
 		`SELECT replace(s, '1', '4')`:                       `SELECT replace(s, '1', '4')`,
 	} {
-		got, err := ViewQuery(catalog.Empty(), &catalog.Table{View: &catalog.View{Query: stored}})
+		got, err := new(Builder).ViewQuery(catalog.Empty(), &catalog.Table{View: &catalog.View{Query: stored}})
 		if got != want {
 			t.Errorf("%s became %s (%v)", stored, got, err)
 		}

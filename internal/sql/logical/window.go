@@ -222,8 +222,12 @@ func (b *Builder) checkWindows(c *clauses, s *pg.SelectStmt) error {
 		if other, _, _ := namedWindow(s.WindowClause[:i], definition.Name); other != nil {
 			return pgerr.New(pgerr.WindowingError, "window %q is already defined", definition.Name)
 		}
-		if _, err := b.windowDefinition(c.scope, definition, s.WindowClause[:i]); err != nil {
+		w, err := b.windowDefinition(c.scope, definition, s.WindowClause[:i])
+		if err != nil {
 			return err
+		}
+		if b.keys != nil {
+			b.keys.noteWindow(w)
 		}
 	}
 	return nil

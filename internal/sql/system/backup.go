@@ -17,7 +17,6 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -28,7 +27,7 @@ import (
 // definitionsView lists the statements that make the schema and the users again, in the order in
 // which to run them. The tables' rows belong between the last of the kind "table" and the next.
 // A backup has only what is listed here.
-func (c Cluster) definitionsView(sequences *catalog.Sequences) *plan.Source {
+func (c Cluster) definitionsView(system *plan.System, sequences *catalog.Sequences) *plan.Source {
 	return &plan.Source{
 		Name: "ledgerline.definitions", Columns: columns("kind text, name text, statement text, has_primary_key bool"),
 		Rows: func(env *expr.Env, _ row) ([]row, error) {
@@ -42,7 +41,7 @@ func (c Cluster) definitionsView(sequences *catalog.Sequences) *plan.Source {
 			d.addIndexes(ordinaryTables(schema)...)
 			d.addUnvalidated(schema)
 			d.addForeignKeys(schema)
-			err := cmp.Or(d.addSequences(env.Context, schema, apart, sequences), d.addViews(schema))
+			err := cmp.Or(d.addSequences(env.Context, schema, apart, sequences), d.addViews(system, schema))
 			d.addRefreshes(schema)
 			d.addRoles(schema)
 			return d, err
@@ -226,9 +225,9 @@ func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, 
 }
 
 // addViews has the rows of materialized views computed again, as pg_dump does.
-func (d *definitions) addViews(schema *catalog.Schema) error {
+func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) error {
 	for _, view := range schema.Views() {
-		query, exact, err := logical.DraftViewQuery(schema, view)
+		query, exact, err := system.ViewBuilder(schema).DraftViewQuery(schema, view)
 		if err != nil {
 			return err
 		}

@@ -73,11 +73,11 @@ func schemaOf(env *expr.Env) *catalog.Schema { return sessionOf(env).Schema() }
 func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rules) {
 	system := &plan.System{
 		Functions: map[string][]*expr.Func{},
-		Views: byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
-			c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(sequences), c.hotKeysView()),
-		Sets:    byName(c.checkIndex(), c.estimate(), c.duplicates()),
-		Queries: map[string]*logical.View{},
+		Sets:      byName(c.checkIndex(), c.estimate(), c.duplicates()),
+		Queries:   map[string]*logical.View{},
 	}
+	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
+		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView())
 	for _, f := range slices.Concat(sessionFunctions(), advisoryFunctions(), c.jobFunctions(), c.nodeFunctions(), c.activityFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}

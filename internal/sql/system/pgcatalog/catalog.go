@@ -55,6 +55,7 @@ type Storage interface {
 
 // A Catalog has a node's system catalogs.
 type Catalog struct {
+	system    *plan.System
 	storage   Storage
 	sequences *catalog.Sequences
 	started   time.Time
@@ -107,7 +108,7 @@ var viewDefinitions string
 
 // AddTo adds the catalogs to a System. It returns the names of those that any user may use.
 func AddTo(system *plan.System, storage Storage, sequences *catalog.Sequences) (open []string) {
-	c := &Catalog{storage: storage, sequences: sequences, started: time.Now(), builtIn: sync.OnceValue(func() []*relation { return builtInRelations(system) })}
+	c := &Catalog{system: system, storage: storage, sequences: sequences, started: time.Now(), builtIn: sync.OnceValue(func() []*relation { return builtInRelations(system) })}
 	for _, t := range tables() {
 		system.Views[t.name], open = c.source(t), append(open, t.name)
 	}
@@ -192,7 +193,7 @@ func columnsOf(system *plan.System, name string) []plan.Column {
 // snapshot returns what the session of a statement sees.
 func (c *Catalog) snapshot(env *expr.Env) *snapshot {
 	session := env.Session.(Session)
-	key := viewpoint{session.CatalogSchema(), session.User(), session.SeesPublic()}
+	key := viewpoint{session.CatalogSchema(), session.User(), session.SeesPublic(), c.system}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, pointer := range c.recent {

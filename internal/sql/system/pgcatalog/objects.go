@@ -131,7 +131,7 @@ func (s *snapshot) addObjectDependencies(r *relation, add func(...any)) {
 			add(rewriteClass, rule, 0, relationClass, named.oid, 0, normalDependency)
 		}
 	}
-	for _, id := range logical.KeysUnder(s.schema, r.table) {
+	for _, id := range s.system.ViewBuilder(s.schema).KeysUnder(s.schema, r.table) {
 		if table := s.byOID[uint32(id)]; table != nil {
 			for _, c := range table.constraints {
 				if c.kind == primaryConstraint {
@@ -160,7 +160,7 @@ func viewDefinition(c call) (any, error) {
 	if r == nil || !r.isStoredView() {
 		return nil, err
 	}
-	query, err := logical.ViewQuery(c.schema, r.table)
+	query, err := c.system.ViewBuilder(c.schema).ViewQuery(c.schema, r.table)
 	return " " + query + ";", err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
+	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/expr"
 )
 
@@ -87,6 +88,7 @@ type viewpoint struct {
 	schema     *catalog.Schema
 	user       access.User
 	seesPublic bool
+	system     *plan.System
 }
 
 // A snapshot has the objects that can be seen from a viewpoint. Only its cache of rows ever changes.

@@ -1,0 +1,32 @@
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/value/expr"
+)
+
+// ViewBuilder returns a Builder with which to examine one stored view. It expands no other view of the
+// schema, so it does no more work than the view's definition did, and needs no meter.
+func (s *System) ViewBuilder(schema *catalog.Schema) *logical.Builder {
+	in := &Input{Env: new(expr.Env), System: s, Schema: schema}
+	return logical.NewBuilder(&bind.Binder{NoParams: true, Functions: s.Functions, Enums: in.Enums(schema)}, unexpanded{in})
+}
+
+// unexpanded is a Catalog in which a stored view is a virtual table.
+type unexpanded struct{ *Input }
+
+func (u unexpanded) Relation(name *pg.RangeVar) (logical.Relation, error) {
+	view := u.Schema.Object(name.Relname)
+	if view == nil || view.View == nil || name.Schemaname != "public" {
+		return u.Input.Relation(name)
+	}
+	source := &Source{Name: view.Name}
+	for _, column := range view.Columns {
+		source.Columns = append(source.Columns, Column{Name: column.Name, Type: column.Type})
+	}
+	return logical.Relation{Source: source}, nil
+}
