@@ -100,6 +100,11 @@ func TestAViewFollowsANameInARegtypeOrAnArray(t *testing.T) {
 			t.Errorf("%s has %s, want %s", view, got, want)
 		}
 	}
+	conn.Do("CREATE VIEW before AS SELECT '_e'::regtype::text; CREATE TYPE _e AS ENUM (); CREATE VIEW after AS SELECT '_e'::regtype::text")
+	conn.Do("ALTER TYPE e RENAME TO h; CREATE TYPE e AS ENUM ()")
+	if got := conn.Text("SELECT b.text || ' ' || a.text FROM before b, after a"); got != "h[] _e" {
+		t.Errorf("an array and an enum of its name became %s", got)
+	}
 	conn.Do("CREATE TYPE g AS ENUM (); CREATE VIEW only_named AS SELECT 'g'::regtype::text")
 	conn.Fails(pgerr.DependentObjectsStillExist, "DROP TYPE g")
 	conn.Fails(pgerr.DependentObjectsStillExist, "DROP TABLE renamed")

@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
-	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -151,14 +150,9 @@ func (c *Context) mayUseEnum(view *catalog.Table, enum catalog.TableID) (uses bo
 	if slices.Contains(view.Enums(), enum) {
 		return true
 	}
-	binder := c.newBinder()
-	binder.OnLiteral = func(_ int32, _ string, value *expr.Expr) {
+	err := c.eachLiteral(view, func(_ int32, _ string, value *expr.Expr) {
 		uses = uses || value.Type.Enum != nil && catalog.TableID(value.Type.Enum.ID) == enum
-	}
-	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
-	if err == nil {
-		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
-	}
+	})
 	return uses || err != nil
 }
 

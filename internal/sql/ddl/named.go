@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -40,6 +41,32 @@ func (r nameLiterals) spellOut(query *pg.Node) {
 	})
 }
 
+// withCasts returns a view's query, or nil, with the casts that an earlier release stored only for a single regclass.
+func (c *Context) withCasts(t *catalog.Table) *catalog.View {
+	if t.Query() == nil || c.System == nil || !c.mayHaveNameTypes(t.Query()) {
+		return t.Query()
+	}
+	view, names := *t.Query(), nameLiterals{}
+	query, err := syntax.Parse(view.Query)
+	if err == nil && c.eachLiteral(t, names.note) == nil {
+		names.spellOut(query)
+		if view.Query, err = syntax.Deparse(query); err == nil {
+			return &view
+		}
+	}
+	return t.Query() // whoever reads the view gets the error
+}
+
+// mayHaveNameTypes spares most views from being bound by every DROP.
+func (c *Context) mayHaveNameTypes(view *catalog.View) bool {
+	return nameTypeSources.MatchString(view.Query) || slices.ContainsFunc(view.Relations, func(b catalog.Binding) bool {
+		under := c.Schema().ObjectByID(b.ID)
+		return under != nil && slices.ContainsFunc(under.Columns, func(column catalog.Column) bool { return column.Type.Kind.IsReg() })
+	})
+}
+
+var nameTypeSources = regexp.MustCompile(`regclass|regtype|pg_typeof`)
+
 // relationNamed returns the record that has a relation or an enum, or nil.
 func (c *Context) relationNamed(name string) *catalog.Table {
 	if found, ok := c.Schema().Sequence(name); ok {
@@ -58,7 +85,7 @@ func (c *Context) relationNamed(name string) *catalog.Table {
 func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 	named := map[catalog.TableID][]string{}
 	for _, t := range c.Schema().Objects() {
-		names, err := logical.NamedObjects(c.Schema(), t.Query())
+		names, err := logical.NamedObjects(c.Schema(), c.withCasts(t))
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +126,7 @@ func (c *Context) renameInViews(to string) error {
 		if from == "" || c.relationNamed(to) == nil {
 			continue
 		}
-		view := *t.Query()
+		view := *c.withCasts(t)
 		query, err := syntax.Parse(view.Query)
 		if err != nil {
 			return err

@@ -116,6 +116,17 @@ func (z zonedLiterals) spellOut(query *pg.Node) {
 	})
 }
 
+// eachLiteral binds a stored view again, to tell how its quoted literals are read.
+func (c *Context) eachLiteral(view *catalog.Table, visit func(location int32, text string, value *expr.Expr)) error {
+	binder := c.newBinder()
+	binder.OnLiteral = visit
+	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
+	if err == nil {
+		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
+	}
+	return err
+}
+
 // bindColumns gives t the columns of a query's result.
 func (c *Context) bindColumns(t *catalog.Table, schema *catalog.Schema, binder *bind.Binder, query *pg.Node, aliases []*pg.Node) (*logical.Builder, logical.Node, error) {
 	binder.Functions = c.System.Functions

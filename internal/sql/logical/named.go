@@ -95,8 +95,9 @@ func (v NameVisitor) enum(text string) string {
 	if len(written.ArrayBounds) > 0 {
 		brackets = "[]"
 	}
-	if element, isArray := strings.CutPrefix(name, "_"); isArray && !v.IsEnum(name) {
+	if element, isArray := strings.CutPrefix(name, "_"); isArray && !v.IsEnum(name) && v.IsEnum(element) {
 		name, brackets = element, "[]"
+		text = "public." + expr.QuoteIdentifier(name) + brackets // since an enum may take the array's name
 	}
 	if v.IsEnum(name) {
 		if to := v.Visit(name); to != "" {

@@ -63,7 +63,8 @@ func (s *snapshot) typeNamed(text string) (uint32, error) {
 	}
 	for _, candidate := range candidates {
 		for _, t := range s.types {
-			if candidate == (qualifiedName{t.namespace, t.name}) {
+			hidden := t.Array && t.namespace == publicNamespace && s.schema.Enum(t.name) != nil // PostgreSQL would have renamed the array
+			if candidate == (qualifiedName{t.namespace, t.name}) && !hidden {
 				return choose(len(name.ArrayBounds) > 0 && !t.Array, t.array, t.oid), nil
 			}
 		}
