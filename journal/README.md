@@ -653,3 +653,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
 | [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
 | [1480](1480-the-drop-of-a-searched-index-failed-writes.md) | The drop of a searched index failed every write |
+| [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
+| [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |

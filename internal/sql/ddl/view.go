@@ -57,10 +57,10 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		}
 	}
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
-	binder, instants, relations := c.newBinder(), zonedLiterals{}, relationLiterals{}
+	binder, instants, names := c.newBinder(), zonedLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
 		instants.note(location, text, value)
-		relations.note(location, text, value)
+		names.note(location, text, value)
 		if enum := value.Type.Enum; enum != nil { // it may stand where no column is read, as in the select list of an EXISTS
 			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
 		}
@@ -70,12 +70,13 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		return err
 	}
 	instants.spellOut(query)
-	relations.spellOut(query)
-	logical.EachNamedRelation(query, func(name string, _ *pg.String) {
+	names.spellOut(query)
+	logical.NameVisitor{IsEnum: logical.EnumsOf(c.Schema()), Visit: func(name string) string {
 		if t := c.relationNamed(name); t != nil {
 			c.Edit.Touch(t.ID)
 		}
-	})
+		return ""
+	}}.Walk(query)
 	if builder.Writes != "" {
 		return pgerr.Unsupported("%s in a view", builder.Writes)
 	}
@@ -113,6 +114,17 @@ func (z zonedLiterals) spellOut(query *pg.Node) {
 			constant.GetSval().Sval = zoned
 		}
 	})
+}
+
+// eachLiteral binds a stored view again, to tell how its quoted literals are read.
+func (c *Context) eachLiteral(view *catalog.Table, visit func(location int32, text string, value *expr.Expr)) error {
+	binder := c.newBinder()
+	binder.OnLiteral = visit
+	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
+	if err == nil {
+		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
+	}
+	return err
 }
 
 // bindColumns gives t the columns of a query's result.
