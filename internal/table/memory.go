@@ -130,10 +130,11 @@ func (w *wideRows) resize(ctx context.Context, bytes int) error {
 }
 
 // resizeForRow is resize for a single row that is read by key. A transaction may hold one of an ordinary size
-// even when the quota is spent, so that others' idle cursors cannot keep it from that.
+// even when the quota is spent, so that others' idle cursors cannot keep it from that. Such rows
+// have an eighth of the quota beyond what tryGrowAfterLock may take.
 func (w *wideRows) resizeForRow(ctx context.Context, bytes int) error {
 	q, needed := w.txn.db.wideMemory, int64(bytes)-minRoundBytes
-	if len(w.txn.wideRows) > 0 || needed <= 0 || bytes > minScanBytes || q.Used() > q.Limit()/8*9 {
+	if len(w.txn.wideRows) > 0 || needed <= 0 || bytes > minScanBytes || q.Used() > q.Limit()/8*9+codec.MaxRowBytes {
 		return w.resize(ctx, bytes)
 	}
 	q.Charge(needed)
