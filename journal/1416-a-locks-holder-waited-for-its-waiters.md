@@ -14,3 +14,4 @@ The holder's next `DELETE`, `UPDATE` or `FOR UPDATE` of the row by its key then 
 **The cost.** Up to 8 MB more for wide rows.
 
 **What is left.** A holder that reads a wide row before it locks it, or without a lock, can still wait for its waiters until it gets 53200, as it could before. So can one that finds the 8 MB in use.
+[Journal 1418](1418-a-locks-holder-could-not-read-its-row.md) fixes a part of that.

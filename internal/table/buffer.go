@@ -1,7 +1,9 @@
 package table
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
@@ -184,6 +186,13 @@ func (b *buffer) addLockedRead(table *codec.Table, row txn.Entry) error {
 	}
 	b.lockedReads = append(b.lockedReads, lockedRead{b.open(table), b.arena.copy(row.Key), row.Time})
 	return nil
+}
+
+// hasLockedRead reports whether the transaction has read a row under a lock. It searches all such reads.
+func (b *buffer) hasLockedRead(key txn.Key) bool {
+	return slices.ContainsFunc(b.lockedReads, func(r lockedRead) bool {
+		return r.table.Primary.ID == key.Index && bytes.Equal(r.key, key.Bytes)
+	})
 }
 
 // truncate undoes everything after a savepoint. The memory stays charged: the

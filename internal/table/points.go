@@ -83,6 +83,9 @@ func (s *Statement) getSome(ctx context.Context, own *bufferedTable, dst []txn.E
 		if err != txn.ErrTooWide && (err != nil || wide.tryResize(bytes)) {
 			return rows, err
 		}
+		if err == nil && len(keys) == 1 && s.txn.buffer.hasLockedRead(keys[0]) && wide.tryGrowAfterLock(bytes) {
+			return rows, nil
+		}
 		clear(rows)
 		clear(dst[:cap(dst)])
 		if len(keys) > 1 {

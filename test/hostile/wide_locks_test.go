@@ -2,10 +2,64 @@ package hostile
 
 import (
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
+
+// holdWideRow returns a connection that has the lock on a wide row. Others have read the row and wait
+// for its lock, and they hold all the memory for wide rows.
+func holdWideRow(t *testing.T) *testcluster.Conn {
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--memory", "256MiB"}}).Node(1)
+	holder := node.Connect()
+	holder.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); INSERT INTO w SELECT n, 0, '' FROM generate_series(1, 14) n")
+	holder.Do("INSERT INTO w VALUES (0, 0, repeat('x', 4000000))")
+	holder.Do("BEGIN; SELECT FROM w WHERE id = 0 FOR UPDATE")
+	var waiters sync.WaitGroup
+	for id := 1; id <= 14; id++ {
+		conn := node.Connect()
+		conn.Do(fmt.Sprintf("BEGIN; SELECT FROM w WHERE id = %d FOR UPDATE", id))
+		waiters.Go(func() {
+			_ = conn.Try("SELECT FROM w WHERE id = 0 AND kind = 0 FOR UPDATE") // it may wait too long for memory
+			_ = conn.Try("ROLLBACK")
+		})
+	}
+	t.Cleanup(func() {
+		_ = holder.Try("ROLLBACK")
+		waiters.Wait()
+	})
+	return holder
+}
+
+// tryRepeatedly gives the waiters time to arrive. It returns the first error.
+func tryRepeatedly(conn *testcluster.Conn, times int, statement string) (err error) {
+	for i := 0; i < times && err == nil; i++ {
+		time.Sleep(200 * time.Millisecond)
+		err = conn.Try(statement)
+	}
+	return err
+}
+
+func TestTheHolderOfAWideRowReadsItBesideItsWaiters(t *testing.T) {
+	t.Parallel()
+	const statements = "SELECT body FROM w WHERE id = 0; SELECT FROM w WHERE id = 0 AND kind = 0 FOR UPDATE"
+	if err := tryRepeatedly(holdWideRow(t), 10, statements); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugALocksHolderThatScansWideRowsWaitsForItsWaiters(t *testing.T) {
+	t.Parallel()
+	err := tryRepeatedly(holdWideRow(t), 300, "SELECT body FROM w WHERE id < 1")
+	if err != nil && testcluster.Code(err) != pgerr.OutOfMemory {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, err)
+}
 
 // Locked rows may pass the quota for wide rows. A row of an ordinary size must still have room beyond that.
 func TestIdleCursorsOnLockedWideRowsLeaveRoomForAnOrdinaryRow(t *testing.T) {
