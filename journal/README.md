@@ -655,3 +655,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1480](1480-the-drop-of-a-searched-index-failed-writes.md) | The drop of a searched index failed every write |
 | [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
 | [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |
+| [1417](1417-locked-rows-took-the-room-for-ordinary-ones.md) | Locked wide rows took the room for ordinary ones |
+| [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row |
