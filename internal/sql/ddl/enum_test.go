@@ -45,6 +45,21 @@ func TestAnOlderViewFollowsANameThatHasNoCast(t *testing.T) {
 	}
 }
 
+func TestAStringIsNotTakenForTheNameAtItsPlaceInAnotherView(t *testing.T) {
+	schema := &testSchema{catalog.Empty()}
+	for _, statement := range []string{
+		"CREATE TYPE e AS ENUM ()", "CREATE VIEW above AS SELECT 'e' AS plain", "CREATE VIEW below AS SELECT 'e'::regtype AS named",
+		"CREATE OR REPLACE VIEW above AS SELECT 'e' AS plain FROM below", "ALTER TYPE e RENAME TO f",
+	} {
+		if err := schema.apply(statement); err != nil {
+			t.Fatal(statement, err)
+		}
+	}
+	if got := schema.Object("above").View.Query; got != "SELECT 'e' AS plain FROM public.below" {
+		t.Errorf("the view became %s", got)
+	}
+}
+
 func TestALabelIsNotRenamedUnderAnOlderViewThatDoesNotListItsEnum(t *testing.T) {
 	schema := &testSchema{catalog.Empty()}
 	for _, statement := range []string{

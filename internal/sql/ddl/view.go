@@ -96,7 +96,7 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 // A view stores that form, so that the literal does not mean another instant to a reader in another zone.
 type zonedLiterals map[writtenLiteral]string
 
-// A writtenLiteral includes the text, because the views that a query reads have locations of their own.
+// A writtenLiteral is a quoted literal of the query itself, and not of a view that it reads.
 type writtenLiteral struct {
 	location int32
 	text     string

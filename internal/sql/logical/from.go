@@ -160,9 +160,10 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 		return result, b.binder.Meter.Reserve(len(table.Columns) * columnBytes)
 	}
 	// The view's query sees none of the statement's names, and is not its top level.
-	level, ctes, view := b.binder.Level, b.ctes, b.view
-	b.binder.Level, b.ctes, b.view = new(bind.Level), nil, relation.View
-	defer func() { b.binder.Level, b.ctes, b.view = level, ctes, view }()
+	// Its literals have locations in another text, so nobody is told of them.
+	level, onLiteral, ctes, view := b.binder.Level, b.binder.OnLiteral, b.ctes, b.view
+	b.binder.Level, b.binder.OnLiteral, b.ctes, b.view = new(bind.Level), nil, nil, relation.View
+	defer func() { b.binder.Level, b.binder.OnLiteral, b.ctes, b.view = level, onLiteral, ctes, view }()
 	result, err := b.query(relation.View.Query, nil, bind.Clause{})
 	if err == nil {
 		result.Columns = renamed(result.Columns, relation.View.Columns)
