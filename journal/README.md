@@ -650,3 +650,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
 | [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |
 | [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it |
+| [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |

@@ -57,7 +57,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	c := changePlanner{
 		schemaChange: schemaChange{jobs: s.jobsFor(q.tree), notices: s.notices, detach: s.detaches(q.tree)},
 		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
-		cluster: s.engine.Cluster,
+		cluster: s.engine.Cluster, system: s.engine.system,
 	}
 	if alter != nil {
 		c.alter = alter.alterByJob
@@ -123,6 +123,7 @@ type changePlanner struct {
 	env     *expr.Env
 	user    access.User
 	cluster system.Cluster
+	system  *plan.System
 	alter   submitFunc
 
 	roleChanges []catalog.RoleChange // those of its jobs
@@ -299,7 +300,8 @@ func (c *changePlanner) drop(statement *pg.DropStmt) error {
 			return err
 		}
 		if kind == "index" && c.options.Public(name) {
-			if err := ddl.CheckUnnamed(c.schema, name.Relname); err != nil {
+			views := &ddl.Context{Edit: c.schema.Edit(), Env: c.env, Options: c.options, System: c.system}
+			if err := views.CheckUnnamed(name.Relname); err != nil {
 				return err
 			}
 		}

@@ -13,13 +13,17 @@ import (
 
 type testSchema struct{ *catalog.Schema }
 
+func (s *testSchema) context() *Context {
+	system := &plan.System{Functions: map[string][]*expr.Func{bind.LookUpReg: {{Name: bind.LookUpReg, Volatility: expr.Stable}}}}
+	return &Context{Edit: s.Edit(), Env: new(expr.Env), System: system}
+}
+
 func (s *testSchema) apply(statement string) error {
 	tree, err := syntax.Parse(statement)
 	if err != nil {
 		return err
 	}
-	system := &plan.System{Functions: map[string][]*expr.Func{bind.LookUpReg: {{Name: bind.LookUpReg, Volatility: expr.Stable}}}}
-	c := &Context{Edit: s.Edit(), Env: new(expr.Env), System: system}
+	c := s.context()
 	if _, err = c.Apply(tree); err == nil {
 		s.Schema = c.Schema()
 	}
@@ -42,6 +46,20 @@ func TestAnOlderViewFollowsANameThatHasNoCast(t *testing.T) {
 	const want = "SELECT pg_typeof(1) IN ('public.f'::regtype, 'text'::regtype) AS found, 'e' AS plain"
 	if got := schema.Object("older").View.Query; got != want {
 		t.Errorf("the view became %s (%v)", got, err)
+	}
+}
+
+func TestAJobDoesNotDropAnIndexThatAnOlderViewNamesWithoutACast(t *testing.T) {
+	schema := &testSchema{catalog.Empty()}
+	const query = "SELECT ARRAY[0::regclass] && '{t_pkey}' AS found"
+	for _, statement := range []string{"CREATE TABLE t (id int PRIMARY KEY)", "CREATE VIEW older AS " + query} {
+		if err := schema.apply(statement); err != nil {
+			t.Fatal(statement, err)
+		}
+	}
+	schema.Object("older").View.Query = query // as an earlier release stored it
+	if err := schema.context().CheckUnnamed("t_pkey"); !pgerr.Is(err, pgerr.DependentObjectsStillExist) {
+		t.Errorf("got %v, want a refusal", err)
 	}
 }
 

@@ -43,7 +43,7 @@ func (r nameLiterals) spellOut(query *pg.Node) {
 
 // withCasts returns a view's query, or nil, with the casts that an earlier release stored only for a single regclass.
 func (c *Context) withCasts(t *catalog.Table) *catalog.View {
-	if t.Query() == nil || c.System == nil || !c.mayHaveNameTypes(t.Query()) {
+	if t.Query() == nil || !c.mayHaveNameTypes(t.Query()) {
 		return t.Query()
 	}
 	view, names := *t.Query(), nameLiterals{}
@@ -99,9 +99,9 @@ func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 }
 
 // CheckUnnamed refuses the drop of an index that a view names, for a job, which looks at no view.
-func CheckUnnamed(schema *catalog.Schema, index string) error {
-	named, err := (&Context{Edit: schema.Edit()}).namedByViews()
-	for _, view := range schema.Objects() {
+func (c *Context) CheckUnnamed(index string) error {
+	named, err := c.namedByViews()
+	for _, view := range c.Schema().Objects() {
 		if slices.Contains(named[view.ID], index) {
 			return errDependent(index, view)
 		}
