@@ -657,3 +657,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |
 | [1417](1417-locked-rows-took-the-room-for-ordinary-ones.md) | Locked wide rows took the room for ordinary ones |
 | [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row |
+| [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it |
+| [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
