@@ -1,6 +1,6 @@
 # Other nodes confirm the time before each statement
 
-Status: current. A neighbouring case is open: see the end.
+Status: current, but [journal 1490](1490-more-witnesses-and-the-timekeeper.md) has changed who must answer, and narrowed the case that is open at the end.
 
 ## How it showed
 
@@ -49,5 +49,5 @@ The tests are `TestALeaderWhoseClocksAllStoppedServesNoStaleRead`, `TestAGateway
 
 ## What is still open
 
-Three or more machines that are frozen together can confirm each other, and serve stale reads until one of them hears from another node (`TestKnownBugThreeMachinesThatWereFrozenTogetherConfirmEachOther`).
+Three or more machines that are frozen together can confirm each other, and serve stale reads until one of them hears from another node.
 So can two that then reach etcd but no third node. To close that, a gateway would have to hear from a majority of each shard that it reads, and it does not know those shards when it takes its timestamp.

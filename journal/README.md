@@ -602,3 +602,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1372](1372-a-clean-stop-lost-counts-of-reads.md) | A clean stop lost some counts of reads |
 | [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock |
 | [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |
+| [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper |

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -102,6 +103,54 @@ func TestAGatewayWhoseClocksAllStoppedTakesNoStaleSnapshot(t *testing.T) {
 	testcluster.Eventually(t, "the node to serve again", func() error { return reader.Try(read) })
 }
 
+// A shard's leader and a gateway wake together, and reach each other and etcd, but no third node.
+func TestTwoMachinesThatWereFrozenTogetherServeNoStaleRead(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Flags: []string{"--etcd", "http://" + controltest.Start(t).Address}})
+	first := c.Node(1).Connect()
+	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
+	var leader int
+	var replicas []int
+	testcluster.Eventually(t, "the shard to have a leader", func() error {
+		return first.QueryRow(t.Context(), "SELECT leader, replicas FROM ledgerline.shards WHERE leader > 0 AND cardinality(replicas) = 3").Scan(&leader, &replicas)
+	})
+	gateway := 1
+	for slices.Contains(replicas, gateway) {
+		gateway++
+	}
+	others := slices.DeleteFunc(replicas, func(id int) bool { return id == leader })
+	reader, writer := c.Node(gateway).Connect(), c.Node(others[0]).Connect()
+	const read = "SELECT v FROM t WHERE id = 1"
+	reader.Do(read)
+	reader.Do("SET statement_timeout = '3s'")
+
+	frozen := []*testcluster.Node{c.Node(leader), c.Node(gateway)}
+	setFault := func(name string, on bool) {
+		for _, n := range frozen {
+			n.SetFault(name, on)
+		}
+	}
+	setFault("replica.frozen", true)
+	for _, peer := range others {
+		setFault(fmt.Sprint("cut-from/", peer), true)
+		setFault(fmt.Sprint("cut-to/", peer), true)
+	}
+	setFault("clock.stopped", true)
+	setFault("cut-etcd", true)
+	testcluster.Eventually(t, "a timekeeper that is not frozen", func() error {
+		if !slices.ContainsFunc(others, func(id int) bool { return c.Node(id).Metric("ledgerline_clock_timekeeper") == 1 }) {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	testcluster.Eventually(t, "an update without the frozen nodes", func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
+	setFault("cut-etcd", false)
+
+	if rows, err := reader.TryRows(read); err == nil && rows[0] == "0" {
+		t.Error("a read that began after the update shows the old value")
+	}
+}
+
 // With etcd to confirm its schema, the last node that is left still shows an operator what has happened.
 func TestANodeThatReachesOnlyEtcdServesSystemViews(t *testing.T) {
 	t.Parallel()
@@ -110,4 +159,35 @@ func TestANodeThatReachesOnlyEtcdServesSystemViews(t *testing.T) {
 	c.Node(3).Kill()
 	conn := c.Node(1).Connect()
 	testcluster.Eventually(t, "a list of the nodes", func() error { return conn.Try("SELECT * FROM ledgerline.nodes") })
+}
+
+// Two nodes of seven are too few to confirm each other, so they need a timekeeper, which they must elect.
+func TestAShardServesWhenMostNodesAndTheTimekeeperAreGone(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 7, Shards: 7, Flags: []string{"--etcd", "http://" + controltest.Start(t).Address}})
+	first := c.Node(1).Connect()
+	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, 0 FROM generate_series(0, 29) i")
+	testcluster.Eventually(t, "the replicas to be spread", func() error {
+		return first.QueryRow(t.Context(), "SELECT 1 FROM ledgerline.nodes HAVING max(replicas) - min(replicas) <= 1 AND max(moving) = 0").Scan(new(int))
+	})
+	var kept []int
+	if err := first.QueryRow(t.Context(), "SELECT replicas FROM ledgerline.shards ORDER BY id LIMIT 1").Scan(&kept); err != nil {
+		t.Fatal(err)
+	}
+	if i := slices.IndexFunc(kept, func(id int) bool { return c.Node(id).Metric("ledgerline_clock_timekeeper") == 1 }); i >= 0 {
+		kept = slices.Delete(kept, i, i+1)
+	}
+	kept = kept[:2]
+	conn := c.Node(kept[0]).Connect()
+	conn.Do("SET statement_timeout = '1s'")
+	for id := 1; id <= len(c.Nodes); id++ {
+		if !slices.Contains(kept, id) {
+			c.Node(id).Kill()
+		}
+	}
+	row := 0
+	testcluster.Eventually(t, "an update of a row in that shard", func() error {
+		row = (row + 1) % 30
+		return conn.Try("UPDATE t SET v = 1 WHERE id = $1", row)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/wire"
 )
 
 // A machine that was frozen together with all its clocks wakes in the past, and nothing on it can
@@ -17,9 +18,10 @@ import (
 // which the statement began, however long the messages took. As in Raft's ReadIndex, only an answer to
 // a question that was sent after the statement began will do, and concurrent statements share one.
 const (
-	// maxWitnesses makes a majority of up to five nodes, together with the one that asks.
-	maxWitnesses = 2
-	// hedgeDelay is how long a round waits before it asks one more node.
+	// maxWitnesses makes a majority of up to 15 nodes, together with the one that asks. It bounds what a
+	// round costs in a larger cluster.
+	maxWitnesses = 7
+	// hedgeDelay is how long a round waits before it asks one more node for each answer that it lacks.
 	hedgeDelay = 5 * time.Millisecond
 )
 
@@ -51,7 +53,7 @@ const (
 	// Unconfirmed means that no other node has.
 	Unconfirmed Confirmation = iota
 	// ByFew means as many nodes as a majority of a shard needs, but fewer than ByQuorum. They may have
-	// been frozen together with this one.
+	// been frozen together with this one: see ConfirmByTimekeeper.
 	ByFew
 	// ByQuorum means maxWitnesses nodes, or enough to make a majority of all.
 	ByQuorum
@@ -98,6 +100,18 @@ func (c *Clock) Confirm(ctx context.Context) (Confirmation, error) {
 	}
 }
 
+// ConfirmByTimekeeper raises Latest to the time of the node that etcd names as the timekeeper after the
+// call has begun, and reports whether it could. A timekeeper that was frozen for long has lost that role.
+func (c *Clock) ConfirmByTimekeeper(ctx context.Context) bool {
+	node, err := c.plane.CurrentLeader(ctx, Role)
+	if err != nil || node == 0 {
+		return false
+	}
+	// Only a probe will do: a node that has just won the role may still have a sample from before a freeze.
+	r, err := probeMethod.Call(ctx, c.transport, node, &wire.Empty{})
+	return err == nil && c.raiseLatest(ctx, r)
+}
+
 // runRounds returns when nobody waits.
 func (c *Clock) runRounds() {
 	for f := &c.confirmer; ; {
@@ -110,6 +124,7 @@ func (c *Clock) runRounds() {
 		}
 		peers := f.peers.List()
 		wanted := min(maxWitnesses, (len(peers)+1)/2)
+		f.witnesses = slices.DeleteFunc(f.witnesses, func(node base.NodeID) bool { return !slices.Contains(peers, node) })
 		f.witnesses = c.findWitnesses(f.witnesses, peers, wanted)
 		switch {
 		case len(f.witnesses) == wanted:
@@ -156,7 +171,7 @@ func (c *Clock) findWitnesses(last, peers []base.NodeID, wanted int) (witnesses 
 	for pending > 0 && len(witnesses) < wanted {
 		select {
 		case <-hedge.C:
-			askMore(1)
+			askMore(wanted - len(witnesses))
 		case node := <-answers:
 			pending--
 			if node != 0 {
@@ -173,11 +188,13 @@ func (c *Clock) findWitnesses(last, peers []base.NodeID, wanted int) (witnesses 
 // the answer's timestamp makes it forget the time (see CheckTimestamp), and the call fails.
 func (c *Clock) askWitness(ctx context.Context, node base.NodeID) bool {
 	r, err := confirmMethod.Call(ctx, c.transport, node, &intervalRequest{})
-	if err != nil || r.term == 0 {
-		return false
-	}
+	return err == nil && c.raiseLatest(ctx, r)
+}
+
+// raiseLatest raises Latest to that of another node's reading, and reports whether it could.
+func (c *Clock) raiseLatest(ctx context.Context, r *reading) bool {
 	now, err := c.Now()
-	if err != nil {
+	if err != nil || r.term == 0 {
 		return false
 	}
 	// A timestamp far in the future would hold up every commit after it. So a node with a wide

@@ -103,7 +103,12 @@ func TestWhoConfirmsATime(t *testing.T) {
 		{nodes: 3, up: []base.NodeID{1, 3}, timeless: 3, want: Unconfirmed},
 		{nodes: 4, up: []base.NodeID{1, 2}, want: ByFew},
 		{nodes: 5, up: []base.NodeID{1, 2}, want: ByFew},
-		{nodes: 50, up: []base.NodeID{1, 20, 50}, want: ByQuorum},
+		{nodes: 5, up: []base.NodeID{1, 2, 5}, want: ByQuorum},
+		{nodes: 6, up: []base.NodeID{1, 2, 3}, want: ByFew},
+		{nodes: 7, up: []base.NodeID{1, 3, 5, 7}, want: ByQuorum},
+		{nodes: 15, up: []base.NodeID{1, 2, 3, 4, 5, 6, 7}, want: ByFew},
+		{nodes: 50, up: []base.NodeID{1, 20, 50}, want: ByFew},
+		{nodes: 50, up: []base.NodeID{1, 5, 10, 15, 20, 30, 40, 50}, want: ByQuorum},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			s := startHandSet(t, c.nodes, c.up...)
@@ -120,13 +125,62 @@ func TestWhoConfirmsATime(t *testing.T) {
 	}
 }
 
-// The other four nodes are a majority, and may have gone on without these.
-func TestKnownBugThreeMachinesThatWereFrozenTogetherConfirmEachOther(t *testing.T) {
-	s := startHandSet(t, 7, 1, 2, 3)
-	s.setBack(time.Hour, 1, 2, 3)
-	var bug error
+// confirmFrozen freezes the nodes that are up for an hour, and returns an error if they confirm that time.
+func confirmFrozen(t *testing.T, nodes int, up ...base.NodeID) error {
+	s := startHandSet(t, nodes, up...)
+	s.setBack(time.Hour, up...)
 	if confirmed, behind := s.confirm(1); confirmed == ByQuorum && behind {
-		bug = errors.New("a time that is an hour behind was confirmed")
+		return errors.New("a time that is an hour behind was confirmed")
 	}
-	knownbug.Expect(t, bug)
+	return nil
+}
+
+// The other four nodes are a majority, and may have gone on without these.
+func TestThreeMachinesThatWereFrozenTogetherDoNotConfirmEachOther(t *testing.T) {
+	if err := confirmFrozen(t, 7, 1, 2, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+// The other two nodes may have a shard's majority, etcd and the timekeeper, and so have gone on.
+func TestKnownBugMostMachinesFrozenTogetherConfirmEachOther(t *testing.T) {
+	knownbug.Expect(t, confirmFrozen(t, 5, 1, 2, 3))
+}
+
+func TestKnownBugEightMachinesFrozenTogetherConfirmEachOther(t *testing.T) {
+	knownbug.Expect(t, confirmFrozen(t, 17, 1, 2, 3, 4, 5, 6, 7, 8))
+}
+
+// Nobody has taken its role, as after a short freeze, or one that took in etcd. On a busy machine its term may end first.
+func TestKnownBugAFrozenTimekeeperThatKeptItsRoleConfirmsItsTime(t *testing.T) {
+	c := startCluster(t)
+	c.stops[1]()
+	c.stops[2]()
+	frozen := c.clocks[0]
+	setBack := func(s *sample) { s.Interval = Interval{s.Earliest.Add(-time.Minute), s.Latest.Add(-time.Minute)} }
+	frozen.mu.Lock()
+	if term := frozen.timekeeperTerm; term != nil {
+		woken := *frozen.follower.Load()
+		setBack(&term.origin)
+		setBack(&woken.sample)
+		frozen.follower.Store(&woken)
+	}
+	frozen.mu.Unlock()
+	var bug error
+	confirmed := frozen.ConfirmByTimekeeper(t.Context())
+	if now, err := frozen.Now(); confirmed && err == nil && now.Latest < c.passed {
+		bug = errors.New("a time that is a minute behind was confirmed")
+	}
+	knownbug.Intermittent(t, bug)
+}
+
+func TestAFormerHostIsNoWitness(t *testing.T) {
+	s := startHandSet(t, 3, 1, 2)
+	if got, _ := s.confirm(1); got != ByQuorum {
+		t.Fatalf("got %v", got)
+	}
+	s.clocks[1].confirmer.peers.List = func() []base.NodeID { return []base.NodeID{3, 4} }
+	if got, _ := s.confirm(1); got != Unconfirmed {
+		t.Errorf("got %v", got)
+	}
 }

@@ -91,6 +91,13 @@ func (p *Plane) Leader(ctx context.Context, role string) (base.NodeID, error) {
 	return current.Node, err
 }
 
+// CurrentLeader is Leader by a linearizable read, which needs a majority of etcd's members.
+func (p *Plane) CurrentLeader(ctx context.Context, role string) (base.NodeID, error) {
+	var current roleRecord
+	_, err := p.getJSON(ctx, rolesPrefix+role, &current)
+	return current.Node, err
+}
+
 // campaign returns a new term, unless ctx ends first.
 func (p *Plane) campaign(ctx context.Context, key string) (term Term, won bool) {
 	poll := pollInterval * time.Duration(max(1, p.rank/eagerCandidates))

@@ -21,8 +21,8 @@ var errUnconfirmed = pgerr.New(pgerr.CannotConnectNow, "no other node confirms t
 // above the time at which Confirm was called. It waits as long as Hold does.
 //
 // A shard may have a majority although too few nodes answer for the clock. Then etcd has to answer
-// too, which it does not for nodes that were left behind together. That alone is enough for a
-// statement that reads only the catalog, so an operator can use the last node that is left.
+// too, and so has the timekeeper that it names. etcd alone is enough for a statement that reads only
+// the catalog, so an operator can use the last node that is left.
 func (h *Holder) Confirm(ctx context.Context, catalogOnly bool) error {
 	for began := time.Now(); ; {
 		if h.Check() != nil {
@@ -34,7 +34,7 @@ func (h *Holder) Confirm(ctx context.Context, catalogOnly bool) error {
 		if err != nil || confirmed == clock.ByQuorum {
 			return err
 		}
-		if (confirmed == clock.ByFew || catalogOnly) && h.Check() == nil && h.isCurrent(ctx) {
+		if (confirmed == clock.ByFew || catalogOnly) && h.Check() == nil && h.isCurrent(ctx, catalogOnly) {
 			return nil
 		}
 		fault.Reach("lease.unconfirmed")
@@ -47,11 +47,15 @@ func (h *Holder) Confirm(ctx context.Context, catalogOnly bool) error {
 	}
 }
 
-// isCurrent reports whether etcd says that the node has the newest version. It does not wait long,
-// since the nodes that were silent may be back before etcd is.
-func (h *Holder) isCurrent(ctx context.Context) bool {
+// isCurrent reports whether etcd says that the node has the newest version, and, unless catalogOnly,
+// whether the timekeeper confirms its time. It does not wait long, since the nodes that were silent
+// may be back before etcd is.
+func (h *Holder) isCurrent(ctx context.Context, catalogOnly bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, outageDelay/2)
 	defer cancel()
+	if !catalogOnly && !h.clock.ConfirmByTimekeeper(ctx) {
+		return false
+	}
 	newest, err := h.Newest(ctx)
 	return err == nil && h.AwaitVersion(ctx, newest.Version) == nil
 }
