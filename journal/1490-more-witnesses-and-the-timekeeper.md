@@ -32,6 +32,9 @@ Throughput was not measured.
 - With too few answers, each statement makes a second read of etcd and a probe, and waits while the timekeeper's role fails over. A node that cannot reach the timekeeper stops at once, where it served for up to 6 s.
 - A group of three to seven nodes that is a minority now takes that slower path, after it has tried all the others. Without etcd it stops at once, where it served until its leases ended.
 
+An independent check timed a statement that reads no row, on a busy machine, with three nodes left of 7 or of 12. The median was 4 to 5 ms, where it was under 1 ms.
+The loss of the timekeeper held it up for 2 s, where the longest wait was 0.9 s. None failed.
+
 ## What is still open
 
 | Frozen together | Test |
@@ -39,6 +42,8 @@ Throughput was not measured.
 | A majority of the hosts, as the gateway last knew them | `TestKnownBugMostMachinesFrozenTogetherConfirmEachOther` |
 | Eight machines, in a cluster of more than 15 | `TestKnownBugEightMachinesFrozenTogetherConfirmEachOther` |
 | Fewer, if they reach etcd, and one is the timekeeper and still has the role | `TestKnownBugAFrozenTimekeeperThatKeptItsRoleConfirmsItsTime` |
+
+[Journal 1491](1491-a-woken-node-becomes-the-timekeeper.md) adds a fourth case.
 
 These ways to close the rest were thought through, and not built:
 

@@ -184,3 +184,31 @@ func TestAFormerHostIsNoWitness(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// The timestamp limit hides so short a lag, and the new timekeeper asks nobody but itself for the time.
+func TestKnownBugAWokenNodeThatBecomesTheTimekeeperConfirmsItsTime(t *testing.T) {
+	const lag = 500 * time.Millisecond
+	c := startCluster(t)
+	frozen := c.clocks[2]
+	c.stops[1]()
+	c.network.Isolate(3, true)
+	frozen.mu.Lock()
+	woken := *frozen.follower.Load()
+	woken.sample.Interval = Interval{woken.sample.Earliest.Add(-lag), woken.sample.Latest.Add(-lag)}
+	woken.minTerm = woken.sample.term + 1 // so that it ignores a reply that is on its way
+	frozen.follower.Store(&woken)
+	frozen.mu.Unlock()
+	c.stops[0]() // its clock still has a sample, by which it could commit
+	for deadline := time.Now().Add(time.Minute); !frozen.ConfirmByTimekeeper(t.Context()); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the woken node has not become the timekeeper")
+		}
+	}
+	var bug error
+	passed, _ := c.clocks[0].Now()
+	confirmed := frozen.ConfirmByTimekeeper(t.Context())
+	if now, err := frozen.Now(); confirmed && err == nil && now.Latest < passed.Earliest {
+		bug = fmt.Errorf("a time that is %v behind was confirmed", passed.Earliest.Sub(now.Latest))
+	}
+	knownbug.Intermittent(t, bug)
+}
