@@ -659,3 +659,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row |
 | [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it |
 | [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
+| [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper |
+| [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time |
