@@ -14,4 +14,4 @@ Before a block that has lost any lock reports an error about data, it looks up t
 
 **The cost.** Such an error costs a block one request to each shard on which it has inserted, and is 57P03 if one of those is down. After a loss, the keys count towards the bound of journal 1390. So a block that inserts many rows, and catches many errors with savepoints, can get 40001 after a failover although it has no rival.
 
-**Not changed.** A statement that succeeds compares nothing. So a block that has lost a lock can read its own row beside a rival's, even with the same unique value. It cannot commit both.
+**Not changed.** A statement that succeeds compares nothing. So a block that has lost a lock can read its own row beside a rival's, even with the same unique value. It cannot commit both. [Journal 1394](1394-impossible-rows-after-a-lost-lock.md) has since fixed that.

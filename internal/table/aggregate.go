@@ -47,6 +47,10 @@ func (s *Statement) Aggregate(ctx context.Context, scan *Scan, groupBy []*expr.E
 const maxGroupedFanOut = 64
 
 func (s *Statement) aggregateAtShards(ctx context.Context, p path, g *grouping, deliver func([]byte) error) error {
+	s.hasScanned, s.readSeveral = true, true
+	if err := s.confirmOwnRows(ctx); err != nil {
+		return err
+	}
 	reader := p.index.Reader(append(p.Filter.Columns(), p.Columns...))
 	pushdown := wire.Marshal(&scanPushdown{width: len(p.table.Columns), reader: reader, filter: p.Filter, grouping: g})
 	partials := s.newMergeSource(p, s.txn.db.spans(p.index, p.Ranges), pushdown)

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -15,10 +16,10 @@ import (
 
 // A transaction that has lost a lock can put its own version of a row together with what another has committed
 // since changing that row. No order of the two gives that state. If the transaction goes on, its commit is refused.
-// But an error is final, so the versions are compared before one is reported.
+// But an error is final, and a client may act on a row, so the versions are compared before it gets either.
 
-// maxComparedRows bounds the rows that a transaction reads again for its errors, but for the last time that it does.
-// One that has lost a lock, and catches errors with savepoints, would otherwise take quadratic time.
+// maxComparedRows bounds the rows that a transaction reads again to compare them, but for the last time that it does.
+// One that has lost a lock, and goes on for many statements, would otherwise take quadratic time.
 const maxComparedRows = 1 << 18
 
 // dependsOnRows reports whether an error is a cardinality violation, a data exception or the violation of a constraint.
@@ -38,17 +39,37 @@ func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
 			return err
 		}
 	}
-	return s.txn.confirmFailure(ctx, s.schema, s.start, failure)
+	return s.txn.confirmFailure(ctx, s.schema, s.start, s.snapshot, failure)
 }
 
-// confirmFailure returns 40001 in place of an error that depends on rows, if another has changed one that the transaction had locked,
-// or has taken a key of one of the first so many writes, which earlier statements have made.
-func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, earlier int, failure error) error {
-	if !dependsOnRows(failure) || !t.MayHoldLocks() || schema == nil {
+// confirmFailure returns the error of confirmNoRival, if any, in place of one that depends on rows.
+func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, earlier int, snapshot base.Timestamp, failure error) error {
+	if !dependsOnRows(failure) || schema == nil {
 		return failure
 	}
+	return cmp.Or(t.confirmNoRival(ctx, schema, earlier, snapshot), failure)
+}
+
+// confirmOwnRows calls confirmNoRival once a statement has read both a write of its transaction and anything else.
+// Once is enough: whoever gets one of the locks after that commits after the snapshot. For the same
+// reason, a transaction that has had its snapshot since before its locks needs no call.
+func (s *Statement) confirmOwnRows(ctx context.Context) error {
+	if !s.readOwnRow || !s.readSeveral || s.ownRowsConfirmed || s.reader != nil || s.txn.KeepsSnapshot() {
+		return nil
+	}
+	err := s.txn.confirmNoRival(ctx, s.schema, s.start, s.snapshot)
+	s.ownRowsConfirmed = err == nil
+	return err
+}
+
+// confirmNoRival returns 40001 if another has changed a row that the transaction had locked, or has taken
+// a key of one of the first so many writes, which were made before the snapshot.
+func (t *Txn) confirmNoRival(ctx context.Context, schema *catalog.Schema, earlier int, snapshot base.Timestamp) error {
+	if !t.MayHoldLocks() {
+		return nil
+	}
 	if lost, err := t.kv.MayHaveLostLocks(ctx); !lost {
-		return cmp.Or(err, failure)
+		return err
 	}
 	if t.comparedRows > maxComparedRows {
 		return txn.ErrLocksLost
@@ -70,13 +91,14 @@ func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, earlie
 		return errConcurrentUpdate
 	}
 	if err == nil && !t.autocommit {
-		err = t.confirmFreeKeys(ctx, schema, earlier)
+		err = t.confirmFreeKeys(ctx, schema, earlier, snapshot)
 	}
-	return cmp.Or(err, failure)
+	return err
 }
 
-// confirmFreeKeys fails if another's row has a primary key or a unique value that one of the first n writes has found free.
-func (t *Txn) confirmFreeKeys(ctx context.Context, schema *catalog.Schema, n int) error {
+// confirmFreeKeys fails if another's row has a primary key or a unique value that one of the first n writes has found free,
+// or may have had it at the snapshot.
+func (t *Txn) confirmFreeKeys(ctx context.Context, schema *catalog.Schema, n int, snapshot base.Timestamp) error {
 	var keys []uniqueKey
 	for i := range min(n, t.buffer.writes.len) {
 		var err error
@@ -102,7 +124,7 @@ func (t *Txn) confirmFreeKeys(ctx context.Context, schema *catalog.Schema, n int
 					return err
 				}
 			}
-			if taken {
+			if taken || absent(found[i].Entry) && found[i].Changed > snapshot {
 				return errConcurrentUpdate
 			}
 		}

@@ -176,6 +176,7 @@ func (s *Statement) newOverlaySource(stored source, t *bufferedTable, index *cod
 			return nil, err
 		}
 	}
+	s.readOwnRow = s.readOwnRow || len(own) > 0
 	if reverse {
 		slices.Reverse(own)
 	}
@@ -230,6 +231,7 @@ func (o *overlaySource) merge(limit int) error {
 func (s *Statement) ownWrite(t *bufferedTable, key []byte) *write {
 	b := &s.txn.buffer
 	if position := b.lookup(t, key, s.start); position != none {
+		s.readOwnRow = true
 		return b.writes.at(position)
 	}
 	return nil

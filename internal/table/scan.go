@@ -105,6 +105,9 @@ func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 				return nil, err
 			}
 			r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
+			if err == nil {
+				err = r.statement.confirmOwnRows(ctx)
+			}
 			if err != nil || len(r.batch) == 0 {
 				return nil, err
 			}
@@ -261,6 +264,7 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 	if err != nil {
 		return err
 	}
+	s.readSeveral, s.hasScanned = s.hasScanned || !p.byKey || len(scan.Ranges) > 1, true
 	r.statement, r.table, r.format, r.filter, r.limit = s, scan.Table, p.index, scan.Filter, scan.Limit
 	if p.firstRead != 0 { // the entries of an index are no older than its build
 		r.firstRead = max(p.firstRead, p.index.ReadableAt)

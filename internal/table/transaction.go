@@ -305,6 +305,12 @@ type Statement struct {
 	firstGrant     [1]grant // storage for grants, which saves most statements an allocation
 	lockRequests   int
 	passedSnapshot bool // something that it asked to lock had changed since the snapshot
+
+	// These serve confirmOwnRows.
+	hasScanned       bool
+	readSeveral      bool // it has asked for more than one row by its key
+	readOwnRow       bool // a write of an earlier statement has given, replaced or hidden a row
+	ownRowsConfirmed bool
 }
 
 // Statement starts a statement. If the statement fails, its writes remain
