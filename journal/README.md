@@ -661,3 +661,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
 | [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper |
 | [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time |
+| [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
