@@ -21,6 +21,7 @@ type buffer struct {
 
 	writes      writeLog
 	lockedReads []lockedRead
+	undoneReads []lockedRead // taken out of lockedReads by truncate: their locks are kept, but the commit does not check them
 	tables      []*bufferedTable
 	moves       map[int]int // for a row whose primary key has changed: from the position of its deletion to that of its insertion
 	movedFrom   map[int]int // the reverse
@@ -188,11 +189,12 @@ func (b *buffer) addLockedRead(table *codec.Table, row txn.Entry) error {
 	return nil
 }
 
-// hasLockedRead reports whether the transaction has read a row under a lock. It searches all such reads.
+// hasLockedRead reports whether the transaction has read a row under a lock. It searches all such reads, undone ones too.
 func (b *buffer) hasLockedRead(key txn.Key) bool {
-	return slices.ContainsFunc(b.lockedReads, func(r lockedRead) bool {
+	matches := func(r lockedRead) bool {
 		return r.table.Primary.ID == key.Index && bytes.Equal(r.key, key.Bytes)
-	})
+	}
+	return slices.ContainsFunc(b.lockedReads, matches) || slices.ContainsFunc(b.undoneReads, matches)
 }
 
 // truncate undoes everything after a savepoint. The memory stays charged: the
@@ -213,7 +215,9 @@ func (b *buffer) truncate(to Savepoint) {
 	}
 	maps.DeleteFunc(b.moves, func(_, position int) bool { return position >= to.writes })
 	maps.DeleteFunc(b.movedFrom, func(position, _ int) bool { return position >= to.writes })
-	b.lockedReads = b.lockedReads[:min(to.reads, len(b.lockedReads))]
+	kept := min(to.reads, len(b.lockedReads))
+	b.undoneReads = append(b.undoneReads, b.lockedReads[kept:]...)
+	b.lockedReads = b.lockedReads[:kept]
 	for _, t := range b.tables {
 		for _, o := range t.overlays {
 			o.seen = min(o.seen, b.writes.len)

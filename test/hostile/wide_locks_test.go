@@ -14,11 +14,16 @@ import (
 // holdWideRow returns a connection that has the lock on a wide row. Others have read the row and wait
 // for its lock, and they hold all the memory for wide rows.
 func holdWideRow(t *testing.T) *testcluster.Conn {
+	return holdWideRowBy(t, "BEGIN; SELECT FROM w WHERE id = 0 FOR UPDATE")
+}
+
+// holdWideRowBy is holdWideRow with the statements that take the lock.
+func holdWideRowBy(t *testing.T, statements string) *testcluster.Conn {
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--memory", "256MiB"}}).Node(1)
 	holder := node.Connect()
 	holder.Do("CREATE TABLE w (id int PRIMARY KEY, kind int, body text); INSERT INTO w SELECT n, 0, '' FROM generate_series(1, 14) n")
 	holder.Do("INSERT INTO w VALUES (0, 0, repeat('x', 4000000))")
-	holder.Do("BEGIN; SELECT FROM w WHERE id = 0 FOR UPDATE")
+	holder.Do(statements)
 	var waiters sync.WaitGroup
 	for id := 1; id <= 14; id++ {
 		conn := node.Connect()
@@ -48,6 +53,15 @@ func TestTheHolderOfAWideRowReadsItBesideItsWaiters(t *testing.T) {
 	t.Parallel()
 	const statements = "SELECT body FROM w WHERE id = 0; SELECT FROM w WHERE id = 0 AND kind = 0 FOR UPDATE"
 	if err := tryRepeatedly(holdWideRow(t), 10, statements); err != nil {
+		t.Error(err)
+	}
+}
+
+// ROLLBACK TO keeps the lock, and so the waiters.
+func TestTheHolderOfAWideRowReadsItAfterRollbackTo(t *testing.T) {
+	t.Parallel()
+	holder := holdWideRowBy(t, "BEGIN; SAVEPOINT s; SELECT FROM w WHERE id = 0 FOR UPDATE; ROLLBACK TO s")
+	if err := tryRepeatedly(holder, 10, "SELECT body FROM w WHERE id = 0"); err != nil {
 		t.Error(err)
 	}
 }
