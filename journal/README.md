@@ -648,3 +648,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |
 | [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` |
 | [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |
+| [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition |
+| [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next |

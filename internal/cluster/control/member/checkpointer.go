@@ -49,6 +49,9 @@ const (
 	checkpointRetry = 5 * time.Second
 	// maxCompactionPause bounds how long a leader puts off its compactions for the receiver of a snapshot.
 	maxCompactionPause = time.Minute
+	// snapshotSilence is how long a member waits for more of a snapshot, as etcd's own listener would. It
+	// can store no other meanwhile, and a sender that is cut off never ends its connection.
+	snapshotSilence = 5 * time.Second
 )
 
 // checkpoints is a running member's record of its checkpoints.
@@ -205,6 +208,7 @@ func (s *server) serveDigest(w http.ResponseWriter, r *http.Request) {
 // serveSnapshot stores a leader's snapshot as a checkpoint before etcd sees it, because etcd then
 // discards the log that leads to it.
 func (s *server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
+	r.Body = timedBody{r.Body, http.NewResponseController(w)}
 	var header bytes.Buffer
 	message, err := readMessage(io.TeeReader(r.Body, &header))
 	if err != nil || r.Header.Get("X-Etcd-Cluster-ID") != s.etcd.Cluster().ID().String() {
@@ -220,6 +224,21 @@ func (s *server) serveSnapshot(w http.ResponseWriter, r *http.Request) {
 	defer database.Close()
 	r.Body = io.NopCloser(io.MultiReader(&header, database))
 	s.peers.ServeHTTP(w, r)
+}
+
+// A timedBody is a request's body whose reads fail after snapshotSilence.
+type timedBody struct {
+	io.ReadCloser
+	conn *http.ResponseController
+}
+
+func (b timedBody) Read(p []byte) (int, error) {
+	b.conn.SetReadDeadline(time.Now().Add(snapshotSilence))
+	n, err := b.ReadCloser.Read(p)
+	if err == nil || err == io.EOF {
+		b.conn.SetReadDeadline(time.Time{}) // it would end the request's context while the snapshot is checked
+	}
+	return n, err
 }
 
 // readMessage reads the Raft message that precedes the database in a snapshot.

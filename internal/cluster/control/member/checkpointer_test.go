@@ -2,8 +2,13 @@ package member
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
+	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +16,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmember "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // startCompacting starts a lone member that writes and compacts all the time, as one does whose control
@@ -51,6 +58,44 @@ func TestASnapshotIsAcceptedDespiteFrequentCompactions(t *testing.T) {
 		_, err := leader.etcd.Range(t.Context(), &pb.RangeRequest{Key: []byte("renewal"), Revision: revision})
 		return err != nil
 	})
+}
+
+// A leader is cut off while it sends a snapshot, so its connection neither ends nor brings more. The
+// next leader may be unable to commit until the same member has taken a snapshot from it.
+func TestASnapshotThatStallsDoesNotKeepOutTheNext(t *testing.T) {
+	t.Parallel()
+	founder, leader := startInDir(t, t.TempDir())
+	putKeys(t, leader, 0, 2*entriesKept, 10) // so that the start of the log is gone
+	joiner := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
+	var stalled sync.Once
+	joiner.Mux.HandleFunc("POST "+snapshotPath, func(w http.ResponseWriter, r *http.Request) {
+		if joiner.started() == nil {
+			panic(http.ErrAbortHandler) // the leader tries again
+		}
+		if r.Header.Get("X-PeerURLs") != "" { // it is the leader's
+			stalled.Do(func() { stallSnapshot(t, joiner) })
+		}
+		joiner.ifRunning((*server).servePeer)(w, r)
+	})
+	must(leader.etcd.AddMember(t.Context(), *etcdmember.NewMemberAsLearner("", types.URLs{Config{}.urlOf(joiner.Address)}, "", nil)))
+	eventually(t, "the learner to be listed", func() bool { return len(founder.status().Membership.Members) == 2 })
+	learner := must(joiner.startAsLearner(t.Context(), founder.Address))
+	t.Cleanup(learner.etcd.HardStop)
+	eventually(t, "the second snapshot", func() bool { return learner.etcd.KV().Rev() > 2*entriesKept })
+}
+
+// stallSnapshot sends a member the start of a snapshot, and no more. It returns once the member has begun to store it.
+func stallSnapshot(t *testing.T, m *Member) {
+	conn := must(net.Dial("tcp", m.Address))
+	context.AfterFunc(t.Context(), func() { conn.Close() })
+	message := must(proto.Marshal(&raftpb.Message{Type: raftpb.MsgSnap.Enum()}))
+	must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nX-Etcd-Cluster-ID: %s\r\nContent-Length: 1000000\r\n\r\n%s%s",
+		snapshotPath, m.started().etcd.Cluster().ID(), binary.BigEndian.AppendUint64(nil, uint64(len(message))), message))
+	for sleep(t.Context(), time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(m.Dir, received+".tmp")); err == nil {
+			return
+		}
+	}
 }
 
 // A member that joins has the present members in memory, while its database replays earlier ones.

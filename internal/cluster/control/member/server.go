@@ -98,6 +98,7 @@ func newServer(cfg Config, r membership, founding bool) (*server, error) {
 	go func() {
 		var err error
 		if s.etcd, err = etcdserver.NewServer(serverConfig(cfg, r, founding, newLogger(s.fatal))); err == nil {
+			timeOutStreams(s.etcd)
 			s.etcd.Start()
 			s.etcd.GoAttach(func() { s.guard(s.commitBatches) })
 			s.peers = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)

@@ -3,11 +3,16 @@ package member
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 )
@@ -83,4 +88,27 @@ func TestAVoterIsStartingForAsLongAsItsStartTakes(t *testing.T) {
 	if m.Starting() {
 		t.Error("a former voter is held back for good")
 	}
+}
+
+// After a long partition, TCP may wait as long again before it resends on an old connection. A member
+// that kept such a stream would hear nothing from its peer, and could not help to elect a leader.
+func TestASilentStreamIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	var started atomic.Bool
+	var requests atomic.Int32
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The first request that counts may have been sent while the member was starting.
+		if !strings.HasPrefix(r.URL.Path, streamPath+"message/") || !started.Load() || requests.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("X-Server-Version", version.Version)
+		w.(http.Flusher).Flush()
+		<-t.Context().Done()
+	}))
+	t.Cleanup(peer.Close)
+	m := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir())
+	s := must(m.startServer(unconfirmedMembership([]string{m.Address, peer.Listener.Addr().String()}), bootstrap))
+	defer s.etcd.HardStop()
+	started.Store(true)
+	eventually(t, "another stream", func() bool { return requests.Load() > 2 })
 }
