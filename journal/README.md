@@ -663,3 +663,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time |
 | [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
 | [1419](1419-rollback-to-hid-a-lock-from-its-holder.md) | ROLLBACK TO hid a wide row's lock from its holder |
+| [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition |
+| [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next |
