@@ -602,13 +602,16 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1372](1372-a-clean-stop-lost-counts-of-reads.md) | A clean stop lost some counts of reads |
 | [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock |
 | [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |
-| [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout |
-| [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart |
-| [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself |
-| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves |
 | [1390](1390-a-false-error-after-a-lost-lock.md) | A lost lock gave false errors of every kind that depends on rows |
 | [1391](1391-retries-after-deadlocks-starved.md) | Statements that were run again after deadlocks starved |
 | [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival |
+| [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |
+| [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
+| [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
+| [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
+| [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |
+| [1403](1403-a-block-took-its-own-job-for-a-writer.md) | A block with one snapshot took its own job for a writer |
+| [1404](1404-three-limits-of-taint-are-bugs.md) | Three limits of taint are open bugs |
 | [1410](1410-charge-locked-wide-rows.md) | Locks on wide rows, and the blocks under them, passed the memory |
 | [1411](1411-charge-locks-that-no-write-covers.md) | Locks that no write covered were not charged |
 | [1412](1412-count-waits-before-a-statement.md) | `statement_timeout` did not count the waits before a statement |
@@ -616,52 +619,49 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged |
 | [1415](1415-a-scan-kept-its-turn.md) | A slow scan kept its turn, and stalled the node's other reads |
 | [1416](1416-a-locks-holder-waited-for-its-waiters.md) | The holder of a wide row's lock waited for its waiters' memory |
-| [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
-| [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
-| [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |
-| [1403](1403-a-block-took-its-own-job-for-a-writer.md) | A block with one snapshot took its own job for a writer |
-| [1404](1404-three-limits-of-taint-are-bugs.md) | Three limits of taint are open bugs |
-| [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found |
-| [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` |
-| [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
-| [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |
-| [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |
-| [1470](1470-a-start-in-2262-made-rows-unreadable.md) | One start with an absurd wall clock made all rows unreadable |
-| [1471](1471-what-the-wall-clock-can-still-end.md) | The wall clock can still end advisory locks and retained snapshots |
-| [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build |
-| [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
-| [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
+| [1417](1417-locked-rows-took-the-room-for-ordinary-ones.md) | Locked wide rows took the room for ordinary ones |
+| [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row |
+| [1419](1419-rollback-to-hid-a-lock-from-its-holder.md) | ROLLBACK TO hid a wide row's lock from its holder |
+| [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout |
+| [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart |
+| [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself |
+| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves |
 | [1430](1430-date-part-rounds-as-postgresql-does.md) | `date_part` rounds as PostgreSQL does, from format version 5 |
 | [1431](1431-older-constraints-go-by-corrected-values.md) | Older constraints go by the corrected values |
 | [1432](1432-a-view-does-not-fail-a-backup.md) | A view that cannot be printed does not fail a backup |
 | [1433](1433-a-restore-sets-a-check-aside.md) | A restore sets aside a check that the rows no longer meet |
 | [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made |
 | [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern |
+| [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
+| [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |
+| [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build |
+| [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
+| [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
+| [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
+| [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
+| [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found |
+| [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` |
+| [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
+| [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |
 | [1454](1454-a-dead-sessions-job-lock-gave-a-false-deadlock.md) | A dead session's job lock gave a false deadlock |
+| [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |
 | [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled |
 | [1461](1461-an-empty-label.md) | `ALTER TYPE` can refer to the empty label |
 | [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown |
 | [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by |
 | [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
-| [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
-| [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |
 | [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum |
 | [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key |
 | [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |
 | [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` |
-| [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |
-| [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
-| [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
+| [1470](1470-a-start-in-2262-made-rows-unreadable.md) | One start with an absurd wall clock made all rows unreadable |
+| [1471](1471-what-the-wall-clock-can-still-end.md) | The wall clock can still end advisory locks and retained snapshots |
 | [1480](1480-the-drop-of-a-searched-index-failed-writes.md) | The drop of a searched index failed every write |
-| [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
-| [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |
-| [1417](1417-locked-rows-took-the-room-for-ordinary-ones.md) | Locked wide rows took the room for ordinary ones |
-| [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row |
-| [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it |
-| [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
 | [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper |
 | [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time |
-| [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
-| [1419](1419-rollback-to-hid-a-lock-from-its-holder.md) | ROLLBACK TO hid a wide row's lock from its holder |
+| [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
+| [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |
+| [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it |
+| [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
 | [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition |
 | [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next |
