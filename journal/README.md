@@ -662,4 +662,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper |
 | [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time |
 | [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
+| [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads |
 | [1419](1419-rollback-to-hid-a-lock-from-its-holder.md) | ROLLBACK TO hid a wide row's lock from its holder |

@@ -1,9 +1,12 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
 )
 
 // No order of the writer and the rival gives the rows that the query would find.
@@ -61,4 +64,37 @@ func TestABlockThatLostALockReadsOnWithoutARival(t *testing.T) {
 		t.Errorf("the block sees %d rows", got)
 	}
 	l.writer.Do("commit")
+}
+
+// After the failover, each query compares all the block's keys, and those add up to more than a transaction may compare.
+func TestKnownBugALongBlockThatReadsItsInsertsFailsAfterAFailover(t *testing.T) {
+	t.Parallel()
+	l := prepareLossOfLocks(t)
+	l.writer.Do("begin; insert into names values (0, '0')")
+	l.failOver(t)
+	var err error
+	for id := 1; id <= 600 && err == nil; id++ {
+		err = l.writer.Try(fmt.Sprintf("insert into names values (%d, '%[1]d'); select id from names where name = '%[1]d'", id))
+	}
+	if err != nil && testcluster.Code(err) != pgerr.SerializationFailure {
+		t.Fatal(err)
+	}
+	knownbug.Intermittent(t, err) // if the leadership had moved before the kill, no lock is lost
+}
+
+// The build does not wait for the block, whose insert has locked no value. PostgreSQL's would wait, and fail.
+func TestKnownBugABlockReadsItsDuplicateInANewerUniqueIndex(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	writer, builder := node.Connect(), node.Connect()
+	builder.Do("create table names (id int primary key, name text)")
+	builder.Do("insert into names values (2, 'a')")
+	writer.Do("begin; insert into names values (1, 'a')")
+	builder.Do("create unique index on names (name)")
+	var bug error
+	if got := writer.Int("select count(*) from names where name = 'a'"); got > 1 {
+		bug = fmt.Errorf("the block reads %d rows with one unique value", got)
+	}
+	writer.Fails(pgerr.UniqueViolation, "commit")
+	knownbug.Expect(t, bug)
 }
