@@ -665,3 +665,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
 | [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition |
 | [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next |
+| [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads |
