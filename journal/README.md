@@ -650,3 +650,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |
 | [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
 | [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
+| [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |

@@ -168,3 +168,16 @@ func restoreShards(t *testing.T, n *testcluster.Node, disk testcluster.Disk) {
 	must(t, os.RemoveAll(etcd))
 	must(t, os.Rename(aside, etcd))
 }
+
+// A replica that was stopped cleanly skips its recovery, and so reads no receipt.
+func TestACleanStopDoesNotReleaseAShardThatHasLostABuild(t *testing.T) {
+	n := loseABuild(t)
+	awaitRefusal(t, n)
+	n.Stop()
+	awaitRefusal(t, n)
+
+	n.Stop()
+	n.Argv = slices.Concat(n.Argv, []string{"--trust-disk"})
+	n.Restart()
+	must(t, missesRows(t, n.Connect()))
+}

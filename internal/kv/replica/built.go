@@ -30,6 +30,14 @@ func (r *recovery) noteBuilt(built Receipt) {
 	}
 }
 
+// hasBuilds reports whether no replica here lacks a build. If one does, a shutdown must not count as clean,
+// or the next start would skip the recovery that reads the receipt.
+func (h *Host) hasBuilds() bool {
+	has := true
+	h.eachGroup(func(g *Group) { has = has && (g.phase == dormant || !g.lacksBuild(g.logEnd())) })
+	return has
+}
+
 // The methods below need g.mu.
 
 // lacksBuild reports whether a log that ends at the given entry is from before the end of a build.

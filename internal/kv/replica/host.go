@@ -176,7 +176,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 
 // Close stops all replicas. The store and Config.DiskEpochs must still be open.
 func (h *Host) Close() error {
-	recovered := h.Recovered()
+	recovered := h.Recovered() && h.hasBuilds()
 	h.stop()
 	if recovered {
 		h.recordCleanShutdown()
