@@ -651,3 +651,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
 | [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
+| [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
