@@ -55,7 +55,7 @@ func TestAQueuedJobObeysLockTimeout(t *testing.T) {
 	held := f.hold("change.committed")
 	altered := f.owner.Connect().Go("BEGIN; ALTER TABLE t ADD b int; INSERT INTO t VALUES (2, 2, 2); COMMIT")
 	held.AwaitHeld()
-	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = '30s'")
+	f.admin.Do("SET lock_timeout = 100; SET statement_timeout = 1000")
 	f.admin.Fails(pgerr.LockNotAvailable, "CREATE INDEX ON t (id)")
 	held.Release()
 	f.must(<-altered)
