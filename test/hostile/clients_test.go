@@ -454,7 +454,9 @@ func TestAnErrorThatQuotesAWideValueDoesNotFillTheLog(t *testing.T) {
 func TestALongAlterTableEndsSoon(t *testing.T) {
 	t.Parallel()
 	_, conn := start(t, 1)
-	conn.Fails(pgerr.ProgramLimitExceeded, "ALTER TABLE t "+list("ADD CHECK (id > -#)", ", ", 4000))
+	conn.Fails(pgerr.ProgramLimitExceeded, "ALTER TABLE t "+list("ADD CHECK (id > -#)", ", ", 20000))
+	conn.Do("SET statement_timeout = '20s'")
+	conn.Fails(pgerr.TooManyColumns, "CREATE TABLE wide ("+list("c# int", ", ", 80000)+")")
 	// The columns are counted before the last name is compared with the others.
 	conn.Fails(pgerr.TooManyColumns, "CREATE TABLE wide ("+list("c# int", ", ", 1700)+", c1 int)")
 }
