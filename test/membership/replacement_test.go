@@ -2,6 +2,7 @@ package membership
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -63,9 +64,10 @@ func TestKnownBugAVoterThatRestartsJustAfterAPromotionWaitsForTheDeadOne(t *test
 }
 
 // etcd's own start asks for the members, and then each of them for its version, which takes 6 s if one is paused.
-// A busy machine may be as slow, so the test counts the questions and not the seconds.
+// A busy machine may be as slow, so the test counts the questions of the first rejoin, and one fast rejoin will do.
 func TestAPausedMemberDoesNotDelayOneThatRejoins(t *testing.T) {
 	t.Parallel()
+	const limit = 4 * time.Second
 	c, l := start(t, testcluster.Options{Nodes: 5, Shards: 1})
 	awaitVoters(t, c, c.Nodes...)
 	questions := func() (count int) {
@@ -77,13 +79,28 @@ func TestAPausedMemberDoesNotDelayOneThatRejoins(t *testing.T) {
 	before := questions()
 	paused, rejoining := c.Node(5), c.Node(4)
 	paused.Pause()
-	rejoining.Kill()
-	rejoining.Start()
-	rejoining.AwaitServing()
-	holder(t, []*testcluster.Node{rejoining}, etcdVoter)
+	rejoin := func() time.Duration {
+		rejoining.Kill()
+		rejoining.Start()
+		rejoining.AwaitServing()
+		rejoining.Point("member.starting").AwaitHits(1)
+		began := time.Now()
+		holder(t, []*testcluster.Node{rejoining}, etcdVoter)
+		return time.Since(began)
+	}
+	took := rejoin()
 	if asked, starts := questions()-before, rejoining.Point("member.starting").Hits(); asked != 0 || starts != 1 {
 		t.Errorf("the member asked for the others %d times, in %d starts", asked, starts)
 	}
+	testcluster.Eventually(t, "a rejoin that does not wait for the paused member", func() error {
+		if took > limit {
+			took = rejoin()
+		}
+		if took > limit {
+			return fmt.Errorf("it took %v", took)
+		}
+		return nil
+	})
 	l.write(rejoining)
 	paused.Resume()
 	awaitVoters(t, c, c.Nodes...)
