@@ -11,4 +11,4 @@ Status: current. The bug is open.
 **What a fix needs.** A node must keep the old shard until the new ones are known to have a copy, and `--trust-disk` must split it again. That has not been tried.
 Skipping the erasure is not enough: the latest rows are only in the old shard's log, which nothing would apply or truncate.
 
-**The tests.** `TestKnownBugNodesEraseTheLastCopiesOfAShardFromBeforeItsSplit` and `TestKnownBugShardsStayDownIfEveryDiskIsFromBeforeTheirSplit`.
+**The tests.** The erasure is fixed in [journal 1520](1520-keep-a-parent-until-its-children-serve.md). What is left shows in `TestKnownBugShardsStayDownIfEveryDiskIsFromBeforeTheirSplit`.

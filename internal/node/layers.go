@@ -216,7 +216,8 @@ func (n *node) runJobs(context.Context) (err error) {
 	})
 	n.spawn(n.jobs.Run)
 	splits := &split.Service{Config: split.Config{
-		Placement: n.placement, Shards: n.shards, Txns: n.txns, Store: n.store, Dir: n.Dir, Definitions: n.jobs.Definitions, NewWorker: n.backfill.NewPacedWorker,
+		Placement: n.placement, Transport: n.transport, Replicas: n.replicas, Shards: n.shards, Txns: n.txns,
+		Store: n.store, Dir: n.Dir, Definitions: n.jobs.Definitions, NewWorker: n.backfill.NewPacedWorker,
 	}}
 	n.spawn(splits.Run)
 	return nil

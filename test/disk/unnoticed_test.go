@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,10 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/storage/store"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -185,55 +182,6 @@ func TestKnownBugShardsStayDownIfEveryDiskIsFromBeforeTheirSplit(t *testing.T) {
 	c.Node(1).AwaitServing()
 	awaitText(t, c.Node(1), "every secondary index needs a REINDEX")
 	knownbug.Expect(t, c.Node(1).Connect().Try("SELECT count(*) FROM orders"))
-}
-
-// No disk has the new shards, so the old one has the only copies of the rows. Nobody accepts their loss.
-func TestKnownBugNodesEraseTheLastCopiesOfAShardFromBeforeItsSplit(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 1})
-	conn := c.Node(1).Connect()
-	conn.Do("CREATE TABLE orders (id int PRIMARY KEY)")
-	conn.Do("INSERT INTO orders SELECT generate_series(1, 1000)")
-	var before []testcluster.Disk
-	for _, n := range c.Nodes {
-		before = append(before, n.CopyDisk())
-	}
-	conn.Do("SELECT ledgerline.wait_job(ledgerline.split_shards(2))")
-	for _, n := range c.Nodes {
-		awaitText(t, n, "erasing a replica that a split has left over")
-	}
-	for _, n := range c.Nodes {
-		n.Kill()
-	}
-	for i, n := range c.Nodes {
-		restoreShards(t, n, before[i])
-		if !storesShard(t, n, 0) {
-			t.Fatalf("the old disk of node %d lacks the shard", n.ID)
-		}
-	}
-	for _, n := range c.Nodes {
-		n.Start()
-	}
-	for _, n := range c.Nodes {
-		n.AwaitServing()
-	}
-	bug := errors.New("every node has erased the old shard")
-	for _, n := range c.Nodes {
-		n.Kill()
-		if storesShard(t, n, 0) {
-			bug = nil
-		}
-	}
-	knownbug.Expect(t, bug)
-}
-
-// storesShard reports whether a dead node's store has anything of a shard.
-func storesShard(t *testing.T, n *testcluster.Node, shard base.ShardID) bool {
-	s, err := store.Open(filepath.Join(n.Dir, "store"), 64<<20, func(error) {})
-	must(t, err)
-	empty, err := s.IsEmpty(store.ShardSpan(shard))
-	must(t, errors.Join(err, s.Close()))
-	return !empty
 }
 
 // restoreShards gives a dead node an old disk, but for its member of etcd.

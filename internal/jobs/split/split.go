@@ -12,7 +12,8 @@
 //  5. The parent waits for its write intents, and is sealed. From here on requests wait.
 //  6. The last changes are copied, and the children are activated with the parent's watermarks and locks.
 //  7. The map says Switched, and the gateways send the waiting requests to the children.
-//  8. Once every attempt that the parent took part in is resolved everywhere, it is erased.
+//  8. Once every attempt that the parent took part in is resolved everywhere, it stops. Each node
+//     erases it when it finds that the shards which have taken over serve (parents.go).
 //
 // Invariants:
 //
@@ -33,8 +34,10 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/ticker"
 	"ledgerline/internal/kv/placement"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
@@ -46,6 +49,8 @@ const pollInterval = 100 * time.Millisecond
 // Config holds a Service's dependencies.
 type Config struct {
 	Placement   *placement.Map
+	Transport   *transport.Transport
+	Replicas    *replica.Host
 	Shards      *shard.Host
 	Txns        *txn.DB
 	Store       *store.Store
@@ -64,6 +69,8 @@ type Service struct {
 func (s *Service) Run(ctx context.Context) {
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
+	s.handleRequests()
+	drivers.Go(func() { s.watchParents(ctx) })
 	start := func(parent base.ShardID, drive func() error) {
 		if _, busy := s.driving.LoadOrStore(parent, nil); !busy {
 			drivers.Go(func() {

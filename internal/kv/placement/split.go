@@ -32,7 +32,7 @@ const (
 	Copying
 	// Switched is the commit point: requests go to the children. The parent only answers queries about attempts.
 	Switched
-	// Erased says that nobody needs the parent any more.
+	// Erased says that nobody asks the parent any more. Each node erases it once it finds that its successors serve.
 	Erased
 	// Abandoned is the rollback: the children are erased, and the parent goes on.
 	Abandoned
@@ -134,6 +134,14 @@ func (m *Map) Unfounded() []base.ShardID { return m.current.Load().unfounded }
 func (m *Map) Gone(shard base.ShardID) bool {
 	gone := m.current.Load().gone
 	return int(shard) < len(gone) && gone[shard]
+}
+
+// Successors returns the live shards that have taken over from one that was split, or none if it was not.
+func (m *Map) Successors(shard base.ShardID) []base.ShardID {
+	if layout := m.Layout(); layout.IsRetired(shard) {
+		return layout.Current([]base.ShardID{shard})
+	}
+	return nil
 }
 
 // Moving reports whether a shard's replicas are being moved.

@@ -101,6 +101,10 @@ func (h *Host) boot(ctx context.Context) error {
 	for _, g := range groups {
 		g.mu.Lock()
 		g.expect(witnessed[g.shard])
+		if h.config.Placement.Gone(g.shard) && h.mustKeep(g.shard, g.applied) {
+			g.mu.Unlock()
+			continue
+		}
 		g.beginCatchUp()
 		trusted := current && !g.state.LostData && !slices.Contains(h.config.Placement.Unfounded(), g.shard) && !g.logEnd().before(g.waived)
 		if fault.On("replica.trust-disk") {
@@ -192,12 +196,13 @@ func (h *Host) bootstrap() error {
 // loadGroup reconciles the log and the store of a shard. It returns nil if the
 // shard has no replica here, and needs none.
 func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
-	if h.config.Placement.Gone(shard) {
-		return nil, h.eraseAtStart(shard)
-	}
 	applied, err := loadApplied(h.config.Store, appliedKey(shard))
 	if err != nil {
 		return nil, err
+	}
+	gone := h.config.Placement.Gone(shard)
+	if gone && !h.mustKeep(shard, applied) {
+		return nil, h.eraseAtStart(shard)
 	}
 	log := h.log.Group(raftlog.GroupID(shard))
 	state, logged := log.State()
@@ -210,7 +215,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 	}
 	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index) || h.log.LostEnd()
 	state.LostData = state.LostData && !unfounded
-	if state.LostData && h.isSoleReplica(shard) {
+	if state.LostData && !gone && h.isSoleReplica(shard) {
 		if applied.blank() {
 			return nil, fmt.Errorf("the disk has been emptied, and no other node has shard %d", shard)
 		}
@@ -218,10 +223,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 			return nil, fmt.Errorf("the disk is an old copy, and no other node has shard %d; %s", shard, trustHint)
 		}
 	}
-	g := h.group(shard)
-	if g == nil { // it is gone by now
-		return nil, h.eraseAtStart(shard)
-	}
+	g := h.addGroup(shard)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.applied, g.state = applied, state

@@ -29,7 +29,7 @@ var ErrNotLeader = errors.New("this replica does not lead in that term")
 type phase int
 
 const (
-	dormant    phase = iota // this node has no replica of the shard
+	dormant    phase = iota // this node has no replica of the shard, or only keeps its data: see lifetime.go
 	recovering              // waiting for a recovery quorum
 	running                 // taking part in Raft
 	rebuilding              // its data is being replaced or erased
@@ -232,7 +232,7 @@ func (g *Group) enterPhase(next phase) {
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
 func (g *Group) tick(now int64) {
-	g.eraseIfGone()
+	g.stopIfGone()
 	g.tickRecovery(now)
 	g.tickWitnessed(now)
 	g.tickBuilt(now)

@@ -46,8 +46,10 @@ type Placement interface {
 	ShardIDs() int
 	// Unfounded returns the new shards whose founders may create their replicas: see lifetime.go.
 	Unfounded() []base.ShardID
-	// Gone reports whether a shard has ended for good, so that its replicas are to be erased.
+	// Gone reports whether a shard has ended for good, so that its replicas are to stop.
 	Gone(base.ShardID) bool
+	// Successors returns the live shards that have taken over from one that was split, or none if it was not.
+	Successors(base.ShardID) []base.ShardID
 	// Replicas returns the nodes that should host a shard, the preferred leader first. The shard's leader
 	// changes the group's membership to match.
 	Replicas(base.ShardID) []base.NodeID
@@ -243,6 +245,11 @@ func (h *Host) group(shard base.ShardID) *Group {
 	if g := h.find(shard); g != nil || int(shard) >= h.config.Placement.ShardIDs() || h.config.Placement.Gone(shard) {
 		return g
 	}
+	return h.addGroup(shard)
+}
+
+// addGroup is like group, for a shard that may be gone.
+func (h *Host) addGroup(shard base.ShardID) *Group {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.find(shard) == nil && h.ctx.Err() == nil {

@@ -20,6 +20,9 @@ import (
 // founders would wait for each other for ever. That is safe because it happens only while the placement lists
 // the shard as unfounded, and nothing of value is stored in the shard until it no longer does. This node has
 // read the placement since it started, so whatever it has forgotten was acknowledged before then.
+//
+// The placement may be newer than every disk, so its word that a parent is gone does not prove that any node
+// has the children. Such a replica stops, but keeps its data and its log until Erase is called.
 
 // foundShards creates this node's replicas of the new shards.
 func (h *Host) foundShards() {
@@ -61,12 +64,48 @@ func (h *Host) storeInitialState(shard base.ShardID) error {
 	return h.config.Store.Set(appliedKey(shard), wire.Marshal(new(initialState(h.config.Placement.Founders(shard)))), pebble.NoSync)
 }
 
-// eraseIfGone erases the replica of a shard that nobody needs any more. It needs g.mu.
-func (g *Group) eraseIfGone() {
-	if (g.phase == running || g.phase == recovering) && g.host.config.Placement.Gone(g.shard) {
-		slog.Info("erasing a replica that a split has left over", "shard", g.shard)
-		g.startRebuild(func() error { return g.host.erase(g.shard) }, g.becomeDormant)
+// stopIfGone stops the replica of a shard that has ended, and erases it if it can have nothing of value. It needs g.mu.
+func (g *Group) stopIfGone() {
+	switch {
+	case g.phase != running && g.phase != recovering || !g.host.config.Placement.Gone(g.shard):
+	case g.host.mustKeep(g.shard, g.applied):
+		g.startRebuild(func() error { return nil }, func() { g.enterPhase(dormant) })
+	default:
+		g.eraseLeftOver()
 	}
+}
+
+// eraseLeftOver needs g.mu.
+func (g *Group) eraseLeftOver() {
+	slog.Info("erasing a replica that a split has left over", "shard", g.shard)
+	g.startRebuild(func() error { return g.host.erase(g.shard) }, g.becomeDormant)
+}
+
+// mustKeep reports whether a replica of a shard that is gone may have the last copy of some rows. That of
+// an abandoned child never has: they came from its parent, which goes on.
+func (h *Host) mustKeep(shard base.ShardID, applied appliedState) bool {
+	return !applied.blank() && len(h.config.Placement.Successors(shard)) > 0
+}
+
+// HasData reports whether this node's disk has a replica of a shard, even one that has stopped.
+func (h *Host) HasData(shard base.ShardID) bool {
+	g := h.find(shard)
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return !g.applied.blank()
+}
+
+// Erase begins to erase what this node has kept of a parent that is gone. The caller must know that
+// all its successors have good copies.
+func (h *Host) Erase(shard base.ShardID) {
+	h.withGroup(shard, func(g *Group) {
+		if g.phase == dormant && !g.applied.blank() && h.config.Placement.Gone(shard) {
+			g.eraseLeftOver()
+		}
+	})
 }
 
 // hasLeft reports whether the shard is gone, and this replica has stopped taking part in it. It then stays

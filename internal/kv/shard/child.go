@@ -77,3 +77,9 @@ func (a *applier) applyActivation(inherited *Inheritance) {
 		a.applyIndexTransition(&inherited.indexes[i])
 	}
 }
+
+// LeadsChild reports whether this node leads a shard and, if so, whether that has been activated.
+func (h *Host) LeadsChild(shard base.ShardID) (leads, active bool) {
+	h.ifLeader(shard, func(l *leader) { leads, active = true, !l.state.filling })
+	return leads, active
+}

@@ -50,6 +50,9 @@ func (p *Placement) Unfounded() []base.ShardID {
 // Gone implements replica.Placement.
 func (p *Placement) Gone(base.ShardID) bool { return false }
 
+// Successors implements replica.Placement.
+func (p *Placement) Successors(base.ShardID) []base.ShardID { return nil }
+
 // ShardOf returns the shard that owns a hash.
 func (p *Placement) ShardOf(hash uint64) base.ShardID {
 	return p.layout.ShardOf(hash)
