@@ -1,6 +1,6 @@
 # Disks from before a split leave the new shards down
 
-Status: current. The bug is open.
+Status: superseded by [1520](1520-keep-a-parent-until-its-children-serve.md) and [1521](1521-a-parent-fills-its-children-again.md), which fix the bug.
 
 **How it showed.** In an independent check, the shards of all three nodes went back to copies from before a split, and etcd did not. With `--trust-disk` everywhere the loss was announced, but no query answered.
 
@@ -10,5 +10,3 @@ Status: current. The bug is open.
 
 **What a fix needs.** A node must keep the old shard until the new ones are known to have a copy, and `--trust-disk` must split it again. That has not been tried.
 Skipping the erasure is not enough: the latest rows are only in the old shard's log, which nothing would apply or truncate.
-
-**The tests.** The erasure is fixed in [journal 1520](1520-keep-a-parent-until-its-children-serve.md). What is left shows in `TestKnownBugShardsStayDownIfEveryDiskIsFromBeforeTheirSplit`.

@@ -669,3 +669,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1520](1520-keep-a-parent-until-its-children-serve.md) | Keep a parent until its children serve |
+| [1521](1521-a-parent-fills-its-children-again.md) | A parent fills its children again |

@@ -3,7 +3,9 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -149,6 +151,96 @@ func TestANodeThatHasMissedTwoSplitsErasesTheFirstParent(t *testing.T) {
 		n.Start()
 		awaitErased(t, n, erased+1)
 		n.AwaitReady()
+	}
+}
+
+// trustDisks starts the nodes with --trust-disk, and returns a connection once the loss has been announced.
+func trustDisks(t *testing.T, c *testcluster.Cluster) *testcluster.Conn {
+	for _, n := range c.Nodes {
+		n.Argv = slices.Concat(n.Argv, []string{"--trust-disk"})
+		n.Start()
+	}
+	c.Node(1).AwaitServing()
+	awaitText(t, c.Node(1), "every secondary index needs a REINDEX")
+	return c.Node(1).Connect()
+}
+
+// checkOrders checks that the orders are back, each in its shard, and that they can be written.
+func checkOrders(t *testing.T, conn *testcluster.Conn) {
+	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
+	if got := conn.Int("SELECT count(*) FROM orders"); got != 1000 {
+		t.Fatalf("there are %d orders", got)
+	}
+	awaitCode(t, conn, "", "INSERT INTO orders SELECT generate_series(1, 1100) ON CONFLICT DO NOTHING")
+	if got := conn.Int("SELECT count(*) FROM orders"); got != 1100 {
+		t.Fatalf("there are %d orders after an insert", got)
+	}
+}
+
+// The placement has only the new shards, and the disks have only the shard that they came from, with its rows in the log.
+func TestShardsAreFilledAgainIfEveryDiskIsFromBeforeTheirSplit(t *testing.T) {
+	c, conn := withOrders(t, testcluster.Options{Shards: 1})
+	before := copyDisks(c)
+	conn.Do("SELECT ledgerline.wait_job(ledgerline.split_shards(2))")
+	goBack(t, c, before)
+	checkOrders(t, trustDisks(t, c))
+}
+
+func TestShardsAreFilledAgainFromTheMiddleOfTheirSplit(t *testing.T) {
+	for _, point := range []string{"split.begun", "split.sealed"} {
+		t.Run(point, func(t *testing.T) {
+			c, _ := withOrders(t, testcluster.Options{Shards: 1})
+			goBack(t, c, copyDisksAt(t, c, point))
+			checkOrders(t, trustDisks(t, c))
+		})
+	}
+}
+
+// The insert has several participants, and a table has been dropped since. The parents are erased in the end.
+func TestShardsAreFilledAgainFromBeforeTwoSplits(t *testing.T) {
+	c, conn := withOrders(t, testcluster.Options{Shards: 2})
+	conn.Do("CREATE TABLE dropped AS SELECT generate_series(1, 100) id")
+	before := copyDisks(c)
+	conn.Do("DROP TABLE dropped")
+	splitInto(t, c, 4, 2)
+	splitInto(t, c, 8, 6)
+	goBack(t, c, before)
+	erased := strings.Count(c.Node(2).Log(), erasingParent)
+	checkOrders(t, trustDisks(t, c))
+	awaitErased(t, c.Node(2), erased+2)
+}
+
+func TestShardsAreFilledAgainFromTheOnlyCopyOfTheirParent(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			c, _ := withOrders(t, testcluster.Options{Nodes: nodes, Shards: 1})
+			c.Node(1).Restart()
+			c.Node(1).AwaitReady() // its own log has every row
+			before := copyDisks(c)
+			splitInto(t, c, 2, 1)
+			goBack(t, c, before)
+			for _, n := range c.Nodes[1:] {
+				must(t, errors.Join(os.RemoveAll(filepath.Join(n.Dir, "store")), os.RemoveAll(filepath.Join(n.Dir, "raft"))))
+			}
+			checkOrders(t, trustDisks(t, c))
+		})
+	}
+}
+
+// The other nodes have the new shards, so nothing is lost.
+func TestOneTrustedDiskFromBeforeASplitGivesUpNothing(t *testing.T) {
+	c, conn := withOrders(t, testcluster.Options{Shards: 1})
+	n := c.Node(3)
+	before := n.CopyDisk()
+	splitInto(t, c, 2, 1)
+	n.Kill()
+	restoreShards(t, n, before)
+	n.Argv = slices.Concat(n.Argv, []string{"--trust-disk"})
+	n.Start()
+	awaitErased(t, n, 2)
+	checkOrders(t, conn)
+	if strings.Contains(n.Log(), "every secondary index needs a REINDEX") {
+		t.Error("the node has announced a loss")
 	}
 }
 

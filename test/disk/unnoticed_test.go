@@ -159,31 +159,6 @@ func TestTheAcceptedLossOfOneShardsBuildLeavesAnotherWaiting(t *testing.T) {
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 }
 
-// The placement has only the new shards, and the disks have only the shard that they came from.
-func TestKnownBugShardsStayDownIfEveryDiskIsFromBeforeTheirSplit(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Shards: 1})
-	conn := c.Node(1).Connect()
-	conn.Do("CREATE TABLE orders (id int PRIMARY KEY)")
-	conn.Do("INSERT INTO orders SELECT generate_series(1, 1000)")
-	var before []testcluster.Disk
-	for _, n := range c.Nodes {
-		before = append(before, n.CopyDisk())
-	}
-	conn.Do("SELECT ledgerline.wait_job(ledgerline.split_shards(2))")
-	for _, n := range c.Nodes {
-		n.Kill()
-	}
-	for i, n := range c.Nodes {
-		restoreShards(t, n, before[i])
-		n.Argv = slices.Concat(n.Argv, []string{"--trust-disk"})
-		n.Start()
-	}
-	c.Node(1).AwaitServing()
-	awaitText(t, c.Node(1), "every secondary index needs a REINDEX")
-	knownbug.Expect(t, c.Node(1).Connect().Try("SELECT count(*) FROM orders"))
-}
-
 // restoreShards gives a dead node an old disk, but for its member of etcd.
 func restoreShards(t *testing.T, n *testcluster.Node, disk testcluster.Disk) {
 	etcd, aside := filepath.Join(n.Dir, "etcd"), filepath.Join(t.TempDir(), "etcd")

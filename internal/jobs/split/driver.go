@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -62,9 +63,11 @@ func (f failure) Error() string { return f.cause.Error() }
 type driver struct {
 	*Service
 	hashspace.Split
-	worker *pace.Worker
-	began  time.Time
-	sealed time.Time // when it first found the parent sealed, or began to seal it
+	targets []base.ShardID // the shards that it fills, in order: the children, unless it refills
+	refills bool           // see refill.go
+	worker  *pace.Worker
+	began   time.Time
+	sealed  time.Time // when it first found the parent sealed, or began to seal it
 
 	definitions Definitions                   // as last read
 	indexes     map[base.IndexID]*codec.Index // those that it has met; nil for one that nobody can read
@@ -74,6 +77,10 @@ type driver struct {
 	buffered shard.Replays // by child
 	bytes    int           // of those
 	copied   uint64        // by this driver
+}
+
+func (s *Service) newDriver(split hashspace.Split, targets []base.ShardID) *driver {
+	return &driver{Service: s, Split: split, targets: targets, worker: s.NewWorker(), began: time.Now(), indexes: map[base.IndexID]*codec.Index{}}
 }
 
 func (d *driver) record() placement.Split {
@@ -138,7 +145,7 @@ func (d *driver) copySnapshot(ctx context.Context) error {
 	if fault.On("split.small-pages") {
 		page = 200
 	}
-	d.paced = true
+	d.paced = !d.refills
 	for saved, from := time.Now(), d.parent.State.Resume; from != nil; {
 		versions, next, err := d.parent.ReadSnapshot(*from, page)
 		if err == nil {
@@ -249,7 +256,7 @@ func (d *driver) activateChildren(ctx context.Context) error {
 		return err
 	}
 	var calls errgroup.Group
-	for _, child := range d.Children() {
+	for _, child := range d.targets {
 		calls.Go(func() error { return d.Txns.Activate(ctx, child, inherited) })
 	}
 	return calls.Wait()
@@ -258,15 +265,16 @@ func (d *driver) activateChildren(ctx context.Context) error {
 // add buffers versions for the children that own them, and sends the buffer when it is full.
 func (d *driver) add(ctx context.Context, versions []shard.Copied) error {
 	if d.buffered == nil {
-		d.buffered = make(shard.Replays, len(d.Cuts)+1)
+		d.buffered = make(shard.Replays, len(d.targets))
 	}
 	for i := range versions {
 		v := &versions[i]
 		hash, readable, err := d.hash(ctx, v.Index, v.Bytes)
 		if err != nil {
 			return err
-		} else if readable {
-			d.buffered[d.ChildOf(hash)-d.FirstChild].Add(&v.Write, v.Time)
+		}
+		if target, found := slices.BinarySearch(d.targets, d.ownerOf(hash)); readable && found {
+			d.buffered[target].Add(&v.Write, v.Time)
 			d.bytes += v.Size()
 		}
 	}
@@ -282,6 +290,13 @@ func (d *driver) add(ctx context.Context, versions []shard.Copied) error {
 	return d.flush(ctx)
 }
 
+func (d *driver) ownerOf(hash uint64) base.ShardID {
+	if d.refills {
+		return d.Placement.ShardOf(hash)
+	}
+	return d.ChildOf(hash)
+}
+
 func (d *driver) awaitResumed(ctx context.Context) error {
 	for d.record().Paused && async.Sleep(ctx, pollInterval) {
 	}
@@ -293,7 +308,7 @@ func (d *driver) flush(ctx context.Context) (err error) {
 	var replays shard.Replays
 	for i, r := range d.buffered {
 		if len(r.Times) > 0 {
-			r.Shard, r.Index = d.FirstChild+base.ShardID(i), shard.FromParent
+			r.Shard, r.Index = d.targets[i], shard.FromParent
 			replays = append(replays, r)
 		}
 	}

@@ -48,6 +48,14 @@ func (s *Service) handleRequests() {
 	conditionMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*condition, error) {
 		return new(s.conditionHere(r.Shard)), nil
 	})
+	reviveMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*wire.Empty, error) {
+		s.Replicas.Revive(r.Shard)
+		return new(wire.Empty), nil
+	})
+	refoundMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*wire.Empty, error) {
+		s.Replicas.Refound(r.Shard)
+		return new(wire.Empty), nil
+	})
 }
 
 func (s *Service) conditionHere(child base.ShardID) condition {
@@ -67,14 +75,22 @@ func (s *Service) holders(id base.ShardID) []base.NodeID {
 	return slices.DeleteFunc(s.Placement.Holders(id), s.Placement.Removed)
 }
 
-// conditionOf returns what a child's leader says, or blank if all its nodes do.
-func (s *Service) conditionOf(ctx context.Context, child base.ShardID) condition {
+// call asks one node about a shard, and waits only briefly.
+func call[Reply any](ctx context.Context, s *Service, method caller[Reply], node base.NodeID, id base.ShardID) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method.Call(ctx, s.Transport, node, &shard.Reference{Shard: id})
+}
+
+type caller[Reply any] interface {
+	Call(context.Context, *transport.Transport, base.NodeID, *shard.Reference) (*Reply, error)
+}
+
+// conditionOn returns what a child's leader says, if it is among some nodes, or blank if they all do.
+func (s *Service) conditionOn(ctx context.Context, nodes []base.NodeID, child base.ShardID) condition {
 	all := blank
-	for _, node := range s.holders(child) {
-		limited, cancel := context.WithTimeout(ctx, callTimeout)
-		answer, err := conditionMethod.Call(limited, s.Transport, node, &shard.Reference{Shard: child})
-		cancel()
-		if err != nil || *answer == unknown {
+	for _, node := range nodes {
+		if answer, err := call(ctx, s, conditionMethod, node, child); err != nil || *answer == unknown {
 			all = unknown
 		} else if *answer != blank {
 			return *answer
@@ -84,25 +100,41 @@ func (s *Service) conditionOf(ctx context.Context, child base.ShardID) condition
 }
 
 // watchParents erases this node's replicas of the shards that have been split, once that is safe, until ctx ends.
-func (s *Service) watchParents(ctx context.Context) {
+// It calls start, as in Run, for those that must fill their successors again.
+func (s *Service) watchParents(ctx context.Context, start func(base.ShardID, func() error)) {
 	warnAt := map[base.ShardID]time.Time{}
 	for async.Sleep(ctx, parentsInterval) {
+		var spare []base.ShardID
+		refilling := false
 		for _, record := range s.Placement.Splits() {
 			parent := record.Parent
-			if record.Phase != placement.Erased || !s.Replicas.HasData(parent) {
+			if record.Phase != placement.Switched && record.Phase != placement.Erased || !s.Replicas.HasData(parent) && !s.Replicas.Revived(parent) {
 				continue
 			}
-			awaited := slices.DeleteFunc(s.Placement.Successors(parent), func(id base.ShardID) bool { return s.conditionOf(ctx, id) == active })
-			switch at, waiting := warnAt[parent]; {
-			case len(awaited) == 0:
-				s.Replicas.Erase(parent)
+			awaited := slices.DeleteFunc(s.Placement.Successors(parent), func(id base.ShardID) bool {
+				return s.conditionOn(ctx, s.holders(id), id) == active
+			})
+			if len(awaited) == 0 {
+				spare = append(spare, parent)
 				delete(warnAt, parent)
-			case !waiting:
+				continue
+			}
+			if at, waiting := warnAt[parent]; time.Now().After(at) {
 				warnAt[parent] = time.Now().Add(warnInterval)
-			case time.Now().After(at):
-				warnAt[parent] = time.Now().Add(warnInterval)
-				slog.Warn("a shard that was split is kept until the new shards serve; start the nodes or bring back the disks that have them",
-					"shard", parent, "awaited", awaited)
+				if waiting {
+					slog.Warn("a shard that was split is kept until the new shards serve; if no disk has those any more, "+
+						"start or remove every node: --trust-disk then fills them again from this one", "shard", parent, "awaited", awaited)
+				}
+			}
+			s.reviveIfNeeded(ctx, record)
+			if s.Replicas.Revived(parent) {
+				refilling = true
+				start(parent, func() error { return s.refill(ctx, record) })
+			}
+		}
+		if !refilling { // or else one parent may have to ask another about an attempt
+			for _, parent := range spare {
+				s.Replicas.Erase(parent)
 			}
 		}
 	}

@@ -66,7 +66,7 @@ func (d *driver) meet(ctx context.Context, id base.IndexID) (_ *codec.Index, err
 	}
 	if t != nil {
 		return codec.NewTable(t).Index(id), nil
-	} else if found {
+	} else if found || d.refills { // its old disk may have indexes that have been dropped since
 		return nil, nil
 	}
 	removed, err := d.parent.HasRemoved(ctx, id)

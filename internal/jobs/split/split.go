@@ -13,7 +13,7 @@
 //  6. The last changes are copied, and the children are activated with the parent's watermarks and locks.
 //  7. The map says Switched, and the gateways send the waiting requests to the children.
 //  8. Once every attempt that the parent took part in is resolved everywhere, it stops. Each node
-//     erases it when it finds that the shards which have taken over serve (parents.go).
+//     erases it when it finds that the shards which have taken over serve (parents.go, refill.go).
 //
 // Invariants:
 //
@@ -40,7 +40,6 @@ import (
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/storage/store"
-	"ledgerline/internal/table/codec"
 )
 
 // pollInterval is how often a node looks for splits to drive, and how long it pauses after an error.
@@ -70,7 +69,6 @@ func (s *Service) Run(ctx context.Context) {
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
 	s.handleRequests()
-	drivers.Go(func() { s.watchParents(ctx) })
 	start := func(parent base.ShardID, drive func() error) {
 		if _, busy := s.driving.LoadOrStore(parent, nil); !busy {
 			drivers.Go(func() {
@@ -81,6 +79,7 @@ func (s *Service) Run(ctx context.Context) {
 			})
 		}
 	}
+	drivers.Go(func() { s.watchParents(ctx, start) })
 	for range ticker.Every(ctx, pollInterval) {
 		splits := s.Placement.Splits()
 		if len(splits) == 0 {
@@ -115,7 +114,7 @@ func (s *Service) rollBack(ctx context.Context, id base.ShardID) error {
 func (s *Service) drive(ctx context.Context, record placement.Split) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	d := &driver{Service: s, Split: record.Split, worker: s.NewWorker(), began: time.Now(), indexes: map[base.IndexID]*codec.Index{}}
+	d := s.newDriver(record.Split, record.Children())
 	go func() {
 		defer stop()
 		for d.record().UnderWay() && s.Shards.Leads(d.Parent) && async.Sleep(ctx, pollInterval) {

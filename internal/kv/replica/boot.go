@@ -94,10 +94,6 @@ func (h *Host) boot(ctx context.Context) error {
 	if !first {
 		witnessed = h.config.Witness.collect(ctx)
 	}
-	trustTicks := 0
-	if h.config.TrustDisk {
-		trustTicks = startTicks
-	}
 	for _, g := range groups {
 		g.mu.Lock()
 		g.expect(witnessed[g.shard])
@@ -113,12 +109,20 @@ func (h *Host) boot(ctx context.Context) error {
 		if trusted {
 			g.start()
 		} else {
-			g.beginRecovery(false, trustTicks)
+			g.beginRecovery(false, h.trustTicks())
 			g.recovery.lacksReceipts = witnessed != nil
 		}
 		g.mu.Unlock()
 	}
 	return nil
+}
+
+// trustTicks returns the initial value of recovery.trustTicks for a replica that the node has started with.
+func (h *Host) trustTicks() int {
+	if h.config.TrustDisk {
+		return startTicks
+	}
+	return 0
 }
 
 // openLog opens the log. A corrupt log is set aside. The new one has no epoch, which makes the disk count
@@ -180,12 +184,18 @@ func (h *Host) isSoleReplica(shard base.ShardID) bool {
 	return slices.Equal(h.config.Placement.Replicas(shard), []base.NodeID{h.self})
 }
 
+// hasParent reports whether the disk has a shard that has been split. A parent is loaded before its children.
+func (h *Host) hasParent() (has bool) {
+	h.eachGroup(func(g *Group) { has = has || h.mustKeep(g.shard, g.applied) })
+	return has
+}
+
 // bootstrap creates the replicas of which this node is a founder. That is safe only because no epoch was
 // ever reported, which proves that the node has never sent a Raft message.
 func (h *Host) bootstrap() error {
 	for shard := range h.shards {
-		if slices.Contains(h.config.Placement.Founders(shard), h.self) {
-			if err := h.storeInitialState(shard); err != nil {
+		if founders := h.config.Placement.Founders(shard); slices.Contains(founders, h.self) {
+			if err := h.storeInitialState(shard, founders); err != nil {
 				return err
 			}
 		}
@@ -216,7 +226,7 @@ func (h *Host) loadGroup(shard base.ShardID, first, old bool) (*Group, error) {
 	state.LostData = state.LostData || old || applied.blank() || !logged && !first || !log.Continues(applied.index) || h.log.LostEnd()
 	state.LostData = state.LostData && !unfounded
 	if state.LostData && !gone && h.isSoleReplica(shard) {
-		if applied.blank() {
+		if applied.blank() && !h.hasParent() {
 			return nil, fmt.Errorf("the disk has been emptied, and no other node has shard %d", shard)
 		}
 		if !h.config.TrustDisk {

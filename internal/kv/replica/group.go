@@ -68,6 +68,7 @@ type Group struct {
 	waived      entryID   // in its place, if the operator accepts its loss
 
 	foundedAt        raftlog.Position       // the end of the record with which this process created the replica of a new shard
+	revived          bool                   // it runs even if its shard is gone: see lifetime.go
 	loadTransferTerm uint64                 // the last term that began with a load-based transfer to this replica
 	logMembers       appliedState           // the members as of the log's last committed change: see readLogMembers
 	removalSeenAt    map[base.NodeID]uint64 // each peer's applied index, when it last did not list this replica

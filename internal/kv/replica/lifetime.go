@@ -22,7 +22,8 @@ import (
 // read the placement since it started, so whatever it has forgotten was acknowledged before then.
 //
 // The placement may be newer than every disk, so its word that a parent is gone does not prove that any node
-// has the children. Such a replica stops, but keeps its data and its log until Erase is called.
+// has the children. Such a replica stops, but keeps its data and its log until Erase is called. If the
+// operator accepts the loss of the children, the parent is revived to fill them again (package split).
 
 // foundShards creates this node's replicas of the new shards.
 func (h *Host) foundShards() {
@@ -46,28 +47,35 @@ func (g *Group) found() {
 	if !g.applied.blank() || g.phase != dormant && g.phase != recovering {
 		return
 	}
+	g.create(g.host.config.Placement.Founders(g.shard), func() {
+		g.foundedAt = g.log.End()
+		g.beginRecovery(false, 0)
+	})
+}
+
+// create gives a blank replica its initial state, and then calls resume. It needs g.mu.
+func (g *Group) create(voters []base.NodeID, resume func()) {
 	g.startRebuild(func() error {
 		fault.Reach("replica.founding")
-		if err := g.host.storeInitialState(g.shard); err != nil {
+		if err := g.host.storeInitialState(g.shard, voters); err != nil {
 			return err
 		}
 		return g.host.config.Store.Flush()
 	}, func() {
 		g.state = raftlog.State{Term: max(g.state.Term, g.applied.term), Vote: g.state.Vote, Commit: g.applied.index}
 		g.log.Reset(g.state, g.applied.index, g.applied.term)
-		g.foundedAt = g.log.End()
-		g.beginRecovery(false, 0)
+		resume()
 	})
 }
 
-func (h *Host) storeInitialState(shard base.ShardID) error {
-	return h.config.Store.Set(appliedKey(shard), wire.Marshal(new(initialState(h.config.Placement.Founders(shard)))), pebble.NoSync)
+func (h *Host) storeInitialState(shard base.ShardID, voters []base.NodeID) error {
+	return h.config.Store.Set(appliedKey(shard), wire.Marshal(new(initialState(voters))), pebble.NoSync)
 }
 
 // stopIfGone stops the replica of a shard that has ended, and erases it if it can have nothing of value. It needs g.mu.
 func (g *Group) stopIfGone() {
 	switch {
-	case g.phase != running && g.phase != recovering || !g.host.config.Placement.Gone(g.shard):
+	case g.phase != running && g.phase != recovering || !g.isGone():
 	case g.host.mustKeep(g.shard, g.applied):
 		g.startRebuild(func() error { return nil }, func() { g.enterPhase(dormant) })
 	default:
@@ -98,12 +106,45 @@ func (h *Host) HasData(shard base.ShardID) bool {
 	return !g.applied.blank()
 }
 
-// Erase begins to erase what this node has kept of a parent that is gone. The caller must know that
-// all its successors have good copies.
+// Erase takes the next step toward erasing this node's replica of a parent that is gone. The caller must
+// know that all its successors have good copies.
 func (h *Host) Erase(shard base.ShardID) {
 	h.withGroup(shard, func(g *Group) {
-		if g.phase == dormant && !g.applied.blank() && h.config.Placement.Gone(shard) {
+		g.revived = false
+		if g.phase == dormant && !g.applied.blank() && g.isGone() {
 			g.eraseLeftOver()
+		}
+	})
+}
+
+// Revive has this node's replica of a parent take part in Raft again, even if it is blank, until Erase
+// is called. The loss of some successor must have been announced.
+func (h *Host) Revive(shard base.ShardID) {
+	if len(h.config.Placement.Successors(shard)) == 0 || h.addGroup(shard) == nil {
+		return
+	}
+	h.withGroup(shard, func(g *Group) {
+		g.revived = true
+		if g.phase == dormant {
+			g.beginRecovery(g.applied.blank(), h.trustTicks())
+		}
+	})
+}
+
+// Revived reports whether Revive has been called, and Erase has not since.
+func (h *Host) Revived(shard base.ShardID) (revived bool) {
+	if h.find(shard) != nil {
+		h.withGroup(shard, func(g *Group) { revived = g.revived })
+	}
+	return revived
+}
+
+// Refound creates a replica in the state in which every shard begins, if this one is a blank voter that has
+// ended its recovery. The caller must know that no node has a replica, and that the loss has been announced.
+func (h *Host) Refound(shard base.ShardID) {
+	h.withGroup(shard, func(g *Group) {
+		if g.phase == running && g.applied.blank() && g.recovery != nil && slices.Contains(g.recovery.voters, h.self) {
+			g.create(g.recovery.voters, g.start)
 		}
 	})
 }
@@ -111,7 +152,10 @@ func (h *Host) Erase(shard base.ShardID) {
 // hasLeft reports whether the shard is gone, and this replica has stopped taking part in it. It then stays
 // silent. If it answered a recovery request as a blank replica, a peer whose placement is stale could go on
 // without the entries that it once had. It needs g.mu.
-func (g *Group) hasLeft() bool { return g.phase != running && g.host.config.Placement.Gone(g.shard) }
+func (g *Group) hasLeft() bool { return g.phase != running && g.isGone() }
+
+// isGone needs g.mu.
+func (g *Group) isGone() bool { return !g.revived && g.host.config.Placement.Gone(g.shard) }
 
 func (h *Host) erase(shard base.ShardID) error {
 	return h.config.Store.Replace(h.ctx, span(shard), nil)

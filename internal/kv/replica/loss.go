@@ -57,6 +57,12 @@ func (g *Group) mayGiveUpWrites() bool {
 	return false
 }
 
+// TrustsDisk returns Config.TrustDisk.
+func (h *Host) TrustsDisk() bool { return h.config.TrustDisk }
+
+// AcceptLoss reports whether the operator accepts a loss, and that has been announced. If not yet, it has that done.
+func (h *Host) AcceptLoss() bool { return h.config.TrustDisk && h.hasAnnouncedLoss() }
+
 // hasAnnouncedLoss reports whether the loss has been announced. If not, it has that done.
 func (h *Host) hasAnnouncedLoss() bool {
 	select {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
 )
 
@@ -93,4 +94,31 @@ func TestTrapMembersThatAreNotAppliedYetAreReported(t *testing.T) {
 	h.neverWritable(0)
 	h.Start(4)
 	h.converge(0)
+}
+
+// The map and the voter record name only nodes that have nothing. That is no reason to erase the others' replicas.
+func TestDisksFromBeforeAMoveKeepTheirReplicas(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 6, Shards: 1})
+	h.settle()
+	h.write(0, 5, 8)
+	var restores []func()
+	for id := base.NodeID(1); id <= 6; id++ {
+		disk := h.CopyDisk(id)
+		restores = append(restores, func() { h.Restore(id, disk); h.Start(id) })
+	}
+	h.Move(0, 4, 5, 6)
+	h.Await("the move", func() bool { return h.Group(1, 0) == nil && h.Group(2, 0) == nil && h.Group(3, 0) == nil })
+	for id := base.NodeID(1); id <= 6; id++ {
+		h.Stop(id)
+	}
+	for _, restore := range restores {
+		restore()
+	}
+	h.Remove(1)
+	h.neverWritable(0)
+	for id := base.NodeID(1); id <= 3; id++ {
+		if g := h.Group(id, 0); g == nil || len(g.Members()) == 0 {
+			t.Errorf("node %d has erased its replica", id)
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -283,6 +284,27 @@ func (p *Parent) Seal(ctx context.Context) error {
 		next.SealedAt = max(l.highest, next.CaughtUp)
 		l.locks.InterruptAll() // the waiters ask again, and so find the children
 		return l.logSplitState(ctx, next)
+	})
+}
+
+// Rewind seals a parent whose children have lost what it gave them, no earlier than the shard map says that it
+// was sealed, and has the copy begin again. With giveUp it aborts the attempts whose outcomes it has not learned.
+func (p *Parent) Rewind(ctx context.Context, firstChild base.ShardID, sealedAt base.Timestamp, giveUp bool) error {
+	return p.asLeader(func(l *leader) error {
+		l.draining = true
+		defer func() { l.draining = false }()
+		inFlight := func(*intent) bool { return true }
+		if giveUp {
+			for _, in := range l.intents.matching(inFlight) {
+				slog.Warn("a commit whose outcome no shard remembers is given up", "shard", l.id, "attempt", in.ID)
+				l.learnOutcome(Outcome{in.ID, PrepareResult{Status: Aborted}})
+			}
+		}
+		if err := l.awaitIntents(ctx, inFlight); err != nil {
+			return err
+		}
+		at := max(l.highest, l.state.split.SealedAt, sealedAt)
+		return l.logSplitState(ctx, SplitState{FirstChild: firstChild, CaughtUp: at, Resume: new(store.Position), SealedAt: at})
 	})
 }
 

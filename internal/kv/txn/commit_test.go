@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -166,6 +167,25 @@ func TestLatePrepareIsRefusedOnceRecoveryHasAsked(t *testing.T) {
 	if reply := h.prepare(1, insert(key(1, "b"), "2")); reply.Status != shard.Aborted {
 		t.Fatalf("the late prepare got %+v", reply)
 	}
+}
+
+func TestARewoundParentWaitsForAPrepareUntilItGivesUp(t *testing.T) {
+	c := startPatient(t)
+	h := c.attempt(3, 0, 1)
+	h.mustPrepare(0, insert(key(0, "a"), "1"))
+	rewind := func(ctx context.Context, giveUp bool) error {
+		parent, err := c.db(c.Leader(0)).host.OpenParent(c.ctx, 0)
+		if err != nil {
+			return err
+		}
+		return parent.Rewind(ctx, 100, 1, giveUp)
+	}
+	brief, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
+	defer cancel()
+	if rewind(brief, false) == nil {
+		t.Fatal("the shard was sealed with a prepare")
+	}
+	c.eventually("the shard is sealed", func() bool { return rewind(c.ctx, true) == nil })
 }
 
 func TestOldestUnresolvedPrepareHoldsBackForgetting(t *testing.T) {
