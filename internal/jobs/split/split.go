@@ -12,7 +12,8 @@
 //  5. The parent waits for its write intents, and is sealed. From here on requests wait.
 //  6. The last changes are copied, and the children are activated with the parent's watermarks and locks.
 //  7. The map says Switched, and the gateways send the waiting requests to the children.
-//  8. Once every attempt that the parent took part in is resolved everywhere, it is erased.
+//  8. Once every attempt that the parent took part in is resolved everywhere, it stops. Each node
+//     erases it when it finds that the shards which have taken over serve (parents.go, refill.go).
 //
 // Invariants:
 //
@@ -33,11 +34,12 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/ticker"
 	"ledgerline/internal/kv/placement"
+	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/pace"
 	"ledgerline/internal/storage/store"
-	"ledgerline/internal/table/codec"
 )
 
 // pollInterval is how often a node looks for splits to drive, and how long it pauses after an error.
@@ -46,6 +48,8 @@ const pollInterval = 100 * time.Millisecond
 // Config holds a Service's dependencies.
 type Config struct {
 	Placement   *placement.Map
+	Transport   *transport.Transport
+	Replicas    *replica.Host
 	Shards      *shard.Host
 	Txns        *txn.DB
 	Store       *store.Store
@@ -64,6 +68,7 @@ type Service struct {
 func (s *Service) Run(ctx context.Context) {
 	var drivers sync.WaitGroup
 	defer drivers.Wait()
+	s.handleRequests()
 	start := func(parent base.ShardID, drive func() error) {
 		if _, busy := s.driving.LoadOrStore(parent, nil); !busy {
 			drivers.Go(func() {
@@ -74,6 +79,7 @@ func (s *Service) Run(ctx context.Context) {
 			})
 		}
 	}
+	drivers.Go(func() { s.watchParents(ctx, start) })
 	for range ticker.Every(ctx, pollInterval) {
 		splits := s.Placement.Splits()
 		if len(splits) == 0 {
@@ -108,7 +114,7 @@ func (s *Service) rollBack(ctx context.Context, id base.ShardID) error {
 func (s *Service) drive(ctx context.Context, record placement.Split) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	d := &driver{Service: s, Split: record.Split, worker: s.NewWorker(), began: time.Now(), indexes: map[base.IndexID]*codec.Index{}}
+	d := s.newDriver(record.Split, record.Children())
 	go func() {
 		defer stop()
 		for d.record().UnderWay() && s.Shards.Leads(d.Parent) && async.Sleep(ctx, pollInterval) {

@@ -29,7 +29,7 @@ var ErrNotLeader = errors.New("this replica does not lead in that term")
 type phase int
 
 const (
-	dormant    phase = iota // this node has no replica of the shard
+	dormant    phase = iota // this node has no replica of the shard, or only keeps its data: see lifetime.go
 	recovering              // waiting for a recovery quorum
 	running                 // taking part in Raft
 	rebuilding              // its data is being replaced or erased
@@ -68,6 +68,7 @@ type Group struct {
 	waived      entryID   // in its place, if the operator accepts its loss
 
 	foundedAt        raftlog.Position       // the end of the record with which this process created the replica of a new shard
+	revived          bool                   // it runs even if its shard is gone: see lifetime.go
 	loadTransferTerm uint64                 // the last term that began with a load-based transfer to this replica
 	logMembers       appliedState           // the members as of the log's last committed change: see readLogMembers
 	removalSeenAt    map[base.NodeID]uint64 // each peer's applied index, when it last did not list this replica
@@ -232,7 +233,7 @@ func (g *Group) enterPhase(next phase) {
 func (g *Group) step(m *raftpb.Message) { _ = g.node.Step(m) }
 
 func (g *Group) tick(now int64) {
-	g.eraseIfGone()
+	g.stopIfGone()
 	g.tickRecovery(now)
 	g.tickWitnessed(now)
 	g.tickBuilt(now)
