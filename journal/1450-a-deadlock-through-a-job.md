@@ -14,4 +14,4 @@ A session's number in the job's record would have outlasted the session, and cou
 
 **The cost.** Two more writes to etcd for such a statement, and a row in `pg_locks`.
 
-**What is still open.** `ledgerline.wait_job` says nothing of its wait (`TestKnownBugADeadlockThroughWaitJobIsNotFound`). Its caller can itself hold the row, so that no session in the cycle waits for an advisory lock, and none searches. No fix was tried.
+**What is still open.** `ledgerline.wait_job` says nothing of its wait (since fixed: [1570](1570-a-deadlock-through-wait-job.md)). Its caller can itself hold the row, so that no session in the cycle waits for an advisory lock, and none searches. No fix was tried.

@@ -146,19 +146,15 @@ func TestKnownBugAVolatileDefaultWaitsForALockedRow(t *testing.T) {
 	knownbug.Expect(t, bug)
 }
 
-func TestKnownBugADeadlockThroughWaitJobIsNotFound(t *testing.T) {
+func TestADeadlockThroughWaitJobIsFound(t *testing.T) {
 	f := startAlone(t)
 	holder := f.owner.Connect()
 	holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
 	id := f.detach(f.owner, "ALTER TABLE t ADD r float DEFAULT random()")
-	holder.Do("SET statement_timeout = '4s'")
-	bug := holder.Try("SELECT ledgerline.wait_job($1)", id)
-	if testcluster.Code(bug) == pgerr.DeadlockDetected {
-		bug = nil
-	}
+	holder.Do("SET statement_timeout = '30s'")
+	holder.Fails(pgerr.DeadlockDetected, "SELECT ledgerline.wait_job($1)", id)
 	holder.Do("ROLLBACK")
 	f.awaitEnd(id, "done")
-	knownbug.Expect(t, bug)
 }
 
 func TestKnownBugABuildWaitsForASplitThatIsCopying(t *testing.T) {

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -128,4 +130,57 @@ func TestADeadlockThroughAJobCostsOneStatement(t *testing.T) {
 	migrator.Do("SET ledgerline.detach = on; ALTER TABLE t ADD c float DEFAULT random()")
 	awaitWaiters(1)
 	writer.Fails(pgerr.LockNotAvailable, "SET lock_timeout = '3s'; SELECT pg_advisory_xact_lock(1)")
+}
+
+func TestALongerDeadlockThroughWaitJobCostsOneStatement(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	first, second, admin := c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()
+	admin.Do("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)")
+	admin.Do("SET ledgerline.detach = on")
+	const lockT, lockU, advisory = "SELECT * FROM t FOR UPDATE", "SELECT * FROM u FOR UPDATE", "SELECT pg_advisory_xact_lock(1)"
+	columns := 0
+	// fill starts a job, and returns the statement that waits for it.
+	fill := func(table string) string {
+		columns++
+		return fmt.Sprintf("SELECT ledgerline.wait_job(%d)", admin.Int(fmt.Sprintf("ALTER TABLE %s ADD c%d float DEFAULT random()", table, columns)))
+	}
+	const begin = "BEGIN; SET LOCAL statement_timeout = '60s'; "
+
+	// The first waits for a job, which waits for the second, which waits for the first.
+	for _, through := range []string{"a row", "an advisory lock", "another job"} {
+		closing := lockU
+		if through == "an advisory lock" {
+			closing = advisory
+		}
+		first.Do(begin + closing)
+		second.Do(begin + lockT)
+		wait := fill("t")
+		if through == "another job" {
+			closing = fill("u")
+		}
+		outcomes := make(chan error, 2)
+		for conn, statement := range map[*testcluster.Conn]string{first: wait, second: closing} {
+			go func() { outcomes <- errors.Join(conn.Try(statement), conn.Try("ROLLBACK")) }()
+		}
+		one, other := <-outcomes, <-outcomes
+		if testcluster.Code(cmp.Or(one, other)) != pgerr.DeadlockDetected || one != nil && other != nil {
+			t.Fatalf("through %s, the statements end with %v and %v", through, one, other)
+		}
+		admin.Do(wait)
+		admin.Do(closing)
+	}
+
+	// Rows that the job does not need close no cycle.
+	first.Do(begin + lockU)
+	second.Do(begin + lockT)
+	waited := first.Go(fill("t"))
+	time.Sleep(3 * time.Second)
+	second.Do("ROLLBACK")
+	if err := <-waited; err != nil {
+		t.Fatal(err)
+	}
+	if locks := admin.Int("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"); locks != 0 {
+		t.Errorf("%d advisory locks are left", locks)
+	}
 }

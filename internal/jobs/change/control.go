@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"time"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control"
@@ -46,6 +47,20 @@ func (js *Jobs) Wait(ctx context.Context, id JobID) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// LockedIndex returns the primary index whose rows a job is now locking, to give them a volatile default.
+// It returns 0 if there is none, or if that cannot be learned just now.
+func (js *Jobs) LockedIndex(ctx context.Context, id JobID) base.IndexID {
+	j, err := js.load(ctx, id)
+	if err != nil || j.Phase != filling {
+		return 0
+	}
+	schema, err := js.Leases.Newest(ctx)
+	if err != nil || schema.TableByID(j.Table) == nil {
+		return 0
+	}
+	return schema.TableByID(j.Table).Primary().ID
 }
 
 // AwaitCommit is Wait for a job whose transaction's rows may have committed, so that it is too late to cancel it.

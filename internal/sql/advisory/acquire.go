@@ -23,7 +23,7 @@ const (
 
 // ErrDeadlock ends a wait that is part of a cycle. To run the statement again would not help,
 // since the session keeps the locks that it has.
-var ErrDeadlock = pgerr.New(pgerr.DeadlockDetected, "deadlock detected").WithDetail("Sessions wait for each other, and at least one of them for an advisory lock.")
+var ErrDeadlock = pgerr.New(pgerr.DeadlockDetected, "deadlock detected").WithDetail("Sessions wait for each other, and at least one of them for an advisory lock or a job.")
 
 var errLockTimeout = pgerr.New(pgerr.LockNotAvailable, "canceling statement due to lock timeout")
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/sql/activity"
 )
 
@@ -14,6 +15,7 @@ import (
 // and again and again, since it may be a wait for a row that closes the cycle.
 //
 // A cycle can also pass through a job, which waits for a row while a session waits for the job: see AwaitsJob.
+// If that session holds rows, the cycle may have no advisory lock at all, so it looks too: see WaitForJob.
 
 // jobLockClass is the first half of the lock that AwaitsJob takes. It is the OID of pg_index.
 const jobLockClass = 2610
@@ -22,15 +24,53 @@ func jobKey(primary base.IndexID) Key {
 	return Key{Value: jobLockClass<<32 | int64(primary), Pair: true}
 }
 
+func jobRequest(primary base.IndexID) Request {
+	return Request{Key: jobKey(primary), Mode: Shared, Transaction: true, Try: true}
+}
+
 // AwaitsJob says, until done is called, that the session waits for a job which may wait for the rows in a primary index.
 // It does so by a shared lock, which every node can see and which ends with the session. Only a session
 // with other locks needs that, since it holds no row of that table, and nobody else could be waiting for it.
 func (s *Session) AwaitsJob(ctx context.Context, primary base.IndexID) (done func()) {
 	before := s.Savepoint()
 	if s.HoldsAny() {
-		_, _ = s.Lock(ctx, Request{Key: jobKey(primary), Mode: Shared, Transaction: true, Try: true}) // the job can do without
+		_, _ = s.Lock(ctx, jobRequest(primary)) // the job can do without
 	}
 	return func() { s.RollbackTo(before) }
+}
+
+// WaitForJob returns what wait returns, or ErrDeadlock. It is for a session that may hold rows which the job needs.
+// lockedIndex returns the primary index whose rows the job is now locking, or 0.
+func (s *Session) WaitForJob(ctx context.Context, wait func(context.Context) error, lockedIndex func(context.Context) base.IndexID) error {
+	mayHoldRows := s.MayHoldRows != nil && s.MayHoldRows()
+	if !mayHoldRows && !s.HoldsAny() {
+		return wait(ctx)
+	}
+	defer s.RollbackTo(s.Savepoint())
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcome := make(chan error, 1)
+	go func() {
+		outcome <- wait(waiting)
+		cancel()
+	}()
+	rows := rowDeadlockFinder{service: s.service, pid: s.pid}
+	for announced := false; waiting.Err() == nil; async.Sleep(waiting, pollInterval) {
+		if !announced {
+			primary := lockedIndex(waiting)
+			if primary == 0 {
+				continue
+			}
+			if _, err := s.Lock(ctx, jobRequest(primary)); err != nil { // without it the wait might never end
+				return err
+			}
+			announced = true
+		}
+		if mayHoldRows && rows.isDeadlocked(waiting) {
+			return ErrDeadlock
+		}
+	}
+	return <-outcome
 }
 
 // surveyTimeout is how long a shard without a leader holds up the search for a deadlock on the others.
@@ -44,7 +84,8 @@ type Wait struct {
 	// Index is that of the row. If it is a job that waits for the row, Waiter is 0.
 	Index base.IndexID
 
-	since int64 // the revision at which an advisory lock was asked for, or 0 for a row
+	since    int64 // the revision at which an advisory lock was asked for, or 0 for a row
+	jobSince int64 // if Waiter waits for the row through a job: the revision at which it said so
 }
 
 // A survey is the waits of the whole cluster. It is not read at one instant, so it may show a cycle that never was.
@@ -64,9 +105,9 @@ func (s *Service) survey(ctx context.Context, after time.Time) survey {
 	if !s.surveyed.began.After(after) {
 		began, waits := time.Now(), map[Wait]bool{}
 		entries, _ := s.List(ctx) // what is missed now is found the next time
-		sessions := map[Key][]activity.PID{}
+		byKey := map[Key][]Entry{}
 		for _, entry := range entries {
-			sessions[entry.Key] = append(sessions[entry.Key], entry.PID)
+			byKey[entry.Key] = append(byKey[entry.Key], entry)
 			for _, holder := range entry.Blockers {
 				waits[Wait{Waiter: entry.PID, Holder: holder, since: entry.since}] = true
 			}
@@ -75,13 +116,13 @@ func (s *Service) survey(ctx context.Context, after time.Time) survey {
 		defer cancel()
 		throughJob := false
 		for _, wait := range s.RowWaits(limited) {
-			waiters := []activity.PID{wait.Waiter}
-			if wait.Waiter == 0 {
-				waiters = sessions[jobKey(wait.Index)]
-				throughJob = throughJob || len(waiters) > 0
-			}
-			for _, wait.Waiter = range waiters {
+			if wait.Waiter != 0 {
 				waits[wait] = true
+				continue
+			}
+			for _, entry := range byKey[jobKey(wait.Index)] {
+				wait.Waiter, wait.jobSince = entry.PID, entry.since
+				waits[wait], throughJob = true, true
 			}
 		}
 		if throughJob { // nobody else clears a dead session's job lock, and after a restart its PID is another's
@@ -115,12 +156,12 @@ func (f *rowDeadlockFinder) isDeadlocked(ctx context.Context) bool {
 	return closesRowCycle(lasting, f.pid)
 }
 
-// closesRowCycle reports whether a session that waits for an advisory lock holds a row that another in a cycle waits for.
+// closesRowCycle reports whether a session that waits for an advisory lock or a job holds a row that another in a cycle waits for.
 // If several in the cycle do, only the one that asked last gives up.
 func closesRowCycle(waits []Wait, pid activity.PID) bool {
 	byWaiter, asked := map[activity.PID][]Wait{}, map[activity.PID]int64{}
 	for _, wait := range waits {
-		byWaiter[wait.Waiter], asked[wait.Waiter] = append(byWaiter[wait.Waiter], wait), max(asked[wait.Waiter], wait.since)
+		byWaiter[wait.Waiter], asked[wait.Waiter] = append(byWaiter[wait.Waiter], wait), max(asked[wait.Waiter], wait.since, wait.jobSince)
 	}
 	seen := map[activity.PID]bool{pid: true}
 	for next := slices.Clone(byWaiter[pid]); len(next) > 0; next = next[1:] {

@@ -3,6 +3,7 @@ package system
 import (
 	"context"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/jobs/change"
@@ -101,7 +102,10 @@ func (c Cluster) jobFunctions() []*expr.Func {
 		onJob("resume_job", c.Jobs.Resume),
 		onJob("cancel_job", c.Jobs.Cancel),
 		volatileFunction("ledgerline.wait_job", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return text("done"), c.Jobs.Wait(env.Context, jobID(args.At(0)))
+			id := jobID(args.At(0))
+			return text("done"), sessionOf(env).AdvisoryLocks().WaitForJob(env.Context,
+				func(ctx context.Context) error { return c.Jobs.Wait(ctx, id) },
+				func(ctx context.Context) base.IndexID { return c.Jobs.LockedIndex(ctx, id) })
 		}, datum.Int8),
 		volatileFunction("ledgerline.split_shards", datum.Int8, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			id, err := c.Jobs.SplitShards(env.Context, int(args.At(0).Int()))
