@@ -669,3 +669,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
+| [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |

@@ -184,3 +184,38 @@ func TestALongerDeadlockThroughWaitJobCostsOneStatement(t *testing.T) {
 		t.Errorf("%d advisory locks are left", locks)
 	}
 }
+
+func TestAClientsLockIsNotTakenForAWaitForAJob(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	migrator, writer, admin := n.Connect(), n.Connect(), n.Connect()
+	admin.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
+	migrator.Do("SELECT pg_advisory_lock(1)")
+	writer.Do("SET statement_timeout = '30s'")
+	filling := n.Point("change.filling")
+	filling.Hold()
+	migrated := migrator.Go("ALTER TABLE t ADD r float DEFAULT random()")
+	filling.AwaitHeld()
+	key := fmt.Sprintf("(2610, %d)", int32(admin.Int("SELECT objid::bigint FROM pg_locks WHERE classid = 2610")))
+	filling.Release()
+	if err := <-migrated; err != nil {
+		t.Fatal(err)
+	}
+
+	// It does not hide another's wait.
+	admin.Do("SELECT pg_advisory_lock" + key)
+	writer.Do("BEGIN; UPDATE t SET v = v + 1")
+	migrated = migrator.Go("ALTER TABLE t ADD a float DEFAULT random()")
+	writer.Fails(pgerr.DeadlockDetected, "SELECT pg_advisory_xact_lock(1)")
+	writer.Do("ROLLBACK")
+	if err := <-migrated; err != nil {
+		t.Fatal(err)
+	}
+	admin.Do("SELECT pg_advisory_unlock_all()")
+
+	// Nor does it count as one.
+	writer.Do("BEGIN; UPDATE t SET v = v + 1")
+	migrator.Do("SELECT pg_advisory_lock_shared" + key)
+	migrator.Do("SET ledgerline.detach = on; ALTER TABLE t ADD b float DEFAULT random()")
+	writer.Fails(pgerr.LockNotAvailable, "SET lock_timeout = '3s'; SELECT pg_advisory_xact_lock(1)")
+}

@@ -43,6 +43,8 @@ const (
 type Key struct {
 	Value int64
 	Pair  bool // Value has the first integer in its upper half, and the second in its lower
+
+	job bool // it says that its holder waits for a job, and no client can ask for it: see jobKey
 }
 
 // A Mode says whom a lock keeps out. A stronger mode is greater.

@@ -21,7 +21,7 @@ import (
 const jobLockClass = 2610
 
 func jobKey(primary base.IndexID) Key {
-	return Key{Value: jobLockClass<<32 | int64(primary), Pair: true}
+	return Key{Value: jobLockClass<<32 | int64(primary), Pair: true, job: true}
 }
 
 func jobRequest(primary base.IndexID) Request {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,12 +17,19 @@ import (
 // A record's key names its lock, its lease, its session and a serial number that the lease gives
 // out once. Its value is a claim.
 const (
-	lockPrefix   = "advisory/locks/"
-	queueFormat  = lockPrefix + "%016x/%t/"
-	recordFormat = "%016x/%d/%016x"
+	lockPrefix  = "advisory/locks/"
+	queueFormat = lockPrefix + "%016x/%t/"
+	// jobQueueFormat spells true in another way. So its queue is apart from a client's, yet older nodes read it as a pair.
+	jobQueueFormat = lockPrefix + "%016x/1/"
+	recordFormat   = "%016x/%d/%016x"
 )
 
-func (k Key) prefix() string { return fmt.Sprintf(queueFormat, uint64(k.Value), k.Pair) }
+func (k Key) prefix() string {
+	if k.job {
+		return fmt.Sprintf(jobQueueFormat, uint64(k.Value))
+	}
+	return fmt.Sprintf(queueFormat, uint64(k.Value), k.Pair)
+}
 
 // A claim is what a record holds or asks for.
 type claim string
@@ -63,7 +71,7 @@ func parse(kvs []*mvccpb.KeyValue) ([]record, error) {
 		if _, err := fmt.Sscanf(r.key, queueFormat+recordFormat, &value, &r.lock.Pair, &r.lease, &r.pid, &serial); err != nil {
 			return nil, fmt.Errorf("decoding %s: %w", r.key, err)
 		}
-		r.lock.Value = int64(value)
+		r.lock.Value, r.lock.job = int64(value), strings.HasPrefix(r.key, fmt.Sprintf(jobQueueFormat, value))
 		records[i] = r
 	}
 	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.created, b.created) })
