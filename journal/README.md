@@ -670,3 +670,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
 | [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |
+| [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped |

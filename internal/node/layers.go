@@ -31,6 +31,7 @@ import (
 	"ledgerline/internal/sql"
 	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/advisory"
+	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/pgwire"
 	"ledgerline/internal/sql/stats"
 	"ledgerline/internal/sql/system"
@@ -212,7 +213,7 @@ func (n *node) runJobs(context.Context) (err error) {
 	n.jobs = change.New(change.Config{
 		Plane: n.plane, Transport: n.transport, Clock: n.clock, Leases: n.leases, Txns: n.txns, Backfill: n.backfill, CatchUp: catchUp,
 		Placement: n.placement, MaxShardBytes: n.MaxShardBytes,
-		Tables: tables, Sequences: sequences,
+		Tables: tables, Sequences: sequences, CheckUnnamed: ddl.CheckStillUnnamed,
 	})
 	n.spawn(n.jobs.Run)
 	splits := &split.Service{Config: split.Config{

@@ -127,23 +127,3 @@ func TestDatePartRoundsAsPostgresDoes(t *testing.T) {
 		}
 	}
 }
-
-// Only the statement looks for views that name the index, before it submits its job. PostgreSQL refuses one of the two.
-func TestKnownBugAViewCanNameAnIndexThatIsBeingDropped(t *testing.T) {
-	t.Parallel()
-	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
-	conn, dropper := n.Connect(), n.Connect()
-	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
-	conn.Do("CREATE INDEX i ON t (v)")
-	down := n.Point("change.down.write-only")
-	down.Hold()
-	dropped := dropper.Go("DROP INDEX i")
-	down.AwaitHeld()
-	refused := conn.Try("CREATE VIEW named AS SELECT 'i'::regclass::text")
-	down.Release()
-	var bug error
-	if err := <-dropped; err == nil && refused == nil {
-		bug = conn.Try("TABLE named")
-	}
-	knownbug.Expect(t, bug)
-}

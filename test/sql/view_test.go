@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -39,4 +40,42 @@ func TestAViewWithAWholeRowIsPrintedAsItIsRead(t *testing.T) {
 			t.Errorf("%s gives %s, but is printed as %s, which gives %s", query, read, printed, again)
 		}
 	}
+}
+
+// As in PostgreSQL, one of the two is refused, whichever comes first.
+func TestAViewCannotNameAnIndexThatIsBeingDropped(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn, dropper := n.Connect(), n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int)")
+	const create, drop, view = "CREATE INDEX i ON t (v)", "DROP INDEX i", "CREATE VIEW named AS SELECT 'i'::regclass::text"
+	// during calls do while the statement's job is held at a point, and then expects the job's outcome.
+	during := func(statement, name string, want pgerr.Code, do func()) {
+		t.Helper()
+		point := n.Point(name)
+		point.HoldNext()
+		ended := dropper.Go(statement)
+		point.AwaitHeld()
+		do()
+		point.Release()
+		if err := <-ended; testcluster.Code(err) != want || want == "" && err != nil {
+			t.Fatalf("%s, held at %s, ends with %v, want %q", statement, name, err, want)
+		}
+	}
+	refused := func() { conn.Fails(pgerr.ObjectInUse, view) }
+
+	conn.Do(create)
+	during(drop, "change.down.write-only", "", refused)
+	during(create, "change.up.write-only", "", refused) // a build that fails drops its index too
+
+	conn.Do("BEGIN; " + view)
+	during(drop, "change.down.write-only", "", func() { conn.Fails(pgerr.SerializationFailure, "COMMIT") })
+
+	conn.Do(create)
+	during(drop, "change.queued", pgerr.DependentObjectsStillExist, func() { conn.Do(view) })
+	conn.Do("TABLE named")
+
+	conn.Do("BEGIN; CREATE TABLE u (v int); CREATE INDEX own ON u (v); CREATE VIEW of_own AS SELECT 'own'::regclass::text; COMMIT")
+	conn.Do("REINDEX INDEX own")
+	conn.Do("TABLE of_own")
 }

@@ -46,6 +46,8 @@ type Config struct {
 	MaxShardBytes int64
 	Tables        *table.DB
 	Sequences     *catalog.Sequences
+	// CheckUnnamed refuses the drop of an index that a view names. Only the SQL layer can read a view's query.
+	CheckUnnamed func(schema *catalog.Schema, index string) error
 }
 
 // Jobs is one node's access to schema changes. The methods that begin a job return once it is

@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
@@ -134,6 +135,16 @@ func (p *publisher) checkCurrent(ctx context.Context, batch []*proposal) error {
 	return err
 }
 
+// transition is the job's own, except that a DROP INDEX does not begin if a view has named the index since it was submitted.
+func (p *publisher) transition(j *job, e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
+	if _, ix := e.Schema().Index(j.Name); ix != nil && j.Kind == dropIndex && !j.started() {
+		if err := p.CheckUnnamed(e.Schema(), j.Name); err != nil {
+			return nil, err
+		}
+	}
+	return j.transition(e, now)
+}
+
 // publish commits one version together with the records of the jobs that made it. It answers the
 // proposals that are stale or must wait, and returns the others.
 func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*proposal, err error) {
@@ -148,7 +159,7 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 	conditions := []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}
 	var ops []clientv3.Op
 	for _, m := range batch {
-		dropped, err := m.job.transition(edit, now.Latest)
+		dropped, err := p.transition(&m.job, edit, now.Latest)
 		if refusal, ok := errors.AsType[*pgerr.Error](err); ok {
 			m.job.Error = refusal
 		} else if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
@@ -81,6 +82,20 @@ func (c *Context) relationNamed(name string) *catalog.Table {
 	return c.Schema().Object(name)
 }
 
+// touchNamed makes a new view conflict with later changes to what it names. It refuses an index
+// whose name a job may yet take away, since that job has begun and will look at no view again.
+func (c *Context) touchNamed(query *pg.Node) (err error) {
+	logical.NameVisitor{IsEnum: logical.EnumsOf(c.Schema()), Visit: func(name string) string {
+		if _, ix := c.Schema().Index(name); c.Schema().IsProvisional(name) || ix != nil && ix.Replaces != 0 {
+			err = catalog.InUse("index %q is being built or dropped", name)
+		} else if t := c.relationNamed(name); t != nil {
+			c.Edit.Touch(t.ID)
+		}
+		return ""
+	}}.Walk(query)
+	return err
+}
+
 // namedByViews returns, for each view, the objects that its literals name and that exist.
 func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 	named := map[catalog.TableID][]string{}
@@ -98,7 +113,7 @@ func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 	return named, nil
 }
 
-// CheckUnnamed refuses the drop of an index that a view names, for a job, which looks at no view.
+// CheckUnnamed refuses the drop of an index that a view names, before its job is submitted.
 func (c *Context) CheckUnnamed(index string) error {
 	named, err := c.namedByViews()
 	for _, view := range c.Schema().Objects() {
@@ -107,6 +122,21 @@ func (c *Context) CheckUnnamed(index string) error {
 		}
 	}
 	return err
+}
+
+// CheckStillUnnamed is CheckUnnamed for the job's first step. It binds no view, because
+// those that were defined since the statement's check have their casts.
+func CheckStillUnnamed(schema *catalog.Schema, index string) error {
+	for _, view := range schema.Objects() {
+		names, err := logical.NamedObjects(schema, view.Query())
+		if err != nil {
+			return pgerr.From(err)
+		}
+		if slices.Contains(names, index) {
+			return errDependent(index, view)
+		}
+	}
+	return nil
 }
 
 // lostName returns an object that a view named before the statement, and that no longer has that name.

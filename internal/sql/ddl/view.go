@@ -71,12 +71,9 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	}
 	instants.spellOut(query)
 	names.spellOut(query)
-	logical.NameVisitor{IsEnum: logical.EnumsOf(c.Schema()), Visit: func(name string) string {
-		if t := c.relationNamed(name); t != nil {
-			c.Edit.Touch(t.ID)
-		}
-		return ""
-	}}.Walk(query)
+	if err := c.touchNamed(query); err != nil {
+		return err
+	}
 	if builder.Writes != "" {
 		return pgerr.Unsupported("%s in a view", builder.Writes)
 	}
