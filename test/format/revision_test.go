@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -218,6 +219,34 @@ func TestOlderConstraintsRefuseOnlyWhatTheCorrectedValuesPutInDoubt(t *testing.T
 	conn.Do("INSERT INTO checked VALUES (1, 'b'), (2, 'ab')")
 	conn.Fails(pgerr.CheckViolation, "INSERT INTO checked VALUES (3, 'aab')")
 	conn.Fails(pgerr.CheckViolation, "UPDATE checked SET s = 'aab' WHERE id = 1")
+}
+
+// No two of these rows are equal, by the former values or by the corrected ones.
+func TestKnownBugAnOlderUniqueIndexRefusesFitRowsUntilReindex(t *testing.T) {
+	t.Parallel()
+	c := startPrevious(t, 1)
+	conn := c.Node(1).Connect()
+	conn.Do("CREATE TABLE by_epoch (d interval); CREATE TABLE by_group (s text)")
+	conn.Do("CREATE UNIQUE INDEX ON by_epoch (date_part('epoch', d))")
+	conn.Do("CREATE UNIQUE INDEX ON by_group (" + group + ", length(s))")
+	conn.Do("INSERT INTO by_group VALUES ('aab')")
+	leavePrevious(c.Node(1))
+	awaitNewest(t, c)
+
+	conn = c.Node(1).Connect()
+	for table, value := range map[string]string{
+		"by_epoch": "1 year 5 mons 20.37 secs", // its own value has changed
+		"by_group": "b",                        // that of a stored row has
+	} {
+		insert := "INSERT INTO " + table + " VALUES ('" + value + "')"
+		bug := conn.Try(insert)
+		if bug != nil && testcluster.Code(bug) != pgerr.NotInPrerequisiteState {
+			t.Fatalf("%s: %v, which is not the known error", insert, bug)
+		}
+		knownbug.Expect(t, bug)
+		conn.Do("REINDEX TABLE " + table)
+		conn.Do(insert)
+	}
 }
 
 func TestABlockCannotMisplaceARowAcrossAnUpgrade(t *testing.T) {
