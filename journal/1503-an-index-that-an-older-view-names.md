@@ -8,6 +8,6 @@ Status: current.
 
 **The fix.** It has them, as every other drop does.
 
-**The test.** `TestAJobDoesNotDropAnIndexThatAnOlderViewNamesWithoutACast`.
+**The tests.** `TestAJobDoesNotDropAnIndexThatAnOlderViewNamesWithoutACast` calls the check itself. `TestDropIndexBindsAnOlderViewThatNamesItWithoutACast` runs the statement, which must give it the functions.
 
 **The cost.** `DROP INDEX` binds each view that may have such a literal.

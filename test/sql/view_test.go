@@ -79,3 +79,16 @@ func TestAViewCannotNameAnIndexThatIsBeingDropped(t *testing.T) {
 	conn.Do("REINDEX INDEX own")
 	conn.Do("TABLE of_own")
 }
+
+func TestDropIndexBindsAnOlderViewThatNamesItWithoutACast(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (v int); CREATE INDEX i ON t (v); CREATE INDEX unnamed ON t (v)")
+	n.SetFault("ddl.no-name-casts", true)
+	conn.Do("CREATE VIEW older AS SELECT ARRAY['t'::regclass] && '{i}' AS found")
+	n.SetFault("ddl.no-name-casts", false)
+	conn.Fails(pgerr.DependentObjectsStillExist, "DROP INDEX i")
+	conn.Do("DROP INDEX unnamed")
+	conn.Do("TABLE older")
+}

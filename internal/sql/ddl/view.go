@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
@@ -70,7 +71,9 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 		return err
 	}
 	instants.spellOut(query)
-	names.spellOut(query)
+	if !fault.On("ddl.no-name-casts") {
+		names.spellOut(query)
+	}
 	if err := c.touchNamed(query); err != nil {
 		return err
 	}
