@@ -73,6 +73,7 @@ type blockState struct {
 	savepoints  []savepoint
 	committed   committedWork
 	altered     table.Altered
+	added       table.Added
 	ddlText     string // of the DDL that txn has run
 	privileged  bool   // txn has run a statement as a superuser
 
@@ -221,7 +222,11 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	}
 	text := b.ddlText
 	b.txn, b.ddlText, b.privileged = nil, "", false
-	if err := t.CheckCopies(ctx, b.altered); err != nil {
+	err := t.CheckCopies(ctx, b.altered)
+	if err == nil {
+		err = b.added.Check(ctx, t)
+	}
+	if err != nil {
 		t.Rollback()
 		return err
 	}
@@ -296,6 +301,7 @@ func (b *txnBlock) leave() {
 	b.portals.closeSince(0)
 	b.advisory.RollbackTo(0)
 	b.dropSavepoints()
+	b.added.Release()
 	b.blockState = blockState{}
 }
 
@@ -326,6 +332,10 @@ func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command str
 			point.committed.add(writes)
 		}
 	}
+	if err := b.added.BeforeCommit(t); err != nil {
+		b.dropSavepoints()
+		return err
+	}
 	next := b.beginTxn(false)
 	inherited := next.Inherit(t)
 	if err := b.commitWrites(ctx); err != nil {
@@ -336,6 +346,7 @@ func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command str
 		b.dropSavepoints()
 		return err
 	}
+	b.added.Checkpoint(ctx, b.engine.Tables, nil)
 	if inherited {
 		b.txn = next
 		next.Checkpoint(ctx, nil)

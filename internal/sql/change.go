@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
@@ -87,6 +88,14 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 			return "", err
 		}
 	}
+	// A block with one snapshot conflicts by itself with whatever others write later.
+	mayAdd := alter != nil && !alter.alone && !c.detach && !keepsSnapshot
+	var began base.Timestamp
+	if mayAdd {
+		if began, err = s.block.added.Keep(s.engine.Tables); err != nil {
+			return "", err
+		}
+	}
 	changed, err := c.run(ctx, func(id change.JobID) error {
 		// ledgerline.detach may have changed since the client was told whether to expect a row.
 		if p.Statement.Columns != nil {
@@ -101,9 +110,13 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 		fault.Reach("sql.job-ended")
 		s.block.txn.Checkpoint(ctx, alter.submitted())
 	}
+	s.block.added.Checkpoint(ctx, s.engine.Tables, alter.submitted())
 	// An unknown outcome is noted only in an explicit block. An implicit one ends with this error, which says as much.
 	if changed && err == nil || s.block.kind == explicit && pgerr.Is(err, pgerr.CompletionUnknown) {
 		s.block.noteCommitted(q.text, err)
+	}
+	if a := alter.submitted(); a != nil && mayAdd && err == nil {
+		err = s.block.added.AfterJob(ctx, s.engine.Tables, alter.schema, a, began)
 	}
 	if a := alter.submitted(); a != nil && a.Copies() && err == nil && !alter.alone && !c.detach {
 		err = s.block.transaction(false).NoteCopy(ctx, a)

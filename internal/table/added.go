@@ -6,35 +6,209 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
-// Once a job has committed a block's ADD COLUMN, others can write the new column, and the block's backfill could overwrite that
-// from an older read. Versions decide that for a tainted backfill (tainted.go). Any other works from the latest rows, so it simply
-// comes after the other's write. Even so, it fails if the values show that it replaces one which another has stored since the read.
+// Once a job has committed a block's ADD COLUMN or CREATE TABLE, others can write the new columns. In PostgreSQL that write would come
+// after the block. So the block cannot replace or delete a value that another has given to such a column, whatever it has read.
+//
+//   - A row that lacks the column has no such value.
+//   - A row that is new since the block last stored rows must have a value that the column gets when nobody names it.
+//   - An older row must have had the same value then. If that time is later than the column, nobody else must have written the table in between.
 
-// overwritesAdded reports whether the transaction does that.
-func (t *Txn) overwritesAdded(ctx context.Context, r *firstRead, altered Altered) (bool, error) {
-	if !r.reread || !r.wouldBeLocked(altered) || t.KeepsSnapshot() {
-		return false, nil
+// Added has the columns that a block has added and committed so far. It holds garbage collection back until Release.
+type Added struct {
+	groups []addedColumns
+	keeper *txn.Txn
+}
+
+// addedColumns are those that one commit or job has added to a table.
+type addedColumns struct {
+	firstRead   // as if the block had read the table when they appeared
+	first, end  int
+	definitions []*catalog.Table // that others may have seen
+	pending     bool             // their commit is still to come
+}
+
+// Release comes at the end of the block.
+func (a *Added) Release() {
+	if a.keeper != nil {
+		a.keeper.Rollback()
 	}
-	since, old := r.unwrittenSince(), r.oldColumns(altered)
-	var suspects []*write
-	var keys []txn.Key
-	for i := range t.buffer.writes.len {
-		w := t.buffer.writes.at(i)
-		if w.table.Primary.ID != r.primary() || w.superseded || w.base == nil || w.row == nil ||
-			!isNewer(w.baseTime, since) || len(replacedValues(w, old)) == 0 {
+	*a = Added{}
+}
+
+// Keep returns a time that has passed, at which tables can be read until Release.
+func (a *Added) Keep(db *DB) (base.Timestamp, error) {
+	now, err := db.clock.Now()
+	if err == nil && a.keeper == nil {
+		a.keeper = db.txns.Begin(txn.ReadCommitted)
+		a.keeper.SetSnapshot(now.Earliest)
+	}
+	return now.Earliest, err
+}
+
+// BeforeCommit is given a transaction after which the block goes on. Checkpoint must follow its commit.
+func (a *Added) BeforeCommit(t *Txn) error {
+	t.added = a
+	for i := range a.groups {
+		g := &a.groups[i]
+		g.copies = slices.Concat(g.copies, t.wrote(&g.firstRead).assigned)
+	}
+	if t.ddl == nil {
+		return nil
+	}
+	for _, id := range t.ddl.schema.Altered() {
+		table, was, first := t.ddl.schema.TableByID(id), t.ddl.schema.Published().TableByID(id), 0
+		if table == nil || !table.IsTable() {
 			continue
 		}
-		key, err := t.db.locate(w.table.Primary, w.key)
-		if err != nil {
-			return false, err
+		if was != nil {
+			first = len(was.Columns)
 		}
-		suspects, keys = append(suspects, w), append(keys, key)
+		if was != nil && was.Primary().ID != table.Primary().ID { // all its rows are now the block's
+			for _, g := range a.groups {
+				if g.table.ID == id {
+					first = min(first, g.first)
+				}
+			}
+			a.groups = slices.DeleteFunc(a.groups, func(g addedColumns) bool { return g.table.ID == id })
+		}
+		if first < len(table.Columns) {
+			at, err := a.Keep(t.db)
+			if err != nil {
+				return err
+			}
+			g := a.add(table, first, at)
+			g.pending, g.copies = true, slices.Clone(t.targets[id].assigned)
+		}
 	}
-	return t.db.anyRowAt(ctx, since, keys, func(i int, then txn.Entry) bool { return r.replacesNewerValue(suspects[i], old, then) })
+	return nil
+}
+
+func (a *Added) add(table *catalog.Table, first int, at base.Timestamp) *addedColumns {
+	read := firstRead{table: table, name: table.Name, at: at}
+	a.groups = append(a.groups, addedColumns{firstRead: read, first: first, end: len(table.Columns), definitions: []*catalog.Table{table}})
+	return &a.groups[len(a.groups)-1]
+}
+
+func (a *Added) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
+	for i := range a.groups {
+		if g := &a.groups[i]; g.pending {
+			g.at = max(g.at, at)
+		} else {
+			g.noteOwnWrites(writes, at)
+		}
+	}
+}
+
+// Checkpoint follows a commit or a job of the block. alteration is the job's, if it has one.
+func (a *Added) Checkpoint(ctx context.Context, db *DB, alteration *catalog.Alteration) {
+	if len(a.groups) == 0 {
+		return
+	}
+	hold, err := db.leases.Hold(ctx)
+	if err == nil {
+		hold.Release()
+	}
+	for i := range a.groups {
+		g := &a.groups[i]
+		g.pending = false
+		if err != nil {
+			g.changed = true // for all that we can tell
+			continue
+		}
+		g.inUse = true // which keeps its intervals apart
+		g.advance(hold.Schema.TableByID(g.table.ID), alteration, hold.Now)
+		if !slices.Contains(g.definitions, g.table) {
+			g.definitions = append(g.definitions, g.table)
+		}
+		if alteration != nil && alteration.Target.ID == g.table.ID && alteration.Copies() {
+			for _, c := range alteration.Conversions {
+				g.copies = append(g.copies, c.Slot)
+			}
+		}
+	}
+}
+
+// AfterJob follows a job that has altered a table. began is a result of Keep from before the job.
+func (a *Added) AfterJob(ctx context.Context, db *DB, before *catalog.Schema, alteration *catalog.Alteration, began base.Timestamp) error {
+	hold, err := db.leases.Hold(ctx)
+	if err != nil {
+		return err
+	}
+	hold.Release()
+	old, table := before.TableByID(alteration.Target.ID), hold.Schema.TableByID(alteration.Target.ID)
+	if old != nil && table != nil && len(alteration.Target.Columns) > len(old.Columns) {
+		// Nobody could name the columns before the end of a fill or a rewrite.
+		a.add(table, len(old.Columns), max(began, min(table.Primary().ReadableAt, hold.Now))).end = len(alteration.Target.Columns)
+	}
+	return nil
+}
+
+// Check comes before the commit of a block's transaction, after CheckCopies.
+func (a *Added) Check(ctx context.Context, t *Txn) error {
+	for i := range a.groups {
+		if g := &a.groups[i]; !g.pending {
+			if err := g.check(ctx, t); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *addedColumns) check(ctx context.Context, t *Txn) error {
+	since, unnamed := g.unwrittenSince(), g.unnamedValues()
+	var updated []*write
+	var keys []txn.Key
+	isOlder := false // a replaced value is from before since, and somebody has assigned it
+	for i := range t.buffer.writes.len {
+		w := t.buffer.writes.at(i)
+		if w.table.ID != g.table.ID || w.superseded || w.base == nil {
+			continue
+		}
+		replaced, err := g.replacedValues(w)
+		if err != nil {
+			return err
+		}
+		isNew := w.table.Primary.ID != g.primary() || isNewer(codec.RemainderOf(w.base, 0, w.baseTime).Inserted, since)
+		for slot, value := range replaced {
+			named := !slices.ContainsFunc(unnamed[slot], func(d datum.Datum) bool { return sameValue(d, value) })
+			if named && isNew {
+				return g.errOverwrites()
+			}
+			isOlder = isOlder || !isNew && (named || slices.Contains(g.copies, slot))
+		}
+		if len(replaced) > 0 && !isNew && isNewer(w.baseTime, since) {
+			key, err := t.db.locate(w.table.Primary, w.key)
+			if err != nil {
+				return err
+			}
+			updated, keys = append(updated, w), append(keys, key)
+		}
+	}
+	if differs, err := t.db.anyRowAt(ctx, since, keys, func(i int, then txn.Entry) bool { return g.differs(updated[i], then) }); err != nil {
+		return err
+	} else if differs {
+		return g.errOverwrites()
+	}
+	if !isOlder {
+		return nil
+	}
+	earlier := g.firstRead
+	earlier.past = slices.DeleteFunc(slices.Clone(g.past), func(in interval) bool { return in.from >= since })
+	return t.db.checkPast(ctx, &earlier)
+}
+
+func (g *addedColumns) errOverwrites() error {
+	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: another transaction may have written a column that this one has added to relation %q", g.name).
+		WithHint("Its value was kept. Fill the column in a new transaction, and spare such values.")
 }
 
 // unwrittenSince returns the earliest time, from the first read on, after which neither the block nor its jobs have stored a row of the table.
@@ -52,53 +226,60 @@ func (r *firstRead) unwrittenSince() base.Timestamp {
 	return since
 }
 
-// replacedValues returns, by slot, the values that an update replaces in the columns after the first n. It omits those that every row got with its column.
-func replacedValues(w *write, n int) map[int]datum.Datum {
-	before, after := make([]datum.Datum, len(w.table.Columns)), make([]datum.Datum, len(w.table.Columns))
-	if w.table.Decode(w.base, before) != nil || w.table.Decode(w.row, after) != nil {
-		return nil // changesColumns reports it
-	}
-	values := map[int]datum.Datum{}
-	for slot, column := range w.table.Columns {
-		initial := column.Missing != nil && sameValue(before[slot], column.Missing.Value)
-		if slot >= n && !column.Dropped && !initial && !sameValue(before[slot], after[slot]) {
-			values[slot] = before[slot]
+// unnamedValues returns, by slot, the constants that a row may have if nobody has named the column.
+func (g *addedColumns) unnamedValues() map[int][]datum.Datum {
+	values := map[int][]datum.Datum{}
+	for _, table := range g.definitions {
+		for slot := g.first; slot < min(g.end, len(table.Columns)); slot++ {
+			column := table.Columns[slot]
+			if column.Missing != nil && !column.Filled {
+				values[slot] = append(values[slot], column.Missing.Value)
+			}
+			if column.Default != nil {
+				if folded, err := column.Default.Fold(nil); err == nil && folded.Op == expr.Const {
+					values[slot] = append(values[slot], folded.Value)
+				}
+			} else if column.Sequence == nil {
+				values[slot] = append(values[slot], datum.Null)
+			}
 		}
 	}
 	return values
 }
 
-// replacesNewerValue reports whether one of an update's replacedValues was not in an earlier version of its row. If there was none,
-// a column's default may have given the value.
-func (r *firstRead) replacesNewerValue(w *write, n int, then txn.Entry) bool {
+// replacedValues returns, by slot, the stored values of the columns that an update changes or a deletion removes.
+func (g *addedColumns) replacedValues(w *write) (map[int]datum.Datum, error) {
+	end := min(g.end, len(w.table.Columns), codec.RemainderOf(w.base, 0, 0).Columns)
+	if end <= g.first {
+		return nil, nil
+	}
+	before, after := make([]datum.Datum, len(w.table.Columns)), make([]datum.Datum, len(w.table.Columns))
+	err := w.table.Decode(w.base, before)
+	if err == nil && w.row != nil {
+		err = w.table.Decode(w.row, after)
+	}
+	values := map[int]datum.Datum{}
+	for slot := g.first; slot < end; slot++ {
+		if !w.table.Columns[slot].Dropped && (w.row == nil || !sameValue(before[slot], after[slot])) {
+			values[slot] = before[slot]
+		}
+	}
+	return values, err
+}
+
+// differs reports whether an earlier version of a row did not store one of a write's replacedValues.
+func (g *addedColumns) differs(w *write, then txn.Entry) bool {
 	earlier := make([]datum.Datum, len(w.table.Columns))
-	if !absent(then) && w.table.Decode(then.Value, earlier) != nil {
+	replaced, err := g.replacedValues(w)
+	if err != nil || absent(then) || w.table.Decode(then.Value, earlier) != nil {
 		return true
 	}
-	for slot, value := range replacedValues(w, n) {
-		if column := w.table.Columns[slot]; absent(then) {
-			if column.Default == nil && column.Sequence == nil && !column.Filled && !r.hadDefault(slot) && !value.IsNull() {
-				return true
-			}
-		} else if !sameValue(value, earlier[slot]) {
+	for slot, value := range replaced {
+		if slot >= codec.RemainderOf(then.Value, 0, 0).Columns || !sameValue(value, earlier[slot]) {
 			return true
 		}
 	}
 	return false
-}
-
-// hadDefault reports whether others have seen a column with a default since the first read. The block may have dropped it.
-func (r *firstRead) hadDefault(slot int) bool {
-	return slices.Contains(r.defaults, slot) || slot < len(r.table.Columns) && r.table.Columns[slot].Default != nil
-}
-
-// noteDefaults comes before r.table is replaced.
-func (r *firstRead) noteDefaults() {
-	for slot, column := range r.table.Columns {
-		if column.Default != nil && !slices.Contains(r.defaults, slot) {
-			r.defaults = append(r.defaults, slot)
-		}
-	}
 }
 
 func sameValue(a, b datum.Datum) bool {

@@ -83,21 +83,24 @@ func (t *Txn) Inherit(from *Txn) bool {
 // noteOwnWrites is given the commit of the transaction whose reads t has inherited.
 func (t *Txn) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 	for i := range t.firstReads {
-		r := &t.firstReads[i]
-		for _, w := range writes {
-			if w.Index != r.primary() || w.Op == txn.Check {
-				continue
-			}
-			r.own.at = at
-			if w.Op == txn.Put {
-				r.own.stored++
-				r.own.growth++
-			}
-			if w.Expect != txn.Absent {
-				r.own.growth--
-				r.changed = r.changed || isNewer(w.Expect, r.at)
-				r.own.overNewer = r.own.overNewer || isNewer(w.Expect, r.since()) && !r.isOwn(w.Expect)
-			}
+		t.firstReads[i].noteOwnWrites(writes, at)
+	}
+}
+
+func (r *firstRead) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
+	for _, w := range writes {
+		if w.Index != r.primary() || w.Op == txn.Check {
+			continue
+		}
+		r.own.at = at
+		if w.Op == txn.Put {
+			r.own.stored++
+			r.own.growth++
+		}
+		if w.Expect != txn.Absent {
+			r.own.growth--
+			r.changed = r.changed || isNewer(w.Expect, r.at)
+			r.own.overNewer = r.own.overNewer || isNewer(w.Expect, r.since()) && !r.isOwn(w.Expect)
 		}
 	}
 }
@@ -128,7 +131,6 @@ func (t *Txn) Checkpoint(ctx context.Context, a *catalog.Alteration) {
 
 func (r *firstRead) advance(table *catalog.Table, a *catalog.Alteration, now base.Timestamp) {
 	now = max(now, r.at)
-	r.noteDefaults()
 	altered := a != nil && a.Target.ID == r.table.ID
 	next := interval{table: r.table, from: r.at, to: now, own: r.own, filled: altered && a.Fills(r.table)}
 	if n := len(r.past) - 1; n >= 0 && !r.inUse && next.own == (ownWrites{}) && !next.filled && !r.past[n].filled {

@@ -125,6 +125,9 @@ func (c *commit) attempt(ctx context.Context) (base.Timestamp, error) {
 	if err == nil && c.heir != nil {
 		c.heir.noteOwnWrites(c.writes, committed)
 	}
+	if err == nil && c.added != nil {
+		c.added.noteOwnWrites(c.writes, committed)
+	}
 	return committed, err
 }
 

@@ -61,8 +61,6 @@ type firstRead struct {
 	inUse  bool       // it has been read since at
 	locked bool       // the block has given up locks on its rows, for a job
 	copies []int      // the slots of the columns that its commits and jobs have assigned
-
-	defaults []int // the slots of the columns that had a default in the past. See added.go.
 }
 
 func (r *firstRead) primary() base.IndexID { return r.table.Primary().ID }
@@ -246,11 +244,6 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 			return err
 		}
 		if t.destroysNewer(r, altered, r.at) {
-			return errMissedWrite(r)
-		}
-		if overwrites, err := t.overwritesAdded(ctx, r, altered); err != nil {
-			return err
-		} else if overwrites {
 			return errMissedWrite(r)
 		}
 		clears := t.clears(r, altered)

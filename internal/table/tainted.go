@@ -11,7 +11,7 @@ import (
 // What a block has read of a table can reach a later write to it in three ways: through a table that the writing statement reads,
 // through a column of the same row that an earlier commit or job of the block has assigned, or through the client, which sends it
 // back as values. A write for which one of them is open is tainted. It may be out of date, whatever its values and its keys are,
-// so it is judged by versions alone (copied.go). Any other write does what it would do in a transaction of its own.
+// so it is judged by versions alone (copied.go). Any other write does what it would do in a transaction of its own (but see added.go).
 
 // A Target says what a statement does to a table that it writes.
 type Target struct {

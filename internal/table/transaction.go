@@ -45,6 +45,7 @@ type Txn struct {
 	readsKeeper  *txn.Txn       // likewise
 	privateReads []firstRead    // of tables that nobody else can see yet: see carried.go
 	heir         *Txn           // which has inherited its reads
+	added        *Added         // of its block, if that goes on after the commit
 	mayCopy      bool           // its block has run a statement that writes, even if that found no row
 	dependencies []dependency   // see dependency.go
 	committedAt  base.Timestamp // set if a pushed-down update has committed the transaction

@@ -33,8 +33,8 @@ func TestABackfillKeepsWhatAnotherHasStoredInItsColumn(t *testing.T) {
 		{"a column that the block has filled", copyOfTable + "ALTER TABLE t ADD n int; UPDATE t SET n = 0; " + jobOnOther, both, jobOnOther + fillFromCopy, true, "77"},
 		{"a column that a job has filled", copyOfTable + "ALTER TABLE t ADD n serial; ", both, fillFromCopy, true, "77"},
 		{"a new row", addIndexed + copyOfTable, "INSERT INTO t VALUES (3, 77, 77)", "UPDATE t SET n = (SELECT v FROM copy WHERE copy.id = t.id); ", true, "77"},
+		{"a write before the first read", addIndexed, "UPDATE t SET n = 77", fill, true, "77"},
 
-		{"a write before the first read", addIndexed, "UPDATE t SET n = 77", fill, false, "2"},
 		{"a write of an old column", copyOfTable + addIndexed, onlyOld, fillFromCopy, false, "2"},
 		{"a write of the same value", copyOfTable + addIndexed, both, fill, false, "77"},
 		{"the block's own value", "ALTER TABLE t ADD n int; " + fill + jobOnOther, onlyOld, fill, false, "77"},
@@ -86,8 +86,8 @@ func TestKnownBugABackfillFailsBesideAKeyThatIsInsertedAgain(t *testing.T) {
 	knownbug.Expect(t, bug)
 }
 
-// The commit cannot read the versions that would show who has stored the value that it replaces.
-func TestKnownBugABackfillFailsIfItsFirstReadIsOlderThanTheRetention(t *testing.T) {
+// The commit needs no version that is older than the new column.
+func TestABackfillGoesOnIfItsFirstReadIsOlderThanTheRetention(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2, Flags: []string{"--retention", "1s"}}).Node(1)
 	migrator, writer := n.Connect(), n.Connect()
@@ -96,9 +96,5 @@ func TestKnownBugABackfillFailsIfItsFirstReadIsOlderThanTheRetention(t *testing.
 	time.Sleep(8 * time.Second) // the retention, and some rounds of garbage collection
 	migrator.Do("ALTER TABLE t ADD n int, ALTER n SET DEFAULT 5; " + jobOnOther)
 	writer.Do("INSERT INTO t (id, v) VALUES (3, 77)")
-	bug := migrator.Try("UPDATE t SET n = v; COMMIT")
-	if bug != nil && !strings.Contains(bug.Error(), "72000") {
-		t.Fatal(bug)
-	}
-	knownbug.Intermittent(t, bug) // garbage collection may be late
+	migrator.Do("UPDATE t SET n = v; COMMIT")
 }

@@ -63,27 +63,50 @@ func TestATaintedInsertAtOneSnapshotTellsItsJobFromAnother(t *testing.T) {
 	}
 }
 
-// expectWrongOutcome runs a block with another's write in its middle. The bug shows if it commits, and a query does not give what it would in PostgreSQL.
-func expectWrongOutcome(t *testing.T, begin, write, end, query, want string) {
+// wrongOutcome runs a block with another's write in its middle. It returns an error if that commits, and a query does not give what it would in PostgreSQL.
+func wrongOutcome(t *testing.T, begin, write, end, query, want string) error {
 	t.Helper()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
 	migrator, writer := n.Connect(), n.Connect()
 	migrator.Do(freshTables + twoRows)
 	migrator.Do("BEGIN; " + begin)
 	writer.Do(write)
-	var bug error
 	if migrator.Try(end+"; COMMIT") == nil {
 		if got := writer.Text(query); got != want {
-			bug = fmt.Errorf("%s gives %s, want %s", query, got, want)
+			return fmt.Errorf("%s gives %s, want %s", query, got, want)
 		}
 	}
-	knownbug.Expect(t, bug)
+	return nil
+}
+
+func expectWrongOutcome(t *testing.T, begin, write, end, query, want string) {
+	t.Helper()
+	knownbug.Expect(t, wrongOutcome(t, begin, write, end, query, want))
+}
+
+func wantRightOutcome(t *testing.T, begin, write, end, query, want string) {
+	t.Helper()
+	if err := wrongOutcome(t, begin, write, end, query, want); err != nil {
+		t.Error(err)
+	}
 }
 
 // In PostgreSQL nobody can write the column before the block has ended.
-func TestKnownBugABackfillFromItsOwnRowOverwritesAnEarlierWrite(t *testing.T) {
+func TestABackfillFromItsOwnRowKeepsAnEarlierWrite(t *testing.T) {
 	t.Parallel()
-	expectWrongOutcome(t, addIndexed, "UPDATE t SET n = 77 WHERE id = 2", "UPDATE t SET n = v", "SELECT n FROM t WHERE id = 2", "77")
+	wantRightOutcome(t, addIndexed, "UPDATE t SET n = 77 WHERE id = 2", "UPDATE t SET n = v", "SELECT n FROM t WHERE id = 2", "77")
+}
+
+// The row is the same as that of an INSERT which does not name the column.
+func TestKnownBugABackfillOverwritesAValueThatTheRowWouldHaveHadAnyway(t *testing.T) {
+	t.Parallel()
+	expectWrongOutcome(t, addIndexed, "INSERT INTO t VALUES (3, 3, NULL)", "UPDATE t SET n = v", "SELECT count(n) FROM t WHERE id = 3", "0")
+}
+
+// Only the block's commits are checked, and this backfill is a job.
+func TestKnownBugAConversionOverwritesAWriteToANewColumn(t *testing.T) {
+	t.Parallel()
+	expectWrongOutcome(t, addIndexed, "UPDATE t SET n = 77 WHERE id = 2", "ALTER TABLE t ALTER n TYPE bigint USING v", "SELECT n FROM t WHERE id = 2", "77")
 }
 
 // In PostgreSQL the row gets its value, whether its key changes before the block or after it.

@@ -1,0 +1,69 @@
+package change
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/testcluster"
+)
+
+// None of these blocks has read the table when the other writes. Each commits alone, and beside a client that does not know its column.
+func TestABlockKeepsWhatAnotherHasWrittenToItsNewColumn(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	const (
+		fill, assign, insert = "UPDATE t SET n = v + 10", "UPDATE t SET n = 77 WHERE id = 2", "INSERT INTO t VALUES (3, 3, 77)"
+		erase, withDefault   = "UPDATE t SET n = NULL WHERE id = 2", "ALTER TABLE t ADD n bigint DEFAULT 5; " + jobOnOther
+		oldUpdate            = "UPDATE t SET v = 7 WHERE id = 2"
+		traffic              = oldUpdate + "; INSERT INTO t (id, v) VALUES (4, 4); DELETE FROM t WHERE id = 1"
+	)
+	for _, c := range []struct{ name, begin, write, end, harmless string }{
+		{"an update", addIndexed, assign, fill, traffic},
+		{"an update to NULL", addIndexed, erase, fill, traffic},
+		{"an insert", addIndexed, insert, fill, traffic},
+		{"a new key", addIndexed, "UPDATE t SET id = 3, n = 77 WHERE id = 2", fill, "UPDATE t SET id = 3 WHERE id = 2"},
+		{"an upsert by the block", addIndexed, assign, "INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET n = 0", traffic},
+		{"a deletion by the block", addIndexed, insert, "DELETE FROM t", traffic},
+		{"an insert beside a default", withDefault, insert, fill, traffic},
+		{"a NULL beside a default", withDefault, "INSERT INTO t VALUES (3, 3, NULL)", fill, traffic},
+		{"an update to the default", withDefault, "UPDATE t SET n = 5", fill, traffic},
+		{"a column that a job adds", "ALTER TABLE t ADD n int UNIQUE; ", assign, fill, traffic},
+		{"one that a job fills", "ALTER TABLE t ADD n serial; ", assign, fill, oldUpdate},
+		{"an insert beside a sequence", "ALTER TABLE t ADD n serial; ", insert, fill, oldUpdate},
+		{"one that a rewrite adds", "ALTER TABLE t ADD n int, ALTER id TYPE numeric; ", assign, fill, traffic},
+		{"one that the block has filled", "ALTER TABLE t ADD n int; UPDATE t SET n = v; " + jobOnOther, erase, fill, traffic},
+		{"one that it has filled after a job", addIndexed + "UPDATE t SET n = v; " + jobOnOther, assign, fill, traffic},
+		{"a backfill before a job", addIndexed, assign, fill + "; " + jobOnOther, traffic},
+		{"a later commit", addIndexed, assign, "ALTER TABLE t ADD w int; UPDATE t SET w = 0; " + jobOnOther + fill, traffic},
+		{"a later rewrite", addIndexed, assign, "ALTER TABLE t ALTER id TYPE numeric; " + fill, traffic},
+		{"a later fill", addIndexed, assign, "ALTER TABLE t ADD w serial; " + fill, traffic},
+		{"a truncation", addIndexed + "TRUNCATE t; " + twoRows + "UPDATE t SET n = v; " + jobOnOther, assign, fill, traffic},
+		{"a new table", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, v int, n int); " + twoRows + jobOnOther, assign, fill, traffic},
+		{"a later snapshot", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t ADD n int UNIQUE; ", assign, fill, ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+			migrator.Do(freshTables + twoRows)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.harmless)
+			migrator.Do(c.end + "; COMMIT")
+
+			migrator.Do(freshTables + twoRows)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.write)
+			wantMissedWrite(t, migrator, c.end)
+		})
+	}
+}
+
+func TestABlockReplacesItsOwnValuesAcrossJobs(t *testing.T) {
+	t.Parallel()
+	migrator := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1).Connect()
+	const raise = "UPDATE t SET n = n + 1; "
+	migrator.Do(freshTables + twoRows)
+	migrator.Do("BEGIN; " + addIndexed + "UPDATE t SET n = 0; INSERT INTO t VALUES (3, 3, 0); " + jobOnOther + raise +
+		"UPDATE t SET id = 4 WHERE id = 1; ALTER TABLE t ADD w serial; " + raise + "DELETE FROM t WHERE id = 2; ALTER TABLE t ALTER id TYPE numeric; " + raise +
+		"ALTER TABLE t ALTER n TYPE numeric; " + raise + "UPDATE t SET w = 0; COMMIT")
+	if got := migrator.Text("SELECT count(*), min(n), max(n) FROM t"); got != "2|4|4" {
+		t.Errorf("got %s", got)
+	}
+}
