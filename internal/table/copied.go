@@ -24,6 +24,7 @@ import (
 //     or any at all if another has deleted one, which the copy may still have, or insert that one again.
 //   - Nor can it insert tainted rows (tainted.go), if another has updated or deleted any row that it could have read.
 //   - For a tainted update, every column that the row has stored counts as an old one, and all do in a row that is new under its key.
+//   - A tainted statement cannot commit if a row may have stopped matching what the block has read of it (matched.go).
 
 // Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, as they were before it. One that it has made is nil.
 type Altered map[catalog.TableID]*catalog.Table
@@ -245,6 +246,9 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 		}
 		if t.destroysNewer(r, altered, r.at) {
 			return errMissedWrite(r)
+		}
+		if err := t.checkMatches(ctx, r, altered); err != nil {
+			return err
 		}
 		clears := t.clears(r, altered)
 		if !clears && r.wouldBeLocked(altered) && !t.KeepsSnapshot() {

@@ -28,6 +28,7 @@ type writtenTable struct {
 	refilled bool // by a tainted INSERT
 	deleted  bool // by a DELETE, even one that found no row
 	assigned []int
+	matched  []int // the slots that its tainted statements have read, by which they may have chosen rows
 }
 
 func (t *Txn) wrote(r *firstRead) writtenTable { return t.targets[r.table.ID] }
@@ -52,13 +53,21 @@ func (s *Statement) MayCopy(sources []catalog.TableID, targets []Target) {
 		w.tainted = w.tainted || tainted
 		w.refilled = w.refilled || target.Inserts && tainted
 		w.deleted = w.deleted || target.Deletes
-		for _, slot := range target.Assigns {
-			if !slices.Contains(w.assigned, slot) {
-				w.assigned = append(w.assigned, slot)
-			}
+		w.assigned = addSlots(w.assigned, target.Assigns)
+		if tainted {
+			w.matched = addSlots(w.matched, target.Reads)
 		}
 		t.targets[target.ID] = w
 	}
+}
+
+func addSlots(set, slots []int) []int {
+	for _, slot := range slots {
+		if !slices.Contains(set, slot) {
+			set = append(set, slot)
+		}
+	}
+	return set
 }
 
 // readsCopy reports whether a statement may take a column's value from another column, which the block has filled before a job.

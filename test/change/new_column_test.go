@@ -67,3 +67,40 @@ func TestABlockReplacesItsOwnValuesAcrossJobs(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// The statement does not write the row that it misses.
+func TestATaintedStatementMissesNoRow(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	const (
+		add, byValue   = "ALTER TABLE t ADD n int; ", "UPDATE t SET n = copy.id FROM copy WHERE copy.v = t.v"
+		rekey, change  = "UPDATE t SET id = 4 WHERE id = 2", "UPDATE t SET v = 7 WHERE id = 2"
+		insert, remove = "INSERT INTO t (id, v) VALUES (3, 3)", "DELETE FROM t WHERE id = 2"
+	)
+	for _, c := range []struct{ name, begin, write, end, harmless string }{
+		{"a key", add + copyOfTable, rekey, fillByJoin, change + "; " + insert},
+		{"one that changes twice", add + copyOfTable, rekey + "; COMMIT; UPDATE t SET id = 5 WHERE id = 4", fillByJoin, remove},
+		{"another column", add + copyOfTable, change, byValue, insert},
+		{"both", add + copyOfTable, "UPDATE t SET id = 4, v = 7 WHERE id = 2", byValue, remove},
+		{"a subquery", add + copyOfTable, rekey, "UPDATE t SET n = (SELECT v FROM copy WHERE copy.id = t.id)", change},
+		{"a copy in the client", add + "TABLE t", rekey, "UPDATE t SET n = 2 WHERE id = 2", change},
+		{"a later job", add + copyOfTable, rekey, jobOnOther + fillByJoin, insert},
+		{"a later commit", add + copyOfTable, change, "ALTER TABLE t ADD w int; UPDATE t SET w = 0 WHERE id = 1; " + jobOnOther + byValue + " AND t.id > 1", ""},
+		{"a later fill", add + copyOfTable, rekey, "ALTER TABLE t ADD w serial; " + fillByJoin, ""},
+		{"a later rewrite", add + copyOfTable, rekey, "ALTER TABLE t ALTER id TYPE numeric; " + fillByJoin, ""},
+		{"a key that the block has changed", add + copyOfTable + "UPDATE t SET id = 9 WHERE id = 1; " + jobOnOther, rekey, fillByJoin, change},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+			migrator.Do(freshTables + twoRows)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.harmless)
+			migrator.Do(c.end + "; COMMIT")
+
+			migrator.Do(freshTables + twoRows)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.write)
+			wantMissedWrite(t, migrator, c.end)
+		})
+	}
+}

@@ -110,9 +110,9 @@ func TestKnownBugAConversionOverwritesAWriteToANewColumn(t *testing.T) {
 }
 
 // In PostgreSQL the row gets its value, whether its key changes before the block or after it.
-func TestKnownBugABackfillMissesARowThatNoLongerMatchesItsCopy(t *testing.T) {
+func TestABackfillMissesNoRowThatNoLongerMatchesItsCopy(t *testing.T) {
 	t.Parallel()
-	expectWrongOutcome(t, "ALTER TABLE t ADD n int; "+copyOfTable, "UPDATE t SET id = 4 WHERE id = 2", fillByJoin, "SELECT count(n) FROM t", "2")
+	wantRightOutcome(t, "ALTER TABLE t ADD n int; "+copyOfTable, "UPDATE t SET id = 4 WHERE id = 2", fillByJoin, "SELECT count(n) FROM t", "2")
 }
 
 // In PostgreSQL the row is either deleted after the block, with its twin, or is never read.
