@@ -1,13 +1,13 @@
 # Three limits of taint are open bugs
 
-Status: current. [1550](1550-a-block-watches-the-columns-it-has-added.md) fixes the first, and [1551](1551-a-backfill-missed-a-changed-row.md) the second.
+Status: current. [1550](1550-a-block-watches-the-columns-it-has-added.md) fixes most of the first, [1551](1551-a-backfill-missed-a-changed-row.md) the second, and [1552](1552-a-hint-brought-a-deleted-row-back.md) the third.
 
 **How they showed.** An independent check ran each limit of [1400](1400-judge-tainted-writes-by-versions.md), and ran the same write in PostgreSQL before the block and after it. A backfill that misses a new row is no bug: that insert comes after the block.
 These three give what neither order does. The last release gives the same.
 
 - **A backfill that is not tainted overwrites another's write to its new column.** In PostgreSQL that write fails or comes last. The outcome is that of a block which commits at its job, as ours does.
 - **A backfill from a copy misses a row whose key has changed.** The row is never written, so no version is compared.
-- **A setting or a count of rows carries a deleted row to an insert** that is not tainted (`TestKnownBugASettingBringsADeletedRowBack`). An error could do the same.
+- **A setting or a count of rows carries a deleted row to an insert** that is not tainted. An error could do the same.
 
 **The cause** of all three is that DDL takes no lock, so the block can only fail afterwards, and the stored rows do not tell these writes from harmless ones.
 

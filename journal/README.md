@@ -670,3 +670,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
 | [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
+| [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |

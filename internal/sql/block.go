@@ -373,6 +373,9 @@ func (b *txnBlock) fail(err error) error {
 		b.advisory.RollbackTo(0)
 	} else {
 		b.advisory.RollbackTo(b.savepoints[len(b.savepoints)-1].advisory)
+		if b.txn != nil {
+			b.txn.Hint()
+		}
 	}
 	return err
 }

@@ -228,6 +228,9 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		if planned.Columns != nil || planned.Copy != nil && planned.Writes == "" {
 			at.ReturnsRows()
 		}
+		if !planned.Plain {
+			at.MayHint()
+		}
 		s.block.statement = at
 		p.endRun()
 		p.choice = planned

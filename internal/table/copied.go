@@ -55,6 +55,7 @@ type firstRead struct {
 	reread  bool // it has been read other than by one statement, as its target
 	changed bool // another is known to have written it since
 	shown   bool // the client has been sent rows of any table since
+	hinted  bool // see Hint
 
 	// These concern a block that has run a job. See carried.go.
 	past   []interval // from the block's first read until at
@@ -123,6 +124,9 @@ func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 	}
 	for i := 0; s.returnsRows && i < len(t.firstReads); i++ {
 		t.firstReads[i].shown = true
+	}
+	if s.mayHint {
+		t.Hint()
 	}
 	if t.ddl != nil || t.readsKeeper != nil {
 		t.keepFirstReads()

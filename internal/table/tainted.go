@@ -36,6 +36,17 @@ func (t *Txn) wrote(r *firstRead) writtenTable { return t.targets[r.table.ID] }
 // ReturnsRows says that the client may learn what the statement reads.
 func (s *Statement) ReturnsRows() { s.returnsRows = true }
 
+// MayHint says that the statement's count of rows, or its effect on a setting or a sequence, may depend on the values that it reads.
+func (s *Statement) MayHint() { s.mayHint = true }
+
+// Hint says that the client may have learned of a row without being sent it, as it can from an error. That taints later inserts, which could
+// bring the row back. It taints no update, or a backfill in several statements would fail beside inserts.
+func (t *Txn) Hint() {
+	for i := range t.firstReads {
+		t.firstReads[i].hinted = true
+	}
+}
+
 // MayCopy says that the statement writes, and which tables it reads other than as the target of a write.
 func (s *Statement) MayCopy(sources []catalog.TableID, targets []Target) {
 	t := s.txn
@@ -46,7 +57,7 @@ func (s *Statement) MayCopy(sources []catalog.TableID, targets []Target) {
 	for _, target := range targets {
 		tainted := target.Joined
 		if r := t.readOf(target.ID); r != nil {
-			tainted = tainted || r.shown && (target.Inserts || target.HasValues) || target.readsCopy(r)
+			tainted = tainted || r.shown && (target.Inserts || target.HasValues) || r.hinted && target.Inserts || target.readsCopy(r)
 			r.reread = r.reread || tainted && target.Inserts // which is a use of the read, though it need not scan
 		}
 		w := t.targets[target.ID]

@@ -287,6 +287,7 @@ type Statement struct {
 	overtaken   bool                // a later statement has begun
 	sources     []catalog.TableID   // see MayCopy
 	returnsRows bool                // see ReturnsRows
+	mayHint     bool                // see MayHint
 	work        Work
 	workLimit   float64
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -116,8 +117,41 @@ func TestABackfillMissesNoRowThatNoLongerMatchesItsCopy(t *testing.T) {
 }
 
 // In PostgreSQL the row is either deleted after the block, with its twin, or is never read.
-func TestKnownBugASettingBringsADeletedRowBack(t *testing.T) {
+func TestASettingBringsNoDeletedRowBack(t *testing.T) {
 	t.Parallel()
-	expectWrongOutcome(t, "ALTER TABLE t ADD n int; CREATE TABLE copy AS SELECT set_config('app.v', max(v)::text, true) FROM t",
+	wantRightOutcome(t, "ALTER TABLE t ADD n int; CREATE TABLE copy AS SELECT set_config('app.v', max(v)::text, true) FROM t",
 		"DELETE FROM t WHERE v = 2", "INSERT INTO t VALUES (3, current_setting('app.v')::int)", "SELECT count(*) FROM t WHERE v = 2", "0")
+}
+
+// The client is sent no row, and still learns that one has the value.
+func TestNoHintLetsAClientBringADeletedRowBack(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	const insert = "INSERT INTO t VALUES (3, 2)"
+	for _, c := range []struct{ name, read, fails string }{
+		{"a setting", "CREATE TABLE copy AS SELECT set_config('app.v', v::text, true) FROM t", ""},
+		{"a sequence", "CREATE TABLE old (id serial); CREATE TABLE copy AS SELECT setval('old_id_seq', v) FROM t", ""},
+		{"a count", "CREATE TABLE copy AS SELECT id FROM t WHERE v = 2", ""},
+		{"a count in a copy", copyOfTable + "DELETE FROM copy WHERE v = 2", ""},
+		{"a count before a job", "UPDATE other SET id = id WHERE id IN (SELECT v FROM t); " + jobOnOther, ""},
+		{"an error", "SAVEPOINT s", "CREATE TABLE copy AS SELECT 1 / (v - 2) FROM t"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+			begin := func() {
+				migrator.Do(freshTables + twoRows)
+				migrator.Do("BEGIN; ALTER TABLE t ADD n int; " + c.read)
+				if c.fails != "" {
+					migrator.Fails(pgerr.DivisionByZero, c.fails)
+					migrator.Do("ROLLBACK TO s")
+				}
+			}
+			begin()
+			migrator.Do(insert + "; COMMIT")
+
+			begin()
+			writer.Do("DELETE FROM t WHERE v = 2")
+			wantMissedWrite(t, migrator, insert)
+		})
+	}
 }

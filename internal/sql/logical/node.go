@@ -380,3 +380,16 @@ func filtered(input Node, condition *expr.Expr) Node {
 
 // oneRow returns the input of a query without FROM.
 func oneRow() Node { return &Values{Rows: [][]*expr.Expr{nil}} }
+
+// IsPlain reports whether a tree only copies all the rows that it reads, so that neither their count nor a function with an effect tells what they hold.
+func IsPlain(node Node) bool {
+	switch node.(type) {
+	case *Scan, *Values, *Function, *Project, *Insert, *Modify:
+	default:
+		return false
+	}
+	inputs, exprs, _ := node.parts()
+	return every(inputs, IsPlain) && every(exprs, func(e *expr.Expr) bool {
+		return e == nil || e.Volatility() != expr.Volatile || len(e.Columns()) == 0
+	})
+}

@@ -68,6 +68,8 @@ type Plan struct {
 	Indexes []*catalog.Index
 	// UsesTables is set unless all that it reads is system views, functions and values.
 	UsesTables bool
+	// Plain is set for a write that has no subquery, and is logical.IsPlain.
+	Plain bool
 	// Offline is set if a table is being truncated or dropped. The plan must not run.
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.
@@ -249,6 +251,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 		return nil, err
 	}
 	p.plan.Writes, p.plan.Uses = builder.Writes, builder.Uses
+	p.plan.Plain = builder.Writes != "" && len(builder.Subqueries) == 0 && logical.IsPlain(result.Node)
 	for _, use := range builder.Uses {
 		if use.Table == nil {
 			continue
