@@ -674,3 +674,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
 | [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |
 | [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped |
+| [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
+| [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
+| [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |

@@ -24,6 +24,7 @@ import (
 //     or any at all if another has deleted one, which the copy may still have, or insert that one again.
 //   - Nor can it insert tainted rows (tainted.go), if another has updated or deleted any row that it could have read.
 //   - For a tainted update, every column that the row has stored counts as an old one, and all do in a row that is new under its key.
+//   - A tainted statement cannot commit if a row may have stopped matching what the block has read of it (matched.go).
 
 // Altered has the tables that a block's DDL would have locked against writes in PostgreSQL, as they were before it. One that it has made is nil.
 type Altered map[catalog.TableID]*catalog.Table
@@ -54,6 +55,7 @@ type firstRead struct {
 	reread  bool // it has been read other than by one statement, as its target
 	changed bool // another is known to have written it since
 	shown   bool // the client has been sent rows of any table since
+	hinted  bool // see Hint
 
 	// These concern a block that has run a job. See carried.go.
 	past   []interval // from the block's first read until at
@@ -61,8 +63,6 @@ type firstRead struct {
 	inUse  bool       // it has been read since at
 	locked bool       // the block has given up locks on its rows, for a job
 	copies []int      // the slots of the columns that its commits and jobs have assigned
-
-	defaults []int // the slots of the columns that had a default in the past. See added.go.
 }
 
 func (r *firstRead) primary() base.IndexID { return r.table.Primary().ID }
@@ -124,6 +124,9 @@ func (s *Statement) noteFirstRead(table *catalog.Table) base.Timestamp {
 	}
 	for i := 0; s.returnsRows && i < len(t.firstReads); i++ {
 		t.firstReads[i].shown = true
+	}
+	if s.mayHint {
+		t.Hint()
 	}
 	if t.ddl != nil || t.readsKeeper != nil {
 		t.keepFirstReads()
@@ -248,10 +251,8 @@ func (t *Txn) CheckCopies(ctx context.Context, altered Altered) error {
 		if t.destroysNewer(r, altered, r.at) {
 			return errMissedWrite(r)
 		}
-		if overwrites, err := t.overwritesAdded(ctx, r, altered); err != nil {
+		if err := t.checkMatches(ctx, r, altered); err != nil {
 			return err
-		} else if overwrites {
-			return errMissedWrite(r)
 		}
 		clears := t.clears(r, altered)
 		if !clears && r.wouldBeLocked(altered) && !t.KeepsSnapshot() {
