@@ -1,6 +1,6 @@
 # A majority of up to 15 nodes confirms the time, or else the timekeeper
 
-Status: current. It closes a part of the bug: see the end.
+Status: current, but [journal 1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) and [journal 1531](1531-witnesses-from-every-shard.md) have closed most of the cases at the end.
 
 ## How it showed
 
@@ -39,9 +39,9 @@ The loss of the timekeeper held it up for 2 s, where the longest wait was 0.9 s.
 
 | Frozen together | Test |
 |---|---|
-| A majority of the hosts, as the gateway last knew them | `TestKnownBugMostMachinesFrozenTogetherConfirmEachOther` |
+| A majority of the hosts, as the gateway last knew them | `TestMostMachinesThatWereFrozenTogetherDoNotConfirmEachOther` |
 | Eight machines, in a cluster of more than 15 | `TestKnownBugEightMachinesFrozenTogetherConfirmEachOther` |
-| Fewer, if they reach etcd, and one is the timekeeper and still has the role | `TestKnownBugAFrozenTimekeeperThatKeptItsRoleConfirmsItsTime` |
+| Fewer, if they reach etcd, and one is the timekeeper and still has the role | `TestAFrozenTimekeeperThatKeptItsRoleDoesNotConfirmItsTime` |
 
 [Journal 1491](1491-a-woken-node-becomes-the-timekeeper.md) adds a fourth case.
 

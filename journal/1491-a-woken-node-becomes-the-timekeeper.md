@@ -1,11 +1,11 @@
 # A woken node can become the timekeeper, and confirm its own time
 
-Status: current. The bug is open.
+Status: superseded by [journal 1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md), which fixes the bug.
 
 ## How it showed
 
 An independent check of [journal 1490](1490-more-witnesses-and-the-timekeeper.md) found a case that its list of open ones lacks. A node's clock is set back by half a second, the node is cut off from the others but not from etcd, and the timekeeper stops.
-The node wins the role, and then confirms its own time, which is below one that has passed on another node (`TestKnownBugAWokenNodeThatBecomesTheTimekeeperConfirmsItsTime`).
+The node wins the role, and then confirms its own time, which is below one that has passed on another node (`TestAWokenNodeThatBecomesTheTimekeeperDoesNotConfirmItsTime`).
 The test shows this in the clock alone. No stale read was produced with real processes.
 
 ## The cause

@@ -668,3 +668,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads |
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
+| [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it |
+| [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority |

@@ -162,7 +162,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	}
 	n.closeOnStop("the replicas", n.replicas.Close)
 	n.stopOn(n.replicas.Failed())
-	n.clock.SetPeers(clock.Peers{List: n.placement.Peers, SoleVoter: n.replicas.IsSoleVoter})
+	n.clock.SetPeers(clock.Peers{List: n.placement.Peers, Cover: n.placement.Cover, SoleVoter: n.replicas.IsSoleVoter})
 	n.spawn(n.shards.Run)
 	balancer := &placement.Balancer{
 		Map: n.placement, Transport: n.transport, DeadAfter: n.DeadAfter, CatchUpProgress: n.replicas.CatchUpProgress, Full: n.disk.Full,

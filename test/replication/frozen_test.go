@@ -151,6 +151,52 @@ func TestTwoMachinesThatWereFrozenTogetherServeNoStaleRead(t *testing.T) {
 	}
 }
 
+// Three nodes of five wake together. The other two have a majority of the shard, and have gone on.
+func TestMostMachinesThatWereFrozenTogetherServeNoStaleRead(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Shards: 2, Flags: []string{"--etcd", "http://" + controltest.Start(t).Address}})
+	first := c.Node(1).Connect()
+	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, 0 FROM generate_series(0, 29) i")
+	testcluster.Eventually(t, "the replicas to be spread", func() error {
+		return first.QueryRow(t.Context(), "SELECT 1 FROM ledgerline.nodes HAVING max(replicas) - min(replicas) <= 1 AND max(moving) = 0").Scan(new(int))
+	})
+	var leader int
+	var replicas []int
+	testcluster.Eventually(t, "a shard to have a leader", func() error {
+		return first.QueryRow(t.Context(), "SELECT leader, replicas FROM ledgerline.shards WHERE leader > 0 AND cardinality(replicas) = 3 LIMIT 1").Scan(&leader, &replicas)
+	})
+	others := slices.DeleteFunc(replicas, func(id int) bool { return id == leader })
+	reader, writer := c.Node(leader).Connect(), c.Node(others[0]).Connect()
+	reader.Do("SET statement_timeout = '3s'")
+	writer.Do("SET statement_timeout = '1s'")
+
+	setFault := func(name string) {
+		for id := 1; id <= len(c.Nodes); id++ {
+			if !slices.Contains(others, id) {
+				c.Node(id).SetFault(name, true)
+			}
+		}
+	}
+	setFault("clock.very-wide") // or they would notice that their clocks stop one after the other
+	reader.Do("SELECT * FROM t")
+	setFault("replica.frozen")
+	for _, peer := range others {
+		setFault(fmt.Sprint("cut-from/", peer))
+		setFault(fmt.Sprint("cut-to/", peer))
+	}
+	setFault("clock.stopped")
+	setFault("cut-etcd")
+	row := 0
+	testcluster.Eventually(t, "an update without the frozen nodes", func() error {
+		row = (row + 1) % 30
+		return writer.Try("UPDATE t SET v = 1 WHERE id = $1", row)
+	})
+
+	if rows, err := reader.TryRows(fmt.Sprint("SELECT v FROM t WHERE id = ", row)); err == nil && rows[0] == "0" {
+		t.Error("a read that began after the update shows the old value")
+	}
+}
+
 // With etcd to confirm its schema, the last node that is left still shows an operator what has happened.
 func TestANodeThatReachesOnlyEtcdServesSystemViews(t *testing.T) {
 	t.Parallel()

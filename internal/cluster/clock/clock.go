@@ -82,6 +82,7 @@ type Clock struct {
 
 	follower  atomic.Pointer[follower] // replaced under mu
 	confirmer confirmer
+	vouches   rounds[reading]
 
 	mu             sync.Mutex
 	timekeeperTerm *timekeeperTerm // nil unless this node is the timekeeper
@@ -92,6 +93,7 @@ type Clock struct {
 func New(plane *control.Plane, t *transport.Transport) *Clock {
 	c := &Clock{plane: plane, transport: t, probeNow: make(chan struct{}, 1), countSuspensions: rawtime.Suspensions}
 	c.follower.Store(&follower{})
+	vouchMethod.Handle(t, c.answerVouch) // first, or a caller could take this for an older binary
 	probeMethod.Handle(t, c.answerProbe)
 	intervalMethod.Handle(t, c.answerIntervalRequest)
 	t.SetClock(c)
@@ -123,7 +125,7 @@ func (c *Clock) Now() (Interval, error) {
 		return Interval{}, ErrNoTime
 	}
 	i := f.at(now)
-	i.Latest = max(i.Latest, base.Timestamp(c.confirmer.floor.Load()))
+	i.Latest = max(i.Latest, c.floor())
 	switch {
 	case fault.On("clock.very-wide"):
 		return i.widened(veryWideMargin), nil
@@ -199,6 +201,7 @@ func (c *Clock) checkSuspensions() uint64 {
 
 // forget discards the clock sample, and resigns if this node is the timekeeper. The caller holds mu.
 func (c *Clock) forget(suspensions uint64) {
+	c.rememberPassed()
 	c.follower.Store(&follower{minTerm: c.follower.Load().minTerm, suspensions: suspensions})
 	if c.timekeeperTerm != nil {
 		c.timekeeperTerm.resign()

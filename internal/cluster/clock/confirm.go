@@ -3,13 +3,12 @@ package clock
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
-	"ledgerline/internal/base/wire"
+	"ledgerline/internal/base/rawtime"
 )
 
 // A machine that was frozen together with all its clocks wakes in the past, and nothing on it can
@@ -18,10 +17,10 @@ import (
 // which the statement began, however long the messages took. As in Raft's ReadIndex, only an answer to
 // a question that was sent after the statement began will do, and concurrent statements share one.
 const (
-	// maxWitnesses makes a majority of up to 15 nodes, together with the one that asks. It bounds what a
-	// round costs in a larger cluster.
+	// maxWitnesses makes a majority of every shard of up to nine nodes, together with the one that asks.
+	// It bounds what a round costs in a larger cluster.
 	maxWitnesses = 7
-	// hedgeDelay is how long a round waits before it asks one more node for each answer that it lacks.
+	// hedgeDelay is how long a round waits before it asks one more node for each answer that it may lack.
 	hedgeDelay = 5 * time.Millisecond
 )
 
@@ -39,6 +38,8 @@ type Peers struct {
 	// List returns the other nodes that host replicas, in the order in which to ask them. The clock
 	// does not change the slice.
 	List func() []base.NodeID
+	// Cover reports whether the nodes other than these and this one lack a majority of every shard.
+	Cover func(witnesses []base.NodeID) bool
 	// SoleVoter reports whether this node is a majority of some shard by itself.
 	SoleVoter func() bool
 }
@@ -55,25 +56,18 @@ const (
 	// ByFew means as many nodes as a majority of a shard needs, but fewer than ByQuorum. They may have
 	// been frozen together with this one: see ConfirmByTimekeeper.
 	ByFew
-	// ByQuorum means maxWitnesses nodes, or enough to make a majority of all.
+	// ByQuorum means maxWitnesses nodes, or enough to make a majority of all and leave the rest unable
+	// to commit. So if the witnesses were all frozen, no shard has gone on without them.
 	ByQuorum
 )
 
-// A confirmer runs one round of questions at a time.
+// A confirmer is the state of Confirm.
 type confirmer struct {
-	peers Peers
-	floor atomic.Int64 // the highest Latest of any answer
+	peers  Peers
+	floor  atomic.Int64 // the highest Latest of any answer, or Earliest of an earlier sample
+	rounds rounds[Confirmation]
 
-	mu      sync.Mutex
-	running bool
-	next    *round // which has not begun; nil if nobody waits for one
-
-	witnesses []base.NodeID // those that answered in the last round; only runRounds uses it
-}
-
-type round struct {
-	done   chan struct{}
-	result Confirmation
+	witnesses []base.NodeID // those that answered in the last round; only askPeers uses it
 }
 
 // Confirm raises Latest to what other nodes say after the call has begun. It fails only if ctx ends.
@@ -82,63 +76,29 @@ func (c *Clock) Confirm(ctx context.Context) (Confirmation, error) {
 	if f.peers.List == nil || len(f.peers.List()) == 0 {
 		return ByQuorum, nil
 	}
-	f.mu.Lock()
-	if f.next == nil {
-		f.next = &round{done: make(chan struct{})}
-	}
-	r := f.next
-	if !f.running {
-		f.running = true
-		go c.runRounds()
-	}
-	f.mu.Unlock()
-	select {
-	case <-r.done:
-		return r.result, nil
-	case <-ctx.Done():
-		return Unconfirmed, context.Cause(ctx)
-	}
+	return f.rounds.await(ctx, c.askPeers)
 }
 
-// ConfirmByTimekeeper raises Latest to the time of the node that etcd names as the timekeeper after the
-// call has begun, and reports whether it could. A timekeeper that was frozen for long has lost that role.
-func (c *Clock) ConfirmByTimekeeper(ctx context.Context) bool {
-	node, err := c.plane.CurrentLeader(ctx, Role)
-	if err != nil || node == 0 {
-		return false
+// askPeers is one round of Confirm.
+func (c *Clock) askPeers() Confirmation {
+	f := &c.confirmer
+	peers := f.peers.List()
+	f.witnesses = slices.DeleteFunc(f.witnesses, func(node base.NodeID) bool { return !slices.Contains(peers, node) })
+	var quorum bool
+	f.witnesses, quorum = c.findWitnesses(f.witnesses, peers)
+	switch {
+	case quorum:
+		return ByQuorum
+	case len(f.witnesses) > 0 || f.peers.SoleVoter():
+		return ByFew
 	}
-	// Only a probe will do: a node that has just won the role may still have a sample from before a freeze.
-	r, err := probeMethod.Call(ctx, c.transport, node, &wire.Empty{})
-	return err == nil && c.raiseLatest(ctx, r)
+	return Unconfirmed
 }
 
-// runRounds returns when nobody waits.
-func (c *Clock) runRounds() {
-	for f := &c.confirmer; ; {
-		f.mu.Lock()
-		r := f.next
-		f.next, f.running = nil, r != nil
-		f.mu.Unlock()
-		if r == nil {
-			return
-		}
-		peers := f.peers.List()
-		wanted := min(maxWitnesses, (len(peers)+1)/2)
-		f.witnesses = slices.DeleteFunc(f.witnesses, func(node base.NodeID) bool { return !slices.Contains(peers, node) })
-		f.witnesses = c.findWitnesses(f.witnesses, peers, wanted)
-		switch {
-		case len(f.witnesses) == wanted:
-			r.result = ByQuorum
-		case len(f.witnesses) > 0 || f.peers.SoleVoter():
-			r.result = ByFew
-		}
-		close(r.done)
-	}
-}
-
-// findWitnesses asks nodes until the wanted number have confirmed the time, or none is left. It begins
+// findWitnesses asks nodes until a quorum has confirmed the time, or none is left. It begins
 // with the last round's witnesses, so a node that is slow or down delays only one round.
-func (c *Clock) findWitnesses(last, peers []base.NodeID, wanted int) (witnesses []base.NodeID) {
+func (c *Clock) findWitnesses(last, peers []base.NodeID) (witnesses []base.NodeID, quorum bool) {
+	majority := min(maxWitnesses, (len(peers)+1)/2)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	answers, pending := make(chan base.NodeID), 0 // an answer is 0 if the node has not confirmed
@@ -165,23 +125,27 @@ func (c *Clock) findWitnesses(last, peers []base.NodeID, wanted int) (witnesses 
 	for _, node := range last {
 		ask(node)
 	}
-	askMore(wanted - pending)
+	askMore(majority - pending)
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
-	for pending > 0 && len(witnesses) < wanted {
+	for pending > 0 && !quorum {
 		select {
 		case <-hedge.C:
-			askMore(wanted - len(witnesses))
+			askMore(maxWitnesses - len(witnesses))
 		case node := <-answers:
 			pending--
 			if node != 0 {
 				witnesses = append(witnesses, node)
+				quorum = len(witnesses) == maxWitnesses || len(witnesses) >= majority && c.confirmer.peers.Cover(witnesses)
 			} else {
 				askMore(2) // so that a node which is cut off from a large cluster soon knows
 			}
+			if !quorum && pending == 0 {
+				askMore(maxWitnesses - len(witnesses))
+			}
 		}
 	}
-	return witnesses
+	return witnesses, quorum
 }
 
 // askWitness raises Latest to a node's, and reports whether it could. If this node is plainly behind,
@@ -202,9 +166,24 @@ func (c *Clock) raiseLatest(ctx context.Context, r *reading) bool {
 	if lead := r.Latest.Sub(now.Latest); lead > hedgeDelay && !async.Sleep(ctx, lead) {
 		return false
 	}
+	c.raiseFloor(r.Latest)
+	return true
+}
+
+// floor returns the lowest Latest that this node may report.
+func (c *Clock) floor() base.Timestamp { return base.Timestamp(c.confirmer.floor.Load()) }
+
+func (c *Clock) raiseFloor(to base.Timestamp) {
 	floor := &c.confirmer.floor
-	for old := floor.Load(); old < int64(r.Latest) && !floor.CompareAndSwap(old, int64(r.Latest)); {
+	for old := floor.Load(); old < int64(to) && !floor.CompareAndSwap(old, int64(to)); {
 		old = floor.Load()
 	}
-	return true
+}
+
+// rememberPassed comes before the node's sample is replaced. The next may be from a timekeeper that was
+// frozen, and as a witness the node must still answer for the time that has passed here. The caller holds mu.
+func (c *Clock) rememberPassed() {
+	if s := c.follower.Load().sample; s.term != 0 {
+		c.raiseFloor(s.at(min(rawtime.Now(), s.expires)).Earliest)
+	}
 }

@@ -40,7 +40,11 @@ func startHandSet(t *testing.T, nodes int, up ...base.NodeID) *handSet {
 		}
 		c := New(new(control.Plane), network.Start(id))
 		c.countSuspensions = func() uint64 { return 0 }
-		c.SetPeers(Peers{List: func() []base.NodeID { return peers }, SoleVoter: func() bool { return false }})
+		c.SetPeers(Peers{
+			List:      func() []base.NodeID { return peers },
+			Cover:     func([]base.NodeID) bool { return true },
+			SoleVoter: func() bool { return false },
+		})
 		s.clocks[id] = c
 		s.setBack(0, id)
 	}
@@ -126,8 +130,10 @@ func TestWhoConfirmsATime(t *testing.T) {
 }
 
 // confirmFrozen freezes the nodes that are up for an hour, and returns an error if they confirm that time.
+// Any two nodes are a majority of some shard.
 func confirmFrozen(t *testing.T, nodes int, up ...base.NodeID) error {
 	s := startHandSet(t, nodes, up...)
+	s.clocks[1].confirmer.peers.Cover = func(witnesses []base.NodeID) bool { return len(witnesses) >= nodes-2 }
 	s.setBack(time.Hour, up...)
 	if confirmed, behind := s.confirm(1); confirmed == ByQuorum && behind {
 		return errors.New("a time that is an hour behind was confirmed")
@@ -143,8 +149,32 @@ func TestThreeMachinesThatWereFrozenTogetherDoNotConfirmEachOther(t *testing.T) 
 }
 
 // The other two nodes may have a shard's majority, etcd and the timekeeper, and so have gone on.
-func TestKnownBugMostMachinesFrozenTogetherConfirmEachOther(t *testing.T) {
-	knownbug.Expect(t, confirmFrozen(t, 5, 1, 2, 3))
+func TestMostMachinesThatWereFrozenTogetherDoNotConfirmEachOther(t *testing.T) {
+	if err := confirmFrozen(t, 5, 1, 2, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARoundGoesOnUntilEveryShardIsCovered(t *testing.T) {
+	s := startHandSet(t, 5, 1, 2, 3, 5)
+	s.clocks[1].confirmer.peers.Cover = func(witnesses []base.NodeID) bool { return slices.Contains(witnesses, 5) }
+	for range 2 {
+		if got, _ := s.confirm(1); got != ByQuorum {
+			t.Errorf("got %v", got)
+		}
+	}
+}
+
+// Node 3 commits with the vote of node 2, at a timestamp that is still ahead, as after a change of leader.
+// The other two are frozen during its commit wait.
+func TestKnownBugAllButOneMachineFrozenDuringACommitWaitConfirmEachOther(t *testing.T) {
+	s := startHandSet(t, 3, 1, 2)
+	s.setBack(200*time.Millisecond, 1, 2)
+	var bug error
+	if confirmed, behind := s.confirm(1); confirmed == ByQuorum && behind {
+		bug = errors.New("a time that is 200 ms behind was confirmed")
+	}
+	knownbug.Expect(t, bug)
 }
 
 func TestKnownBugEightMachinesFrozenTogetherConfirmEachOther(t *testing.T) {
@@ -152,7 +182,7 @@ func TestKnownBugEightMachinesFrozenTogetherConfirmEachOther(t *testing.T) {
 }
 
 // Nobody has taken its role, as after a short freeze, or one that took in etcd. On a busy machine its term may end first.
-func TestKnownBugAFrozenTimekeeperThatKeptItsRoleConfirmsItsTime(t *testing.T) {
+func TestAFrozenTimekeeperThatKeptItsRoleDoesNotConfirmItsTime(t *testing.T) {
 	c := startCluster(t)
 	c.stops[1]()
 	c.stops[2]()
@@ -166,12 +196,10 @@ func TestKnownBugAFrozenTimekeeperThatKeptItsRoleConfirmsItsTime(t *testing.T) {
 		frozen.follower.Store(&woken)
 	}
 	frozen.mu.Unlock()
-	var bug error
 	confirmed := frozen.ConfirmByTimekeeper(t.Context())
 	if now, err := frozen.Now(); confirmed && err == nil && now.Latest < c.passed {
-		bug = errors.New("a time that is a minute behind was confirmed")
+		t.Error("a time that is a minute behind was confirmed")
 	}
-	knownbug.Intermittent(t, bug)
 }
 
 func TestAFormerHostIsNoWitness(t *testing.T) {
@@ -186,7 +214,7 @@ func TestAFormerHostIsNoWitness(t *testing.T) {
 }
 
 // The timestamp limit hides so short a lag, and the new timekeeper asks nobody but itself for the time.
-func TestKnownBugAWokenNodeThatBecomesTheTimekeeperConfirmsItsTime(t *testing.T) {
+func TestAWokenNodeThatBecomesTheTimekeeperDoesNotConfirmItsTime(t *testing.T) {
 	const lag = 500 * time.Millisecond
 	c := startCluster(t)
 	frozen := c.clocks[2]
@@ -204,11 +232,44 @@ func TestKnownBugAWokenNodeThatBecomesTheTimekeeperConfirmsItsTime(t *testing.T)
 			t.Fatal("the woken node has not become the timekeeper")
 		}
 	}
-	var bug error
 	passed, _ := c.clocks[0].Now()
 	confirmed := frozen.ConfirmByTimekeeper(t.Context())
 	if now, err := frozen.Now(); confirmed && err == nil && now.Latest < passed.Earliest {
-		bug = fmt.Errorf("a time that is %v behind was confirmed", passed.Earliest.Sub(now.Latest))
+		t.Errorf("a time that is %v behind was confirmed", passed.Earliest.Sub(now.Latest))
 	}
-	knownbug.Intermittent(t, bug)
+}
+
+// A silent node holds the timekeeper up only for as long as its sample can last.
+func TestTheTimekeeperVouchesOnceASilentNodeHasNoTime(t *testing.T) {
+	c := startCluster(t)
+	c.stops[2]()
+	c.awaitVouch(1)
+	if now, err := c.clocks[2].Now(); err == nil {
+		t.Errorf("the silent node still has the time %v", now)
+	}
+}
+
+func (c *cluster) awaitVouch(i int) {
+	for deadline := time.Now().Add(time.Minute); !c.clocks[i].ConfirmByTimekeeper(c.t.Context()); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatal("the timekeeper does not vouch for the time")
+		}
+	}
+}
+
+// Node 3 has run on to the end of its sample, and then takes the time from a timekeeper that is behind.
+func TestTheTimekeeperVouchesForATimeThatPassedUnderAnExpiredSample(t *testing.T) {
+	c := startCluster(t)
+	ahead := c.clocks[2]
+	ahead.mu.Lock()
+	f := *ahead.follower.Load()
+	now := rawtime.Now()
+	passed := f.sample.at(now).Earliest.Add(3 * time.Second)
+	f.sample = sample{reading{Interval{passed, passed}, f.sample.term}, now, now}
+	ahead.follower.Store(&f)
+	ahead.mu.Unlock()
+	c.awaitVouch(1)
+	if now, err := c.clocks[1].Now(); err == nil && now.Latest < passed {
+		t.Errorf("a time that is %v behind was confirmed", passed.Sub(now.Latest))
+	}
 }

@@ -86,6 +86,7 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 			c.longestSilence = max(c.longestSilence, sampleLifetime+received.Sub(last.sample.expires))
 			silence.Set(c.longestSilence.Seconds())
 		}
+		c.rememberPassed()
 		c.follower.Store(&next)
 		c.mu.Unlock()
 		width.Set(next.sample.Latest.Sub(next.sample.Earliest).Seconds())
@@ -104,6 +105,9 @@ func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *inter
 	next, r := c.follower.Load().answerNewTerm(s.term, rawtime.Now())
 	c.follower.Store(&next)
 	c.mu.Unlock()
+	if s.term == 0 && r.term != 0 {
+		r.Latest = max(r.Latest, c.floor())
+	}
 	if c.checkSuspensions() != next.suspensions {
 		r = reading{}
 	}

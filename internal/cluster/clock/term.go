@@ -43,20 +43,33 @@ type timekeeperTerm struct {
 	resign context.CancelFunc
 	// suspensions is what rawtime.Suspensions was before the term took its time.
 	suspensions uint64
+	// inheritedLimit bounds the timestamps of earlier terms, and derivable each node's of this one.
+	inheritedLimit base.Timestamp
+	derivable      map[base.NodeID]base.Timestamp
 }
 
-func (c *Clock) answerProbe(context.Context, base.NodeID, *wire.Empty) (*reading, error) {
+func (c *Clock) answerProbe(_ context.Context, from base.NodeID, _ *wire.Empty) (*reading, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var r reading
-	if o := c.timekeeperTerm; o != nil {
-		r = o.read(rawtime.Now(), o.term.Until())
-		if c.countSuspensions() != o.suspensions {
-			o.resign()
-			r = reading{}
-		}
+	now := rawtime.Now()
+	r := c.readAsTimekeeper(now)
+	if r.term != 0 {
+		c.timekeeperTerm.derivable[from] = c.timekeeperTerm.highestDerivable(now)
 	}
 	return &r, nil
+}
+
+// readAsTimekeeper returns the zero reading if this node cannot answer as the timekeeper. The caller holds mu.
+func (c *Clock) readAsTimekeeper(now rawtime.Instant) reading {
+	o := c.timekeeperTerm
+	if o == nil {
+		return reading{}
+	}
+	if c.countSuspensions() != o.suspensions {
+		o.resign()
+		return reading{}
+	}
+	return o.read(now, o.term.Until())
 }
 
 // keepTime serves one term as timekeeper, and keeps raising the timestamp limit. The election
@@ -74,7 +87,10 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 	if err != nil {
 		return
 	}
-	o := &timekeeperTerm{timekeeper: k, term: term, resign: resign, suspensions: suspensions}
+	o := &timekeeperTerm{
+		timekeeper: k, term: term, resign: resign, suspensions: suspensions,
+		inheritedLimit: stored, derivable: map[base.NodeID]base.Timestamp{},
+	}
 	c.setTimekeeperTerm(o)
 	defer c.setTimekeeperTerm(nil)
 	isTimekeeper.Inc()

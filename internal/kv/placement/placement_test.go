@@ -275,3 +275,29 @@ func TestAVoterRecordIsReplacedOnlyAtTheVersionThatWasRead(t *testing.T) {
 		version = next
 	}
 }
+
+func TestWitnessesCoverAShardIfOneHolderAtMostIsMissing(t *testing.T) {
+	m := &Map{plane: controltest.Start(t).Found(1, control.Config{})[0]}
+	type nodes = []base.NodeID
+	for _, c := range []struct {
+		shard     balance.Assignment
+		witnesses nodes
+		want      bool
+	}{
+		{balance.Assignment{Nodes: nodes{1, 2, 3}}, nodes{3}, true},
+		{balance.Assignment{Nodes: nodes{1, 4, 5}}, nodes{2, 3}, false},
+		{balance.Assignment{Nodes: nodes{3, 4, 5}}, nodes{2, 3, 4}, true},
+		{balance.Assignment{Nodes: nodes{1, 2, 4}, Leaving: nodes{5}}, nodes{2, 3}, false},
+		{balance.Assignment{Nodes: nodes{1, 2, 4}, Leaving: nodes{9}}, nodes{2, 3}, true},
+		{balance.Assignment{Nodes: nodes{4}}, nodes{2, 3}, false},
+	} {
+		m.current.Store(&view{
+			assignments: []balance.Assignment{{Nodes: nodes{1, 2, 3}}, c.shard},
+			gone:        make([]bool, 2),
+			states:      map[base.NodeID]State{9: Removed},
+		})
+		if got := m.Cover(c.witnesses); got != c.want {
+			t.Errorf("%v covers %v: got %v", c.witnesses, c.shard, got)
+		}
+	}
+}
