@@ -40,7 +40,7 @@ The loss of the timekeeper held it up for 2 s, where the longest wait was 0.9 s.
 | Frozen together | Test |
 |---|---|
 | A majority of the hosts, as the gateway last knew them | `TestMostMachinesThatWereFrozenTogetherDoNotConfirmEachOther` |
-| Eight machines, in a cluster of more than 15 | `TestKnownBugEightMachinesFrozenTogetherConfirmEachOther` |
+| Eight machines, in a cluster of more than 15 | `TestEightMachinesThatWereFrozenTogetherDoNotConfirmEachOther` |
 | Fewer, if they reach etcd, and one is the timekeeper and still has the role | `TestAFrozenTimekeeperThatKeptItsRoleDoesNotConfirmItsTime` |
 
 [Journal 1491](1491-a-woken-node-becomes-the-timekeeper.md) adds a fourth case.

@@ -24,7 +24,7 @@ The tests are `TestMostMachinesThatWereFrozenTogetherServeNoStaleRead`, `TestMos
 
 ## What is still open
 
-**Eight machines, in a cluster of ten or more** (`TestKnownBugEightMachinesFrozenTogetherConfirmEachOther`). A round still ends with seven witnesses, which bounds its cost.
+[Journal 1532](1532-no-bound-on-the-witnesses.md) has since removed the bound of seven witnesses, under which eight machines confirmed each other.
 
 **All nodes but one of each shard, frozen during a commit wait** (`TestKnownBugAllButOneMachineFrozenDuringACommitWaitConfirmEachOther`). A replica votes for a commit before its timestamp has passed.
 If the witnesses are all frozen just then, the remaining node acknowledges the commit, and they wake with a time below it. The lag is at most that commit's wait: under a millisecond as a rule, and up to a read lease after a change of leader.

@@ -670,3 +670,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it |
 | [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority |
+| [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses |

@@ -16,13 +16,9 @@ import (
 // raises its Latest to theirs. If one of them was not frozen, Latest is then at or above the time at
 // which the statement began, however long the messages took. As in Raft's ReadIndex, only an answer to
 // a question that was sent after the statement began will do, and concurrent statements share one.
-const (
-	// maxWitnesses makes a majority of every shard of up to nine nodes, together with the one that asks.
-	// It bounds what a round costs in a larger cluster.
-	maxWitnesses = 7
-	// hedgeDelay is how long a round waits before it asks one more node for each answer that it may lack.
-	hedgeDelay = 5 * time.Millisecond
-)
+
+// hedgeDelay is how long a round waits before it asks all other nodes.
+const hedgeDelay = 5 * time.Millisecond
 
 // confirmMethod is intervalMethod, which nodes of every version answer. Term 0 changes nothing there.
 var confirmMethod = new(*intervalMethod).FailFast()
@@ -56,7 +52,7 @@ const (
 	// ByFew means as many nodes as a majority of a shard needs, but fewer than ByQuorum. They may have
 	// been frozen together with this one: see ConfirmByTimekeeper.
 	ByFew
-	// ByQuorum means maxWitnesses nodes, or enough to make a majority of all and leave the rest unable
+	// ByQuorum means enough nodes to make a majority of all and leave the rest unable
 	// to commit. So if the witnesses were all frozen, no shard has gone on without them.
 	ByQuorum
 )
@@ -98,7 +94,7 @@ func (c *Clock) askPeers() Confirmation {
 // findWitnesses asks nodes until a quorum has confirmed the time, or none is left. It begins
 // with the last round's witnesses, so a node that is slow or down delays only one round.
 func (c *Clock) findWitnesses(last, peers []base.NodeID) (witnesses []base.NodeID, quorum bool) {
-	majority := min(maxWitnesses, (len(peers)+1)/2)
+	majority := (len(peers) + 1) / 2
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	answers, pending := make(chan base.NodeID), 0 // an answer is 0 if the node has not confirmed
@@ -131,17 +127,17 @@ func (c *Clock) findWitnesses(last, peers []base.NodeID) (witnesses []base.NodeI
 	for pending > 0 && !quorum {
 		select {
 		case <-hedge.C:
-			askMore(maxWitnesses - len(witnesses))
+			askMore(len(peers))
 		case node := <-answers:
 			pending--
 			if node != 0 {
 				witnesses = append(witnesses, node)
-				quorum = len(witnesses) == maxWitnesses || len(witnesses) >= majority && c.confirmer.peers.Cover(witnesses)
+				quorum = len(witnesses) >= majority && c.confirmer.peers.Cover(witnesses)
 			} else {
 				askMore(2) // so that a node which is cut off from a large cluster soon knows
 			}
 			if !quorum && pending == 0 {
-				askMore(maxWitnesses - len(witnesses))
+				askMore(len(peers))
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func TestWhoConfirmsATime(t *testing.T) {
 		{nodes: 7, up: []base.NodeID{1, 3, 5, 7}, want: ByQuorum},
 		{nodes: 15, up: []base.NodeID{1, 2, 3, 4, 5, 6, 7}, want: ByFew},
 		{nodes: 50, up: []base.NodeID{1, 20, 50}, want: ByFew},
-		{nodes: 50, up: []base.NodeID{1, 5, 10, 15, 20, 30, 40, 50}, want: ByQuorum},
+		{nodes: 50, up: []base.NodeID{1, 5, 10, 15, 20, 30, 40, 50}, want: ByFew},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			s := startHandSet(t, c.nodes, c.up...)
@@ -177,8 +177,14 @@ func TestKnownBugAllButOneMachineFrozenDuringACommitWaitConfirmEachOther(t *test
 	knownbug.Expect(t, bug)
 }
 
-func TestKnownBugEightMachinesFrozenTogetherConfirmEachOther(t *testing.T) {
-	knownbug.Expect(t, confirmFrozen(t, 17, 1, 2, 3, 4, 5, 6, 7, 8))
+func TestEightMachinesThatWereFrozenTogetherDoNotConfirmEachOther(t *testing.T) {
+	for _, nodes := range []int{10, 17} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			if err := confirmFrozen(t, nodes, 1, 2, 3, 4, 5, 6, 7, 8); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 // Nobody has taken its role, as after a short freeze, or one that took in etcd. On a busy machine its term may end first.
