@@ -677,3 +677,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
 | [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
 | [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
+| [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it |
+| [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority |
+| [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses |
