@@ -142,6 +142,10 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	own := slices.DeleteFunc(slices.Clone(n.placement.Layout().Live()), func(id base.ShardID) bool {
+		return !slices.Contains(n.placement.Holders(id), n.plane.Self())
+	})
+	n.shards.Hold(own)
 	witness := replica.NewWitness(n.transport, nil, filepath.Join(n.Dir, raftDir), n.placement.Nodes)
 	n.txns = txn.New(txn.Config{
 		Transport: n.transport, Clock: n.clock, Shards: n.placement, Host: n.shards, Witness: witness,
@@ -175,6 +179,7 @@ func (n *node) serveShards(ctx context.Context) (err error) {
 	n.spawn(func(ctx context.Context) { n.plane.FollowVersion(ctx, n.Dir) })
 	n.spawn(func(ctx context.Context) { n.plane.RaiseVersion(ctx, n.placement.Removed) })
 	n.spawn(n.txns.Recover)
+	n.spawn(func(ctx context.Context) { n.txns.CompareShards(ctx, own, n.announceLoss) })
 	n.usage = usage.New(usage.Config{Plane: n.plane, Transport: n.transport, Shards: n.shards, Leases: n.leases, File: filepath.Join(n.Dir, usageFile)})
 	n.spawn(n.usage.Run)
 	n.onStop(n.usage.Close) // once the shards have resigned, and serve no more reads
@@ -188,7 +193,7 @@ func (n *node) announceLoss(ctx context.Context) error {
 	if !n.started.Load() {
 		return errors.New("the node is still starting")
 	}
-	slog.Warn("--trust-disk or a node's removal gives up writes: every secondary index needs a REINDEX")
+	slog.Warn("a shard goes on without acknowledged writes: every secondary index needs a REINDEX")
 	return n.jobs.NoteLoss(ctx)
 }
 

@@ -96,7 +96,7 @@ func TestAClusterOfTheOldestFormatAcceptsALossOnlyOnceItIsUpgraded(t *testing.T)
 
 // Nodes 1 and 2 go back to old disks, node 3 was down, and node 4 loses its receipts. The shards that have
 // a replica on node 4 keep their part of a commit, and the others lose theirs.
-func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
+func TestNoIndexStaysInUseAfterALossThatNoReplicaNotices(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4})
 	conn := c.Node(1).Connect()
@@ -126,7 +126,7 @@ func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
 			bug = fmt.Errorf("an index that is in use differs from its table: %s", rows[0])
 		}
 	}
-	knownbug.Intermittent(t, bug)
+	must(t, bug)
 }
 
 // Every shard loses a rewrite. The operator accepts that only for the shards of one node, and may yet find the last one's disks.

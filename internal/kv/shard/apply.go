@@ -61,6 +61,7 @@ func (m *machine) Apply(ctx context.Context, commands [][]byte, batch *pebble.Ba
 		}
 	}
 	a.setOutcomes(a.concluded)
+	a.storeShared()
 	if a.next.marks != m.state.marks {
 		a.setRecord(store.RecordKey(m.id, marksKind, nil), &a.next.marks)
 	}
@@ -92,7 +93,8 @@ type applier struct {
 	prepared  []*prepare // in this batch; one whose outcome is in the batch too is never stored
 	resolved  []*prepare
 	concluded []Outcome
-	notable   bool // a renewal or an index step was applied, which others may wait for
+	partners  []base.ShardID // whose sharedCommits have changed
+	notable   bool           // a renewal or an index step was applied, which others may wait for
 }
 
 func (a *applier) apply(ctx context.Context, cmd *command, entry []byte) error {
@@ -175,6 +177,9 @@ func (a *applier) resolve(outcome Outcome) {
 	}
 	if outcome.Status == Committed && !p.stored.Load() {
 		a.setVersions(a.host.store, p.Attempt, outcome.Time)
+	}
+	if outcome.Status == Committed {
+		a.share(p.Attempt, outcome.Time)
 	}
 	a.conclude(outcome.ID, outcome.PrepareResult)
 }

@@ -60,6 +60,7 @@ type Host struct {
 
 	machines     sync.Map // base.ShardID to *machine
 	discarded    sync.Map // has each store.Part that was given to DiscardRemoved
+	held         sync.Map // has each base.ShardID that is on Hold
 	hasDiscarded atomic.Bool
 	latestLimits atomic.Pointer[GCLimits]
 	trimPeriod   time.Duration

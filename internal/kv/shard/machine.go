@@ -25,6 +25,7 @@ type machine struct {
 
 	// Only the apply goroutine uses these.
 	prepares         map[ID]*prepare
+	shared           map[base.ShardID]sharedCommits
 	transferredLocks []locktable.Held[ID] // of the last renewal; not stored, since locks may be lost
 	leaseTerm        uint64               // of the last renewal; likewise
 
@@ -80,6 +81,9 @@ func (m *machine) load() error {
 		return err
 	}
 	m.state.countPins()
+	if m.shared, err = m.storedShared(); err != nil {
+		return err
+	}
 	prepares, err := m.storedPrepares(store.RecordSpan(m.id, prepareKind))
 	if err != nil {
 		return err

@@ -29,6 +29,7 @@ var (
 	ReportMethod          = transport.NewMethod[ReportRequest, Report](36, "shard.report").FailFast()
 	LocksMethod           = transport.NewMethod[LocksRequest, LocksReply](170, "shard.locks")
 	IsLeaderMethod        = transport.NewMethod[Reference, Redirect](81, "shard.is-leader").FailFast()
+	CompareMethod         = transport.NewMethod[CompareRequest, CompareReply](156, "shard.compare").FailFast()
 	resolveMessage        = transport.NewOneWay[resolution](37, "shard.resolve")
 	releaseMessage        = transport.NewOneWay[Reference](38, "shard.release")
 )

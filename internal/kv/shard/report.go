@@ -147,6 +147,9 @@ func (l *leader) reportUnlocking(req *ReportRequest) (*Report, error) {
 		Split: l.splitText, Node: l.host.transport.Self(), Indexes: make([]IndexReport, len(req.Indexes)),
 		Locks: l.locks.Len(), Attempts: l.intents.len(), SafePoint: l.state.SafePoint, ResolvedBefore: l.resolvedBefore,
 	}
+	if l.isHeld() { // its partners must keep the outcomes that they will be asked for
+		r.ResolvedBefore = 0
+	}
 	for i, index := range req.Indexes {
 		if use := l.reads[index]; use != nil {
 			r.Indexes[i] = *use

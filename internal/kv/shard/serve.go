@@ -62,6 +62,9 @@ func (h *Host) handleRequests() {
 	ActivateMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *ActivateRequest) (*Redirect, error) {
 		return atLeader(h, req.Shard, func(l *leader) (*Redirect, error) { return new(Redirect), l.activate(ctx, &req.Inheritance) })
 	})
+	CompareMethod.Handle(t, func(ctx context.Context, _ base.NodeID, req *CompareRequest) (*CompareReply, error) {
+		return atLeader(h, req.Shard, func(l *leader) (*CompareReply, error) { return l.compare(ctx, req) })
+	})
 	IsLeaderMethod.Handle(t, h.serveIsLeader)
 	resolveMessage.Handle(t, h.serveResolve)
 	releaseMessage.Handle(t, h.serveRelease)

@@ -58,8 +58,8 @@ func (a *applier) applySplitState(s *SplitState) {
 }
 
 // isClosed reports whether the shard has no data to serve, because it is a sealed parent or a child that is
-// still being filled.
-func (l *leader) isClosed() bool { return l.sealed || l.state.filling }
+// still being filled, or may not serve it yet (Host.Hold).
+func (l *leader) isClosed() bool { return l.sealed || l.state.filling || l.isHeld() }
 
 // logSplitState returns once a state has applied. A seal takes effect when it is proposed, since the entry
 // may commit whatever becomes of this call.

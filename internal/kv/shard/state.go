@@ -20,6 +20,7 @@ const (
 	sstSetKind      = 'p' // a marker for each SST set that this replica holds
 	splitKind       = 's' // the one SplitState, if the shard has ever been a parent
 	activeKind      = 'a' // a marker that a child has been activated
+	sharedKind      = 'c' // the last sharedCommits, by partner
 	sideWriteKind   = 'u' // sideWrites, which only version 2 makes
 )
 

@@ -2,7 +2,7 @@ package catalog
 
 import "ledgerline/internal/base/pgerr"
 
-// An operator can have a shard go on without writes that it had acknowledged. Those may be a build's
+// A shard can go on without writes that it had acknowledged, mostly on an operator's word. Those may be a build's
 // entries, or one half of a commit whose rows and entries are on different shards. So the catalog counts
 // such losses, and a secondary index that is older than the last one is suspect until it is rebuilt.
 
@@ -30,6 +30,6 @@ func (s *Schema) Reported(fk ForeignKey) *ForeignKey {
 
 // ErrSuspect is the error of a statement that cannot do without a suspect index.
 func ErrSuspect(ix *Index) error {
-	return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because --trust-disk or a node's removal has given up writes", ix.Name).
+	return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because a shard has lost writes", ix.Name).
 		WithHint("Rebuild it with REINDEX.")
 }
