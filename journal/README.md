@@ -669,3 +669,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners |
+| [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |

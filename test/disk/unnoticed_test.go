@@ -258,3 +258,30 @@ func TestACleanStopDoesNotReleaseAShardThatHasLostABuild(t *testing.T) {
 	n.Restart()
 	must(t, missesRows(t, n.Connect()))
 }
+
+// The binary of 2f7de1f neither reads a build's receipt nor deletes it, and here a switch stands in for that.
+// The shard has lost elections too, so its log is still behind the receipt after it has gone on.
+func TestKnownBugALossThatAnEarlierReleaseAcceptedMustBeAcceptedAgain(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"version.four"}}).Node(1)
+	n.Connect().Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
+	before := n.CopyDisk()
+	for range 3 {
+		n.Restart()
+		awaitCode(t, n.Connect(), "", "SELECT count(*) FROM orders")
+	}
+	n.Connect().Do("CREATE INDEX by_buyer ON orders (buyer)")
+	n.Kill()
+	restoreShards(t, n, before)
+	argv := n.Argv
+	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=version.four,replica.no-voter-record"}, argv, []string{"--trust-disk"})
+	n.Restart()
+	awaitCode(t, n.Connect(), "", "SELECT count(*) FROM orders")
+	awaitText(t, n, "every secondary index needs a REINDEX")
+
+	n.Kill()
+	n.Argv = argv
+	n.Restart()
+	knownbug.Expect(t, n.Connect().Try("SELECT count(*) FROM orders"))
+	awaitText(t, n, "a shard has acknowledged writes that this replica lacks")
+}
