@@ -10,7 +10,7 @@ Status: current. It narrows what [1440](1440-a-receipt-for-each-build.md) left o
 A node that starts asks every shard for what it shares with the node's own, and asks the partner for its result, by the code that the recovery of a commit uses. A sound shard never calls a committed attempt aborted, so a power cut raises no alarm.
 If one does, the node announces a loss as `--trust-disk` would ([780](780-distrust-indexes-after-an-accepted-loss.md)): every secondary index is suspect until it is rebuilt, and foreign keys become `NOT VALID`.
 
-Until then the node *holds* its shards: as their leader it serves no read or write, and keeps the cluster from forgetting outcomes. It waits only 1 s in each round for a shard that has no leader, and asks that one again in the background.
+Until then the node *holds* its shards: as their leader it serves no read or write, and keeps the cluster from forgetting outcomes. It waits only 1 s in each round for a shard that has no leader, or 5 s if that had one a moment ago, and asks that one again in the background.
 When such a shard returns, it is held itself. So of two shards, the later one sees the other.
 
 **What we rejected.** The outcome could carry the other participants' receipts, so that the shard would stay down. That takes a format version, and misses a partner that returns after the shard has gone on, since a term and an index can be used again.

@@ -93,14 +93,14 @@ func TestAPowerCutInTheMiddleOfCommitsLeavesTheIndexesInUse(t *testing.T) {
 	}
 }
 
-// Node 3 is only paused, so it holds no shard, and may come to lead the one that has lost its part before the loss is announced.
+// Node 3 misses the commit without a restart, so it holds no shard, and may come to lead the one that has lost its part before the loss is announced.
 func TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch"}})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
 	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
-	c.Node(3).Pause()
+	c.Node(3).SetFault("replica.frozen", true)
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
 	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
@@ -112,7 +112,7 @@ func TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced(t *testing
 	c.Node(1).RestoreDisk(first)
 	c.Node(2).RestoreDisk(second)
 	must(t, os.RemoveAll(filepath.Join(c.Node(4).Dir, "raft", "RECEIPTS")))
-	c.Node(3).Resume()
+	c.Node(3).SetFault("replica.frozen", false)
 	for _, n := range restarted {
 		n.Start()
 	}

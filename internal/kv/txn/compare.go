@@ -18,6 +18,8 @@ const (
 	// comparePause is the pause between two rounds of a comparison that holds no shard up, and
 	// after the announcement of a loss has failed.
 	comparePause = time.Second
+	// electionGrace is how long a comparison waits for a shard that has answered it, and then lost its leader.
+	electionGrace = 5 * time.Second
 	// maxCompared bounds the commits that one call asks a shard for.
 	maxCompared = 256
 )
@@ -34,7 +36,10 @@ func (db *DB) CompareShards(ctx context.Context, own []base.ShardID, announceLos
 	}
 	live := slices.Sorted(slices.Values(db.Layout().Live()))
 	own = slices.Sorted(slices.Values(own))
-	c := comparison{db: db, own: own, live: live, unasked: slices.Clone(live), expected: map[base.ShardID][]shard.ID{}, led: map[base.ShardID]bool{}}
+	c := comparison{
+		db: db, own: own, live: live, unasked: slices.Clone(live),
+		expected: map[base.ShardID][]shard.ID{}, led: map[base.ShardID]bool{}, lastLed: map[base.ShardID]time.Time{},
+	}
 	for held := slices.Clone(own); len(c.unasked)+len(c.expected) > 0; {
 		ledBefore := maps.Clone(c.led)
 		c.collect(ctx)
@@ -45,8 +50,12 @@ func (db *DB) CompareShards(ctx context.Context, own []base.ShardID, announceLos
 			}
 			break
 		}
+		if ctx.Err() != nil {
+			return
+		}
+		electing := c.awaitsElection()
 		held = slices.DeleteFunc(held, func(id base.ShardID) bool {
-			compared := ledBefore[id] && c.led[id]
+			compared := ledBefore[id] && c.led[id] && !electing || !slices.Contains(live, id)
 			if compared {
 				db.host.Compared(id)
 			}
@@ -83,6 +92,17 @@ type comparison struct {
 	unasked   []base.ShardID              // that have yet to say what they share
 	expected  map[base.ShardID][]shard.ID // the commits that each shard has yet to be asked for
 	led       map[base.ShardID]bool       // it had a leader when it was last called
+	lastLed   map[base.ShardID]time.Time
+}
+
+// awaitsElection reports whether a shard has only just lost its leader. Its own nodes may no longer hold it.
+func (c *comparison) awaitsElection() bool {
+	for id, at := range c.lastLed {
+		if !c.led[id] && time.Since(at) < electionGrace {
+			return true
+		}
+	}
+	return false
 }
 
 // collect asks shards for the commits that they share with others.
@@ -136,7 +156,10 @@ func (c *comparison) call(ctx context.Context, requests []shard.CompareRequest) 
 		replies[i], errs[i] = route(ctx, c.db, requests[i].Shard, compareMethod{}, &requests[i], routeOptions{repeatable: true, blocksOthers: true})
 	})
 	for i, err := range errs {
-		c.led[requests[i].Shard] = err != errLeaderless
+		id := requests[i].Shard
+		if c.led[id] = err != errLeaderless; c.led[id] {
+			c.lastLed[id] = time.Now()
+		}
 		if err == ErrRetired { // its children have no outcomes, and share nothing yet
 			replies[i] = new(shard.CompareReply)
 		}
