@@ -24,5 +24,5 @@ Several nodes may announce one loss, and a start within about 35 s of it announc
 
 - The lost part stays lost, and the rest of its commit stays visible. The log names the shards.
 - Only a node that has restarted holds its shards. One that was merely cut off or paused can lead and serve until the others have announced the loss, and so can one that cannot reach the partner.
-  We know that by reading. `TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced` sets it up, but has not yet shown it. To close it, every new leader would have to call every shard before it serves.
+  The announcement can take a lease period (`TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced`). To close that, every new leader would have to call every shard before it serves.
 - There is no evidence of a commit whose outcome no partner had logged when it was asked, or whose partners ran an earlier release or have since been split.

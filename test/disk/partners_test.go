@@ -100,7 +100,8 @@ func TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced(t *testing
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
 	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
-	c.Node(3).SetFault("replica.frozen", true)
+	c.Node(3).Pause()
+	time.Sleep(12 * time.Second) // for its peers to drop their connections, in which the commit would wait for it
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
 	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
@@ -112,7 +113,7 @@ func TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced(t *testing
 	c.Node(1).RestoreDisk(first)
 	c.Node(2).RestoreDisk(second)
 	must(t, os.RemoveAll(filepath.Join(c.Node(4).Dir, "raft", "RECEIPTS")))
-	c.Node(3).SetFault("replica.frozen", false)
+	c.Node(3).Resume()
 	for _, n := range restarted {
 		n.Start()
 	}
@@ -128,4 +129,7 @@ func TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced(t *testing
 		}
 	}
 	knownbug.Intermittent(t, bug)
+	if bug != nil {
+		awaitCode(t, conn, pgerr.IndexCorrupted, "SELECT * FROM ledgerline.check_index('by_buyer')")
+	}
 }
