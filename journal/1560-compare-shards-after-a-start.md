@@ -24,5 +24,7 @@ Several nodes may announce one loss, and a start within about 35 s of it announc
 
 - The lost part stays lost, and the rest of its commit stays visible. The log names the shards.
 - Only a node that has restarted holds its shards. One that was merely cut off or paused can lead and serve until the others have announced the loss, and so can one that cannot reach the partner.
-  The announcement can take a lease period (`TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced`). To close that, every new leader would have to call every shard before it serves.
+  We know that by reading. To close it, every new leader would have to call every shard before it serves.
+- A statement that began before the announcement can still read the index. `TestKnownBugAnIndexIsReadUntilALossIsAnnounced` shows that in most runs: one `check_index` finds the difference, and the next, a millisecond later, gets XX002.
+  We tried to hold the shards 12 s longer, so that waiting statements would give up. `check_index` still found the difference, and an ordinary query was right in five runs, with or without that. So we took it out.
 - There is no evidence of a commit whose outcome no partner had logged when it was asked, or whose partners ran an earlier release or have since been split.

@@ -93,8 +93,8 @@ func TestAPowerCutInTheMiddleOfCommitsLeavesTheIndexesInUse(t *testing.T) {
 	}
 }
 
-// Node 3 misses the commit without a restart, so it holds no shard, and may come to lead the one that has lost its part before the loss is announced.
-func TestKnownBugANodeThatHasNotRestartedServesBeforeALossIsAnnounced(t *testing.T) {
+// The check begins before the loss is announced. Node 3 misses the commit without a restart, so it holds no shard either.
+func TestKnownBugAnIndexIsReadUntilALossIsAnnounced(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch"}})
 	conn := c.Node(1).Connect()

@@ -157,7 +157,8 @@ func (c *comparison) call(ctx context.Context, requests []shard.CompareRequest) 
 	})
 	for i, err := range errs {
 		id := requests[i].Shard
-		if c.led[id] = err != errLeaderless; c.led[id] {
+		c.led[id] = err != errLeaderless
+		if c.led[id] {
 			c.lastLed[id] = time.Now()
 		}
 		if err == ErrRetired { // its children have no outcomes, and share nothing yet
