@@ -680,3 +680,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it |
 | [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority |
 | [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses |
+| [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners |
+| [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |

@@ -93,7 +93,7 @@ func TestAClusterOfTheOldestFormatAcceptsALossOnlyOnceItIsUpgraded(t *testing.T)
 
 // Nodes 1 and 2 go back to old disks, node 3 was down, and node 4 loses its receipts. The shards that have
 // a replica on node 4 keep their part of a commit, and the others lose theirs.
-func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
+func TestNoIndexStaysInUseAfterALossThatNoReplicaNotices(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4})
 	conn := c.Node(1).Connect()
@@ -123,7 +123,7 @@ func TestKnownBugAnIndexStaysInUseAfterALossThatNobodyNotices(t *testing.T) {
 			bug = fmt.Errorf("an index that is in use differs from its table: %s", rows[0])
 		}
 	}
-	knownbug.Intermittent(t, bug)
+	must(t, bug)
 }
 
 // Every shard loses a rewrite. The operator accepts that only for the shards of one node, and may yet find the last one's disks.
@@ -180,4 +180,31 @@ func TestACleanStopDoesNotReleaseAShardThatHasLostABuild(t *testing.T) {
 	n.Argv = slices.Concat(n.Argv, []string{"--trust-disk"})
 	n.Restart()
 	must(t, missesRows(t, n.Connect()))
+}
+
+// The binary of 2f7de1f neither reads a build's receipt nor deletes it, and here a switch stands in for that.
+// The shard has lost elections too, so its log is still behind the receipt after it has gone on.
+func TestKnownBugALossThatAnEarlierReleaseAcceptedMustBeAcceptedAgain(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"version.four"}}).Node(1)
+	n.Connect().Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
+	before := n.CopyDisk()
+	for range 3 {
+		n.Restart()
+		awaitCode(t, n.Connect(), "", "SELECT count(*) FROM orders")
+	}
+	n.Connect().Do("CREATE INDEX by_buyer ON orders (buyer)")
+	n.Kill()
+	restoreShards(t, n, before)
+	argv := n.Argv
+	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=version.four,replica.no-voter-record"}, argv, []string{"--trust-disk"})
+	n.Restart()
+	awaitCode(t, n.Connect(), "", "SELECT count(*) FROM orders")
+	awaitText(t, n, "every secondary index needs a REINDEX")
+
+	n.Kill()
+	n.Argv = argv
+	n.Restart()
+	knownbug.Expect(t, n.Connect().Try("SELECT count(*) FROM orders"))
+	awaitText(t, n, "a shard has acknowledged writes that this replica lacks")
 }
