@@ -47,16 +47,20 @@ func (d *derivation) bringUpToDate(buffered *bufferedTable, table *codec.Table) 
 		if !altered {
 			continue
 		}
-		before := old
-		if w.base == nil || table.Decode(w.base, old) != nil {
-			before = nil
-		}
-		if err := table.CheckRow(env, d.db.clusterVersion(), row, before); err != nil {
+		if err := d.db.checkWrite(env, table, w, row, old); err != nil {
 			return err
 		}
 		env.Reset()
 	}
 	return nil
+}
+
+// checkWrite enforces NOT NULL and CHECK on a write, whose row has been decoded. old is scratch space.
+func (db *DB) checkWrite(env *expr.Env, table *codec.Table, w *write, row, old []datum.Datum) error {
+	if w.base == nil || table.Decode(w.base, old) != nil {
+		old = nil
+	}
+	return table.CheckRow(env, db.clusterVersion(), row, old)
 }
 
 // checkFits is for a row that is newer than a statement's snapshot. The statement holds no lease, so a column may

@@ -64,6 +64,7 @@ type bufferedTable struct {
 	columns      int // no row lacks a volatile default among that many, from the first
 	latest       rowFinder
 	overlays     map[base.IndexID]*overlay
+	checked      []checkedRows // in the order of their writes, and never empty
 }
 
 // The overheads are what a write and a locked read cost beyond their bytes: slots in a
@@ -91,7 +92,7 @@ func (b *buffer) find(table *codec.Table) *bufferedTable {
 func (b *buffer) open(table *codec.Table) *bufferedTable {
 	t := b.find(table)
 	if t == nil {
-		t = &bufferedTable{Table: table, columns: len(table.Columns)}
+		t = &bufferedTable{Table: table, columns: len(table.Columns), checked: []checkedRows{{writes: b.writes.len, table: table}}}
 		b.tables = append(b.tables, t)
 	}
 	t.columns = min(t.columns, len(table.Columns))
@@ -219,6 +220,8 @@ func (b *buffer) truncate(to Savepoint) {
 	b.undoneReads = append(b.undoneReads, b.lockedReads[kept:]...)
 	b.lockedReads = b.lockedReads[:kept]
 	for _, t := range b.tables {
+		t.checked[0].writes = min(t.checked[0].writes, b.writes.len)
+		t.checked = slices.DeleteFunc(t.checked, func(c checkedRows) bool { return c.writes > b.writes.len })
 		for _, o := range t.overlays {
 			o.seen = min(o.seen, b.writes.len)
 		}

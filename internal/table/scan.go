@@ -76,6 +76,7 @@ type Rows struct {
 	lookup       *lookupSource  // nil if the entries have all that is needed
 	locks        *lockSource    // nil unless rows are locked after they are read
 	overlay      *overlaySource // nil unless the transaction has written the table
+	own          *bufferedTable // likewise, but also for a read by key
 	source       source
 	statement    *Statement
 	table        *catalog.Table
@@ -107,6 +108,9 @@ func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
 			r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
 			if err == nil {
 				err = r.statement.confirmOwnRows(ctx)
+			}
+			if err == nil {
+				err = r.statement.checkNewerConstraints(ctx, r.own, r.table)
 			}
 			if err != nil || len(r.batch) == 0 {
 				return nil, err
@@ -265,7 +269,7 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 		return err
 	}
 	s.readSeveral, s.hasScanned = s.hasScanned || !p.byKey || len(scan.Ranges) > 1, true
-	r.statement, r.table, r.format, r.filter, r.limit = s, scan.Table, p.index, scan.Filter, scan.Limit
+	r.statement, r.table, r.format, r.filter, r.limit, r.own = s, scan.Table, p.index, scan.Filter, scan.Limit, p.own
 	if p.firstRead != 0 { // the entries of an index are no older than its build
 		r.firstRead = max(p.firstRead, p.index.ReadableAt)
 	}

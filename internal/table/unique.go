@@ -59,6 +59,9 @@ func (s *Statement) checkUnique(ctx context.Context, from int) error {
 		}
 		if w.table != buffered {
 			buffered, table = w.table, s.txn.db.compile(s.schema.TableByID(w.table.ID))
+			if first := &buffered.checked[0]; first.writes >= s.start {
+				first.table = table // an action may have written under a later definition
+			}
 		}
 		if uniqueKeys, err = s.appendUniqueKeys(ctx, uniqueKeys, table, w); err != nil {
 			return err

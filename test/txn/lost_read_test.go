@@ -81,20 +81,3 @@ func TestKnownBugALongBlockThatReadsItsInsertsFailsAfterAFailover(t *testing.T) 
 	}
 	knownbug.Intermittent(t, err) // if the leadership had moved before the kill, no lock is lost
 }
-
-// The build does not wait for the block, whose insert has locked no value. PostgreSQL's would wait, and fail.
-func TestKnownBugABlockReadsItsDuplicateInANewerUniqueIndex(t *testing.T) {
-	t.Parallel()
-	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
-	writer, builder := node.Connect(), node.Connect()
-	builder.Do("create table names (id int primary key, name text)")
-	builder.Do("insert into names values (2, 'a')")
-	writer.Do("begin; insert into names values (1, 'a')")
-	builder.Do("create unique index on names (name)")
-	var bug error
-	if got := writer.Int("select count(*) from names where name = 'a'"); got > 1 {
-		bug = fmt.Errorf("the block reads %d rows with one unique value", got)
-	}
-	writer.Fails(pgerr.UniqueViolation, "commit")
-	knownbug.Expect(t, bug)
-}

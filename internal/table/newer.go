@@ -1,0 +1,148 @@
+package table
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+)
+
+// A new constraint waits for no open transaction, so it can be newer than a block's rows. The commit enforces it.
+// But a statement must not show rows that its own schema forbids, so it checks them before it reads them.
+
+// A checkedRows says that a table's buffered rows met a definition's constraints when the transaction had made
+// so many writes. Later writes were checked by their statements.
+type checkedRows struct {
+	writes  int
+	table   *codec.Table
+	version uint64 // of the schema, or 0 if the rows were written under that definition
+}
+
+// checkNewerConstraints fails if the statement reads rows of its transaction that violate a constraint which came after
+// them. One that only updates or deletes a row by its key shows nothing, and may be putting that row right.
+func (s *Statement) checkNewerConstraints(ctx context.Context, rows *bufferedTable, definition *catalog.Table) error {
+	if rows == nil || !s.readOwnRow || s.reader != nil || !s.readSeveral && !s.returnsRows {
+		return nil
+	}
+	next := len(rows.checked)
+	for next > 1 && rows.checked[next-1].writes > s.start {
+		next--
+	}
+	last := rows.checked[next-1]
+	if last.table.Table == definition || last.version >= s.schema.Version {
+		return nil
+	}
+	table := s.txn.db.compile(definition)
+	if table.Revision != last.table.Revision && !s.schema.Drafts(table.ID) {
+		if err := s.checkEarlierRows(ctx, rows, table); err != nil {
+			return err
+		}
+	}
+	published, _ := s.schema.Published().IndexByID(table.Primary.ID) // the transaction's own DDL has checked its rows
+	for _, index := range table.Secondary {
+		if published != nil && isReadableKey(published.Index(index.ID)) && !isReadableKey(last.table.Table.Index(index.ID)) {
+			if err := s.takeEarlierValues(ctx, rows, table, index); err != nil {
+				return err
+			}
+		}
+	}
+	rows.checked = slices.Insert(rows.checked, next, checkedRows{s.start, table, s.schema.Version})
+	return nil
+}
+
+func isReadableKey(index *catalog.Index) bool {
+	return index != nil && index.Unique && index.Published && index.State.Reads() && !index.ForTarget
+}
+
+// eachEarlierRow visits the transaction's rows of a table, as the statement sees them.
+func (s *Statement) eachEarlierRow(ctx context.Context, rows *bufferedTable, visit func(*write) error) error {
+	b := &s.txn.buffer
+	for position := range s.start {
+		w := b.writes.at(position)
+		if w.table != rows || w.row == nil || w.superseded && b.lookup(rows, w.key, s.start) != position {
+			continue
+		}
+		if err := s.timeSlice.Step(ctx); err != nil {
+			return err
+		}
+		if err := visit(w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkEarlierRows enforces NOT NULL and CHECK.
+func (s *Statement) checkEarlierRows(ctx context.Context, rows *bufferedTable, table *codec.Table) error {
+	env := s.txn.newRowEnv(ctx)
+	defer env.Memory.Close()
+	row, old := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
+	return s.eachEarlierRow(ctx, rows, func(w *write) error {
+		env.Reset()
+		if err := table.Decode(w.row, row); err != nil {
+			return err
+		}
+		return s.txn.db.checkWrite(env, table, w, row, old)
+	})
+}
+
+// takeEarlierValues locks the rows' values in a unique index, as their statements would have done, and fails if one is taken.
+func (s *Statement) takeEarlierValues(ctx context.Context, rows *bufferedTable, table *codec.Table, index *codec.Index) error {
+	b := &s.txn.buffer
+	var locks []txn.Lock
+	err := s.eachEarlierRow(ctx, rows, func(w *write) error {
+		value, err := b.newUniqueValue(w, index, w.base)
+		if value == nil {
+			return err
+		}
+		if holders, err := b.appendEntries(nil, rows, index, value, successor(value), s.start); err != nil {
+			return err
+		} else if len(holders) > 1 {
+			return index.Duplicate(value)
+		}
+		c, err := s.txn.db.newUniqueKey(table, index, value)
+		if err != nil {
+			return err
+		}
+		if s.txn.db.reached(wire.V3) {
+			c.lock.Mode = txn.IfFree
+		}
+		locks = append(locks, c.lock)
+		if len(locks) < maxUniqueKeys {
+			return nil
+		}
+		return s.lockEarlierValues(ctx, rows, index, take(&locks, len(locks)))
+	})
+	if err != nil || len(locks) == 0 {
+		return err
+	}
+	return s.lockEarlierValues(ctx, rows, index, locks)
+}
+
+func (s *Statement) lockEarlierValues(ctx context.Context, rows *bufferedTable, index *codec.Index, locks []txn.Lock) error {
+	found, err := s.txn.lock(ctx, locks, txn.Block, txn.NoValues)
+	if err != nil {
+		return err
+	}
+	for i, holder := range found {
+		if absent(holder.Entry) {
+			// The snapshot may have a row with the value. One that is kept can have that beside any insert.
+			if holder.Changed > s.snapshot && !s.txn.KeepsSnapshot() {
+				return errConcurrentUpdate
+			}
+			continue
+		}
+		_, primaryKey, _, err := index.Split(holder.Key)
+		if err != nil {
+			return err
+		}
+		if s.ownWrite(rows, primaryKey) == nil {
+			return index.Duplicate(locks[i].Bytes)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package txn
+
+import (
+	"errors"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+const createNames = "create table names (id int primary key, name text); insert into names values (2, 'a')"
+
+func startNames(t *testing.T) (writer, builder *testcluster.Conn) {
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	writer, builder = node.Connect(), node.Connect()
+	builder.Do(createNames)
+	return writer, builder
+}
+
+// The build does not wait for the block, whose insert has locked no value. PostgreSQL's would wait, and fail.
+func TestABlockReadsNoDuplicateInANewerUniqueIndex(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	writer.Do("begin; insert into names values (1, 'a')")
+	builder.Do("create unique index on names (name)")
+	writer.Do("savepoint s")
+	for _, query := range []string{
+		"select count(*) from names where name = 'a'",
+		"select * from names",
+		"select * from names where id in (1, 2)",
+		"select (select name from names where id = 1), (select name from names where id = 2)",
+		"update names set name = name",
+		"declare c cursor for select * from names; fetch 2 from c",
+	} {
+		writer.Fails(pgerr.UniqueViolation, query)
+		writer.Do("rollback to s")
+	}
+	writer.Fails(pgerr.UniqueViolation, "commit")
+}
+
+// The block can put its row right by its key. A savepoint then brings the violation back.
+func TestABlockReadsNoRowThatViolatesANewerConstraint(t *testing.T) {
+	t.Parallel()
+	const unique = "create unique index on names (name)"
+	for name, c := range map[string]struct {
+		write, change string
+		code          pgerr.Code
+	}{
+		"unique":     {"insert into names values (1, 'a')", unique, pgerr.UniqueViolation},
+		"own rows":   {"insert into names values (1, 'b'), (3, 'b')", unique, pgerr.UniqueViolation},
+		"kept value": {"update names set name = name; insert into names values (1, 'a')", unique, pgerr.UniqueViolation},
+		"expression": {"insert into names values (1, 'A')", "create unique index on names (lower(name))", pgerr.UniqueViolation},
+		"constraint": {"insert into names values (1, 'a')", "alter table names add unique (name)", pgerr.UniqueViolation},
+		"check":      {"insert into names values (1, '')", "alter table names add check (name <> '')", pgerr.CheckViolation},
+		"not null":   {"insert into names values (1, null)", "alter table names alter name set not null", pgerr.NotNullViolation},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			writer, builder := startNames(t)
+			for _, level := range []string{"read committed", "repeatable read"} {
+				builder.Do("drop table names")
+				builder.Do(createNames)
+				writer.Do("begin isolation level " + level + "; " + c.write)
+				builder.Do(c.change)
+				writer.Do("savepoint s")
+				for range 2 {
+					writer.Fails(c.code, "select * from names")
+					writer.Do("rollback to s; update names set name = 'z' where id = 1; select * from names; rollback to s")
+				}
+				writer.Do("update names set name = 'z' where id = 1; commit")
+			}
+		})
+	}
+}
+
+// The block's insert has locked its value in no index, or only in one that is then replaced.
+func TestABlockReadsNoDuplicateThatFollowsANewerUniqueIndex(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	for _, change := range []string{"create unique index by_name on names (name)", "reindex index by_name", "alter table names alter id type text"} {
+		writer.Do("begin; insert into names values ('1', 'b')")
+		builder.Do(change)
+		builder.Do("insert into names values ('3', 'b')")
+		if err := writer.Try("select * from names"); testcluster.Code(err) != pgerr.UniqueViolation && testcluster.Code(err) != pgerr.SerializationFailure {
+			t.Errorf("after %q, the query ends with %v", change, err)
+		}
+		writer.Do("rollback")
+		builder.Do("delete from names where name = 'b'")
+	}
+}
+
+// The duplicate is gone when the block looks its value up, but the cursor's snapshot has it.
+func TestABlockReadsNoDuplicateThatHasLeftANewerUniqueIndex(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	writer.Do("begin; insert into names values (1, 'a')")
+	builder.Do("create unique index on names (name)")
+	writer.Do("declare c cursor for select * from names")
+	builder.Do("delete from names")
+	writer.Fails(pgerr.SerializationFailure, "fetch all from c")
+}
+
+// The block checks its rows only once, so it must keep others from their values.
+func TestABlockThatHasReadItsRowsHoldsTheirValuesInANewerUniqueIndex(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	writer.Do("begin; update names set name = 'b'; insert into names values (1, 'a')")
+	builder.Do("create unique index on names (name)")
+	writer.Do("select * from names")
+	inserted := builder.Go("insert into names values (3, 'b')")
+	testcluster.Eventually(t, "the insert waits", func() error {
+		if writer.Int("select count(*) from pg_locks where not granted") == 0 {
+			return errors.New("nobody waits")
+		}
+		return nil
+	})
+	writer.Do("commit")
+	if err := <-inserted; testcluster.Code(err) != pgerr.UniqueViolation {
+		t.Errorf("the insert ends with %v", err)
+	}
+}
