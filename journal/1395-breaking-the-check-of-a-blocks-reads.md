@@ -1,6 +1,6 @@
 # Breaking the check of a block's reads
 
-Status: current. An independent check of [journal 1394](1394-impossible-rows-after-a-lost-lock.md) found two bugs. [Journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) has since fixed the second.
+Status: current. An independent check of [journal 1394](1394-impossible-rows-after-a-lost-lock.md) found two bugs. [Journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) has since fixed the second, and [journal 1541](1541-a-block-takes-its-lost-locks-again.md) the first.
 
 **A long block fails after a failover.** A block inserts a row, its leader fails, and it goes on inserting rows and reading each back by a unique value. The 512th query gets 40001, although it has no rival.
 The loss is never forgotten, so each query compares all the block's keys, and the sum reaches the bound of journal 1390. This is new with journal 1394, which stays because a wrong answer is worse than an error that can be retried.

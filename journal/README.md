@@ -669,3 +669,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids |
+| [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again |

@@ -51,7 +51,7 @@ func (t *Txn) Commit(ctx context.Context) (base.Timestamp, error) {
 			return committed, nil
 		}
 		if err := c.recover(ctx, err); err != nil {
-			return 0, t.confirmFailure(ctx, c.schema, 0, 0, err)
+			return 0, t.confirmFailure(ctx, c.schema, err)
 		}
 	}
 	return 0, pgerr.New(pgerr.CannotConnectNow, "could not commit in %d attempts", maxDerivations)

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"slices"
 
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -19,8 +18,12 @@ import (
 // But an error is final, and a client may act on a row, so the versions are compared before it gets either.
 
 // maxComparedRows bounds the rows that a transaction reads again to compare them, but for the last time that it does.
-// One that has lost a lock, and goes on for many statements, would otherwise take quadratic time.
+// One that cannot restore its locks, and goes on for many statements, would otherwise take quadratic time.
 const maxComparedRows = 1 << 18
+
+// fewLocks is how many a block restores at the first chance. It puts off more for as long as it can, because
+// a leader that has granted thousands no longer vouches for the lost locks of a commit.
+const fewLocks = 1024
 
 // dependsOnRows reports whether an error is a cardinality violation, a data exception or the violation of a constraint.
 func dependsOnRows(err error) bool {
@@ -39,15 +42,16 @@ func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
 			return err
 		}
 	}
-	return s.txn.confirmFailure(ctx, s.schema, s.start, s.snapshot, failure)
+	return cmp.Or(s.confirmNoRival(ctx), failure)
 }
 
-// confirmFailure returns the error of confirmNoRival, if any, in place of one that depends on rows.
-func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, earlier int, snapshot base.Timestamp, failure error) error {
+// confirmFailure is ConfirmFailure for a commit.
+func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, failure error) error {
 	if !dependsOnRows(failure) || schema == nil {
 		return failure
 	}
-	return cmp.Or(t.confirmNoRival(ctx, schema, earlier, snapshot), failure)
+	s := Statement{txn: t, schema: schema, restorations: t.restorations}
+	return cmp.Or(s.confirmNoRival(ctx), failure)
 }
 
 // confirmOwnRows calls confirmNoRival once a statement has read both a write of its transaction and anything else.
@@ -57,56 +61,101 @@ func (s *Statement) confirmOwnRows(ctx context.Context) error {
 	if !s.readOwnRow || !s.readSeveral || s.ownRowsConfirmed || s.reader != nil || s.txn.KeepsSnapshot() {
 		return nil
 	}
-	err := s.txn.confirmNoRival(ctx, s.schema, s.start, s.snapshot)
+	err := s.confirmNoRival(ctx)
 	s.ownRowsConfirmed = err == nil
 	return err
 }
 
 // confirmNoRival returns 40001 if another has changed a row that the transaction had locked, or has taken
-// a key of one of the first so many writes, which were made before the snapshot.
-func (t *Txn) confirmNoRival(ctx context.Context, schema *catalog.Schema, earlier int, snapshot base.Timestamp) error {
+// a key of an earlier statement's write.
+func (s *Statement) confirmNoRival(ctx context.Context) error {
+	t := s.txn
 	if !t.MayHoldLocks() {
 		return nil
 	}
-	if lost, err := t.kv.MayHaveLostLocks(ctx); !lost {
-		return err
+	if s.restorations == t.restorations { // or else its snapshot may be from a time without the locks
+		if lost, err := t.kv.MayHaveLostLocks(ctx); !lost {
+			return err
+		}
 	}
 	if t.comparedRows > maxComparedRows {
 		return txn.ErrLocksLost
 	}
-	var checks []txn.Write
-	for row := range t.buffer.lockedRows() {
-		if table, _ := schema.IndexByID(row.table.Primary.ID); table == nil {
-			continue // dropped or truncated, which no lock prevents
-		}
-		key, err := t.db.locate(row.table.Primary, row.key)
-		if err != nil {
-			return err
-		}
-		checks = append(checks, txn.Write{Key: key, Op: txn.Check, Expect: row.time})
+	checks, keys, err := s.reliedOn()
+	if err == nil {
+		err = s.compare(ctx, checks, keys)
 	}
-	t.comparedRows += len(checks)
-	err := t.kv.CheckVersions(ctx, checks)
-	if _, changed := errors.AsType[*txn.Refusal](err); changed {
-		return errConcurrentUpdate
+	rows := len(checks) + len(keys)
+	t.comparedRows += rows
+	t.mayRestore = err == nil && (rows <= fewLocks || t.comparedRows > maxComparedRows/2)
+	return err
+}
+
+// restoreLocks comes before a statement, when the buffer has all that the transaction relies on. If a comparison
+// has found no rival since the last try, it takes the locks again, so that later statements need compare nothing.
+func (s *Statement) restoreLocks(ctx context.Context) error {
+	t := s.txn
+	if !t.mayRestore || len(t.dependencies) > 0 {
+		return nil
 	}
-	if err == nil && !t.autocommit {
-		err = t.confirmFreeKeys(ctx, schema, earlier, snapshot)
+	t.mayRestore = false
+	outer, env := t.buffer.env, t.newRowEnv(ctx)
+	t.buffer.env = env
+	checks, keys, err := s.reliedOn()
+	t.buffer.env = outer
+	env.Memory.Close()
+	if err != nil {
+		return err
+	}
+	locks := make([]txn.Lock, 0, len(checks)+len(keys))
+	for _, check := range checks {
+		locks = append(locks, txn.Lock{Key: check.Key})
+	}
+	for _, c := range keys {
+		locks = append(locks, c.lock)
+	}
+	restored, err := t.kv.RestoreLocks(ctx, locks, func() (bool, error) {
+		err := s.compare(ctx, checks, keys)
+		if err == errConcurrentUpdate { // for a statement that reads those rows to report
+			return false, nil
+		}
+		return err == nil, err
+	})
+	if restored {
+		t.restorations++
+		t.comparedRows, s.restorations = 0, t.restorations
 	}
 	return err
 }
 
-// confirmFreeKeys fails if another's row has a primary key or a unique value that one of the first n writes has found free,
-// or may have had it at the snapshot.
-func (t *Txn) confirmFreeKeys(ctx context.Context, schema *catalog.Schema, n int, snapshot base.Timestamp) error {
-	var keys []uniqueKey
-	for i := range min(n, t.buffer.writes.len) {
-		var err error
-		if keys, err = t.appendTakenKeys(keys, schema, t.buffer.writes.at(i)); err != nil {
-			return err
+// reliedOn returns the versions of the rows that the transaction has locked, and the keys that its earlier statements have found free.
+func (s *Statement) reliedOn() (checks []txn.Write, keys []uniqueKey, err error) {
+	t := s.txn
+	for row := range t.buffer.lockedRows() {
+		if table, _ := s.schema.IndexByID(row.table.Primary.ID); table == nil {
+			continue // dropped or truncated, which no lock prevents
 		}
+		key, err := t.db.locate(row.table.Primary, row.key)
+		if err != nil {
+			return nil, nil, err
+		}
+		checks = append(checks, txn.Write{Key: key, Op: txn.Check, Expect: row.time})
 	}
-	t.comparedRows += len(keys)
+	for i := 0; !t.autocommit && i < min(s.start, t.buffer.writes.len) && err == nil; i++ {
+		keys, err = t.appendTakenKeys(keys, s.schema, t.buffer.writes.at(i))
+	}
+	return checks, keys, err
+}
+
+// compare fails if one of the rows has changed, or if another's row has one of the keys, or may have had it at the snapshot.
+func (s *Statement) compare(ctx context.Context, checks []txn.Write, keys []uniqueKey) error {
+	t := s.txn
+	err := t.kv.CheckVersions(ctx, checks)
+	if _, changed := errors.AsType[*txn.Refusal](err); changed {
+		return errConcurrentUpdate
+	} else if err != nil {
+		return err
+	}
 	for some := range slices.Chunk(keys, maxUniqueKeys) {
 		locks := make([]txn.Lock, len(some))
 		for i, c := range some {
@@ -124,7 +173,7 @@ func (t *Txn) confirmFreeKeys(ctx context.Context, schema *catalog.Schema, n int
 					return err
 				}
 			}
-			if taken || absent(found[i].Entry) && found[i].Changed > snapshot {
+			if taken || absent(found[i].Entry) && found[i].Changed > s.snapshot {
 				return errConcurrentUpdate
 			}
 		}

@@ -56,7 +56,7 @@ func (t *Txn) presentStatement(ctx context.Context) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Statement{txn: t, schema: schema, snapshot: hold.Now, start: t.buffer.writes.len, reader: t.db.txns.Begin(txn.ReadCommitted)}
+	s := &Statement{txn: t, schema: schema, snapshot: hold.Now, start: t.buffer.writes.len, reader: t.db.txns.Begin(txn.ReadCommitted), restorations: t.restorations}
 	s.reader.SetSnapshot(s.snapshot)
 	return s, nil
 }

@@ -57,7 +57,10 @@ type Txn struct {
 	upsertSchema *catalog.Schema
 	arbiters     []base.IndexID // the indexes in which any of its statements did
 
-	comparedRows int // see confirmFailure
+	// These serve confirmNoRival and restoreLocks.
+	comparedRows int
+	restorations int
+	mayRestore   bool
 
 	references *referenceState // nil until a foreign key needs it
 	deferral   *deferral       // nil until SET CONSTRAINTS
@@ -311,6 +314,7 @@ type Statement struct {
 	readSeveral      bool // it has asked for more than one row by its key
 	readOwnRow       bool // a write of an earlier statement has given, replaced or hidden a row
 	ownRowsConfirmed bool
+	restorations     int // the transaction's, when the statement began
 }
 
 // Statement starts a statement. If the statement fails, its writes remain
@@ -352,7 +356,7 @@ func (t *Txn) statement(ctx context.Context, catalogOnly bool) (*Statement, erro
 		t.last.overtaken = true
 	}
 	t.last = s
-	*s = Statement{txn: t, snapshot: t.snapshot, start: t.buffer.writes.len, dependent: len(t.dependencies) > 0}
+	*s = Statement{txn: t, snapshot: t.snapshot, start: t.buffer.writes.len, dependent: len(t.dependencies) > 0, restorations: t.restorations}
 	hold.Release()
 	fault.Reach("table.statement")
 	if s.schema, err = t.Schema(hold.Schema); err != nil {
@@ -361,7 +365,10 @@ func (t *Txn) statement(ctx context.Context, catalogOnly bool) (*Statement, erro
 	if err := t.followRewrites(ctx, s.schema); err != nil {
 		return s, err
 	}
-	return s, t.fillOwnRows(ctx, s.schema)
+	if err := t.fillOwnRows(ctx, s.schema); err != nil || catalogOnly {
+		return s, err
+	}
+	return s, s.restoreLocks(ctx)
 }
 
 // KeepSnapshot holds garbage collection back for the statement until release is called. The transaction

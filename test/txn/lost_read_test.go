@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -66,18 +65,86 @@ func TestABlockThatLostALockReadsOnWithoutARival(t *testing.T) {
 	l.writer.Do("commit")
 }
 
-// After the failover, each query compares all the block's keys, and those add up to more than a transaction may compare.
-func TestKnownBugALongBlockThatReadsItsInsertsFailsAfterAFailover(t *testing.T) {
+// If each query compared all the block's keys, those would add up to more than a transaction may compare.
+func TestALongBlockThatReadsItsInsertsOutlastsAFailover(t *testing.T) {
 	t.Parallel()
 	l := prepareLossOfLocks(t)
 	l.writer.Do("begin; insert into names values (0, '0')")
 	l.failOver(t)
-	var err error
-	for id := 1; id <= 600 && err == nil; id++ {
-		err = l.writer.Try(fmt.Sprintf("insert into names values (%d, '%[1]d'); select id from names where name = '%[1]d'", id))
+	for id := 1; id <= 600; id++ {
+		l.writer.Do(fmt.Sprintf("insert into names values (%d, '%[1]d'); select id from names where name = '%[1]d'", id))
 	}
-	if err != nil && testcluster.Code(err) != pgerr.SerializationFailure {
-		t.Fatal(err)
+	l.writer.Do("commit")
+}
+
+// readTwice has a block that has lost its locks compare its rows, and then take the locks again.
+const readTwice = "select * from names, items; select * from names, items"
+
+// The block has forgotten its first loss, and must notice the second, even if it has locked something else since.
+func TestABlockThatRestoredItsLocksNoticesAnotherLoss(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ first, rival string }{
+		"value": {"insert into names values (1, 'a')", "insert into names values (2, 'a')"},
+		"row":   {"update items set n = 1", "update items set n = 5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1})
+			conn := cluster.Nodes[0].Connect()
+			conn.Do("create table names (id int primary key, name text unique); create table items (id int primary key, n int)")
+			conn.Do("insert into items values (1, 0)")
+			gateway := cluster.Node(int(conn.Int("select id from ledgerline.nodes order by replicas limit 1")))
+			writer, rival := gateway.Connect(), gateway.Connect()
+			writer.Do("begin; " + c.first)
+			for _, next := range []string{readTwice, "insert into names values (7, 'z')"} {
+				if leader := cluster.Node(int(rival.Int("select coalesce(min(leader), $1) from ledgerline.shards", gateway.ID))); leader != gateway {
+					leader.Kill()
+					testcluster.Eventually(t, "a new leader", func() error { return rival.Try("select * from items") })
+					leader.Start()
+					leader.AwaitReady()
+				}
+				writer.Do(next)
+			}
+			if rival.Try("begin; set local lock_timeout = '2s'; "+c.rival+"; commit") == nil {
+				writer.Fails(pgerr.SerializationFailure, "select * from names, items")
+			}
+		})
 	}
-	knownbug.Intermittent(t, err) // if the leadership had moved before the kill, no lock is lost
+}
+
+// The rival has the lock when the block would take it again. The block neither waits nor forgets its loss.
+func TestABlockThatCannotRestoreALockReadsNoDuplicate(t *testing.T) {
+	t.Parallel()
+	l := prepareLossOfLocks(t)
+	l.writer.Do("begin; insert into names values (1, 'a')")
+	l.failOver(t)
+	if l.rival.Try("begin; set local lock_timeout = '2s'; insert into names values (2, 'a')") == nil {
+		l.writer.Do(readTwice)
+		l.rival.Do("commit")
+		l.writer.Fails(pgerr.SerializationFailure, "select * from names")
+	}
+}
+
+// The cursor's snapshot is from the time without the lock, and has the rival's row.
+func TestABlockThatRestoredItsLocksReadsNoDuplicateAtAnOlderSnapshot(t *testing.T) {
+	t.Parallel()
+	l := prepareLossOfLocks(t)
+	l.writer.Do("begin; insert into names values (1, 'a')")
+	if l.overtake(t, "insert into names values (2, 'a')") {
+		l.writer.Do("declare c cursor for select * from names")
+		l.rival.Do("delete from names")
+		l.writer.Do(readTwice)
+		l.writer.Fails(pgerr.SerializationFailure, "fetch all from c")
+	}
+}
+
+// The rival has only locked the row, so the block finds it unchanged. The two must still not both commit.
+func TestABlockThatRestoredALockThatARivalHadDoesNotCommit(t *testing.T) {
+	t.Parallel()
+	l := prepareLossOfLocks(t)
+	l.writer.Do("begin; update items set n = 1; insert into names values (1, 'a')")
+	if l.overtake(t, "select * from items for update") {
+		l.writer.Do(readTwice)
+		l.writer.Fails(pgerr.SerializationFailure, "commit")
+	}
 }

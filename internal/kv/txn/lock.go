@@ -225,9 +225,9 @@ func (t *Txn) lockOnShard(ctx context.Context, req shard.LockRequest, limit *Val
 		if err != nil {
 			return nil, err
 		}
-		if reply.Lost && req.Tenure.Term == 0 { // it had only free keys there, which fails no commit
-			t.lostFreeKeys = true
-			delete(t.freeKeysOn, req.Shard)
+		if reply.Lost {
+			t.noteLoss(req.Shard)
+			holder, req.MayDeadlock = shard.ID{}, true
 			continue
 		}
 		t.noteTenure(&req, reply)
@@ -286,28 +286,38 @@ func (t *Txn) noteTenure(req *shard.LockRequest, reply *shard.LockReply) {
 	tenure := req.Tenure
 	relies := tenure.Term != 0
 	for i := range reply.Locked {
-		relies = relies || req.Locks[i].NeedsConfirming(&reply.Locked[i])
-		if req.Interactive && req.Locks[i].TookFreeKey(&reply.Locked[i]) {
-			t.noteFreeKey(req.Shard)
+		needed := req.Locks[i].NeedsConfirming(&reply.Locked[i])
+		relies = relies || needed
+		if req.Interactive && (needed || req.Locks[i].TookFreeKey(&reply.Locked[i])) {
+			t.noteGrant(req.Shard)
 		}
 	}
-	tenure.Lost = tenure.Lost || reply.Lost
 	if relies && !tenure.Lost {
 		tenure.Term = reply.Term
 	}
 	t.locksOn[req.Shard] = tenure
 }
 
-func (t *Txn) noteFreeKey(id base.ShardID) {
-	if t.freeKeysOn == nil {
-		t.freeKeysOn = map[base.ShardID]bool{}
+func (t *Txn) noteGrant(id base.ShardID) {
+	if t.grantedOn == nil {
+		t.grantedOn = map[base.ShardID]bool{}
 	}
-	t.freeKeysOn[id] = true
+	t.grantedOn[id] = true
 }
 
-// tenureOfAll returns a Tenure that makes a leader report the loss of any lock, even if all were of free keys.
+// noteLoss takes in that a leader does not have the transaction's locks. If they were only of free keys, that fails no commit.
+func (t *Txn) noteLoss(id base.ShardID) {
+	t.losses++
+	delete(t.grantedOn, id)
+	if tenure := t.locksOn[id]; tenure.Term != 0 {
+		tenure.Lost = true
+		t.locksOn[id] = tenure
+	}
+}
+
+// tenureOfAll returns a Tenure that makes a leader report the loss of any lock, even if all were of free keys, or came after another loss.
 func (t *Txn) tenureOfAll(id base.ShardID) shard.Tenure {
-	if t.locksOn[id].Term == 0 && t.freeKeysOn[id] {
+	if tenure := t.locksOn[id]; (tenure.Term == 0 || tenure.Lost) && t.grantedOn[id] {
 		return shard.Tenure{Term: math.MaxUint64}
 	}
 	return t.locksOn[id]
@@ -323,12 +333,17 @@ func (t *Txn) HasLostLocks() bool {
 	return false
 }
 
-// MayHaveLostLocks asks the leaders whether the transaction has had its locks all along. That takes
-// one request for each shard, however many locks there are. Leaders tell only an interactive transaction.
+// MayHaveLostLocks asks the leaders whether the transaction has had its locks all along, or since RestoreLocks.
+// That takes one request for each shard, however many locks there are. Leaders tell only an interactive transaction.
 func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
-	if !t.interactive || t.lostFreeKeys || t.HasLostLocks() {
+	if !t.interactive || t.losses > t.restoredLosses {
 		return true, nil
 	}
+	return t.askForLosses(ctx)
+}
+
+// askForLosses reports whether a leader has a loss to add to those that are known.
+func (t *Txn) askForLosses(ctx context.Context) (bool, error) {
 	now, err := t.db.clock.Now()
 	if err != nil {
 		return false, err
@@ -336,7 +351,7 @@ func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
 	t.followSplits(t.db.Layout())
 	var requests []shard.LockRequest
 	for _, id := range slices.Sorted(maps.Keys(t.locksOn)) {
-		if tenure := t.tenureOfAll(id); tenure.Term != 0 {
+		if tenure := t.tenureOfAll(id); tenure.Term != 0 && !tenure.Lost {
 			requests = append(requests, shard.LockRequest{Shard: id, Txn: t.id, At: now.Latest, Tenure: tenure})
 		}
 	}
@@ -345,6 +360,29 @@ func (t *Txn) MayHaveLostLocks(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	return false, err
+}
+
+// RestoreLocks takes lost locks again, without waiting for any. If it gets all, and unchanged then reports that nothing under them
+// has changed, MayHaveLostLocks forgets the losses so far. The commit does not, since another may have had a lock meanwhile.
+func (t *Txn) RestoreLocks(ctx context.Context, locks []Lock, unchanged func() (bool, error)) (restored bool, _ error) {
+	if _, err := t.askForLosses(ctx); err != nil {
+		return false, err
+	}
+	losses := t.losses // one that is reported from here on may be of a lock that has just been taken
+	for some := range slices.Chunk(locks, maxLocksPerCall) {
+		locked, err := t.LockWithin(ctx, some, SkipLocked, NoValues)
+		if err != nil || slices.ContainsFunc(locked, func(e LockedEntry) bool { return e.Skipped }) {
+			return false, err
+		}
+	}
+	if ok, err := unchanged(); !ok || err != nil {
+		return false, err
+	}
+	if t.losses != losses {
+		return false, nil
+	}
+	t.restoredLosses = losses
+	return true, nil
 }
 
 // tenureFor returns what a shard must confirm before it prepares some writes. If they only insert,
@@ -396,6 +434,11 @@ func (t *Txn) askWhetherLost(ctx context.Context, requests []shard.LockRequest) 
 		}
 		errs[i] = err
 	})
+	for i, err := range errs {
+		if err == ErrLocksLost {
+			t.noteLoss(requests[i].Shard)
+		}
+	}
 	if slices.Contains(errs, ErrRetired) {
 		return ErrRetired
 	}

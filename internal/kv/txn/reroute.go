@@ -81,8 +81,8 @@ func (t *Txn) followSplits(layout *hashspace.Layout) {
 			}
 			for _, child := range layout.Current([]base.ShardID{id}) {
 				t.locksOn[child] = tenure
-				if t.freeKeysOn[id] {
-					t.freeKeysOn[child] = true
+				if t.grantedOn[id] {
+					t.grantedOn[child] = true
 				}
 			}
 		}

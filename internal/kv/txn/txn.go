@@ -214,9 +214,10 @@ type Txn struct {
 	firstBegan  time.Time         // see SetRetry
 	tentative   []shard.RowDigest // of the tentative rows that LockEarly has returned
 
-	// An interactive transaction can commit without the locks of its free keys, but must know whether it has them: see MayHaveLostLocks.
-	freeKeysOn   map[base.ShardID]bool
-	lostFreeKeys bool
+	// An interactive transaction may be able to commit after it has lost locks, but must know whether it has them: see MayHaveLostLocks.
+	grantedOn      map[base.ShardID]bool // the shards that have granted it a lock since they last reported a loss
+	losses         int                   // how many have been reported
+	restoredLosses int                   // how many of those RestoreLocks has made up for
 }
 
 // Begin starts a transaction, which costs nothing until it is used.
@@ -282,7 +283,7 @@ func (t *Txn) Rollback() {
 	}
 	t.db.awaitDelivery(told)
 	t.id, t.locksOn, t.reads, t.readsSince, t.filtered, t.validated = shard.ID{}, nil, nil, 0, nil, 0
-	t.freeKeysOn, t.lostFreeKeys = nil, false
+	t.grantedOn, t.losses, t.restoredLosses = nil, 0, 0
 	t.ForgetTentative()
 }
 
