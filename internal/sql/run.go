@@ -219,6 +219,13 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		if err := cmp.Or(s.block.checkLabels(p.target.query, planned.Plan, at), s.restrictCopy(p.target.query, at)); err != nil {
 			return err
 		}
+		if at.HasNewerKeys() {
+			if startAgain, err := at.CheckNewerKeys(ctx, planned.Sources()); err != nil {
+				return err
+			} else if startAgain {
+				continue
+			}
+		}
 		if s.block.began.IsZero() {
 			s.block.began = began
 		}

@@ -146,3 +146,38 @@ func (s *Statement) lockEarlierValues(ctx context.Context, rows *bufferedTable, 
 	}
 	return nil
 }
+
+// HasNewerKeys reports whether a foreign key may have come since the transaction's first write.
+func (s *Statement) HasNewerKeys() bool {
+	return s.start > 0 && s.schema.HasForeignKeys() && s.schema.Version != s.txn.firstWrittenUnder.Version
+}
+
+// CheckNewerKeys comes before a statement reads some tables. If one has a foreign key that is newer than the transaction's
+// writes, it does what SET CONSTRAINTS does for a deferred one. The statement must then start again, to see
+// the rows that actions have written, and the parents that were found.
+func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID) (startAgain bool, _ error) {
+	t := s.txn
+	has := func(schema *catalog.Schema, r catalog.Reference) bool {
+		child := schema.TableByID(r.Child.ID)
+		return child != nil && child.ForeignKey(r.ID) != nil
+	}
+	newer := slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
+		_, checked := t.referenceState().checkedAt[r.ID]
+		return checked || r.Pending || r.State != catalog.Valid || t.defers(r.ForeignKey) || !slices.Contains(tables, r.Child.ID) ||
+			has(t.firstWrittenUnder, r) || !has(s.schema.Published(), r)
+	})
+	if len(newer) == 0 {
+		return false, nil
+	}
+	err := t.withOwnEnv(ctx, func(own *Statement) error {
+		err := own.eachKey(ctx, newer, func(fk *foreignKey) error { return own.checkTransaction(ctx, fk, true, true) })
+		return own.ConfirmFailure(ctx, err)
+	})
+	if err != nil {
+		return false, err
+	}
+	for _, r := range newer {
+		t.referenceState().checkedAt[r.ID] = t.buffer.writes.len
+	}
+	return true, nil
+}

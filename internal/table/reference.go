@@ -142,6 +142,8 @@ type referenceState struct {
 	// since has, for a key that the transaction itself has added as NOT VALID, its first write that must meet it.
 	since   map[base.IndexID]int
 	parents map[keyName]txn.Entry // committed keys that it has found, and shares the lock of
+	// checkedAt has, for a key that is newer than its first write, how many writes it had made when it checked them.
+	checkedAt map[base.IndexID]int
 }
 
 // A searchName identifies the search for one key's children. It includes the tables' definitions,
@@ -164,7 +166,9 @@ func (fk *foreignKey) searchName(encoded []byte) searchName {
 
 func (t *Txn) referenceState() *referenceState {
 	if t.references == nil {
-		t.references = &referenceState{searches: map[searchName]search{}, since: map[base.IndexID]int{}, parents: map[keyName]txn.Entry{}}
+		t.references = &referenceState{
+			searches: map[searchName]search{}, since: map[base.IndexID]int{}, parents: map[keyName]txn.Entry{}, checkedAt: map[base.IndexID]int{},
+		}
 	}
 	return t.references
 }
@@ -208,6 +212,7 @@ func (b *buffer) lastWrites(table *codec.Table, from, to int) iter.Seq2[int, *wr
 func (t *Txn) forgetSearches(writes int) {
 	if t.references != nil {
 		maps.DeleteFunc(t.references.searches, func(_ searchName, s search) bool { return s.writes >= writes })
+		maps.DeleteFunc(t.references.checkedAt, func(_ base.IndexID, at int) bool { return at > writes })
 	}
 }
 

@@ -65,6 +65,8 @@ type Txn struct {
 	references *referenceState // nil until a foreign key needs it
 	deferral   *deferral       // nil until SET CONSTRAINTS
 
+	firstWrittenUnder *catalog.Schema // that of the last statement that began before any write
+
 	followed []base.IndexID // the primary indexes that its rows have left for rewritten ones: see rewritten.go
 
 	ddl          *privateDDL          // nil unless it has run DDL
@@ -361,6 +363,9 @@ func (t *Txn) statement(ctx context.Context, catalogOnly bool) (*Statement, erro
 	fault.Reach("table.statement")
 	if s.schema, err = t.Schema(hold.Schema); err != nil {
 		return nil, err
+	}
+	if s.start == 0 {
+		t.firstWrittenUnder = s.schema
 	}
 	if err := t.followRewrites(ctx, s.schema); err != nil {
 		return s, err

@@ -119,3 +119,32 @@ func TestABlockThatHasReadItsRowsHoldsTheirValuesInANewerUniqueIndex(t *testing.
 		t.Errorf("the insert ends with %v", err)
 	}
 }
+
+// The block has made an orphan, from either side. It can put that right, or the key's action does.
+func TestABlockReadsNoOrphanUnderANewerForeignKey(t *testing.T) {
+	t.Parallel()
+	const orphans = "select count(*) from pets where owner not in (select id from names)"
+	writer, builder := startNames(t)
+	for _, c := range []struct{ write, action, repair string }{
+		{"insert into pets values (2, 7)", "no action", "delete from pets where id = 2"},
+		{"delete from names", "no action", "insert into names values (2, 'b')"},
+		{"delete from names", "cascade", ""},
+	} {
+		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
+		writer.Do("begin; " + c.write)
+		builder.Do("alter table pets add foreign key (owner) references names on delete " + c.action)
+		writer.Do("savepoint s")
+		for range 2 {
+			writer.Do("rollback to s")
+			if c.repair != "" {
+				writer.Fails(pgerr.ForeignKeyViolation, orphans)
+				writer.Do("rollback to s; " + c.repair)
+			}
+			if got := writer.Int(orphans); got != 0 {
+				t.Errorf("after %q, the block reads %d orphans", c.write, got)
+			}
+		}
+		writer.Do("commit")
+		builder.Do("drop table pets")
+	}
+}
