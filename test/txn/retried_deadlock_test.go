@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -65,4 +67,25 @@ func TestUpsertsInDifferentOrdersAllEnd(t *testing.T) {
 	if got := conn.Int("select count(*) from items where n = $1", committed.Load()); got != rows && !t.Failed() {
 		t.Errorf("%d of %d rows show the %d statements that committed", got, rows, committed.Load())
 	}
+}
+
+// The same with more clients, and a timeout that they would all meet if they ran one after another on an idle machine.
+func TestKnownBugManyUpsertsInDifferentOrdersStarve(t *testing.T) {
+	const rows = 600
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 12}).Node(1)
+	node.Connect().Do("create table items (id int primary key, n int)")
+	clients := make([]*testcluster.Conn, 80)
+	for i := range clients {
+		clients[i] = node.Connect()
+		clients[i].Do("set statement_timeout = '3s'")
+	}
+	failures := make([]error, len(clients))
+	var running sync.WaitGroup
+	for i, client := range clients {
+		running.Go(func() {
+			failures[i] = client.Try("insert into items select unnest($1::int[]), 1 on conflict (id) do update set n = items.n + 1", rand.Perm(rows))
+		})
+	}
+	running.Wait()
+	knownbug.Intermittent(t, cmp.Or(failures...))
 }
