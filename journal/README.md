@@ -682,3 +682,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses |
 | [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners |
 | [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |
+| [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids |
+| [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again |
