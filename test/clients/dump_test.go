@@ -87,6 +87,20 @@ func TestADumpOfViewsThatGroupByAKeyLoads(t *testing.T) {
 	}
 }
 
+func TestADumpKeepsASecurityBarrier(t *testing.T) {
+	t.Parallel()
+	cluster, ours := startLedgerline(t, 1)
+	ours.psql(`CREATE TABLE t (id int PRIMARY KEY, s text, shown bool); INSERT INTO t VALUES (1, 'hidden', false), (2, '7', true);
+		CREATE VIEW barrier WITH (security_barrier) AS SELECT id, s FROM t WHERE EXISTS (SELECT FROM generate_series(1, 1) WHERE shown);
+		CREATE VIEW plain AS TABLE t;`)
+	for _, to := range []server{startPostgres(t), {t: t, dsn: cluster.Beside(t, testcluster.Options{Nodes: 1}).DSNs()[0]}} {
+		to.psql(ours.dump())
+		conn := to.connect()
+		wantSame(t, "the views with the option", conn.Text("SELECT coalesce(string_agg(relname, ' '), '') FROM pg_class WHERE relnamespace = 'public'::regnamespace AND reloptions = '{security_barrier=true}'"), "barrier")
+		conn.Do("SELECT * FROM barrier WHERE s::int = 7")
+	}
+}
+
 // Without a dependency, pg_dump goes by the names, and puts indexes last.
 func TestADumpOfViewsThatNameRelationsInLiteralsLoads(t *testing.T) {
 	t.Parallel()

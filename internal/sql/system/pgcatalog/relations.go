@@ -15,13 +15,21 @@ import (
 // This file has the tables that describe relations and their columns.
 
 func (s *snapshot) fillClass(w *writer) {
-	add := w.columns("oid relname relnamespace relowner relam relfilenode relkind relnatts relchecks relhasindex relhasrules relhastriggers relreplident relispopulated relacl")
+	add := w.columns("oid relname relnamespace relowner relam relfilenode relkind relnatts relchecks relhasindex relhasrules relhastriggers relreplident relispopulated relacl reloptions")
 	methods := map[string]int{tableKind: heapMethod, materializedKind: heapMethod, indexKind: btreeMethod}
 	for _, r := range s.relations {
 		add(r.oid, r.name, r.namespace, r.owner, methods[r.kind], choose(r.kind == viewKind, 0, r.oid), r.kind, r.attributeCount(), r.count(checkConstraint),
 			r.hasIndexes, r.kind == viewKind || r.kind == materializedKind, s.hasTriggers(r), choose(methods[r.kind] == heapMethod, "d", "n"),
-			r.kind != materializedKind || !r.table.Unpopulated, s.acl(r))
+			r.kind != materializedKind || !r.table.Unpopulated, s.acl(r), r.options())
 	}
+}
+
+// options returns reloptions, from which pg_dump writes a view's WITH clause.
+func (r *relation) options() any {
+	if r.kind == viewKind && r.table != nil && r.table.View.Barrier {
+		return []string{"security_barrier=true"}
+	}
+	return nil
 }
 
 // attributeCount returns the number of rows that a relation has in pg_attribute. Clients expect no gaps in attnum, so
