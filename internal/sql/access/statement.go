@@ -92,8 +92,23 @@ func Grant(statement *pg.GrantStmt, user User, schema *catalog.Schema, options p
 	for _, grantee := range statement.Grantees {
 		change.Name = RoleName(grantee.GetRoleSpec(), user)
 		changes = append(changes, change)
+		if err == nil && !statement.IsGrant {
+			err = checkNotOwner(change, schema)
+		}
 	}
 	return changes, err
+}
+
+// checkNotOwner refuses a REVOKE that would take nothing away, since an owner has every privilege.
+func checkNotOwner(change catalog.RoleChange, schema *catalog.Schema) error {
+	role := schema.Role(change.Name)
+	for _, id := range change.Tables {
+		if t := schema.ObjectByID(id); role != nil && role.ID != 0 && t.Owner == role.ID {
+			return pgerr.Unsupported("REVOKE from the owner of %q", t.Name).
+				WithHint("Give it another owner, and grant the role what it needs.")
+		}
+	}
+	return nil
 }
 
 // alwaysHeld are the privileges that every user has, on the one database, the one schema and the
