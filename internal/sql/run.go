@@ -200,6 +200,11 @@ func (s *Session) start(ctx context.Context, p *Portal, autocommit bool, began t
 		if err := s.authorize(p.target.query, at.Schema()); err != nil {
 			return err
 		}
+		if s.restrictedBy != nil && txn.HasImported() {
+			if err := s.variables.user.CheckSnapshot(p.target.query.needs.Load(), at.Schema(), at.Readers(), at.Snapshot()); err != nil {
+				return err
+			}
+		}
 		s.block.privileged = s.block.privileged || s.restrictedBy == nil
 		if err := s.block.checkCatalogs(at.Schema()); err != nil {
 			return err

@@ -389,6 +389,9 @@ func (s *Statement) env() *expr.Env { return s.txn.buffer.env }
 // Schema returns the schema to plan under.
 func (s *Statement) Schema() *catalog.Schema { return s.schema }
 
+// Readers returns those of the statement's schema, or of a later one.
+func (s *Statement) Readers() *catalog.Readers { return s.txn.db.leases.Readers() }
+
 // Snapshot returns the timestamp that the statement reads at.
 func (s *Statement) Snapshot() base.Timestamp { return s.snapshot }
 

@@ -65,8 +65,9 @@ type Holder struct {
 
 	serials  atomic.Uint64 // the last grant.serial
 	current  atomic.Pointer[grant]
-	failing  atomic.Bool  // an attempt has failed since the last grant
-	outageAt atomic.Int64 // the rawtime.Instant from which that is an outage
+	readers  atomic.Pointer[catalog.Readers] // of current's version, or of the next
+	failing  atomic.Bool                     // an attempt has failed since the last grant
+	outageAt atomic.Int64                    // the rawtime.Instant from which that is an outage
 	renewed  broadcast
 	renewNow chan struct{}
 	// lostRaces counts the requests in a row that came too late for their
@@ -122,6 +123,9 @@ func (h *Holder) Newest(ctx context.Context) (*catalog.Schema, error) { return h
 // Latest returns the newest version that the node has heard of, leased or not.
 func (h *Holder) Latest() *catalog.Schema { return h.catalog.Schema() }
 
+// Readers returns those of the version that the node leases, or of a later one. The node must have had a lease.
+func (h *Holder) Readers() *catalog.Readers { return h.readers.Load() }
+
 // keep renews the lease, and moves it to each new version, until ctx ends.
 func (h *Holder) keep(ctx context.Context) {
 	// wanted is the lease last asked for. Even if no answer came, etcd may have
@@ -171,6 +175,7 @@ func (h *Holder) renew(ctx context.Context, g *grant) (granted bool, err error) 
 	switch {
 	case granted:
 		h.noteLapse()
+		h.noteReaders(g.schema, now.Latest)
 		g.end.Store(int64(r.End))
 	case err != nil:
 	case fault.On("lease.never-adopt"):
@@ -204,6 +209,19 @@ func (h *Holder) noteLapse() {
 	}
 	// The torture run's check of leases reads this line, and needs more than the log's whole seconds.
 	slog.Info("took a schema lease", "at", time.Now().UTC().Format(time.RFC3339Nano))
+}
+
+// noteReaders is called before the node first uses a version.
+func (h *Holder) noteReaders(schema *catalog.Schema, now base.Timestamp) {
+	old, readers := h.current.Load(), h.readers.Load()
+	if readers != nil && old.schema == schema {
+		return
+	}
+	readers, gained := readers.Next(schema, now)
+	h.readers.Store(readers)
+	if gained { // GRANT waits for the old lease, so every snapshot taken after it is above now
+		raise(&old.lastRead, int64(now))
+	}
 }
 
 func (h *Holder) noteFailure(ctx context.Context, err error) {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
@@ -125,6 +126,19 @@ func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *c
 	}
 	full := strings.TrimPrefix(name.Schemaname+"."+name.Relname, ".")
 	return bind.At(pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", full), name.Location)
+}
+
+// CheckSnapshot returns an error if a statement reads a relation at a snapshot from before the user was
+// allowed to. Anybody can make up a snapshot, and would see rows that were deleted before the GRANT.
+func (u User) CheckSnapshot(needs *Needs, schema *catalog.Schema, readers *catalog.Readers, snapshot base.Timestamp) error {
+	for _, use := range needs.relations {
+		t := schema.Object(use.name.Relname)
+		if t != nil && use.privileges&u.Privileges(schema, t)&catalog.Select != 0 && snapshot < readers.Since(u.Role(schema), t.ID) {
+			return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old").
+				WithDetail("This node does not know that role %q could read %q as of %d.", u.Name, t.Name, snapshot)
+		}
+	}
+	return nil
 }
 
 // checkView checks the functions of a view, if t is one. As in PostgreSQL, a view reads relations with the rights
