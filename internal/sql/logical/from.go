@@ -168,8 +168,8 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 	if err == nil {
 		result.Columns = renamed(result.Columns, relation.View.Columns)
 	}
-	if err == nil && relation.View.Barrier { // no condition moves below a limit
-		result.Node = &Limit{Input: result.Node, Offset: expr.NewConst(datum.NewInt(0), datum.Int8.Type())}
+	if err == nil && relation.View.Barrier {
+		result.Node = fence(result.Node)
 	}
 	return result, err
 }

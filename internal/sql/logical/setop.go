@@ -53,7 +53,13 @@ func (b *Builder) combine(s *pg.SelectStmt, left, right Result) (Result, error) 
 		}
 	}
 	if s.Op != pg.SetOperation_SETOP_UNION {
-		return b.intersectOrExcept(s, columns, left, right)
+		result, err := b.intersectOrExcept(s, columns, left, right)
+		// A condition that tells equal values apart, as 1.0 from 1.00, could drop a row from one side only.
+		// Nor may one fail on a row that EXCEPT removes.
+		if s.Op == pg.SetOperation_SETOP_EXCEPT || !every(columns, func(c Column) bool { return c.Type.KeyIsExact() }) {
+			result.Node = fence(result.Node)
+		}
+		return result, err
 	}
 	result, union := b.newColumns("", columns), &Union{}
 	for _, side := range []Result{left, right} {
@@ -68,6 +74,9 @@ func (b *Builder) combine(s *pg.SelectStmt, left, right Result) (Result, error) 
 	}
 	return result, nil
 }
+
+// fence keeps the conditions above a node out of it: none moves below a limit.
+func fence(node Node) Node { return &Limit{Input: node, Offset: bigint(0)} }
 
 // unionInputs returns the inputs of a side that is a union itself, so that a long chain stays flat.
 func unionInputs(side Result, all bool) []Result {
