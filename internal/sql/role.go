@@ -88,11 +88,12 @@ func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pg
 	return c.command, nil
 }
 
-// addRoleChanges adds a job for each change. It tries them all first, so that a statement about
+// addRoleChanges adds a job for each change. It tries them all first, each on top of the last, so that a statement about
 // several roles does not stop half way.
 func (c *changePlanner) addRoleChanges(text string, changes ...catalog.RoleChange) error {
+	trial := c.schema.Edit()
 	for _, roleChange := range changes {
-		if err := c.schema.Edit().ChangeRole(roleChange); err != nil && !pgerr.Is(err, c.skipOn) {
+		if err := trial.ChangeRole(roleChange); err != nil && !pgerr.Is(err, c.skipOn) {
 			return err
 		}
 		c.roleChanges = append(c.roleChanges, roleChange)
