@@ -684,3 +684,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |
 | [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids |
 | [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again |
+| [1620](1620-a-dump-lost-a-security-barrier.md) | A dump lost a security barrier |
+| [1621](1621-a-revoke-from-the-owner.md) | A REVOKE from the owner did nothing |
+| [1622](1622-a-snapshot-from-before-a-grant.md) | A made-up snapshot showed rows from before a GRANT |
+| [1623](1623-a-condition-inside-except.md) | A condition was pushed into EXCEPT and INTERSECT |
+| [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way |
