@@ -1,6 +1,6 @@
 # Breaking what a block remembers
 
-Status: current.
+Status: current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values.
 
 An independent check of [1140](1140-a-block-forgot-what-it-had-altered.md) ran random migrations of further shapes beside a writer, here and on PostgreSQL. It also ran 136 everyday ones, and compared those that failed with the last release.
 

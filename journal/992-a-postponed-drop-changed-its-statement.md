@@ -1,6 +1,6 @@
 # A postponed DROP COLUMN changed what its statement did
 
-Status: current.
+Status: replaced by [1610](1610-half-an-alter-table.md).
 
 **How it showed.** After a possible copy, `ALTER TABLE t DROP IF EXISTS z, ADD z ...` with a job succeeded and left no column `z`. So did `DROP v, ADD IF NOT EXISTS v`.
 A new constraint or sequence got another name than in PostgreSQL, and a check that was dropped with its column refused the converted rows. A column named `former_column_N`, as a failed attempt leaves, gave 25001.

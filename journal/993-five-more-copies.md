@@ -1,6 +1,6 @@
 # Five more ways in which a migration lost a write
 
-Status: current.
+Status: current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values.
 
 **How it showed.** In each of these blocks, another's acknowledged write was in neither the copy nor the original. In PostgreSQL the lock of the first `ALTER TABLE` keeps it out.
 

@@ -669,3 +669,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
 | [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1600](1600-a-fourth-check-of-changed-tests.md) | A fourth independent check of the changed fault tests |
+| [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE |
+| [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed |

@@ -61,6 +61,9 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	}
 	if alter != nil {
 		c.alter = alter.alterByJob
+		if alter.copied != 0 {
+			c.decide = alter.confirmUnchanged
+		}
 	}
 	c.confirmSkip = func(ctx context.Context) error { return s.confirmSkip(ctx, q.tree) }
 	defer c.env.Memory.Close()
@@ -84,7 +87,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	}
 	if !keepsSnapshot {
 		if err := s.block.commitEarly(ctx, p, c.command); err != nil {
-			return "", err
+			return "", s.block.forbidRetry(err)
 		}
 	}
 	changed, err := c.run(ctx, func(id change.JobID) error {
@@ -111,7 +114,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	if err == nil && p.Statement.Columns != nil {
 		err = p.sendHeader(s.client)
 	}
-	return c.command, err
+	return c.command, s.block.forbidRetry(err)
 }
 
 // A changePlanner checks a DDL statement against a schema, and fills in its schemaChange.

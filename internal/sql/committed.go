@@ -32,6 +32,14 @@ func (w *committedWork) add(description string) {
 	w.listed = append(w.listed, description)
 }
 
+func (w committedWork) String() string {
+	work := strings.Join(w.listed, "; ")
+	if w.more > 0 {
+		work += fmt.Sprintf("; and %d more", w.more)
+	}
+	return work
+}
+
 // rollbackError returns the error to report once everything but w has been rolled
 // back. cause is the failure that led to the rollback, or nil if the client asked
 // for it. If w is empty, the result is cause.
@@ -39,21 +47,33 @@ func (w committedWork) rollbackError(cause error) error {
 	if len(w.listed) == 0 {
 		return cause
 	}
-	work := strings.Join(w.listed, "; ")
-	if w.more > 0 {
-		work += fmt.Sprintf("; and %d more", w.more)
-	}
-	err := pgerr.New(pgerr.InvalidTransactionTermination, "the rollback could not undo what was already committed: %s", work).
+	err := pgerr.New(pgerr.InvalidTransactionTermination, "the rollback could not undo what was already committed: %s", w).
 		WithDetail("Everything else was rolled back.")
 	if cause == nil {
 		return err
 	}
 	failure := *pgerr.From(cause)
 	failure.Message += ", and " + err.Message
-	switch failure.Code {
-	case pgerr.SerializationFailure, pgerr.DeadlockDetected, pgerr.CannotConnectNow:
-		failure.Code = err.Code // these would have the client run the committed part again
+	if invitesRetry(cause) {
+		failure.Code = err.Code
 	}
+	return &failure
+}
+
+// invitesRetry reports whether an error would have a client run its whole transaction again, with any part that is committed.
+func invitesRetry(err error) bool {
+	return pgerr.Is(err, pgerr.SerializationFailure) || pgerr.Is(err, pgerr.DeadlockDetected) || pgerr.Is(err, pgerr.CannotConnectNow)
+}
+
+// forbidRetry returns the error for a statement that needs a job, and has failed with err, which may be nil.
+// In an implicit block, rollbackError does the same.
+func (b *txnBlock) forbidRetry(err error) error {
+	if b.kind != explicit || len(b.committed.listed) == 0 || !invitesRetry(err) {
+		return err
+	}
+	failure := *pgerr.From(err)
+	failure.Code = pgerr.InvalidTransactionTermination
+	failure.Message += ", and a part of the transaction is already committed: " + b.committed.String()
 	return &failure
 }
 

@@ -36,6 +36,8 @@ type schemaChange struct {
 	resubmits bool // its job does not start again by itself unless it is detached: see change.MaxRestarts
 
 	confirmSkip func(context.Context) error // comes before that notice
+
+	decide func(context.Context, change.JobID) // if set, the job waits for it to tell the outcome
 }
 
 // run runs the jobs, and calls report for each that has finished or been detached.
@@ -66,7 +68,7 @@ func (c *schemaChange) run(ctx context.Context, report func(change.JobID) error)
 }
 
 // runJob submits a job and waits for its outcome. A cancel request or a timeout rolls
-// the job back. Whatever else ends the wait, such as a lost connection, leaves it running.
+// the job back. Whatever else ends the wait, such as a lost connection, leaves it running, unless it needs c.decide.
 func (c *schemaChange) runJob(ctx context.Context, submit submitFunc) (change.JobID, error) {
 	if err := context.Cause(ctx); err != nil {
 		return 0, err
@@ -79,6 +81,9 @@ func (c *schemaChange) runJob(ctx context.Context, submit submitFunc) (change.Jo
 		return id, err
 	}
 
+	if c.decide != nil {
+		c.decide(ctx, id)
+	}
 	err = c.jobs.Wait(ctx, id)
 	cause := context.Cause(ctx)
 	if err == nil || !pgerr.Is(cause, pgerr.QueryCanceled) {

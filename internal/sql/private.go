@@ -148,6 +148,7 @@ type privateStatement struct {
 	applied bool
 
 	alteration *catalog.Alteration // that it has given to a job
+	copied     catalog.TableID     // see alterIfUnchanged
 }
 
 // submitted returns the Alteration of the statement's job, or nil. s may be nil.
@@ -209,7 +210,7 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 			defer s.block.advisory.AwaitsJob(ctx, old.Primary().ID)()
 		}
 		if len(c.Alteration.Discarded(old)) > 0 && s.block.mayHaveCopied(old.ID) {
-			return s.alterThenDrop(ctx, env, old, c.Alteration)
+			return s.alterIfUnchanged(ctx, private, old, c.Alteration)
 		}
 		return s.changeSchema(ctx, s.portal, s)
 	case err != nil:
@@ -364,10 +365,18 @@ func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error)
 	if err != nil {
 		return 0, err
 	}
+	if s.copied != 0 {
+		if c.Alteration.Target.ID != s.copied {
+			return 0, catalog.ErrConflict(c.Alteration.Target.Name)
+		}
+		if err := s.block.transaction(false).CheckPast(ctx, schema, s.copied); err != nil {
+			return 0, err
+		}
+	}
 	never := func(catalog.TableID) bool { return false }
-	changes := private.Changes(never, never)
+	changes := private.Changes(never, func(id catalog.TableID) bool { return id == s.copied })
 	s.alteration = c.Alteration
-	return s.jobsFor(q.tree).Alter(ctx, q.text, schema, c.Alteration, changes, s.notices.notice)
+	return s.jobsFor(q.tree).Alter(ctx, q.text, schema, c.Alteration, changes, s.copied != 0, s.notices.notice)
 }
 
 // mayPrecedeInstall reports whether a statement may have failed only because another transaction's DDL

@@ -203,7 +203,7 @@ func TestAMigrationAroundAJobLosesNoWrite(t *testing.T) {
 			migrator.Do("BEGIN; " + column)
 			writer.Do("INSERT INTO t VALUES (3, 30)")
 			migrator.Fails(pgerr.SerializationFailure, job)
-			if kept := writer.Int("SELECT former_column_2 FROM t WHERE id = 3"); kept != 30 {
+			if kept := writer.Int("SELECT v FROM t WHERE id = 3"); kept != 30 {
 				t.Errorf("the value that was not copied is now %d", kept)
 			}
 		})

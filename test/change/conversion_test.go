@@ -20,7 +20,11 @@ func TestKnownBugAConversionInABlockFailsBesideAnyWrite(t *testing.T) {
 	if err != nil && !strings.Contains(err.Error(), "could not serialize") {
 		t.Fatal(err)
 	}
-	if got := writer.Int("SELECT sum(v)::bigint FROM t"); got != 500 {
+	want := int64(500)
+	if err != nil {
+		want = 4 // nothing is committed
+	}
+	if got := writer.Int("SELECT sum(v)::bigint FROM t"); got != want {
 		t.Errorf("the values add up to %d", got)
 	}
 	knownbug.Expect(t, err)

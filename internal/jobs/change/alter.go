@@ -14,6 +14,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table"
 	"ledgerline/internal/table/gate"
 )
 
@@ -32,19 +33,35 @@ import (
 //
 // A failure or a cancellation retires the hidden indexes, and with them the alteration. After an inconclusive
 // failure, a detached job keeps the alteration, and goes back to step 3.
+//
+// A job that discards what its block may have copied has a commit point, as a transaction's has (Confirm).
+// It is the exception that can fail after its gates have closed.
 
-// maxFills is how many shards are filled at once.
-const maxFills = 8
+const (
+	// maxFills is how many shards are filled at once.
+	maxFills = 8
+	// slowestCheck is the rate, in rows a second, at which the owner expects Confirm to check a table.
+	slowestCheck = 20_000
+)
 
 // Alter begins an ALTER TABLE that has to visit a table's rows. The changes, which include that to
 // the table, are to schema. It takes over the alteration, and samples the table for its new indexes.
-func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Schema, a *catalog.Alteration, changes []catalog.Change, notice func(*pgerr.Error)) (JobID, error) {
+// confirmed says that Confirm will follow.
+func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Schema, a *catalog.Alteration, changes []catalog.Change, confirmed bool, notice func(*pgerr.Error)) (JobID, error) {
 	spare, err := js.Sequences.NewID(ctx)
 	if err != nil {
 		return 0, err
 	}
 	t := schema.TableByID(a.Target.ID)
 	j := job{Kind: changeTables, Statement: statement, Table: t.ID, Changes: changes, Spare: base.IndexID(spare)}
+	if confirmed {
+		id, err := js.Sequences.NewID(ctx)
+		if err != nil {
+			return 0, err
+		}
+		j.Changes[j.alteredAt()].Needs |= catalog.Offline | catalog.MustBeUnchanged
+		j.Gate, j.Gateway, j.Patience = base.IndexID(id), js.Plane.Self(), js.Leases.Period()
+	}
 	altered := t.Clone()
 	altered.Alteration = a
 	for _, ix := range a.Builds(t, j.Spare) {
@@ -69,6 +86,45 @@ func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Sch
 	stored := *a
 	stored.Target, j.Alteration = nil, &stored // the changes have it
 	return js.recordChanges(ctx, j)
+}
+
+// Confirm waits until an ALTER TABLE has its table offline, and lets it take effect if nobody has written the table since
+// t's block read it. Otherwise, or if ctx ends first, it has the job rolled back. So does the owner, if it hears nothing.
+// The caller waits for the job to learn the outcome.
+func (js *Jobs) Confirm(ctx context.Context, id JobID, t *table.Txn) {
+	err := js.awaitReady(ctx, id)
+	var ready job
+	if err == nil {
+		// Until now the patience was short, since the table stays offline for all of it if the gateway has restarted.
+		err = js.amend(ctx, id, func(j *job) error {
+			if j.next() == stepDecide {
+				j.Patience = js.Leases.Period() + time.Duration(j.Rows/slowestCheck)*time.Second
+			}
+			ready = *j
+			return nil
+		})
+	}
+	if err == nil {
+		fault.Reach("change.ready")
+		err = t.CommitUnchanged(ctx, ready.Table, ready.FilledAt, int64(id), ready.Gate)
+		fault.Reach("change.committed")
+	}
+	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), outageTimeout)
+	defer cancel()
+	report := func(j *job) error {
+		switch {
+		case j.ended() || j.Error != nil:
+		case j.Phase != admitting && j.Phase < filling:
+			j.noteCommit(err)
+		case j.cancellable():
+			j.Error = pgerr.From(err)
+		default:
+			return errClosing
+		}
+		return nil
+	}
+	for errors.Is(js.amend(reporting, id, report), errClosing) && async.Sleep(reporting, minRetryDelay) {
+	}
 }
 
 // alteredAt returns the position of the change to the job's table.
