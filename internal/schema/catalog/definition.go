@@ -33,7 +33,7 @@ func (t *Table) Definition() string {
 
 func (column Column) definition() string {
 	name := expr.QuoteIdentifier(column.Name)
-	text := name + " " + column.Type.String()
+	text := name + " " + column.typeName()
 	switch {
 	case column.Identity != NoIdentity:
 		when := map[Identity]string{IdentityByDefault: "BY DEFAULT", IdentityAlways: "ALWAYS"}[column.Identity]
@@ -53,6 +53,15 @@ func (column Column) definition() string {
 		text += " NOT NULL"
 	}
 	return text
+}
+
+// typeName avoids a bare "character", which would mean character(1).
+func (column Column) typeName() string {
+	t := column.Type
+	if t.Kind == datum.Char && t.Mod == 0 {
+		return strings.Replace(t.String(), "character", "bpchar", 1)
+	}
+	return t.String()
 }
 
 func (ix *Index) constraintDefinition(t *Table) string {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -72,6 +73,9 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	for len(tables) > 0 && tables[len(tables)-1].Kind != "table" {
 		tables = tables[:len(tables)-1]
 	}
+	for i, d := range tables {
+		tables[i].Statement = withBpchar(d.Statement)
+	}
 	for _, stage := range []func(context.Context) error{
 		r.begin,
 		func(ctx context.Context) error { return r.define(ctx, tables) },
@@ -92,6 +96,20 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
 	}
 	return m.summary(), nil
+}
+
+// characterOrQuoted matches quoted text too, so that nothing inside it is taken for a type.
+var characterOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| character(\(| varying|\w*)`)
+
+// withBpchar corrects a CREATE TABLE of an earlier release, which wrote "character" for bpchar. That would
+// mean character(1), which every release has written with its length.
+func withBpchar(statement string) string {
+	return characterOrQuoted.ReplaceAllStringFunc(statement, func(found string) string {
+		if found == " character" {
+			return " bpchar"
+		}
+		return found
+	})
 }
 
 // begin claims the cluster, and finds out which batches an earlier run has committed.

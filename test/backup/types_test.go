@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// restoreAfresh backs a cluster up, drops some tables, and restores them.
+func restoreAfresh(t *testing.T, c *testcluster.Cluster, tables string) {
+	t.Helper()
+	dir := t.TempDir()
+	must(backup.Backup(t.Context(), options(c, dir)))
+	c.Node(1).Connect().Do("DROP TABLE " + tables)
+	if _, err := backup.Restore(t.Context(), options(c, dir)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestACharColumnWithoutALengthIsRestored(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	conn.Do(`CREATE TABLE t (a bpchar, b bpchar[], "character" char); INSERT INTO t VALUES ('a  ', '{"b ",""}', 'c')`)
+	conn.Do("CREATE TABLE u AS SELECT 'ab'::char(2) AS a UNION SELECT 'abc'::char(3)")
+	if got := conn.Int("SELECT count(*) FROM ledgerline.definitions WHERE statement LIKE '% a bpchar%'"); got != 2 {
+		t.Errorf("%d of the 2 definitions have a bpchar", got)
+	}
+	const query = `SELECT string_agg(concat(t.a, b, "character", u.a), ',' ORDER BY u.a) FROM t, u`
+	want := conn.Text(query)
+	restoreAfresh(t, c, "t, u")
+	if got := conn.Text(query); got != want {
+		t.Errorf("the rows are %q, and were %q", got, want)
+	}
+}
