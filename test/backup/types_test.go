@@ -3,6 +3,7 @@ package backup
 import (
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -32,5 +33,22 @@ func TestACharColumnWithoutALengthIsRestored(t *testing.T) {
 	restoreAfresh(t, c, "t, u")
 	if got := conn.Text(query); got != want {
 		t.Errorf("the rows are %q, and were %q", got, want)
+	}
+}
+
+func TestAColumnOfASystemTypeDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	conn.Fails(pgerr.FeatureNotSupported, "CREATE TABLE t AS SELECT 'pg_class'::regclass")
+	conn.Fails(pgerr.InvalidTableDefinition, "SELECT pg_sleep(0) INTO t")
+	conn.Fails(pgerr.FeatureNotSupported, "CREATE MATERIALIZED VIEW m AS SELECT 'pg_class'::regclass; CREATE TABLE t (LIKE m)")
+
+	c.Node(1).SetFault("ddl.any-column-type", true)
+	conn.Do(`CREATE TABLE t AS SELECT 'pg_class'::regclass AS a, ARRAY['int'::regtype] AS b, 'r'::"char" AS c, '1 2'::int2vector AS d, pg_sleep(0) AS e`)
+	c.Node(1).SetFault("ddl.any-column-type", false)
+	restoreAfresh(t, c, "t")
+	if got := conn.Text("SELECT a, b[1], c, d, e = '' FROM t"); got != "pg_class|integer|r|1 2|t" {
+		t.Errorf("the row is %q", got)
 	}
 }

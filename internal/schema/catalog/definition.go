@@ -55,13 +55,18 @@ func (column Column) definition() string {
 	return text
 }
 
-// typeName avoids a bare "character", which would mean character(1).
+// typeName names the type in a way that CREATE TABLE takes.
 func (column Column) typeName() string {
-	t := column.Type
-	if t.Kind == datum.Char && t.Mod == 0 {
+	switch t := column.Type; {
+	case t.Kind == datum.Char && t.Mod == 0: // a bare "character" would mean character(1)
 		return strings.Replace(t.String(), "character", "bpchar", 1)
+	case t.IsSystem() && t.Array && !t.IsVector(): // an earlier release's CREATE TABLE AS allowed these
+		return "text[]"
+	case t.IsSystem(), t.Is(datum.Void):
+		return "text"
+	default:
+		return t.String()
 	}
-	return t.String()
 }
 
 func (ix *Index) constraintDefinition(t *Table) string {

@@ -25,6 +25,9 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 			slots[slot], t.Columns = len(t.Columns), append(t.Columns, b.likeColumn(source, slot, clause.Options))
 		}
 	}
+	if err := checkColumnTypes(t.Columns...); err != nil { // the source may be a materialized view
+		return err
+	}
 	moved := func(e *expr.Expr) *expr.Expr {
 		return e.Revised(b.binder.Version).Rewrite(func(part *expr.Expr) *expr.Expr {
 			if part.Op == expr.Column {

@@ -36,8 +36,8 @@ func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err er
 	if materialized {
 		err = c.defineView(t, &pg.ViewStmt{Query: s.Query, Aliases: into.ColNames})
 		t.View, t.Materialized, t.Unpopulated = nil, t.View, into.SkipData
-	} else {
-		_, _, err = c.bindColumns(t, c.Schema(), c.newBinder(), s.Query, into.ColNames)
+	} else if _, _, err = c.bindColumns(t, c.Schema(), c.newBinder(), s.Query, into.ColNames); err == nil {
+		err = checkColumnTypes(t.Columns...)
 	}
 	if err == nil {
 		err = t.Complete(nil)
