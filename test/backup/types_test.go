@@ -52,3 +52,33 @@ func TestAColumnOfASystemTypeDoesNotStopARestore(t *testing.T) {
 		t.Errorf("the row is %q", got)
 	}
 }
+
+func TestAnIdentityWhoseSequenceHasAnotherRangeIsRestored(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	conn.Do(`CREATE TABLE wide (id int GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE wide_id_seq AS bigint;
+		CREATE TABLE limited (id int GENERATED ALWAYS AS IDENTITY (MAXVALUE 100000));
+		CREATE TABLE started (id int GENERATED ALWAYS AS IDENTITY (START 100000));
+		CREATE TABLE used (id int GENERATED ALWAYS AS IDENTITY);
+		CREATE TABLE fit (id int GENERATED ALWAYS AS IDENTITY)`)
+	conn.Do("SELECT setval('used_id_seq', 100000)")
+	conn.Do("INSERT INTO fit DEFAULT VALUES")
+	conn.Do("ALTER TABLE fit ALTER id TYPE smallint")
+	for _, table := range []string{"limited", "started", "used"} {
+		narrow := "ALTER TABLE " + table + " ALTER id TYPE smallint"
+		conn.Fails(pgerr.InvalidParameterValue, narrow)
+		c.Node(1).SetFault("ddl.any-column-type", true)
+		conn.Do(narrow)
+		c.Node(1).SetFault("ddl.any-column-type", false)
+	}
+	restoreAfresh(t, c, "wide, limited, started, used, fit")
+	for _, table := range []string{"wide", "limited", "fit"} {
+		conn.Do("INSERT INTO " + table + " DEFAULT VALUES")
+	}
+	for _, table := range []string{"started", "used"} {
+		if conn.Try("INSERT INTO "+table+" DEFAULT VALUES") == nil {
+			t.Errorf("the sequence of %s gives values again", table)
+		}
+	}
+}

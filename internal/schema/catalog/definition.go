@@ -37,7 +37,7 @@ func (column Column) definition() string {
 	switch {
 	case column.Identity != NoIdentity:
 		when := map[Identity]string{IdentityByDefault: "BY DEFAULT", IdentityAlways: "ALWAYS"}[column.Identity]
-		options := column.Sequence.ofColumn(column.Type).Options()
+		options := column.Sequence.ofColumn(column.Type).identityOptions(column.Type)
 		if column.Sequence.Name != "" {
 			options = "SEQUENCE NAME " + expr.QuoteIdentifier(column.Sequence.Name) + " " + options
 		}
@@ -53,6 +53,21 @@ func (column Column) definition() string {
 		text += " NOT NULL"
 	}
 	return text
+}
+
+// identityOptions names the sequence's type if that is not its column's. An earlier release could narrow the type until the
+// start or a limit no longer fitted it. Such a sequence is widened again, since no statement could make it.
+func (s *Sequence) identityOptions(column datum.Type) string {
+	fitted := *s
+	least, greatest := s.Limits()
+	fitted.Min, fitted.Max = new(min(least, s.Start)), new(max(greatest, s.Start))
+	if lowest, highest := s.Type().Kind.IntRange(); *fitted.Min < lowest || *fitted.Max > highest {
+		fitted.Kind = datum.Int8
+	}
+	if fitted.Type() == column {
+		return fitted.Options()
+	}
+	return "AS " + fitted.Type().String() + " " + fitted.Options()
 }
 
 // typeName names the type in a way that CREATE TABLE takes.

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
@@ -71,10 +72,10 @@ func (a *alterer) retypeDefault(column *catalog.Column, to datum.Type) (err erro
 	case column.Identity != catalog.NoIdentity && !to.IsInteger():
 		return errIdentityType
 	case column.Identity != catalog.NoIdentity:
-		sequence := *column.Sequence
+		old, sequence := column.Sequence, *column.Sequence
 		changeKind(&sequence, to.Kind)
 		column.Sequence = &sequence
-		return nil
+		return a.checkNarrowed(old, &sequence)
 	case column.Sequence != nil && expr.CoercionOf(datum.Int8.Type(), to) > expr.Assignment:
 	case value == nil:
 		return nil
@@ -95,6 +96,19 @@ func (a *alterer) retypeDefault(column *catalog.Column, to datum.Type) (err erro
 		}
 	}
 	return pgerr.New(pgerr.DatatypeMismatch, "default for column %q cannot be cast automatically to type %s", column.Name, to.Base())
+}
+
+// checkNarrowed refuses a narrower type for an identity column if the limits or the state of its sequence do not fit that.
+func (a *alterer) checkNarrowed(old, sequence *catalog.Sequence) error {
+	if sequence.Kind >= old.Type().Kind || fault.On("ddl.any-column-type") {
+		return nil
+	}
+	last, _, err := a.Sequences.Last(a.Env.Context, old)
+	if err != nil {
+		return err
+	}
+	least, greatest := sequence.Limits()
+	return checkSequence(sequence, least, greatest, &last)
 }
 
 // keepsValues reports whether a conversion leaves every value of a column as it is stored, in rows and in keys.

@@ -213,6 +213,9 @@ func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, 
 		if err != nil {
 			return err
 		}
+		if least, greatest := found.Limits(); value < least || value > greatest { // an earlier release has narrowed its type
+			value, called = min(max(value, least), greatest), true
+		}
 		name := literal(qualified(found.Name))
 		if found.InColumn() && found.Owner.Columns[found.Slot].Sequence.Name == "" { // it is of version 2, and its derived name need not be unique
 			name = fmt.Sprintf("pg_get_serial_sequence(%s, %s)", literal(qualified(found.Owner.Name)), literal(found.Owner.ColumnName(found.Slot)))
