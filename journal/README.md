@@ -677,3 +677,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1640](1640-a-restore-cut-bpchar-to-one-character.md) | A restore cut a `bpchar` column to one character |
 | [1641](1641-a-table-that-no-restore-could-make.md) | `CREATE TABLE AS` made a table that no restore could make |
 | [1642](1642-an-identity-that-stopped-a-restore.md) | An identity column's sequence could stop a restore |
+| [1643](1643-half-a-revoke.md) | A `REVOKE` from several users could stop half way |

@@ -25,7 +25,7 @@ import (
 // become jobs of their own (change.go), which first commit what came before:
 //
 //   - a statement that must visit the rows of a table which others can see, and which has rows;
-//   - CREATE, DROP or ALTER of one index, or a change to roles, if it is alone in its transaction;
+//   - CREATE, DROP or ALTER of one index, or a change to one role, if it is alone in its transaction;
 //   - REINDEX;
 //   - everything, until the cluster has reached wire.V3.
 
@@ -85,7 +85,7 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 
 func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
 	tree := p.target.query.tree
-	if s.engine.Plane.Version() < wire.V3 || tree.GetReindexStmt() != nil || alone && isRoleChange(tree) || (alone || s.settings.Detach) && isIndexJob(tree, s.settings.Detach) {
+	if s.engine.Plane.Version() < wire.V3 || tree.GetReindexStmt() != nil || alone && isRoleJob(tree) || (alone || s.settings.Detach) && isIndexJob(tree, s.settings.Detach) {
 		return s.changeSchema(ctx, p, nil)
 	}
 	var waiting context.Context // one lock_timeout covers all the steps of another's job
@@ -127,6 +127,11 @@ func isRoleChange(tree *pg.Node) bool {
 		return true
 	}
 	return false
+}
+
+// isRoleJob reports whether a statement changes just one role. With a job for each of several, it could stop half way.
+func isRoleJob(tree *pg.Node) bool {
+	return isRoleChange(tree) && len(tree.GetGrantStmt().GetGrantees()) <= 1 && len(tree.GetDropRoleStmt().GetRoles()) <= 1
 }
 
 // isIndexJob reports whether a statement changes only indexes, and one of them unless each is to be detached.
