@@ -3,6 +3,7 @@ package security
 import (
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -27,4 +28,12 @@ func TestAStatementAboutSeveralRolesIsOneJob(t *testing.T) {
 			t.Errorf("after %s there are %d grants", step.statement, got)
 		}
 	}
+}
+
+func TestARoleWithConflictingOptionsIsRefused(t *testing.T) {
+	t.Parallel()
+	admin := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1).Connect()
+	admin.Fails(pgerr.SyntaxError, "CREATE USER a NOSUPERUSER SUPERUSER")
+	admin.Do("CREATE USER a NOSUPERUSER LOGIN PASSWORD 'x'")
+	admin.Fails(pgerr.SyntaxError, "ALTER USER a NOLOGIN LOGIN")
 }

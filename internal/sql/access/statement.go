@@ -47,8 +47,13 @@ func AlterRole(statement *pg.AlterRoleStmt, user User) (catalog.RoleChange, erro
 var fixedAttributes = map[string]bool{"inherit": true, "createdb": false, "createrole": false, "isreplication": false, "bypassrls": false}
 
 func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleChange, error) {
+	seen := map[string]bool{}
 	for _, item := range options {
 		option := item.GetDefElem()
+		if seen[option.Defname] {
+			return change, pgerr.New(pgerr.SyntaxError, "conflicting or redundant options")
+		}
+		seen[option.Defname] = true
 		on := option.Arg.GetBoolean().GetBoolval()
 		switch option.Defname {
 		case "superuser":
