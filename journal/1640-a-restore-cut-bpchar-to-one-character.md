@@ -9,6 +9,6 @@ The column came back as `character(1)`. A longer value stopped the whole restore
 
 **The fix.** It says `bpchar`. The backups that exist already can be restored too: every release has written `character(1)` with its length, so the restore reads a bare `character` as `bpchar`.
 
-**Tests.** `TestACharColumnWithoutALengthIsRestored`, `TestABareCharacterOfAnEarlierBackupIsBpchar`.
+**Tests.** `TestACharColumnWithoutALengthIsRestored`, `TestABareCharacterOfAnEarlierBackupIsBpchar`, `TestAnEarlierBackupOfABpcharColumnIsRestored`.
 
 **The cost.** None. A table that an earlier release has restored keeps the wrong type.

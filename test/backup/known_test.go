@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// restoreAsWritten backs up a table t, and restores it with a part of its definition as an earlier release wrote that.
+func restoreAsWritten(t *testing.T, create, now, earlier string) error {
+	t.Helper()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	conn.Do(create)
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t")
+
+	path := filepath.Join(dir, "manifest.json")
+	var sealed struct{ Manifest json.RawMessage }
+	if err := json.Unmarshal(must(os.ReadFile(path)), &sealed); err != nil || !bytes.Contains(sealed.Manifest, []byte(now)) {
+		t.Fatalf("the manifest lacks %q: %v", now, err)
+	}
+	text := bytes.Replace(sealed.Manifest, []byte(now), []byte(earlier), 1)
+	if err := os.WriteFile(path, fmt.Appendf(nil, `{"sha256":"%x","manifest":%s}`, sha256.Sum256(text), text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := backup.Restore(t.Context(), options(c, dir))
+	if err != nil && !strings.Contains(err.Error(), "restoring the") {
+		t.Fatal(err)
+	}
+	return err
+}
+
+func TestAnEarlierBackupOfABpcharColumnIsRestored(t *testing.T) {
+	t.Parallel()
+	if err := restoreAsWritten(t, "CREATE TABLE t AS SELECT 'abc'::bpchar AS a", "a bpchar", "a character"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAnEarlierBackupOfARegclassColumnCannotBeRestored(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t AS SELECT 'pg_class' AS a", "a text", "a regclass"))
+}
+
+func TestKnownBugAnEarlierBackupOfAWiderIdentityCannotBeRestored(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE t_id_seq AS bigint", "AS bigint ", ""))
+}
+
+func TestKnownBugAMaterializedViewThatNamesAUserIsRestoredUnpopulated(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	conn.Do("CREATE USER u; CREATE MATERIALIZED VIEW m AS SELECT has_table_privilege('u', 'pg_class', 'SELECT')")
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP MATERIALIZED VIEW m; DROP USER u")
+	_, err := backup.Restore(t.Context(), options(c, dir))
+	if err != nil && !strings.Contains(err.Error(), "unpopulated") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, err)
+}
