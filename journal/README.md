@@ -691,3 +691,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way |
 | [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE |
 | [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed |
+| [1640](1640-a-restore-cut-bpchar-to-one-character.md) | A restore cut a `bpchar` column to one character |
+| [1641](1641-a-table-that-no-restore-could-make.md) | `CREATE TABLE AS` made a table that no restore could make |
+| [1642](1642-an-identity-that-stopped-a-restore.md) | An identity column's sequence could stop a restore |
+| [1643](1643-half-a-revoke.md) | A `REVOKE` from several users could stop half way |
+| [1644](1644-conflicting-options-of-a-role.md) | Of two conflicting options of a role, the last one won |
