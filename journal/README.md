@@ -677,3 +677,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
 | [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
 | [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
+| [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |

@@ -56,10 +56,6 @@ func (a *Added) Keep(db *DB) (base.Timestamp, error) {
 // BeforeCommit is given a transaction after which the block goes on. Checkpoint must follow its commit.
 func (a *Added) BeforeCommit(t *Txn) error {
 	t.added = a
-	for i := range a.groups {
-		g := &a.groups[i]
-		g.copies = slices.Concat(g.copies, t.wrote(&g.firstRead).assigned)
-	}
 	if t.ddl == nil {
 		return nil
 	}
@@ -158,6 +154,8 @@ func (a *Added) Check(ctx context.Context, t *Txn) error {
 			if err := g.check(ctx, t); err != nil {
 				return err
 			}
+			// Only now: the values that this transaction replaces are not those that it assigns.
+			g.copies = addSlots(g.copies, t.wrote(&g.firstRead).assigned)
 		}
 	}
 	return nil

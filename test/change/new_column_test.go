@@ -36,6 +36,8 @@ func TestABlockKeepsWhatAnotherHasWrittenToItsNewColumn(t *testing.T) {
 		{"a later commit", addIndexed, assign, "ALTER TABLE t ADD w int; UPDATE t SET w = 0; " + jobOnOther + fill, traffic},
 		{"a later rewrite", addIndexed, assign, "ALTER TABLE t ALTER id TYPE numeric; " + fill, traffic},
 		{"a later fill", addIndexed, assign, "ALTER TABLE t ADD w serial; " + fill, traffic},
+		{"a backfill between a rewrite and a job", addIndexed, assign, "ALTER TABLE t ALTER id TYPE numeric; " + fill + "; " + jobOnOther, traffic},
+		{"one between a fill and a job", addIndexed, assign, "ALTER TABLE t ADD w serial; " + fill + "; " + jobOnOther, traffic},
 		{"a truncation", addIndexed + "TRUNCATE t; " + twoRows + "UPDATE t SET n = v; " + jobOnOther, assign, fill, traffic},
 		{"a new table", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, v int, n int); " + twoRows + jobOnOther, assign, fill, traffic},
 		{"a later snapshot", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t ADD n int UNIQUE; ", assign, fill, ""},
