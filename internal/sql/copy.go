@@ -94,7 +94,8 @@ type copyLoader struct {
 func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 	s := l.session
 	l.batchRows = s.settings.CopyBatchRows
-	if l.batchRows > 0 && (s.block.kind == explicit || s.block.txn != nil) { // a batch would commit the earlier statements
+	// A batch would commit the earlier statements, or a later one would take its values in a new column for another's.
+	if l.batchRows > 0 && (s.block.kind == explicit || s.block.txn != nil || !autocommit && !s.block.added.IsEmpty()) {
 		s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "ledgerline.copy_batch_rows does not apply inside a transaction block"))
 		l.batchRows = 0
 	}

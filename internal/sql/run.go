@@ -110,7 +110,8 @@ func (s *Session) dispatch(ctx context.Context, p *Portal, maxRows int64, last b
 	if c := p.target.plan.Copy; c != nil && c.In {
 		return (&copyLoader{session: s, portal: p}).run(ctx, autocommit)
 	}
-	return s.runPlanned(ctx, p, maxRows, autocommit)
+	// An autocommit statement may commit at its row's shard, where nothing checks the columns that its block has added.
+	return s.runPlanned(ctx, p, maxRows, autocommit && s.block.added.IsEmpty())
 }
 
 // runPlanned runs a query or a write. A write is run to its end, and committed

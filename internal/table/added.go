@@ -43,6 +43,9 @@ func (a *Added) Release() {
 	*a = Added{}
 }
 
+// IsEmpty reports whether there are none, so that a commit need not pass Check or be noted.
+func (a *Added) IsEmpty() bool { return len(a.groups) == 0 }
+
 // Keep returns a time that has passed, at which tables can be read until Release.
 func (a *Added) Keep(db *DB) (base.Timestamp, error) {
 	now, err := db.clock.Now()
@@ -105,7 +108,7 @@ func (a *Added) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 
 // Checkpoint follows a commit or a job of the block. alteration is the job's, if it has one.
 func (a *Added) Checkpoint(ctx context.Context, db *DB, alteration *catalog.Alteration) {
-	if len(a.groups) == 0 {
+	if a.IsEmpty() {
 		return
 	}
 	hold, err := db.leases.Hold(ctx)
