@@ -1,6 +1,6 @@
 # A setting, a count or an error brought a deleted row back
 
-Status: current.
+Status: current. [1555](1555-breaking-the-checks-of-a-migration-block.md) shows that its limits are bugs.
 
 **How it showed.** A block altered a table and stored one of its values with `set_config`. Another deleted that row, and the block inserted it again from the setting ([1404](1404-three-limits-of-taint-are-bugs.md)).
 

@@ -679,3 +679,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
 | [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |
 | [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
+| [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
