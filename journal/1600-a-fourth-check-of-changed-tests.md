@@ -34,6 +34,9 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `d080d3d`, `994acad`, `db417f5` | Torture and the simulation | New variants, faults and a seed | Stricter. Old seeds keep their schedules. |
 | `4694688`, `40357e7`, `285160c`, `8c817ad`, `e0a9724`, `4529e60`, `c5063de`, `cc17115`, `610eb29` (`startWide`) | Harnesses and helpers | Hooks, arguments, layout | As strict. |
 | `4726aaf`, `4af920e`, `feb1828`, `bdaaa4a`, `373486d` | Crashes, transport, sessions, foreign keys | More cases or assertions | Stricter. |
+| `7821651` (a later check, as are the next two) | `TestABackfillKeepsWhatAnotherHasStoredInItsColumn`, "a write before the first read" | The block must fail and leave 77, not commit and leave 2 | Stricter, and **the old case was wrong:** it required a lost write. In PostgreSQL nobody can name `n` before the block ends, so 77 stays. A new test has the same block commit beside other traffic. |
+| `7821651` | `TestABackfillGoesOnIfItsFirstReadIsOlderThanTheRetention` | An expected failure becomes a test | Stricter, with the same workload. Other blocks still get that 72000, and have an expected failure again ([1555](1555-breaking-the-checks-of-a-migration-block.md)). |
+| `7821651`, `35c0e8f`, `ab0928d` | Three tests of the limits of taint, and `expectWrongOutcome` | Expected failures become tests | Stricter, with the same workloads; the helper is as strict. They accept any error of the block, but the new tests beside them demand the right one. |
 
 ## The net change of the tests of `d48e71f`
 
