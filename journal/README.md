@@ -696,3 +696,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1642](1642-an-identity-that-stopped-a-restore.md) | An identity column's sequence could stop a restore |
 | [1643](1643-half-a-revoke.md) | A `REVOKE` from several users could stop half way |
 | [1644](1644-conflicting-options-of-a-role.md) | Of two conflicting options of a role, the last one won |
+| [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |
+| [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
+| [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |

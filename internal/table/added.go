@@ -43,6 +43,9 @@ func (a *Added) Release() {
 	*a = Added{}
 }
 
+// IsEmpty reports whether there are none, so that a commit need not pass Check or be noted.
+func (a *Added) IsEmpty() bool { return len(a.groups) == 0 }
+
 // Keep returns a time that has passed, at which tables can be read until Release.
 func (a *Added) Keep(db *DB) (base.Timestamp, error) {
 	now, err := db.clock.Now()
@@ -56,10 +59,6 @@ func (a *Added) Keep(db *DB) (base.Timestamp, error) {
 // BeforeCommit is given a transaction after which the block goes on. Checkpoint must follow its commit.
 func (a *Added) BeforeCommit(t *Txn) error {
 	t.added = a
-	for i := range a.groups {
-		g := &a.groups[i]
-		g.copies = slices.Concat(g.copies, t.wrote(&g.firstRead).assigned)
-	}
 	if t.ddl == nil {
 		return nil
 	}
@@ -109,7 +108,7 @@ func (a *Added) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 
 // Checkpoint follows a commit or a job of the block. alteration is the job's, if it has one.
 func (a *Added) Checkpoint(ctx context.Context, db *DB, alteration *catalog.Alteration) {
-	if len(a.groups) == 0 {
+	if a.IsEmpty() {
 		return
 	}
 	hold, err := db.leases.Hold(ctx)
@@ -158,6 +157,8 @@ func (a *Added) Check(ctx context.Context, t *Txn) error {
 			if err := g.check(ctx, t); err != nil {
 				return err
 			}
+			// Only now: the values that this transaction replaces are not those that it assigns.
+			g.copies = addSlots(g.copies, t.wrote(&g.firstRead).assigned)
 		}
 	}
 	return nil
