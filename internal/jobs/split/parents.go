@@ -45,8 +45,8 @@ const (
 func (c *condition) Wire(codec *wire.Codec) { wire.Uint(codec, c) }
 
 func (s *Service) handleRequests() {
-	conditionMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*condition, error) {
-		return new(s.conditionHere(r.Shard)), nil
+	conditionMethod.Handle(s.Transport, func(ctx context.Context, _ base.NodeID, r *shard.Reference) (*condition, error) {
+		return new(s.conditionHere(ctx, r.Shard)), nil
 	})
 	reviveMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*wire.Empty, error) {
 		s.Replicas.Revive(r.Shard)
@@ -58,8 +58,8 @@ func (s *Service) handleRequests() {
 	})
 }
 
-func (s *Service) conditionHere(child base.ShardID) condition {
-	switch leads, activated := s.Shards.LeadsChild(child); {
+func (s *Service) conditionHere(ctx context.Context, child base.ShardID) condition {
+	switch leads, activated := s.Shards.LeadsChild(ctx, child); {
 	case activated:
 		return active
 	case leads:

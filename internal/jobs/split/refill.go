@@ -71,7 +71,7 @@ func (s *Service) reviveIfNeeded(ctx context.Context, record placement.Split) {
 
 // refill takes the next of the other steps, if this node leads the parent and that has its own rows.
 func (s *Service) refill(ctx context.Context, record placement.Split) error {
-	if s.conditionHere(record.Parent) != active {
+	if s.conditionHere(ctx, record.Parent) != active {
 		return nil
 	}
 	absent, unfilled := s.lost(ctx, record.Children())

@@ -78,8 +78,16 @@ func (a *applier) applyActivation(inherited *Inheritance) {
 	}
 }
 
-// LeadsChild reports whether this node leads a shard and, if so, whether that has been activated.
-func (h *Host) LeadsChild(shard base.ShardID) (leads, active bool) {
+// LeadsChild reports whether this node leads a shard and, if so, whether that has been activated. A leader that is
+// filling must commit an entry first, since another may have replaced it and been activated.
+func (h *Host) LeadsChild(ctx context.Context, shard base.ShardID) (leads, active bool) {
 	h.ifLeader(shard, func(l *leader) { leads, active = true, !l.state.filling })
-	return leads, active
+	if !leads || active {
+		return leads, active
+	}
+	p, err := h.OpenParent(ctx, shard)
+	if err == nil {
+		err = p.asLeader(func(l *leader) error { active = !l.state.filling; return nil })
+	}
+	return err == nil, active
 }
