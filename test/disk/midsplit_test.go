@@ -75,3 +75,17 @@ func TestADeposedLeaderOfAChildGivesUpNothing(t *testing.T) {
 		}
 	}
 }
+
+// The map says that the children are being filled, and no disk has them.
+func TestASplitBeginsAgainIfEveryDiskIsFromBeforeIt(t *testing.T) {
+	c, _ := withOrders(t, testcluster.Options{Shards: 1})
+	before := copyDisks(c)
+	job, _ := holdSplit(t, c)
+	goBack(t, c, before)
+	conn := trustDisks(t, c)
+	awaitCode(t, conn, "", fmt.Sprintf("SELECT ledgerline.wait_job(%d)", job))
+	checkOrders(t, conn)
+	for _, n := range c.Nodes {
+		n.AwaitReady()
+	}
+}

@@ -317,6 +317,8 @@ func (d *driver) flush(ctx context.Context) (err error) {
 	d.worker.Idle(func() { err = d.Txns.Replay(ctx, replays) })
 	if pgerr.Is(err, pgerr.DiskFull) {
 		return failure{pgerr.From(err)}
+	} else if err != nil && d.hasLostChild(ctx) {
+		return failure{pgerr.New(pgerr.NotInPrerequisiteState, "no disk has the new shards for shard %d any more", d.Parent)}
 	} else if err != nil {
 		return err
 	}
@@ -326,4 +328,12 @@ func (d *driver) flush(ctx context.Context) (err error) {
 		d.worker.Account(pace.Use{Written: 2 * int64(sent)}, d.record().FullPace) // to the Raft log, and to the store
 	}
 	return nil
+}
+
+// hasLostChild reports whether some child has no replica left, because the disks are older than the map. Nobody
+// would found it again. After the seal requests are waiting, and sealedTimeout ends the split anyway.
+func (d *driver) hasLostChild(ctx context.Context) bool {
+	return !d.refills && d.sealed.IsZero() && slices.ContainsFunc(d.targets, func(child base.ShardID) bool {
+		return d.conditionOn(ctx, d.holders(child), child) == blank
+	})
 }
