@@ -89,3 +89,22 @@ func TestASplitBeginsAgainIfEveryDiskIsFromBeforeIt(t *testing.T) {
 		n.AwaitReady()
 	}
 }
+
+// The checks for replicas that are never erased rely on this.
+func TestAKeptParentCountsAsHosted(t *testing.T) {
+	c, _ := withOrders(t, testcluster.Options{Shards: 1})
+	before := copyDisks(c)
+	splitInto(t, c, 2, 1)
+	goBack(t, c, before)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	n := c.Node(1)
+	n.AwaitServing()
+	testcluster.Eventually(t, "the parent and both children to count", func() error {
+		if hosted := n.Metric("ledgerline_replica_hosted"); hosted != 3 {
+			return fmt.Errorf("the node hosts %v replicas", hosted)
+		}
+		return nil
+	})
+}

@@ -98,6 +98,7 @@ func (h *Host) boot(ctx context.Context) error {
 		g.mu.Lock()
 		g.expect(witnessed[g.shard])
 		if h.config.Placement.Gone(g.shard) && h.mustKeep(g.shard, g.applied) {
+			g.enterPhase(dormant)
 			g.mu.Unlock()
 			continue
 		}

@@ -50,6 +50,7 @@ type Group struct {
 
 	mu      sync.Mutex // guards the fields below
 	phase   phase
+	counted bool          // in hostedReplicas
 	node    *raft.RawNode // nil unless running
 	input   raftInput
 	role    raft.StateType
@@ -222,9 +223,12 @@ func (g *Group) halt(next phase) {
 
 func (g *Group) enterPhase(next phase) {
 	g.phase = next
-	if was := g.hosted.Swap(next != dormant); was && next == dormant {
+	g.hosted.Store(next != dormant)
+	was := g.counted
+	g.counted = next != dormant || !g.applied.blank()
+	if was && !g.counted {
 		hostedReplicas.Dec()
-	} else if !was && next != dormant {
+	} else if !was && g.counted {
 		hostedReplicas.Inc()
 	}
 }

@@ -30,7 +30,7 @@ var (
 	})
 	hostedReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_replica_hosted",
-		Help: "Replicas on this node. One that has moved away counts until its data is deleted.",
+		Help: "Replicas on this node. One that has moved away or been split counts until its data is deleted.",
 	})
 	brokenReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "ledgerline_replica_broken",
