@@ -151,7 +151,7 @@ func TestADeadlockThroughWaitJobIsFound(t *testing.T) {
 	holder := f.owner.Connect()
 	holder.Do("BEGIN; SELECT * FROM t FOR UPDATE")
 	id := f.detach(f.owner, "ALTER TABLE t ADD r float DEFAULT random()")
-	holder.Do("SET statement_timeout = '30s'")
+	holder.Do("SET statement_timeout = '4s'")
 	holder.Fails(pgerr.DeadlockDetected, "SELECT ledgerline.wait_job($1)", id)
 	holder.Do("ROLLBACK")
 	f.awaitEnd(id, "done")
