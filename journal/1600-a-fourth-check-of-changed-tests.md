@@ -53,10 +53,20 @@ Every switch and point that a test names in full still exists.
 | The supervisor | One more processor for each node, if the nodes divide the cores evenly | A change of the product's `dev`, and of no test's limit. |
 | Tests of couriers, datagrams, raw sockets, waivers, convoys, the map's tree and skipping the memtable | Deleted | Gone with their mechanisms (235, 380). |
 
+## Three later conversions
+
+Another independent check judged these, which came after `4942465`.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| `7b98902` | `TestNodesKeepTheLastCopiesOfAShardFromBeforeItsSplit` | An expected failure becomes a test | Stricter, with the same workload and fault. Every node must keep the shard, and not just one, and must first log that it does. |
+| `206f89e` | `TestShardsAreFilledAgainIfEveryDiskIsFromBeforeTheirSplit` | Likewise | Stricter on the rows, with the same workload and fault: it counts them, and writes more. Its first query may now be repeated, since the shards are filled only after the loss is announced. |
+| `6dba84f` | `TestADeadlockThroughWaitJobIsFound` | Likewise, and a `statement_timeout` of 30 s, not 4 s | **Eased,** since SQL.md promises two seconds. Restored: 10 of 10 pass on busy cores, in at most 1.6 s. |
+
 ## Not reached
 
 - We did not compare the deleted tests with their successors case by case, nor the rewritten models of recovery and of unique indexes state by state. The script cut very long replacements short.
 - Tests that were both added and changed between `d48e71f` and `ee25312`, the simulation among them, have only the earlier verdicts.
 - We left out the tests of SQL, values, the wire protocol, formats, restores and the benchmark's workload, as no fault tests.
 - We ran neither the simulation nor the full CI, and broke the system on purpose only where the tables say so.
-- Nobody else has checked the three restorations, and this check ends at `4942465`.
+- Nobody else has checked the restorations, and but for those conversions this check ends at `4942465`.
