@@ -92,7 +92,7 @@ func TestABlockThatRestoredItsLocksNoticesAnotherLoss(t *testing.T) {
 			cluster := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1})
 			conn := cluster.Nodes[0].Connect()
 			conn.Do("create table names (id int primary key, name text unique); create table items (id int primary key, n int)")
-			conn.Do("insert into items values (1, 0)")
+			conn.Do("insert into items values (1, 0); insert into names values (5, 'e')") // or a join need not read items
 			gateway := cluster.Node(int(conn.Int("select id from ledgerline.nodes order by replicas limit 1")))
 			writer, rival := gateway.Connect(), gateway.Connect()
 			writer.Do("begin; " + c.first)
