@@ -34,6 +34,8 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `d080d3d`, `994acad`, `db417f5` | Torture and the simulation | New variants, faults and a seed | Stricter. Old seeds keep their schedules. |
 | `4694688`, `40357e7`, `285160c`, `8c817ad`, `e0a9724`, `4529e60`, `c5063de`, `cc17115`, `610eb29` (`startWide`) | Harnesses and helpers | Hooks, arguments, layout | As strict. |
 | `4726aaf`, `4af920e`, `feb1828`, `bdaaa4a`, `373486d` | Crashes, transport, sessions, foreign keys | More cases or assertions | Stricter. |
+| `4a00b03` | `TestABlockReadsNoDuplicateInANewerUniqueIndex` | An expected failure becomes a test (after `4942465`, by another reviewer) | Stricter: the same workload and query, five more queries, and each must get 23505. The commit must still fail, after a rollback to a savepoint. |
+| `a12a58c` | `TestALongBlockThatReadsItsInsertsOutlastsAFailover` | Likewise | Stricter: the same failover and 600 rounds, no error is allowed, and it must commit. As before, it shows nothing if the lock survives. |
 
 ## The net change of the tests of `d48e71f`
 

@@ -684,3 +684,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |
 | [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids |
 | [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again |
+| [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |

@@ -23,9 +23,10 @@ type checkedRows struct {
 }
 
 // checkNewerConstraints fails if the statement reads rows of its transaction that violate a constraint which came after
-// them. One that only updates or deletes a row by its key shows nothing, and may be putting that row right.
+// them. One that only updates or deletes a row by its key may be putting that row right, and is not checked.
 func (s *Statement) checkNewerConstraints(ctx context.Context, rows *bufferedTable, definition *catalog.Table) error {
-	if rows == nil || !s.readOwnRow || s.reader != nil || !s.readSeveral && !s.returnsRows {
+	showsRows := s.returnsRows && !s.readsOnlyTargets
+	if rows == nil || !s.readOwnRow || s.reader != nil || !s.readSeveral && !showsRows {
 		return nil
 	}
 	next := len(rows.checked)
@@ -140,9 +141,13 @@ func (s *Statement) lockEarlierValues(ctx context.Context, rows *bufferedTable, 
 		if err != nil {
 			return err
 		}
-		if s.ownWrite(rows, primaryKey) == nil {
-			return index.Duplicate(locks[i].Bytes)
+		if s.ownWrite(rows, primaryKey) != nil {
+			continue
 		}
+		if s.overtaken && holder.Changed > s.snapshot { // a later statement may have given the value up first
+			return errConcurrentUpdate
+		}
+		return index.Duplicate(locks[i].Bytes)
 	}
 	return nil
 }
@@ -170,7 +175,14 @@ func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID
 		return false, nil
 	}
 	err := t.withOwnEnv(ctx, func(own *Statement) error {
+		defer own.forgetLockedKeys()
 		err := own.eachKey(ctx, newer, func(fk *foreignKey) error { return own.checkTransaction(ctx, fk, true, true) })
+		if err == nil { // what the actions have written must meet the other constraints
+			err = own.checkUnique(ctx, own.start)
+		}
+		if err == nil {
+			err = own.checkImmediateKeys(ctx)
+		}
 		return own.ConfirmFailure(ctx, err)
 	})
 	if err != nil {

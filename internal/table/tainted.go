@@ -50,7 +50,7 @@ func (t *Txn) Hint() {
 // MayCopy says that the statement writes, and which tables it reads other than as the target of a write.
 func (s *Statement) MayCopy(sources []catalog.TableID, targets []Target) {
 	t := s.txn
-	t.mayCopy, s.sources = true, sources
+	t.mayCopy, s.sources, s.readsOnlyTargets = true, sources, len(sources) == 0
 	if t.targets == nil {
 		t.targets = map[catalog.TableID]writtenTable{}
 	}

@@ -317,6 +317,7 @@ type Statement struct {
 	hasScanned       bool
 	readSeveral      bool // it has asked for more than one row by its key
 	readOwnRow       bool // a write of an earlier statement has given, replaced or hidden a row
+	readsOnlyTargets bool // see MayCopy
 	ownRowsConfirmed bool
 	restorations     int // the transaction's, when the statement began
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -146,5 +147,75 @@ func TestABlockReadsNoOrphanUnderANewerForeignKey(t *testing.T) {
 		}
 		writer.Do("commit")
 		builder.Do("drop table pets")
+	}
+}
+
+// The key's action must not leave the block with rows that an older constraint forbids.
+func TestTheActionOfANewerForeignKeyMeetsOtherConstraints(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	builder.Do("insert into names values (3, 'b')")
+	for action, code := range map[string]pgerr.Code{"cascade": pgerr.ForeignKeyViolation, "set default": pgerr.UniqueViolation} {
+		builder.Do("create table pets (id int primary key, owner int default 3 unique); create table toys (pet int references pets)")
+		builder.Do("insert into pets values (1, 2), (2, 3); insert into toys values (1)")
+		writer.Do("begin; delete from names where id = 2")
+		builder.Do("alter table pets add foreign key (owner) references names on delete " + action)
+		writer.Fails(code, "select * from toys full join pets on pet = id")
+		writer.Do("rollback")
+		builder.Do("drop table toys, pets")
+	}
+}
+
+// Many clients add RETURNING to every write.
+func TestABlockPutsItsRowRightWithReturning(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	writer.Do("begin; insert into names values (1, 'a'), (3, 'a')")
+	builder.Do("create unique index on names (name)")
+	writer.Do("savepoint s")
+	writer.Fails(pgerr.UniqueViolation, "select * from names where id = 1 for update")
+	writer.Do("rollback to s; update names set name = 'b' where id = 1 returning *; delete from names where id = 3 returning id; commit")
+}
+
+// The block has given its value up before another takes it, so no state has had a duplicate.
+func TestAnOlderCursorReportsNoFalseDuplicateInANewerUniqueIndex(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	writer.Do("begin; insert into names values (1, 'b')")
+	builder.Do("create unique index on names (name)")
+	writer.Do("declare c cursor for select * from names; update names set name = 'c' where id = 1")
+	builder.Do("insert into names values (3, 'b')")
+	writer.Fails(pgerr.SerializationFailure, "fetch all from c")
+}
+
+// ON CONFLICT finds its rows without a scan, and the target of a write is not checked against a foreign key.
+func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first, change, write string
+		code                 pgerr.Code
+	}{
+		"duplicate": {
+			"insert into names values (1, 'a')", "create unique index on names (name)",
+			"insert into names values (1), (2) on conflict (id) do update set name = names.name returning name", pgerr.UniqueViolation,
+		},
+		"orphan": {
+			"insert into pets values (1, 7)", "alter table pets add foreign key (owner) references names",
+			"update pets set id = id returning owner", pgerr.ForeignKeyViolation,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			writer, builder := startNames(t)
+			builder.Do("create table pets (id int primary key, owner int)")
+			writer.Do("begin; " + c.first)
+			builder.Do(c.change)
+			var bug error
+			if writer.Try(c.write) == nil {
+				bug = errors.New("the write returns the rows")
+				writer.Fails(c.code, "commit")
+			}
+			knownbug.Expect(t, bug)
+		})
 	}
 }
