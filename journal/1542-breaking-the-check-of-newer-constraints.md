@@ -1,6 +1,6 @@
 # Breaking the check of newer constraints
 
-Status: current. An independent check of [journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) ran 55 scripts of two sessions on it and on `4942465`. It found three new bugs, and a part of the old one.
+Status: current. An independent check of [journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) ran 57 scripts of two sessions on it and on `4942465`. It found three new bugs, and a part of the old one.
 
 **An action broke an older constraint.** A newer foreign key's cascade ran before a query, which then read an orphan of the deleted row. `SET DEFAULT` showed a duplicate in the same way. The commit refused both.
 What the actions write now gets the checks that end any statement (`TestTheActionOfANewerForeignKeyMeetsOtherConstraints`).
@@ -17,3 +17,4 @@ Where the key has an action, the commit runs it after that update, and succeeds.
 A block that deletes a parent and inserts it again loses the children to a newer cascade only if it reads them in between.
 
 **What held.** Each of the four safeguards of [journal 1541](1541-a-block-takes-its-lost-locks-again.md) was taken out, and its test failed. One case did not, because it restored no lock, and now has a row more.
+In 23 kills and three splits, with savepoints, rivals took 146 row locks and 37 values from blocks. No block committed after a rival had had its row, and none read an impossible state.
