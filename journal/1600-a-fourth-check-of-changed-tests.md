@@ -37,6 +37,8 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `7821651` (a later check, as are the next two) | `TestABackfillKeepsWhatAnotherHasStoredInItsColumn`, "a write before the first read" | The block must fail and leave 77, not commit and leave 2 | Stricter, and **the old case was wrong:** it required a lost write. In PostgreSQL nobody can name `n` before the block ends, so 77 stays. A new test has the same block commit beside other traffic. |
 | `7821651` | `TestABackfillGoesOnIfItsFirstReadIsOlderThanTheRetention` | An expected failure becomes a test | Stricter, with the same workload. Other blocks still get that 72000, and have an expected failure again ([1555](1555-breaking-the-checks-of-a-migration-block.md)). |
 | `7821651`, `35c0e8f`, `ab0928d` | Three tests of the limits of taint, and `expectWrongOutcome` | Expected failures become tests | Stricter, with the same workloads; the helper is as strict. They accept any error of the block, but the new tests beside them demand the right one. |
+| `4a00b03` | `TestABlockReadsNoDuplicateInANewerUniqueIndex` | An expected failure becomes a test (after `4942465`, by another reviewer) | Stricter: the same workload and query, five more queries, and each must get 23505. The commit must still fail, after a rollback to a savepoint. |
+| `a12a58c` | `TestALongBlockThatReadsItsInsertsOutlastsAFailover` | Likewise | Stricter: the same failover and 600 rounds, no error is allowed, and it must commit. As before, it shows nothing if the lock survives. |
 
 ## The net change of the tests of `d48e71f`
 
