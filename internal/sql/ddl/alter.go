@@ -58,7 +58,7 @@ func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 	if len(commands) > maxSubcommands {
 		return pgerr.New(pgerr.ProgramLimitExceeded, "ALTER TABLE can have at most %d subcommands", maxSubcommands)
 	}
-	a := c.newAlterer(t)
+	a, roleChanges := c.newAlterer(t), len(c.Schema().RoleChanges())
 	for _, command := range commands {
 		if err := a.binder.Meter.Step((len(a.table.Columns) + len(a.table.Checks) + len(a.table.Indexes)) * bind.CompareWork); err != nil {
 			return err
@@ -67,7 +67,12 @@ func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 			return err
 		}
 	}
-	return a.finish()
+	err = a.finish()
+	if err == nil && c.Alteration != nil && len(c.Schema().RoleChanges()) > roleChanges { // a job that alters a table changes no role
+		return pgerr.Unsupported("OWNER TO with a subcommand that visits the rows, if the former owner has been granted a privilege").
+			WithHint("Change the owner in a statement of its own.")
+	}
+	return err
 }
 
 // passOf orders the subcommands as PostgreSQL does: drops, changes of type, new columns, and then the rest.
@@ -89,7 +94,7 @@ func passOf(command *pg.AlterTableCmd) int {
 	return 3
 }
 
-func (a *alterer) apply(command *pg.AlterTableCmd) (err error) {
+func (a *alterer) apply(command *pg.AlterTableCmd) error {
 	switch command.Subtype {
 	case pg.AlterTableType_AT_AddColumn:
 		return a.addNewColumn(command.Def.GetColumnDef(), command.MissingOk)
@@ -117,8 +122,11 @@ func (a *alterer) apply(command *pg.AlterTableCmd) (err error) {
 	case pg.AlterTableType_AT_ValidateConstraint:
 		return a.validateConstraint(command.Name)
 	case pg.AlterTableType_AT_ChangeOwner:
-		a.table.Owner, err = a.owner(command.Newowner)
-		return err
+		owner, err := a.owner(command.Newowner)
+		if err != nil {
+			return err
+		}
+		return a.transfer(a.table, owner)
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 		return checkStorageAdvice(command.Def.GetList().Items)
 	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression,

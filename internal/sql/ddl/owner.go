@@ -20,6 +20,16 @@ func (c *Context) owner(spec *pg.RoleSpec) (uint32, error) {
 	return role.ID, nil
 }
 
+// transfer gives a relation an owner. As in PostgreSQL, the former one loses what it has been granted too.
+func (c *Context) transfer(t *catalog.Table, owner uint32) error {
+	former := c.Schema().OwnerOf(t)
+	t.Owner = owner
+	if former.ID == 0 || former.ID == owner || former.Grants[t.ID] == 0 {
+		return nil
+	}
+	return c.Edit.ChangeRole(catalog.RoleChange{Name: former.Name, ID: former.ID, Tables: []catalog.TableID{t.ID}, Revoke: catalog.AllPrivileges})
+}
+
 // onlyChangesOwner reports whether an ALTER of a relation is a lone OWNER TO, which takes a view or a sequence too.
 func onlyChangesOwner(s *pg.AlterTableStmt) bool {
 	return len(s.Cmds) == 1 && s.Cmds[0].GetAlterTableCmd().Subtype == pg.AlterTableType_AT_ChangeOwner && s.Objtype != pg.ObjectType_OBJECT_INDEX
@@ -37,9 +47,8 @@ func (c *Context) alterRelationOwner(s *pg.AlterTableStmt) error {
 		return err
 	case err != nil || s.Objtype == pg.ObjectType_OBJECT_VIEW:
 		return c.changeRelation(s.Relation, func(t *catalog.Table) error {
-			t.Owner = owner
-			if s.Objtype == pg.ObjectType_OBJECT_TABLE {
-				return nil
+			if err := c.transfer(t, owner); err != nil || s.Objtype == pg.ObjectType_OBJECT_TABLE {
+				return err
 			}
 			return checkKind(t, s.Objtype)
 		})
