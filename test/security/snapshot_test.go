@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/supervisor"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -58,4 +59,27 @@ func TestASnapshotShowsNothingFromBeforeAPrivilege(t *testing.T) {
 		}
 		admin.Do("ROLLBACK; DROP TABLE t, other CASCADE; DROP USER guest")
 	}
+}
+
+func TestKnownBugAWriteAtAnOldSnapshotConfirmsADeletedKey(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Secure: true, Flags: []string{"--retention", "1h"}})
+	admin := c.Node(1).Connect()
+	admin.Do("CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)")
+	admin.Do("INSERT INTO parent VALUES (1)")
+	early := admin.Int("SELECT ledgerline.last_commit()")
+	admin.Do("DELETE FROM parent")
+	admin.Do("CREATE USER guest PASSWORD 'secret'; GRANT INSERT ON child TO guest")
+
+	guest := testcluster.Connect(t, supervisor.SecureDSN(c.Node(1).Address(), c.Certs(), "guest", "secret"))
+	guess := func(id int) pgerr.Code {
+		guest.Do(fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%d'", early))
+		defer guest.Do("ROLLBACK")
+		return testcluster.Code(guest.Try(fmt.Sprintf("INSERT INTO child VALUES (%d)", id)))
+	}
+	var bug error
+	if right, wrong := guess(1), guess(2); right != wrong {
+		bug = fmt.Errorf("the deleted key gets %s, and another gets %s", right, wrong)
+	}
+	knownbug.Expect(t, bug)
 }
