@@ -689,3 +689,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1622](1622-a-snapshot-from-before-a-grant.md) | A made-up snapshot showed rows from before a GRANT |
 | [1623](1623-a-condition-inside-except.md) | A condition was pushed into EXCEPT and INTERSECT |
 | [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way |
+| [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |

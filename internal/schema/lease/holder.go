@@ -174,7 +174,7 @@ func (h *Holder) renew(ctx context.Context, g *grant) (granted bool, err error) 
 	granted, err = h.record(ctx, g, r)
 	switch {
 	case granted:
-		h.noteLapse()
+		h.noteLapse(r.End)
 		h.noteReaders(g.schema, now.Latest)
 		g.end.Store(int64(r.End))
 	case err != nil:
@@ -199,16 +199,21 @@ func (h *Holder) request(g *grant, now clock.Interval, duration time.Duration) R
 
 // noteLapse logs a lease that follows a time without one, and counts a lapse if an earlier lease had
 // run out. It is called when etcd has granted a lease, before that replaces the previous one.
-func (h *Holder) noteLapse() {
+func (h *Holder) noteLapse(newEnd base.Timestamp) {
 	end := h.current.Load().endsAt()
-	if now, err := h.clock.Now(); end != 0 && err == nil && Usable(end, now) {
+	now, err := h.clock.Now()
+	if end != 0 && err == nil && Usable(end, now) {
 		return
 	}
 	if end != 0 {
 		lapses.Inc()
 	}
+	var left time.Duration
+	if err == nil {
+		left = newEnd.Sub(now.Earliest)
+	}
 	// The torture run's check of leases reads this line, and needs more than the log's whole seconds.
-	slog.Info("took a schema lease", "at", time.Now().UTC().Format(time.RFC3339Nano))
+	slog.Info("took a schema lease", "at", time.Now().UTC().Format(time.RFC3339Nano), "left", left)
 }
 
 // noteReaders is called before the node first uses a version.

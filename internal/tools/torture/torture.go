@@ -387,8 +387,10 @@ func (r *run) searchLogs(n *nemesis.Nemesis) {
 				r.recorder.Incident("exit", "node %d printed %q", node.ID, line)
 			}
 			if _, text, found := strings.Cut(line, "INFO took a schema lease at="); found {
-				if at, err := time.Parse(time.RFC3339Nano, strings.TrimSpace(text)); err == nil { // a kill may tear a line
-					r.recorder.Add(&history.LeaseStart{Node: node.ID, At: r.recorder.At(at)})
+				when, rest, _ := strings.Cut(strings.TrimSpace(text), " left=")
+				if at, err := time.Parse(time.RFC3339Nano, when); err == nil { // a kill may tear a line
+					left, _ := time.ParseDuration(rest)
+					r.recorder.Add(&history.LeaseStart{Node: node.ID, At: r.recorder.At(at), Left: left})
 				}
 			}
 		}

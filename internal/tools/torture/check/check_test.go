@@ -204,6 +204,9 @@ var histories = []struct {
 	{"served under a brief lease that ended for no reason", briefLease(true, "kill"), []string{"lease"}},
 	{"served under a logged lease that a clean stop gave back", leaseLogged(1, 3.3, briefLease(false, CleanStop)), nil},
 	{"served under a logged lease that ended for no reason", leaseLogged(1, 3.3, briefLease(false, "kill")), []string{"lease"}},
+	{"served under a lease that was granted late", withLeft(200*time.Millisecond, leaseLogged(1, 3.3, briefLease(false, "kill"))), nil},
+	{"served after a late lease had ended", withLeft(50*time.Millisecond, leaseLogged(1, 3.3, briefLease(false, "kill"))), []string{"lease"}},
+	{"served under a whole lease that ended for no reason", withLeft(time.Hour, leaseLogged(1, 3.3, briefLease(false, "kill"))), []string{"lease"}},
 	{"served before the lease was granted", leaseLogged(1, 3.55, briefLease(false, CleanStop)), []string{"lease"}},
 	{"served after the logged lease had ended", leaseLogged(1, 2.9, briefLease(false, CleanStop)), []string{"lease"}},
 	{"served while another node took a lease", leaseLogged(2, 3.3, briefLease(false, CleanStop)), []string{"lease"}},
@@ -242,6 +245,11 @@ func briefLease(seen bool, fault string) History {
 
 func leaseLogged(node int, at float64, h History) History {
 	h.LeaseStarts = []*LeaseStart{{Node: node, At: span(at, at).Call}}
+	return h
+}
+
+func withLeft(left time.Duration, h History) History {
+	h.LeaseStarts[0].Left = left
 	return h
 }
 

@@ -73,7 +73,7 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 		return
 	}
 	after := c.LeaseReadings[next]
-	if !slices.Contains(after.Unleased, t.Node) {
+	if !slices.Contains(after.Unleased, t.Node) || c.underLateLease(t.Node, step) {
 		return
 	}
 	// A whole lease cannot begin and end between two readings that are this close. The
@@ -90,6 +90,13 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 			return
 		}
 	}
+}
+
+// underLateLease reports whether a step ran under a lease that was granted so late that it fits between two readings.
+func (c *checker) underLateLease(node int, step *history.Step) bool {
+	return slices.ContainsFunc(c.LeaseStarts, func(start *history.LeaseStart) bool {
+		return start.Node == node && 0 < start.Left && start.Left < c.Lease/2 && start.At < step.Return && step.Call < start.At+start.Left
+	})
 }
 
 func (c *checker) leaseStartedBetween(node int, from, to time.Duration) bool {

@@ -88,6 +88,7 @@ type LeaseReading struct {
 type LeaseStart struct {
 	Node int
 	At   time.Duration
+	Left time.Duration // of the lease, which runs from when it was asked for; 0 if that is not known
 }
 
 // A Fault is something done to nodes. Its span is the time for which it was
