@@ -25,7 +25,7 @@ The tests are `TestAFrozenTimekeeperThatKeptItsRoleDoesNotConfirmItsTime`, `Test
 Only a node with too few witnesses pays.
 
 - Its statements wait for up to 6 s after any node falls silent, and for up to 9 s after a timekeeper is lost. That is computed, and a statement gives up after 10 s. They waited for about 2 s, and only for a timekeeper.
-- After that, each statement waits while the timekeeper asks every live node. Concurrent statements share that round. A node that goes on probing, but takes a second to answer, stops them all.
+- After that, each statement waits while the timekeeper asks every live node. Concurrent statements share that round. A node that goes on probing, but does not answer, [stopped them all](1534-a-node-that-probes-but-cannot-be-asked.md).
 - There is a new method, `clock.vouch`. A timekeeper of the last release lacks it, and is probed as before, so the bug stays until that node is upgraded.
 
 ## What it does not cover

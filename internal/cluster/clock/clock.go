@@ -87,11 +87,14 @@ type Clock struct {
 	mu             sync.Mutex
 	timekeeperTerm *timekeeperTerm // nil unless this node is the timekeeper
 	longestSilence time.Duration
+	unanswered     map[base.NodeID]bool // the nodes that have not answered since vouch asked them
+	vouchingUntil  rawtime.Instant      // when the last call of vouch stops counting as recent
 }
 
 // New returns a clock whose Now fails until Run has taken a clock sample.
 func New(plane *control.Plane, t *transport.Transport) *Clock {
 	c := &Clock{plane: plane, transport: t, probeNow: make(chan struct{}, 1), countSuspensions: rawtime.Suspensions}
+	c.unanswered = map[base.NodeID]bool{}
 	c.follower.Store(&follower{})
 	vouchMethod.Handle(t, c.answerVouch) // first, or a caller could take this for an older binary
 	probeMethod.Handle(t, c.answerProbe)

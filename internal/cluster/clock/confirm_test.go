@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +10,9 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/rawtime"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/transport/transporttest"
 	"ledgerline/internal/tools/knownbug"
@@ -277,5 +280,31 @@ func TestTheTimekeeperVouchesForATimeThatPassedUnderAnExpiredSample(t *testing.T
 	c.awaitVouch(1)
 	if now, err := c.clocks[1].Now(); err == nil && now.Latest < passed {
 		t.Errorf("a time that is %v behind was confirmed", passed.Sub(now.Latest))
+	}
+}
+
+// Node 3 reaches the timekeeper, but no question reaches node 3, as behind a firewall.
+func TestANodeThatProbesButNeverAnswersDoesNotHoldUpTheTimekeeper(t *testing.T) {
+	c := startCluster(t)
+	c.stops[2]()
+	deaf := c.network.Start(3)
+	stop := async.Spawn(func(ctx context.Context) {
+		for async.Sleep(ctx, searchInterval) {
+			for _, node := range []base.NodeID{1, 2} {
+				probeMethod.Call(ctx, deaf, node, &wire.Empty{})
+			}
+		}
+	})
+	defer stop()
+	c.awaitVouch(1)
+
+	stop()
+	deaf.Close()
+	c.start(2)
+	for deadline := time.Now().Add(time.Minute); c.term(2) == 0; time.Sleep(10 * time.Millisecond) {
+		c.clocks[1].ConfirmByTimekeeper(t.Context())
+		if time.Now().After(deadline) {
+			t.Fatal("the node answers again, but gets no time")
+		}
 	}
 }

@@ -48,7 +48,10 @@ type timekeeperTerm struct {
 	derivable      map[base.NodeID]base.Timestamp
 }
 
-func (c *Clock) answerProbe(_ context.Context, from base.NodeID, _ *wire.Empty) (*reading, error) {
+func (c *Clock) answerProbe(ctx context.Context, from base.NodeID, _ *wire.Empty) (*reading, error) {
+	if c.holdsUpVouching(ctx, from) {
+		return &reading{}, nil
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := rawtime.Now()

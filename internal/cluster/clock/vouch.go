@@ -64,7 +64,9 @@ func (c *Clock) vouch() reading {
 	calls.SetLimit(maxIntervalRequests)
 	for _, node := range nodes {
 		calls.Go(func() error {
-			if ctx.Err() != nil || !c.askWitness(ctx, node) {
+			answered := ctx.Err() == nil && c.askWitness(ctx, node)
+			c.noteAnswer(node, answered)
+			if !answered {
 				return ErrNoTime
 			}
 			return nil
@@ -82,10 +84,12 @@ func (c *Clock) vouch() reading {
 func (c *Clock) mayBeAhead() (r reading, nodes []base.NodeID, anyNode bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r = c.readAsTimekeeper(rawtime.Now())
+	now := rawtime.Now()
+	r = c.readAsTimekeeper(now)
 	if r.term == 0 {
 		return r, nil, false
 	}
+	c.vouchingUntil = now.Add(sampleLifetime)
 	for node, highest := range c.timekeeperTerm.derivable {
 		if highest >= r.Latest {
 			nodes = append(nodes, node)
@@ -93,4 +97,26 @@ func (c *Clock) mayBeAhead() (r reading, nodes []base.NodeID, anyNode bool) {
 	}
 	slices.Sort(nodes)
 	return r, nodes, c.timekeeperTerm.inheritedLimit >= r.Latest
+}
+
+func (c *Clock) noteAnswer(node base.NodeID, answered bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unanswered[node] = !answered
+}
+
+// holdsUpVouching reports whether vouch is in use, and a node that did not answer it still does not. Such
+// a node gets no new sample, or one that can call but cannot be called would stop all others for good.
+func (c *Clock) holdsUpVouching(ctx context.Context, node base.NodeID) bool {
+	c.mu.Lock()
+	doubted := c.unanswered[node] && rawtime.Now() < c.vouchingUntil
+	c.mu.Unlock()
+	if !doubted {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	defer cancel()
+	_, err := confirmMethod.Call(ctx, c.transport, node, &intervalRequest{})
+	c.noteAnswer(node, err == nil)
+	return err != nil
 }
