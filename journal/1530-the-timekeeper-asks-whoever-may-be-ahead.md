@@ -30,4 +30,4 @@ Only a node with too few witnesses pays.
 
 ## What it does not cover
 
-The floor is kept in memory. A node that restarts while the timekeeper and etcd are frozen forgets it, and then answers with the woken timekeeper's time. This was found by reading, and has no test.
+The floor is kept in memory. A node that restarts while the timekeeper and etcd are frozen forgets it, and then answers with the woken timekeeper's time. [Journal 1535](1535-breaking-the-witnesses.md) has a test for it.

@@ -30,4 +30,4 @@ The tests are `TestMostMachinesThatWereFrozenTogetherServeNoStaleRead`, `TestMos
 If the witnesses are all frozen just then, the remaining node acknowledges the commit, and they wake with a time below it. The lag is at most that commit's wait: under a millisecond as a rule, and up to a read lease after a change of leader.
 The test shows this in the clock alone. To close it, a node would have to hear from every other, so the loss of any one would stop all statements for 6 s. Or followers would have to read the timestamps in entries that they have not applied. Neither was built.
 
-Two more cases were found by reading, and have no test. The remaining nodes can change the catalog, if they have etcd's majority and the change needs no shard. And the gateway judges by its own copy of the shard map, which misses moves that were made while it was frozen.
+Two more cases were found by reading, and [journal 1535](1535-breaking-the-witnesses.md) shows both. The remaining nodes can change the catalog, if they have etcd's majority and the change needs no shard. And the gateway judges by its own copy of the shard map, which misses moves that were made while it was frozen.

@@ -35,6 +35,16 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `4694688`, `40357e7`, `285160c`, `8c817ad`, `e0a9724`, `4529e60`, `c5063de`, `cc17115`, `610eb29` (`startWide`) | Harnesses and helpers | Hooks, arguments, layout | As strict. |
 | `4726aaf`, `4af920e`, `feb1828`, `bdaaa4a`, `373486d` | Crashes, transport, sessions, foreign keys | More cases or assertions | Stricter. |
 
+## Since `4942465`
+
+Another independent check judged these, by reading.
+
+| Commit | Test | Change | Verdict |
+|---|---|---|---|
+| `11e74c6` | `TestWhoConfirmsATime` | Eight nodes of 50 are no longer a quorum | Stricter on safety, and the old row was wrong: it demanded the bug. It also held the bound on a round's cost, which is given up, and no test holds one now. |
+| `d1aa952` | `confirmFrozen` | It supplies a `Cover`, by which any two nodes are a majority of some shard | As strict: the same nodes, lag and assertion, and the placement that the old comment assumed. The rule is the test's own, so only the tests in `placement` and `test/replication` try the real one. |
+| `d1aa952`, `11e74c6` | Most machines; eight machines; a timekeeper that kept its role; one that won it | Four expected failures become tests | Stricter: the same faults and conditions, and a case of ten nodes. Each also passes if nothing is ever confirmed, which `TestWhoConfirmsATime` and `TestTheTimekeeperVouchesOnceASilentNodeHasNoTime` rule out. |
+
 ## The net change of the tests of `d48e71f`
 
 Nearly all of it is `68c0d1a`, whose own history was lost. A script matched each function, constant and variable with its successor. We read the tokens that differ, with numbers and strings, and the list of renamed identifiers.

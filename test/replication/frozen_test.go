@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -236,4 +237,76 @@ func TestAShardServesWhenMostNodesAndTheTimekeeperAreGone(t *testing.T) {
 		row = (row + 1) % 30
 		return conn.Try("UPDATE t SET v = 1 WHERE id = $1", row)
 	})
+}
+
+// startWithSpare starts four nodes with one shard, and returns its leader, its followers and the fourth node.
+func startWithSpare(t *testing.T) (c *testcluster.Cluster, leader int, followers []int, spare int) {
+	t.Parallel()
+	c = testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 1, Flags: []string{"--etcd", "http://" + controltest.Start(t).Address}})
+	first := c.Node(1).Connect()
+	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
+	testcluster.Eventually(t, "the shard to have a leader", func() error {
+		return first.QueryRow(t.Context(), "SELECT leader, replicas FROM ledgerline.shards WHERE leader > 0 AND cardinality(replicas) = 3").Scan(&leader, &followers)
+	})
+	for spare = 1; slices.Contains(followers, spare); {
+		spare++
+	}
+	return c, leader, slices.DeleteFunc(followers, func(id int) bool { return id == leader }), spare
+}
+
+// freezeTogether stops the clocks of some nodes, and lets them reach only each other.
+func freezeTogether(c *testcluster.Cluster, reader *testcluster.Conn, frozen ...int) {
+	setFault := func(name string) {
+		for _, id := range frozen {
+			c.Node(id).SetFault(name, true)
+		}
+	}
+	setFault("clock.very-wide")  // or they would notice that their clocks stop one after the other
+	reader.Do("SELECT * FROM t") // so that the shard has a lease
+	reader.Do("SET statement_timeout = '3s'")
+	setFault("replica.frozen")
+	for peer := 1; peer <= len(c.Nodes); peer++ {
+		if !slices.Contains(frozen, peer) {
+			setFault(fmt.Sprint("cut-from/", peer))
+			setFault(fmt.Sprint("cut-to/", peer))
+		}
+	}
+	setFault("clock.stopped")
+	setFault("cut-etcd")
+}
+
+// The frozen nodes are a majority of the only shard, but the others need no shard to change the catalog.
+func TestKnownBugAFrozenMajorityMissesAChangeOfTheCatalog(t *testing.T) {
+	c, leader, followers, spare := startWithSpare(t)
+	reader, writer := c.Node(leader).Connect(), c.Node(spare).Connect()
+	freezeTogether(c, reader, leader, followers[0])
+	testcluster.Eventually(t, "a new table", func() error { return writer.Try("CREATE TABLE IF NOT EXISTS u (id int PRIMARY KEY)") })
+
+	var bug error
+	if rows, err := reader.TryRows("SELECT count(*) FROM pg_tables WHERE tablename = 'u'"); err == nil && rows[0] == "0" {
+		bug = errors.New("a read that began after CREATE TABLE does not show the table")
+	}
+	knownbug.Intermittent(t, bug)
+}
+
+// A gateway has not heard that its replica has moved, so it takes itself and the leader for a majority.
+func TestKnownBugAFrozenGatewayWithAnOldShardMapServesAStaleRead(t *testing.T) {
+	c, leader, followers, spare := startWithSpare(t)
+	gateway := followers[0]
+	reader, writer := c.Node(gateway).Connect(), c.Node(spare).Connect()
+	const read = "SELECT v FROM t WHERE id = 1"
+	reader.Do(read)
+	c.Node(gateway).SetFault("placement.stale", true)
+	writer.Do("SELECT ledgerline.drain_node($1)", gateway)
+	testcluster.Eventually(t, "the replica to move", func() error {
+		return writer.QueryRow(t.Context(), "SELECT 1 FROM ledgerline.nodes HAVING max(moving) = 0 AND sum(replicas) FILTER (WHERE id = $1) = 0", gateway).Scan(new(int))
+	})
+	freezeTogether(c, reader, leader, gateway)
+	testcluster.Eventually(t, "an update without the frozen nodes", func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
+
+	var bug error
+	if rows, err := reader.TryRows(read); err == nil && rows[0] == "0" {
+		bug = errors.New("a read that began after the update shows the old value")
+	}
+	knownbug.Intermittent(t, bug)
 }

@@ -308,3 +308,39 @@ func TestANodeThatProbesButNeverAnswersDoesNotHoldUpTheTimekeeper(t *testing.T) 
 		}
 	}
 }
+
+// Node 3 has run on while the timekeeper and etcd were frozen, and restarts as they wake.
+func TestKnownBugANodeThatRestartsForgetsTheTimeThatHasPassed(t *testing.T) {
+	c := startCluster(t)
+	s := c.clocks[2].follower.Load().sample
+	passed := s.at(s.expires).Earliest // as far as it can have got
+	c.stops[2]()
+	c.start(2)
+	c.awaitVouch(1)
+	var bug error
+	if now, err := c.clocks[1].Now(); err == nil && now.Latest < passed {
+		bug = fmt.Errorf("a time that is %v behind was confirmed", passed.Sub(now.Latest))
+	}
+	knownbug.Intermittent(t, bug)
+}
+
+// The limit that a new timekeeper inherits does not say that node 3 has had no sample for a long time.
+func TestKnownBugEachNewTimekeeperWaitsAgainForADeadNode(t *testing.T) {
+	c := startCluster(t)
+	c.stops[2]()
+	c.awaitVouch(1)
+	term := c.term(1)
+	for _, clock := range c.clocks[:2] {
+		clock.mu.Lock()
+		if clock.timekeeperTerm != nil {
+			clock.timekeeperTerm.resign()
+		}
+		clock.mu.Unlock()
+	}
+	c.await(1, term+1)
+	var bug error
+	if !c.clocks[1].ConfirmByTimekeeper(t.Context()) {
+		bug = errors.New("the new timekeeper does not vouch for the time")
+	}
+	knownbug.Intermittent(t, bug)
+}
