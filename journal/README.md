@@ -704,3 +704,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
 | [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |
 | [1625](1625-a-former-owner-kept-its-grants.md) | A former owner kept its grants |
+| [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |
+| [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
+| [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
