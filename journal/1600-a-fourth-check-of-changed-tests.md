@@ -49,6 +49,7 @@ Another independent check judged these, by reading.
 | `11e74c6` | `TestWhoConfirmsATime` | Eight nodes of 50 are no longer a quorum | Stricter on safety, and the old row was wrong: it demanded the bug. It also held the bound on a round's cost, which is given up, and no test holds one now. |
 | `d1aa952` | `confirmFrozen` | It supplies a `Cover`, by which any two nodes are a majority of some shard | As strict: the same nodes, lag and assertion, and the placement that the old comment assumed. The rule is the test's own, so only the tests in `placement` and `test/replication` try the real one. |
 | `d1aa952`, `11e74c6` | Most machines; eight machines; a timekeeper that kept its role; one that won it | Four expected failures become tests | Stricter: the same faults and conditions, and a case of ten nodes. Each also passes if nothing is ever confirmed, which `TestWhoConfirmsATime` and `TestTheTimekeeperVouchesOnceASilentNodeHasNoTime` rule out. |
+| `b0604f4` | `TestNoIndexStaysInUseAfterALossThatNoReplicaNotices` | An expected failure becomes a test | Stricter, says a later check ([1562](1562-breaking-the-comparison-of-shards.md)): the same faults, waits and check, which must now hold. It fails with the comparison blinded. |
 
 ## The net change of the tests of `d48e71f`
 
