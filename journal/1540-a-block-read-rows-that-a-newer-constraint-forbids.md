@@ -11,7 +11,7 @@ In the same way it read a row that violated a new `CHECK`, `NOT NULL` or foreign
 It locks their values in each new unique index, so once is enough. A rollback to a savepoint forgets the later checks.
 A statement that only updates or deletes one row by its key is not checked. So a block can still put its row right, and commit.
 
-A foreign key concerns two tables, and its actions write. So it is checked before a statement that reads its child starts, as `SET CONSTRAINTS` would check it. A key that is deferred or `NOT VALID` allows orphans, and is left to the commit.
+A foreign key concerns two tables, and its actions write. So it is checked before a statement that reads its child starts, as `SET CONSTRAINTS` would check it. Since [journal 1543](1543-a-query-ran-a-newer-cascade.md), that fails if an action is due. A key that is deferred or `NOT VALID` allows orphans, and is left to the commit.
 
 **The planner** drops no `DISTINCT` and no join for a constraint, and stops at no first row. It uses uniqueness only to choose a path. It does use `NOT NULL` to choose an order, which the check now covers.
 

@@ -14,7 +14,7 @@ If a later statement has begun, a holder that is newer than the snapshot now giv
 Where the key has an action, the commit runs it after that update, and succeeds. No fix was tried: to check every write would keep a block from putting its rows right.
 
 **More of journal 1540's cost.** A block that removes its duplicate by another condition than the key now gets 23505, where `4942465` committed. So it would have, had the index come first.
-A block that deletes a parent and inserts it again loses the children to a newer cascade only if it reads them in between.
+A block that deletes a parent and inserts it again loses the children to a newer cascade only if it reads them in between. [Journal 1543](1543-a-query-ran-a-newer-cascade.md) fixes that, and replaces the first fix above.
 
 **What held.** Each of the four safeguards of [journal 1541](1541-a-block-takes-its-lost-locks-again.md) was taken out, and its test failed. One case did not, because it restored no lock, and now has a row more.
 In 23 kills and three splits, with savepoints, rivals took 146 row locks and 37 values from blocks. No block committed after a rival had had its row, and none read an impossible state.

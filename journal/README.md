@@ -703,3 +703,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
 | [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
 | [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |
+| [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |

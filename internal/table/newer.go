@@ -159,7 +159,7 @@ func (s *Statement) HasNewerKeys() bool {
 
 // CheckNewerKeys comes before a statement reads some tables. If one has a foreign key that is newer than the transaction's
 // writes, it does what SET CONSTRAINTS does for a deferred one. The statement must then start again, to see
-// the rows that actions have written, and the parents that were found.
+// the parents that were found.
 func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID) (startAgain bool, _ error) {
 	t := s.txn
 	has := func(schema *catalog.Schema, r catalog.Reference) bool {
@@ -174,17 +174,7 @@ func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID
 	if len(newer) == 0 {
 		return false, nil
 	}
-	err := t.withOwnEnv(ctx, func(own *Statement) error {
-		defer own.forgetLockedKeys()
-		err := own.eachKey(ctx, newer, func(fk *foreignKey) error { return own.checkTransaction(ctx, fk, true, true) })
-		if err == nil { // what the actions have written must meet the other constraints
-			err = own.checkUnique(ctx, own.start)
-		}
-		if err == nil {
-			err = own.checkImmediateKeys(ctx)
-		}
-		return own.ConfirmFailure(ctx, err)
-	})
+	err := t.withOwnEnv(ctx, func(own *Statement) error { return own.checkBeforeCommit(ctx, newer) })
 	if err != nil {
 		return false, err
 	}

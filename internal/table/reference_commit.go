@@ -422,6 +422,19 @@ func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforc
 	return t.checkOwnChildren(fk, removals, false)
 }
 
+// errMissedAction says that a transaction removed a key before a foreign key with an action came, and that the key has children.
+var errMissedAction error = pgerr.New(pgerr.SerializationFailure, "could not serialize access: a foreign key was added after the transaction had removed a key that it refers to")
+
+// checkBeforeCommit is checkTransaction for a transaction that goes on. It fails if an action was still to
+// run, because the transaction may yet put the key back, and then the children must stay.
+func (s *Statement) checkBeforeCommit(ctx context.Context, references []catalog.Reference) error {
+	err := s.eachKey(ctx, references, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, true) })
+	if s.txn.buffer.writes.len > s.start && (err == nil || dependsOnRows(err)) {
+		return errMissedAction
+	}
+	return s.ConfirmFailure(ctx, err)
+}
+
 // A deferral is what SET CONSTRAINTS has said in a transaction. It is immutable, so that a savepoint can keep it.
 type deferral struct {
 	all, deferAll bool // whether ALL has been set, and to what
@@ -459,8 +472,7 @@ func (t *Txn) SetConstraints(ctx context.Context, keys []base.IndexID, deferred 
 			pending := slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
 				return !t.defers(r.ForeignKey) || keys != nil && !slices.Contains(keys, r.ID)
 			})
-			err := s.eachKey(ctx, pending, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, true) })
-			return s.ConfirmFailure(ctx, err)
+			return s.checkBeforeCommit(ctx, pending)
 		})
 		if err != nil {
 			return err

@@ -121,15 +121,18 @@ func TestABlockThatHasReadItsRowsHoldsTheirValuesInANewerUniqueIndex(t *testing.
 	}
 }
 
-// The block has made an orphan, from either side. It can put that right, or the key's action does.
+// The block has made an orphan, from either side. It can put that right.
 func TestABlockReadsNoOrphanUnderANewerForeignKey(t *testing.T) {
 	t.Parallel()
 	const orphans = "select count(*) from pets where owner not in (select id from names)"
 	writer, builder := startNames(t)
-	for _, c := range []struct{ write, action, repair string }{
-		{"insert into pets values (2, 7)", "no action", "delete from pets where id = 2"},
-		{"delete from names", "no action", "insert into names values (2, 'b')"},
-		{"delete from names", "cascade", ""},
+	for _, c := range []struct {
+		write, action, repair string
+		code                  pgerr.Code
+	}{
+		{"insert into pets values (2, 7)", "no action", "delete from pets where id = 2", pgerr.ForeignKeyViolation},
+		{"delete from names", "no action", "insert into names values (2, 'b')", pgerr.ForeignKeyViolation},
+		{"delete from names", "cascade", "delete from pets where owner = 2", pgerr.SerializationFailure},
 	} {
 		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
 		writer.Do("begin; " + c.write)
@@ -137,10 +140,8 @@ func TestABlockReadsNoOrphanUnderANewerForeignKey(t *testing.T) {
 		writer.Do("savepoint s")
 		for range 2 {
 			writer.Do("rollback to s")
-			if c.repair != "" {
-				writer.Fails(pgerr.ForeignKeyViolation, orphans)
-				writer.Do("rollback to s; " + c.repair)
-			}
+			writer.Fails(c.code, orphans)
+			writer.Do("rollback to s; " + c.repair)
 			if got := writer.Int(orphans); got != 0 {
 				t.Errorf("after %q, the block reads %d orphans", c.write, got)
 			}
@@ -160,9 +161,34 @@ func TestTheActionOfANewerForeignKeyMeetsOtherConstraints(t *testing.T) {
 		builder.Do("insert into pets values (1, 2), (2, 3); insert into toys values (1)")
 		writer.Do("begin; delete from names where id = 2")
 		builder.Do("alter table pets add foreign key (owner) references names on delete " + action)
-		writer.Fails(code, "select * from toys full join pets on pet = id")
-		writer.Do("rollback")
+		writer.Do("savepoint s")
+		writer.Fails(pgerr.SerializationFailure, "select * from toys full join pets on pet = id")
+		writer.Do("rollback to s")
+		writer.Fails(code, "commit")
 		builder.Do("drop table toys, pets")
+	}
+}
+
+// In PostgreSQL the ALTER TABLE waits for the block, so the children stay whatever the block reads.
+func TestANewerActionSparesTheChildrenOfAParentThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	for _, c := range []struct{ action, between string }{
+		{"cascade", "select * from pets"},
+		{"set null", "select * from pets"},
+		{"cascade deferrable initially deferred", "set constraints all immediate"},
+	} {
+		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
+		writer.Do("begin; delete from names; savepoint s")
+		builder.Do("alter table pets add foreign key (owner) references names on delete " + c.action)
+		if err := writer.Try(c.between); testcluster.Code(err) == pgerr.SerializationFailure {
+			writer.Do("rollback to s")
+		}
+		writer.Do("insert into names values (2, 'b'); select * from pets; commit")
+		if builder.Int("select count(*) from pets where owner = 2") != 1 {
+			t.Errorf("with %s, the parent has lost its child", c.action)
+		}
+		builder.Do("drop table pets")
 	}
 }
 
