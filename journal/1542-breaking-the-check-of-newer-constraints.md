@@ -10,7 +10,7 @@ What the actions write now gets the checks that end any statement (`TestTheActio
 **A cursor reported a duplicate that never was.** The block gave its value up after `DECLARE`, another took it, and `FETCH` got 23505.
 If a later statement has begun, a holder that is newer than the snapshot now gives 40001 (`TestAnOlderCursorReportsNoFalseDuplicateInANewerUniqueIndex`).
 
-**Still open.** An upsert can return the duplicate, and an `UPDATE` of the child can read and return the orphan (`TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids`).
+**Left open,** until [journal 1544](1544-a-write-returned-forbidden-rows.md). An upsert could return the duplicate, and an `UPDATE` of the child the orphan.
 Where the key has an action, the commit runs it after that update, and succeeds. No fix was tried: to check every write would keep a block from putting its rows right.
 
 **More of journal 1540's cost.** A block that removes its duplicate by another condition than the key now gets 23505, where `4942465` committed. So it would have, had the index come first.

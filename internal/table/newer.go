@@ -43,26 +43,69 @@ func (s *Statement) checkNewerConstraints(ctx context.Context, rows *bufferedTab
 			return err
 		}
 	}
+	if err := s.checkNewerIndexes(ctx, rows, 0, table, last.table); err != nil {
+		return err
+	}
+	rows.checked = slices.Insert(rows.checked, next, checkedRows{s.start, table, s.schema.Version})
+	return nil
+}
+
+// checkNewerIndexes checks the rows from a position on against the unique indexes that an older definition lacks.
+func (s *Statement) checkNewerIndexes(ctx context.Context, rows *bufferedTable, from int, table, older *codec.Table) error {
 	published, _ := s.schema.Published().IndexByID(table.Primary.ID) // the transaction's own DDL has checked its rows
 	for _, index := range table.Secondary {
-		if published != nil && isReadableKey(published.Index(index.ID)) && !isReadableKey(last.table.Table.Index(index.ID)) {
-			if err := s.takeEarlierValues(ctx, rows, table, index); err != nil {
+		if published != nil && isReadableKey(published.Index(index.ID)) && !isReadableKey(older.Table.Index(index.ID)) {
+			if err := s.takeEarlierValues(ctx, rows, from, table, index); err != nil {
 				return err
 			}
 		}
 	}
-	rows.checked = slices.Insert(rows.checked, next, checkedRows{s.start, table, s.schema.Version})
 	return nil
+}
+
+// checkReturnedRows ends a statement that has written. Its other checks pass over the values that it has left as they were, but
+// it may return those too. The transaction's other rows are not checked, so that it can put them right one by one.
+func (s *Statement) checkReturnedRows(ctx context.Context) error {
+	t := s.txn
+	if !s.returnsRows || s.start == 0 || s.schema.Version == t.firstWrittenUnder.Version {
+		return nil
+	}
+	after := &Statement{txn: t, schema: s.schema, snapshot: s.snapshot, start: t.buffer.writes.len}
+	var written []catalog.TableID
+	for _, definition := range s.writtenTables(s.start) {
+		written = append(written, definition.ID)
+		table := t.db.compile(definition)
+		rows := t.buffer.find(table)
+		if rows == nil { // only an action has written it, and under a later definition
+			continue
+		}
+		if err := after.checkNewerIndexes(ctx, rows, s.start, table, rows.checked[len(rows.checked)-1].table); err != nil {
+			return err
+		}
+	}
+	return s.eachKey(ctx, s.newerKeys(written), func(fk *foreignKey) error {
+		check := parentCheck{txn: t, fk: fk, share: true}
+		for _, w := range t.buffer.lastWrites(fk.child, s.start, after.start) {
+			value, err := fk.newReference(nil, w.row)
+			if err == nil {
+				err = check.add(ctx, value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return check.flush(ctx)
+	})
 }
 
 func isReadableKey(index *catalog.Index) bool {
 	return index != nil && index.Unique && index.Published && index.State.Reads() && !index.ForTarget
 }
 
-// eachEarlierRow visits the transaction's rows of a table, as the statement sees them.
-func (s *Statement) eachEarlierRow(ctx context.Context, rows *bufferedTable, visit func(*write) error) error {
+// eachEarlierRow visits the transaction's rows of a table, as the statement sees them, that were written from a position on.
+func (s *Statement) eachEarlierRow(ctx context.Context, rows *bufferedTable, from int, visit func(*write) error) error {
 	b := &s.txn.buffer
-	for position := range s.start {
+	for position := from; position < s.start; position++ {
 		w := b.writes.at(position)
 		if w.table != rows || w.row == nil || w.superseded && b.lookup(rows, w.key, s.start) != position {
 			continue
@@ -82,7 +125,7 @@ func (s *Statement) checkEarlierRows(ctx context.Context, rows *bufferedTable, t
 	env := s.txn.newRowEnv(ctx)
 	defer env.Memory.Close()
 	row, old := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
-	return s.eachEarlierRow(ctx, rows, func(w *write) error {
+	return s.eachEarlierRow(ctx, rows, 0, func(w *write) error {
 		env.Reset()
 		if err := table.Decode(w.row, row); err != nil {
 			return err
@@ -92,10 +135,10 @@ func (s *Statement) checkEarlierRows(ctx context.Context, rows *bufferedTable, t
 }
 
 // takeEarlierValues locks the rows' values in a unique index, as their statements would have done, and fails if one is taken.
-func (s *Statement) takeEarlierValues(ctx context.Context, rows *bufferedTable, table *codec.Table, index *codec.Index) error {
+func (s *Statement) takeEarlierValues(ctx context.Context, rows *bufferedTable, from int, table *codec.Table, index *codec.Index) error {
 	b := &s.txn.buffer
 	var locks []txn.Lock
-	err := s.eachEarlierRow(ctx, rows, func(w *write) error {
+	err := s.eachEarlierRow(ctx, rows, from, func(w *write) error {
 		value, err := b.newUniqueValue(w, index, w.base)
 		if value == nil {
 			return err
@@ -162,15 +205,7 @@ func (s *Statement) HasNewerKeys() bool {
 // the parents that were found.
 func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID) (startAgain bool, _ error) {
 	t := s.txn
-	has := func(schema *catalog.Schema, r catalog.Reference) bool {
-		child := schema.TableByID(r.Child.ID)
-		return child != nil && child.ForeignKey(r.ID) != nil
-	}
-	newer := slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
-		_, checked := t.referenceState().checkedAt[r.ID]
-		return checked || r.Pending || r.State != catalog.Valid || t.defers(r.ForeignKey) || !slices.Contains(tables, r.Child.ID) ||
-			has(t.firstWrittenUnder, r) || !has(s.schema.Published(), r)
-	})
+	newer := s.newerKeys(tables)
 	if len(newer) == 0 {
 		return false, nil
 	}
@@ -182,4 +217,18 @@ func (s *Statement) CheckNewerKeys(ctx context.Context, tables []catalog.TableID
 		t.referenceState().checkedAt[r.ID] = t.buffer.writes.len
 	}
 	return true, nil
+}
+
+// newerKeys returns the foreign keys of some tables that the transaction's writes have yet to be checked against.
+func (s *Statement) newerKeys(tables []catalog.TableID) []catalog.Reference {
+	t := s.txn
+	has := func(schema *catalog.Schema, r catalog.Reference) bool {
+		child := schema.TableByID(r.Child.ID)
+		return child != nil && child.ForeignKey(r.ID) != nil
+	}
+	return slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
+		_, checked := t.referenceState().checkedAt[r.ID]
+		return checked || r.Pending || r.State != catalog.Valid || t.defers(r.ForeignKey) || !slices.Contains(tables, r.Child.ID) ||
+			has(t.firstWrittenUnder, r) || !has(s.schema.Published(), r)
+	})
 }

@@ -80,6 +80,9 @@ func (s *Statement) Finish(ctx context.Context) error {
 	if err == nil && !s.txn.autocommit && s.schema.HasForeignKeys() {
 		err = s.checkImmediateKeys(ctx)
 	}
+	if err == nil {
+		err = s.checkReturnedRows(ctx)
+	}
 	return err
 }
 

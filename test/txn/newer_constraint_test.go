@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -214,8 +213,8 @@ func TestAnOlderCursorReportsNoFalseDuplicateInANewerUniqueIndex(t *testing.T) {
 	writer.Fails(pgerr.SerializationFailure, "fetch all from c")
 }
 
-// ON CONFLICT finds its rows without a scan, and the target of a write is not checked against a foreign key.
-func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
+// ON CONFLICT finds its rows without a scan, and the target of a write is not checked against a foreign key before it starts.
+func TestAWriteReturnsNoRowsThatANewerConstraintForbids(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		first, change, write string
@@ -229,6 +228,10 @@ func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
 			"insert into pets values (1, 7)", "alter table pets add foreign key (owner) references names",
 			"update pets set id = id returning owner", pgerr.ForeignKeyViolation,
 		},
+		"deleted parent": {
+			"insert into pets values (1, 2); delete from names", "alter table pets add foreign key (owner) references names",
+			"with u as (update pets set id = id where id = 1 returning owner) select * from u", pgerr.ForeignKeyViolation,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -236,12 +239,23 @@ func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
 			builder.Do("create table pets (id int primary key, owner int)")
 			writer.Do("begin; " + c.first)
 			builder.Do(c.change)
-			var bug error
-			if writer.Try(c.write) == nil {
-				bug = errors.New("the write returns the rows")
-				writer.Fails(c.code, "commit")
-			}
-			knownbug.Expect(t, bug)
+			writer.Do("savepoint s")
+			writer.Fails(c.code, c.write)
+			writer.Do("rollback to s")
+			writer.Fails(c.code, "commit")
 		})
 	}
+}
+
+// Each statement leaves the block with violations, but returns none.
+func TestABlockPutsItsRowsRightOneByOneWithReturning(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	builder.Do("create table pets (id int primary key, owner int)")
+	writer.Do("begin; insert into names values (1, 'a'), (3, 'a'), (4, 'd'); insert into pets values (1, 7), (2, 7), (3, 4)")
+	builder.Do("create unique index on names (name)")
+	builder.Do("alter table pets add foreign key (owner) references names")
+	writer.Do("insert into names values (1, 'b'), (4, 'd'), (5, 'e') on conflict (id) do update set name = excluded.name returning *")
+	writer.Do("update pets set owner = 2 where id = 1 returning *; update pets set owner = owner where id = 3 returning *")
+	writer.Do("update names set name = 'c' where id = 3 returning *; delete from pets where owner = 7 returning *; commit")
 }
