@@ -39,6 +39,7 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `7821651`, `35c0e8f`, `ab0928d` | Three tests of the limits of taint, and `expectWrongOutcome` | Expected failures become tests | Stricter, with the same workloads; the helper is as strict. They accept any error of the block, but the new tests beside them demand the right one. |
 | `4a00b03` | `TestABlockReadsNoDuplicateInANewerUniqueIndex` | An expected failure becomes a test (after `4942465`, by another reviewer) | Stricter: the same workload and query, five more queries, and each must get 23505. The commit must still fail, after a rollback to a savepoint. |
 | `a12a58c` | `TestALongBlockThatReadsItsInsertsOutlastsAFailover` | Likewise | Stricter: the same failover and 600 rounds, no error is allowed, and it must commit. As before, it shows nothing if the lock survives. |
+| `498ef57` | `TestABlockThatRestoredItsLocksNoticesAnotherLoss` (by another reviewer) | The set-up has one more row | Stricter: the case of a row now reads its row, and so restores its lock, before the second failover. The new row meets no key or value of either case. No fault, limit or assertion changes. |
 
 ## The net change of the tests of `d48e71f`
 

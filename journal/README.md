@@ -705,3 +705,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |
 | [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |
 | [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
+| [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |

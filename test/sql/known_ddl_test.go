@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
 )
 
 func differs(got, want string) error {
@@ -20,6 +21,15 @@ func TestKnownBugAMaterializedRegclassKeepsItsOldName(t *testing.T) {
 	conn.Do("CREATE MATERIALIZED VIEW m AS SELECT 't'::regclass AS r")
 	conn.Do("ALTER TABLE t RENAME TO renamed")
 	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM m"), "renamed"))
+}
+
+func TestKnownBugAViewCanNameAMissingRelation(t *testing.T) {
+	conn, _ := twoSessions(t)
+	err := conn.Try("CREATE VIEW w AS SELECT 'nosuch'::regclass")
+	if err == nil {
+		conn.Fails(pgerr.UndefinedTable, "TABLE w")
+	}
+	knownbug.Expect(t, differs(string(testcluster.Code(err)), string(pgerr.UndefinedTable)))
 }
 
 func TestKnownBugLikeCopiesNoComments(t *testing.T) {
