@@ -708,3 +708,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
 | [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
 | [1562](1562-breaking-the-comparison-of-shards.md) | Breaking the comparison of shards |
+| [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |
+| [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
+| [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |

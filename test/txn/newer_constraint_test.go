@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -121,15 +120,18 @@ func TestABlockThatHasReadItsRowsHoldsTheirValuesInANewerUniqueIndex(t *testing.
 	}
 }
 
-// The block has made an orphan, from either side. It can put that right, or the key's action does.
+// The block has made an orphan, from either side. It can put that right.
 func TestABlockReadsNoOrphanUnderANewerForeignKey(t *testing.T) {
 	t.Parallel()
 	const orphans = "select count(*) from pets where owner not in (select id from names)"
 	writer, builder := startNames(t)
-	for _, c := range []struct{ write, action, repair string }{
-		{"insert into pets values (2, 7)", "no action", "delete from pets where id = 2"},
-		{"delete from names", "no action", "insert into names values (2, 'b')"},
-		{"delete from names", "cascade", ""},
+	for _, c := range []struct {
+		write, action, repair string
+		code                  pgerr.Code
+	}{
+		{"insert into pets values (2, 7)", "no action", "delete from pets where id = 2", pgerr.ForeignKeyViolation},
+		{"delete from names", "no action", "insert into names values (2, 'b')", pgerr.ForeignKeyViolation},
+		{"delete from names", "cascade", "delete from pets where owner = 2", pgerr.SerializationFailure},
 	} {
 		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
 		writer.Do("begin; " + c.write)
@@ -137,10 +139,8 @@ func TestABlockReadsNoOrphanUnderANewerForeignKey(t *testing.T) {
 		writer.Do("savepoint s")
 		for range 2 {
 			writer.Do("rollback to s")
-			if c.repair != "" {
-				writer.Fails(pgerr.ForeignKeyViolation, orphans)
-				writer.Do("rollback to s; " + c.repair)
-			}
+			writer.Fails(c.code, orphans)
+			writer.Do("rollback to s; " + c.repair)
 			if got := writer.Int(orphans); got != 0 {
 				t.Errorf("after %q, the block reads %d orphans", c.write, got)
 			}
@@ -160,9 +160,34 @@ func TestTheActionOfANewerForeignKeyMeetsOtherConstraints(t *testing.T) {
 		builder.Do("insert into pets values (1, 2), (2, 3); insert into toys values (1)")
 		writer.Do("begin; delete from names where id = 2")
 		builder.Do("alter table pets add foreign key (owner) references names on delete " + action)
-		writer.Fails(code, "select * from toys full join pets on pet = id")
-		writer.Do("rollback")
+		writer.Do("savepoint s")
+		writer.Fails(pgerr.SerializationFailure, "select * from toys full join pets on pet = id")
+		writer.Do("rollback to s")
+		writer.Fails(code, "commit")
 		builder.Do("drop table toys, pets")
+	}
+}
+
+// In PostgreSQL the ALTER TABLE waits for the block, so the children stay whatever the block reads.
+func TestANewerActionSparesTheChildrenOfAParentThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	for _, c := range []struct{ action, between string }{
+		{"cascade", "select * from pets"},
+		{"set null", "select * from pets"},
+		{"cascade deferrable initially deferred", "set constraints all immediate"},
+	} {
+		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
+		writer.Do("begin; delete from names; savepoint s")
+		builder.Do("alter table pets add foreign key (owner) references names on delete " + c.action)
+		if err := writer.Try(c.between); testcluster.Code(err) == pgerr.SerializationFailure {
+			writer.Do("rollback to s")
+		}
+		writer.Do("insert into names values (2, 'b'); select * from pets; commit")
+		if builder.Int("select count(*) from pets where owner = 2") != 1 {
+			t.Errorf("with %s, the parent has lost its child", c.action)
+		}
+		builder.Do("drop table pets")
 	}
 }
 
@@ -188,8 +213,8 @@ func TestAnOlderCursorReportsNoFalseDuplicateInANewerUniqueIndex(t *testing.T) {
 	writer.Fails(pgerr.SerializationFailure, "fetch all from c")
 }
 
-// ON CONFLICT finds its rows without a scan, and the target of a write is not checked against a foreign key.
-func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
+// ON CONFLICT finds its rows without a scan, and the target of a write is not checked against a foreign key before it starts.
+func TestAWriteReturnsNoRowsThatANewerConstraintForbids(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		first, change, write string
@@ -203,6 +228,10 @@ func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
 			"insert into pets values (1, 7)", "alter table pets add foreign key (owner) references names",
 			"update pets set id = id returning owner", pgerr.ForeignKeyViolation,
 		},
+		"deleted parent": {
+			"insert into pets values (1, 2); delete from names", "alter table pets add foreign key (owner) references names",
+			"with u as (update pets set id = id where id = 1 returning owner) select * from u", pgerr.ForeignKeyViolation,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -210,12 +239,23 @@ func TestKnownBugAWriteReturnsRowsThatANewerConstraintForbids(t *testing.T) {
 			builder.Do("create table pets (id int primary key, owner int)")
 			writer.Do("begin; " + c.first)
 			builder.Do(c.change)
-			var bug error
-			if writer.Try(c.write) == nil {
-				bug = errors.New("the write returns the rows")
-				writer.Fails(c.code, "commit")
-			}
-			knownbug.Expect(t, bug)
+			writer.Do("savepoint s")
+			writer.Fails(c.code, c.write)
+			writer.Do("rollback to s")
+			writer.Fails(c.code, "commit")
 		})
 	}
+}
+
+// Each statement leaves the block with violations, but returns none.
+func TestABlockPutsItsRowsRightOneByOneWithReturning(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	builder.Do("create table pets (id int primary key, owner int)")
+	writer.Do("begin; insert into names values (1, 'a'), (3, 'a'), (4, 'd'); insert into pets values (1, 7), (2, 7), (3, 4)")
+	builder.Do("create unique index on names (name)")
+	builder.Do("alter table pets add foreign key (owner) references names")
+	writer.Do("insert into names values (1, 'b'), (4, 'd'), (5, 'e') on conflict (id) do update set name = excluded.name returning *")
+	writer.Do("update pets set owner = 2 where id = 1 returning *; update pets set owner = owner where id = 3 returning *")
+	writer.Do("update names set name = 'c' where id = 3 returning *; delete from pets where owner = 7 returning *; commit")
 }
