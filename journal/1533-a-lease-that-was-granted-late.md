@@ -9,3 +9,7 @@ This node was stalled, and its lease of 2 s was granted with less than 0.4 s lef
 
 **The fix.** A node logs how much is left of a lease that follows a time without one. The check excuses a step that ran within such a lease, if less than half a period was left.
 Every earlier hand-made history keeps its verdict, and there are three new ones. Seed 7 then passed with the same trace. Any other seed could have met this.
+
+**An independent check** reproduced the failure at `a4aea35`. The node logged a lease with 303 ms left at 12.70 s, a reading saw it at 12.85 s, and the step ran at 12.89 s. So the old check was wrong.
+But the new one believed the log even if a reading within the logged lease showed none, which is the very bug that it looks for. Now such a reading refutes the log, unless it ends in the last 100 ms of the lease or later.
+Two more hand-made histories show that, and seed 7 passes with the same trace. To demand a reading that saw the lease would bring the false alarm back, since a late lease can fall between two readings.

@@ -49,6 +49,7 @@ Another independent check judged these, by reading.
 | `11e74c6` | `TestWhoConfirmsATime` | Eight nodes of 50 are no longer a quorum | Stricter on safety, and the old row was wrong: it demanded the bug. It also held the bound on a round's cost, which is given up, and no test holds one now. |
 | `d1aa952` | `confirmFrozen` | It supplies a `Cover`, by which any two nodes are a majority of some shard | As strict: the same nodes, lag and assertion, and the placement that the old comment assumed. The rule is the test's own, so only the tests in `placement` and `test/replication` try the real one. |
 | `d1aa952`, `11e74c6` | Most machines; eight machines; a timekeeper that kept its role; one that won it | Four expected failures become tests | Stricter: the same faults and conditions, and a case of ten nodes. Each also passes if nothing is ever confirmed, which `TestWhoConfirmsATime` and `TestTheTimekeeperVouchesOnceASilentNodeHasNoTime` rule out. |
+| `363ce50` (by another reviewer, with runs) | The check of leases | It excuses a step within a late lease that the node logged | **Eased, though the old check was wrong.** Seed 7 fails at `a4aea35`, and a reading 45 ms before the step shows the lease. But the node's word stood even against readings of etcd within the lease that it claimed. Now any such reading refutes it ([1533](1533-a-lease-that-was-granted-late.md)). |
 
 ## The net change of the tests of `d48e71f`
 

@@ -205,6 +205,8 @@ var histories = []struct {
 	{"served under a logged lease that a clean stop gave back", leaseLogged(1, 3.3, briefLease(false, CleanStop)), nil},
 	{"served under a logged lease that ended for no reason", leaseLogged(1, 3.3, briefLease(false, "kill")), []string{"lease"}},
 	{"served under a lease that was granted late", withLeft(200*time.Millisecond, leaseLogged(1, 3.3, briefLease(false, "kill"))), nil},
+	{"served under a late lease that the reading before denies", withLeft(600*time.Millisecond, leaseLogged(1, 2.9, briefLease(false, "kill"))), []string{"lease"}},
+	{"served under a late lease that the reading after denies", withLeft(600*time.Millisecond, leaseLogged(1, 3.3, briefLease(false, "kill"))), []string{"lease"}},
 	{"served after a late lease had ended", withLeft(50*time.Millisecond, leaseLogged(1, 3.3, briefLease(false, "kill"))), []string{"lease"}},
 	{"served under a whole lease that ended for no reason", withLeft(time.Hour, leaseLogged(1, 3.3, briefLease(false, "kill"))), []string{"lease"}},
 	{"served before the lease was granted", leaseLogged(1, 3.55, briefLease(false, CleanStop)), []string{"lease"}},

@@ -93,9 +93,19 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 }
 
 // underLateLease reports whether a step ran under a lease that was granted so late that it fits between two readings.
+// It may be too short for any reading to see. But the node's log counts only if no reading contradicts it.
 func (c *checker) underLateLease(node int, step *history.Step) bool {
 	return slices.ContainsFunc(c.LeaseStarts, func(start *history.LeaseStart) bool {
-		return start.Node == node && 0 < start.Left && start.Left < c.Lease/2 && start.At < step.Return && step.Call < start.At+start.Left
+		end := start.At + start.Left
+		return start.Node == node && 0 < start.Left && start.Left < c.Lease/2 && start.At < step.Return && step.Call < end &&
+			!c.unleasedBetween(node, start.At, end-leaseSlack)
+	})
+}
+
+// unleasedBetween reports whether a reading that lies within that time shows the node without a lease.
+func (c *checker) unleasedBetween(node int, from, to time.Duration) bool {
+	return slices.ContainsFunc(c.LeaseReadings, func(reading *history.LeaseReading) bool {
+		return from < reading.Call && reading.Return < to && slices.Contains(reading.Unleased, node)
 	})
 }
 
