@@ -14,3 +14,5 @@ A job that alters a table changes no role. So if there are such grants, an `ALTE
 
 **The cost.** That statement must be written as two. A role that should keep a privilege needs a `GRANT` after the change of owner, as in PostgreSQL.
 No format changes. Grants that were kept before the fix stay, as do those kept by an `OWNER TO` on a node of the last release; the ACL shows them.
+
+**An independent check** found no fault with materialized views, several subcommands, savepoints, roles and tables that a block creates and drops, a backup and its restore, or a replay of `pg_dump` in one transaction.

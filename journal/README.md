@@ -707,3 +707,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |
 | [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
 | [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
+| [1626](1626-a-timekeeper-that-cannot-call-out.md) | A timekeeper that cannot call a node takes its time away |

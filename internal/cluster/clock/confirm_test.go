@@ -344,3 +344,20 @@ func TestKnownBugEachNewTimekeeperWaitsAgainForADeadNode(t *testing.T) {
 	}
 	knownbug.Intermittent(t, bug)
 }
+
+// The fault is the timekeeper's: node 2 can call node 3. Only the timekeeper's own statements ask it to vouch.
+func TestKnownBugATimekeeperThatCannotCallANodeTakesItsTimeAway(t *testing.T) {
+	c := startCluster(t)
+	c.stops[2]()
+	c.network.Block(1, 3)
+	c.start(2)
+	c.await(2, 1)
+	var bug error
+	for deadline := time.Now().Add(3 * sampleLifetime); bug == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		c.clocks[0].ConfirmByTimekeeper(t.Context())
+		if _, err := c.clocks[2].Now(); err != nil {
+			bug = fmt.Errorf("a healthy node: %w", err)
+		}
+	}
+	knownbug.Intermittent(t, bug) // on busy cores another node may become the timekeeper
+}

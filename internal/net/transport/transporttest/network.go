@@ -27,6 +27,7 @@ type Network struct {
 	mu        sync.RWMutex
 	addresses map[base.NodeID]string
 	isolated  map[base.NodeID]bool
+	blocked   map[[2]base.NodeID]bool
 
 	// Pause, in nanoseconds, comes before each read of a node. That bounds the rate of each connection.
 	Pause atomic.Int64
@@ -60,7 +61,7 @@ func (c slowConn) Read(p []byte) (int, error) {
 
 // NewNetwork returns a network with no nodes.
 func NewNetwork(t testing.TB) *Network {
-	return &Network{Cluster: rand.Uint64(), t: t, addresses: map[base.NodeID]string{}, isolated: map[base.NodeID]bool{}}
+	return &Network{Cluster: rand.Uint64(), t: t, addresses: map[base.NodeID]string{}, isolated: map[base.NodeID]bool{}, blocked: map[[2]base.NodeID]bool{}}
 }
 
 // Start returns a serving transport for the node. Closing it stops the node,
@@ -74,7 +75,13 @@ func (n *Network) Start(id base.NodeID) *transport.Transport {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.addresses[id] = l.Addr().String()
-	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: n.Resolve, Cut: n.isCut, NoFalseSuspicion: n.NoFalseSuspicion})
+	resolve := func(ctx context.Context, to base.NodeID) (string, error) {
+		if n.isBlocked(id, to) {
+			return "", fmt.Errorf("node %d cannot connect to node %d", id, to)
+		}
+		return n.Resolve(ctx, to)
+	}
+	t := transport.New(transport.Config{Self: id, Cluster: n.Cluster, Resolve: resolve, Cut: n.isCut, NoFalseSuspicion: n.NoFalseSuspicion})
 	t.Serve(slowListener{l, &n.Pause})
 	n.t.Cleanup(t.Close)
 	return t
@@ -85,6 +92,19 @@ func (n *Network) Isolate(id base.NodeID, isolated bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.isolated[id] = isolated
+}
+
+// Block keeps one node from opening new connections to another, as a firewall does. The other can still call it.
+func (n *Network) Block(from, to base.NodeID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.blocked[[2]base.NodeID{from, to}] = true
+}
+
+func (n *Network) isBlocked(from, to base.NodeID) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.blocked[[2]base.NodeID{from, to}]
 }
 
 // Resolve returns the address at which the node was last started.
