@@ -12,4 +12,4 @@ So it did for `"char"`, `int2vector` and `void`.
 **Test.** `TestAColumnOfASystemTypeDoesNotStopARestore`.
 
 **The cost.** Such a `CREATE TABLE AS` now gets 0A000, and needs a cast to `text`. A view that needs the old type of such a column fails the restore, after the rows.
-A backup that an earlier release has taken of such a table still cannot be restored.
+For the backups of earlier releases, see journal [1646](1646-restoring-what-an-earlier-release-wrote.md).

@@ -11,4 +11,4 @@ So it did after `ALTER id TYPE smallint`, if the sequence's start or limit was b
 
 **Test.** `TestAnIdentityWhoseSequenceHasAnotherRangeIsRestored`.
 
-**The cost.** One read of etcd when an identity column is narrowed. A backup that an earlier release has taken of such a column still cannot be restored.
+**The cost.** One read of etcd when an identity column is narrowed. For the backups of earlier releases, see journal [1646](1646-restoring-what-an-earlier-release-wrote.md).

@@ -47,14 +47,26 @@ func TestAnEarlierBackupOfABpcharColumnIsRestored(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnEarlierBackupOfARegclassColumnCannotBeRestored(t *testing.T) {
+func TestAnEarlierBackupOfARegclassColumnIsRestored(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t AS SELECT 'pg_class' AS a", "a text", "a regclass"))
+	if err := restoreAsWritten(t, "CREATE TABLE t AS SELECT 'pg_class' AS a", "a text", "a regclass"); err != nil {
+		t.Error(err)
+	}
 }
 
-func TestKnownBugAnEarlierBackupOfAWiderIdentityCannotBeRestored(t *testing.T) {
+func TestAnEarlierBackupOfAWiderIdentityIsRestored(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE t_id_seq AS bigint", "AS bigint ", ""))
+	if err := restoreAsWritten(t, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE t_id_seq AS bigint", "AS bigint ", ""); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnEarlierBackupOfAnIdentityBeyondItsLimitIsRestored(t *testing.T) {
+	t.Parallel()
+	const create = "CREATE TABLE t (id smallint GENERATED ALWAYS AS IDENTITY); SELECT setval('t_id_seq', 12345)"
+	if err := restoreAsWritten(t, create, ", 12345,", ", 100000,"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestKnownBugAMaterializedViewThatNamesAUserIsRestoredUnpopulated(t *testing.T) {

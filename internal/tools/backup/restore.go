@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -74,7 +73,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		tables = tables[:len(tables)-1]
 	}
 	for i, d := range tables {
-		tables[i].Statement = withBpchar(d.Statement)
+		tables[i].Statement = withWideIdentities(withoutSystemTypes(withBpchar(d.Statement)))
 	}
 	for _, stage := range []func(context.Context) error{
 		r.begin,
@@ -96,20 +95,6 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
 	}
 	return m.summary(), nil
-}
-
-// characterOrQuoted matches quoted text too, so that nothing inside it is taken for a type.
-var characterOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| character(\(| varying|\w*)`)
-
-// withBpchar corrects a CREATE TABLE of an earlier release, which wrote "character" for bpchar. That would
-// mean character(1), which every release has written with its length.
-func withBpchar(statement string) string {
-	return characterOrQuoted.ReplaceAllStringFunc(statement, func(found string) string {
-		if found == " character" {
-			return " bpchar"
-		}
-		return found
-	})
 }
 
 // begin claims the cluster, and finds out which batches an earlier run has committed.
@@ -212,6 +197,9 @@ func (r *restore) omit(d definition, err error) bool {
 func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
 	exists := func(err error) bool { return hasCode(err, pgerr.DuplicateTable) || hasCode(err, pgerr.DuplicateObject) }
 	err := conn.PgConn().Exec(ctx, d.Statement).Close()
+	if call := setvalCall.FindStringSubmatch(d.Statement); call != nil && hasCode(err, pgerr.NumericValueOutOfRange) {
+		return conn.PgConn().Exec(ctx, fmt.Sprintf(setvalToLimit, call[1], call[2])).Close()
+	}
 	if !exists(err) && !hasCode(err, pgerr.ObjectInUse) {
 		return err
 	}

@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+)
+
+// This file corrects the statements that earlier releases put in their backups, and that would fail or mean something else.
+
+// characterOrQuoted matches quoted text too, so that nothing inside it is taken for a type.
+var characterOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| character(\(| varying|\w*)`)
+
+// withBpchar corrects a CREATE TABLE of an earlier release, which wrote "character" for bpchar. That would
+// mean character(1), which every release has written with its length.
+func withBpchar(statement string) string {
+	return characterOrQuoted.ReplaceAllStringFunc(statement, func(found string) string {
+		if found == " character" {
+			return " bpchar"
+		}
+		return found
+	})
+}
+
+// systemColumnOrQuoted matches the start of a column's line, if no table may have its type.
+var systemColumnOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"|(\n    (?:[a-z_]\w*|(?:"[^"]*")+) )` +
+	`(?:"char"|(?:reg(?:class|type|proc|procedure|namespace|role)|int2vector|oidvector|void)\b)`)
+
+// withoutSystemTypes makes such columns text, as a backup of this release does.
+func withoutSystemTypes(statement string) string {
+	return replaceOutsideQuotes(systemColumnOrQuoted, statement, func(groups []string) string { return groups[1] + "text" })
+}
+
+var identityOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| (smallint|integer)( GENERATED [A-Z ]+ IDENTITY \((?:SEQUENCE NAME (?:\w+|(?:"[^"]*")+) )?)` +
+	`START WITH (-?\d+) INCREMENT BY (-?\d+) MINVALUE (-?\d+) MAXVALUE (-?\d+)`)
+
+// withWideIdentities widens the sequence of an identity column until it holds its own start and limits, as a backup of this release does.
+func withWideIdentities(statement string) string {
+	return replaceOutsideQuotes(identityOrQuoted, statement, func(groups []string) string {
+		number := func(group int) int64 {
+			n, _ := strconv.ParseInt(groups[group], 10, 64) // it was printed from an int64
+			return n
+		}
+		start, kind := number(3), ""
+		least, greatest := min(number(5), start), max(number(6), start)
+		if highest := map[string]int64{"smallint": math.MaxInt16, "integer": math.MaxInt32}[groups[1]]; least < -highest-1 || greatest > highest {
+			kind = "AS bigint "
+		}
+		return fmt.Sprintf(" %s%s%sSTART WITH %d INCREMENT BY %s MINVALUE %d MAXVALUE %d", groups[1], groups[2], kind, start, groups[4], least, greatest)
+	})
+}
+
+// replaceOutsideQuotes leaves alone the matches that lack the first group, which are quoted text.
+func replaceOutsideQuotes(pattern *regexp.Regexp, statement string, replace func(groups []string) string) string {
+	return pattern.ReplaceAllStringFunc(statement, func(found string) string {
+		if groups := pattern.FindStringSubmatch(found); groups[1] != "" {
+			return replace(groups)
+		}
+		return found
+	})
+}
+
+var setvalCall = regexp.MustCompile(`(?s)^SELECT setval\((.+), (-?\d+), \w+\)$`)
+
+// setvalToLimit stands in for a setval beyond the limits of a sequence that an earlier release has narrowed. It leaves the sequence used up.
+const setvalToLimit = "SELECT setval(%[1]s, least(greatest(%[2]s, seqmin), seqmax), true) FROM pg_sequence WHERE seqrelid = %[1]s::regclass"
