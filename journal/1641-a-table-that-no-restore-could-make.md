@@ -11,5 +11,5 @@ So it did for `"char"`, `int2vector` and `void`.
 
 **Test.** `TestAColumnOfASystemTypeDoesNotStopARestore`.
 
-**The cost.** Such a `CREATE TABLE AS` now gets 0A000, and needs a cast to `text`. A view that needs the old type of such a column fails the restore, after the rows.
+**The cost.** Such a `CREATE TABLE AS` now gets 0A000, and needs a cast to `text`. A view that needs the old type of such a column is left out of the restore (journal [1647](1647-a-view-of-a-column-that-became-text.md)).
 For the backups of earlier releases, see journal [1646](1646-restoring-what-an-earlier-release-wrote.md).

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -81,4 +82,19 @@ func TestAnIdentityWhoseSequenceHasAnotherRangeIsRestored(t *testing.T) {
 			t.Errorf("the sequence of %s gives values again", table)
 		}
 	}
+}
+
+func TestAViewThatNeedsASystemTypeDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	c.Node(1).SetFault("ddl.any-column-type", true)
+	conn.Do("CREATE TABLE t AS SELECT 'pg_class'::regclass AS a; CREATE VIEW v AS SELECT relname FROM t JOIN pg_class ON oid = a; CREATE USER u")
+	c.Node(1).SetFault("ddl.any-column-type", false)
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t CASCADE; DROP USER u")
+	if _, err := backup.Restore(t.Context(), options(c, dir)); err == nil || !strings.Contains(err.Error(), "CREATE VIEW public.v") {
+		t.Errorf("the restore does not list the view: %v", err)
+	}
+	conn.Do("DROP USER u")
 }

@@ -185,6 +185,8 @@ func (r *restore) omit(d definition, err error) bool {
 	const dataException = "22"
 	unfit := ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
 	unfit = unfit || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported) || d.Kind == "draft" && hasCode(err, pgerr.SyntaxError)
+	mistyped := hasCode(err, pgerr.UndefinedFunction) || hasCode(err, pgerr.DatatypeMismatch) // as when a column has become text
+	unfit = unfit || d.Kind == "view" && mistyped
 	missing := hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject)
 	orphaned := r.omitted != nil && missing && slices.Contains([]string{"view", "index", "refresh", "grant", "option"}, d.Kind)
 	if unfit || orphaned {
