@@ -698,3 +698,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1644](1644-conflicting-options-of-a-role.md) | Of two conflicting options of a role, the last one won |
 | [1646](1646-restoring-what-an-earlier-release-wrote.md) | An earlier backup of a system type or a narrowed identity could not be restored |
 | [1647](1647-a-view-of-a-column-that-became-text.md) | A view of a column that had become `text` stopped a restore |
+| [1648](1648-an-array-that-starts-at-zero.md) | An array that starts at 0 stopped a restore |

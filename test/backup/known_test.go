@@ -82,3 +82,8 @@ func TestKnownBugAMaterializedViewThatNamesAUserIsRestoredUnpopulated(t *testing
 	}
 	knownbug.Expect(t, err)
 }
+
+func TestKnownBugAnEarlierBackupOfAnArrayThatStartsAtZeroCannotBeRestored(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t AS SELECT '[0:1]={1,2}' AS a", "a text", "a smallint[]"))
+}

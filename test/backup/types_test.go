@@ -98,3 +98,16 @@ func TestAViewThatNeedsASystemTypeDoesNotStopARestore(t *testing.T) {
 	}
 	conn.Do("DROP USER u")
 }
+
+func TestAnArrayThatStartsAtZeroDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	c.Node(1).SetFault("ddl.any-column-type", true)
+	conn.Do("CREATE TABLE t AS SELECT '1 2'::int2vector::int2[] AS a")
+	c.Node(1).SetFault("ddl.any-column-type", false)
+	restoreAfresh(t, c, "t")
+	if got := conn.Text("SELECT a FROM t"); got != "[0:1]={1,2}" {
+		t.Errorf("the row is %q", got)
+	}
+}

@@ -75,7 +75,7 @@ func (column Column) typeName() string {
 	switch t := column.Type; {
 	case t.Kind == datum.Char && t.Mod == 0: // a bare "character" would mean character(1)
 		return strings.Replace(t.String(), "character", "bpchar", 1)
-	case t.IsSystem() && t.Array && !t.IsVector(): // an earlier release's CREATE TABLE AS allowed these
+	case t.IsSystem() && t.Array && !t.ZeroBased(): // an earlier release's CREATE TABLE AS allowed these
 		return "text[]"
 	case t.IsSystem(), t.Is(datum.Void):
 		return "text"
