@@ -699,3 +699,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1646](1646-restoring-what-an-earlier-release-wrote.md) | An earlier backup of a system type or a narrowed identity could not be restored |
 | [1647](1647-a-view-of-a-column-that-became-text.md) | A view of a column that had become `text` stopped a restore |
 | [1648](1648-an-array-that-starts-at-zero.md) | An array that starts at 0 stopped a restore |
+| [1649](1649-a-materialized-regclass.md) | A `regclass` in a materialized view kept its old name |

@@ -15,11 +15,25 @@ func differs(got, want string) error {
 	return fmt.Errorf("got %q, and PostgreSQL gives %q", got, want)
 }
 
-func TestKnownBugAMaterializedRegclassKeepsItsOldName(t *testing.T) {
+func TestAMaterializedRegclassFollowsARename(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE MATERIALIZED VIEW m AS SELECT 't'::regclass AS r")
 	conn.Do("ALTER TABLE t RENAME TO renamed")
-	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM m"), "renamed"))
+	conn.Do("CREATE MATERIALIZED VIEW n AS SELECT id, r, ARRAY[r, NULL] AS a FROM m, renamed; CREATE INDEX ON n (id); CREATE VIEW w AS SELECT * FROM n x(i)")
+	expect := func(query, want string) {
+		t.Helper()
+		if err := differs(conn.Text(query), want); err != nil {
+			t.Errorf("%s: %v", query, err)
+		}
+	}
+	expect("SELECT r::text FROM m", "renamed")
+	conn.Do("ALTER TABLE renamed RENAME TO again")
+	expect("SELECT * FROM w WHERE i = 2", "2|again|{again,NULL}")
+	expect("SELECT public.n.r, count(*) FROM n JOIN pg_class ON oid = r GROUP BY r", "again|2")
+	expect("SELECT to_json(m) FROM m", `{"r":"again"}`)
+	conn.Fails(pgerr.DependentObjectsStillExist, "DROP MATERIALIZED VIEW n")
+	conn.Do("REFRESH MATERIALIZED VIEW n WITH NO DATA")
+	conn.Fails(pgerr.NotInPrerequisiteState, "SELECT * FROM n")
 }
 
 func TestKnownBugLikeCopiesNoComments(t *testing.T) {

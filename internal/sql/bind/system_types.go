@@ -35,6 +35,14 @@ func (b *Binder) coerceToReg(e *expr.Expr, t datum.Type, place expr.Coercion) (_
 	return b.lookUpReg(e), nil
 }
 
+// WithPresentName looks a stored alias of oid up again. It returns any other value as it is.
+func (b *Binder) WithPresentName(e *expr.Expr) *expr.Expr {
+	if !e.Type.Kind.IsReg() || b.Functions[LookUpReg] == nil {
+		return e
+	}
+	return b.lookUpReg(e)
+}
+
 func (b *Binder) lookUpReg(e *expr.Expr) *expr.Expr {
 	call := expr.NewCall(b.Functions[LookUpReg][0], e)
 	call.Type = e.Type

@@ -108,6 +108,11 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 		}
 		b.use(relation, Selects)
 		b.Uses[uses].Name = item.RangeVar
+		if t := relation.Table; t != nil && t.Materialized != nil && slices.ContainsFunc(t.Columns, holdsNames) {
+			result, err = b.withPresentNames(t, uses)
+			schema, isView = "public", true
+			break
+		}
 		if relation.Table != nil {
 			s, err := b.table(relation.Table, alias)
 			if err == nil {
@@ -150,6 +155,26 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	s.scope[0].Scalar = n.GetRangeFunction() != nil && len(result.Columns) == 1
 	s.items[0].derived = slices.ContainsFunc(b.Uses[uses:], func(u Use) bool { return u.Table != nil })
 	return s, err
+}
+
+func holdsNames(column catalog.Column) bool { return column.Type.Kind.IsReg() }
+
+// withPresentNames reads a materialized view that has a regclass or another alias of oid. Each such value
+// is stored with its object's name, which may have changed since.
+func (b *Builder) withPresentNames(t *catalog.Table, use int) (result Result, _ error) {
+	s, err := b.table(t, nil)
+	if err != nil {
+		return result, err
+	}
+	b.Uses[use].IDs = s.items[0].scan.IDs
+	var exprs []*expr.Expr
+	for _, column := range s.scope[0].Columns {
+		exprs = append(exprs, b.binder.WithPresentName(expr.NewColumn(column.Slot, column.Type)))
+		result.Columns = append(result.Columns, Column{column.Name, column.Type})
+	}
+	project := b.project(s.node, exprs)
+	result.Node, result.IDs = project, project.IDs
+	return result, nil
 }
 
 // virtual builds a view or a virtual table.
