@@ -69,18 +69,17 @@ func TestAnEarlierBackupOfAnIdentityBeyondItsLimitIsRestored(t *testing.T) {
 	}
 }
 
-func TestKnownBugAMaterializedViewThatNamesAUserIsRestoredUnpopulated(t *testing.T) {
+func TestAMaterializedViewThatNamesAUserIsRestored(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	conn, dir := c.Node(1).Connect(), t.TempDir()
 	conn.Do("CREATE USER u; CREATE MATERIALIZED VIEW m AS SELECT has_table_privilege('u', 'pg_class', 'SELECT')")
 	must(backup.Backup(t.Context(), options(c, dir)))
 	conn.Do("DROP MATERIALIZED VIEW m; DROP USER u")
-	_, err := backup.Restore(t.Context(), options(c, dir))
-	if err != nil && !strings.Contains(err.Error(), "unpopulated") {
+	if _, err := backup.Restore(t.Context(), options(c, dir)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, err)
+	conn.Do("SELECT * FROM m")
 }
 
 func TestKnownBugAnEarlierBackupOfAnArrayThatStartsAtZeroCannotBeRestored(t *testing.T) {

@@ -42,8 +42,9 @@ func (c Cluster) definitionsView(system *plan.System, sequences *catalog.Sequenc
 			d.addUnvalidated(schema)
 			d.addForeignKeys(schema)
 			err := cmp.Or(d.addSequences(env.Context, schema, apart, sequences), d.addViews(system, schema))
-			d.addRefreshes(schema)
 			d.addRoles(schema)
+			d.addRefreshes(schema) // their queries may name users
+			d.addRoleAttributes(schema)
 			return d, err
 		},
 	}
@@ -257,12 +258,14 @@ func (d *definitions) addRefreshes(schema *catalog.Schema) {
 	}
 }
 
-// addRoles leaves out the administrator's password, which belongs to the cluster and not to its
-// data. Attributes come last, because they may take away the rights of the user that restores.
+func usersOf(schema *catalog.Schema) []*catalog.Role {
+	return slices.DeleteFunc(schema.Roles(), func(role *catalog.Role) bool { return role.ID == 0 })
+}
+
+var negated = map[bool]string{false: "NO"}
+
 func (d *definitions) addRoles(schema *catalog.Schema) {
-	users := slices.DeleteFunc(schema.Roles(), func(role *catalog.Role) bool { return role.ID == 0 })
-	negated := map[bool]string{false: "NO"}
-	for _, role := range users { // without certificates, the session that restores becomes the role of its name at once
+	for _, role := range usersOf(schema) { // without certificates, the session that restores becomes the role of its name at once
 		d.add("role", role.Name, "CREATE ROLE %s %sSUPERUSER", expr.QuoteIdentifier(role.Name), negated[role.Superuser])
 	}
 	names := slices.Sorted(maps.Keys(catalog.PrivilegeNames))
@@ -280,7 +283,12 @@ func (d *definitions) addRoles(schema *catalog.Schema) {
 		}
 	}
 	d.addOwnersAndComments(schema)
-	for _, role := range users {
+}
+
+// addRoleAttributes leaves out the administrator's password, which belongs to the cluster and not to its
+// data. Attributes come last, because they may take away the rights of the user that restores.
+func (d *definitions) addRoleAttributes(schema *catalog.Schema) {
+	for _, role := range usersOf(schema) {
 		d.add("option", role.Name, "ALTER ROLE %s %sSUPERUSER %sLOGIN PASSWORD %s",
 			expr.QuoteIdentifier(role.Name), negated[role.Superuser], negated[role.Login], literal(role.Verifier))
 	}
