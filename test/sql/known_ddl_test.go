@@ -42,8 +42,12 @@ func TestKnownBugLikeCopiesNoComments(t *testing.T) {
 	knownbug.Expect(t, differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'kept'"), "2"))
 }
 
-func TestKnownBugADropThatNamesAViewTwiceFails(t *testing.T) {
+func TestADropMayNameAnObjectTwice(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE VIEW w AS SELECT 1")
-	expectError(t, conn, pgerr.UndefinedTable, "DROP VIEW w, w")
+	conn.Fails(pgerr.UndefinedTable, "DROP VIEW w, pg_catalog.w")
+	conn.Do("DROP VIEW w, w")
+	conn.Do("CREATE SEQUENCE w; DROP SEQUENCE w, public.w")
+	conn.Do("CREATE MATERIALIZED VIEW w AS SELECT 1; DROP MATERIALIZED VIEW w, w")
+	conn.Fails(pgerr.UndefinedTable, "SELECT * FROM w")
 }

@@ -41,6 +41,20 @@ func (c *Context) drop(s *pg.DropStmt) (command string, err error) {
 	return "", pgerr.Unsupported("%s", command)
 }
 
+// distinctObjects returns the names in a DROP of relations, without those that repeat an earlier one.
+func (c *Context) distinctObjects(s *pg.DropStmt) []*pg.Node {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(slices.Clone(s.Objects), func(item *pg.Node) bool {
+		name := RelationName(item)
+		if !c.Options.Public(name) {
+			return false
+		}
+		repeated := seen[name.Relname]
+		seen[name.Relname] = true
+		return repeated
+	})
+}
+
 func (c *Context) dropTables(s *pg.DropStmt) error {
 	var tables []*catalog.Table
 	for _, item := range s.Objects {

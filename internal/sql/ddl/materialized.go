@@ -90,7 +90,7 @@ func (c *Context) refresh(s *pg.RefreshMatViewStmt) error {
 }
 
 func (c *Context) dropMaterializedViews(s *pg.DropStmt) error {
-	for _, item := range s.Objects {
+	for _, item := range c.distinctObjects(s) {
 		t, err := c.materializedView(RelationName(item))
 		if err == nil {
 			c.Edit.Remove(t.ID)

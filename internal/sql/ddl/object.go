@@ -25,7 +25,7 @@ func (c *Context) addObject(t *catalog.Table) error {
 }
 
 func (c *Context) dropViews(s *pg.DropStmt) error {
-	for _, item := range s.Objects {
+	for _, item := range c.distinctObjects(s) {
 		name := RelationName(item)
 		switch t := c.Schema().Object(name.Relname); {
 		case !c.Options.Public(name) || !c.Schema().Has(name.Relname):

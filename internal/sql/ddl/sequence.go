@@ -262,7 +262,7 @@ func (c *Context) detached(found catalog.NamedSequence) catalog.NamedSequence {
 }
 
 func (c *Context) dropSequences(s *pg.DropStmt) error {
-	for _, item := range s.Objects {
+	for _, item := range c.distinctObjects(s) {
 		found, err := c.sequence(RelationName(item))
 		switch {
 		case err != nil:
