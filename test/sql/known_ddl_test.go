@@ -51,3 +51,12 @@ func TestADropMayNameAnObjectTwice(t *testing.T) {
 	conn.Do("CREATE MATERIALIZED VIEW w AS SELECT 1; DROP MATERIALIZED VIEW w, w")
 	conn.Fails(pgerr.UndefinedTable, "SELECT * FROM w")
 }
+
+func TestKnownBugAPreparedEnumLiteralFailsAfterARename(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE moods AS SELECT 'sad'::mood AS m")
+	conn.Do("PREPARE q AS SELECT count(*) FROM moods WHERE m = 'sad'")
+	conn.Do("EXECUTE q")
+	conn.Do("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'")
+	expectError(t, conn, pgerr.InvalidTextRepresentation, "EXECUTE q")
+}
