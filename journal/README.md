@@ -702,3 +702,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1649](1649-a-materialized-regclass.md) | A `regclass` in a materialized view kept its old name |
 | [1650](1650-refresh-after-the-users.md) | A restore refreshed materialized views before it made the users |
 | [1651](1651-a-drop-with-one-name-twice.md) | A `DROP` that named a view or a sequence twice failed |
+| [1652](1652-like-copies-comments.md) | `LIKE ... INCLUDING COMMENTS` copied no comments |

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 )
 
 func differs(got, want string) error {
@@ -36,10 +35,18 @@ func TestAMaterializedRegclassFollowsARename(t *testing.T) {
 	conn.Fails(pgerr.NotInPrerequisiteState, "SELECT * FROM n")
 }
 
-func TestKnownBugLikeCopiesNoComments(t *testing.T) {
+func TestLikeCopiesComments(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("COMMENT ON COLUMN t.v IS 'kept'; CREATE TABLE copied (LIKE t INCLUDING COMMENTS)")
-	knownbug.Expect(t, differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'kept'"), "2"))
+	if err := differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'kept'"), "2"); err != nil {
+		t.Error(err)
+	}
+	conn.Do("ALTER TABLE t ADD CONSTRAINT c CHECK (v > 0); CREATE INDEX i ON t (v)")
+	conn.Do("COMMENT ON CONSTRAINT c ON t IS 'part'; COMMENT ON INDEX i IS 'part'; COMMENT ON INDEX t_pkey IS 'part'")
+	conn.Do("CREATE TABLE whole (LIKE t INCLUDING ALL); CREATE TABLE bare (LIKE t INCLUDING ALL EXCLUDING COMMENTS)")
+	if err := differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'part'"), "6"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestADropMayNameAnObjectTwice(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // The options of LIKE, as PostgreSQL's parser numbers them.
-const likeConstraints, likeDefaults, likeIdentity, likeIndexes = 1 << 2, 1 << 3, 1 << 5, 1 << 6
+const likeComments, likeConstraints, likeDefaults, likeIdentity, likeIndexes = 1 << 0, 1 << 2, 1 << 3, 1 << 5, 1 << 6
 
 // addLike copies another table's columns, and what else the clause includes.
 func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
@@ -38,7 +38,7 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 	}
 	for _, check := range source.Checks {
 		if clause.Options&likeConstraints != 0 && check.State.Public() {
-			t.Checks = append(t.Checks, catalog.Check{Name: check.Name, Expr: moved(check.Expr)})
+			t.Checks = append(t.Checks, catalog.Check{Name: check.Name, Expr: moved(check.Expr), Comment: likeComment(check.Comment, clause.Options)})
 		}
 	}
 	for _, ix := range source.Indexes {
@@ -47,7 +47,7 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 		}
 		copied := &catalog.Index{
 			Keys: slices.Clone(ix.Keys), Predicate: moved(ix.Predicate), Unique: ix.Unique, Constraint: ix.Constraint,
-			Routing: ix.Routing, BucketWidth: ix.BucketWidth,
+			Routing: ix.Routing, BucketWidth: ix.BucketWidth, Comment: likeComment(ix.Comment, clause.Options),
 		}
 		for i := range copied.Keys {
 			copied.Keys[i].Expr = moved(copied.Keys[i].Expr)
@@ -67,9 +67,16 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 	return nil
 }
 
+func likeComment(comment string, options uint32) string {
+	if options&likeComments == 0 {
+		return ""
+	}
+	return comment
+}
+
 func (b *tableBuilder) likeColumn(source *catalog.Table, slot int, options uint32) catalog.Column {
 	from := source.Columns[slot]
-	column := catalog.Column{Name: from.Name, Type: from.Type, NotNull: from.NotNull}
+	column := catalog.Column{Name: from.Name, Type: from.Type, NotNull: from.NotNull, Comment: likeComment(from.Comment, options)}
 	switch {
 	case from.Identity != catalog.NoIdentity && options&likeIdentity != 0:
 		sequence := *from.Sequence
