@@ -10,6 +10,6 @@ Status: current.
 
 **Test.** `TestAMaterializedRegclassFollowsARename`.
 
-**The cost.** One lookup for each value, and an index on such a column no longer serves a condition.
+**The cost.** One lookup for each value, and an index on such a column no longer serves a condition. A user who cannot see the object gets its number, as from any other `regclass`.
 
 **What remains.** A table that an earlier release's `CREATE TABLE AS` gave such a column keeps the names, as its backup does.
