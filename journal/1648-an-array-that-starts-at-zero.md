@@ -10,4 +10,5 @@ Status: current.
 
 **Test.** `TestAnArrayThatStartsAtZeroDoesNotStopARestore`.
 
-**What remains.** An earlier release's backup calls the column `smallint[]`, like any other, so the corrections of journal 1646 cannot tell it from its definition. Only its rows show it.
+**Earlier backups.** An earlier release's backup calls the column `smallint[]`, like any other, so the corrections of journal 1646 cannot tell it from its definition. Only its rows show it.
+So when `COPY` refuses such a value, the restore makes that column `text` and goes on (`TestAnEarlierBackupOfAnArrayThatStartsAtZeroIsRestored`).

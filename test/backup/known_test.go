@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/tools/backup"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -82,7 +81,9 @@ func TestAMaterializedViewThatNamesAUserIsRestored(t *testing.T) {
 	conn.Do("SELECT * FROM m")
 }
 
-func TestKnownBugAnEarlierBackupOfAnArrayThatStartsAtZeroCannotBeRestored(t *testing.T) {
+func TestAnEarlierBackupOfAnArrayThatStartsAtZeroIsRestored(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t AS SELECT '[0:1]={1,2}' AS a", "a text", "a smallint[]"))
+	if err := restoreAsWritten(t, "CREATE TABLE t AS SELECT '[0:1]={1,2}' AS a", "a text", "a smallint[]"); err != nil {
+		t.Error(err)
+	}
 }

@@ -17,17 +17,27 @@ import (
 
 func (r *restore) checksTable() string { return r.marker + "_checks" }
 
-// loadPastChecks loads the rows, and goes on after each check that it has had to set aside.
+// loadPastChecks loads the rows, and goes on after each check that it has had to set aside, or column that it has had to make text.
 func (r *restore) loadPastChecks(ctx context.Context) error {
-	for seen := map[[2]string]bool{}; ; {
+	for seen, retyped := map[[2]string]bool{}, map[string]bool{}; ; {
 		err := r.load(ctx)
 		failure, ok := errors.AsType[*pgconn.PgError](err)
-		if !ok || !hasCode(err, pgerr.CheckViolation) || seen[[2]string{failure.TableName, failure.ConstraintName}] {
+		if !ok {
 			return err
 		}
-		seen[[2]string{failure.TableName, failure.ConstraintName}] = true
-		if err := r.setAside(ctx, failure.TableName, failure.ConstraintName); err != nil {
-			return fmt.Errorf("setting the check %q aside: %w", failure.ConstraintName, err)
+		switch retype := retypeZeroBased(failure); {
+		case retype != "" && !retyped[retype]:
+			retyped[retype] = true
+			if err := r.exec(ctx, retype); err != nil {
+				return fmt.Errorf("%s: %w", retype, err)
+			}
+		case !hasCode(err, pgerr.CheckViolation) || seen[[2]string{failure.TableName, failure.ConstraintName}]:
+			return err
+		default:
+			seen[[2]string{failure.TableName, failure.ConstraintName}] = true
+			if err := r.setAside(ctx, failure.TableName, failure.ConstraintName); err != nil {
+				return fmt.Errorf("setting the check %q aside: %w", failure.ConstraintName, err)
+			}
 		}
 		r.rowsLoaded.Store(0)
 		if err := r.begin(ctx); err != nil {

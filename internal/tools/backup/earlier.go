@@ -5,6 +5,11 @@ import (
 	"math"
 	"regexp"
 	"strconv"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"ledgerline/internal/base/pgerr"
 )
 
 // This file corrects the statements that earlier releases put in their backups, and that would fail or mean something else.
@@ -65,3 +70,15 @@ var setvalCall = regexp.MustCompile(`(?s)^SELECT setval\((.+), (-?\d+), \w+\)$`)
 
 // setvalToLimit stands in for a setval beyond the limits of a sequence that an earlier release has narrowed. It leaves the sequence used up.
 const setvalToLimit = "SELECT setval(%[1]s, least(greatest(%[2]s, seqmin), seqmax), true) FROM pg_sequence WHERE seqrelid = %[1]s::regclass"
+
+var zeroBasedField = regexp.MustCompile(`(?s)^COPY (.+), line \d+, column (.+): "\[0:\d+\]=\{`)
+
+// retypeZeroBased returns the statement that makes a column text, if COPY has refused an array that starts at 0, and otherwise "".
+// An earlier release defined such a column like any other array, so only its rows show it.
+func retypeZeroBased(failure *pgconn.PgError) string {
+	names := zeroBasedField.FindStringSubmatch(failure.Where)
+	if names == nil || !hasCode(failure, pgerr.InvalidTextRepresentation) {
+		return ""
+	}
+	return "ALTER TABLE " + quoted(names[1]) + " ALTER " + pgx.Identifier{names[2]}.Sanitize() + " TYPE text"
+}
