@@ -712,3 +712,10 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
 | [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |
 | [1626](1626-a-timekeeper-that-cannot-call-out.md) | A timekeeper that cannot call a node takes its time away |
+| [1646](1646-restoring-what-an-earlier-release-wrote.md) | An earlier backup of a system type or a narrowed identity could not be restored |
+| [1647](1647-a-view-of-a-column-that-became-text.md) | A view of a column that had become `text` stopped a restore |
+| [1648](1648-an-array-that-starts-at-zero.md) | An array that starts at 0 stopped a restore |
+| [1649](1649-a-materialized-regclass.md) | A `regclass` in a materialized view kept its old name |
+| [1650](1650-refresh-after-the-users.md) | A restore refreshed materialized views before it made the users |
+| [1651](1651-a-drop-with-one-name-twice.md) | A `DROP` that named a view or a sequence twice failed |
+| [1652](1652-like-copies-comments.md) | `LIKE ... INCLUDING COMMENTS` copied no comments |

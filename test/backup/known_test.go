@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/tools/backup"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -47,26 +46,44 @@ func TestAnEarlierBackupOfABpcharColumnIsRestored(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnEarlierBackupOfARegclassColumnCannotBeRestored(t *testing.T) {
+func TestAnEarlierBackupOfARegclassColumnIsRestored(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t AS SELECT 'pg_class' AS a", "a text", "a regclass"))
+	if err := restoreAsWritten(t, "CREATE TABLE t AS SELECT 'pg_class' AS a", "a text", "a regclass"); err != nil {
+		t.Error(err)
+	}
 }
 
-func TestKnownBugAnEarlierBackupOfAWiderIdentityCannotBeRestored(t *testing.T) {
+func TestAnEarlierBackupOfAWiderIdentityIsRestored(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, restoreAsWritten(t, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE t_id_seq AS bigint", "AS bigint ", ""))
+	if err := restoreAsWritten(t, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); ALTER SEQUENCE t_id_seq AS bigint", "AS bigint ", ""); err != nil {
+		t.Error(err)
+	}
 }
 
-func TestKnownBugAMaterializedViewThatNamesAUserIsRestoredUnpopulated(t *testing.T) {
+func TestAnEarlierBackupOfAnIdentityBeyondItsLimitIsRestored(t *testing.T) {
+	t.Parallel()
+	const create = "CREATE TABLE t (id smallint GENERATED ALWAYS AS IDENTITY); SELECT setval('t_id_seq', 12345)"
+	if err := restoreAsWritten(t, create, ", 12345,", ", 100000,"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAMaterializedViewThatNamesAUserIsRestored(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	conn, dir := c.Node(1).Connect(), t.TempDir()
 	conn.Do("CREATE USER u; CREATE MATERIALIZED VIEW m AS SELECT has_table_privilege('u', 'pg_class', 'SELECT')")
 	must(backup.Backup(t.Context(), options(c, dir)))
 	conn.Do("DROP MATERIALIZED VIEW m; DROP USER u")
-	_, err := backup.Restore(t.Context(), options(c, dir))
-	if err != nil && !strings.Contains(err.Error(), "unpopulated") {
+	if _, err := backup.Restore(t.Context(), options(c, dir)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, err)
+	conn.Do("SELECT * FROM m")
+}
+
+func TestAnEarlierBackupOfAnArrayThatStartsAtZeroIsRestored(t *testing.T) {
+	t.Parallel()
+	if err := restoreAsWritten(t, "CREATE TABLE t AS SELECT '[0:1]={1,2}' AS a", "a text", "a smallint[]"); err != nil {
+		t.Error(err)
+	}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -80,5 +81,33 @@ func TestAnIdentityWhoseSequenceHasAnotherRangeIsRestored(t *testing.T) {
 		if conn.Try("INSERT INTO "+table+" DEFAULT VALUES") == nil {
 			t.Errorf("the sequence of %s gives values again", table)
 		}
+	}
+}
+
+func TestAViewThatNeedsASystemTypeDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn, dir := c.Node(1).Connect(), t.TempDir()
+	c.Node(1).SetFault("ddl.any-column-type", true)
+	conn.Do("CREATE TABLE t AS SELECT 'pg_class'::regclass AS a; CREATE VIEW v AS SELECT relname FROM t JOIN pg_class ON oid = a; CREATE USER u")
+	c.Node(1).SetFault("ddl.any-column-type", false)
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t CASCADE; DROP USER u")
+	if _, err := backup.Restore(t.Context(), options(c, dir)); err == nil || !strings.Contains(err.Error(), "CREATE VIEW public.v") {
+		t.Errorf("the restore does not list the view: %v", err)
+	}
+	conn.Do("DROP USER u")
+}
+
+func TestAnArrayThatStartsAtZeroDoesNotStopARestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	conn := c.Node(1).Connect()
+	c.Node(1).SetFault("ddl.any-column-type", true)
+	conn.Do("CREATE TABLE t AS SELECT '1 2'::int2vector::int2[] AS a")
+	c.Node(1).SetFault("ddl.any-column-type", false)
+	restoreAfresh(t, c, "t")
+	if got := conn.Text("SELECT a FROM t"); got != "[0:1]={1,2}" {
+		t.Errorf("the row is %q", got)
 	}
 }

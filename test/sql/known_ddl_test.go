@@ -16,11 +16,25 @@ func differs(got, want string) error {
 	return fmt.Errorf("got %q, and PostgreSQL gives %q", got, want)
 }
 
-func TestKnownBugAMaterializedRegclassKeepsItsOldName(t *testing.T) {
+func TestAMaterializedRegclassFollowsARename(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE MATERIALIZED VIEW m AS SELECT 't'::regclass AS r")
 	conn.Do("ALTER TABLE t RENAME TO renamed")
-	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM m"), "renamed"))
+	conn.Do("CREATE MATERIALIZED VIEW n AS SELECT id, r, ARRAY[r, NULL] AS a FROM m, renamed; CREATE INDEX ON n (id); CREATE VIEW w AS SELECT * FROM n x(i)")
+	expect := func(query, want string) {
+		t.Helper()
+		if err := differs(conn.Text(query), want); err != nil {
+			t.Errorf("%s: %v", query, err)
+		}
+	}
+	expect("SELECT r::text FROM m", "renamed")
+	conn.Do("ALTER TABLE renamed RENAME TO again")
+	expect("SELECT * FROM w WHERE i = 2", "2|again|{again,NULL}")
+	expect("SELECT public.n.r, count(*) FROM n JOIN pg_class ON oid = r GROUP BY r", "again|2")
+	expect("SELECT to_json(m) FROM m", `{"r":"again"}`)
+	conn.Fails(pgerr.DependentObjectsStillExist, "DROP MATERIALIZED VIEW n")
+	conn.Do("REFRESH MATERIALIZED VIEW n WITH NO DATA")
+	conn.Fails(pgerr.NotInPrerequisiteState, "SELECT * FROM n")
 }
 
 func TestKnownBugAViewCanNameAMissingRelation(t *testing.T) {
@@ -32,14 +46,35 @@ func TestKnownBugAViewCanNameAMissingRelation(t *testing.T) {
 	knownbug.Expect(t, differs(string(testcluster.Code(err)), string(pgerr.UndefinedTable)))
 }
 
-func TestKnownBugLikeCopiesNoComments(t *testing.T) {
+func TestLikeCopiesComments(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("COMMENT ON COLUMN t.v IS 'kept'; CREATE TABLE copied (LIKE t INCLUDING COMMENTS)")
-	knownbug.Expect(t, differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'kept'"), "2"))
+	if err := differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'kept'"), "2"); err != nil {
+		t.Error(err)
+	}
+	conn.Do("ALTER TABLE t ADD CONSTRAINT c CHECK (v > 0); CREATE INDEX i ON t (v)")
+	conn.Do("COMMENT ON CONSTRAINT c ON t IS 'part'; COMMENT ON INDEX i IS 'part'; COMMENT ON INDEX t_pkey IS 'part'")
+	conn.Do("CREATE TABLE whole (LIKE t INCLUDING ALL); CREATE TABLE bare (LIKE t INCLUDING ALL EXCLUDING COMMENTS)")
+	if err := differs(conn.Text("SELECT count(*) FROM pg_description WHERE description = 'part'"), "6"); err != nil {
+		t.Error(err)
+	}
 }
 
-func TestKnownBugADropThatNamesAViewTwiceFails(t *testing.T) {
+func TestADropMayNameAnObjectTwice(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE VIEW w AS SELECT 1")
-	expectError(t, conn, pgerr.UndefinedTable, "DROP VIEW w, w")
+	conn.Fails(pgerr.UndefinedTable, "DROP VIEW w, pg_catalog.w")
+	conn.Do("DROP VIEW w, w")
+	conn.Do("CREATE SEQUENCE w; DROP SEQUENCE w, public.w")
+	conn.Do("CREATE MATERIALIZED VIEW w AS SELECT 1; DROP MATERIALIZED VIEW w, w")
+	conn.Fails(pgerr.UndefinedTable, "SELECT * FROM w")
+}
+
+func TestKnownBugAPreparedEnumLiteralFailsAfterARename(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE moods AS SELECT 'sad'::mood AS m")
+	conn.Do("PREPARE q AS SELECT count(*) FROM moods WHERE m = 'sad'")
+	conn.Do("EXECUTE q")
+	conn.Do("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'")
+	expectError(t, conn, pgerr.InvalidTextRepresentation, "EXECUTE q")
 }
