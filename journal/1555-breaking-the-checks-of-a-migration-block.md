@@ -1,6 +1,6 @@
 # Breaking the checks of a migration block
 
-Status: current. The cases below are open.
+Status: current. The cases below are open, except where the table names a fix.
 
 An independent check attacked [1550](1550-a-block-watches-the-columns-it-has-added.md), [1551](1551-a-backfill-missed-a-changed-row.md) and [1552](1552-a-hint-brought-a-deleted-row-back.md), and ran the same blocks on `4942465`.
 It led to [1553](1553-a-commit-mistook-what-it-assigned.md) and [1554](1554-the-last-statement-of-a-query.md).
@@ -12,7 +12,7 @@ A block on 270,000 rows committed too, as did one with 300 new tables and 40 job
 
 | Case | Test |
 |---|---|
-| A `TRUNCATE` or a `DROP` discards what another has written to the block's new column or table, unless the block has read that table. | `TestKnownBugATruncationOrADropDiscardsAWriteToWhatItsBlockHasAdded` |
+| A `TRUNCATE` or a `DROP` discards what another has written to the block's new column or table, unless the block has read that table. | Fixed in [1660](1660-a-block-discarded-what-it-had-added.md) |
 | A column that a detached job adds is not watched. | `TestKnownBugABackfillOverwritesAWriteToTheColumnOfADetachedJob` |
 | An inserted value counts as a default, though the block made it the default only later. | `TestKnownBugABackfillOverwritesAValueThatLaterBecameTheDefault` |
 | An update that finds its row by a setting misses it after a change of its key. | `TestKnownBugAnUpdateMissesTheRowThatASettingNames` |

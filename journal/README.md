@@ -699,3 +699,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |
 | [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
 | [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
+| [1660](1660-a-block-discarded-what-it-had-added.md) | A block discarded a write to what it had added |

@@ -20,6 +20,8 @@ import (
 //   - A row that lacks the column has no such value.
 //   - A row that is new since the block last stored rows must have a value that the column gets when nobody names it.
 //   - An older row must have had the same value then. If that time is later than the column, nobody else must have written the table in between.
+//
+// To discard all the values of such a column, the block counts as having read the table when the column appeared (copied.go).
 
 // Added has the columns that a block has added and committed so far. It holds garbage collection back until Release.
 type Added struct {
@@ -33,6 +35,7 @@ type addedColumns struct {
 	first, end  int
 	definitions []*catalog.Table // that others may have seen
 	pending     bool             // their commit is still to come
+	replaced    bool             // the commit that is to come moves the table to another primary index
 }
 
 // Release comes at the end of the block.
@@ -71,12 +74,11 @@ func (a *Added) BeforeCommit(t *Txn) error {
 			first = len(was.Columns)
 		}
 		if was != nil && was.Primary().ID != table.Primary().ID { // all its rows are now the block's
-			for _, g := range a.groups {
-				if g.table.ID == id {
-					first = min(first, g.first)
+			for i := range a.groups {
+				if g := &a.groups[i]; g.table.ID == id {
+					first, g.replaced = min(first, g.first), true
 				}
 			}
-			a.groups = slices.DeleteFunc(a.groups, func(g addedColumns) bool { return g.table.ID == id })
 		}
 		if first < len(table.Columns) {
 			at, err := a.Keep(t.db)
@@ -108,6 +110,7 @@ func (a *Added) noteOwnWrites(writes []txn.Write, at base.Timestamp) {
 
 // Checkpoint follows a commit or a job of the block. alteration is the job's, if it has one.
 func (a *Added) Checkpoint(ctx context.Context, db *DB, alteration *catalog.Alteration) {
+	a.groups = slices.DeleteFunc(a.groups, func(g addedColumns) bool { return g.replaced })
 	if a.IsEmpty() {
 		return
 	}
@@ -161,7 +164,48 @@ func (a *Added) Check(ctx context.Context, t *Txn) error {
 			g.copies = addSlots(g.copies, t.wrote(&g.firstRead).assigned)
 		}
 	}
+	// Last, since the reads that this gives the transaction are only for the validation of what it discards.
+	for i := range a.groups {
+		if g := &a.groups[i]; !g.pending && g.isDiscardedBy(t) && g.countAsRead(t, t.ddl.schema.Published()) {
+			if err := t.db.checkPast(ctx, &g.firstRead); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
+}
+
+// isDiscardedBy reports whether a transaction drops or truncates the table, or drops one of the columns.
+func (g *addedColumns) isDiscardedBy(t *Txn) bool {
+	if !t.discards(&g.firstRead) {
+		return false
+	}
+	was, table := t.ddl.schema.Published().TableByID(g.table.ID), t.ddl.schema.TableByID(g.table.ID)
+	if table == nil || table.Primary().ID != was.Primary().ID {
+		return true
+	}
+	for slot := g.first; slot < min(g.end, len(was.Columns)); slot++ {
+		if table.Columns[slot].Dropped && !was.Columns[slot].Dropped {
+			return true
+		}
+	}
+	return false
+}
+
+// countAsRead has a transaction's first read of the table date from when the columns appeared. It returns false if that read is older.
+func (g *addedColumns) countAsRead(t *Txn, published *catalog.Schema) bool {
+	r := t.readOf(g.table.ID)
+	if r == nil {
+		t.firstReads = append(t.firstReads, firstRead{name: published.TableByID(g.table.ID).Name})
+		r = &t.firstReads[len(t.firstReads)-1]
+	} else if r.since() <= g.since() {
+		return false
+	}
+	r.table, r.at, r.past, r.changed, r.inUse = g.table, g.at, slices.Clone(g.past), r.changed || g.changed, true
+	if t.kv == nil {
+		t.open()
+	}
+	return true
 }
 
 func (g *addedColumns) check(ctx context.Context, t *Txn) error {

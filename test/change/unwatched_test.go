@@ -11,11 +11,11 @@ import (
 )
 
 // In PostgreSQL nobody can name the column or the table before the block has ended, so the row stays.
-func TestKnownBugATruncationOrADropDiscardsAWriteToWhatItsBlockHasAdded(t *testing.T) {
+func TestATruncationOrADropKeepsAWriteToWhatItsBlockHasAdded(t *testing.T) {
 	t.Parallel()
 	const newTable = "CREATE TABLE copy (id int); "
-	expectWrongOutcome(t, addIndexed, "INSERT INTO t VALUES (3, 3, 77)", "TRUNCATE t", "SELECT count(*) FROM t", "1")
-	expectWrongOutcome(t, newTable+jobOnOther, "INSERT INTO copy VALUES (1)", "DROP TABLE copy; "+newTable, "SELECT count(*) FROM copy", "1")
+	wantRightOutcome(t, addIndexed, "INSERT INTO t VALUES (3, 3, 77)", "TRUNCATE t", "SELECT count(*) FROM t", "1")
+	wantRightOutcome(t, newTable+jobOnOther, "INSERT INTO copy VALUES (1)", "DROP TABLE copy; "+newTable, "SELECT count(*) FROM copy", "1")
 }
 
 // The block does not learn when the job adds the column.

@@ -1,0 +1,47 @@
+package change
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/testcluster"
+)
+
+// A rivalry is a block that commits alone and beside a harmless write, and that must fail if a write comes between its parts.
+type rivalry struct{ name, begin, write, end, harmless string }
+
+func runRivalries(t *testing.T, cases []rivalry) {
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+			migrator.Do(freshTables + twoRows)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.harmless)
+			migrator.Do(c.end + "; COMMIT")
+
+			migrator.Do(freshTables + twoRows)
+			migrator.Do("BEGIN; " + c.begin)
+			writer.Do(c.write)
+			wantMissedWrite(t, migrator, c.end)
+		})
+	}
+}
+
+const assignNew, insertNew = "UPDATE t SET n = 77 WHERE id = 2", "INSERT INTO t VALUES (3, 3, 77)"
+
+func TestABlockDiscardsWhatItHasAddedOnlyIfNobodyHasWrittenIt(t *testing.T) {
+	t.Parallel()
+	runRivalries(t, []rivalry{
+		{"a truncation", addIndexed, insertNew, "TRUNCATE t", ""},
+		{"one before a job", addIndexed, insertNew, "TRUNCATE t; " + twoRows + jobOnOther + "UPDATE t SET n = v", ""},
+		{"one after a job", addIndexed, insertNew, jobOnOther + "TRUNCATE t", ""},
+		{"one after a later read", addIndexed, insertNew, "TABLE t; TRUNCATE t", ""},
+		{"one after the block's own rows", addIndexed + "INSERT INTO t VALUES (5, 5, 5); " + jobOnOther, insertNew, "TRUNCATE t", ""},
+		{"one after a fill and a rewrite", addIndexed + "ALTER TABLE t ADD w serial; ALTER TABLE t ALTER id TYPE numeric", insertNew, "TRUNCATE t", ""},
+		{"a second one", addIndexed + "TRUNCATE t; " + twoRows + jobOnOther, insertNew, "TRUNCATE t", ""},
+		{"one at one snapshot", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t ADD n int UNIQUE", insertNew, "TRUNCATE t", ""},
+		{"a table", "ALTER TABLE t ADD n serial", insertNew, "DROP TABLE t", ""},
+		{"a new table", copyOfTable + jobOnOther, "INSERT INTO copy VALUES (3, 3)", "DROP TABLE copy", "INSERT INTO t VALUES (3, 3)"},
+		{"a column", addIndexed, assignNew, "ALTER TABLE t DROP n; ALTER TABLE t ADD n int", ""},
+	})
+}
