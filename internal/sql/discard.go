@@ -19,12 +19,18 @@ import (
 // (table/copied.go). So a job must not discard what the block may have copied, unless such a commit decides it.
 
 func errJobDiscards(command string) *pgerr.Error {
-	return pgerr.New(pgerr.ActiveTransaction, "this %s cannot run inside a transaction that may have copied the values which it discards", command).
+	return pgerr.New(pgerr.ActiveTransaction, "this %s cannot run inside a transaction that may have added or copied the values which it discards", command).
 		WithDetail("It runs as a job, and what others have written since the copy would be lost.")
 }
 
 func (b *txnBlock) mayHaveCopied(id catalog.TableID) bool {
 	return b.txn != nil && b.txn.MayHaveCopied(id, b.altered)
+}
+
+// mustConfirm reports whether a job that discards some columns of a table may take effect only if nobody else writes it:
+// the block has added one of them, or may have copied them.
+func (b *txnBlock) mustConfirm(schema *catalog.Schema, id catalog.TableID, slots []int) bool {
+	return (b.txn != nil || !b.added.IsEmpty()) && b.added.BeforeDiscard(b.transaction(false), schema, id, slots) || b.mayHaveCopied(id)
 }
 
 // writeTargets describes what a statement does to each table that it writes.

@@ -214,7 +214,7 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		if c.Alteration.Fills(old) {
 			defer s.block.advisory.AwaitsJob(ctx, old.Primary().ID)()
 		}
-		if len(c.Alteration.Discarded(old)) > 0 && s.block.mayHaveCopied(old.ID) {
+		if slots := c.Alteration.Discarded(old); len(slots) > 0 && s.block.mustConfirm(schema, old.ID, slots) {
 			return s.alterIfUnchanged(ctx, private, old, c.Alteration)
 		}
 		return s.changeSchema(ctx, s.portal, s)

@@ -175,6 +175,24 @@ func (a *Added) Check(ctx context.Context, t *Txn) error {
 	return nil
 }
 
+// BeforeDiscard comes before a job that discards the values of some columns of a table.
+// If the block has added one of them it returns true, and the table counts as read from when that appears.
+func (a *Added) BeforeDiscard(t *Txn, schema *catalog.Schema, id catalog.TableID, slots []int) bool {
+	for i := range a.groups {
+		if g := &a.groups[i]; g.table.ID == id && slices.ContainsFunc(slots, g.has) {
+			g.countAsRead(t, schema.Published())
+			return true
+		}
+	}
+	if slices.Max(slots) < len(schema.Published().TableByID(id).Columns) {
+		return false
+	}
+	t.ReadAtCommit(schema, id)
+	return true
+}
+
+func (g *addedColumns) has(slot int) bool { return g.first <= slot && slot < g.end }
+
 // isDiscardedBy reports whether a transaction drops or truncates the table, or drops one of the columns.
 func (g *addedColumns) isDiscardedBy(t *Txn) bool {
 	if !t.discards(&g.firstRead) {

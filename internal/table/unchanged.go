@@ -17,6 +17,9 @@ func (t *Txn) CheckUnchanged(ctx context.Context, private *catalog.Schema, id ca
 	if err := t.checkReplaced(private); err != nil {
 		return err
 	}
+	if !t.hasRead(id) { // see ReadAtCommit
+		return nil
+	}
 	hold, err := t.db.leases.Hold(ctx)
 	if err != nil {
 		return err

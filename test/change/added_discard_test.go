@@ -42,6 +42,10 @@ func TestABlockDiscardsWhatItHasAddedOnlyIfNobodyHasWrittenIt(t *testing.T) {
 		{"one at one snapshot", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t ADD n int UNIQUE", insertNew, "TRUNCATE t", ""},
 		{"a table", "ALTER TABLE t ADD n serial", insertNew, "DROP TABLE t", ""},
 		{"a new table", copyOfTable + jobOnOther, "INSERT INTO copy VALUES (3, 3)", "DROP TABLE copy", "INSERT INTO t VALUES (3, 3)"},
+		{"a conversion", addIndexed, assignNew, "ALTER TABLE t ALTER n TYPE bigint USING v", ""},
+		{"a conversion after a later read", addIndexed, assignNew, "TABLE t; ALTER TABLE t ALTER n TYPE bigint USING v", ""},
+		{"a second conversion", "ALTER TABLE t ADD n int; ALTER TABLE t ALTER n TYPE bigint USING v", assignNew, "ALTER TABLE t ALTER n TYPE int USING id", ""},
+		{"a drop by a job", addIndexed, assignNew, "ALTER TABLE t DROP n, ADD UNIQUE (v)", ""},
 		{"a column", addIndexed, assignNew, "ALTER TABLE t DROP n; ALTER TABLE t ADD n int", ""},
 	})
 }

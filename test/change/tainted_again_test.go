@@ -104,10 +104,10 @@ func TestKnownBugABackfillOverwritesAValueThatTheRowWouldHaveHadAnyway(t *testin
 	expectWrongOutcome(t, addIndexed, "INSERT INTO t VALUES (3, 3, NULL)", "UPDATE t SET n = v", "SELECT count(n) FROM t WHERE id = 3", "0")
 }
 
-// Only the block's commits are checked, and this backfill is a job.
-func TestKnownBugAConversionOverwritesAWriteToANewColumn(t *testing.T) {
+// This backfill is a job, and no commit of the block.
+func TestAConversionKeepsAWriteToANewColumn(t *testing.T) {
 	t.Parallel()
-	expectWrongOutcome(t, addIndexed, "UPDATE t SET n = 77 WHERE id = 2", "ALTER TABLE t ALTER n TYPE bigint USING v", "SELECT n FROM t WHERE id = 2", "77")
+	wantRightOutcome(t, addIndexed, "UPDATE t SET n = 77 WHERE id = 2", "ALTER TABLE t ALTER n TYPE bigint USING v", "SELECT n FROM t WHERE id = 2", "77")
 }
 
 // In PostgreSQL the row gets its value, whether its key changes before the block or after it.
