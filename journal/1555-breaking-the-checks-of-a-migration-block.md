@@ -13,7 +13,7 @@ A block on 270,000 rows committed too, as did one with 300 new tables and 40 job
 | Case | Test |
 |---|---|
 | A `TRUNCATE` or a `DROP` discards what another has written to the block's new column or table, unless the block has read that table. | Fixed in [1660](1660-a-block-discarded-what-it-had-added.md) |
-| A column that a detached job adds is not watched. | `TestKnownBugABackfillOverwritesAWriteToTheColumnOfADetachedJob` |
+| A column that a detached job adds is not watched. | Fixed in [1662](1662-the-column-of-a-detached-job.md) |
 | An inserted value counts as a default, though the block made it the default only later. | `TestKnownBugABackfillOverwritesAValueThatLaterBecameTheDefault` |
 | An update that finds its row by a setting misses it after a change of its key. | `TestKnownBugAnUpdateMissesTheRowThatASettingNames` |
 | A count of conflicts, or DDL that fails, tells the client of a row, which it inserts again after another has deleted it. | `TestKnownBugAPlainCopyOrFailedDDLBringsADeletedRowBack` |

@@ -86,13 +86,14 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	if slices.ContainsFunc(c.discarded, s.block.mayHaveCopied) {
 		return "", errJobDiscards(c.command).WithHint("Finish the upgrade, or stop the writers and commit first.")
 	}
+	s.block.added.NoteDetached(schema.Published())
 	if !keepsSnapshot {
 		if err := s.block.commitEarly(ctx, p, c.command); err != nil {
 			return "", s.block.forbidRetry(err)
 		}
 	}
 	// A block with one snapshot conflicts by itself with whatever others write later.
-	mayAdd := alter != nil && !alter.alone && !c.detach && !keepsSnapshot
+	mayAdd := alter != nil && !alter.alone && !keepsSnapshot
 	var began base.Timestamp
 	if mayAdd {
 		if began, err = s.block.added.Keep(s.engine.Tables); err != nil {
@@ -118,7 +119,9 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	if changed && err == nil || s.block.kind == explicit && pgerr.Is(err, pgerr.CompletionUnknown) {
 		s.block.noteCommitted(q.text, err)
 	}
-	if a := alter.submitted(); a != nil && mayAdd && err == nil {
+	if a := alter.submitted(); a != nil && mayAdd && err == nil && c.detach {
+		s.block.added.AfterDetach(alter.schema, a, began)
+	} else if a != nil && mayAdd && err == nil {
 		err = s.block.added.AfterJob(ctx, s.engine.Tables, alter.schema, a, began)
 	}
 	if a := alter.submitted(); a != nil && a.Copies() && err == nil && !alter.alone && !c.detach {

@@ -35,6 +35,7 @@ type addedColumns struct {
 	first, end  int
 	definitions []*catalog.Table // that others may have seen
 	pending     bool             // their commit is still to come
+	awaited     bool             // a detached job is still to add them
 	replaced    bool             // the commit that is to come moves the table to another primary index
 }
 
@@ -153,10 +154,42 @@ func (a *Added) AfterJob(ctx context.Context, db *DB, before *catalog.Schema, al
 	return nil
 }
 
+// AfterDetach is AfterJob for a job that may still be running.
+func (a *Added) AfterDetach(before *catalog.Schema, alteration *catalog.Alteration, began base.Timestamp) {
+	target := alteration.Target
+	if old := before.TableByID(target.ID); old != nil && len(target.Columns) > len(old.Columns) {
+		g := a.add(old, len(old.Columns), began)
+		g.end, g.awaited = len(target.Columns), true
+	}
+}
+
+// NoteDetached looks in a published schema for the columns of detached jobs.
+func (a *Added) NoteDetached(published *catalog.Schema) {
+	for i := range a.groups {
+		g := &a.groups[i]
+		table := published.TableByID(g.table.ID)
+		if !g.awaited || table == nil || len(table.Columns) < g.end {
+			continue
+		}
+		if at := table.Primary().ReadableAt; at > g.since() || table.Primary().ID != g.primary() { // the end of a fill or a rewrite
+			g.firstRead = firstRead{name: table.Name, at: max(at, g.since())}
+		}
+		g.table, g.definitions, g.awaited = table, []*catalog.Table{table}, false
+	}
+}
+
 // Check comes before the commit of a block's transaction, after CheckCopies.
 func (a *Added) Check(ctx context.Context, t *Txn) error {
+	if slices.ContainsFunc(a.groups, func(g addedColumns) bool { return g.awaited }) {
+		hold, err := t.db.leases.Hold(ctx)
+		if err != nil {
+			return err
+		}
+		hold.Release()
+		a.NoteDetached(hold.Schema)
+	}
 	for i := range a.groups {
-		if g := &a.groups[i]; !g.pending {
+		if g := &a.groups[i]; !g.pending && !g.awaited {
 			if err := g.check(ctx, t); err != nil {
 				return err
 			}
@@ -166,7 +199,7 @@ func (a *Added) Check(ctx context.Context, t *Txn) error {
 	}
 	// Last, since the reads that this gives the transaction are only for the validation of what it discards.
 	for i := range a.groups {
-		if g := &a.groups[i]; !g.pending && g.isDiscardedBy(t) && g.countAsRead(t, t.ddl.schema.Published()) {
+		if g := &a.groups[i]; !g.pending && !g.awaited && g.isDiscardedBy(t) && g.countAsRead(t, t.ddl.schema.Published()) {
 			if err := t.db.checkPast(ctx, &g.firstRead); err != nil {
 				return err
 			}
@@ -178,8 +211,9 @@ func (a *Added) Check(ctx context.Context, t *Txn) error {
 // BeforeDiscard comes before a job that discards the values of some columns of a table.
 // If the block has added one of them it returns true, and the table counts as read from when that appears.
 func (a *Added) BeforeDiscard(t *Txn, schema *catalog.Schema, id catalog.TableID, slots []int) bool {
+	a.NoteDetached(schema.Published())
 	for i := range a.groups {
-		if g := &a.groups[i]; g.table.ID == id && slices.ContainsFunc(slots, g.has) {
+		if g := &a.groups[i]; g.table.ID == id && !g.awaited && slices.ContainsFunc(slots, g.has) {
 			g.countAsRead(t, schema.Published())
 			return true
 		}

@@ -49,3 +49,30 @@ func TestABlockDiscardsWhatItHasAddedOnlyIfNobodyHasWrittenIt(t *testing.T) {
 		{"a column", addIndexed, assignNew, "ALTER TABLE t DROP n; ALTER TABLE t ADD n int", ""},
 	})
 }
+
+func TestABlockWatchesTheColumnOfADetachedJob(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	const fill, oldUpdate = "UPDATE t SET n = v + 10", "UPDATE t SET v = 7 WHERE id = 2"
+	for _, add := range []string{"ADD n int UNIQUE", "ADD n serial", "ADD n int, ALTER id TYPE numeric"} {
+		for end, harmless := range map[string]string{
+			fill: oldUpdate, jobOnOther + fill: oldUpdate, "TRUNCATE t": "", "ALTER TABLE t ALTER n TYPE bigint USING v": "",
+		} {
+			t.Run(add+"; "+end, func(t *testing.T) {
+				migrator, writer := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+				begin := func(write string) {
+					migrator.Do(freshTables + twoRows)
+					migrator.Do("BEGIN; SET LOCAL ledgerline.detach = on")
+					migrator.Do("SELECT ledgerline.wait_job($1)", migrator.Int("ALTER TABLE t "+add))
+					migrator.Do("SET LOCAL ledgerline.detach = off")
+					writer.Do(write)
+				}
+				begin(harmless)
+				migrator.Do(end + "; COMMIT")
+
+				begin(assignNew)
+				wantMissedWrite(t, migrator, end)
+			})
+		}
+	}
+}

@@ -18,8 +18,8 @@ func TestATruncationOrADropKeepsAWriteToWhatItsBlockHasAdded(t *testing.T) {
 	wantRightOutcome(t, newTable+jobOnOther, "INSERT INTO copy VALUES (1)", "DROP TABLE copy; "+newTable, "SELECT count(*) FROM copy", "1")
 }
 
-// The block does not learn when the job adds the column.
-func TestKnownBugABackfillOverwritesAWriteToTheColumnOfADetachedJob(t *testing.T) {
+// The block is not told when the job adds the column.
+func TestABackfillKeepsAWriteToTheColumnOfADetachedJob(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
 	migrator, writer := n.Connect(), n.Connect()
@@ -27,11 +27,9 @@ func TestKnownBugABackfillOverwritesAWriteToTheColumnOfADetachedJob(t *testing.T
 	migrator.Do("BEGIN; SET LOCAL ledgerline.detach = on")
 	migrator.Do("SELECT ledgerline.wait_job($1)", migrator.Int("ALTER TABLE t ADD n int UNIQUE"))
 	writer.Do("UPDATE t SET n = 77 WHERE id = 2")
-	var bug error
 	if migrator.Try("UPDATE t SET n = v; COMMIT") == nil && writer.Int("SELECT n FROM t WHERE id = 2") != 77 {
-		bug = errors.New("the block has replaced an acknowledged value")
+		t.Error("the block has replaced an acknowledged value")
 	}
-	knownbug.Expect(t, bug)
 }
 
 // The column had no default when the row was inserted.
