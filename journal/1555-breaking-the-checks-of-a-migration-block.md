@@ -14,11 +14,11 @@ A block on 270,000 rows committed too, as did one with 300 new tables and 40 job
 |---|---|
 | A `TRUNCATE` or a `DROP` discards what another has written to the block's new column or table, unless the block has read that table. | Fixed in [1660](1660-a-block-discarded-what-it-had-added.md) |
 | A column that a detached job adds is not watched. | Fixed in [1662](1662-the-column-of-a-detached-job.md) |
-| An inserted value counts as a default, though the block made it the default only later. | `TestKnownBugABackfillOverwritesAValueThatLaterBecameTheDefault` |
+| An inserted value counts as a default, though the block made it the default only later. | Fixed in [1663](1663-a-value-that-later-became-the-default.md) |
 | An update that finds its row by a setting misses it after a change of its key. | `TestKnownBugAnUpdateMissesTheRowThatASettingNames` |
 | A count of conflicts, or DDL that fails, tells the client of a row, which it inserts again after another has deleted it. | `TestKnownBugAPlainCopyOrFailedDDLBringsADeletedRowBack` |
 
-No fix was tried. The first needs a check while the table is offline, and the third the time of each default. To taint more for the last two would fail the backfills and seeds that 1552 keeps.
+This check tried no fix. The first needs a check while the table is offline, and the third the time of each default. To taint more for the last two would fail the backfills and seeds that 1552 keeps.
 
 **A failure without a rival.** A block updates a row by its key, waits for longer than `--retention`, alters the table and inserts. Since 1552 it gets 72000
 (`TestKnownBugASeedFailsIfItsFirstReadIsOlderThanTheRetention`). A tainted backfill after so old a read gets it too: beside any insert since 1551, and after a fill or a rewrite as before.

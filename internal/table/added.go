@@ -27,16 +27,29 @@ import (
 type Added struct {
 	groups []addedColumns
 	keeper *txn.Txn
+	kept   base.Timestamp // the last result of Keep, which is from before the block's last DDL took effect
 }
 
 // addedColumns are those that one commit or job has added to a table.
 type addedColumns struct {
 	firstRead   // as if the block had read the table when they appeared
 	first, end  int
-	definitions []*catalog.Table // that others may have seen
-	pending     bool             // their commit is still to come
-	awaited     bool             // a detached job is still to add them
-	replaced    bool             // the commit that is to come moves the table to another primary index
+	definitions []definition // that others may have seen
+	pending     bool         // their commit is still to come
+	awaited     bool         // a detached job is still to add them
+	replaced    bool         // the commit that is to come moves the table to another primary index
+}
+
+// A definition is one that no row from before a time can have been written under.
+type definition struct {
+	table *catalog.Table
+	from  base.Timestamp
+}
+
+// An unnamedValue is a constant that a row may have though nobody has named the column, if it was inserted after a time.
+type unnamedValue struct {
+	value datum.Datum
+	from  base.Timestamp
 }
 
 // Release comes at the end of the block.
@@ -57,6 +70,7 @@ func (a *Added) Keep(db *DB) (base.Timestamp, error) {
 		a.keeper = db.txns.Begin(txn.ReadCommitted)
 		a.keeper.SetSnapshot(now.Earliest)
 	}
+	a.kept = now.Earliest
 	return now.Earliest, err
 }
 
@@ -65,6 +79,11 @@ func (a *Added) BeforeCommit(t *Txn) error {
 	t.added = a
 	if t.ddl == nil {
 		return nil
+	}
+	if !a.IsEmpty() { // it may set a default
+		if _, err := a.Keep(t.db); err != nil {
+			return err
+		}
 	}
 	for _, id := range t.ddl.schema.Altered() {
 		table, was, first := t.ddl.schema.TableByID(id), t.ddl.schema.Published().TableByID(id), 0
@@ -95,7 +114,7 @@ func (a *Added) BeforeCommit(t *Txn) error {
 
 func (a *Added) add(table *catalog.Table, first int, at base.Timestamp) *addedColumns {
 	read := firstRead{table: table, name: table.Name, at: at}
-	a.groups = append(a.groups, addedColumns{firstRead: read, first: first, end: len(table.Columns), definitions: []*catalog.Table{table}})
+	a.groups = append(a.groups, addedColumns{firstRead: read, first: first, end: len(table.Columns), definitions: []definition{{table: table}}})
 	return &a.groups[len(a.groups)-1]
 }
 
@@ -128,8 +147,8 @@ func (a *Added) Checkpoint(ctx context.Context, db *DB, alteration *catalog.Alte
 		}
 		g.inUse = true // which keeps its intervals apart
 		g.advance(hold.Schema.TableByID(g.table.ID), alteration, hold.Now)
-		if !slices.Contains(g.definitions, g.table) {
-			g.definitions = append(g.definitions, g.table)
+		if g.definitions[len(g.definitions)-1].table != g.table {
+			g.definitions = append(g.definitions, definition{g.table, a.kept})
 		}
 		if alteration != nil && alteration.Target.ID == g.table.ID && alteration.Copies() {
 			for _, c := range alteration.Conversions {
@@ -174,7 +193,7 @@ func (a *Added) NoteDetached(published *catalog.Schema) {
 		if at := table.Primary().ReadableAt; at > g.since() || table.Primary().ID != g.primary() { // the end of a fill or a rewrite
 			g.firstRead = firstRead{name: table.Name, at: max(at, g.since())}
 		}
-		g.table, g.definitions, g.awaited = table, []*catalog.Table{table}, false
+		g.table, g.definitions, g.awaited = table, []definition{{table: table}}, false
 	}
 }
 
@@ -274,9 +293,13 @@ func (g *addedColumns) check(ctx context.Context, t *Txn) error {
 		if err != nil {
 			return err
 		}
-		isNew := w.table.Primary.ID != g.primary() || isNewer(codec.RemainderOf(w.base, 0, w.baseTime).Inserted, since)
+		inserted := codec.RemainderOf(w.base, 0, w.baseTime).Inserted
+		isNew := w.table.Primary.ID != g.primary() || isNewer(inserted, since)
 		for slot, value := range replaced {
-			named := !slices.ContainsFunc(unnamed[slot], func(d datum.Datum) bool { return sameValue(d, value) })
+			named := !slices.ContainsFunc(unnamed[slot], func(u unnamedValue) bool {
+				// A rewrite hides when a row was inserted.
+				return sameValue(u.value, value) && (u.from == 0 || isNewer(inserted, max(u.from, g.table.Primary().ReadableAt)))
+			})
 			if named && isNew {
 				return g.errOverwrites()
 			}
@@ -324,24 +347,41 @@ func (r *firstRead) unwrittenSince() base.Timestamp {
 }
 
 // unnamedValues returns, by slot, the constants that a row may have if nobody has named the column.
-func (g *addedColumns) unnamedValues() map[int][]datum.Datum {
-	values := map[int][]datum.Datum{}
-	for _, table := range g.definitions {
-		for slot := g.first; slot < min(g.end, len(table.Columns)); slot++ {
-			column := table.Columns[slot]
+func (g *addedColumns) unnamedValues() map[int][]unnamedValue {
+	values := map[int][]unnamedValue{}
+	for slot := g.first; slot < g.end; slot++ {
+		var last unnamedValue // the default so far
+		var lastType datum.Type
+		for _, d := range g.definitions {
+			if slot >= len(d.table.Columns) {
+				continue
+			}
+			column := &d.table.Columns[slot]
 			if column.Missing != nil && !column.Filled {
-				values[slot] = append(values[slot], column.Missing.Value)
+				values[slot] = append(values[slot], unnamedValue{value: column.Missing.Value})
 			}
-			if column.Default != nil {
-				if folded, err := column.Default.Fold(nil); err == nil && folded.Op == expr.Const {
-					values[slot] = append(values[slot], folded.Value)
+			if value, ok := constantDefault(column); ok {
+				if column.Type == lastType && !sameValue(value, last.value) { // with a new type, the older rows are converted too
+					last.from = d.from
 				}
-			} else if column.Sequence == nil {
-				values[slot] = append(values[slot], datum.Null)
+				last.value = value
+				values[slot] = append(values[slot], last)
 			}
+			lastType = column.Type
 		}
 	}
 	return values
+}
+
+func constantDefault(column *catalog.Column) (datum.Datum, bool) {
+	if column.Default == nil {
+		return datum.Null, column.Sequence == nil
+	}
+	folded, err := column.Default.Fold(nil)
+	if err != nil || folded.Op != expr.Const {
+		return datum.Null, false
+	}
+	return folded.Value, true
 }
 
 // replacedValues returns, by slot, the stored values of the columns that an update changes or a deletion removes.

@@ -76,3 +76,14 @@ func TestABlockWatchesTheColumnOfADetachedJob(t *testing.T) {
 		}
 	}
 }
+
+func TestADefaultCountsOnlyForLaterRows(t *testing.T) {
+	t.Parallel()
+	const set, fill, unnamed = "ALTER TABLE t ALTER n SET DEFAULT 77", "UPDATE t SET n = v", "INSERT INTO t (id, v) VALUES (3, 3)"
+	runRivalries(t, []rivalry{
+		{"one that a commit sets", addIndexed, insertNew, set + "; " + jobOnOther + fill, unnamed},
+		{"one that a job sets", addIndexed, insertNew, set + ", ADD UNIQUE (v); " + fill, unnamed},
+		{"one before a rewrite", addIndexed, insertNew, set + "; ALTER TABLE t ALTER n TYPE numeric; " + fill, unnamed},
+		{"a row after it", addIndexed + set + "; " + jobOnOther, "INSERT INTO t VALUES (3, 3, 78)", jobOnOther + fill, unnamed},
+	})
+}

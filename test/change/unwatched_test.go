@@ -33,9 +33,9 @@ func TestABackfillKeepsAWriteToTheColumnOfADetachedJob(t *testing.T) {
 }
 
 // The column had no default when the row was inserted.
-func TestKnownBugABackfillOverwritesAValueThatLaterBecameTheDefault(t *testing.T) {
+func TestABackfillKeepsAValueThatLaterBecameTheDefault(t *testing.T) {
 	t.Parallel()
-	expectWrongOutcome(t, addIndexed, "INSERT INTO t VALUES (3, 3, 77)", "ALTER TABLE t ALTER n SET DEFAULT 77; "+jobOnOther+"UPDATE t SET n = v",
+	wantRightOutcome(t, addIndexed, "INSERT INTO t VALUES (3, 3, 77)", "ALTER TABLE t ALTER n SET DEFAULT 77; "+jobOnOther+"UPDATE t SET n = v",
 		"SELECT n FROM t WHERE id = 3", "77")
 }
 
