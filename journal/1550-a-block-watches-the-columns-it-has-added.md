@@ -21,6 +21,6 @@ One case of `TestABackfillKeepsWhatAnotherHasStoredInItsColumn` required the ove
 
 A block that has committed a new column or table, or has begun an `ALTER TABLE` that is a job, holds garbage collection back until it ends. No format has changed.
 
-**What stays open.** A write of the value that the row would have had anyway leaves the same row as a write that does not name the column. To fail on it is to fail every backfill beside inserts.
+**What stayed open.** A write of the value that the row would have had anyway leaves the same row as a write that does not name the column. To fail on it is to fail every backfill beside inserts.
 A conversion whose `USING` reads another column is a job, and only commits are checked. A `TRUNCATE` or a `DROP` is not checked by this either, nor is a column that a detached job adds.
 To make the writers wait, as PostgreSQL does, would close all of these. It needs a mark in the catalog, and so a new format. It was not tried.

@@ -11,5 +11,5 @@ That includes a column which is committed only for this job, since others can wr
 
 **Tests.** `TestAConversionKeepsAWriteToANewColumn`, and four cases of `TestABlockDiscardsWhatItHasAddedOnlyIfNobodyHasWrittenIt`.
 
-**The cost.** `ADD n; ALTER n TYPE ... USING v` in one block now has all the costs of 1610. It fails beside any write to the table, with the empty column committed, and gets 25001 with `ledgerline.detach`.
+**The cost.** `ADD n; ALTER n TYPE ... USING v` in one block now has all the costs of 1610. It fails beside any write to the table, with the empty column committed, and gets 25001 with `ledgerline.detach`, or once the block has a snapshot above `READ COMMITTED`.
 As two transactions it runs beside writers as before. No format has changed.

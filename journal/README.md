@@ -703,3 +703,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1661](1661-a-conversion-overwrote-a-new-column.md) | A conversion overwrote a write to a new column |
 | [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
+| [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
