@@ -719,3 +719,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1650](1650-refresh-after-the-users.md) | A restore refreshed materialized views before it made the users |
 | [1651](1651-a-drop-with-one-name-twice.md) | A `DROP` that named a view or a sequence twice failed |
 | [1652](1652-like-copies-comments.md) | `LIKE ... INCLUDING COMMENTS` copied no comments |
+| [1660](1660-a-block-discarded-what-it-had-added.md) | A block discarded a write to what it had added |
+| [1661](1661-a-conversion-overwrote-a-new-column.md) | A conversion overwrote a write to a new column |
+| [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
+| [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
+| [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
