@@ -674,6 +674,7 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1522](1522-a-deposed-leader-of-a-child.md) | A deposed leader of a child had a loss announced |
 | [1523](1523-disks-from-before-a-split-under-way.md) | Disks from before a split that is under way left it waiting for ever |
 | [1524](1524-a-kept-parent-was-not-counted.md) | A kept parent was not counted as a replica |
+| [1525](1525-a-stale-map-had-a-loss-announced.md) | A stale map had a loss announced |
 | [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
 | [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |
 | [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped |

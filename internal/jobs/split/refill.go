@@ -41,6 +41,9 @@ func (s *Service) lost(ctx context.Context, children []base.ShardID) (absent, un
 		if c == blank { // an old disk may have it from before a move
 			c = s.conditionOn(ctx, s.Placement.Nodes(ctx), child)
 		}
+		if c == blank && s.Placement.Refresh(ctx) != nil { // it may have been split and erased since this node read the map
+			continue
+		}
 		switch split := s.Placement.Layout().SplitOf(child); {
 		case c != blank && c != filling || ctx.Err() != nil:
 		case split != nil:
