@@ -68,10 +68,37 @@ Another independent check judged these, which came after `4942465`.
 | `206f89e` | `TestShardsAreFilledAgainIfEveryDiskIsFromBeforeTheirSplit` | Likewise | Stricter on the rows, with the same workload and fault: it counts them, and writes more. Its first query may now be repeated, since the shards are filled only after the loss is announced. |
 | `6dba84f` | `TestADeadlockThroughWaitJobIsFound` | Likewise, and a `statement_timeout` of 30 s, not 4 s | **Eased,** since SQL.md promises two seconds. Restored: 10 of 10 pass on busy cores, in at most 1.6 s. |
 
+## The restorations, checked
+
+A further independent check judged them. Each passed 3 runs of 3 under the race detector, on five cores that also ran torture and the simulation.
+
+| Commit | Verdict | Risk of a chance failure |
+|---|---|---|
+| `8e9f772` | Stricter than what it replaces: the limit of 1 s is back, and it still demands 55P03. | Low, but the highest of the four. One stall of 0.8 s fails it, and it has no second try. |
+| `a413899` | Stricter: the former sizes and limit, and the newer case too. The limit does not cover the 20,000 checks. | Low. The whole test took at most 7.6 s, and one statement has 20 s. |
+| `0ab5d93` | Stricter than `5f4bc74` and than `b9c01cc`. As said above, one fast rejoin is enough. | Very low, since it tries for two minutes. |
+| `ce92311` | Stricter than what it replaces, and as strict on time as the expected failure was. | Low. The job must start and be found within 4 s, so it takes a stall of over 2 s. |
+
+## Deleted tests and their successors
+
+That check also listed the 125 names of tests that `d48e71f` had and that are gone. It chose the 53 that are about faults, recovery or commits, and read how each differs from its successor. It found none eased.
+
+| Tests | Successors | Verdict |
+|---|---|---|
+| Recovery, moves, leadership, the log, full disks, leases, founding, prepares and retried writes to etcd | Renamed | As strict: the same faults, waits and assertions. Some have more cases. |
+| `TestAChangeToSeveralObjectsDoesNotStopHalfWayUnsaid`, `TestNoMoveRisksTheMajority`, the model of index states, `TestTwoEmptyDisksDoNotVouchForEachOther` | Renamed | Stricter: all or nothing, a higher least number of voters, one more guard, and the survivor's history is kept. |
+| `TestANodeMendsWhatIsCorruptWhenItStarts` | `TestANodeRepairsWhatIsCorruptWhenItStarts` | As strict on the rows. Damage to etcd's database need not be reported, as above. |
+| Three tests of a piece with too few holders, and `TestEarlyWritesWaitForTheBackfill` | The tests of SST sets and of live writes | As strict on the outcome. They no longer demand a refusal, a count of versions or a surviving copy, which belonged to the old protocol. The three now wipe the leader, and demand the entry on every replica. |
+| `TestAVoteIsWithdrawnOnlyIfNobodyElseHeardIt` | `TestAPrepareIsWithdrawnOnlyIfNobodyElseQueriedIt` | Narrower, with its protocol: a new leader must keep a prepare that was queried, and no longer every prepare. |
+| `TestUnparkingMayBeCutShortAfterAnyBatch` | `TestConvertingSideWritesMayBeCutShortAfterAnyBatch` | As strict, and nothing may be left over. |
+| Three tests of convoys, and two of casting votes | `dependency_test.go` | Four have a successor with the same case. A casting vote that comes after recovery is gone with that call. |
+| Three tests of the model of two moves | `quorum_model_test.go` | Four kinds of change and eight guards, not three of each. We compared the cases, and not the states. |
+
 ## Not reached
 
-- We did not compare the deleted tests with their successors case by case, nor the rewritten models of recovery and of unique indexes state by state. The script cut very long replacements short.
+- We did not compare the rewritten models of recovery and of unique indexes state by state. The script cut very long replacements short.
+- The other 72 deleted names were judged by name alone, as tests of pacing, admission, SQL, tools or mechanisms that are gone.
 - Tests that were both added and changed between `d48e71f` and `ee25312`, the simulation among them, have only the earlier verdicts.
 - We left out the tests of SQL, values, the wire protocol, formats, restores and the benchmark's workload, as no fault tests.
 - We ran neither the simulation nor the full CI, and broke the system on purpose only where the tables say so.
-- Nobody else has checked the restorations, and but for those conversions this check ends at `4942465`.
+- But for those conversions and the restorations, this check ends at `4942465`.
