@@ -21,6 +21,7 @@ The session also looks for a write before it commits anything, so that such a bl
 
 - The table is scanned twice more before the job. With a volatile default, two of the scans now come while it is offline.
 - Without its session the job is rolled back, where others go on. If the gateway has failed, the job first runs to its end, and can keep the table offline for a lease period.
+  If it restarts during its check, that is one second longer for every 20,000 rows, and the job cannot be cancelled.
 - A new constraint is enforced a moment before the table goes offline, so it can refuse a write and then be rolled back. It used to stay, though its statement had failed.
 - A foreign key's action in that moment could not be undone, so a statement that also adds such a key gets 25001, with nothing committed.
 

@@ -691,3 +691,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way |
 | [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE |
 | [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed |
+| [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row |

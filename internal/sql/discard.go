@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
@@ -88,11 +89,14 @@ func (s *privateStatement) alterIfUnchanged(ctx context.Context, private *catalo
 	return s.changeSchema(ctx, s.portal, s)
 }
 
-// addsAction reports whether an alteration of t adds and validates a foreign key that can change rows.
+// addsAction reports whether an alteration of t adds a foreign key that can change rows before the job's commit point.
+// One that is NOT VALID can if another new key is validated, since they share a gate.
 func addsAction(t *catalog.Table, a *catalog.Alteration) bool {
 	acts := func(action catalog.Action) bool { return action != catalog.NoAction && action != catalog.Restrict }
-	return slices.ContainsFunc(a.Target.ForeignKeys, func(fk catalog.ForeignKey) bool {
-		return t.ForeignKey(fk.ID) == nil && slices.Contains(a.References, fk.ID) && (acts(fk.OnDelete) || acts(fk.OnUpdate))
+	gated := slices.ContainsFunc(a.References, func(key base.IndexID) bool { return t.ForeignKey(key) == nil })
+	return gated && slices.ContainsFunc(a.Target.ForeignKeys, func(fk catalog.ForeignKey) bool {
+		concernsRows := fk.State == catalog.NotValid || slices.Contains(a.References, fk.ID)
+		return t.ForeignKey(fk.ID) == nil && concernsRows && (acts(fk.OnDelete) || acts(fk.OnUpdate))
 	})
 }
 

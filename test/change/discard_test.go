@@ -169,6 +169,32 @@ func TestADiscardingAlterAddsAForeignKeyOnlyWithoutAnAction(t *testing.T) {
 	c.Fails(pgerr.ForeignKeyViolation, "DELETE FROM parent")
 }
 
+// A key that is NOT VALID takes effect with the gate of one that is validated, which is before the job's commit point.
+func TestADiscardingAlterThatFailsHasRunNoAction(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	migrator, other := testcluster.Connect(t, n.DSN), testcluster.Connect(t, n.DSN)
+	const alter = "ALTER TABLE t DROP secret, ADD FOREIGN KEY (id) REFERENCES parent ON DELETE CASCADE NOT VALID"
+	other.Do(resetSecrets + "; CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1), (2), (7)")
+	migrator.Do(writeSecrets)
+	migrator.Fails(pgerr.ActiveTransaction, alter+", ADD FOREIGN KEY (n) REFERENCES parent")
+	migrator.Do("ROLLBACK")
+
+	migrator.Do(writeSecrets)
+	closed := n.Point("change.closed")
+	closed.HoldNext()
+	done := migrator.Go(alter + ", ADD UNIQUE (n)")
+	closed.AwaitHeld()
+	other.Do("INSERT INTO t VALUES (3, 'c', 3); DELETE FROM parent")
+	closed.Release()
+	if <-done == nil {
+		t.Fatal("the column was dropped beside a write")
+	}
+	if rows := other.Int("SELECT count(*) FROM t"); rows != 3 {
+		t.Errorf("%d rows are left", rows)
+	}
+}
+
 // Only the block knows what it has read, so the job is rolled back without it.
 func TestKnownBugADiscardingAlterDoesNotOutliveItsSession(t *testing.T) {
 	t.Parallel()
