@@ -34,6 +34,8 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `d080d3d`, `994acad`, `db417f5` | Torture and the simulation | New variants, faults and a seed | Stricter. Old seeds keep their schedules. |
 | `4694688`, `40357e7`, `285160c`, `8c817ad`, `e0a9724`, `4529e60`, `c5063de`, `cc17115`, `610eb29` (`startWide`) | Harnesses and helpers | Hooks, arguments, layout | As strict. |
 | `4726aaf`, `4af920e`, `feb1828`, `bdaaa4a`, `373486d` | Crashes, transport, sessions, foreign keys | More cases or assertions | Stricter. |
+| `da4fc42` (after `4942465`, by another independent check) | `TestAMigrationAroundAJobLosesNoWrite` | The value that was not copied is read from `v`, not from `former_column_2` | Stricter: the same workload, error and value, which must now be in its own column. |
+| `da4fc42` (likewise) | `TestKnownBugAConversionInABlockFailsBesideAnyWrite` | After the error the values add up to 4, not 500 | As strict: the same workload and expected failure, and one exact sum for each outcome. The old form required a statement that had failed to take effect. |
 
 ## The net change of the tests of `d48e71f`
 
