@@ -725,3 +725,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
 | [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
+| [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row |
