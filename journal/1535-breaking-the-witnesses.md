@@ -6,7 +6,7 @@ Someone who wrote none of it attacked `d1aa952` and `11e74c6`, with real process
 
 ## Stale reads
 
-The three cases that journals [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) and [1531](1531-witnesses-from-every-shard.md) found by reading are real. Each needs machines that are frozen with all their clocks. No fix was tried.
+The three cases that journals [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) and [1531](1531-witnesses-from-every-shard.md) found by reading are real. Each needs machines that are frozen with all their clocks. Journals [1536](1536-every-host-as-a-witness.md) to [1538](1538-a-restarted-node-waits-out-the-limit.md) have the fixes that were tried later.
 
 - A frozen majority of every shard misses a `CREATE TABLE` by the other nodes (`TestKnownBugAFrozenMajorityMissesAChangeOfTheCatalog`).
 - A gateway that has missed a move, and is frozen with the shard's leader, reads an old value (`TestKnownBugAFrozenGatewayWithAnOldShardMapServesAStaleRead`). That is two nodes of four, and no majority of the shard.

@@ -707,3 +707,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |
 | [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
 | [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
+| [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed |
+| [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed |
+| [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
