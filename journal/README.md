@@ -726,3 +726,6 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
 | [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
 | [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row |
+| [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed |
+| [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed |
+| [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
