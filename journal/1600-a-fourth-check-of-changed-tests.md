@@ -34,26 +34,26 @@ The earlier checks are [235](235-review-of-the-changed-tests.md), [380](380-revi
 | `d080d3d`, `994acad`, `db417f5` | Torture and the simulation | New variants, faults and a seed | Stricter. Old seeds keep their schedules. |
 | `4694688`, `40357e7`, `285160c`, `8c817ad`, `e0a9724`, `4529e60`, `c5063de`, `cc17115`, `610eb29` (`startWide`) | Harnesses and helpers | Hooks, arguments, layout | As strict. |
 | `4726aaf`, `4af920e`, `feb1828`, `bdaaa4a`, `373486d` | Crashes, transport, sessions, foreign keys | More cases or assertions | Stricter. |
-| `7821651` (a later check, as are the next two) | `TestABackfillKeepsWhatAnotherHasStoredInItsColumn`, "a write before the first read" | The block must fail and leave 77, not commit and leave 2 | Stricter, and **the old case was wrong:** it required a lost write. In PostgreSQL nobody can name `n` before the block ends, so 77 stays. A new test has the same block commit beside other traffic. |
-| `7821651` | `TestABackfillGoesOnIfItsFirstReadIsOlderThanTheRetention` | An expected failure becomes a test | Stricter, with the same workload. Other blocks still get that 72000, and have an expected failure again ([1555](1555-breaking-the-checks-of-a-migration-block.md)). |
-| `7821651`, `35c0e8f`, `ab0928d` | Three tests of the limits of taint, and `expectWrongOutcome` | Expected failures become tests | Stricter, with the same workloads; the helper is as strict. They accept any error of the block, but the new tests beside them demand the right one. |
-| `4a00b03` | `TestABlockReadsNoDuplicateInANewerUniqueIndex` | An expected failure becomes a test (after `4942465`, by another reviewer) | Stricter: the same workload and query, five more queries, and each must get 23505. The commit must still fail, after a rollback to a savepoint. |
-| `a12a58c` | `TestALongBlockThatReadsItsInsertsOutlastsAFailover` | Likewise | Stricter: the same failover and 600 rounds, no error is allowed, and it must commit. As before, it shows nothing if the lock survives. |
-| `498ef57` | `TestABlockThatRestoredItsLocksNoticesAnotherLoss` (by another reviewer) | The set-up has one more row | Stricter: the case of a row now reads its row, and so restores its lock, before the second failover. The new row meets no key or value of either case. No fault, limit or assertion changes. |
 
 ## Since `4942465`
 
-Another independent check judged these, by reading.
+Several other independent checks judged these, by reading unless a row names a run.
 
 | Commit | Test | Change | Verdict |
 |---|---|---|---|
+| `7821651` | `TestABackfillKeepsWhatAnotherHasStoredInItsColumn`, "a write before the first read" | The block must fail and leave 77, not commit and leave 2 | Stricter, and **the old case was wrong:** it required a lost write. In PostgreSQL nobody can name `n` before the block ends, so 77 stays. A new test has the same block commit beside other traffic. |
+| `7821651` | `TestABackfillGoesOnIfItsFirstReadIsOlderThanTheRetention` | An expected failure becomes a test | Stricter, with the same workload. Other blocks still get that 72000, and have an expected failure again ([1555](1555-breaking-the-checks-of-a-migration-block.md)). |
+| `7821651`, `35c0e8f`, `ab0928d` | Three tests of the limits of taint, and `expectWrongOutcome` | Expected failures become tests | Stricter, with the same workloads; the helper is as strict. They accept any error of the block, but the new tests beside them demand the right one. |
+| `4a00b03` | `TestABlockReadsNoDuplicateInANewerUniqueIndex` | An expected failure becomes a test | Stricter: the same workload and query, five more queries, and each must get 23505. The commit must still fail, after a rollback to a savepoint. |
+| `a12a58c` | `TestALongBlockThatReadsItsInsertsOutlastsAFailover` | Likewise | Stricter: the same failover and 600 rounds, no error is allowed, and it must commit. As before, it shows nothing if the lock survives. |
+| `498ef57` | `TestABlockThatRestoredItsLocksNoticesAnotherLoss` | The set-up has one more row | Stricter: the case of a row now reads its row, and so restores its lock, before the second failover. The new row meets no key or value of either case. No fault, limit or assertion changes. |
 | `11e74c6` | `TestWhoConfirmsATime` | Eight nodes of 50 are no longer a quorum | Stricter on safety, and the old row was wrong: it demanded the bug. It also held the bound on a round's cost, which is given up, and no test holds one now. |
 | `d1aa952` | `confirmFrozen` | It supplies a `Cover`, by which any two nodes are a majority of some shard | As strict: the same nodes, lag and assertion, and the placement that the old comment assumed. The rule is the test's own, so only the tests in `placement` and `test/replication` try the real one. |
 | `d1aa952`, `11e74c6` | Most machines; eight machines; a timekeeper that kept its role; one that won it | Four expected failures become tests | Stricter: the same faults and conditions, and a case of ten nodes. Each also passes if nothing is ever confirmed, which `TestWhoConfirmsATime` and `TestTheTimekeeperVouchesOnceASilentNodeHasNoTime` rule out. |
 | `b0604f4` | `TestNoIndexStaysInUseAfterALossThatNoReplicaNotices` | An expected failure becomes a test | Stricter, says a later check ([1562](1562-breaking-the-comparison-of-shards.md)): the same faults, waits and check, which must now hold. It fails with the comparison blinded. |
 | `363ce50` (by another reviewer, with runs) | The check of leases | It excuses a step within a late lease that the node logged | **Eased, though the old check was wrong.** Seed 7 fails at `a4aea35`, and a reading 45 ms before the step shows the lease. But the node's word stood even against readings of etcd within the lease that it claimed. Now any such reading refutes it ([1533](1533-a-lease-that-was-granted-late.md)). |
-| `da4fc42` (after `4942465`, by another independent check) | `TestAMigrationAroundAJobLosesNoWrite` | The value that was not copied is read from `v`, not from `former_column_2` | Stricter: the same workload, error and value, which must now be in its own column. |
-| `da4fc42` (likewise) | `TestKnownBugAConversionInABlockFailsBesideAnyWrite` | After the error the values add up to 4, not 500 | As strict: the same workload and expected failure, and one exact sum for each outcome. The old form required a statement that had failed to take effect. |
+| `da4fc42` | `TestAMigrationAroundAJobLosesNoWrite` | The value that was not copied is read from `v`, not from `former_column_2` | Stricter: the same workload, error and value, which must now be in its own column. |
+| `da4fc42` | `TestKnownBugAConversionInABlockFailsBesideAnyWrite` | After the error the values add up to 4, not 500 | As strict: the same workload and expected failure, and one exact sum for each outcome. The old form required a statement that had failed to take effect. |
 
 ## The net change of the tests of `d48e71f`
 
@@ -116,4 +116,4 @@ That check also listed the 125 names of tests that `d48e71f` had and that are go
 - Tests that were both added and changed between `d48e71f` and `ee25312`, the simulation among them, have only the earlier verdicts.
 - We left out the tests of SQL, values, the wire protocol, formats, restores and the benchmark's workload, as no fault tests.
 - We ran neither the simulation nor the full CI, and broke the system on purpose only where the tables say so.
-- But for those conversions and the restorations, this check ends at `4942465`.
+- The first check ends at `4942465`. Of the later changes, only those in the tables were judged.

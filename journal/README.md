@@ -607,6 +607,7 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival |
 | [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |
 | [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
+| [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads |
 | [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
 | [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
 | [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |
@@ -639,6 +640,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
 | [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
 | [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
+| [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
+| [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
 | [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found |
 | [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` |
 | [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
@@ -665,54 +668,55 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
 | [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition |
 | [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next |
-| [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads |
-| [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
-| [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
-| [1600](1600-a-fourth-check-of-changed-tests.md) | A fourth independent check of the changed fault tests |
 | [1520](1520-keep-a-parent-until-its-children-serve.md) | Keep a parent until its children serve |
 | [1521](1521-a-parent-fills-its-children-again.md) | A parent fills its children again |
 | [1522](1522-a-deposed-leader-of-a-child.md) | A deposed leader of a child had a loss announced |
 | [1523](1523-disks-from-before-a-split-under-way.md) | Disks from before a split that is under way left it waiting for ever |
 | [1524](1524-a-kept-parent-was-not-counted.md) | A kept parent was not counted as a replica |
 | [1525](1525-a-stale-map-had-a-loss-announced.md) | A stale map had a loss announced |
-| [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
-| [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |
-| [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped |
-| [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
-| [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
-| [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
 | [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it |
 | [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority |
 | [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses |
-| [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners |
-| [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |
+| [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |
+| [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
+| [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
+| [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed |
+| [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed |
+| [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
 | [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids |
 | [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again |
+| [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |
+| [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |
+| [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
+| [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |
+| [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
+| [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
+| [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
+| [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |
+| [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
+| [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
+| [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners |
+| [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |
+| [1562](1562-breaking-the-comparison-of-shards.md) | Breaking the comparison of shards |
+| [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
+| [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |
+| [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped |
+| [1600](1600-a-fourth-check-of-changed-tests.md) | A fourth independent check of the changed fault tests |
+| [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE |
+| [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed |
+| [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row |
 | [1620](1620-a-dump-lost-a-security-barrier.md) | A dump lost a security barrier |
 | [1621](1621-a-revoke-from-the-owner.md) | A REVOKE from the owner did nothing |
 | [1622](1622-a-snapshot-from-before-a-grant.md) | A made-up snapshot showed rows from before a GRANT |
 | [1623](1623-a-condition-inside-except.md) | A condition was pushed into EXCEPT and INTERSECT |
 | [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way |
-| [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE |
-| [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed |
+| [1625](1625-a-former-owner-kept-its-grants.md) | A former owner kept its grants |
+| [1626](1626-a-timekeeper-that-cannot-call-out.md) | A timekeeper that cannot call a node takes its time away |
 | [1640](1640-a-restore-cut-bpchar-to-one-character.md) | A restore cut a `bpchar` column to one character |
 | [1641](1641-a-table-that-no-restore-could-make.md) | `CREATE TABLE AS` made a table that no restore could make |
 | [1642](1642-an-identity-that-stopped-a-restore.md) | An identity column's sequence could stop a restore |
 | [1643](1643-half-a-revoke.md) | A `REVOKE` from several users could stop half way |
 | [1644](1644-conflicting-options-of-a-role.md) | Of two conflicting options of a role, the last one won |
-| [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |
-| [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
-| [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
-| [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |
-| [1625](1625-a-former-owner-kept-its-grants.md) | A former owner kept its grants |
-| [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |
-| [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
-| [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
-| [1562](1562-breaking-the-comparison-of-shards.md) | Breaking the comparison of shards |
-| [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |
-| [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
-| [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |
-| [1626](1626-a-timekeeper-that-cannot-call-out.md) | A timekeeper that cannot call a node takes its time away |
 | [1646](1646-restoring-what-an-earlier-release-wrote.md) | An earlier backup of a system type or a narrowed identity could not be restored |
 | [1647](1647-a-view-of-a-column-that-became-text.md) | A view of a column that had become `text` stopped a restore |
 | [1648](1648-an-array-that-starts-at-zero.md) | An array that starts at 0 stopped a restore |
@@ -725,7 +729,3 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
 | [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
-| [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row |
-| [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed |
-| [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed |
-| [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
