@@ -212,6 +212,25 @@ func TestKnownBugADiscardingAlterDoesNotOutliveItsSession(t *testing.T) {
 	knownbug.Expect(t, other.Try("ALTER TABLE t DROP CONSTRAINT t_n_key"))
 }
 
+// The owner goes on waiting for a check that has ended with its process. On a slow machine that wait may be over before the write comes.
+func TestKnownBugARestartedGatewayKeepsATableOffline(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	migrator := n.Connect()
+	migrator.Do(resetSecrets)
+	migrator.Do(writeSecrets)
+	n.Point("change.ready").KillNode()
+	_ = migrator.Try("ALTER TABLE t DROP secret, ADD UNIQUE (n)")
+	n.AwaitExit()
+	n.Start()
+	n.AwaitServing()
+	other := n.Connect()
+	other.Do("SET lock_timeout = '1s'")
+	knownbug.Intermittent(t, other.Try("INSERT INTO t VALUES (3, 'c', 3)"))
+	awaitNoJobs(t, other)
+	other.Do("INSERT INTO t VALUES (4, 'd', 4)")
+}
+
 // The block can be sure that nobody has written the table only once that is offline, and the constraint is enforced just before.
 func TestKnownBugADiscardingAlterRefusesAWriteAndThenFails(t *testing.T) {
 	t.Parallel()
