@@ -28,13 +28,16 @@ func withBpchar(statement string) string {
 	})
 }
 
-// systemColumnOrQuoted matches the start of a column's line, if no table may have its type.
-var systemColumnOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"|(\n    (?:[a-z_]\w*|(?:"[^"]*")+) )` +
-	`(?:"char"|(?:reg(?:class|type|proc|procedure|namespace|role)|int2vector|oidvector|void)\b)`)
+// columnOrQuoted matches the start of a column's line, up to the first word of its type.
+var columnOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"|(\n    (?:[a-z_]\w*|(?:"[^"]*")+) )(\w+|(?:"[^"]*")+)`)
 
-// withoutSystemTypes makes such columns text, as a backup of this release does.
+var systemType = regexp.MustCompile(`^(?:"char"|reg(?:class|type|proc|procedure|namespace|role)|int2vector|oidvector|void)$`)
+
+// withoutSystemTypes makes a column text if no table may have its type, as a backup of this release does.
 func withoutSystemTypes(statement string) string {
-	return replaceOutsideQuotes(systemColumnOrQuoted, statement, func(groups []string) string { return groups[1] + "text" })
+	return replaceOutsideQuotes(columnOrQuoted, statement, func(groups []string) string {
+		return groups[1] + systemType.ReplaceAllString(groups[2], "text")
+	})
 }
 
 var identityOrQuoted = regexp.MustCompile(`'[^']*'|"[^"]*"| (smallint|integer)( GENERATED [A-Z ]+ IDENTITY \((?:SEQUENCE NAME (?:\w+|(?:"[^"]*")+) )?)` +

@@ -27,6 +27,7 @@ func TestOnlyTheTypeOfAColumnBecomesText(t *testing.T) {
     "
     a void" regclasses,
     e public."char",
+    f "char""s",
     CONSTRAINT void CHECK (true)
 )`
 	for _, name := range []string{"regclass", "regproc", "regprocedure", `"char"`, "int2vector", "void"} {
