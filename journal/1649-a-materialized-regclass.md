@@ -10,6 +10,6 @@ Status: current.
 
 **Test.** `TestAMaterializedRegclassFollowsARename`.
 
-**The cost.** One lookup for each value, and an index on such a column no longer serves a condition. A user who cannot see the object gets its number, as from any other `regclass`.
+**The cost.** One lookup for each value, and an index on such a column no longer serves a condition. A user who could not see the object got its number, until [journal 1654](1654-a-materialized-name-became-a-number.md).
 
-**What remains.** A table that an earlier release's `CREATE TABLE AS` gave such a column keeps the names, as its backup does.
+**What remains.** A table that an earlier release's `CREATE TABLE AS` gave such a column keeps the names, as its backup does (`TestKnownBugARegclassInAnEarlierTableKeepsItsOldName`).

@@ -725,3 +725,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
 | [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
 | [1653](1653-an-enum-whose-name-begins-with-char.md) | An enum whose name began with `char"` stopped a restore |
+| [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number |

@@ -37,6 +37,42 @@ func TestAMaterializedRegclassFollowsARename(t *testing.T) {
 	conn.Fails(pgerr.NotInPrerequisiteState, "SELECT * FROM n")
 }
 
+func TestAMaterializedRegclassKeepsANameThatCannotBeLookedUp(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY); CREATE USER u")
+	conn.Do("CREATE MATERIALIZED VIEW m AS SELECT oid::regclass AS r FROM pg_class WHERE relname IN ('t', 't_pkey'); GRANT SELECT ON m TO u")
+	const query, want = "SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM m", "t t_pkey"
+	user := testcluster.Connect(t, n.DSN+"&user=u")
+	if err := differs(user.Text("SELECT current_user, ("+query+")"), "u|"+want); err != nil {
+		t.Errorf("without a privilege on the table: %v", err)
+	}
+	conn.Do("TRUNCATE t")
+	if err := differs(conn.Text(query), want); err != nil {
+		t.Errorf("after the index got a new OID: %v", err)
+	}
+}
+
+func TestKnownBugAMaterializedRegclassNamesADroppedTable(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE MATERIALIZED VIEW m AS SELECT oid::regclass AS r FROM pg_class WHERE relname = 't'")
+	conn.Do("DROP TABLE t")
+	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM m"), conn.Text("SELECT r::oid FROM m")))
+}
+
+func TestKnownBugARegclassInAnEarlierTableKeepsItsOldName(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	conn.Do("CREATE TABLE t (id int)")
+	n.SetFault("ddl.any-column-type", true)
+	conn.Do("CREATE TABLE earlier AS SELECT 't'::regclass AS r")
+	n.SetFault("ddl.any-column-type", false)
+	conn.Do("ALTER TABLE t RENAME TO renamed")
+	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM earlier"), "renamed"))
+}
+
 func TestKnownBugAViewCanNameAMissingRelation(t *testing.T) {
 	conn, _ := twoSessions(t)
 	err := conn.Try("CREATE VIEW w AS SELECT 'nosuch'::regclass")

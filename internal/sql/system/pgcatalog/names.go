@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
@@ -130,7 +131,8 @@ func (s *snapshot) nameOfOID(kind datum.Kind, oid uint32) string {
 	return ""
 }
 
-// complete returns a value of an alias of oid with both its OID and its name.
+// complete returns a value of an alias of oid with both its OID and its name. A stored value keeps its name
+// if the user cannot see its object, or that has a new OID.
 func (s *snapshot) complete(kind datum.Kind, value datum.Datum) (_ datum.Datum, err error) {
 	if value.IsNull() {
 		return value, nil
@@ -138,8 +140,9 @@ func (s *snapshot) complete(kind datum.Kind, value datum.Datum) (_ datum.Datum, 
 	oid, name := value.Reg()
 	if oid == 0 && name != "" {
 		oid, err = s.oidNamed(kind, name)
+		name = ""
 	}
-	return datum.NewReg(oid, s.nameOfOID(kind, oid)), err
+	return datum.NewReg(oid, cmp.Or(s.nameOfOID(kind, oid), name)), err
 }
 
 // lookUpWork is what it may cost to complete a value, in the units of expr.Meter.
