@@ -729,3 +729,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed |
 | [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed |
 | [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
+| [1653](1653-an-enum-whose-name-begins-with-char.md) | An enum whose name began with `char"` stopped a restore |
+| [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number |
