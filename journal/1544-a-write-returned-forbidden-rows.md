@@ -11,7 +11,7 @@ It does not check the block's other rows, so the block can still put them right 
 
 **The tests.** `TestAWriteReturnsNoRowsThatANewerConstraintForbids` has the known bug's workload, and a case more. `TestABlockPutsItsRowsRightOneByOneWithReturning` passes before and after.
 
-**The cost.** In a block that is older than such a constraint, each write with `RETURNING` locks its values, and looks its parents up, once more. It gets 40001 if another has given up one of those values since its snapshot.
+**The cost.** In a block that is older than such a constraint, each write with `RETURNING` locks its values, and looks its parents up, once more. Until [journal 1546](1546-an-index-change-failed-a-write-with-returning.md), it got 40001 if another had given up one of those values since its snapshot.
 One that leaves its row in violation fails, even if a later statement or the key's action would have put that right.
 
 **Not checked, on purpose.** A write that removes a violation still finds the row, counts it, and as a `DELETE` returns it. So does PostgreSQL's, where the constraint waits for the block.

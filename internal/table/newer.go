@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
 )
@@ -70,7 +71,8 @@ func (s *Statement) checkReturnedRows(ctx context.Context) error {
 	if !s.returnsRows || s.start == 0 || s.schema.Version == t.firstWrittenUnder.Version {
 		return nil
 	}
-	after := &Statement{txn: t, schema: s.schema, snapshot: s.snapshot, start: t.buffer.writes.len}
+	// As in an older index, a value that another has given up since the snapshot is free.
+	after := &Statement{txn: t, schema: s.schema, snapshot: store.Newest, start: t.buffer.writes.len}
 	var written []catalog.TableID
 	for _, definition := range s.writtenTables(s.start) {
 		written = append(written, definition.ID)

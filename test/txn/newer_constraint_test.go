@@ -259,3 +259,39 @@ func TestABlockPutsItsRowsRightOneByOneWithReturning(t *testing.T) {
 	writer.Do("update pets set owner = 2 where id = 1 returning *; update pets set owner = owner where id = 3 returning *")
 	writer.Do("update names set name = 'c' where id = 3 returning *; delete from pets where owner = 7 returning *; commit")
 }
+
+// The write waits for another that gives its value up. Without the index change it then succeeds, so it must with it.
+func TestAnIndexChangeFailsNoWriteThatReturnsAFreedValue(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	writer, rival, builder := node.Connect(), node.Connect(), node.Connect()
+	for _, c := range []struct{ before, change string }{
+		{"select", "create unique index by_name on names (name)"},
+		{"create unique index by_name on names (name)", "reindex index by_name"},
+	} {
+		for _, write := range []string{
+			"insert into names values (3, 'a') returning id",
+			"update names set name = 'a' where id = 2 returning id",
+			"insert into names values (2, 'a') on conflict (id) do update set name = 'a' returning id",
+		} {
+			builder.Do(createNames)
+			builder.Do(c.before)
+			writer.Do("begin; insert into names values (1, 'z')")
+			builder.Do(c.change)
+			rival.Do("begin; update names set name = 'b' where id = 2")
+			written := writer.Go(write)
+			testcluster.Eventually(t, "the write waits", func() error {
+				if builder.Int("select count(*) from pg_locks where not granted") == 0 {
+					return errors.New("nobody waits")
+				}
+				return nil
+			})
+			rival.Do("commit")
+			if err := <-written; err != nil {
+				t.Errorf("after %q, %q ends with %v", c.change, write, err)
+			}
+			writer.Do("commit")
+			builder.Do("drop table names")
+		}
+	}
+}
