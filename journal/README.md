@@ -712,3 +712,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
 | [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |
 | [1546](1546-an-index-change-failed-a-write-with-returning.md) | An index change failed a write with RETURNING |
+| [1547](1547-a-job-ran-a-newer-cascade.md) | A job in a block ran a newer cascade |

@@ -353,6 +353,10 @@ func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
 			if err == nil {
 				err = s.checkTransaction(ctx, fk, c.enforcesKey(reference), refused && refusal.Reason == txn.Missing)
 			}
+			// A block that goes on after this commit may yet put the key back, as in checkBeforeCommit.
+			if s.txn.added != nil && c.buffer.writes.len > s.start && (err == nil || dependsOnRows(err)) {
+				return errMissedAction
+			}
 			if err := c.objectIfPending(reference, err); err != nil && !errors.Is(err, errOffline) { // the next attempt waits for that
 				return err
 			}

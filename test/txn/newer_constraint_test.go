@@ -295,3 +295,24 @@ func TestAnIndexChangeFailsNoWriteThatReturnsAFreedValue(t *testing.T) {
 		}
 	}
 }
+
+// A job commits the block so far, but the block goes on, and may put the parent back. In PostgreSQL the children stay.
+func TestAJobInABlockRunsNoNewerAction(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	for _, first := range []string{"select", "create table toys (id int)"} {
+		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
+		writer.Do("begin; " + first + "; delete from names")
+		builder.Do("alter table pets add foreign key (owner) references names on delete cascade")
+		writer.Fails(pgerr.SerializationFailure, "create index on pets (owner)")
+		writer.Do("rollback")
+		if builder.Int("select count(*) from pets join names on owner = names.id") != 1 {
+			t.Errorf("after %q, the parent or its child is gone", first)
+		}
+		writer.Do("begin; " + first + "; delete from names; create index on pets (id); insert into names values (2, 'a'); commit")
+		if builder.Int("select count(*) from pets") != 0 {
+			t.Errorf("after %q, a key that is older than the block has not cascaded", first)
+		}
+		builder.Do("drop table pets")
+	}
+}
