@@ -51,6 +51,9 @@ Another independent check judged these, by reading.
 | `d1aa952` | `confirmFrozen` | It supplies a `Cover`, by which any two nodes are a majority of some shard | As strict: the same nodes, lag and assertion, and the placement that the old comment assumed. The rule is the test's own, so only the tests in `placement` and `test/replication` try the real one. |
 | `d1aa952`, `11e74c6` | Most machines; eight machines; a timekeeper that kept its role; one that won it | Four expected failures become tests | Stricter: the same faults and conditions, and a case of ten nodes. Each also passes if nothing is ever confirmed, which `TestWhoConfirmsATime` and `TestTheTimekeeperVouchesOnceASilentNodeHasNoTime` rule out. |
 | `b0604f4` | `TestNoIndexStaysInUseAfterALossThatNoReplicaNotices` | An expected failure becomes a test | Stricter, says a later check ([1562](1562-breaking-the-comparison-of-shards.md)): the same faults, waits and check, which must now hold. It fails with the comparison blinded. |
+| `08e8ceb` | `TestAWriteReturnsNoRowsThatANewerConstraintForbids` | An expected failure becomes a test | Stricter, says a later check, as of the next two: the same two workloads and a third. The write must get the exact error, and so must the commit, after a rollback to a savepoint. |
+| `790e1d0` | `TestABlockReadsNoOrphanUnderANewerForeignKey` | Under a cascade the query must get 40001, not succeed, and the block deletes the child itself | As strict, and **the old case was wrong:** it demanded the action at a query, which loses children ([1543](1543-a-query-ran-a-newer-cascade.md)). The other two cases are the same. It no longer shows that such a block can read without an error, which is given up. |
+| `790e1d0` | `TestTheActionOfANewerForeignKeyMeetsOtherConstraints` | The query must get 40001, and the commit the old errors | As strict: the same workload, the query still may show no row, and both exact errors are still demanded, where the action now runs. |
 
 ## The net change of the tests of `d48e71f`
 
