@@ -54,6 +54,9 @@ Another independent check judged these, by reading.
 | `363ce50` (by another reviewer, with runs) | The check of leases | It excuses a step within a late lease that the node logged | **Eased, though the old check was wrong.** Seed 7 fails at `a4aea35`, and a reading 45 ms before the step shows the lease. But the node's word stood even against readings of etcd within the lease that it claimed. Now any such reading refutes it ([1533](1533-a-lease-that-was-granted-late.md)). |
 | `da4fc42` (after `4942465`, by another independent check) | `TestAMigrationAroundAJobLosesNoWrite` | The value that was not copied is read from `v`, not from `former_column_2` | Stricter: the same workload, error and value, which must now be in its own column. |
 | `da4fc42` (likewise) | `TestKnownBugAConversionInABlockFailsBesideAnyWrite` | After the error the values add up to 4, not 500 | As strict: the same workload and expected failure, and one exact sum for each outcome. The old form required a statement that had failed to take effect. |
+| `08e8ceb` | `TestAWriteReturnsNoRowsThatANewerConstraintForbids` | An expected failure becomes a test | Stricter, says a later check, as of the next two: the same two workloads and a third. The write must get the exact error, and so must the commit, after a rollback to a savepoint. |
+| `790e1d0` | `TestABlockReadsNoOrphanUnderANewerForeignKey` | Under a cascade the query must get 40001, not succeed, and the block deletes the child itself | As strict, and **the old case was wrong:** it demanded the action at a query, which loses children ([1543](1543-a-query-ran-a-newer-cascade.md)). The other two cases are the same. It no longer shows that such a block can read without an error, which is given up. |
+| `790e1d0` | `TestTheActionOfANewerForeignKeyMeetsOtherConstraints` | The query must get 40001, and the commit the old errors | As strict: the same workload, the query still may show no row, and both exact errors are still demanded, where the action now runs. |
 
 ## The net change of the tests of `d48e71f`
 

@@ -731,3 +731,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
 | [1653](1653-an-enum-whose-name-begins-with-char.md) | An enum whose name began with `char"` stopped a restore |
 | [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number |
+| [1546](1546-an-index-change-failed-a-write-with-returning.md) | An index change failed a write with RETURNING |
+| [1547](1547-a-job-ran-a-newer-cascade.md) | A job in a block ran a newer cascade |
