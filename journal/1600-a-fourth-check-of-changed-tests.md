@@ -52,6 +52,7 @@ Another independent check judged these, by reading.
 | `d1aa952`, `11e74c6` | Most machines; eight machines; a timekeeper that kept its role; one that won it | Four expected failures become tests | Stricter: the same faults and conditions, and a case of ten nodes. Each also passes if nothing is ever confirmed, which `TestWhoConfirmsATime` and `TestTheTimekeeperVouchesOnceASilentNodeHasNoTime` rule out. |
 | `b0604f4` | `TestNoIndexStaysInUseAfterALossThatNoReplicaNotices` | An expected failure becomes a test | Stricter, says a later check ([1562](1562-breaking-the-comparison-of-shards.md)): the same faults, waits and check, which must now hold. It fails with the comparison blinded. |
 | `363ce50` (by another reviewer, with runs) | The check of leases | It excuses a step within a late lease that the node logged | **Eased, though the old check was wrong.** Seed 7 fails at `a4aea35`, and a reading 45 ms before the step shows the lease. But the node's word stood even against readings of etcd within the lease that it claimed. Now any such reading refutes it ([1533](1533-a-lease-that-was-granted-late.md)). |
+| `b136f14`, `92e92b3`, `d02ca34`, `8c21800` (by another reviewer) | A truncation or a drop; a conversion; a detached job; a later default | Four expected failures become tests | Stricter: the same statements, writes and checks, which must now hold. Each accepts any error of the block, but those in `added_discard_test.go` demand the right one, and a commit if nobody else writes. |
 
 ## The net change of the tests of `d48e71f`
 

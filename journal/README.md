@@ -724,3 +724,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
 | [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
+| [1665](1665-a-block-with-a-snapshot-did-not-watch.md) | A block with a snapshot discarded a write to what it had added |
+| [1666](1666-breaking-the-watch-on-added-columns.md) | An independent check of the watch on added columns |

@@ -92,8 +92,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 			return "", s.block.forbidRetry(err)
 		}
 	}
-	// A block with one snapshot conflicts by itself with whatever others write later.
-	mayAdd := alter != nil && !alter.alone && !keepsSnapshot
+	mayAdd := alter != nil && !alter.alone
 	var began base.Timestamp
 	if mayAdd {
 		if began, err = s.block.added.Keep(s.engine.Tables); err != nil {

@@ -3,6 +3,7 @@ package change
 import (
 	"testing"
 
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -86,4 +87,47 @@ func TestADefaultCountsOnlyForLaterRows(t *testing.T) {
 		{"one before a rewrite", addIndexed, insertNew, set + "; ALTER TABLE t ALTER n TYPE numeric; " + fill, unnamed},
 		{"a row after it", addIndexed + set + "; " + jobOnOther, "INSERT INTO t VALUES (3, 3, 78)", jobOnOther + fill, unnamed},
 	})
+}
+
+// A snapshot makes a block's updates conflict with later writes, but not its DDL.
+func TestABlockWithASnapshotKeepsAWriteToWhatItHasAdded(t *testing.T) {
+	t.Parallel()
+	for _, level := range []string{"REPEATABLE READ", "SERIALIZABLE"} {
+		t.Run(level, func(t *testing.T) {
+			begin := "SET TRANSACTION ISOLATION LEVEL " + level + "; TABLE other; ALTER TABLE t ADD n int UNIQUE"
+			runRivalries(t, []rivalry{
+				{"a truncation", begin, insertNew, "TRUNCATE t", ""},
+				{"a table", begin, insertNew, "DROP TABLE t", ""},
+				{"a column", begin, assignNew, "ALTER TABLE t DROP n; ALTER TABLE t ADD n int", ""},
+			})
+			wantRightOutcome(t, begin, assignNew, "ALTER TABLE t ALTER n TYPE bigint USING v", "SELECT n FROM t WHERE id = 2", "77")
+		})
+	}
+}
+
+// In neither case would the row have had the value, if nobody had named it.
+func TestKnownBugABackfillOverwritesAValueThatWasTheDefaultAtAnotherTime(t *testing.T) {
+	t.Parallel()
+	const fill, query = "UPDATE t SET n = v", "SELECT n FROM t WHERE id = 3"
+	expectWrongOutcome(t, "ALTER TABLE t ADD n int DEFAULT 77; ALTER TABLE t ALTER n SET DEFAULT 0; "+jobOnOther, insertNew, fill, query, "77")
+	expectWrongOutcome(t, addIndexed, insertNew, "ALTER TABLE t ALTER n TYPE numeric, ALTER n SET DEFAULT 77; "+fill, query, "77")
+}
+
+// The block takes its job's rewrite for another's.
+func TestKnownBugABlockCannotTruncateWhatItsDetachedJobHasRewritten(t *testing.T) {
+	t.Parallel()
+	migrator := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1).Connect()
+	migrator.Do(freshTables + twoRows)
+	migrator.Do("BEGIN; " + addIndexed + "SET LOCAL ledgerline.detach = on")
+	migrator.Do("SELECT ledgerline.wait_job($1)", migrator.Int("ALTER TABLE t ALTER v TYPE numeric"))
+	knownbug.Expect(t, migrator.Try("TRUNCATE t; COMMIT"))
+}
+
+// The block takes its own rewrite for another's.
+func TestKnownBugASerializableBlockCannotDropTheTableThatItRewrote(t *testing.T) {
+	t.Parallel()
+	migrator := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1).Connect()
+	migrator.Do(freshTables + twoRows)
+	migrator.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; ALTER TABLE t ALTER v TYPE numeric")
+	knownbug.Expect(t, migrator.Try("DROP TABLE t; COMMIT"))
 }
