@@ -57,6 +57,7 @@ Another independent check judged these, by reading.
 | `08e8ceb` | `TestAWriteReturnsNoRowsThatANewerConstraintForbids` | An expected failure becomes a test | Stricter, says a later check, as of the next two: the same two workloads and a third. The write must get the exact error, and so must the commit, after a rollback to a savepoint. |
 | `790e1d0` | `TestABlockReadsNoOrphanUnderANewerForeignKey` | Under a cascade the query must get 40001, not succeed, and the block deletes the child itself | As strict, and **the old case was wrong:** it demanded the action at a query, which loses children ([1543](1543-a-query-ran-a-newer-cascade.md)). The other two cases are the same. It no longer shows that such a block can read without an error, which is given up. |
 | `790e1d0` | `TestTheActionOfANewerForeignKeyMeetsOtherConstraints` | The query must get 40001, and the commit the old errors | As strict: the same workload, the query still may show no row, and both exact errors are still demanded, where the action now runs. |
+| `b136f14`, `92e92b3`, `d02ca34`, `8c21800` (by another reviewer) | A truncation or a drop; a conversion; a detached job; a later default | Four expected failures become tests | Stricter: the same statements, writes and checks, which must now hold. Each accepts any error of the block, but those in `added_discard_test.go` demand the right one, and a commit if nobody else writes. |
 
 ## The net change of the tests of `d48e71f`
 

@@ -733,3 +733,5 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number |
 | [1546](1546-an-index-change-failed-a-write-with-returning.md) | An index change failed a write with RETURNING |
 | [1547](1547-a-job-ran-a-newer-cascade.md) | A job in a block ran a newer cascade |
+| [1665](1665-a-block-with-a-snapshot-did-not-watch.md) | A block with a snapshot discarded a write to what it had added |
+| [1666](1666-breaking-the-watch-on-added-columns.md) | An independent check of the watch on added columns |
