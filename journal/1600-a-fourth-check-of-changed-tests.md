@@ -54,6 +54,10 @@ Several other independent checks judged these, by reading unless a row names a r
 | `363ce50` (by another reviewer, with runs) | The check of leases | It excuses a step within a late lease that the node logged | **Eased, though the old check was wrong.** Seed 7 fails at `a4aea35`, and a reading 45 ms before the step shows the lease. But the node's word stood even against readings of etcd within the lease that it claimed. Now any such reading refutes it ([1533](1533-a-lease-that-was-granted-late.md)). |
 | `da4fc42` | `TestAMigrationAroundAJobLosesNoWrite` | The value that was not copied is read from `v`, not from `former_column_2` | Stricter: the same workload, error and value, which must now be in its own column. |
 | `da4fc42` | `TestKnownBugAConversionInABlockFailsBesideAnyWrite` | After the error the values add up to 4, not 500 | As strict: the same workload and expected failure, and one exact sum for each outcome. The old form required a statement that had failed to take effect. |
+| `08e8ceb` | `TestAWriteReturnsNoRowsThatANewerConstraintForbids` | An expected failure becomes a test | Stricter: the same two workloads and a third. The write must get the exact error, and so must the commit, after a rollback to a savepoint. |
+| `790e1d0` | `TestABlockReadsNoOrphanUnderANewerForeignKey` | Under a cascade the query must get 40001, not succeed, and the block deletes the child itself | As strict, and **the old case was wrong:** it demanded the action at a query, which loses children ([1543](1543-a-query-ran-a-newer-cascade.md)). The other two cases are the same. It no longer shows that such a block can read without an error, which is given up. |
+| `790e1d0` | `TestTheActionOfANewerForeignKeyMeetsOtherConstraints` | The query must get 40001, and the commit the old errors | As strict: the same workload, the query still may show no row, and both exact errors are still demanded, where the action now runs. |
+| `b136f14`, `92e92b3`, `d02ca34`, `8c21800` | A truncation or a drop; a conversion; a detached job; a later default | Four expected failures become tests | Stricter: the same statements, writes and checks, which must now hold. Each accepts any error of the block, but those in `added_discard_test.go` demand the right one, and a commit if nobody else writes. |
 
 ## The net change of the tests of `d48e71f`
 

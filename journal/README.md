@@ -689,6 +689,8 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |
 | [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
 | [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |
+| [1546](1546-an-index-change-failed-a-write-with-returning.md) | An index change failed a write with RETURNING |
+| [1547](1547-a-job-ran-a-newer-cascade.md) | A job in a block ran a newer cascade |
 | [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
 | [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
 | [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
@@ -724,8 +726,12 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1650](1650-refresh-after-the-users.md) | A restore refreshed materialized views before it made the users |
 | [1651](1651-a-drop-with-one-name-twice.md) | A `DROP` that named a view or a sequence twice failed |
 | [1652](1652-like-copies-comments.md) | `LIKE ... INCLUDING COMMENTS` copied no comments |
+| [1653](1653-an-enum-whose-name-begins-with-char.md) | An enum whose name began with `char"` stopped a restore |
+| [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number |
 | [1660](1660-a-block-discarded-what-it-had-added.md) | A block discarded a write to what it had added |
 | [1661](1661-a-conversion-overwrote-a-new-column.md) | A conversion overwrote a write to a new column |
 | [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
 | [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
 | [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
+| [1665](1665-a-block-with-a-snapshot-did-not-watch.md) | A block with a snapshot discarded a write to what it had added |
+| [1666](1666-breaking-the-watch-on-added-columns.md) | An independent check of the watch on added columns |

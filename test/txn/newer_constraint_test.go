@@ -259,3 +259,60 @@ func TestABlockPutsItsRowsRightOneByOneWithReturning(t *testing.T) {
 	writer.Do("update pets set owner = 2 where id = 1 returning *; update pets set owner = owner where id = 3 returning *")
 	writer.Do("update names set name = 'c' where id = 3 returning *; delete from pets where owner = 7 returning *; commit")
 }
+
+// The write waits for another that gives its value up. Without the index change it then succeeds, so it must with it.
+func TestAnIndexChangeFailsNoWriteThatReturnsAFreedValue(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	writer, rival, builder := node.Connect(), node.Connect(), node.Connect()
+	for _, c := range []struct{ before, change string }{
+		{"select", "create unique index by_name on names (name)"},
+		{"create unique index by_name on names (name)", "reindex index by_name"},
+	} {
+		for _, write := range []string{
+			"insert into names values (3, 'a') returning id",
+			"update names set name = 'a' where id = 2 returning id",
+			"insert into names values (2, 'a') on conflict (id) do update set name = 'a' returning id",
+		} {
+			builder.Do(createNames)
+			builder.Do(c.before)
+			writer.Do("begin; insert into names values (1, 'z')")
+			builder.Do(c.change)
+			rival.Do("begin; update names set name = 'b' where id = 2")
+			written := writer.Go(write)
+			testcluster.Eventually(t, "the write waits", func() error {
+				if builder.Int("select count(*) from pg_locks where not granted") == 0 {
+					return errors.New("nobody waits")
+				}
+				return nil
+			})
+			rival.Do("commit")
+			if err := <-written; err != nil {
+				t.Errorf("after %q, %q ends with %v", c.change, write, err)
+			}
+			writer.Do("commit")
+			builder.Do("drop table names")
+		}
+	}
+}
+
+// A job commits the block so far, but the block goes on, and may put the parent back. In PostgreSQL the children stay.
+func TestAJobInABlockRunsNoNewerAction(t *testing.T) {
+	t.Parallel()
+	writer, builder := startNames(t)
+	for _, first := range []string{"select", "create table toys (id int)"} {
+		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
+		writer.Do("begin; " + first + "; delete from names")
+		builder.Do("alter table pets add foreign key (owner) references names on delete cascade")
+		writer.Fails(pgerr.SerializationFailure, "create index on pets (owner)")
+		writer.Do("rollback")
+		if builder.Int("select count(*) from pets join names on owner = names.id") != 1 {
+			t.Errorf("after %q, the parent or its child is gone", first)
+		}
+		writer.Do("begin; " + first + "; delete from names; create index on pets (id); insert into names values (2, 'a'); commit")
+		if builder.Int("select count(*) from pets") != 0 {
+			t.Errorf("after %q, a key that is older than the block has not cascaded", first)
+		}
+		builder.Do("drop table pets")
+	}
+}
