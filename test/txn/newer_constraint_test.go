@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -314,5 +315,32 @@ func TestAJobInABlockRunsNoNewerAction(t *testing.T) {
 			t.Errorf("after %q, a key that is older than the block has not cascaded", first)
 		}
 		builder.Do("drop table pets")
+	}
+}
+
+// In PostgreSQL the change waits for the block, and none of these statements fails.
+func TestKnownBugABlockThatIsOlderThanAConstraintCannotReadItsRows(t *testing.T) {
+	t.Parallel()
+	const cascade = "alter table pets add foreign key (owner) references names on delete cascade"
+	const declare = "declare c cursor for select * from names"
+	for name, c := range map[string]struct{ write, change, between, rival, next string }{
+		"a freed value":         {"insert into names values (1, 'a')", "create unique index on names (name)", declare, "delete from names", "fetch all from c"},
+		"a due action":          {"delete from names", cascade, "", "", "select * from pets"},
+		"a due action in a job": {"delete from names", cascade, "", "", "create index on pets (owner)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			writer, builder := startNames(t)
+			builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
+			writer.Do("begin; " + c.write)
+			builder.Do(c.change)
+			writer.Do(c.between)
+			builder.Do(c.rival)
+			err := writer.Try(c.next)
+			if err != nil && testcluster.Code(err) != pgerr.SerializationFailure {
+				t.Fatal(err)
+			}
+			knownbug.Expect(t, err)
+		})
 	}
 }
