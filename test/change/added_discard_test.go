@@ -1,8 +1,10 @@
 package change
 
 import (
+	"strings"
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -130,4 +132,22 @@ func TestKnownBugASerializableBlockCannotDropTheTableThatItRewrote(t *testing.T)
 	migrator.Do(freshTables + twoRows)
 	migrator.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; ALTER TABLE t ALTER v TYPE numeric")
 	knownbug.Expect(t, migrator.Try("DROP TABLE t; COMMIT"))
+}
+
+// The block still awaits its job's column. Its update comes after the other's write, and so would lose nothing.
+func TestKnownBugABlockTakesAnothersColumnForThatOfItsFailedJob(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}).Node(1)
+	migrator, writer := n.Connect(), n.Connect()
+	migrator.Do(freshTables + twoRows + "INSERT INTO t VALUES (3, 100000)")
+	migrator.Do("BEGIN; SET LOCAL ledgerline.detach = on")
+	job := migrator.Int("ALTER TABLE t ADD w int, ALTER v TYPE smallint")
+	writer.Fails(pgerr.NumericValueOutOfRange, "SELECT ledgerline.wait_job($1)", job)
+	writer.Do("ALTER TABLE t ADD n int")
+	writer.Do(assignNew)
+	err := migrator.Try("UPDATE t SET n = n + 1; COMMIT")
+	if err != nil && !strings.Contains(err.Error(), "a column that this one has added") {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, err)
 }
