@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/storage/store"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -225,6 +227,47 @@ func TestShardsAreFilledAgainFromTheOnlyCopyOfTheirParent(t *testing.T) {
 			checkOrders(t, trustDisks(t, c))
 		})
 	}
+}
+
+// Node 1 has every row, but the parent cannot elect a leader without nodes 2 and 3.
+func TestKnownBugAShardIsNotFilledAgainIfMostOfItsParentsNodesAreRemoved(t *testing.T) {
+	c, conn := withOrders(t, testcluster.Options{Shards: 1})
+	for range 2 {
+		c.Add(c.Node(1)).Restart()
+	}
+	testcluster.Eventually(t, "five members of etcd", func() error { // so that no disk is copied while its node joins
+		if members, err := conn.TryRows("SELECT id FROM ledgerline.nodes WHERE etcd"); len(members) != 5 {
+			return fmt.Errorf("they are %v (%v)", members, err)
+		}
+		return nil
+	})
+	before := copyDisks(c)
+	conn.Do("SELECT ledgerline.wait_job(ledgerline.split_shards(2))")
+	for _, n := range c.Nodes[1:3] {
+		awaitCode(t, conn, "", fmt.Sprintf("SELECT ledgerline.drain_node(%d)", n.ID))
+		testcluster.Eventually(t, "the drain", func() error {
+			if state, err := conn.TryRows("SELECT state FROM ledgerline.nodes WHERE id = $1", n.ID); !slices.Equal(state, []string{"drained"}) {
+				return fmt.Errorf("node %d is %v (%v)", n.ID, state, err)
+			}
+			return nil
+		})
+		awaitCode(t, conn, "", fmt.Sprintf("SELECT ledgerline.remove_node(%d)", n.ID))
+	}
+	for _, n := range c.Nodes[1:3] {
+		n.Kill()
+	}
+	rest := &testcluster.Cluster{Nodes: slices.Delete(slices.Clone(c.Nodes), 1, 3)}
+	goBack(t, rest, slices.Delete(before, 1, 3))
+	if !storesShard(t, c.Node(1), 0) {
+		t.Fatal("the old disk of node 1 lacks the shard")
+	}
+	conn = trustDisks(t, rest)
+	const count = "SELECT count(*) FROM orders"
+	err := conn.Try(count)
+	for end := time.Now().Add(15 * time.Second); err != nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		err = conn.Try(count)
+	}
+	knownbug.Expect(t, err)
 }
 
 // The other nodes have the new shards, so nothing is lost.
