@@ -736,3 +736,4 @@ Each of these says how a bug showed, what caused it, how it was fixed, which tes
 | [1665](1665-a-block-with-a-snapshot-did-not-watch.md) | A block with a snapshot discarded a write to what it had added |
 | [1666](1666-breaking-the-watch-on-added-columns.md) | An independent check of the watch on added columns |
 | [1680](1680-the-last-check-of-the-promises.md) | The last check of the promises |
+| [1700](1700-a-sleep-outlasted-its-timeout.md) | A sleep outlasted its timeout |

@@ -88,5 +88,8 @@ func sleep(env *expr.Env, args expr.Args) (datum.Datum, error) {
 	if seconds := args.At(0).Float(); seconds > 0 {
 		async.Sleep(env.Context, time.Duration(min(seconds, math.MaxInt32)*float64(time.Second)))
 	}
+	if deadline, ok := env.Context.Deadline(); ok && !time.Now().Before(deadline) {
+		<-env.Context.Done() // its timer is due too, but may run after ours
+	}
 	return text(""), context.Cause(env.Context)
 }
