@@ -1,5 +1,5 @@
 # docker build -t ledgerline .
-# docs/DEPLOYMENT.md says how to run it.
+# docs/DEPLOYMENT.md says how to run it. With an empty volume the node waits to join a cluster, or for "ledgerline init".
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./

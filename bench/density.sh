@@ -72,6 +72,7 @@ build() {
 
 drive() {
 	local all=()
+	((part != 0)) || "$LEDGERLINE" init --addr "$SELF:$PORT" || true # an earlier drive may have founded the cluster
 	for machine in "${machines[@]}"; do
 		until curl -sf "http://$machine:$PORT/ready" >/dev/null; do sleep 0.2; done
 		all+=("$(dsn "$machine")")

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# The benchmark on many machines, one step at a time. docs/BENCHMARK.md explains it.
+# The benchmark on many machines, one step at a time. bench/README.md explains it.
 #
 # Run the same command on every machine, by whatever means you have. Each does its
 # own part; a step is the coordinator's alone, and the others return at once.
 #
 #   bench/fleet.sh OUT up HOSTS INDEX DATA   start this machine's node and client
+#   bench/fleet.sh OUT init                  found the cluster, once every machine is up
 #   bench/fleet.sh OUT node                  start the node again, after a crash
 #   bench/fleet.sh OUT ready                 wait until the whole cluster serves
 #   bench/fleet.sh OUT load ROWS SEED        load this machine's part of the table
@@ -41,11 +42,14 @@ if [[ $command == up ]]; then
 	: "${PORT:=5433}" "${CLIENT_PORT:=$((PORT + 1))}" "${LISTEN:=0.0.0.0}"
 	: "${CONNECTIONS:=128}" # of each client
 	: "${SPARED:=0}"        # how many of the last machines run no client, and may be made to fail
+	# With OVERFLOW, a client whose own node is slow also uses that many others. Set it where some machines
+	# are much slower than the rest. It is off since its gain there is not measured: see journal 2371.
+	: "${OVERFLOW:=0}"
 	# CERTS turns TLS on. Make it once, and copy it to every machine:
 	#   ledgerline certs init --dir CERTS && ledgerline certs node 127.0.0.1 HOST... --dir CERTS
 	: "${CERTS:=}"
 	LEDGERLINE=$(realpath "$LEDGERLINE") CERTS=${CERTS:+$(realpath "$CERTS")}
-	declare -p hosts index data LEDGERLINE SHARDS MEMORY NODE_FLAGS PORT CLIENT_PORT LISTEN CONNECTIONS SPARED CERTS >"$out/settings"
+	declare -p hosts index data LEDGERLINE SHARDS MEMORY NODE_FLAGS PORT CLIENT_PORT LISTEN CONNECTIONS SPARED OVERFLOW CERTS >"$out/settings"
 fi
 [[ -e $out/settings ]] || fail "$out has no settings: begin with up"
 source "$out/settings"
@@ -75,6 +79,12 @@ running() { [[ -e $out/$1.pid ]] && grep -qsaF "$LEDGERLINE" "/proc/$(<"$out/$1.
 start_node() {
 	daemon node start --dir "$data/node" --listen "$LISTEN:$PORT" --advertise "${hosts[index]}:$PORT" \
 		--join "$(list "${hosts[@]/%/:$PORT}")" --shards "$SHARDS" --memory "$MEMORY" "${security[@]}" $NODE_FLAGS
+}
+
+start_client() {
+	local others=() i
+	for ((i = 1; i <= OVERFLOW && i < clients; i++)); do others+=(--overflow-dsn "$(dsn_of "${hosts[(index + i) % clients]}")"); done
+	daemon client workload client --listen "$LISTEN:$CLIENT_PORT" --dsn "$own_dsn" "${others[@]}"
 }
 
 await_cluster() {
@@ -122,8 +132,9 @@ step() {
 case $command in
 up)
 	start_node
-	((index >= clients)) || daemon client workload client --listen "$LISTEN:$CLIENT_PORT" --dsn "$own_dsn"
+	((index >= clients)) || start_client
 	;;
+init) ((index != coordinator)) || "$LEDGERLINE" init --addr "${hosts[index]}:$PORT" ${CERTS:+--certs "$CERTS"} ;;
 node) start_node ;;
 down) for name in client node; do ! running $name || kill "$(<"$out/$name.pid")"; done ;;
 load) load "$@" ;;

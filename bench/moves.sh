@@ -43,6 +43,7 @@ await() {
 }
 
 start "$NODES"
+"$BINARY" init --addr "127.0.0.1:$PORT" >/dev/null
 await "founded" "$NODES"
 client workload load --rows "$ROWS" >/dev/null 2>&1
 await "loaded" "$NODES"

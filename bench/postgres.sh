@@ -18,9 +18,13 @@ start_postgres() {
 	dsn="postgres://postgres@127.0.0.1:$PORT/postgres?sslmode=disable"
 }
 
-create_postgres() {
+create_data_directory() {
 	mkdir "$work/data"
 	[[ $(id -u) != 0 ]] || chown nobody "$work/data"
+}
+
+create_postgres() {
+	create_data_directory
 	# Text sorts by bytes, as in Ledgerline.
 	pg initdb -D "$work/data/0" -U postgres -A trust -E UTF8 --locale=C >/dev/null
 	cat >>"$work/data/0/postgresql.conf" <<-END

@@ -38,6 +38,7 @@ sys.exit(len(nodes) < 4 or max(counts) - min(counts) > 1 or any(n["moving"] for 
 
 for move_rate in "${@:-32MB}"; do
 	for i in 0 1 2; do start $i; done
+	"$BINARY" init --addr "127.0.0.1:$PORT" >/dev/null
 	until client status >/dev/null 2>&1; do sleep 0.2; done
 	client workload load --rows "$ROWS" >/dev/null 2>&1
 	client workload run --variant empty --rate "$RATE" --warm-up 5s --before "$((QUIET + WATCHED))s" --after 1s \

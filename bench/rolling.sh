@@ -34,6 +34,7 @@ roles() {
 }
 
 for ((i = 0; i < NODES; i++)); do start $i; done
+"$BINARY" init --addr "127.0.0.1:$PORT" >/dev/null
 for ((i = 0; i < NODES; i++)); do await $i; done
 "$BINARY" workload load --dsn "$dsn" --rows "$ROWS" >/dev/null 2>&1
 echo "at first: $(roles)"

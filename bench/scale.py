@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Tabulates and plots the runs in results/ladder, and fits the model of docs/SCALE.md to them.
+"""Tabulates and plots the runs in results/ladder, and fits the model of journal 190 to them.
 
     pip install numpy matplotlib
-    bench/scale.py docs/scale.svg
+    bench/scale.py bench/results/ladder/scale.svg
 
 The model is fitted to the runs on at most FITTED machines, and tried on the others.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The Tallow run, on Ledgerline and on PostgreSQL 15 in turn, on the same cores.
-# docs/BENCHMARK.md says what is measured.
+# bench/README.md says what is measured.
 #
 #   bench/tallow.sh [ledgerline] [postgres] [-- flags for "workload run"]
 #
@@ -23,6 +23,7 @@ list() { local IFS=,; echo "$*"; }
 : "${SHARDS:=12}" "${CONNECTIONS:=128}" "${MAX_CONNECTIONS:=1024}" "${PROCESSES:=2}" "${PORT:=15433}"
 : "${RESULTS:=bench/results/tallow-$(date +%Y%m%d-%H%M%S)}"
 : "${PG_BIN:=/usr/lib/postgresql/15/bin}"
+: "${RETENTION:=1m}" # below the warm-up, such as 3s, the drop is followed until its space is free
 : "${LOAD_FLAGS:=}" # for "workload load", such as --index-first
 : "${SECURE:=false}" # true runs Ledgerline with TLS on every connection, and a password
 : "${SERVER:=}" # another ledgerline binary to run as the nodes, such as an older one
@@ -52,7 +53,7 @@ start_ledgerline() {
 	local secure=()
 	[[ $SECURE == false ]] || secure=(--secure="$SECURE") # older versions have no such flag
 	taskset -c "$SERVER_CORES" "${SERVER:-$work/ledgerline}" dev --nodes 3 --shards "$SHARDS" --memory "$MEMORY" \
-		--dir "$work/data" --port "$PORT" --no-restart "${secure[@]}" >/dev/null &
+		--dir "$work/data" --port "$PORT" --retention "$RETENTION" --no-restart "${secure[@]}" >/dev/null &
 	dev=$!
 	until [[ -e $work/data/cluster.json ]]; do
 		kill -0 "$dev"
@@ -76,7 +77,7 @@ mkdir -p "$RESULTS"
 go build -o "$work/ledgerline" ./cmd/ledgerline
 {
 	echo "Commit $(git describe --always --dirty). Servers on cores $SERVER_CORES, clients on $CLIENT_CORES. Results go to $RESULTS."
-	echo "ROWS=$ROWS VARIANT=$VARIANT MEMORY=$MEMORY SHARDS=$SHARDS CONNECTIONS=$CONNECTIONS MAX_CONNECTIONS=$MAX_CONNECTIONS PROCESSES=$PROCESSES SECURE=$SECURE LOAD_FLAGS='$LOAD_FLAGS' -- ${run_flags[*]}"
+	echo "ROWS=$ROWS VARIANT=$VARIANT MEMORY=$MEMORY SHARDS=$SHARDS CONNECTIONS=$CONNECTIONS MAX_CONNECTIONS=$MAX_CONNECTIONS PROCESSES=$PROCESSES RETENTION=$RETENTION SECURE=$SECURE LOAD_FLAGS='$LOAD_FLAGS' -- ${run_flags[*]}"
 } | tee "$RESULTS/settings.txt"
 
 status=0

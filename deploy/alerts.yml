@@ -87,9 +87,9 @@ groups:
           runbook: docs/RECOVERY.md#statements-are-slow-or-stuck
       - alert: LedgerlineClockContradicted
         expr: increase(ledgerline_clock_contradictions_total[10m]) > 0
-        labels: {severity: page}
+        labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has found its clock behind, and may have served a stale read. Was the machine frozen?"
+          summary: "{{ $labels.instance }} has found its clock behind, which delays statements. Was the machine frozen?"
           runbook: docs/RECOVERY.md#a-node-is-down
       - alert: LedgerlineCertificateExpiring
         expr: (ledgerline_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400

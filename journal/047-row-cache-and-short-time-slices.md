@@ -1,6 +1,6 @@
 # Cache rows at the shard leader, and ask the kernel for short time slices
 
-Status: current.
+Status: current, but [1901](1901-a-row-cache-that-knows-what-is-absent.md) replaces the cache.
 
 ## The problem
 

@@ -5,7 +5,7 @@ Status: current; [116](116-check-large-commits.md) repeats the measurement.
 The target: when one node is killed or paused at half of peak load, writes stop for at most 3 s, and requests that do not
 need that node see no error.
 
-`bench/stress failover` measures it; [BENCHMARK.md](../docs/BENCHMARK.md) says how. We take the longest gap of any one row,
+`bench/stress failover` measures it; [BENCHMARK.md](../bench/README.md) says how. We take the longest gap of any one row,
 not of the cluster. Two thirds of the shards never stop, so the cluster's own gap would be near zero and would say nothing.
 
 Three nodes, 12 shards, four cores, on a machine that others kept at a load near 100. The peak was 20,600 requests a second, 80% of

@@ -2,7 +2,7 @@
 
 Status: current.
 
-[docs/PITFALLS.md](../docs/PITFALLS.md) lists 32 ways in which online index builds have failed elsewhere. We looked for a test of each.
+[docs/PITFALLS.md](../test/PITFALLS.md) lists 32 ways in which online index builds have failed elsewhere. We looked for a test of each.
 Most had one. These did not, or had one for a single case:
 
 | Rows | What was missing | Test |

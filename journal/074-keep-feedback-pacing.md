@@ -28,7 +28,7 @@ All are ours, on a quiet 32-core VM: Tallow traffic, 6 million rows, three nodes
 others. Two such clusters ran side by side. The one peak that we measured was 35,400 requests a second.
 Reads and writes are p99 in ms, before / during / after. *Before* lasted 6-7 s and *after* 3 s.
 
-![Build time against p99](../docs/pacing.svg)
+![Build time against p99](074-pacing.svg)
 
 Rounds 1 and 2 reused one cluster for many runs. They came before nodes asked the kernel for short time
 slices and spaced their collections further apart. In 2m the data was on tmpfs.

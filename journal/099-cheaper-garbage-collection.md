@@ -1,6 +1,6 @@
 # Delete an overwritten version by its timestamp, and compact less eagerly
 
-Status: current.
+Status: current for compactions; [1902](1902-sweep-garbage-in-key-order.md) replaces the queue.
 
 ## The problem
 

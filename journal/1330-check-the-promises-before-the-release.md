@@ -2,7 +2,7 @@
 
 Status: current.
 
-Someone who wrote none of the code repeated the check of [PROMISES.md](../docs/PROMISES.md), this time with `torture` and the simulation.
+Someone who wrote none of the code repeated the check of [PROMISES.md](../docs/GUARANTEES.md), this time with `torture` and the simulation.
 The seeds and verdicts are in [promises.txt](../bench/results/promises.txt).
 
 **One known bug lost a write again:** former members of etcd on old disks form a second cluster ([613](613-ask-beyond-the-members-before-a-cold-start.md)).

@@ -1,6 +1,6 @@
 # The wall clock can still end advisory locks and retained snapshots
 
-Status: current. Both bugs are open. Each gives an error, and neither loses data or gives a wrong answer.
+Status: current. [2122](2122-known-bugs-by-kind.md) fixes both. Each gives an error, and neither loses data or gives a wrong answer.
 
 **How they showed.** An independent check gave each node a wall clock of its own.
 

@@ -10,7 +10,7 @@ or won it on waking ([journal 1491](1491-a-woken-node-becomes-the-timekeeper.md)
 ## The fix
 
 A timekeeper knows how far any node can have got without it. A sample reaches 6 s past the reading that it came from, and no sample of an earlier term reaches past the timestamp limit.
-So it notes that bound for each node that probes it, and vouches for a time only once every node whose bound is higher has answered ([`clock/vouch.go`](../internal/cluster/clock/vouch.go)). It replies with the highest answer.
+So it notes that bound for each node that probes it, and vouches for a time only once every node whose bound is higher has answered (`clock/vouch.go`). It replies with the highest answer.
 The wait for a silent node ends when the timekeeper's own time passes the bound, so a freeze cannot shorten it.
 
 A node that replaces or forgets its sample now keeps the time that had passed under it, as a floor for its `Latest` and for its answers as a witness. Otherwise it could take a woken timekeeper's time, and answer with that.

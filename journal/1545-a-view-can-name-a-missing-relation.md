@@ -1,6 +1,6 @@
 # A view can name a missing relation
 
-Status: open.
+Status: current. [2122](2122-known-bugs-by-kind.md) fixes it.
 
 **How it showed.** `CREATE VIEW v AS SELECT 'nosuch'::regclass` succeeds, and a query of the view gets 42P01. PostgreSQL refuses the definition.
 

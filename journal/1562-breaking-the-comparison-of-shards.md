@@ -1,6 +1,6 @@
 # Breaking the comparison of shards
 
-Status: current.
+Status: current. [2003](2003-failure-at-peak.md) fixes the first bug, and [2122](2122-known-bugs-by-kind.md) the second.
 
 An independent check tried to break the fix of [1560](1560-compare-shards-after-a-start.md). It found no false alarm, and two lesser bugs, which stay open. Neither gives a wrong answer.
 

@@ -2,7 +2,7 @@
 
 Status: current.
 
-The check was repeated on `4c828be`, by someone who had not read the database. [GUARANTEES.md](../docs/GUARANTEES.md#past-checks) has the counts.
+The check was repeated on `4c828be`, by someone who had not read the database. [GUARANTEES.md](../docs/GUARANTEES.md) has the counts.
 Earlier runs had been starved, so twelve at most of the new seeds ran at once on 30 cores, beside a replay or two. The two on 200 nodes ran alone.
 Of 58 runs, 57 passed. Those on 200 nodes made 67 and 55 commits to the large table.
 

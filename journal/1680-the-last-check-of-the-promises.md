@@ -2,7 +2,7 @@
 
 Status: current.
 
-An independent check repeated [the list](../docs/PROMISES.md) on `d778191`, and on two commits just before it. It found no new bug. [The record](../bench/results/promises.txt) has every run.
+An independent check repeated [the list](../docs/GUARANTEES.md) on `d778191`, and on two commits just before it. It found no new bug. [The record](../bench/results/promises.txt) has every run.
 Besides a known bug, and a case that restores twice, three kinds of run failed. Each was the check's own mistake.
 
 **15 s without a write after two cuts (O1).** The case opens a connection for each write, and one of them timed out. The firewall knows a node's packets by a mark on their tracked connection.

@@ -2,7 +2,7 @@
 
 Status: current, but the datagrams and the shared connection that it kept are removed; see [240](240-remove-mechanisms-that-gain-nothing.md).
 
-[docs/SCALE.md](../docs/SCALE.md) has the figures. All here were measured on two-core VMs, one run each.
+[docs/SCALE.md](../docs/PERFORMANCE.md) has the figures. All here were measured on two-core VMs, one run each.
 
 ## What we expected
 

@@ -2,7 +2,7 @@
 
 Status: current.
 
-The record of past checks had grown to a quarter of [GUARANTEES.md](../docs/GUARANTEES.md#past-checks), and described commits that are no longer the present code.
+The record of past checks had grown to a quarter of [GUARANTEES.md](../docs/GUARANTEES.md), and described commits that are no longer the present code.
 That page now has one table of them. This entry keeps the rest, with every figure.
 
 ## The check of `4c828be`

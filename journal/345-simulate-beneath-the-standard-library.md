@@ -1,6 +1,6 @@
 # Simulate the shipped cluster beneath Go's standard library, with a scheduler of our own
 
-Status: current. [SIMULATION.md](../docs/SIMULATION.md) says how to use it, and [346](346-what-the-simulation-found.md) what it has found.
+Status: current. [SIMULATION.md](../docs/CONTRIBUTING.md#the-simulation) says how to use it, and [346](346-what-the-simulation-found.md) what it has found.
 
 ## The problem
 

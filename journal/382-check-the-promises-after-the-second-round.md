@@ -4,7 +4,7 @@ Status: current.
 
 The commit protocol, failover, recovery, the index build, the planner and TLS had all changed since `64a8e45`. An independent check listed what the documents now promise,
 added the missing workloads to `ledgerline torture`, and ran new seeds. All figures here are measured ([raw results](../bench/results/torture-34001-34900.txt)).
-[GUARANTEES.md](../docs/GUARANTEES.md#the-previous-check) has the verdicts, and the totals for each commit.
+[GUARANTEES.md](../docs/GUARANTEES.md) has the verdicts, and the totals for each commit.
 
 ## What the checker lacked
 

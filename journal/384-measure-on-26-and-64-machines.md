@@ -5,7 +5,7 @@ Status: current.
 ## The question
 
 The worker process ([250](250-bulk-work-in-a-worker-process.md)), the side log ([260](260-backfill-while-absent-and-catch-up.md)), early lock release and the faster failover were each measured on three or four VMs.
-Their targets are for dozens. All figures here are measured, on 300 million rows and 800 shards, and [SCALE.md](../docs/SCALE.md) has the table.
+Their targets are for dozens. All figures here are measured, on 300 million rows and 800 shards, and [SCALE.md](../docs/PERFORMANCE.md) has the table.
 
 ## The side log against a write-only backfill
 

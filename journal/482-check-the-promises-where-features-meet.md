@@ -4,7 +4,7 @@ Status: current.
 
 Since `8bc4015` Ledgerline has gained `ALTER TABLE`, transactional DDL, foreign keys, advisory locks, sequences, enums, views, splits and routing by range. An independent check, by someone who had written none of them,
 listed what the documents now promise and tested that under faults. All figures are measured ([raw results](../bench/results/torture-48001-48200.txt)).
-[GUARANTEES.md](../docs/GUARANTEES.md#the-latest-check) has the verdicts, and says which check judges each promise.
+[GUARANTEES.md](../docs/GUARANTEES.md) has the verdicts, and says which check judges each promise.
 
 ## The checker passed on code that left orphans
 

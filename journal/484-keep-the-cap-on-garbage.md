@@ -23,4 +23,4 @@ A run's peak is the mean of two periods of 10 s. Figures are medians, with range
 The cap stays, since these runs do not bear out our guess. It was ahead in three rounds of four, but the ranges overlap, so they show no gain either, and a loss of a few percent could hide in them.
 No build ran, so they do not test the reason for the cap, which is the lower limit on the heap during a build.
 
-[Full runs](../docs/PERFORMANCE.md#the-latest-full-runs) against `8bc4015` showed no loss of peak either. The low peaks of the shortened runs remain unexplained; they lasted only 3 s, on a cluster that had just restarted.
+[Full runs](../docs/PERFORMANCE.md) against `8bc4015` showed no loss of peak either. The low peaks of the shortened runs remain unexplained; they lasted only 3 s, on a cluster that had just restarted.

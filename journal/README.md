@@ -10,6 +10,11 @@ by a later entry. A *removed* mechanism is no longer in the code, and its entry 
 Numbers only identify entries, and have gaps. Older entries have been reworded to use today's terms, but test names and
 commit hashes are as they were, so an old commit may use another word for the same thing.
 
+[INDEX.md](INDEX.md) lists the 60 or so key decisions, and then every entry by subject. It is generated: run `go run ./internal/tools/journalindex` in the project's root.
+A new entry has its title, then `Status: current.`, and then a line such as `Subject: Time.` with a subject from [subjects.txt](subjects.txt).
+
+A link to a page of the manual leads to today's page. Runs and verdicts that a page once held are in git's history: `git show 32c6bd69:docs/SCALE.md`, for one.
+
 Some phrases recur:
 
 - *The design* is the plan that was written before the code. Entries say where we departed from it.
@@ -43,697 +48,13 @@ Some phrases recur:
 10. [50](050-one-history-three-checks.md): **Record one history of append-only lists, and check it in three ways.**
     It explains how the checker tests the promises from outside, with only what clients see.
 
-## Index by subject
+## Trade-offs that were built both ways
 
-### Goal and foundations
-
-| Entry | Title | Status |
-|--:|---|---|
-| [0](000-the-main-job.md) | Judge the system by the time to add an index without harming the traffic | current |
-| [1](001-etcd-raft-and-pebble.md) | Build on etcd, etcd/raft and Pebble | current |
-| [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | current |
-| [245](245-split-the-shards-leader-and-machine.md) | Give the lock table, the write intents, the row cache and index ingest their own APIs | current |
-| [246](246-a-newcomer-reads-the-tour.md) | Have a newcomer explain the design back, and rename what they had to guess | current |
-| [242](242-every-encoding-carries-its-version.md) | Every encoding carries its version, and a cluster version gates new fields | current |
-
-### Index changes: schema leases, jobs and uniqueness
-
-| Entry | Title | Status |
-|--:|---|---|
-| [30](030-schema-leases.md) | Keep F1 schema leases as our own etcd records, with the end time in the key | current |
-| [31](031-job-steps-from-the-record.md) | Derive a job's next step from its record, and let jobs share schema versions | current |
-| [33](033-model-of-the-index-states.md) | A model shows what each guard of the F1 index states prevents | current, but the deadline's test changed when waivers were removed; see [204](204-objections-instead-of-waivers.md) |
-| [37](037-derive-index-entries-at-commit.md) | Derive index entries at commit, from buffered rows | current |
-| [204](204-objections-instead-of-waivers.md) | A write objects to a new index in its own commit, and waivers are gone | current |
-| [32](032-waivers.md) | Let a write that duplicates a key in an unpublished unique index take a waiver | removed; see [204](204-objections-instead-of-waivers.md) and [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [66](066-ask-for-all-waivers-at-once.md) | Ask for all of a large commit's waivers at once | removed with the waivers; see [204](204-objections-instead-of-waivers.md) and [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [56](056-report-only-recorded-cancellations.md) | Report a build as cancelled only once etcd has recorded the cancellation | current |
-| [63](063-test-other-systems-failures.md) | Test each way in which other systems' online index builds have failed | current |
-| [87](087-three-flaky-tests.md) | Three flaky tests exposed a lagging jobs view and a needless reset of etcd sessions | current |
-| [107](107-wait-for-a-lease-renewal.md) | A statement waits up to 10 s for a lease renewal that may still succeed | current |
-| [205](205-a-slow-commit-takes-its-own-lease.md) | A commit that outlasts its lease takes a longer lease of its own | current |
-| [185](185-retry-lease-renewals-at-once.md) | Retry lease renewals at once when an etcd member stops | current |
-| [222](222-indexes-use-only-reproducible-expressions.md) | An index may use only expressions that every node computes alike | current |
-| [450](450-commit-ddl-at-a-gate.md) | A transaction edits a private schema, and its rows decide the commit of its DDL by closing a gate | current |
-| [451](451-alter-table-builds-hidden-indexes.md) | ALTER TABLE validates and rewrites by building hidden indexes, and old nodes keep the columns that they do not know | current |
-
-### Backfill: scanning, sorting and SST ingestion
-
-| Entry | Title | Status |
-|--:|---|---|
-| [29](029-ingest-outside-the-raft-log.md) | Ingest a backfill's SST files outside the Raft log | current, but [224](224-index-files-are-part-of-their-log-entry.md) replaces when a replica fetches missing files, [42](042-ingest-into-the-last-level.md) and [104](104-side-write-buffer.md) replace the flushes, and SST sets have no numbers since [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [224](224-index-files-are-part-of-their-log-entry.md) | A replica appends the log entry for an SST set only once it has the files | current |
-| [40](040-partition-then-sort.md) | Partition index entries at the source, and sort them at the destination | current, but [141](141-shuffle-at-800-shards.md) replaces the owner's calls and the streams |
-| [41](041-cpu-cost-of-indexing-a-row.md) | Indexing runs at 0.62-0.72 million rows a CPU-second, and reading Pebble costs most | superseded by [102](102-scan-sst-files-directly.md), [103](103-sort-in-small-runs.md) and [114](114-own-sst-block-code.md), which have newer figures |
-| [42](042-ingest-into-the-last-level.md) | Ingest into Pebble's last level, so that a build leaves no compaction debt | current, but [104](104-side-write-buffer.md) replaces the lifting of live writes |
-| [77](077-review-of-sst-ingestion.md) | A review of SST ingestion found four ways to lose entries or stop a shard | superseded in part: [104](104-side-write-buffer.md) replaces the first fix, and [224](224-index-files-are-part-of-their-log-entry.md) the second |
-| [78](078-build-sst-files-on-one-replica.md) | Build a shard's SST files on one replica, and copy them to the others | current |
-| [84](084-decline-a-snapshot-that-erases-an-sst-set.md) | A replica declines a snapshot that would erase its SST set | superseded by [224](224-index-files-are-part-of-their-log-entry.md) |
-| [102](102-scan-sst-files-directly.md) | Scan SST files directly for a build, bypassing Pebble's iterator and cache | current; [251](251-scan-the-memtable-without-a-flush.md) removes the flush |
-| [103](103-sort-in-small-runs.md) | Sort in 2 MB runs: a build reaches about a million rows a CPU-second | current; [114](114-own-sst-block-code.md) has newer figures |
-| [104](104-side-write-buffer.md) | Keep a new index's live writes in a side-write buffer until its files are ingested | removed; see [260](260-backfill-while-absent-and-catch-up.md) |
-| [260](260-backfill-while-absent-and-catch-up.md) | Backfill while the index is absent, and catch up from the GC queue | current |
-| [261](261-look-for-duplicates-among-new-values.md) | Look for duplicates only among the values written since the snapshot | current |
-| [262](262-leave-a-participants-messages-as-they-are.md) | Leave a participant's messages as they are: two ways to cut them saved no CPU | current |
-| [111](111-log-apply-must-not-wait-for-gc.md) | Applying the log must not wait for dropped-index GC or for other shards' ingests | current |
-| [114](114-own-sst-block-code.md) | Write and scan SST blocks with our own column code | current |
-| [141](141-shuffle-at-800-shards.md) | Shuffle with one call for each pair of nodes, and relay the owner's polls | current |
-| [142](142-rescan-only-lost-nodes-shards.md) | Have the job owner name unreachable nodes, and rescan only their shards | current |
-| [148](148-wait-for-a-slow-network.md) | At 100 million rows, make file copies and bulk loads wait for a slow network | current |
-| [282](282-throttle-a-load-by-the-whole-log.md) | Slow a bulk load down by a follower's distance in the node's whole log | current |
-| [283](283-a-slow-leader-is-not-a-missing-one.md) | Count at most a second of each round of a read as time without a leader | current |
-| [412](412-a-returning-node-needs-no-new-mechanism.md) | Add nothing for a paused node's return: it delays requests by 30 ms here, and the failover itself sets p99 | current |
-| [161](161-three-unbounded-waits.md) | End three unbounded waits: for an SST set, a stuck move and a wide prepare | current, but [224](224-index-files-are-part-of-their-log-entry.md) replaces the first fix, and [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) finds the late deadlocks early |
-| [174](174-helpers-within-a-build-task.md) | Let helper goroutines share one shard's build task | current |
-| [175](175-race-a-slow-machines-tasks.md) | Start a slow machine's build tasks on another replica too | current |
-| [251](251-scan-the-memtable-without-a-flush.md) | Copy the memtable into a scan, in place of flushing it | current |
-| [252](252-steal-queued-tasks-and-verify-at-once.md) | Move queued tasks to idle replicas, and verify each shard as soon as it is loaded | current |
-| [253](253-share-a-scan-between-builds.md) | Let builds on one table share a scan, and nothing else | current |
-
-### Pacing a build
-
-| Entry | Title | Status |
-|--:|---|---|
-| [43](043-pace-builds-by-feedback.md) | Pace a build by feedback on the traffic's latency | current; [74](074-keep-feedback-pacing.md) and [105](105-build-workers-sleep-for-others.md) change the controller |
-| [74](074-keep-feedback-pacing.md) | Keep feedback pacing: a fixed share and OS priority both harm the tail | current; [105](105-build-workers-sleep-for-others.md) changes how workers yield; [250](250-bulk-work-in-a-worker-process.md) moves the work to a process at idle priority |
-| [105](105-build-workers-sleep-for-others.md) | Make build workers sleep when others want the core, and use a median baseline | current |
-| [119](119-leave-the-pace-as-it-is.md) | Leave the pace as it is: no setting was shown to avoid harm better | current |
-| [143](143-minimum-share-of-a-quarter-core.md) | Give a build at least a quarter of a core | current |
-| [250](250-bulk-work-in-a-worker-process.md) | Do a build's bulk work in a child process at idle priority | current, but [400](400-confine-the-worker-to-a-few-cores.md) replaces the idle priority |
-| [254](254-a-share-for-each-resource.md) | Give a build's cores, disk writes and copies a share each | current |
-| [255](255-do-not-stagger-garbage-collection-yet.md) | Do not stagger garbage collection yet: it removes a five-second spike, but no run showed a lower p99 | reversed by [401](401-spread-the-work-around-a-build.md) |
-| [400](400-confine-the-worker-to-a-few-cores.md) | Confine the worker process to a few cores at ordinary priority, in place of idle priority on all | current |
-| [401](401-spread-the-work-around-a-build.md) | Pace the catch-up and the planner's sample, and have MVCC garbage collection wait for a build | current |
-| [484](484-keep-the-cap-on-garbage.md) | Keep the cap on the heap's garbage: measured alone, it does not lower the peak | current |
-
-### Time
-
-| Entry | Title | Status |
-|--:|---|---|
-| [3](003-interval-clock.md) | Take timestamps from a TrueTime-style interval clock | current |
-| [70](070-keep-the-interval-clock.md) | Keep the interval clock: a timestamp oracle measured slower | current |
-
-### Transactions, isolation and locks
-
-| Entry | Title | Status |
-|--:|---|---|
-| [28](028-parallel-commits.md) | Use parallel commits: a transaction is committed once all its shards have prepared | current; [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) refines recovery, and [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) deadlock detection |
-| [39](039-isolation-levels-and-row-locks.md) | Match PostgreSQL's isolation levels, with row locks at the shard leader | current, but [220](220-read-committed-chooses-rows-at-the-snapshot.md) replaces the rule that a write by key locks before it filters |
-| [220](220-read-committed-chooses-rows-at-the-snapshot.md) | READ COMMITTED chooses rows at the snapshot, on every path | current |
-| [65](065-validate-reads-of-a-dropped-index.md) | Validate a read through a dropped index against the whole table | superseded by [232](232-validate-a-dropped-index-against-the-rows.md) |
-| [232](232-validate-a-dropped-index-against-the-rows.md) | Validate a read of a dropped index against the changed rows | current |
-| [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | current; superseded in part by [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) |
-| [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) | A healthy shard keeps its write intents only if a lost shard may hold the outcome | current |
-| [88](088-no-pushdown-if-returning-can-fail.md) | Push an UPDATE down only if nothing can fail after its commit | current |
-| [89](089-refuse-snapshots-from-before-truncate.md) | Refuse a snapshot from before a TRUNCATE or a re-created table | current; narrowed by [90](090-check-all-objects-before-ddl.md) |
-| [90](090-check-all-objects-before-ddl.md) | Check all objects before multi-object DDL, and let old snapshots read new tables | current, but its last section's two needless errors are gone; see [232](232-validate-a-dropped-index-against-the-rows.md) |
-| [94](094-send-prepare-results-at-raft-commit.md) | Send the prepare result when Raft commits the entry, before it is applied | current |
-| [120](120-key-summaries-for-write-intents.md) | Compare write intents by a 64-bit key summary first | current |
-| [147](147-stagger-recovery-of-wide-commits.md) | Stagger recovery checks and bound the parts in flight for commits on many shards | current; [184](184-one-recovery-coordinator.md) replaces who recovers an attempt |
-| [184](184-one-recovery-coordinator.md) | Recover a commit on many shards through one recovery coordinator | current |
-| [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) | Check for a deadlock once, early, and ask the leader who waits for whom | current |
-| [460](460-keep-advisory-locks-in-etcd.md) | Keep advisory locks in etcd, under a lease that the shards enforce | current |
-| [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | current |
-| [462](462-a-materialized-view-is-a-table.md) | A materialized view is a table, and REFRESH truncates it | current |
-
-### Hot rows and skew
-
-| Entry | Title | Status |
-|--:|---|---|
-| [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | current |
-| [132](132-back-off-in-long-lock-queues.md) | Back off waiters in a long lock queue, and batch single-shard updates ahead of them | current; extended by [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) and [270](270-release-row-locks-at-the-prepare.md) |
-| [178](178-speculative-updates.md) | Commit a hot row's waiting updates as one speculative batch | replaced by [270](270-release-row-locks-at-the-prepare.md) |
-| [186](186-skip-dead-speculative-updates.md) | Skip a dead gateway's speculative updates when the lock moves on | replaced by [270](270-release-row-locks-at-the-prepare.md) |
-| [270](270-release-row-locks-at-the-prepare.md) | Release row locks at the prepare, with commit dependencies | current; replaces [178](178-speculative-updates.md) and [186](186-skip-dead-speculative-updates.md) |
-| [271](271-lock-timeout-and-hot-keys.md) | Time a lock wait at the shard's leader, and count waits for the 32 hottest keys | current |
-| [272](272-hand-on-at-the-grant-and-decide-chains-at-the-shard.md) | Hand an autocommit update's lock on at the grant, and decide long chains at the row's shard | current |
-| [411](411-shorten-the-run-queue-while-a-lock-has-a-queue.md) | Write a lock holder's messages at once, and keep the run queue short while transactions queue for a lock | current |
-| [391](391-confirm-locks-at-the-end-of-a-statement.md) | Under READ COMMITTED, a statement that has met a newer row confirms its locks | current |
-
-### SQL, values and keys
-
-| Entry | Title | Status |
-|--:|---|---|
-| [16](016-flat-values-and-self-describing-rows.md) | Keep values in a flat struct, and make rows self-describing | current |
-| [17](017-order-preserving-keys.md) | Encode keys so that bytes sort as values do, and equal values have equal bytes | current |
-| [18](018-expressions.md) | Represent an expression as one tree, for the planner, the catalog and the shards | current; [222](222-indexes-use-only-reproducible-expressions.md) closes the problem that it left open |
-| [19](019-check-expressions-against-postgresql.md) | Check expressions against PostgreSQL, with recorded answers and a generator | current |
-| [20](020-cache-generic-plans.md) | Cache generic plans, keyed by the statement without its literals | current, but since [86](086-bound-large-commits-and-statements.md) statement trees count against the memory budget |
-| [21](021-choose-indexes-from-value-sets.md) | Choose indexes from sets of values, with no statistics | current, but there are statistics now; see [301](301-statistics-are-a-sample-on-each-node.md) |
-| [300](300-logical-tree-and-joins.md) | Plan from a logical tree, and look rows up by pushing a batch of keys down as a condition | current |
-| [301](301-statistics-are-a-sample-on-each-node.md) | Statistics are a sample of rows in each node's memory, and a plan that overruns is replaced | current, but [430](430-look-at-a-batch-before-probing.md) catches most of the first runs that doubled, and bounds a sample in bytes |
-| [302](302-estimate-reindex-and-counts-of-reads.md) | Size an index by writing a made-up run of it; REINDEX is a build that becomes a drop; each node keeps its own counts of reads | current |
-| [430](430-look-at-a-batch-before-probing.md) | A lookup join prices each batch by its actual keys, and turns to a plan that was made for the commonest key | current |
-| [431](431-route-by-range.md) | Route by range with a pure function of the key, and keep one record of the buckets in use | current |
-| [440](440-catalogs-from-a-snapshot.md) | Compute the system catalogs from a snapshot for each user, keep it until the next garbage collection, and look rows up by key | current |
-| [441](441-a-regclass-carries-its-name.md) | A regclass carries its name in its value, and a vector is an array with a modifier | current |
-| [22](022-pull-retry-and-spill.md) | Pull rows through operators, retry only unseen statements, and spill sorts | current; [221](221-a-rollback-fails-if-ddl-has-committed.md) adds what a rollback reports after DDL |
-| [24](024-one-goroutine-per-connection.md) | Serve each client connection with one goroutine | current, but since [86](086-bound-large-commits-and-statements.md) large messages count against the memory budget |
-| [36](036-row-and-index-entry-layout.md) | Store whole rows, end index keys with the primary key, and route by key hash | current |
-| [38](038-merge-scans-over-hashed-shards.md) | Merge scans over hashed shards, and fetch for all streams in one round | current |
-| [221](221-a-rollback-fails-if-ddl-has-committed.md) | A rollback fails if DDL has committed part of the transaction | current, for jobs; other DDL is transactional since [450](450-commit-ddl-at-a-gate.md) |
-| [470](470-store-jsonb-as-normalized-text.md) | Store jsonb as its normalized text | current |
-| [471](471-an-enum-value-carries-its-rank-and-label.md) | Store an enum's value as a rank and its first label, so that adding one takes a single version | current |
-| [472](472-setval-publishes-a-version.md) | setval ends other nodes' blocks by publishing a version of the catalog | current |
-| [473](473-a-view-is-its-text-and-its-bindings.md) | Store a view as its text, with what each name in it meant | current |
-
-### Raft and its log
-
-| Entry | Title | Status |
-|--:|---|---|
-| [10](010-one-raft-log-per-node.md) | Share one Raft log among all of a node's shards | current |
-| [11](011-step-raft-under-a-lock.md) | Step each Raft group under its lock, with no goroutine of its own | current |
-| [13](013-install-snapshots-outside-raft.md) | Install snapshots outside Raft, and restart the replica | current |
-| [67](067-do-not-copy-entries-kept-for-a-follower.md) | Do not copy forward log entries that are kept only for a follower | current |
-| [95](095-hold-proposals-during-a-sync.md) | Hold proposals during a log sync, and do not space the syncs out | current, but since [290](290-space-log-syncs-by-the-commit-latency.md) the syncs are spaced out |
-| [290](290-space-log-syncs-by-the-commit-latency.md) | Space the log's syncs by a third of the commit latency, and give a node on shared cores twice its share | current, but for the number of processors; see [410](410-fewer-processors-on-shared-cores.md) |
-| [156](156-one-search-for-a-lost-leader.md) | Let one request search for a lost leader while the others wait | current |
-| [280](280-one-failure-detector.md) | Replace a silent leader after 300 ms, with one failure detector and a read lease that is as short | current |
-| [390](390-large-commits-stall-nodes.md) | Allow a longer silence while large messages stall the nodes, and store a large prepare in pieces | current |
-| [176](176-send-snapshots-without-keeping-files.md) | Send a Raft snapshot from a Pebble snapshot, with a new iterator each second | current |
-
-### Recovery from old, empty, full and corrupt disks
-
-| Entry | Title | Status |
-|--:|---|---|
-| [12](012-ask-peers-after-a-restart.md) | A restarted replica asks its peers what it may have forgotten before it votes | current, but [200](200-record-voters-before-changing-them.md) replaces how a replica learns which peers to ask |
-| [200](200-record-voters-before-changing-them.md) | Record every possible voter in etcd before changing the members | current; [236](236-withhold-a-voters-own-removal.md) removes the stall that it left |
-| [236](236-withhold-a-voters-own-removal.md) | A leader does not send one of three voters its own removal until it has applied it | current |
-| [68](068-ignore-a-removed-nodes-log.md) | A removed node's log no longer sets the minimum log position for a vote | current |
-| [160](160-old-disk-bugs-after-a-move.md) | Recovery from an old disk had four bugs after a replica move | superseded by [163](163-follow-member-changes-through-tombstones.md), and then by [200](200-record-voters-before-changing-them.md) |
-| [163](163-follow-member-changes-through-tombstones.md) | A recovering replica follows changes of members through its peers' tombstones | superseded by [200](200-record-voters-before-changing-them.md) |
-| [54](054-wait-on-a-full-disk.md) | Wait for space on a full disk, and refuse new data early | current |
-| [113](113-fail-flushes-on-a-full-disk.md) | Fail work that needs a flush when the disk is full | current |
-| [55](055-rebuild-a-corrupt-store.md) | Drop a corrupt store whole, and rebuild it from the peers | current, but [233](233-a-damaged-node-decides-shard-by-shard.md) replaces the rule for when dropping is safe |
-| [233](233-a-damaged-node-decides-shard-by-shard.md) | A damaged node decides shard by shard whether it may rebuild | current |
-| [110](110-reused-iterator-missed-a-commit.md) | A reused iterator could miss a commit, and a replica that failed to load blocked elections | removed in part: the reading past the memtable that had the first bug is gone; see [240](240-remove-mechanisms-that-gain-nothing.md). [225](225-a-broken-replica-stays-in-raft-and-retries.md) extends the second fix |
-| [117](117-failed-replica-stays-in-raft.md) | A replica that fails while applying the log stays in Raft | current; superseded in part by [225](225-a-broken-replica-stays-in-raft-and-retries.md) |
-| [225](225-a-broken-replica-stays-in-raft-and-retries.md) | A broken replica stays in Raft, and tries again | current |
-
-### Placement and leadership
-
-| Entry | Title | Status |
-|--:|---|---|
-| [14](014-place-replicas-in-pools.md) | Place replicas in pools of nodes, and treat the shard map as desired placement | current, but since [121](121-one-elected-balancer.md) pools are only a preference |
-| [121](121-one-elected-balancer.md) | Move replicas with one elected balancer that edits the desired placement | current |
-| [122](122-shard-map-tree.md) | Distribute changes of the shard map down a tree of nodes | removed: every node now reads the changes from etcd; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [123](123-throttle-replica-moves.md) | Throttle a move's snapshot by bytes and by CPU | current; [224](224-index-files-are-part-of-their-log-entry.md) replaces the counting of an SST set's holders |
-| [126](126-transfer-locks-with-the-leadership.md) | Transfer row locks with the leadership, and report ready only when caught up | current |
-| [133](133-load-based-leadership-transfer.md) | Transfer leaderships away from a busy node by load | current; measured again, and kept, in [241](241-keep-load-based-leadership-transfer.md) |
-| [241](241-keep-load-based-leadership-transfer.md) | Keep load-based leadership transfer, because it gains 15-31% when one machine is slow | current |
-| [281](281-peers-judge-a-slow-node.md) | Let its peers judge whether a node is slow, and have it shed its leaderships | current |
-| [420](420-split-by-copying-into-new-shards.md) | Split a shard by copying it into new Raft groups, and retire the parent | current |
-| [421](421-founding-a-shard-with-untrusted-disks.md) | Found a new shard as if its first state were an old disk | current |
-| [422](422-balance-bytes-by-swaps.md) | Even out bytes by swapping replicas, after the counts are even | current |
-
-### The control plane: etcd and the elected roles
-
-| Entry | Title | Status |
-|--:|---|---|
-| [4](004-restart-etcd-members-empty.md) | Restart an etcd member empty, and control which members may start | current; extended by [127](127-replace-etcd-members.md) and [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md), which shows that votes can be filtered after all |
-| [5](005-elect-roles-through-etcd.md) | Elect roles by rewriting an etcd key, and leave a silent etcd member quickly | current |
-| [80](080-checksum-etcd-values.md) | Checksum every value in etcd | current |
-| [127](127-replace-etcd-members.md) | Let etcd's leader replace etcd members one step at a time | current; [213](213-a-founder-that-was-once-alone.md), [214](214-a-learner-may-have-been-promoted.md) and [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) close cases that it left open, and [237](237-a-restarted-etcd-member-begins-a-new-term.md) removes a dead voter only after its successor is promoted |
-| [128](128-keep-roles-on-different-nodes.md) | Keep etcd's leader, the timekeeper and the job owner on different nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [137](137-fewer-calls-to-etcd.md) | Make fewer calls to etcd and the timekeeper as the cluster grows | current, but the renewal batchers are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [138](138-found-a-cluster-of-hundreds.md) | Let only five founders poll while a cluster of hundreds is founded | current |
-| [164](164-stop-a-second-etcd-cluster.md) | Stop former etcd members that have formed a second cluster | current; extended by [213](213-a-founder-that-was-once-alone.md) |
-| [168](168-stop-serving-before-etcd-closes.md) | A removed etcd member must stop serving clients before its database closes | current |
-| [212](212-a-quota-that-refuses-only-growth.md) | Bound what is written to etcd, and let its quota refuse only growth | current, but a member no longer clears an alarm that an earlier build raised, since no directory of such a build opens |
-| [213](213-a-founder-that-was-once-alone.md) | A founder that was once etcd's only member waits for the nodes in its --join | current |
-| [214](214-a-learner-may-have-been-promoted.md) | A cold start of etcd counts a learner as a possible voter | superseded by [215](215-one-rule-for-a-restarted-etcd-member.md), which joins it with [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) in one rule |
-| [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) | A restarted etcd member votes for no log below the best that it has heard of | current; [215](215-one-rule-for-a-restarted-etcd-member.md) changes how the minimum is computed |
-| [215](215-one-rule-for-a-restarted-etcd-member.md) | A restarted etcd member takes the membership from the logs, and ranks every log that may be a voter's | current; [237](237-a-restarted-etcd-member-begins-a-new-term.md) closes the cases that it left open, and no longer ranks a learner's log |
-| [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
-| [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
-
-### The storage engine and bulk loads
-
-| Entry | Title | Status |
-|--:|---|---|
-| [69](069-range-delete-long-histories.md) | Collect a key's long history with a range deletion | current |
-| [97](097-columnar-blocks.md) | Use Pebble's columnar blocks with MinLZ compression | current |
-| [98](098-skip-the-memtable.md) | Skip the memtable when a key's last write has been flushed | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [99](099-cheaper-garbage-collection.md) | Delete an overwritten version by its timestamp, and compact less eagerly | current |
-| [108](108-bulk-ingest-large-commits.md) | Store large commits by bulk ingest, bypassing the memtable | current |
-| [109](109-packed-writes.md) | Keep a commit's writes packed in one byte string from gateway to store | current |
-| [146](146-one-shard-per-copy.md) | Load one shard's rows in each COPY, and build the indexes afterwards | current |
-| [171](171-avoid-estimate-disk-usage.md) | Avoid Pebble's EstimateDiskUsage, which has a data race | current |
-
-### The network
-
-| Entry | Title | Status |
-|--:|---|---|
-| [2](002-own-framing-over-tcp.md) | Use our own framing over TCP between nodes | current, but the UDP datagrams that it mentions are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [71](071-keep-our-framing-over-grpc.md) | Keep our own framing: gRPC streams cost 7-11% more CPU | current |
-| [73](073-test-message-and-fsync-counts.md) | Test the counts of messages and fsyncs, and batch idle Raft traffic by peer | current |
-| [154](154-udp-on-quiet-connections.md) | Send small batches by UDP on quiet connections | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [155](155-shared-raft-connection.md) | Share one connection for Raft between a pair of nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-
-### The CPU cost of a request
-
-| Entry | Title | Status |
-|--:|---|---|
-| [47](047-row-cache-and-short-time-slices.md) | Cache rows at the shard leader, and ask the kernel for short time slices | current |
-| [91](091-wake-fewer-threads.md) | Wake fewer threads: write from the sender, and use fewer processors with timer slack | removed, but for the timer slack and the number of processors; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [100](100-fewer-allocations-at-the-gateway.md) | Cut the gateway's allocations for a read by key from 23 to 1 | current |
-| [101](101-huge-pages.md) | Use huge pages for the first quarter of Go's heap | current |
-| [112](112-no-follower-reads.md) | Do not read at followers: it saved no CPU | removed; this entry records the removal |
-| [291](291-coalesce-writes-while-calls-are-slow.md) | Coalesce a node's writes to its peers while its calls are slow | current |
-| [410](410-fewer-processors-on-shared-cores.md) | Give a node on shared cores two processors more than its share, and leave the inline handlers removed | current |
-| [115](115-batch-on-congested-connections.md) | Keep a congested connection on its batching writer; four other changes gained nothing | removed: every write now goes through the batching writer; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [136](136-cheap-idle-nodes.md) | Align tickers and let unused read leases lapse, to make an idle node cheap | current |
-
-### Overload and memory
-
-| Entry | Title | Status |
-|--:|---|---|
-| [60](060-admission-gate.md) | Shed load with an admission gate that ignores statements which only wait | current; [81](081-refuse-only-a-standing-queue.md) and [82](082-yield-by-time.md) change when the gate refuses |
-| [61](061-derive-memory-bounds-from-one-flag.md) | Derive every memory bound from --memory | current; [86](086-bound-large-commits-and-statements.md) and [109](109-packed-writes.md) lower the charge for a write, and [240](240-remove-mechanisms-that-gain-nothing.md) merges the budgets into one quota type |
-| [79](079-bound-a-builds-memory.md) | Bound a build's memory by the free heap, and always admit sixteen statements | current |
-| [81](081-refuse-only-a-standing-queue.md) | Refuse statements only when the admission queue has stood for 5 s of CPU time | current |
-| [82](082-yield-by-time.md) | Make long loops yield by time, so that overload cannot starve lease renewals | current |
-| [86](086-bound-large-commits-and-statements.md) | Send large commits through a window, and charge large statements to memory | current; [217](217-charge-what-sessions-keep.md) charges the statements and portals that it left uncounted |
-| [216](216-meter-every-expression.md) | Evaluate every expression under one meter | current |
-| [217](217-charge-what-sessions-keep.md) | Charge prepared statements and portals, and keep only the text when memory is short | current |
-| [243](243-one-quota-type-for-every-byte-budget.md) | One quota type serves every byte budget | current |
-
-### Security and operations
-
-| Entry | Title | Status |
-|--:|---|---|
-| [330](330-tls-at-the-port.md) | End TLS at the node's port, and check there whether the caller is a node | current |
-| [331](331-check-privileges-on-the-parse-tree.md) | Keep users in the catalog, and check privileges on the parse tree | current |
-| [332](332-status-asks-every-node.md) | Have `status` ask every node about itself, and judge in the client | current |
-| [333](333-a-console-on-the-system-views.md) | Build the console on the system views, in plain JavaScript | current |
-| [334](334-logical-backups.md) | Back up with COPY at one retained snapshot, and restore in recorded batches | current |
-| [335](335-a-pid-names-its-node.md) | Put the node in a session's PID, and the session in a transaction's ID | current |
-
-### Fault tests and the checker
-
-| Entry | Title | Status |
-|--:|---|---|
-| [27](027-test-on-real-processes.md) | Test on real processes, under the supervisor that users run | current |
-| [50](050-one-history-three-checks.md) | Record one history of append-only lists, and check it in three ways | current |
-| [51](051-switch-off-each-safeguard.md) | Switch off each safeguard in turn, to show that the checker can fail | current; [83](083-scenarios-wait-for-their-race.md) rewrites the scenarios |
-| [52](052-first-checker-findings.md) | The checker's first runs found crashes on bad disks and a false cancellation | current |
-| [53](053-emulate-faults-in-process.md) | Emulate power cuts, bad disks and clock drift with switches in the process | current |
-| [76](076-checker-with-real-power-cuts.md) | The checker passes on five machines with real power cuts | current; [118](118-second-run-on-separate-machines.md) repeats the check |
-| [83](083-scenarios-wait-for-their-race.md) | Make each safeguard's scenario wait for its race instead of sleeping | current |
-| [116](116-check-large-commits.md) | Check large commits by letting one key stand for a run of rows | current |
-| [162](162-reviews-of-changed-tests.md) | Independent reviews of changed tests found several eased, and restored them | current; [229](229-restore-the-four-eased-tests.md) restores four more that these reviews missed |
-| [229](229-restore-the-four-eased-tests.md) | Restore the four tests that were eased without a check | current |
-| [235](235-review-of-the-changed-tests.md) | Keep the tests that changed with the new protocols, and repair two | current |
-| [380](380-review-of-the-second-rounds-protocols-and-tests.md) | Keep most changed tests, restore seven, and make an INSERT wait for tentative rows | current |
-| [382](382-check-the-promises-after-the-second-round.md) | Check joins, REINDEX and early lock release under faults, and commit above the snapshot | current |
-| [480](480-review-the-third-round.md) | Keep the new schema features, with eleven fixes that an independent review found where they meet | current |
-| [482](482-check-the-promises-where-features-meet.md) | Check the promises with several features on the same tables, and against a twin that is not migrated | current |
-| [165](165-check-a-changing-fleet.md) | Have the checker add, drain and remove nodes while faults run | current |
-| [166](166-torture-on-200-nodes.md) | Aim the faults at busy nodes when torturing 200 nodes | current |
-| [167](167-prune-the-linearizability-search.md) | Prune the linearizability search instead of reducing the hot-row workload | current |
-| [170](170-supervisor-killed-unrelated-processes.md) | Two bugs in the test supervisor killed unrelated processes | current |
-| [209](209-judge-waits-against-a-concurrent-control.md) | Judge a write's wait against a control table that is written at the same time | current |
-| [249](249-past-checks.md) | Keep the details of past checks here, and only a table in GUARANTEES.md | current |
-| [344](344-check-security-by-attack.md) | Resolve a system name in one place, and fix what else an independent attack found | current |
-| [345](345-simulate-beneath-the-standard-library.md) | Simulate the shipped cluster beneath Go's standard library, with a scheduler of our own | current |
-| [346](346-what-the-simulation-found.md) | Fix what the simulation finds, and keep its seeds | current |
-
-### Benchmarks and runs on separate machines
-
-| Entry | Title | Status |
-|--:|---|---|
-| [25](025-benchmark-client-timing.md) | Time the benchmark client with a timerfd, on two threads | current |
-| [26](026-check-every-benchmark-answer.md) | Check every benchmark answer by computing rows from the seed | current |
-| [46](046-untuned-baseline.md) | The untuned baseline builds an index three times slower than PostgreSQL | current, as the record of the baseline |
-| [62](062-twenty-failovers.md) | In twenty failovers, writes stopped for at most 2.01 s | current; [116](116-check-large-commits.md) repeats the measurement |
-| [72](072-first-run-on-separate-machines.md) | On six small VMs builds gave right answers, but harmed the traffic | current; [118](118-second-run-on-separate-machines.md) repeats the measurement |
-| [118](118-second-run-on-separate-machines.md) | After the rewrites the checker still passes real power cuts, but builds harm small VMs | current |
-| [151](151-benchmark-in-steps.md) | Run the large benchmark in steps, with clients that outlive each step | current |
-| [152](152-shared-hot-orders-and-digest-audit.md) | Share the hot orders among all benchmark clients, and audit by digests | current |
-| [153](153-rehearsals-on-small-vms.md) | Rehearsals on small VMs show no knee in latency, and a costly client | current |
-| [190](190-limits-up-to-96-machines.md) | Up to 96 machines, packets, slow machines and one hot row limit scaling | current, but the datagrams and the shared connection that it kept are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
-| [384](384-measure-on-26-and-64-machines.md) | Keep the side log and the worker process: on 26 and 64 machines a build takes 17 and 8 s, and the tail now limits the rate | current |
-
-### Bugs that independent checks found
-
-Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. A few record the attempts to break those fixes.
-
-| Entry | Title |
-|--:|---|
-| [500](500-tests-that-assumed-an-idle-machine.md) | Tests that raced, or assumed an idle machine |
-| [501](501-a-joiner-read-its-log-for-each-message.md) | A member that joined etcd read its whole log for each message |
-| [502](502-test-the-upgrade-without-an-old-commit.md) | The upgrade was not tested, and a cluster of version 1 was refused for the wrong reason |
-| [520](520-a-commit-confirms-its-row-locks.md) | A commit confirms its row locks |
-| [521](521-serializable-remembers-a-failed-scan.md) | SERIALIZABLE remembers a scan that failed, and remembers long keys by their beginnings |
-| [522](522-find-deadlocks-of-any-length.md) | Find deadlocks of any length |
-| [523](523-lock-only-rows-that-are-returned.md) | FOR UPDATE locks only the rows that it returns, and skips those that its transaction has overwritten |
-| [524](524-follow-a-row-to-its-new-key.md) | Follow a row to its new primary key |
-| [525](525-a-taken-unique-value-is-locked-by-its-row.md) | A unique value that is taken is locked by its row |
-| [550](550-a-portal-reads-as-of-its-bind.md) | A portal reads as of its Bind |
-| [551](551-a-batched-copy-commits-only-itself.md) | A batched COPY commits only itself |
-| [552](552-own-rows-through-an-index.md) | A transaction's own rows are the same through any index |
-| [553](553-a-job-keeps-the-snapshot-of-its-block.md) | A job does not replace the snapshot of its block |
-| [554](554-a-suspended-portal-keeps-its-snapshot-and-needs-a-lease.md) | A suspended portal keeps its snapshot, and needs a lease |
-| [555](555-if-not-exists-waits-for-what-it-finds.md) | IF NOT EXISTS waits for what it finds |
-| [556](556-a-block-too-large-to-compress.md) | A build sends a block that is too large to compress as it is |
-| [557](557-a-build-leaves-the-disks-reserve.md) | A build leaves the disk's reserve |
-| [558](558-sizes-say-when-shards-are-missing.md) | Sizes say when shards are missing |
-| [559](559-close-a-statements-gates-together.md) | An ALTER TABLE closes all its gates together |
-| [560](560-two-waits-that-remain.md) | Two waits under a schema change remain |
-| [580](580-no-text-hides-its-depth.md) | Let no text hide its depth from the guard on the parser's stack |
-| [581](581-share-a-plan-only-if-literals-do-not-matter.md) | Share a plan only where a parameter means what its literal does |
-| [582](582-compute-a-volatile-key-once.md) | Compute a volatile key once, and other volatile columns after the sort |
-| [583](583-now-is-the-time-of-the-transaction.md) | Read the words now and today at the time of the transaction |
-| [584](584-refuse-what-would-mean-something-else.md) | Give PostgreSQL's value, or refuse |
-| [585](585-translate-regular-expressions.md) | Translate regular expressions, and do not pass them on |
-| [586](586-null-in-a-key-routed-by-range.md) | Route a search for a NULL primary key like any other key |
-| [587](587-check-the-text-of-a-view.md) | Check that a view's stored text means what was written |
-| [588](588-do-not-read-an-irreproducible-index.md) | Do not read an older index whose entries depend on the machine |
-| [610](610-never-follow-an-etcd-that-has-gone-back.md) | A node never follows an etcd that is behind what it has seen, nor empties its disk for one |
-| [611](611-an-etcd-log-without-a-commit-is-empty.md) | An etcd log that has committed nothing counts as an empty disk |
-| [612](612-two-nodes-both-run-etcd.md) | Two nodes both run a member of etcd |
-| [613](613-ask-beyond-the-members-before-a-cold-start.md) | Former members listen, and ask the nodes in --join, before they start without a leader |
-| [614](614-a-cluster-of-one-grows-only-by-its-command-line.md) | A cluster of one grows only once its command line names another node |
-| [615](615-a-bad-page-under-a-running-member.md) | A bad page under a running member of etcd restarts its node |
-| [640](640-an-old-store-beside-an-empty-log.md) | The log records how far the store must reach, even when it has no entries |
-| [641](641-check-the-store-before-pebble-deletes.md) | Check a store against its log before Pebble deletes any file |
-| [642](642-a-leaving-replica-still-counts.md) | A damaged node keeps its files for the shards that it is leaving, and until it has caught up |
-| [643](643-mark-how-far-an-only-copy-is-synced.md) | A shard's only replica records how far its log is synced |
-| [644](644-ready-means-caught-up.md) | A node is ready only once its replicas have caught up |
-| [645](645-check-a-builds-files-before-ingesting-them.md) | Each replica checks a build's files before it ingests them |
-| [646](646-give-up-a-snapshot-for-a-hung-disk.md) | A snapshot's sender gives up on a receiver that hangs |
-| [647](647-a-commit-does-not-wait-for-ever-for-hung-disks.md) | A leader stops waiting for a commit that its followers cannot log |
-| [648](648-start-again-after-a-twin.md) | A node starts again when another process has started under its name |
-| [649](649-count-a-long-frame-as-heartbeats.md) | The bytes of a long frame count as heartbeats |
-| [650](650-gateways-witness-what-a-shard-has-committed.md) | Gateways keep receipts, so that a shard which has lost every copy of a write stops |
-| [651](651-indexes-after-an-accepted-loss.md) | Indexes are not rebuilt after an operator has accepted a loss |
-| [670](670-keep-web-pages-out.md) | Loopback is no defence against a web page |
-| [671](671-keep-a-nodes-files-private.md) | A node's files are its owner's alone |
-| [672](672-forget-the-time-after-a-suspension.md) | A node forgets the time after a suspension |
-| [673](673-bound-sockets-by-the-limit-on-descriptors.md) | Connections cannot take the descriptors that files need |
-| [674](674-a-wait-for-the-time-ends.md) | A wait for a timestamp ends if the node has no time |
-| [675](675-charge-savepoints.md) | Savepoints are charged to their session |
-| [676](676-bound-proofs-and-stored-expressions.md) | Two costs of planning that no limit saw |
-| [677](677-count-index-entries-as-they-are-derived.md) | A commit counts its index entries as it derives them |
-| [678](678-end-a-client-that-stalls-with-shared-memory.md) | A client that stalls with memory that others wait for is disconnected |
-| [679](679-a-machine-whose-clocks-all-stop.md) | If all of a machine's clocks stop, only another machine can tell |
-| [680](680-withhold-pages-of-wide-rows.md) | A scan of many shards bounds its pages of wide rows |
-| [700](700-a-rename-frees-a-name.md) | A rename frees a name as a drop does |
-| [701](701-no-draw-from-a-reversed-sequence.md) | Refuse to draw from a sequence that an open transaction has reversed |
-| [702](702-restore-defaults-that-draw-from-identities.md) | Restore a default that draws from an identity after the tables |
-| [703](703-a-renamed-label-fails-a-backup.md) | A renamed label fails the backup that is running |
-| [704](704-an-altered-table-ends-a-backup-at-once.md) | An altered table ends a backup at once |
-| [705](705-the-checker-left-a-split-paused.md) | The checker resumes a split that it has paused |
-| [706](706-a-new-shard-waits-for-all-its-founders.md) | A new shard waits for all its founders |
-| [707](707-an-entry-that-reads-as-a-hard-state.md) | Notice an entry of etcd's log that reads as a hard state |
-| [708](708-a-paused-sort-leaves-its-slot.md) | A paused sort that waits for pages leaves its slot |
-| [710](710-a-migration-loses-no-write.md) | A migration in one block loses no write |
-| [711](711-validate-a-block-that-has-only-ddl.md) | Validate the reads of a SERIALIZABLE block that has only DDL |
-| [712](712-a-revoke-takes-effect-with-its-rows.md) | A REVOKE takes effect with its transaction's rows |
-| [713](713-catalogs-during-a-large-install.md) | Read the catalogs during a large install |
-| [714](714-a-dropped-user-cannot-fetch-or-commit.md) | A dropped user cannot fetch or commit |
-| [730](730-a-waiting-statement-meets-a-widened-column.md) | Fail a statement that meets a value which its definition does not allow |
-| [731](731-a-cascade-at-commit-follows-the-row.md) | Follow a parent to its last write when the commit runs an action |
-| [732](732-a-node-that-lacks-a-keys-column.md) | Have a node wait before it writes a reference that it cannot see |
-| [733](733-a-reference-to-a-parent-that-the-statement-deletes.md) | Refuse a reference to a parent that the same statement then deletes |
-| [734](734-a-last-csv-value-like-the-end-marker.md) | Keep a last CSV value that looks like the end marker |
-| [735](735-a-view-with-a-cast-to-boolean.md) | Accept a view with `'t'::boolean` again |
-| [736](736-restore-a-check-that-depends-on-the-session.md) | Restore a check that is not immutable after the rows |
-| [737](737-a-whole-row-in-a-view.md) | A whole row in a view keeps its old columns |
-| [750](750-a-child-cancels-its-inherited-locks-before-it-grants-more.md) | A new shard cancels the log's copy of its inherited locks before it grants more |
-| [751](751-if-not-exists-does-not-wait-for-a-job-that-waits-for-it.md) | IF NOT EXISTS does not wait for a job that waits for it |
-| [752](752-trying-to-break-the-fixes-for-locks-and-portals.md) | Trying to break the fixes for locks and portals |
-| [760](760-a-freed-value-failed-an-alter-table.md) | A freed value failed an ALTER TABLE with several builds |
-| [761](761-a-change-that-is-undone-fails-a-backup.md) | A change that is undone during a COPY still fails the backup |
-| [762](762-attempts-to-break-fixes-of-sql-backups-and-builds.md) | Attempts to break the fixes of SQL, backups, limits and builds |
-| [770](770-a-load-gives-up-on-a-full-disk.md) | A build on a single node gives up if the disk fills during a load |
-| [771](771-trust-disk-keeps-the-log-before-a-bad-end.md) | --trust-disk keeps an only copy's log up to its damaged end |
-| [772](772-an-independent-check-of-the-fixes-for-disks-and-etcd.md) | An independent check of the fixes for etcd and for damaged disks |
-| [780](780-distrust-indexes-after-an-accepted-loss.md) | After an accepted loss, no index is trusted until it is rebuilt |
-| [781](781-json-paths-through-equal-keys.md) | A JSON path tries each of an object's equal keys |
-| [782](782-volatile-aggregates-are-not-merged.md) | Equal aggregates with a volatile argument are computed apart |
-| [790](790-the-check-of-the-changed-tests.md) | An independent check of the changed tests |
-| [791](791-wait-for-a-sample-that-was-pausing.md) | Planning waits for a sample that was pausing |
-| [800](800-a-copy-by-key-or-of-a-replaced-table.md) | Count every read as a migration's copy |
-| [801](801-a-long-copy-before-the-ddl.md) | Keep the history of a copy that comes before its DDL |
-| [802](802-attempts-on-the-migration-and-key-fixes.md) | Attempts to break the fixes for migrations and new keys |
-| [810](810-a-suspect-index-refuses-the-statement.md) | A suspect index refuses the statement, and not only the commit |
-| [811](811-nothing-keeps-a-loss-from-being-noted.md) | A restart or a full queue does not keep a loss from being noted |
-| [812](812-attempts-on-the-late-fixes.md) | Attempts to break the late fixes |
-| [820](820-a-migration-around-a-job.md) | A migration around a job loses no write |
-| [821](821-a-view-keeps-what-its-literals-name.md) | A view keeps the relations that its literals name |
-| [822](822-hold-every-widened-type.md) | Hold every widened type to its old limit for a version |
-| [823](823-no-rows-under-a-changed-definition.md) | Show no row under a definition that its transaction has changed |
-| [824](824-a-dump-beside-a-migration.md) | A dump beside a migration is right, or fails |
-| [840](840-a-replaced-child-marks-its-parent.md) | A child that is deleted and inserted again marks its parent |
-| [841](841-an-old-orphan-may-change-its-key.md) | An old orphan may change its primary key |
-| [842](842-an-insert-hides-no-deleted-row.md) | An insert hides no deleted row from its snapshot |
-| [843](843-lock-only-what-the-outer-query-wants.md) | A subquery locks only what the outer query wants |
-| [844](844-divide-a-match-as-postgresql-does.md) | Divide a match among its groups as PostgreSQL does |
-| [845](845-do-not-read-an-index-of-older-patterns.md) | Do not read an index that holds older values of a pattern |
-| [846](846-three-small-differences.md) | Sort keys, schemas in column names, and the time zone of a portal |
-| [847](847-listed-differences-and-older-fixes.md) | The listed differences, and attempts on older fixes |
-| [860](860-a-lost-end-stays-marked.md) | A log that has lost its end stays marked until the loss is recorded |
-| [861](861-a-loss-with-a-removed-peer.md) | A replica that has lost data announces that, if one of its peers has been removed |
-| [862](862-a-founder-answers-once-its-log-is-synced.md) | A founder of a new shard answers only once its log has the shard |
-| [863](863-a-node-of-several-keeps-its-join.md) | A node of a cluster of several refuses to run without its --join |
-| [864](864-ranges-and-foreign-keys-after-a-loss.md) | After a loss, no occupancy record is trusted, and no foreign key counts as proven |
-| [865](865-receipts-outlast-a-restart.md) | Receipts are kept on a third disk |
-| [866](866-a-rewrite-that-spans-a-loss.md) | A rewrite that spans a loss fails |
-| [867](867-attempts-on-the-last-fixes.md) | Attempts to break the last fixes |
-| [880](880-confirm-the-time-before-each-statement.md) | Other nodes confirm the time before each statement |
-| [881](881-a-slow-commit-needs-the-nodes-lease.md) | A slow commit is sent only while its node has a lease |
-| [882](882-attempts-on-the-bounds-for-hostile-clients.md) | Attempts on the bounds for hostile clients |
-| [900](900-a-row-lock-and-a-rewrite.md) | A row's lock had two holders after a rewrite |
-| [901](901-a-moved-row-after-a-rewrite.md) | An update skipped a row that had followed a rewrite and then moved |
-| [902](902-own-rows-and-a-volatile-default.md) | An open transaction's rows lost a volatile default |
-| [903](903-a-cascade-through-a-duplicate.md) | A cascade through a duplicate deleted another row's children |
-| [904](904-a-new-orphan-under-a-key-that-is-not-valid.md) | A new orphan under a deferred key that its transaction had added |
-| [905](905-a-check-and-a-new-time-zone.md) | A check was not validated when its column gained a time zone |
-| [906](906-a-commit-ran-an-action-in-place-of-a-check.md) | A commit ran an action in place of a deferred check |
-| [907](907-set-default-is-not-deferred.md) | The check after SET DEFAULT was deferred |
-| [908](908-a-whole-row-and-a-later-not-null.md) | A whole row was NULL at a snapshot from before SET NOT NULL |
-| [909](909-a-key-taken-and-given-up-again.md) | A key that a transaction took and gave up again left an orphan, or lost another's children |
-| [910](910-attempts-on-foreign-keys-and-alter-table.md) | Attempts to break foreign keys and ALTER TABLE |
-| [920](920-a-join-reads-a-subquery-with-ties-once.md) | A join reads a subquery with ties only once |
-| [921](921-six-small-differences-in-queries.md) | Six small differences from PostgreSQL in queries |
-| [922](922-a-key-may-repeat-a-subquery.md) | A key may repeat a subquery of the select list |
-| [923](923-attempts-on-the-planner.md) | Attempts on the planner and the executor |
-| [940](940-serializable-remembers-a-missing-parent.md) | SERIALIZABLE remembers a parent that was missing |
-| [941](941-a-lost-lock-is-not-waited-for.md) | A transaction does not wait for a row lock that it has lost |
-| [942](942-row-locks-through-a-split.md) | A split keeps every row lock, and a statement's order of locking |
-| [960](960-a-backup-beside-a-node-that-is-behind.md) | A backup's definitions fit its rows while a node is a version behind |
-| [961](961-a-restore-waits-for-its-own-jobs.md) | A restore waits for the jobs of its earlier tries |
-| [962](962-a-restore-took-other-objects-for-its-own.md) | A restore took other objects for its own |
-| [963](963-three-definitions-that-came-back-otherwise.md) | Three definitions that came back otherwise |
-| [964](964-held-http-connections-keep-nobody-out.md) | HTTP connections that are held open keep nobody out |
-| [965](965-a-slow-reader-gives-up-shared-memory.md) | A slow reader gives up memory that others wait for |
-| [966](966-an-open-block-undid-a-demotion.md) | An open block undid a demotion |
-| [967](967-a-restore-locked-itself-out.md) | A restore locked itself out |
-| [968](968-a-backup-stays-in-its-directory.md) | A backup stays in its directory |
-| [969](969-a-new-user-saw-a-namesakes-sessions.md) | A new user saw the sessions of a dropped namesake |
-| [990](990-the-row-id-tells-a-whole-row.md) | The row id tells whether an outer join has found a row |
-| [991](991-a-parallel-dump-notices-new-labels.md) | A parallel dump notices new names and labels |
-| [992](992-a-postponed-drop-changed-its-statement.md) | A postponed DROP COLUMN changed what its statement did |
-| [993](993-five-more-copies.md) | Five more ways in which a migration lost a write |
-| [994](994-a-lock-at-the-end-of-a-rewrite.md) | A row's lock had two holders at the end of a rewrite |
-| [995](995-attempts-on-the-fixes-for-sql.md) | Attempts on the fixes for migrations, locks, foreign keys and the planner |
-| [1010](1010-a-frozen-node-went-by-old-users.md) | A node that was frozen went by its old users and tables |
-| [1011](1011-a-build-waited-for-a-client-behind-a-split.md) | A build waited for a client, behind a split |
-| [1012](1012-two-old-disks-of-three.md) | Two old disks of three: no fix is possible, and their age does not matter |
-| [1013](1013-attempts-on-disks-time-locks-and-backups.md) | Attempts on the fixes for disks, time, locks and backups |
-| [1030](1030-start-a-build-again.md) | A build starts again when a write has left out its entries |
-| [1031](1031-bound-the-wait-of-the-last-round.md) | A write waits for about a second at most in the last round |
-| [1032](1032-ask-the-gateway-for-its-lease.md) | A leader asks a slow commit's gateway for its node's lease |
-| [1033](1033-what-a-schema-change-waits-for.md) | A paused split gives way, and other waits that must stay |
-| [1050](1050-charge-wide-rows.md) | Wide rows are charged before they are fetched |
-| [1051](1051-deadlocks-of-advisory-and-row-locks.md) | Deadlocks that have both advisory locks and row locks are found |
-| [1052](1052-one-timeout-for-a-statement.md) | A timeout covers all of a statement, and its commit |
-| [1053](1053-a-hunt-with-hostile-statements.md) | What some 200 hostile statements found |
-| [1070](1070-a-full-node-deletes-what-was-dropped.md) | A full node deletes what was dropped, ahead of its log |
-| [1071](1071-a-broken-replica-and-sst-sets.md) | A broken replica fetches and serves SST sets, and one that waits for a set does not lead |
-| [1072](1072-a-crash-in-etcd-restarts-the-node.md) | A crash inside etcd starts the node again |
-| [1073](1073-remove-a-dead-voter-at-once.md) | Remove a dead voter of etcd as soon as its successor votes |
-| [1074](1074-scrub-idle-files.md) | Scrub the store's files in the background |
-| [1075](1075-kills-during-changes-of-a-cluster.md) | Kills during a first start, a join, a split, a drain, a removal, an upgrade and a restore |
-| [1090](1090-small-writes-starved-a-large-statement.md) | A statement that is run again keeps its locks |
-| [1091](1091-row-locks-and-growth-in-the-checker.md) | Row locks, growth and missing files in torture and the simulation |
-| [1110](1110-a-second-check-of-the-changed-tests.md) | A second independent check of the changed tests |
-| [1120](1120-a-function-keeps-its-values.md) | A function keeps its values, and format version 4 corrects them by new ones |
-| [1130](1130-a-stalled-gateway-keeps-its-locks.md) | A gateway keeps its row locks until its connection fails |
-| [1131](1131-live-before-serving.md) | A node is live before it serves |
-| [1132](1132-failures-under-a-load-of-200.md) | Failures under the race detector, at a load of 200 |
-| [1140](1140-a-block-forgot-what-it-had-altered.md) | A block forgot what it had altered |
-| [1141](1141-attempts-on-migrations-and-row-locks.md) | Attempts on the fixes for migrations and row locks |
-| [1155](1155-breaking-the-fixes-for-full-disks-and-crashes.md) | Breaking the fixes for full disks, broken replicas and crashes in etcd |
-| [1170](1170-give-way-to-a-late-renewal.md) | Clients give way to a late renewal |
-| [1185](1185-a-stopping-node-waits-for-a-successor.md) | A stopping node waits for a successor |
-| [1186](1186-kept-locks-cost-others-no-deadlock.md) | Kept locks cost no other transaction a deadlock |
-| [1200](1200-an-incomplete-index-proves-nothing.md) | An index that lacks a write's entries proves nothing about the rows |
-| [1201](1201-a-cancelled-alter-table-started-again.md) | A cancelled ALTER TABLE started again |
-| [1202](1202-attempts-on-the-builds-that-start-again.md) | Attempts on the builds that start again |
-| [1215](1215-trying-to-break-the-fixes-for-wide-rows-and-timeouts.md) | Trying to break the fixes for wide rows and timeouts |
-| [1230](1230-restore-rows-that-met-former-values.md) | Restore rows that met only a pattern's former values |
-| [1231](1231-trying-to-break-format-version-4.md) | Trying to break format version 4 |
-| [1240](1240-a-view-keeps-an-index-that-it-names.md) | A view keeps an index that it names |
-| [1241](1241-a-portal-in-a-failed-block.md) | A portal in a failed block reports the failure |
-| [1242](1242-ddl-obeys-lock-timeout.md) | DDL's wait for another's change obeys lock_timeout |
-| [1243](1243-a-test-for-each-open-bug.md) | A test for each open wrong answer and error |
-| [1244](1244-substring-took-a-pattern-for-a-position.md) | `substring` took a pattern for a position |
-| [1255](1255-attempts-on-a-commit-that-gives-up.md) | Attempts on a commit that gives up |
-| [1270](1270-breaking-what-a-block-remembers.md) | Breaking what a block remembers |
-| [1280](1280-a-third-check-of-changed-tests.md) | An independent check of the last changes to tests |
-| [1290](1290-attempts-on-giving-way-and-deadlock-victims.md) | Attempts on giving way, stopping, and deadlock victims |
-| [1300](1300-writes-lost-between-a-blocks-commits.md) | Writes lost between a block's commits |
-| [1301](1301-a-block-took-its-job-for-a-writer.md) | A block took its own job for another writer |
-| [1310](1310-attempts-on-the-last-small-fixes.md) | Attempts on the last small fixes |
-| [1320](1320-a-starting-node-has-no-lease.md) | A node that is starting has no lease for a slow commit |
-| [1330](1330-check-the-promises-before-the-release.md) | An independent check of the promises at c440a16 |
-| [1331](1331-the-scale-of-a-logarithm.md) | A logarithm had one digit fewer than in PostgreSQL |
-| [1332](1332-the-last-bit-of-an-intervals-epoch.md) | The last bit of an interval's epoch |
-| [1333](1333-a-cost-of-two-digits.md) | A function's cost of two digits was read as its first |
-| [1340](1340-breaking-the-fixes-between-commits.md) | Breaking the fixes for writes between a block's commits |
-| [1345](1345-a-backfill-overwrote-its-new-column.md) | A backfill overwrote a write to its new column |
-| [1350](1350-a-refill-brought-a-deleted-row-back.md) | A refill brought a deleted row back under another key |
-| [1355](1355-breaking-the-fix-for-a-backfill.md) | Breaking the fix for a backfill's new column |
-| [1360](1360-deadlocks-used-up-the-retries.md) | Lost deadlocks used up a statement's time for retries |
-| [1370](1370-a-drained-nodes-removal-counted-as-a-loss.md) | A drained node's removal counted as a loss |
-| [1371](1371-a-count-was-shown-before-it-was-stored.md) | A count of reads was shown before it was stored |
-| [1372](1372-a-clean-stop-lost-counts-of-reads.md) | A clean stop lost some counts of reads |
-| [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock |
-| [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` |
-| [1390](1390-a-false-error-after-a-lost-lock.md) | A lost lock gave false errors of every kind that depends on rows |
-| [1391](1391-retries-after-deadlocks-starved.md) | Statements that were run again after deadlocks starved |
-| [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival |
-| [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors |
-| [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value |
-| [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads |
-| [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed |
-| [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key |
-| [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value |
-| [1403](1403-a-block-took-its-own-job-for-a-writer.md) | A block with one snapshot took its own job for a writer |
-| [1404](1404-three-limits-of-taint-are-bugs.md) | Three limits of taint are open bugs |
-| [1410](1410-charge-locked-wide-rows.md) | Locks on wide rows, and the blocks under them, passed the memory |
-| [1411](1411-charge-locks-that-no-write-covers.md) | Locks that no write covered were not charged |
-| [1412](1412-count-waits-before-a-statement.md) | `statement_timeout` did not count the waits before a statement |
-| [1413](1413-charge-a-long-row-of-a-copy.md) | A long row of a `COPY` was not charged |
-| [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged |
-| [1415](1415-a-scan-kept-its-turn.md) | A slow scan kept its turn, and stalled the node's other reads |
-| [1416](1416-a-locks-holder-waited-for-its-waiters.md) | The holder of a wide row's lock waited for its waiters' memory |
-| [1417](1417-locked-rows-took-the-room-for-ordinary-ones.md) | Locked wide rows took the room for ordinary ones |
-| [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row |
-| [1419](1419-rollback-to-hid-a-lock-from-its-holder.md) | ROLLBACK TO hid a wide row's lock from its holder |
-| [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout |
-| [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart |
-| [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself |
-| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves |
-| [1430](1430-date-part-rounds-as-postgresql-does.md) | `date_part` rounds as PostgreSQL does, from format version 5 |
-| [1431](1431-older-constraints-go-by-corrected-values.md) | Older constraints go by the corrected values |
-| [1432](1432-a-view-does-not-fail-a-backup.md) | A view that cannot be printed does not fail a backup |
-| [1433](1433-a-restore-sets-a-check-aside.md) | A restore sets aside a check that the rows no longer meet |
-| [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made |
-| [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern |
-| [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement |
-| [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows |
-| [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build |
-| [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded |
-| [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one |
-| [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard |
-| [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker |
-| [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build |
-| [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down |
-| [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found |
-| [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` |
-| [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` |
-| [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads |
-| [1454](1454-a-dead-sessions-job-lock-gave-a-false-deadlock.md) | A dead session's job lock gave a false deadlock |
-| [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads |
-| [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled |
-| [1461](1461-an-empty-label.md) | `ALTER TYPE` can refer to the empty label |
-| [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown |
-| [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by |
-| [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads |
-| [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum |
-| [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key |
-| [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed |
-| [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` |
-| [1470](1470-a-start-in-2262-made-rows-unreadable.md) | One start with an absurd wall clock made all rows unreadable |
-| [1471](1471-what-the-wall-clock-can-still-end.md) | The wall clock can still end advisory locks and retained snapshots |
-| [1480](1480-the-drop-of-a-searched-index-failed-writes.md) | The drop of a searched index failed every write |
-| [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper |
-| [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time |
-| [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` |
-| [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies |
-| [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it |
-| [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view |
-| [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition |
-| [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next |
-| [1520](1520-keep-a-parent-until-its-children-serve.md) | Keep a parent until its children serve |
-| [1521](1521-a-parent-fills-its-children-again.md) | A parent fills its children again |
-| [1522](1522-a-deposed-leader-of-a-child.md) | A deposed leader of a child had a loss announced |
-| [1523](1523-disks-from-before-a-split-under-way.md) | Disks from before a split that is under way left it waiting for ever |
-| [1524](1524-a-kept-parent-was-not-counted.md) | A kept parent was not counted as a replica |
-| [1525](1525-a-stale-map-had-a-loss-announced.md) | A stale map had a loss announced |
-| [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it |
-| [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority |
-| [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses |
-| [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late |
-| [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements |
-| [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time |
-| [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed |
-| [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed |
-| [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept |
-| [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids |
-| [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again |
-| [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints |
-| [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade |
-| [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids |
-| [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation |
-| [1546](1546-an-index-change-failed-a-write-with-returning.md) | An index change failed a write with RETURNING |
-| [1547](1547-a-job-ran-a-newer-cascade.md) | A job in a block ran a newer cascade |
-| [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read |
-| [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed |
-| [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back |
-| [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one |
-| [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column |
-| [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block |
-| [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners |
-| [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again |
-| [1562](1562-breaking-the-comparison-of-shards.md) | Breaking the comparison of shards |
-| [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found |
-| [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job |
-| [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped |
-| [1600](1600-a-fourth-check-of-changed-tests.md) | A fourth independent check of the changed fault tests |
-| [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE |
-| [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed |
-| [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row |
-| [1620](1620-a-dump-lost-a-security-barrier.md) | A dump lost a security barrier |
-| [1621](1621-a-revoke-from-the-owner.md) | A REVOKE from the owner did nothing |
-| [1622](1622-a-snapshot-from-before-a-grant.md) | A made-up snapshot showed rows from before a GRANT |
-| [1623](1623-a-condition-inside-except.md) | A condition was pushed into EXCEPT and INTERSECT |
-| [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way |
-| [1625](1625-a-former-owner-kept-its-grants.md) | A former owner kept its grants |
-| [1626](1626-a-timekeeper-that-cannot-call-out.md) | A timekeeper that cannot call a node takes its time away |
-| [1640](1640-a-restore-cut-bpchar-to-one-character.md) | A restore cut a `bpchar` column to one character |
-| [1641](1641-a-table-that-no-restore-could-make.md) | `CREATE TABLE AS` made a table that no restore could make |
-| [1642](1642-an-identity-that-stopped-a-restore.md) | An identity column's sequence could stop a restore |
-| [1643](1643-half-a-revoke.md) | A `REVOKE` from several users could stop half way |
-| [1644](1644-conflicting-options-of-a-role.md) | Of two conflicting options of a role, the last one won |
-| [1646](1646-restoring-what-an-earlier-release-wrote.md) | An earlier backup of a system type or a narrowed identity could not be restored |
-| [1647](1647-a-view-of-a-column-that-became-text.md) | A view of a column that had become `text` stopped a restore |
-| [1648](1648-an-array-that-starts-at-zero.md) | An array that starts at 0 stopped a restore |
-| [1649](1649-a-materialized-regclass.md) | A `regclass` in a materialized view kept its old name |
-| [1650](1650-refresh-after-the-users.md) | A restore refreshed materialized views before it made the users |
-| [1651](1651-a-drop-with-one-name-twice.md) | A `DROP` that named a view or a sequence twice failed |
-| [1652](1652-like-copies-comments.md) | `LIKE ... INCLUDING COMMENTS` copied no comments |
-| [1653](1653-an-enum-whose-name-begins-with-char.md) | An enum whose name began with `char"` stopped a restore |
-| [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number |
-| [1660](1660-a-block-discarded-what-it-had-added.md) | A block discarded a write to what it had added |
-| [1661](1661-a-conversion-overwrote-a-new-column.md) | A conversion overwrote a write to a new column |
-| [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job |
-| [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default |
-| [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one |
-| [1665](1665-a-block-with-a-snapshot-did-not-watch.md) | A block with a snapshot discarded a write to what it had added |
-| [1666](1666-breaking-the-watch-on-added-columns.md) | An independent check of the watch on added columns |
-| [1680](1680-the-last-check-of-the-promises.md) | The last check of the promises |
-| [1700](1700-a-sleep-outlasted-its-timeout.md) | A sleep outlasted its timeout |
+| Kept | Rejected, and why | Its commit | Journal |
+|---|---|---|---|
+| The interval clock | A batched timestamp oracle: a quarter less peak, twice the latency of a read | `c6effed` | [70](070-keep-the-interval-clock.md) |
+| Pacing by feedback | Fixed shares and OS priority: faster, with a p99 of up to hundreds of ms | `0fd170d` | [74](074-keep-feedback-pacing.md) |
+| A worker process on a few cores | Idle priority on all cores: twice the time on shared cores, and more harm | `76582b1` | [400](400-confine-the-worker-to-a-few-cores.md) |
+| One replica builds the files | Each builds its own: 1.7 times the CPU | `36e4bc2` | [78](078-build-sst-files-on-one-replica.md) |
+| Our own framing | gRPC streams: 7-11% more CPU | `3531754` | [71](071-keep-our-framing-over-grpc.md) |
+| Reads at the leader | Current reads at a follower: half the messages, the same CPU, slower writes | `164ca0f` | [112](112-no-follower-reads.md) |

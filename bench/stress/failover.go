@@ -10,6 +10,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/jackc/pgx/v5"
+
 	"ledgerline/internal/tools/overload"
 	"ledgerline/internal/tools/scrape"
 	"ledgerline/internal/tools/supervisor"
@@ -25,6 +28,10 @@ const (
 	settling = 6 * time.Second
 	// A slow machine is given adapting to shed its work, before the latency is measured.
 	adapting = 12 * time.Second
+	// stallTime is for how long in each second the fault "stall" stops a node.
+	stallTime = 200 * time.Millisecond
+	// The latency is back when no later window has a p99 above twice that from before the fault, plus backMargin.
+	window, backMargin = 500 * time.Millisecond, 5 * time.Millisecond
 )
 
 // roles are those that the victims take turns to have, by their labels in the metric ledgerline_role.
@@ -53,21 +60,24 @@ var faultKinds = map[string]fault{
 		b.network.slow.Store(victim)
 		return func() { b.network.slow.Store(nil) }
 	}},
-	"starve": {slows: true, begin: starve},
+	"starve": {slows: true, begin: func(_ *bench, victim *supervisor.Node) func() { return stutter(victim, *slowness, *slowness) }},
+	"stall": {begin: func(_ *bench, victim *supervisor.Node) func() {
+		return stutter(victim, stallTime, time.Second-stallTime)
+	}},
 }
 
-// starve lets a node run for only half of the time, as a CPU quota would.
-func starve(_ *bench, victim *supervisor.Node) (end func()) {
+// stutter stops a node and lets it run in turn, as a CPU quota would.
+func stutter(victim *supervisor.Node, stopped, running time.Duration) (end func()) {
 	stop := make(chan struct{})
 	go func() {
 		for {
 			victim.Signal(syscall.SIGSTOP)
-			time.Sleep(*slowness)
+			time.Sleep(stopped)
 			victim.Signal(syscall.SIGCONT)
 			select {
 			case <-stop:
 				return
-			case <-time.After(*slowness):
+			case <-time.After(running):
 			}
 		}
 	}()
@@ -83,26 +93,53 @@ type clients struct {
 
 // An observation is what the clients of the nodes other than the victim saw in some period.
 type observation struct {
-	gap, sharedGap, p99 time.Duration
-	errors              map[overload.Failure]int
+	gap, sharedGap, p99, slowest time.Duration
+	windows                      []time.Duration // the p99 of each
+	errors                       map[overload.Failure]int
 }
 
-// failover hits the nodes with faults in turn, at half of the peak.
+// backAfter returns how long it took until the latency was back.
+func (o observation) backAfter(before observation) time.Duration {
+	for i, p99 := range slices.Backward(o.windows) {
+		if p99 > 2*before.p99+backMargin {
+			return time.Duration(i+1) * window
+		}
+	}
+	return 0
+}
+
+// rebuildIndex drops an index, and builds it again.
+func rebuildIndex(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "DROP INDEX IF EXISTS by_note")
+	if err == nil {
+		_, err = conn.Exec(ctx, "CREATE INDEX by_note ON items (owner, note)")
+	}
+	return err
+}
+
+// failover hits the nodes with faults in turn.
 func (b *bench) failover(ctx context.Context) error {
-	rate := *failoverRate
+	rate := *load
 	if rate == 0 {
-		rate = b.phase(ctx, "peak", calmConnections, 0, calmDuration) / 2
+		rate = b.phase(ctx, "peak", calmConnections, 0, calmDuration) * *peakShare
+	}
+	rows, shared := probeRows, sharedRows*sharers
+	if !*probing {
+		rows, shared = 0, 0
 	}
 	var all []clients
 	for _, node := range b.Nodes {
-		c := clients{node: node, rows: startProbe(ctx, node.DSN, probeRows, touchRow), shared: startProbe(ctx, node.DSN, sharedRows*sharers, touchSharedRow)}
+		c := clients{node: node, rows: startProbe(ctx, node.DSN, rows, touchRow), shared: startProbe(ctx, node.DSN, shared, touchSharedRow)}
 		c.load = overload.Start(ctx, overload.Options{DSNs: []string{node.DSN}, Connections: failoverConnections, Rate: rate / float64(len(b.Nodes)), Request: b.request})
 		defer c.load.Stop()
 		defer c.rows.Stop()
 		defer c.shared.Stop()
 		all = append(all, c)
 	}
-	fmt.Println("\n| Trial | Fault | Victim's roles | Taken over in, s | Gap, s | Of a shared row, s | p99 before, ms | During | Errors | On its return: gap, s | Of a shared row, s | p99, ms | Errors |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|")
+	if *building {
+		defer overload.Start(ctx, overload.Options{DSNs: b.DSNs(), Connections: 1, Request: rebuildIndex}).Stop()
+	}
+	fmt.Println("\n| Trial | Fault | Victim's roles | Taken over in, s | Gap, s | Of a shared row, s | p99 before, ms | During | Slowest | Back after, s | Errors | On its return: gap, s | Of a shared row, s | p99, ms | Errors |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|")
 	kinds := strings.Split(*faults, ",")
 	var gaps []time.Duration
 	for i := range *trials {
@@ -148,8 +185,9 @@ func (b *bench) trial(ctx context.Context, all []clients, f fault, round int) (t
 		time.Sleep(probePause)
 	}
 	after := observe(all, victim, settling)
-	fmt.Printf("| %s | %.1f | %.2f | %.2f | %d | %d | %s | %.2f | %.2f | %d | %s |\n", held, (<-takeover).Seconds(), during.gap.Seconds(), during.sharedGap.Seconds(),
-		before.p99.Milliseconds(), during.p99.Milliseconds(), describe(during.errors), after.gap.Seconds(), after.sharedGap.Seconds(), after.p99.Milliseconds(), describe(after.errors))
+	fmt.Printf("| %s | %.1f | %.2f | %.2f | %d | %d | %d | %.1f | %s | %.2f | %.2f | %d | %s |\n", held, (<-takeover).Seconds(), during.gap.Seconds(), during.sharedGap.Seconds(),
+		before.p99.Milliseconds(), during.p99.Milliseconds(), during.slowest.Milliseconds(), during.backAfter(before).Seconds(),
+		describe(during.errors), after.gap.Seconds(), after.sharedGap.Seconds(), after.p99.Milliseconds(), describe(after.errors))
 	return max(during.gap, during.sharedGap), err
 }
 
@@ -199,8 +237,20 @@ func (b *bench) chooseVictim(ctx context.Context, round int) (victim *supervisor
 
 // observe waits, and returns what the clients have seen since it last returned.
 func observe(all []clients, victim *supervisor.Node, wait time.Duration) observation {
-	time.Sleep(wait)
 	o, latency := observation{errors: map[overload.Failure]int{}}, overload.NewHistogram()
+	for range max(1, wait/window) {
+		time.Sleep(min(wait, window))
+		recent := o.take(all, victim)
+		o.windows = append(o.windows, time.Duration(recent.ValueAtQuantile(99))*time.Microsecond)
+		latency.Merge(recent)
+	}
+	o.p99, o.slowest = time.Duration(latency.ValueAtQuantile(99))*time.Microsecond, time.Duration(latency.Max())*time.Microsecond
+	return o
+}
+
+// take adds the gaps and errors since the clients were last asked, and returns the latencies.
+func (o *observation) take(all []clients, victim *supervisor.Node) *hdrhistogram.Histogram {
+	latency := overload.NewHistogram()
 	for _, c := range all {
 		load, gap, sharedGap := c.load.Take(), c.rows.takeGap(), c.shared.takeGap()
 		stats := []overload.Stats{load, c.rows.Take(), c.shared.Take()}
@@ -215,6 +265,5 @@ func observe(all []clients, victim *supervisor.Node, wait time.Duration) observa
 			}
 		}
 	}
-	o.p99 = time.Duration(latency.ValueAtQuantile(99)) * time.Microsecond
-	return o
+	return latency
 }

@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,6 +24,8 @@ const (
 	maxChunks = 1024
 	// healPoll is how soon traffic resumes after a partition.
 	healPoll = 5 * time.Millisecond
+	// Jitter is log-normal. With -round-trip 1ms and -jitter 2ms, this gives about the p50 and p99 of shared virtual machines.
+	jitterSigma = 1.4
 )
 
 // A network makes the nodes reach each other through TCP proxies, which delay every byte and can slow
@@ -141,7 +145,7 @@ func (n *network) copy(from, to net.Conn, touches func(*supervisor.Node) bool) {
 		if err != nil {
 			return
 		}
-		due := time.Now().Add(n.delay)
+		due := time.Now().Add(n.delay + time.Duration(math.Exp(jitterSigma*(rand.NormFloat64()-jitterSigma/2))*float64(*jitter/2)))
 		if touches(n.slow.Load()) {
 			due = due.Add(*slowness / 2)
 		}

@@ -3,34 +3,88 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/supervisor"
 )
 
 func backupCommand() *cobra.Command {
 	var options backup.Options
 	command := copyingCommand(&options, "Backed up", backup.Backup)
-	command.Use, command.Short = "backup --to DIR", "Copy one consistent snapshot of a running cluster to a directory"
-	command.Long = `Copy one consistent snapshot of a running cluster to a directory: its tables, indexes,
+	command.Use, command.Short = "backup --to DIR-OR-URL", "Copy one consistent snapshot of a running cluster to a directory or a bucket"
+	command.Long = `Copy one consistent snapshot of a running cluster to a directory or a bucket: its tables, indexes,
 sequences and users. All nodes send rows at once, and yield to the traffic as an index build does.
-If it is interrupted, the same command goes on from there.`
+If it is interrupted, the same command goes on from there.
+
+A URL is s3://bucket/prefix. It needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, and
+AWS_ENDPOINT_URL unless the storage is Amazon's.`
+	command.AddCommand(verifyCommand())
 	flags := command.Flags()
-	flags.StringVar(&options.Dir, "to", "", "a new or empty `directory`")
+	flags.StringVar(&options.Dir, "to", "", "a new or empty `directory`, or s3://bucket/prefix")
+	flags.BoolVar(&options.Incremental, "incremental", false, "add the changes since the backup that is there, and have the cluster keep those to come")
 	flags.BoolVar(&options.FullPace, "full-pace", false, "do not yield to the traffic")
 	flags.DurationVar(&options.ResumeFor, "resume-for", backup.DefaultResumeFor, "how long the cluster keeps the snapshot, and so all later versions of rows, after an interruption")
 	_ = command.MarkFlagRequired("to")
 	return command
 }
 
+func verifyCommand() *cobra.Command {
+	options, scratch := backup.Options{RetryTimeout: backup.DefaultRetryTimeout}, ""
+	command := &cobra.Command{
+		Use: "verify --from DIR-OR-URL", Short: "Check that a backup can be restored", Args: cobra.NoArgs,
+		Long: `Check that a backup is finished, and that each file has its checksum and unpacks to its number of rows.
+With --restore-in, also restore it into a temporary node, which tries every statement, row, index and constraint.`,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.Progress = command.ErrOrStderr()
+			return summarize(command, "Verified", func(ctx context.Context) (backup.Summary, error) {
+				if scratch == "" {
+					return backup.Verify(ctx, options.Dir)
+				}
+				return rehearseRestore(ctx, options, scratch)
+			})
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Dir, "from", "", "the backup's `directory` or URL")
+	flags.StringVar(&scratch, "restore-in", "", "a `directory` with room for one copy of the data")
+	flags.Bool("json", false, "print JSON")
+	_ = command.MarkFlagRequired("from")
+	return command
+}
+
+// rehearseRestore restores into a node that is gone afterwards. The node asks for a login, since other users of the machine can reach it.
+func rehearseRestore(ctx context.Context, options backup.Options, scratch string) (_ backup.Summary, err error) {
+	node := supervisor.Options{Nodes: 1, Secure: true}
+	if node.Binary, err = os.Executable(); err != nil {
+		return backup.Summary{}, err
+	}
+	if node.Dir, err = os.MkdirTemp(scratch, "ledgerline-verify"); err != nil {
+		return backup.Summary{}, err
+	}
+	defer os.RemoveAll(node.Dir)
+	cluster, err := supervisor.Open(node)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer cluster.Close()
+	if err := cluster.Start(ctx); err != nil {
+		return backup.Summary{}, err
+	}
+	options.DSNs = cluster.DSNs()
+	return backup.Restore(ctx, options)
+}
+
 func restoreCommand() *cobra.Command {
 	var options backup.Options
 	var verifyOnly bool
 	command := copyingCommand(&options, "Restored", backup.Restore)
-	command.Use, command.Short = "restore --from DIR", "Load a backup into an empty cluster of any size"
+	command.Use, command.Short = "restore --from DIR-OR-URL", "Load a backup into an empty cluster of any size"
 	command.Long = `Load a backup into an empty cluster of any size. A damaged or unfinished backup is refused
 before anything is written. If it is interrupted, the same command goes on from there.`
 	restore := command.RunE
@@ -40,7 +94,8 @@ before anything is written. If it is interrupted, the same command goes on from 
 		}
 		return summarize(command, "Verified", func(ctx context.Context) (backup.Summary, error) { return backup.Verify(ctx, options.Dir) })
 	}
-	command.Flags().StringVar(&options.Dir, "from", "", "the backup's `directory`")
+	command.Flags().StringVar(&options.Dir, "from", "", "the backup's `directory` or URL")
+	command.Flags().StringVar(&options.At, "at", "", "the `time` to restore, with its zone, or a timestamp (default the latest)")
 	command.Flags().BoolVar(&verifyOnly, "verify-only", false, "check the backup's files, and connect to nothing")
 	_ = command.MarkFlagRequired("from")
 	return command
@@ -72,5 +127,8 @@ func summarize(command *cobra.Command, did string, run func(context.Context) (ba
 	seconds := time.Since(began).Seconds()
 	_, err = fmt.Fprintf(command.OutOrStdout(), "%s %s rows of %d tables in %.1f s (%s rows a second). The backup takes %s, and is as of %s.\n",
 		did, humanize.Comma(s.Rows), s.Tables, seconds, humanize.Comma(int64(float64(s.Rows)/seconds)), humanize.Bytes(uint64(s.Bytes)), s.TakenAt.Format(time.RFC3339))
+	if covers := strings.Join(s.Covers, ", and "); err == nil && strings.Contains(covers, " ") {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Its increments have %s changes to those rows. It covers %s.\n", humanize.Comma(s.Changes), covers)
+	}
 	return err
 }

@@ -31,8 +31,8 @@ func main() {
 		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 	}
 	cobra.EnableCommandSorting = false
-	root.AddCommand(demoCommand(), devCommand(), startCommand(), statusCommand(), jobsCommand(), nodeCommand(), shardsCommand(), certsCommand(),
-		backupCommand(), restoreCommand(), workloadCommand(), tortureCommand(), versionCommand(), workerCommand())
+	root.AddCommand(demoCommand(), devCommand(), startCommand(), initCommand(), statusCommand(), jobsCommand(), nodeCommand(), shardsCommand(), certsCommand(),
+		backupCommand(), restoreCommand(), importCommand(), workloadCommand(), tortureCommand(), versionCommand(), workerCommand())
 	if err := root.ExecuteContext(ctx); err != nil {
 		if status, ok := errors.AsType[exitStatus](err); ok {
 			os.Exit(int(status))

@@ -138,6 +138,7 @@ func (to outputs) publish(result *report.Run, out io.Writer) error {
 func clientCommand() *cobra.Command {
 	var dsns []string
 	var address string
+	var overflow []string
 	var untilEOF bool
 	command := &cobra.Command{
 		Use:   "client --listen ADDRESS",
@@ -160,11 +161,12 @@ It prints the address that it listens at. Anybody who reaches that can steer the
 					cancel()
 				}()
 			}
-			return workload.ServeClient(ctx, listener, dsns)
+			return workload.ServeClient(ctx, listener, dsns, overflow)
 		},
 	}
 	addDSNFlag(command.Flags(), &dsns)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:0", "the `address` to listen at")
+	command.Flags().StringSliceVar(&overflow, "overflow-dsn", nil, "nodes that get half of the connections, and requests only while the other half is busy")
 	command.Flags().BoolVar(&untilEOF, "until-eof", false, "exit when standard input ends")
 	return command
 }

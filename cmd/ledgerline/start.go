@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,6 +24,7 @@ import (
 	"ledgerline/internal/node"
 	"ledgerline/internal/resource/crash"
 	"ledgerline/internal/resource/tuning"
+	"ledgerline/internal/sql/settings"
 )
 
 func startCommand() *cobra.Command {
@@ -30,9 +34,10 @@ func startCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "start --dir DIR",
 		Short: "Run one node",
-		Long: `Run one node. Alone, it is a whole database on loopback.
+		Long: `Run one node. With no --listen, --advertise or --join, it is a whole database on loopback.
+Otherwise a node with an empty directory only waits to join a cluster.
 
-To found a cluster, give every node the same --join list, which names them all.
+To found one, give every node the same --join list, which names them all, and run "ledgerline init" once.
 A node that is not in its own list joins the cluster of those that are.
 To grow from one node, restart that one too, with a --join that names the new ones.
 SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
@@ -40,6 +45,7 @@ SQL, HTTP and the traffic between nodes all use the one port of --listen.`,
   ledgerline start --dir data --listen a:5433 --join a:5433,b:5433,c:5433 --certs /etc/ledgerline/certs`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			config.FoundUnasked = !slices.ContainsFunc([]string{"listen", "advertise", "join"}, command.Flags().Changed)
 			switch logFormat {
 			case "text":
 				flags := log.Flags()
@@ -108,6 +114,7 @@ func runNode(ctx context.Context, config node.Config) error {
 		slog.Warn("a crash in the embedded etcd will end the node", "error", err)
 	}
 	config.WorkerCommand = []string{os.Args[0], workerName}
+	config.Started = debug.FreeOSMemory // or an idle node would keep the garbage of its start
 	err := node.Run(ctx, config)
 	if !errors.Is(err, node.ErrRestart) || ctx.Err() != nil {
 		return err
@@ -131,9 +138,28 @@ func addTuningFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var((*limit)(&config.MoveRate), "move-rate", "how much a node sends and receives in a second to move replicas; 0 for no throttle at all")
 	config.MaxShardBytes = node.DefaultMaxShardBytes
 	flags.Var((*limit)(&config.MaxShardBytes), "max-shard-size", "the size beyond which a shard is split in two; 0 to split only on request")
+	flags.Var(setting{&config.Settings, settings.LogMinDuration}, "log-min-duration-statement", "log each statement that takes at least so long, such as 200ms; -1 for none")
 	flags.DurationVar(&config.DeadAfter, "dead-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (default 5m)")
 	flags.DurationVar(&config.LeasePeriod, "lease", 0, "how long a schema lease lasts, fixed when the cluster is founded (default 10s)")
-	flags.DurationVar(&config.Retention, "retention", 0, "how long old versions of rows stay readable, fixed when the cluster is founded (default 1m)")
+	flags.DurationVar(&config.Retention, "retention", 0, "how long old versions of rows stay readable in a new cluster; ledgerline.set_retention changes it (default 1m)")
+}
+
+// A setting is a flag that gives sessions their first value of a duration in SQL's settings.
+type setting struct {
+	values **settings.Values
+	name   string
+}
+
+func (s setting) Type() string { return "duration" }
+
+func (s setting) String() string {
+	value, _ := cmp.Or(*s.values, settings.Defaults()).Get(s.name)
+	return value
+}
+
+func (s setting) Set(text string) (err error) {
+	*s.values, err = cmp.Or(*s.values, settings.Defaults()).With(s.name, text)
+	return err
 }
 
 // A size is a flag's number of bytes. As in PostgreSQL, a MB is 2^20 of them.

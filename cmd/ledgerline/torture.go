@@ -62,7 +62,7 @@ duration is over. It replaces four tables whose names begin with tortureSEED_.`,
 	flags.IntVar(&config.Shards, "shards", 0, "the number of shards (default: by the seed)")
 	flags.DurationVar(&config.Lease, "lease", 0, "how long a schema lease lasts (default: by the seed)")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only these kinds of fault, such as kill,old-disk")
-	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of docs/TESTING.md to set in every node, such as a safeguard's")
+	flags.StringSliceVar(&config.Switches, "switch", nil, "switches of internal/base/fault to set in every node, such as a safeguard's")
 	flags.BoolVar(&config.Secure, "secure", false, "run the cluster with TLS and a password")
 	for _, variant := range config.Variants() {
 		flags.BoolVar(variant.On, variant.Name, false, variant.Meaning)

@@ -17,9 +17,9 @@ import (
 )
 
 // A busy node's allocations land in memory that no cache holds, and bring the
-// next collection nearer. These are the counts from socket to socket, for reads
-// of shards that the node leads.
-func TestAReadAllocatesLittle(t *testing.T) {
+// next collection nearer. These are the counts from socket to socket, for statements
+// on shards that the node leads.
+func TestAStatementAllocatesLittle(t *testing.T) {
 	testcluster.SkipUnlessMemoryIsMeasurable(t)
 	conn := runInProcess(t)
 	for _, sql := range []string{
@@ -28,6 +28,11 @@ func TestAReadAllocatesLittle(t *testing.T) {
 		"INSERT INTO t SELECT i, i % 5, 'note' FROM generate_series(1, 100) i ON CONFLICT DO NOTHING",
 		"PREPARE by_key AS SELECT * FROM t WHERE id = $1",
 		"PREPARE by_owner AS SELECT * FROM t WHERE owner = $1 LIMIT 10",
+		"CREATE TABLE IF NOT EXISTS w (id bigint PRIMARY KEY DEFAULT (random() * 1e15)::bigint, owner int, kind int, note text)",
+		"CREATE INDEX IF NOT EXISTS w_owner ON w (owner)",
+		"CREATE INDEX IF NOT EXISTS w_kind ON w (kind)",
+		"PREPARE put AS INSERT INTO w (owner, kind, note) VALUES ($1, $1, 'note')",
+		"PREPARE change AS UPDATE t SET note = $2 WHERE id = $1",
 	} {
 		testcluster.Eventually(t, sql, func() error { return conn.Exec(t.Context(), sql).Close() })
 	}
@@ -37,25 +42,27 @@ func TestAReadAllocatesLittle(t *testing.T) {
 			&pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{}, &pgproto3.Sync{},
 		}
 	}
-	for _, read := range []struct {
+	for _, statement := range []struct {
 		name     string
 		messages []pgproto3.FrontendMessage
 		tag      string
 		most     uint64
 	}{
-		{"by key", prepared("by_key", []byte("3")), "SELECT 1", 3},
-		{"by key, unprepared", []pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT * FROM t WHERE id = 3"}}, "SELECT 1", 10},
-		{"ten through an index", prepared("by_owner", []byte("3")), "SELECT 10", 36},
+		{"by key", prepared("by_key", []byte("3")), "SELECT 1", 2},
+		{"by key, unprepared", []pgproto3.FrontendMessage{&pgproto3.Query{String: "SELECT * FROM t WHERE id = 3"}}, "SELECT 1", 9},
+		{"ten through an index", prepared("by_owner", []byte("3")), "SELECT 10", 26},
+		{"insert", prepared("put", []byte("3")), "INSERT 0 1", 110},
+		{"update", prepared("change", []byte("3"), []byte("new")), "UPDATE 1", 110},
 	} {
 		var request []byte
-		for _, message := range read.messages {
+		for _, message := range statement.messages {
 			request, _ = message.Encode(request)
 		}
-		testcluster.Eventually(t, "few allocations in a read "+read.name, func() error {
-			least := leastAllocations(t, conn.Conn(), request, read.tag)
-			t.Logf("a read %s allocates %d times", read.name, least)
-			if least > read.most {
-				return fmt.Errorf("%d, and %d are allowed", least, read.most)
+		testcluster.Eventually(t, "few allocations in a statement: "+statement.name, func() error {
+			least := leastAllocations(t, conn.Conn(), request, statement.tag)
+			t.Logf("%s: it allocates %d times", statement.name, least)
+			if least > statement.most {
+				return fmt.Errorf("%d, and %d are allowed", least, statement.most)
 			}
 			return nil
 		})
@@ -96,7 +103,7 @@ func runInProcess(t *testing.T) (conn *pgconn.PgConn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config := Config{Dir: t.TempDir(), Listen: fmt.Sprint("127.0.0.1:", ports.First), Shards: 4}
+	config := Config{Dir: t.TempDir(), Listen: fmt.Sprint("127.0.0.1:", ports.First), Shards: 4, FoundUnasked: true}
 	ended := make(chan error)
 	go func() { ended <- Run(t.Context(), config) }()
 	t.Cleanup(func() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ledgerline/internal/kv/placement"
+	"ledgerline/internal/sql/settings"
 )
 
 const (
@@ -40,7 +41,10 @@ type Config struct {
 	// Join lists the founders, in the same order on each of them. For any other
 	// node it lists some nodes of the cluster.
 	Join []string
-	Zone string
+	// FoundUnasked lets an empty directory begin a new database without "ledgerline init". It is
+	// for a node that no other machine can reach.
+	FoundUnasked bool
+	Zone         string
 	// Etcd lists the members of the operator's etcd, if it is not to be embedded.
 	Etcd []string
 	// Memory is the budget of the whole process, in bytes.
@@ -60,9 +64,13 @@ type Config struct {
 	MoveRate int64
 	// MaxShardBytes is the size beyond which this node, as the owner of the jobs, has a shard split. With 0 it has none split.
 	MaxShardBytes int64
+	// Settings are those with which sessions begin. Nil stands for the defaults.
+	Settings *settings.Values
 	// WorkerCommand is the arguments with which this binary becomes a backfill's worker process.
 	// Without them that work runs on goroutines of the node.
 	WorkerCommand []string
+	// Started, if set, is called once the node serves.
+	Started func()
 
 	// Command is what started the node, for the advice of "ledgerline status".
 	Command []string

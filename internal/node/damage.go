@@ -192,6 +192,9 @@ func (n *node) storeDamaged(cause error) {
 			}
 		}()
 	})
+	if errors.Is(cause, store.ErrMustRestart) {
+		n.restart(cause)
+	}
 }
 
 // rebuildIfSafe drops the store if the peers can restore it. Otherwise it returns their answers.
@@ -266,7 +269,7 @@ func (n *node) openOrReplaceStore() (*store.Store, error) {
 	var s *store.Store
 	err := n.checkStore(dir)
 	if err == nil {
-		s, err = store.Open(dir, n.budget.store, n.storeDamaged)
+		s, err = store.Open(n.fs, dir, n.budget.store, n.storeDamaged)
 	}
 	// Any other failure to open an existing store is treated as corruption.
 	if err != nil && existed && !errors.Is(err, fs.ErrPermission) {
@@ -284,18 +287,12 @@ func (n *node) checkStore(dir string) error {
 		return nil
 	}
 	return store.CheckBeforeDeleting(disk.FS, dir, func(s pebble.Reader) error {
-		return replica.CheckStore(disk.FS, filepath.Join(n.Dir, raftDir), n.placement, n.plane.Self(), s)
+		return replica.CheckStore(n.fs, filepath.Join(n.Dir, raftDir), n.placement, n.plane.Self(), s)
 	})
 }
 
-// canRejoin reports whether the node could find its cluster with an empty
-// directory. The first of two founders may not: it may have the only etcd.
-func (c Config) canRejoin() bool {
-	return len(c.Join) > 2 || len(c.Join) > 0 && c.Join[0] != c.Advertise
-}
-
 // awaitMember waits until another node knows its cluster, and reports false if
-// ctx ends first. Founders that all started empty would found a new one. That
+// ctx ends first. Until then this node's data may be the only copy. That
 // node need not be running: after a crash it may be waiting for this one.
 func (n *node) awaitMember(ctx context.Context) bool {
 	member := func(h health) bool { return h.Member }

@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/base/certs"
 	"ledgerline/internal/base/promauto"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/net/pending"
 	"ledgerline/internal/net/port"
 	"ledgerline/internal/node/console"
@@ -27,7 +28,7 @@ var (
 	// openPaths are for load balancers and monitors. They show no data, and nothing of the schema.
 	openPaths = []string{"GET /ready", "GET /metrics", "GET " + statusPath}
 	// superuserPaths need a superuser's password or certificate.
-	superuserPaths = append([]string{"GET /pid", "/debug/", "/fault/"}, console.Paths...)
+	superuserPaths = append([]string{"GET /pid", "POST " + control.InitPath, "/debug/", "/fault/"}, console.Paths...)
 )
 
 const (
@@ -113,7 +114,10 @@ func (n *node) requireSuperuser(w http.ResponseWriter, r *http.Request) {
 // checkLogin reports whether the client is a superuser. If not, it has answered the request.
 func (n *node) checkLogin(w http.ResponseWriter, r *http.Request, certified string) bool {
 	askForPassword := func() bool {
-		w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline", charset="UTF-8"`)
+		// A browser would hold the console's request until its user answers a dialog, and the page would never learn that its password is void.
+		if r.Header.Get("Sec-Fetch-Dest") != "empty" || r.Header.Get("Authorization") == "" {
+			w.Header().Set("WWW-Authenticate", `Basic realm="Ledgerline", charset="UTF-8"`)
+		}
 		http.Error(w, "log in as a superuser", http.StatusUnauthorized)
 		return false
 	}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"ledgerline/internal/base/async"
@@ -48,6 +49,7 @@ type node struct {
 	Config
 	layers
 	budget   budget
+	fs       vfs.FS // for all that is trusted after a restart: a failure of the disk ends the node
 	disk     *disk.Monitor
 	damage   damage
 	hasSpare bool // see spareFile
@@ -59,12 +61,15 @@ type node struct {
 
 	etcdAwaits atomic.Pointer[[]string] // see selfReport
 
-	started   atomic.Bool             // set once every layer has
-	leaving   atomic.Bool             // set before any layer stops
-	fail      context.CancelCauseFunc // stops the node
-	restarts  chan error
-	stops     []func()
-	stopBegan time.Time // for the stops to read
+	isNew         atomic.Bool             // its directory is empty, and it waits to join
+	awaitsVersion atomic.Bool             // see followVersion
+	started       atomic.Bool             // set once every layer has
+	leaving       atomic.Bool             // set before any layer stops
+	fail          context.CancelCauseFunc // stops the node
+	restarts      chan error
+	halts         chan error
+	stops         []func()
+	stopBegan     time.Time // for the stops to read
 }
 
 // Run runs a node. It returns nil after ctx has ended, or else the reason that
@@ -74,12 +79,15 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n := &node{Config: cfg, budget: divide(cfg.Memory), restarts: make(chan error)}
+	n := &node{Config: cfg, budget: divide(cfg.Memory), restarts: make(chan error), halts: make(chan error)}
+	n.fs = disk.FailStop(disk.FS, n.halt)
 
 	ended, young := make(chan error, 1), time.After(minLifetime)
 	go func() { ended <- n.run(ctx) }()
 	select {
 	case err := <-ended:
+		return err
+	case err := <-n.halts:
 		return err
 	case cause := <-n.restarts:
 		slog.Error("starting again", "cause", cause)
@@ -99,6 +107,9 @@ func (n *node) run(ctx context.Context) error {
 	}
 	if err == nil {
 		slog.Info("node started", "id", n.plane.Self(), "version", build.Read().Version, "address", n.Advertise, "memory", humanize.IBytes(uint64(n.Memory)))
+		if n.Started != nil {
+			n.Started()
+		}
 		<-running.Done()
 		err = context.Cause(running)
 		slog.Info("node stopping", "cause", err)
@@ -133,18 +144,22 @@ func (n *node) whyClosed() *pgerr.Error {
 		return errLeaving
 	case n.disk.Exhausted():
 		return errNoDiskSpace
+	case n.isNew.Load():
+		return errUnjoined
+	case n.awaitsVersion.Load():
+		return errTooOldToMix
 	}
 	return errStarting
 }
 
-// readiness returns why the node should get no clients, or nil. A ready node's replicas and etcd
-// member have also caught up, so a rolling restart may go on to the next node.
+// readiness returns why the node should get no clients, or nil. A ready node's replicas, its member of etcd and that of the
+// time quorum have also caught up, so a rolling restart may go on to the next node.
 func (n *node) readiness() error {
 	if !n.started.Load() || n.leaving.Load() {
 		return n.whyClosed()
 	}
 	err := n.leases.Check()
-	if err == nil && (n.plane.Starting() || n.replicas.Behind()) {
+	if err == nil && (n.plane.Starting() || n.clock.Joining() || n.replicas.Behind()) {
 		return errBehind
 	}
 	return err
@@ -177,6 +192,12 @@ func (n *node) spawn(work func(context.Context)) { n.onStop(async.Spawn(work)) }
 // restart has Run return ErrRestart. It never returns.
 func (n *node) restart(cause error) {
 	n.restarts <- cause
+	select {}
+}
+
+// halt has Run return at once, as in a crash, since a clean stop would need the disk. It never returns.
+func (n *node) halt(cause error) {
+	n.halts <- cause
 	select {}
 }
 

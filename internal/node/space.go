@@ -18,8 +18,10 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/store"
 )
@@ -45,6 +47,27 @@ const (
 	spareFile  = "spare"
 	spareBytes = 4 << 20
 )
+
+// lacksRoomForReplicas stops moves while the store can still grow by a tenth. Rebuilding a lost zone would
+// otherwise fill every other disk, and stop the writes that two copies could have taken.
+func (n *node) lacksRoomForReplicas() bool {
+	const growthDivisor = 10
+	return n.disk.Full() || !n.disk.Fits(n.store.Metrics().DiskSpaceUsage()/growthDivisor)
+}
+
+// reportShortage makes history give way whenever the store could no longer grow by a tenth, until ctx ends.
+func (n *node) reportShortage(ctx context.Context) {
+	for was := false; async.Sleep(ctx, n.plane.ScaleInterval(txn.ShortageInterval)); {
+		short := n.lacksRoomForReplicas() || fault.On("node.short-of-space")
+		if short && !was {
+			slog.Warn("the disk is short of space, so the cluster keeps at most a minute of history")
+		}
+		if short {
+			_ = txn.Retention{DB: n.txns, Plane: n.plane}.NoteShortage(ctx) // it is soon tried again
+		}
+		was = short
+	}
+}
 
 // awaitDiskSpace keeps a node on a full disk from failing at every start. It frees what it can meanwhile.
 func (n *node) awaitDiskSpace(ctx context.Context) error {
@@ -79,7 +102,7 @@ func (n *node) freeSpaceBeforeStart(ctx context.Context) error {
 		return nil
 	}
 	_ = os.Remove(filepath.Join(n.Dir, spareFile)) // it may be gone already
-	s, err := store.Open(dir, n.budget.store, func(error) {})
+	s, err := store.OpenOn(n.fs, dir, n.budget.store)
 	if err != nil {
 		return err
 	}
@@ -134,7 +157,7 @@ func discard(ctx context.Context, deletePart func(context.Context, base.ShardID,
 // askDropped returns those of some parts that every node that answers knows to be dropped.
 func (n *node) askDropped(ctx context.Context, parts []store.Part) []store.Part {
 	parts = parts[:min(len(parts), maxPartsAsked)]
-	query := url.Values{"cluster": {fmt.Sprint(control.ClusterOf(n.Dir))}}
+	query := url.Values{"cluster": {fmt.Sprint(control.ClusterOf(n.Dir))}, "node": {fmt.Sprint(control.NodeOf(n.Dir))}}
 	for _, part := range parts {
 		query.Add("part", fmt.Sprintf("%d.%d", part.Shard, part.Index))
 	}
@@ -153,8 +176,9 @@ func (n *node) askDropped(ctx context.Context, parts []store.Part) []store.Part 
 }
 
 // reportDropped answers askDropped. It asks all the replicas of each shard, since any may be behind.
+// A caller with this node's own ID runs on a copy of its directory, and is another database.
 func (n *node) reportDropped(w http.ResponseWriter, r *http.Request) {
-	if n.readiness() != nil || r.FormValue("cluster") != fmt.Sprint(control.ClusterOf(n.Dir)) {
+	if n.readiness() != nil || r.FormValue("cluster") != fmt.Sprint(control.ClusterOf(n.Dir)) || r.FormValue("node") == fmt.Sprint(control.NodeOf(n.Dir)) {
 		http.Error(w, "this node is not ready, or is of another cluster", http.StatusServiceUnavailable)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 var (
 	errStarting    = pgerr.New(pgerr.CannotConnectNow, "the database system is starting up")
+	errUnjoined    = pgerr.New(pgerr.CannotConnectNow, `the database system is starting up: this node waits to join its cluster, or for "ledgerline init" to found one`)
 	errBehind      = pgerr.New(pgerr.CannotConnectNow, "the node serves SQL, but is still catching up")
 	errLeaving     = pgerr.New(pgerr.CannotConnectNow, "the database system is shutting down")
 	errNoDiskSpace = pgerr.New(pgerr.DiskFull, "the database system is waiting for disk space, to start up")

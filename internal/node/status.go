@@ -19,6 +19,8 @@ const (
 	statusPath = "/status"
 	// resolveTimeout bounds the wait for etcd to name the address of a node that is not a founder.
 	resolveTimeout = 200 * time.Millisecond
+	// roundTimeout bounds the wait for the time quorum, since a slow report counts as none.
+	roundTimeout = 500 * time.Millisecond
 )
 
 var readyGauge = promauto.NewGauge(prometheus.GaugeOpts{Name: "ledgerline_ready", Help: "1 while /ready answers 200."})
@@ -35,6 +37,10 @@ type selfReport struct {
 	// The silent nodes that its member of etcd, and its replicas, must hear from after a restart.
 	EtcdAwaits    []string `json:"etcd_awaits,omitempty"`
 	ReplicasAwait []string `json:"replicas_await,omitempty"`
+	// TimeAwaits is the members of the time quorum, if too few of them answer.
+	TimeAwaits []string `json:"time_awaits,omitempty"`
+	// TimeMembers is the members in any case.
+	TimeMembers []base.NodeID `json:"time_members,omitempty"`
 
 	DiskFull           bool      `json:"disk_full,omitempty"`
 	Damaged            bool      `json:"damaged,omitempty"`
@@ -62,7 +68,11 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 	if n.started.Load() && !n.leaving.Load() {
 		_, broken := n.replicas.Condition()
 		report.Serving, report.BrokenReplicas = n.leases.Check() == nil, len(broken)
-		report.ReplicasAwait = n.addressesOf(r.Context(), n.replicas.Awaited())
+		report.ReplicasAwait = n.addressesOf(r.Context(), slices.Sorted(maps.Keys(n.replicas.Awaited())))
+		report.TimeMembers = n.clock.Members()
+		if report.Serving && n.lacksTimeQuorum(r.Context()) {
+			report.TimeAwaits = n.addressesOf(r.Context(), report.TimeMembers)
+		}
 	}
 	if silent := n.etcdAwaits.Load(); silent != nil && !report.Serving {
 		report.EtcdAwaits = *silent
@@ -71,10 +81,16 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 	json.NewEncoder(w).Encode(report)
 }
 
-func (n *node) addressesOf(ctx context.Context, nodes map[base.NodeID]bool) (addresses []string) {
+func (n *node) lacksTimeQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	return n.clock.Confirm(ctx) != nil
+}
+
+func (n *node) addressesOf(ctx context.Context, nodes []base.NodeID) (addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+	for _, id := range nodes {
 		if address, err := n.plane.Address(ctx, id); err == nil {
 			addresses = append(addresses, address)
 		}

@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/advisory"
+	"ledgerline/internal/sql/notify"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/table"
@@ -38,8 +39,8 @@ const (
 )
 
 // A txnBlock is a session's transaction as the client sees it. Its reads and
-// writes go to one table.Txn, unless a schema-change job or a batched COPY commits some of them
-// early. When it ends or rolls back, it closes portals and restores settings.
+// writes go to one table.Txn, and so does its DDL.
+// When it ends or rolls back, it closes portals and restores settings.
 type txnBlock struct {
 	blockState
 
@@ -52,10 +53,14 @@ type txnBlock struct {
 	notices  notifier
 	jobs     func() *change.Jobs
 	advisory advisory.Session // the session's locks, some of which end with the block
+	locks    blockLocks       // its table locks, all of which do
+
+	listener *notify.Listener // the session's; nil until its first LISTEN
 
 	firstTxn   table.Txn // storage for each block's first table.Txn, which saves an allocation
 	credit     admission.Credit
 	lastCommit base.Timestamp
+	period     uint64 // rises whenever the statements that were parsed so far get their types for good: see infer.go
 }
 
 // blockState is the part of a txnBlock that is cleared when the block ends.
@@ -71,11 +76,12 @@ type blockState struct {
 	statements  int
 	before      settings.Snapshot // what a rollback restores
 	savepoints  []savepoint
-	committed   committedWork
-	altered     table.Altered
-	added       table.Added
-	ddlText     string // of the DDL that txn has run
-	privileged  bool   // txn has run a statement as a superuser
+	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
+	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
+	channels    channelActions                    // of txn
+	beforeDDL   []func(context.Context) error     // run before its DDL commits
+	ddlText     string                            // of the DDL that txn has run
+	privileged  bool                              // txn has run a statement as a superuser
 
 	txn       *table.Txn       // nil until it is needed
 	usedFirst bool             // firstTxn has been handed out
@@ -83,14 +89,16 @@ type blockState struct {
 }
 
 type savepoint struct {
-	name      string
-	writes    table.Savepoint
-	settings  settings.Snapshot
-	readOnly  bool
-	advisory  int           // see advisory.Session.Savepoint
-	portals   uint64        // how many portals the session had started
-	committed committedWork // what was committed since the savepoint was set
-	charged   int           // to the session's memory
+	name     string
+	writes   table.Savepoint
+	settings settings.Snapshot
+	readOnly bool
+	advisory int // see advisory.Session.Savepoint
+	locks    lockMark
+	portals  uint64 // how many portals the session had started
+	detached int    // how many such jobs the block had
+	channels int    // and how many channelActions
+	charged  int    // to the session's memory
 }
 
 var (
@@ -110,10 +118,13 @@ func (b *txnBlock) checkAllowed(tree *pg.Node) error {
 	return errInFailedBlock
 }
 
-// checkWritable refuses a command that writes, if the block is read-only.
+// checkWritable refuses a command that writes, if the block is read-only or has a detached job.
 func (b *txnBlock) checkWritable(command string) error {
-	if b.readOnly {
+	if b.readOnly || b.txn.ReadsPast() {
 		return pgerr.New(pgerr.ReadOnlyTransaction, "cannot execute %s in a read-only transaction", command)
+	}
+	if len(b.detached) > 0 {
+		return errDetachedInBlock
 	}
 	return nil
 }
@@ -121,7 +132,7 @@ func (b *txnBlock) checkWritable(command string) error {
 // requireUser comes before a portal goes on, and before a block's writes commit: the user may have been dropped or demoted since
 // their statements began. It also needs a lease. Reads from the shards check that, but a portal's rows may all be in memory.
 func (b *txnBlock) requireUser(ctx context.Context) error {
-	hold, err := b.engine.Leases.Hold(ctx)
+	hold, err := b.engine.Leases.HoldCatalog(ctx)
 	if err != nil {
 		return err
 	}
@@ -183,9 +194,6 @@ func (b *txnBlock) transaction(autocommit bool) *table.Txn {
 	if b.txn == nil {
 		b.txn = b.beginTxn(autocommit)
 	}
-	if len(b.altered) > 0 {
-		b.txn.KeepReads()
-	}
 	return b.txn
 }
 
@@ -202,11 +210,19 @@ func (b *txnBlock) beginTxn(autocommit bool) *table.Txn {
 	*t, b.usedFirst = *b.engine.Tables.Begin(isolationLevel(b.isolation), autocommit), true
 	t.SetSession(b.pid.Number())
 	t.SetFencing(&b.advisory)
+	t.SetTableLocks(b.locks.Session)
 	return t
 }
 
 // commitWrites commits what the block has done so far. The block stays open.
 func (b *txnBlock) commitWrites(ctx context.Context) error {
+	if len(b.channels.list) > 0 {
+		return b.commitWithChannelActions(ctx)
+	}
+	return b.commitTxn(ctx)
+}
+
+func (b *txnBlock) commitTxn(ctx context.Context) error {
 	t := b.txn
 	if t == nil {
 		return nil
@@ -215,24 +231,9 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 		invariant.Violated("a failed transaction block commits")
 	}
 	if t.HasDDL() {
-		if err := b.authorizeDDL(ctx); err != nil {
-			b.rollbackWrites()
-			return err
-		}
+		return b.commitDDL(ctx)
 	}
-	text := b.ddlText
-	b.txn, b.ddlText, b.privileged = nil, "", false
-	err := t.CheckCopies(ctx, b.altered)
-	if err == nil {
-		err = b.added.Check(ctx, t)
-	}
-	if err != nil {
-		t.Rollback()
-		return err
-	}
-	if t.HasDDL() {
-		return b.commitDDL(ctx, t, text)
-	}
+	b.txn, b.privileged = nil, false
 	committed, err := t.Commit(ctx)
 	if committed != 0 {
 		b.lastCommit = committed
@@ -249,6 +250,9 @@ func (b *txnBlock) rollbackWrites() {
 		b.txn.Rollback()
 		b.txn, b.ddlText, b.privileged = nil, "", false
 	}
+	b.keepChannelActions(0)
+	b.catalogs, b.firstSchema = nil, nil // they belong to its snapshot
+	b.releaseStages(false)
 }
 
 // restartWithLocks is rollbackWrites for an autocommit statement that is to be run again, and keeps its locks.
@@ -262,9 +266,23 @@ func (b *txnBlock) restartWithLocks() {
 	}
 }
 
+// confirmLocks fails if another session may have had the block's advisory or table locks. The shards check
+// those only for a commit that writes.
+func (b *txnBlock) confirmLocks(ctx context.Context) error {
+	if err := b.advisory.Check(); err != nil {
+		return err
+	}
+	if b.kind == explicit && b.advisory.HoldsAny() { // an implicit block ends with a statement, which has confirmed the time
+		if err := b.engine.Leases.Confirm(ctx, false); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(b.locks.Confirm(ctx), b.advisory.Check())
+}
+
 // commit ends the block, whether or not it succeeds.
 func (b *txnBlock) commit(ctx context.Context) error {
-	if err := b.advisory.Check(); err != nil { // the shards check this only for a commit that writes
+	if err := b.confirmLocks(ctx); err != nil {
 		return b.rollback(err)
 	}
 	if b.txn != nil && b.txn.WroteSince(table.Savepoint{}) {
@@ -276,6 +294,9 @@ func (b *txnBlock) commit(ctx context.Context) error {
 		return b.rollback(err)
 	}
 	if err := b.commitWrites(ctx); err != nil {
+		return b.rollback(err)
+	}
+	if err := b.beginDetached(ctx); err != nil {
 		return b.rollback(err)
 	}
 	b.portals.holdCursors()
@@ -290,19 +311,19 @@ func (b *txnBlock) rollback(cause error) error {
 	if b.kind == none {
 		return cause
 	}
-	committed := b.committed
 	b.rollbackWrites()
 	b.settings.Restore(b.before)
 	b.leave()
-	return committed.rollbackError(cause)
+	return cause
 }
 
 func (b *txnBlock) leave() {
 	b.portals.closeSince(0)
 	b.advisory.RollbackTo(0)
+	b.locks.releaseTo(lockMark{})
 	b.dropSavepoints()
-	b.added.Release()
 	b.blockState = blockState{}
+	b.period++
 }
 
 func (b *txnBlock) endImplicit(ctx context.Context) error {
@@ -310,54 +331,6 @@ func (b *txnBlock) endImplicit(ctx context.Context) error {
 		return nil
 	}
 	return b.commit(ctx)
-}
-
-// commitEarly commits the block's writes before a command that cannot be part of
-// a transaction. The block goes on, but its savepoints can undo only later writes.
-func (b *txnBlock) commitEarly(ctx context.Context, running *Portal, command string) error {
-	if err := b.completeHeldCursors(ctx); err != nil {
-		return err
-	}
-	b.portals.closeReaders(running)
-	t, writes := b.txn, "the writes before "+command
-	if t == nil {
-		return nil
-	}
-	if b.ddlText != "" {
-		writes = "the statements before " + command
-	}
-	wrote := t.WroteSince(table.Savepoint{})
-	for i := range b.savepoints {
-		if point := &b.savepoints[i]; t.WroteSince(point.writes) {
-			point.committed.add(writes)
-		}
-	}
-	if err := b.added.BeforeCommit(t); err != nil {
-		b.dropSavepoints()
-		return err
-	}
-	next := b.beginTxn(false)
-	inherited := next.Inherit(t)
-	if err := b.commitWrites(ctx); err != nil {
-		next.Rollback()
-		if pgerr.Is(err, pgerr.CompletionUnknown) {
-			b.committed.add("possibly " + writes)
-		}
-		b.dropSavepoints()
-		return err
-	}
-	b.added.Checkpoint(ctx, b.engine.Tables, nil)
-	if inherited {
-		b.txn = next
-		next.Checkpoint(ctx, nil)
-	}
-	if wrote {
-		b.committed.add(writes)
-	}
-	for i := range b.savepoints {
-		b.savepoints[i].writes = b.transaction(false).Savepoint()
-	}
-	return nil
 }
 
 // fail records an error, and returns the error to send the client. An implicit
@@ -371,11 +344,10 @@ func (b *txnBlock) fail(err error) error {
 		b.rollbackWrites() // no write can be rescued, so release the locks now
 		b.portals.closeSince(0)
 		b.advisory.RollbackTo(0)
+		b.locks.releaseTo(lockMark{})
 	} else {
+		b.locks.releaseTo(b.savepoints[len(b.savepoints)-1].locks)
 		b.advisory.RollbackTo(b.savepoints[len(b.savepoints)-1].advisory)
-		if b.txn != nil {
-			b.txn.Hint()
-		}
 	}
 	return err
 }
@@ -407,11 +379,12 @@ func (b *txnBlock) control(ctx context.Context, statement *pg.TransactionStmt) (
 	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
 		at, err := b.findSavepoint("RELEASE SAVEPOINT", statement.SavepointName)
 		if err == nil {
+			b.readOnly = b.savepoints[at].readOnly
 			b.keepSavepoints(at)
 		}
 		return "RELEASE", err
 	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
-		return "ROLLBACK", b.rollbackTo(statement.SavepointName)
+		return "ROLLBACK", b.rollbackTo(ctx, statement.SavepointName)
 	}
 	return "", pgerr.Unsupported("PREPARE TRANSACTION")
 }
@@ -459,6 +432,8 @@ func (b *txnBlock) setMode(name, value string) error {
 	switch {
 	case err != nil:
 		return err
+	case name == modeIsolation && len(b.savepoints) > 0 && checked.Isolation != b.isolation:
+		return pgerr.New(pgerr.ActiveTransaction, "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction")
 	case name == modeIsolation:
 		if b.txn != nil {
 			if err := b.txn.SetIsolation(isolationLevel(checked.Isolation)); err != nil {
@@ -479,10 +454,14 @@ func onlyInBlock(command string) *pgerr.Error {
 }
 
 func (b *txnBlock) addSavepoint(name string) error {
-	switch {
-	case b.kind != explicit:
+	if b.kind != explicit {
 		return onlyInBlock("SAVEPOINT")
-	case len(b.savepoints) == maxSavepoints:
+	}
+	return b.pushSavepoint(name)
+}
+
+func (b *txnBlock) pushSavepoint(name string) error {
+	if len(b.savepoints) == maxSavepoints {
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
 	previous, writes := savepoint{settings: b.before}, b.transaction(false).Savepoint()
@@ -494,8 +473,8 @@ func (b *txnBlock) addSavepoint(name string) error {
 		return err
 	}
 	b.savepoints = append(b.savepoints, savepoint{
-		name: name, charged: bytes, writes: writes,
-		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(),
+		name: name, charged: bytes, writes: writes, detached: len(b.detached), channels: len(b.channels.list),
+		settings: b.settings.Snapshot(), readOnly: b.readOnly, portals: b.portals.started, advisory: b.advisory.Savepoint(), locks: b.locks.mark(),
 	})
 	return nil
 }
@@ -512,17 +491,25 @@ func (b *txnBlock) findSavepoint(command, name string) (int, error) {
 	return 0, pgerr.New(pgerr.InvalidSavepoint, "savepoint %q does not exist", name)
 }
 
-func (b *txnBlock) rollbackTo(name string) error {
+func (b *txnBlock) rollbackTo(ctx context.Context, name string) error {
 	at, err := b.findSavepoint("ROLLBACK TO SAVEPOINT", name)
-	if err != nil {
-		return err
+	if err == nil {
+		b.returnTo(ctx, at)
 	}
+	return err
+}
+
+// returnTo undoes all that has come after a savepoint.
+func (b *txnBlock) returnTo(ctx context.Context, at int) {
 	to := b.savepoints[at]
 	b.portals.closeSince(to.portals + 1)
 	b.txn.RollbackTo(to.writes)
+	b.releaseUndoneStages(ctx)
+	b.detached = b.detached[:to.detached]
+	b.keepChannelActions(to.channels)
 	b.advisory.RollbackTo(to.advisory)
+	b.locks.releaseTo(to.locks)
 	b.settings.Restore(to.settings)
 	b.keepSavepoints(at + 1)
 	b.readOnly, b.failed = to.readOnly, false
-	return to.committed.rollbackError(nil)
 }

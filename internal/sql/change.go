@@ -1,16 +1,15 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/base"
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
@@ -46,25 +45,21 @@ func (s *Session) jobsFor(tree *pg.Node) *change.Jobs {
 	return s.jobs()
 }
 
-// changeSchema runs DDL as jobs of its own. A job cannot be part of a transaction, so the block's
-// work is committed first. The statement is checked before that, so that a mistake commits nothing.
-// alter submits it, if it is an ALTER TABLE.
-func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateStatement) (command string, err error) {
+// changeSchema runs DDL as jobs of its own. alone says that the statement is its whole transaction. Otherwise it is
+// detached, and its jobs begin with the commit. alter submits it, if it is an ALTER TABLE.
+func (s *Session) changeSchema(ctx context.Context, p *Portal, alone bool, alter submitFunc) (command string, err error) {
 	q := p.target.query
 	schema, err := s.planner.schema(ctx)
+	if err == nil {
+		err = s.authorize(q, schema)
+	}
 	if err != nil {
 		return "", err
 	}
 	c := changePlanner{
 		schemaChange: schemaChange{jobs: s.jobsFor(q.tree), notices: s.notices, detach: s.detaches(q.tree)},
 		options:      s.settings.Planner, schema: schema, text: q.text, env: s.planner.newEnv(ctx), user: s.variables.user,
-		cluster: s.engine.Cluster, system: s.engine.system,
-	}
-	if alter != nil {
-		c.alter = alter.alterByJob
-		if alter.copied != 0 {
-			c.decide = alter.confirmUnchanged
-		}
+		cluster: s.engine.Cluster, system: s.engine.system, alter: alter, version: s.engine.Plane.Version(),
 	}
 	c.confirmSkip = func(ctx context.Context) error { return s.confirmSkip(ctx, q.tree) }
 	defer c.env.Memory.Close()
@@ -74,32 +69,7 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 	if err := s.block.checkWritable(c.command); err != nil {
 		return "", err
 	}
-	// A commit would end the block's snapshot, and a later read at that snapshot would miss what it had committed.
-	keepsSnapshot := s.block.txn != nil && s.block.txn.KeepsSnapshot()
-	if keepsSnapshot && !s.block.txn.HasOnlyRead() {
-		return "", pgerr.New(pgerr.ActiveTransaction, "this %s cannot run inside a %s transaction that has written or locked anything", c.command, strings.ToUpper(s.block.isolation)).
-			WithHint("Commit first, or use READ COMMITTED.")
-	}
-	if s.block.kind == explicit || s.block.txn != nil {
-		s.notices.warn(pgerr.New(pgerr.Warning, "%s is not transactional: the transaction so far is committed first, and ROLLBACK will undo neither", c.command))
-	}
-	if slices.ContainsFunc(c.discarded, s.block.mayHaveCopied) {
-		return "", errJobDiscards(c.command).WithHint("Finish the upgrade, or stop the writers and commit first.")
-	}
-	s.block.added.NoteDetached(schema.Published())
-	if !keepsSnapshot {
-		if err := s.block.commitEarly(ctx, p, c.command); err != nil {
-			return "", s.block.forbidRetry(err)
-		}
-	}
-	mayAdd := alter != nil && !alter.alone
-	var began base.Timestamp
-	if mayAdd {
-		if began, err = s.block.added.Keep(s.engine.Tables); err != nil {
-			return "", err
-		}
-	}
-	changed, err := c.run(ctx, func(id change.JobID) error {
+	report := func(id change.JobID) error {
 		// ledgerline.detach may have changed since the client was told whether to expect a row.
 		if p.Statement.Columns != nil {
 			return p.sendRow(s.client, []datum.Datum{datum.NewInt(int64(id))})
@@ -108,28 +78,48 @@ func (s *Session) changeSchema(ctx context.Context, p *Portal, alter *privateSta
 			s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "job %d has started", id))
 		}
 		return nil
-	})
-	if s.block.txn != nil {
-		fault.Reach("sql.job-ended")
-		s.block.txn.Checkpoint(ctx, alter.submitted())
 	}
-	s.block.added.Checkpoint(ctx, s.engine.Tables, alter.submitted())
-	// An unknown outcome is noted only in an explicit block. An implicit one ends with this error, which says as much.
-	if changed && err == nil || s.block.kind == explicit && pgerr.Is(err, pgerr.CompletionUnknown) {
-		s.block.noteCommitted(q.text, err)
-	}
-	if a := alter.submitted(); a != nil && mayAdd && err == nil && c.detach {
-		s.block.added.AfterDetach(alter.schema, a, began)
-	} else if a != nil && mayAdd && err == nil {
-		err = s.block.added.AfterJob(ctx, s.engine.Tables, alter.schema, a, began)
-	}
-	if a := alter.submitted(); a != nil && a.Copies() && err == nil && !alter.alone && !c.detach {
-		err = s.block.transaction(false).NoteCopy(ctx, a)
+	if alone {
+		err = c.run(ctx, report)
+	} else {
+		err = s.block.postpone(ctx, c.schemaChange, report)
 	}
 	if err == nil && p.Statement.Columns != nil {
 		err = p.sendHeader(s.client)
 	}
-	return c.command, s.block.forbidRetry(err)
+	return c.command, err
+}
+
+var errDetachedInBlock = pgerr.New(pgerr.ActiveTransaction, "a job with ledgerline.detach, or a change to a publication, cannot share a transaction with other changes").
+	WithHint("Run it in a transaction of its own, or turn ledgerline.detach off.")
+
+// postpone has the block's commit begin the detached jobs of a statement. It reports the ids that they will have.
+func (b *txnBlock) postpone(ctx context.Context, c schemaChange, report func(change.JobID) error) error {
+	for _, submit := range c.submits {
+		one := c
+		jobs, id, err := c.jobs.Numbered(ctx)
+		if err == nil {
+			err = report(id)
+		}
+		if err != nil {
+			return err
+		}
+		one.jobs, one.submits = jobs, []submitFunc{submit}
+		b.detached = append(b.detached, func(ctx context.Context) error { return one.run(ctx, func(change.JobID) error { return nil }) })
+	}
+	return nil
+}
+
+// beginDetached follows the commit of a block that has changed nothing else.
+func (b *txnBlock) beginDetached(ctx context.Context) error {
+	for i, begin := range b.detached {
+		if err := begin(ctx); err != nil && i > 0 { // the error's own code would tell the client that nothing was done
+			return pgerr.New(pgerr.CompletionUnknown, "only %d of the %d detached jobs have begun: %v", i, len(b.detached), err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A changePlanner checks a DDL statement against a schema, and fills in its schemaChange.
@@ -143,39 +133,48 @@ type changePlanner struct {
 	cluster system.Cluster
 	system  *plan.System
 	alter   submitFunc
+	version wire.Version // of the cluster
 
 	roleChanges []catalog.RoleChange // those of its jobs
-	discarded   []catalog.TableID    // the tables that it drops or truncates
 }
 
 func (c *changePlanner) plan(tree *pg.Node) error {
 	switch statement := tree.Node.(type) {
-	case *pg.Node_CreateStmt:
-		return c.createTable(statement.CreateStmt)
 	case *pg.Node_IndexStmt:
 		return c.createIndex(statement.IndexStmt)
 	case *pg.Node_ReindexStmt:
 		return c.reindex(statement.ReindexStmt)
 	case *pg.Node_DropStmt:
-		return c.drop(statement.DropStmt)
-	case *pg.Node_TruncateStmt:
-		return c.truncate(statement.TruncateStmt)
+		return c.dropIndexes(statement.DropStmt)
 	case *pg.Node_CreateRoleStmt:
 		roleChange, err := access.CreateRole(statement.CreateRoleStmt)
-		return c.defineRole("CREATE ROLE", roleChange, err)
+		joins, missing := access.InRoles(statement.CreateRoleStmt, c.user, c.schema)
+		return c.defineRole("CREATE ROLE", cmp.Or(err, missing), slices.Insert(joins, 0, roleChange)...)
+	case *pg.Node_GrantRoleStmt:
+		changes, err := access.GrantRole(statement.GrantRoleStmt, c.user, c.schema)
+		return c.changeRoles(grantCommands[statement.GrantRoleStmt.IsGrant]+" ROLE", err, changes...)
+	case *pg.Node_AlterDefaultPrivilegesStmt:
+		changes, err := access.AlterDefaults(statement.AlterDefaultPrivilegesStmt, c.user, c.schema, c.options)
+		return c.changeRoles("ALTER DEFAULT PRIVILEGES", err, changes...)
+	case *pg.Node_AlterRoleSetStmt:
+		s := statement.AlterRoleSetStmt
+		return c.alterSetting("ALTER ROLE", s.Role, s.Database, s.Setstmt)
+	case *pg.Node_AlterDatabaseSetStmt:
+		return c.alterSetting("ALTER DATABASE", nil, statement.AlterDatabaseSetStmt.Dbname, statement.AlterDatabaseSetStmt.Setstmt)
 	case *pg.Node_AlterRoleStmt:
 		roleChange, err := access.AlterRole(statement.AlterRoleStmt, c.user)
-		return c.defineRole("ALTER ROLE", roleChange, err)
+		return c.defineRole("ALTER ROLE", err, roleChange)
 	case *pg.Node_DropRoleStmt:
 		return c.dropRoles(statement.DropRoleStmt)
 	case *pg.Node_GrantStmt:
-		return c.grant(statement.GrantStmt)
+		changes, err := access.Grant(statement.GrantStmt, c.user, c.schema, c.options)
+		return c.changeRoles(grantCommands[statement.GrantStmt.IsGrant], err, changes...)
 	case *pg.Node_AlterTableStmt:
 		if statement.AlterTableStmt.Objtype == pg.ObjectType_OBJECT_INDEX {
 			return c.alterIndex(statement.AlterTableStmt)
 		}
 		if c.alter != nil {
-			c.command, c.resubmits = "ALTER TABLE", true
+			c.command = "ALTER TABLE"
 			c.add(c.alter)
 			return nil
 		}
@@ -193,16 +192,6 @@ func (c *changePlanner) setCommand(command string, conditional bool, skipOn pger
 
 func (c *changePlanner) add(submit submitFunc) { c.submits = append(c.submits, submit) }
 
-func (c *changePlanner) createTable(statement *pg.CreateStmt) error {
-	c.setCommand("CREATE TABLE", statement.IfNotExists, pgerr.DuplicateTable)
-	t, primaryKey, err := (&ddl.Context{Edit: c.schema.Edit(), Env: c.env, Options: c.options}).Table(statement)
-	if err == nil && !c.options.Public(statement.Relation) {
-		err = ddl.ErrNotPublic
-	}
-	c.add(func(ctx context.Context) (change.JobID, error) { return c.jobs.CreateTable(ctx, c.text, t, primaryKey) })
-	return err
-}
-
 func (c *changePlanner) createIndex(statement *pg.IndexStmt) error {
 	c.setCommand("CREATE INDEX", statement.IfNotExists, pgerr.DuplicateTable)
 	t, err := c.options.Table(c.schema, statement.Relation)
@@ -210,8 +199,12 @@ func (c *changePlanner) createIndex(statement *pg.IndexStmt) error {
 		return err
 	}
 	index, err := ddl.Index(statement, t, ddl.NewBinder(c.env, c.options, c.schema))
-	c.add(func(ctx context.Context) (change.JobID, error) {
-		return c.jobs.CreateIndex(ctx, c.text, t.ID, index, c.notices.notice)
+	if err == nil {
+		err = c.schema.CheckCalls(c.user.Role(c.schema), index.Calls())
+	}
+	c.add(func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+		ddl.NoteMethod(statement, c.notices.notice)
+		return jobs.CreateIndex(ctx, c.text, t.ID, index, c.notices.notice)
 	})
 	return err
 }
@@ -219,38 +212,16 @@ func (c *changePlanner) createIndex(statement *pg.IndexStmt) error {
 // reindex ignores CONCURRENTLY, since it is always online. Of a table it rebuilds the secondary indexes, one after another.
 func (c *changePlanner) reindex(statement *pg.ReindexStmt) error {
 	c.command = "REINDEX"
-	for _, item := range statement.Params {
-		if option := item.GetDefElem().Defname; option != "concurrently" && option != "verbose" {
-			return pgerr.Unsupported("the option %s of REINDEX", option)
-		}
-	}
-	var names []string
-	switch name := statement.Relation; {
-	case name == nil:
-		return pgerr.Unsupported("REINDEX of a schema or a database")
-	case statement.Kind == pg.ReindexObjectType_REINDEX_OBJECT_INDEX && c.options.Public(name):
-		names = []string{name.Relname}
-	default:
-		t, err := c.options.Table(c.schema, name)
-		if err != nil {
-			return err
-		}
-		if t.Alteration != nil { // whose hidden indexes no statement can name
-			return c.schema.CheckIdle(t)
-		}
-		for _, index := range t.Indexes[1:] {
-			if index.Hidden { // its name may be that of another index
-				return catalog.InUse("cannot reindex %q because it is being altered", t.Name)
-			}
-			names = append(names, index.Name)
-		}
+	names, err := ddl.Reindexed(statement, c.schema, c.options)
+	if err != nil {
+		return err
 	}
 	for _, name := range names {
-		if err := change.CheckReindex(c.schema, name); err != nil {
+		if err := c.schema.CheckReindex(name); err != nil {
 			return err
 		}
-		c.add(func(ctx context.Context) (change.JobID, error) {
-			return c.jobs.Reindex(ctx, c.text, name, c.notices.notice)
+		c.add(func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+			return jobs.Reindex(ctx, c.text, name, c.notices.notice)
 		})
 	}
 	return nil
@@ -268,80 +239,50 @@ func (c *changePlanner) warnIfInUse(ctx context.Context, index *catalog.Index) {
 	}
 }
 
-// addNamed adds a job on an object that is given by name. A missing object is
-// reported now, so that a statement about several objects does not stop half way.
-func (c *changePlanner) addNamed(kind string, name *pg.RangeVar, submit submitFunc) error {
-	if _, index := c.schema.Index(name.Relname); c.options.Public(name) && (index != nil || c.schema.Table(name.Relname) != nil) {
+// addNamed adds a job on an index that is given by name. A missing index is
+// reported now, so that a statement about several does not stop half way.
+func (c *changePlanner) addNamed(name catalog.Name, submit submitFunc) error {
+	if _, index := c.schema.Index(name); index != nil || c.schema.Table(name) != nil {
 		c.add(submit)
 		return nil
 	}
-	missing := pgerr.New(missingCodes[kind], "%s %q does not exist", kind, name.Relname)
+	missing := pgerr.New(pgerr.UndefinedObject, "index %q does not exist", name)
 	if c.skipOn == "" {
 		return missing
 	}
-	c.add(func(context.Context) (change.JobID, error) { return 0, missing })
+	c.add(func(context.Context, *change.Jobs) (change.JobID, error) { return 0, missing })
 	return nil
 }
 
-var missingCodes = map[string]pgerr.Code{"table": pgerr.UndefinedTable, "index": pgerr.UndefinedObject}
-
-// drop ignores CASCADE and RESTRICT, since nothing depends on a table except its indexes.
-func (c *changePlanner) drop(statement *pg.DropStmt) error {
-	object := strings.ReplaceAll(strings.TrimPrefix(statement.RemoveType.String(), "OBJECT_"), "_", " ")
-	kind, drop, check := strings.ToLower(object), c.jobs.DropTable, change.CheckDropTable
-	c.setCommand("DROP "+object, statement.MissingOk, missingCodes[kind])
-	if kind == "index" {
-		drop, check = c.jobs.DropIndex, change.CheckDropIndex
-	} else if kind != "table" {
-		return pgerr.Unsupported("%s", c.command)
-	}
-	seen := map[string]bool{}
+// dropIndexes ignores CASCADE and RESTRICT.
+func (c *changePlanner) dropIndexes(statement *pg.DropStmt) error {
+	c.setCommand("DROP INDEX", statement.MissingOk, pgerr.UndefinedObject)
+	seen := map[catalog.Name]bool{}
 	for _, item := range statement.Objects {
-		name := ddl.RelationName(item)
-		if seen[name.Relname] {
+		name := c.options.Find(c.schema, ddl.RelationName(item))
+		if seen[name] {
 			continue
 		}
-		seen[name.Relname] = true
-		if t := c.schema.Table(name.Relname); t != nil {
-			c.discarded = append(c.discarded, t.ID)
-		}
-		submit := func(ctx context.Context) (change.JobID, error) {
-			if _, index := c.schema.Index(name.Relname); index != nil && !index.Invisible {
+		seen[name] = true
+		submit := func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+			if _, index := c.schema.Index(name); index != nil && !index.Invisible {
 				c.warnIfInUse(ctx, index)
 			}
-			return drop(ctx, c.text, name.Relname)
+			return jobs.DropIndex(ctx, c.text, name)
 		}
-		if err := c.addNamed(kind, name, submit); err != nil {
+		if err := c.addNamed(name, submit); err != nil {
 			return err
 		}
-		if err := check(c.schema, name.Relname); err != nil && c.options.Public(name) && !pgerr.Is(err, c.skipOn) {
+		if !c.schema.Has(name) {
+			continue
+		}
+		if err := change.CheckDropIndex(c.schema, name); err != nil && !pgerr.Is(err, c.skipOn) {
 			return err
 		}
-		if kind == "index" && c.options.Public(name) {
-			views := &ddl.Context{Edit: c.schema.Edit(), Env: c.env, Options: c.options, System: c.system}
-			if err := views.CheckUnnamed(name.Relname); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// truncate checks every table now, so that a statement about several does not stop half way.
-func (c *changePlanner) truncate(statement *pg.TruncateStmt) error {
-	c.command = "TRUNCATE TABLE"
-	for _, item := range statement.Relations {
-		t, err := c.options.Table(c.schema, item.GetRangeVar())
-		if err == nil {
-			err = change.CheckTruncateTable(c.schema, t.Name)
-		}
-		if err != nil {
+		views := &ddl.Context{Edit: c.schema.Edit(), Env: c.env, Options: c.options, System: c.system}
+		if err := views.CheckUnnamed(name); err != nil {
 			return err
 		}
-		c.discarded = append(c.discarded, t.ID)
-		c.add(func(ctx context.Context) (change.JobID, error) {
-			return c.jobs.TruncateTable(ctx, c.text, t.Name, statement.RestartSeqs)
-		})
 	}
 	return nil
 }
@@ -352,7 +293,8 @@ func (c *changePlanner) alterIndex(statement *pg.AlterTableStmt) error {
 	if err != nil {
 		return err
 	}
-	return c.addNamed("index", statement.Relation, func(ctx context.Context) (change.JobID, error) {
-		return c.jobs.SetVisible(ctx, c.text, statement.Relation.Relname, visible)
+	name := c.options.Find(c.schema, statement.Relation)
+	return c.addNamed(name, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+		return jobs.SetVisible(ctx, c.text, name, visible)
 	})
 }

@@ -6,9 +6,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table"
 )
 
 // setConstraints runs SET CONSTRAINTS. alone says that the statement is its whole transaction.
@@ -20,31 +20,45 @@ func (s *Session) setConstraints(ctx context.Context, statement *pg.ConstraintsS
 	if err != nil {
 		return err
 	}
-	var keys []base.IndexID
+	if len(statement.Constraints) == 0 {
+		return s.block.transaction(false).SetConstraints(ctx, nil, statement.Deferred)
+	}
+	var constraints []table.Deferrable
 	for _, item := range statement.Constraints {
 		name := item.GetRangeVar()
-		named, fixed := constraintsNamed(schema, name.Relname)
+		var named []table.Deferrable
+		var fixed bool
+		for namespace := range s.settings.Planner.Searched(schema, name) {
+			named, fixed = constraintsNamed(schema.Members(namespace), name.Relname)
+			if fixed || named != nil {
+				break
+			}
+		}
 		switch {
-		case len(named) == 0 && !fixed, !s.settings.Planner.Public(name):
+		case len(named) == 0 && !fixed:
 			return pgerr.New(pgerr.UndefinedObject, "constraint %q does not exist", name.Relname)
 		case fixed && statement.Deferred:
 			return pgerr.New(pgerr.WrongObjectType, "constraint %q is not deferrable", name.Relname)
 		}
-		keys = append(keys, named...)
+		constraints = append(constraints, named...)
 	}
-	if len(statement.Constraints) > 0 && keys == nil {
+	if constraints == nil {
 		return nil
 	}
-	return s.block.transaction(false).SetConstraints(ctx, keys, statement.Deferred)
+	return s.block.transaction(false).SetConstraints(ctx, constraints, statement.Deferred)
 }
 
-// constraintsNamed returns the deferrable constraints of that name, in whichever tables, and whether there is another.
-func constraintsNamed(schema *catalog.Schema, name string) (deferrable []base.IndexID, fixed bool) {
-	for _, t := range schema.Tables() {
+// constraintsNamed returns the deferrable constraints of that name, in some tables, and whether there is another.
+func constraintsNamed(tables []*catalog.Table, name string) (deferrable []table.Deferrable, fixed bool) {
+	for _, t := range tables {
 		c, found := t.Constraint(name)
-		if fk := t.ForeignKey(c.Reference); fk != nil && fk.Deferrable {
-			deferrable = append(deferrable, fk.ID)
-		} else if found || slices.ContainsFunc(t.Indexes, func(ix *catalog.Index) bool { return ix.Constraint && ix.Name == name }) {
+		at := slices.IndexFunc(t.Indexes, func(ix *catalog.Index) bool { return ix.Constraint && ix.Name == name })
+		switch fk := t.ForeignKey(c.Reference); {
+		case fk != nil && fk.Deferrable:
+			deferrable = append(deferrable, table.Deferrable{ForeignKey: fk.ID})
+		case at >= 0 && t.Indexes[at].Deferrable:
+			deferrable = append(deferrable, table.Deferrable{Unique: t.Sibling(name)})
+		case found || at >= 0:
 			fixed = true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/resource/pace"
@@ -49,6 +50,7 @@ const rowsPerYield = 64
 
 // copyOut sends the rows of a started COPY TO.
 func (s *Session) copyOut(ctx context.Context, p *Portal) (Tag, error) {
+	fault.Reach("sql.copy-out")
 	var paced *pace.Worker
 	if s.settings.CopyPaced {
 		paced = s.engine.Backfill.NewPacedWorker()
@@ -94,13 +96,11 @@ type copyLoader struct {
 func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 	s := l.session
 	l.batchRows = s.settings.CopyBatchRows
-	// A batch would commit the earlier statements, or a later one would take its values in a new column for another's.
-	if l.batchRows > 0 && (s.block.kind == explicit || s.block.txn != nil || !autocommit && !s.block.added.IsEmpty()) {
+	if l.batchRows > 0 && !autocommit { // a batch would commit a part of the transaction
 		s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "ledgerline.copy_batch_rows does not apply inside a transaction block"))
 		l.batchRows = 0
 	}
-	batched := l.batchRows > 0 && !s.block.readOnly
-	l.autocommit = autocommit || batched
+	l.autocommit = autocommit
 	var total int64
 	for !l.ended {
 		count, err := l.writeBatch(ctx)
@@ -108,9 +108,6 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 			return Tag{}, l.annotate(err, total)
 		}
 		total += count
-	}
-	if batched && total > 0 {
-		s.block.noteCommitted(l.portal.target.query.text, nil)
 	}
 	return tagOf(l.portal.target.plan.Plan, total), nil
 }
@@ -147,6 +144,7 @@ func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, e
 		return false, nil
 	}
 	if l.reader == nil {
+		l.portal.sent = true
 		if l.reader, err = l.session.client.CopyIn(ctx, l.portal.target.plan.Copy); err != nil {
 			return false, err
 		}
@@ -178,9 +176,12 @@ func (l *copyLoader) save(row []datum.Datum) {
 
 // annotate adds the line number to an error about one row, and says how many rows were committed.
 func (l *copyLoader) annotate(err error, committed int64) error {
+	if err == errRetyped && committed > 0 { // it must not simply be run again
+		err = pgerr.ErrResultChanged
+	}
 	annotated := *pgerr.From(err)
 	// A transaction block checks many rows for duplicates at once, so the line of one is not known.
-	if l.onLine && (l.autocommit || annotated.Code != pgerr.UniqueViolation) {
+	if l.onLine && (l.autocommit || !annotated.Code.IsDuplicate()) {
 		annotated.Where = fmt.Sprintf("COPY %s, line %d", l.portal.target.plan.Copy.Table, l.reader.Line())
 	}
 	if committed > 0 {

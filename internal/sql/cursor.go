@@ -41,7 +41,7 @@ type cursor struct {
 
 // cursorQuery returns the query of a DECLARE.
 func cursorQuery(q *query, parameters []datum.Type) *query {
-	return &query{text: q.text, tree: q.tree.GetDeclareCursorStmt().Query, declared: parameters}
+	return &query{text: q.text, tree: q.tree.GetDeclareCursorStmt().Query, declared: parameters, variables: q.variables}
 }
 
 func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareCursorStmt, alone bool) error {
@@ -54,10 +54,15 @@ func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareC
 	case alone && !c.hold:
 		return onlyInBlock("DECLARE CURSOR")
 	}
-	target, err := s.describe(ctx, cursorQuery(p.target.query, p.target.Parameters))
+	infers, parameters := p.source.version != 0, p.target.Parameters
+	if infers {
+		parameters = p.target.query.declared
+	}
+	target, err := s.describe(ctx, cursorQuery(p.target.query, parameters))
 	if err != nil {
 		return err
 	}
+	target.now = p.target.now
 	if writes := target.plan.Writes; writes != "" && (writes != plan.LocksRows || c.scroll || c.hold) {
 		return pgerr.Unsupported("%s in this kind of cursor", writes)
 	}
@@ -66,18 +71,25 @@ func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareC
 		return err
 	}
 	target.footprint = parts[0].Footprint() + int64(target.plan.Bytes)
-	if err := s.portals.bind(statement.Portalname, target, p.args, nil); err != nil {
+	args, err := s.rereadArguments(p, target.Parameters)
+	if err == nil {
+		err = s.portals.bind(statement.Portalname, target, args, nil)
+	}
+	if err != nil {
 		return err
 	}
 	opened := s.portals.get(statement.Portalname)
 	s.portals.started++
 	opened.sequence, opened.cursor = s.portals.started, c
-	if c.scroll {
-		c.kept = s.engine.workspace.NewKeptRows(target.Columns)
+	if infers {
+		opened.source.version, opened.source.sent = target.inferred, append(opened.source.sent, p.source.sent...)
 	}
 	if err := s.open(ctx, opened); err != nil {
 		s.portals.close(statement.Portalname)
 		return err
+	}
+	if c.scroll {
+		c.kept = s.engine.workspace.Limited(s.settings.TempFileBytes).NewKeptRows(opened.Statement.Columns)
 	}
 	return nil
 }
@@ -258,7 +270,7 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 			return err
 		}
 		if c.kept == nil {
-			c.kept, c.discarded = b.engine.workspace.NewKeptRows(p.Statement.Columns), c.count
+			c.kept, c.discarded = b.engine.workspace.Limited(b.settings.TempFileBytes).NewKeptRows(p.Statement.Columns), c.count
 		}
 		b.statement, p.run.Env.Zone = p.run.Statement, b.settings.Planner.Zone
 		if _, err := p.computeUpTo(ctx, math.MaxInt64); err != nil {

@@ -37,6 +37,7 @@ package sql
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/latency"
@@ -44,7 +45,9 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/exec"
+	"ledgerline/internal/sql/notify"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/sql/system"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
@@ -53,8 +56,10 @@ import (
 // Config lists an Engine's dependencies and memory limits.
 type Config struct {
 	system.Cluster
-	Tables    *table.DB
-	Sequences *catalog.Sequences
+	Notifications *notify.Hub
+	Tables        *table.DB
+	Sequences     *catalog.Sequences
+	Settings      *settings.Values // with which sessions begin; nil for the defaults
 
 	StatementBytes int64        // for the parse trees and plans of large statements
 	SessionBytes   int64        // for the prepared statements and portals of all sessions
@@ -67,10 +72,14 @@ type Engine struct {
 	Config
 	ReadLatency, WriteLatency latency.History
 
+	temporaries   temporaries
+	started       time.Time
 	system        *plan.System
 	rules         access.Rules
 	workspace     *exec.Workspace
 	plans         *planCache
+	retryTurn     retryTurn
+	programs      programCache
 	largeQuota    *quota.Quota // see largeReservation
 	preparedQuota *quota.Quota // see preparedMemory
 }
@@ -80,8 +89,11 @@ func New(config Config) *Engine {
 	views, rules := config.Cluster.System(config.Sequences)
 	return &Engine{
 		Config:        config,
+		temporaries:   temporaries{ended: make(chan struct{}, 1)},
+		started:       time.Now(),
 		system:        views,
 		rules:         rules,
+		retryTurn:     make(retryTurn, 1),
 		workspace:     exec.NewWorkspace(config.Work, config.SpillDir),
 		plans:         newPlanCache(config.StatementBytes / 2),
 		largeQuota:    quota.New(config.StatementBytes),
@@ -111,7 +123,7 @@ type Tag struct {
 }
 
 func tagOf(p *plan.Plan, rows int64) Tag {
-	return Tag{Command: p.Command, Rows: rows, Counted: p.Command != "EXPLAIN"}
+	return Tag{Command: p.Command, Rows: rows, Counted: p.Command != "EXPLAIN" && p.Command != "CALL"}
 }
 
 // Append appends the tag as PostgreSQL writes it.

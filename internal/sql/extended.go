@@ -59,6 +59,13 @@ func (s *Session) addStatement(ctx context.Context, name string, q *query, footp
 	if err != nil {
 		return err
 	}
+	if statement.relative {
+		now := s.TransactionTime()
+		statement.now = &now
+	}
+	if statement.plan != nil {
+		statement.labels = statement.plan.Labels
+	}
 	return s.statements.add(name, statement, footprint)
 }
 
@@ -71,16 +78,17 @@ func (s *Session) describeOnce(ctx context.Context, q *query, waited bool) (_ *S
 	if err := s.block.checkAllowed(q.tree); err != nil {
 		return nil, err
 	}
-	statement := &Statement{query: q, Parameters: q.declared}
+	statement := &Statement{query: q, Parameters: q.declared, zone: s.Location(), period: s.block.period}
 	if q.tree.GetDeclareCursorStmt() != nil {
 		inner, err := s.describe(ctx, cursorQuery(q, q.declared))
 		if err != nil {
 			return nil, err
 		}
-		statement.Parameters = inner.Parameters
+		statement.Parameters, statement.inferred, statement.relative = inner.Parameters, inner.inferred, inner.relative
 		return statement, nil
 	}
 	if q.tree == nil || !plan.Plannable(q.tree) || executed(q.tree) != nil {
+		statement.relative = q.tree.GetCreateTableAsStmt() != nil || q.tree.GetSelectStmt() != nil // it may be: their queries are bound when they run
 		statement.Columns, err = s.utilityColumns(ctx, q.tree)
 		return statement, err
 	}
@@ -98,7 +106,8 @@ func (s *Session) describeOnce(ctx context.Context, q *query, waited bool) (_ *S
 		}
 	}
 	if err == nil {
-		statement.Parameters, statement.Columns = statement.plan.Parameters, statement.plan.Columns
+		statement.Parameters, statement.Columns, statement.inferred = statement.plan.Parameters, statement.plan.Columns, schema.Version
+		statement.relative = statement.plan.HasRelative
 		return statement, nil
 	}
 	if expr.Interrupted(err) {
@@ -114,7 +123,8 @@ func (s *Session) describeOnce(ctx context.Context, q *query, waited bool) (_ *S
 
 // reload returns a statement that can run. For an evicted one, that is a copy
 // with a tree and a plan, whose memory is reserved until the end of the call.
-func (s *Session) reload(ctx context.Context, statement *Statement) (*Statement, error) {
+// If inferAgain is to follow, the plan need not have the statement's types.
+func (s *Session) reload(ctx context.Context, statement *Statement, inferAgain bool) (*Statement, error) {
 	if !statement.evicted {
 		return statement, nil
 	}
@@ -138,7 +148,11 @@ func (s *Session) reload(ctx context.Context, statement *Statement) (*Statement,
 	if err := s.authorize(q, schema); err != nil {
 		return nil, err
 	}
-	loaded := &Statement{Parameters: statement.Parameters, Columns: statement.Columns, query: q, footprint: statement.footprint}
+	loaded := &Statement{Parameters: statement.Parameters, Columns: statement.Columns, query: q, footprint: statement.footprint, zone: statement.zone, now: statement.now, labels: statement.labels}
+	if inferAgain && schema.Version != statement.inferred {
+		loaded.plan, err = s.planner.of(loaded).generic(ctx, q, schema)
+		return loaded, err
+	}
 	return loaded, s.planner.replan(ctx, loaded, schema)
 }
 
@@ -155,7 +169,7 @@ func (s *Session) Statement(ctx context.Context, name string) (*Statement, error
 func (s *Session) CloseStatement(name string) { s.statements.close(name) }
 
 // Bind makes a portal. The arguments have the statement's parameter types.
-func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, formats []int16) (err error) {
+func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, sent []Sent, formats []int16) (err error) {
 	defer s.finishCall(&err)
 	if err := s.block.checkAllowed(statement.query.tree); err != nil {
 		return err
@@ -166,6 +180,15 @@ func (s *Session) Bind(name string, statement *Statement, args []datum.Datum, fo
 	}
 	s.portals.started++
 	p := s.portals.get(name)
+	if statement.period == s.block.period {
+		p.source.version, p.source.sent = statement.inferred, append(p.source.sent, sent...)
+	}
+	if name != "" { // the unnamed one usually runs at once, while the connection still holds the memory of its Bind message
+		if err := s.portals.charge(p); err != nil {
+			s.portals.close(name)
+			return err
+		}
+	}
 	p.sequence, p.needsSnapshot = s.portals.started, statement.Columns != nil
 	return nil
 }
@@ -194,7 +217,7 @@ func (s *Session) openBound(ctx context.Context, running *Portal) error {
 func (s *Session) openQuery(ctx context.Context, p *Portal) error {
 	defer s.large.release(p)
 	p.needsSnapshot = false
-	target, err := s.reload(ctx, p.target)
+	target, err := s.reload(ctx, p.target, p.source.version != 0)
 	if err != nil {
 		return err
 	}
@@ -253,7 +276,7 @@ func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, be
 	if err := s.openBound(ctx, portal); err != nil {
 		return false, err
 	}
-	target, err := s.reload(ctx, portal.target)
+	target, err := s.reload(ctx, portal.target, portal.source.version != 0)
 	if err != nil {
 		return false, err
 	}

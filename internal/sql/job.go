@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/change"
-	"ledgerline/internal/table/gate"
 )
 
 const (
@@ -20,7 +19,7 @@ const (
 )
 
 // A submitFunc records a schema-change job in the control plane.
-type submitFunc func(context.Context) (change.JobID, error)
+type submitFunc func(context.Context, *change.Jobs) (change.JobID, error)
 
 // A schemaChange is a DDL statement that has been checked. It has one job for each
 // object that the statement names, and runs them one after another.
@@ -33,21 +32,14 @@ type schemaChange struct {
 	submits []submitFunc
 	skipOn  pgerr.Code // the error that IF EXISTS or IF NOT EXISTS turns into a notice
 
-	resubmits bool // its job does not start again by itself unless it is detached: see change.MaxRestarts
-
 	confirmSkip func(context.Context) error // comes before that notice
-
-	decide func(context.Context, change.JobID) // if set, the job waits for it to tell the outcome
 }
 
 // run runs the jobs, and calls report for each that has finished or been detached.
-// It returns whether any job was not skipped.
-func (c *schemaChange) run(ctx context.Context, report func(change.JobID) error) (changed bool, err error) {
+func (c *schemaChange) run(ctx context.Context, report func(change.JobID) error) error {
+	changed := false
 	for i, submit := range c.submits {
 		id, err := c.runJob(ctx, submit)
-		for restarts := 0; c.resubmits && gate.IsInconclusive(err) && restarts < change.MaxRestarts; restarts++ {
-			id, err = c.runJob(ctx, submit)
-		}
 		if err == nil {
 			err = report(id)
 		} else if pgerr.Is(err, c.skipOn) {
@@ -59,16 +51,16 @@ func (c *schemaChange) run(ctx context.Context, report func(change.JobID) error)
 		case pgerr.Is(err, c.skipOn):
 			c.notices.notice(pgerr.New(c.skipOn, "%v, skipping", err))
 		case changed: // the error's own code would tell the client that nothing was done
-			return true, pgerr.New(pgerr.CompletionUnknown, "%s stopped after %d of its %d objects: %v", c.command, i, len(c.submits), err)
+			return pgerr.New(pgerr.CompletionUnknown, "%s stopped after %d of its %d objects: %v", c.command, i, len(c.submits), err)
 		default:
-			return false, err
+			return err
 		}
 	}
-	return changed, nil
+	return nil
 }
 
 // runJob submits a job and waits for its outcome. A cancel request or a timeout rolls
-// the job back. Whatever else ends the wait, such as a lost connection, leaves it running, unless it needs c.decide.
+// the job back. Whatever else ends the wait, such as a lost connection, leaves it running.
 func (c *schemaChange) runJob(ctx context.Context, submit submitFunc) (change.JobID, error) {
 	if err := context.Cause(ctx); err != nil {
 		return 0, err
@@ -76,14 +68,11 @@ func (c *schemaChange) runJob(ctx context.Context, submit submitFunc) (change.Jo
 	submitting, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(submitGrace, func() { cancel(context.Cause(ctx)) }) })()
-	id, err := submit(submitting)
+	id, err := submit(submitting, c.jobs)
 	if err != nil || c.detach && ctx.Err() == nil {
 		return id, err
 	}
 
-	if c.decide != nil {
-		c.decide(ctx, id)
-	}
 	err = c.jobs.Wait(ctx, id)
 	cause := context.Cause(ctx)
 	if err == nil || !pgerr.Is(cause, pgerr.QueryCanceled) {

@@ -29,6 +29,9 @@ var (
 // observe records how long the client waited. The pacing of index builds uses these latencies.
 func (e *Engine) observe(write bool, began time.Time) {
 	took := time.Since(began)
+	if took < 100*time.Millisecond { // long work need not make way for other long work
+		pace.NoteRequest()
+	}
 	if write {
 		e.WriteLatency.Observe(began.Add(took), took)
 		pace.Writes.Observe(took)

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,9 +12,11 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 const (
@@ -29,12 +32,15 @@ const (
 
 // A query is a parsed statement with its most recent generic plan. Sessions share it.
 type query struct {
-	text     string
-	tree     *pg.Node // nil if there is no statement
-	declared []datum.Type
-	weight   int64 // in its cache
+	text      string
+	tree      *pg.Node // nil if there is no statement
+	declared  []datum.Type
+	variables *bind.Variables // which name those, if it is a routine's
+	weight    int64           // in its cache
+	explains  *query          // for EXPLAIN EXECUTE, that of the prepared statement
 
 	history     history
+	fingerprint atomic.Int64 // 0 until it has run
 	latest      atomic.Pointer[genericPlan]
 	needs       atomic.Pointer[access.Needs] // set when a user that is no superuser first runs it
 	unplannable atomic.Bool                  // it came from syntax.Parameterize, and fails to plan although the original does not
@@ -48,10 +54,12 @@ type genericPlan struct {
 	cluster          wire.Version // which decides between a function and its Former
 	options          plan.Options
 	serial           uint64
+	needs            statementLocks
+	expression       *expr.Expr // see plan.Plan.Expression; only for a routine's query
 }
 
 func (g *genericPlan) validFor(schema *catalog.Schema, options plan.Options, cluster wire.Version) bool {
-	return g != nil && g.version == schema.Version && g.edition == schema.Edition && g.cluster == cluster && g.options == options && g.Current()
+	return g != nil && g.version == schema.Version && g.edition == schema.Edition && g.cluster == cluster && g.options.Same(options, schema) && g.Current()
 }
 
 // A planCache holds a node's queries. Large prepared statements have a cache of
@@ -71,12 +79,17 @@ func newPlanCache(largeBytes int64) *planCache {
 
 // parse returns the query with the given text and parameter types.
 func (c *planCache) parse(text string, declared []datum.Type) (*query, error) {
-	return c.ordinary.parse(text, declared, int64(len(text)))
+	return c.ordinary.parse(text, declared, nil, int64(len(text)))
+}
+
+// parseWith is parse for a statement of a routine.
+func (c *planCache) parseWith(text string, variables *bind.Variables) (*query, error) {
+	return c.ordinary.parse(text, nil, variables, int64(len(text)))
 }
 
 // parseLarge is parse for a prepared statement that is weighed by its footprint.
 func (c *planCache) parseLarge(text string, declared []datum.Type, footprint int64) (*query, error) {
-	return c.large.parse(text, declared, footprint)
+	return c.large.parse(text, declared, nil, footprint)
 }
 
 // store makes a plan the one that all sessions find for q.
@@ -101,10 +114,13 @@ type queryCache struct {
 	planBytes int // counted since the cache was last emptied
 }
 
-func (c *queryCache) parse(text string, declared []datum.Type, weight int64) (*query, error) {
+func (c *queryCache) parse(text string, declared []datum.Type, variables *bind.Variables, weight int64) (*query, error) {
 	types := make([]byte, 0, 32)
 	for _, t := range declared {
 		types = binary.AppendUvarint(types, uint64(t.OID()))
+	}
+	if variables != nil {
+		types = variables.AppendKey(append(types, 0x80, 0)) // no number is written so
 	}
 	c.mu.RLock()
 	q := c.queries[cacheKey{text, string(types)}]
@@ -118,7 +134,10 @@ func (c *queryCache) parse(text string, declared []datum.Type, weight int64) (*q
 	if err != nil {
 		return nil, err
 	}
-	q = &query{text: strings.Clone(text), tree: tree, declared: declared, weight: weight + int64(len(types)) + entryOverhead}
+	q = &query{text: strings.Clone(text), tree: tree, declared: slices.Clone(declared), weight: weight + int64(len(types)) + entryOverhead}
+	if variables != nil {
+		q.variables, q.declared = new(*variables), variables.Types()
+	}
 	if q.weight <= c.maxWeight {
 		c.add(cacheKey{q.text, string(types)}, q)
 	}

@@ -1,15 +1,15 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/sql/stats"
@@ -23,7 +23,22 @@ import (
 type planner struct {
 	engine   *Engine
 	settings *settings.Session
-	block    *txnBlock // nil if there is no session
+	block    *txnBlock      // nil if there is no session
+	zone     *time.Location // in which literals are read, if that is not the session's
+	now      *time.Time     // see plan.Options
+	labels   bind.Labels    // by which enums' literals are read
+}
+
+// of returns the planner for a statement, whose literals keep the meaning that they had when it was prepared.
+func (p planner) of(statement *Statement) planner {
+	p.zone, p.now, p.labels = statement.zone, statement.now, statement.labels
+	return p
+}
+
+func (p planner) options() plan.Options {
+	options := p.settings.Planner
+	options.Zone, options.Now = cmp.Or(p.zone, options.Zone), p.now
+	return options
 }
 
 // A choice is the plan of one execution, with what is needed to learn from it.
@@ -31,12 +46,13 @@ type choice struct {
 	*plan.Plan
 	class    uint64
 	lesson   lesson
+	history  *history
 	variants *variantCache
 }
 
 // schema returns the node's current schema with the transaction's own DDL, for work that needs no read timestamp.
 func (p planner) schema(ctx context.Context) (*catalog.Schema, error) {
-	hold, err := p.engine.Leases.Hold(ctx)
+	hold, err := p.engine.Leases.HoldCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -71,30 +87,42 @@ func (p planner) newEnv(ctx context.Context) *expr.Env {
 
 // generic returns the cached plan of a query, and replaces it first if it is not valid.
 func (p planner) generic(ctx context.Context, q *query, schema *catalog.Schema) (*genericPlan, error) {
-	if latest := q.latest.Load(); latest.validFor(schema, p.settings.Planner, p.engine.Plane.Version()) {
+	shared := !p.labels.AreRenamed(schema.Link)
+	if latest := q.latest.Load(); shared && latest.validFor(schema, p.options(), p.engine.Plane.Version()) {
 		return latest, nil
 	}
-	fresh, err := p.build(ctx, q.tree, plan.Input{Schema: schema, Parameters: q.declared})
-	if err == nil && !schema.IsPrivate() {
+	fresh, err := p.build(ctx, q, plan.Input{Schema: schema, Parameters: q.declared})
+	if err == nil && shared && !schema.IsPrivate() && p.now == nil {
 		p.engine.plans.store(q, fresh)
 	}
 	return fresh, err
 }
 
-func (p planner) build(ctx context.Context, tree *pg.Node, in plan.Input) (*genericPlan, error) {
+func (p planner) build(ctx context.Context, q *query, in plan.Input) (*genericPlan, error) {
 	plans.Inc()
-	in.Options, in.System, in.Env = p.settings.Planner, p.engine.system, p.newEnv(ctx)
+	in.Options, in.System, in.Env = p.options(), p.engine.system, p.newEnv(ctx)
 	defer in.Env.Memory.Close()
-	in.Shards = p.engine.Tables.Shards()
+	if p.labels.AreRenamed(in.Schema.Link) {
+		in.Labels = p.labels
+	}
+	in.Shards, in.Variables = p.engine.Tables.Shards(), q.variables
 	in.Statistics = func(t *catalog.Table) (*stats.Handle, *stats.Table) { return p.engine.Statistics.Get(ctx, t) }
-	built, err := plan.Build(tree, in)
-	return &genericPlan{built, in.Schema.Version, in.Schema.Edition, in.Env.Version, in.Options, p.engine.plans.variants.serials.Add(1)}, err
+	built, err := plan.Build(q.tree, in)
+	generic := &genericPlan{built, in.Schema.Version, in.Schema.Edition, in.Env.Version, in.Options, p.engine.plans.variants.serials.Add(1), statementLocks{}, nil}
+	if err == nil {
+		generic.needs = statementLocksOf(built, in.Schema)
+	}
+	if err == nil && q.variables != nil {
+		generic.expression = built.Expression()
+	}
+	return generic, err
 }
 
 // forExecution returns the plan for one execution. That is the generic plan or a cached variant of it,
 // unless that reads an index which the snapshot cannot use, or the arguments may match a partial index.
 func (p planner) forExecution(ctx context.Context, statement *Statement, at *table.Statement, args []datum.Datum) (c choice, err error) {
-	if !statement.plan.validFor(at.Schema(), p.settings.Planner, p.engine.Plane.Version()) {
+	p = p.of(statement)
+	if !statement.plan.validFor(at.Schema(), p.options(), p.engine.Plane.Version()) {
 		if err := p.replan(ctx, statement, at.Schema()); err != nil {
 			return c, err
 		}
@@ -103,15 +131,17 @@ func (p planner) forExecution(ctx context.Context, statement *Statement, at *tab
 	if generic.version != at.Schema().Version {
 		invariant.Violated("a plan for schema version %d runs under version %d", generic.version, at.Schema().Version)
 	}
-	c.Plan, c.variants = generic.Plan, &p.engine.plans.variants
+	if generic.Command == "EXPLAIN" {
+		return p.forExplain(ctx, statement, at, args)
+	}
+	c.Plan, c.variants, c.history = generic.Plan, &p.engine.plans.variants, &q.history
 	varies := generic.Varies() && len(q.text) <= maxCachedQuery
 	if varies {
 		c.class = p.classOf(ctx, generic.Plan, args)
 	}
 	c.lesson = q.history.find(args, c.class)
 	in := plan.Input{Schema: at.Schema(), Parameters: statement.Parameters, Peek: args, Observed: c.lesson.observed}
-	// EXPLAIN is planned each time, so that it shows the estimates for its own values.
-	custom := generic.Sensitive || generic.Command == "EXPLAIN"
+	custom := generic.Sensitive
 	if !custom && (varies || c.lesson.serial != 0) {
 		if c.Plan, err = p.variant(ctx, q, variantKey{generic.serial, c.class, c.lesson.serial}, in); err != nil {
 			return c, err
@@ -127,7 +157,7 @@ func (p planner) forExecution(ctx context.Context, statement *Statement, at *tab
 	if generic.Sensitive {
 		in.Values = args
 	}
-	built, err := p.build(ctx, q.tree, in)
+	built, err := p.build(ctx, q, in)
 	c.Plan = built.Plan
 	return c, err
 }
@@ -152,7 +182,7 @@ func (p planner) variant(ctx context.Context, q *query, key variantKey, in plan.
 	if cached := p.engine.plans.variants.get(key); cached != nil {
 		return cached, nil
 	}
-	built, err := p.build(ctx, q.tree, in)
+	built, err := p.build(ctx, q, in)
 	if err == nil {
 		p.engine.plans.variants.add(key, built.Plan, q.text)
 	}
@@ -163,7 +193,7 @@ func (p planner) variant(ctx context.Context, q *query, key variantKey, in plan.
 func (p *Portal) learn() {
 	if observed := p.run.Overruns(); len(observed) > 0 {
 		overruns.Inc()
-		p.target.query.history.learn(p.choice.variants.serials.Add(1), p.choice.lesson, p.args, p.choice.class, observed)
+		p.choice.history.learn(p.choice.variants.serials.Add(1), p.choice.lesson, p.args, p.choice.class, observed)
 		for _, handle := range p.choice.Statistics {
 			handle.Doubt()
 		}
@@ -172,14 +202,13 @@ func (p *Portal) learn() {
 
 // replan gives a statement a new generic plan, after a change of schema or settings.
 func (p planner) replan(ctx context.Context, statement *Statement, schema *catalog.Schema) error {
+	p = p.of(statement)
 	fresh, err := p.generic(ctx, statement.query, schema)
 	if err != nil || !slices.EqualFunc(fresh.Parameters, statement.Parameters, datum.Type.Same) {
-		fresh, err = p.build(ctx, statement.query.tree, plan.Input{Schema: schema, Parameters: statement.Parameters})
+		fresh, err = p.build(ctx, statement.query, plan.Input{Schema: schema, Parameters: statement.Parameters})
 	}
 	if err != nil {
-		withoutPosition := *pgerr.From(err) // the position is not in the text that the client has just sent
-		withoutPosition.Position = 0
-		return &withoutPosition
+		return withoutPosition(err)
 	}
 	if statement.adHoc {
 		statement.Columns = fresh.Columns
@@ -189,4 +218,11 @@ func (p planner) replan(ctx context.Context, statement *Statement, schema *catal
 	}
 	statement.plan = fresh
 	return nil
+}
+
+// withoutPosition is for an error in a statement whose text the client has not just sent.
+func withoutPosition(err error) error {
+	failure := *pgerr.From(err)
+	failure.Position = 0
+	return &failure
 }

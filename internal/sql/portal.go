@@ -39,10 +39,12 @@ type Portal struct {
 	state       portalState
 	target      *Statement // what runs: Statement, or the one that it EXECUTEs
 	args        []datum.Datum
+	source      source
 	needsHeader bool   // the client has yet to be told the columns
 	sent        bool   // the client has received part of the result, so a retry is impossible
 	sequence    uint64 // its place among the portals that the session has bound or started
 	position    int64  // the rows that it has sent or skipped, unless it is a cursor
+	written     int64  // the rows that its last run has written
 	choice      choice
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
@@ -65,13 +67,20 @@ func (p *Portal) bind(statement *Statement, args []datum.Datum, formats []int16)
 func (p *Portal) close() {
 	if p.state != closed {
 		p.endRun()
-		clear(p.args)
+		p.dropArguments()
 		p.uncharge()
 		if p.cursor != nil && p.cursor.kept != nil {
 			p.cursor.kept.Close()
 		}
 		p.state, p.cursor, p.needsSnapshot = closed, nil, false
 	}
+}
+
+// dropArguments lets go of them. They may be large, and the portal lasts as long as its transaction.
+func (p *Portal) dropArguments() {
+	clear(p.args)
+	clear(p.source.sent)
+	p.source = source{sent: p.source.sent[:0]}
 }
 
 // endRun closes the portal's execution, if it has one.
@@ -105,8 +114,11 @@ func (p *Portal) dropPlan() {
 }
 
 func (p *Portal) argumentBytes() (bytes int) {
-	for _, arg := range p.args {
+	for i, arg := range p.args {
 		bytes += arg.Size()
+		if i < len(p.source.sent) && p.source.sent[i].Text != arg.Text() {
+			bytes += len(p.source.sent[i].Text)
+		}
 	}
 	return bytes
 }
@@ -139,8 +151,7 @@ type portalSet struct {
 	started uint64 // counts the portals that have started
 }
 
-// bind makes a portal. The unnamed one is not charged here: it usually runs at
-// once, while the connection still holds the memory of its Bind message.
+// bind makes a portal, and does not charge it.
 func (set *portalSet) bind(name string, statement *Statement, args []datum.Datum, formats []int16) error {
 	switch {
 	case name == "":
@@ -153,9 +164,6 @@ func (set *portalSet) bind(name string, statement *Statement, args []datum.Datum
 	}
 	portal := &Portal{}
 	portal.bind(statement, args, formats)
-	if err := set.charge(portal); err != nil {
-		return err
-	}
 	set.named[name] = portal
 	return nil
 }
@@ -217,18 +225,6 @@ func (set *portalSet) closeSince(sequence uint64) {
 func (set *portalSet) closeAllBut(running *Portal) {
 	for name, portal := range set.named {
 		if portal != running {
-			set.close(name)
-		}
-	}
-	if running != &set.unnamed {
-		set.unnamed.close()
-	}
-}
-
-// closeReaders closes the portals that may still read from a transaction which the running one is about to commit.
-func (set *portalSet) closeReaders(running *Portal) {
-	for name, portal := range set.named {
-		if portal != running && portal.state == suspended {
 			set.close(name)
 		}
 	}

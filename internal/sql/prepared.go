@@ -1,10 +1,13 @@
 package sql
 
 import (
+	"time"
 	"unsafe"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/value/datum"
 )
 
@@ -24,7 +27,17 @@ type Statement struct {
 
 	query *query
 	plan  *genericPlan // nil for a utility statement, and if evicted
-	adHoc bool         // it came by the simple protocol, so the client does not know its types yet
+	adHoc bool         // the client does not know its columns yet, as in the simple protocol
+
+	zone     *time.Location // the session's, when it was parsed
+	now      *time.Time     // its transaction's, likewise, if it is prepared and has a literal such as 'now'
+	relative bool           // it has such a literal
+	labels   bind.Labels    // of its literals, if it is prepared
+	period   uint64         // its block's, likewise
+	inferred uint64         // the version of the schema that gave it its types, or 0
+	told     bool           // the client has been told its columns
+
+	counted querystats.Ref
 
 	evicted   bool  // only its text is kept
 	footprint int64 // the memory of its tree and plan, if it is prepared
@@ -41,6 +54,9 @@ func (s *Statement) Origins() []plan.Origin {
 	}
 	return s.plan.Origins
 }
+
+// Told notes that the client has been told the statement's Columns, which then cannot change.
+func (s *Statement) Told() { s.told = true }
 
 // evict drops the tree and the plan of a query or a write, and keeps its text.
 // Each execution then finds them in the plan cache, or parses the text again.

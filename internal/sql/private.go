@@ -13,21 +13,21 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/table"
+	"ledgerline/internal/table/gate"
 	"ledgerline/internal/value/expr"
 )
 
-// DDL edits its transaction's private schema, and takes effect with the commit. The exceptions
-// become jobs of their own (change.go), which first commit what came before:
+// DDL edits its transaction's private schema, and takes effect with the commit. If it must visit the rows of a
+// table that others can see, stage.go does that. The exceptions become jobs of their own (change.go), and only
+// if they are alone in their transaction:
 //
-//   - a statement that must visit the rows of a table which others can see, and which has rows;
-//   - CREATE, DROP or ALTER of one index, or a change to one role, if it is alone in its transaction;
-//   - REINDEX;
-//   - everything, until the cluster has reached wire.V3.
+//   - such a visit;
+//   - REINDEX; CREATE, DROP or ALTER of one index; a change to one role.
 
 // maxStatementText is how much of a transaction's DDL is kept, for ledgerline.jobs.
 const maxStatementText = 2048
@@ -35,17 +35,13 @@ const maxStatementText = 2048
 // errSkippedTooSoon says that the reason for which a statement would do nothing may not last.
 var errSkippedTooSoon = errors.New("sql: the statement must run again")
 
-// runDDL runs a DDL statement. alone says that it is its whole transaction.
-func (s *Session) runDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
-	if !alone {
-		before, err := s.planner.schema(ctx)
-		if err != nil {
-			return "", err
-		}
-		defer s.block.altered.Note(before.Published(), tablesNamed(p.target.query.tree, before))
+// runDDL runs a DDL statement. alone says that it is its whole transaction, and locked what the block had locked before it.
+func (s *Session) runDDL(ctx context.Context, p *Portal, alone bool, locked lockMark) (command string, err error) {
+	if err := s.block.restage(ctx); err != nil {
+		return "", err
 	}
 	for {
-		command, err = s.tryDDL(ctx, p, alone)
+		command, err = s.tryDDL(ctx, p, alone, locked)
 		if !errors.Is(err, errSkippedTooSoon) {
 			return command, err
 		}
@@ -62,12 +58,13 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 	if err != nil {
 		return err
 	}
-	name := tree.GetIndexStmt().GetIdxname()
+	name := s.settings.Planner.Find(schema, tree.GetIndexStmt().GetRelation())
+	name.Local = tree.GetIndexStmt().GetIdxname()
 	// An alteration may wait for row locks, and the search for deadlocks among those knows of no wait for a job.
 	altered := schema.BeingAltered(name)
 	mayDeadlock := s.block.txn != nil && s.block.txn.MayHoldLocks() && altered != nil
 	switch {
-	case name == "":
+	case name.Local == "":
 	case !schema.Has(name):
 		return errSkippedTooSoon
 	case schema.IsProvisional(name) && (s.settings.Detach || mayDeadlock):
@@ -83,26 +80,36 @@ func (s *Session) confirmSkip(ctx context.Context, tree *pg.Node) error {
 	return s.engine.Leases.AwaitEverywhere(ctx, schema.Version)
 }
 
-func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool) (command string, err error) {
+func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lockMark) (command string, err error) {
 	tree := p.target.query.tree
-	if s.engine.Plane.Version() < wire.V3 || tree.GetReindexStmt() != nil || alone && isRoleJob(tree) || (alone || s.settings.Detach) && isIndexJob(tree, s.settings.Detach) {
-		return s.changeSchema(ctx, p, nil)
-	}
+	// A detached job can have a block to itself, as drivers send it.
+	ownJob := alone || s.detaches(tree) && (s.block.txn == nil || !s.block.txn.WroteSince(table.Savepoint{}))
+	isJob := alone && isRoleJob(tree) || ownJob && (tree.GetReindexStmt() != nil || isIndexJob(tree, s.settings.Detach))
 	var waiting context.Context // one lock_timeout covers all the steps of another's job
 	for attempt := 1; ; attempt++ {
-		statement := privateStatement{Session: s, portal: p, alone: alone}
-		command, err = statement.run(ctx)
+		statement := privateStatement{Session: s, portal: p, alone: alone, ownJob: ownJob}
+		if statement.schema, err = s.lockForDDL(ctx, p, alone, locked); err != nil {
+			return "", err
+		}
+		command, err = statement.run(ctx, isJob)
 		if alone && err == nil {
 			err = s.block.commitWrites(ctx)
 		}
 		switch {
+		case errors.As(err, new(catalog.StagedError)):
+			return "", err // see runLockedDDL
 		case errors.Is(err, catalog.ErrBusy):
 			if waiting == nil {
 				var cancel context.CancelFunc
 				waiting, cancel = s.withLockTimeout(ctx)
 				defer cancel()
 			}
+			fault.Reach("sql.awaiting-change")
 			err = s.engine.Leases.AwaitVersion(waiting, statement.schema.Version+1)
+		case isJob:
+			return command, err
+		case gate.IsInconclusive(err) && attempt <= change.MaxRestarts: // the builds need new ids
+			err = cmp.Or(s.planner.awaitNewest(ctx), s.block.restage(ctx))
 		case attempt == 1 && !statement.applied && mayPrecedeInstall(err, statement.schema):
 			err = s.planner.awaitInstalls(ctx, statement.schema)
 		case alone && retryable(err, attempt), alone && statement.applied && attempt < maxAttempts && pgerr.Is(err, pgerr.DuplicateTable):
@@ -123,14 +130,22 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool) (command st
 
 func isRoleChange(tree *pg.Node) bool {
 	switch tree.Node.(type) {
-	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantStmt:
+	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
+		*pg.Node_AlterRoleSetStmt, *pg.Node_AlterDatabaseSetStmt, *pg.Node_AlterDefaultPrivilegesStmt:
 		return true
+	case *pg.Node_GrantStmt: // a scope or a routine keeps its own grants
+		kind := tree.GetGrantStmt().Objtype
+		return kind != pg.ObjectType_OBJECT_SCHEMA && kind != pg.ObjectType_OBJECT_DATABASE && !ddl.GrantsRoutines(tree)
 	}
 	return false
 }
 
 // isRoleJob reports whether a statement changes just one role. With a job for each of several, it could stop half way.
 func isRoleJob(tree *pg.Node) bool {
+	inRole := func(n *pg.Node) bool { return n.GetDefElem().Defname == "addroleto" }
+	if tree.GetGrantRoleStmt() != nil || tree.GetAlterDefaultPrivilegesStmt() != nil || slices.ContainsFunc(tree.GetCreateRoleStmt().GetOptions(), inRole) {
+		return false
+	}
 	return isRoleChange(tree) && len(tree.GetGrantStmt().GetGrantees()) <= 1 && len(tree.GetDropRoleStmt().GetRoles()) <= 1
 }
 
@@ -147,45 +162,32 @@ type privateStatement struct {
 	*Session
 	portal *Portal
 	alone  bool
+	ownJob bool // if it must visit shared rows, it is a job of its own
 
 	schema  *catalog.Schema // the one that it saw
 	held    []*pgerr.Error  // its notices, which are sent unless it runs again
 	applied bool
-
-	alteration *catalog.Alteration // that it has given to a job
-	copied     catalog.TableID     // see alterIfUnchanged
-}
-
-// submitted returns the Alteration of the statement's job, or nil. s may be nil.
-func (s *privateStatement) submitted() *catalog.Alteration {
-	if s == nil {
-		return nil
-	}
-	return s.alteration
 }
 
 func (s *privateStatement) sendNotices() {
 	for _, notice := range s.held {
 		s.notices.notice(notice)
 	}
+	s.held = nil
 }
 
-func (s *privateStatement) run(ctx context.Context) (command string, err error) {
+// run applies the statement, unless isJob says that it is a job of its own whatever it finds.
+func (s *privateStatement) run(ctx context.Context, isJob bool) (command string, err error) {
 	q := s.portal.target.query
-	schema, err := s.planner.schema(ctx)
-	if err == nil {
-		err = s.authorize(q, schema)
+	if isJob {
+		return s.changeSchema(ctx, s.portal, s.alone, nil)
 	}
-	if err != nil {
+	if err := s.authorize(q, s.schema); err != nil {
 		return "", err
 	}
-	s.schema = schema
 	env := s.ddlEnv(ctx)
 	defer env.Memory.Close()
-	c, command, err := s.applyDDL(env, schema, func(notice *pgerr.Error) { s.held = append(s.held, notice) })
-	if errors.Is(err, ddl.ErrNeedsJob) {
-		return s.changeSchema(ctx, s.portal, nil)
-	}
+	c, command, err := s.applyDDL(env, s.schema, func(notice *pgerr.Error) { s.held = append(s.held, notice) })
 	if err == nil {
 		err = s.block.checkWritable(command)
 	}
@@ -193,33 +195,22 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		return "", err
 	}
 	var old *catalog.Table
+	var shared bool
 	if a := c.Alteration; a != nil {
-		old = schema.TableByID(a.Target.ID)
+		old = s.schema.TableByID(a.Target.ID)
 		c.Edit.Put(a.Target)
-		err = s.requireNoRows(ctx, c.Edit, old)
-	}
-	private, failure := c.Edit.Finish()
-	if failure == nil && !s.alone {
-		defer s.block.altered.Note(schema.Published(), private.Altered())
-		s.block.noteCopiesByDDL(private, c.Alteration, err == nil)
-	}
-	switch {
-	case failure != nil:
-		return "", failure
-	case errors.Is(err, ddl.ErrNeedsJob):
-		if err := c.Alteration.MakeOnline(old); err != nil { // before anything is committed for it
+		if shared, err = s.hasSharedRows(ctx, c.Edit, old, a); err != nil {
 			return "", err
 		}
-		s.held = nil
-		if c.Alteration.Fills(old) {
-			defer s.block.advisory.AwaitsJob(ctx, old.Primary().ID)()
-		}
-		if slots := c.Alteration.Discarded(old); len(slots) > 0 && s.block.mustConfirm(schema, old.ID, slots) {
-			return s.alterIfUnchanged(ctx, private, old, c.Alteration)
-		}
-		return s.changeSchema(ctx, s.portal, s)
+	}
+	private, err := c.Edit.Finish()
+	switch {
 	case err != nil:
 		return "", err
+	case shared && s.ownJob:
+		return s.alterByJob(ctx, c, old)
+	case shared && s.detaches(q.tree):
+		return "", errDetachedInBlock
 	case old != nil && c.Alteration.Fills(old) && s.portals.anyLocking(old.ID): // it would skip the rows as updated
 		return "", pgerr.New(pgerr.ObjectInUse, "cannot ALTER TABLE %q because it is being used by active queries in this session", old.Name)
 	case !c.Edit.Changed() && len(s.held) > 0:
@@ -236,11 +227,19 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 		return command, nil
 	}
 	txn := s.block.transaction(false)
-	if err := txn.SetSchema(private); err != nil {
+	if shared {
+		err = s.alterShared(ctx, c, old)
+	} else {
+		err = txn.SetSchema(private)
+	}
+	if err != nil {
 		return "", err
 	}
 	s.applied = true
-	s.block.privileged = s.block.privileged || s.restrictedBy == nil
+	if c.DropAtCommit != 0 {
+		s.dropAtCommit(c.DropAtCommit)
+	}
+	s.block.privileged = s.block.privileged || s.restrictedBy == nil && !s.calls.isDefiner
 	if q.tree.GetCreateRoleStmt() != nil || q.tree.GetAlterRoleStmt() != nil {
 		s.block.noteDDL(command) // the rest may hold a password
 	} else {
@@ -249,8 +248,8 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 	if c.Fill != nil {
 		return s.fill(ctx, c.Fill, command)
 	}
-	if old != nil {
-		err = alterOwnRows(ctx, txn, env, old, c.Alteration)
+	if old != nil && !shared {
+		err = alterRows(ctx, txn, env, c.Alteration, func(at *table.Statement) error { return at.Alter(ctx, old, c.Alteration) })
 	}
 	return command, err
 }
@@ -258,20 +257,35 @@ func (s *privateStatement) run(ctx context.Context) (command string, err error) 
 // fill runs the INSERT of a CREATE ... AS or a REFRESH, and returns the statement's command tag.
 func (s *privateStatement) fill(ctx context.Context, insert *pg.Node, command string) (string, error) {
 	q := s.portal.target.query
-	statement, err := s.describe(ctx, &query{text: q.text, tree: insert})
+	variables := q.variables
+	var view *catalog.Table
+	if refresh := q.tree.GetRefreshMatViewStmt(); refresh != nil {
+		view = s.schema.Table(s.settings.Planner.Find(s.schema, refresh.Relation))
+		variables = &bind.Variables{Pins: bind.PinTo(view.Materialized.Routines)}
+	}
+	statement, err := s.describe(ctx, &query{text: q.text, tree: insert, declared: q.declared, variables: variables})
 	if err != nil {
 		return "", err
 	}
+	// Neither a user's query nor any function may get the privileges of whoever refreshes the view.
+	if view != nil && (view.Materialized.Checked || len(statement.plan.Routines) > 0) {
+		restore, err := s.confineToOwner(s.schema, view)
+		if err != nil {
+			return "", err
+		}
+		defer restore()
+	}
+	statement.now = s.portal.target.now
 	ticket, err := s.block.admit(ctx, statement.plan.Plan)
 	if err != nil {
 		return "", err
 	}
 	defer ticket.Leave()
 	var p Portal
-	p.bind(statement, nil, nil)
+	p.bind(statement, s.portal.args, nil)
 	defer p.close()
 	tag, err := s.runPlanned(ctx, &p, 0, false)
-	if q.tree.GetRefreshMatViewStmt() == nil {
+	if view == nil {
 		command = fmt.Sprint("SELECT ", tag.Rows)
 	}
 	return command, err
@@ -287,10 +301,18 @@ func (s *Session) ddlEnv(ctx context.Context) *expr.Env {
 	return env
 }
 
+func (s *Session) ddlContext(env *expr.Env, edit *catalog.Edit, notice func(*pgerr.Error)) *ddl.Context {
+	return &ddl.Context{
+		Edit: edit, Env: env, Options: s.settings.Planner, User: s.variables.user, Notice: notice, System: s.engine.system, Sequences: s.engine.Sequences,
+		Temporary: s.claimTemporary,
+	}
+}
+
 // applyDDL applies a statement to a private copy of a schema.
 func (s *privateStatement) applyDDL(env *expr.Env, schema *catalog.Schema, notice func(*pgerr.Error)) (*ddl.Context, string, error) {
-	edit := schema.EditPrivately(func() (uint32, error) { return s.engine.Sequences.NewID(env.Context) })
-	c := &ddl.Context{Edit: edit, Env: env, Options: s.settings.Planner, User: s.variables.user, Notice: notice, System: s.engine.system, Sequences: s.engine.Sequences}
+	edit := s.block.editPrivately(env.Context, schema)
+	c := s.ddlContext(env, edit, notice)
+	c.SettingValue = s.variables.clauseValue
 	tree := s.portal.target.query.tree
 	if isRoleChange(tree) {
 		command, err := s.changeRoles(edit, tree, notice)
@@ -300,30 +322,28 @@ func (s *privateStatement) applyDDL(env *expr.Env, schema *catalog.Schema, notic
 	return c, command, err
 }
 
-// requireNoRows returns ddl.ErrNeedsJob, unless all of a table's rows are the transaction's own. If others
-// can see the table, the commit must check that this is still so.
-func (s *privateStatement) requireNoRows(ctx context.Context, edit *catalog.Edit, t *catalog.Table) error {
-	shared, _ := edit.Schema().Published().IndexByID(t.Primary().ID)
-	if shared == nil {
-		return nil
+// hasSharedRows reports whether an alteration of a table must visit rows besides the transaction's own. If it need not only
+// because the table is empty, that is noted in the edit.
+func (s *privateStatement) hasSharedRows(ctx context.Context, edit *catalog.Edit, t *catalog.Table, a *catalog.Alteration) (bool, error) {
+	schema := edit.Schema()
+	shared, _ := schema.Published().IndexByID(t.Primary().ID)
+	switch {
+	case schema.MustBeEmpty(t.ID):
+	case shared == nil:
+		return false, nil
+	case s.ownJob, schema.Staging(t.ID) != nil, s.portal.target.query.tree.GetIndexStmt().GetConcurrent():
+		return true, nil // a job never takes the table offline for a new index or constraint
+	default:
+		if empty, err := s.block.transaction(false).IsEmpty(ctx, shared); !empty || err != nil {
+			return true, err
+		}
 	}
-	if s.alone || s.settings.Detach || s.portal.target.query.tree.GetIndexStmt().GetConcurrent() {
-		return ddl.ErrNeedsJob // which never takes the table offline for a new index or constraint
-	}
-	isEmpty := s.engine.Tables.IsEmpty
-	if s.block.txn != nil {
-		isEmpty = s.block.txn.IsEmpty
-	}
-	if empty, err := isEmpty(ctx, shared); err != nil {
-		return err
-	} else if !empty {
-		return ddl.ErrNeedsJob
-	}
-	edit.Require(t.ID, catalog.MustBeEmpty)
-	return nil
+	edit.Skip(t, a)
+	return false, nil
 }
 
-func alterOwnRows(ctx context.Context, txn *table.Txn, env *expr.Env, old *catalog.Table, a *catalog.Alteration) error {
+// alterRows has a new statement do an alteration's work, and then validates its foreign keys. The transaction's schema has its Target.
+func alterRows(ctx context.Context, txn *table.Txn, env *expr.Env, a *catalog.Alteration, work func(*table.Statement) error) error {
 	if err := txn.AwaitDependencies(ctx); err != nil {
 		return err
 	}
@@ -332,7 +352,7 @@ func alterOwnRows(ctx context.Context, txn *table.Txn, env *expr.Env, old *catal
 		return err
 	}
 	at.EvaluateIn(env)
-	if err := at.Alter(ctx, old, a); err != nil {
+	if err := work(at); err != nil {
 		return err
 	}
 	for _, key := range a.References {
@@ -343,45 +363,21 @@ func alterOwnRows(ctx context.Context, txn *table.Txn, env *expr.Env, old *catal
 	return nil
 }
 
-// alterByJob submits the statement as an ALTER TABLE job. It applies it afresh, since the
-// transaction's earlier DDL has been committed meanwhile.
-func (s *privateStatement) alterByJob(ctx context.Context) (change.JobID, error) {
-	q, env := s.portal.target.query, s.ddlEnv(ctx)
-	defer env.Memory.Close()
-	schema, err := s.planner.schema(ctx)
-	if err != nil {
-		return 0, err
+// alterByJob runs the statement as an ALTER TABLE job. old is its table.
+func (s *privateStatement) alterByJob(ctx context.Context, c *ddl.Context, old *catalog.Table) (command string, err error) {
+	a, text, schema, notices := c.Alteration, s.portal.target.query.text, s.schema, s.notices
+	if err := a.MakeOnline(old); err != nil {
+		return "", err
 	}
-	c, _, err := s.applyDDL(env, schema, s.notices.notice)
-	if err != nil {
-		return 0, err
+	c.Edit.Put(a.Target)
+	changes := c.Schema().Changes(func(catalog.TableID) bool { return false })
+	s.sendNotices()
+	if a.Fills(old) {
+		defer s.block.advisory.AwaitsJob(ctx, old.Primary().ID)()
 	}
-	if c.Alteration == nil {
-		return 0, catalog.ErrConflict(q.tree.GetAlterTableStmt().GetRelation().GetRelname())
-	}
-	if err := c.Alteration.MakeOnline(schema.TableByID(c.Alteration.Target.ID)); err != nil {
-		return 0, err
-	}
-	c.Edit.Put(c.Alteration.Target)
-	private, err := c.Edit.Finish()
-	if errors.Is(err, catalog.ErrBusy) {
-		err = catalog.ErrConflict(c.Alteration.Target.Name)
-	}
-	if err != nil {
-		return 0, err
-	}
-	if s.copied != 0 {
-		if c.Alteration.Target.ID != s.copied {
-			return 0, catalog.ErrConflict(c.Alteration.Target.Name)
-		}
-		if err := s.block.transaction(false).CheckPast(ctx, schema, s.copied); err != nil {
-			return 0, err
-		}
-	}
-	never := func(catalog.TableID) bool { return false }
-	changes := private.Changes(never, func(id catalog.TableID) bool { return id == s.copied })
-	s.alteration = c.Alteration
-	return s.jobsFor(q.tree).Alter(ctx, q.text, schema, c.Alteration, changes, s.copied != 0, s.notices.notice)
+	return s.changeSchema(ctx, s.portal, s.alone, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+		return jobs.Alter(ctx, text, schema, a, changes, notices.notice)
+	})
 }
 
 // mayPrecedeInstall reports whether a statement may have failed only because another transaction's DDL
@@ -421,18 +417,41 @@ func (b *txnBlock) authorizeDDL(ctx context.Context) error {
 }
 
 // commitDDL commits a transaction that has changed its private schema, and waits until every node has the changes.
-func (b *txnBlock) commitDDL(ctx context.Context, t *table.Txn, text string) error {
-	defer t.Rollback() // a cancelled statement submits no job
+func (b *txnBlock) commitDDL(ctx context.Context) (err error) {
+	defer b.rollbackWrites() // a cancelled statement submits no job
+	if err := b.authorizeDDL(ctx); err != nil {
+		return err
+	}
+	if err := b.restage(ctx); err != nil {
+		return err
+	}
+	for _, step := range b.beforeDDL {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if err := b.unskip(ctx); err != nil {
+		return err
+	}
+	schema, err := b.stagedSchema(ctx)
+	if err != nil {
+		return err
+	}
+	t, text := b.txn, b.ddlText
+	t.KeepShut(b.locks.Fenced())
+	if len(b.channels.notified) > 0 {
+		t.FenceDDL()
+	}
 	fault.Reach("sql.committing-ddl")
 	c := schemaChange{jobs: b.jobs()}
 	if _, commits := t.Payload(); !commits {
-		_, err := c.runJob(ctx, func(ctx context.Context) (change.JobID, error) {
-			id, _, err := c.jobs.Commit(ctx, text, t)
+		_, err := c.runJob(ctx, func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+			id, _, err := jobs.Commit(ctx, text, t, schema)
 			return id, err
 		})
 		return err
 	}
-	id, committed, err := c.jobs.Commit(ctx, text, t)
+	id, committed, err := c.jobs.Commit(ctx, text, t, schema)
 	if err != nil {
 		return err
 	}
@@ -441,5 +460,6 @@ func (b *txnBlock) commitDDL(ctx context.Context, t *table.Txn, text string) err
 	if committed == 0 && pgerr.Is(err, pgerr.CompletionUnknown) { // the rows may still be on their way
 		b.advisory.AwaitDeadline()
 	}
+	b.releaseStages(err == nil)
 	return err
 }

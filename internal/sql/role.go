@@ -1,17 +1,21 @@
 package sql
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/xdg-go/scram"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/change"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/access/password"
 	"ledgerline/internal/sql/activity"
+	"ledgerline/internal/sql/settings"
 )
 
 // A Login is what the catalog says of a name under which a client tries to log in.
@@ -20,6 +24,7 @@ type Login struct {
 	PID       activity.PID // of the session; the caller sets it
 	Allowed   bool         // the role exists, and may log in
 	Superuser bool
+	Internal  bool                    // it is the node's own, as for the console, and its statements are not recorded
 	Keys      scram.StoredCredentials // made up, unless the role has a password
 }
 
@@ -48,7 +53,11 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	if err := s.block.checkNotDemoted(schema.Published()); err != nil {
 		return err
 	}
-	if user.Role(schema).Superuser {
+	role := user.Role(schema)
+	if user.Unverified { // its login has not looked the role up
+		s.countsAs = role.ID
+	}
+	if role.Superuser {
 		return nil
 	}
 	s.restrictedBy = schema
@@ -57,7 +66,10 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 		needs = access.NeedsOf(q.tree)
 		q.needs.Store(needs)
 	}
-	return s.engine.rules.Check(needs, user, schema)
+	if needs.Defines && s.engine.Plane.Version() < wire.V6 {
+		return pgerr.New(pgerr.InsufficientPrivilege, "permission denied: only a superuser may run this statement before every node has been upgraded")
+	}
+	return s.engine.rules.Check(needs, user, schema, s.settings.Planner)
 }
 
 // authorizeUtility is authorize for a statement that has no plan.
@@ -74,7 +86,7 @@ func (s *Session) authorizeUtility(ctx context.Context, q *query) error {
 
 // changeRoles applies a statement about roles to a private schema.
 func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pgerr.Error)) (command string, err error) {
-	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user}
+	c := changePlanner{options: s.settings.Planner, schema: edit.Schema(), user: s.variables.user, version: s.engine.Plane.Version()}
 	if err := c.plan(tree); err != nil {
 		return "", err
 	}
@@ -93,23 +105,28 @@ func (s *Session) changeRoles(edit *catalog.Edit, tree *pg.Node, notice func(*pg
 func (c *changePlanner) addRoleChanges(text string, changes ...catalog.RoleChange) error {
 	trial := c.schema.Edit()
 	for _, roleChange := range changes {
+		if c.version < wire.V6 && !roleChange.Downgrade() {
+			return pgerr.Unsupported("this change to a role before every node has been upgraded")
+		}
 		if err := trial.ChangeRole(roleChange); err != nil && !pgerr.Is(err, c.skipOn) {
 			return err
 		}
 		c.roleChanges = append(c.roleChanges, roleChange)
-		c.add(func(ctx context.Context) (change.JobID, error) { return c.jobs.ChangeRole(ctx, text, roleChange) })
+		c.add(func(ctx context.Context, jobs *change.Jobs) (change.JobID, error) {
+			return jobs.ChangeRole(ctx, text, roleChange)
+		})
 	}
 	return nil
 }
 
 // defineRole records only the command and the role's name as the job's statement, because the rest
 // may hold a password.
-func (c *changePlanner) defineRole(command string, roleChange catalog.RoleChange, err error) error {
+func (c *changePlanner) defineRole(command string, err error, changes ...catalog.RoleChange) error {
 	c.command = command
 	if err != nil {
 		return err
 	}
-	return c.addRoleChanges(command+" "+roleChange.Name, roleChange)
+	return c.addRoleChanges(command+" "+changes[0].Name, changes...)
 }
 
 func (c *changePlanner) dropRoles(statement *pg.DropRoleStmt) error {
@@ -120,19 +137,36 @@ func (c *changePlanner) dropRoles(statement *pg.DropRoleStmt) error {
 		if name == c.user.Name {
 			return pgerr.New(pgerr.ObjectInUse, "current user cannot be dropped")
 		}
+		if err := c.schema.CheckDefinesNone(c.schema.Role(name)); err != nil {
+			return err
+		}
 		changes = append(changes, catalog.RoleChange{Name: name, Drop: true})
 	}
 	return c.addRoleChanges(c.text, changes...)
 }
 
-func (c *changePlanner) grant(statement *pg.GrantStmt) error {
-	c.command = "REVOKE"
-	if statement.IsGrant {
-		c.command = "GRANT"
-	}
-	changes, err := access.Grant(statement, c.user, c.schema, c.options)
+var grantCommands = map[bool]string{true: "GRANT", false: "REVOKE"}
+
+// changeRoles adds the changes of a statement, unless translating it has failed.
+func (c *changePlanner) changeRoles(command string, err error, changes ...catalog.RoleChange) error {
+	c.command = command
 	if err != nil {
 		return err
 	}
 	return c.addRoleChanges(c.text, changes...)
+}
+
+func (c *changePlanner) alterSetting(command string, role *pg.RoleSpec, database string, statement *pg.VariableSetStmt) (err error) {
+	set := catalog.SettingChange{Setting: catalog.Setting{Name: settings.Name(strings.ToLower(statement.Name))}}
+	switch statement.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		set.Value, err = settingText(strings.ToLower(set.Name), statement.Args)
+		err = cmp.Or(err, settings.CheckDefault(set.Setting))
+	case pg.VariableSetKind_VAR_SET_DEFAULT, pg.VariableSetKind_VAR_RESET, pg.VariableSetKind_VAR_RESET_ALL:
+		set.Reset = true
+	default:
+		err = pgerr.Unsupported("this form of %s ... SET", command)
+	}
+	roleChange, refusal := access.AlterSetting(role, database, set, c.user, c.schema)
+	return c.changeRoles(command, cmp.Or(refusal, err), roleChange)
 }

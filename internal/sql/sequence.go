@@ -17,7 +17,7 @@ func (v *variables) NextValue(env *expr.Env, name string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	found, err := system.SequenceFor(env, schema, name)
+	found, err := system.StoredSequence(env, schema, name)
 	if err != nil {
 		return 0, err
 	}
@@ -35,21 +35,28 @@ func (v *variables) Draw(env *expr.Env, sequence *catalog.Sequence, visible bool
 	}
 	sequences := v.block.engine.Sequences
 	sequences.Observe(schema)
-	value, err := sequences.Next(env.Context, sequence)
-	if err == nil && visible {
+	if !visible { // a hidden row id needs no order
+		return sequences.Next(env.Context, sequence)
+	}
+	value, err := sequences.Draw(env.Context, &v.drawn.Ahead, sequence)
+	if err == nil {
 		v.drawn.Note(sequence.ID, value)
 	}
 	return value, err
 }
 
 func (v *variables) LastValue(env *expr.Env, sequence *catalog.Sequence) (value int64, called bool, err error) {
+	v.giveBack()
 	return v.block.engine.Sequences.Last(env.Context, sequence)
 }
+
+// giveBack ends a statement's use of the values that it has taken ahead.
+func (v *variables) giveBack() { v.block.engine.Sequences.GiveBack(&v.drawn.Ahead) }
 
 // schemaOf returns the schema of the running statement. DDL has no statement, and uses the transaction's schema.
 func (v *variables) schemaOf(env *expr.Env) (*catalog.Schema, error) {
 	if v.block.statement != nil {
 		return v.block.statement.Schema(), nil
 	}
-	return planner{v.block.engine, v.settings, v.block}.schema(env.Context)
+	return planner{engine: v.block.engine, settings: v.settings, block: v.block}.schema(env.Context)
 }

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,7 +12,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
-	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/settings"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/datum/datetime"
@@ -37,19 +36,20 @@ type Session struct {
 	portals    portalSet
 	memory     preparedMemory // shared by statements and portals
 	large      largeReservation
+	tally      querystats.Tally
+	calls      callStack
+	running    []*Portal     // the client's, and then those of the routines that it has called
 	spent      time.Duration // on the next statement, by earlier calls: see statementTimer
 
+	internal     bool            // see Login
+	countsAs     uint32          // the role under which its statements are recorded
 	restrictedBy *catalog.Schema // the schema of the last statement, unless the user was a superuser in it
 }
 
 // Connect starts a session for a client that has logged in, with the parameters of a startup message.
 func (e *Engine) Connect(login Login, params map[string]string, client Client) (_ *Session, err error) {
-	if database := cmp.Or(params["database"], plan.Database); database != plan.Database {
-		return nil, pgerr.New(pgerr.InvalidCatalogName, "database %q does not exist", database).
-			WithHint("The one database is called %q.", plan.Database)
-	}
-	s := &Session{engine: e, client: client}
-	if s.settings, err = settings.NewSession(params, login.Superuser); err != nil {
+	s := &Session{engine: e, client: client, countsAs: login.User.ID, internal: login.Internal}
+	if s.settings, err = e.startingSettings(login, params); err != nil {
 		return nil, err
 	}
 	s.notices = notifier{client, &s.settings}
@@ -59,8 +59,9 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 	s.block = txnBlock{engine: e, user: login.User, pid: login.PID, settings: &s.settings, portals: &s.portals, memory: &s.memory, notices: s.notices, jobs: s.jobs}
 	s.block.advisory = e.Advisory.Session(login.PID, client.Terminate)
 	s.block.advisory.MayHoldRows = func() bool { return s.block.txn != nil && s.block.txn.MayHoldLocks() }
-	s.variables = variables{user: login.User, pid: login.PID, settings: &s.settings, block: &s.block, notices: s.notices}
-	s.planner = planner{e, &s.settings, &s.block}
+	s.block.locks.Session = e.TableLocks.Session(login.PID)
+	s.variables = variables{session: s, login: login.User.Name, user: login.User, pid: login.PID, settings: &s.settings, block: &s.block, notices: s.notices}
+	s.planner = planner{engine: e, settings: &s.settings, block: &s.block}
 	s.large = largeReservation{quota: e.largeQuota}
 	s.settings.Report(client)
 	return s, nil
@@ -70,6 +71,9 @@ func (e *Engine) Connect(login Login, params map[string]string, client Client) (
 func (s *Session) Close() {
 	_ = s.block.rollback(nil) // there is no client left to tell
 	s.block.advisory.UnlockAll()
+	s.block.locks.Close()
+	s.releaseTemporary()
+	s.stopListening()
 	s.portals.closeAllBut(nil)
 	s.statements.closeAll()
 	leaked := s.memory.Used()
@@ -126,8 +130,8 @@ func (s *Session) ParseText(t datum.Type, text string) (datum.Datum, error) {
 	return datum.ParseText(t, text, s.Location())
 }
 
-// ISOIntervals reports whether the session's results have their intervals in the format of ISO 8601.
-func (s *Session) ISOIntervals() bool { return s.settings.ISOIntervals }
+// Styles returns those of the session's results.
+func (s *Session) Styles() datum.Styles { return s.settings.Planner.Styles }
 
 // Sync commits the implicit transaction, if there is one.
 func (s *Session) Sync(ctx context.Context) (err error) {
@@ -137,6 +141,7 @@ func (s *Session) Sync(ctx context.Context) (err error) {
 	if s.block.kind == explicit {
 		return s.openBound(ctx, nil)
 	}
+	s.block.period++
 	return s.block.endImplicit(ctx)
 }
 
@@ -158,11 +163,12 @@ func (s *Session) finishCall(err *error) {
 	if *err != nil {
 		shown := pgerr.From(s.Fail(*err))
 		if s.restrictedBy != nil {
-			shown = s.variables.user.Redact(shown, s.restrictedBy)
+			shown = s.variables.user.Redact(shown, s.restrictedBy, s.settings.Planner.Path)
 		}
 		failures.WithLabelValues(string(shown.Code)).Inc()
 		*err = shown
 	}
+	s.variables.giveBack()
 	s.settings.Report(s.client)
 }
 

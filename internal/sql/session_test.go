@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/querystats"
+	"ledgerline/internal/sql/tablelock"
 )
 
 // statusClient remembers parameters. Any other call panics.
@@ -19,7 +21,10 @@ func (statusClient) Complete(Tag) error                   { return nil }
 func connect(t *testing.T, params map[string]string) (*Session, map[string]string) {
 	t.Helper()
 	client := statusClient{parameters: map[string]string{}}
-	s, err := New(Config{}).Connect(Login{}, params, client)
+	var config Config
+	config.TableLocks = new(tablelock.Service)
+	config.Queries = &querystats.Service{Store: querystats.NewStore(1 << 20)}
+	s, err := New(config).Connect(Login{Internal: true}, params, client)
 	if err != nil {
 		t.Fatal(err)
 	}

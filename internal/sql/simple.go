@@ -72,9 +72,10 @@ func (s *Session) parseQuery(ctx context.Context, text string) ([]simpleStatemen
 func parseSimple(cache *planCache, part syntax.Statement) (simpleStatement, error) {
 	if len(part.Text) <= maxCachedQuery {
 		if text, literals := syntax.Parameterize(part.Text); literals != nil {
-			types := make([]datum.Type, len(literals))
-			for i, literal := range literals {
-				types[i] = literal.Kind.Type()
+			const few = 8 // that fit on the stack
+			types := make([]datum.Type, 0, few)
+			for _, literal := range literals {
+				types = append(types, literal.Kind.Type())
 			}
 			if q, err := cache.parse(text, types); err == nil && !q.unplannable.Load() {
 				return simpleStatement{part, q, literals}, nil
@@ -88,7 +89,7 @@ func parseSimple(cache *planCache, part syntax.Statement) (simpleStatement, erro
 func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, last bool) error {
 	ctx, timer := s.startTimer(ctx)
 	defer timer.stop()
-	statement, args, err := s.describeSimple(ctx, simple)
+	statement, args, err := s.describeSimple(simple, func(q *query) (*Statement, error) { return s.describe(ctx, q) })
 	if err != nil {
 		return err
 	}
@@ -98,14 +99,15 @@ func (s *Session) runSimple(ctx context.Context, simple *simpleStatement, last b
 	p := &s.portals.unnamed
 	p.bind(statement, args, nil)
 	statement.adHoc, p.needsHeader = true, true
+	p.source.version, p.source.simple = statement.inferred, simple
 	_, err = s.execute(ctx, p, 0, last)
 	return err
 }
 
 // describeSimple tries the parameterized form first. If that fails, it falls back
 // on the original text, so that any error is about what the client wrote.
-func (s *Session) describeSimple(ctx context.Context, simple *simpleStatement) (*Statement, []datum.Datum, error) {
-	statement, firstErr := s.describe(ctx, simple.query)
+func (s *Session) describeSimple(simple *simpleStatement, describe func(*query) (*Statement, error)) (*Statement, []datum.Datum, error) {
+	statement, firstErr := describe(simple.query)
 	switch {
 	case simple.literals == nil, pgerr.Is(firstErr, pgerr.CannotConnectNow), pgerr.Is(firstErr, pgerr.InsufficientPrivilege), firstErr != nil && expr.Interrupted(firstErr):
 		return statement, nil, firstErr
@@ -118,7 +120,7 @@ func (s *Session) describeSimple(ctx context.Context, simple *simpleStatement) (
 	if err != nil {
 		return nil, nil, err
 	}
-	statement, err = s.describe(ctx, original)
+	statement, err = describe(original)
 	if err == nil && firstErr != nil {
 		simple.query.unplannable.Store(true)
 	}

@@ -1,8 +1,8 @@
 package sql
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -10,9 +10,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/replication"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/sql/system"
 	"ledgerline/internal/value/datum"
@@ -29,7 +29,7 @@ func (s *Session) runUtility(ctx context.Context, p *Portal, last bool) (command
 	case *pg.Node_TransactionStmt:
 		return s.block.control(ctx, statement.TransactionStmt)
 	case *pg.Node_VariableSetStmt:
-		return s.variables.runSet(statement.VariableSetStmt, alone)
+		return s.variables.runSet(ctx, statement.VariableSetStmt, alone)
 	case *pg.Node_ConstraintsSetStmt:
 		return "SET CONSTRAINTS", s.setConstraints(ctx, statement.ConstraintsSetStmt, alone)
 	case *pg.Node_VariableShowStmt:
@@ -43,13 +43,32 @@ func (s *Session) runUtility(ctx context.Context, p *Portal, last bool) (command
 	case *pg.Node_ClosePortalStmt:
 		return s.portals.closeCursor(statement.ClosePortalStmt.Portalname, p)
 	case *pg.Node_DiscardStmt:
-		return s.discard(p, statement.DiscardStmt.Target)
+		return s.discard(ctx, p, statement.DiscardStmt.Target, alone)
+	case *pg.Node_ListenStmt:
+		return "LISTEN", s.listen(ctx, statement.ListenStmt.Conditionname)
+	case *pg.Node_UnlistenStmt:
+		return "UNLISTEN", s.unlisten(ctx, statement.UnlistenStmt.Conditionname)
+	case *pg.Node_NotifyStmt:
+		return "NOTIFY", s.variables.Notify(ctx, statement.NotifyStmt.Conditionname, statement.NotifyStmt.Payload)
 	case *pg.Node_LockStmt:
-		return "LOCK TABLE", s.lockTable(ctx, statement.LockStmt)
+		return "LOCK TABLE", s.lockTable(ctx, p.target.query, alone)
+	case *pg.Node_DoStmt:
+		return "DO", s.runDo(ctx, statement.DoStmt)
 	case *pg.Node_VacuumStmt:
 		return vacuum(ctx, s.planner, statement.VacuumStmt)
 	}
-	return s.runDDL(ctx, p, last && s.block.kind == implicit && s.block.txn == nil)
+	if replication.EditOf(p.target.query.tree, 0, nil) != nil {
+		return s.editPublications(ctx, p.target.query.tree)
+	}
+	if err := s.beforeDatabaseChange(ctx, p.target.query.tree, alone); err != nil {
+		return "", err
+	}
+	s.block.period++
+	run := s.runLockedDDL
+	if p.target.query.tree.GetTruncateStmt() != nil {
+		run = s.truncate
+	}
+	return run(ctx, p, last && s.block.kind == implicit && s.block.txn == nil)
 }
 
 // utilityColumns returns the columns of a statement that has no plan.
@@ -108,7 +127,7 @@ func (s *Session) resolveExecute(ctx context.Context, p *Portal) error {
 	execute := executed(tree)
 	target, err := s.Statement(ctx, execute.Name)
 	if err == nil {
-		target, err = s.reload(ctx, target)
+		target, err = s.reload(ctx, target, false)
 	}
 	switch {
 	case err != nil:
@@ -129,10 +148,12 @@ func (s *Session) resolveExecute(ctx context.Context, p *Portal) error {
 	}
 	if explain := tree.GetExplainStmt(); explain != nil {
 		explained := &pg.ExplainStmt{Query: target.query.tree, Options: explain.Options}
-		q := &query{tree: &pg.Node{Node: &pg.Node_ExplainStmt{ExplainStmt: explained}}, declared: target.Parameters}
+		q := &query{tree: &pg.Node{Node: &pg.Node_ExplainStmt{ExplainStmt: explained}}, declared: target.Parameters, explains: target.query}
+		zone, now, labels := target.zone, target.now, target.labels
 		if target, err = s.describe(ctx, q); err != nil {
 			return err
 		}
+		target.zone, target.now, target.labels = zone, now, labels
 	}
 	p.target = target
 	if !sameColumns(target.Columns, p.Statement.Columns) {
@@ -175,12 +196,14 @@ func deallocate(statements *statementSet, statement *pg.DeallocateStmt) (command
 	return "DEALLOCATE", err
 }
 
-func (s *Session) discard(p *Portal, what pg.DiscardMode) (command string, err error) {
+func (s *Session) discard(ctx context.Context, p *Portal, what pg.DiscardMode, alone bool) (command string, err error) {
 	if what == pg.DiscardMode_DISCARD_SEQUENCES || what == pg.DiscardMode_DISCARD_ALL && s.block.kind != explicit {
 		s.variables.drawn = system.Drawn{}
 	}
 	switch {
-	case what != pg.DiscardMode_DISCARD_ALL: // a session has no plans or tables of its own
+	case what == pg.DiscardMode_DISCARD_TEMP:
+		return "DISCARD TEMP", s.discardTemporary(ctx, alone)
+	case what != pg.DiscardMode_DISCARD_ALL: // a session has no plans of its own
 		return strings.ReplaceAll(what.String(), "_", " "), nil
 	case s.block.kind == explicit:
 		return "", pgerr.New(pgerr.ActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
@@ -189,30 +212,5 @@ func (s *Session) discard(p *Portal, what pg.DiscardMode) (command string, err e
 	s.statements.closeAll()
 	s.settings.ResetAll()
 	s.block.advisory.UnlockAll()
-	return "DISCARD ALL", nil
-}
-
-// vacuum runs VACUUM and ANALYZE. The former has nothing to do, since MVCC garbage collection runs continuously.
-func vacuum(ctx context.Context, p planner, statement *pg.VacuumStmt) (command string, err error) {
-	schema, err := p.schema(ctx)
-	if err != nil {
-		return "", err
-	}
-	tables := make([]*catalog.Table, max(len(statement.Rels), 1)) // nil stands for all
-	for i, item := range statement.Rels {
-		if tables[i], err = p.settings.Planner.Table(schema, item.GetVacuumRelation().Relation); err != nil {
-			return "", err
-		}
-	}
-	command = "ANALYZE"
-	if statement.IsVacuumcmd {
-		command = "VACUUM"
-		if !slices.ContainsFunc(statement.Options, func(option *pg.Node) bool { return option.GetDefElem().Defname == "analyze" }) {
-			return command, nil
-		}
-	}
-	for i := 0; i < len(tables) && err == nil; i++ {
-		err = p.engine.Statistics.Analyze(ctx, tables[i])
-	}
-	return command, err
+	return "DISCARD ALL", cmp.Or(s.discardTemporary(ctx, alone), s.unlisten(ctx, ""))
 }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"context"
 	"strconv"
 	"strings"
 	"time"
@@ -40,6 +41,8 @@ func isMode(name string) bool {
 // of names, for SET, RESET and SHOW. It implements system.Session, through which
 // functions such as current_setting() see the session.
 type variables struct {
+	session  *Session
+	login    string // session_user
 	user     access.User
 	pid      activity.PID
 	waits    system.Waits
@@ -50,12 +53,13 @@ type variables struct {
 }
 
 func (v *variables) User() access.User           { return v.user }
+func (v *variables) Login() string               { return v.login }
 func (v *variables) PID() activity.PID           { return v.pid }
 func (v *variables) Waits() *system.Waits        { return &v.waits }
 func (v *variables) Statement() *table.Statement { return v.block.statement }
 func (v *variables) Schema() *catalog.Schema     { return v.block.statement.Schema() }
 func (v *variables) LastCommit() base.Timestamp  { return v.block.lastCommit }
-func (v *variables) SeesPublic() bool            { return !v.settings.Planner.NoPublic }
+func (v *variables) Path() catalog.Path          { return v.settings.Planner.Path }
 
 func (v *variables) Drawn() *system.Drawn               { return &v.drawn }
 func (v *variables) CheckWritable(command string) error { return v.block.checkWritable(command) }
@@ -155,7 +159,7 @@ func constantText(n *pg.Node) string {
 }
 
 // runSet runs SET and RESET. alone says that the statement is its whole transaction.
-func (v *variables) runSet(statement *pg.VariableSetStmt, alone bool) (command string, err error) {
+func (v *variables) runSet(ctx context.Context, statement *pg.VariableSetStmt, alone bool) (command string, err error) {
 	name := strings.ToLower(statement.Name)
 	if alone && statement.IsLocal {
 		v.notices.warn(onlyInBlock("SET LOCAL"))
@@ -183,7 +187,7 @@ func (v *variables) runSet(statement *pg.VariableSetStmt, alone bool) (command s
 	case "SESSION CHARACTERISTICS":
 		return "SET", eachMode(statement.Args, func(name, value string) error { return v.Set("default_"+name, value, false) })
 	case "TRANSACTION SNAPSHOT":
-		return "SET", v.importSnapshot(constantText(statement.Args[0]))
+		return "SET", v.importSnapshot(ctx, constantText(statement.Args[0]))
 	}
 	return "", pgerr.Unsupported("SET ... FROM CURRENT")
 }
@@ -246,7 +250,7 @@ func (v *variables) Reset(name string, local bool) error {
 	return v.settings.Set(name, v.settings.Initial(name), local)
 }
 
-func (v *variables) importSnapshot(text string) error {
+func (v *variables) importSnapshot(ctx context.Context, text string) error {
 	snapshot, err := strconv.ParseInt(text, 10, 64)
 	switch {
 	case isolationLevel(v.block.isolation) == txn.ReadCommitted:
@@ -254,7 +258,13 @@ func (v *variables) importSnapshot(text string) error {
 	case err != nil:
 		return pgerr.New(pgerr.InvalidParameterValue, "invalid snapshot identifier: %q", text)
 	}
-	return v.block.transaction(false).SetSnapshot(base.Timestamp(snapshot))
+	if err := v.block.engine.Leases.Confirm(ctx, false); err != nil { // or a node that was frozen would find it in the future
+		return err
+	}
+	if err := v.block.transaction(false).SetSnapshot(base.Timestamp(snapshot)); err != nil || !v.settings.PastDefinitions {
+		return err
+	}
+	return v.block.readPast(ctx, base.Timestamp(snapshot))
 }
 
 func showColumns(name string) []plan.Column {
@@ -284,4 +294,18 @@ func (v *variables) show(name string, send func(row ...datum.Datum) error) error
 		}
 	}
 	return nil
+}
+
+// clauseValue checks the SET clause of a routine, and returns its value.
+func (v *variables) clauseValue(clause *pg.VariableSetStmt) (value string, err error) {
+	name := strings.ToLower(clause.Name)
+	if clause.Kind == pg.VariableSetKind_VAR_SET_CURRENT {
+		value, err = v.settings.Get(name)
+	} else {
+		value, err = settingText(name, clause.Args)
+	}
+	if err == nil {
+		_, err = v.settings.With(name, value)
+	}
+	return value, err
 }

@@ -21,7 +21,7 @@ const (
 // all call etcd.
 func (c *commit) lengthenLease() {
 	c.overruns++
-	if c.overruns == 1 && c.buffer.payload < largeCommitBytes {
+	if c.overruns == 1 && c.buffer.Payload() < largeCommitBytes {
 		return
 	}
 	took := min(time.Since(c.heldSince), max(c.leaseDuration, c.db.leases.Period()))

@@ -12,13 +12,14 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/gate"
+	"ledgerline/internal/table/pushdown"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
 // addIndex leaves an index as a job does after its backfill: the shards show what is written to it.
 func (f *fixture) addIndex(table string, index *catalog.Index, state catalog.State) (id base.IndexID) {
-	f.publish(func(e *catalog.Edit) { id = e.AddIndex(e.Schema().Table(table).ID, index, state).ID })
+	f.publish(func(e *catalog.Edit) { id = e.AddIndex(e.Schema().Table(catalog.InPublic(table)).ID, index, state).ID })
 	for shard := range base.ShardID(testShards) {
 		check(f.txns.Unpin(f.ctx, shard, id))
 	}
@@ -129,7 +130,7 @@ func TestOnlyAnUpdateThatChangesNoEntryIsPushedDown(t *testing.T) {
 	check(f.load(name, newRow(1, 1, 7, "old")))
 	text := func(s string) *expr.Expr { return expr.NewConst(datum.NewText(s), datum.Text.Type()) }
 	update := func(s *Statement, r PushedUpdate) string {
-		r.Table, r.Key, r.Returning = s.Schema().Table(name), newRow(1, 1, 0, "")[:2], true
+		r.Table, r.Key, r.Returning = s.Schema().Table(catalog.InPublic(name)), newRow(1, 1, 0, "")[:2], true
 		result, done, err := s.PushUpdate(f.ctx, &r)
 		check(err)
 		if !done {
@@ -141,20 +142,20 @@ func TestOnlyAnUpdateThatChangesNoEntryIsPushedDown(t *testing.T) {
 	}
 	planned := f.statement()
 	f.addIndex(name, &catalog.Index{Keys: keysOn(b), Include: []int{c}}, catalog.DeleteOnly)
-	if got := update(planned, PushedUpdate{Set: []Assignment{{c, column(a)}}}); got != "declined" {
+	if got := update(planned, PushedUpdate{Set: []pushdown.Assignment{{Slot: c, Value: column(a)}}}); got != "declined" {
 		t.Errorf("planned before the index: %s", got)
 	}
 	for i, step := range []struct {
 		PushedUpdate
 		want string
 	}{
-		{PushedUpdate{Set: []Assignment{{d, text("new")}}}, "1,1,7,new"},
-		{PushedUpdate{Set: []Assignment{{d, text("lost")}}, Filter: compare(c, expr.Less, datum.NewInt(0))}, "no row"},
-		{PushedUpdate{Set: []Assignment{{d, text("bad")}}, Checks: []*expr.Expr{compare(d, expr.NotEqual, datum.NewText("bad"))}}, "declined"},
-		{PushedUpdate{Set: []Assignment{{c, column(a)}}}, "declined"},
-		{PushedUpdate{Set: []Assignment{{a, column(c)}}}, "declined"},
+		{PushedUpdate{Set: []pushdown.Assignment{{Slot: d, Value: text("new")}}}, "1,1,7,new"},
+		{PushedUpdate{Set: []pushdown.Assignment{{Slot: d, Value: text("lost")}}, Filter: compare(c, expr.Less, datum.NewInt(0))}, "no row"},
+		{PushedUpdate{Set: []pushdown.Assignment{{Slot: d, Value: text("bad")}}, Checks: []*expr.Expr{compare(d, expr.NotEqual, datum.NewText("bad"))}}, "declined"},
+		{PushedUpdate{Set: []pushdown.Assignment{{Slot: c, Value: column(a)}}}, "declined"},
+		{PushedUpdate{Set: []pushdown.Assignment{{Slot: a, Value: column(c)}}}, "declined"},
 		{PushedUpdate{}, "declined"},
-		{PushedUpdate{Set: []Assignment{{d, column(d)}}}, "1,1,7,new"},
+		{PushedUpdate{Set: []pushdown.Assignment{{Slot: d, Value: column(d)}}}, "1,1,7,new"},
 	} {
 		if got := update(f.statement(), step.PushedUpdate); got != step.want {
 			t.Errorf("step %d: got %s, want %s", i, got, step.want)
@@ -188,7 +189,7 @@ func TestAnUpdateWithHugeConstantsIsNotPushedDown(t *testing.T) {
 	s := f.statement()
 	huge := expr.NewCompare(expr.Less, column(d), expr.NewConst(datum.NewText(strings.Repeat("x", codec.MaxRowBytes+1)), datum.Text.Type()))
 	filter := expr.NewAnd(compare(c, expr.Less, datum.NewInt(0)), huge) // cheap, so a shard would not decline it
-	update := &PushedUpdate{Table: s.Schema().Table(name), Key: newRow(1, 1, 0, "")[:2], Filter: filter, Set: []Assignment{{c, column(a)}}}
+	update := &PushedUpdate{Table: s.Schema().Table(catalog.InPublic(name)), Key: newRow(1, 1, 0, "")[:2], Filter: filter, Set: []pushdown.Assignment{{Slot: c, Value: column(a)}}}
 	if _, done, err := s.PushUpdate(f.ctx, update); done || err != nil {
 		t.Errorf("it was pushed down: %t, with the error %v", done, err)
 	}

@@ -6,11 +6,14 @@ import (
 	"context"
 	"slices"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // Conflict serves INSERT ... ON CONFLICT. It locks the values' keys in the
@@ -22,26 +25,32 @@ func (s *Statement) Conflict(ctx context.Context, table *catalog.Table, arbiters
 	if err != nil {
 		return nil, false, err
 	}
-	for _, c := range uniqueKeys {
+	var otherwise *uniqueKey // taken by other functions than the statement's, so its row is not the one that is meant
+	for i, c := range uniqueKeys {
 		holder, own, err := s.holder(ctx, c)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, false, err
-		}
-		if !absent(holder) {
-			s.noteFirstRead(table)
+		case absent(holder):
+		case s.schema.Superseded(c.index.Index) || c.index.SinceRevision > s.schema.Revision():
+			otherwise = &uniqueKeys[i]
+		default:
 			row = &Row{Values: make([]datum.Datum, len(table.Columns)), Ref: Ref{holder}}
 			if err := c.table.Decode(holder.Value, row.Values); err != nil {
 				return nil, false, err
 			}
-			return row, own, s.checkSameValue(c.index.Index, row.Values, values)
+			return row, own, nil
 		}
+	}
+	if otherwise != nil {
+		return nil, false, s.refuse(ctx, otherwise.index, otherwise.lock.Bytes)
 	}
 	return nil, false, s.checkArbiters(ctx, arbiters)
 }
 
-// ErrArbiterDropped says that an index was dropped while ON CONFLICT was looking for rows in it. The
+// ErrIndexDropped says that an index was dropped while a statement relied on it, as ON CONFLICT does. The
 // caller undoes the statement's writes, and runs it again as a new statement.
-var ErrArbiterDropped error = pgerr.New(pgerr.SerializationFailure, "could not serialize access: an index that ON CONFLICT relies on was dropped")
+var ErrIndexDropped error = pgerr.New(pgerr.SerializationFailure, "could not serialize access: an index that the statement relies on was dropped")
 
 // checkArbiters makes sure that the unique values which the statement has found free really were. It reads the
 // newest entries, so its own schema does not tell whether every write has still been adding them.
@@ -52,9 +61,9 @@ func (s *Statement) checkArbiters(ctx context.Context, arbiters []*catalog.Index
 	s.lockedValues = false
 	allAre := func(wanted func(catalog.State) bool, schema *catalog.Schema) bool {
 		return !slices.ContainsFunc(arbiters, func(arbiter *catalog.Index) bool {
-			_, was := s.schema.Published().IndexByID(arbiter.ID) // nil if the transaction has made it
+			_, was := s.schema.Published().IndexByID(arbiter.ID) // nil or ForTarget if the transaction has made it
 			_, is := schema.IndexByID(arbiter.ID)
-			return !arbiter.Primary && was != nil && (is == nil || !wanted(is.State))
+			return !arbiter.Primary && was != nil && !was.ForTarget && (is == nil || !wanted(is.State))
 		})
 	}
 	leases := s.txn.db.leases
@@ -70,7 +79,7 @@ func (s *Statement) checkArbiters(ctx context.Context, arbiters []*catalog.Index
 	if err != nil || allAre(catalog.State.Inserts, newest) {
 		return err
 	}
-	return cmp.Or(leases.AwaitVersion(ctx, newest.Version), ErrArbiterDropped)
+	return cmp.Or(leases.AwaitVersion(ctx, newest.Version), ErrIndexDropped)
 }
 
 // Reserve takes, in one batch, the locks that Conflict will need for the rows.
@@ -104,22 +113,20 @@ func (s *Statement) Reserve(ctx context.Context, table *catalog.Table, arbiters 
 func (s *Statement) forgetLockedKeys() {
 	clear(s.lockedKeys)
 	s.lockedBytes = 0
-	s.txn.uniqueRows.release()
+	s.txn.scans.uniqueRows.release()
 }
 
 // reserve locks the rows' unique keys, and remembers the committed entry under each.
 func (s *Statement) reserve(ctx context.Context, definition *catalog.Table, arbiters []*catalog.Index, rows [][]datum.Datum) ([]uniqueKey, error) {
+	for _, index := range arbiters {
+		if cannotJudge(s.schema, index) {
+			return nil, s.awaitRebuild(ctx, index)
+		}
+	}
 	if s.dependent {
 		return nil, ErrDependent
 	}
-	if s.txn.autocommit {
-		s.txn.upsertSchema = s.schema
-	}
-	for _, arbiter := range arbiters {
-		if !slices.Contains(s.txn.arbiters, arbiter.ID) {
-			s.txn.arbiters = append(s.txn.arbiters, arbiter.ID)
-		}
-	}
+	s.txn.upserts.note(arbiters, s.schema, s.txn.autocommit)
 	table := s.txn.db.compile(definition)
 	uniqueKeys := make([]uniqueKey, 0, len(rows)*len(arbiters))
 	for _, values := range rows {
@@ -161,9 +168,9 @@ func (s *Statement) withoutKnownKeys(uniqueKeys []uniqueKey) (wanted []uniqueKey
 		if _, known := s.lockedKeys[c.name()]; known || listed[c.name()] {
 			continue
 		}
-		if position, err := s.txn.buffer.ownHolder(c); err != nil {
+		if position, err := c.ownHolder(&s.txn.buffer, s.env()); err != nil {
 			return nil, err
-		} else if position == none {
+		} else if position == writeset.None {
 			wanted, listed[c.name()] = append(wanted, c), true
 		}
 	}
@@ -176,8 +183,8 @@ func (s *Statement) uniqueKeyOf(table *codec.Table, index *codec.Index, values [
 	if inside, err := index.Predicate.Holds(s.env(), values); !inside {
 		return uniqueKey{}, false, err
 	}
-	value, hasNull, err := index.AppendKey(s.env(), nil, values)
-	if hasNull || err != nil {
+	value, exempt, err := index.AppendKey(s.env(), nil, values)
+	if exempt || err != nil {
 		return uniqueKey{}, false, err
 	}
 	c, err := s.txn.db.newUniqueKey(table, index, value)
@@ -188,10 +195,10 @@ func (s *Statement) uniqueKeyOf(table *codec.Table, index *codec.Index, values [
 // the statement wrote it.
 func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own bool, err error) {
 	b := &s.txn.buffer
-	if position, err := b.ownHolder(c); err != nil {
+	if position, err := c.ownHolder(b, s.env()); err != nil {
 		return row, false, err
-	} else if position != none {
-		return b.writes.at(position).entry(), position >= s.start, nil
+	} else if position != writeset.None {
+		return b.At(position).Entry(), position >= s.start, nil
 	}
 	row = s.lockedKeys[c.name()]
 	if !c.index.Primary {
@@ -199,7 +206,7 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 	} else {
 		row, err = s.withValue(ctx, c, row)
 	}
-	if absent(row) || err != nil || b.last(b.find(c.table), row.Key) != none {
+	if absent(row) || err != nil || b.Last(b.Find(c.table), row.Key) != writeset.None {
 		return txn.Entry{}, false, err
 	}
 	if row.Time > s.snapshot {
@@ -210,25 +217,25 @@ func (s *Statement) holder(ctx context.Context, c uniqueKey) (row txn.Entry, own
 			return row, false, err
 		}
 	}
-	return row, false, b.addLockedRead(c.table, row)
+	return row, false, b.AddLockedRead(c.table, row, txn.Exclusive)
 }
 
 // ownHolder returns the position of the buffered row that has a unique key, or none.
-func (b *buffer) ownHolder(c uniqueKey) (int, error) {
-	t, key := b.find(c.table), c.lock.Bytes
+func (c uniqueKey) ownHolder(b *writeset.Buffer, env *expr.Env) (int, error) {
+	t, key := b.Find(c.table), c.lock.Bytes
 	if t != nil && !c.index.Primary {
-		holders, err := b.holders(t, c.index, key)
+		holders, err := ownHolders(b, env, t, c.index, key)
 		if len(holders) == 0 {
-			return none, err
+			return writeset.None, err
 		}
 		if _, key, _, err = c.index.Split(holders[0].Key); err != nil {
-			return none, err
+			return writeset.None, err
 		}
 	}
-	if position := b.last(t, key); position != none && b.writes.at(position).row != nil {
+	if position := b.Last(t, key); position != writeset.None && b.At(position).Row != nil {
 		return position, nil
 	}
-	return none, nil
+	return writeset.None, nil
 }
 
 // lockRowOf locks the row of a secondary entry. The result is absent if the row
@@ -248,3 +255,24 @@ func (s *Statement) lockRowOf(ctx context.Context, c uniqueKey, entry txn.Entry)
 	}
 	return rows[0], nil
 }
+
+// upserts is where a transaction has looked for conflicts. Its commit must not report a duplicate that ON CONFLICT would have handled.
+type upserts struct {
+	arbiters []base.IndexID  // the indexes in which any of its statements has
+	schema   *catalog.Schema // under which an autocommit statement has, or nil
+}
+
+func (u *upserts) note(arbiters []*catalog.Index, schema *catalog.Schema, autocommit bool) {
+	if autocommit {
+		u.schema = schema
+	}
+	for _, arbiter := range arbiters {
+		if !u.lookedIn(arbiter.ID) {
+			u.arbiters = append(u.arbiters, arbiter.ID)
+		}
+	}
+}
+
+func (u *upserts) any() bool { return len(u.arbiters) > 0 }
+
+func (u *upserts) lookedIn(index base.IndexID) bool { return slices.Contains(u.arbiters, index) }

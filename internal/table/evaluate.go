@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/expr"
 )
 
@@ -29,6 +31,19 @@ const (
 	// that is being built: about a second. Beyond that the build fails, and the write goes on.
 	maxUnpublishedWork = 1 << 30
 )
+
+// An evaluation is how a transaction evaluates expressions for its buffered rows.
+type evaluation struct {
+	env   *expr.Env      // of the statement that is running: see Statement.EvaluateIn
+	zone  *time.Location // of its last statement
+	draws catalog.Draws  // for the defaults that its rows lack
+}
+
+// setTime prepares an Env for the constraints and defaults that the transaction's statements did not know.
+func (e *evaluation) setTime(env *expr.Env) {
+	env.Zone, env.StatementTime = cmp.Or(e.zone, time.UTC), time.Now()
+	env.TransactionTime = env.StatementTime
+}
 
 // A commitEvaluation is the Env in which a commit evaluates its index expressions.
 type commitEvaluation struct {
@@ -85,16 +100,16 @@ func (c *commit) deriveMetered(ctx context.Context) (txn.Batch, error) {
 
 // deriveOnce reports whether it has released c.hold, which is then the zero Hold.
 func (c *commit) deriveOnce(ctx context.Context) (_ txn.Batch, released bool, _ error) {
-	e, statementEnv := commitEvaluations.Get().(*commitEvaluation), c.buffer.env
+	e, statementEnv := commitEvaluations.Get().(*commitEvaluation), c.eval.env
 	e.env.Meter = expr.Meter{Context: ctx, Memory: c.db.work.Account(commitAllowance), Yield: e.yieldFunc}
-	e.hold, c.buffer.env = c.hold, &e.env
+	e.hold, c.eval.env = c.hold, &e.env
 	e.keepsHold = c.discarded >= maxDiscarded
 	defer func() {
 		if e.released {
 			c.hold = lease.Hold{}
 		}
 		e.env.Memory.Close()
-		*e, c.buffer.env = commitEvaluation{yieldFunc: e.yieldFunc}, statementEnv
+		*e, c.eval.env = commitEvaluation{yieldFunc: e.yieldFunc}, statementEnv
 		commitEvaluations.Put(e)
 	}()
 	batch, err := c.derive()
@@ -107,13 +122,13 @@ func (c *commit) limitWork(index *codec.Index) {
 	if c.enforces(index) {
 		limit = 0
 	}
-	c.buffer.env.LimitWork(limit)
+	c.eval.env.LimitWork(limit)
 }
 
 // sameTablesAs reports whether an earlier schema defines the tables that the
 // transaction writes just as the held one does.
 func (c *commit) sameTablesAs(earlier *catalog.Schema) bool {
-	return !slices.ContainsFunc(c.buffer.tables, func(t *bufferedTable) bool {
+	return !slices.ContainsFunc(c.buffer.Tables(), func(t *writeset.Table) bool {
 		return earlier.TableByID(t.ID) != c.schema.TableByID(t.ID) || c.schema.Offline(t.Table.Table) || !sameReferences(earlier, c.schema, t.ID)
 	})
 }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/expr"
 )
 
@@ -25,6 +25,25 @@ const maxComparedRows = 1 << 18
 // a leader that has granted thousands no longer vouches for the lost locks of a commit.
 const fewLocks = 1024
 
+// A lockRecovery paces a transaction's work after it has lost locks: see confirmNoRival and restoreLocks.
+type lockRecovery struct {
+	comparedRows int // since the last restoration
+	restorations int
+	due          bool // a comparison has found no rival, and it is time to take the locks again
+}
+
+func (r *lockRecovery) exhausted() bool { return r.comparedRows > maxComparedRows }
+
+func (r *lockRecovery) noteComparison(rows int, noRival bool) {
+	r.comparedRows += rows
+	r.due = noRival && (rows <= fewLocks || r.comparedRows > maxComparedRows/2)
+}
+
+func (r *lockRecovery) noteRestoration() {
+	r.restorations++
+	r.comparedRows = 0
+}
+
 // dependsOnRows reports whether an error is a cardinality violation, a data exception or the violation of a constraint.
 func dependsOnRows(err error) bool {
 	failure, ok := errors.AsType[*pgerr.Error](err)
@@ -37,12 +56,12 @@ func (s *Statement) ConfirmFailure(ctx context.Context, failure error) error {
 		return failure
 	}
 	// The buffer does not say which keys ON CONFLICT has found free.
-	if len(s.txn.arbiters) > 0 {
+	if s.txn.upserts.any() {
 		if err := s.confirmGrants(ctx); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(s.confirmNoRival(ctx), failure)
+	return cmp.Or(s.confirmNoRival(ctx), s.confirmViolation(ctx, failure))
 }
 
 // confirmFailure is ConfirmFailure for a commit.
@@ -50,7 +69,7 @@ func (t *Txn) confirmFailure(ctx context.Context, schema *catalog.Schema, failur
 	if !dependsOnRows(failure) || schema == nil {
 		return failure
 	}
-	s := Statement{txn: t, schema: schema, restorations: t.restorations}
+	s := Statement{txn: t, schema: schema, restorations: t.recovery.restorations}
 	return cmp.Or(s.confirmNoRival(ctx), failure)
 }
 
@@ -73,21 +92,22 @@ func (s *Statement) confirmNoRival(ctx context.Context) error {
 	if !t.MayHoldLocks() {
 		return nil
 	}
-	if s.restorations == t.restorations { // or else its snapshot may be from a time without the locks
+	if err := t.kv.SettleSnapshot(ctx); err != nil {
+		return err
+	}
+	if s.restorations == t.recovery.restorations { // or else its snapshot may be from a time without the locks
 		if lost, err := t.kv.MayHaveLostLocks(ctx); !lost {
 			return err
 		}
 	}
-	if t.comparedRows > maxComparedRows {
+	if t.recovery.exhausted() {
 		return txn.ErrLocksLost
 	}
-	checks, keys, err := s.reliedOn()
+	checks, _, keys, err := s.reliedOn()
 	if err == nil {
 		err = s.compare(ctx, checks, keys)
 	}
-	rows := len(checks) + len(keys)
-	t.comparedRows += rows
-	t.mayRestore = err == nil && (rows <= fewLocks || t.comparedRows > maxComparedRows/2)
+	t.recovery.noteComparison(len(checks)+len(keys), err == nil)
 	return err
 }
 
@@ -95,21 +115,17 @@ func (s *Statement) confirmNoRival(ctx context.Context) error {
 // has found no rival since the last try, it takes the locks again, so that later statements need compare nothing.
 func (s *Statement) restoreLocks(ctx context.Context) error {
 	t := s.txn
-	if !t.mayRestore || len(t.dependencies) > 0 {
+	if !t.recovery.due || len(t.dependencies) > 0 {
 		return nil
 	}
-	t.mayRestore = false
-	outer, env := t.buffer.env, t.newRowEnv(ctx)
-	t.buffer.env = env
-	checks, keys, err := s.reliedOn()
-	t.buffer.env = outer
+	t.recovery.due = false
+	outer, env := t.eval.env, t.newRowEnv(ctx)
+	t.eval.env = env
+	checks, locks, keys, err := s.reliedOn()
+	t.eval.env = outer
 	env.Memory.Close()
 	if err != nil {
 		return err
-	}
-	locks := make([]txn.Lock, 0, len(checks)+len(keys))
-	for _, check := range checks {
-		locks = append(locks, txn.Lock{Key: check.Key})
 	}
 	for _, c := range keys {
 		locks = append(locks, c.lock)
@@ -122,29 +138,30 @@ func (s *Statement) restoreLocks(ctx context.Context) error {
 		return err == nil, err
 	})
 	if restored {
-		t.restorations++
-		t.comparedRows, s.restorations = 0, t.restorations
+		t.recovery.noteRestoration()
+		s.restorations = t.recovery.restorations
 	}
 	return err
 }
 
-// reliedOn returns the versions of the rows that the transaction has locked, and the keys that its earlier statements have found free.
-func (s *Statement) reliedOn() (checks []txn.Write, keys []uniqueKey, err error) {
+// reliedOn returns the versions of the rows that the transaction has locked, those locks, and the keys that its earlier statements have found free.
+func (s *Statement) reliedOn() (checks []txn.Write, locks []txn.Lock, keys []uniqueKey, err error) {
 	t := s.txn
-	for row := range t.buffer.lockedRows() {
-		if table, _ := s.schema.IndexByID(row.table.Primary.ID); table == nil {
+	for row := range t.buffer.LockedRows() {
+		if table, _ := s.schema.IndexByID(row.Table.Primary.ID); table == nil {
 			continue // dropped or truncated, which no lock prevents
 		}
-		key, err := t.db.locate(row.table.Primary, row.key)
+		key, err := t.db.locate(row.Table.Primary, row.Key)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
-		checks = append(checks, txn.Write{Key: key, Op: txn.Check, Expect: row.time})
+		checks = append(checks, txn.Write{Key: key, Op: txn.Check, Expect: row.Expectation()})
+		locks = append(locks, t.db.lockOf(row, key))
 	}
-	for i := 0; !t.autocommit && i < min(s.start, t.buffer.writes.len) && err == nil; i++ {
-		keys, err = t.appendTakenKeys(keys, s.schema, t.buffer.writes.at(i))
+	for i := 0; !t.autocommit && i < min(s.start, t.buffer.Len()) && err == nil; i++ {
+		keys, err = t.appendTakenKeys(keys, s.schema, t.buffer.At(i))
 	}
-	return checks, keys, err
+	return checks, locks, keys, err
 }
 
 // compare fails if one of the rows has changed, or if another's row has one of the keys, or may have had it at the snapshot.
@@ -182,24 +199,25 @@ func (s *Statement) compare(ctx context.Context, checks []txn.Write, keys []uniq
 }
 
 // appendTakenKeys appends the primary key and the unique values that a write has and its committed row has not.
-func (t *Txn) appendTakenKeys(keys []uniqueKey, schema *catalog.Schema, w *write) ([]uniqueKey, error) {
-	definition, _ := schema.IndexByID(w.table.Primary.ID)
-	if definition == nil || w.row == nil {
+// No statement has found a deferred value free, so none relies on that.
+func (t *Txn) appendTakenKeys(keys []uniqueKey, schema *catalog.Schema, w *writeset.Write) ([]uniqueKey, error) {
+	definition, _ := schema.IndexByID(w.Table.Primary.ID)
+	if definition == nil || w.Row == nil {
 		return keys, nil
 	}
 	table := t.db.compile(definition)
-	if w.base == nil {
-		c, err := t.db.newUniqueKey(table, table.Primary, w.key)
+	if w.Base == nil {
+		c, err := t.db.newUniqueKey(table, table.Primary, w.Key)
 		if err != nil {
 			return nil, err
 		}
 		keys = append(keys, c)
 	}
 	for _, index := range table.Secondary {
-		if !index.Unique || !index.Published || !index.State.Inserts() || index.ForTarget {
+		if !index.Unique || !index.Published || !index.State.Inserts() || index.ForTarget || t.keyChecks.defersUnique(index) {
 			continue
 		}
-		value, err := t.buffer.newUniqueValue(w, index, w.base)
+		value, err := w.NewUniqueValue(t.eval.env, index, w.Base)
 		if expr.Interrupted(err) {
 			return nil, err
 		}
@@ -213,24 +231,4 @@ func (t *Txn) appendTakenKeys(keys []uniqueKey, schema *catalog.Schema, w *write
 		keys = append(keys, c)
 	}
 	return keys, nil
-}
-
-// lockedRows yields the committed versions that the transaction has replaced, or read under a lock.
-func (b *buffer) lockedRows() iter.Seq[lockedRead] {
-	return func(yield func(lockedRead) bool) {
-		for i := range b.writes.len {
-			w := b.writes.at(i)
-			if !w.superseded && w.base != nil && w.baseTime != txn.Tentative && !yield(lockedRead{w.table, w.key, w.baseTime}) {
-				return
-			}
-		}
-		for _, read := range b.lockedReads {
-			if position := b.last(read.table, read.key); position != none && b.writes.at(position).baseTime == read.time {
-				continue
-			}
-			if !yield(read) {
-				return
-			}
-		}
-	}
 }

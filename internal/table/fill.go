@@ -40,7 +40,7 @@ func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.R
 				more = false
 				break
 			}
-			if e := row.Ref.entry; lacksDefaults(table.Alteration.Target, codec.RemainderOf(e.Value, 0, 0).Columns) {
+			if e := row.Ref.entry; table.Alteration.Target.LacksDefaults(codec.RemainderOf(e.Value, 0, 0).Columns) {
 				key, err := db.locate(db.compile(table).Primary, slices.Clone(e.Key))
 				if err != nil {
 					return err
@@ -82,8 +82,8 @@ func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.
 		row := rows[i]
 		if row.Time == skipped {
 			left = append(left, keys[i])
-		} else if old := codec.RemainderOf(row.Value, 0, row.Time); !absent(row) && lacksDefaults(table.Alteration.Target, old.Columns) {
-			_, err = s.replace(t.buffer.open(format), Ref{row}, old.AppendTo(nil, 0))
+		} else if old := codec.RemainderOf(row.Value, 0, row.Time); !absent(row) && table.Alteration.Target.LacksDefaults(old.Columns) {
+			_, err = s.replace(t.buffer.Open(format), Ref{row}, old.AppendTo(nil, 0))
 		}
 	}
 	if err == nil {

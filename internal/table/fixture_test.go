@@ -15,6 +15,7 @@ import (
 	"ledgerline/internal/kv/txn/txntest"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
+	"ledgerline/internal/table/pushdown"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -35,7 +36,7 @@ func start(t testing.TB) *fixture { return startOn(t, testShards) }
 func startOn(t testing.TB, shards int) *fixture {
 	f := &fixture{t: t, ctx: t.Context(), plane: controltest.Start(t).Join(control.Config{})}
 	time := clock.Local()
-	txns := txntest.Start(t, shards, time, Pushdowns{})
+	txns := txntest.Start(t, shards, time, pushdown.Evaluator{})
 	leases := lease.Start(lease.Config{Plane: f.plane, Clock: time})
 	t.Cleanup(leases.Close)
 	f.DB = New(Config{Txns: txns, Clock: time, Leases: leases, BufferBytes: 1 << 30, CommitBytes: 1 << 30, ScanBytes: 1 << 30})
@@ -106,13 +107,15 @@ func (f *fixture) createTableWith(primary *catalog.Index, indexes ...*catalog.In
 	return definition.Name
 }
 
-func (f *fixture) table(name string) *catalog.Table { return must(f.leases.Newest(f.ctx)).Table(name) }
+func (f *fixture) table(name string) *catalog.Table {
+	return must(f.leases.Newest(f.ctx)).Table(catalog.InPublic(name))
+}
 
 // insert runs one INSERT in a transaction.
 func (f *fixture) insert(t *Txn, table string, rows ...[]datum.Datum) error {
 	s := must(t.Statement(f.ctx))
 	for _, row := range rows {
-		if err := s.Insert(s.Schema().Table(table), row); err != nil {
+		if err := s.Insert(s.Schema().Table(catalog.InPublic(table)), row); err != nil {
 			return err
 		}
 	}

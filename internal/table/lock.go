@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -19,11 +20,16 @@ import (
 // no other row. A chosen row may have changed by the time that it is locked.
 // READ COMMITTED then goes on with the new version if that still meets the whole
 // condition, Recheck and Residual, even under another key (move.go). The other levels fail with 40001.
+// FOR KEY SHARE goes on with the snapshot's version at every level, if the row has kept its keys.
 type Locking struct {
+	Mode     txn.LockMode
 	Wait     txn.Wait
 	Recheck  *expr.Expr
 	Residual Predicate
 }
+
+// usesNewest reports whether rows are locked, in a mode that has no use for any but their newest versions.
+func (l *Locking) usesNewest() bool { return l != nil && l.Mode != txn.ForKeyShare }
 
 // A Predicate is a condition on a row that only the caller can evaluate, because
 // it is volatile or needs the session. Nil passes every row.
@@ -85,7 +91,7 @@ const skipped base.Timestamp = -2
 func (l locker) lockRows(ctx context.Context, rows []txn.Entry, wide *wideRows) ([]txn.Entry, error) {
 	keys := make([]txn.Key, 0, len(rows))
 	for _, row := range rows {
-		if row.Time == uncommitted {
+		if row.Time == writeset.Uncommitted {
 			continue // it was locked when it was written
 		}
 		key, err := l.txn.db.locate(l.table.Primary, row.Key)
@@ -97,16 +103,25 @@ func (l locker) lockRows(ctx context.Context, rows []txn.Entry, wide *wideRows) 
 	newest, err := l.lockSome(ctx, keys, rows, wide)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		switch {
-		case rows[i].Time == uncommitted:
+		case rows[i].Time == writeset.Uncommitted:
 		case len(newest) == 0:
 			rows = rows[:i]
 		default:
 			row := take(&newest, 1)[0]
+			if row.Time != rows[i].Time && l.how.Mode == txn.ForKeyShare {
+				if kept, err := keepsKeys(l.table, rows[i], row); err != nil {
+					return nil, err
+				} else if kept {
+					row = rows[i]
+				}
+			}
 			rows[i], err = l.reconcile(row, row.Time != rows[i].Time)
 		}
 	}
-	l.dropOverwritten(rows)
-	return rows, err
+	if err != nil {
+		return nil, err
+	}
+	return rows, l.lockOwnRows(ctx, rows)
 }
 
 // reconcile returns the version to use of a row that is now locked, and may have changed since the snapshot.
@@ -116,7 +131,12 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 		return txn.Entry{}, nil
 	case changed && l.txn.isolation != txn.ReadCommitted:
 		return txn.Entry{}, errConcurrentUpdate
-	case absent(newest) || l.isOverwritten(newest):
+	case absent(newest):
+		return txn.Entry{}, nil
+	case l.isOverwritten(newest):
+		if _, err := l.HasWritten(l.table.Table, Ref{newest}); l.Triggers() != nil { // which only a write has
+			return txn.Entry{}, err
+		}
 		return txn.Entry{}, nil
 	case changed:
 		if err := checkFits(l.table, newest.Value); err != nil {
@@ -126,23 +146,14 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 			return txn.Entry{}, err
 		}
 	}
-	return newest, l.txn.buffer.addLockedRead(l.table, newest)
+	return newest, l.txn.buffer.AddLockedRead(l.table, newest, l.how.Mode)
 }
 
 // isOverwritten reports whether the transaction has written a row in a later statement, as it can
 // while a cursor is open. This statement cannot see the newest version then. As in PostgreSQL, it skips the row.
 func (l locker) isOverwritten(row txn.Entry) bool {
 	b := &l.txn.buffer
-	return l.overtaken && b.last(b.find(l.table), row.Key) >= l.start
-}
-
-// dropOverwritten does the same for the rows that come from the buffer.
-func (l locker) dropOverwritten(rows []txn.Entry) {
-	for i, row := range rows {
-		if row.Time == uncommitted && l.isOverwritten(row) {
-			rows[i] = txn.Entry{}
-		}
-	}
+	return l.overtaken && b.Last(b.Find(l.table), row.Key) >= l.start
 }
 
 // stillChosen reports whether READ COMMITTED goes on with a version that was committed after the snapshot.
@@ -159,7 +170,7 @@ func (l locker) stillChosen(newest txn.Entry) (bool, error) {
 // round trip. It is only for keys whose rows the statement chooses whatever they
 // hold. It returns the version of each that the statement is to use, for as many as it has memory for in wide, and at least one.
 func (l locker) lockKeys(ctx context.Context, keys []txn.Key, wide *wideRows) ([]txn.Entry, error) {
-	rows, err := l.overlayRows(l.txn.buffer.find(l.table), keys, func(keys []txn.Key) ([]txn.Entry, error) {
+	rows, err := l.overlayRows(l.txn.buffer.Find(l.table), keys, func(keys []txn.Key) ([]txn.Entry, error) {
 		rows, err := l.lockSome(ctx, keys, nil, wide)
 		l.work.Fetches += int64(len(rows)) // the locks take the place of fetches
 		if err == nil && l.txn.isolation != txn.ReadCommitted {
@@ -173,8 +184,7 @@ func (l locker) lockKeys(ctx context.Context, keys []txn.Key, wide *wideRows) ([
 	if err != nil {
 		return nil, err
 	}
-	l.dropOverwritten(rows)
-	return rows, nil
+	return rows, l.lockOwnRows(ctx, rows)
 }
 
 // holdToSnapshot deals with locked rows that may not be as the snapshot has
@@ -204,9 +214,13 @@ func (s *Statement) requireAbsent(ctx context.Context, keys []txn.Key) error {
 
 // acquire locks those of the rows that exist, and returns their newest versions.
 func (l locker) acquire(ctx context.Context, keys []txn.Key, limit txn.ValueLimit) ([]txn.Entry, error) {
+	mode, err := l.txn.db.availableMode(l.how.Mode)
+	if err != nil {
+		return nil, err
+	}
 	locks := make([]txn.Lock, len(keys))
 	for i, key := range keys {
-		locks[i] = txn.Lock{Key: key, Existing: true}
+		locks[i] = txn.Lock{Key: key, Existing: true, Mode: mode}
 	}
 	rows := make([]txn.Entry, 0, len(keys))
 	for len(locks) > 0 {
@@ -246,7 +260,7 @@ func (db *DB) allValues() txn.ValueLimit { return txn.ValueLimit{Bytes: int(db.w
 // lock takes locks, which is also a read of what they cover.
 func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit txn.ValueLimit) ([]txn.LockedEntry, error) {
 	fault.Reach("table.lock")
-	if err := t.chargeLocks(locks); err != nil {
+	if err := t.buffer.ChargeLocks(locks); err != nil {
 		return nil, err
 	}
 	locked, err := t.kv.LockWithin(ctx, locks, wait, limit)
@@ -260,7 +274,7 @@ func (t *Txn) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit t
 func (s *Statement) lock(ctx context.Context, locks []txn.Lock, wait txn.Wait, limit txn.ValueLimit) ([]txn.LockedEntry, error) {
 	locked, err := s.txn.lock(ctx, locks, wait, limit)
 	if err == nil {
-		s.rememberLocks(locks, locked)
+		s.grants.note(locks, locked, s.snapshot)
 	}
 	return locked, err
 }
@@ -271,25 +285,33 @@ type grant struct {
 	changed base.Timestamp
 }
 
-// rememberLocks keeps what ConfirmLocks and ConfirmFailure need.
+// A grantLog is what ConfirmLocks and ConfirmFailure need to know of a statement's locks.
+type grantLog struct {
+	list           []grant
+	first          [1]grant // storage for list, which saves most statements an allocation
+	requests       int
+	passedSnapshot bool // something that it asked to lock had changed since the snapshot
+}
+
+// note adds the answers to a call for locks.
 // A grant is not charged to the transaction's memory, because its lock is, or the locked read that goes with it.
-func (s *Statement) rememberLocks(locks []txn.Lock, locked []txn.LockedEntry) {
-	if s.grants == nil {
-		s.grants = s.firstGrant[:0]
+func (l *grantLog) note(locks []txn.Lock, locked []txn.LockedEntry, snapshot base.Timestamp) {
+	if l.list == nil {
+		l.list = l.first[:0]
 	}
 	for i, entry := range locked {
-		s.passedSnapshot = s.passedSnapshot || entry.Changed > s.snapshot
+		l.passedSnapshot = l.passedSnapshot || entry.Changed > snapshot
 		// The holder of a row's lock may change the row's entry in a unique index without locking that.
-		if entry.Skipped || locks[i].Existing && absent(entry.Entry) || locks[i].Prefix && !absent(entry.Entry) {
+		if entry.Skipped || locks[i].Mode == txn.ForKeyShare || locks[i].Existing && absent(entry.Entry) || locks[i].Prefix && !absent(entry.Entry) {
 			continue
 		}
 		g := grant{locks[i], entry.Changed}
-		if len(s.grants) > 0 {
+		if len(l.list) > 0 {
 			g.Bytes = bytes.Clone(g.Bytes) // so that the grants do not keep a scan's pages alive
 		}
-		s.grants = append(s.grants, g)
+		l.list = append(l.list, g)
 	}
-	s.lockRequests += len(locks)
+	l.requests += len(locks)
 }
 
 // ConfirmLocks ends a statement. Under READ COMMITTED, its locks are what keeps it from using some rows
@@ -298,17 +320,17 @@ func (s *Statement) rememberLocks(locks []txn.Lock, locked []txn.LockedEntry) {
 // 40001 if any of it has changed. Its commit would fail too, but the client would have seen the rows by then.
 // The other isolation levels never show a row that is newer than their snapshot.
 func (s *Statement) ConfirmLocks(ctx context.Context) error {
-	commitsFirst := s.txn.autocommit && s.txn.buffer.writes.len > 0
+	commitsFirst := s.txn.autocommit && s.txn.buffer.Len() > 0
 	if commitsFirst || s.txn.isolation != txn.ReadCommitted {
-		s.passedSnapshot = false
+		s.grants.passedSnapshot = false
 	}
 	return s.confirmGrants(ctx)
 }
 
 func (s *Statement) confirmGrants(ctx context.Context) error {
-	grants, passed := s.grants, s.passedSnapshot
-	s.grants, s.passedSnapshot = nil, false
-	if !passed || s.lockRequests < 2 {
+	grants, passed := s.grants.list, s.grants.passedSnapshot
+	s.grants.list, s.grants.passedSnapshot = nil, false
+	if !passed || s.grants.requests < 2 {
 		return nil
 	}
 	for chunk := range slices.Chunk(grants, maxConfirmedLocks) {

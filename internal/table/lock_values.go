@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/table/writeset"
 )
 
 // lockSome locks rows by their primary keys, and returns the newest versions of the first of them. They are as many
@@ -13,8 +14,8 @@ import (
 //
 // If the caller has read the rows, read has them, among others that are uncommitted. One that is unchanged takes no more memory.
 func (l locker) lockSome(ctx context.Context, keys []txn.Key, read []txn.Entry, wide *wideRows) ([]txn.Entry, error) {
-	granted := len(l.grants) // an attempt that is given up adds none
-	for ; len(keys) > 1; l.grants = l.grants[:granted] {
+	granted := len(l.grants.list) // an attempt that is given up adds none
+	for ; len(keys) > 1; l.grants.list = l.grants.list[:granted] {
 		charged := 0
 		rows, bytes, err := l.lockNewest(ctx, keys, read, txn.ValueLimit{Bytes: 2 * maxRoundBytes, Omit: true, Charge: func(bytes int) bool {
 			charged += bytes
@@ -42,7 +43,7 @@ func (l locker) lockSome(ctx context.Context, keys []txn.Key, read []txn.Entry, 
 // lockNewest is one attempt of lockSome. It also returns the size of the values that it has not found in read.
 // The error is txn.ErrTooWide if the limit has left out one that is needed.
 func (l locker) lockNewest(ctx context.Context, keys []txn.Key, read []txn.Entry, limit txn.ValueLimit) (rows []txn.Entry, bytes int, err error) {
-	changeIsConflict := read != nil && l.txn.isolation != txn.ReadCommitted
+	changeIsConflict := read != nil && l.txn.isolation != txn.ReadCommitted && l.how.Mode != txn.ForKeyShare
 	if changeIsConflict {
 		limit = txn.NoValues
 	}
@@ -51,7 +52,7 @@ func (l locker) lockNewest(ctx context.Context, keys []txn.Key, read []txn.Entry
 	}
 	shared := 0
 	for i, rest := 0, read; i < len(rows) && len(rest) > 0; rest = rest[1:] {
-		if rest[0].Time == uncommitted {
+		if rest[0].Time == writeset.Uncommitted {
 			continue
 		}
 		if rows[i].Time == rest[0].Time {

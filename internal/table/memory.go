@@ -1,57 +1,17 @@
 package table
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/resource/admission"
-	"ledgerline/internal/resource/quota"
 	"ledgerline/internal/table/codec"
 )
-
-// smallTransactionBytes is what a transaction may hold even when the quota is
-// spent, so that a bulk load cannot starve one-row writes. The limit on
-// connections bounds the excess.
-const smallTransactionBytes = 32 << 10
-
-// chargeWrites charges bytes of uncommitted writes to a transaction that holds some
-// already. A transaction may use as much of the quota's last quarter as it holds.
-// Otherwise, when many loads compete, new ones would take the memory that nearly finished
-// ones need, and none would finish.
-func chargeWrites(q *quota.Quota, bytes, held int64) error {
-	if held+bytes <= writeCopies*smallTransactionBytes {
-		q.Charge(bytes)
-		return nil
-	}
-	taken := q.TryAcquireWithin(bytes, q.Limit()/4*3+held+bytes)
-	if taken {
-		return nil
-	}
-	if held+bytes > q.Limit() {
-		return pgerr.New(pgerr.ProgramLimitExceeded, "transaction is too large: this node has %d MB of memory for uncommitted writes", q.Limit()>>20).
-			WithHint("%s Or give the node more --memory.", errTooLarge.Hint)
-	}
-	return pgerr.New(pgerr.OutOfMemory, "out of memory").
-		WithDetail("Open transactions hold too much of the %d MB that this node has for uncommitted writes.", q.Limit()>>20)
-}
-
-// chargeLocks comes before a call for locks. A lock takes memory at its leader, and here as a grant. The charge for a write
-// or a locked read covers about one, so the transaction pays only for the locks that its other charges do not cover.
-func (t *Txn) chargeLocks(locks []txn.Lock) error {
-	bytes := t.lockBytes
-	for i := range locks {
-		if !locks[i].Existing && locks[i].Mode != txn.Peek { // the lock on a row that exists goes with a locked read
-			bytes += int64(2*len(locks[i].Bytes) + lockedReadOverhead)
-		}
-	}
-	if err := t.buffer.chargeAtLeast(bytes); err != nil {
-		return err
-	}
-	t.lockBytes = bytes
-	return nil
-}
 
 const (
 	// roundsPerScan is what a scan takes of memory, in rounds: the two that it may
@@ -82,6 +42,39 @@ func (db *DB) roundBytes() int {
 // wideRowBytes returns the size of DB.wideMemory, in which a row always fits.
 func wideRowBytes(scanBytes int64) int64 { return max(2*scanBytes, 4*codec.MaxRowBytes) }
 
+// An openScans lists the reads of a transaction that hold memory. A scan need not be closed, so the transaction ends what is left.
+type openScans struct {
+	long       []*mergeSource
+	wide       []*wideRows
+	overlays   []*overlaySource // those with long lists of its rows
+	uniqueRows wideRows         // for the rows under the unique keys that a statement has locked
+}
+
+// abandon gives back all that the reads hold.
+func (m *openScans) abandon() {
+	m.overlays = nil
+	for len(m.long) > 0 {
+		m.long[0].releaseMemory()
+	}
+	for len(m.wide) > 0 {
+		m.wide[0].release()
+	}
+}
+
+func (m *openScans) wideBytes() (held int64) {
+	for _, w := range m.wide {
+		held += w.bytes
+	}
+	return held
+}
+
+func (m *openScans) overlayBytes() (held int64) {
+	for _, o := range m.overlays {
+		held += o.bytes
+	}
+	return held
+}
+
 // A wideRows is what one stage of a scan, or a statement's unique keys, hold of DB.wideMemory. That quota is for the bytes by which
 // reads run over their rounds, as a page has at least one row, and rows that are read by key may have any size.
 type wideRows struct {
@@ -108,22 +101,44 @@ func (w *wideRows) tryResize(bytes int) bool {
 }
 
 // resize is tryResize that waits for room, unless it is the transaction's own scans that leave none.
+// Nor does it wait for those that wait for its locks, and so will free nothing.
 func (w *wideRows) resize(ctx context.Context, bytes int) error {
-	if w.tryResize(bytes) {
-		return nil
+	for !w.tryResize(bytes) {
+		if err := w.awaitRoom(ctx, bytes); err != errAwaited {
+			return err
+		} else if w.tryGrowAfterLock(bytes) {
+			break
+		}
 	}
-	q, more, held := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes, int64(0)
-	for _, other := range w.txn.wideRows {
-		held += other.bytes
-	}
+	return nil
+}
+
+// waiterCheckInterval is how often a transaction that waits for memory looks whether others wait for its locks.
+const waiterCheckInterval = 100 * time.Millisecond
+
+var errAwaited = errors.New("table: others wait for the transaction's locks")
+
+func (w *wideRows) awaitRoom(ctx context.Context, bytes int) error {
+	q, more, held := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes, w.txn.scans.wideBytes()
 	if held+more > q.Limit() {
 		return pgerr.New(pgerr.OutOfMemory, "out of memory for wide rows").
 			WithDetail("The transaction's open scans would hold more than the %d MB that this node has for them.", q.Limit()>>20).
 			WithHint("Close some cursors, select fewer columns, or give the node more --memory.")
 	}
+	reserving, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	if w.txn.MayHoldLocks() {
+		defer async.Spawn(func(waiting context.Context) {
+			for async.Sleep(waiting, waiterCheckInterval) {
+				if q.Used()+more <= q.Limit()+codec.MaxRowBytes && w.txn.kv.IsAwaited() {
+					interrupt(errAwaited)
+				}
+			}
+		})()
+	}
 	// A large newcomer must not get ahead of the holders, since it may be waiting for just them.
-	if err := admission.Reserve(ctx, q, "scan", more, held > 0 || w.txn.MayHoldLocks() && more <= q.Limit()/4); err != nil {
-		return err
+	if err := admission.Reserve(reserving, q, "scan", more, held > 0 || w.txn.MayHoldLocks() && more <= q.Limit()/4); err != nil {
+		return cmp.Or(context.Cause(reserving), err)
 	}
 	w.record(w.bytes + more)
 	return nil
@@ -134,7 +149,7 @@ func (w *wideRows) resize(ctx context.Context, bytes int) error {
 // have an eighth of the quota beyond what tryGrowAfterLock may take.
 func (w *wideRows) resizeForRow(ctx context.Context, bytes int) error {
 	q, needed := w.txn.db.wideMemory, int64(bytes)-minRoundBytes
-	if len(w.txn.wideRows) > 0 || needed <= 0 || bytes > minScanBytes || q.Used() > q.Limit()/8*9+codec.MaxRowBytes {
+	if len(w.txn.scans.wide) > 0 || needed <= 0 || bytes > minScanBytes || q.Used() > q.Limit()/8*9+codec.MaxRowBytes {
 		return w.resize(ctx, bytes)
 	}
 	q.Charge(needed)
@@ -156,8 +171,8 @@ func (w *wideRows) tryGrowBeforeWait(bytes int) bool {
 	return true
 }
 
-// tryGrowAfterLock is tryResize for a row whose lock the transaction has. Those that wait for the lock may
-// hold the whole quota, so such rows go first, and together may pass it by the size of the widest.
+// tryGrowAfterLock is tryResize for a transaction whose locks others may wait for. Those may
+// hold the whole quota, so its rows go first, and all such together may pass it by the size of the widest.
 func (w *wideRows) tryGrowAfterLock(bytes int) bool {
 	q, more := w.txn.db.wideMemory, int64(bytes)-minRoundBytes-w.bytes
 	q.Charge(more)
@@ -174,29 +189,9 @@ func (w *wideRows) release() { w.tryResize(0) }
 
 func (w *wideRows) record(bytes int64) {
 	if t := w.txn; w.bytes == 0 {
-		t.wideRows = append(t.wideRows, w)
+		t.scans.wide = append(t.scans.wide, w)
 	} else if bytes == 0 {
-		t.wideRows = slices.DeleteFunc(t.wideRows, func(other *wideRows) bool { return other == w })
+		t.scans.wide = slices.DeleteFunc(t.scans.wide, func(other *wideRows) bool { return other == w })
 	}
 	w.bytes = bytes
-}
-
-// An arena keeps many small byte strings in few allocations.
-type arena struct{ chunk []byte }
-
-// Chunks double between these sizes, so a one-row write stays cheap.
-const (
-	minChunkBytes = 256
-	maxChunkBytes = 64 << 10
-)
-
-// copy returns a copy of data that will never change.
-func (a *arena) copy(data []byte) []byte {
-	if len(data) > cap(a.chunk)-len(a.chunk) {
-		size := min(max(2*cap(a.chunk), minChunkBytes), maxChunkBytes)
-		a.chunk = make([]byte, 0, max(size, len(data)))
-	}
-	start := len(a.chunk)
-	a.chunk = append(a.chunk, data...)
-	return a.chunk[start:len(a.chunk):len(a.chunk)]
 }

@@ -1,24 +1,19 @@
 package table
 
 import (
-	"bytes"
 	"container/heap"
 	"context"
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
-	"ledgerline/internal/table/codec"
 )
 
 const (
 	// One round of requests may bring back this much, from however many shards:
 	// the least at first, and then as much as the node's scanMemory allows. A scan
-	// holds at most two rounds, each page of which may run over its share by one row.
+	// holds about two rounds, with the one that it reads ahead, each page of which may run over its share by one row.
 	minRoundBytes, maxRoundBytes = 64 << 10, 4 << 20
 
 	// maxPageBytes keeps one reply from holding up others on its connection.
@@ -54,6 +49,8 @@ type mergeSource struct {
 	statement *Statement
 	request   txn.Scan // what the requests have in common
 	ordered   bool
+	secondary bool
+	lookup    lookupPath
 	spans     []span    // not yet in a wave, in the order of the scan
 	windower  *windower // cuts them further; may be nil
 
@@ -68,33 +65,48 @@ type mergeSource struct {
 	repeats bool      // the next round asks again for pages that were withheld
 	grouped bool      // its pages hold groups, and have a bound of their own
 
+	certain  int64     // see Scan
+	asked    []*stream // in the latest round
+	requests []txn.Scan
+	ahead    *txn.ScanAhead // if that round is still under way
+
 	wide wideRows // covers the sum of its streams' wide
 	out  []txn.Entry
+
+	// Storage for a scan of one stream, which saves allocations.
+	firstStream              [1]stream
+	firstStreams, firstAsked [1]*stream
+	firstRequest             [1]txn.Scan
 }
 
 // A stream is one span on one shard.
 type stream struct {
 	shard      base.ShardID
-	start, end []byte // what is left to ask for
-	done       bool   // nothing is
-	asked      bool   // at least once
+	start, end []byte   // what is left to ask for
+	keys       [][]byte // see txn.Scan; only for the first page
+	done       bool     // nothing is
+	asked      bool     // at least once
 	entries    []txn.Entry
-	lowWater   int // with no more entries than this, it joins the next round
-	wide       int // by how much its last page ran over its share, or the size of that page if it was withheld
+	lowWater   int  // with no more entries than this, it joins the next round
+	keepsUp    bool // it had no more than that when its last page came
+	wide       int  // by how much its last page ran over its share, or the size of that page if it was withheld
 }
 
 func (s *Statement) newMergeSource(p path, spans []span, pushdown []byte) *mergeSource {
 	m := &mergeSource{
-		statement: s, request: txn.Scan{Index: p.index.ID, Reverse: p.Reverse, Pushdown: pushdown},
+		statement: s, request: txn.Scan{Index: p.index.ID, Reverse: p.Reverse, Pushdown: pushdown, Search: p.search},
 		ordered: p.Ordered || p.Reverse, spans: spans, limit: maxRoundEntries, fanOut: maxFanOut, widest: maxFanOut,
-		windower: s.newWindower(p), wide: wideRows{txn: s.txn},
+		secondary: !p.index.Primary || p.search != nil, windower: s.newWindower(p), wide: wideRows{txn: s.txn}, certain: p.Certain,
 	}
-	m.request.Count = pushdown != nil && s.txn.db.reached(wire.V3)
-	if p.Reverse || m.windower != nil {
+	m.request.Count, m.streams = pushdown != nil, m.firstStreams[:0]
+	if p.Reverse && len(spans) > 1 || m.windower != nil {
 		m.spans = slices.Clone(spans)
 	}
 	if p.Reverse {
 		slices.Reverse(m.spans)
+	}
+	if !p.covered {
+		m.lookup = lookupPath{p.table, p.index}
 	}
 	if p.Limit > 0 {
 		m.limit, m.fanOut = int(min(p.Limit, maxRoundEntries)), firstFanOut
@@ -150,20 +162,29 @@ func (m *mergeSource) startWave(ctx context.Context) (err error) {
 		if !more {
 			take(&m.spans, 1)
 		}
-		m.addStreams(span.shards, span.start, span.end)
+		m.addStreams(span)
 	}
 	return nil
 }
 
-// addStreams adds a stream on each live shard that has the keys of one of the given shards, or with
-// nil on all of them.
-func (m *mergeSource) addStreams(shards []base.ShardID, start, end []byte) {
-	layout := m.statement.txn.db.txns.Layout()
+// addStreams adds a stream on each live shard that has the keys of one of a span's shards.
+func (m *mergeSource) addStreams(s span) {
+	layout, shards, keys := m.statement.txn.db.txns.Layout(), s.shards, make([][]byte, 0, len(s.keys))
 	if shards == nil {
 		shards = layout.Live()
 	}
-	for _, shard := range layout.Current(shards) {
-		m.streams = append(m.streams, &stream{shard: shard, start: start, end: end})
+	shards = layout.Current(shards)
+	added := m.firstStream[:]
+	if len(shards) != 1 || len(m.streams) > 0 {
+		added = make([]stream, len(shards))
+	}
+	m.streams = slices.Grow(m.streams, len(shards))
+	for i, shard := range shards {
+		if s.keys != nil {
+			keys = s.keysIn(keys[len(keys):], layout.Range(shard))
+		}
+		added[i] = stream{shard: shard, start: s.start, end: s.end, keys: keys}
+		m.streams = append(m.streams, &added[i])
 	}
 }
 
@@ -174,23 +195,10 @@ func (m *mergeSource) followSplits() {
 	for _, s := range m.streams {
 		if !s.done && layout.IsRetired(s.shard) {
 			s.done = true
-			m.addStreams([]base.ShardID{s.shard}, s.start, s.end)
+			m.addStreams(span{start: s.start, end: s.end, shards: []base.ShardID{s.shard}})
 		}
 	}
 	m.streams, m.primed = slices.DeleteFunc(m.streams, (*stream).finished), false
-}
-
-// unread returns the spans that the shards have yet to read, unless entries are waiting to be taken.
-func (m *mergeSource) unread() (spans []span, ok bool) {
-	for _, s := range m.streams {
-		if len(s.entries) > 0 {
-			return nil, false
-		}
-		if !s.done {
-			spans = append(spans, span{s.start, s.end, []base.ShardID{s.shard}})
-		}
-	}
-	return append(spans, m.spans...), true
 }
 
 // takeAny moves waiting entries to out, stream by stream.
@@ -232,177 +240,6 @@ func (s *stream) take(limit int) []txn.Entry {
 		s.entries = nil // let go of the page
 	}
 	return taken
-}
-
-// round fetches a page for each stream that is running low. Hashing spreads
-// keys evenly, so streams run low together, and one round trip serves most.
-func (m *mergeSource) round(ctx context.Context) error {
-	if err := m.sizeRound(); err != nil {
-		return err
-	}
-	asked, err := m.chooseStreams(ctx)
-	if err != nil {
-		return err
-	}
-	sharing := len(asked)
-	if m.ordered {
-		sharing = len(m.streams)
-	}
-	holding := sharing // how many streams the next entries are likely to come from
-	if m.ordered && m.windower != nil {
-		holding = min(sharing, codec.BucketSlots)
-	}
-	request := m.request
-	if left := m.statement.workLeft(); left < maxRoundEntries { // the shards must not run far past the limit
-		m.limit = min(m.limit, left)
-		if request.Count {
-			request.MaxExamined = left/len(asked) + 1
-		}
-	}
-	request.MaxEntries, request.MaxBytes = pageEntries(m.limit, holding), max(1, min(m.bytes/sharing, maxPageBytes))
-	ceiling := m.ceiling(request.MaxBytes, sharing)
-	requests, work := make([]txn.Scan, len(asked)), Work{Calls: 1, Requests: int64(len(asked))}
-	for i, s := range asked {
-		request.Shard, request.Start, request.End = s.shard, s.start, s.end
-		if ceiling > 0 {
-			request.Ceiling = ceiling + s.wide
-		}
-		requests[i] = request
-		if !s.asked {
-			s.asked, work.Shards = true, work.Shards+1
-		}
-	}
-	if err := m.statement.addWork(work); err != nil {
-		return err
-	}
-	fault.Reach("table.scan")
-	t := m.statement.txn
-	pages, err := m.statement.reads().Scan(ctx, requests)
-	if err == txn.ErrRetired {
-		m.followSplits()
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := t.db.requireLease(ctx); err != nil {
-		return err
-	}
-	m.repeats = slices.ContainsFunc(pages, func(p txn.Page) bool { return p.Withheld > 0 })
-	held := 0 // beyond the pages' shares
-	for i, s := range asked {
-		m.statement.work.Entries += int64(max(pages[i].Examined, len(pages[i].Entries)))
-		s.wide = pages[i].Withheld
-		if s.wide > 0 {
-			continue
-		}
-		if !m.grouped {
-			s.wide = max(pages[i].Size()-request.MaxBytes, 0)
-		}
-		s.receive(pages[i], request.Reverse)
-	}
-	for _, s := range m.streams {
-		if len(s.entries) > 0 {
-			held += s.wide
-		}
-	}
-	if err := m.wide.resize(ctx, held); err != nil {
-		return err
-	}
-	// One stream that runs dry causes a round. So pages also keep in step with what has been taken, or they would soon be far ahead of it.
-	m.limit = min(growth*m.limit, max(m.limit, growth*m.given, minGrownLimit), maxRoundEntries)
-	m.fanOut = min(growth*m.fanOut, m.widest)
-	m.streams = slices.DeleteFunc(m.streams, (*stream).finished)
-	m.primed = m.ordered && !slices.ContainsFunc(m.streams, func(s *stream) bool { return len(s.entries) == 0 })
-	if m.primed {
-		heap.Init((*streamHeap)(m))
-	}
-	return nil
-}
-
-// chooseStreams returns the streams of the next round, once there is memory for those that have wide rows.
-// An unordered scan takes turns with them. An ordered one needs a row of each at once.
-func (m *mergeSource) chooseStreams(ctx context.Context) (asked []*stream, _ error) {
-	wide, limit := 0, int(m.statement.txn.db.wideMemory.Limit())
-	for _, s := range m.streams {
-		if !m.ordered && len(asked) > 0 && (len(asked) == m.fanOut || wide+s.wide > limit/8) {
-			break
-		}
-		wide += s.wide
-		if !s.done && len(s.entries) <= s.lowWater {
-			asked = append(asked, s)
-		}
-	}
-	if wide > limit {
-		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "rows are too wide for an ordered scan of so many shards").
-			WithDetail("It holds a row of each shard, and may have %d MB for them.", limit>>20).
-			WithHint("Select the keys in order and then the rows by key, or give the node more --memory.")
-	}
-	if !m.ordered && !m.wide.tryResize(wide) {
-		m.wide.release() // it has no entries left, and so need not hold memory while it waits for more
-	}
-	return asked, m.wide.resize(ctx, wide)
-}
-
-// ceiling returns the size beyond which the shards withhold a page, unless its stream is known to be wide. It is 0 for none.
-func (m *mergeSource) ceiling(pageBytes, streams int) int {
-	if m.grouped || !m.statement.txn.db.reached(wire.V3) {
-		return 0
-	}
-	return pageBytes + max(minScanBytes/streams, minSlack)
-}
-
-// sizeRound sets the size of the next round, and admits the scan as a long one at its
-// second. One that only completes the first does not count: its wide rows are charged already.
-func (m *mergeSource) sizeRound() error {
-	t := m.statement.txn
-	if m.bytes == 0 || m.repeats && !m.long {
-		m.bytes = minRoundBytes
-		return nil
-	}
-	if !m.long {
-		if err := t.db.admitLongScan(); err != nil {
-			return err
-		}
-		m.long, t.longScans = true, append(t.longScans, m)
-	}
-	m.bytes = min(growth*m.bytes, t.db.roundBytes())
-	return nil
-}
-
-// releaseMemory gives back a scan's quotas. It is called when the scan ends or, since
-// a scan need not be closed, when its transaction knows that it will not go on.
-func (m *mergeSource) releaseMemory() {
-	m.wide.release()
-	if t := m.statement.txn; m.long {
-		t.db.scanMemory.Release(minScanBytes)
-		m.long, t.longScans = false, slices.DeleteFunc(t.longScans, func(other *mergeSource) bool { return other == m })
-	}
-}
-
-// pageEntries returns how many entries to ask of each of several streams to
-// get the given number in all. A stream's share varies by chance, and another
-// round costs more than a few spare entries.
-func pageEntries(limit, streams int) int {
-	const spare = 8
-	share := limit / streams
-	return min(limit, share+share/2+spare, maxPageEntries)
-}
-
-func (s *stream) receive(page txn.Page, reverse bool) {
-	if len(s.entries) == 0 {
-		s.entries = page.Entries
-	} else {
-		s.entries = slices.Concat(s.entries, page.Entries)
-	}
-	s.lowWater = len(page.Entries) / 2
-	switch {
-	case page.Resume == nil:
-		s.done = true
-	case reverse:
-		s.end = bytes.Clone(page.Resume) // or it would keep the page alive
-	default:
-		s.start = bytes.Clone(page.Resume)
-	}
 }
 
 // A streamHeap orders a mergeSource's streams by their next entries.

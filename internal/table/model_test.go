@@ -135,7 +135,7 @@ func (m *model) write(t *rapid.T, rows [][]datum.Datum, run func(*Statement, *ca
 		after[keyOf(row)], values[value] = row, !row[c].IsNull() && !row[d].IsNull()
 	}
 	savepoint, s := m.txn.Savepoint(), must(m.txn.Statement(m.ctx))
-	err := run(s, s.Schema().Table(m.name))
+	err := run(s, s.Schema().Table(catalog.InPublic(m.name)))
 	if err == nil {
 		err = s.Finish(m.ctx)
 	}
@@ -263,7 +263,7 @@ func (m *model) read(t *rapid.T) {
 }
 
 func (m *model) drawScan(t *rapid.T) *Scan {
-	table := must(m.txn.Statement(m.ctx)).Schema().Table(m.name)
+	table := must(m.txn.Statement(m.ctx)).Schema().Table(catalog.InPublic(m.name))
 	scan := &Scan{
 		Table: table, Index: table.Indexes[rapid.IntRange(0, len(table.Indexes)-1).Draw(t, "index")],
 		Columns: rapid.SliceOfN(rapid.IntRange(a, d), 0, 4).Draw(t, "columns"),
@@ -367,6 +367,8 @@ func TestLongScansCrossPagesAndWaves(t *testing.T) {
 	table := f.table(name)
 	for _, scan := range []Scan{
 		{Index: table.Indexes[0], Ranges: []Range{{}}},
+		{Index: table.Indexes[0], Ranges: []Range{{}}, Certain: count},
+		{Index: table.Indexes[1], Ranges: []Range{{}}, Ordered: true, Certain: count / 2},
 		{Index: table.Indexes[0], Ranges: []Range{{}}, Ordered: true, Limit: 1},
 		{Index: table.Indexes[0], Ranges: each, Ordered: true, Reverse: true},
 		{Index: table.Indexes[1], Ranges: each, Limit: 1},

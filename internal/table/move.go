@@ -3,15 +3,14 @@ package table
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 )
 
@@ -19,6 +18,9 @@ import (
 // that has chosen the row must go on with it under its new key. So the commit leaves a move mark on the
 // old key's shard: a tombstone whose key names the row, by its old key and the time of its insertion, and
 // ends in the new key. It is collected like any other, once no snapshot is older.
+
+// moveOverhead is what it costs to remember a moved row, beyond its bytes.
+const moveOverhead = 48
 
 // moveMark returns the beginning of the key of a row's move mark. Where a reference mark has an index, it has 0.
 func (db *DB) moveMark(primary *codec.Index, key []byte, inserted base.Timestamp) (txn.Key, error) {
@@ -29,86 +31,16 @@ func (db *DB) moveMark(primary *codec.Index, key []byte, inserted base.Timestamp
 }
 
 // addMoveMarks adds a mark for each committed row of a table that the transaction has given another key.
-func (d *derivation) addMoveMarks(buffered *bufferedTable, table *codec.Table) error {
-	b := &d.buffer
-	if len(b.moves) == 0 || !d.db.reached(wire.V3) {
-		return nil
-	}
-	for _, position := range slices.Sorted(maps.Keys(b.moves)) {
-		w := b.writes.at(position)
-		if w.table != buffered || w.base == nil || b.firstDeletion(w, none) != position {
-			continue
+func (d *derivation) addMoveMarks(buffered *writeset.Table, table *codec.Table) error {
+	for w, last := range d.buffer.Moves(buffered) {
+		mark, err := d.db.moveMark(table.Primary, w.Key, codec.InsertTime(w.Base, w.BaseTime))
+		if err != nil {
+			return err
 		}
-		if last := b.destination(position); last.row != nil {
-			mark, err := d.db.moveMark(table.Primary, w.key, codec.InsertTime(w.base, w.baseTime))
-			if err != nil {
-				return err
-			}
-			mark.Bytes = append(mark.Bytes, last.key...)
-			d.batch.Writes = append(d.batch.Writes, txn.Write{Key: mark, Op: txn.Delete})
-		}
+		mark.Bytes = append(mark.Bytes, last.Key...)
+		d.batch.Writes = append(d.batch.Writes, txn.Write{Key: mark, Op: txn.Delete})
 	}
 	return nil
-}
-
-// firstDeletion returns the position of the first deletion of a write's key after a position, or none.
-func (b *buffer) firstDeletion(of *write, after int) int {
-	first := none
-	for position := b.last(of.table, of.key); position > after; position = int(b.writes.at(position).previous) {
-		if b.writes.at(position).row == nil {
-			first = position
-		}
-	}
-	return first
-}
-
-// destination returns a row's last write, under whatever key, given a deletion of it. That has no row if the row is gone.
-func (b *buffer) destination(deletion int) *write {
-	for {
-		insertion, moved := b.moves[deletion]
-		if !moved {
-			return b.writes.at(deletion)
-		}
-		w := b.writes.at(insertion)
-		deletion = b.firstDeletion(w, insertion)
-		if deletion == none {
-			return b.writes.at(b.last(w.table, w.key))
-		}
-	}
-}
-
-// fate returns the last version of the committed row that a key's last write replaces, and whether the row was then deleted.
-// The write itself may be of another row, which has taken the key.
-func (b *buffer) fate(last *write) (row []byte, deleted bool) {
-	if last.row != nil && last.previous == none {
-		return last.row, false
-	}
-	if deletion := b.firstDeletion(last, none); deletion != none {
-		last = b.destination(deletion)
-	}
-	switch {
-	case last.row != nil:
-		return last.row, false
-	case last.previous == none:
-		return last.base, true
-	}
-	return b.writes.at(int(last.previous)).row, true
-}
-
-// versionBefore returns what the row of the write at a position was before the writes from start on, or nil if it has been
-// inserted since. Another row that had its key does not count. Unless acrossMoves is set, a change of key counts as an insertion.
-func (b *buffer) versionBefore(position, start int, acrossMoves bool) []byte {
-	for position >= start && b.writes.at(position).row != nil {
-		if deletion, moved := b.movedFrom[position]; moved && acrossMoves {
-			position = deletion
-		}
-		w := b.writes.at(position)
-		if w.previous == none {
-			return w.base
-		}
-		position = int(w.previous)
-	}
-	return b.writes.at(position).row
 }
 
 // A trail is the search for a row that has left its key.
@@ -123,7 +55,7 @@ type trail struct {
 // longer there, it puts that row in its place, locked, or else nothing. A row that was inserted after the snapshot is
 // not the one that the statement chose, although it has the same key. If the values on the way pass the limit, the error is txn.ErrTooWide.
 func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entry, limit txn.ValueLimit) error {
-	if !l.passedSnapshot || l.txn.isolation != txn.ReadCommitted {
+	if !l.grants.passedSnapshot || l.txn.isolation != txn.ReadCommitted {
 		return nil
 	}
 	var left []txn.Key
@@ -133,7 +65,7 @@ func (l locker) followMoves(ctx context.Context, keys []txn.Key, rows []txn.Entr
 			rows[i], left, trails = txn.Entry{}, append(left, keys[i]), append(trails, trail{row: &rows[i]})
 		}
 	}
-	if len(left) == 0 || !l.txn.db.reached(wire.V3) || fault.On("table.ignore-moves") {
+	if len(left) == 0 || fault.On("table.ignore-moves") {
 		return nil
 	}
 	seen, err := l.getWithin(ctx, nil, left, limit.Bytes)
@@ -193,7 +125,7 @@ func (l locker) followOnce(ctx context.Context, trails []trail, limit txn.ValueL
 				l.followedFrom = map[keyName][]byte{}
 			}
 			*t.row, l.followedFrom[keyName{l.table.Primary.ID, string(row.Key)}] = row, slices.Clone(t.chosen)
-			err = l.txn.buffer.charge(len(row.Key) + len(t.chosen) + moveOverhead)
+			err = l.txn.buffer.Charge(len(row.Key) + len(t.chosen) + moveOverhead)
 		}
 	}
 	return further, err

@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,8 +44,8 @@ func (c *commit) checksUnique(index *codec.Index) bool {
 	if c.enforces(index) {
 		return true
 	}
-	if index.State != catalog.Backfilled {
-		return false // the job's scan will see whatever is written now
+	if index.State != catalog.Backfilled || index.KeepsDuplicates {
+		return false // the job's scan, if it makes one, will see whatever is written now
 	}
 	_, lost := c.db.lostRounds.Load(roundOf(index))
 	return !lost && c.objections[roundOf(index)] == nil
@@ -76,11 +77,11 @@ func (c *commit) objectToDuplicate(index *codec.Index, duplicate *txn.Refusal) {
 // closing.
 func (c *commit) recoverAtGate(ctx context.Context, refusal *txn.Refusal) error {
 	index := gate.IndexOf(refusal.Key)
-	if gate.IsSearchedKey(refusal.Key) {
-		return errCorrectedMeanwhile(c.index(index).Index)
-	}
 	if c.closes() && index == c.ddl.gate {
 		return ErrAbandoned
+	}
+	if c.closes() && slices.Contains(c.schema.StagedGates(), index) {
+		return ErrObjected
 	}
 	if refusal.Reason == txn.LockHeld {
 		return c.db.gate(index).AwaitClose(ctx)

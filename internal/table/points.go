@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/table/writeset"
 )
 
 // A pointSource reads, or locks, rows by their primary keys.
@@ -65,7 +66,7 @@ func absent(e txn.Entry) bool { return e.Time == 0 }
 
 // getSome returns the rows with the first of some primary keys as the statement sees them, absent ones too.
 // They are as many as it has memory for in wide, and at least one. It may put them in dst.
-func (s *Statement) getSome(ctx context.Context, own *bufferedTable, dst []txn.Entry, keys []txn.Key, wide *wideRows) (rows []txn.Entry, err error) {
+func (s *Statement) getSome(ctx context.Context, own *writeset.Table, dst []txn.Entry, keys []txn.Key, wide *wideRows) (rows []txn.Entry, err error) {
 	bytes := 0
 	fetch := func(keys []txn.Key) ([]txn.Entry, error) {
 		stored, err := s.getWithin(ctx, dst, keys, 2*maxRoundBytes)
@@ -83,7 +84,7 @@ func (s *Statement) getSome(ctx context.Context, own *bufferedTable, dst []txn.E
 		if err != txn.ErrTooWide && (err != nil || wide.tryResize(bytes)) {
 			return rows, err
 		}
-		if err == nil && len(keys) == 1 && s.txn.buffer.hasLockedRead(keys[0]) && wide.tryGrowAfterLock(bytes) {
+		if err == nil && len(keys) == 1 && s.txn.buffer.HasLockedRead(keys[0]) && wide.tryGrowAfterLock(bytes) {
 			return rows, nil
 		}
 		clear(rows)
@@ -100,13 +101,18 @@ func (s *Statement) getStored(ctx context.Context, dst []txn.Entry, keys []txn.K
 	return s.getWithin(ctx, dst, keys, 0)
 }
 
-func (s *Statement) getWithin(ctx context.Context, dst []txn.Entry, keys []txn.Key, maxBytes int) ([]txn.Entry, error) {
-	if err := s.addWork(Work{Calls: 1, Fetches: int64(len(keys))}); err != nil {
+func (s *Statement) getWithin(ctx context.Context, dst []txn.Entry, keys []txn.Key, maxBytes int) (_ []txn.Entry, err error) {
+	if err := s.work.add(Work{Calls: 1, Fetches: int64(len(keys))}); err != nil {
 		return nil, err
 	}
-	rows, err := s.reads().GetWithin(ctx, dst, keys, maxBytes)
-	if err != nil {
-		return nil, err
+	if s.rehearsal != nil {
+		return nil, s.rehearsal.noteKeys(keys)
+	}
+	rows, prefetched := s.appendPrefetched(dst, keys)
+	if !prefetched {
+		if rows, err = s.reads().GetWithin(ctx, dst, keys, maxBytes); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.txn.db.requireLease(ctx); err != nil {
 		return nil, err
@@ -116,7 +122,7 @@ func (s *Statement) getWithin(ctx context.Context, dst []txn.Entry, keys []txn.K
 
 // overlayRows returns a row for each key: from the buffer if it is there, and
 // otherwise from one call of fetch. If that returns only the first rows, so does this.
-func (s *Statement) overlayRows(own *bufferedTable, keys []txn.Key, fetch func([]txn.Key) ([]txn.Entry, error)) (_ []txn.Entry, err error) {
+func (s *Statement) overlayRows(own *writeset.Table, keys []txn.Key, fetch func([]txn.Key) ([]txn.Entry, error)) (_ []txn.Entry, err error) {
 	isOwn := func(key txn.Key) bool { return s.ownWrite(own, key.Bytes) != nil }
 	if !slices.ContainsFunc(keys, isOwn) {
 		return fetch(keys)
@@ -130,7 +136,7 @@ func (s *Statement) overlayRows(own *bufferedTable, keys []txn.Key, fetch func([
 	rows := make([]txn.Entry, len(keys))
 	for i, key := range keys {
 		if w := s.ownWrite(own, key.Bytes); w != nil {
-			rows[i] = w.entry()
+			rows[i] = w.Entry()
 		} else if len(stored) == 0 {
 			return rows[:i], nil
 		} else {

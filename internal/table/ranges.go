@@ -2,9 +2,12 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/value/datum"
 )
@@ -31,6 +34,22 @@ type Bound struct {
 type span struct {
 	start, end []byte         // end is exclusive, and nil if open
 	shards     []base.ShardID // nil for all
+	keys       []hashedKey    // if not nil, all that it can have, in order
+}
+
+type hashedKey struct {
+	bytes []byte
+	hash  uint64
+}
+
+// keysIn appends those of a span's keys that have some hashes.
+func (s *span) keysIn(dst [][]byte, hashes hashspace.Range) [][]byte {
+	for _, key := range s.keys {
+		if hashes.Contains(key.hash) {
+			dst = append(dst, key.bytes)
+		}
+	}
+	return dst
 }
 
 // Every value's key begins with a byte in this range. A NULL's lies outside.
@@ -39,20 +58,22 @@ const (
 	pastValueByte  = 0xFF
 )
 
+const fieldBytes = 10 // enough for an integer
+
 // spans returns the spans of the ranges: sorted, disjoint and not empty.
 func (db *DB) spans(index *codec.Index, ranges []Range) []span {
 	spans := make([]span, 0, len(ranges))
 	for i := range ranges {
 		r := &ranges[i]
-		prefix := slices.Clip(appendFields(nil, index, 0, r.Equal))
+		prefix := slices.Clip(appendFields(slices.Grow([]byte(nil), fieldBytes*len(r.Equal)), index, 0, r.Equal))
 		start, end := r.bounds(index, prefix)
 		if end != nil && bytes.Compare(start, end) >= 0 {
 			continue
 		}
 		if index.Ranged() && len(r.Equal) == 0 {
-			spans = append(spans, span{start, end, db.routeSpan(index, start, end)})
-		} else if shards, all := db.route(index, r, prefix); all || len(shards) > 0 {
-			spans = append(spans, span{start, end, shards})
+			spans = append(spans, span{start: start, end: end, shards: db.routeSpan(index, start, end)})
+		} else if s := (span{start: start, end: end}); db.route(&s, index, r, prefix) {
+			spans = append(spans, s)
 		}
 	}
 	if len(spans) < 2 {
@@ -72,6 +93,7 @@ func (db *DB) spans(index *codec.Index, ranges []Range) []span {
 
 // absorb widens a span to take in one that starts inside it.
 func (s *span) absorb(next span) {
+	s.keys = nil
 	if s.end != nil && (next.end == nil || bytes.Compare(next.end, s.end) > 0) {
 		s.end = next.end
 	}
@@ -115,35 +137,73 @@ func (r *Range) bounds(index *codec.Index, prefix []byte) (start, end []byte) {
 // hope of asking fewer shards.
 const maxEnumeration = 1024
 
-// route returns the shards that can hold a range's keys, or that all can.
-func (db *DB) route(index *codec.Index, r *Range, prefix []byte) (shards []base.ShardID, all bool) {
+// maxListedKeys bounds the keys that a shard is sent of a span, on average. It would read more of them sooner in the store.
+const maxListedKeys = 32
+
+// maxListedPrefix bounds the bytes that each of those repeats.
+const maxListedPrefix = 64
+
+// route sets the shards of a range's span, and its keys if they are few. It reports false if it can have none.
+func (db *DB) route(s *span, index *codec.Index, r *Range, prefix []byte) bool {
 	position := len(r.Equal)
-	if position >= index.RoutingFields() {
-		shards, routed := db.appendShards(nil, index, prefix)
-		return distinctShards(shards), !routed
+	routed := position >= index.RoutingFields()
+	if routed {
+		s.shards, _ = db.appendShards(nil, index, prefix)
+		s.shards = distinctShards(s.shards)
 	}
-	field := index.Fields[position]
-	if position+1 < index.RoutingFields() || !field.Expr.Type.IsInteger() || len(r.Low.Values) == 0 || len(r.High.Values) == 0 {
-		return nil, true
+	low, count, ok := r.integers(index)
+	lists := ok && index.Primary && !index.Ranged() && position+1 == len(index.Keys) && len(prefix) <= maxListedPrefix &&
+		count <= maxListedKeys*cmp.Or(len(s.shards), db.Shards()) && db.reached(wire.V6)
+	if !lists && (!ok || position+1 != index.RoutingFields()) {
+		return true
 	}
-	low, high := r.Low.Values[0].Int(), r.High.Values[0].Int()
-	width := uint64(high) - uint64(low)
-	if width >= maxEnumeration {
-		return nil, true
+	if lists {
+		s.keys = make([]hashedKey, 0, count)
 	}
-	var scratch []byte
-	for offset := range int64(width) + 1 {
-		if offset == 0 && r.Low.excludesFirst() || low+offset == high && r.High.excludesFirst() {
+	key := make([]byte, 0, max(cap(s.keys), 1)*(len(prefix)+fieldBytes))
+	s.shards = slices.Grow(s.shards[:0], count)
+	for offset := range int64(count) {
+		key = datum.AppendKey(append(key[:0], prefix...), datum.NewInt(low+offset), index.Fields[position].Order)
+		if !lists {
+			s.shards, routed = db.appendShards(s.shards, index, key)
+			if !routed {
+				return true
+			}
 			continue
 		}
-		scratch = datum.AppendKey(append(scratch[:0], prefix...), datum.NewInt(low+offset), field.Order)
-		var routed bool
-		shards, routed = db.appendShards(shards, index, scratch)
-		if !routed {
-			return nil, true
+		hash, err := index.Hash(key)
+		if err != nil { // the prefix has a NULL
+			s.shards, s.keys = nil, nil
+			return true
 		}
+		s.shards, s.keys = append(s.shards, db.txns.ShardOf(hash)), append(s.keys, hashedKey{slices.Clip(key), hash})
+		key = key[len(key):]
 	}
-	return distinctShards(shards), false
+	if index.Fields[position].Order.Desc {
+		slices.Reverse(s.keys)
+	}
+	s.shards = distinctShards(s.shards)
+	return count > 0
+}
+
+// integers returns the values that a range allows after its Equal ones, if they are a few integers.
+func (r *Range) integers(index *codec.Index) (low int64, count int, ok bool) {
+	if len(r.Low.Values) == 0 || len(r.High.Values) == 0 || !index.Fields[len(r.Equal)].Expr.Type.IsInteger() {
+		return 0, 0, false
+	}
+	low = r.Low.Values[0].Int()
+	width := uint64(r.High.Values[0].Int()) - uint64(low)
+	if width >= maxEnumeration {
+		return 0, 0, false
+	}
+	count = int(width) + 1
+	if r.Low.excludesFirst() {
+		low, count = low+1, count-1
+	}
+	if r.High.excludesFirst() {
+		count--
+	}
+	return low, max(count, 0), true
 }
 
 // appendShards appends the shards of the keys that begin with a routing value. It

@@ -16,6 +16,8 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/pushdown"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 )
 
@@ -30,7 +32,12 @@ import (
 // So of a child's commit and a remover's, whichever reaches that shard second is refused. Its gateway
 // then does the statement's work again, and either reports a violation or tries once more. The work
 // at the end of a statement (reference_child.go, reference_parent.go) runs the actions, reports errors
-// early, and takes the locks that make the two wait for each other. Safety rests on none of that.
+// early, and takes the locks that make the two wait for each other. None of that is needed to prevent an orphan.
+//
+// But a child refers to a row, and must not miss that row's action and end up with another that has taken the key.
+// That rests on the parent's row lock (lock_mode.go), which belongs to no index and is confirmed by the commit:
+// a child has it FOR KEY SHARE, and a remover FOR UPDATE. If the key is the primary one, a commit's check that it is
+// present obeys that lock too, so the child need not have taken it.
 //
 // A transaction that has written the parent's row itself needs no mark. A remover expects the version
 // of the row that it read, and looks for children only after that.
@@ -45,8 +52,8 @@ type foreignKey struct {
 	row []datum.Datum // scratch space, wide enough for either table
 }
 
-// A keyValue is the values of a foreign key's columns, in the constraint's order. It is nil for a row
-// that is absent or has a NULL there.
+// A keyValue is the values of a foreign key's columns, in the constraint's order, and in the form that they
+// have in the parent. It is nil for a row that is absent.
 type keyValue []datum.Datum
 
 // compileKey returns errOffline if the other table cannot be read now.
@@ -76,16 +83,51 @@ func pick(row []datum.Datum, slots []int) keyValue {
 	return values
 }
 
+// referredTo returns the key that a row of the child refers to.
+func (fk *foreignKey) referredTo(row []datum.Datum) keyValue {
+	value := pick(row, fk.Columns)
+	for i := range value {
+		own, referred := fk.typesOf(i)
+		value[i] = catalog.Comparable(value[i], own, referred)
+	}
+	return value
+}
+
+// inChild is the reverse of referredTo. If no child can have the key, the result is some other that one can.
+func (fk *foreignKey) inChild(key keyValue) keyValue {
+	value := slices.Clone(key)
+	for i := range value {
+		if own, referred := fk.typesOf(i); own.IsInteger() && referred.Is(datum.Numeric) {
+			n, _ := value[i].Numeric().Int64()
+			value[i] = datum.NewInt(n)
+		}
+	}
+	return value
+}
+
+// typesOf returns the types of one of the key's columns, in the child and in the parent.
+func (fk *foreignKey) typesOf(i int) (own, referred datum.Type) {
+	return fk.child.Columns[fk.Columns[i]].Type, fk.parent.Columns[fk.ParentColumns[i]].Type
+}
+
 func (v keyValue) hasNull() bool { return slices.ContainsFunc(v, datum.Datum.IsNull) }
 
-// columnsOf returns some columns of a stored row, NULLs too, or nil for no row.
-func (fk *foreignKey) columnsOf(t *codec.Table, slots []int, stored []byte) (keyValue, error) {
+// keyOf returns the key of a stored row of the parent, NULLs too, or nil for no row.
+func (fk *foreignKey) keyOf(stored []byte) (keyValue, error) {
 	if stored == nil {
 		return nil, nil
 	}
-	row := fk.row[:len(t.Columns)]
-	err := t.Decode(stored, row)
-	return pick(row, slots), err
+	err := fk.parent.Decode(stored, fk.row[:len(fk.parent.Columns)])
+	return pick(fk.row, fk.ParentColumns), err
+}
+
+// referenceOf is keyOf for what a row of the child refers to.
+func (fk *foreignKey) referenceOf(stored []byte) (keyValue, error) {
+	if stored == nil {
+		return nil, nil
+	}
+	err := fk.child.Decode(stored, fk.row[:len(fk.child.Columns)])
+	return fk.referredTo(fk.row), err
 }
 
 // encode returns a value as a key of one of the parent's indexes, or nil if it refers to nothing.
@@ -132,8 +174,14 @@ func (db *DB) marksOf(fk *foreignKey, value keyValue) (marks []txn.Key, err erro
 
 // holdsKey reports whether one of the transaction's own rows of the parent has a key now.
 func (t *Txn) holdsKey(fk *foreignKey, encoded []byte) (bool, error) {
-	position, err := t.buffer.ownHolder(uniqueKey{fk.parent, fk.index, txn.Lock{Key: txn.Key{Bytes: encoded}}})
-	return position != none, err
+	position, err := uniqueKey{fk.parent, fk.index, txn.Lock{Key: txn.Key{Bytes: encoded}}}.ownHolder(&t.buffer, t.eval.env)
+	return position != writeset.None, err
+}
+
+// keyChecks is when a transaction checks its foreign keys, and what it has checked.
+type keyChecks struct {
+	deferral *deferral       // nil until SET CONSTRAINTS
+	memo     *referenceState // nil until a foreign key needs it
 }
 
 // referenceState is what a transaction remembers for its foreign keys. Most have none.
@@ -141,7 +189,7 @@ type referenceState struct {
 	searches map[searchName]search
 	// since has, for a key that the transaction itself has added as NOT VALID, its first write that must meet it.
 	since   map[base.IndexID]int
-	parents map[keyName]txn.Entry // committed keys that it has found, and shares the lock of
+	parents map[keyName]txn.Entry // committed keys that it has found, and whose rows it has locked
 	// checkedAt has, for a key that is newer than its first write, how many writes it had made when it checked them.
 	checkedAt map[base.IndexID]int
 }
@@ -164,13 +212,13 @@ func (fk *foreignKey) searchName(encoded []byte) searchName {
 	return searchName{fk.child.Table, fk.parent.Table, fk.ID, string(encoded)}
 }
 
-func (t *Txn) referenceState() *referenceState {
-	if t.references == nil {
-		t.references = &referenceState{
+func (k *keyChecks) state() *referenceState {
+	if k.memo == nil {
+		k.memo = &referenceState{
 			searches: map[searchName]search{}, since: map[base.IndexID]int{}, parents: map[keyName]txn.Entry{}, checkedAt: map[base.IndexID]int{},
 		}
 	}
-	return t.references
+	return k.memo
 }
 
 // exemptEarlierWrites is called after a DDL statement, with the transaction's schemas before and after it. As in
@@ -179,40 +227,36 @@ func (t *Txn) exemptEarlierWrites(before, after *catalog.Schema) {
 	for _, r := range t.writtenReferences(after) {
 		child := before.TableByID(r.Child.ID)
 		if isNew := child == nil || child.ForeignKey(r.ID) == nil; isNew && r.State == catalog.NotValid && after.Drafts(r.Child.ID) {
-			t.referenceState().since[r.ID] = t.buffer.writes.len
+			t.keyChecks.state().since[r.ID] = t.buffer.Len()
 		}
 	}
 }
 
 // exemptWrites returns how many of the transaction's writes, from the first, need not meet a key.
-func (t *Txn) exemptWrites(fk *foreignKey) int {
-	if t.references == nil || fk.State != catalog.NotValid {
+func (k *keyChecks) exemptWrites(fk *foreignKey) int {
+	if k.memo == nil || fk.State != catalog.NotValid {
 		return 0
 	}
-	return t.references.since[fk.ID]
+	return k.memo.since[fk.ID]
 }
 
 // finalWrites yields the last write of each of a table's rows that must meet a key, with its position.
-func (t *Txn) finalWrites(fk *foreignKey, table *codec.Table) iter.Seq2[int, *write] {
-	return t.buffer.lastWrites(table, t.exemptWrites(fk), t.buffer.writes.len)
-}
-
-// lastWrites yields the writes to a table between two positions that are their rows' last.
-func (b *buffer) lastWrites(table *codec.Table, from, to int) iter.Seq2[int, *write] {
-	return func(yield func(int, *write) bool) {
-		for rows, position := b.find(table), from; rows != nil && position < to; position++ {
-			if w := b.writes.at(position); w.table == rows && !w.superseded && !yield(position, w) {
-				return
-			}
-		}
-	}
+func (t *Txn) finalWrites(fk *foreignKey, table *codec.Table) iter.Seq2[int, *writeset.Write] {
+	return t.buffer.LastWrites(table, t.keyChecks.exemptWrites(fk), t.buffer.Len())
 }
 
 // forgetSearches is called when the transaction goes back to having made that many writes.
-func (t *Txn) forgetSearches(writes int) {
-	if t.references != nil {
-		maps.DeleteFunc(t.references.searches, func(_ searchName, s search) bool { return s.writes >= writes })
-		maps.DeleteFunc(t.references.checkedAt, func(_ base.IndexID, at int) bool { return at > writes })
+func (k *keyChecks) forgetSearches(writes int) {
+	if k.memo != nil {
+		maps.DeleteFunc(k.memo.searches, func(_ searchName, s search) bool { return s.writes >= writes })
+		maps.DeleteFunc(k.memo.checkedAt, func(_ base.IndexID, at int) bool { return at > writes })
+	}
+}
+
+// forgetParents is called when the transaction undoes a locked read.
+func (k *keyChecks) forgetParents() {
+	if k.memo != nil {
+		clear(k.memo.parents)
 	}
 }
 
@@ -243,7 +287,7 @@ func (fk *foreignKey) violation(message, detail string) error {
 func (fk *foreignKey) errNoParent(value keyValue) error {
 	detail := "MATCH FULL does not allow mixing of null and nonnull key values."
 	if !value.hasNull() {
-		detail = fmt.Sprintf("%s is not present in table %q.", describeKey(fk.child, fk.Columns, value), fk.parent.Name)
+		detail = fmt.Sprintf("%s is not present in table %q.", describeKey(fk.child, fk.Columns, fk.inChild(value)), fk.parent.Name)
 	}
 	return fk.violation(fmt.Sprintf("insert or update on table %q violates foreign key constraint %q", fk.child.Name, fk.Name), detail)
 }
@@ -264,14 +308,14 @@ func (fk *foreignKey) checkNulls(value keyValue) error {
 
 // newReference returns what a write makes a child row refer to, unless that is nothing or the row did so before.
 func (fk *foreignKey) newReference(before, after []byte) (keyValue, error) {
-	value, err := fk.columnsOf(fk.child, fk.Columns, after)
+	value, err := fk.referenceOf(after)
 	if value == nil || err != nil {
 		return nil, err
 	}
 	if value.hasNull() {
 		return nil, fk.checkNulls(value)
 	}
-	old, err := fk.columnsOf(fk.child, fk.Columns, before)
+	old, err := fk.referenceOf(before)
 	if err != nil || fk.changedKey(value, old) == nil {
 		return nil, err
 	}
@@ -280,8 +324,8 @@ func (fk *foreignKey) newReference(before, after []byte) (keyValue, error) {
 
 // addedReference is newReference for the write at a position, since the writes from start on. A remover that has
 // chosen a child skips another row that has taken its key, so that row's reference is new even if it is the same.
-func (b *buffer) addedReference(fk *foreignKey, position, start int) (keyValue, error) {
-	return fk.newReference(b.versionBefore(position, start, fk.letsOrphansMove()), b.writes.at(position).row)
+func (fk *foreignKey) addedReference(b *writeset.Buffer, position, start int) (keyValue, error) {
+	return fk.newReference(b.VersionBefore(position, start, fk.letsOrphansMove()), b.At(position).Row)
 }
 
 // letsOrphansMove reports whether a row may change its primary key without a check of its reference. While
@@ -307,13 +351,13 @@ func (fk *foreignKey) actionFor(r removal) catalog.Action {
 
 // removalBy returns the key that the write at a position takes from an earlier version of its row. Its
 // encoded is nil if there is none. As in PostgreSQL, the actions also run if the key only changes its form, as from 1.5 to 1.50.
-func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r removal, err error) {
-	after := b.writes.at(position).row
+func (fk *foreignKey) removalBy(b *writeset.Buffer, position int, before []byte) (r removal, err error) {
+	after := b.At(position).Row
 	if before == nil || after != nil && fk.index.Primary && fk.OnUpdate == catalog.NoAction {
 		return r, nil
 	}
-	if to, moved := b.moves[position]; moved {
-		after = b.writes.at(to).row
+	if to, moved := b.MovedTo(position); moved {
+		after = b.At(to).Row
 	}
 	r, err = fk.removalBetween(before, after, position)
 	if r.encoded == nil && r.next != nil && err == nil && fk.OnUpdate != catalog.NoAction && !slices.Equal(r.old, r.next) &&
@@ -325,8 +369,8 @@ func (b *buffer) removalBy(fk *foreignKey, position int, before []byte) (r remov
 
 // removalBetween returns the key that one version of a row has, and a later one has not.
 func (fk *foreignKey) removalBetween(before, after []byte, position int) (r removal, _ error) {
-	old, errOld := fk.columnsOf(fk.parent, fk.ParentColumns, before)
-	next, errNext := fk.columnsOf(fk.parent, fk.ParentColumns, after)
+	old, errOld := fk.keyOf(before)
+	next, errNext := fk.keyOf(after)
 	if err := cmp.Or(errOld, errNext); err != nil {
 		return r, err
 	}
@@ -340,7 +384,7 @@ func (r *PushedUpdate) touchesForeignKey(schema *catalog.Schema) bool {
 		return schema.IsReferenced(r.Table.ID) || schema.Protected(r.Table.ID)
 	}
 	return schema.MayGainReference(r.Table.ID) || slices.ContainsFunc(r.Table.ForeignKeys, func(fk catalog.ForeignKey) bool {
-		return slices.ContainsFunc(r.Set, func(a Assignment) bool { return slices.Contains(fk.Columns, a.Slot) })
+		return slices.ContainsFunc(r.Set, func(a pushdown.Assignment) bool { return slices.Contains(fk.Columns, a.Slot) })
 	})
 }
 

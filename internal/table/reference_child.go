@@ -1,13 +1,15 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
-	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 )
 
 // A parentCheck finds out whether the parent of a foreign key has the values that it is given.
@@ -28,6 +30,11 @@ func (c *parentCheck) add(ctx context.Context, value keyValue) error {
 	if encoded == nil || c.listed[string(encoded)] {
 		return nil
 	}
+	if !c.fk.index.Primary { // the transaction's own rows count in place of their committed entries, so none may be tentative
+		if err := c.txn.awaitDependenciesIn(ctx, c.fk.parent); err != nil {
+			return err
+		}
+	}
 	if held, err := c.txn.holdsKey(c.fk, encoded); held || err != nil {
 		return err
 	}
@@ -38,8 +45,10 @@ func (c *parentCheck) add(ctx context.Context, value keyValue) error {
 	if err != nil {
 		return err
 	}
-	if found, known := c.txn.referenceState().parents[key.name()]; known {
-		return c.judge(value, key, txn.LockedEntry{Entry: found})
+	if found, known := c.txn.keyChecks.state().parents[key.name()]; known {
+		if counts, err := c.txn.rowIsUnwritten(key, found); counts || err != nil {
+			return err
+		}
 	}
 	if c.listed == nil {
 		c.listed = map[string]bool{}
@@ -56,56 +65,137 @@ func (c *parentCheck) flush(ctx context.Context) error {
 	if len(c.keys) == 0 {
 		return nil
 	}
-	t, state := c.txn, c.txn.referenceState()
-	found, err := c.lookUp(ctx)
-	if err == nil && len(t.dependencies) > 0 && slices.ContainsFunc(found, func(e txn.LockedEntry) bool { return absent(e.Entry) }) {
+	t := c.txn
+	found, err := c.find(ctx)
+	if err == nil && len(t.dependencies) > 0 && slices.ContainsFunc(found, func(p foundParent) bool { return absent(p.Entry) }) {
 		if err := t.AwaitDependencies(ctx); err != nil { // one of them may be about to insert the key
 			return err
 		}
-		found, err = c.lookUp(ctx)
+		found, err = c.find(ctx)
+	}
+	if err == nil {
+		err = c.confirmNotReplaced(ctx, found)
 	}
 	if err != nil {
 		return err
 	}
-	if len(state.parents)+len(found) > maxUniqueKeys {
-		clear(state.parents)
-	}
 	for i, entry := range found {
-		if err := c.judge(c.values[i], c.keys[i], entry); err != nil {
+		if err := c.judge(c.values[i], c.keys[i], entry.LockedEntry); err != nil {
 			return err
 		}
 		if c.share {
-			state.parents[c.keys[i].name()] = entry.Entry
+			if err := c.remember(c.keys[i], entry.Entry); err != nil {
+				return err
+			}
 		}
 	}
 	c.values, c.keys, c.listed = nil, nil, nil
 	return nil
 }
 
-// lookUp returns the newest committed entry under each key, whatever the transaction's snapshot, without its value.
-func (c *parentCheck) lookUp(ctx context.Context) ([]txn.LockedEntry, error) {
-	var locks []txn.Lock
-	for i := 0; c.share && locksKeys() && i < len(c.keys); i++ {
-		mark, err := c.txn.db.markOf(c.fk.index, c.keys[i].lock.Bytes)
+// remember records a parent that has been found and locked.
+func (c *parentCheck) remember(key uniqueKey, entry txn.Entry) error {
+	t := c.txn
+	t.keyChecks.state().parents[key.name()] = txn.Entry{Key: entry.Key}
+	if !t.db.hasLockModes() {
+		return nil
+	}
+	_, row, _, err := key.index.Split(entry.Key)
+	if err != nil {
+		return err
+	}
+	return t.buffer.AddLockedRead(key.table, txn.Entry{Key: row}, txn.ForKeyShare)
+}
+
+// find is lookUp, with the locks that the check is to take.
+func (c *parentCheck) find(ctx context.Context) ([]foundParent, error) {
+	switch db := c.txn.db; {
+	case !c.share || !locksKeys():
+	case !db.reached(wire.V6):
+		if err := c.shareMarks(ctx); err != nil {
+			return nil, err
+		}
+	case c.fk.index.Primary:
+		return c.lookUp(ctx, txn.ForKeyShare)
+	default:
+		return c.lockThroughIndex(ctx)
+	}
+	return c.lookUp(ctx, txn.Peek)
+}
+
+// lookUp returns the newest committed entry under each key, whatever the transaction's snapshot. The mode is txn.Peek, or that of a row.
+func (c *parentCheck) lookUp(ctx context.Context, mode txn.LockMode) ([]foundParent, error) {
+	locks := make([]txn.Lock, len(c.keys))
+	for i, key := range c.keys {
+		locks[i] = key.lock
+		locks[i].Mode = mode
+	}
+	locked, err := c.txn.lock(ctx, locks, txn.Block, parentValues)
+	found := make([]foundParent, len(locked))
+	for i, entry := range locked {
+		found[i].LockedEntry = entry
+		if c.fk.index.Primary {
+			found[i].Key = locks[i].Bytes
+		}
+		if mode != txn.Peek {
+			found[i].row = entry.Entry
+		}
+	}
+	return found, err
+}
+
+// lockThroughIndex looks the keys up in a secondary index, and locks their rows. If one of
+// those has changed meanwhile it looks again, since the key may have gone, or passed to another row.
+func (c *parentCheck) lockThroughIndex(ctx context.Context) ([]foundParent, error) {
+	t, earlier := c.txn, make([]foundParent, len(c.keys))
+	for {
+		began, err := t.db.clock.Now()
 		if err != nil {
 			return nil, err
 		}
-		locks = append(locks, txn.Lock{Key: mark, Mode: txn.KeyShare})
+		found, err := c.lookUp(ctx, txn.Peek)
+		if err != nil {
+			return nil, err
+		}
+		var locks []txn.Lock
+		var unlocked []*foundParent
+		for i, entry := range found {
+			if entry.Time == earlier[i].Time && bytes.Equal(entry.Key, earlier[i].Key) {
+				found[i].row = earlier[i].row
+			} else if !absent(entry.Entry) {
+				row, err := t.db.locateRow(c.fk.parent, c.fk.index, entry.Key)
+				if err != nil {
+					return nil, err
+				}
+				locks, unlocked = append(locks, txn.Lock{Key: row, Mode: txn.ForKeyShare}), append(unlocked, &found[i])
+			}
+		}
+		if len(locks) == 0 {
+			return found, nil
+		}
+		rows, err := t.lock(ctx, locks, txn.Block, parentValues)
+		for i, row := range rows {
+			unlocked[i].row = row.Entry
+		}
+		if err != nil || !slices.ContainsFunc(rows, func(row txn.LockedEntry) bool { return row.Changed >= began.Earliest }) {
+			return found, err
+		}
+		earlier = found
 	}
-	marks := len(locks)
-	for _, key := range c.keys {
-		key.lock.Mode = txn.Peek
-		locks = append(locks, key.lock)
-	}
-	locked, err := c.txn.lock(ctx, locks, txn.Block, txn.NoValues)
-	if err != nil {
-		return nil, err
-	}
-	return locked[marks:], nil
 }
 
-// locksKeys is false if a test wants it to be as if every lock on a reference mark were lost.
-func locksKeys() bool { return !fault.On("table.no-key-locks") }
+// shareMarks takes the place of the rows' locks before wire.V6.
+func (c *parentCheck) shareMarks(ctx context.Context) (err error) {
+	locks := make([]txn.Lock, len(c.keys))
+	for i, key := range c.keys {
+		locks[i].Mode = txn.KeyShare
+		if locks[i].Key, err = c.txn.db.markOf(c.fk.index, key.lock.Bytes); err != nil {
+			return err
+		}
+	}
+	_, err = c.txn.lock(ctx, locks, txn.Block, txn.NoValues)
+	return err
+}
 
 // judge returns the error for a value, given the committed entry under it. None of the transaction's own rows has the value.
 func (c *parentCheck) judge(value keyValue, key uniqueKey, committed txn.LockedEntry) error {
@@ -119,11 +209,7 @@ func (c *parentCheck) judge(value keyValue, key uniqueKey, committed txn.LockedE
 		}
 		return c.fk.errNoParent(value)
 	}
-	stored := committed.Entry
-	if key.index.Primary {
-		stored.Key = key.lock.Bytes
-	}
-	if counts, err := c.txn.rowIsUnwritten(key, stored); counts || err != nil {
+	if counts, err := c.txn.rowIsUnwritten(key, committed.Entry); counts || err != nil {
 		return err
 	}
 	return c.fk.errNoParent(value)
@@ -141,13 +227,13 @@ func (s *Statement) checkNewReferences(ctx context.Context, fk *foreignKey) erro
 // eachNewReference visits the references that the statement has added to the rows of a child table, with the positions of the writes.
 func (s *Statement) eachNewReference(fk *foreignKey, visit func(position int, value keyValue) error) error {
 	b := &s.txn.buffer
-	rows := b.find(fk.child)
-	for position := s.start; position < b.writes.len; position++ {
-		w := b.writes.at(position)
-		if w.table != rows || w.superseded {
+	rows := b.Find(fk.child)
+	for position := s.start; position < b.Len(); position++ {
+		w := b.At(position)
+		if w.Table != rows || w.Superseded() {
 			continue
 		}
-		value, err := b.addedReference(fk, position, s.start)
+		value, err := fk.addedReference(b, position, s.start)
 		if value != nil {
 			err = visit(position, value)
 		}
@@ -167,10 +253,10 @@ func (s *Statement) checkOutlivedReferences(ctx context.Context) error {
 		references = append(references, s.schema.ReferencesTo(t.ID)...)
 	}
 	references = slices.DeleteFunc(references, func(r catalog.Reference) bool {
-		return !changesChildren(r.OnDelete) || !slices.Contains(written, r.Child) || s.txn.defers(r.ForeignKey)
+		return !changesChildren(r.OnDelete) || !slices.Contains(written, r.Child) || s.txn.keyChecks.defers(r.ForeignKey)
 	})
 	return s.eachKey(ctx, references, func(fk *foreignKey) error {
-		removals, err := b.removalsIn(fk, s.start, b.writes.len, changesChildren)
+		removals, err := fk.removalsIn(b, s.start, b.Len(), changesChildren)
 		if err == nil {
 			removals, err = s.txn.withoutHeldKeys(fk, slices.DeleteFunc(removals, func(r removal) bool { return r.next != nil }))
 		}
@@ -194,7 +280,7 @@ func (s *Statement) checkOutlivedReferences(ctx context.Context) error {
 func (t *Txn) checkAllReferences(ctx context.Context, fk *foreignKey, share bool) error {
 	check := parentCheck{txn: t, fk: fk, share: share}
 	for position := range t.finalWrites(fk, fk.child) {
-		value, err := t.buffer.addedReference(fk, position, 0)
+		value, err := fk.addedReference(&t.buffer, position, 0)
 		if err == nil {
 			err = check.add(ctx, value)
 		}
@@ -214,7 +300,7 @@ func (s *Statement) checkImmediateKeys(ctx context.Context) error {
 			return err
 		}
 		err = s.eachKey(ctx, t.References(), func(fk *foreignKey) error {
-			if s.txn.defers(fk.ForeignKey) {
+			if s.txn.keyChecks.defers(fk.ForeignKey) {
 				return nil
 			}
 			return s.checkNewReferences(ctx, fk)
@@ -228,10 +314,10 @@ func (s *Statement) checkImmediateKeys(ctx context.Context) error {
 
 // writtenTables returns the tables that have a write at or after a position.
 func (s *Statement) writtenTables(from int) (tables []*catalog.Table) {
-	var last *bufferedTable
-	for b := &s.txn.buffer; from < b.writes.len; from++ {
-		if w := b.writes.at(from); w.table != last {
-			last = w.table
+	var last *writeset.Table
+	for b := &s.txn.buffer; from < b.Len(); from++ {
+		if w := b.At(from); w.Table != last {
+			last = w.Table
 			if t := s.schema.TableByID(last.ID); t != nil && !slices.Contains(tables, t) {
 				tables = append(tables, t)
 			}

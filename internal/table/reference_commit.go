@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/gate"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -25,11 +25,14 @@ import (
 // errUnsearched says that a transaction removes a key whose children it has not looked for.
 var errUnsearched = errors.New("table: a removed key's children have not been searched for")
 
+// errUnlocked says that a transaction refers to a key of a secondary index, and has not locked the key's row.
+var errUnlocked = errors.New("table: a parent has not been locked")
+
 // writtenReferences returns the foreign keys whose child or parent the transaction has written.
 func (t *Txn) writtenReferences(schema *catalog.Schema) (references []catalog.Reference) {
-	for _, buffered := range t.buffer.tables {
+	for _, buffered := range t.buffer.Tables() {
 		table := schema.TableByID(buffered.ID)
-		if table == nil || buffered.latest.rows == 0 {
+		if table == nil || buffered.Rows() == 0 {
 			continue
 		}
 		for _, r := range slices.Concat(schema.ReferencesTo(table.ID), table.References()) {
@@ -47,16 +50,16 @@ func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, passed bool, _ er
 	return t.keysRemovedBy(fk, t.finalWrites(fk, fk.parent))
 }
 
-func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *write]) (removals []removal, passed bool, _ error) {
+func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *writeset.Write]) (removals []removal, passed bool, _ error) {
 	for position, w := range writes {
-		if w.base == nil || w.row != nil && w.previous == none && fk.index.Primary {
+		if w.Base == nil || w.Row != nil && w.Previous() == writeset.None && fk.index.Primary {
 			continue
 		}
-		last, deleted := t.buffer.fate(w)
-		r, err := fk.removalBetween(w.base, last, position)
+		last, deleted := t.buffer.Fate(w)
+		r, err := fk.removalBetween(w.Base, last, position)
 		// A row that gave its key up before it was deleted left its children to ON UPDATE. Only a cascade took them along.
 		if err == nil && deleted && (r.encoded == nil || fk.OnUpdate == catalog.Cascade) {
-			r, err = fk.removalBetween(w.base, nil, position)
+			r, err = fk.removalBetween(w.Base, nil, position)
 		}
 		if err != nil {
 			return nil, false, err
@@ -71,8 +74,8 @@ func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *write]) (remo
 
 // searchFor returns when the transaction looked for the children of a removed key, or 0 if it has not
 // done so since it read the key's row.
-func (t *Txn) searchFor(fk *foreignKey, r removal) base.Timestamp {
-	if found := t.referenceState().searches[fk.searchName(r.encoded)]; found.writes > r.position {
+func (k *keyChecks) searchFor(fk *foreignKey, r removal) base.Timestamp {
+	if found := k.state().searches[fk.searchName(r.encoded)]; found.writes > r.position {
 		return found.at
 	}
 	return 0
@@ -90,12 +93,12 @@ func (t *Txn) checkOwnChildren(fk *foreignKey, removals []removal, onlyNew bool)
 		removed[string(r.encoded)] = true
 	}
 	for _, w := range t.finalWrites(fk, fk.child) {
-		value, err := fk.columnsOf(fk.child, fk.Columns, w.row)
+		value, err := fk.referenceOf(w.Row)
 		if onlyNew {
-			value, err = fk.newReference(w.base, w.row)
-			for earlier := w; earlier.previous != none && value == nil && err == nil; {
-				earlier = t.buffer.writes.at(int(earlier.previous))
-				value, err = fk.newReference(earlier.row, w.row)
+			value, err = fk.newReference(w.Base, w.Row)
+			for earlier := w; earlier.Previous() != writeset.None && value == nil && err == nil; {
+				earlier = t.buffer.At(earlier.Previous())
+				value, err = fk.newReference(earlier.Row, w.Row)
 			}
 		}
 		if err != nil {
@@ -136,8 +139,8 @@ func (d *derivation) addForeignKeys() error {
 
 // affects reports whether the transaction has written a key's child, or replaced a row of its parent.
 func (d *derivation) affects(reference catalog.Reference) bool {
-	for position := range d.buffer.writes.len {
-		if w := d.buffer.writes.at(position); w.table.ID == reference.Child.ID || w.table.ID == reference.Parent && w.base != nil {
+	for position := range d.buffer.Len() {
+		if w := d.buffer.At(position); w.Table.ID == reference.Child.ID || w.Table.ID == reference.Parent && w.Base != nil {
 			return true
 		}
 	}
@@ -153,7 +156,7 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 		err = d.checkOwnChildren(fk, removals, false)
 	}
 	if err == nil { // a key that was removed before the constraint came may have old children, but no new ones
-		removals, _, err = d.keysRemovedBy(fk, d.buffer.lastWrites(fk.parent, 0, d.exemptWrites(fk)))
+		removals, _, err = d.keysRemovedBy(fk, d.buffer.LastWrites(fk.parent, 0, d.keyChecks.exemptWrites(fk)))
 	}
 	if err == nil {
 		err = d.checkOwnChildren(fk, removals, true)
@@ -162,7 +165,7 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 		return err
 	}
 	for position := range d.finalWrites(fk, fk.child) {
-		value, err := d.buffer.addedReference(fk, position, 0)
+		value, err := fk.addedReference(&d.buffer, position, 0)
 		if value != nil {
 			err = d.addReference(fk, value)
 		}
@@ -175,7 +178,7 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 
 func (d *derivation) addRemovals(fk *foreignKey, removals []removal) error {
 	for _, r := range removals {
-		searched := d.searchFor(fk, r)
+		searched := d.keyChecks.searchFor(fk, r)
 		if searched == 0 {
 			return errUnsearched
 		}
@@ -196,9 +199,9 @@ func (d *derivation) addRemovals(fk *foreignKey, removals []removal) error {
 	}
 	// A child that the transaction has inserted and deleted again hides its key from the searches. The lock
 	// on that key can be lost, so another transaction may have put a child there.
-	for _, w := range d.buffer.lastWrites(fk.child, 0, d.buffer.writes.len) {
-		if w.row == nil && w.base == nil {
-			key, err := d.db.locate(fk.child.Primary, w.key)
+	for _, w := range d.buffer.LastWrites(fk.child, 0, d.buffer.Len()) {
+		if w.Row == nil && w.Base == nil {
+			key, err := d.db.locate(fk.child.Primary, w.Key)
 			if err != nil {
 				return err
 			}
@@ -216,7 +219,7 @@ func (d *derivation) addReference(fk *foreignKey, value keyValue) error {
 	if held, err := d.holdsKey(fk, encoded); held || err != nil {
 		return err
 	}
-	deleted := fk.index.Primary && d.buffer.last(d.buffer.find(fk.parent), encoded) != none
+	deleted := fk.index.Primary && d.buffer.Last(d.buffer.Find(fk.parent), encoded) != writeset.None
 	if deleted || len(encoded) > codec.MaxKeyBytes {
 		return fk.errNoParent(value)
 	}
@@ -224,13 +227,18 @@ func (d *derivation) addReference(fk *foreignKey, value keyValue) error {
 	if err != nil {
 		return err
 	}
+	if !fk.index.Primary && d.enforcesKey(fk.Reference) && d.db.hasLockModes() {
+		if _, locked := d.keyChecks.state().parents[key.name()]; !locked {
+			return errUnlocked
+		}
+	}
 	mark, err := d.db.markOf(fk.index, encoded)
 	d.addOnce(txn.Write{Key: key.lock.Key, Op: txn.Check, Expect: txn.Present})
 	d.addOnce(txn.Write{Key: mark, Op: txn.Delete})
 	return err
 }
 
-// addOnce adds a write, unless another foreign key has added one for its key. It returns the one in the batch.
+// addOnce adds a write, unless it has added one for that key before. It returns the one in the batch.
 func (d *derivation) addOnce(w txn.Write) *txn.Write {
 	name := keyName{w.Index, string(w.Bytes)}
 	if d.added == nil {
@@ -243,11 +251,11 @@ func (d *derivation) addOnce(w txn.Write) *txn.Write {
 }
 
 // awaitProtection returns errOffline if a table is about to get a child, and the transaction removes one of its keys.
-func (d *derivation) awaitProtection(rows *bufferedTable, table *codec.Table) error {
+func (d *derivation) awaitProtection(rows *writeset.Table, table *codec.Table) error {
 	if !d.schema.Protected(table.ID) {
 		return nil
 	}
-	if removes, err := d.buffer.removesUniqueKey(rows, table); !removes {
+	if removes, err := removesUniqueKey(&d.buffer, rows, table); !removes {
 		return err
 	}
 	return errOffline
@@ -255,12 +263,12 @@ func (d *derivation) awaitProtection(rows *bufferedTable, table *codec.Table) er
 
 // awaitColumns returns errOffline if a table may be about to get a foreign key, and the transaction writes a row
 // with columns that the node does not know. A key on a new column is installed without a scan, so nothing else would check that row.
-func (d *derivation) awaitColumns(rows *bufferedTable, table *codec.Table) error {
+func (d *derivation) awaitColumns(rows *writeset.Table, table *codec.Table) error {
 	if !d.schema.MayGainReference(table.ID) {
 		return nil
 	}
-	for w := range d.buffer.outcome(rows) {
-		if w.row != nil && codec.RemainderOf(w.row, 0, 0).Columns > len(table.Columns) {
+	for w := range d.buffer.Outcome(rows) {
+		if w.Row != nil && codec.RemainderOf(w.Row, 0, 0).Columns > len(table.Columns) {
 			fault.Reach("table.unknown-reference")
 			return errOffline
 		}
@@ -280,21 +288,19 @@ func sameReferences(a, b *catalog.Schema, id catalog.TableID) bool {
 }
 
 // removesUniqueKey reports whether the transaction takes any unique key from a table's committed rows.
-func (b *buffer) removesUniqueKey(rows *bufferedTable, table *codec.Table) (bool, error) {
+func removesUniqueKey(b *writeset.Buffer, rows *writeset.Table, table *codec.Table) (bool, error) {
 	before, after := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
-	for w := range b.outcome(rows) {
-		if w.base == nil {
+	for w := range b.Outcome(rows) {
+		if w.Base == nil {
 			continue
 		}
-		if w.row == nil {
+		if w.Row == nil {
 			return true, nil
 		}
-		if err := errors.Join(table.Decode(w.base, before), table.Decode(w.row, after)); err != nil {
+		if err := errors.Join(table.Decode(w.Base, before), table.Decode(w.Row, after)); err != nil {
 			return false, err
 		}
-		differs := func(slot int) bool {
-			return !bytes.Equal(datum.AppendKey(nil, before[slot], datum.Order{}), datum.AppendKey(nil, after[slot], datum.Order{}))
-		}
+		differs := func(slot int) bool { return !sameKey(before[slot], after[slot]) }
 		for _, index := range table.Secondary {
 			if index.Unique && !index.ForTarget && slices.ContainsFunc(index.Columns(), differs) {
 				return true, nil
@@ -326,24 +332,43 @@ func (c *commit) objectIfPending(r catalog.Reference, err error) error {
 }
 
 // isAboutForeignKey reports whether an attempt has failed for what addForeignKeys did.
-func isAboutForeignKey(failure error) bool {
+func (c *commit) isAboutForeignKey(failure error) bool {
 	refusal, refused := errors.AsType[*txn.Refusal](failure)
-	return errors.Is(failure, errUnsearched) || refused && (refusal.Reason == txn.Missing || refusal.Key.Index == store.ReferenceIndex)
+	switch {
+	case !refused:
+		return errors.Is(failure, errUnsearched) || errors.Is(failure, errUnlocked)
+	case refusal.Reason == txn.Missing:
+		return !c.buffer.ReliesOn(refusal.Key) // or else it has lost the row's lock
+	}
+	return refusal.Key.Index == store.ReferenceIndex || refusal.Reason == txn.LockHeld && c.writeOf(refusal.Key).Expect == txn.Present
+}
+
+// writeOf returns the last attempt's write of a key, or the zero Write.
+func (c *commit) writeOf(key txn.Key) txn.Write {
+	for _, w := range c.writes {
+		if w.Index == key.Index && bytes.Equal(w.Bytes, key.Bytes) {
+			return w
+		}
+	}
+	return txn.Write{}
 }
 
 // recoverForeignKeys does what the statements would have done, had they run now. It returns nil if another attempt is in order.
 func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
 	refusal, refused := errors.AsType[*txn.Refusal](failure)
 	if refused && refusal.Reason == txn.LockHeld {
-		return c.lockMark(ctx, refusal.Key)
-	}
-	if refused {
+		if err := c.lockKey(ctx, c.writeOf(refusal.Key)); err != nil || refusal.Key.Index == store.ReferenceIndex {
+			return err
+		}
+	} else if refused {
 		fault.Reach("table.reference-refused")
-		clear(c.referenceState().parents)
 		if refusal.Reason == txn.Changed {
-			clear(c.references.searches)
+			clear(c.keyChecks.state().searches)
+		} else {
+			clear(c.keyChecks.state().parents)
 		}
 	}
+	findParents := errors.Is(failure, errUnlocked) || refused && refusal.Reason != txn.Changed
 	return c.withOwnEnv(ctx, func(s *Statement) error {
 		for _, reference := range c.writtenReferences(s.schema) {
 			if c.objectsTo(reference) {
@@ -351,11 +376,7 @@ func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
 			}
 			fk, err := c.db.compileKey(s.schema, reference)
 			if err == nil {
-				err = s.checkTransaction(ctx, fk, c.enforcesKey(reference), refused && refusal.Reason == txn.Missing)
-			}
-			// A block that goes on after this commit may yet put the key back, as in checkBeforeCommit.
-			if s.txn.added != nil && c.buffer.writes.len > s.start && (err == nil || dependsOnRows(err)) {
-				return errMissedAction
+				err = s.checkTransaction(ctx, fk, c.enforcesKey(reference), findParents)
 			}
 			if err := c.objectIfPending(reference, err); err != nil && !errors.Is(err, errOffline) { // the next attempt waits for that
 				return err
@@ -365,11 +386,12 @@ func (c *commit) recoverForeignKeys(ctx context.Context, failure error) error {
 	})
 }
 
-// lockMark waits for the transaction that has locked a mark of the last attempt.
-func (c *commit) lockMark(ctx context.Context, mark txn.Key) error {
-	w := c.writes[slices.IndexFunc(c.writes, func(w txn.Write) bool { return w.Index == mark.Index && bytes.Equal(w.Bytes, mark.Bytes) })]
+// lockKey waits for the transaction whose lock, on a parent's row or on a mark, is in the way of a write.
+func (c *commit) lockKey(ctx context.Context, w txn.Write) error {
 	lock := txn.Lock{Key: w.Key, Mode: txn.KeyShare}
-	if w.Unchanged {
+	if w.Expect == txn.Present {
+		lock.Mode = txn.ForKeyShare
+	} else if w.Unchanged {
 		lock.Mode = txn.KeyRemove
 	}
 	_, err := c.lock(ctx, []txn.Lock{lock}, txn.Block, txn.NoValues)
@@ -383,11 +405,11 @@ func (t *Txn) withOwnEnv(ctx context.Context, work func(*Statement) error) error
 		return err
 	}
 	s.reader.Rollback() // each search has its own
-	now, outer := time.Now(), t.buffer.env
-	t.buffer.env = &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}, Zone: t.zone, TransactionTime: now, StatementTime: now}
+	now, outer := time.Now(), t.eval.env
+	t.eval.env = &expr.Env{Meter: expr.Meter{Context: ctx, Memory: t.db.work.Account(commitAllowance)}, Zone: t.eval.zone, TransactionTime: now, StatementTime: now}
 	defer func() {
-		t.buffer.env.Memory.Close()
-		t.buffer.env = outer
+		t.eval.env.Memory.Close()
+		t.eval.env = outer
 	}()
 	return work(s)
 }
@@ -395,7 +417,7 @@ func (t *Txn) withOwnEnv(ctx context.Context, work func(*Statement) error) error
 // checkTransaction checks all the transaction's writes against one key. It searches for the children of
 // the removed keys where that is still to do, and with parents also looks up the new references.
 func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforced, parents bool) error {
-	t, from := s.txn, s.txn.buffer.writes.len
+	t, from := s.txn, s.txn.buffer.Len()
 	removals, passed, err := t.removedKeys(fk)
 	if err == nil {
 		err = t.checkOwnChildren(fk, removals, true)
@@ -407,12 +429,12 @@ func (s *Statement) checkTransaction(ctx context.Context, fk *foreignKey, enforc
 	if enforced {
 		mode = applyAction
 	}
-	unsearched := slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return t.searchFor(fk, r) != 0 })
+	unsearched := slices.DeleteFunc(slices.Clone(removals), func(r removal) bool { return t.keyChecks.searchFor(fk, r) != 0 })
 	if err := t.searchChildren(ctx, fk, unsearched, mode); err != nil {
 		return err
 	}
 	// The children of a key that has passed to another row may have missed their action too, and can no longer be told from that row's.
-	if passed && t.buffer.writes.len > from {
+	if passed && t.buffer.Len() > from {
 		return errConcurrentUpdate
 	}
 	if err := s.runActions(ctx, from); err != nil {
@@ -433,55 +455,8 @@ var errMissedAction error = pgerr.New(pgerr.SerializationFailure, "could not ser
 // run, because the transaction may yet put the key back, and then the children must stay.
 func (s *Statement) checkBeforeCommit(ctx context.Context, references []catalog.Reference) error {
 	err := s.eachKey(ctx, references, func(fk *foreignKey) error { return s.checkTransaction(ctx, fk, true, true) })
-	if s.txn.buffer.writes.len > s.start && (err == nil || dependsOnRows(err)) {
+	if s.txn.buffer.Len() > s.start && (err == nil || dependsOnRows(err)) {
 		return errMissedAction
 	}
 	return s.ConfirmFailure(ctx, err)
-}
-
-// A deferral is what SET CONSTRAINTS has said in a transaction. It is immutable, so that a savepoint can keep it.
-type deferral struct {
-	all, deferAll bool // whether ALL has been set, and to what
-	byKey         map[base.IndexID]bool
-}
-
-// defers reports whether a key is checked at the commit only.
-func (t *Txn) defers(fk *catalog.ForeignKey) bool {
-	if d := t.deferral; d != nil && fk.Deferrable {
-		if deferred, named := d.byKey[fk.ID]; named {
-			return deferred
-		} else if d.all {
-			return d.deferAll
-		}
-	}
-	return fk.InitiallyDeferred
-}
-
-// SetConstraints runs SET CONSTRAINTS, for some foreign keys or, if keys is nil, for all. One that
-// becomes immediate is checked now.
-func (t *Txn) SetConstraints(ctx context.Context, keys []base.IndexID, deferred bool) error {
-	next := deferral{all: true, deferAll: deferred}
-	if keys != nil {
-		next = deferral{byKey: map[base.IndexID]bool{}}
-		if old := t.deferral; old != nil {
-			next.all, next.deferAll = old.all, old.deferAll
-			maps.Copy(next.byKey, old.byKey)
-		}
-		for _, id := range keys {
-			next.byKey[id] = deferred
-		}
-	}
-	if !deferred && t.buffer.writes.len > 0 {
-		err := t.withOwnEnv(ctx, func(s *Statement) error {
-			pending := slices.DeleteFunc(t.writtenReferences(s.schema), func(r catalog.Reference) bool {
-				return !t.defers(r.ForeignKey) || keys != nil && !slices.Contains(keys, r.ID)
-			})
-			return s.checkBeforeCommit(ctx, pending)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	t.deferral = &next
-	return nil
 }

@@ -9,8 +9,10 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -56,7 +58,7 @@ func (t *Txn) presentStatement(ctx context.Context) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Statement{txn: t, schema: schema, snapshot: hold.Now, start: t.buffer.writes.len, reader: t.db.txns.Begin(txn.ReadCommitted), restorations: t.restorations}
+	s := &Statement{txn: t, schema: schema, snapshot: hold.Now, start: t.buffer.Len(), reader: t.db.txns.Begin(txn.ReadCommitted), restorations: t.recovery.restorations}
 	s.reader.SetSnapshot(s.snapshot)
 	return s, nil
 }
@@ -94,17 +96,17 @@ func (t *Txn) beginSearch(ctx context.Context, child catalog.TableID, key base.I
 }
 
 // removalsIn lists the keys that the writes between two positions have taken from the parent's rows.
-func (b *buffer) removalsIn(fk *foreignKey, from, to int, wanted func(catalog.Action) bool) (removals []removal, _ error) {
-	for rows := b.find(fk.parent); from < to; from++ {
-		w := b.writes.at(from)
-		if w.table != rows {
+func (fk *foreignKey) removalsIn(b *writeset.Buffer, from, to int, wanted func(catalog.Action) bool) (removals []removal, _ error) {
+	for rows := b.Find(fk.parent); from < to; from++ {
+		w := b.At(from)
+		if w.Table != rows {
 			continue
 		}
-		before := w.base
-		if w.previous != none {
-			before = b.writes.at(int(w.previous)).row
+		before := w.Base
+		if w.Previous() != writeset.None {
+			before = b.At(w.Previous()).Row
 		}
-		r, err := b.removalBy(fk, from, before)
+		r, err := fk.removalBy(b, from, before)
 		if err != nil {
 			return nil, err
 		}
@@ -119,27 +121,18 @@ func (b *buffer) removalsIn(fk *foreignKey, from, to int, wanted func(catalog.Ac
 // so runActions looks now and then whether its rounds have long ceased to reach new rows.
 const cycleCheckRounds, maxRoundsPerKey = 2048, 16
 
-func (b *buffer) keysWrittenSince(position int) (keys int) {
-	for ; position < b.writes.len; position++ {
-		if !b.writes.at(position).superseded {
-			keys++
-		}
-	}
-	return keys
-}
-
 // runActions runs the actions for the writes from a position on, then those for the writes that
 // they have made, and so on. It ends because each round writes, and a transaction's size is bounded.
 func (s *Statement) runActions(ctx context.Context, from int) error {
 	b, unchecked, first := &s.txn.buffer, from, from
-	for round := 1; from < b.writes.len; round++ {
-		if round%cycleCheckRounds == 0 && round > maxRoundsPerKey*b.keysWrittenSince(first) {
+	for round := 1; from < b.Len(); round++ {
+		if round%cycleCheckRounds == 0 && round > maxRoundsPerKey*b.KeysWrittenSince(first) {
 			return pgerr.New(pgerr.StatementTooComplex, "the actions of foreign keys change the same rows again and again")
 		}
 		if err := s.checkActions(from); err != nil {
 			return err
 		}
-		to := b.writes.len
+		to := b.Len()
 		var references []catalog.Reference
 		for _, t := range s.writtenTables(from) {
 			references = append(references, s.schema.ReferencesTo(t.ID)...)
@@ -150,8 +143,12 @@ func (s *Statement) runActions(ctx context.Context, from int) error {
 		slices.SortStableFunc(references, func(a, b catalog.Reference) int { return restricts(a) - restricts(b) })
 		var done []*foreignKey
 		err := s.eachKey(ctx, references, func(fk *foreignKey) error {
-			removals, err := b.removalsIn(fk, from, to, func(action catalog.Action) bool { return action != catalog.NoAction })
+			removals, err := fk.removalsIn(b, from, to, func(action catalog.Action) bool { return action != catalog.NoAction })
 			if err != nil {
+				return err
+			}
+			removals = slices.DeleteFunc(removals, func(r removal) bool { return s.txn.nesting.made(r.position) })
+			if err := s.beginAction(fk, removals); err != nil {
 				return err
 			}
 			if slices.ContainsFunc(done, fk.cascadesLike) { // if 1 became 2 and 2 became 3, the children of 1 would now move on to 3
@@ -163,7 +160,7 @@ func (s *Statement) runActions(ctx context.Context, from int) error {
 				if err := s.checkUnique(ctx, unchecked); err != nil {
 					return err
 				}
-				unchecked = b.writes.len
+				unchecked = b.Len()
 			}
 			return s.txn.searchChildren(ctx, fk, removals, applyAction)
 		})
@@ -199,12 +196,12 @@ func restricts(r catalog.Reference) int {
 func (s *Statement) refuseOrphans(ctx context.Context, fk *foreignKey) error {
 	b := &s.txn.buffer
 	checked := func(a catalog.Action) bool {
-		return a == catalog.SetDefault || a == catalog.NoAction && !s.txn.defers(fk.ForeignKey)
+		return a == catalog.SetDefault || a == catalog.NoAction && !s.txn.keyChecks.defers(fk.ForeignKey)
 	}
 	if !checked(fk.OnDelete) && !checked(fk.OnUpdate) {
 		return nil
 	}
-	removals, err := b.removalsIn(fk, s.start, b.writes.len, checked)
+	removals, err := fk.removalsIn(b, s.start, b.Len(), checked)
 	if err == nil {
 		removals, err = s.txn.withoutHeldKeys(fk, removals)
 	}
@@ -242,7 +239,7 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 	if err := t.AwaitDependencies(ctx); err != nil {
 		return err
 	}
-	if mode != observe && locksKeys() {
+	if mode != observe && locksKeys() && !t.db.reached(wire.V6) {
 		if err := t.lockRemovals(ctx, fk, removals); err != nil {
 			return err
 		}
@@ -259,7 +256,7 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 		byKey[string(r.encoded)] = r
 	}
 	err = s.visitChildren(ctx, fk, removals, byKey, mode)
-	if err == nil && t.buffer.writes.len > s.start || dependsOnRows(err) {
+	if err == nil && t.buffer.Len() > s.start || dependsOnRows(err) {
 		err = cmp.Or(t.confirmTakenKeys(ctx, fk, removals), err)
 	}
 	if err != nil {
@@ -267,12 +264,12 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 	}
 	fault.Reach("table.searched")
 	for _, r := range removals {
-		if err := t.buffer.charge(len(r.encoded) + searchOverhead); err != nil {
+		if err := t.buffer.Charge(len(r.encoded) + searchOverhead); err != nil {
 			return err
 		}
-		t.referenceState().searches[fk.searchName(r.encoded)] = search{s.snapshot, s.start}
+		t.keyChecks.state().searches[fk.searchName(r.encoded)] = search{s.snapshot, s.start}
 	}
-	return s.insertMoved()
+	return s.finishUpdates(ctx)
 }
 
 // confirmTakenKeys follows an action or a refusal. It fails if the transaction itself had given a row one of the removed keys,
@@ -280,7 +277,7 @@ func (t *Txn) searchChildren(ctx context.Context, fk *foreignKey, removals []rem
 func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []removal) error {
 	var keys []uniqueKey
 	for _, r := range removals {
-		committed, err := fk.columnsOf(fk.parent, fk.ParentColumns, t.buffer.writes.at(r.position).base)
+		committed, err := fk.keyOf(t.buffer.At(r.position).Base)
 		if err != nil {
 			return err
 		}
@@ -293,22 +290,19 @@ func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []r
 		}
 	}
 	for some := range slices.Chunk(keys, maxUniqueKeys) {
-		found, err := (&parentCheck{txn: t, fk: fk, keys: some}).lookUp(ctx)
+		found, err := (&parentCheck{txn: t, fk: fk, keys: some}).lookUp(ctx, txn.Peek)
 		if err != nil {
 			return err
 		}
-		for i, holder := range found {
+		for _, holder := range found {
 			if absent(holder.Entry) {
 				continue
-			}
-			if fk.index.Primary {
-				holder.Key = some[i].lock.Bytes
 			}
 			_, rowKey, _, err := fk.index.Split(holder.Key)
 			if err != nil {
 				return err
 			}
-			if own := t.buffer.last(t.buffer.find(fk.parent), rowKey); own == none || t.buffer.writes.at(own).base == nil {
+			if own := t.buffer.Last(t.buffer.Find(fk.parent), rowKey); own == writeset.None || t.buffer.At(own).Base == nil {
 				return errConcurrentUpdate
 			}
 		}
@@ -317,6 +311,7 @@ func (t *Txn) confirmTakenKeys(ctx context.Context, fk *foreignKey, removals []r
 }
 
 // lockRemovals waits for the transactions that have come to refer to some keys, and keeps others from doing so.
+// Since wire.V6 the locks of the keys' rows do that.
 func (t *Txn) lockRemovals(ctx context.Context, fk *foreignKey, removals []removal) error {
 	for some := range slices.Chunk(removals, maxUniqueKeys) {
 		var locks []txn.Lock
@@ -337,7 +332,7 @@ func (t *Txn) lockRemovals(ctx context.Context, fk *foreignKey, removals []remov
 }
 
 func (s *Statement) visitChildren(ctx context.Context, fk *foreignKey, removals []removal, byKey map[string]*removal, mode searchMode) error {
-	removalOf := func(row []datum.Datum) *removal { return byKey[string(fk.encode(fk.index, pick(row, fk.Columns)))] }
+	removalOf := func(row []datum.Datum) *removal { return byKey[string(fk.encode(fk.index, fk.referredTo(row)))] }
 	scan, err := s.childScan(fk, removals)
 	if err != nil {
 		return err
@@ -345,6 +340,9 @@ func (s *Statement) visitChildren(ctx context.Context, fk *foreignKey, removals 
 	if mode != observe { // a row that is being deleted or moved is waited for
 		scan.Residual = func(row []datum.Datum) (bool, error) { return removalOf(row) != nil, nil }
 		scan.Lock = &Locking{Wait: txn.Block, Residual: scan.Residual}
+		if mode == applyAction && fk.OnDelete == catalog.Cascade && slices.ContainsFunc(removals, func(r removal) bool { return r.next == nil }) {
+			scan.Lock.Mode = txn.ForUpdate
+		}
 	}
 	if mode != applyAction || !slices.ContainsFunc(removals, func(r removal) bool { return changesChildren(fk.actionFor(r)) }) {
 		scan.Limit = 1
@@ -381,24 +379,27 @@ func (s *Statement) childScan(fk *foreignKey, removals []removal) (_ *Scan, err 
 	scan := &Scan{Table: fk.child.Table, Index: fk.child.Primary.Index, Columns: fk.Columns, Ranges: []Range{{}}}
 	var leading []int // positions in the foreign key
 	for _, index := range fk.child.Indexes {
-		if matched := fk.leadingColumns(index); len(matched) > len(leading) && s.CanUse(index) && !index.Invisible && index.Predicate == nil && index.MatchesRows() {
+		if matched := fk.leadingColumns(index); len(matched) > len(leading) && s.CanUse(index) && !index.Invisible && index.Predicate == nil && s.schema.Invalid(index) == "" {
 			scan.Index, leading = index, matched
 		}
 	}
 	if len(leading) > 0 {
 		scan.Ranges = make([]Range, len(removals))
 		for i, r := range removals {
-			scan.Ranges[i].Equal = pick(r.old, leading)
+			scan.Ranges[i].Equal = pick(fk.inChild(r.old), leading)
 		}
 	}
 	for i := 0; i < len(fk.Columns) && len(removals) <= maxUniqueKeys; i++ {
-		own, referred := fk.child.Columns[fk.Columns[i]].Type, fk.parent.Columns[fk.ParentColumns[i]].Type
+		own, referred := fk.typesOf(i)
 		if slices.Contains(leading, i) || own.Is(datum.Char) != referred.Is(datum.Char) {
 			continue
 		}
+		if own.IsInteger() {
+			referred = datum.Int8.Type()
+		}
 		in := &expr.Expr{Op: expr.In, Type: datum.Bool.Type(), Args: []*expr.Expr{expr.NewColumn(fk.Columns[i], own)}}
 		for _, r := range removals {
-			in.Args = append(in.Args, expr.NewConst(r.old[i], referred))
+			in.Args = append(in.Args, expr.NewConst(fk.inChild(r.old)[i], referred))
 		}
 		scan.Filter, err = in.Fold(s.env())
 		break
@@ -409,7 +410,7 @@ func (s *Statement) childScan(fk *foreignKey, removals []removal) (_ *Scan, err 
 func (fk *foreignKey) leadingColumns(index *catalog.Index) (positions []int) {
 	for _, key := range index.Keys {
 		slot, plain := key.Column()
-		if !plain || !slices.Contains(fk.Columns, slot) {
+		if !plain || index.Inverted() || !slices.Contains(fk.Columns, slot) {
 			break
 		}
 		positions = append(positions, slices.Index(fk.Columns, slot))
@@ -423,8 +424,10 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 		return errConcurrentUpdate
 	}
 	action, child, env := fk.actionFor(*r), fk.child.Table, s.env()
-	if action == catalog.Cascade && r.next == nil {
-		_, err := s.Delete(child, row.Ref)
+	change := fk.changeFor(r)
+	change.Old = row.Values
+	if change.Event == catalog.OnDelete {
+		_, err := s.Replace(change, row.Ref, 0)
 		return err
 	}
 	defer env.ReleaseTo(env.Held())
@@ -438,7 +441,7 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 		case action == catalog.SetDefault && column.Sequence != nil:
 			err = pgerr.Unsupported("SET DEFAULT of a serial or identity column")
 		case action == catalog.SetDefault && column.Default != nil:
-			values[slot], err = s.txn.db.evalDefault(env, column.Default)
+			values[slot], err = s.txn.db.evalDefault(env, nil, column.Default.Revised(s.schema.Revision()))
 		default:
 			values[slot] = datum.Null
 		}
@@ -446,9 +449,7 @@ func (s *Statement) actOn(fk *foreignKey, r *removal, row *Row) (err error) {
 			return err
 		}
 	}
-	if err := child.CheckRow(env, s.Version(), values, row.Values); err != nil {
-		return err
-	}
-	_, err = s.Update(child, row.Ref, values, slices.Max(fk.Columns)+1)
+	change.New = values
+	_, err = s.Replace(change, row.Ref, slices.Max(fk.Columns)+1)
 	return err
 }

@@ -8,9 +8,11 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 )
 
@@ -21,12 +23,12 @@ import (
 var errRewritten = errors.New("table: a table has been rewritten")
 
 // rewrittenIn returns a table's definition if another transaction has rewritten it since this one wrote or locked rows of it.
-func (t *Txn) rewrittenIn(schema *catalog.Schema, buffered *bufferedTable) *catalog.Table {
+func (t *Txn) rewrittenIn(schema *catalog.Schema, buffered *writeset.Table) *catalog.Table {
 	table := schema.TableByID(buffered.ID)
 	if table == nil || table.Rewritten == nil || table.Primary().ID == buffered.Primary.ID || t.replacedByItself(buffered.Primary.ID) {
 		return nil
 	}
-	if buffered.latest.rows == 0 && !slices.ContainsFunc(t.buffer.lockedReads, func(r lockedRead) bool { return r.table == buffered }) {
+	if buffered.Rows() == 0 && !slices.ContainsFunc(t.buffer.LockedReads(), func(r writeset.LockedRead) bool { return r.Table == buffered }) {
 		return nil
 	}
 	return table
@@ -39,7 +41,7 @@ func errCannotFollow(table *catalog.Table) error {
 // checkFollowed fails if a later schema than the statement's has rewritten one of a key's tables, so that the transaction's
 // own rows would not be found there. They cannot follow in the middle of a statement, which may still be using them.
 func (t *Txn) checkFollowed(schema *catalog.Schema, fk *foreignKey) error {
-	for _, buffered := range t.buffer.tables {
+	for _, buffered := range t.buffer.Tables() {
 		if buffered.ID != fk.child.ID && buffered.ID != fk.parent.ID {
 			continue
 		}
@@ -53,10 +55,10 @@ func (t *Txn) checkFollowed(schema *catalog.Schema, fk *foreignKey) error {
 // checkActions fails if an action, which runs under the newest schema, has written from a position on to a table that has
 // been rewritten since the statement began. The statement would not find those rows, to check them and to run their actions.
 func (s *Statement) checkActions(from int) error {
-	var last *bufferedTable
-	for b := &s.txn.buffer; from < b.writes.len; from++ {
-		if w := b.writes.at(from); w.table != last {
-			last = w.table
+	var last *writeset.Table
+	for b := &s.txn.buffer; from < b.Len(); from++ {
+		if w := b.At(from); w.Table != last {
+			last = w.Table
 			if table := s.schema.TableByID(last.ID); table != nil && table.Primary().ID != last.Primary.ID {
 				return errCannotFollow(table)
 			}
@@ -67,35 +69,38 @@ func (s *Statement) checkActions(from int) error {
 
 // followRewrites may wait for locks, so the caller must have no hold on the schema lease.
 func (t *Txn) followRewrites(ctx context.Context, schema *catalog.Schema) error {
-	for _, buffered := range t.buffer.tables {
+	for _, buffered := range t.buffer.Tables() {
 		table := t.rewrittenIn(schema, buffered)
 		if table == nil {
 			continue
 		}
 		format := t.db.compile(table)
-		if table.Rewritten.From != buffered.Primary.ID || t.buffer.find(format) != nil || buffered.missedCopy(table) {
+		if table.Rewritten.From != buffered.Primary.ID || t.buffer.Find(format) != nil {
 			return errCannotFollow(table)
 		}
-		if err := t.AwaitDependencies(ctx); err != nil {
-			return err
+		var copies map[string]base.Timestamp
+		err := cmp.Or(t.AwaitDependencies(ctx), t.checkFiredAll(schema, buffered))
+		if err == nil {
+			copies, err = t.moveLocks(ctx, buffered, format)
 		}
-		copies, err := t.moveLocks(ctx, buffered, format)
+		if pgerr.Is(err, pgerr.SnapshotTooOld) { // the old index has been removed
+			return errCannotFollow(table)
+		}
+		if err == nil && schema.IsReferenced(table.ID) {
+			err = t.confirmNoNewChildren(ctx, buffered, format)
+		}
 		if err == nil {
 			err = t.checkStillPrimary(ctx, table)
 		}
+		var converted []writeset.Write
 		if err == nil {
-			err = t.convertRows(ctx, buffered, format, copies)
+			converted, err = t.convertRows(ctx, buffered, format, copies)
 		}
 		if err != nil {
 			return err
 		}
-		for i := range t.buffer.lockedReads {
-			if read := &t.buffer.lockedReads[i]; read.table == buffered {
-				read.time = copies[string(read.key)]
-			}
-		}
-		t.followed = append(t.followed, buffered.Primary.ID)
-		buffered.Table, buffered.overlays = format, nil
+		t.used.followed = append(t.used.followed, buffered.Primary.ID)
+		t.buffer.Follow(buffered, format, converted, copies)
 	}
 	return nil
 }
@@ -114,35 +119,26 @@ func (t *Txn) checkStillPrimary(ctx context.Context, table *catalog.Table) error
 	return nil
 }
 
-// checkNotFollowed refuses a read by a cursor or a portal that began before its transaction followed a rewrite.
-// It would miss the transaction's own rows, or read them with the wrong types.
-func (s *Statement) checkNotFollowed(table *catalog.Table) error {
-	if s.start > 0 && len(s.txn.followed) > 0 && slices.Contains(s.txn.followed, table.Primary().ID) {
-		return pgerr.New(pgerr.SerializationFailure, "relation %q was rewritten while a cursor was reading it", table.Name)
-	}
-	return nil
-}
-
 // moveLocks locks in a table's new primary index the rows that the transaction relies on. It returns
 // the timestamps of their versions there, by key.
-func (t *Txn) moveLocks(ctx context.Context, buffered *bufferedTable, table *codec.Table) (copies map[string]base.Timestamp, _ error) {
+func (t *Txn) moveLocks(ctx context.Context, buffered *writeset.Table, table *codec.Table) (copies map[string]base.Timestamp, _ error) {
 	var locks []txn.Lock
-	var relied []lockedRead
+	var relied []writeset.LockedRead
 	var failure error
-	add := func(read lockedRead) {
+	add := func(read writeset.LockedRead) {
 		for _, index := range []*codec.Index{buffered.Primary, table.Primary} {
-			located, err := t.db.locate(index, read.key)
-			locks, failure = append(locks, txn.Lock{Key: located}), errors.Join(failure, err)
+			located, err := t.db.locate(index, read.Key)
+			locks, failure = append(locks, t.db.lockOf(read, located)), errors.Join(failure, err)
 		}
 		relied = append(relied, read)
 	}
-	for i := range t.buffer.writes.len {
-		if w := t.buffer.writes.at(i); w.table == buffered && w.base != nil {
-			add(lockedRead{buffered, w.key, w.baseTime})
+	for i := range t.buffer.Len() {
+		if w := t.buffer.At(i); w.Table == buffered && w.Base != nil {
+			add(writeset.LockedRead{Table: buffered, Key: w.Key, Time: w.BaseTime, Mode: txn.Exclusive})
 		}
 	}
-	for _, read := range t.buffer.lockedReads {
-		if read.table == buffered {
+	for _, read := range t.buffer.LockedReads() {
+		if read.Table == buffered {
 			add(read)
 		}
 	}
@@ -158,31 +154,36 @@ func (t *Txn) moveLocks(ctx context.Context, buffered *bufferedTable, table *cod
 		for pair := range slices.Chunk(rows, 2) {
 			// A copy has the timestamp of its row's version, or else of the backfill. A later one is another's write.
 			was, old, copied := take(&relied, 1)[0], pair[0].Entry, pair[1].Entry
-			if old.Time != was.time || absent(copied) || copied.Time > max(was.time, table.Rewritten.Snapshot) {
+			if was.Mode == txn.ForKeyShare && !absent(old) { // others were free to update it
+				was.Time = old.Time
+			}
+			if old.Time != was.Time || absent(copied) || copied.Time > max(was.Time, table.Rewritten.Snapshot) {
 				return nil, errConcurrentUpdate
 			}
-			copies[string(was.key)] = copied.Time
+			copies[string(was.Key)] = copied.Time
 		}
 	}
 	return copies, failure
 }
 
-// awaitEarlierHolders comes before a commit. A row that the transaction has only locked may still be another's, which
+// awaitEarlierHolders comes before a commit, for the locked reads from a position on. A row that the transaction has only locked may still be another's, which
 // locked it before a rewrite and would find no trace of this one when it follows. So this one takes the old lock too.
-// If the other follows meanwhile, the two deadlock, and only one commits.
-func (t *Txn) awaitEarlierHolders(ctx context.Context) error {
+// If the other follows meanwhile, the two deadlock, and only one commits. The old index may have been removed long ago.
+func (t *Txn) awaitEarlierHolders(ctx context.Context, from int) error {
 	var locks []txn.Lock
-	for _, read := range t.buffer.lockedReads {
-		rewrite := read.table.Rewritten
-		if rewrite == nil || rewrite.From == 0 || t.buffer.last(read.table, read.key) != none {
+	for _, read := range t.buffer.LockedReads()[from:] {
+		rewrite := read.Table.Rewritten
+		if rewrite == nil || rewrite.From == 0 || t.buffer.Last(read.Table, read.Key) != writeset.None {
 			continue
 		}
-		key, err := t.db.locate(read.table.Primary, read.key)
+		key, err := t.db.locate(read.Table.Primary, read.Key)
 		if err != nil {
 			return err
 		}
 		key.Index = rewrite.From
-		locks = append(locks, txn.Lock{Key: key, Prefix: true}) // which, unlike a row's lock, is not a read to validate
+		lock := t.db.lockOf(read, key)
+		lock.Prefix, lock.Unread = true, t.db.reached(wire.V6) // unlike a row's lock, it is not a read to validate
+		locks = append(locks, lock)
 	}
 	for some := range slices.Chunk(locks, maxBatch) {
 		if _, err := t.kv.LockWithin(ctx, some, txn.Block, txn.NoValues); err != nil {
@@ -192,9 +193,9 @@ func (t *Txn) awaitEarlierHolders(ctx context.Context) error {
 	return nil
 }
 
-// convertRows converts every version of a table's buffered rows, since a savepoint may bring an earlier one back.
-// They then replace the copies that moveLocks has found.
-func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *codec.Table, copies map[string]base.Timestamp) error {
+// convertRows returns in a new format every version of a table's buffered rows, since a savepoint may bring an earlier one back.
+// They replace the copies that moveLocks has found.
+func (t *Txn) convertRows(ctx context.Context, buffered *writeset.Table, table *codec.Table, copies map[string]base.Timestamp) ([]writeset.Write, error) {
 	env := t.newRowEnv(ctx)
 	defer env.Memory.Close()
 	source, alteration := codec.NewTable(table.BeforeRewrite()), catalog.Alteration{Conversions: table.Rewritten.Conversions}
@@ -212,7 +213,7 @@ func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *c
 			err = alteration.Convert(env, row, stored)
 		}
 		if err == nil && check {
-			err = table.CheckRow(env, t.db.clusterVersion(), row, nil)
+			err = table.CheckRow(env, t.db.leases.Latest().Revision(), row, nil)
 		}
 		if err == nil {
 			converted, err = table.AppendRow(nil, row)
@@ -224,32 +225,23 @@ func (t *Txn) convertRows(ctx context.Context, buffered *bufferedTable, table *c
 		if codec.InsertTime(old, 0) != 0 {
 			converted = codec.Remainder{Inserted: copied}.AppendTo(converted, len(table.Columns))
 		}
-		return converted, t.buffer.charge(len(converted))
+		return converted, t.buffer.Charge(len(converted))
 	}
 	// Nothing changes until all have been converted: after an error, a savepoint may yet rescue the transaction.
-	var converted []write
-	for i := range t.buffer.writes.len {
-		if w := *t.buffer.writes.at(i); w.table == buffered {
+	var converted []writeset.Write
+	for i := range t.buffer.Len() {
+		if w := *t.buffer.At(i); w.Table == buffered {
 			var rowErr, baseErr error
-			if w.base != nil {
-				w.baseTime = copies[string(w.key)]
+			if w.Base != nil {
+				w.BaseTime = copies[string(w.Key)]
 			}
-			w.row, rowErr = convert(w.row, w.baseTime, true)
-			w.base, baseErr = convert(w.base, w.baseTime, false)
+			w.Row, rowErr = convert(w.Row, w.BaseTime, true)
+			w.Base, baseErr = convert(w.Base, w.BaseTime, false)
 			if err := cmp.Or(rowErr, baseErr); err != nil {
-				return err
+				return nil, err
 			}
 			converted = append(converted, w)
 		}
 	}
-	for i := range t.buffer.writes.len {
-		if w := t.buffer.writes.at(i); w.table == buffered {
-			next := take(&converted, 1)[0]
-			if !w.superseded {
-				t.buffer.payload += len(next.row) - len(w.row)
-			}
-			w.row, w.base, w.baseTime = next.row, next.base, next.baseTime
-		}
-	}
-	return nil
+	return converted, nil
 }

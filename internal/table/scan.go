@@ -7,10 +7,15 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/pushdown"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -21,6 +26,7 @@ type Scan struct {
 	Table  *catalog.Table
 	Index  *catalog.Index
 	Ranges []Range // in any order, and may overlap; none means no rows
+	Search *Search // nil unless inverted indexes narrow it
 
 	Columns []int      // those that the caller reads; the others are undefined
 	Filter  *expr.Expr // nil passes every row
@@ -32,6 +38,10 @@ type Scan struct {
 	// Limit, if not 0, is how many rows the caller expects to take. It sizes
 	// pages and batches of locks, and does not end the scan.
 	Limit int64
+	// Certain is how many rows the caller will take for sure, if there are so many. Those are read ahead.
+	Certain int64
+	// Top, if set, lets a scan that is not Ordered leave out rows that are not among the first in some order of Columns.
+	Top *pushdown.Top
 
 	Whole bool     // read all columns, and give each row a Ref
 	Lock  *Locking // lock each row, and return its newest version; implies Whole
@@ -61,6 +71,9 @@ type source interface {
 // keys in one lookup or one request for locks.
 const maxBatch = 1024
 
+// maxLockBatch is what that grows to in a long scan that locks its rows. A batch of locks goes to one shard after another.
+const maxLockBatch = 8 * maxBatch
+
 // take removes up to limit elements from the front of a queue.
 func take[T any](queue *[]T, limit int) []T {
 	n := min(limit, len(*queue))
@@ -69,22 +82,24 @@ func take[T any](queue *[]T, limit int) []T {
 	return taken
 }
 
-// Rows is a scan in progress. It does nothing between calls, so it need not be
+// Rows is a scan in progress. Its transaction ends it, so it need not be
 // closed, unless its statement goes on to start many more.
 type Rows struct {
-	stored       *mergeSource   // nil for a read by key
-	lookup       *lookupSource  // nil if the entries have all that is needed
-	locks        *lockSource    // nil unless rows are locked after they are read
-	overlay      *overlaySource // nil unless the transaction has written the table
-	own          *bufferedTable // likewise, but also for a read by key
+	stored       *mergeSource    // nil for a read by key
+	lookup       *lookupSource   // nil if the entries have all that is needed
+	locks        *lockSource     // nil unless rows are locked after they are read
+	overlay      *overlaySource  // nil unless the transaction has written the table
+	own          *writeset.Table // likewise, but also for a read by key
 	source       source
 	statement    *Statement
 	table        *catalog.Table
-	format       *codec.Index   // the index whose entries the source gives
-	filter       *expr.Expr     // what the source has left to apply
-	limit, taken int64          // the scan's Limit, and the rows so far
-	locksAhead   int            // see LockAtMost
-	firstRead    base.Timestamp // see noteFirstRead
+	format       *codec.Index // the index whose entries the source gives
+	filter       *expr.Expr   // what the source has left to apply
+	limit, taken int64        // the scan's Limit, and the rows so far
+	locksAhead   int          // see LockAtMost
+
+	scan   *Scan
+	reader *codec.Reader // of only the columns that are needed; nil until the scan has proved long enough to pay for one
 
 	batch []txn.Entry
 	row   Row
@@ -96,44 +111,70 @@ type Rows struct {
 
 // Next returns the next row, or nil at the end. The Row and its slice of
 // values are reused by the next call. The datums themselves stay valid.
-func (r *Rows) Next(ctx context.Context) (_ *Row, err error) {
+func (r *Rows) Next(ctx context.Context) (*Row, error) {
 	for {
-		if err := r.statement.timeSlice.Step(ctx); err != nil {
+		row, err := r.NextAtHand(ctx)
+		if row != nil || err != nil {
+			return row, err
+		}
+		if err := cmp.Or(r.statement.timeSlice.Step(ctx), r.statement.txn.used.checkNotFollowed(r.table, r.statement.start)); err != nil {
 			return nil, err
 		}
-		if len(r.batch) == 0 {
-			if err := r.statement.checkNotFollowed(r.table); err != nil {
-				return nil, err
-			}
-			r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
-			if err == nil {
-				err = r.statement.confirmOwnRows(ctx)
-			}
-			if err == nil {
-				err = r.statement.checkNewerConstraints(ctx, r.own, r.table)
-			}
-			if err != nil || len(r.batch) == 0 {
-				return nil, err
-			}
+		r.batch, err = r.source.next(ctx, min(r.batchSize(), cmp.Or(r.locksAhead, maxBatch)))
+		if err == nil {
+			err = r.statement.confirmOwnRows(ctx)
 		}
-		e := take(&r.batch, 1)[0]
-		if ok, err := matches(r.statement.env(), r.format, r.filter, e, r.row.Values); err != nil {
+		if err == nil {
+			err = r.statement.checkNewerConstraints(ctx, r.own, r.table)
+		}
+		if err != nil || len(r.batch) == 0 {
 			return nil, err
-		} else if ok {
-			if r.firstRead != 0 && e.Time > r.firstRead {
-				r.statement.txn.noteNewerRow(r.table)
-				r.firstRead = 0
-			}
-			r.taken++
-			r.row.Ref = Ref{e}
-			return &r.row, nil
 		}
 	}
 }
 
+// NextAtHand is Next, but returns nil rather than add to the statement's Work.
+func (r *Rows) NextAtHand(ctx context.Context) (*Row, error) {
+	for len(r.batch) > 0 {
+		if err := r.statement.timeSlice.Step(ctx); err != nil {
+			return nil, err
+		}
+		e := &r.batch[0]
+		r.batch = r.batch[1:]
+		if ok, err := r.matches(e); err != nil {
+			return nil, err
+		} else if ok {
+			r.taken++
+			r.row.Ref.entry = *e
+			return &r.row, nil
+		}
+	}
+	return nil, nil
+}
+
+func (r *Rows) matches(e *txn.Entry) (bool, error) {
+	longScan := int64(64)
+	if invariant.Enabled { // so that small tests notice a caller that reads other columns
+		longScan = 1
+	}
+	if r.reader == nil {
+		if r.taken < longScan || r.scan.whole() {
+			return matches(r.statement.env(), r.format, r.filter, *e, r.row.Values)
+		}
+		r.reader = r.format.Reader(append(r.filter.Columns(), r.scan.Columns...))
+		clear(r.row.Values)
+	}
+	if err := r.reader.Read(e.Key, e.Value, r.row.Values); err != nil || r.filter == nil {
+		return err == nil, err
+	}
+	return r.filter.Holds(r.statement.env(), r.row.Values)
+}
+
 // LockAtMost bounds the rows that the next calls of Next lock at once. A row that is locked and
 // then not taken would be kept from other transactions for no reason.
-func (r *Rows) LockAtMost(rows int64) { r.locksAhead = int(min(rows, maxBatch)) }
+func (r *Rows) LockAtMost(rows int64) {
+	r.locksAhead = int(min(rows, max(r.taken, maxBatch), maxLockBatch))
+}
 
 // Close gives back the memory of a scan that has not been read to its end.
 func (r *Rows) Close() {
@@ -159,7 +200,7 @@ func (s *Statement) Changed(ref Ref) bool { return ref.entry.Time > s.snapshot }
 func (r *Rows) batchSize() int {
 	switch {
 	case r.limit == 0:
-		return maxBatch
+		return maxLockBatch
 	case r.taken < r.limit:
 		return int(min(r.limit-r.taken, maxBatch))
 	}
@@ -180,11 +221,10 @@ type path struct {
 	table *codec.Table
 	index *codec.Index
 
-	byKey   bool           // every range is one primary key
-	covered bool           // the index's entries hold all that is needed
-	own     *bufferedTable // nil if the transaction has not written the table
-
-	firstRead base.Timestamp // see noteFirstRead
+	byKey   bool             // every range is one primary key
+	covered bool             // the index's entries hold all that is needed
+	search  *shardapi.Search // what the shards are sent of the Search
+	own     *writeset.Table  // nil if the transaction has not written the table
 }
 
 func (s *Statement) choosePath(scan *Scan) (path, error) {
@@ -193,14 +233,14 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	if p.index == nil || !s.CanUse(p.index.Index) {
 		return p, fmt.Errorf("table: index %q cannot be read at %d", scan.Index.Name, s.snapshot)
 	}
-	if err := cmp.Or(s.checkHistory(scan.Table), s.checkNotFollowed(scan.Table)); err != nil {
+	if err := cmp.Or(s.checkHistory(scan.Table), s.checkNested(scan.Table), s.txn.used.checkNotFollowed(scan.Table, s.start)); err != nil {
 		return p, err
 	}
 	if s.reader == nil {
 		s.txn.noteScan(scan.Table, scan.Index)
-		p.firstRead = s.noteFirstRead(scan.Table)
-	} else if r := findRead(s.txn.firstReads, scan.Table.Primary().ID); r != nil { // a foreign key's action may destroy a newer row
-		r.reread = true
+		if !s.txn.autocommit {
+			s.txn.used.noteRead(s.schema, scan.Table.ID)
+		}
 	}
 	if p.index.Primary {
 		p.covered = true
@@ -208,8 +248,12 @@ func (s *Statement) choosePath(scan *Scan) (path, error) {
 	} else {
 		p.covered = !p.whole() && p.index.Covers(scan.Columns) && p.index.Covers(scan.Filter.Columns())
 	}
-	if t := s.txn.buffer.find(p.table); t != nil && t.latest.rows > 0 {
+	if t := s.txn.buffer.Find(p.table); t != nil && t.Rows() > 0 {
 		p.own = t
+	}
+	if scan.Search != nil && !p.byKey {
+		err := s.narrow(&p)
+		return p, err
 	}
 	return p, nil
 }
@@ -221,7 +265,7 @@ func (scan *Scan) whole() bool { return scan.Whole || scan.Lock != nil }
 // choosing it. Nor may several keys be locked so: while the statement waits for
 // one, a row could be inserted under another, and it would wait for that as well.
 func (p *path) locksUnread() bool {
-	return p.Lock != nil && p.Filter == nil && p.Residual == nil && len(p.Ranges) == 1
+	return p.Lock.usesNewest() && p.Filter == nil && p.Residual == nil && len(p.Ranges) == 1
 }
 
 // ScanOnly makes the statement read only the entries with some hashes. It is for a statement that does nothing
@@ -270,10 +314,8 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 	}
 	s.readSeveral, s.hasScanned = s.hasScanned || !p.byKey || len(scan.Ranges) > 1, true
 	r.statement, r.table, r.format, r.filter, r.limit, r.own = s, scan.Table, p.index, scan.Filter, scan.Limit, p.own
-	if p.firstRead != 0 { // the entries of an index are no older than its build
-		r.firstRead = max(p.firstRead, p.index.ReadableAt)
-	}
 	width := len(scan.Table.Columns)
+	r.scan = scan
 	r.row.Values = slices.Grow(r.values[:0], width)[:width:width]
 	if p.byKey {
 		r.source = &r.points
@@ -288,7 +330,7 @@ func (r *Rows) Open(s *Statement, scan *Scan) error {
 	if !p.covered {
 		// If the entries alone choose the rows, and each is used in its newest version,
 		// reading a row before locking it would only cost a round trip.
-		locking := scan.Lock != nil && !filtered && s.txn.isolation == txn.ReadCommitted
+		locking := scan.Lock.usesNewest() && !filtered && s.txn.isolation == txn.ReadCommitted
 		r.lookup = &lookupSource{statement: s, path: p, entries: r.source, locking: locking, wide: wideRows{txn: s.txn}}
 		r.source, r.format = r.lookup, p.table.Primary
 		if locking {
@@ -319,6 +361,7 @@ func (r *Rows) openEntries(p path) (err error) {
 		var pushdown []byte
 		pushdown, r.filter = p.pushDown(s.maxPushdownBytes(p.Scan))
 		r.stored = s.newMergeSource(p, spans, pushdown)
+		r.stored.request.OnlyTrims = pushdown != nil && p.Filter == nil && p.Top == nil && s.txn.db.reached(wire.V6)
 		r.source = r.stored
 		if only := s.onlyHashes; only != nil && layout.Range(spans[0].shards[0]) != *only {
 			r.source = &hashFilter{r.stored, p.index, *only}
@@ -380,6 +423,7 @@ type Access struct {
 	Shards    int  // how many are asked for the index's entries
 	AtFirst   bool // more are asked if those do not have enough rows for the limit
 	IndexOnly bool // a secondary index answers without the table
+	Searches  bool // it uses its Search
 }
 
 // Explain says how a scan would read. It may read an occupancy record.
@@ -388,7 +432,7 @@ func (s *Statement) Explain(ctx context.Context, scan *Scan) (Access, error) {
 	if err != nil {
 		return Access{}, nil
 	}
-	access := Access{IndexOnly: p.covered && !p.index.Primary}
+	access := Access{IndexOnly: p.covered && p.index != p.table.Primary, Searches: p.search != nil}
 	var shards []base.ShardID
 	m := s.newMergeSource(p, s.txn.db.spans(p.index, scan.Ranges), nil)
 	for len(m.spans) > 0 && !access.AtFirst && len(shards) < s.txn.db.Shards() {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -135,23 +134,25 @@ func BenchmarkLoad(bench *testing.B) {
 	bench.ReportMetric(float64(next)/bench.Elapsed().Seconds(), "rows/s")
 }
 
-func TestACopyHoldsGarbageCollectionBackBeforeItsDDL(t *testing.T) {
+func TestAScanThatReadsAheadEndsWithItsTransaction(t *testing.T) {
 	t.Parallel()
 	f := start(t)
-	from, to := f.table(f.createTable()), f.createTable()
-	block := f.Begin(txn.ReadCommitted, false)
-	read := must(block.Statement(f.ctx))
-	must(read.Scan(&Scan{Table: from, Index: from.Primary(), Ranges: []Range{{}}}))
-	wantOldest := func(when string, want base.Timestamp) {
-		if oldest := f.txns.OldestSnapshot(); oldest != want {
-			t.Errorf("after %s the oldest snapshot is %d, want %d", when, oldest, want)
+	name := f.createTable()
+	const count = 4 * minRoundBytes / 100
+	var rows [][]datum.Datum
+	for n := range int64(count) {
+		rows = append(rows, newRow(n, 0, n, strings.Repeat("x", 500)))
+	}
+	check(f.load(name, rows...))
+	table, s := f.table(name), f.statement()
+	scan := must(s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Whole: true, Certain: count}))
+	for scan.stored.ahead == nil {
+		if must(scan.Next(f.ctx)) == nil {
+			t.Fatal("no round was read ahead")
 		}
 	}
-	block.EndReads()
-	wantOldest("a read", 0)
-	check(f.insert(block, to, newRow(1, 1, 0, ""), newRow(1, 2, 0, "")))
-	block.EndReads()
-	wantOldest("a copy", read.Snapshot())
-	block.Rollback()
-	wantOldest("the end", 0)
+	s.txn.Rollback()
+	if scan.stored.ahead != nil || f.scanMemory.Used() != 0 {
+		t.Error("the scan goes on")
+	}
 }

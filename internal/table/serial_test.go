@@ -91,7 +91,6 @@ func TestSerializableSeesAPhantomAfterItsTableIsTruncated(t *testing.T) {
 	f := start(t)
 	read, written := f.createTable(&catalog.Index{Keys: keysOn(c)}), f.createTable()
 	reader, id := f.findNothing(read), f.table(read).ID
-	f.publish(func(e *catalog.Edit) { e.TakeOffline(id) })
 	f.publish(func(e *catalog.Edit) { e.Truncate(id, false, 0) })
 	check(f.load(read, newRow(1, 1, 7, "")))
 	check(f.insert(reader, written, newRow(1, 1, 0, "")))

@@ -14,7 +14,7 @@
 //  1. A statement's timestamp lies inside the schema lease that gave it its schema,
 //     so its plan is right however long it runs. It keeps no hold on the lease
 //     meanwhile, and stops if the node has no lease.
-//  2. Writes are buffered as rows. Index entries are derived from them at commit,
+//  2. Writes are buffered as rows (package writeset). Index entries are derived from them at commit,
 //     under the lease held then (derive.go), so an open transaction neither delays
 //     an index change nor is aborted by one.
 //  3. A buffered write keeps the whole row that it replaces, and commits only if
@@ -29,8 +29,9 @@
 // A read turns ranges (ranges.go) into a pipeline of sources (scan.go): stored
 // entries (points.go, merge.go), the transaction's own (overlay.go), their rows
 // (lookup.go), a filter, and locks (lock.go). Filters, aggregates and one-row
-// updates are pushed down to the shards (pushdown.go, aggregate.go, update.go). An index
-// that is routed by range is read in windows (window.go), which its writers make possible (cover.go).
+// updates are pushed down to the shards (pushdown.go, aggregate.go, update.go), where package pushdown
+// runs them. An index that is routed by range is read in windows (window.go), which its writers
+// make possible (cover.go).
 package table
 
 import (
@@ -61,6 +62,9 @@ type Config struct {
 	ScanBytes   int64 // pages that scans have fetched
 
 	Work *quota.Quota // for the expressions of indexes, at commit
+
+	// AwaitHeap, if set, waits a while for the store to give back what it has borrowed of the heap.
+	AwaitHeap func(context.Context)
 }
 
 // A DB is one node's gateway to the cluster's tables.
@@ -73,6 +77,7 @@ type DB struct {
 	sequences *catalog.Sequences
 
 	writeMemory, commitMemory, scanMemory *quota.Quota // see Config
+	awaitHeap                             func(context.Context)
 	wideMemory                            *quota.Quota // see wideRows
 	wideParts                             *quota.Quota
 
@@ -80,7 +85,6 @@ type DB struct {
 	compilations atomic.Int64
 	lostRounds   sync.Map // the set of rounds to which this node has committed an objection
 	records      sync.Map // base.IndexID to *occupancy.Record
-	searches     sync.Map // base.IndexID to *misplacedSearch
 }
 
 // New returns a DB. It has no goroutines of its own.
@@ -88,6 +92,7 @@ func New(config Config) *DB {
 	return &DB{
 		txns: config.Txns, clock: config.Clock, leases: config.Leases, version: config.Version, sequences: config.Sequences,
 		writeMemory:  quota.New(config.BufferBytes),
+		awaitHeap:    config.AwaitHeap,
 		commitMemory: quota.New(config.CommitBytes),
 		scanMemory:   quota.New(config.ScanBytes),
 		wideMemory:   quota.New(wideRowBytes(config.ScanBytes)),
@@ -99,13 +104,6 @@ func New(config Config) *DB {
 
 // Shards returns the number of shards in the cluster.
 func (db *DB) Shards() int { return db.txns.Shards() }
-
-func (db *DB) clusterVersion() wire.Version {
-	if db.version == nil {
-		return wire.Oldest
-	}
-	return db.version()
-}
 
 // reached reports whether every node understands a format version.
 func (db *DB) reached(v wire.Version) bool { return db.version != nil && db.version() >= v }

@@ -1,15 +1,14 @@
 package table
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/expr"
 )
 
@@ -48,20 +47,18 @@ func (s *Statement) checkUnique(ctx context.Context, from int) error {
 	b := &s.txn.buffer
 	var (
 		uniqueKeys []uniqueKey
-		buffered   *bufferedTable
+		buffered   *writeset.Table
 		table      *codec.Table
 		err        error
 	)
-	for i := from; i < b.writes.len; i++ {
-		w := b.writes.at(i)
-		if w.row == nil || w.superseded {
+	for i := from; i < b.Len(); i++ {
+		w := b.At(i)
+		if w.Row == nil || w.Superseded() {
 			continue
 		}
-		if w.table != buffered {
-			buffered, table = w.table, s.txn.db.compile(s.schema.TableByID(w.table.ID))
-			if first := &buffered.checked[0]; first.writes >= s.start {
-				first.table = table // an action may have written under a later definition
-			}
+		if w.Table != buffered {
+			buffered, table = w.Table, s.txn.db.compile(s.schema.TableByID(w.Table.ID))
+			buffered.NoteFirstCheck(s.start, table) // an action may have written under a later definition
 		}
 		if uniqueKeys, err = s.appendUniqueKeys(ctx, uniqueKeys, table, w); err != nil {
 			return err
@@ -79,12 +76,12 @@ func (s *Statement) checkUnique(ctx context.Context, from int) error {
 // appendUniqueKeys appends the unique keys that a write takes and its row did not have
 // before the statement. It fails if another of the transaction's rows has one, or if a
 // published index cannot hold the row.
-func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, table *codec.Table, w *write) ([]uniqueKey, error) {
-	b, before := &s.txn.buffer, w.base
-	if earlier := s.ownWrite(w.table, w.key); earlier != nil {
-		before = earlier.row
+func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, table *codec.Table, w *writeset.Write) ([]uniqueKey, error) {
+	b, before := &s.txn.buffer, w.Base
+	if earlier := s.ownWrite(w.Table, w.Key); earlier != nil {
+		before = earlier.Row
 	} else if before == nil {
-		c, err := s.txn.db.newUniqueKey(table, table.Primary, w.key)
+		c, err := s.txn.db.newUniqueKey(table, table.Primary, w.Key)
 		if err != nil {
 			return nil, err
 		}
@@ -94,11 +91,11 @@ func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey
 		if !index.Published || !index.State.Inserts() || index.ForTarget {
 			continue
 		}
-		value, err := b.newUniqueValue(w, index, before)
+		value, err := w.NewUniqueValue(s.env(), index, before)
 		if err != nil {
 			return nil, err
 		}
-		if value == nil {
+		if value == nil || s.txn.keyChecks.defersUnique(index) {
 			continue
 		}
 		// The commit's refusal is not enough: removing the duplicate again would cascade to the other row's children.
@@ -109,10 +106,10 @@ func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey
 		if err := s.txn.awaitDependenciesIn(ctx, table); err != nil {
 			return nil, err
 		}
-		if holders, err := b.holders(w.table, index, value); err != nil {
+		if holders, err := ownHolders(b, s.env(), w.Table, index, value); err != nil {
 			return nil, err
 		} else if len(holders) > 1 {
-			return nil, index.Duplicate(value)
+			return nil, s.refuse(ctx, index, value)
 		}
 		c, err := s.txn.db.newUniqueKey(table, index, value)
 		if err != nil {
@@ -123,30 +120,9 @@ func (s *Statement) appendUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey
 	return uniqueKeys, nil
 }
 
-// newUniqueValue returns the value that a write takes in an index, or nil if it
-// takes none or had it before.
-func (b *buffer) newUniqueValue(w *write, index *codec.Index, before []byte) ([]byte, error) {
-	deriver := w.table.overlay(index).deriver
-	e, ok, err := deriver.Derive(b.env, w.key, w.row)
-	if !ok || e.UniqueLen == 0 {
-		return nil, err
-	}
-	value := bytes.Clone(e.Key[:e.UniqueLen])
-	if before != nil {
-		old, ok, err := deriver.Derive(b.env, w.key, before)
-		if expr.Interrupted(err) {
-			return nil, err
-		}
-		if ok && bytes.HasPrefix(old.Key, value) {
-			return nil, nil
-		}
-	}
-	return value, nil
-}
-
-// holders returns the entries of the transaction's rows that have a value now.
-func (b *buffer) holders(t *bufferedTable, index *codec.Index, value []byte) ([]txn.Entry, error) {
-	return b.appendEntries(nil, t, index, value, successor(value), b.writes.len)
+// ownHolders returns the entries of the transaction's rows that have a value now.
+func ownHolders(b *writeset.Buffer, env *expr.Env, t *writeset.Table, index *codec.Index, value []byte) ([]txn.Entry, error) {
+	return b.AppendEntries(env, nil, t, index, value, successor(value), b.Len())
 }
 
 // requireFree locks unique keys, and fails if a committed row has one of them.
@@ -175,7 +151,7 @@ func (s *Statement) requireFree(ctx context.Context, uniqueKeys []uniqueKey) err
 		case s.contradictsReads(c, found[i], holder):
 			return errConcurrentUpdate
 		default:
-			return c.index.Duplicate(c.lock.Bytes)
+			return s.refuse(ctx, c.index, c.lock.Bytes)
 		}
 	}
 	return nil
@@ -187,7 +163,7 @@ func (s *Statement) contradictsReads(c uniqueKey, entry, row txn.Entry) bool {
 	if c.index.Primary {
 		taken = codec.InsertTime(row.Value, row.Time)
 	}
-	return taken > s.snapshot && slices.ContainsFunc(s.txn.scanned, func(read scanned) bool { return read.table.ID == c.table.ID })
+	return taken > s.snapshot && slices.ContainsFunc(s.txn.used.scanned, func(read scanned) bool { return read.table.ID == c.table.ID })
 }
 
 // lockHolder is given the entry that lockUniqueKeys has found under a unique value. It locks the committed row that has the
@@ -218,7 +194,7 @@ func (s *Statement) lockHolder(ctx context.Context, c uniqueKey, entry txn.Entry
 func (t *Txn) rowIsUnwritten(c uniqueKey, e txn.Entry) (bool, error) {
 	_, primaryKey, _, err := c.index.Split(e.Key)
 	b := &t.buffer
-	return b.last(b.find(c.table), primaryKey) == none, err
+	return b.Last(b.Find(c.table), primaryKey) == writeset.None, err
 }
 
 // lockUniqueKeys returns the committed entry under each unique key, which may be absent. It locks those that the
@@ -232,7 +208,7 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 		if _, known := s.lockedKeys[c.name()]; known {
 			continue
 		}
-		if c.lock.Prefix && s.txn.db.reached(wire.V3) {
+		if c.lock.Prefix {
 			c.lock.Mode = txn.IfFree
 		}
 		// In an index that is newer than the snapshot, every entry would look like a change.
@@ -246,7 +222,7 @@ func (s *Statement) lockUniqueKeys(ctx context.Context, uniqueKeys []uniqueKey, 
 		held := s.lockedBytes
 		limit := txn.ValueLimit{Bytes: maxLockedBytes - held, Omit: true, Charge: func(bytes int) bool {
 			held += bytes
-			return s.txn.uniqueRows.tryGrowBeforeWait(held)
+			return s.txn.scans.uniqueRows.tryGrowBeforeWait(held)
 		}}
 		if locked, err = s.lock(ctx, locks, txn.Block, limit); err != nil {
 			return nil, err

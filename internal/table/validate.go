@@ -53,7 +53,7 @@ func (t *Txn) validateReference(ctx context.Context, child *catalog.Table, key b
 				more = false
 				break
 			}
-			if value := pick(row.Values, fk.Columns); !value.hasNull() {
+			if value := fk.referredTo(row.Values); !value.hasNull() {
 				values = append(values, value)
 			} else if err := fk.checkNulls(value); err != nil {
 				return err
@@ -71,6 +71,21 @@ func (t *Txn) validateReference(ctx context.Context, child *catalog.Table, key b
 
 // requireParents fails unless the statement sees a row of the parent for each value.
 func (s *Statement) requireParents(ctx context.Context, fk *foreignKey, values []keyValue) error {
+	found := map[string]bool{}
+	err := s.eachParent(ctx, fk, values, false, func(encoded []byte, _ *Row) error {
+		found[string(encoded)] = true
+		return nil
+	})
+	for i := 0; i < len(values) && err == nil; i++ {
+		if !found[string(fk.encode(fk.index, values[i]))] {
+			err = fk.errNoParent(values[i])
+		}
+	}
+	return err
+}
+
+// eachParent visits the rows of the parent that the statement sees under some keys. whole is as in a Scan.
+func (s *Statement) eachParent(ctx context.Context, fk *foreignKey, values []keyValue, whole bool, visit func(encoded []byte, row *Row) error) error {
 	if fk.suspect {
 		return catalog.ErrSuspect(fk.index.Index)
 	}
@@ -78,7 +93,7 @@ func (s *Statement) requireParents(ctx context.Context, fk *foreignKey, values [
 	for i, field := range fk.index.Keys {
 		order[i] = slices.Index(fk.ParentColumns, field.Expr.Index)
 	}
-	scan := &Scan{Table: fk.parent.Table, Index: fk.index.Index, Columns: fk.ParentColumns}
+	scan := &Scan{Table: fk.parent.Table, Index: fk.index.Index, Columns: fk.ParentColumns, Whole: whole}
 	for _, value := range values {
 		scan.Ranges = append(scan.Ranges, Range{Equal: pick(value, order)})
 	}
@@ -87,21 +102,13 @@ func (s *Statement) requireParents(ctx context.Context, fk *foreignKey, values [
 		return err
 	}
 	defer rows.Close()
-	found := map[string]bool{}
 	for {
 		row, err := rows.Next(ctx)
-		if err != nil {
+		if row == nil || err != nil {
 			return err
 		}
-		if row == nil {
-			break
-		}
-		found[string(fk.encode(fk.index, pick(row.Values, fk.ParentColumns)))] = true
-	}
-	for _, value := range values {
-		if !found[string(fk.encode(fk.index, value))] {
-			return fk.errNoParent(value)
+		if err := visit(fk.encode(fk.index, pick(row.Values, fk.ParentColumns)), row); err != nil {
+			return err
 		}
 	}
-	return nil
 }

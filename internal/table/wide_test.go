@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/resource/quota"
+	"ledgerline/internal/schema/catalog"
 )
 
 // firstOfWideRows reads the first row of a scan of rows of 100 KB, without waiting long for memory.
@@ -17,7 +17,7 @@ func (f *fixture) firstOfWideRows(scan Scan) error {
 		check(f.load(name, newRow(id, 0, 0, strings.Repeat("x", 100<<10))))
 	}
 	s := f.statement()
-	scan.Table, scan.Columns = s.Schema().Table(name), allColumns
+	scan.Table, scan.Columns = s.Schema().Table(catalog.InPublic(name)), allColumns
 	scan.Index = scan.Table.Primary()
 	ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
 	defer cancel()
@@ -31,7 +31,7 @@ func (f *fixture) firstOfWideRows(scan Scan) error {
 func TestAScanIsNotLongBecauseItsFirstPagesWereWithheld(t *testing.T) {
 	t.Parallel()
 	f := start(t)
-	f.scanMemory, f.version = quota.New(0), func() wire.Version { return wire.V3 }
+	f.scanMemory = quota.New(0)
 	if err := f.firstOfWideRows(Scan{Ranges: []Range{{}}, Ordered: true, Limit: 1}); err != nil {
 		t.Error(err)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/occupancy"
@@ -77,7 +77,7 @@ func (w *windower) cut(ctx context.Context, rest *span) (window span, more bool,
 	if more && (maxShards == 0 || len(shards) == 0) {
 		return *rest, false, nil
 	}
-	window = span{rest.start, rest.end, shards}
+	window = span{start: rest.start, end: rest.end, shards: shards}
 	if more && w.reverse {
 		window.start = w.index.AppendBucketStart(nil, next+1)
 		rest.end = window.start
@@ -102,7 +102,7 @@ func (w *windower) noteGaps(window span) {
 		if gap.Last == last {
 			part.end = window.end
 		}
-		w.statement.txn.kv.AssumeEmpty(shard.Span{Index: w.index.ID, Start: part.start, End: part.end})
+		w.statement.txn.kv.AssumeEmpty(shardapi.Span{Index: w.index.ID, Start: part.start, End: part.end})
 	}
 }
 
@@ -128,10 +128,16 @@ func (w *windower) runsOf(ctx context.Context, s span, bounded bool) (_ occupanc
 		if bounded && w.windows == 0 && !start.IsNull() && record.Known().Covers(occupancy.Run{First: start, Last: start}) {
 			return occupancy.Set{all}, nil
 		}
-		if err := w.statement.addWork(Work{Calls: 1, Fetches: 1, Shards: 1}); err != nil {
+		if err := w.statement.work.add(Work{Calls: 1, Fetches: 1, Shards: 1}); err != nil {
+			return nil, err
+		}
+		if err := w.statement.reads().SettleSnapshot(ctx); err != nil {
 			return nil, err
 		}
 		if w.occupied, err = record.Read(ctx, w.statement.snapshot); err != nil {
+			return nil, err
+		}
+		if err := w.statement.ConfirmIndexes(ctx); err != nil {
 			return nil, err
 		}
 		w.read = true

@@ -15,10 +15,11 @@ type Work struct {
 }
 
 // The cost of each kind of work, in units of one entry. The planner estimates in the same units.
+// A fetch takes less than this from the row cache, and several times as much from the store.
 const (
 	CallCost    = 20.0
-	RequestCost = 4.0
-	FetchCost   = 4.0
+	RequestCost = 7.0
+	FetchCost   = 7.0
 )
 
 // Cost adds the work up.
@@ -26,29 +27,35 @@ func (w Work) Cost() float64 {
 	return CallCost*float64(w.Calls) + RequestCost*float64(w.Requests) + float64(w.Entries) + FetchCost*float64(w.Fetches)
 }
 
+// A workMeter counts a statement's work against its limit.
+type workMeter struct {
+	Work
+	limit float64 // on its cost, or 0
+}
+
 // Work returns the statement's work so far.
-func (s *Statement) Work() Work { return s.work }
+func (s *Statement) Work() Work { return s.work.Work }
 
 // ErrOverWorked stops a scan that was about to pass the statement's limit. The scan cannot go on.
 var ErrOverWorked = errors.New("table: the limit on work has been reached")
 
 // LimitWork makes reads fail with ErrOverWorked once the statement's work costs so much. 0 lifts the limit.
-func (s *Statement) LimitWork(cost float64) { s.workLimit = cost }
+func (s *Statement) LimitWork(cost float64) { s.work.limit = cost }
 
-// workLeft returns for how many entries the limit leaves room, and at least 1.
-func (s *Statement) workLeft() int {
-	if s.workLimit == 0 {
+// entriesLeft returns for how many entries the limit leaves room, and at least 1.
+func (m *workMeter) entriesLeft() int {
+	if m.limit == 0 {
 		return math.MaxInt
 	}
-	return int(min(max(s.workLimit-s.work.Cost(), 1), math.MaxInt32))
+	return int(min(max(m.limit-m.Cost(), 1), math.MaxInt32))
 }
 
-// addWork counts work that is about to be done.
-func (s *Statement) addWork(w Work) error {
-	if s.workLimit > 0 && s.work.Cost()+w.Cost() > s.workLimit {
+// add counts work that is about to be done.
+func (m *workMeter) add(w Work) error {
+	if m.limit > 0 && m.Cost()+w.Cost() > m.limit {
 		return ErrOverWorked
 	}
-	s.work = Work{s.work.Calls + w.Calls, s.work.Requests + w.Requests, s.work.Entries + w.Entries, s.work.Fetches + w.Fetches, s.work.Shards + w.Shards}
+	m.Work = Work{m.Calls + w.Calls, m.Requests + w.Requests, m.Entries + w.Entries, m.Fetches + w.Fetches, m.Shards + w.Shards}
 	return nil
 }
 

@@ -3,6 +3,6 @@
 //
 //	go test -tags acceptance ./test/acceptance
 //
-// They need chromium, psql, curl, promtool and systemd-analyze. A test fails if its tool is
+// They need chromium, certutil, psql, curl, promtool and systemd-analyze. A test fails if its tool is
 // missing. .ci/run installs them all.
 package acceptance

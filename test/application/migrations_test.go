@@ -45,7 +45,7 @@ var migrations = [][]string{
 var tables = []string{"accounts", "transfers", "tallies", "parents", "children", "events"}
 
 // A migration may meet another, or be cancelled.
-var migrationErrors = []pgerr.Code{"55006", "57014", "2D000", "40003"}
+var migrationErrors = []pgerr.Code{"55006", "57014", "40003"}
 
 func (a *application) startMigrations() {
 	for i := range 2 {

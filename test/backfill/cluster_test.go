@@ -108,6 +108,15 @@ func (c *cluster) release(point string) {
 	}
 }
 
+// releaseTogether lets the nodes go on once each is held at a point. Until then none counts as a straggler, however late it is.
+func (c *cluster) releaseTogether(point string) {
+	c.t.Helper()
+	for _, n := range c.Nodes {
+		n.Point(point).AwaitHeld()
+	}
+	c.release(point)
+}
+
 // other returns the node after n.
 func (c *cluster) other(n *testcluster.Node) *testcluster.Node { return c.Nodes[n.ID%len(c.Nodes)] }
 

@@ -3,6 +3,7 @@ package backfill
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
@@ -11,6 +12,7 @@ import (
 // A machine is lost at each stage of a build, and stays away until it is done.
 // The others redo its share and keep their own. Then it comes back, and leads.
 func TestMachineLostDuringBuild(t *testing.T) {
+	t.Parallel()
 	const shards = 6
 	kill, pause := (*testcluster.Node).Kill, (*testcluster.Node).Pause
 	wipe := func(n *testcluster.Node) { n.Kill(); n.WipeDisk() }
@@ -27,7 +29,7 @@ func TestMachineLostDuringBuild(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, conn := start(t, shards, "spool.spill")
-			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true})
+			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true, Retention: time.Second})
 			c.hold(loss.point)
 			c.hold("change.pinned")
 			job := detach(conn)
@@ -64,12 +66,13 @@ func TestMachineLostDuringBuild(t *testing.T) {
 func TestSlowMachineIsOvertaken(t *testing.T) {
 	c, conn := start(t, 6)
 	slow := c.Nodes[1]
-	slow.Point("backfill.scan").Hold()
+	c.hold("backfill.scan")
 	slow.Point("backfill.load").Hold()
-	conn.Do(createIndex)
-	if slow.Point("backfill.scan").Held() == 0 {
-		t.Error("the slow machine was given nothing")
-	}
+	job := detach(conn)
+	slow.Point("backfill.scan").AwaitHeld() // or the others might finish before it has heard of the build
+	c.Nodes[0].Point("backfill.scan").Release()
+	c.Nodes[2].Point("backfill.scan").Release()
+	c.awaitJob(conn, job, "done")
 	slow.Point("backfill.scan").Release()
 	slow.Point("backfill.load").Release()
 	c.checkReplica(slow)

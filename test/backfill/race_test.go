@@ -54,13 +54,15 @@ func TestTheRace(t *testing.T) {
 // tombstones are old. Only the pin keeps those tombstones, and the side log: without it, the rows
 // come back to life in the index, and the hash at the snapshot sees nothing.
 func TestPinKeepsTombstones(t *testing.T) {
+	t.Parallel()
 	for name, want := range map[string]struct {
 		faults  []string
 		extra   int64
 		garbage int // what each deletion leaves: a row's version and tombstone, and perhaps its entry's tombstone
 	}{
 		"pinned":                       {},
-		"unpinned":                     {[]string{"shard.no-pin"}, rows / 2, 2},
+		"pinned, without a read-ahead": {faults: []string{"catchup.no-read-ahead"}},
+		"unpinned":                     {[]string{"shard.no-pin", "catchup.no-read-ahead"}, rows / 2, 2},
 		"pinned, without a side log":   {faults: []string{"change.no-side-log"}},
 		"unpinned, without a side log": {[]string{"shard.no-pin", "change.no-side-log"}, rows / 2, 3},
 	} {
@@ -96,8 +98,10 @@ func TestTrapLaggingFollowerScans(t *testing.T) {
 	straggler.Point("shard.apply").Hold()
 	conn.Do("DELETE FROM orders WHERE id % 2 = 0")
 
+	c.hold("backfill.scan")
 	c.hold("backfill.between-phases")
 	job := detach(conn)
+	c.releaseTogether("backfill.scan")
 	c.awaitHeld("backfill.between-phases")
 	if asked, scanned := straggler.Point("backfill.scan").Hits(), straggler.Point("backfill.scanned").Hits(); asked == 0 || scanned > 0 {
 		t.Errorf("the straggler was asked for %d scans, and made %d", asked, scanned)
@@ -178,6 +182,7 @@ func TestCheckIndexCountsExactly(t *testing.T) {
 // An entry whose row was deleted below the snapshot is in no backfilled SST. It is a live
 // write, and the verification must still see it, even on a shard that gets no SST.
 func TestVerificationSeesLiveWrites(t *testing.T) {
+	t.Parallel()
 	for name, deleted := range map[string]string{"beside an SST": "id = -1", "alone": "true"} {
 		t.Run(name, func(t *testing.T) {
 			c, conn := start(t, 2, "change.no-side-log") // or no write would come before the snapshot

@@ -10,7 +10,12 @@ import (
 
 func TestEveryNodeWorksAndSpills(t *testing.T) {
 	c, conn := start(t, 6, "spool.spill")
-	conn.Do(createIndex)
+	c.hold("backfill.scanned")
+	c.hold("backfill.written")
+	job := detach(conn)
+	c.releaseTogether("backfill.scanned")
+	c.releaseTogether("backfill.written")
+	c.awaitJob(conn, job, "done")
 	for _, n := range c.Nodes {
 		for _, name := range []string{"ledgerline_backfill_scanned_rows_total", "ledgerline_backfill_loaded_entries_total"} {
 			if done := n.Metric(name); done == 0 || done >= rows {

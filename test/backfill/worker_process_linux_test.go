@@ -31,6 +31,7 @@ func workerOf(n *testcluster.Node) int {
 
 // The worker is lost in the middle of each stage. One that is stopped stands for one that gets no CPU.
 func TestLosingTheWorkerProcessCostsARetry(t *testing.T) {
+	t.Parallel()
 	for name, loss := range map[string]struct {
 		after  string
 		signal syscall.Signal
@@ -52,7 +53,7 @@ func TestLosingTheWorkerProcessCostsARetry(t *testing.T) {
 			c.awaitHeld("backfill.yield")
 
 			worker := workerOf(node)
-			if attributes, err := unix.SchedGetAttr(worker, 0); worker == 0 || err != nil || attributes.Policy != unix.SCHED_BATCH {
+			if attributes, err := unix.SchedGetAttr(worker, 0); worker == 0 || err != nil || attributes.Policy != unix.SCHED_BATCH && attributes.Policy != unix.SCHED_IDLE {
 				t.Fatalf("the worker process %d is scheduled as %+v (%v)", worker, attributes, err)
 			}
 			if err := syscall.Kill(worker, loss.signal); err != nil {

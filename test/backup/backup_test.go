@@ -61,6 +61,7 @@ const everything = `
 	CREATE INDEX beside_its_row ON kinds (day) WITH (route_by = 'id');
 	CREATE MATERIALIZED VIEW tally (what) AS SELECT word, count(*) FROM keyless GROUP BY 1; CREATE UNIQUE INDEX ON tally (what); CREATE MATERIALIZED VIEW unfilled AS TABLE tally WITH NO DATA;
 	COMMENT ON MATERIALIZED VIEW tally IS 'words';
+	ALTER TABLE kinds ADD UNIQUE NULLS NOT DISTINCT (small, id) WITH (route_by = 'id') INITIALLY DEFERRED; CREATE UNIQUE INDEX ON kinds (day, id) NULLS NOT DISTINCT WITH (route_by = 'id');
 	ALTER TABLE kinds ADD FOREIGN KEY (id) REFERENCES kinds ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED;
 	ALTER TABLE keyless ADD FOREIGN KEY (kind) REFERENCES kinds NOT VALID; ALTER TABLE empty ADD u uuid, ADD FOREIGN KEY (id, u) REFERENCES kinds (id, u) MATCH FULL ON DELETE SET NULL (u);
 	CREATE TABLE ranged (id int PRIMARY KEY WITH (route_by = 'range(id, 10)'), at timestamp UNIQUE WITH (route_by = 'range(at, 1.5 s)'), n int);
@@ -72,6 +73,8 @@ const everything = `
 	ALTER SEQUENCE tickets OWNED BY newer.ticket; ALTER SEQUENCE newer_id_seq RENAME TO "Numbers";
 	INSERT INTO newer (ms, doc, raw, ip) VALUES ('{low,"it''s ok"}', '{"a": "\t\\"}', E'{\n"a" : 1.0}', '::1/64');
 	CREATE INDEX by_key ON newer ((doc ->> 'a') text_pattern_ops) WHERE m > 'low';
+	ALTER TABLE newer ADD words tsvector DEFAULT 'a:1B b', ADD wanted tsquery DEFAULT 'a:* <2> !b';
+	CREATE INDEX inverted ON newer USING gin (m, ms, doc jsonb_path_ops, (doc ->> 'a') gin_trgm_ops, (setweight(to_tsvector('english', raw), 'A') || words));
 	CREATE VIEW outermost AS SELECT 1::int8 AS number; CREATE VIEW moods (number) AS SELECT * FROM newer WHERE m <> 'low'::"Mood";
 	CREATE OR REPLACE VIEW outermost AS SELECT number FROM moods; ALTER TABLE newer RENAME ip TO address; ALTER TABLE newer ADD later int;
 	ALTER TABLE kinds DROP at, ADD later text DEFAULT 'since', ADD CHECK (small > 0 OR id > 3) NOT VALID;
@@ -88,7 +91,7 @@ func TestEverythingComesBackOnAClusterOfAnotherSize(t *testing.T) {
 	describe := func(conn *testcluster.Conn) (all []string) {
 		for _, query := range []string{
 			"SELECT * FROM kinds", `SELECT * FROM "Odd ""name"""`, "SELECT word, kind, count(*) FROM keyless GROUP BY 1, 2", "SELECT * FROM bare",
-			"SELECT * FROM tally", "SELECT matviewname, ispopulated FROM pg_matviews",
+			"SELECT * FROM tally", "SELECT conname, condeferred, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'u'", "SELECT matviewname, ispopulated FROM pg_matviews",
 			"SELECT * FROM newer, moods, outermost", "SELECT * FROM tickets, unused", "SELECT seqrelid::regclass, seqtypid, seqstart, seqmax, seqcycle FROM pg_sequence",
 			"SELECT CASE kind WHEN 'view' THEN name ELSE statement END FROM ledgerline.definitions",
 			"SELECT tablename, tableowner FROM pg_tables", "SELECT description FROM pg_description", "SELECT name, state, visible FROM ledgerline.indexes",

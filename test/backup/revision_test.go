@@ -4,17 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
-	"syscall"
 	"testing"
 
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -22,10 +18,13 @@ import (
 // For 'aab' this is 'aa' in format version 3, and empty since version 4. For 'b' it is empty in both.
 const group = "substring(s from '(a*)+b')"
 
+// migrated is true once statements call the newest functions, and by_group is the only index that is left of its rebuilds.
+const migrated = `SELECT 'é' ~ '\w' AND bool_and(name = 'by_group' AND invalid LIKE '%duplicates') FROM ledgerline.indexes WHERE name LIKE 'by_group%'`
+
 // A restore makes checks and indexes from their text, so with the corrected functions, which the rows may violate.
 func TestRowsThatMetOnlyAPatternsFormerValuesAreRestored(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"version.previous"}})
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Release: testcluster.Releases[0]})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (id serial, s text CONSTRAINT plain CHECK (s ~ 'b$') CONSTRAINT former CHECK (s = 'b' OR " + group + " = 'aa'))")
 	conn.Do("CREATE UNIQUE INDEX by_group ON t (" + group + ")")
@@ -33,13 +32,16 @@ func TestRowsThatMetOnlyAPatternsFormerValuesAreRestored(t *testing.T) {
 	conn.Do("COMMENT ON INDEX by_group IS 'a comment'")
 	conn.Do("INSERT INTO t (s) VALUES ('aab'), ('b')")
 	n := c.Node(1)
-	n.Argv = slices.Concat([]string{must(exec.LookPath("env")), fault.Variable + "="}, n.Argv)
-	<-n.Signal(syscall.SIGTERM)
+	n.Stop()
+	n.Upgrade()
 	n.Restart()
 	conn = n.Connect()
-	testcluster.Eventually(t, "the version to rise", func() error {
-		if got := conn.Int("SELECT cluster_version FROM ledgerline.nodes"); got != int64(wire.Newest) {
-			return fmt.Errorf("it is %d", got)
+	testcluster.Eventually(t, "the migration", func() error {
+		if conn.Text("SELECT convalidated FROM pg_constraint WHERE conname = 'former'") != "f" {
+			return errors.New("the check is still valid")
+		}
+		if conn.Text(migrated) != "t" {
+			return errors.New("the index has yet to be replaced")
 		}
 		return nil
 	})
@@ -115,7 +117,7 @@ func TestAViewThatCannotBePrintedStopsNeitherABackupNorItsRestore(t *testing.T) 
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE t (n int); INSERT INTO t VALUES (1)")
-	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN pg_am ON to_json(t) IS NOT NULL) j; CREATE VIEW above AS TABLE whole; CREATE VIEW other AS TABLE t")
+	conn.Do("CREATE VIEW whole AS SELECT 1 FROM (SELECT * FROM (t JOIN t AS u ON to_json(t) IS NOT NULL) j) AS twice; CREATE VIEW above AS TABLE whole; CREATE VIEW other AS TABLE t")
 	conn.Do("ALTER TABLE t ADD later int")
 	dir := t.TempDir()
 	must(backup.Backup(t.Context(), options(c, dir)))

@@ -14,7 +14,7 @@ import (
 
 // The cases share one cluster, and each has a table t of its own.
 func TestAlterTable(t *testing.T) {
-	f := start(t, testcluster.Options{Shards: 2})
+	f := start(t, testcluster.Options{Shards: 2, Faults: withoutElections})
 	for name, run := range map[string]func(*fixture){
 		"writes go on":                  alterUnderTraffic,
 		"open transactions":             alterBesideOpenTransactions,
@@ -94,7 +94,7 @@ func ownRowsGetVolatileDefaults(f *fixture) {
 	f.wantRows("SELECT u::text FROM t WHERE id = 4", seen)
 	undoer.Do("SELECT 1 FROM t; ROLLBACK TO s; UPDATE t SET a = 51 WHERE id = 5; COMMIT")
 
-	point := f.hold("change.publishing")
+	point := f.holdAnywhere("change.publishing")
 	altered := f.owner.Connect().Go("ALTER TABLE t ALTER u TYPE text")
 	point.AwaitHeld()
 	early.Do("COMMIT")
@@ -191,12 +191,12 @@ func lockAtTheEndOfARewrite(f *fixture) {
 	before.Do(book)
 
 	// A commit on another node keeps the table offline.
-	closed := f.hold("change.closed")
+	closed := f.holdAnywhere("change.closed")
 	altered := f.owner.Connect().Go("ALTER TABLE t ALTER a TYPE text")
 	closed.AwaitHeld()
 	f.admin.Do("SELECT count(*) FROM ledgerline.jobs") // which waits for the versions of the jobs
 	built := version(f.bystander) + 1
-	swapping := f.hold("change.table")
+	swapping := f.holdAnywhere("change.table")
 	closed.Release()
 	swapping.AwaitHeld()
 	f.awaitVersion(f.victim, built)
@@ -305,13 +305,13 @@ func cursorBesideARewrite(f *fixture) {
 // rekeyAChild deletes parents while the child's new primary index, which begins with the foreign key, is still empty.
 func rekeyAChild(f *fixture) {
 	f.admin.Do("CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES (1, 1), (2, 2)")
-	unique := f.hold("change.closed") // the first build only checks that the new keys are unique
+	unique := f.holdAnywhere("change.closed") // the first build only checks that the new keys are unique
 	altered := f.owner.Connect().Go("ALTER TABLE child DROP CONSTRAINT child_pkey, ADD PRIMARY KEY (parent, id)")
 	unique.AwaitHeld()
-	point := f.hold("change.settled")
+	point := f.holdAnywhere("change.settled")
 	unique.Release()
 	point.AwaitHeld()
-	f.admin.Fails(pgerr.ObjectInUse, "REINDEX TABLE child")
+	f.admin.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 100; REINDEX TABLE child")
 	f.admin.Do("DELETE FROM t WHERE id = 1")
 	f.wantRows("SELECT id FROM child", "2")
 	point.Release()
@@ -426,11 +426,11 @@ func unfinishedConstraintRefusesNothing(f *fixture) {
 	for commands, code := range map[string]pgerr.Code{
 		"ADD CHECK (a IS NOT NULL)": pgerr.CheckViolation, "ALTER a SET NOT NULL": pgerr.NotNullViolation, "ALTER a TYPE int USING 1 / coalesce(a, 0)": pgerr.DivisionByZero,
 	} {
-		point := f.hold("change.publishing")
+		point := f.holdAnywhere("change.publishing")
 		altered := f.owner.Connect().Go("ALTER TABLE t ADD b int, " + commands)
 		point.AwaitHeld()
 		f.victim.Connect().Do("UPDATE t SET a = NULL WHERE id = 1")
-		f.admin.Fails(pgerr.ObjectInUse, "ALTER TABLE t ADD c int")
+		f.admin.Fails(pgerr.LockNotAvailable, "SET LOCAL lock_timeout = 100; ALTER TABLE t ADD c int")
 		point.Release()
 		f.want(commands, testcluster.Code(<-altered), code)
 		f.admin.Do("UPDATE t SET a = 1 WHERE id = 1")
@@ -455,10 +455,10 @@ func earlierBuildsRefuseNothing(f *fixture) {
 		{"DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "settled", duplicate, pgerr.UniqueViolation},
 		{"DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a)", "publishing", "INSERT INTO t VALUES (4, 7), (5, 7)", pgerr.UniqueViolation},
 	} {
-		first := f.hold("change.closed")
+		first := f.holdAnywhere("change.closed")
 		altered := f.owner.Connect().Go("ALTER TABLE t " + test.commands)
 		first.AwaitHeld()
-		later := f.hold("change." + test.point)
+		later := f.holdAnywhere("change." + test.point)
 		first.Release()
 		later.AwaitHeld()
 		f.victim.Connect().Do(test.write)
@@ -468,10 +468,10 @@ func earlierBuildsRefuseNothing(f *fixture) {
 	}
 
 	// The last gate closes the first too.
-	first := f.hold("change.closed")
+	first := f.holdAnywhere("change.closed")
 	altered := f.owner.Connect().Go("ALTER TABLE t ADD UNIQUE (a), ADD UNIQUE (a, id)")
 	first.AwaitHeld()
-	second := f.hold("change.publishing")
+	second := f.holdAnywhere("change.publishing")
 	first.Release()
 	second.AwaitHeld()
 	first.Hold()
@@ -513,12 +513,12 @@ func TestAFreedValueFailsNoAlterTable(t *testing.T) {
 func TestKnownBugARewriteHoldsUpWritesAtItsEnd(t *testing.T) {
 	f := start(t, testcluster.Options{Shards: 2})
 	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
-	closed := f.hold("change.closed")
+	closed := f.holdAnywhere("change.closed")
 	altered := f.owner.Connect().Go("ALTER TABLE t ALTER a TYPE text")
 	closed.AwaitHeld()
 	f.admin.Do("SELECT count(*) FROM ledgerline.jobs") // which waits for the versions of the jobs
 	built := version(f.bystander) + 1
-	swapping := f.hold("change.table")
+	swapping := f.holdAnywhere("change.table")
 	closed.Release()
 	swapping.AwaitHeld()
 	f.awaitVersion(f.victim, built)
@@ -542,7 +542,7 @@ func TestKnownBugARewriteHoldsUpWritesAtItsEnd(t *testing.T) {
 
 func alterIsCancelled(f *fixture) {
 	for _, point := range []string{"filling", "pinned", "up.write-only", "publishing"} {
-		held := f.hold("change." + point)
+		held := f.holdAnywhere("change." + point)
 		id := f.detach(f.victim, "ALTER TABLE t ADD n serial UNIQUE, ALTER a TYPE text")
 		held.AwaitHeld()
 		f.want("status", f.job(id, "status"), "running")
@@ -561,19 +561,26 @@ func alterIsCancelled(f *fixture) {
 
 func migrationsConflict(f *fixture) {
 	first, second := f.victim.Connect(), f.owner.Connect()
-	for statement, code := range map[string]pgerr.Code{
-		"ALTER TABLE t ADD IF NOT EXISTS b int": pgerr.SerializationFailure, "CREATE TABLE twice (a int)": pgerr.DuplicateTable,
-	} {
-		first.Do("BEGIN; " + statement)
-		second.Do("BEGIN; INSERT INTO t VALUES (9); " + statement)
-		first.Do("COMMIT")
-		second.Fails(code, "COMMIT")
-		f.wantRows("SELECT count(*) FROM t", "3")
-	}
+	queued := f.owner.Point("tablelock.wait")
+	before := queued.Hits()
+	first.Do("BEGIN; ALTER TABLE t ADD b int")
+	altered := second.Go("BEGIN; INSERT INTO t VALUES (9); ALTER TABLE t ADD b int")
+	queued.AwaitHits(before + 1)
+	first.Do("COMMIT")
+	f.want("the second ALTER TABLE", testcluster.Code(<-altered), pgerr.DuplicateColumn)
+	second.Do("COMMIT")
+	f.wantRows("SELECT count(*) FROM t", "3")
+
+	first.Do("BEGIN; CREATE TABLE twice (a int)")
+	second.Do("BEGIN; INSERT INTO t VALUES (9); CREATE TABLE twice (a int)")
+	first.Do("COMMIT")
+	second.Fails(pgerr.DuplicateTable, "COMMIT")
+	f.wantRows("SELECT count(*) FROM t", "3")
+
 	// The table was empty when its constraint was added, but is not at the commit.
 	first.Do("BEGIN; INSERT INTO t VALUES (9); ALTER TABLE twice ALTER a SET NOT NULL")
 	second.Do("INSERT INTO twice VALUES (NULL)")
-	first.Fails(pgerr.SerializationFailure, "COMMIT")
+	first.Fails(pgerr.NotNullViolation, "COMMIT")
 	f.wantRows("SELECT count(*) FROM t", "3")
 	second.Do("INSERT INTO twice VALUES (NULL); DROP TABLE twice")
 }

@@ -27,11 +27,14 @@ const (
 
 var withShortLease = []string{"--lease", shortLease.String()}
 
+// withoutElections is for a test that fails no node, and expects every row lock to last. A leader that stalls would lose them.
+var withoutElections = []string{"replica.long-election-timeout"}
+
 // A fixture is a cluster of three nodes with the table orders loaded.
 type fixture struct {
 	*testing.T
 	*testcluster.Cluster
-	// The nodes by role. Only a test that disturbs the owner sees it change.
+	// The nodes by role. Another node takes over from an owner that is silent for two seconds.
 	owner, bystander, victim *testcluster.Node
 	admin                    *testcluster.Conn // to the bystander
 }
@@ -125,6 +128,14 @@ func (f *fixture) hold(point string) *testcluster.Point {
 	p := f.owner.Point(point)
 	p.Hold()
 	return p
+}
+
+// holdAnywhere is hold for a test that disturbs no node. It does not matter to it which node is the owner,
+// or that another takes over from one that stalls for two seconds.
+func (f *fixture) holdAnywhere(name string) testcluster.Points {
+	points := f.Points(name)
+	points.Hold()
+	return points
 }
 
 // awaitServing waits until every node, and every shard, answers again.

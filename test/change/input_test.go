@@ -61,7 +61,7 @@ func TestTrapUnderivableEntryFailsTheJobAndNotTheWrite(t *testing.T) {
 	} {
 		create := "CREATE INDEX fragile ON orders (" + c.key + ")"
 		for _, point := range []string{"fenced", "built", "publishing"} {
-			p := f.hold("change." + point)
+			p := f.holdAnywhere("change." + point)
 			id := f.detach(f.bystander, create)
 			p.AwaitHeld()
 			writer.Do("INSERT INTO orders VALUES ($1, 0, $1, $2)", free, c.note)
@@ -80,7 +80,7 @@ func TestTrapUnderivableEntryFailsTheJobAndNotTheWrite(t *testing.T) {
 func TestOtherChangesDuringABuild(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	load := f.strictTraffic()
-	pinned := f.hold("change.pinned")
+	pinned := f.holdAnywhere("change.pinned")
 	id := f.detach(f.victim, createBuyer)
 	pinned.AwaitHeld()
 	for _, statement := range []string{"DROP TABLE orders", "TRUNCATE orders", "DROP INDEX by_buyer", "ALTER INDEX by_buyer SET (visible = false)"} {
@@ -185,12 +185,12 @@ func TestAChangeToSeveralObjectsDoesNotStopHalfWay(t *testing.T) {
 	pinned.Release()
 	f.awaitEnd(id, "done")
 
-	queued := f.owner.Point("change.queued")
-	queued.HoldNext()
+	f.admin.Do("BEGIN; DROP TABLE orders")
+	queued := f.victim.Point("tablelock.wait")
+	before := queued.Hits()
 	truncated := f.victim.Connect().Go("TRUNCATE first, orders")
-	queued.AwaitHeld()
-	f.admin.Do("DROP TABLE orders")
-	queued.Release()
+	queued.AwaitHits(before + 1)
+	f.admin.Do("COMMIT")
 	f.want("the code", testcluster.Code(<-truncated), pgerr.UndefinedTable)
 	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(1))
 
@@ -206,8 +206,13 @@ func TestAChangeToSeveralObjectsDoesNotStopHalfWay(t *testing.T) {
 	f.want("rows", f.admin.Int("SELECT count(*) FROM first"), int64(0))
 }
 
+// The row's lock must last until the deadlock is found. Another node would take it from one that stalls for a second.
 func TestIfNotExistsDoesNotWaitForAJobThatWaitsForItsLocks(t *testing.T) {
-	f := start(t, testcluster.Options{Shards: 2})
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 2}) // the job reaches its point on the shard without the locked row
+	n := c.Node(1)
+	f := &fixture{T: t, Cluster: c, owner: n, victim: n, admin: n.Connect()}
+	traffic.Load(f.admin, loadedRows)
 	block := f.victim.Connect()
 	block.Do("SET statement_timeout = '1min'")
 	block.Do("BEGIN")
@@ -216,7 +221,7 @@ func TestIfNotExistsDoesNotWaitForAJobThatWaitsForItsLocks(t *testing.T) {
 	altered := f.owner.Connect().Go("ALTER TABLE orders ADD number serial CONSTRAINT by_number UNIQUE")
 	filling.AwaitHeld()
 	filling.Release()
-	block.Fails(pgerr.ObjectInUse, "CREATE INDEX IF NOT EXISTS by_number ON orders (code)")
+	block.Fails(pgerr.DeadlockDetected, "CREATE INDEX IF NOT EXISTS by_number ON orders (code)")
 	block.Do("ROLLBACK")
 	f.must(<-altered)
 }

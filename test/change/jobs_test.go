@@ -139,7 +139,7 @@ func TestCancelledDuringARollback(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	load := f.strictTraffic()
 	for _, point := range []string{"down.backfilled", "down.delete-only", "down.absent"} {
-		p := f.hold("change." + point)
+		p := f.holdAnywhere("change." + point)
 		id := f.detach(f.victim, "CREATE UNIQUE INDEX by_buyer ON orders (buyer)")
 		p.AwaitHeld()
 		if err := f.admin.Try("SELECT ledgerline.cancel_job($1)", id); err != nil {
@@ -161,7 +161,7 @@ func TestCancelledInEveryState(t *testing.T) {
 	const cancel = "SELECT ledgerline.cancel_job($1)"
 	for i, point := range buildPoints {
 		t.Log("cancelling at", point)
-		p := f.hold("change." + point)
+		p := f.holdAnywhere("change." + point)
 		id := f.detach(f.victim, createCode)
 		p.AwaitHeld()
 		load.AwaitWrites(10)
@@ -179,7 +179,7 @@ func TestCancelledInEveryState(t *testing.T) {
 	}
 	for _, point := range dropPoints {
 		for _, step := range [][2]string{{"up.readable", createCode}, {point, "DROP INDEX by_code"}} {
-			p := f.hold("change." + step[0])
+			p := f.holdAnywhere("change." + step[0])
 			id := f.detach(f.victim, step[1])
 			p.AwaitHeld()
 			f.admin.Fails(pgerr.NotInPrerequisiteState, cancel, id)

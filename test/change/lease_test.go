@@ -76,9 +76,23 @@ var countMarked = fmt.Sprintf("SELECT count(*) FROM orders WHERE buyer >= %d", t
 
 // The trap: a reader plans on an index and is paused; the index is dropped and
 // its keys are removed. The reader may fail, but must not return a part of the rows.
-func TestSleeperReader(t *testing.T) {
+func TestSleeperReader(t *testing.T) { readAfterSleeping(t, fixSnapshot) }
+
+const fixSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM orders WHERE id = 1"
+
+// Outside a block, the query has yet to confirm its snapshot. So it may also run again, and return all the rows.
+func TestSleeperReaderOutsideABlock(t *testing.T) { readAfterSleeping(t, "") }
+
+// So may a block's query at READ COMMITTED.
+func TestSleeperReaderAtReadCommitted(t *testing.T) { readAfterSleeping(t, "BEGIN") }
+
+func readAfterSleeping(t *testing.T, begin string) {
+	inBlock := begin != ""
 	f := start(t, testcluster.Options{Flags: append(withShortLease, "--retention", "1s")})
 	paused := f.markRows(f.victim)
+	if inBlock {
+		paused.Do(begin)
+	}
 	load := f.tolerantTraffic(f.owner, f.bystander)
 	f.victim.Point("table.scan").PauseNode()
 	result := count(t, paused, countMarked)
@@ -90,10 +104,14 @@ func TestSleeperReader(t *testing.T) {
 	})
 	f.victim.Resume()
 	rows, err := result()
-	if code := testcluster.Code(err); code != pgerr.SnapshotTooOld && code != pgerr.CannotConnectNow {
+	ranAgain := begin != fixSnapshot && err == nil && rows == markedRows
+	if code := testcluster.Code(err); !ranAgain && code != pgerr.SnapshotTooOld && code != pgerr.CannotConnectNow {
 		t.Errorf("the paused node read %d rows of a removed index, with error %v", rows, err)
 	}
 	f.awaitServing()
+	if inBlock {
+		paused.Do("ROLLBACK")
+	}
 	f.want("rows once it has woken", paused.Int(countMarked), int64(markedRows))
 	load.Stop(f.admin)
 }
@@ -120,6 +138,7 @@ func TestTrapDroppedKeysOutlastTheirReaders(t *testing.T) {
 // A straggler is waited for by name, and for one lease only. Then it refuses
 // to serve, until it comes back by itself.
 func TestStraggler(t *testing.T) {
+	t.Parallel()
 	for _, paused := range []bool{true, false} {
 		t.Run(map[bool]string{true: "paused", false: "alive"}[paused], func(t *testing.T) {
 			f := start(t, testcluster.Options{})
@@ -198,7 +217,7 @@ func TestAnIndexIsNeverBehindItsJob(t *testing.T) {
 // A transaction stays open across two changes and several lease periods. Had it
 // delayed them, they would wait for ever, since it goes on only after them.
 func TestLongOpenTransaction(t *testing.T) {
-	f := start(t, testcluster.Options{Flags: append(withShortLease, "--retention", "1s")})
+	f := start(t, testcluster.Options{Faults: withoutElections, Flags: append(withShortLease, "--retention", "1s")})
 	f.admin.Do(createCode)
 	load := f.tolerantTraffic(f.Nodes...)
 	var open []*testcluster.Conn

@@ -27,7 +27,7 @@ func TestAJobOutlivesALongError(t *testing.T) {
 	f.admin.Do(createLarge("t"))
 
 	// The value is written during the build, which must not refuse it.
-	held := f.hold("change.settled")
+	held := f.holdAnywhere("change.settled")
 	id := f.detach(f.bystander, create)
 	held.AwaitHeld()
 	f.admin.Do(insertLong)
@@ -121,7 +121,7 @@ func TestTheQueueOfJobsIsBounded(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	const limit, clients, each = 256, 20, 15
 	f.admin.Do("CREATE TABLE doomed (id int)")
-	held := f.hold("change.queued")
+	held := f.holdAnywhere("change.queued")
 	var conns []*testcluster.Conn
 	for i := range clients {
 		conns = append(conns, f.Nodes[i%len(f.Nodes)].Connect())
@@ -151,14 +151,18 @@ func TestTheQueueOfJobsIsBounded(t *testing.T) {
 func TestAUserCannotFillTheQueueOfJobs(t *testing.T) {
 	f := start(t, testcluster.Options{})
 	const clients = 260
-	f.admin.Do("CREATE TABLE own (id int); CREATE USER app; GRANT TRUNCATE ON own TO app")
-	held := f.hold("change.queued")
+	tables := "CREATE USER app"
+	for i := range clients { // those of one table would wait for its lock, and not in the queue
+		tables += fmt.Sprintf("; CREATE TABLE own%d (id int); GRANT TRUNCATE ON own%[1]d TO app", i)
+	}
+	f.admin.Do(tables)
+	held := f.holdAnywhere("change.queued")
 	var answers []<-chan error
 	for i := range clients {
 		dsn, err := url.Parse(f.Nodes[i%len(f.Nodes)].DSN)
 		f.must(err)
 		dsn.User = url.User("app")
-		answers = append(answers, testcluster.Connect(t, dsn.String()).Go("TRUNCATE own"))
+		answers = append(answers, testcluster.Connect(t, dsn.String()).Go(fmt.Sprint("TRUNCATE own", i)))
 	}
 	const running = "SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL"
 	refused := 0

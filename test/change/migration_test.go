@@ -28,7 +28,15 @@ func TestBlocksWithDDL(t *testing.T) {
 		"a truncation": "CREATE TABLE old AS SELECT * FROM t; TRUNCATE t; INSERT INTO t SELECT * FROM old",
 	} {
 		run(name+", after a write", func(f *fixture, other *testcluster.Conn) { migrateAfterAWrite(f, other, migration) })
-		run(name+", before a commit", func(f *fixture, other *testcluster.Conn) { migrateBeforeACommit(f, other, migration) })
+		if name == "a truncation" { // its copy waits for no writer, in PostgreSQL either
+			migration = "LOCK t; " + migration
+		}
+		run(name+", before an update commits", func(f *fixture, other *testcluster.Conn) {
+			migrateBeforeACommit(f, other, migration, "UPDATE t SET v = 20", "1|20")
+		})
+		run(name+", before an insert commits", func(f *fixture, other *testcluster.Conn) { // which holds no row lock
+			migrateBeforeACommit(f, other, migration, "INSERT INTO t (id, v) VALUES (2, 20)", "1|10 2|20")
+		})
 	}
 	run("a write before the install", writeBeforeTheInstall)
 	for name, copyRow := range map[string]string{
@@ -36,7 +44,7 @@ func TestBlocksWithDDL(t *testing.T) {
 		"an upsert":        "INSERT INTO t (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET w = t.v",
 	} {
 		run(name, func(f *fixture, other *testcluster.Conn) {
-			migrateBeforeACommit(f, other, "ALTER TABLE t ADD w bigint; "+copyRow+"; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v")
+			migrateBeforeACommit(f, other, "ALTER TABLE t ADD w bigint; "+copyRow+"; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v", "UPDATE t SET v = 20", "1|20")
 		})
 	}
 	run("a replaced table", dropAReplacedTable)
@@ -47,25 +55,30 @@ func TestBlocksWithDDL(t *testing.T) {
 	run("a dump", dumpBesideACommit)
 }
 
-func migrateAfterAWrite(f *fixture, other *testcluster.Conn, migration string) {
-	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"} {
-		other.Do("DELETE FROM t WHERE id = 2")
-		f.admin.Do("BEGIN ISOLATION LEVEL " + level + "; " + migration)
-		other.Do("INSERT INTO t (id, v) VALUES (2, 20)")
-		f.admin.Do("SELECT * FROM t") // a later snapshot does not count
-		f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
-	}
-	f.admin.Do(migration)
-	f.wantRows("SELECT id, v FROM t ORDER BY id", "1|10 2|20")
+// startWaiting starts a statement, and returns once it waits for a lock.
+func (f *fixture) startWaiting(conn *testcluster.Conn, statement string) <-chan error {
+	done, watcher := conn.Go(statement), testcluster.Connect(f.T, f.owner.DSN)
+	f.eventually("a wait for a lock", func() bool { return watcher.Int("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0 })
+	return done
 }
 
-func migrateBeforeACommit(f *fixture, other *testcluster.Conn, migration string) {
-	other.Do("BEGIN; INSERT INTO t (id, v) VALUES (2, 20)")
-	f.admin.Do(migration)
-	if err := other.Try("COMMIT"); testcluster.Code(err) != pgerr.SerializationFailure && testcluster.Code(err) != pgerr.UndefinedTable {
-		f.Errorf("the commit of a row that missed the copy: %v", err)
+func migrateAfterAWrite(f *fixture, other *testcluster.Conn, migration string) {
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"} {
+		f.admin.Do("DROP TABLE IF EXISTS t, old; CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10)")
+		f.admin.Do("BEGIN ISOLATION LEVEL " + level + "; " + migration)
+		written := f.startWaiting(other, "INSERT INTO t (id, v) VALUES (2, 20)")
+		f.admin.Do("COMMIT")
+		f.must(<-written)
+		f.wantRows("SELECT id, v FROM t ORDER BY id", "1|10 2|20")
 	}
-	f.wantRows("SELECT id, v FROM t", "1|10")
+}
+
+func migrateBeforeACommit(f *fixture, other *testcluster.Conn, migration, write, want string) {
+	other.Do("BEGIN; " + write)
+	migrated := f.startWaiting(f.admin, migration)
+	other.Do("COMMIT")
+	f.must(<-migrated)
+	f.wantRows("SELECT id, v FROM t ORDER BY id", want)
 }
 
 // holdInstall commits a block's rows, and keeps its definitions back until finish is called.
@@ -105,14 +118,14 @@ func validateWithoutRows(f *fixture, other *testcluster.Conn) {
 	other.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO old SELECT id FROM t; COMMIT")
 	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
 
-	f.admin.Do("BEGIN; SELECT count(*) FROM t; DROP TABLE t")
+	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t; DROP TABLE t")
 	other.Do("DELETE FROM t")
 	f.admin.Fails(pgerr.SerializationFailure, "COMMIT")
 	f.admin.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM t, old; DROP TABLE t; COMMIT")
 }
 
 func discardWithoutCopying(f *fixture, other *testcluster.Conn) {
-	for _, block := range []string{"ALTER TABLE t ADD w int; UPDATE t SET w = v", "ALTER TABLE t DROP v", "TRUNCATE t; SELECT * FROM t"} {
+	for _, block := range []string{"ALTER TABLE t ADD w int", "ALTER TABLE t DROP v", "TRUNCATE t"} {
 		f.admin.Do("BEGIN; " + block)
 		other.Do("INSERT INTO t (id) SELECT max(id) + 1 FROM t")
 		f.admin.Do("COMMIT")

@@ -172,7 +172,7 @@ func TestPreparedStatementsFollowEveryState(t *testing.T) {
 
 // Every row is locked, and some are changed but not committed, for the whole of a build.
 func TestBuildIgnoresLocks(t *testing.T) {
-	f := start(t, testcluster.Options{})
+	f := start(t, testcluster.Options{Faults: withoutElections})
 	c := f.victim.Connect()
 	c.Do("BEGIN; SELECT id FROM orders FOR UPDATE; UPDATE orders SET buyer = buyer + 1 WHERE id % 3 = 0")
 	f.admin.Do(createBuyer)

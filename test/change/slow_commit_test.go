@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -112,11 +111,6 @@ func TestASlowCommitIsRefusedIfItsNodeCannotBeAsked(t *testing.T) {
 	if err := commitAfterTheNodesLease(t, "txn.before-prepare", "shard.no-lease-handler"); err != nil {
 		t.Error(err)
 	}
-}
-
-// Nor has a gateway of ee25312, whose slow commits must go on succeeding until the upgrade is over.
-func TestKnownBugASlowCommitOutlastsItsNodesLeaseDuringAnUpgrade(t *testing.T) {
-	knownbug.Intermittent(t, commitAfterTheNodesLease(t, "txn.before-prepare", "shard.no-lease-handler", "version.previous"))
 }
 
 // changeConstantly drops and builds by_buyer until it is stopped, and leaves it built.

@@ -52,7 +52,7 @@ func TestTrapDuplicateAtEveryMoment(t *testing.T) {
 	for _, moment := range []string{"pinned", "built", "up.delete-only", "up.write-only", "fenced", "caught-up", "up.backfilled", "publishing"} {
 		for _, takenBack := range []bool{false, true} {
 			t.Logf("at %s, taken back: %v", moment, takenBack)
-			point := f.hold("change." + moment)
+			point := f.holdAnywhere("change." + moment)
 			id := f.detach(f.bystander, createCode)
 			point.AwaitHeld()
 			writer.Do(insert, free+1, free)

@@ -173,6 +173,7 @@ func TestStartAloneIsAWholeDatabase(t *testing.T) {
 		return []string{testcluster.Binary(t), "start", "--dir", dir, "--listen", fmt.Sprint("127.0.0.1:", port), "--memory", "256MB"}
 	}
 	node := spawn(t, start(port)...)
+	succeeds(t, "init", "--addr", fmt.Sprint("127.0.0.1:", port), "--alone")
 	answers(t, dsnAt(port), "SELECT count(*) FROM ledgerline.nodes", "1")
 	sql(t, dsnAt(port), "CREATE TABLE t (k int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'kept')")
 	sql(t, dsnAt(port), "CREATE INDEX t_v ON t (v)")

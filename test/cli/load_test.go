@@ -63,3 +63,13 @@ func TestLoadOutlivesABatchOfUnknownOutcome(t *testing.T) {
 	}
 	contains(t, other.Connect().Text(loadedOrders), "10001|1|10001")
 }
+
+func TestALoadAfterASplit(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	succeeds(t, "shards", "split", "--dsn", node.DSN, "--to", "2")
+	succeeds(t, "workload", "load", "--dsn", node.DSN, "--rows", "2000")
+	if got := node.Connect().Rows(loadedOrders); got[0] != "2000|1|2000" {
+		t.Errorf("got %v", got)
+	}
+}

@@ -6,10 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"ledgerline/internal/cluster/control/controltest"
 	"ledgerline/internal/tools/admin"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -84,6 +86,28 @@ func TestStatusLeadsOutOfAnOutage(t *testing.T) {
 	awaitStatus(t, first.DSN, 0)
 }
 
+// With the operator's etcd, every shard can have a leader while the time has no quorum.
+func TestStatusNamesTheMembersThatTheTimeQuorumLacks(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 5, Shards: 1, Flags: []string{"--etcd", "http://" + controltest.Start(t).Address}})
+	var replicas []int
+	testcluster.Eventually(t, "three replicas and five members", func() error {
+		if slices.ContainsFunc(c.Nodes, func(n *testcluster.Node) bool { return n.Metric("ledgerline_clock_member") != 1 }) {
+			return errors.New("not yet")
+		}
+		return c.Node(1).Connect().QueryRow(t.Context(), "SELECT replicas FROM ledgerline.shards WHERE cardinality(replicas) = 3").Scan(&replicas)
+	})
+	for _, n := range c.Nodes {
+		if !slices.Contains(replicas[:2], n.ID) {
+			n.Kill()
+		}
+	}
+	dsn := c.Node(replicas[0]).DSN
+	awaitStatus(t, dsn, 2, "the time quorum has no majority", fmt.Sprint("ledgerline node remove ", replicas[2]))
+	c.Node(replicas[2]).Start()
+	awaitStatus(t, dsn, 1, "is down")
+}
+
 func TestJobsAndNodesAreSteeredFromTheCommandLine(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Flags: []string{"--log-format", "json"}}).Node(1)
@@ -122,7 +146,7 @@ func TestJobsAndNodesAreSteeredFromTheCommandLine(t *testing.T) {
 
 func TestStartExplainsItself(t *testing.T) {
 	t.Parallel()
-	contains(t, succeeds(t, "version"), "format versions 2 to")
+	contains(t, succeeds(t, "version"), "format versions 3 to")
 	for line := range strings.Lines(succeeds(t, "start", "--help")) {
 		if strings.Contains(line, "fixed when") && !strings.Contains(line, "(default") {
 			t.Errorf("no default in %q", line)

@@ -2,12 +2,18 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"os/exec"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"ledgerline/internal/tools/supervisor"
 	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/workload/orders"
 	"ledgerline/internal/tools/workload/report"
 )
 
@@ -32,6 +38,41 @@ func startClient(t *testing.T, dsn string) (*exec.Cmd, string) {
 		t.Fatal(err)
 	}
 	return client, strings.TrimSpace(address)
+}
+
+// keepChangingACommonOrder does what writes do that their clients have stopped waiting for.
+func keepChangingACommonOrder(t *testing.T, dsn string, clients int) (stop func()) {
+	t.Helper()
+	ctx := context.WithoutCancel(t.Context())
+	conn, err := pgx.Connect(ctx, dsn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = conn.Close(ctx) })
+	var seed, rows int64
+	if err := conn.QueryRow(ctx, "SELECT seed, loaded FROM orders_workload").Scan(&seed, &rows); err != nil {
+		t.Fatal(err)
+	}
+	share, err := orders.NewData(seed, rows).Share(0, int64(clients))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var stopped atomic.Bool
+	var changing sync.WaitGroup
+	changing.Go(func() {
+		for buyer := -2; !stopped.Load(); buyer -= clients { // each client takes these for the writes of another
+			if _, err := conn.Exec(ctx, "UPDATE orders SET buyer_id = $1 WHERE order_id = $2", buyer, share.Common[0]); err != nil {
+				t.Log(err) // the audit allows either outcome
+				return
+			}
+		}
+	})
+	stop = func() {
+		stopped.Store(true)
+		changing.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
 }
 
 // Nine clients are enough to have common orders, and an audit by digests.
@@ -59,6 +100,10 @@ func TestWorkloadOneStepAtATime(t *testing.T) {
 			t.Errorf("%s: %s", c.name, text)
 		}
 	}
+
+	stop := keepChangingACommonOrder(t, node.DSN, len(addresses))
+	succeeds(t, step("audit")...)
+	stop()
 
 	_ = last.Process.Kill()
 	_ = last.Wait()

@@ -42,6 +42,20 @@ func TestWorkloadInEveryVariant(t *testing.T) {
 	contains(t, string(svg), "<svg", "during")
 }
 
+func TestWorkloadFollowsTheDropUntilItsSpaceIsFree(t *testing.T) {
+	t.Parallel()
+	const shards = 2
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: shards, Flags: []string{"--retention", "2s"}}).Nodes[0]
+	succeeds(t, "workload", "load", "--dsn", node.DSN, "--rows", "2000")
+	text := succeeds(t, shortRun(node.DSN, "--warm-up", "2100ms", "--json")...)
+	if r := decode[report.Run](t, text); !r.Correct || r.Phase(report.Free) == nil || r.FreeSeconds < 2 {
+		t.Error(text)
+	}
+	if freed := node.Metric("ledgerline_store_discards_total"); freed < shards {
+		t.Errorf("the run ended when %v replicas had freed the index", freed)
+	}
+}
+
 func TestWorkloadNoticesWritesThatWereNotItsOwn(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Nodes[0]
@@ -57,5 +71,6 @@ func TestDemo(t *testing.T) {
 	testcluster.Binary(t)
 	testcluster.AwaitTurn(t)
 	contains(t, succeeds(t, "demo", "--rows", "10000"),
-		"until it was readable", "as it should", "every acknowledged write", "index orders_buyer equals the table", "before", "during")
+		"until it was readable", "as it should", "every acknowledged write", "index orders_buyer equals the table", "before", "during",
+		"ms  SELECT * FROM orders WHERE buyer_id = $1", "CREATE INDEX orders_buyer_id_idx ON orders (buyer_id)", "DROP INDEX orders_promo", "times as fast")
 }

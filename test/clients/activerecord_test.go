@@ -35,12 +35,16 @@ func TestActiveRecordAddsAndDropsAnIndexUnderTraffic(t *testing.T) {
 	conn := s.connect()
 	traffic.Load(conn, rows)
 	clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: cluster.Nodes[1:2]})
-	if schema := s.migrateWithRails("orders", "1"); !strings.Contains(schema, `t.index ["buyer"], name: "orders_by_buyer"`) {
+	migrateTo := func(version string) (schema string) {
+		s.withoutLocking("orders", func() { schema = s.migrateWithRails("orders", version) })
+		return schema
+	}
+	if schema := migrateTo("2"); !strings.Contains(schema, `t.index ["buyer"], name: "orders_by_buyer"`) {
 		t.Errorf("the index is not in the dump:\n%s", schema)
 	}
 	clients.AwaitWrites(20)
 	traffic.CheckIndex(t, conn, "orders_by_buyer", traffic.ByBuyer)
-	if schema := s.migrateWithRails("orders", "0"); strings.Contains(schema, "orders_by_buyer") {
+	if schema := migrateTo("0"); strings.Contains(schema, "orders_by_buyer") {
 		t.Errorf("the index is still there:\n%s", schema)
 	}
 	clients.Stop(conn)

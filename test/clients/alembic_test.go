@@ -20,7 +20,7 @@ func TestAlembic(t *testing.T) {
 	migrateTo := func(models string) {
 		s.env = []string{"MODELS=" + models, "ALEMBIC_CONFIG=" + filepath.Join(project, "alembic.ini")}
 		s.python("-m", "alembic", "revision", "--autogenerate")
-		s.python("-m", "alembic", "upgrade", "head")
+		s.withoutLocking("orders", func() { s.python("-m", "alembic", "upgrade", "head") })
 		s.python("-m", "alembic", "check") // fails if the catalogs still differ from the models
 	}
 

@@ -40,13 +40,13 @@ func TestDjango(t *testing.T) {
 		}
 	}
 	awaitOrders()
-	ours.python(shop, "index")
+	ours.withoutLocking("order_order", func() { ours.python(shop, "index") })
 	awaitOrders()
 	conn := ours.connect()
 	if got := conn.Text("SELECT (rows > 10 AND missing + extra = 0)::text FROM ledgerline.check_index('order_by_guest')"); got != "true" {
 		t.Errorf("the index is wrong: %q", conn.Rows("SELECT * FROM ledgerline.check_index('order_by_guest')"))
 	}
-	ours.python(shop, "index", "zero")
+	ours.withoutLocking("order_order", func() { ours.python(shop, "index", "zero") })
 	if conn.Int("SELECT count(*) FROM pg_indexes WHERE indexname = 'order_by_guest'") != 0 {
 		t.Error("the index has not been removed")
 	}

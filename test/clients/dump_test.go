@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -85,6 +84,23 @@ func TestADumpOfViewsThatGroupByAKeyLoads(t *testing.T) {
 		to.psql(ours.dump())
 		wantSame(t, "the restored views", to.psql(contents), ours.psql(contents))
 	}
+}
+
+func TestADumpOfInvertedIndexesMovesBothWays(t *testing.T) {
+	t.Parallel()
+	_, ours := startLedgerline(t, 1)
+	first, last := startPostgres(t), startPostgres(t)
+	first.psql(`CREATE EXTENSION pg_trgm; CREATE EXTENSION btree_gin;
+		CREATE TABLE t (id int PRIMARY KEY, title text, tags text[], doc jsonb, words tsvector DEFAULT '', wanted tsquery, config regconfig DEFAULT 'simple');
+		INSERT INTO t VALUES (1, 'fat rats', '{a}', '{"a": 1}', 'it''s:1A,2 \\', 'a:* <2> !b');
+		CREATE INDEX ON t USING gin (id, tags, doc jsonb_path_ops); CREATE INDEX ON t USING gin (upper(title) gin_trgm_ops);
+		CREATE INDEX ON t USING gin ((setweight(to_tsvector('english', title), 'A') || words), to_tsvector(config, doc));
+		CREATE VIEW v AS SELECT similarity(title, 'rat'), title <-> 'cat' AS far FROM t WHERE title % 'fat rat' AND to_tsvector('english', title) @@ 'rat';`)
+	ours.psql(first.dump())
+	last.psql(ours.dump())
+	const contents = "TABLE t; TABLE v; SELECT indexdef FROM pg_indexes WHERE tablename = 't' ORDER BY 1;"
+	wantSame(t, "the first copy", ours.psql(contents), first.psql(contents))
+	wantSame(t, "the last copy", last.psql(contents), first.psql(contents))
 }
 
 func TestADumpKeepsASecurityBarrier(t *testing.T) {
@@ -172,15 +188,11 @@ func TestADumpOfViewsThatOnlySeemToNeedAKeyLoads(t *testing.T) {
 	wantSame(t, "the restored views", ours.psql(contents), to.psql(contents))
 }
 
-func TestKnownBugAViewThatNeedsAKeyAndHasACollationDoesNotLoadIntoPostgres(t *testing.T) {
+func TestADumpOfAViewThatNeedsAKeyAndHasACollationLoads(t *testing.T) {
 	t.Parallel()
 	_, ours := startLedgerline(t, 1)
-	ours.psql(`CREATE TABLE t (id int PRIMARY KEY, s text); CREATE VIEW v AS SELECT id, s COLLATE "C" FROM t GROUP BY id;`)
-	load := startPostgres(t).command(postgresBin+"psql", "--no-psqlrc", "--quiet", "--set=ON_ERROR_STOP=1")
-	load.Stdin = strings.NewReader(ours.dump())
-	output, err := load.CombinedOutput()
-	if err != nil && !strings.Contains(string(output), "cannot change collation") {
-		t.Fatalf("%v, which is not the known error: %s", err, output)
-	}
-	knownbug.Expect(t, err)
+	ours.psql(`CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t VALUES (1, 'x'); CREATE VIEW v AS SELECT id, s COLLATE "C" FROM t GROUP BY id;`)
+	to := startPostgres(t)
+	to.psql(ours.dump())
+	wantSame(t, "the restored view", ours.psql("TABLE v"), to.psql("TABLE v"))
 }

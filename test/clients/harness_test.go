@@ -49,7 +49,7 @@ func startLedgerline(t *testing.T, nodes int) (*testcluster.Cluster, server) {
 }
 
 // startPostgres starts an empty PostgreSQL 15 that sorts text by bytes.
-func startPostgres(t *testing.T) server {
+func startPostgres(t *testing.T, flags ...string) server {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "postgres") // the parent of t.TempDir is closed to other users
 	must(t, err)
@@ -66,11 +66,17 @@ func startPostgres(t *testing.T) server {
 	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
 	must(t, listener.Close())
 	postgres := exec.Command(postgresBin+"postgres", "-D", dir, "-h", "127.0.0.1", "-p", port, "-k", "", "-F", "-c", "timezone=UTC")
+	postgres.Args = append(postgres.Args, flags...)
 	postgres.Dir, postgres.SysProcAttr = dir, attributes
+	log := new(strings.Builder)
+	postgres.Stderr, postgres.WaitDelay = log, time.Second
 	must(t, postgres.Start())
 	t.Cleanup(func() {
 		_ = postgres.Process.Signal(syscall.SIGQUIT)
 		_ = postgres.Wait()
+		if t.Failed() {
+			t.Logf("the end of PostgreSQL's log:\n%s", tail(log.String()))
+		}
 	})
 
 	address := "postgres://ledgerline@127.0.0.1:" + port

@@ -51,7 +51,11 @@ func testMigrations(t *testing.T, fileName string, migrateTo func(s server, dir 
 	traffic.Load(conn, rows)
 	clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: cluster.Nodes[1:2]})
 	for version := 1; version < len(sqlMigrations); version++ {
-		s.output(migrateTo(s, dir, version))
+		if migrate := func() { s.output(migrateTo(s, dir, version)) }; version == 1 {
+			migrate()
+		} else {
+			s.withoutLocking("orders", migrate)
+		}
 		clients.AwaitWrites(20)
 		if version%2 == 0 {
 			traffic.CheckIndex(t, conn, "orders_by_buyer", traffic.ByBuyer)

@@ -13,12 +13,13 @@ import (
 const (
 	rows = 100
 
-	allMessages   = "ledgerline_transport_sent_messages_total"
-	allEntries    = "ledgerline_shard_log_entries_total"
-	raftFrames    = allMessages + `{method="raft"}`
-	confirmations = allMessages + `{method="clock.interval"}`
-	renewals      = allEntries + `{kind="renewal"}`
-	logSyncs      = "ledgerline_raftlog_sync_seconds"
+	allMessages = "ledgerline_transport_sent_messages_total"
+	allEntries  = "ledgerline_shard_log_entries_total"
+	raftFrames  = allMessages + `{method="raft"}`
+	raises      = allMessages + `{method="clock.raise"}`
+	relayed     = allMessages + `{method="clock.relay"}`
+	renewals    = allEntries + `{kind="renewal"}`
+	logSyncs    = "ledgerline_raftlog_sync_seconds"
 )
 
 // counts are metrics, summed over a cluster's nodes.
@@ -47,12 +48,14 @@ func spentOn(t *testing.T, c *testcluster.Cluster, work func()) counts {
 // calls counts every message between nodes but Raft's, confirmations of the time, and
 // those that an idle cluster sends too.
 func (c counts) calls() float64 {
-	return c[allMessages] - c[raftFrames] - c[confirmations] - c[allMessages+`{method="clock.probe"}`] - c[allMessages+`{method="shard.report"}`]
+	return c[allMessages] - c[raftFrames] - c.confirmations() - c[allMessages+`{method="clock.probe"}`] - c[allMessages+`{method="shard.report"}`]
 }
 
-// confirmsOnce reports whether statements took one round each to confirm the time. A round asks one node,
-// and a second if the answer is late. Two rounds each would make at least two messages each.
-func (c counts) confirmsOnce() bool { return c[confirmations] < 2*rows }
+func (c counts) confirmations() float64 { return c[raises] + c[relayed] }
+
+// takesRounds reports whether statements took so many rounds of the time quorum each. Of three nodes a round asks
+// one, and more if the answer is late. One more round each would make at least one more message each.
+func (c counts) takesRounds(rounds float64) bool { return c.confirmations() < (rounds+1)*rows }
 
 func (c counts) entries() float64 { return c[allEntries] - c[renewals] }
 
@@ -69,13 +72,13 @@ func TestAStatementOnOneRowCostsOneCall(t *testing.T) {
 	}
 	used := 0
 	for _, statement := range []struct {
-		sql     string
-		newRows bool
-		entries float64
+		sql             string
+		newRows         bool
+		entries, rounds float64
 	}{
 		{sql: "SELECT v FROM t WHERE id = $1"},
-		{sql: "UPDATE t SET v = v + 1 WHERE id = $1", entries: rows},
-		{sql: "INSERT INTO t VALUES ($1, 0)", newRows: true, entries: rows},
+		{sql: "UPDATE t SET v = v + 1 WHERE id = $1", entries: rows, rounds: 1},
+		{sql: "INSERT INTO t VALUES ($1, 0)", newRows: true, entries: rows, rounds: 1},
 	} {
 		testcluster.Eventually(t, "one call for each "+statement.sql, func() error {
 			first := 0
@@ -92,8 +95,8 @@ func TestAStatementOnOneRowCostsOneCall(t *testing.T) {
 			if spent.calls() == 0 || spent.calls() > rows || spent.entries() != statement.entries {
 				return fmt.Errorf("%d statements made %v calls and %v log entries", rows, spent.calls(), spent.entries())
 			}
-			if !spent.confirmsOnce() {
-				return fmt.Errorf("%d statements asked for the time %v times", rows, spent[confirmations])
+			if !spent.takesRounds(statement.rounds) {
+				return fmt.Errorf("%d statements asked for the time %v times", rows, spent.confirmations())
 			}
 			return nil
 		})

@@ -40,10 +40,10 @@ func TestAnIndexAddsOneParticipantForEachEntry(t *testing.T) {
 				if !indexed {
 					write.entries, write.calls = 1, 1
 				}
-				if spent.entries() <= write.entries*rows && spent.calls() <= write.calls*rows && spent.confirmsOnce() {
+				if spent.entries() <= write.entries*rows && spent.calls() <= write.calls*rows && spent.takesRounds(2) {
 					shown[write.sql] = true
 				} else if !shown[write.sql] {
-					err = fmt.Errorf("%d of %s made %v calls, %v log entries and %v confirmations", rows, write.sql, spent.calls(), spent.entries(), spent[confirmations])
+					err = fmt.Errorf("%d of %s made %v calls, %v log entries and %v confirmations", rows, write.sql, spent.calls(), spent.entries(), spent.confirmations())
 				}
 			}
 			next += rows

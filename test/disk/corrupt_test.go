@@ -33,6 +33,7 @@ func flushRows(c *testcluster.Cluster) {
 }
 
 func TestANodeRepairsWhatIsCorruptWhenItStarts(t *testing.T) {
+	t.Parallel()
 	for _, damage := range []struct {
 		name, pattern  string
 		offset, length int64
@@ -86,6 +87,7 @@ func coldRows(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
 }
 
 func TestNoClientSeesCorruptionThatIsFoundWhileRunning(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(*testing.T, *testcluster.Node){
 		"overwritten": func(t *testing.T, n *testcluster.Node) { corrupt(t, n, tables, 10, theRest) },
 		"cut short": func(t *testing.T, n *testcluster.Node) {

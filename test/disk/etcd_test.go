@@ -15,6 +15,7 @@ import (
 // A changed byte leaves etcd's pages well formed. A member that started from
 // them would serve a wrong catalog, and hand it to the others.
 func TestAChangedValueInEtcdSpreadsNowhere(t *testing.T) {
+	t.Parallel()
 	for _, damage := range []struct{ name, pattern, from, to, says string }{
 		{"database", "etcd/member/snap/db", `"orders"`, `"ordert"`, "node started"}, // a start does not read it
 		{"checkpoint", "etcd/checkpoint-*", `"peerURLs"`, `"peerURLt"`, "fails its checksum"},

@@ -14,6 +14,7 @@ import (
 const touch = "UPDATE orders SET note = 'touched' WHERE id <= 40"
 
 func TestOthersCarryOnWithoutAFullOrHungDisk(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"disk.full", "disk.hung"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startLoaded(t, 3)

@@ -18,6 +18,7 @@ import (
 // Whether the damage would show depends on which etcd members start from their own disks, so the test
 // tries each node as the victim.
 func TestOneFlippedBitHidesNoTable(t *testing.T) {
+	t.Parallel()
 	for victim := 1; victim <= 3; victim++ {
 		t.Run(fmt.Sprint("victim", victim), func(t *testing.T) {
 			c := testcluster.Start(t, testcluster.Options{Nodes: 3})

@@ -12,11 +12,33 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
-const lostItsPart = "shards have lost their part of a commit"
+const (
+	lostItsPart     = "shards have lost their part of a commit"
+	delayComparison = "txn.delay-comparison"
+)
+
+// awaitLeaders waits until a condition on the aggregates of ledgerline.shards holds.
+func awaitLeaders(t *testing.T, conn *testcluster.Conn, condition string) {
+	t.Helper()
+	testcluster.Eventually(t, condition, func() error {
+		if got, err := conn.TryRows("SELECT count(*) FROM ledgerline.shards HAVING " + condition); len(got) == 0 {
+			return fmt.Errorf("not yet (%v)", err)
+		}
+		return nil
+	})
+}
+
+// commitOnEveryShard fills the table orders, and waits until node 4 has the outcome in the logs of its three shards.
+func commitOnEveryShard(t *testing.T, c *testcluster.Cluster, conn *testcluster.Conn) {
+	t.Helper()
+	shared := c.Node(4).Point("shard.shared")
+	before := shared.Hits()
+	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
+	shared.AwaitHits(before + 3)
+}
 
 // Nodes 1 and 2 go back to old disks, and node 3 was down. Node 4, whose shards have kept their part
 // of the commit, returns only after the shard that it has no replica of has gone on without its own.
@@ -29,8 +51,7 @@ func TestALossIsNoticedWhenThePartnersReturnLater(t *testing.T) {
 	c.Node(3).Kill()
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
-	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
-	time.Sleep(2 * time.Second) // for every shard to log the outcome
+	commitOnEveryShard(t, c, conn)
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
@@ -38,6 +59,7 @@ func TestALossIsNoticedWhenThePartnersReturnLater(t *testing.T) {
 	c.Node(2).RestoreDisk(second)
 	must(t, os.RemoveAll(filepath.Join(c.Node(4).Dir, "raft", "RECEIPTS")))
 	for _, n := range c.Nodes[:3] {
+		must(t, os.RemoveAll(filepath.Join(n.Dir, "nodes.json"))) // or etcd would wait for node 4, and hide the case
 		n.Start()
 	}
 	c.Node(1).AwaitServing()
@@ -93,19 +115,20 @@ func TestAPowerCutInTheMiddleOfCommitsLeavesTheIndexesInUse(t *testing.T) {
 	}
 }
 
-// The check begins before the loss is announced. Node 3 misses the commit without a restart, so it holds no shard either.
-func TestKnownBugAnIndexIsReadUntilALossIsAnnounced(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch"}})
+// loseACommitBehindNodeThree has node 3 miss a commit without a restart, and starts nodes 1 and 2 on disks from before it.
+// Node 3 gets the faults first.
+func loseACommitBehindNodeThree(t *testing.T, c *testcluster.Cluster, faults ...string) {
 	conn := c.Node(1).Connect()
 	conn.Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
 	conn.Do("CREATE INDEX by_buyer ON orders (buyer)")
+	for _, name := range faults {
+		c.Node(3).SetFault(name, true)
+	}
 	c.Node(3).Pause()
 	time.Sleep(12 * time.Second) // for its peers to drop their connections, in which the commit would wait for it
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
-	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
-	time.Sleep(2 * time.Second) // for every shard to log the outcome
+	commitOnEveryShard(t, c, conn)
 	restarted := []*testcluster.Node{c.Node(1), c.Node(2), c.Node(4)}
 	for _, n := range restarted {
 		n.Kill()
@@ -117,8 +140,15 @@ func TestKnownBugAnIndexIsReadUntilALossIsAnnounced(t *testing.T) {
 	for _, n := range restarted {
 		n.Start()
 	}
+}
+
+// The trap: the check begins before the loss is announced, and node 3 misses the commit without a restart.
+func TestTrapNoIndexIsReadUntilALossIsAnnounced(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch"}})
+	loseACommitBehindNodeThree(t, c)
 	c.Node(4).AwaitServing()
-	conn = c.Node(4).Connect()
+	conn := c.Node(4).Connect()
 	var bug error
 	for deadline := time.Now().Add(30 * time.Second); bug == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		rows, err := conn.TryRows("SELECT * FROM ledgerline.check_index('by_buyer')")
@@ -128,14 +158,45 @@ func TestKnownBugAnIndexIsReadUntilALossIsAnnounced(t *testing.T) {
 			bug = fmt.Errorf("an index that is in use differs from its table: %s", rows[0])
 		}
 	}
-	knownbug.Intermittent(t, bug)
-	if bug != nil {
-		awaitCode(t, conn, pgerr.IndexCorrupted, "SELECT * FROM ledgerline.check_index('by_buyer')")
+	must(t, bug)
+}
+
+// The trap: node 3 has missed the commit without a restart, and leads the shard that has lost it.
+func TestTrapAReplicaHoldsItsShardWhenItsPeersRestartTogether(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch", "node.cannot-announce"}})
+	loseACommitBehindNodeThree(t, c, delayComparison) // until the partners have leaders: a comparison passes over those that have none
+	for _, n := range c.Nodes {
+		n.AwaitServing()
 	}
+	conn := c.Node(3).Connect()
+	awaitLeaders(t, conn, "count(leader) = 4")
+	c.Node(3).SetFault(delayComparison, false)
+	for _, n := range c.Nodes {
+		n.SetFault("node.cannot-lead", n.ID < 3)
+	}
+	testcluster.Eventually(t, "node 3 to lead the shard that node 4 has no replica of", func() error {
+		rows, err := conn.TryRows("SELECT leader FROM ledgerline.shards WHERE 4 <> ALL (replicas)")
+		if err == nil && !slices.Equal(rows, []string{"3"}) {
+			err = fmt.Errorf("its leader is %v", rows)
+		}
+		return err
+	})
+	conn.Do("SET statement_timeout = 300")
+	for buyer := 1001; buyer <= 1030; buyer++ {
+		if rows, err := conn.TryRows(fmt.Sprint("SELECT buyer FROM orders WHERE buyer = ", buyer)); err == nil && len(rows) == 0 {
+			t.Fatalf("the index has lost buyer %d, and is read before that is announced", buyer)
+		}
+	}
+	conn.Do("RESET statement_timeout")
+	for _, n := range c.Nodes {
+		n.SetFault("node.cannot-announce", false)
+	}
+	awaitCode(t, conn, pgerr.IndexCorrupted, "SELECT * FROM ledgerline.check_index('by_buyer')")
 }
 
 // The partners remember the lost commit until the cluster forgets its outcome, and each node that starts asks for it.
-func TestKnownBugAStartSoonAfterALossAnnouncesItAgain(t *testing.T) {
+func TestAStartSoonAfterALossDoesNotAnnounceItAgain(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 4, Shards: 4, Faults: []string{"replica.keep-epoch"}})
 	conn := c.Node(1).Connect()
@@ -144,8 +205,7 @@ func TestKnownBugAStartSoonAfterALossAnnouncesItAgain(t *testing.T) {
 	c.Node(3).Kill()
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
-	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
-	time.Sleep(2 * time.Second) // for every shard to log the outcome
+	commitOnEveryShard(t, c, conn)
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
@@ -155,7 +215,14 @@ func TestKnownBugAStartSoonAfterALossAnnouncesItAgain(t *testing.T) {
 	for _, n := range c.Nodes {
 		n.Start()
 	}
-	c.Node(4).AwaitServing()
+	const announcement = "a shard goes on without acknowledged writes"
+	announced := false
+	for _, n := range c.Nodes {
+		n.AwaitServing()
+		n.Point("txn.compared").AwaitHits(1)
+		announced = announced || strings.Contains(n.Log(), announcement)
+	}
+	t.Logf("the loss was announced: %v", announced) // not if no partner had logged the outcome
 	conn = c.Node(4).Connect()
 	const check = "SELECT * FROM ledgerline.check_index('by_buyer')"
 	testcluster.Eventually(t, "the index to be rebuilt", func() error {
@@ -166,45 +233,32 @@ func TestKnownBugAStartSoonAfterALossAnnouncesItAgain(t *testing.T) {
 	})
 
 	c.Node(1).Stop()
+	earlier := len(c.Node(1).Log())
 	c.Node(1).Start()
 	c.Node(1).AwaitServing()
-	var bug error
-	for deadline := time.Now().Add(5 * time.Second); bug == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if err := conn.Try(check); testcluster.Code(err) == pgerr.IndexCorrupted {
-			bug = fmt.Errorf("an index that was rebuilt after the loss is suspect again: %w", err)
-		}
+	c.Node(1).Point("txn.compared").AwaitHits(1)
+	if strings.Contains(c.Node(1).Log()[earlier:], announcement) {
+		t.Error("an index that was rebuilt after the loss is suspect again")
 	}
-	knownbug.Intermittent(t, bug)
+	awaitCode(t, conn, "", check) // a suspect index stays so
 }
 
-// Node 1 gets its leaderships back while it still holds its shards, and waits for one that has no leader.
-func TestKnownBugARestartStallsSoundShardsWhileAnotherIsDown(t *testing.T) {
+// A comparison takes seconds while some other shard is down. Here it takes for as long as the test likes.
+func TestARestartedNodeIsNotHandedShardsThatItStillHolds(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 6, Shards: 6})
+	c := testcluster.Start(t, testcluster.Options{Shards: 3, Faults: []string{delayComparison, "replica.long-election-timeout"}})
+	for _, n := range c.Nodes {
+		n.SetFault(delayComparison, false)
+	}
 	conn := c.Node(2).Connect()
 	conn.Do("CREATE TABLE orders (id int PRIMARY KEY)")
 	conn.Do("INSERT INTO orders SELECT generate_series(1, 100)")
-	time.Sleep(time.Second) // for every shard to log the outcome
-	c.Node(4).Pause()
-	c.Node(6).Pause()
-	time.Sleep(3 * time.Second) // for the other shards to elect leaders
-	conn.Do("SET statement_timeout = 300")
-	var served []string
-	for id := range 40 {
-		if query := fmt.Sprint("SELECT * FROM orders WHERE id = ", id); conn.Try(query) == nil {
-			served = append(served, query)
-		}
-	}
-	conn.Do("SET statement_timeout = 1000")
 	c.Node(1).Stop()
-	c.Node(1).Start()
-	var bug error
-	for deadline := time.Now().Add(15 * time.Second); bug == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		for _, query := range served {
-			if err := conn.Try(query); err != nil {
-				bug = fmt.Errorf("a shard that has all its replicas did not answer in a second: %w", err)
-			}
-		}
+	awaitLeaders(t, conn, "count(*) FILTER (WHERE leader > 1) = 3")
+	c.Node(1).Restart()
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) { // a slow machine only makes the test miss
+		conn.Do("SELECT count(*) FROM orders")
 	}
-	knownbug.Intermittent(t, bug)
+	c.Node(1).SetFault(delayComparison, false)
+	awaitLeaders(t, conn, "count(*) FILTER (WHERE leader = 1) > 0")
 }

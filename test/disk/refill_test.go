@@ -63,6 +63,7 @@ func TestATrustedDiskWithAStaleMapGivesUpNothing(t *testing.T) {
 }
 
 func TestShardsAreFilledAgainThoughANodeIsRemoved(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"before", "during"} {
 		t.Run(when, func(t *testing.T) {
 			c, _ := withOrders(t, testcluster.Options{Shards: 1})

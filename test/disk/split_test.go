@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/storage/store"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -163,7 +163,14 @@ func trustDisks(t *testing.T, c *testcluster.Cluster) *testcluster.Conn {
 		n.Start()
 	}
 	c.Node(1).AwaitServing()
-	awaitText(t, c.Node(1), "every secondary index needs a REINDEX")
+	testcluster.Eventually(t, "a node to announce the loss", func() error {
+		if !slices.ContainsFunc(c.Nodes, func(n *testcluster.Node) bool {
+			return strings.Contains(n.Log(), "every secondary index needs a REINDEX")
+		}) {
+			return errors.New("none has")
+		}
+		return nil
+	})
 	return c.Node(1).Connect()
 }
 
@@ -189,6 +196,7 @@ func TestShardsAreFilledAgainIfEveryDiskIsFromBeforeTheirSplit(t *testing.T) {
 }
 
 func TestShardsAreFilledAgainFromTheMiddleOfTheirSplit(t *testing.T) {
+	t.Parallel()
 	for _, point := range []string{"split.begun", "split.sealed"} {
 		t.Run(point, func(t *testing.T) {
 			c, _ := withOrders(t, testcluster.Options{Shards: 1})
@@ -213,6 +221,7 @@ func TestShardsAreFilledAgainFromBeforeTwoSplits(t *testing.T) {
 }
 
 func TestShardsAreFilledAgainFromTheOnlyCopyOfTheirParent(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			c, _ := withOrders(t, testcluster.Options{Nodes: nodes, Shards: 1})
@@ -229,8 +238,8 @@ func TestShardsAreFilledAgainFromTheOnlyCopyOfTheirParent(t *testing.T) {
 	}
 }
 
-// Node 1 has every row, but the parent cannot elect a leader without nodes 2 and 3.
-func TestKnownBugAShardIsNotFilledAgainIfMostOfItsParentsNodesAreRemoved(t *testing.T) {
+// Node 1 has every row, and has to lead the parent without nodes 2 and 3.
+func TestAShardIsFilledAgainThoughMostOfItsParentsNodesAreRemoved(t *testing.T) {
 	c, conn := withOrders(t, testcluster.Options{Shards: 1})
 	for range 2 {
 		c.Add(c.Node(1)).Restart()
@@ -241,7 +250,8 @@ func TestKnownBugAShardIsNotFilledAgainIfMostOfItsParentsNodesAreRemoved(t *test
 		}
 		return nil
 	})
-	before := copyDisks(c)
+	const count = "SELECT count(*) FROM orders"
+	rows, before := conn.Int(count), copyDisks(c)
 	conn.Do("SELECT ledgerline.wait_job(ledgerline.split_shards(2))")
 	for _, n := range c.Nodes[1:3] {
 		awaitCode(t, conn, "", fmt.Sprintf("SELECT ledgerline.drain_node(%d)", n.ID))
@@ -262,12 +272,10 @@ func TestKnownBugAShardIsNotFilledAgainIfMostOfItsParentsNodesAreRemoved(t *test
 		t.Fatal("the old disk of node 1 lacks the shard")
 	}
 	conn = trustDisks(t, rest)
-	const count = "SELECT count(*) FROM orders"
-	err := conn.Try(count)
-	for end := time.Now().Add(15 * time.Second); err != nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		err = conn.Try(count)
+	awaitCode(t, conn, "", count)
+	if got := conn.Int(count); got != rows {
+		t.Errorf("%d rows of %d are left", got, rows)
 	}
-	knownbug.Expect(t, err)
 }
 
 // The other nodes have the new shards, so nothing is lost.
@@ -289,7 +297,7 @@ func TestOneTrustedDiskFromBeforeASplitGivesUpNothing(t *testing.T) {
 
 // storesShard reports whether a dead node's store has anything of a shard.
 func storesShard(t *testing.T, n *testcluster.Node, shard base.ShardID) bool {
-	s, err := store.Open(filepath.Join(n.Dir, "store"), 64<<20, func(error) {})
+	s, err := store.OpenOn(vfs.Default, filepath.Join(n.Dir, "store"), 64<<20)
 	must(t, err)
 	empty, err := s.IsEmpty(store.ShardSpan(shard))
 	must(t, errors.Join(err, s.Close()))

@@ -9,9 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -81,16 +79,6 @@ func TestAShardThatHasLostARewriteWaitsForTheOperator(t *testing.T) {
 	awaitRefusal(t, loseAJob(t, "ALTER TABLE orders ALTER buyer TYPE text"))
 }
 
-// The catalog of format version 2 has no count of losses, so the shard waits for the upgrade.
-func TestAClusterOfTheOldestFormatAcceptsALossOnlyOnceItIsUpgraded(t *testing.T) {
-	n := loseABuild(t, "version.oldest")
-	acceptALostEnd(t, n).Fails(pgerr.CannotConnectNow, "SELECT count(*) FROM orders")
-	awaitText(t, n, "cannot record a loss")
-	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "="}, n.Argv)
-	n.Restart()
-	must(t, missesRows(t, n.Connect()))
-}
-
 // Nodes 1 and 2 go back to old disks, node 3 was down, and node 4 loses its receipts. The shards that have
 // a replica on node 4 keep their part of a commit, and the others lose theirs.
 func TestNoIndexStaysInUseAfterALossThatNoReplicaNotices(t *testing.T) {
@@ -102,8 +90,7 @@ func TestNoIndexStaysInUseAfterALossThatNoReplicaNotices(t *testing.T) {
 	c.Node(3).Kill()
 	awaitCode(t, conn, "", "SELECT count(*) FROM orders")
 	first, second := c.Node(1).CopyDisk(), c.Node(2).CopyDisk()
-	awaitCode(t, conn, "", "INSERT INTO orders SELECT n, 1000 + n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING")
-	time.Sleep(2 * time.Second) // for every shard to log the outcome
+	commitOnEveryShard(t, c, conn)
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
@@ -180,31 +167,4 @@ func TestACleanStopDoesNotReleaseAShardThatHasLostABuild(t *testing.T) {
 	n.Argv = slices.Concat(n.Argv, []string{"--trust-disk"})
 	n.Restart()
 	must(t, missesRows(t, n.Connect()))
-}
-
-// The binary of 2f7de1f neither reads a build's receipt nor deletes it, and here a switch stands in for that.
-// The shard has lost elections too, so its log is still behind the receipt after it has gone on.
-func TestKnownBugALossThatAnEarlierReleaseAcceptedMustBeAcceptedAgain(t *testing.T) {
-	t.Parallel()
-	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Faults: []string{"version.four"}}).Node(1)
-	n.Connect().Do("CREATE TABLE orders (id int PRIMARY KEY, buyer int)")
-	before := n.CopyDisk()
-	for range 3 {
-		n.Restart()
-		awaitCode(t, n.Connect(), "", "SELECT count(*) FROM orders")
-	}
-	n.Connect().Do("CREATE INDEX by_buyer ON orders (buyer)")
-	n.Kill()
-	restoreShards(t, n, before)
-	argv := n.Argv
-	n.Argv = slices.Concat([]string{"/usr/bin/env", fault.Variable + "=version.four,replica.no-voter-record"}, argv, []string{"--trust-disk"})
-	n.Restart()
-	awaitCode(t, n.Connect(), "", "SELECT count(*) FROM orders")
-	awaitText(t, n, "every secondary index needs a REINDEX")
-
-	n.Kill()
-	n.Argv = argv
-	n.Restart()
-	knownbug.Expect(t, n.Connect().Try("SELECT count(*) FROM orders"))
-	awaitText(t, n, "a shard has acknowledged writes that this replica lacks")
 }

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/wire"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/value/expr"
 )
 
@@ -113,10 +113,10 @@ func generate(typ reflect.Type) (samples [][]byte) {
 
 // validValues has a value of each type whose invariants a random one never meets.
 var validValues = []any{
-	shard.Pack(
-		shard.Write{Key: shard.Key{Index: 1, Bytes: []byte("a")}, Value: []byte("v"), Op: shard.Put, Expect: 9, Replaces: true},
-		shard.Write{Key: shard.Key{Index: 2, Bytes: []byte("bc")}, Op: shard.Delete, SideWrite: true},
-		shard.Write{Key: shard.Key{Index: 3, Bytes: []byte("de")}, Op: shard.Check, UniqueLen: 1},
+	shardapi.Pack(
+		shardapi.Write{Key: shardapi.Key{Index: 1, Bytes: []byte("a")}, Value: []byte("v"), Op: shardapi.Put, Expect: 9, Replaces: true},
+		shardapi.Write{Key: shardapi.Key{Index: 2, Bytes: []byte("bc")}, Op: shardapi.Delete},
+		shardapi.Write{Key: shardapi.Key{Index: 3, Bytes: []byte("de")}, Op: shardapi.Check, UniqueLen: 1},
 	),
 	expr.Aggregate{Name: "sum", Args: []*expr.Expr{id}, Filter: expr.NewIsNull(name), Type: id.Type},
 }

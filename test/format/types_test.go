@@ -54,7 +54,7 @@ var serverTypes = sync.OnceValue(func() map[string]reflect.Type {
 
 // isTool reports whether a package is linked only because these tests use it.
 func isTool(dir string) bool {
-	return slices.Contains([]string{"format", "supervisor", "testcluster", "scrape"}, filepath.Base(dir))
+	return slices.Contains([]string{"format", "supervisor", "testcluster", "scrape", "plpgsql"}, filepath.Base(dir)) // the last only reads its parser's output
 }
 
 // shortName leaves import paths out of type arguments, so that moving a package changes no name.

@@ -38,9 +38,7 @@ func expectRefusal(t *testing.T, n *testcluster.Node, message string) {
 	}
 }
 
-func version(n *testcluster.Node) int64 {
-	return n.Connect().Int("SELECT max(cluster_version) FROM ledgerline.nodes")
-}
+func version(n *testcluster.Node) int64 { return int64(n.Version()) }
 
 func awaitUpgradeRole(t *testing.T, c *testcluster.Cluster) {
 	t.Helper()

@@ -1,13 +1,12 @@
 package hostile
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
 
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -66,13 +65,18 @@ func TestTheHolderOfAWideRowReadsItAfterRollbackTo(t *testing.T) {
 	}
 }
 
-func TestKnownBugALocksHolderThatScansWideRowsWaitsForItsWaiters(t *testing.T) {
+func TestTheHolderOfAWideRowScansItBesideItsWaiters(t *testing.T) {
 	t.Parallel()
-	err := tryRepeatedly(holdWideRow(t), 300, "SELECT body FROM w WHERE id < 1")
-	if err != nil && testcluster.Code(err) != pgerr.OutOfMemory {
-		t.Fatal(err)
+	holder := holdWideRow(t)
+	testcluster.Eventually(t, "the waiters to arrive", func() error {
+		if holder.Int("SELECT count(*) FROM pg_locks WHERE NOT granted") == 0 || holder.Int("SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'") > 0 {
+			return errors.New("some have yet to ask for the row")
+		}
+		return nil
+	})
+	if err := tryRepeatedly(holder, 10, "SELECT body FROM w WHERE id < 1"); err != nil {
+		t.Error(err)
 	}
-	knownbug.Expect(t, err)
 }
 
 // Locked rows may pass the quota for wide rows. A row of an ordinary size must still have room beyond that.

@@ -12,7 +12,7 @@ import (
 
 // serverLayers are the directories of internal, bottom first. A package may import
 // from its own layer and from those before it.
-var serverLayers = []string{"base", "resource", "value", "net", "cluster", "storage", "kv", "schema", "table", "jobs", "sql", "node"}
+var serverLayers = []string{"base", "resource", "value", "net", "storage", "cluster", "kv", "schema", "table", "jobs", "sql", "node"}
 
 // importable returns the layers that a layer may import, or nil if it is unknown.
 func importable(layer string) []string {

@@ -53,7 +53,7 @@ func TestEveryTestThatTheDocumentsNameExists(t *testing.T) {
 		}
 	}
 	for name, text := range readFiles(t, ".md") {
-		if name != "README.md" && path.Dir(name) != "docs" {
+		if path.Dir(name) == "journal" {
 			continue
 		}
 		for _, test := range testMention.FindAllString(text, -1) {
@@ -64,14 +64,13 @@ func TestEveryTestThatTheDocumentsNameExists(t *testing.T) {
 	}
 }
 
-func TestTheReadmeNamesEveryKnownBug(t *testing.T) {
-	_, issues, _ := strings.Cut(readFiles(t, "README.md")["README.md"], "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	named := testMention.FindAllString(issues, -1)
+func TestEveryKnownBugIsListed(t *testing.T) {
+	const list = "docs/KNOWN-BUGS.md"
+	named := testMention.FindAllString(readFiles(t, list)[list], -1)
 	for name, source := range readFiles(t, "_test.go") {
 		for _, function := range testFunction.FindAllStringSubmatch(source, -1) {
 			if test := function[1]; strings.HasPrefix(test, "TestKnownBug") && !slices.Contains(named, test) {
-				t.Errorf("the README's known issues do not name %s, which is in %s", test, name)
+				t.Errorf("%s does not name %s, which is in %s", list, test, name)
 			}
 		}
 	}

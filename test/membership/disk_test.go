@@ -12,6 +12,7 @@ import (
 )
 
 func TestEtcdsLeaderComesBackWhateverItsDisk(t *testing.T) {
+	t.Parallel()
 	for name, tamper := range map[string]func(*testcluster.Node, testcluster.Disk){
 		"empty": func(n *testcluster.Node, _ testcluster.Disk) { n.WipeDisk() },
 		"old":   (*testcluster.Node).RestoreDisk,
@@ -138,7 +139,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	victim.Argv = []string{argv[0], "start", "--dir", victim.Dir, "--listen", victim.Address()}
 	c.Node(1).Pause()
 	c.Node(2).Pause()
-	victim.Restart()
+	victim.Found()
 	victim.Kill()
 	c.Node(1).Resume()
 	c.Node(2).Resume()

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/cluster/control"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
 )
@@ -19,7 +18,7 @@ import (
 const etcdVoter = `ledgerline_role{role="etcd-voter"}`
 
 // awaitVoters waits until these nodes are etcd's voters, and every running node
-// has that on its disk.
+// has that on its disk. It also waits for the time quorum, which follows about a second later.
 func awaitVoters(t *testing.T, c *testcluster.Cluster, voters ...*testcluster.Node) {
 	t.Helper()
 	var want []string
@@ -36,6 +35,9 @@ func awaitVoters(t *testing.T, c *testcluster.Cluster, voters ...*testcluster.No
 			}
 			if votes := n.Metric(etcdVoter) == 1; votes != slices.Contains(voters, n) {
 				return fmt.Errorf("that it votes is %v", votes)
+			}
+			if member := n.Metric("ledgerline_clock_member") == 1; member != slices.Contains(voters, n) {
+				return fmt.Errorf("that it is in the time quorum is %v", member)
 			}
 			return nil
 		})
@@ -264,9 +266,64 @@ func TestAReplacementOutlastsACrashAtEveryStep(t *testing.T) {
 	}
 }
 
-// Former members on old disks that are cut off from all others see exactly what a restart of the whole
-// cluster would show them.
-func TestKnownBugFormerMembersThatAreCutOffServeOldData(t *testing.T) {
+// The trap: every member that the old disks list answers, as after a power cut. But those disks know of
+// other nodes, of which the first to return is no member, and only knows who is.
+func TestTrapFormerMembersWaitForTheOtherNodesThatTheyKnowOf(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Shards: 1})
+	founders := slices.Clone(c.Nodes)
+	known := add(c, founders[0])
+	var old []testcluster.Disk
+	for _, n := range founders {
+		testcluster.Eventually(t, "a member to record the fourth node", func() error {
+			if recorded, _ := os.ReadFile(filepath.Join(n.Dir, "nodes.json")); !strings.Contains(string(recorded), known.Address()) {
+				return os.ErrNotExist
+			}
+			return nil
+		})
+		old = append(old, n.CopyDisk())
+	}
+	successors := []*testcluster.Node{add(c, known), add(c, known), add(c, known)}
+	for _, n := range append(founders, known) {
+		runNode(t, successors[0], "drain", n.ID)
+	}
+	awaitVoters(t, c, successors...)
+	testcluster.Eventually(t, "the fourth node to know the new members", func() error {
+		if members := control.KnownNodes(known.Dir)[len(founders):]; len(members) != 3 || slices.ContainsFunc(successors, func(n *testcluster.Node) bool { return !slices.Contains(members, n.Address()) }) {
+			return fmt.Errorf("it knows of %v", members)
+		}
+		return nil
+	})
+	l.write(successors[0])
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	for i, n := range founders {
+		n.RestoreDisk(old[i])
+	}
+	for _, returning := range [][]*testcluster.Node{founders, {known}} {
+		logged := len(founders[0].Log())
+		for _, n := range returning {
+			n.Start()
+		}
+		testcluster.Eventually(t, "the former members to wait", func() error {
+			if slices.ContainsFunc(founders, (*testcluster.Node).Serves) {
+				t.Fatal("former members serve from old disks")
+			}
+			if strings.Count(founders[0].Log()[logged:], "WARN waiting to join the cluster") < 3 { // which outlasts a cold start
+				return os.ErrNotExist
+			}
+			return nil
+		})
+	}
+	crashAndRestart(successors...)
+	founders[0].AwaitReady()
+	l.check(founders[0])
+}
+
+// This is a limit of the fault model. Former members on disks from before any other node joined, and cut off from
+// all others, see exactly what a restart of the whole cluster would show them. They must serve after that.
+func TestLimitFormerMembersThatKnowOfNoOtherNodeServeTheirOldDisks(t *testing.T) {
 	t.Parallel()
 	c, l := start(t, testcluster.Options{Shards: 1})
 	founders := slices.Clone(c.Nodes)
@@ -287,11 +344,5 @@ func TestKnownBugFormerMembersThatAreCutOffServeOldData(t *testing.T) {
 		n.RestoreDisk(old[i])
 	}
 	crashAndRestart(founders...)
-	var tables int
-	l.retry(founders[0].Connect(), "SELECT count(*) FROM pg_tables WHERE tablename = 'entry2'", &tables)
-	var bug error
-	if tables == 0 {
-		bug = errors.New("the former members serve a database that lacks an acknowledged table")
-	}
-	knownbug.Expect(t, bug)
+	l.checkLacksLastTable(founders[0])
 }

@@ -7,6 +7,7 @@ import (
 )
 
 func TestServiceOutlastsANodeThatLeadsEtcdAndKeepsTheTime(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ fail, recover func(*testcluster.Node) }{
 		"killed":  {func(n *testcluster.Node) { n.Kill() }, (*testcluster.Node).Start},
 		"stopped": {func(n *testcluster.Node) { n.Stop() }, (*testcluster.Node).Start},

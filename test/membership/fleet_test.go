@@ -136,6 +136,7 @@ func TestADeadNodeIsReplacedAndMayReturn(t *testing.T) {
 }
 
 func TestAMoveThatCannotEndIsTakenBack(t *testing.T) {
+	t.Parallel()
 	for name, mishap := range map[string]func(*testcluster.Node){
 		"the newcomer dies": func(n *testcluster.Node) { n.Kill() },
 		"its disk fills":    func(n *testcluster.Node) { n.SetFault("disk.full", true) },

@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -22,6 +21,8 @@ type grown struct {
 	others  []*testcluster.Node
 	// forget gives the dead founder a disk that says that it is the only member.
 	forget func()
+	// startAlone has it serve from that disk. An empty one takes an operator's mistaken init.
+	startAlone func()
 }
 
 // withGrownClusters runs a test with each kind of disk that the founder may return with.
@@ -31,10 +32,10 @@ func withGrownClusters(t *testing.T, founders int, test func(*testing.T, grown))
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
 			c, l := start(t, testcluster.Options{Nodes: founders, Shards: 1})
-			g := grown{Cluster: c, ledger: l, founder: c.Node(1), forget: c.Node(1).WipeDisk}
+			g := grown{Cluster: c, ledger: l, founder: c.Node(1), forget: c.Node(1).WipeDisk, startAlone: c.Node(1).Found}
 			if disk == "old" {
 				alone := g.founder.CopyDisk()
-				g.forget = func() { g.founder.RestoreDisk(alone) }
+				g.forget, g.startAlone = func() { g.founder.RestoreDisk(alone) }, g.founder.Restart
 			}
 			argv := g.founder.Argv
 			if founders == 1 {
@@ -135,22 +136,40 @@ func TestTrapALoneFounderThatIsNoLongerAnEtcdMemberIsCalled(t *testing.T) {
 // With no other node in its --join and none to be heard, the founder cannot tell
 // that it is not a whole database. It must not go on once it can.
 func TestALoneFounderThatStartedUnheardStopsWhenItIsCalled(t *testing.T) {
+	withGrownClusters(t, 1, startUnheardUntilCalled)
+}
+
+// The trap: the shard's leader is heard before etcd's call, and counts on entries that the old disk lacks.
+func TestTrapALoneFounderThatStartedUnheardIgnoresItsShardsLeader(t *testing.T) {
 	withGrownClusters(t, 1, func(t *testing.T, g grown) {
-		for _, n := range g.others {
-			n.Pause()
-		}
-		g.founder.Kill()
-		g.forget()
-		g.founder.Restart()
-		for _, n := range g.others {
-			n.Resume()
-		}
-		g.founder.AwaitExit()
-		awaitLog(t, g.founder, "second cluster")
-		g.founder.WipeDisk()
-		g.founder.Restart()
-		g.write(g.founder)
+		g.founder.SetFault("node.cannot-lead", true)
+		conn := g.Node(2).Connect()
+		testcluster.Eventually(t, "another node to lead", func() error {
+			if leader := conn.Int("SELECT coalesce(max(leader), 0) FROM ledgerline.shards"); leader < 2 {
+				return fmt.Errorf("the leader is %d", leader)
+			}
+			return nil
+		})
+		g.write(g.Node(2))
+		startUnheardUntilCalled(t, g)
 	})
+}
+
+func startUnheardUntilCalled(t *testing.T, g grown) {
+	for _, n := range g.others {
+		n.Pause()
+	}
+	g.founder.Kill()
+	g.forget()
+	g.startAlone()
+	for _, n := range g.others {
+		n.Resume()
+	}
+	g.founder.AwaitExit()
+	awaitLog(t, g.founder, "second cluster")
+	g.founder.WipeDisk()
+	g.founder.Restart()
+	g.write(g.founder)
 }
 
 // The trap: after a power cut the founder starts first, and is the only etcd that the others can reach.
@@ -160,7 +179,7 @@ func TestTrapSoundNodesDoNotFollowAFounderThatStartedUnheard(t *testing.T) {
 			n.Kill()
 		}
 		g.forget()
-		g.founder.Restart()
+		g.startAlone()
 		// Its members' calls would end the founder before these nodes had met it.
 		g.founder.Point("member.fork-check").Hold()
 		for _, n := range g.others {
@@ -257,22 +276,25 @@ func TestANodeOfSeveralRefusesToRunWithoutItsJoin(t *testing.T) {
 	l.write(c.Node(1))
 }
 
-// An operator has taken the founder's --join away together with its disk, so only a call could tell it that it is not alone.
-func TestKnownBugAFounderWithoutJoinServesAloneWhileItsPeersAreDown(t *testing.T) {
+// The trap: an operator has taken the founder's --join away together with its disk, and no peer calls it.
+func TestTrapAFounderWithoutJoinWaitsWhileItsPeersAreDown(t *testing.T) {
 	t.Parallel()
 	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	founder := c.Node(1)
 	bare := founder.Argv
-	c.AddSecond().Kill()
-	founder.Kill()
-	founder.WipeDisk()
+	second := c.AddSecond()
+	awaitCopies(t, c)
+	second.Kill()
 	founder.Argv = bare
-	founder.Restart()
-	knownbug.Expect(t, l.lacksLastTable(founder))
+	startEmpty(founder)
+	stayEmpty(t, founder)
+	second.Restart()
+	founder.AwaitReady()
+	l.check(founder)
 }
 
-// Nothing outside its directory knows what a node that is alone has acknowledged.
-func TestKnownBugALoneNodeServesAnOldCopyOfItsDirectory(t *testing.T) {
+// This is a limit of the fault model: nothing outside its directory knows what a node that is alone has acknowledged.
+func TestLimitALoneNodeServesAnOldCopyOfItsDirectory(t *testing.T) {
 	t.Parallel()
 	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
 	n := c.Node(1)
@@ -281,5 +303,5 @@ func TestKnownBugALoneNodeServesAnOldCopyOfItsDirectory(t *testing.T) {
 	n.Kill()
 	n.RestoreDisk(old)
 	n.Restart()
-	knownbug.Expect(t, l.lacksLastTable(n))
+	l.checkLacksLastTable(n)
 }

@@ -48,15 +48,14 @@ func (l *ledger) check(n *testcluster.Node) {
 	}
 }
 
-// lacksLastTable returns an error if a node serves a database without the last table that was written.
-func (l *ledger) lacksLastTable(n *testcluster.Node) error {
+// checkLacksLastTable checks that a node serves the database as it was before the last write.
+func (l *ledger) checkLacksLastTable(n *testcluster.Node) {
 	l.t.Helper()
 	var tables int
 	l.retry(n.Connect(), fmt.Sprintf("SELECT count(*) FROM pg_tables WHERE tablename = 'entry%d'", l.entries), &tables)
-	if tables == 0 {
-		return fmt.Errorf("node %d serves a database that lacks an acknowledged table", n.ID)
+	if tables != 0 {
+		l.t.Errorf("node %d has a table that none of the running disks can hold", n.ID)
 	}
-	return nil
 }
 
 // retry runs a statement until it gets an answer other than "not now".

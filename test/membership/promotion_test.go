@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -46,4 +47,38 @@ func TestTrapEtcdsVotersWaitForALearnerThatMayHaveBeenPromoted(t *testing.T) {
 	})
 	learner.Restart()
 	l.write(learner)
+}
+
+// The trap: a sole voter drops the Raft traffic of a node that is no member, so etcd never tells the learner of its removal.
+func TestTrapALearnerThatIsRemovedWhileItStallsIsAddedAgain(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	founder := c.Node(1)
+	second := c.Add(founder)
+	awaitStatus := func(text string) {
+		testcluster.Eventually(t, "a status with "+text, func() error {
+			status, err := second.Request(http.MethodGet, "/etcd/status", testcluster.WaitTimeout)
+			if err == nil && !strings.Contains(string(status), text) {
+				return os.ErrNotExist
+			}
+			return err
+		})
+	}
+	second.Start()
+	awaitStatus(second.Address())
+	starting, probing := second.Point("member.starting-learner"), founder.Point("member.probing")
+	starting.Hold()
+	founder.Argv = append(founder.Argv, "--join", second.Address())
+	founder.Restart()
+	starting.AwaitHeld()
+	probing.Hold()
+	starting.Release()
+	awaitStatus(`"CaughtUp":true`)
+
+	second.Pause()
+	probing.Release()
+	awaitLog(t, founder, "does not answer")
+	second.Resume()
+	second.AwaitReady()
+	l.check(second)
 }

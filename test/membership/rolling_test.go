@@ -73,6 +73,7 @@ func tryAll(c *testcluster.Conn, statements ...string) error {
 }
 
 func TestARollingRestartFailsNothingOnTheOtherNodes(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 6} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
 			t.Parallel()

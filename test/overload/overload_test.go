@@ -175,8 +175,10 @@ func TestSmallNodesStayInsideTheirMemory(t *testing.T) {
 	s.end("53")
 
 	for _, node := range cluster.Nodes {
-		if peak := node.Memory("VmHWM"); peak > memory {
-			t.Errorf("node %d took %d MB", node.ID, peak>>20)
+		peak := node.Memory("VmHWM")
+		t.Logf("node %d took %d MB", node.ID, peak>>20)
+		if peak > memory {
+			t.Fail()
 		}
 		// Whatever was refused or abandoned has given its memory back.
 		conn := node.Connect()

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control/controltest"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
+	"ledgerline/internal/tools/tier"
 )
 
 // readAfterFreeze cuts a shard's leader off and stops its raw clock, by the given switch, as if its
@@ -104,6 +106,26 @@ func TestAGatewayWhoseClocksAllStoppedTakesNoStaleSnapshot(t *testing.T) {
 	testcluster.Eventually(t, "the node to serve again", func() error { return reader.Try(read) })
 }
 
+// The snapshot is further ahead of the frozen node's clock than any healthy node's could be.
+func TestANodeThatWasFrozenTakesNoSnapshotForOneInTheFuture(t *testing.T) {
+	tier.Long(t)
+	t.Parallel()
+	c, frozen := testcluster.Start(t, testcluster.Options{Nodes: 3, Shards: 1}), []int{3}
+	exporter, importer := c.Node(1).Connect(), c.Node(3).Connect()
+	importer.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL statement_timeout = '1s'")
+	cutOff(c, frozen, frozen, true)
+	setFault(c, frozen, "clock.stopped", true)
+	setFault(c, frozen, "cut-etcd", true)
+	time.Sleep(clock.MaxLead + time.Second)
+	var snapshot string
+	testcluster.Eventually(t, "a snapshot", func() error {
+		return exporter.QueryRow(t.Context(), "SELECT pg_export_snapshot()").Scan(&snapshot)
+	})
+	if err := importer.Try("SET TRANSACTION SNAPSHOT '" + snapshot + "'"); testcluster.Code(err) == pgerr.InvalidParameterValue {
+		t.Error(err)
+	}
+}
+
 // A shard's leader and a gateway wake together, and reach each other and etcd, but no third node.
 func TestTwoMachinesThatWereFrozenTogetherServeNoStaleRead(t *testing.T) {
 	t.Parallel()
@@ -125,27 +147,19 @@ func TestTwoMachinesThatWereFrozenTogetherServeNoStaleRead(t *testing.T) {
 	reader.Do(read)
 	reader.Do("SET statement_timeout = '3s'")
 
-	frozen := []*testcluster.Node{c.Node(leader), c.Node(gateway)}
-	setFault := func(name string, on bool) {
-		for _, n := range frozen {
-			n.SetFault(name, on)
-		}
-	}
-	setFault("replica.frozen", true)
-	for _, peer := range others {
-		setFault(fmt.Sprint("cut-from/", peer), true)
-		setFault(fmt.Sprint("cut-to/", peer), true)
-	}
-	setFault("clock.stopped", true)
-	setFault("cut-etcd", true)
+	frozen := []int{leader, gateway}
+	setFault(c, frozen, "replica.frozen", true)
+	cutOff(c, frozen, frozen, true)
+	setFault(c, frozen, "clock.stopped", true)
+	setFault(c, frozen, "cut-etcd", true)
 	testcluster.Eventually(t, "a timekeeper that is not frozen", func() error {
 		if !slices.ContainsFunc(others, func(id int) bool { return c.Node(id).Metric("ledgerline_clock_timekeeper") == 1 }) {
 			return errors.New("there is none")
 		}
 		return nil
 	})
-	testcluster.Eventually(t, "an update without the frozen nodes", func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
-	setFault("cut-etcd", false)
+	writeWhileFrozen(t, c, frozen, func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
+	setFault(c, frozen, "cut-etcd", false)
 
 	if rows, err := reader.TryRows(read); err == nil && rows[0] == "0" {
 		t.Error("a read that began after the update shows the old value")
@@ -168,27 +182,12 @@ func TestMostMachinesThatWereFrozenTogetherServeNoStaleRead(t *testing.T) {
 	})
 	others := slices.DeleteFunc(replicas, func(id int) bool { return id == leader })
 	reader, writer := c.Node(leader).Connect(), c.Node(others[0]).Connect()
-	reader.Do("SET statement_timeout = '3s'")
 	writer.Do("SET statement_timeout = '1s'")
-
-	setFault := func(name string) {
-		for id := 1; id <= len(c.Nodes); id++ {
-			if !slices.Contains(others, id) {
-				c.Node(id).SetFault(name, true)
-			}
-		}
-	}
-	setFault("clock.very-wide") // or they would notice that their clocks stop one after the other
-	reader.Do("SELECT * FROM t")
-	setFault("replica.frozen")
-	for _, peer := range others {
-		setFault(fmt.Sprint("cut-from/", peer))
-		setFault(fmt.Sprint("cut-to/", peer))
-	}
-	setFault("clock.stopped")
-	setFault("cut-etcd")
+	rest := slices.DeleteFunc([]int{1, 2, 3, 4, 5}, func(id int) bool { return id == leader || slices.Contains(others, id) })
+	frozen := append([]int{leader}, rest...)
+	freezeTogether(c, reader, frozen...)
 	row := 0
-	testcluster.Eventually(t, "an update without the frozen nodes", func() error {
+	writeWhileFrozen(t, c, frozen, func() error {
 		row = (row + 1) % 30
 		return writer.Try("UPDATE t SET v = 1 WHERE id = $1", row)
 	})
@@ -208,37 +207,6 @@ func TestANodeThatReachesOnlyEtcdServesSystemViews(t *testing.T) {
 	testcluster.Eventually(t, "a list of the nodes", func() error { return conn.Try("SELECT * FROM ledgerline.nodes") })
 }
 
-// Two nodes of seven are too few to confirm each other, so they need a timekeeper, which they must elect.
-func TestAShardServesWhenMostNodesAndTheTimekeeperAreGone(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 7, Shards: 7, Flags: []string{"--etcd", "http://" + controltest.Start(t).Address}})
-	first := c.Node(1).Connect()
-	first.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT i, 0 FROM generate_series(0, 29) i")
-	testcluster.Eventually(t, "the replicas to be spread", func() error {
-		return first.QueryRow(t.Context(), "SELECT 1 FROM ledgerline.nodes HAVING max(replicas) - min(replicas) <= 1 AND max(moving) = 0").Scan(new(int))
-	})
-	var kept []int
-	if err := first.QueryRow(t.Context(), "SELECT replicas FROM ledgerline.shards ORDER BY id LIMIT 1").Scan(&kept); err != nil {
-		t.Fatal(err)
-	}
-	if i := slices.IndexFunc(kept, func(id int) bool { return c.Node(id).Metric("ledgerline_clock_timekeeper") == 1 }); i >= 0 {
-		kept = slices.Delete(kept, i, i+1)
-	}
-	kept = kept[:2]
-	conn := c.Node(kept[0]).Connect()
-	conn.Do("SET statement_timeout = '1s'")
-	for id := 1; id <= len(c.Nodes); id++ {
-		if !slices.Contains(kept, id) {
-			c.Node(id).Kill()
-		}
-	}
-	row := 0
-	testcluster.Eventually(t, "an update of a row in that shard", func() error {
-		row = (row + 1) % 30
-		return conn.Try("UPDATE t SET v = 1 WHERE id = $1", row)
-	})
-}
-
 // startWithSpare starts four nodes with one shard, and returns its leader, its followers and the fourth node.
 func startWithSpare(t *testing.T) (c *testcluster.Cluster, leader int, followers []int, spare int) {
 	t.Parallel()
@@ -254,43 +222,79 @@ func startWithSpare(t *testing.T) (c *testcluster.Cluster, leader int, followers
 	return c, leader, slices.DeleteFunc(followers, func(id int) bool { return id == leader }), spare
 }
 
+func setFault(c *testcluster.Cluster, nodes []int, name string, on bool) {
+	for _, id := range nodes {
+		c.Node(id).SetFault(name, on)
+	}
+}
+
+// cutOff lets some nodes reach only a group that they are in, or ends that.
+func cutOff(c *testcluster.Cluster, nodes, group []int, on bool) {
+	for peer := 1; peer <= len(c.Nodes); peer++ {
+		if !slices.Contains(group, peer) {
+			setFault(c, nodes, fmt.Sprint("cut-from/", peer), on)
+			setFault(c, nodes, fmt.Sprint("cut-to/", peer), on)
+		}
+	}
+}
+
 // freezeTogether stops the clocks of some nodes, and lets them reach only each other.
 func freezeTogether(c *testcluster.Cluster, reader *testcluster.Conn, frozen ...int) {
-	setFault := func(name string) {
-		for _, id := range frozen {
-			c.Node(id).SetFault(name, true)
-		}
-	}
-	setFault("clock.very-wide")  // or they would notice that their clocks stop one after the other
-	reader.Do("SELECT * FROM t") // so that the shard has a lease
+	setFault(c, frozen, "clock.very-wide", true) // or they would notice that their clocks stop one after the other
+	reader.Do("SELECT * FROM t")                 // so that the shard has a lease
 	reader.Do("SET statement_timeout = '3s'")
-	setFault("replica.frozen")
-	for peer := 1; peer <= len(c.Nodes); peer++ {
-		if !slices.Contains(frozen, peer) {
-			setFault(fmt.Sprint("cut-from/", peer))
-			setFault(fmt.Sprint("cut-to/", peer))
+	setFault(c, frozen, "replica.frozen", true)
+	cutOff(c, frozen, frozen, true)
+	setFault(c, frozen, "clock.stopped", true)
+	setFault(c, frozen, "cut-etcd", true)
+}
+
+// timeMembers returns the members of the time quorum.
+func timeMembers(c *testcluster.Cluster) (members []int) {
+	for id := 1; id <= len(c.Nodes); id++ {
+		if c.Node(id).Metric("ledgerline_clock_member") == 1 {
+			members = append(members, id)
 		}
 	}
-	setFault("clock.stopped")
-	setFault("cut-etcd")
+	return members
+}
+
+// writeWhileFrozen returns once a write has been acknowledged. That must be without the frozen nodes, unless they are most
+// of the time quorum. Then the write has longer than a schema lease to succeed without them. If it does not,
+// all but the first, the shard's old leader, hear from the others until it has, with their clocks and replicas still stopped.
+func writeWhileFrozen(t *testing.T, c *testcluster.Cluster, frozen []int, write func() error) {
+	t.Helper()
+	members := timeMembers(c)
+	if running := slices.DeleteFunc(slices.Clone(members), func(id int) bool { return slices.Contains(frozen, id) }); 2*len(running) <= len(members) {
+		reached := make(chan struct{})
+		reach := time.AfterFunc(15*time.Second, func() {
+			defer close(reached)
+			cutOff(c, frozen[1:], frozen, false)
+		})
+		defer func() {
+			if !reach.Stop() {
+				<-reached
+				cutOff(c, frozen[1:], frozen, true)
+			}
+		}()
+	}
+	testcluster.Eventually(t, "a write while some nodes are frozen", write)
 }
 
 // The frozen nodes are a majority of the only shard, but the others need no shard to change the catalog.
-func TestKnownBugAFrozenMajorityMissesAChangeOfTheCatalog(t *testing.T) {
+func TestAFrozenMajorityMissesNoChangeOfTheCatalog(t *testing.T) {
 	c, leader, followers, spare := startWithSpare(t)
 	reader, writer := c.Node(leader).Connect(), c.Node(spare).Connect()
 	freezeTogether(c, reader, leader, followers[0])
-	testcluster.Eventually(t, "a new table", func() error { return writer.Try("CREATE TABLE IF NOT EXISTS u (id int PRIMARY KEY)") })
+	writeWhileFrozen(t, c, []int{leader, followers[0]}, func() error { return writer.Try("CREATE TABLE IF NOT EXISTS u (id int PRIMARY KEY)") })
 
-	var bug error
 	if rows, err := reader.TryRows("SELECT count(*) FROM pg_tables WHERE tablename = 'u'"); err == nil && rows[0] == "0" {
-		bug = errors.New("a read that began after CREATE TABLE does not show the table")
+		t.Error("a read that began after CREATE TABLE does not show the table")
 	}
-	knownbug.Intermittent(t, bug)
 }
 
 // A gateway has not heard that its replica has moved, so it takes itself and the leader for a majority.
-func TestKnownBugAFrozenGatewayWithAnOldShardMapServesAStaleRead(t *testing.T) {
+func TestAFrozenGatewayWithAnOldShardMapServesNoStaleRead(t *testing.T) {
 	c, leader, followers, spare := startWithSpare(t)
 	gateway := followers[0]
 	reader, writer := c.Node(gateway).Connect(), c.Node(spare).Connect()
@@ -302,11 +306,9 @@ func TestKnownBugAFrozenGatewayWithAnOldShardMapServesAStaleRead(t *testing.T) {
 		return writer.QueryRow(t.Context(), "SELECT 1 FROM ledgerline.nodes HAVING max(moving) = 0 AND sum(replicas) FILTER (WHERE id = $1) = 0", gateway).Scan(new(int))
 	})
 	freezeTogether(c, reader, leader, gateway)
-	testcluster.Eventually(t, "an update without the frozen nodes", func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
+	writeWhileFrozen(t, c, []int{leader, gateway}, func() error { return writer.Try("UPDATE t SET v = 1 WHERE id = 1") })
 
-	var bug error
 	if rows, err := reader.TryRows(read); err == nil && rows[0] == "0" {
-		bug = errors.New("a read that began after the update shows the old value")
+		t.Error("a read that began after the update shows the old value")
 	}
-	knownbug.Intermittent(t, bug)
 }

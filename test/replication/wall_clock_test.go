@@ -2,13 +2,13 @@ package replication
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -32,7 +32,7 @@ func TestAStartWithAnAbsurdWallClockLosesNothing(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStartWithAFastWallClockEndsARetainedSnapshot(t *testing.T) {
+func TestAStartWithAFastWallClockEndsNoRetainedSnapshot(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--retention", "5s"}}).Node(1)
 	conn := n.Connect()
@@ -42,18 +42,26 @@ func TestKnownBugAStartWithAFastWallClockEndsARetainedSnapshot(t *testing.T) {
 	restartWith(n, "clock.wall-ahead")
 
 	read := fmt.Sprintf("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; TABLE t; COMMIT", snapshot)
-	var err error
 	conn = n.Connect()
-	for end := time.Now().Add(20 * time.Second); err == nil && time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-		err = conn.Try(read)
-	}
-	if err != nil && testcluster.Code(err) != pgerr.SnapshotTooOld {
-		t.Fatal(err)
-	}
-	knownbug.Intermittent(t, err)
+	later := conn.Text("SELECT ledgerline.snapshot()")
+	testcluster.Eventually(t, "the retention to pass four times", func() error {
+		if conn.Int("SELECT ledgerline.snapshot() - "+later) < int64(20*time.Second) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	conn.Do(read)
+
+	conn.Do(fmt.Sprintf("SELECT ledgerline.retain_snapshot(%s, 0)", snapshot))
+	testcluster.Eventually(t, "the released snapshot to end", func() error {
+		if err := conn.Try("ROLLBACK; " + read); testcluster.Code(err) != pgerr.SnapshotTooOld {
+			return fmt.Errorf("got %v", err)
+		}
+		return nil
+	})
 }
 
-func TestKnownBugAStepOfEveryWallClockEndsAdvisoryLocks(t *testing.T) {
+func TestAStepOfEveryWallClockEndsNoAdvisoryLock(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Shards: 1})
 	holder := c.Node(1).Connect()
@@ -61,5 +69,5 @@ func TestKnownBugAStepOfEveryWallClockEndsAdvisoryLocks(t *testing.T) {
 	for _, n := range c.Nodes {
 		n.SetFault("clock.stepped", true)
 	}
-	knownbug.Intermittent(t, holder.Try("SELECT pg_sleep(5), pg_advisory_unlock(7)"))
+	holder.Do("SELECT pg_sleep(5), pg_advisory_unlock(7)")
 }

@@ -52,6 +52,7 @@ func TestASecureCluster(t *testing.T) {
 	t.Run("HTTP logins", f.httpLogins)
 	t.Run("channel binding", f.channelBinding)
 	t.Run("input before a login", f.inputBeforeLogin)
+	t.Run("the end of a cancel request", f.cancelEndsWithAlert)
 	t.Run("silent clients", f.silentClients)
 	t.Run("privileges", f.privileges)
 	t.Run("other spellings of a name", f.spellings)
@@ -298,6 +299,18 @@ func (f fixture) inputBeforeLogin(t *testing.T) {
 		if err == nil || os.IsTimeout(err) {
 			t.Errorf("%s: the node did not hang up: %v", name, err)
 		}
+	}
+}
+
+// cancelEndsWithAlert reads below TLS, where the closing alert is the only thing that can come.
+func (f fixture) cancelEndsWithAlert(t *testing.T) {
+	socket, config := f.dial(t, nil), f.tlsConfig(certs.Pair{})
+	must(socket.Write(sslRequest))
+	must(socket.Read(make([]byte, 1)))
+	config.SessionTicketsDisabled = true
+	must(tls.Client(socket, config).Write(words(16, 1234<<16|5678, 0, 0)))
+	if rest, err := io.ReadAll(socket); len(rest) == 0 {
+		t.Errorf("the node hung up without a word: %v", err)
 	}
 }
 

@@ -128,7 +128,7 @@ func (f fixture) leaks(t *testing.T) {
 	if queries := strings.Join(f.admin.Rows("SELECT query FROM pg_stat_activity"), "\n"); strings.Contains(queries, appPassword) || !strings.Contains(queries, "ALTER USER app") {
 		t.Errorf("the sessions' queries are\n%s", queries)
 	}
-	if got := app.Rows("SELECT rolname FROM pg_roles"); !slices.Equal(got, []string{"app"}) || app.Text("SHOW is_superuser") != "off" {
+	if got := app.Rows("SELECT rolname FROM pg_roles"); !slices.Equal(got, []string{"app", "ledgerline", "pg_database_owner"}) || app.Text("SHOW is_superuser") != "off" {
 		t.Errorf("app sees the roles %v, or takes itself for a superuser", got)
 	}
 }
@@ -193,7 +193,7 @@ func (f fixture) catalogs(t *testing.T, app *testcluster.Conn) {
 	if got := app.Text("SELECT has_table_privilege('secret', 'select'), has_table_privilege('own', 'select'), has_table_privilege('own', 'truncate')"); got != "f|t|f" {
 		t.Errorf("app has the privileges %s", got)
 	}
-	for _, statement := range []string{"COMMENT ON TABLE own IS 'mine'", "ALTER TABLE secret OWNER TO app", "BEGIN; LOCK secret IN ACCESS SHARE MODE"} {
+	for _, statement := range []string{"COMMENT ON TABLE own IS 'mine'", "ALTER TABLE secret OWNER TO app", "SET ledgerline.database = other", "BEGIN; LOCK secret IN ACCESS SHARE MODE"} {
 		app.Fails(pgerr.InsufficientPrivilege, statement)
 	}
 	app.Do("ROLLBACK")
@@ -202,8 +202,9 @@ func (f fixture) catalogs(t *testing.T, app *testcluster.Conn) {
 
 	f.admin.Do("ALTER TABLE secret OWNER TO app")
 	app.Do("SELECT * FROM secret")
-	app.Fails(pgerr.InsufficientPrivilege, "DROP TABLE secret")
+	app.Do("BEGIN; DROP TABLE secret CASCADE; ROLLBACK")
 	f.admin.Do("ALTER TABLE secret OWNER TO ledgerline")
+	app.Fails(pgerr.InsufficientPrivilege, "DROP TABLE secret")
 	app.Fails(pgerr.InsufficientPrivilege, "SELECT * FROM secret")
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/supervisor"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -61,7 +60,7 @@ func TestASnapshotShowsNothingFromBeforeAPrivilege(t *testing.T) {
 	}
 }
 
-func TestKnownBugAWriteAtAnOldSnapshotConfirmsADeletedKey(t *testing.T) {
+func TestAWriteAtAnOldSnapshotConfirmsNoDeletedKey(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Secure: true, Flags: []string{"--retention", "1h"}})
 	admin := c.Node(1).Connect()
@@ -77,9 +76,11 @@ func TestKnownBugAWriteAtAnOldSnapshotConfirmsADeletedKey(t *testing.T) {
 		defer guest.Do("ROLLBACK")
 		return testcluster.Code(guest.Try(fmt.Sprintf("INSERT INTO child VALUES (%d)", id)))
 	}
-	var bug error
-	if right, wrong := guess(1), guess(2); right != wrong {
-		bug = fmt.Errorf("the deleted key gets %s, and another gets %s", right, wrong)
+	if right, wrong := guess(1), guess(2); right != wrong || right != pgerr.SnapshotTooOld {
+		t.Errorf("the deleted key gets %s, and another gets %s", right, wrong)
 	}
-	knownbug.Expect(t, bug)
+	early = admin.Int("SELECT ledgerline.snapshot()")
+	if code := guess(1); code != pgerr.ForeignKeyViolation {
+		t.Errorf("at a snapshot from after the grant, it gets %s", code)
+	}
 }

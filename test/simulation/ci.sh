@@ -1,27 +1,31 @@
 #!/usr/bin/env bash
 # The simulation's part of CI, which takes a few minutes on any number of cores. It checks that a
-# seed replays exactly, that the simulation can fail, and then runs seeds that no run has had before.
+# seed replays exactly and that the simulation can fail. It runs seeds that no run has had before, and
+# those that have found bugs. All these share one pool of JOBS, as in run.sh.
 set -uo pipefail
 here=$(dirname "$0")
-SIMULATE=$(mktemp) && trap 'rm -f "$SIMULATE"' EXIT && "$here/build.sh" "$SIMULATE" || exit
-export SIMULATE
+work=$(mktemp -d) && trap 'rm -rf "$work"' EXIT || exit
+SIMULATE=$work/simulate
+"$here/build.sh" "$SIMULATE" || exit
 fresh=$(($(date +%s) * 1000))
-failed=0
 
-echo "-- seed $fresh, twice"
-both=$("$here/run.sh" $fresh & "$here/run.sh" $fresh)
-echo "$both"
-if [[ $(grep -c '^seed .* passed: ' <<<"$both") != 2 || $(grep '^seed ' <<<"$both" | sort -u | wc -l) != 1 ]]; then
-	echo "The seed failed, or did not replay exactly."
+run_task() {
+	set -o pipefail
+	case $1 in
+	safeguard) JOBS=1 "$here/safeguards.sh" 8 table.skip-indexes ;;
+	run | replay) "$here/run.sh" "$fresh" | tee "$work/$1" ;;
+	*) "$here/run.sh" "$1" ;;
+	esac | sed '/^1 seeds, /d'
+}
+export -f run_task
+export SIMULATE here work fresh
+
+# A number of fresh seeds and not a time, so that a busy machine tries no fewer.
+seeds=$(seq $((fresh + 1)) $((fresh + 2 * $(nproc))) && awk '!/^#/ { print $1 }' "$here/seeds.txt") || exit
+failed=0
+xargs -P "${JOBS-$(nproc)}" -n 1 bash -c 'run_task "$1"' - <<<"safeguard run replay $seeds" || failed=1
+if ! grep -q '^seed .* passed: ' "$work/run" || ! cmp -s "$work/run" "$work/replay"; then
+	echo "Seed $fresh failed, or did not replay exactly."
 	failed=1
 fi
-
-echo "-- without a safeguard"
-"$here/safeguards.sh" 8 table.skip-indexes || failed=1
-
-echo "-- the seeds that have found bugs"
-awk '!/^#/ { print $1 }' "$here/seeds.txt" | xargs -P "$(nproc)" -n 1 "$here/run.sh" || failed=1
-
-echo "-- fresh seeds"
-MINUTES=1 "$here/run.sh" $((fresh + 1)) $((fresh + 999)) || failed=1
 exit $failed

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs seeds of the deterministic simulation (see docs/SIMULATION.md).
+# Runs seeds of the deterministic simulation (see docs/CONTRIBUTING.md).
 #
 #     test/simulation/run.sh FIRST [LAST]
 #
@@ -34,15 +34,16 @@ if [[ -z ${SIMULATE-} ]]; then
 	"$(dirname "$0")/build.sh" "$SIMULATE" || exit 2
 fi
 
-# A seed that takes this long in real time is in a loop that never blocks.
-longest=20m
+# A seed that takes this many seconds of processor time is in a loop that never blocks. Real time says
+# little on a busy machine, so its limit only ends a seed that is stuck in a system call.
+longest=1200 stuck=3h
 deadline=$(($(date +%s) + 60 * ${MINUTES-1000000}))
 
 run_seed() {
 	local seed=$1 dir=$disks/$1 report
 	(($(date +%s) < deadline)) || exit 255 # which stops xargs
 	mkdir "$dir"
-	report=$(GOMAXPROCS=1 timeout --foreground -s QUIT $longest "$SIMULATE" -seed "$seed" -dir "$dir" -with "${WITH-}" -without "${WITHOUT-}" -matching "${MATCHING-}" 2>"$dir/stderr")
+	report=$(ulimit -S -t $longest && GOMAXPROCS=1 timeout --foreground -s QUIT $stuck "$SIMULATE" -seed "$seed" -dir "$dir" -with "${WITH-}" -without "${WITHOUT-}" -matching "${MATCHING-}" 2>"$dir/stderr")
 	if [[ $report == skipped ]]; then
 		rm -rf "$dir"
 		return
@@ -57,7 +58,7 @@ run_seed() {
 	[[ -z ${STOP-} || $report == *" passed: "* ]] || exit 255
 }
 export -f run_seed
-export SIMULATE first last disks deadline longest
+export SIMULATE first last disks deadline longest stuck
 
 seq "$first" "$last" | xargs -P "${JOBS-$(nproc)}" -n 1 bash -c 'run_seed "$1"' - 2> >(grep -v 'status 255' >&2) | tee "$scratch/reports"
 awk '$1 == "seed" { seeds++; failed += $5 != "passed:"; faults += $6; changes += $8; transactions += $11; seconds += $13 }

@@ -11,10 +11,11 @@ shift
 # The fence matters only if the lease deadline is gone too, since that refuses the same writes. The
 # delete-only state matters only to a job without a side log, and reference marks only without locks.
 (($#)) || set -- table.skip-indexes backfill.lose-entry catchup.skip change.no-side-log,table.skip-delete-only lease.no-grant-guard \
-	shard.no-deadline shard.no-deadline,shard.no-fence backfill.late-timestamp shard.no-pin \
+	shard.no-deadline shard.no-deadline,shard.no-fence backfill.late-timestamp shard.no-pin,catchup.no-read-ahead \
 	txn.no-commit-wait shard.no-leader-lease raftlog.no-fsync shard.no-unique-lock \
-	shard.trust-tentative-rows replica.trust-disk replica.no-voter-record \
-	table.no-key-locks,table.ignore-marks shard.serve-when-sealed split.no-last-pass
+	shard.trust-tentative-rows replica.trust-disk replica.no-voter-record disk.trust-cache \
+	clock.no-confirm clock.no-raise clock.no-majority clock.trust-snapshot \
+	table.no-key-locks,table.ignore-marks shard.serve-when-sealed split.no-last-pass tablelock.ignore-silence
 
 if [[ -z ${SIMULATE-} ]]; then
 	SIMULATE=$(mktemp) && trap 'rm -f "$SIMULATE"' EXIT && "$here/build.sh" "$SIMULATE" || exit 2

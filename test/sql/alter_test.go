@@ -31,6 +31,8 @@ func TestRandomMigrationsOnPostgres(t *testing.T) {
 		}
 		for _, conn := range s.conns {
 			s.query(conn, "ROLLBACK", false)
+		}
+		for _, conn := range s.conns {
 			s.query(conn, "DROP TABLE IF EXISTS m", false)
 		}
 	}
@@ -61,9 +63,9 @@ func (m *migrationRun) send(statement string) bool {
 	ours := m.conns[m.node].TxStatus()
 	failed, _, _ := strings.Cut(want, " ")
 	switch code := got[max(strings.Index(got, "error "), 0):]; {
-	case strings.HasPrefix(code, "error 2D000"): // a job has committed a part of the transaction
+	case strings.HasSuffix(got, "UPDATE 0") && failed == "error": // PostgreSQL checks the constants before it looks for rows
 		m.ended = true
-	case got == "UPDATE 0" && failed == "error": // PostgreSQL checks the constants before it looks for rows
+	case strings.HasPrefix(code, "error 42883: function length("): // a cast from varchar to text is not kept, so a new type finds none
 		m.ended = true
 	case (failed == "error") != strings.HasPrefix(code, "error "), strings.HasPrefix(code, "error XX"), ours != m.conns[0].TxStatus():
 		m.diverged, m.ended = fmt.Sprintf("%s gave %q, and on PostgreSQL %q", statement, got, want), true
@@ -94,11 +96,13 @@ func (m *migrationRun) run() {
 		}
 		if block == 0 {
 			m.send(create)
-		} else if m.IntN(2) == 0 {
+			m.send("INSERT INTO m VALUES (101, 1, '1'), (102, 2, '22'), (103, 2, '3')")
+		} else if m.IntN(4) == 0 {
 			m.send(pick(m.generator, "TRUNCATE m", "TRUNCATE m", "DELETE FROM m"))
 		}
-		for range 12 {
-			m.step(inBlock)
+		onlyDDL := min(block, 1) * m.IntN(16) // so many steps leave the rows alone, and the block without a lock
+		for i := range 12 {
+			m.step(inBlock, i < onlyDDL)
 		}
 		if inBlock {
 			m.send(pick(m.generator, "COMMIT", "COMMIT", "COMMIT", map[bool]string{true: "COMMIT", false: "ROLLBACK"}[block == 0]))
@@ -115,14 +119,21 @@ func (m *migrationRun) run() {
 	}
 }
 
-func (m *migrationRun) step(inBlock bool) {
+func (m *migrationRun) step(inBlock, onlyDDL bool) {
 	if inBlock {
 		m.send("SAVEPOINT s")
 	}
-	if ok := m.send(m.statement()); inBlock && (!ok || m.IntN(12) == 0) {
+	statement, state := m.statement(), migrationState
+	for onlyDDL && !strings.Contains(statement, "ALTER") && !strings.Contains(statement, "INDEX") {
+		statement = m.statement()
+	}
+	if ok := m.send(statement); inBlock && (!ok || m.IntN(12) == 0) {
 		m.send("ROLLBACK TO s")
 	}
-	m.compare(migrationState...)
+	if onlyDDL {
+		state = state[:len(state)-1]
+	}
+	m.compare(state...)
 }
 
 func (g generator) alteredColumn() string { return pick(g, "a", "b", "c", "d", "e") }

@@ -12,6 +12,7 @@ func TestRareSpellings(t *testing.T) {
 	conn.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10), (2, 20)")
 	conn.Do(`CREATE VIEW v AS SELECT sum(v) OVER "My ""w" AS s, count(*) OVER ("order" ORDER BY id) FROM t WINDOW "order" AS (), "My ""w" AS ("order")`)
 	conn.Do("SET TIME ZONE 'Asia/Tokyo'")
+	conn.Do("BEGIN") // or the driver would prepare each statement, and so read its 'now', in a transaction of its own
 	for _, condition := range []string{
 		"'now()'::timestamptz = now()",
 		"'today allballs'::timestamptz = current_date::timestamp AT TIME ZONE 'UTC'",

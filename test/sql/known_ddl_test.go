@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -54,14 +53,19 @@ func TestAMaterializedRegclassKeepsANameThatCannotBeLookedUp(t *testing.T) {
 	}
 }
 
-func TestKnownBugAMaterializedRegclassNamesADroppedTable(t *testing.T) {
+func TestAMaterializedRegclassOfADroppedTableIsANumber(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE MATERIALIZED VIEW m AS SELECT oid::regclass AS r FROM pg_class WHERE relname = 't'")
 	conn.Do("DROP TABLE t")
-	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM m"), conn.Text("SELECT r::oid FROM m")))
+	for _, then := range []string{"SELECT", "CREATE TABLE t ()"} {
+		conn.Do(then)
+		if err := differs(conn.Text("SELECT r::text FROM m"), conn.Text("SELECT r::oid FROM m")); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
-func TestKnownBugARegclassInAnEarlierTableKeepsItsOldName(t *testing.T) {
+func TestARegclassInAnEarlierTableFollowsARename(t *testing.T) {
 	t.Parallel()
 	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
 	conn := n.Connect()
@@ -70,16 +74,39 @@ func TestKnownBugARegclassInAnEarlierTableKeepsItsOldName(t *testing.T) {
 	conn.Do("CREATE TABLE earlier AS SELECT 't'::regclass AS r")
 	n.SetFault("ddl.any-column-type", false)
 	conn.Do("ALTER TABLE t RENAME TO renamed")
-	knownbug.Expect(t, differs(conn.Text("SELECT r::text FROM earlier"), "renamed"))
+	conn.Do("CREATE USER u; GRANT SELECT, UPDATE, DELETE ON earlier TO u")
+	for _, conn := range []*testcluster.Conn{testcluster.Connect(t, n.DSN+"&user=u"), conn} {
+		for _, query := range []string{
+			"SELECT r::text FROM earlier", "SELECT to_json(e) ->> 'r' FROM earlier e (x) WHERE x::text = 'renamed' FOR UPDATE",
+			"UPDATE earlier SET r = r WHERE r::text = 'renamed' RETURNING r::text",
+		} {
+			if err := differs(conn.Text(query), "renamed"); err != nil {
+				t.Errorf("%s: %v", query, err)
+			}
+		}
+	}
 }
 
-func TestKnownBugAViewCanNameAMissingRelation(t *testing.T) {
+func TestAViewCannotNameAMissingRelation(t *testing.T) {
 	conn, _ := twoSessions(t)
-	err := conn.Try("CREATE VIEW w AS SELECT 'nosuch'::regclass")
-	if err == nil {
-		conn.Fails(pgerr.UndefinedTable, "TABLE w")
+	const view = "CREATE VIEW w AS SELECT 'nosuch'::regclass"
+	conn.Fails(pgerr.UndefinedTable, view)
+	conn.Do("CREATE VIEW others AS SELECT 'pg_class'::regclass AS a, '1259'::regclass AS b, 'information_schema.tables'::regclass AS c, 't_pkey'::regclass AS d")
+	conn.Do("SET check_function_bodies = off")
+	conn.Do(view)
+	conn.Fails(pgerr.UndefinedTable, "TABLE w")
+}
+
+func TestAForeignKeyIsAddedAndValidatedInOneStatement(t *testing.T) {
+	conn, _ := twoSessions(t)
+	conn.Do("CREATE TABLE tree (id int PRIMARY KEY, up int); INSERT INTO tree VALUES (1, 2)")
+	const alter = "ALTER TABLE tree ADD CONSTRAINT f FOREIGN KEY (up) REFERENCES tree NOT VALID, VALIDATE CONSTRAINT f"
+	conn.Fails(pgerr.ForeignKeyViolation, alter)
+	conn.Do("UPDATE tree SET up = 1")
+	conn.Do(alter)
+	if got := conn.Text("SELECT convalidated FROM pg_constraint WHERE conname = 'f'"); got != "t" {
+		t.Errorf("that it is valid is %s", got)
 	}
-	knownbug.Expect(t, differs(string(testcluster.Code(err)), string(pgerr.UndefinedTable)))
 }
 
 func TestLikeCopiesComments(t *testing.T) {
@@ -106,11 +133,23 @@ func TestADropMayNameAnObjectTwice(t *testing.T) {
 	conn.Fails(pgerr.UndefinedTable, "SELECT * FROM w")
 }
 
-func TestKnownBugAPreparedEnumLiteralFailsAfterARename(t *testing.T) {
+func TestAPreparedEnumLiteralKeepsItsValueThroughARename(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE moods AS SELECT 'sad'::mood AS m")
 	conn.Do("PREPARE q AS SELECT count(*) FROM moods WHERE m = 'sad'")
 	conn.Do("EXECUTE q")
 	conn.Do("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'")
-	expectError(t, conn, pgerr.InvalidTextRepresentation, "EXECUTE q")
+	if got := conn.Int("EXECUTE q"); got != 1 {
+		t.Errorf("it finds %d rows", got)
+	}
+	conn.Do("ALTER TYPE mood ADD VALUE 'sad'")
+	conn.Do("CREATE VIEW blues AS SELECT * FROM moods")
+	conn.Do("PREPARE r AS SELECT count(*) FROM blues WHERE m = ANY ('{blue}')")
+	conn.Do("ALTER TYPE mood RENAME VALUE 'blue' TO 'low'")
+	conn.Do("CREATE OR REPLACE VIEW blues AS SELECT * FROM moods WHERE m = 'low'")
+	for query, want := range map[string]int64{"EXECUTE q": 1, "EXECUTE r": 1, "SELECT count(*) FROM moods WHERE m = 'sad'": 0} {
+		if got := conn.Int(query); got != want {
+			t.Errorf("%s finds %d rows", query, got)
+		}
+	}
 }

@@ -5,19 +5,8 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
-
-// expectError runs a statement that PostgreSQL answers, and that is known to get an error here.
-func expectError(t *testing.T, conn *testcluster.Conn, code pgerr.Code, statement string) {
-	t.Helper()
-	err := conn.Try(statement)
-	if err != nil && testcluster.Code(err) != code {
-		t.Fatalf("%s: %v, which is not the known error %s", statement, err, code)
-	}
-	knownbug.Expect(t, err)
-}
 
 func TestSubstringSimilar(t *testing.T) {
 	conn, _ := twoSessions(t)
@@ -42,22 +31,14 @@ func TestSubstringTakesNoPatternForAPosition(t *testing.T) {
 	}
 }
 
-func TestKnownBugARepeatableReadBlockCannotUseTheTableThatItRewrote(t *testing.T) {
-	conn, _ := twoSessions(t)
-	conn.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
-	conn.Do("ALTER TABLE t ALTER v TYPE text")
-	expectError(t, conn, pgerr.SerializationFailure, "SELECT * FROM t")
-}
-
-// The dump's statements are pg_dump's. In PostgreSQL its lock makes the migration wait.
-func TestKnownBugAMigrationFailsADump(t *testing.T) {
+// The dump's statements are pg_dump's.
+func TestAMigrationWaitsForADump(t *testing.T) {
 	dump, migration := twoSessions(t)
 	dump.Do("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SELECT count(*) FROM pg_class; LOCK TABLE t IN ACCESS SHARE MODE")
 	migration.Do("SET lock_timeout = 100")
-	if err := migration.Try("ALTER TABLE t RENAME v TO w"); err != nil && testcluster.Code(err) != pgerr.LockNotAvailable {
-		t.Fatal(err)
-	}
-	expectError(t, dump, pgerr.UndefinedColumn, "SELECT id, v FROM t")
+	migration.Fails(pgerr.LockNotAvailable, "ALTER TABLE t RENAME v TO w")
+	dump.Do("SELECT id, v FROM t; COMMIT")
+	migration.Do("ALTER TABLE t RENAME v TO w")
 }
 
 // A backup reads ledgerline.definitions.
@@ -78,11 +59,15 @@ func TestAStarOverAJoinWithColumnAliasesIsPrinted(t *testing.T) {
 	}
 }
 
-func TestKnownBugAStarOverAJoinWithASystemCatalogCannotBePrinted(t *testing.T) {
+func TestAStarOverAJoinWithASystemCatalogIsPrinted(t *testing.T) {
 	conn, _ := twoSessions(t)
 	conn.Do("CREATE VIEW whole AS SELECT * FROM (t JOIN pg_am ON to_json(t) IS NOT NULL) j")
 	conn.Do("ALTER TABLE t ADD later int")
-	expectError(t, conn, pgerr.FeatureNotSupported, "SELECT pg_get_viewdef('whole')")
+	conn.Do("CREATE VIEW again AS " + conn.Text("SELECT pg_get_viewdef('whole')"))
+	const columns = "SELECT string_agg(attname, ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = $1::text::regclass"
+	if got, want := conn.Text(columns, "again"), conn.Text(columns, "whole"); got != want {
+		t.Errorf("its text gives the columns %s, want %s", got, want)
+	}
 }
 
 func TestAViewFollowsANameInARegtypeOrAnArray(t *testing.T) {

@@ -47,7 +47,7 @@ func TestALookupJoinLocksNoRowBeyondItsLimit(t *testing.T) {
 	a, b := twoSessions(t)
 	a.Do("INSERT INTO t SELECT n, n * 10 FROM generate_series(3, 10) n")
 	a.Do("CREATE TABLE large (id int PRIMARY KEY, v int); INSERT INTO large SELECT n, n FROM generate_series(1, 5000) n")
-	a.Do("ANALYZE")
+	a.Do("ANALYZE t, large")
 	for _, query := range []string{
 		"SELECT id FROM (SELECT id FROM t ORDER BY id FOR UPDATE) q JOIN large USING (id) WHERE v > 1 LIMIT 1",
 		"WITH q AS (SELECT id FROM t ORDER BY id FOR UPDATE) SELECT id FROM q JOIN large USING (id) WHERE v > 1 LIMIT 1",

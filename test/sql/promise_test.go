@@ -132,6 +132,16 @@ func TestStatistics(t *testing.T) {
 		fmt.Sscan(strings.TrimSuffix(after, ")"), &rows)
 		return rows
 	}
+	// Planning waits only so long for a first sample.
+	for _, conn := range []*testcluster.Conn{conn, other} {
+		testcluster.Eventually(t, "a sample that nobody has asked for", func() error {
+			if rows := estimate(conn, "true"); rows < promiseRows/2 || estimate(conn, "status = 'done'") < promiseRows/4 {
+				return fmt.Errorf("it has %d rows, and few are done", rows)
+			}
+			return nil
+		})
+	}
+	conn.Do("ANALYZE b")
 
 	t.Run("estimates are near the truth", func(t *testing.T) {
 		for _, where := range []string{
@@ -215,6 +225,8 @@ func TestStatistics(t *testing.T) {
 			"SELECT (SELECT count(*) FROM o WHERE buyer = b.id) FROM b WHERE id BETWEEN 100 AND 200 ORDER BY country",
 			"SELECT (SELECT vip FROM b WHERE b.id = buyer) FROM o WHERE o.id BETWEEN 1 AND 200",
 			"SELECT (SELECT max(cents) FROM o WHERE buyer = b.id AND cents > b.id) FROM b ORDER BY country DESC, id DESC LIMIT 2",
+			"SELECT * FROM b, LATERAL (SELECT * FROM o WHERE buyer = b.id ORDER BY id DESC LIMIT 2) last WHERE b.id BETWEEN 100 AND 200",
+			"SELECT (SELECT cents FROM o WHERE buyer = b.id ORDER BY id LIMIT 1), ARRAY(SELECT id FROM o WHERE buyer = b.id) FROM b WHERE id BETWEEN 100 AND 200",
 		} {
 			cost, plan := workOf(conn, query)
 			if !regexp.MustCompile(`calls=\d `).MatchString(plan) || cost > promiseRows/4 {

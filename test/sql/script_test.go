@@ -75,6 +75,7 @@ func (s *script) connect(dsn string) {
 const dropEverything = `
 	SELECT format('DROP %s IF EXISTS %I CASCADE', CASE relkind WHEN 'r' THEN 'TABLE' WHEN 'v' THEN 'VIEW' WHEN 'm' THEN 'MATERIALIZED VIEW' ELSE 'SEQUENCE' END, relname)
 	FROM (SELECT * FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'v', 'm', 'S') ORDER BY relkind DESC) r
+	UNION ALL SELECT format('DROP ROUTINE IF EXISTS %s CASCADE', oid::regprocedure) FROM pg_proc WHERE pronamespace = 'public'::regnamespace
 	UNION ALL SELECT format('DROP TYPE %I', typname) FROM pg_type WHERE typtype = 'e'`
 
 func (s *script) cleanUp() {

@@ -33,7 +33,7 @@ func TestSessions(t *testing.T) {
 		{"RowsLockedThroughAnIndexAreRechecked", rowsLockedThroughAnIndexAreRechecked},
 		{"AutocommitNeverSeesAConflict", autocommitNeverSeesAConflict},
 		{"ABatchIsOneTransaction", aBatchIsOneTransaction},
-		{"AFailedBatchSaysWhatItsDDLCommitted", aFailedBatchSaysWhatItsDDLCommitted},
+		{"AFailedBatchCommitsNoneOfItsDDL", aFailedBatchCommitsNoneOfItsDDL},
 		{"ADumpFailsIfNamesAreSwappedBeneathIt", aDumpFailsIfNamesAreSwappedBeneathIt},
 		{"TheStartupZoneIsReadAsBySet", theStartupZoneIsReadAsBySet},
 		{"SnapshotsTravelBetweenNodes", snapshotsTravelBetweenNodes},
@@ -64,7 +64,7 @@ func nowIsTheTransactionsTime(t *testing.T, c *testcluster.Cluster) {
 	}
 }
 
-func aFailedBatchSaysWhatItsDDLCommitted(t *testing.T, c *testcluster.Cluster) {
+func aFailedBatchCommitsNoneOfItsDDL(t *testing.T, c *testcluster.Cluster) {
 	conn := c.Nodes[0].Connect()
 	for name, failing := range map[string]func(*pgconn.Batch){
 		"in a statement": func(b *pgconn.Batch) { b.ExecParams("SELECT 1 / (id - id) FROM t", nil, nil, nil, nil) },
@@ -76,19 +76,12 @@ func aFailedBatchSaysWhatItsDDLCommitted(t *testing.T, c *testcluster.Cluster) {
 		batch.ExecParams("CREATE INDEX other ON t (v)", nil, nil, nil, nil)
 		failing(&batch)
 		_, err := conn.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
-		if want := "already committed: the writes before CREATE INDEX; CREATE INDEX other ON t (v)"; !strings.Contains(fmt.Sprint(err), want) {
-			t.Errorf("an error %s: %v", name, err)
+		if err == nil {
+			t.Errorf("no error %s", name)
 		}
-		conn.Do("DROP INDEX other")
+		conn.Fails(pgerr.UndefinedObject, "DROP INDEX other")
 	}
-	wantRows(t, conn.Rows("SELECT DISTINCT v FROM t"), "3")
-
-	// 40001 would have the client run the whole block again.
-	conn.Do("BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE INDEX other ON t (v)")
-	conn.Do("INSERT INTO t SELECT 100, sum(v) FROM t")
-	c.Nodes[1].Connect().Do("UPDATE t SET v = 0")
-	conn.Fails(pgerr.InvalidTransactionTermination, "COMMIT")
-	conn.Do("DROP INDEX other")
+	wantRows(t, conn.Rows("SELECT DISTINCT v FROM t"), "0")
 }
 
 func aDumpFailsIfNamesAreSwappedBeneathIt(t *testing.T, c *testcluster.Cluster) {
@@ -229,14 +222,20 @@ func lookAlikesShareAPlan(t *testing.T, c *testcluster.Cluster) {
 	work := func() float64 {
 		return node.Metric("ledgerline_sql_parses_total") + node.Metric("ledgerline_sql_plans_total")
 	}
-	conns, before := []*testcluster.Conn{node.Connect(), node.Connect()}, work()
-	for id := 1; id <= 10; id++ {
-		sql := fmt.Sprintf("SELECT id, 'row %d' FROM t WHERE id = %[1]d", id)
-		wantRows(t, conns[id%2].Rows(sql, pgx.QueryExecModeSimpleProtocol), fmt.Sprintf("%d|row %[1]d", id))
-	}
-	if done := work() - before; done != 2 {
-		t.Errorf("%v parses and plans, want one of each", done)
-	}
+	conns, round := []*testcluster.Conn{node.Connect(), node.Connect()}, 0
+	// A new schema version or a new sample adds a plan, and nothing takes one away. Each round has a statement of its own.
+	testcluster.Eventually(t, "a round with one plan", func() error {
+		round++
+		before := work()
+		for id := 1; id <= 10; id++ {
+			sql := fmt.Sprintf("SELECT id, 'row %d' AS round%d FROM t WHERE id = %[1]d", id, round)
+			wantRows(t, conns[id%2].Rows(sql, pgx.QueryExecModeSimpleProtocol), fmt.Sprintf("%d|row %[1]d", id))
+		}
+		if done := work() - before; done != 2 {
+			return fmt.Errorf("%v parses and plans, want one of each", done)
+		}
+		return nil
+	})
 }
 
 func preparedStatementsFollowIndexChanges(t *testing.T, c *testcluster.Cluster) {
@@ -364,6 +363,15 @@ func TestLargeSortsAndGroupsSpill(t *testing.T) {
 	wantRows(t, conn.Rows("SELECT k::int FROM "+wide+" ORDER BY k LIMIT 3 OFFSET 20000"), "10000", "10000", "10001")
 	wantRows(t, conn.Rows("SELECT count(*), min(n), max(n), sum(s) FROM (SELECT count(*) n, sum(g) s FROM "+wide+" GROUP BY k) groups"),
 		"50000|2|2|4999950000")
+	const sorted = "SELECT k::int FROM " + wide + " ORDER BY k OFFSET 99999"
+	conn.Do("SET temp_file_limit = 64")
+	wantRows(t, conn.Rows("SHOW temp_file_limit"), "64kB")
+	conn.Fails(pgerr.ConfigurationLimitExceeded, sorted)
+	conn.Fails(pgerr.ConfigurationLimitExceeded, "DECLARE held CURSOR WITH HOLD FOR SELECT * FROM "+wide)
+	conn.Fails(pgerr.InvalidParameterValue, "SET temp_file_limit = -2")
+	conn.Do("SET temp_file_limit = '4MB'")
+	wantRows(t, conn.Rows(sorted), "49999")
+	conn.Do("RESET temp_file_limit")
 	const other = "(SELECT lpad(g::text, 200, '0') AS k FROM generate_series(40000, 99999) g) other"
 	before := node.Metric("ledgerline_spool_spilled_bytes_total")
 	for query, want := range map[string]string{
@@ -381,7 +389,7 @@ func TestLargeSortsAndGroupsSpill(t *testing.T) {
 		before = after
 	}
 	for range 3 { // were memory not given back, the sort would fail too
-		conn.Fails(pgerr.OutOfMemory, "SELECT count(DISTINCT k) FROM "+wide)
+		conn.Fails(pgerr.OutOfMemory, "SELECT cardinality(array_agg(k)) FROM "+wide)
 		conn.Do("SELECT k FROM " + wide + " ORDER BY k OFFSET 99999")
 	}
 }

@@ -49,7 +49,8 @@ var safeguards = []struct {
 	// The deadline covers the fence: it refuses the same writes, by their time.
 	{name: "deadline and fence", switches: []string{"shard.no-deadline", "shard.no-fence"}, scenario: commitLate, caughtBy: []string{"index"}, retention: longRetention},
 	{name: "backfill at the snapshot timestamp", switches: []string{"backfill.late-timestamp"}, scenario: loadLate, caughtBy: []string{"index"}},
-	{name: "pin", switches: []string{"shard.no-pin"}, scenario: ingestLate, caughtBy: []string{"index"}},
+	// Reading ahead mostly covers the pin: it takes the side log before that is collected.
+	{name: "pin", switches: []string{"shard.no-pin", "catchup.no-read-ahead"}, scenario: ingestLate, caughtBy: []string{"index"}},
 	{name: "commit wait", switches: []string{"txn.no-commit-wait"}, scenario: widenClock, caughtBy: []string{"real-time"}, lease: longLease},
 	{name: "leader lease", switches: []string{"shard.no-leader-lease"}, scenario: deposeLeader, caughtBy: lossChecks, lease: longLease, mayNotRecover: true},
 	{name: "fsync", switches: []string{"raftlog.no-fsync"}, scenario: cutPower, caughtBy: lossChecks, mayNotRecover: true},
@@ -58,6 +59,7 @@ var safeguards = []struct {
 }
 
 func TestCatchesMissingSafeguard(t *testing.T) {
+	t.Parallel()
 	for _, safeguard := range safeguards {
 		t.Run(safeguard.name, func(t *testing.T) {
 			t.Parallel()

@@ -157,7 +157,7 @@ func raceOnSlowDisks(ctx context.Context, n *nemesis.Nemesis, clients *client.Cl
 		_ = node.On("disk.slow")
 		defer node.Off("disk.slow")
 	}
-	for range 5 {
+	for range 15 { // about half of them overlap
 		clients.RaceForUniqueValue(ctx)
 	}
 }

@@ -31,7 +31,9 @@ one() {
 	((seed < 34001 || seed / ${#mix[@]} % 4 < 2)) || more_sql=--more-sql
 	local keys=
 	((seed < 40001 || seed % 3)) || keys=--foreign-keys
-	[[ ${MIX:-} == no ]] || read -ra variant <<<"${mix[seed % ${#mix[@]}]} ${hot_row[seed / ${#mix[@]} % 2]} $more_sql $keys"
+	local table_locks=
+	((seed < 50001 || seed % 5 != 2)) || table_locks=--table-locks
+	[[ ${MIX:-} == no ]] || read -ra variant <<<"${mix[seed % ${#mix[@]}]} ${hot_row[seed / ${#mix[@]} % 2]} $more_sql $keys $table_locks"
 	if "$OUT/ledgerline" torture --seed "$seed" --duration "$DURATION" --dir "$OUT/$seed" "${variant[@]}" "$@" >"$OUT/$seed.txt" 2>&1; then
 		rm -r "${OUT:?}/$seed"
 	fi

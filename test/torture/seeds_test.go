@@ -70,6 +70,7 @@ var seeds = []struct {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	for _, kept := range seeds {
 		// Every plan is read, so that a fault cannot be renamed from under one.
 		plan, err := torture.LoadPlan(filepath.Join("testdata", kept.plan+".plan"))

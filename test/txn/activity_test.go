@@ -3,7 +3,6 @@ package txn
 import (
 	"fmt"
 	"net"
-	"slices"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -14,21 +13,12 @@ import (
 
 func TestAnyNodeShowsWhoHoldsALockAndCanEndIt(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := startWithoutElections(t, 0)
 	holder, waiter, operator := c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()
 	holder.Do("CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (7, 0)")
 	holding, waiting := holder.Int("SELECT pg_backend_pid()"), waiter.Int("SELECT pg_backend_pid()")
 	if holding != int64(holder.PgConn().PID()) {
 		t.Errorf("the session is %d, and was told %d", holding, holder.PgConn().PID())
-	}
-	shows := func(query string, want ...string) {
-		t.Helper()
-		testcluster.Eventually(t, query, func() error {
-			if got := operator.Rows(query); !slices.Equal(got, want) {
-				return fmt.Errorf("got %q, want %q", got, want)
-			}
-			return nil
-		})
 	}
 	const take = "UPDATE stock SET n = 1 WHERE id = 7"
 	holder.Do("SET application_name = till")
@@ -37,9 +27,9 @@ func TestAnyNodeShowsWhoHoldsALockAndCanEndIt(t *testing.T) {
 	block := func(statement string) <-chan error {
 		t.Helper()
 		done := waiter.Go(statement)
-		shows("SELECT node, application_name, state, wait_event_type, pg_blocking_pids(pid), xact_start IS NULL, query FROM pg_stat_activity WHERE pid <> pg_backend_pid()",
+		shows(t, operator, "SELECT node, application_name, state, wait_event_type, pg_blocking_pids(pid), xact_start IS NULL, query FROM pg_stat_activity WHERE pid <> pg_backend_pid()",
 			"1|till|idle in transaction|Client|{}|f|"+take, fmt.Sprintf("2||active|Lock|{%d}|f|%s", holding, statement))
-		shows("SELECT pid, granted, table_name, key FROM pg_locks ORDER BY pid", fmt.Sprint(holding, "|t|stock|(id)=(7)"), fmt.Sprint(waiting, "|f|stock|(id)=(7)"))
+		shows(t, operator, "SELECT pid, granted, table_name, key FROM pg_locks WHERE locktype = 'tuple' ORDER BY pid", fmt.Sprint(holding, "|t|stock|(id)=(7)"), fmt.Sprint(waiting, "|f|stock|(id)=(7)"))
 		return done
 	}
 	isCancelled := func(done <-chan error) {
@@ -65,10 +55,10 @@ func TestAnyNodeShowsWhoHoldsALockAndCanEndIt(t *testing.T) {
 	isCancelled(done)
 
 	done = block("UPDATE stock SET n = n + 10 WHERE id = 7") // which runs at the shard
-	shows(fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(199999), pg_cancel_backend(9900001), pg_cancel_backend(-1)", holding), "t|f|f|f")
+	shows(t, operator, fmt.Sprintf("SELECT pg_terminate_backend(%d), pg_cancel_backend(199999), pg_cancel_backend(9900001), pg_cancel_backend(-1)", holding), "t|f|f|f")
 	if err := <-done; err != nil || holder.Try("COMMIT") == nil {
 		t.Errorf("the waiter got %v, or the holder is still there", err)
 	}
-	shows("SELECT n FROM stock", "10")
-	shows("SELECT state, xact_start FROM pg_stat_activity WHERE pid <> pg_backend_pid()", "idle|NULL")
+	shows(t, operator, "SELECT n FROM stock", "10")
+	shows(t, operator, "SELECT state, xact_start FROM pg_stat_activity WHERE pid <> pg_backend_pid()", "idle|NULL")
 }

@@ -55,7 +55,7 @@ func TestAnAdvisoryLockEndsOnlyWithItsSession(t *testing.T) {
 
 func TestADeadlockOfAdvisoryLocksAndRowLocksCostsOneStatement(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := startWithoutElections(t, 0)
 	c.Node(1).Connect().Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t SELECT n, 0 FROM generate_series(0, 3) n")
 	take := func(lock int) string { // the even locks are advisory
 		return fmt.Sprintf([]string{"SELECT pg_advisory_xact_lock(%d)", "UPDATE t SET v = v + 1 WHERE id = %d"}[lock%2], lock)
@@ -93,7 +93,7 @@ func TestADeadlockOfAdvisoryLocksAndRowLocksCostsOneStatement(t *testing.T) {
 // A migration tool holds its advisory lock while the job of its ALTER TABLE waits for a row.
 func TestADeadlockThroughAJobCostsOneStatement(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := startWithoutElections(t, 0)
 	migrator, writer, admin := c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()
 	admin.Do("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)")
 	migrator.Do("SELECT pg_advisory_lock(1)")
@@ -134,7 +134,7 @@ func TestADeadlockThroughAJobCostsOneStatement(t *testing.T) {
 
 func TestALongerDeadlockThroughWaitJobCostsOneStatement(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := startWithoutElections(t, 0)
 	first, second, admin := c.Node(1).Connect(), c.Node(2).Connect(), c.Node(3).Connect()
 	admin.Do("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)")
 	admin.Do("SET ledgerline.detach = on")

@@ -160,7 +160,7 @@ func TestASlowStatementIsNotRunAgainForMinutes(t *testing.T) {
 // Both lock their rows in order. But the statement comes to want an earlier row than the one whose lock it has kept.
 func TestKeptLocksCostNoOtherTransactionADeadlock(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 1})
+	cluster := startWithoutElections(t, 1)
 	gateway := cluster.Node(1)
 	conn, rival := gateway.Connect(), cluster.Node(2).Connect()
 	conn.Do("create table items (id int primary key, n int); insert into items values (1, -1), (2, 1)")

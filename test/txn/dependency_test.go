@@ -152,6 +152,7 @@ func (c *stalledCommit) follow(add int) *testcluster.Conn {
 
 // Having waited for the row, a PostgreSQL client could rely on the rest of its writer's commit.
 func TestTrapATransactionThatTakesARowEarlySeesTheWholeCommit(t *testing.T) {
+	t.Parallel()
 	for name, next := range map[string]string{
 		"query":            "select 1 / count(*) from t where id = %d",
 		"after a rollback": "rollback to s; select 1 / count(*) from t where id = %d",
@@ -180,6 +181,7 @@ func TestTrapATransactionThatTakesARowEarlySeesTheWholeCommit(t *testing.T) {
 }
 
 func TestTrapAnUpdateOnTopOfALostCommitIsComputedAgain(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		add  int
 		code pgerr.Code
@@ -208,6 +210,7 @@ func TestTrapAnUpdateOnTopOfALostCommitIsComputedAgain(t *testing.T) {
 // The trap: an INSERT compares its unique values with the transaction's own rows, one of which has
 // the value of a commit that then fails.
 func TestTrapAnInsertIsNotCheckedAgainstARowThatNeverWas(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		name int
 		code pgerr.Code

@@ -14,7 +14,7 @@ import (
 // must conflict with the same writes as if the index were still there.
 func TestADroppedIndexLeavesTheSameConflicts(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := startWithoutElections(t, 0)
 	reader, other := cluster.Nodes[0].Connect(), cluster.Nodes[1].Connect()
 	other.Do("create table log (id int primary key)")
 	reader.Do("set enable_seqscan = off")
@@ -52,7 +52,7 @@ func TestADroppedIndexLeavesTheSameConflicts(t *testing.T) {
 // the scan, and a write that the scan cannot see must still be found if it conflicts.
 func TestTrapWritesGoOnWhileACommitScansForADroppedIndex(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := startWithoutElections(t, 0)
 	reader, other := cluster.Nodes[0].Connect(), cluster.Nodes[1].Connect()
 	other.Do("create table log (id int primary key)")
 	reader.Do("set enable_seqscan = off")
@@ -112,6 +112,50 @@ func TestTrapWritesGoOnWhileACommitScansForADroppedIndex(t *testing.T) {
 	}
 }
 
+// Between two prepares of such a commit, another transaction writes what it has read, and reads what it is yet to write.
+func TestACommitThatReadADroppedIndexKeepsWritersOut(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 3, Faults: []string{"replica.long-election-timeout"}})
+	first, second := cluster.Nodes[0], cluster.Nodes[1]
+	reader, other := first.Connect(), second.Connect()
+	other.Do("create table log (id int primary key)")
+	other.Do("create table t (id int primary key, n int)")
+	other.Do("create index t_n on t (n)")
+	ledBy := func(node *testcluster.Node, table string) (id int64) {
+		testcluster.Eventually(t, "the node leads a shard", func() error {
+			id = other.Int(fmt.Sprintf(`select coalesce(min(i), 0) from generate_series(1, 500) i, ledgerline.shards
+				where id = ledgerline.shard_of('%s', i) and leader = %d`, table, node.ID))
+			if id == 0 {
+				return errors.New("it leads none")
+			}
+			return nil
+		})
+		return id
+	}
+	logged, added := ledBy(first, "log"), ledBy(second, "t")
+	reader.Do("set enable_seqscan = off")
+	reader.Do("begin isolation level serializable; select count(*) from t where n between 10 and 20")
+	other.Do("drop index t_n")
+	reader.Do(fmt.Sprintf("insert into log values (%d)", logged))
+	other.Do(fmt.Sprintf("begin isolation level serializable; select * from log where id = %d; insert into t values (%d, 15)", logged, added))
+
+	scan, between, prepared := second.Point("shard.validation-scan"), first.Point("txn.between-prepares"), second.Point("shard.after-prepare")
+	scan.HoldNext()
+	readerEnded := reader.Go("commit")
+	scan.AwaitHeld() // its first attempt has been refused for lack of that
+	before := prepared.Hits()
+	between.HoldNext()
+	scan.Release()
+	between.AwaitHeld()
+	prepared.AwaitHits(before + 1)
+	otherEnded := other.Go("commit")
+	prepared.AwaitHits(before + 2) // it was accepted, or is to try again
+	between.Release()
+	if failure := errors.Join(<-readerEnded, <-otherEnded); testcluster.Code(failure) != pgerr.SerializationFailure {
+		t.Errorf("neither has seen the other's row, and their commits gave %v", failure)
+	}
+}
+
 // A table that is newer than a snapshot is empty in it, unless its name had other rows then.
 func TestADroppedTableFailsOnlyReadsOfItsOwnName(t *testing.T) {
 	t.Parallel()
@@ -133,7 +177,7 @@ func TestADroppedTableFailsOnlyReadsOfItsOwnName(t *testing.T) {
 // A statement reads the newest entries of a unique index, which nobody maintains once it has been dropped.
 func TestAnIndexThatIsDroppedUnderAStatementDecidesNothing(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := startWithoutElections(t, 0)
 	node := cluster.Nodes[0]
 	client, other := node.Connect(), cluster.Nodes[1].Connect()
 	other.Do("create table t (id int primary key, email text)")
@@ -163,7 +207,7 @@ func TestAnIndexThatIsDroppedUnderAStatementDecidesNothing(t *testing.T) {
 // The entries of a backfill are newer than the transaction's snapshot, but stand for no change.
 func TestABuildAloneFailsNoSerializableTransaction(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := startWithoutElections(t, 0)
 	client, other := cluster.Nodes[0].Connect(), cluster.Nodes[1].Connect()
 	other.Do("create table t (id int primary key, email text)")
 	other.Do("insert into t values (1, 'ann'), (2, 'bob'), (3, 'cy')")

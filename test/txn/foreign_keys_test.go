@@ -48,7 +48,7 @@ func TestForeignKeysOnPostgres(t *testing.T) {
 
 func TestForeignKeys(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := startWithoutElections(t, 0)
 	playForeignKeys(t, func(i int) *session { return ledgerlineSession(c, i) })
 	for _, test := range []func(*family){
 		lostLocks, openWhileTheKeyIsAdded, movedWhileTheKeyIsAdded, aNodeThatLacksTheKeysColumn,
@@ -125,8 +125,8 @@ func (f *family) commitUnderDeletion() {
 	lock := f.Node(3).Point("table.lock")
 	before := lock.Hits()
 	deleted := f.b.Go("delete from parent where id = 3")
-	testcluster.Eventually(f, "the deletion to ask for the locks of the parent, its mark and the child", func() error {
-		if lock.Hits() < before+3 {
+	testcluster.Eventually(f, "the deletion to ask for the locks of the parent and the child", func() error {
+		if lock.Hits() < before+2 {
 			return errors.New("it has not")
 		}
 		return nil
@@ -205,24 +205,24 @@ func aNodeThatLacksTheKeysColumn(f *family) {
 	f.admin.Do("alter table parent add code int default 7, add unique (id, code)")
 	committed, waits := f.Node(1).Point("change.committed"), f.Node(2).Point("table.unknown-reference")
 	committed.HoldNext()
-	added := f.admin.Go("begin; alter table child add code int, add foreign key (parent, code) references parent (id, code); update child set code = 7; commit")
+	added := f.admin.Go(`begin; create table applied (id int); alter table child add code int, add foreign key (parent, code) references parent (id, code);
+		insert into applied values (1); commit`)
 	committed.AwaitHeld()
+	f.Node(2).SetFault("lease.never-adopt", true)
+	committed.Release()
+	f.b.Do("update child set code = 7")
 	waits.HoldNext()
 	updated := f.a.Go("update child set parent = 9 where id = 0")
-	testcluster.Eventually(f, "the update to end or wait", func() error {
-		if len(updated) == 0 && waits.Held() == 0 {
-			return errors.New("it runs")
-		}
-		return nil
-	})
+	waits.AwaitHeld()
+	f.Node(2).SetFault("lease.never-adopt", false)
 	waits.Release()
-	committed.Release()
 	if err := <-updated; testcluster.Code(err) != pgerr.ForeignKeyViolation {
 		f.Errorf("the update gave %v", err)
 	}
 	if err := <-added; err != nil {
 		f.Fatal(err)
 	}
+	f.admin.Do("drop table applied")
 	f.expectChildren("3")
 }
 

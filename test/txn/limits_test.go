@@ -40,8 +40,10 @@ func TestAnIdleNodeIsSmall(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 12})
 	cluster.Nodes[0].Connect().Do("create table items (id int primary key); insert into items values (1)")
 	for _, node := range cluster.Nodes {
-		if resident := node.Memory("VmRSS"); resident > 100*megabyte {
-			t.Errorf("node %d takes %d MB", node.ID, resident/megabyte)
+		resident := node.Memory("VmRSS")
+		t.Logf("node %d takes %d MB, of which files are %d", node.ID, resident/megabyte, node.Memory("RssFile")/megabyte)
+		if resident > 100*megabyte {
+			t.Fail()
 		}
 	}
 }

@@ -220,7 +220,9 @@ func TestABlockCatchesViolationsInLinearTime(t *testing.T) {
 		}
 		return caught
 	}
-	hasLocks := func() bool { return l.rival.Int("select count(*) from pg_locks where granted") > 0 }
+	hasLocks := func() bool {
+		return l.rival.Int("select count(*) from pg_locks where granted and locktype = 'tuple'") > 0
+	}
 	if caught := catch(); caught < violations {
 		if hasLocks() {
 			t.Errorf("a block that has its locks got 40001 after %d violations", caught)

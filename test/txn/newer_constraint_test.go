@@ -297,16 +297,15 @@ func TestAnIndexChangeFailsNoWriteThatReturnsAFreedValue(t *testing.T) {
 	}
 }
 
-// A job commits the block so far, but the block goes on, and may put the parent back. In PostgreSQL the children stay.
+// The block goes on after its job, and may put the parent back. In PostgreSQL the children stay.
 func TestAJobInABlockRunsNoNewerAction(t *testing.T) {
 	t.Parallel()
 	writer, builder := startNames(t)
-	for _, first := range []string{"select", "create table toys (id int)"} {
+	for _, first := range []string{"select", "create table if not exists toys (id int); comment on table toys is 'new'"} {
 		builder.Do("create table pets (id int primary key, owner int); insert into pets values (1, 2)")
 		writer.Do("begin; " + first + "; delete from names")
 		builder.Do("alter table pets add foreign key (owner) references names on delete cascade")
-		writer.Fails(pgerr.SerializationFailure, "create index on pets (owner)")
-		writer.Do("rollback")
+		writer.Do("create index on pets (owner); insert into names values (2, 'a'); commit")
 		if builder.Int("select count(*) from pets join names on owner = names.id") != 1 {
 			t.Errorf("after %q, the parent or its child is gone", first)
 		}
@@ -324,9 +323,8 @@ func TestKnownBugABlockThatIsOlderThanAConstraintCannotReadItsRows(t *testing.T)
 	const cascade = "alter table pets add foreign key (owner) references names on delete cascade"
 	const declare = "declare c cursor for select * from names"
 	for name, c := range map[string]struct{ write, change, between, rival, next string }{
-		"a freed value":         {"insert into names values (1, 'a')", "create unique index on names (name)", declare, "delete from names", "fetch all from c"},
-		"a due action":          {"delete from names", cascade, "", "", "select * from pets"},
-		"a due action in a job": {"delete from names", cascade, "", "", "create index on pets (owner)"},
+		"a freed value": {"insert into names values (1, 'a')", "create unique index on names (name)", declare, "delete from names", "fetch all from c"},
+		"a due action":  {"delete from names", cascade, "", "", "select * from pets"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -44,7 +44,7 @@ func TestARetriedStatementKeepsItsAge(t *testing.T) {
 func TestUpsertsInDifferentOrdersAllEnd(t *testing.T) {
 	t.Parallel()
 	const clients, statements, rows = 12, 3, 600
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 12})
+	cluster := startWithoutElections(t, 12)
 	conn := cluster.Nodes[0].Connect()
 	conn.Do("create table items (id int primary key, n int)")
 	var committed atomic.Int64
@@ -69,15 +69,18 @@ func TestUpsertsInDifferentOrdersAllEnd(t *testing.T) {
 	}
 }
 
-// The same with more clients, and a timeout that they would all meet if they ran one after another on an idle machine.
-func TestKnownBugManyUpsertsInDifferentOrdersStarve(t *testing.T) {
-	const rows = 600
+// The same with more clients. If all retried at once, each would lose dozens of deadlocks.
+func TestManyUpsertsInDifferentOrdersTakeTurns(t *testing.T) {
+	t.Parallel()
+	rows := 600
+	if invariant.UnderRaceDetector { // where so many would outlast a turn
+		rows = 100
+	}
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 12}).Node(1)
 	node.Connect().Do("create table items (id int primary key, n int)")
 	clients := make([]*testcluster.Conn, 80)
 	for i := range clients {
 		clients[i] = node.Connect()
-		clients[i].Do("set statement_timeout = '3s'")
 	}
 	failures := make([]error, len(clients))
 	var running sync.WaitGroup
@@ -87,5 +90,12 @@ func TestKnownBugManyUpsertsInDifferentOrdersStarve(t *testing.T) {
 		})
 	}
 	running.Wait()
-	knownbug.Intermittent(t, cmp.Or(failures...))
+	if err := cmp.Or(failures...); err != nil {
+		t.Fatal(err)
+	}
+	each := node.Metric("ledgerline_sql_retries_total") / float64(len(clients))
+	t.Logf("they took %.1f retries each", each)
+	if each > 20 {
+		t.Fail()
+	}
 }

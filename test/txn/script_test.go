@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -35,8 +36,8 @@ func TestScripts(t *testing.T) {
 		for _, indexed := range []bool{false, true} {
 			t.Run(fmt.Sprintf("shards=%d,indexed=%t", shards, indexed), func(t *testing.T) {
 				t.Parallel()
-				cluster := testcluster.Start(t, testcluster.Options{Shards: shards})
-				playAll(t, indexed, func(i int) *session { return ledgerlineSession(cluster, i) })
+				cluster := startWithoutElections(t, shards)
+				playAll(t, "testdata", indexed, func(i int) *session { return ledgerlineSession(cluster, i) })
 			})
 		}
 	}
@@ -49,7 +50,7 @@ func TestScriptsOnPostgres(t *testing.T) {
 	}
 	defer testcluster.Connect(t, *postgres).Do("drop table test")
 	for _, indexed := range []bool{false, true} {
-		playAll(t, indexed, postgresSessions(t))
+		playAll(t, "testdata", indexed, postgresSessions(t))
 	}
 }
 
@@ -68,7 +69,7 @@ func ledgerlineSession(cluster *testcluster.Cluster, i int) *session {
 	node := cluster.Nodes[i]
 	return &session{
 		conn:         node.Connect(),
-		lockRequests: func() int64 { return int64(node.Point("table.lock").Hits()) },
+		lockRequests: func() int64 { return int64(node.Point("table.lock").Hits() + node.Point("tablelock.wait").Hits()) },
 		lockWaits: func() (waits int64) {
 			for _, n := range cluster.Nodes {
 				waits += int64(n.Point("shard.lock-wait").Hits())
@@ -78,8 +79,8 @@ func ledgerlineSession(cluster *testcluster.Cluster, i int) *session {
 	}
 }
 
-func playAll(t *testing.T, indexed bool, connect func(i int) *session) {
-	files, _ := filepath.Glob("testdata/*.txt")
+func playAll(t *testing.T, dir string, indexed bool, connect func(i int) *session) {
+	files, _ := filepath.Glob(dir + "/*.txt")
 	if len(files) == 0 {
 		t.Fatal("no scripts")
 	}
@@ -111,6 +112,8 @@ func playAll(t *testing.T, indexed bool, connect func(i int) *session) {
 	}
 }
 
+var readsView = regexp.MustCompile(`from (pg_locks|pg_stat_activity)`)
+
 func play(connect func(i int) *session, level int, indexed bool, script string) error {
 	sessions := map[string]*session{}
 	for i, name := range []string{"A", "B", "C"} {
@@ -137,6 +140,10 @@ func play(connect func(i int) *session, level int, indexed bool, script string) 
 		}
 		name, statement, _ := strings.Cut(step, " ")
 		got := sessions[name].step(strings.TrimSpace(statement), want)
+		// A system view leaves out a node that is slow to answer.
+		for began := time.Now(); checked && got != want && readsView.MatchString(statement) && time.Since(began) < testcluster.WaitTimeout; time.Sleep(blockedFor) {
+			got = sessions[name].step(statement, want)
+		}
 		if checked && got != want || !checked && strings.HasPrefix(got, "ERROR") {
 			return fmt.Errorf("%s: got %q, want %q", step, got, want)
 		}

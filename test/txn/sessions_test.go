@@ -19,6 +19,23 @@ func connectAll(cluster *testcluster.Cluster) (conns []*testcluster.Conn) {
 	return conns
 }
 
+// startWithoutElections is for a test that fails no node, and expects every row lock to last. Otherwise
+// a leader that is starved for a moment would be deposed, and lose them.
+func startWithoutElections(t *testing.T, shards int) *testcluster.Cluster {
+	return testcluster.Start(t, testcluster.Options{Shards: shards, Faults: []string{"replica.long-election-timeout"}})
+}
+
+// shows waits for the rows of a query of a system view, which leaves out a node that is slow to answer.
+func shows(t *testing.T, conn *testcluster.Conn, query string, want ...string) {
+	t.Helper()
+	testcluster.Eventually(t, query, func() error {
+		if got := conn.Rows(query); !slices.Equal(got, want) {
+			return fmt.Errorf("got %q, want %q", got, want)
+		}
+		return nil
+	})
+}
+
 func TestAnAcknowledgedWriteIsSeenAtOnceOnEveryNode(t *testing.T) {
 	t.Parallel()
 	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
@@ -43,7 +60,7 @@ func TestAnAcknowledgedWriteIsSeenAtOnceOnEveryNode(t *testing.T) {
 // Autocommit statements never see a conflict, whichever path they take.
 func TestNoIncrementOfAHotRowIsLost(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := startWithoutElections(t, 0)
 	conn := cluster.Nodes[0].Connect()
 	conn.Do("create table hot (id int primary key, name text unique, n int, indexed int)")
 	conn.Do("create index on hot (indexed)")
@@ -77,7 +94,7 @@ func TestNoIncrementOfAHotRowIsLost(t *testing.T) {
 
 func TestADeadlockCostsExactlyOneTransaction(t *testing.T) {
 	t.Parallel()
-	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	conns := connectAll(startWithoutElections(t, 0))
 	conns[0].Do("create table ring (id int primary key, n int)")
 	conns[0].Do("insert into ring values (0, 0), (1, 0), (2, 0)")
 	for i, conn := range conns {
@@ -105,7 +122,7 @@ func TestADeadlockCostsExactlyOneTransaction(t *testing.T) {
 // entries are derived only at commit. Here the index is younger than the rows.
 func TestTrapOwnRowsAreSeenThroughAnIndex(t *testing.T) {
 	t.Parallel()
-	conns := connectAll(testcluster.Start(t, testcluster.Options{}))
+	conns := connectAll(startWithoutElections(t, 0))
 	writer, other := conns[0], conns[1]
 	other.Do("create table items (id int primary key, code int, note text)")
 	other.Do("insert into items values (1, 10, 'kept'), (2, 20, 'moved'), (3, 30, 'deleted')")
@@ -367,7 +384,7 @@ func TestAnOldSnapshotFindsNoOtherTableUnderARenamedOnesName(t *testing.T) {
 	for _, steps := range [][]string{
 		{copied, "drop table items; alter table copy rename to items"},
 		{copied, "alter table items rename to old", "alter table copy rename to items"},
-		{"alter table items rename to old; create table items (id int); insert into items table old"},
+		{"alter table items rename to old; create table items (id int)", "insert into items table old"},
 		{"alter table items rename to old; alter table earlier rename to items; alter table old rename to earlier"},
 	} {
 		admin.Do("drop table if exists items, old, earlier")
@@ -443,25 +460,36 @@ func TestAJobDoesNotReplaceTheSnapshotOfItsBlock(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Nodes[0]
 	conn, other := node.Connect(), node.Connect()
-	other.Do("create table items (id int primary key, n int); insert into items values (1, 0)")
+	other.Do("create table items (id int primary key, n int); insert into items values (1, 0); create table others as table items")
 	for _, level := range []string{"repeatable read", "serializable"} {
 		conn.Do("begin isolation level " + level)
-		before := conn.Int("select n from items")
-		other.Do("update items set n = n + 1")
+		before := conn.Int("select n from others")
+		other.Do("update others set n = n + 1")
 		conn.Do("create index on items (n)")
-		if after := conn.Int("select n from items where n >= 0"); after != before {
+		if after := conn.Int("select n from others"); after != before {
 			t.Errorf("%s: it read %d, and then %d", level, before, after)
 		}
-		conn.Do("commit")
+		if err := conn.Try("commit"); err != nil && (level != "serializable" || testcluster.Code(err) != pgerr.SerializationFailure) { // which validates the read
+			t.Errorf("%s: %v", level, err)
+		}
 
-		for _, work := range []string{"delete from items", "savepoint s; select * from items for update; rollback to s"} {
-			conn.Do("begin isolation level " + level + "; " + work)
-			conn.Fails(pgerr.ActiveTransaction, "alter table items add c serial")
+		// A write to the indexed table comes before the block's lock on it, and so must not be missed.
+		conn.Do("begin isolation level " + level + "; select n from items")
+		other.Do("update items set n = n + 1")
+		conn.Do("create index on items (n)")
+		conn.Fails(pgerr.SerializationFailure, "select n from items where n >= 0")
+		conn.Do("rollback")
+
+		for work, want := range map[string]int64{"delete from items": 0, "savepoint s; select * from items for update; rollback to s": 1} {
+			conn.Do("begin isolation level " + level + "; " + work + "; alter table items add c serial")
+			if rows := conn.Int("select count(c) from items"); rows != want {
+				t.Errorf("%s: after %s, %d rows have the new column", level, work, rows)
+			}
 			conn.Do("rollback")
 		}
 	}
 
-	// Under READ COMMITTED the job commits the block's work, which a cursor WITH HOLD outlives.
+	// A cursor WITH HOLD outlives a block that has a job.
 	conn.Do("begin; declare c cursor with hold for select id from items; delete from items where id = 0; create index on items (n); commit")
 	if id := conn.Int("fetch c"); id != 1 {
 		t.Errorf("the cursor gave %d", id)

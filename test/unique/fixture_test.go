@@ -17,6 +17,9 @@ const (
 	insert      = "INSERT INTO items VALUES ($1, $2, '')"
 )
 
+// keepUndecided is for a test that needs a held commit to stay prepared. The shards would decide it if its gateway stalled.
+var keepUndecided = []string{"txn.await-silent-gateways"}
+
 // A fixture is a cluster of three nodes with the table items loaded.
 type fixture struct {
 	*testing.T

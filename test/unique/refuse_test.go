@@ -91,7 +91,7 @@ func TestBuildEndsAmidObjectionsThatNeverCommit(t *testing.T) {
 // come before the earlier have ended, which could go on for ever. So the job must
 // not wait for any that come after it.
 func TestObjectionsThatNeverCommitCannotKeepTheGateOpen(t *testing.T) {
-	f := start(t, testcluster.Options{Shards: 12})
+	f := start(t, testcluster.Options{Shards: 12, Faults: keepUndecided})
 	id, job := f.beginHeld(createRatio, "locking-gate")
 	published := func() bool { return f.job(id, "index_state") == "readable" }
 	// The shard of its row refuses a write, so it takes two rows to be sure that one is prepared at the gate.

@@ -76,6 +76,7 @@ func TestACancelledAlterTableDoesNotStartAgain(t *testing.T) {
 
 // A write leaves out its entries when the statement has nearly ended. The second try must build and validate everything again.
 func TestADetachedAlterTableDoesAllItsWorkAgain(t *testing.T) {
+	t.Parallel()
 	const (
 		withKey     = "ADD CONSTRAINT by_code UNIQUE (code), ADD FOREIGN KEY (parent) REFERENCES items (code)"
 		withRewrite = "ALTER note TYPE int USING length(note), ADD serial serial, ADD CONSTRAINT by_code UNIQUE (code), ADD UNIQUE (id, code)"

@@ -37,7 +37,7 @@ func TestWriteDoesNotWaitForAPreparedWriteOfItsValue(t *testing.T) {
 // The job cannot close the gate while an objection is prepared. It must not make
 // other writes that object wait with it.
 func TestWriteDoesNotWaitWhileTheJobWaitsForAnObjection(t *testing.T) {
-	f := start(t, testcluster.Options{})
+	f := start(t, testcluster.Options{Faults: keepUndecided})
 	id, job := f.beginHeld(createRatio, "publishing")
 	undecided := f.others[0].Point("txn.after-prepare")
 	undecided.HoldNext()
@@ -157,7 +157,7 @@ func TestPublishingEndsThoughWritesKeepMakingDuplicates(t *testing.T) {
 // committed rows ever share a value, so the index must be published, in the last round at the
 // latest.
 func TestPublishingSucceedsThoughWritesKeepMeeting(t *testing.T) {
-	f := start(t, testcluster.Options{})
+	f := start(t, testcluster.Options{Faults: keepUndecided})
 	id, scanned := f.beginHeld(createUnique, "publishing")
 	next := f.owner.Point("change.closing")
 	for round := range gate.LastRound {
@@ -223,6 +223,7 @@ func (f *fixture) overtake(bothCommit bool) {
 }
 
 func TestInTheLastRoundAWriteOvertakesACommitThatIsStuck(t *testing.T) {
+	t.Parallel()
 	for want, bothCommit := range map[string]bool{"done": false, "failed": true} {
 		t.Run(want, func(t *testing.T) {
 			f := start(t, testcluster.Options{})

@@ -62,6 +62,21 @@ func TestABadCopyLineIsNamedAndNothingIsWritten(t *testing.T) {
 	}
 }
 
+func TestCopyInAnotherEncoding(t *testing.T) {
+	conn := startNode(t).Connect()
+	conn.Do("CREATE TABLE t (v text)")
+	if _, err := conn.PgConn().CopyFrom(t.Context(), strings.NewReader("caf\xe9 \x80\r"), "COPY t FROM STDIN (FORMAT csv, ENCODING 'Windows-1252')"); err != nil {
+		t.Fatal(err)
+	}
+	var file strings.Builder
+	if _, err := conn.PgConn().CopyTo(t.Context(), &file, "COPY t TO STDOUT (ENCODING 'LATIN9')"); err != nil || file.String() != "caf\xe9 \xa4\n" || conn.Text("TABLE t") != "café €" {
+		t.Errorf("got %q, %v", file.String(), err)
+	}
+	if _, err := conn.PgConn().CopyTo(t.Context(), &file, "COPY t TO STDOUT (ENCODING 'LATIN1')"); !strings.Contains(fmt.Sprint(err), "22P05") {
+		t.Errorf("a character that the encoding lacks gives %v", err)
+	}
+}
+
 func TestCopyMessageByMessage(t *testing.T) {
 	c := connect(t, startNode(t))
 	c.exchange(created, query("CREATE TABLE t (k int PRIMARY KEY)"))

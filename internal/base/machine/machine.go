@@ -74,6 +74,9 @@ type Processors interface {
 	// OfferCore lets any thread that waits for the caller's core have it. Go's scheduler
 	// cannot do that, because the thread may belong to another process.
 	OfferCore()
+	// AwaitPoll returns after Go has next polled the network, as it does when a core has nothing else to run,
+	// and lets the goroutines that the poll has woken go first. runtime.Gosched alone prevents that poll.
+	AwaitPoll()
 }
 
 // A Process is the node's own.

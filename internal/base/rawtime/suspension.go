@@ -29,8 +29,8 @@ var watches machine.Local[atomic.Pointer[watch]]
 
 // Suspensions counts the times that the raw clock may have stood still. If the count is the same
 // before one Instant is read and after another is, the raw clock has measured the time between them,
-// unless all the machine's clocks have stopped together.
-func Suspensions() uint64 {
+// unless all the machine's clocks have stopped together. Steps of the wall clock count only while withWall is set.
+func Suspensions(withWall bool) uint64 {
 	for current := watches.Get(); ; {
 		last := current.Load()
 		clocks := machine.Current().ReadClocks()
@@ -40,21 +40,21 @@ func Suspensions() uint64 {
 		if fault.Enabled && fault.On("clock.stepped") {
 			clocks.Wall += int64(50 * time.Millisecond)
 		}
-		if next := last.after(clocks); next == last || current.CompareAndSwap(last, next) {
+		if next := last.after(clocks, withWall); next == last || current.CompareAndSwap(last, next) {
 			return next.count
 		}
 	}
 }
 
 // after returns the watch that follows a reading. That is usually w itself.
-func (w *watch) after(now machine.Clocks) *watch {
+func (w *watch) after(now machine.Clocks, withWall bool) *watch {
 	if w == nil {
 		return &watch{base: now}
 	}
 	// A thread may be preempted within a reading. That can only make this too long, never too short.
 	atMost := now.After - w.base.Before
 	switch {
-	case max(now.Boot-w.base.Boot, now.Wall-w.base.Wall) > atMost+leadTolerance:
+	case now.Boot-w.base.Boot > atMost+leadTolerance, withWall && now.Wall-w.base.Wall > atMost+leadTolerance:
 		return &watch{w.count + 1, now}
 	case atMost > leadLifetime && now.After-now.Before < leadTolerance:
 		return &watch{w.count, now}

@@ -10,7 +10,7 @@ import (
 func TestOnlyAClockThatRunsAheadCountsAsASuspension(t *testing.T) {
 	const second = int64(time.Second)
 	var now machine.Clocks
-	w := (*watch)(nil).after(now)
+	w := (*watch)(nil).after(now, true)
 	for _, step := range []struct {
 		name                  string
 		monotonic, boot, wall int64
@@ -29,7 +29,7 @@ func TestOnlyAClockThatRunsAheadCountsAsASuspension(t *testing.T) {
 		now = machine.Clocks{Before: now.Before + step.monotonic, Boot: now.Boot + step.boot, Wall: now.Wall + step.wall}
 		reading, before := now, w.count
 		reading.Before, reading.After = now.Before-step.preempted, now.Before+step.preempted
-		w = w.after(reading)
+		w = w.after(reading, true)
 		if w.count-before != step.counts {
 			t.Errorf("%s counts %d times", step.name, w.count-before)
 		}

@@ -17,12 +17,11 @@
 // Every encoding begins with one byte, its [Version]. Fields are positional, so
 // none may be removed, reordered or given another type. To add one:
 //
-//  1. Declare the next version in version.go, and make it Newest.
+//  1. If a release has written Newest, declare the next version in version.go, and make it Newest.
 //  2. Guard the field, as below. Its zero value must mean what its absence meant.
 //  3. Set the field only once the cluster version (control.Plane.Version) has
 //     reached the new version.
-//  4. Run "go test ./test/format -rewrite -new-directory". It must leave every
-//     existing encoding and data directory as it is.
+//  4. Run "go test ./test/format -rewrite". It must leave every existing encoding as it is.
 //
 // A guard names the version, here Colors, and says whether the field is in use:
 //
@@ -47,11 +46,12 @@
 package wire
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"ledgerline/internal/base/invariant"
 )
@@ -146,13 +146,13 @@ func (c *Codec) Fail() {
 	}
 }
 
-// Uint visits an unsigned integer.
+// Uint visits an unsigned integer. The varints of protowire are those of encoding/binary, with the loops unrolled.
 func Uint[T ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		c.buf = protowire.AppendVarint(c.buf, uint64(*v))
 		return
 	}
-	x, n := binary.Uvarint(c.buf)
+	x, n := protowire.ConsumeVarint(c.buf)
 	if n <= 0 || uint64(T(x)) != x {
 		c.Fail()
 		return
@@ -163,10 +163,11 @@ func Uint[T ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {
 // Int visits a signed integer.
 func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Codec, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendVarint(c.buf, int64(*v))
+		c.buf = protowire.AppendVarint(c.buf, protowire.EncodeZigZag(int64(*v)))
 		return
 	}
-	x, n := binary.Varint(c.buf)
+	u, n := protowire.ConsumeVarint(c.buf)
+	x := protowire.DecodeZigZag(u)
 	if n <= 0 || int64(T(x)) != x {
 		c.Fail()
 		return
@@ -175,7 +176,16 @@ func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Codec, v *T) {
 }
 
 // Bool visits a boolean.
-func (c *Codec) Bool(v *bool) { c.Flags(v) }
+func (c *Codec) Bool(v *bool) {
+	switch {
+	case !c.decoding:
+		c.buf = append(c.buf, byte(protowire.EncodeBool(*v)))
+	case len(c.buf) > 0 && c.buf[0] <= 1:
+		*v, c.buf = c.buf[0] == 1, c.buf[1:]
+	default:
+		c.Flags(v)
+	}
+}
 
 // Flags visits up to seven booleans, which share a byte.
 func (c *Codec) Flags(flags ...*bool) {

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/rawtime"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
 	"ledgerline/internal/net/transport/transporttest"
@@ -36,13 +37,17 @@ func startCluster(t *testing.T) *cluster {
 	c.start(2)
 	c.await(1, 1)
 	c.await(2, 1)
+	c.awaitConfirmed(0) // as /ready would: until all are members, one restart counts as that of a majority
 	return c
 }
 
 func (c *cluster) start(i int) {
 	t := c.network.Start(c.planes[i].Self())
-	c.clocks[i] = New(c.planes[i], t)
-	c.clocks[i].countSuspensions = c.suspensions[i].Load
+	clock, err := open(c.t.Context(), c.planes[i], t, new(testFleet), func(bool) uint64 { return c.suspensions[i].Load() })
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.clocks[i] = clock
 	stop := async.Spawn(c.clocks[i].Run)
 	c.stops[i] = func() { stop(); t.Close() }
 	c.t.Cleanup(stop)
@@ -86,6 +91,14 @@ func TestTrapDeposedTimekeeperIsReplaced(t *testing.T) {
 	c.await(2, next)
 	if r, _ := c.clocks[0].answerProbe(t.Context(), 2, nil); r.term != 0 {
 		t.Errorf("the deposed timekeeper answered %v", r)
+	}
+}
+
+func TestANodeWithoutEtcdRemembersTheTimekeeper(t *testing.T) {
+	c := startCluster(t)
+	c.planes[2].Close()
+	if found := c.clocks[2].findTimekeeper(t.Context(), 1, minProbeInterval); found != 1 {
+		t.Errorf("it would probe node %d", found)
 	}
 }
 
@@ -149,17 +162,22 @@ func TestANewTimekeeperTakesNoTimeFromAFrozenNode(t *testing.T) {
 	c.await(0, next)
 }
 
-func TestContradictedTimekeeperResigns(t *testing.T) {
+// A node hears of a time that is an hour ahead, as one does that wakes from a freeze. Its probes tell the timekeeper.
+func TestAContradictedTimekeeperStepsForward(t *testing.T) {
 	c := startCluster(t)
-	next := c.term(0) + 1
-	now := c.await(0, 1)
-	if !c.clocks[0].CheckTimestamp(int64(now.Earliest)) {
-		t.Fatal("rejected a timestamp that has passed")
+	ahead := c.await(0, 1).Latest.Add(time.Hour)
+	c.clocks[1].ObserveTimestamp(int64(ahead))
+	if now, err := c.clocks[1].Now(); err != nil || now.Latest < ahead {
+		t.Fatalf("Latest is %v behind a message: %v", ahead.Sub(now.Latest), err)
 	}
-	if c.clocks[0].CheckTimestamp(int64(now.Latest.Add(time.Hour))) {
-		t.Fatal("accepted a timestamp that is an hour ahead")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := c.clocks[2].WaitPast(ctx, ahead.Add(time.Millisecond)); err != nil {
+		t.Fatal(err)
 	}
-	c.await(0, next)
+	if limit, err := c.clocks[2].loadLimit(ctx); err != nil || limit <= ahead {
+		t.Errorf("the timestamp limit is %v behind: %v", ahead.Sub(limit), err)
+	}
 }
 
 func TestASuspendedNodeForgetsTheTime(t *testing.T) {
@@ -225,7 +243,7 @@ func TestWaitPast(t *testing.T) {
 
 func TestWaitPastGivesUpOnANodeWithoutTime(t *testing.T) {
 	t.Parallel()
-	clock := &Clock{plane: new(control.Plane), countSuspensions: func() uint64 { return 0 }}
+	clock := &Clock{plane: new(control.Plane), suspensions: func(bool) uint64 { return 0 }}
 	clock.follower.Store(&follower{})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*noTimeTimeout)
 	defer cancel()
@@ -246,5 +264,26 @@ func BenchmarkWaitPast200Microseconds(b *testing.B) {
 	for b.Loop() {
 		now, _ := clock.Now()
 		clock.WaitPast(b.Context(), now.Latest.Add(200*time.Microsecond))
+	}
+}
+
+// While the timekeeper is descheduled in a probe, other nodes' messages go on telling it the time.
+func TestAStalledTimekeeperDoesNotStepTheTime(t *testing.T) {
+	k := newTimekeeper(1, Interval{1, 1}, rawtime.Now())
+	c := new(Clock)
+	campaign, won := context.WithCancel(t.Context())
+	defer won()
+	controltest.Start(t).Found(1, control.Config{})[0].Lead(campaign, Role, func(_ context.Context, term control.Term) {
+		c.timekeeperTerm = &timekeeperTerm{timekeeper: k, term: term}
+		won()
+	})
+	c.suspensions = func(bool) uint64 {
+		time.Sleep(time.Millisecond)
+		c.reached.raise(k.time(rawtime.Now()))
+		return 0
+	}
+	c.readAsTimekeeper()
+	if step := c.timekeeperTerm.time(0).Sub(k.time(0)); step != 0 {
+		t.Errorf("the time stepped by %v", step)
 	}
 }

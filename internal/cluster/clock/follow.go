@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/rawtime"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
@@ -23,6 +24,8 @@ const (
 	probesPerRound = 2
 	// searchInterval is the pause after a round that failed. It is longer in a large cluster.
 	searchInterval = 100 * time.Millisecond
+	// minProbeGap spaces out the probes of a node that keeps finding itself behind.
+	minProbeGap = 5 * time.Millisecond
 )
 
 var (
@@ -39,9 +42,9 @@ func (c *Clock) follow(ctx context.Context) {
 	}
 	var source base.NodeID
 	for {
-		pause := interval
+		pause, began := interval, time.Now()
 		if !c.probe(ctx, source, probes) {
-			source, _ = c.plane.Leader(ctx, Role)
+			source = c.findTimekeeper(ctx, source, interval)
 			if !c.probe(ctx, source, probes) {
 				pause = min(c.plane.ScaleInterval(searchInterval), maxProbeInterval/2)
 			}
@@ -50,16 +53,25 @@ func (c *Clock) follow(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-c.probeNow:
+			async.Sleep(ctx, time.Until(began.Add(minProbeGap)))
 		case <-time.After(control.Jitter(pause)):
 		}
 	}
 }
 
-func (c *Clock) requestProbe() {
-	select {
-	case c.probeNow <- struct{}{}:
-	default:
+// findTimekeeper asks etcd who the timekeeper is, and returns the known one if etcd does not say. That one may
+// only have stalled for a moment, and a slow etcd takes as long as a sample lasts, so it is probed meanwhile.
+func (c *Clock) findTimekeeper(ctx context.Context, known base.NodeID, interval time.Duration) base.NodeID {
+	defer async.Spawn(func(asking context.Context) {
+		for async.Sleep(asking, interval) {
+			c.probe(asking, known, 1)
+		}
+	})()
+	leader, err := c.plane.Leader(ctx, Role)
+	if err != nil {
+		return known
 	}
+	return leader
 }
 
 // probe sends one round of probes, and reports whether the node answered as timekeeper.
@@ -86,7 +98,7 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 			c.longestSilence = max(c.longestSilence, sampleLifetime+received.Sub(last.sample.expires))
 			silence.Set(c.longestSilence.Seconds())
 		}
-		c.rememberPassed()
+		c.rememberEarliest()
 		c.follower.Store(&next)
 		c.mu.Unlock()
 		width.Set(next.sample.Latest.Sub(next.sample.Earliest).Seconds())
@@ -94,8 +106,8 @@ func (c *Clock) probe(ctx context.Context, source base.NodeID, probes int) bool 
 	return true
 }
 
-// An intervalRequest is how the timekeeper of a new term asks a node for its interval. Confirm asks
-// with term 0.
+// An intervalRequest is how the timekeeper of a new term asks a node for its interval. A round of
+// the first epoch asks with term 0.
 type intervalRequest struct{ term uint64 }
 
 func (s *intervalRequest) Wire(c *wire.Codec) { wire.Uint(c, &s.term) }
@@ -105,10 +117,11 @@ func (c *Clock) answerIntervalRequest(_ context.Context, _ base.NodeID, s *inter
 	next, r := c.follower.Load().answerNewTerm(s.term, rawtime.Now())
 	c.follower.Store(&next)
 	c.mu.Unlock()
-	if s.term == 0 && r.term != 0 {
-		r.Latest = max(r.Latest, c.floor())
+	if r.term != 0 {
+		reached := c.reached.load()
+		r.Interval = Interval{max(r.Earliest, reached), max(r.Latest, reached)}
 	}
-	if c.checkSuspensions() != next.suspensions {
+	if c.checkSuspensions() != next.suspensions || s.term == 0 && c.isSealed(firstEpoch) {
 		r = reading{}
 	}
 	return &r, nil

@@ -34,6 +34,8 @@ const (
 	maxIntervalRequests = 64
 	// A slow timekeeper resigns at most once in resignInterval, in case no other node takes the role.
 	resignInterval = 30 * time.Second
+	// loggedStep is the least step that is worth a warning, and an early write of the limit.
+	loggedStep = 100 * time.Millisecond
 )
 
 // A timekeeperTerm is a timekeeper together with the election term that it serves.
@@ -43,27 +45,24 @@ type timekeeperTerm struct {
 	resign context.CancelFunc
 	// suspensions is what rawtime.Suspensions was before the term took its time.
 	suspensions uint64
-	// inheritedLimit bounds the timestamps of earlier terms, and derivable each node's of this one.
-	inheritedLimit base.Timestamp
-	derivable      map[base.NodeID]base.Timestamp
+	stepped     chan struct{} // signals that the limit must be raised now
 }
 
-func (c *Clock) answerProbe(ctx context.Context, from base.NodeID, _ *wire.Empty) (*reading, error) {
-	if c.holdsUpVouching(ctx, from) {
-		return &reading{}, nil
+func (c *Clock) answerProbe(_ context.Context, from base.NodeID, _ *wire.Empty) (*reading, error) {
+	if from != c.transport.Self() {
+		probesAnswered.Inc()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := rawtime.Now()
-	r := c.readAsTimekeeper(now)
-	if r.term != 0 {
-		c.timekeeperTerm.derivable[from] = c.timekeeperTerm.highestDerivable(now)
-	}
+	r := c.readAsTimekeeper()
 	return &r, nil
 }
 
 // readAsTimekeeper returns the zero reading if this node cannot answer as the timekeeper. The caller holds mu.
-func (c *Clock) readAsTimekeeper(now rawtime.Instant) reading {
+func (c *Clock) readAsTimekeeper() reading {
+	// In this order, or a stall between the two would pass for a clock that is behind.
+	reached := c.reached.load()
+	now := rawtime.Now()
 	o := c.timekeeperTerm
 	if o == nil {
 		return reading{}
@@ -71,6 +70,10 @@ func (c *Clock) readAsTimekeeper(now rawtime.Instant) reading {
 	if c.countSuspensions() != o.suspensions {
 		o.resign()
 		return reading{}
+	}
+	if lag := o.stepTo(reached, now); lag > loggedStep {
+		slog.Warn("cluster time steps forward: a machine was frozen, or most members of the time quorum have restarted", "by", lag)
+		signal(o.stepped)
 	}
 	return o.read(now, o.term.Until())
 }
@@ -86,22 +89,29 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 		slog.Warn("the timekeeper cannot read the timestamp limit", "error", err)
 		return
 	}
-	k, err := c.takeOver(ctx, term.Number, stored)
+	k, skipped, err := c.takeOver(ctx, term.Number, stored)
 	if err != nil {
 		return
 	}
-	o := &timekeeperTerm{
-		timekeeper: k, term: term, resign: resign, suspensions: suspensions,
-		inheritedLimit: stored, derivable: map[base.NodeID]base.Timestamp{},
-	}
+	o := &timekeeperTerm{timekeeper: k, term: term, resign: resign, suspensions: suspensions, stepped: make(chan struct{}, 1)}
 	c.setTimekeeperTerm(o)
 	defer c.setTimekeeperTerm(nil)
 	isTimekeeper.Inc()
 	defer isTimekeeper.Dec()
+	defer async.Spawn(c.reviewMembers)()
 
-	for pause := time.Duration(0); async.Sleep(ctx, pause); {
-		stored = max(stored, k.nextLimit(rawtime.Now()))
-		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(raiseLimit(stored)).Commit()
+	for pause := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.stepped:
+		case <-time.After(pause):
+		}
+		sent := time.Now()
+		c.mu.Lock()
+		stored = max(stored, o.nextLimit(rawtime.Now()))
+		c.mu.Unlock()
+		reply, err := c.plane.Txn(ctx).If(term.Guard()).Then(append(skipped.record(), raiseLimit(stored))...).Commit()
 		if err != nil {
 			pause = retryInterval
 			continue
@@ -110,10 +120,10 @@ func (c *Clock) keepTime(ctx context.Context, term control.Term) {
 			return
 		}
 		c.mu.Lock()
-		o.limit = stored
+		o.limit, skipped = stored, skip{}
 		c.mu.Unlock()
-		c.requestProbe()
-		pause = limitInterval
+		signal(c.probeNow)
+		pause = limitInterval - time.Since(sent) // the headroom counts from then too
 		// Every node's interval is as wide as its round trip to the timekeeper, and so is every commit wait.
 		if c.transport.Slow() && time.Since(c.resignedAt) > resignInterval {
 			slog.Warn("this node is slow, and resigns as the timekeeper")
@@ -153,7 +163,7 @@ func (c *Clock) loadLimit(ctx context.Context) (base.Timestamp, error) {
 // takeOver returns the timekeeper of a new term, which continues from any node's valid interval. It
 // makes a cold start only when no node can have one: no timekeeper has ever answered, or all nodes
 // have said that they have none, or sampleLifetime has passed.
-func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp) (timekeeper, error) {
+func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp) (timekeeper, skip, error) {
 	expiry := rawtime.Now().Add(atMost(sampleLifetime))
 	unasked := []base.NodeID{c.plane.Self()}
 	listed := false
@@ -162,7 +172,7 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 		found, unasked = c.collectSample(ctx, term, limit, unasked)
 		if found != nil {
 			now := rawtime.Now()
-			return newTimekeeper(term, found.at(now), now), nil
+			return newTimekeeper(term, found.at(now), now), skip{}, nil
 		}
 		if listed && len(unasked) == 0 {
 			break
@@ -179,14 +189,15 @@ func (c *Clock) takeOver(ctx context.Context, term uint64, limit base.Timestamp)
 			}
 		}
 		if !async.Sleep(ctx, retryInterval) {
-			return timekeeper{}, context.Cause(ctx)
+			return timekeeper{}, skip{}, context.Cause(ctx)
 		}
 	}
 	wall := wallSeed()
 	if limit != 0 && c.countSuspensions() != 0 {
 		wall = 0 // it has jumped, and to follow it would end every open snapshot
 	}
-	return newTimekeeper(term, coldStart(limit, wall), rawtime.Now()), nil
+	start := coldStart(limit, wall)
+	return newTimekeeper(term, start, rawtime.Now()), skip{from: limit, to: start.Earliest}, nil
 }
 
 // lastSeed leaves cluster time some decades before it overflows, which it does in 2262.

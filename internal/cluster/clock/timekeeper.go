@@ -39,6 +39,16 @@ func (k timekeeper) time(now rawtime.Instant) base.Timestamp {
 	return k.origin.Latest.Add(now.Sub(k.origin.taken))
 }
 
+// stepTo moves the time forward to one that some node has reached, and returns how far. Commits would otherwise
+// wait out the difference.
+func (k *timekeeper) stepTo(reached base.Timestamp, now rawtime.Instant) time.Duration {
+	lag := reached.Sub(k.time(now))
+	if lag > 0 {
+		k.origin.Interval, k.origin.taken = Interval{reached, reached}, now
+	}
+	return lag
+}
+
 // highestDerivable returns the highest timestamp that a node can extrapolate from a reading that is
 // made now.
 func (k timekeeper) highestDerivable(now rawtime.Instant) base.Timestamp {

@@ -9,12 +9,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-	"unicode"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/value/unichar"
 )
 
 const (
@@ -35,13 +35,14 @@ type Cluster struct {
 	Founders    []string      // their addresses; founder i is node i+1
 	LeasePeriod time.Duration // of an F1 schema lease
 	Retention   time.Duration // of old MVCC versions
-	// Unicode is the version of the tables behind lower, upper and ILIKE, which come
-	// with the Go toolchain. Index entries depend on them, so every node must have it.
+	// Unicode is the version of the tables behind lower, upper and ILIKE. Releases before
+	// format version 6 took them from their toolchain. Index entries depend on them, so every node must have it.
 	Unicode string
 }
 
 // loadCluster reads the cluster's record, and checks the node's disk and
-// settings against it. The first bootstrapper to find none writes it.
+// settings against it. If there is none, a bootstrapper writes it: in an embedded etcd, which exists only
+// because a founding was asked for, or else while one is asked for.
 func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, founders []string) error {
 	for {
 		found, err := p.getJSON(ctx, clusterKey, &p.cluster)
@@ -55,7 +56,7 @@ func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, foun
 			return p.cluster.admit(cfg, disk)
 		case disk.Cluster != 0:
 			return fmt.Errorf("directory %s belongs to a cluster that etcd knows nothing of", cfg.Dir)
-		case !slices.Contains(bootstrappers(founders), cfg.Address):
+		case !slices.Contains(bootstrappers(founders), cfg.Address), p.member == nil && !p.founding.isAsked():
 			async.Sleep(ctx, scaleInterval(retryInterval, len(founders)))
 		default:
 			absent := clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)
@@ -65,6 +66,7 @@ func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, foun
 				return err
 			}
 			if reply.Succeeded {
+				p.founding.wrote.Store(true)
 				slog.Info("founded a new, empty cluster", "dir", cfg.Dir, "founders", len(founders))
 			}
 		}
@@ -78,7 +80,7 @@ func newCluster(cfg Config, founders []string) Cluster {
 		Founders:    founders,
 		LeasePeriod: cmp.Or(cfg.LeasePeriod, defaultLeasePeriod),
 		Retention:   cmp.Or(cfg.Retention, defaultRetention),
-		Unicode:     unicode.Version,
+		Unicode:     unichar.Version,
 	}
 }
 
@@ -89,9 +91,9 @@ func (c Cluster) admit(cfg Config, disk identity) error {
 	if cfg.Shards != 0 && cfg.Shards != c.Shards {
 		return fmt.Errorf("the cluster was founded with %d shards, not %d: `ledgerline shards split` raises their number", c.Shards, cfg.Shards)
 	}
-	if c.Unicode != unicode.Version {
+	if c.Unicode != unichar.Version {
 		return fmt.Errorf("the cluster was founded with Unicode %s and this binary has %s, so it could compute other index entries: "+
-			"build it with a Go release that has Unicode %[1]s", c.Unicode, unicode.Version)
+			"back the cluster up with its old binary, and restore that into a new one", c.Unicode, unichar.Version)
 	}
 	return nil
 }

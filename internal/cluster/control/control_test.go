@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	"unicode"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -19,6 +18,7 @@ import (
 	"ledgerline/internal/base/rawtime"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/value/unichar"
 )
 
 func must[T any](v T, err error) T {
@@ -77,7 +77,7 @@ func TestABinaryWithOtherUnicodeTablesIsRefused(t *testing.T) {
 	etcd := controltest.Start(t)
 	founder := etcd.Join(control.Config{})
 	record := string(must(founder.Get(t.Context(), "cluster")).Kvs[0].Value)
-	must(founder.Put(t.Context(), "cluster", strings.Replace(record, unicode.Version, "99.0.0", 1)))
+	must(founder.Put(t.Context(), "cluster", strings.Replace(record, unichar.Version, "99.0.0", 1)))
 	p, err := control.Join(t.Context(), control.Config{Dir: t.TempDir(), Address: "b:1", Etcd: []string{etcd.Address}, Mux: http.NewServeMux()})
 	if err == nil {
 		p.Close()
@@ -93,7 +93,7 @@ func TestAClusterOfVersionOneIsRefusedAsTooOld(t *testing.T) {
 	etcd := controltest.Start(t)
 	founder := etcd.Join(control.Config{})
 	record := string(must(founder.Get(t.Context(), "cluster")).Kvs[0].Value)
-	must(founder.Put(t.Context(), "cluster", strings.Replace(record, unicode.Version, "", 1)))
+	must(founder.Put(t.Context(), "cluster", strings.Replace(record, unichar.Version, "", 1)))
 	must(founder.Delete(t.Context(), "cluster-version"))
 	p, err := control.Join(t.Context(), control.Config{Dir: t.TempDir(), Address: "b:1", Etcd: []string{etcd.Address}, Mux: http.NewServeMux()})
 	if err == nil {
@@ -109,7 +109,7 @@ func TestWrongDirectoriesAreRefused(t *testing.T) {
 	ours, theirs, blank := controltest.Start(t), controltest.Start(t), controltest.Start(t)
 	theirs.Join(control.Config{})
 	founders := []string{"a:1", "b:1"}
-	base := control.Config{Dir: t.TempDir(), Address: "a:1", Join: founders, Etcd: []string{ours.Address}, Shards: 4, Mux: http.NewServeMux()}
+	base := control.Config{Dir: t.TempDir(), Address: "a:1", Join: founders, Etcd: []string{ours.Address}, Shards: 4, FoundUnasked: true, Mux: http.NewServeMux()}
 	must(control.Join(t.Context(), base)).Close()
 	withIdentity := func(text string) string {
 		dir := t.TempDir()

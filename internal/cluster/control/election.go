@@ -91,13 +91,6 @@ func (p *Plane) Leader(ctx context.Context, role string) (base.NodeID, error) {
 	return current.Node, err
 }
 
-// CurrentLeader is Leader by a linearizable read, which needs a majority of etcd's members.
-func (p *Plane) CurrentLeader(ctx context.Context, role string) (base.NodeID, error) {
-	var current roleRecord
-	_, err := p.getJSON(ctx, rolesPrefix+role, &current)
-	return current.Node, err
-}
-
 // campaign returns a new term, unless ctx ends first.
 func (p *Plane) campaign(ctx context.Context, key string) (term Term, won bool) {
 	poll := pollInterval * time.Duration(max(1, p.rank/eagerCandidates))
@@ -171,12 +164,13 @@ func (p *Plane) serve(ctx context.Context, term Term, lead func(context.Context,
 
 func (p *Plane) renew(ctx context.Context, term Term) {
 	for pause := renewInterval; async.Sleep(ctx, pause); {
+		sent := time.Now()
 		attempt, cancel := context.WithTimeout(ctx, stepDownWait)
 		held, err := p.extend(attempt, term, term.Guard())
 		cancel()
 		switch {
 		case held:
-			pause = renewInterval
+			pause = renewInterval - time.Since(sent) // the term counts from then too
 		case err == nil || rawtime.Now().Sub(term.Until()) > stepDownWait:
 			return
 		default:

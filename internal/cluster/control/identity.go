@@ -10,9 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/storage/disk"
 )
 
 // IdentityFiles and EtcdDir are what this package keeps in a node's directory.
@@ -51,9 +54,19 @@ func ClusterOf(dir string) uint64 {
 	return id.Cluster
 }
 
+// NodeOf returns the ID of a directory's node, or 0.
+func NodeOf(dir string) base.NodeID {
+	id, _ := readIdentity(dir)
+	return id.Node
+}
+
 // KnownNodes returns the addresses of the founders and of etcd's members, as a directory has them.
+// A lone founder knows of none: whatever answers at its former address is another database.
 func KnownNodes(dir string) []string {
 	id, _ := readIdentity(dir)
+	if id.isLoneFounder() {
+		return nil
+	}
 	return append(id.Founders, id.Members...)
 }
 
@@ -89,16 +102,11 @@ func (id identity) write(dir string) error {
 		return err
 	}
 	for _, name := range IdentityFiles {
-		path := filepath.Join(dir, name)
-		draft := path + ".new"
-		if err := errors.Join(os.WriteFile(draft, data, 0o600), syncPath(draft)); err != nil {
-			return err
-		}
-		if err := os.Rename(draft, path); err != nil {
+		if err := disk.Replace(vfs.Default, filepath.Join(dir, name), data); err != nil {
 			return err
 		}
 	}
-	return syncPath(dir)
+	return nil
 }
 
 // updateIdentity changes the node's identity in memory, and also on disk once the node has joined.
@@ -116,15 +124,6 @@ func (p *Plane) updateIdentity(dir string, update func(*identity)) error {
 		return nil
 	}
 	return id.write(dir)
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
 }
 
 // isLoneFounder reports whether the node founded a cluster by itself, and has the

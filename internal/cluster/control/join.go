@@ -33,7 +33,7 @@ const (
 	warningInterval = 5 * time.Second
 )
 
-// Join founds the cluster, joins it or returns to it. It waits for as long as
+// Join joins the cluster, returns to it, or founds it when it is asked to. It waits for as long as
 // that takes.
 func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	disk, err := readIdentity(cfg.Dir)
@@ -49,13 +49,20 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if err := member.Forked(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
-	p := &Plane{failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
+	if err := member.SecureLog(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
+		return nil, err
+	}
+	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
 	self := disk
-	self.Join = cfg.Join // see checkMayGrow
+	self.Address, self.Join = cfg.Address, cfg.Join // see checkMayGrow and hearFounders
 	p.identity.Store(&self)
+	p.founding = serveFounding(p, cfg) // before it tells the other founders that it is there
 	cfg.Mux.HandleFunc("GET "+identityPath, func(w http.ResponseWriter, _ *http.Request) {
 		json.NewEncoder(w).Encode(p.identity.Load())
 	})
+	if disk.Cluster == 0 && !cfg.FoundUnasked {
+		defer async.Spawn(p.founding.explainWait)()
+	}
 	known, err := findCluster(ctx, cfg, disk)
 	if err != nil {
 		return nil, err
@@ -81,6 +88,7 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 		p.Close()
 		return nil, err
 	}
+	close(p.founding.joined)
 	return p, nil
 }
 
@@ -89,8 +97,9 @@ func (cfg Config) peers() []string {
 	return slices.DeleteFunc(slices.Clone(cfg.Join), func(address string) bool { return address == cfg.Address })
 }
 
-// checkJoinIsKept refuses a command line that no longer names another node. It would do for this disk, but on an
-// empty one it would begin a new database at this node's address. A node that already ran so in an earlier release may go on.
+// checkJoinIsKept refuses a command line that no longer names another node. It would do for this disk, but an
+// empty one would then depend on being called, and a copy from when the node was alone would pass for the whole database.
+// A node that already ran so in an earlier release may go on.
 func checkJoinIsKept(cfg Config, disk identity) error {
 	named := Config{Address: disk.Address, Join: disk.Join}.peers()
 	if len(named) == 0 || len(cfg.peers()) > 0 || len(cfg.Etcd) > 0 || disk.isLoneFounder() || fault.On("control.join-is-optional") {
@@ -152,6 +161,7 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 	}
 	if len(cfg.Etcd) > 0 {
 		open(cfg.DialEtcd, cfg.Etcd, nil)
+		p.quotaGauge = &quotaGauge{members: cfg.Etcd, dial: cfg.DialEtcd}
 		return
 	}
 	self := *p.identity.Load()
@@ -166,7 +176,8 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 		firstMember = known.Founders[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
-		FirstMember: firstMember, Peers: cfg.peers(), Founded: self.Cluster != 0 || known.Cluster != 0,
+		FirstMember: firstMember, Peers: cfg.peers(), Others: readOthers(cfg.Dir),
+		Founded: self.Cluster != 0 || known.Cluster != 0, MayFound: p.founding.isAsked,
 		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting})
 	open(cfg.Dial, self.Members, p.isPast)
 	p.stopMember = async.Spawn(func(ctx context.Context) {
@@ -204,8 +215,8 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 	}
 }
 
-// checkMayGrow keeps a new node out of a cluster of one, until the first node's --join names another. On an
-// old or empty disk, nothing else would tell that node that it is not a whole database.
+// checkMayGrow keeps a new node out of a cluster of one, until the first node's --join names another. On a
+// copy of its disk from this time, nothing else would tell that node that it is not a whole database.
 func (p *Plane) checkMayGrow(ctx context.Context, cfg Config, disk identity) error {
 	first := p.cluster.Founders[0]
 	if p.member == nil || disk.Cluster != 0 || len(p.cluster.Founders) > 1 || first == cfg.Address || p.grown.Load() {

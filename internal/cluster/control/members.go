@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
 	"ledgerline/internal/cluster/control/member"
 	"ledgerline/internal/cluster/control/peerhttp"
 )
@@ -39,6 +40,7 @@ func (p *Plane) ReconcileMembers(ctx context.Context, leaving func(base.NodeID) 
 	if p.member == nil {
 		return
 	}
+	defer async.Spawn(func(ctx context.Context) { p.recordOthers(ctx, leaving) })()
 	p.member.Reconcile(ctx, p.ScaleInterval(reconcileInterval), func(ctx context.Context) ([]member.Node, error) {
 		registered, err := p.Nodes(ctx)
 		nodes := make([]member.Node, len(registered))
@@ -77,13 +79,16 @@ func (p *Plane) followMembers(ctx context.Context, cfg Config, interval time.Dur
 
 // askForMembers adds the members that a few other nodes know of to the client's
 // search. All may have been replaced while this node was away.
+//
+// A peer with this node's own ID runs on the directory of which this one is a copy. The two
+// share a cluster ID, but are separate databases.
 func (p *Plane) askForMembers(ctx context.Context, cfg Config) {
 	self := p.identity.Load()
 	peers := slices.Concat(cfg.Join, self.Founders, self.Members)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	members := slices.Concat(self.Members, p.member.DiscoveredMembers())
 	for _, peer := range peerhttp.Gather[identity](ctx, cfg.Dial, peers[:min(len(peers), maxAsked)], identityPath, askTimeout) {
-		if peer.Cluster != 0 && (peer.Cluster == self.Cluster || self.Cluster == 0) {
+		if peer.Cluster != 0 && (peer.Cluster == self.Cluster || self.Cluster == 0) && peer.Node != self.Node {
 			members = append(members, peer.Members...)
 		}
 	}

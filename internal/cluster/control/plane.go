@@ -15,6 +15,7 @@
 //
 // Invariants:
 //
+//   - No cluster begins unless an operator has just asked for it, or Config.FoundUnasked is set.
 //   - A node's address determines its ID, whatever disk it comes back with.
 //   - Once a node has joined, its cluster and ID never change, and its cluster version never falls.
 //   - The terms of a role do not overlap, and a write that carries a term's Guard fails once a
@@ -53,9 +54,11 @@ type Config struct {
 	Address string // at which the others reach this node
 	Zone    string
 	// Join lists the founders, in the same order on each of them. For any
-	// other node it lists some nodes of the cluster. Empty, it founds a cluster
-	// of one.
+	// other node it lists some nodes of the cluster. Empty, the node is alone, or waits
+	// to be called.
 	Join []string
+	// FoundUnasked lets an empty directory begin a cluster without an operator's request (init.go).
+	FoundUnasked bool
 	// Etcd lists the members of the operator's etcd. Empty, etcd is embedded.
 	Etcd []string
 
@@ -81,17 +84,21 @@ type Plane struct {
 	// outcome of a write that fails is unknown.
 	clientv3.KV
 
-	client  *etcdclient.Client
-	member  *member.Member // nil with the operator's etcd
-	cluster Cluster
-	self    Node
-	rank    int // how many nodes had a lower ID when this one joined
+	dir      string
+	client   *etcdclient.Client
+	member   *member.Member // nil with the operator's etcd
+	founding *founding
+	cluster  Cluster
+	self     Node
+	rank     int // how many nodes had a lower ID when this one joined
 
 	identity   atomic.Pointer[identity] // replaced under identityMu
 	identityMu sync.Mutex
 	joined     bool // guarded by identityMu
 
 	grown atomic.Bool // the embedded etcd is known to have had several voters
+
+	quotaGauge *quotaGauge // nil with the embedded etcd
 
 	addresses sync.Map // base.NodeID to string, for nodes that are not founders
 

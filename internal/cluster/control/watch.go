@@ -24,6 +24,7 @@ type Change struct {
 	Key      string
 	Value    []byte
 	Revision int64
+	Version  int64 // how often the key has been written since it was made
 	Deleted  bool
 }
 
@@ -53,7 +54,7 @@ func (p *Plane) load(ctx context.Context, prefix string, apply func(Update)) int
 	}
 	update := Update{Reset: true, Revision: reply.Header.Revision}
 	for _, kv := range reply.Kvs {
-		update.Changes = append(update.Changes, Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision})
+		update.Changes = append(update.Changes, Change{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version})
 	}
 	apply(update)
 	return update.Revision
@@ -89,7 +90,7 @@ func (p *Plane) follow(ctx context.Context, prefix string, revision int64, apply
 			}
 			revision = kv.ModRevision
 			changes = append(changes, Change{Key: strings.TrimPrefix(string(kv.Key), keyPrefix), Value: kv.Value,
-				Revision: revision, Deleted: event.Type == mvccpb.DELETE})
+				Revision: revision, Version: kv.Version, Deleted: event.Type == mvccpb.DELETE})
 		}
 		if len(changes) > 0 {
 			apply(Update{Revision: revision, Changes: changes})

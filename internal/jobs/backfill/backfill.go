@@ -23,7 +23,7 @@
 //     replicas (distribute.go, copy.go), and each ingests them with shard.Host.Ingest.
 //     Then one small Raft entry records that the shard has the set.
 //  3. Verify (verify.go). The replica reads the stored index back at S, and returns its
-//     count and hash. A node begins this by itself as soon as it has loaded the shard, so
+//     count and hash. A node begins this by itself as soon as its own replica has the set, so
 //     the phase mostly collects results.
 //
 // A task that still waits for its turn goes to a replica that has run out of work (steal.go). One

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/net/relay"
 	"ledgerline/internal/schema/catalog"
@@ -71,6 +72,7 @@ type dispatcher struct {
 	table    *catalog.Table
 	shards   []base.ShardID
 	layout   *hashspace.Layout
+	hashing  bulk.Hashing
 	controls func() Controls
 	unique   *Uniqueness   // see jobSpec
 	onResult func(*result) // if set, is called with mu held as each shard finishes a phase
@@ -82,6 +84,7 @@ type dispatcher struct {
 	mu           sync.Mutex
 	pollers      map[base.NodeID]*groupPoller
 	nodeCounters map[base.NodeID]counters
+	heard        time.Time            // when the last of those came
 	unreachable  map[base.NodeID]bool // their last poll failed
 	phase        *phase               // nil between phases
 	lastTry      uint64
@@ -104,8 +107,10 @@ func (s *Service) newDispatcher(id jobID, table *catalog.Table, index *catalog.I
 	trimmed.Indexes = slices.Compact([]*catalog.Index{table.Primary(), index})
 	d := &dispatcher{
 		service: s, id: id, table: &trimmed, shards: shards, layout: s.config.Placement.Layout(), controls: controls,
+		hashing:      bulk.Hashing{ByWords: s.config.Version() >= wire.V6},
 		pollers:      make(map[base.NodeID]*groupPoller),
 		nodeCounters: make(map[base.NodeID]counters),
+		heard:        time.Now(),
 		unreachable:  make(map[base.NodeID]bool),
 		lastTry:      uint64(rand.Uint32()), // so that its numbers differ from those of an earlier dispatcher
 	}
@@ -159,7 +164,7 @@ func (d *dispatcher) connect(nodes ...base.NodeID) {
 }
 
 func (d *dispatcher) spec() jobSpec {
-	spec := jobSpec{ID: d.id, Table: d.table, Controls: d.controls(), Unique: d.unique}
+	spec := jobSpec{ID: d.id, Table: d.table, Controls: d.controls(), Unique: d.unique, Hashing: d.hashing}
 	if d.layout.Splits() > 0 {
 		spec.Layout = d.layout
 	}
@@ -172,7 +177,7 @@ func (d *dispatcher) poll(l *groupPoller) {
 	ctx, interrupt := context.WithCancel(d.ctx)
 	defer interrupt()
 	request := pollRequest{
-		Spec: d.spec(), Companions: d.companionSpecs(), V3: d.service.config.Version() >= wire.V3,
+		Spec: d.spec(), Companions: d.companionSpecs(), V3: true,
 		MaxWait: max(pollInterval, time.Duration(len(l.group))*pollSpacing),
 	}
 	d.mu.Lock()
@@ -206,7 +211,7 @@ func (d *dispatcher) handleReply(answer relay.Answer[pollReply], asked []assignm
 		return
 	}
 	delete(d.unreachable, answer.Node)
-	d.nodeCounters[answer.Node] = answer.Reply.Counters
+	d.nodeCounters[answer.Node], d.heard = answer.Reply.Counters, time.Now()
 	for _, e := range answer.Reply.Ended {
 		d.recordTry(e.Shard, e.Try, nodeResult{result: e.Result, node: answer.Node}, e.err())
 	}
@@ -218,8 +223,8 @@ func (d *dispatcher) handleReply(answer relay.Answer[pollReply], asked []assignm
 	}
 }
 
-// status returns the sum of the nodes' counters, and one reason for delay if there is any.
-func (d *dispatcher) status() (sum counters, waitingFor string) {
+// status returns the sum of the nodes' counters, its time, and one reason for delay if there is any.
+func (d *dispatcher) status() (sum counters, heard time.Time, waitingFor string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, t := range d.nodeCounters {
@@ -228,5 +233,5 @@ func (d *dispatcher) status() (sum counters, waitingFor string) {
 	if d.phase != nil {
 		waitingFor = d.phase.problem()
 	}
-	return sum, waitingFor
+	return sum, d.heard, waitingFor
 }

@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/backfill/bulk"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/storage/store"
@@ -24,7 +25,7 @@ type DuplicatePair = bulk.DuplicatePair
 
 // Uniqueness is what a build has shown: that its index had no duplicate at its snapshot, except on
 // some shards. A later duplicate on any other shard involves an entry that was written since, and
-// the shard's side log lists those for as long as the index is pinned. It needs wire.V3.
+// the shard's side log lists those for as long as the index is pinned.
 type Uniqueness struct {
 	Snapshot base.Timestamp
 	Except   []base.ShardID
@@ -106,7 +107,7 @@ func (w *worker) findNewDuplicates(since base.Timestamp) ([]DuplicatePair, error
 		}
 		seen[string(value)], seenBytes = true, seenBytes+len(value)
 		finder.Restart()
-		for entries := shard.PrefixSpan(id.Index, value).Scan(reader, id.Snapshot); err == nil && !finder.IsFull(); size += len(key) {
+		for entries := shardapi.PrefixSpan(id.Index, value).Scan(reader, id.Snapshot); err == nil && !finder.IsFull(); size += len(key) {
 			if !entries.Next() {
 				return size, entries.Err()
 			}

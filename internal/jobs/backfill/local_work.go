@@ -68,6 +68,7 @@ type localWork struct {
 
 	// These are reported to the dispatcher: see counters.
 	scanned, handled, polls, pulls, pulledBytes, copiedBytes atomic.Int64
+	scanTime, loadTime                                       atomic.Int64
 	workedBefore                                             time.Duration
 
 	waiting     atomic.Int32  // its workers that wait for a slot
@@ -105,7 +106,9 @@ type task struct {
 func (s *Service) join(poll context.Context, o *jobSpec) (*localWork, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if local := s.jobs[o.ID]; local != nil && local.ctx.Err() == nil {
+	if local := s.jobs[o.ID]; local != nil && local.target.Hashing != o.Hashing {
+		local.cancel(errNoJob) // its digests are of no use to this dispatcher
+	} else if local != nil && local.ctx.Err() == nil {
 		local.orphan.Reset(orphanTimeout)
 		return local, nil
 	}
@@ -126,7 +129,7 @@ func (s *Service) join(poll context.Context, o *jobSpec) (*localWork, error) {
 		id:           o.ID,
 		began:        time.Now(),
 		primary:      o.Table.Primary().ID,
-		target:       bulk.Target{Table: o.Table, Index: o.ID.Index, Snapshot: o.ID.Snapshot},
+		target:       bulk.Target{Table: o.Table, Index: o.ID.Index, Snapshot: o.ID.Snapshot, Hashing: o.Hashing},
 		unique:       o.Unique,
 		layout:       layout,
 		incarnation:  rand.Uint64(),
@@ -237,12 +240,16 @@ func (local *localWork) run(ctx context.Context, id taskID, t *task, hasSSTSet b
 	t.result.Times = w.times
 	w.times.export(id.kind)
 	if id.kind == loadTask && t.err == nil {
-		// The dispatcher will ask this node for the verification, but only after the last load.
-		_, _ = local.start(verifyTask, []assignment{{Shard: id.shard, HasSSTSet: t.result.HasSSTSet}}, nil)
+		local.verifyEarly(id.shard, t.result.HasSSTSet)
 	}
 	if t.err != nil && ctx.Err() == nil && !isRoutine(t.err) {
 		slog.Warn("backfill: a task failed", "index", local.id.Index, "shard", id.shard, "error", t.err)
 	}
+}
+
+// verifyEarly begins the verification of a shard that this node loads. The dispatcher will ask for it, but only after the last load.
+func (local *localWork) verifyEarly(shard base.ShardID, hasSSTSet bool) {
+	_, _ = local.start(verifyTask, []assignment{{Shard: shard, HasSSTSet: hasSSTSet}}, nil)
 }
 
 // isRoutine reports whether a task's error is not worth logging: the dispatcher asked the wrong

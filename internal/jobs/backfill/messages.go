@@ -18,7 +18,7 @@ var (
 	pollMethod      = relay.NewMethod[pollRequest, pollReply](60, "backfill.poll")
 	discardMethod   = relay.NewMethod[discardRequest, wire.Empty](62, "backfill.discard")
 	diskSpaceMethod = relay.NewMethod[diskSpaceRequest, wire.Empty](63, "backfill.disk-space")
-	scansMethod     = relay.NewMethod[jobID, scansReply](68, "backfill.scans") // since wire.V3
+	scansMethod     = relay.NewMethod[jobID, scansReply](68, "backfill.scans")
 	pullMethod      = transport.NewMethod[pullRequest, pullReply](65, "backfill.pull")
 	copyStream      = transport.NewStream(66, "backfill.copy")
 )
@@ -48,6 +48,7 @@ type jobSpec struct {
 	Controls Controls
 	Unique   *Uniqueness       // for a search for duplicates: what the build has shown, or nil
 	Layout   *hashspace.Layout // nil if no shard has been split
+	Hashing  bulk.Hashing
 }
 
 func (o *jobSpec) Wire(c *wire.Codec) {
@@ -58,6 +59,9 @@ func (o *jobSpec) Wire(c *wire.Codec) {
 	if c.Since(wire.V3, o.Unique != nil || o.Layout != nil) {
 		wire.Optional(c, &o.Unique)
 		wire.Optional(c, &o.Layout)
+	}
+	if c.Since(wire.V6, o.Hashing.ByWords) {
+		c.Bool(&o.Hashing.ByWords)
 	}
 }
 
@@ -92,7 +96,7 @@ type pollRequest struct {
 	Superseded  []uint64      // tries whose task another node has finished
 	MaxWait     time.Duration // how long a node waits for its tasks before it answers
 
-	V3         bool      // the cluster has reached wire.V3, so the reply may use its fields
+	V3         bool      // always set: without it a node of version 5 leaves fields out of its reply
 	Companions []jobSpec // builds for which the scans derive entries too: see shared_scan.go
 }
 
@@ -205,6 +209,8 @@ type counters struct {
 	Scanned int64 // rows of the table
 	Handled int64 // entries, counted once in each of the loadPasses
 
+	ScanTime, LoadTime time.Duration // as in bulk.Progress; since wire.V6
+
 	// These say what that has cost, for the profile.
 	Worked                   time.Duration // all background work since the job began, flushes too
 	Polls, Pulls             int64
@@ -219,9 +225,14 @@ func (t *counters) Wire(c *wire.Codec) {
 	for _, count := range t.counts() {
 		wire.Int(c, count)
 	}
+	if c.Since(wire.V6, t.ScanTime != 0 || t.LoadTime != 0) {
+		wire.Int(c, &t.ScanTime)
+		wire.Int(c, &t.LoadTime)
+	}
 }
 
 func (t *counters) add(other counters) {
+	t.ScanTime, t.LoadTime = t.ScanTime+other.ScanTime, t.LoadTime+other.LoadTime
 	sums := t.counts()
 	for i, count := range other.counts() {
 		*sums[i] += *count

@@ -71,7 +71,7 @@ func newOrders(t testing.TB, rows int, spoolMemory int64) *worker {
 	must(t, s.Ingest(t.Context(), []string{path}))
 
 	local := &localWork{ctx: t.Context(), id: jobID{Index: buyerIndexID, Snapshot: snapshotAt}, primary: ordersID, layout: hashspace.Even(1)}
-	local.target = bulk.Target{Table: definition, Index: buyerIndexID, Snapshot: snapshotAt}
+	local.target = bulk.Target{Table: definition, Index: buyerIndexID, Snapshot: snapshotAt, Hashing: bulk.Hashing{ByWords: true}}
 	local.service = newService(t, Config{Store: s, Placement: oneShard{}}, spoolMemory)
 	w := newWorker(t, local, 0)
 	must(t, w.acquireSlot(newSlots(4)))

@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 )
 
 // handlePoll starts this node's tasks, and answers once all are done, one has failed, or MaxWait has passed.
@@ -49,26 +51,23 @@ func (s *Service) handlePoll(ctx context.Context, request *pollRequest) (*pollRe
 	answer := &pollReply{Counters: local.counters()}
 	for i, t := range tasks {
 		if t.ended() {
-			answer.Ended = append(answer.Ended, t.report(mine[i], request.V3))
+			answer.Ended = append(answer.Ended, t.report(mine[i]))
 		} else if t.delivering.Load() && s.onlyCopyIsFull(mine[i].Shard) {
 			answer.Ended = append(answer.Ended, taskReport{Shard: mine[i].Shard, Try: mine[i].Try, Final: errCannotLoad})
-		} else if request.V3 && t.queued.Load() {
+		} else if t.queued.Load() {
 			answer.Queued = append(answer.Queued, mine[i].Try)
-		} else if request.V3 && t.delivering.Load() {
+		} else if t.delivering.Load() {
 			answer.Delivering = append(answer.Delivering, mine[i].Try)
 		}
 	}
 	return answer, nil
 }
 
-func (t *task) report(a assignment, v3 bool) taskReport {
+func (t *task) report(a assignment) taskReport {
 	e := taskReport{Shard: a.Shard, Try: a.Try}
 	switch {
 	case t.err == nil:
 		e.Result = new(t.result)
-		if !v3 {
-			e.Result.Times.Queued = 0
-		}
 	case isPermanent(t.err):
 		e.Final = pgerr.From(t.err)
 	default:
@@ -78,9 +77,13 @@ func (t *task) report(a assignment, v3 bool) taskReport {
 }
 
 func (local *localWork) counters() counters {
-	return counters{
+	c := counters{
 		Scanned: local.scanned.Load(), Handled: local.handled.Load(),
 		Worked: local.service.governor.Worked() - local.workedBefore, Polls: local.polls.Load(), Pulls: local.pulls.Load(),
 		PulledBytes: local.pulledBytes.Load(), CopiedBytes: local.copiedBytes.Load(),
 	}
+	if local.service.config.Version() >= wire.V6 {
+		c.ScanTime, c.LoadTime = time.Duration(local.scanTime.Load()), time.Duration(local.loadTime.Load())
+	}
+	return c
 }

@@ -1,18 +1,19 @@
 package backfill
 
 import (
+	"math"
 	"sync"
 	"time"
+
+	"ledgerline/internal/jobs/backfill/bulk"
 )
 
 const (
 	scanningPhase = "scanning table"
 	loadingPhase  = "loading index"
 
-	// scanWeight is the part of a build's time that goes to its scans.
-	scanWeight = 0.4
-	// Each entry is then handled loadPasses times: to sort, write and verify it.
-	loadPasses = 3
+	// usualScanWeight is the part of a build's time that goes to its scans, unless the nodes forecast another.
+	usualScanWeight = 0.4
 	// rateWindow is about how far back the speed is taken from.
 	rateWindow = 5 * time.Second
 )
@@ -37,8 +38,17 @@ type progressMeter struct {
 	rows, entries int64 // until loading, rows is an estimate and entries is unknown
 	rowsDone      int64
 	lastRead      time.Time
-	// Rows and seconds in the recent past, each fading over rateWindow.
-	recentRows, recentSeconds float64
+	last          stages
+	// What was done in the recent past and how long that took, each fading over rateWindow.
+	recent        stages
+	recentSeconds float64
+}
+
+// stages counts the rows that have been scanned, and those whose entries have been loaded.
+type stages struct{ scanned, loaded float64 }
+
+func (s stages) weighed(scanWeight float64) float64 {
+	return scanWeight*s.scanned + (1-scanWeight)*s.loaded
 }
 
 func newProgressMeter(now time.Time, estimatedRows int64) *progressMeter {
@@ -52,25 +62,32 @@ func (m *progressMeter) scanned(rows, entries int64) {
 	m.loading, m.rows, m.entries = true, rows, entries
 }
 
-func (m *progressMeter) read(now time.Time, done counters) Progress {
+// read takes the nodes' counters as they were at some time. Time in which the job is paused says nothing about its speed.
+func (m *progressMeter) read(at time.Time, done counters, paused bool) Progress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := Progress{Phase: scanningPhase, RowsTotal: max(m.rows, done.Scanned), SecondsLeft: -1}
-	worked := scanWeight * float64(done.Scanned)
+	now := stages{scanned: float64(done.Scanned)}
 	if m.loading {
-		loaded := min(1, float64(done.Handled)/float64(max(1, loadPasses*m.entries)))
 		p.Phase, p.RowsTotal = loadingPhase, m.rows
-		worked = float64(m.rows) * (scanWeight + (1-scanWeight)*loaded)
+		now = stages{float64(m.rows), float64(m.rows) * min(1, float64(done.Handled)/float64(max(1, bulk.LoadUnits*m.entries)))}
 	}
-	p.RowsDone = min(max(int64(worked), m.rowsDone), p.RowsTotal)
+	scanWeight := usualScanWeight
+	if done.ScanTime > 0 {
+		scanWeight = float64(done.ScanTime) / float64(done.ScanTime+done.LoadTime)
+	}
+	worked := now.weighed(scanWeight)
+	p.RowsDone = min(max(int64(math.Round(worked)), m.rowsDone), p.RowsTotal)
 
-	elapsed := now.Sub(m.lastRead)
-	fade := max(0, 1-float64(elapsed)/float64(rateWindow))
-	m.recentRows = m.recentRows*fade + float64(p.RowsDone-m.rowsDone)
-	m.recentSeconds = m.recentSeconds*fade + elapsed.Seconds()
-	m.rowsDone, m.lastRead = p.RowsDone, now
-	if m.recentRows >= 1 {
-		p.SecondsLeft = float64(p.RowsTotal-p.RowsDone) * m.recentSeconds / m.recentRows
+	if elapsed := at.Sub(m.lastRead); !paused {
+		fade := math.Exp(-float64(elapsed) / float64(rateWindow))
+		m.recent.scanned = m.recent.scanned*fade + max(0, now.scanned-m.last.scanned)
+		m.recent.loaded = m.recent.loaded*fade + max(0, now.loaded-m.last.loaded)
+		m.recentSeconds = m.recentSeconds*fade + elapsed.Seconds()
+	}
+	m.rowsDone, m.lastRead, m.last = p.RowsDone, at, now
+	if recent := m.recent.weighed(scanWeight); recent >= 1 {
+		p.SecondsLeft = max(0, float64(p.RowsTotal)-worked) * m.recentSeconds / recent
 	}
 	return p
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"ledgerline/internal/jobs/backfill/bulk"
 )
 
 func TestProgressNeverGoesBackOrPastTheEnd(t *testing.T) {
@@ -13,7 +15,7 @@ func TestProgressNeverGoesBackOrPastTheEnd(t *testing.T) {
 	read := func(done counters) {
 		t.Helper()
 		now = now.Add(pollInterval)
-		p := m.read(now, done)
+		p := m.read(now, done, false)
 		if p.RowsDone < last.RowsDone || p.RowsDone > p.RowsTotal {
 			t.Fatalf("%+v follows %+v", p, last)
 		}
@@ -32,16 +34,30 @@ func TestProgressNeverGoesBackOrPastTheEnd(t *testing.T) {
 }
 
 func TestSecondsLeftFollowsTheSpeed(t *testing.T) {
-	now := time.Unix(0, 0)
-	m := newProgressMeter(now, 1e6)
-	if p := m.read(now, counters{}); p.SecondsLeft >= 0 {
-		t.Errorf("a guess before any work: %+v", p)
-	}
-	var p Progress
-	for second := range int64(10) { // the scans will take 40 s, and so the whole 100
-		p = m.read(now.Add(time.Duration(second+1)*time.Second), counters{Scanned: (second + 1) * 25_000})
-	}
-	if want := 40/scanWeight - 10; math.Abs(p.SecondsLeft-want) > 1 {
-		t.Errorf("%.1f seconds left, want %.1f", p.SecondsLeft, want)
+	const rows, seconds = 1_000_000, 100
+	for _, scanSeconds := range []int64{10, 40, 99} { // of long keys, of numbers, and of a costly expression
+		now := time.Unix(0, 0)
+		m := newProgressMeter(now, rows)
+		if p := m.read(now, counters{}, false); p.SecondsLeft >= 0 {
+			t.Errorf("a guess before any work: %+v", p)
+		}
+		var done counters
+		for second := int64(1); second < seconds; second++ {
+			for paused := 0; second%30 == 0 && paused < 60; paused++ {
+				now = now.Add(time.Second)
+				m.read(now, done, true)
+			}
+			if second <= scanSeconds {
+				took := time.Duration(second) * time.Second
+				done = counters{Scanned: rows * second / scanSeconds, ScanTime: took, LoadTime: took * time.Duration(seconds-scanSeconds) / time.Duration(scanSeconds)}
+			} else {
+				m.scanned(rows, rows)
+				done.Handled = bulk.LoadUnits * rows * (second - scanSeconds) / (seconds - scanSeconds)
+			}
+			now = now.Add(time.Second)
+			if left := m.read(now, done, false).SecondsLeft; math.Abs(left-float64(seconds-second)) > 1 {
+				t.Fatalf("with scans of %d s, %.1f seconds are left after %d of %d", scanSeconds, left, second, seconds)
+			}
+		}
 	}
 }

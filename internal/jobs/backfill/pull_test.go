@@ -127,3 +127,24 @@ func TestAPullIsRetriedOnlyIfTheOwnerReachesTheNode(t *testing.T) {
 		}
 	}
 }
+
+// The cluster's version may rise between two dispatchers of one build.
+func TestADispatcherThatHashesOtherwiseGetsNoEarlierResults(t *testing.T) {
+	spec := jobSpec{Table: newOrders(t, 10, 0).local.target.Table}
+	s := newService(t, Config{Placement: fourShards{}}, 0)
+	s.ctx, s.jobs = t.Context(), map[jobID]*localWork{}
+	t.Cleanup(s.background.Wait)
+	join := func() *localWork {
+		local, err := s.join(t.Context(), &spec)
+		must(t, err)
+		return local
+	}
+	first := join()
+	if join() != first {
+		t.Error("the same dispatcher has lost its work")
+	}
+	spec.Hashing.ByWords = true
+	if join() == first || first.ctx.Err() == nil {
+		t.Error("the work goes on with two kinds of hash")
+	}
+}

@@ -50,6 +50,9 @@ func (w *worker) sample(r *result) (err error) {
 	if err != nil || r.Rows == 0 {
 		return err
 	}
+	if r.Rows > maxCounted {
+		w.local.service.workers.Prepare() // a build is likely to follow
+	}
 	var ends [2][]byte
 	for i := range ends {
 		if cursor := reader.Scan(w.local.primary, nil, nil, store.Newest, i == 1); cursor.Step() {
@@ -69,7 +72,7 @@ func (w *worker) sample(r *result) (err error) {
 				continue
 			}
 			env.LimitWork(maxRowWork)
-			entry, indexed, err := bulk.DeriveEntry(deriver, &env, cursor.Key, cursor.Value)
+			entries, err := bulk.DeriveEntries(deriver, &env, cursor.Key, cursor.Value)
 			if w.ctx.Err() != nil {
 				return context.Cause(w.ctx)
 			}
@@ -78,9 +81,13 @@ func (w *worker) sample(r *result) (err error) {
 			}
 			r.Sample.Rows++
 			// A row that fails here may be gone by the time of the build.
-			if err == nil && indexed {
+			for i, entry := range entries {
 				r.Sample.Bytes += int64(len(entry.Key) + len(entry.Value))
-				r.Sample.Hashes = append(r.Sample.Hashes, entry.Hash)
+				if i == 0 {
+					r.Sample.Hashes = append(r.Sample.Hashes, entry.Hash)
+				} else { // it has the same hash
+					r.Sample.Bytes += entryOverhead
+				}
 			}
 		}
 		if err := errors.Join(cursor.Err(), w.yieldInNode()); err != nil {

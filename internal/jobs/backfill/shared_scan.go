@@ -46,9 +46,7 @@ func canShareScan(index *catalog.Index) bool {
 // scanTable runs a build's scan phase, together with those of other builds if it can.
 func (d *dispatcher) scanTable(ctx context.Context, b *Build) ([]nodeResult, error) {
 	s := d.service
-	if s.config.Version() < wire.V3 {
-		return d.runPhase(ctx, scanTask, nil)
-	} else if !canShareScan(b.Index) {
+	if !canShareScan(b.Index) {
 		return d.runPhase(ctx, scanTask, d.findScans(ctx))
 	}
 	table := b.Table.Primary().ID

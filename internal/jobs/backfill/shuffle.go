@@ -73,7 +73,7 @@ func (w *worker) beginSort() error {
 	case <-w.ctx.Done():
 		return context.Cause(w.ctx)
 	}
-	for int(local.sorts.Load()) >= max(1, w.coresFor(local.service.sortSlots)) {
+	for int(local.sorts.Load()) >= sortsFor(w.coresFor(local.service.sortSlots)) {
 		if !async.Sleep(w.ctx, sortPoll) {
 			return context.Cause(w.ctx)
 		}
@@ -81,6 +81,9 @@ func (w *worker) beginSort() error {
 	local.sorts.Add(1)
 	return nil
 }
+
+// sortsFor leaves half of many cores to helpers. Sorts then end in turn, and their files are not all copied in one burst.
+func sortsFor(cores int) int { return max(1, min(cores, 2), (cores+1)/2) }
 
 // A gatherer pulls one destination's entries into a sorter.
 type gatherer struct {

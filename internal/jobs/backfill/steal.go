@@ -22,6 +22,9 @@ func (d *dispatcher) steal() {
 	var queued []base.ShardID
 	for _, shard := range slices.Sorted(maps.Keys(p.pending)) {
 		pending := p.pending[shard]
+		if len(pending.running) == 1 && !pending.deliveringSince.IsZero() {
+			continue // it waits for the replicas, and leaves its node free
+		}
 		for _, a := range pending.running {
 			left[a.Node]++
 			// Until a node has answered about a try, that may be queued.

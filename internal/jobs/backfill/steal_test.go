@@ -17,11 +17,13 @@ func TestOnlyQueuedTasksGoToNodesWithoutAQueue(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes       [3]node
 		unreachable base.NodeID
+		delivering  base.NodeID // all the tasks that it has begun
 		want        map[base.NodeID]int
 	}{
 		"two are idle":          {nodes: [3]node{{2, 7}}, want: map[base.NodeID]int{1: 3, 2: 3, 3: 3}},
 		"all have begun":        {nodes: [3]node{{6, 0}}, want: map[base.NodeID]int{1: 6}},
 		"one has its own queue": {nodes: [3]node{{2, 8}, {1, 1}}, want: map[base.NodeID]int{1: 5, 2: 2, 3: 5}},
+		"one only delivers":     {nodes: [3]node{{1, 3}, {5, 0}, {4, 0}}, delivering: 2, want: map[base.NodeID]int{1: 2, 2: 7, 3: 4}},
 		"one is unreachable":    {nodes: [3]node{{2, 4}}, unreachable: 3, want: map[base.NodeID]int{1: 3, 2: 3}},
 	} {
 		poller := &groupPoller{interrupt: func() {}}
@@ -34,11 +36,13 @@ func TestOnlyQueuedTasksGoToNodesWithoutAQueue(t *testing.T) {
 				shard, pending := base.ShardID(len(d.phase.pending)), &pendingTask{earlier: nodeResult{result: new(result)}}
 				d.phase.pending[shard] = pending
 				d.startTry(shard, pending, base.NodeID(i+1))
-				var queued []uint64
+				var queued, delivering []uint64
 				if k >= n.begun {
 					queued = append(queued, d.lastTry)
+				} else if base.NodeID(i+1) == c.delivering {
+					delivering = append(delivering, d.lastTry)
 				}
-				d.phase.noteQueue(base.NodeID(i+1), pending.running, &pollReply{Queued: queued})
+				d.phase.noteQueue(base.NodeID(i+1), pending.running, &pollReply{Queued: queued, Delivering: delivering})
 			}
 		}
 		d.steal()

@@ -108,6 +108,8 @@ func (w *worker) supervise(p *bulk.Progress) (fullPace bool, err error) {
 	for _, c := range w.companions {
 		c.scanned.Add(p.Rows)
 	}
+	w.local.scanTime.Add(int64(p.ScanTime))
+	w.local.loadTime.Add(int64(p.LoadTime))
 	w.local.handled.Add(p.Entries)
 	w.times.Throttled += p.Throttled
 	w.chargeExpressions(p.ExprBytes)

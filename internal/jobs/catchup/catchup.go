@@ -5,6 +5,7 @@
 // A pass covers a range of time. The job's owner asks every node to run it (this file). Each node
 // reads the side logs of the shards that it leads, derives what each change would have done to the
 // index, and sends that in bulk to the entries' shards, through their Raft logs (replayer.go).
+// Most of the reading for the first pass is done beforehand, during the backfill (ahead.go).
 //
 // # Invariants
 //
@@ -45,16 +46,20 @@ type Config struct {
 	Transport  *transport.Transport
 	Shards     *shard.Host
 	Txns       *txn.DB
+	Memory     int64               // bytes, for the writes that are read ahead
 	ExprMemory *quota.Quota        // bounds the memory for evaluating index expressions
 	NewPacer   func() *pace.Worker // for one reader of side logs
 }
 
 // A Service runs one node's part of every pass, and directs the passes that are started on it.
-type Service struct{ Config }
+type Service struct {
+	Config
+	held heldLogs
+}
 
 // New returns a Service that answers on the transport.
 func New(config Config) *Service {
-	s := &Service{config}
+	s := &Service{Config: config, held: heldLogs{limit: int(config.Memory), logs: map[logID]logPrefix{}}}
 	passMethod.Handle(config.Transport, s.handlePass)
 	return s
 }
@@ -68,10 +73,19 @@ type Pass struct {
 	FullPace                 bool // see backfill.Controls
 }
 
+// trimmed leaves out the table's other indexes, which the nodes do not need.
+func (p Pass) trimmed() Pass {
+	table := *p.Table
+	table.Indexes = []*catalog.Index{p.Table.Primary(), p.Table.Index(p.Index)}
+	p.Table = &table
+	return p
+}
+
 // A passRequest asks a node to run a pass for those of some shards that it leads.
 type passRequest struct {
 	Pass
 	Shards []base.ShardID
+	Ahead  bool // see ReadAhead
 }
 
 func (r *passRequest) Wire(c *wire.Codec) {
@@ -83,6 +97,9 @@ func (r *passRequest) Wire(c *wire.Codec) {
 	wire.Slice(c, &r.Shards, wire.Uint[base.ShardID])
 	if c.Since(wire.V3, r.FullPace) {
 		c.Bool(&r.FullPace)
+	}
+	if c.Since(wire.V6, r.Ahead) {
+		c.Bool(&r.Ahead)
 	}
 }
 
@@ -99,19 +116,13 @@ func (r *passReply) Wire(c *wire.Codec) {
 // Run returns nil once a pass is done on every shard. It retries through the loss of nodes, so an
 // error that it returns before ctx ends is permanent. It tells waiting which shards are left.
 func (s *Service) Run(ctx context.Context, pass Pass, waiting func([]base.ShardID)) error {
-	trimmed := *pass.Table // the nodes need no other index
-	trimmed.Indexes = []*catalog.Index{pass.Table.Primary(), pass.Table.Index(pass.Index)}
-	pass.Table = &trimmed
 	left := s.Txns.Layout().Live()
-	var nodes []base.NodeID
-	for _, id := range left {
-		nodes = append(nodes, s.Txns.Replicas(id)...)
-	}
+	nodes := s.hostsOf(left)
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		waiting(left)
 		slices.Sort(nodes)
 		done := map[base.ShardID]bool{}
-		for _, answer := range passMethod.CallAll(ctx, s.Transport, slices.Compact(nodes), &passRequest{pass, left}) {
+		for _, answer := range passMethod.CallAll(ctx, s.Transport, slices.Compact(nodes), &passRequest{Pass: pass.trimmed(), Shards: left}) {
 			if answer.Err != nil {
 				continue
 			} else if answer.Reply.Failure != nil {
@@ -129,6 +140,14 @@ func (s *Service) Run(ctx context.Context, pass Pass, waiting func([]base.ShardI
 		}
 		nodes = s.leadersOf(ctx, left)
 	}
+}
+
+func (s *Service) hostsOf(shards []base.ShardID) (nodes []base.NodeID) {
+	for _, id := range shards {
+		nodes = append(nodes, s.Txns.Replicas(id)...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // leadersOf asks who leads some shards, and leaves out those that have no leader for long.

@@ -14,7 +14,6 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/table"
 	"ledgerline/internal/table/gate"
 )
 
@@ -33,106 +32,181 @@ import (
 //
 // A failure or a cancellation retires the hidden indexes, and with them the alteration. After an inconclusive
 // failure, a detached job keeps the alteration, and goes back to step 3.
-//
-// A job that discards what its block may have copied has a commit point, as a transaction's has (Confirm).
-// It is the exception that can fail after its gates have closed.
+
+// maxFills is how many shards are filled at once.
+const maxFills = 8
+
+// alterState is what an ALTER TABLE has beside the states of its builds and its commit.
+type alterState struct {
+	Alteration *catalog.Alteration `json:",omitempty"` // until it is in the catalog
+	Spare      base.IndexID        `json:",omitzero"`  // see catalog.Alteration.Builds; it is never 0, and so marks the kind
+	LeftOpen   []base.IndexID      `json:",omitempty"` // the indexes whose gates close only with the last
+	CopiedAt   base.Timestamp      `json:",omitzero"`  // the snapshot of a new primary index
+	FilledAt   base.Timestamp      `json:",omitzero"`
+	// Scanned lists, for each foreign key that is being validated, the hashes whose rows have parents.
+	Scanned map[base.IndexID]hashRanges `json:",omitzero"`
+}
+
+// An alterJob is an ALTER TABLE that visits the rows. Its Kind is createIndex during each of its builds, and otherwise changeTables.
+type alterJob struct {
+	commitJob
+	*indexState
+	*buildState
+	*alterState
+	staged bool // a block holds it, so it stops short of closing its gates
+}
+
+func (j *job) asAlter() alterJob {
+	return alterJob{j.asCommit(), &j.indexState, &j.buildState, &j.alterState, j.Holder != 0}
+}
+
+func (j alterJob) isBuilding() bool { return j.Kind == createIndex }
+
+func (j alterJob) build() buildJob { return buildJob{indexJob{j.basicJob, j.indexState}, j.buildState} }
 
 const (
-	// maxFills is how many shards are filled at once.
-	maxFills = 8
-	// slowestCheck is the rate, in rows a second, at which the owner expects Confirm to check a table.
-	slowestCheck = 20_000
+	// Give the rows their volatile defaults.
+	stepFill step = "fill"
+	// Validate the new foreign keys.
+	stepReferences step = "references"
 )
+
+func (j alterJob) next() step {
+	switch {
+	case j.isBuilding():
+		return j.build().next()
+	case j.InFinalState || j.Error != nil:
+	case j.Phase == filling:
+		return stepFill // it pauses by itself, as does the next
+	case j.Phase == validating:
+		return stepReferences
+	case j.Phase == building && j.Paused && !j.Closing:
+		return stepPaused
+	}
+	return j.commitJob.next()
+}
+
+func (j alterJob) action(s step) action {
+	switch {
+	case j.isBuilding():
+		return j.build().action(s)
+	case s == stepFill:
+		return (*run).fill
+	case s == stepReferences:
+		return (*run).validateReferences
+	}
+	return j.commitJob.action(s)
+}
+
+func (j alterJob) cancellable() bool {
+	return j.build().cancellable() && (j.isBuilding() || j.queued() || j.Phase >= filling)
+}
+
+func (alterJob) steerable() bool { return true }
+
+func (j alterJob) describe(r *Report, p backfill.Progress) {
+	r.Pace = j.pace()
+	switch {
+	case j.isBuilding():
+		j.build().describe(r, p)
+	case j.Error == nil && j.started() && (j.Phase < filling || j.Phase == held):
+		r.RowsDone = j.Rows
+	case (j.next() == stepFill || j.next() == stepReferences) && p.Phase != "":
+		r.Phase, r.RowsDone, r.RowsTotal, r.SecondsLeft = p.Phase, p.RowsDone, p.RowsTotal, p.SecondsLeft
+	}
+}
+
+func (j alterJob) reachFaultPoint() {
+	if j.isBuilding() {
+		j.build().reachFaultPoint()
+	} else {
+		j.basicJob.reachFaultPoint()
+	}
+}
 
 // Alter begins an ALTER TABLE that has to visit a table's rows. The changes, which include that to
 // the table, are to schema. It takes over the alteration, and samples the table for its new indexes.
-// confirmed says that Confirm will follow.
-func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Schema, a *catalog.Alteration, changes []catalog.Change, confirmed bool, notice func(*pgerr.Error)) (JobID, error) {
+func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Schema, a *catalog.Alteration, changes []catalog.Change, notice func(*pgerr.Error)) (JobID, error) {
 	spare, err := js.Sequences.NewID(ctx)
 	if err != nil {
 		return 0, err
 	}
 	t := schema.TableByID(a.Target.ID)
-	j := job{Kind: changeTables, Statement: statement, Table: t.ID, Changes: changes, Spare: base.IndexID(spare)}
-	if confirmed {
-		id, err := js.Sequences.NewID(ctx)
-		if err != nil {
-			return 0, err
-		}
-		j.Changes[j.alteredAt()].Needs |= catalog.Offline | catalog.MustBeUnchanged
-		j.Gate, j.Gateway, j.Patience = base.IndexID(id), js.Plane.Self(), js.Leases.Period()
-	}
-	altered := t.Clone()
-	altered.Alteration = a
-	for _, ix := range a.Builds(t, j.Spare) {
-		if !ix.Primary && ix.ID != j.Spare && ix.RoutedBy == catalog.UnknownChooser && slices.Equal(ix.Routing, []int{0}) {
-			ix.Routing = nil
-		}
-		ix.Asserts = nil
-		if j.Rows, err = js.Route(ctx, altered, ix, notice); err != nil {
-			return 0, err
-		}
-		if !ix.Primary && ix.ID != j.Spare {
-			a.Target.ChangeIndex(ix.ID, func(final *catalog.Index) {
-				final.Routing, final.Local, final.Heavy, final.BucketWidth = ix.Routing, ix.Local, ix.Heavy, ix.BucketWidth
-			})
-		}
-	}
-	if j.Rows == 0 { // it builds no index, but its progress needs a total all the same
-		if j.Rows, err = js.Route(ctx, t, catalog.EmptyIndex(j.Spare), notice); err != nil {
-			return 0, err
-		}
+	j := newJob(changeTables, statement)
+	j.Table, j.Changes, j.Spare = t.ID, changes, base.IndexID(spare)
+	if j.Rows, err = js.routeBuilds(ctx, t, a, j.Spare, notice); err != nil {
+		return 0, err
 	}
 	stored := *a
 	stored.Target, j.Alteration = nil, &stored // the changes have it
 	return js.recordChanges(ctx, j)
 }
 
-// Confirm waits until an ALTER TABLE has its table offline, and lets it take effect if nobody has written the table since
-// t's block read it. Otherwise, or if ctx ends first, it has the job rolled back. So does the owner, if it hears nothing.
-// The caller waits for the job to learn the outcome.
-func (js *Jobs) Confirm(ctx context.Context, id JobID, t *table.Txn) {
-	err := js.awaitReady(ctx, id)
-	var ready job
-	if err == nil {
-		// Until now the patience was short, since the table stays offline for all of it if the gateway has restarted.
-		err = js.amend(ctx, id, func(j *job) error {
-			if j.next() == stepDecide {
-				j.Patience = js.Leases.Period() + time.Duration(j.Rows/slowestCheck)*time.Second
-			}
-			ready = *j
-			return nil
-		})
-	}
-	if err == nil {
-		fault.Reach("change.ready")
-		err = t.CommitUnchanged(ctx, ready.Table, ready.FilledAt, int64(id), ready.Gate)
-		fault.Reach("change.committed")
-	}
-	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), outageTimeout)
-	defer cancel()
-	report := func(j *job) error {
-		switch {
-		case j.ended() || j.Error != nil:
-		case j.Phase != admitting && j.Phase < filling:
-			j.noteCommit(err)
-		case j.cancellable():
-			j.Error = pgerr.From(err)
-		default:
-			return errClosing
+// routeBuilds chooses the routing of the indexes that an alteration of t builds, and returns an estimate of its rows.
+func (js *Jobs) routeBuilds(ctx context.Context, t *catalog.Table, a *catalog.Alteration, spare base.IndexID, notice func(*pgerr.Error)) (rows int64, err error) {
+	altered := a.Begin(t)
+	altered.Indexes = slices.DeleteFunc(altered.Indexes, func(ix *catalog.Index) bool { return ix.ForTarget })
+	for _, ix := range a.Builds(t, spare) {
+		ix.Asserts = nil
+		if ix.Primary || ix.ID == spare {
+			rows, err = js.Router.Route(ctx, altered, ix, notice)
+		} else {
+			rows, err = js.Router.RouteIn(ctx, altered, a.Target, *ix, notice)
 		}
-		return nil
+		if err != nil {
+			return 0, err
+		}
 	}
-	for errors.Is(js.amend(reporting, id, report), errClosing) && async.Sleep(reporting, minRetryDelay) {
+	if rows == 0 { // it builds no index, but its progress needs a total all the same
+		return js.Router.Route(ctx, t, catalog.EmptyIndex(spare), notice)
 	}
+	return rows, nil
+}
+
+// checkRoomFor fails if the catalog cannot hold the job's table with all the builds of an alteration.
+func (j alterJob) checkRoomFor(s *catalog.Schema, a *catalog.Alteration) error {
+	return s.CheckLimits(func(copied *catalog.Edit) catalog.TableID {
+		old := s.TableByID(j.Table)
+		largest := a.Begin(old)
+		largest.Indexes = append(largest.Indexes, a.Builds(old, j.Spare)...)
+		copied.Put(largest)
+		return j.Table
+	})
 }
 
 // alteredAt returns the position of the change to the job's table.
-func (j *job) alteredAt() int {
+func (j alterJob) alteredAt() int {
 	return slices.IndexFunc(j.Changes, func(c catalog.Change) bool { return c.ID == j.Table })
 }
 
-func (j *job) beginAlteration(e *catalog.Edit) error {
+// checkMayBuild makes the job wait to begin or advance a build while another has reserved its table.
+func (j alterJob) checkMayBuild(s *catalog.Schema) error {
+	if j.isBuilding() || j.Phase == building {
+		return j.checkUnreserved(s)
+	}
+	return nil
+}
+
+func (j alterJob) transition(e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
+	if err := j.checkMayBuild(e.Schema()); err != nil {
+		return nil, err
+	}
+	dropped := &gcRecord{ReadUntil: now}
+	switch {
+	case j.isBuilding():
+		return j.advanceBuild(e, now)
+	case j.Detached && j.build().mayRestart() && (j.Phase == building || j.Phase == validating):
+		return dropped, j.restartAlteration(e, &dropped.Garbage)
+	case j.Error != nil, j.Phase == retiring:
+	case j.Alteration != nil:
+		return nil, j.beginAlteration(e)
+	case j.Phase == building:
+		return dropped, j.continueAlteration(e, now, &dropped.Garbage)
+	}
+	return j.commitJob.transition(e, now)
+}
+
+func (j alterJob) beginAlteration(e *catalog.Edit) error {
 	if _, err := e.Schema().Admit(int64(j.ID), j.Changes, nil); err != nil {
 		return err
 	}
@@ -140,13 +214,7 @@ func (j *job) beginAlteration(e *catalog.Edit) error {
 	a.Target = j.Changes[j.alteredAt()].New
 	old := e.Schema().TableByID(j.Table)
 	t := a.Begin(old)
-	err := e.Schema().CheckLimits(func(copied *catalog.Edit) catalog.TableID {
-		largest := t.Clone()
-		largest.Indexes = append(largest.Indexes, a.Builds(old, j.Spare)...)
-		copied.Put(largest)
-		return t.ID
-	})
-	if err != nil {
+	if err := j.checkRoomFor(e.Schema(), &a); err != nil {
 		return err
 	}
 	e.Put(t)
@@ -159,7 +227,7 @@ func (j *job) beginAlteration(e *catalog.Edit) error {
 }
 
 // continueAlteration begins the next build or, after the last, the commit.
-func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) error {
+func (j alterJob) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) error {
 	s := e.Schema()
 	t := s.TableByID(j.Table)
 	if t.Alteration.Rewrites(t) && s.Predates(t.Alteration.Target.Primary()) {
@@ -172,9 +240,10 @@ func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *c
 			continue
 		}
 		// In a side log's replay, one row could not take over the entry of another: both writes may have one timestamp.
+		j.Namespace = t.Namespace
 		j.Kind, j.Index, j.Name, j.SideLog = createIndex, ix.ID, ix.Name, !t.Alteration.Rekeys(t) || ix.ID == j.Spare
 		j.State = j.firstState()
-		if i < len(builds)-1 || len(t.Alteration.References) > 0 {
+		if i < len(builds)-1 || len(t.Alteration.References) > 0 || j.staged {
 			j.LeftOpen, j.Round = append(slices.Clip(j.LeftOpen), ix.ID), gate.LastRound
 		}
 		ix.State, ix.Round = j.State, j.Round
@@ -186,6 +255,11 @@ func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *c
 	if len(t.Alteration.References) > 0 && !j.Closing {
 		e.BeginValidation(t.ID)
 		j.Phase = validating
+		return nil
+	}
+	if j.staged {
+		e.Release(int64(j.ID)) // so that there is a version
+		j.Phase, j.Closing = held, false
 		return nil
 	}
 	if len(j.LeftOpen) > 0 { // their gates are closed now
@@ -209,7 +283,7 @@ func (j *job) continueAlteration(e *catalog.Edit, now base.Timestamp, garbage *c
 }
 
 // restartAlteration takes what the job has built one state down. When nothing is left, it has it built again under new ids.
-func (j *job) restartAlteration(e *catalog.Edit, garbage *catalog.Garbage) error {
+func (j alterJob) restartAlteration(e *catalog.Edit, garbage *catalog.Garbage) error {
 	if e.Schema().Reserved([]catalog.TableID{j.Table}, nil) {
 		return catalog.ErrBusy
 	}
@@ -223,9 +297,32 @@ func (j *job) restartAlteration(e *catalog.Edit, garbage *catalog.Garbage) error
 	return nil
 }
 
+// advanceBuild moves one of the job's indexes as a CREATE INDEX would, but leaves it hidden until the whole statement takes effect.
+func (j alterJob) advanceBuild(e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
+	build := j.build()
+	t, ix, err := j.indexIn(e.Schema())
+	if err != nil || build.putRound(e, ix) {
+		return nil, err
+	}
+	build.advanceState(now)
+	if j.InFinalState {
+		defer j.endBuild(t)
+	}
+	if j.State != catalog.Readable {
+		return build.putState(e, ix, now), nil
+	}
+	if ix.Primary {
+		j.CopiedAt = j.Snapshot
+	}
+	e.SetIndex(j.Index, func(ix *catalog.Index) {
+		ix.Published, ix.ReadableAt = !slices.Contains(j.LeftOpen, ix.ID), j.ReadableAt
+	})
+	return nil, nil
+}
+
 // endBuild makes the job an ALTER TABLE again, when one of its indexes has been built or rolled back.
 // The index may have refused a write, so if nothing is left to do but the commit, the job can no longer be cancelled.
-func (j *job) endBuild(t *catalog.Table) {
+func (j alterJob) endBuild(t *catalog.Table) {
 	isMissing := func(ix *catalog.Index) bool { return t.Index(ix.ID) == nil }
 	j.Closing = j.State == catalog.Readable && len(t.Alteration.References) == 0 && !slices.ContainsFunc(t.Alteration.Builds(t, j.Spare), isMissing)
 	j.Kind, j.InFinalState = changeTables, false

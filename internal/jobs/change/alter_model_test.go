@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/ddl"
-	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/table/gate"
 	"ledgerline/internal/tools/modelcheck"
@@ -60,7 +60,7 @@ func (known modelJobs) amend(m *modelJob, change func(*job)) *modelJob {
 func modelDDL(t *testing.T, schema *catalog.Schema, ids *uint32, statements string) (_ *catalog.Schema, a *catalog.Alteration) {
 	for statement := range strings.SplitSeq(statements, ";") {
 		tree, err := syntax.Parse(statement)
-		c := ddl.Context{Env: &expr.Env{Zone: time.UTC}, Options: plan.Options{}}
+		c := ddl.Context{Env: &expr.Env{Zone: time.UTC}, User: access.User{Name: catalog.Administrator}}
 		c.Edit = schema.EditPrivately(func() (uint32, error) { *ids++; return 1<<24 + *ids, nil })
 		if err == nil {
 			_, err = c.Apply(tree)
@@ -85,7 +85,7 @@ func noRows(catalog.TableID) bool { return false }
 func modelSchema(t *testing.T, ids *uint32, statements string) *catalog.Schema {
 	private, _ := modelDDL(t, catalog.Empty(), ids, statements)
 	edit := catalog.Empty().Edit()
-	for _, c := range private.Changes(noRows, noRows) {
+	for _, c := range private.Changes(noRows) {
 		edit.Install(c, 0, new(catalog.Garbage))
 	}
 	return edit.Schema()
@@ -97,10 +97,10 @@ type alterModel struct {
 }
 
 func (m alterModel) Next(s *modelJob, visit func(string, *modelJob)) {
-	if s.cancellable() && s.Error == nil {
+	if s.rules().cancellable() && s.Error == nil {
 		visit("the job fails or is cancelled", m.amend(s, func(j *job) { j.Error = errModel }))
 	}
-	if s.cancellable() && s.Error == nil && s.Restarts == 0 && s.Kind == createIndex {
+	if s.rules().cancellable() && s.Error == nil && s.Restarts == 0 && s.Kind == createIndex {
 		visit("a write leaves out its entries", m.amend(s, func(j *job) { j.Error = gate.Inconclusive(errModel).Error }))
 	}
 	j := s.job
@@ -202,9 +202,9 @@ func reliesOn(reader, writer *catalog.Table) string {
 }
 
 func describeTable(t *catalog.Table) string {
-	text := fmt.Sprint(t.Definition(), len(t.Checks), t.IsRetiring())
+	text := fmt.Sprint(t.Definition(catalog.Empty()), len(t.Checks), t.IsRetiring())
 	for _, ix := range t.Indexes {
-		text += fmt.Sprintln(ix.ID, ix.State, ix.Definition(t))
+		text += fmt.Sprintln(ix.ID, ix.State, ix.Definition(catalog.Empty(), t))
 	}
 	return text
 }
@@ -221,8 +221,9 @@ func TestEveryVersionOfAnAlterTableIsSafeBesideTheLast(t *testing.T) {
 			var ids uint32
 			schema := modelSchema(t, &ids, "CREATE TABLE public.t (id int PRIMARY KEY, a int NOT NULL, b int UNIQUE, c int)")
 			private, a := modelDDL(t, schema, &ids, "ALTER TABLE public.t "+commands)
-			m := alterModel{modelJobs{}, schema.Table("t"), private.Table("t")}
-			j := job{ID: 1, Kind: changeTables, Changes: private.Changes(noRows, noRows), Alteration: a, Detached: true}
+			m := alterModel{modelJobs{}, schema.Table(catalog.InPublic("t")), private.Table(catalog.InPublic("t"))}
+			j := newJob(changeTables, "")
+			j.ID, j.Changes, j.Alteration, j.Detached = 1, private.Changes(noRows), a, true
 			if a != nil {
 				j.Table, j.Spare = a.Target.ID, 1<<25
 			}

@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
+	"ledgerline/internal/jobs/catchup"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
 )
@@ -68,6 +69,12 @@ func (r *run) backfill(ctx context.Context, j job) error {
 	r.times.end("pin")
 	fault.Reach("change.pinned")
 
+	reading, stopReading := context.WithCancel(ctx)
+	if j.SideLog {
+		r.working.Go(func() {
+			r.readAhead(reading, catchup.Pass{Table: t, Index: ix.ID, Snapshot: j.Snapshot, After: j.Snapshot})
+		})
+	}
 	built, err := r.Backfill.Build(ctx, backfill.Build{
 		Table: t, Index: ix, Snapshot: j.Snapshot, Rows: j.Rows,
 		Together: func() int { return r.buildsOn(j.Table) },
@@ -81,6 +88,7 @@ func (r *run) backfill(ctx context.Context, j job) error {
 			r.built = progress
 		},
 	})
+	stopReading()
 	r.times.end("build", "["+built.Profile+"]")
 	r.mu.Lock()
 	r.built.WaitingFor = ""
@@ -125,9 +133,5 @@ func (r *run) definition(ctx context.Context, j job) (*catalog.Table, *catalog.I
 	if err != nil {
 		return nil, nil, err
 	}
-	t, ix := schema.IndexByID(j.Index)
-	if ix == nil || ix.State != j.State {
-		return nil, nil, errStale
-	}
-	return t, ix, nil
+	return j.indexIn(schema)
 }

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
@@ -44,6 +46,7 @@ const (
 	filling
 	building
 	validating
+	held // by its block (stage.go)
 )
 
 const (
@@ -57,12 +60,96 @@ const (
 	slowestCommit = 256 << 10
 )
 
+// commitState is what the commit of DDL has. The gateway writes it too, to report its commit.
+type commitState struct {
+	Changes    changeList           `json:",omitempty"` // they are removed as they are installed
+	Roles      []catalog.RoleChange `json:",omitempty"` // they are installed after the Changes
+	Withheld   []catalog.TableID    `json:",omitempty"` // they are offline until both are installed
+	Gate       base.IndexID         `json:",omitzero"`  // which the transaction's rows close; 0 if it has none
+	Gateway    base.NodeID          `json:",omitzero"`  // which commits those, or has the block that holds the job
+	Patience   time.Duration        `json:",omitzero"`  // how long that commit may take
+	ReservedAt base.Timestamp       `json:",omitzero"`  // is below that commit; since wire.V6
+
+	Phase    phase             `json:",omitzero"`
+	Ready    bool              `json:",omitzero"` // the rows may commit, or the block that holds the job may go on
+	Retiring []catalog.TableID `json:",omitempty"`
+	// EnforcesKeys says that it has added a foreign key as NOT VALID. It ends only when no commit can escape that.
+	EnforcesKeys bool `json:",omitzero"`
+}
+
+// A commitJob commits a transaction's DDL.
+type commitJob struct {
+	basicJob
+	*commitState
+}
+
+func (j *job) asCommit() commitJob { return commitJob{j.asBasic(), &j.commitState} }
+
+const (
+	// Make the reservation ready for its commit point.
+	stepPrepare step = "prepare"
+	// Learn whether the commit point has passed.
+	stepDecide step = "decide"
+)
+
+func (j commitJob) next() step {
+	switch {
+	case j.isOver():
+		return stepFinish
+	case j.Error != nil || j.Phase != reserved:
+		return stepTransition
+	case j.Ready:
+		return stepDecide
+	default:
+		return stepPrepare
+	}
+}
+
+func (j commitJob) action(s step) action {
+	switch s {
+	case stepPrepare:
+		return (*run).prepare
+	case stepDecide:
+		return (*run).decide
+	}
+	return j.basicJob.action(s)
+}
+
+func (j commitJob) queued() bool { return !j.started() || j.Phase == admitting }
+
+func (j commitJob) cancellable() bool { return !j.InFinalState && j.queued() }
+
+func (j commitJob) removes() bool {
+	return len(j.Roles) == 0 && !slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.New != nil })
+}
+
+func (j commitJob) extraBytes(s *catalog.Schema) (size int) {
+	for _, c := range j.Changes[:j.nextInstalls()] {
+		size += max(len(encode(c)), s.StoredBytes(c.ID))
+	}
+	for _, id := range j.Retiring[:min(len(j.Retiring), maxInstalls)] {
+		size += s.StoredBytes(id)
+	}
+	if len(j.Roles) > 0 {
+		size += len(encode(s.Role(j.Roles[0].Name)))
+	}
+	return size
+}
+
+func (j commitJob) objects() int { return min(max(len(j.Changes), len(j.Retiring), 1), maxInstalls) }
+
+func (j commitJob) reachFaultPoint() {
+	j.basicJob.reachFaultPoint()
+	fault.Reach("change.commit." + [...]string{admitting: "admitting", reserved: "reserved", installing: "installing", retiring: "retiring"}[j.Phase])
+}
+
 // Commit begins the job that commits a transaction's DDL, and commits the transaction's rows when
 // that is ready for them. It returns their timestamp, and ends the transaction in any case. If it
-// returns a job, the caller waits for that to learn the outcome.
-func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn) (_ JobID, _ base.Timestamp, err error) {
+// returns a job, the caller waits for that to learn the outcome. schema is the transaction's.
+func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn, schema *catalog.Schema) (_ JobID, _ base.Timestamp, err error) {
 	defer t.Rollback()
-	j := job{Kind: changeTables, Statement: statement, Withheld: t.Withheld()}
+	j := newJob(changeTables, statement)
+	j.Withheld = t.Withheld()
 	j.Changes, j.Roles = t.Changes()
 	if payload, commits := t.Payload(); commits {
 		id, err := js.Sequences.NewID(ctx)
@@ -70,23 +157,29 @@ func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn) (_ J
 			return 0, 0, err
 		}
 		j.Gate, j.Gateway, j.Patience = base.IndexID(id), js.Plane.Self(), js.Leases.Period()+time.Duration(payload)*time.Second/slowestCommit
+		js.holders.Store(j.committer(), nil)
+		defer js.holders.Delete(j.committer())
 	}
 	j.ID, err = js.recordChanges(ctx, j)
 	if err != nil || j.Gate == 0 {
 		return j.ID, 0, err
 	}
 	var committed base.Timestamp
-	err = js.awaitReady(ctx, j.ID)
+	_, err = js.awaitReady(ctx, j.ID)
 	if err == nil {
 		fault.Reach("change.ready")
 		committed, err = t.CommitClosing(ctx, int64(j.ID), j.Gate)
 		fault.Reach("change.committed")
 	}
+	if errors.Is(err, table.ErrObjected) {
+		cause, _ := js.Objection(ctx, schema) // it only gives a better message
+		err = cmp.Or(cause, err)
+	}
 	// If the report is lost, the owner learns the outcome from the gate.
 	reporting, cancel := context.WithTimeout(context.WithoutCancel(ctx), outageTimeout)
 	defer cancel()
 	_ = js.amend(reporting, j.ID, func(j *job) error {
-		j.noteCommit(err)
+		j.asCommit().noteCommit(err)
 		return nil
 	})
 	if err != nil && !pgerr.Is(err, pgerr.CompletionUnknown) {
@@ -96,7 +189,7 @@ func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn) (_ J
 }
 
 // noteCommit records what the gateway has learned of its commit, unless the job is decided already.
-func (j *job) noteCommit(err error) {
+func (j commitJob) noteCommit(err error) {
 	switch {
 	case j.ended() || j.Error != nil || j.Phase > reserved:
 	case err == nil:
@@ -109,7 +202,7 @@ func (j *job) noteCommit(err error) {
 }
 
 // noteGate records the outcome that the owner has found at the gate.
-func (j *job) noteGate(closed bool) {
+func (j commitJob) noteGate(closed bool) {
 	if closed {
 		j.Phase = installing
 	} else {
@@ -125,8 +218,8 @@ func (js *Jobs) recordChanges(ctx context.Context, j job) (JobID, error) {
 	return js.submit(ctx, j)
 }
 
-// awaitReady waits until a job is ready for its transaction's rows, and this node knows of its reservation.
-func (js *Jobs) awaitReady(ctx context.Context, id JobID) error {
+// awaitReady waits until a job is Ready, and this node has its last version. It returns the job's record, if it has one.
+func (js *Jobs) awaitReady(ctx context.Context, id JobID) (job, error) {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	changed := make(chan struct{}, 1)
@@ -134,25 +227,25 @@ func (js *Jobs) awaitReady(ctx context.Context, id JobID) error {
 	for heard := time.Now(); ; {
 		switch j, err := js.load(ctx, id); {
 		case err == nil && j.Error != nil:
-			return j.Error
+			return j, j.Error
 		case err == nil && j.Ready:
-			return js.Leases.AwaitVersion(ctx, j.Version)
+			return j, js.Leases.AwaitVersion(ctx, j.Version)
 		case err == nil:
 			heard = time.Now()
 		case time.Since(heard) > outageTimeout:
-			return err
+			return job{}, err
 		}
 		select {
 		case <-changed:
 		case <-time.After(rereadInterval):
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return job{}, context.Cause(ctx)
 		}
 	}
 }
 
 // needs returns what any of the job's changes needs.
-func (j *job) needs() (needs catalog.Needs) {
+func (j *commitState) needs() (needs catalog.Needs) {
 	for _, c := range j.Changes {
 		needs |= c.Needs
 	}
@@ -161,24 +254,17 @@ func (j *job) needs() (needs catalog.Needs) {
 
 // needsFence reports whether every write under an earlier version must have ended before the commit point.
 // With a table offline, that is so whenever there is a commit, since it may validate reads.
-func (j *job) needsFence() bool {
+func (j *commitState) needsFence() bool {
 	return j.needs()&(catalog.MustBeEmpty|catalog.Protected) != 0 || j.Gate != 0 && j.needs()&catalog.Offline != 0
 }
 
-// transitionTables is transition for a job of the kind changeTables.
-func (j *job) transitionTables(e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
+func (j commitJob) transition(e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
 	dropped := &gcRecord{ReadUntil: now}
 	switch {
 	case j.Error != nil && j.Phase == reserved:
 		j.abandon(e, &dropped.Garbage)
-	case j.Detached && j.mayRestart() && (j.Phase == building || j.Phase == validating):
-		return dropped, j.restartAlteration(e, &dropped.Garbage)
 	case j.Error != nil, j.Phase == retiring:
 		return dropped, j.retire(e, &dropped.Garbage)
-	case j.Alteration != nil:
-		return nil, j.beginAlteration(e)
-	case j.Phase == building:
-		return dropped, j.continueAlteration(e, now, &dropped.Garbage)
 	case j.Phase == admitting:
 		return dropped, j.admit(e, now, &dropped.Garbage)
 	default:
@@ -188,7 +274,7 @@ func (j *job) transitionTables(e *catalog.Edit, now base.Timestamp) (*gcRecord, 
 }
 
 // admit reserves the job's changes, or installs them if one version will do.
-func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) error {
+func (j commitJob) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) error {
 	reservation, err := e.Schema().Admit(int64(j.ID), j.Changes, j.Roles)
 	if err != nil {
 		return err
@@ -204,8 +290,9 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 	}
 	several := j.nextInstalls() < len(j.Changes)
 	// A dump waits for a reservation, so none has the old labels at a snapshot after their install.
-	relabels := slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Relabels(e.Schema()) })
-	if !several && !relabels && len(j.Roles) == 0 && j.Gate == 0 && j.needs() == 0 {
+	// So does a change feed, which must not pass the time at which it is to send a new column's values.
+	awaited := slices.ContainsFunc(j.Changes, func(c catalog.Change) bool { return c.Relabels(e.Schema()) || c.Fills(e.Schema()) })
+	if !several && !awaited && len(j.Roles) == 0 && j.Gate == 0 && j.needs() == 0 {
 		j.install(e, now, garbage)
 		return nil
 	}
@@ -226,7 +313,7 @@ func (j *job) admit(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbag
 }
 
 // nextInstalls returns how many of the job's changes the next version can install.
-func (j *job) nextInstalls() (n int) {
+func (j *commitState) nextInstalls() (n int) {
 	for size := 0; n < min(len(j.Changes), maxInstalls); n++ {
 		size += len(encode(j.Changes[n]))
 		if size > maxInstallBytes && n > 0 {
@@ -236,7 +323,7 @@ func (j *job) nextInstalls() (n int) {
 	return n
 }
 
-func (j *job) install(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) {
+func (j commitJob) install(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garbage) {
 	n, done := j.nextInstalls(), len(j.Changes)+len(j.Roles) == 0
 	j.Phase = installing
 	for _, c := range j.Changes[:n] {
@@ -264,7 +351,7 @@ func (j *job) install(e *catalog.Edit, now base.Timestamp, garbage *catalog.Garb
 }
 
 // installRole makes the next changes to roles, as long as they are to the same one. A role's record can be large, so each has a version of its own.
-func (j *job) installRole(e *catalog.Edit) {
+func (j commitJob) installRole(e *catalog.Edit) {
 	for name := j.Roles[0].Name; len(j.Roles) > 0 && j.Roles[0].Name == name; j.Roles = j.Roles[1:] {
 		if err := e.ChangeRole(j.Roles[0]); err != nil {
 			invariant.Violated("job %d cannot change a role that it has reserved: %v", j.ID, err)
@@ -273,7 +360,7 @@ func (j *job) installRole(e *catalog.Edit) {
 }
 
 // abandon ends the reservation of a transaction that has not committed, and so has left nothing on the shards.
-func (j *job) abandon(e *catalog.Edit, garbage *catalog.Garbage) {
+func (j commitJob) abandon(e *catalog.Edit, garbage *catalog.Garbage) {
 	for _, c := range j.Changes {
 		var unused catalog.Garbage
 		unused.AddLost(c.New, e.Schema().ObjectByID(c.ID))
@@ -282,7 +369,7 @@ func (j *job) abandon(e *catalog.Edit, garbage *catalog.Garbage) {
 	j.release(e, garbage)
 }
 
-func (j *job) release(e *catalog.Edit, garbage *catalog.Garbage) {
+func (j commitJob) release(e *catalog.Edit, garbage *catalog.Garbage) {
 	e.Release(int64(j.ID))
 	if j.Gate != 0 {
 		garbage.Indexes = append(garbage.Indexes, j.Gate)
@@ -292,7 +379,7 @@ func (j *job) release(e *catalog.Edit, garbage *catalog.Garbage) {
 }
 
 // retire takes what the job has dropped, or has failed to add, one state down.
-func (j *job) retire(e *catalog.Edit, garbage *catalog.Garbage) error {
+func (j commitJob) retire(e *catalog.Edit, garbage *catalog.Garbage) error {
 	some := j.Retiring[:min(len(j.Retiring), maxInstalls)]
 	if e.Schema().Reserved(some, nil) {
 		return catalog.ErrBusy
@@ -309,7 +396,7 @@ func (j *job) retire(e *catalog.Edit, garbage *catalog.Garbage) error {
 	return nil
 }
 
-func (j *job) forgetRetired(s *catalog.Schema) {
+func (j commitJob) forgetRetired(s *catalog.Schema) {
 	j.Retiring = slices.DeleteFunc(slices.Clone(j.Retiring), func(id catalog.TableID) bool {
 		t := s.TableByID(id)
 		return t == nil || !t.IsRetiring()
@@ -337,13 +424,16 @@ func (r *run) prepare(ctx context.Context, j job) error {
 			if empty, err := r.Tables.IsEmpty(ctx, t); err != nil {
 				return err
 			} else if !empty {
-				return r.fail(ctx, pgerr.New(pgerr.SerializationFailure, "could not serialize access: table %q was altered as an empty one, and another transaction has since inserted into it", t.Name))
+				return r.fail(ctx, catalog.ErrNotEmpty(t.Name))
 			}
 		}
 	}
 	if j.Gate == 0 {
 		j.Phase = installing
 		return r.propose(ctx, j)
+	}
+	if err := r.Clock.WaitPast(ctx, j.ReservedAt); err != nil {
+		return err
 	}
 	j.Ready = true
 	return r.save(ctx, j)
@@ -355,7 +445,7 @@ func (r *run) decide(ctx context.Context, j job) error {
 	defer r.waiting.set(nil)
 	for began := time.Now(); time.Since(began) < r.current().Patience && async.Sleep(ctx, reportInterval); {
 		records, err := r.Leases.Records(ctx)
-		if err == nil && !slices.ContainsFunc(records, func(record lease.Record) bool { return record.Node == j.Gateway }) {
+		if err == nil && !slices.ContainsFunc(records, func(record lease.Record) bool { return record.Node == j.Gateway }) || r.gatewayHasGivenUp(ctx, j) {
 			break
 		}
 	}
@@ -367,8 +457,22 @@ func (r *run) decide(ctx context.Context, j job) error {
 	if j.next() != stepDecide {
 		return errStale
 	}
-	j.noteGate(closed)
+	j.asCommit().noteGate(closed)
 	return r.save(ctx, j)
+}
+
+// committer is the holder under which a gateway vouches for a commit. It is even, and those of Stages are odd.
+func (j *job) committer() uint64 { return uint64(j.Gate) << 1 }
+
+// gatewayHasGivenUp reports whether the gateway says that it no longer has the commit, as after a restart.
+func (r *run) gatewayHasGivenUp(ctx context.Context, j job) bool {
+	if r.Plane.Version() < wire.V6 {
+		return false
+	}
+	asking, cancel := context.WithTimeout(ctx, rereadInterval)
+	defer cancel()
+	reply, err := holdsMethod.Call(asking, r.Transport, j.Gateway, &holdsRequest{j.committer()})
+	return err == nil && !reply.Holds
 }
 
 // isBusy reports whether a transition's error only asks it to wait for another job.

@@ -45,8 +45,8 @@ func (w commitWorld) versions() []*catalog.Schema {
 }
 
 func (commitModel) Broken(w commitWorld) string {
-	installed := w.schema.Table("empty").Columns[0].NotNull
-	old, next := w.before.Table("emptied"), w.schema.Table("emptied")
+	installed := w.schema.Table(catalog.InPublic("empty")).Columns[0].NotNull
+	old, next := w.before.Table(catalog.InPublic("emptied")), w.schema.Table(catalog.InPublic("emptied"))
 	switch {
 	case installed && !w.rows, w.next() == stepFinish && installed != w.rows, w.next() == stepFinish && installed != (w.Error == nil):
 		return halfCommitted
@@ -61,7 +61,7 @@ func (commitModel) Broken(w commitWorld) string {
 func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 	m.gateway(w, visit)
 	for _, schema := range w.versions() {
-		if s, t := w, schema.Table("empty"); w.insert == 0 && !schema.Offline(t) && !t.Columns[0].NotNull {
+		if s, t := w, schema.Table(catalog.InPublic("empty")); w.insert == 0 && !schema.Offline(t) && !t.Columns[0].NotNull {
 			s.insert = schema.Version
 			visit("a node sends an insert, and gives up waiting for it", s)
 		}
@@ -70,7 +70,7 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 		s.insert, s.inserted = 0, w.inserted || w.insert >= w.fence
 		visit("the insert arrives", s)
 	}
-	if s := w; w.cancellable() && w.Error == nil {
+	if s := w; w.rules().cancellable() && w.Error == nil {
 		s.modelJob = m.amend(w.modelJob, func(j *job) { j.Error = errModel })
 		visit("the job is cancelled", s)
 	}
@@ -83,7 +83,7 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 
 func (m commitModel) gateway(w commitWorld, visit func(string, commitWorld)) {
 	report := func(s commitWorld, err error) commitWorld {
-		s.modelJob = m.amend(s.modelJob, func(j *job) { j.noteCommit(err) })
+		s.modelJob = m.amend(s.modelJob, func(j *job) { j.asCommit().noteCommit(err) })
 		return s
 	}
 	if s := w; !w.gatewayDone {
@@ -115,7 +115,7 @@ func (m commitModel) owner(w commitWorld, visit func(string, commitWorld)) {
 		closed := w.closed
 		w.objected = !closed && !m.withoutGate
 		visit("the owner loses patience, and is deposed", w)
-		w.modelJob = m.amend(w.modelJob, func(j *job) { j.noteGate(closed) })
+		w.modelJob = m.amend(w.modelJob, func(j *job) { j.asCommit().noteGate(closed) })
 		visit("the owner loses patience", w)
 	case !w.settled:
 	case step == stepPrepare:
@@ -143,9 +143,10 @@ func exploreCommit(t *testing.T, m commitModel) modelcheck.Result {
 	schema := modelSchema(t, &ids, "CREATE TABLE public.emptied (a int); CREATE TABLE public.empty (a int)")
 	private, _ := modelDDL(t, schema, &ids, "TRUNCATE public.emptied; ALTER TABLE public.empty ALTER a SET NOT NULL")
 	edit := private.EditPrivately(nil)
-	edit.Require(schema.Table("empty").ID, catalog.MustBeEmpty)
+	edit.Require(schema.Table(catalog.InPublic("empty")).ID, catalog.MustBeEmpty)
 	m.modelJobs = modelJobs{}
-	j := job{ID: 1, Kind: changeTables, Changes: edit.Schema().Changes(noRows, noRows), Gate: 1}
+	j := newJob(changeTables, "")
+	j.ID, j.Changes, j.Gate = 1, edit.Schema().Changes(noRows), 1
 	return modelcheck.All(m, commitWorld{modelJob: m.intern(j, schema, schema), settled: true})
 }
 

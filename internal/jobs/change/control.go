@@ -100,7 +100,7 @@ func (js *Jobs) tryCancel(ctx context.Context, id JobID) error {
 			return errEnded(id)
 		case j.Closing:
 			return errClosing
-		case !j.cancellable():
+		case !j.rules().cancellable():
 			return pgerr.New(pgerr.NotInPrerequisiteState, "job %d has gone too far to be cancelled", id)
 		}
 		j.Error = pgerr.New(pgerr.QueryCanceled, "job %d was cancelled", id)
@@ -128,7 +128,7 @@ func (js *Jobs) Abandon(ctx context.Context, id JobID, cause *pgerr.Error) error
 	return errOutcomeUnknown(id)
 }
 
-func (j *job) cancelled() bool { return j.Error != nil && j.Error.Code == pgerr.QueryCanceled }
+func (j *header) cancelled() bool { return j.Error != nil && j.Error.Code == pgerr.QueryCanceled }
 
 // Pause stops an index job where it is, unless its index would go on refusing
 // writes there without being readable. A rollback goes on regardless.
@@ -154,7 +154,7 @@ func (js *Jobs) amendIndexJob(ctx context.Context, id JobID, change func(*job)) 
 		switch {
 		case j.ended():
 			return errEnded(id)
-		case !j.concernsIndex() && !j.alters() && j.Kind != splitShards: // paused, it could leave a table offline
+		case !j.rules().steerable():
 			return pgerr.New(pgerr.NotInPrerequisiteState, "job %d is not an index change", id)
 		}
 		change(j)

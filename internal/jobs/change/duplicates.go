@@ -133,7 +133,11 @@ func describe(id JobID, t *catalog.Table, ix *catalog.Index, pairs []backfill.Du
 		}
 	}
 	names := index.Describe(pairs[0].First)
-	cause := pgerr.New(pgerr.UniqueViolation, "could not create unique index %q", ix.Name).
+	code, what := pgerr.UniqueViolation, "unique index"
+	if ix.Exclusion {
+		code, what = pgerr.ExclusionViolation, "exclusion constraint"
+	}
+	cause := pgerr.New(code, "could not create %s %q", what, ix.Name).
 		WithDetail("Key (%s)=(%s) is duplicated. It is in the rows (%s)=(%s) and (%[3]s)=(%[5]s).",
 			names.Columns, rows[0].Value, names.PrimaryColumns, rows[0].PrimaryKey, rows[1].PrimaryKey).
 		WithHint("SELECT * FROM ledgerline.duplicates(%d) lists the duplicate rows.", id)
@@ -148,7 +152,7 @@ func (js *Jobs) Duplicates(ctx context.Context, id JobID) ([]Duplicate, error) {
 		return nil, err
 	}
 	reply, err := js.Plane.Get(ctx, id.key(duplicatesPrefix))
-	if err == nil && len(reply.Kvs) == 0 && j.ended() && j.Error != nil && j.Error.Code == pgerr.UniqueViolation {
+	if err == nil && len(reply.Kvs) == 0 && j.ended() && j.Error != nil && j.Error.Code.IsDuplicate() {
 		return nil, pgerr.New(pgerr.NotInPrerequisiteState, "job %d has no list of duplicates: only the last %d lists are kept", id, maxDuplicateLists)
 	}
 	if err != nil || len(reply.Kvs) == 0 {

@@ -12,7 +12,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
@@ -31,7 +30,7 @@ import (
 
 // claimParents makes a transaction conflict with the job if it has changed one of the new keys' parents
 // without knowing of them. A key that is validated needs no protection of its parent at the end.
-func (j *job) claimParents(e *catalog.Edit, old *catalog.Table, a *catalog.Alteration) {
+func (j alterJob) claimParents(e *catalog.Edit, old *catalog.Table, a *catalog.Alteration) {
 	allValidated := !slices.ContainsFunc(a.Target.ForeignKeys, func(fk catalog.ForeignKey) bool {
 		return old.ForeignKey(fk.ID) == nil && !slices.Contains(a.References, fk.ID)
 	})
@@ -83,7 +82,7 @@ func (r *run) validateReferences(ctx context.Context, j job) error {
 	if last == 0 && len(j.LeftOpen) > 0 {
 		last = j.LeftOpen[0]
 	}
-	if last != 0 {
+	if last != 0 && j.Holder == 0 { // a block's gates close with its commit
 		switch state, err := r.gates(j, last).Close(ctx, 0); {
 		case err != nil:
 			return err
@@ -160,7 +159,7 @@ func (r *run) recordScanned(ctx context.Context, key base.IndexID, done <-chan h
 	scanned := r.current().Scanned[key]
 	for hashes := range done {
 		scanned = scanned.with(hashes)
-		if len(done) > 0 || r.Plane.Version() < wire.V5 {
+		if len(done) > 0 {
 			continue
 		}
 		_ = r.retryWithLatest(ctx, func(j job) error { // it fails only if the step is over
@@ -193,10 +192,10 @@ func (set hashRanges) with(hashes hashspace.Range) (joined hashRanges) {
 	return joined
 }
 
-// checkUnreferenced refuses to drop an index in which a foreign key looks up its values.
+// checkUnreferenced refuses to drop an index that a foreign key depends on.
 func checkUnreferenced(s *catalog.Schema, t *catalog.Table, ix *catalog.Index) error {
 	for _, r := range s.Dependents(t.ID) {
-		if r.Uses(t, ix) {
+		if r.DependsOn(t, ix) {
 			return pgerr.New(pgerr.DependentObjectsStillExist, "cannot drop index %s because other objects depend on it", ix.Name).
 				WithDetail("constraint %s on table %s depends on index %s", r.Name, r.Child.Name, ix.Name).
 				WithHint("Use DROP ... CASCADE to drop the dependent objects too.")

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/jobs/split"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/history"
 )
 
 const (
@@ -41,7 +42,7 @@ type gcRecord struct {
 	// indexes. It is 0 for one that never was readable, whose keys can go at once.
 	ReadUntil base.Timestamp
 	// Defined says that Tables has the definitions of the indexes that have keys, which a split needs to place
-	// those. It is false before wire.V3, and if they are too large.
+	// those. It is false if they are too large.
 	Defined bool             `json:",omitzero"`
 	Tables  []*catalog.Table `json:",omitzero"`
 }
@@ -70,7 +71,7 @@ func (d *gcRecord) keepDefinitions(schema *catalog.Schema) {
 			d.Tables = append(d.Tables, &trimmed)
 		}
 	}
-	d.Defined = len(encode(d.Tables)) <= maxDefinitionBytes
+	d.Defined = len(encode(d.Tables)) <= maxDefinitionBytes && !hasLoaded(schema, d.Indexes)
 	if !d.Defined {
 		d.Tables = nil
 	}
@@ -136,9 +137,13 @@ func (d gcRecord) lacksDefinitions() bool {
 	return d.ReadUntil != 0 && len(d.Indexes) > 0 && !d.Defined
 }
 
-// indexGC deletes the keys of dropped indexes, until ctx ends.
+// indexGC deletes the keys of dropped indexes and the expired definitions, until ctx ends.
 func (o *owner) indexGC(ctx context.Context) {
+	var trimmed base.Timestamp
 	for {
+		if safePoint := o.Txns.SafePoint(); safePoint > trimmed && o.trimDefinitions(ctx, safePoint) == nil {
+			trimmed = safePoint
+		}
 		err := o.collectDue(ctx)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("could not delete the keys of dropped indexes yet", "error", err)
@@ -150,6 +155,14 @@ func (o *owner) indexGC(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (o *owner) trimDefinitions(ctx context.Context, safePoint base.Timestamp) error {
+	expired, err := history.HasExpired(ctx, o.Plane, safePoint)
+	if expired {
+		_, err = o.write(ctx, nil, history.Trim(safePoint))
+	}
+	return err
 }
 
 // collectDue deletes the indexes whose ReadUntil the GC safe point has passed. An open snapshot

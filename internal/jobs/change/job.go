@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/minio/minlz"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
@@ -29,80 +28,38 @@ type JobID int64
 
 func (id JobID) key(prefix string) string { return fmt.Sprintf("%s%012d", prefix, id) }
 
-type kind string
-
-const (
-	changeTables  kind = "change tables" // since wire.V3, in place of the next three
-	createTable   kind = "create table"
-	dropTable     kind = "drop table"
-	truncateTable kind = "truncate table"
-	createIndex   kind = "create index"
-	dropIndex     kind = "drop index"
-	alterIndex    kind = "alter index"
-	splitShards   kind = "split shards" // since wire.V3
-	changeRole    kind = "change role"  // since wire.V3
-	setval        kind = "setval"       // since wire.V3
-	noteLoss      kind = "note loss"    // since wire.V3
-)
-
-// A job is the durable record of one change.
+// A job is the durable record of one change: a header, and the state of each kind of job, of which all but its own are zero.
+// In JSON the parts are one flat object, so no two may have a field of the same name. Their rules see only their own parts (kinds.go).
 type job struct {
+	header
+	indexState
+	buildState
+	visibilityState
+	commitState
+	alterState
+	stageState
+	splitState
+	roleState
+	setvalState
+	reviseState
+}
+
+// A header is what every kind of job has.
+type header struct {
 	// What was asked.
-	ID              JobID
-	Kind            kind
-	Statement       string
-	Name            string              // of the table or index; it is resolved by the first step
-	NewTable        *catalog.Table      `json:",omitempty"`
-	NewIndex        *catalog.Index      `json:",omitempty"`
-	Role            *catalog.RoleChange `json:",omitempty"`
-	Setval          *catalog.Setval     `json:",omitempty"`
-	Visible         bool                `json:",omitempty"`
-	RestartIdentity bool                `json:",omitempty"`
-	Rows            int64               `json:",omitempty"` // an estimate, until the backfill has counted them
-	LockTimeout     time.Duration       `json:",omitzero"`  // see Jobs.WithLockTimeout
-	Detached        bool                `json:",omitzero"`  // see Jobs.Detached
-	// SideLog says that the backfill runs while the index is absent, and a catch-up follows. A job that
-	// was recorded before the cluster had reached wire.V3 backfills in the write-only state.
-	SideLog bool `json:",omitzero"`
-	// Replaces makes a build a REINDEX, since wire.V3. Once the new index is readable, it takes the name
-	// of this one, and the job goes on as a drop of this one.
-	Replaces base.IndexID `json:",omitzero"`
-	// These are of the kind changeTables. Changes are removed as they are installed.
-	Changes    changeList           `json:",omitempty"`
-	Roles      []catalog.RoleChange `json:",omitempty"` // they are installed after the Changes
-	Withheld   []catalog.TableID    `json:",omitempty"` // they are offline until both are installed
-	Alteration *catalog.Alteration  `json:",omitempty"` // until it is in the catalog
-	Spare      base.IndexID         `json:",omitzero"`  // see catalog.Alteration.Builds; 0 unless the job began with one
-	Gate       base.IndexID         `json:",omitzero"`  // which the transaction's rows close; 0 if it has none
-	Gateway    base.NodeID          `json:",omitzero"`  // which commits those
-	Patience   time.Duration        `json:",omitzero"`  // how long that may take
-	Phase      phase                `json:",omitzero"`  // the gateway sets it too, to report its commit
-	Ready      bool                 `json:",omitzero"`  // the rows may commit
-	Retiring   []catalog.TableID    `json:",omitempty"`
-	LeftOpen   []base.IndexID       `json:",omitempty"` // the indexes of an ALTER TABLE whose gates close only with its last
-	CopiedAt   base.Timestamp       `json:",omitzero"`  // the snapshot of a new primary index
-	FilledAt   base.Timestamp       `json:",omitzero"`
-	// Scanned lists, for each foreign key that is being validated, the hashes whose rows have parents.
-	Scanned map[base.IndexID]hashRanges `json:",omitzero"`
-	// EnforcesKeys says that it has added a foreign key as NOT VALID. It ends only when no commit can escape that.
-	EnforcesKeys bool `json:",omitzero"`
+	ID          JobID
+	Kind        kind
+	Statement   string
+	Name        string          // of its index, sequence or check; the first transition resolves it
+	Namespace   catalog.TableID `json:",omitzero"` // of the index that it names; since wire.V6
+	Table       catalog.TableID `json:",omitempty"`
+	Rows        int64           `json:",omitempty"` // an estimate, until the job has counted them
+	LockTimeout time.Duration   `json:",omitzero"`  // see Jobs.WithLockTimeout
+	Detached    bool            `json:",omitzero"`  // see Jobs.Detached
 
-	// A split raises the number of shards to SplitTo, or halves those that are TooLarge.
-	SplitTo  int            `json:",omitzero"`
-	TooLarge []base.ShardID `json:",omitzero"`
-
-	// How far it has come. Only the owner writes these.
-	Table        catalog.TableID `json:",omitempty"`
-	Index        base.IndexID    `json:",omitempty"`
-	State        catalog.State
+	// How far it has come.
 	Version      uint64         `json:",omitempty"` // published by its last transition
-	Snapshot     base.Timestamp `json:",omitempty"` // of the backfill
-	CaughtUp     base.Timestamp `json:",omitzero"`  // the index has the entries of all writes up to it; 0 until the backfill is done
-	Duplicated   []base.ShardID `json:",omitzero"`  // the shards on which a unique index had duplicates at Snapshot
-	ReadableAt   base.Timestamp `json:",omitempty"`
-	Round        uint8          `json:",omitempty"` // of validation
-	Closing      bool           `json:",omitempty"` // this round's scan was clean, so the gate may be closed
-	Restarts     int            `json:",omitzero"`  // of a build, after an inconclusive failure
+	ReadableAt   base.Timestamp `json:",omitempty"` // of its indexes; it ends only once that has passed
 	InFinalState bool           `json:",omitempty"` // it has made its last catalog change, but may still run
 
 	// What operators have asked for, and why it failed. Any node writes these.
@@ -118,50 +75,21 @@ type job struct {
 	revision int64 // of the record in etcd
 }
 
-func (j *job) started() bool { return j.Version != 0 }
+func newJob(k kind, statement string) job { return job{header: header{Kind: k, Statement: statement}} }
 
-// queued reports whether the job has yet to reserve or change anything.
-func (j *job) queued() bool { return !j.started() || j.Kind == changeTables && j.Phase == admitting }
+func (j *header) started() bool { return j.Version != 0 }
 
-func (j *job) ended() bool { return !j.FinishedAt.IsZero() }
+func (j *header) ended() bool { return !j.FinishedAt.IsZero() }
 
-// A changeList is stored compressed if it is long. Definitions repeat themselves, and a first migration may have hundreds.
-type changeList []catalog.Change
+// isOver reports whether the job has no change left to make or to undo.
+func (j *header) isOver() bool { return j.InFinalState || j.Error != nil && !j.started() }
 
-// MarshalJSON implements json.Marshaler.
-func (l changeList) MarshalJSON() ([]byte, error) {
-	const short = 16 << 10
-	plain, err := json.Marshal([]catalog.Change(l))
-	if err != nil || len(plain) <= short || len(plain) > minlz.MaxBlockSize {
-		return plain, err
-	}
-	compressed, err := minlz.Encode(nil, plain, minlz.LevelFastest)
-	if err != nil || 2*len(compressed) > len(plain) {
-		return plain, err
-	}
-	return json.Marshal(compressed)
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (l *changeList) UnmarshalJSON(data []byte) (err error) {
-	var compressed []byte
-	if data[0] == '"' && json.Unmarshal(data, &compressed) == nil {
-		if data, err = minlz.Decode(nil, compressed); err != nil {
-			return err
-		}
-	}
-	return json.Unmarshal(data, (*[]catalog.Change)(l))
-}
-
-// alters reports whether the job is an ALTER TABLE that visits the rows. Its kind is createIndex during each of its builds.
-func (j *job) alters() bool { return j.Spare != 0 }
-
-func (j *job) concernsIndex() bool {
+func (j *header) concernsIndex() bool {
 	return j.Kind == createIndex || j.Kind == dropIndex || j.Kind == alterIndex
 }
 
 // unchanged is the condition that the job's record is still the one that was read.
-func (j *job) unchanged() clientv3.Cmp {
+func (j *header) unchanged() clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(j.ID.key(activePrefix)), "=", j.revision)
 }
 
@@ -169,7 +97,7 @@ func (j *job) unchanged() clientv3.Cmp {
 func (j *job) put() clientv3.Op { return j.putAt(activePrefix) }
 
 func decodeJob(value []byte, revision int64) (job, error) {
-	j := job{revision: revision}
+	j := job{header: header{revision: revision}}
 	if err := json.Unmarshal(value, &j); err != nil {
 		return j, fmt.Errorf("decoding a job: %w", err)
 	}
@@ -201,3 +129,6 @@ func encode(value any) []byte {
 	}
 	return data
 }
+
+// indexName returns the name that the first transition resolves.
+func (j *header) indexName() catalog.Name { return catalog.Name{Namespace: j.Namespace, Local: j.Name} }

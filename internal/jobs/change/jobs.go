@@ -1,28 +1,27 @@
 package change
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
-	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/jobs/catchup"
+	"ledgerline/internal/jobs/routing"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/table"
-	"ledgerline/internal/table/codec"
 	"ledgerline/internal/table/gate"
 )
 
@@ -47,7 +46,7 @@ type Config struct {
 	Tables        *table.DB
 	Sequences     *catalog.Sequences
 	// CheckUnnamed refuses the drop of an index that a view names. Only the SQL layer can read a view's query.
-	CheckUnnamed func(schema *catalog.Schema, index string) error
+	CheckUnnamed func(schema *catalog.Schema, index catalog.Name) error
 }
 
 // Jobs is one node's access to schema changes. The methods that begin a job return once it is
@@ -55,14 +54,19 @@ type Config struct {
 // it.
 type Jobs struct {
 	Config
+	Router routing.Router
+
 	restricted  bool          // see Restricted
 	lockTimeout time.Duration // see WithLockTimeout
 	detached    bool          // see Detached
+	id          JobID         // see Numbered
+	holders     *sync.Map     // the set of this node's Stages and commits, by holder
 }
 
 // New returns a node's Jobs.
 func New(config Config) *Jobs {
-	js := &Jobs{Config: config}
+	js := &Jobs{Config: config, Router: routing.Router{Txns: config.Txns, Backfill: config.Backfill}, holders: new(sync.Map)}
+	holdsMethod.Handle(config.Transport, js.handleHolds)
 	shardCommandMethod.Handle(config.Transport, js.handleShardCommand)
 	return js
 }
@@ -83,141 +87,19 @@ func (js *Jobs) Detached() *Jobs {
 	return &detached
 }
 
+// Numbered returns Jobs that can begin one job, and the id that this will have.
+func (js *Jobs) Numbered(ctx context.Context) (*Jobs, JobID, error) {
+	reply, err := control.RetryIdempotent(js.Plane.Txn(ctx).Then(clientv3.OpPut(counterKey, ""), clientv3.OpGet(counterKey)).Commit)
+	if err != nil {
+		return nil, 0, err
+	}
+	numbered := *js
+	numbered.id = JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version)
+	return &numbered, numbered.id, nil
+}
+
 func (js *Jobs) gate(index base.IndexID) gate.Gate {
 	return gate.Gate{Txns: js.Txns, Leases: js.Leases, Index: index}
-}
-
-// CreateTable begins CREATE TABLE. It takes over t and primaryKey, which are as
-// Table.Complete wants them.
-func (js *Jobs) CreateTable(ctx context.Context, statement string, t *catalog.Table, primaryKey *catalog.Index) (JobID, error) {
-	if err := t.Complete(primaryKey); err != nil {
-		return 0, err
-	}
-	if js.Plane.Version() < wire.V3 && slices.ContainsFunc(t.Indexes, (*catalog.Index).Ranged) {
-		return 0, errRangeTooEarly
-	}
-	return js.submit(ctx, job{Kind: createTable, Statement: statement, Name: t.Name, NewTable: t})
-}
-
-// DropTable begins DROP TABLE.
-func (js *Jobs) DropTable(ctx context.Context, statement, table string) (JobID, error) {
-	return js.submit(ctx, job{Kind: dropTable, Statement: statement, Name: table})
-}
-
-// TruncateTable begins TRUNCATE.
-func (js *Jobs) TruncateTable(ctx context.Context, statement, table string, restartIdentity bool) (JobID, error) {
-	return js.submit(ctx, job{Kind: truncateTable, Statement: statement, Name: table, RestartIdentity: restartIdentity})
-}
-
-// DropIndex begins DROP INDEX.
-func (js *Jobs) DropIndex(ctx context.Context, statement, index string) (JobID, error) {
-	return js.submit(ctx, job{Kind: dropIndex, Statement: statement, Name: index})
-}
-
-// SetVisible begins ALTER INDEX ... SET (visible = ...).
-func (js *Jobs) SetVisible(ctx context.Context, statement, index string, visible bool) (JobID, error) {
-	return js.submit(ctx, job{Kind: alterIndex, Statement: statement, Name: index, Visible: visible})
-}
-
-// CreateIndex begins CREATE INDEX, and takes over ix. It samples the table
-// first, to refuse a build that the disks cannot hold and to choose the routing.
-func (js *Jobs) CreateIndex(ctx context.Context, statement string, table catalog.TableID, ix *catalog.Index, notice func(*pgerr.Error)) (JobID, error) {
-	if err := ix.Validate(); err != nil {
-		return 0, err
-	}
-	return js.build(ctx, job{Kind: createIndex, Statement: statement, Name: ix.Name, Table: table, NewIndex: ix}, notice)
-}
-
-// Reindex begins REINDEX of a secondary index.
-func (js *Jobs) Reindex(ctx context.Context, statement, index string, notice func(*pgerr.Error)) (JobID, error) {
-	if js.Plane.Version() < wire.V3 {
-		return 0, pgerr.Unsupported("REINDEX before every node has been upgraded")
-	}
-	hold, err := js.Leases.Hold(ctx)
-	if err != nil {
-		return 0, err
-	}
-	hold.Release()
-	t, old := hold.Schema.Index(index)
-	if err := CheckReindex(hold.Schema, index); err != nil {
-		return 0, err
-	}
-	next := old.Successor(hold.Schema)
-	next.Revise(js.Plane.Version())
-	return js.build(ctx, job{Kind: createIndex, Statement: statement, Name: index, Table: t.ID, NewIndex: next, Replaces: old.ID}, notice)
-}
-
-func (js *Jobs) build(ctx context.Context, j job, notice func(*pgerr.Error)) (JobID, error) {
-	j.SideLog = js.Plane.Version() >= wire.V3
-	if fault.On("change.no-side-log") {
-		j.SideLog = false
-	}
-	schema, err := js.dryRun(ctx, j)
-	if err != nil {
-		return 0, err
-	}
-	if js.Plane.Version() >= wire.V3 {
-		j.NewIndex.MarkCurrent()
-	}
-	sampling := stepTimes{last: time.Now()}
-	if j.Rows, err = js.Route(ctx, schema.TableByID(j.Table), j.NewIndex, notice); err != nil {
-		return 0, err
-	}
-	sampling.end("sample")
-	j.Profile = sampling.after("")
-	return js.record(ctx, j)
-}
-
-// Route chooses the routing of a new index from a sample of its table, unless the index has one. It returns
-// an estimate of the table's rows, and fails if the disks cannot hold the index.
-func (js *Jobs) Route(ctx context.Context, t *catalog.Table, ix *catalog.Index, notice func(*pgerr.Error)) (rows int64, err error) {
-	if ix.Ranged() {
-		if err := js.fitBuckets(ctx, t, ix); err != nil {
-			return 0, err
-		}
-		estimate, err := js.Backfill.Estimate(ctx, t, ix)
-		return estimate.Rows, err
-	}
-	chooser := catalog.BySample
-	if ix.Routed() {
-		chooser = catalog.ByUser
-	}
-	ix.RouteByDefault()
-	estimate, err := js.Backfill.Estimate(ctx, t, ix)
-	switch {
-	case err != nil, chooser == catalog.ByUser:
-	case ix.Unique && len(ix.Keys) == 1: // a common value is a duplicate, as the build will report
-	case estimate.Skewed:
-		spread(ix, notice)
-	default:
-		ix.Heavy = estimate.Heavy
-	}
-	if js.Plane.Version() >= wire.V3 {
-		ix.RoutedBy = chooser
-	}
-	if err == nil && ix.RoutedBy == catalog.BySample && ix.BeginsWithTimestamp() && !ix.Local && js.Txns.Shards() > table.MaxWindowShards {
-		notice(pgerr.New(pgerr.SuccessfulCompletion, "a scan of this index in order, as for the latest ten, will ask all %d shards", js.Txns.Shards()).
-			WithHint("%s makes it ask %d, and puts the newest entries on %d shards at a time.", ix.RangeOption(t), table.MaxWindowShards, codec.BucketSlots))
-	}
-	return estimate.Rows, err
-}
-
-// spread reroutes an index whose first key has too few values to fill the shards evenly.
-func spread(ix *catalog.Index, notice func(*pgerr.Error)) {
-	remedy := "each entry is kept on the shard of its row"
-	if !ix.Unique {
-		// A Local index has no routing columns: each entry lives on the shard of its row.
-		ix.Routing, ix.Local = nil, true
-	} else {
-		remedy = "it is routed by all its key columns"
-		ix.Routing = nil
-		for i := range ix.Keys {
-			ix.Routing = append(ix.Routing, i)
-		}
-	}
-	notice(pgerr.New(pgerr.SuccessfulCompletion, "one value of the index's first column is too common for one shard, so %s", remedy).
-		WithDetail("A lookup by the first column alone will ask every shard.").
-		WithHint("To choose for yourself, add WITH (route_by = '...')."))
 }
 
 func (js *Jobs) submit(ctx context.Context, j job) (JobID, error) {
@@ -225,6 +107,14 @@ func (js *Jobs) submit(ctx context.Context, j job) (JobID, error) {
 		return 0, err
 	}
 	return js.record(ctx, j)
+}
+
+func (js *Jobs) submitAndWait(ctx context.Context, j job) error {
+	id, err := js.submit(ctx, j)
+	if err != nil {
+		return err
+	}
+	return js.Wait(ctx, id)
 }
 
 // dryRun tries the job's first transition on this node's schema, which it returns, so that a plain
@@ -246,45 +136,13 @@ func tryStart(j job, schema *catalog.Schema) error {
 	return nil
 }
 
-// CheckDropTable returns the error that DropTable would give under
-// that schema, if any.
-func CheckDropTable(schema *catalog.Schema, table string) error {
-	return tryStart(job{Kind: dropTable, Name: table}, schema)
-}
-
-// CheckTruncateTable is to TruncateTable what CheckDropTable is to DropTable.
-func CheckTruncateTable(schema *catalog.Schema, table string) error {
-	return tryStart(job{Kind: truncateTable, Name: table}, schema)
-}
-
-// CheckDropIndex is to DropIndex what CheckDropTable is to DropTable.
-func CheckDropIndex(schema *catalog.Schema, index string) error {
-	return tryStart(job{Kind: dropIndex, Name: index}, schema)
-}
-
-// CheckReindex returns the error for which an index cannot be rebuilt under that schema, if any.
-func CheckReindex(schema *catalog.Schema, index string) error {
-	t, ix := schema.Index(index)
-	switch {
-	case ix == nil && schema.Has(index):
-		return pgerr.New(pgerr.WrongObjectType, "%q is not an index", index)
-	case ix == nil:
-		return pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", index)
-	case ix.Primary:
-		return pgerr.Unsupported("REINDEX of the index that holds a table's rows")
-	case !ix.State.Reads():
-		return catalog.InUse("cannot reindex %q because it is being built or dropped", ix.Name)
-	}
-	return checkNotReindexed(t, ix)
-}
-
 // record gives the job an id and stores it, unless that would pass a limit.
 func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 	now, err := js.Clock.Now()
 	if err != nil {
 		return 0, err
 	}
-	if !j.removes() && j.Kind != noteLoss {
+	if !j.rules().removes() && j.Kind != noteLoss {
 		if err := js.Plane.CheckQuota(ctx); err != nil {
 			return 0, err
 		}
@@ -299,10 +157,8 @@ func (js *Jobs) record(ctx context.Context, j job) (JobID, error) {
 	if err != nil {
 		return 0, err
 	}
-	j.ID, j.StartedAt = JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version), now.Latest.Time()
-	if js.Plane.Version() >= wire.V5 {
-		j.LockTimeout, j.Detached = js.lockTimeout, js.detached
-	}
+	j.ID, j.StartedAt = cmp.Or(js.id, JobID(reply.Responses[1].GetResponseRange().Kvs[0].Version)), now.Latest.Time()
+	j.LockTimeout, j.Detached = js.lockTimeout, js.detached
 	limit := js.queueLimit(&j)
 	free := limit - reply.Responses[2].GetResponseRange().Count
 	if free <= 0 {

@@ -61,35 +61,17 @@ func clip(text string, limit int) string {
 
 // transitionBytes estimates what the job's next transition writes: its record and its table.
 func (j *job) transitionBytes(s *catalog.Schema) int {
-	indexed, _ := s.Index(j.Name)
+	indexed, _ := s.Index(j.indexName())
 	size := len(j.put().ValueBytes())
-	if t := cmp.Or(s.TableByID(j.Table), s.Table(j.Name), indexed); t != nil {
+	if t := cmp.Or(s.TableByID(j.Table), s.Table(j.indexName()), indexed); t != nil {
 		size += s.StoredBytes(t.ID)
 	}
-	for _, c := range j.Changes[:j.nextInstalls()] {
-		size += max(len(encode(c)), s.StoredBytes(c.ID))
-	}
-	for _, id := range j.Retiring[:min(len(j.Retiring), maxInstalls)] {
-		size += s.StoredBytes(id)
-	}
-	if len(j.Roles) > 0 {
-		size += len(encode(s.Role(j.Roles[0].Name)))
-	}
-	if j.Role != nil {
-		size += len(encode(s.Role(j.Role.Name))) + len(encode(j.Role))
-	}
-	return size
+	return size + j.rules().extraBytes(s)
 }
 
 // transitionOps bounds the writes of the job's next transition.
 func (j *job) transitionOps() int {
-	return 2 + 3*min(max(len(j.Changes), len(j.Retiring), 1), maxInstalls)
-}
-
-// removes reports whether the job leaves less in etcd than it found.
-func (j *job) removes() bool {
-	adds := func(c catalog.Change) bool { return c.New != nil }
-	return j.Kind == dropTable || j.Kind == dropIndex || j.Kind == changeTables && len(j.Roles) == 0 && !slices.ContainsFunc(j.Changes, adds)
+	return 2 + 3*j.rules().objects()
 }
 
 // Restricted returns Jobs for a user that is no superuser, whose TRUNCATEs and changes of password may
@@ -108,7 +90,7 @@ func (js *Jobs) queueLimit(j *job) int64 {
 		return 3 * maxActiveJobs
 	case js.restricted:
 		return maxActiveJobs / 2
-	case j.removes():
+	case j.rules().removes():
 		return 2 * maxActiveJobs
 	}
 	return int64(max(1, min(maxActiveJobs, queueBytes/len(j.put().ValueBytes()))))

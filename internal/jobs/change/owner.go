@@ -51,6 +51,10 @@ type owner struct {
 // Run stands for election as the owner, and serves each term, until ctx ends.
 func (js *Jobs) Run(ctx context.Context) {
 	js.Plane.Lead(ctx, role, func(ctx context.Context, term control.Term) {
+		if js.Leases.Confirm(ctx, false) != nil { // it takes over from one whose time may have been ahead
+			async.Sleep(ctx, reportInterval)
+			return
+		}
 		slog.Info("driving schema changes", "term", term.Number)
 		owning.Inc()
 		defer owning.Dec()

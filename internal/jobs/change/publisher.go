@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/schema/catalog"
 )
@@ -137,8 +136,8 @@ func (p *publisher) checkCurrent(ctx context.Context, batch []*proposal) error {
 
 // transition is the job's own, except that a DROP INDEX does not begin if a view has named the index since it was submitted.
 func (p *publisher) transition(j *job, e *catalog.Edit, now base.Timestamp) (*gcRecord, error) {
-	if _, ix := e.Schema().Index(j.Name); ix != nil && j.Kind == dropIndex && !j.started() {
-		if err := p.CheckUnnamed(e.Schema(), j.Name); err != nil {
+	if _, ix := e.Schema().Index(j.indexName()); ix != nil && j.Kind == dropIndex && !j.started() {
+		if err := p.CheckUnnamed(e.Schema(), j.indexName()); err != nil {
 			return nil, err
 		}
 	}
@@ -151,6 +150,10 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 	if err := p.checkCurrent(ctx, batch); err != nil {
 		return batch, err
 	}
+	// The version's timestamps must be above the commits before it, and the reads under the leases that etcd has shown released.
+	if err := p.Leases.Confirm(ctx, false); err != nil {
+		return batch, err
+	}
 	now, err := p.Clock.Now()
 	if err != nil {
 		return batch, err
@@ -158,6 +161,7 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 	edit := p.schema.Edit()
 	conditions := []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}
 	var ops []clientv3.Op
+	pending := pendingRecords(batch)
 	for _, m := range batch {
 		dropped, err := p.transition(&m.job, edit, now.Latest)
 		if refusal, ok := errors.AsType[*pgerr.Error](err); ok {
@@ -166,14 +170,21 @@ func (p *publisher) publish(ctx context.Context, batch []*proposal) (moved []*pr
 			m.outcome <- err
 			continue
 		}
-		if dropped != nil && dropped.ReadUntil != 0 && p.Plane.Version() >= wire.V3 {
+		if dropped != nil && dropped.ReadUntil != 0 {
 			dropped.keepDefinitions(p.schema)
 		}
 		moved = append(moved, m)
+		p.noteReservation(&m.job, now.Latest)
 		conditions = append(conditions, m.job.unchanged())
 		ops = slices.Concat(ops, dropped.ops(&m.job), []clientv3.Op{m.job.put()})
 	}
 	if edit.Changed() {
+		if v := p.Plane.Version(); p.schema.IsFirst() && v < edit.Schema().Revision() {
+			edit.SetRevision(v) // an older release has founded the cluster
+		}
+		if err := p.recordHistory(ctx, edit, pending, now.Latest); err != nil {
+			return moved, err
+		}
 		version, err := edit.Ops()
 		if err != nil {
 			return moved, err

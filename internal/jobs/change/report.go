@@ -19,6 +19,7 @@ import (
 type Report struct {
 	ID                    JobID
 	Statement, IndexName  string
+	Namespace             catalog.TableID // of the index
 	Table                 catalog.TableID
 	Index                 base.IndexID
 	Building              bool   // an unfinished CREATE INDEX
@@ -76,40 +77,23 @@ func (js *Jobs) List(ctx context.Context) ([]Report, error) {
 
 func (j *job) report(p backfill.Progress) Report {
 	r := Report{
-		ID: j.ID, Statement: j.Statement, Table: j.Table, Index: j.Index,
-		Building: j.Kind == createIndex && !j.ended(), Status: j.status(), Phase: j.phase(),
+		ID: j.ID, Namespace: j.Namespace, Statement: j.Statement, Table: j.Table, Index: j.Index,
+		Status: j.status(), Phase: j.phase(),
 		RowsTotal: j.Rows, SecondsLeft: -1, WaitingFor: p.WaitingFor,
 		Error: j.Error, StartedAt: j.StartedAt, FinishedAt: j.FinishedAt, Profile: j.Profile,
 	}
-	if j.Kind == createIndex || j.alters() || j.Kind == splitShards {
-		r.Pace = map[bool]string{false: "auto", true: "full"}[j.FullPace]
-	}
-	if j.concernsIndex() {
-		r.IndexName = j.Name
-		if j.started() || j.Kind == createIndex {
-			r.IndexState = j.State.String()
-		}
-	}
-	switch {
-	case j.Kind == splitShards:
-		r.RowsDone, r.RowsTotal = cmp.Or(j.Rows, p.RowsDone), int64(j.SplitTo)
-	case j.Kind == createIndex && (j.State >= catalog.Backfilled || j.CaughtUp != 0):
-		r.RowsDone = j.Rows
-	case j.alters() && j.Kind == changeTables && j.Error == nil && j.started() && j.Phase < filling:
-		r.RowsDone = j.Rows
-	case (j.next() == stepFill || j.next() == stepReferences) && p.Phase != "":
-		r.Phase, r.RowsDone, r.RowsTotal, r.SecondsLeft = p.Phase, p.RowsDone, p.RowsTotal, p.SecondsLeft
-	case j.next() == stepBackfill && p.Phase != "":
-		r.Phase, r.RowsDone, r.RowsTotal = "building index: "+p.Phase, p.RowsDone, p.RowsTotal
-		r.Task, r.Shards = p.Task, p.Shards
-		if !j.Paused {
-			r.SecondsLeft = p.SecondsLeft
-		}
-	}
+	j.rules().describe(&r, p)
 	return r
 }
 
-func (j *job) status() string {
+func (j *header) pace() string {
+	if j.FullPace {
+		return "full"
+	}
+	return "auto"
+}
+
+func (j *header) status() string {
 	switch {
 	case !j.ended() && j.Paused && j.Error == nil && !j.InFinalState:
 		return "paused"

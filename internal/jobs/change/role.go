@@ -3,28 +3,43 @@ package change
 import (
 	"context"
 
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
+	"ledgerline/internal/base"
 	"ledgerline/internal/schema/catalog"
 )
 
-// ChangeRole begins CREATE, ALTER or DROP ROLE, GRANT or REVOKE, for one role.
-func (js *Jobs) ChangeRole(ctx context.Context, statement string, change catalog.RoleChange) (JobID, error) {
-	if js.Plane.Version() < wire.V3 {
-		return 0, pgerr.New(pgerr.NotInPrerequisiteState, "roles cannot be used until every node has been upgraded")
-	}
-	return js.submit(ctx, job{Kind: changeRole, Statement: statement, Role: &change})
+type roleState struct {
+	Role *catalog.RoleChange `json:",omitempty"`
 }
 
-// changeRole takes the change out of the record, which outlives the job and need not keep a
+// A roleJob changes one role, outside a transaction.
+type roleJob struct {
+	basicJob
+	*roleState
+}
+
+// ChangeRole begins CREATE, ALTER or DROP ROLE, GRANT or REVOKE, for one role.
+func (js *Jobs) ChangeRole(ctx context.Context, statement string, change catalog.RoleChange) (JobID, error) {
+	j := newJob(changeRole, statement)
+	j.Role = &change
+	return js.submit(ctx, j)
+}
+
+// transition takes the change out of the record, which outlives the job and need not keep a
 // password's verifier.
-func (j *job) changeRole(e *catalog.Edit) error {
-	if e.Schema().Reserved(nil, []string{catalog.AllRoles}) {
-		return catalog.ErrBusy
+func (j roleJob) transition(e *catalog.Edit, _ base.Timestamp) (*gcRecord, error) {
+	if e.Schema().Reserved(nil, []catalog.Name{catalog.AllRoles}) {
+		return nil, catalog.ErrBusy
 	}
 	if err := e.ChangeRole(*j.Role); err != nil {
-		return err
+		return nil, err
 	}
 	j.Role, j.InFinalState = nil, true
-	return nil
+	return nil, nil
+}
+
+func (j roleJob) extraBytes(s *catalog.Schema) int {
+	if j.Role == nil {
+		return 0
+	}
+	return len(encode(s.Role(j.Role.Name))) + len(encode(j.Role))
 }

@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/table"
 	"ledgerline/internal/table/codec"
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // This model builds a covering index from a backfill and a side log, while one row is written a few
@@ -104,7 +105,7 @@ type sideLogWorld struct {
 	now       int8 // the odd timestamp above every prepare
 	row       versions
 	index     indexVersions
-	logged    [timestamps]bool // the commits that the GC queue lists
+	logged    [timestamps]bool // the commits that the change log lists
 	pin       modelPin
 	safePoint int8
 	prepared  struct {
@@ -188,7 +189,7 @@ func (m sideLogModel) writer(w sideLogWorld, visit func(string, sideLogWorld)) {
 		if m.deleteOnlyRemovesAlways && p.state == catalog.DeleteOnly && p.before.key != 0 {
 			w.index[p.before.key-1].put(p.at, coveredRow{})
 		}
-		w.logged[p.at] = p.before.key != 0 || w.pin == sideLogOpen && !m.withoutInserts
+		w.logged[p.at] = w.pin == sideLogOpen && (p.before.key != 0 || !m.withoutInserts)
 		visit("a write commits under "+p.state.String(), w)
 		return
 	}
@@ -204,10 +205,11 @@ func (m sideLogModel) writer(w sideLogWorld, visit func(string, sideLogWorld)) {
 }
 
 func (m sideLogModel) owner(w sideLogWorld, visit func(string, sideLogWorld)) {
-	j := job{Kind: createIndex, SideLog: true, Version: 1, State: w.state, InFinalState: w.state == catalog.Readable}
+	j := newJob(createIndex, "")
+	j.SideLog, j.Version, j.State, j.InFinalState = true, 1, w.state, w.state == catalog.Readable
 	j.Snapshot, j.CaughtUp = base.Timestamp(w.snapshot), base.Timestamp(w.caughtUp)
 	publish := func(s sideLogWorld) {
-		j.advanceState()
+		advanceState(&j)
 		s.previous, s.state, s.target, s.sent = s.state, j.State, 0, false
 		visit("the owner publishes "+j.State.String(), s)
 	}
@@ -292,6 +294,7 @@ func TestCatchUpCompletesTheIndexInEveryInterleaving(t *testing.T) {
 }
 
 func TestCatchUpNeedsEachGuard(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, model := range map[string]sideLogModel{
 		"inserts are logged":                       {withoutInserts: true},

@@ -13,8 +13,10 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
+	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/schema/catalog"
@@ -31,8 +33,8 @@ import (
 
 const (
 	splitPoll = 100 * time.Millisecond
-	// maxSplitsPerNode bounds the parents that a node stores twice, and copies, at one time.
-	maxSplitsPerNode = 2
+	// maxSplitsPerNode bounds the parents that a node stores twice, and copies, at one time. On average it leads one of three.
+	maxSplitsPerNode = 3
 	// maxChildren bounds the shards that one copy fills.
 	maxChildren = 16
 	// maxSplitTries is how often the split of one shard is rolled back before its job fails.
@@ -51,11 +53,56 @@ const (
 	narrowDivisor = 8
 )
 
+// splitState asks to raise the number of shards to SplitTo, or to halve those that are TooLarge.
+type splitState struct {
+	SplitTo  int            `json:",omitzero"`
+	TooLarge []base.ShardID `json:",omitzero"`
+}
+
+// A splitJob splits shards. Once it is done, its Rows are their number.
+type splitJob struct {
+	basicJob
+	*splitState
+}
+
+func newSplit(statement string, asked splitState) job {
+	j := newJob(splitShards, statement)
+	j.splitState = asked
+	return j
+}
+
+// Have shards split, or roll back the splits that are under way.
+const stepSplit step = "split"
+
+func (j splitJob) next() step {
+	if j.InFinalState {
+		return stepFinish
+	}
+	return stepSplit
+}
+
+func (j splitJob) action(s step) action {
+	if s == stepSplit {
+		return (*run).splitShards
+	}
+	return j.basicJob.action(s)
+}
+
+func (j splitJob) transition(*catalog.Edit, base.Timestamp) (*gcRecord, error) {
+	invariant.Violated("job %d splits shards, and would publish a version", j.ID)
+	return nil, errStale
+}
+
+func (splitJob) steerable() bool { return true }
+
+func (j splitJob) describe(r *Report, p backfill.Progress) {
+	r.Pace, r.RowsDone, r.RowsTotal = j.pace(), cmp.Or(j.Rows, p.RowsDone), int64(j.SplitTo)
+}
+
+func (splitJob) reachFaultPoint() { fault.Reach("change.split") }
+
 // SplitShards begins a job that raises the number of shards.
 func (js *Jobs) SplitShards(ctx context.Context, to int) (JobID, error) {
-	if js.Plane.Version() < wire.V3 {
-		return 0, pgerr.New(pgerr.NotInPrerequisiteState, "shards cannot be split until every node has been upgraded")
-	}
 	_ = js.Placement.Refresh(ctx) // With a stale map, a job that has nothing to do is accepted instead of refused.
 	switch now := len(js.Placement.Layout().Live()); {
 	case to < now:
@@ -63,11 +110,11 @@ func (js *Jobs) SplitShards(ctx context.Context, to int) (JobID, error) {
 	case to > placement.MaxShards:
 		return 0, pgerr.New(pgerr.InvalidParameterValue, "a cluster can have at most %d shards", placement.MaxShards)
 	}
-	return js.record(ctx, job{Kind: splitShards, Statement: fmt.Sprintf("SELECT ledgerline.split_shards(%d)", to), SplitTo: to})
+	return js.record(ctx, newSplit(fmt.Sprintf("SELECT ledgerline.split_shards(%d)", to), splitState{SplitTo: to}))
 }
 
 // splitShards runs a job until it has made all its splits, or has rolled back those that are under way.
-func (r *run) splitShards(ctx context.Context) error {
+func (r *run) splitShards(ctx context.Context, _ job) error {
 	defer r.waiting.set(nil)
 	defer r.awaitsBuilds.Store(false)
 	for {
@@ -144,14 +191,14 @@ func (r *run) steerSplits(ctx context.Context, j job, own []placement.Split) (er
 }
 
 // hasSplit reports whether a layout is what the job has asked for.
-func (j *job) hasSplit(layout *hashspace.Layout) bool {
+func (j *splitState) hasSplit(layout *hashspace.Layout) bool {
 	return len(layout.Live()) >= j.SplitTo && !slices.ContainsFunc(j.TooLarge, func(id base.ShardID) bool { return !layout.IsRetired(id) })
 }
 
 // splitsWanted returns the splits that the job still needs, beyond those that are under way. Their children
 // have no IDs yet. Each added shard goes where the pieces would otherwise be widest. The layout may be
 // newer than the records.
-func (j *job) splitsWanted(splits []placement.Split, layout *hashspace.Layout) (wanted []hashspace.Split) {
+func (j *splitState) splitsWanted(splits []placement.Split, layout *hashspace.Layout) (wanted []hashspace.Split) {
 	var underWay []hashspace.Split
 	for _, s := range splits {
 		if s.UnderWay() && !layout.IsRetired(s.Parent) {
@@ -317,7 +364,7 @@ func (o *owner) eraseParents(ctx context.Context) {
 // splitLargeShards records a job whenever shards have grown beyond MaxShardBytes, until ctx ends.
 func (o *owner) splitLargeShards(ctx context.Context) {
 	for o.MaxShardBytes > 0 && async.Sleep(ctx, o.Plane.ScaleInterval(sizeInterval)) {
-		if o.Plane.Version() < wire.V3 || o.findRun(func(r *run) bool { return r.current().Kind == splitShards }) != nil {
+		if o.findRun(func(r *run) bool { return r.current().Kind == splitShards }) != nil {
 			continue
 		}
 		large := o.largeShards(ctx)
@@ -325,7 +372,7 @@ func (o *owner) splitLargeShards(ctx context.Context) {
 			continue
 		}
 		statement := fmt.Sprintf("split the shards that have grown beyond %s: %v", humanize.IBytes(uint64(o.MaxShardBytes)), large)
-		id, err := o.record(ctx, job{Kind: splitShards, Statement: statement, TooLarge: large})
+		id, err := o.record(ctx, newSplit(statement, splitState{TooLarge: large}))
 		if err == nil {
 			err = o.Wait(ctx, id)
 		}

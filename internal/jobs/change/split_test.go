@@ -14,7 +14,7 @@ import (
 func TestAJobEndsWithItsNumberOfShardsAndEvenRanges(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		layout := hashspace.Even(rapid.IntRange(1, 9).Draw(t, "founded"))
-		j := job{SplitTo: rapid.IntRange(layout.Founded(), 70).Draw(t, "to")}
+		j := splitState{SplitTo: rapid.IntRange(layout.Founded(), 70).Draw(t, "to")}
 		nextID := base.ShardID(layout.Founded())
 		var underWay []placement.Split
 		for wanted := j.splitsWanted(nil, layout); len(wanted)+len(underWay) > 0; wanted = j.splitsWanted(underWay, layout) {

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/lease"
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // This model builds an index on a table of one row and then drops it, or rolls
@@ -130,7 +131,7 @@ func (m stateModel) node(w stateWorld, node int8, visit func(string, stateWorld)
 	if m.withoutReadWait {
 		older.lastRead = past
 	}
-	if s := w; older.version != 0 && lease.Releasable(holds, base.Timestamp(older.lastRead), present) {
+	if s := w; older.version != 0 && lease.Releasable(holds, base.Timestamp(older.lastRead) < present.Earliest) {
 		s.nodes[node][1] = modelLease{}
 		visit("a node releases its old lease", s)
 	}
@@ -182,7 +183,8 @@ func (m stateModel) commit(w stateWorld, write modelWrite, event string, visit f
 var errModel = pgerr.New(pgerr.QueryCanceled, "cancelled")
 
 func (w *stateWorld) job() job {
-	j := job{Kind: createIndex, State: w.state, Version: uint64(w.version - 1), InFinalState: w.inFinalState}
+	j := newJob(createIndex, "")
+	j.State, j.Version, j.InFinalState = w.state, uint64(w.version-1), w.inFinalState
 	if w.dropping {
 		j.Kind = dropIndex
 	}
@@ -197,19 +199,19 @@ func (w *stateWorld) job() job {
 
 func (m stateModel) owner(w stateWorld, visit func(string, stateWorld)) {
 	j := w.job()
-	if s := w; j.cancellable() && j.started() {
+	if s := w; j.rules().cancellable() && j.started() {
 		s.failed = true
 		visit("the job is cancelled", s)
 	}
 	if !w.settled {
 		own := lease.Record{Version: uint64(w.write.version), End: base.Timestamp(w.write.end)}
-		if w.write.ownLease && own.Delays(uint64(w.version), present) && !m.withoutGrant {
+		if w.write.ownLease && own.Delays(uint64(w.version), present.Earliest-1) && !m.withoutGrant {
 			return
 		}
 		for _, leases := range w.nodes {
 			for _, l := range leases {
 				r := lease.Record{Version: uint64(l.version), End: base.Timestamp(l.end)}
-				if l.version != 0 && r.Delays(uint64(w.version), present) && !m.withoutGrant {
+				if l.version != 0 && r.Delays(uint64(w.version), present.Earliest-1) && !m.withoutGrant {
 					return
 				}
 			}
@@ -234,9 +236,9 @@ func (m stateModel) owner(w stateWorld, visit func(string, stateWorld)) {
 		w.entries, w.rowAtS, w.touched = w.entries|w.rowAtS&^w.touched, 0, 0
 		fallthrough
 	default:
-		j.advanceState()
+		advanceState(&j)
 		if m.withoutDeleteOnly && j.State == catalog.DeleteOnly {
-			j.advanceState()
+			advanceState(&j)
 		}
 		w.version, w.state, w.inFinalState, w.settled = w.version+1, j.State, j.InFinalState, false
 		visit("the owner publishes "+j.State.String(), w)
@@ -254,6 +256,7 @@ func TestIndexStatesAreSafeInEveryInterleaving(t *testing.T) {
 }
 
 func TestIndexStatesNeedEachGuard(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		model  stateModel
@@ -267,5 +270,14 @@ func TestIndexStatesNeedEachGuard(t *testing.T) {
 		"read wait":    {stateModel{withoutReadWait: true}, wrongRead},
 	} {
 		t.Run(name, func(t *testing.T) { exploreStates(c.model).ExpectBroken(t, c.breaks) })
+	}
+}
+
+// advanceState moves the index of a build or a drop by the shipped rule, without a catalog.
+func advanceState(j *job) {
+	if drop, ok := j.rules().(dropJob); ok {
+		drop.advanceState()
+	} else {
+		j.asBuild().advanceState(0)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/gate"
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // This model catches up with, validates and publishes a unique index while two rows take and give
@@ -92,7 +93,8 @@ type uniqueWorld struct {
 }
 
 func (w *uniqueWorld) job() job {
-	j := job{Kind: createIndex, Version: 1, Snapshot: 1, State: w.current.state, Round: w.current.round, Closing: w.closing}
+	j := newJob(createIndex, "")
+	j.Version, j.Snapshot, j.State, j.Round, j.Closing = 1, 1, w.current.state, w.current.round, w.closing
 	j.InFinalState = j.State == catalog.Readable
 	if w.sideLog {
 		j.SideLog, j.CaughtUp = true, 1
@@ -144,7 +146,7 @@ func (m uniqueModel) Next(w uniqueWorld, visit func(string, uniqueWorld)) {
 		s.failed = true
 		visit("the owner reads a failure at the gate", s)
 	}
-	if s := w; j.cancellable() || m.cancelsWhileClosing {
+	if s := w; j.rules().cancellable() || m.cancelsWhileClosing {
 		s.cancelled = true
 		visit("the job is cancelled", s)
 	}
@@ -167,7 +169,7 @@ func (m uniqueModel) job(w uniqueWorld, j job, visit func(string, uniqueWorld)) 
 		m.replay(w, visit)
 		fallthrough
 	case stepBackfill, stepTransition:
-		j.advanceState()
+		advanceState(&j)
 		w.publish(j)
 		visit("the index is "+j.State.String(), w)
 	case stepFinalCatchUp:
@@ -176,11 +178,11 @@ func (m uniqueModel) job(w uniqueWorld, j job, visit func(string, uniqueWorld)) 
 		m.validate(w, visit)
 	case stepPublish:
 		if w.closed {
-			j.advanceState()
+			advanceState(&j)
 			w.publish(j)
 			visit("the index is published", w)
 		} else if w.rescans&(1<<j.Round) != 0 {
-			j.beginNextRound()
+			j.asBuild().beginNextRound()
 			w.publish(j)
 			visit("the next round begins", w)
 		}
@@ -200,7 +202,7 @@ func (m uniqueModel) finalCatchUp(w uniqueWorld, j job, visit func(string, uniqu
 	if w.owner == starting && !m.passWithoutFence {
 		m.fence(w, visit)
 	} else if !w.writers[unindexable].beingAwaited && m.replay(w, visit) {
-		j.advanceState()
+		advanceState(&j)
 		w.publish(j)
 		visit("the index is backfilled", w)
 	}
@@ -342,6 +344,7 @@ func exploreUniqueFromAbsent(m uniqueModel) modelcheck.Result {
 }
 
 func TestValidationKeepsItsPromisesAfterACatchUp(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	exploreUniqueFromAbsent(uniqueModel{}).ExpectSafe(t, "the index is published", "the scan finds a duplicate",
 		"a pass finds the unindexable row", "the owner reads a failure at the gate", "the unindexable row is fenced off")

@@ -43,15 +43,9 @@ func (r *run) validate(ctx context.Context, j job) error {
 		return err
 	}
 	// No owner will backfill again, so the pin can go. In a rollback it goes with the index's keys.
-	// The scan is far cheaper while the pin keeps the side logs. But without those, the pin must end
-	// first, since only then has a replica of version 2 stored all its entries.
-	if !j.SideLog {
-		if err := r.unpin(ctx, j); err != nil {
-			return err
-		}
-	}
+	// But the scan is far cheaper while the pin keeps the side logs.
 	var snapshot base.Timestamp
-	if ix.Unique {
+	if ix.Unique && !ix.KeepsDuplicates {
 		var pairs []backfill.DuplicatePair
 		snapshot, pairs, err = r.findDuplicates(ctx, j, t, ix)
 		if cause, ok := errors.AsType[*pgerr.Error](err); ok && cause.Code == pgerr.DiskFull {
@@ -63,10 +57,8 @@ func (r *run) validate(ctx context.Context, j job) error {
 			return r.failForDuplicates(ctx, t, ix, pairs)
 		}
 	}
-	if j.SideLog {
-		if err := r.unpin(ctx, j); err != nil {
-			return err
-		}
+	if err := r.unpin(ctx, j); err != nil {
+		return err
 	}
 	if ix.Ranged() {
 		if err := r.Tables.CoverIndex(ctx, t, ix.ID); err != nil {
@@ -130,7 +122,7 @@ func (r *run) closeGate(ctx context.Context, j job) error {
 	case state.Rescan && j.Round >= gate.LastRound:
 		invariant.Violated("a write has requested a rescan in the last round of job %d", j.ID)
 	case state.Rescan:
-		j.beginNextRound()
+		j.asBuild().beginNextRound()
 	default:
 		return errStale
 	}

@@ -26,10 +26,10 @@ import (
 )
 
 const (
-	// A driver reads pageBytes between two yields, and sends batchBytes at a time.
-	pageBytes, batchBytes = 16 << 10, 512 << 10
-	// saveInterval bounds the work that a change of the parent's leader wastes.
-	saveInterval = time.Second
+	// batchBytes is how much a driver sends through the children's logs at a time.
+	batchBytes = 512 << 10
+	// yieldVersions are about a hundred microseconds of work.
+	yieldVersions = 128
 
 	// The parent is sealed once a pass over its side log has taken less than shortPass, since requests wait for
 	// one more. If the traffic keeps that from happening, the passes after pacedPasses no longer yield to it, and
@@ -45,6 +45,8 @@ const (
 
 	// A node needs diskSpaceFactor times the parent's size free, for the children and their compactions.
 	diskSpaceFactor = 2
+	// eraseTimeout is how long it waits for that space while it still has the parents of earlier splits.
+	eraseTimeout = time.Minute
 )
 
 var (
@@ -108,7 +110,7 @@ func (d *driver) awaitChildren(ctx context.Context) error {
 	if d.record().Phase != placement.Founding {
 		return nil
 	}
-	if err := d.checkDiskSpace(); err != nil {
+	if err := d.checkDiskSpace(ctx); err != nil {
 		return err
 	}
 	d.parent.Describe("its new shards have yet to elect their leaders")
@@ -123,44 +125,22 @@ func (d *driver) awaitChildren(ctx context.Context) error {
 	return d.Placement.EditSplit(ctx, d.FirstChild, func(s *placement.Split) { s.Phase = placement.Copying }, placement.Founding)
 }
 
-func (d *driver) checkDiskSpace() error {
+func (d *driver) checkDiskSpace(ctx context.Context) error {
 	size, err := d.Store.FileBytes(store.ShardSpan(d.Parent))
 	if err != nil {
 		return err
 	}
 	usage, err := disk.FS.GetDiskUsage(d.Dir)
 	if need := diskSpaceFactor * size; err == nil && disk.Spare(usage) <= need {
-		return failure{pgerr.New(pgerr.DiskFull, "not enough disk space to split shard %d", d.Parent).
-			WithDetail("Node %d needs about %s, and has %s free beyond its reserve.", d.Txns.Self(), humanize.IBytes(need), humanize.IBytes(disk.Spare(usage)))}
+		short := d.errDiskFull().
+			WithDetail("Node %d needs about %s, and has %s free beyond its reserve.", d.Txns.Self(), humanize.IBytes(need), humanize.IBytes(disk.Spare(usage)))
+		if time.Since(d.began) < eraseTimeout && slices.ContainsFunc(d.Placement.Splits(), d.keepsParent) {
+			async.Sleep(ctx, parentsInterval)
+			return short
+		}
+		return failure{short}
 	}
 	return err
-}
-
-func (d *driver) copySnapshot(ctx context.Context) error {
-	if err := d.parent.Begin(ctx, d.FirstChild); err != nil {
-		return err
-	}
-	fault.Reach("split.begun")
-	page := pageBytes
-	if fault.On("split.small-pages") {
-		page = 200
-	}
-	d.paced = !d.refills
-	for saved, from := time.Now(), d.parent.State.Resume; from != nil; {
-		versions, next, err := d.parent.ReadSnapshot(*from, page)
-		if err == nil {
-			err = d.add(ctx, versions)
-		}
-		if err == nil && (next == nil || time.Since(saved) > saveInterval || page < pageBytes) {
-			err, saved = d.save(ctx, d.parent.State.CaughtUp, next), time.Now()
-		}
-		if err != nil {
-			return err
-		}
-		from = next
-	}
-	fault.Reach("split.copied")
-	return nil
 }
 
 // save sends what is buffered, and then records that the children have it.
@@ -262,30 +242,42 @@ func (d *driver) activateChildren(ctx context.Context) error {
 	return calls.Wait()
 }
 
-// add buffers versions for the children that own them, and sends the buffer when it is full.
+// route gives each version to take, with the position of its owner among the targets.
+func (d *driver) route(ctx context.Context, versions []shard.Copied, take func(target int, v *shard.Copied) error) error {
+	fullPace := d.record().FullPace
+	for i := range versions {
+		v := &versions[i]
+		hash, readable, err := d.hash(ctx, v.Index, v.Key)
+		if target, found := slices.BinarySearch(d.targets, d.ownerOf(hash)); readable && found {
+			err = take(target, v)
+		}
+		if err != nil {
+			return err
+		}
+		if d.paced && i%yieldVersions == 0 {
+			d.worker.Yield(fullPace)
+		}
+	}
+	if !d.paced {
+		return context.Cause(ctx)
+	}
+	d.worker.Yield(fullPace)
+	return d.awaitResumed(ctx)
+}
+
+// add buffers versions for the logs of the children that own them, and sends the buffer when it is full.
 func (d *driver) add(ctx context.Context, versions []shard.Copied) error {
 	if d.buffered == nil {
 		d.buffered = make(shard.Replays, len(d.targets))
 	}
-	for i := range versions {
-		v := &versions[i]
-		hash, readable, err := d.hash(ctx, v.Index, v.Bytes)
-		if err != nil {
-			return err
-		}
-		if target, found := slices.BinarySearch(d.targets, d.ownerOf(hash)); readable && found {
-			d.buffered[target].Add(&v.Write, v.Time)
-			d.bytes += v.Size()
-		}
-	}
-	if d.paced {
-		d.worker.Yield(d.record().FullPace)
-		if err := d.awaitResumed(ctx); err != nil {
-			return err
-		}
-	}
-	if d.bytes < batchBytes {
-		return context.Cause(ctx)
+	err := d.route(ctx, versions, func(target int, v *shard.Copied) error {
+		write := v.Write()
+		d.buffered[target].Add(write, v.Time)
+		d.bytes += write.Size()
+		return nil
+	})
+	if err != nil || d.bytes < batchBytes {
+		return err
 	}
 	return d.flush(ctx)
 }
@@ -315,19 +307,36 @@ func (d *driver) flush(ctx context.Context) (err error) {
 	sent := d.bytes
 	d.buffered, d.bytes = nil, 0
 	d.worker.Idle(func() { err = d.Txns.Replay(ctx, replays) })
-	if pgerr.Is(err, pgerr.DiskFull) {
-		return failure{pgerr.From(err)}
-	} else if err != nil && d.hasLostChild(ctx) {
-		return failure{pgerr.New(pgerr.NotInPrerequisiteState, "no disk has the new shards for shard %d any more", d.Parent)}
-	} else if err != nil {
-		return err
+	if err != nil {
+		return d.explain(ctx, err)
 	}
-	d.copied += uint64(sent)
-	copiedBytes.Add(float64(sent))
+	d.noteCopied(sent)
 	if d.paced {
 		d.worker.Account(pace.Use{Written: 2 * int64(sent)}, d.record().FullPace) // to the Raft log, and to the store
 	}
 	return nil
+}
+
+func (d *driver) noteCopied(bytes int) {
+	d.copied += uint64(bytes)
+	copiedBytes.Add(float64(bytes))
+}
+
+// explain turns an error in filling the children into a failure, if another try would not help.
+func (d *driver) explain(ctx context.Context, err error) error {
+	switch {
+	case pgerr.Is(err, pgerr.DiskFull):
+		return failure{pgerr.From(err)}
+	case disk.IsFull(err):
+		return failure{d.errDiskFull()}
+	case d.hasLostChild(ctx):
+		return failure{pgerr.New(pgerr.NotInPrerequisiteState, "no disk has the new shards for shard %d any more", d.Parent)}
+	}
+	return err
+}
+
+func (d *driver) errDiskFull() *pgerr.Error {
+	return pgerr.New(pgerr.DiskFull, "not enough disk space to split shard %d", d.Parent)
 }
 
 // hasLostChild reports whether some child has no replica left, because the disks are older than the map. Nobody

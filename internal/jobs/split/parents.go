@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/placement"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 )
 
@@ -29,7 +29,7 @@ const (
 )
 
 // A node of an earlier release refuses this call, which is no worse than if it were down.
-var conditionMethod = transport.NewMethod[shard.Reference, condition](241, "split.condition").FailFast()
+var conditionMethod = transport.NewMethod[shardapi.Reference, condition](241, "split.condition").FailFast()
 
 // A condition is what is known of a child's data, on one node or on all.
 type condition uint8
@@ -45,14 +45,14 @@ const (
 func (c *condition) Wire(codec *wire.Codec) { wire.Uint(codec, c) }
 
 func (s *Service) handleRequests() {
-	conditionMethod.Handle(s.Transport, func(ctx context.Context, _ base.NodeID, r *shard.Reference) (*condition, error) {
+	conditionMethod.Handle(s.Transport, func(ctx context.Context, _ base.NodeID, r *shardapi.Reference) (*condition, error) {
 		return new(s.conditionHere(ctx, r.Shard)), nil
 	})
-	reviveMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*wire.Empty, error) {
+	reviveMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shardapi.Reference) (*wire.Empty, error) {
 		s.Replicas.Revive(r.Shard)
 		return new(wire.Empty), nil
 	})
-	refoundMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shard.Reference) (*wire.Empty, error) {
+	refoundMethod.Handle(s.Transport, func(_ context.Context, _ base.NodeID, r *shardapi.Reference) (*wire.Empty, error) {
 		s.Replicas.Refound(r.Shard)
 		return new(wire.Empty), nil
 	})
@@ -79,11 +79,11 @@ func (s *Service) holders(id base.ShardID) []base.NodeID {
 func call[Reply any](ctx context.Context, s *Service, method caller[Reply], node base.NodeID, id base.ShardID) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return method.Call(ctx, s.Transport, node, &shard.Reference{Shard: id})
+	return method.Call(ctx, s.Transport, node, &shardapi.Reference{Shard: id})
 }
 
 type caller[Reply any] interface {
-	Call(context.Context, *transport.Transport, base.NodeID, *shard.Reference) (*Reply, error)
+	Call(context.Context, *transport.Transport, base.NodeID, *shardapi.Reference) (*Reply, error)
 }
 
 // conditionOn returns what a child's leader says, if it is among some nodes, or blank if they all do.
@@ -99,6 +99,11 @@ func (s *Service) conditionOn(ctx context.Context, nodes []base.NodeID, child ba
 	return all
 }
 
+// keepsParent reports whether this node still has a replica of a shard that has been split.
+func (s *Service) keepsParent(record placement.Split) bool {
+	return (record.Phase == placement.Switched || record.Phase == placement.Erased) && (s.Replicas.HasData(record.Parent) || s.Replicas.Revived(record.Parent))
+}
+
 // watchParents erases this node's replicas of the shards that have been split, once that is safe, until ctx ends.
 // It calls start, as in Run, for those that must fill their successors again.
 func (s *Service) watchParents(ctx context.Context, start func(base.ShardID, func() error)) {
@@ -108,7 +113,7 @@ func (s *Service) watchParents(ctx context.Context, start func(base.ShardID, fun
 		refilling := false
 		for _, record := range s.Placement.Splits() {
 			parent := record.Parent
-			if record.Phase != placement.Switched && record.Phase != placement.Erased || !s.Replicas.HasData(parent) && !s.Replicas.Revived(parent) {
+			if !s.keepsParent(record) {
 				continue
 			}
 			awaited := slices.DeleteFunc(s.Placement.Successors(parent), func(id base.ShardID) bool {

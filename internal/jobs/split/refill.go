@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/placement"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 )
 
@@ -29,8 +29,8 @@ import (
 const outcomeTimeout = 30 * time.Second
 
 var (
-	reviveMethod  = transport.NewMethod[shard.Reference, wire.Empty](242, "split.revive").FailFast()
-	refoundMethod = transport.NewMethod[shard.Reference, wire.Empty](243, "split.refound").FailFast()
+	reviveMethod  = transport.NewMethod[shardapi.Reference, wire.Empty](242, "split.revive").FailFast()
+	refoundMethod = transport.NewMethod[shardapi.Reference, wire.Empty](243, "split.refound").FailFast()
 )
 
 // lost returns the live shards that only a split's parent can fill: those that no node has, and those that

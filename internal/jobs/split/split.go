@@ -7,8 +7,8 @@
 //
 //  1. The nodes found the children (replica/lifetime.go). Once each has a leader, the map says Copying.
 //  2. The parent holds its GC safe point, opens its side log and picks a snapshot (shard/split.go).
-//  3. Its history up to the snapshot goes to the children, through their Raft logs, at the pace of a build.
-//  4. So do the changes since, until few are left.
+//  3. Its history up to the snapshot goes to the children as SST files, at the pace of a build (snapshot.go).
+//  4. The changes since follow through their Raft logs, until few are left.
 //  5. The parent waits for its write intents, and is sealed. From here on requests wait.
 //  6. The last changes are copied, and the children are activated with the parent's watermarks and locks.
 //  7. The map says Switched, and the gateways send the waiting requests to the children.
@@ -33,6 +33,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/ticker"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard"
@@ -56,6 +57,7 @@ type Config struct {
 	Dir         string // on the store's file system
 	Definitions func(context.Context) (Definitions, error)
 	NewWorker   func() *pace.Worker
+	Version     func() wire.Version // the cluster's
 }
 
 // A Service drives the splits of the shards that one node leads.

@@ -66,7 +66,7 @@ type Balancer struct {
 	DeadAfter time.Duration
 	// CatchUpProgress is the method of this node's replica.Host.
 	CatchUpProgress func(base.ShardID, []base.NodeID) replica.CatchUpProgress
-	// Full reports whether this node's disk is full.
+	// Full reports whether this node's disk is too full for another replica.
 	Full func() bool
 	// Sizes returns the live shards and the bytes of each, or nothing if any does not answer. It may be nil.
 	Sizes func(context.Context) ([]base.ShardID, []int64)
@@ -81,6 +81,7 @@ func (b *Balancer) Run(ctx context.Context) {
 		return &freeSpaceReply{!b.Full()}, nil
 	})
 	b.Map.plane.Lead(ctx, balancerRole, func(ctx context.Context, term control.Term) {
+		defer async.Spawn(b.Map.keepPacked)()
 		defer movingShards.Set(0)
 		defer new(healthLog).export()
 		r := &balancerTerm{Balancer: b, term: term, downNodes: downNodes{deadAfter: b.DeadAfter}, excluded: map[base.NodeID]time.Time{}}

@@ -13,11 +13,12 @@
 //
 // Its keys in etcd:
 //
-//	placement/edited       rewritten with each change; the only key that is watched
+//	placement/edited       what the last edit wrote; the only key that is watched
 //	placement/founding     every shard's initial nodes; written once
 //	placement/new-shards/N the record of the split whose first child is N
 //	placement/shards/N     a shard's assignment, if it has changed since
 //	placement/states/ID    a node's State, if it has ever been other than Active
+//	packed-placement       all of the above as of some revision, if they are many
 //	voters/N               every node that may vote in a shard, if its members have changed
 //	disk-epochs/ID         the epoch that a node last wrote to its disk
 package placement
@@ -63,14 +64,16 @@ const (
 type Map struct {
 	plane   *control.Plane
 	current atomic.Pointer[view]
-	peers   atomic.Pointer[peerList]
 }
 
 // Open reads the map, making it first if the cluster is new. It tries until ctx ends.
 func Open(ctx context.Context, plane *control.Plane) (*Map, error) {
 	m := &Map{plane: plane}
 	return m, retry(ctx, func() error {
-		v, err := new(view).refreshed(ctx, plane)
+		v, err := loadPacked(ctx, plane)
+		if err == nil {
+			v, err = v.refreshed(ctx, plane)
+		}
 		if err == nil && v.founding == nil {
 			if err = bootstrap(ctx, plane); err == nil {
 				v, err = v.refreshed(ctx, plane)
@@ -91,6 +94,11 @@ func (m *Map) Run(ctx context.Context) {
 		}
 	})
 	m.plane.Watch(ctx, editedKey, func(update control.Update) {
+		for _, change := range update.Changes {
+			if v, ok := m.current.Load().afterEdit(change); ok {
+				m.adopt(v)
+			}
+		}
 		if n := len(update.Changes); n == 0 || update.Changes[n-1].Revision <= m.current.Load().revision {
 			return
 		}
@@ -144,6 +152,9 @@ func (m *Map) Founders(shard base.ShardID) []base.NodeID {
 
 // State returns a node's state.
 func (m *Map) State(node base.NodeID) State { return m.current.Load().states[node] }
+
+// Leaving reports whether a node is to have no more work: it is drained, dead or removed.
+func (m *Map) Leaving(node base.NodeID) bool { return m.State(node) != Active }
 
 // Removed reports whether a node is gone for good. A Dead one is not: it may return with votes and log
 // entries that no other node has.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -276,28 +277,16 @@ func TestAVoterRecordIsReplacedOnlyAtTheVersionThatWasRead(t *testing.T) {
 	}
 }
 
-func TestWitnessesCoverAShardIfOneHolderAtMostIsMissing(t *testing.T) {
-	m := &Map{plane: controltest.Start(t).Found(1, control.Config{})[0]}
-	type nodes = []base.NodeID
-	for _, c := range []struct {
-		shard     balance.Assignment
-		witnesses nodes
-		want      bool
-	}{
-		{balance.Assignment{Nodes: nodes{1, 2, 3}}, nodes{3}, true},
-		{balance.Assignment{Nodes: nodes{1, 4, 5}}, nodes{2, 3}, false},
-		{balance.Assignment{Nodes: nodes{3, 4, 5}}, nodes{2, 3, 4}, true},
-		{balance.Assignment{Nodes: nodes{1, 2, 4}, Leaving: nodes{5}}, nodes{2, 3}, false},
-		{balance.Assignment{Nodes: nodes{1, 2, 4}, Leaving: nodes{9}}, nodes{2, 3}, true},
-		{balance.Assignment{Nodes: nodes{4}}, nodes{2, 3}, false},
-	} {
-		m.current.Store(&view{
-			assignments: []balance.Assignment{{Nodes: nodes{1, 2, 3}}, c.shard},
-			gone:        make([]bool, 2),
-			states:      map[base.NodeID]State{9: Removed},
-		})
-		if got := m.Cover(c.witnesses); got != c.want {
-			t.Errorf("%v covers %v: got %v", c.witnesses, c.shard, got)
+func TestOneZoneOfThreeIsGivenUpOn(t *testing.T) {
+	// Each letter is a node's zone, in upper case if the node is down.
+	for zones, dead := range map[string]int{"AAAbbbccc": 3, "AAABbbccc": 4, "AAABBbccc": 0, "AaaBbbCcc": 0, "AAAbbb": 0} {
+		var nodes []control.Node
+		for i, zone := range strings.Split(zones, "") {
+			nodes = append(nodes, control.Node{ID: base.NodeID(i + 1), Zone: strings.ToLower(zone), Live: zone >= "a"})
+		}
+		a, now := downNodes{deadAfter: time.Minute}, time.Now()
+		if early, late := a.stateChanges(now, nodes, nil), a.stateChanges(now.Add(time.Minute), nodes, nil); len(early) > 0 || len(late) != dead {
+			t.Errorf("%s: at first %v, and then %v", zones, early, late)
 		}
 	}
 }

@@ -201,7 +201,7 @@ func (m *Map) EditSplit(ctx context.Context, firstChild base.ShardID, edit func(
 		s := v.splits[i]
 		edit(&s)
 		unchanged := clientv3.Compare(clientv3.ModRevision(s.key()), "=", s.revision)
-		response, err := m.plane.Txn(ctx).If(unchanged).Then(s.put(), clientv3.OpPut(editedKey, "")).Commit()
+		response, err := m.plane.Txn(ctx).If(unchanged).Then(announced(s.put())...).Commit()
 		if err != nil {
 			return err
 		} else if response.Succeeded {

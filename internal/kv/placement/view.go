@@ -26,6 +26,7 @@ const (
 	shardPrefix = prefix + "shards/"
 	splitPrefix = prefix + "new-shards/"
 	statePrefix = prefix + "states/"
+	packedKey   = "packed-placement"
 
 	// editsPerCommit keeps a transaction below etcd's default limit of 128 operations.
 	editsPerCommit = 100
@@ -43,6 +44,7 @@ type view struct {
 	gone        []bool  // by shard ID
 	unfounded   []base.ShardID
 	revision    int64 // of the latest change in it
+	edits       int64 // how many there have been: the version of editedKey
 }
 
 // A layout has the nodes of each shard.
@@ -81,7 +83,7 @@ func (v *view) commit(ctx context.Context, plane *control.Plane, edits []clientv
 	revision := v.revision
 	for some := range slices.Chunk(edits, editsPerCommit) {
 		unchanged := clientv3.Compare(clientv3.ModRevision(editedKey), "<", revision+1)
-		response, err := plane.Txn(ctx).If(append(guards, unchanged)...).Then(append(some, clientv3.OpPut(editedKey, ""))...).Commit()
+		response, err := plane.Txn(ctx).If(append(guards, unchanged)...).Then(announced(some...)...).Commit()
 		if err != nil {
 			return err
 		}
@@ -93,27 +95,39 @@ func (v *view) commit(ctx context.Context, plane *control.Plane, edits []clientv
 	return nil
 }
 
-// refreshed returns v with the changes that etcd has had since. It relies on the keys' order: the
-// founding key, then the splits, and then the shards.
+// refreshed returns v with the changes that etcd has had since.
 func (v *view) refreshed(ctx context.Context, plane *control.Plane) (*view, error) {
 	if v.founding != nil {
-		// Check one key first: to find that none under the prefix has changed, etcd would read them all.
+		// Check one key first: to find which under the prefix have changed, etcd reads them all.
 		response, err := plane.Get(ctx, editedKey, clientv3.WithMinModRev(v.revision+1))
 		if err != nil || len(response.Kvs) == 0 {
 			return v, err
 		}
+		if next, ok := v.afterEdit(changesOf(response)[0]); ok {
+			return next, nil
+		}
 	}
-	response, err := plane.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithMinModRev(v.revision+1))
+	changed, err := scan(ctx, plane, v.revision)
 	if err != nil {
 		return nil, err
 	}
-	next := &view{founding: slices.Clip(v.founding), splits: slices.Clone(v.splits), shards: v.shards, assignments: slices.Clone(v.assignments), states: map[base.NodeID]State{}, revision: v.revision}
+	return v.with(changed)
+}
+
+// with returns v after some changes. It relies on the keys' order: the founding key, then the splits, and then the shards.
+func (v *view) with(changed changes) (*view, error) {
+	next := &view{
+		founding: slices.Clip(v.founding), splits: slices.Clone(v.splits), shards: v.shards, assignments: slices.Clone(v.assignments),
+		states: map[base.NodeID]State{}, revision: v.revision, edits: v.edits,
+	}
 	maps.Copy(next.states, v.states)
-	for _, kv := range response.Kvs {
-		if err := next.apply(string(kv.Key), kv.Value, kv.ModRevision); err != nil {
-			return nil, fmt.Errorf("etcd key %s: %w", kv.Key, err)
+	for _, change := range changed {
+		if change.Key == editedKey {
+			next.edits = change.Version
+		} else if err := next.apply(change.Key, change.Value, change.Revision); err != nil {
+			return nil, fmt.Errorf("etcd key %s: %w", change.Key, err)
 		}
-		next.revision = max(next.revision, kv.ModRevision)
+		next.revision = max(next.revision, change.Revision)
 	}
 	if next.founding != nil {
 		next.deriveFromSplits()
@@ -122,10 +136,7 @@ func (v *view) refreshed(ctx context.Context, plane *control.Plane) (*view, erro
 }
 
 func (v *view) apply(key string, value []byte, revision int64) error {
-	switch key {
-	case editedKey:
-		return nil
-	case foundingKey:
+	if key == foundingKey {
 		err := wire.Unmarshal(value, &v.founding)
 		for _, nodes := range v.founding {
 			v.assignments = append(v.assignments, balance.Assignment{Nodes: nodes})

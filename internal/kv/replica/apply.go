@@ -21,10 +21,13 @@ import (
 // store. Apply, Lead, Follow and Close are called on the group's apply goroutine, and may block it for a
 // long time.
 type Machine interface {
-	// Apply adds the effects of committed commands to a batch, and commits
-	// it. It may keep the commands, but not the batch. An error, unless ctx
-	// has ended, closes the Machine. Another is opened later: see broken.go.
-	Apply(ctx context.Context, commands [][]byte, batch *pebble.Batch) error
+	// Apply applies committed commands. It may keep those, but not the checkpoint: a batch that records them
+	// as applied. Apply commits that batch, with or after all the effects of these commands and of earlier ones.
+	// It is nil for some of the commands that this Machine has given to Commit. Their effects may be stored
+	// later, and they are applied again if the replica restarts before the next checkpoint.
+	//
+	// An error, unless ctx has ended, closes the Machine. Another is opened later: see broken.go.
+	Apply(ctx context.Context, commands [][]byte, checkpoint *pebble.Batch) error
 	// Lead says that this replica leads, and has applied all earlier terms.
 	Lead(term uint64)
 	// Follow says that this replica no longer leads. The outcome of the proposals that it has not applied
@@ -62,7 +65,7 @@ func (g *Group) startRebuild(replace func() error, resume func()) <-chan error {
 // keepApplying is the group's apply goroutine.
 func (g *Group) keepApplying() {
 	var ctx context.Context // of the current Machine
-	for key := appliedKey(g.shard); ; {
+	for {
 		<-g.wake
 		g.mu.Lock()
 		phase, job := g.phase, g.rebuild
@@ -93,7 +96,7 @@ func (g *Group) keepApplying() {
 		case needsMachine:
 			g.openMachine(ctx)
 		case g.machine != nil:
-			if err := g.applyCommitted(ctx, key); err != nil && ctx.Err() == nil {
+			if err := g.applyCommitted(ctx); err != nil && ctx.Err() == nil {
 				g.markBroken(err)
 			}
 		}
@@ -142,7 +145,7 @@ func (g *Group) setMachineTerm(term uint64) {
 }
 
 // applyCommitted applies the waiting entries in one batch.
-func (g *Group) applyCommitted(ctx context.Context, key []byte) error {
+func (g *Group) applyCommitted(ctx context.Context) error {
 	g.mu.Lock()
 	entries, applied, leadTerm := g.committed, g.applied, uint64(0)
 	g.committed, g.gatheredTicks = nil, 0
@@ -153,18 +156,20 @@ func (g *Group) applyCommitted(ctx context.Context, key []byte) error {
 	if g.role == raft.StateLeader {
 		leadTerm = g.state.Term
 	}
+	checkpoint := !g.maySkipCheckpoint(g.host.ticks.Load())
+	due := len(entries) > 0 || checkpoint && g.unrecorded > 0
 	g.mu.Unlock()
 
 	if g.machineTerm != leadTerm {
 		g.setMachineTerm(0)
 	}
-	if len(entries) > 0 {
-		changes, err := g.applyEntries(ctx, key, entries, &applied)
+	if due {
+		changes, err := g.applyEntries(ctx, entries, &applied, checkpoint)
 		if err != nil {
 			g.requeue(entries)
 			return err
 		}
-		g.noteApplied(entries, changes, applied)
+		g.noteApplied(entries, changes, applied, checkpoint)
 	}
 	if applied.term == leadTerm {
 		g.setMachineTerm(leadTerm)
@@ -173,15 +178,18 @@ func (g *Group) applyCommitted(ctx context.Context, key []byte) error {
 }
 
 // applyEntries passes entries to the Machine as one batch, and advances applied past them.
-func (g *Group) applyEntries(ctx context.Context, key []byte, entries []*raftpb.Entry, applied *appliedState) ([]*raftpb.ConfChange, error) {
+func (g *Group) applyEntries(ctx context.Context, entries []*raftpb.Entry, applied *appliedState, checkpoint bool) ([]*raftpb.ConfChange, error) {
 	commands, changes, err := splitEntries(entries, applied)
 	if err != nil {
 		return nil, err
 	}
-	batch := g.host.config.Store.NewBatch()
-	defer batch.Close()
-	if err := batch.Set(key, wire.Marshal(applied), nil); err != nil {
-		return nil, err
+	var batch *pebble.Batch
+	if checkpoint {
+		batch = g.host.config.Store.NewBatch()
+		defer batch.Close()
+		if err := batch.Set(appliedKey(g.shard), wire.Marshal(applied), nil); err != nil {
+			return nil, err
+		}
 	}
 	if err := g.machine.Apply(ctx, commands, batch); err != nil {
 		return nil, fmt.Errorf("apply entries up to %d: %w", applied.index, err)
@@ -217,10 +225,17 @@ func splitEntries(entries []*raftpb.Entry, applied *appliedState) (commands [][]
 	return commands, changes, nil
 }
 
-func (g *Group) noteApplied(entries []*raftpb.Entry, changes []*raftpb.ConfChange, applied appliedState) {
+func (g *Group) noteApplied(entries []*raftpb.Entry, changes []*raftpb.ConfChange, applied appliedState, checkpoint bool) {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.unrecorded == 0 {
+		g.unrecordedSince = g.host.ticks.Load()
+	}
+	g.unrecorded += uint64(len(entries))
+	if checkpoint {
+		g.unrecorded = 0
+	}
 	g.applied = applied
 	g.failure.clearIfRepaired(g.shard, &g.applied)
 	if g.phase == running {
@@ -258,7 +273,7 @@ func (g *Group) runRebuild(job *rebuild) error {
 	defer g.mu.Unlock()
 	g.failure.retryAt = 0
 	if g.phase == rebuilding {
-		g.applied = applied
+		g.applied, g.unrecorded = applied, 0
 		if applied.blank() {
 			g.failure.clearIfRepaired(g.shard, &g.applied) // nothing is left that could be broken
 		}

@@ -42,9 +42,10 @@ type DiskEpoch struct {
 	Clean  bool   // the node shut down cleanly, and cast no vote or acknowledgement after it
 }
 
-// DiskEpochStore keeps one node's last report somewhere other than on its disk. Both
-// methods try until ctx ends.
+// DiskEpochStore keeps one node's last report somewhere other than on its disk. Load and
+// Report try until ctx ends.
 type DiskEpochStore interface {
+	ShunStore
 	Load(ctx context.Context) (DiskEpoch, error)
 	// Report records an epoch, unless a higher one is recorded already.
 	Report(ctx context.Context, epoch DiskEpoch) error
@@ -88,6 +89,9 @@ func (h *Host) boot(ctx context.Context) error {
 	// It skips a number, which another process of this node may be about to report: see keepAdvancingEpoch.
 	h.peers.startEpoch = max(onDisk, reported.Number) + 2
 	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.peers.startEpoch}); err != nil {
+		return err
+	}
+	if err := h.loadShunning(ctx); err != nil {
 		return err
 	}
 	var witnessed map[base.ShardID]entryID
@@ -134,7 +138,8 @@ func (h *Host) openLog() (err error) {
 		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, logDir),
 		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: h.config.BacklogBytes / cacheDivisor,
 		SyncInterval: h.commitLatency.syncInterval, AcceptLostEnd: h.config.TrustDisk,
-		Synced: h.onLogSynced, Failed: h.fail,
+		Synced: h.onLogSynced,
+		Gather: h.beforeLogWrite, Failed: h.fail,
 	}
 	h.log, err = raftlog.Open(config)
 	if !errors.Is(err, raftlog.ErrCorrupt) {
@@ -295,6 +300,6 @@ func (h *Host) recordCleanShutdown() {
 	ctx, cancel := context.WithTimeout(context.Background(), cleanShutdownTimeout)
 	defer cancel()
 	if err := h.advanceEpoch(ctx, DiskEpoch{Number: h.log.DiskEpoch() + 1, Clean: true}); err != nil {
-		slog.Debug("the clean shutdown was not recorded", "error", err)
+		slog.Info("the clean shutdown was not recorded", "error", err)
 	}
 }

@@ -100,6 +100,7 @@ func (g *Group) tickRetry(now int64) {
 		return
 	}
 	before := g.applied
+	before.index -= g.unrecorded
 	g.startRebuild(func() error {
 		// A rebuild may have failed after it changed the store, but before that was durable.
 		stored, err := loadApplied(g.host.config.Store, appliedKey(g.shard))

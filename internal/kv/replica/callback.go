@@ -6,13 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"ledgerline/internal/base/invariant"
 )
-
-// A write of the log that has already taken promptWrite is not worth waiting for.
-const promptWrite = 2 * time.Millisecond
 
 // A leader whose followers' disks hang keeps its place, since they still answer heartbeats. So a proposer
 // waits only for commitTimeout, and a second more for each slowBytes that the group has yet to apply.
@@ -102,8 +97,7 @@ func (c *commitCallbacks) abandon() {
 }
 
 // Commit is Propose for a caller that waits for the command to commit, not to apply. Unless Commit fails,
-// the callback will be called. So that commands can share a frame, this one is sent no sooner than the
-// next Flush, and no later than the end of the log's current write.
+// the callback will be called. The caller calls Flush once it has no more commands for this node's groups.
 func (g *Group) Commit(term uint64, command []byte, callback CommitCallback) error {
 	return g.commit(term, command, &g.callbacks, callback)
 }
@@ -116,10 +110,13 @@ func (g *Group) CommitRenewal(term uint64, command []byte, callback CommitCallba
 func (g *Group) commit(term uint64, command []byte, list *commitCallbacks, callback CommitCallback) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.propose(term, raftpb.EntryNormal, command, g.host.commitUrgency()); err != nil {
+	if err := g.queue(term, command); err != nil {
 		return err
 	}
-	list.add(g.logEnd().index, callback)
+	list.add(g.lastIndex(), callback)
+	if list == &g.renewals {
+		g.leadership.notableIndex = g.lastIndex()
+	}
 	g.releaseCallbacks()
 	return nil
 }
@@ -164,13 +161,4 @@ func (g *Group) isOverdue(proposed time.Time) bool {
 func (g *Group) abandonCallbacks() {
 	g.callbacks.abandon()
 	g.renewals.abandon()
-}
-
-// commitUrgency lets an entry share a frame with the acknowledgements that the log's current write will
-// release. The entry's own write cannot begin before then either.
-func (h *Host) commitUrgency() urgency {
-	if took, writing := h.log.Writing(); writing && took < promptWrite {
-		return bySync
-	}
-	return atOnce
 }

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/tools/tier"
 )
 
 // commit is propose by way of Group.Commit. The channel gets the callback's result.
@@ -72,6 +73,7 @@ func TestALeaderKnowsWhenItOutrunsAFollower(t *testing.T) {
 
 // Followers whose disks hang still answer heartbeats, so nothing deposes the leader.
 func TestAProposerDoesNotWaitForEverForHungDisks(t *testing.T) {
+	tier.Long(t)
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
 	h.settle()
 	for _, node := range []base.NodeID{2, 3} {

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/tools/tier"
 )
 
 // A replica that cannot go on stops holding the node's other replicas back, but it has not caught up.
@@ -36,6 +37,7 @@ func TestAnEmptyReplicaIsBehindHoweverLongItIsStuck(t *testing.T) {
 
 // The sender of a snapshot has few slots, and the time that it sends counts as a learner's progress.
 func TestASnapshotForAHungDiskIsGivenUp(t *testing.T) {
+	tier.Long(t)
 	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
 	h.settle()
 	h.Node(4).Snapshots.Lock()

@@ -6,11 +6,13 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/tools/tier"
 )
 
 // Both followers of each shard notice the failure at the same moment. Raft alone would split the vote
 // in many of the shards, and would give the rest to whichever follower asked first.
 func TestTheFollowersOfAFailedLeaderAgreeOnItsSuccessor(t *testing.T) {
+	tier.Long(t)
 	const shards = 30
 	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: shards})
 	h.settle()

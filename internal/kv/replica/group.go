@@ -46,6 +46,7 @@ type Group struct {
 
 	outOfSpace atomic.Bool  // as of the last tick
 	awaitsData atomic.Bool  // see AwaitsData
+	awaited    atomic.Int32 // see ApplyEagerly
 	served     atomic.Int64 // requests since the load was last measured
 
 	mu      sync.Mutex // guards the fields below
@@ -57,13 +58,18 @@ type Group struct {
 	log     *raftlog.Group
 	state   raftlog.State // as in the log, except that Commit may be newer
 	applied appliedState
+	// The last so many of the applied entries are in no checkpoint, since that tick.
+	unrecorded      uint64
+	unrecordedSince int64
 
 	leadership  leadership
 	election    election
+	quiescence  quiescence
 	callbacks   commitCallbacks // held back while applying lags
 	renewals    commitCallbacks // never held back
 	voterRecord recordClient
 	recovery    *recovery // nil if the disk was known to be current
+	lastAsker   asker     // see noteAsker
 	catchUp     *catchUp  // nil once the replica has caught up
 	witnessed   entryID   // known to be committed when the node started: see witness.go
 	waived      entryID   // in its place, if the operator accepts its loss
@@ -78,14 +84,14 @@ type Group struct {
 	fetches          sync.WaitGroup         // that fetch, which a rebuild must wait for
 
 	// For outgoing messages:
-	held      []heldMessage
-	lastAck   ack
-	proposing urgency // of the proposal under way
-	probing   bool    // a heartbeat response is being delivered
+	held    []heldMessage
+	lastAck ack
+	probing bool // a heartbeat response is being delivered
 
 	// Work for the apply goroutine:
 	committed     []*raftpb.Entry
 	gatheredTicks int64  // for how long those entries have waited
+	gathering     bool   // some of them came since the last tick
 	urgentThrough uint64 // entries up to this index are applied as soon as they commit
 	rebuild       *rebuild
 	interrupt     context.CancelFunc // cancels the current Machine's Apply
@@ -150,8 +156,7 @@ func (g *Group) Propose(term uint64, command []byte) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	defer g.applyUrgently()
-	return g.propose(term, raftpb.EntryNormal, command, atOnce)
+	return g.proposeUrgently(term, raftpb.EntryNormal, command)
 }
 
 // Backlogged reports whether too much is waiting to be applied by this replica, or to reach this node's
@@ -164,19 +169,6 @@ func (g *Group) Backlogged() bool {
 }
 
 // The methods below need g.mu.
-
-func (g *Group) propose(term uint64, kind raftpb.EntryType, data []byte, urgency urgency) error {
-	if g.role != raft.StateLeader || g.state.Term != term {
-		return ErrNotLeader
-	}
-	if g.input.propose(g.node, g.host.self, kind, data) != nil {
-		return ErrNotLeader // a leadership transfer is under way
-	}
-	g.proposing = urgency
-	g.advance()
-	g.proposing = atOnce
-	return nil
-}
 
 // start runs Raft on what the log and the store hold.
 func (g *Group) start() {
@@ -223,7 +215,11 @@ func (g *Group) halt(next phase) {
 
 func (g *Group) enterPhase(next phase) {
 	g.phase = next
-	g.hosted.Store(next != dormant)
+	if was := g.hosted.Swap(next != dormant); was && next == dormant {
+		g.host.hosted.Add(-1)
+	} else if !was && next != dormant {
+		g.host.hosted.Add(1)
+	}
 	was := g.counted
 	g.counted = next != dormant || !g.applied.blank()
 	if was && !g.counted {
@@ -256,7 +252,7 @@ func (g *Group) tick(now int64) {
 	}
 	g.checkLeader()
 	g.advance()
-	g.tickBatch()
+	g.tickBatch(now)
 	g.tickCallbacks()
 	g.leadership.reconcile(now)
 	g.outOfSpace.Store(g.role == raft.StateLeader && g.leadership.lacksSpace(now))
@@ -268,7 +264,7 @@ func (g *Group) deliver(from base.NodeID, m *message) {
 	if g.phase == dormant && m.isFromLeader() && !g.hasLeft() {
 		g.beginRecovery(true, 0)
 	}
-	if g.phase != running || !g.admits(from, m) {
+	if g.phase != running || g.host.shuns(from) || !g.admits(from, m) {
 		return
 	}
 	switch {
@@ -284,6 +280,7 @@ func (g *Group) deliver(from base.NodeID, m *message) {
 			m.entries = m.entries[:n]
 		}
 	case m.kind == raftpb.MsgPreVote:
+		g.unquiesce()
 		if g.contests(from, m) {
 			return
 		}
@@ -296,6 +293,9 @@ func (g *Group) deliver(from base.NodeID, m *message) {
 	g.probing = m.kind == raftpb.MsgHeartbeatResp
 	g.advance()
 	g.probing = false
+	if m.kind == raftpb.MsgHeartbeat {
+		g.followQuiescence(from, m)
+	}
 }
 
 // unappliedBytes measures the entries that are committed but not applied.
@@ -305,6 +305,7 @@ func (g *Group) unappliedBytes() int64 {
 
 // advance handles Raft's Ready structs until there are none. The caller calls Host.flush later.
 func (g *Group) advance() {
+	g.quiescence.skipUntil.Store(0)
 	for g.phase == running {
 		g.releaseHeld()
 		if !g.node.HasReady() {
@@ -321,10 +322,7 @@ func (g *Group) advance() {
 			case kind == raftpb.MsgStorageAppend:
 				g.persist(m)
 			case kind == raftpb.MsgStorageApply:
-				g.committed = append(g.committed, m.GetEntries()...)
-				if g.batchIsDue() {
-					signal(g.wake)
-				}
+				g.gather(m.GetEntries())
 			case kind == raftpb.MsgSnap:
 				g.startSnapshot(base.NodeID(m.GetTo()), m.GetTerm())
 			default:
@@ -348,6 +346,7 @@ func (g *Group) noteRole(s *raft.SoftState) {
 		signal(g.wake)
 	}
 	g.role = s.RaftState
+	g.unquiesce()
 	g.election.noteChange()
 }
 
@@ -407,17 +406,19 @@ func supersedes(later, m *raftpb.Message) bool {
 func (g *Group) send(raw *raftpb.Message) {
 	m, urgency := newMessage(g.shard, raw), atOnce
 	switch {
-	case m.isVoteRequest() && g.refusesLog(m.logEnd()):
+	case m.isVoteRequest() && g.refusesLog(m.logEnd()), g.host.shuns(base.NodeID(raw.GetTo())):
 		return
 	case removesTooEarly(base.NodeID(raw.GetTo()), g.raftMembers(), &m):
 		return
 	case m.kind == raftpb.MsgHeartbeat:
 		urgency = byTick // the tick that made it sends them all when it ends
+		m.pause = max(g.quiescence.until-g.host.ticks.Load(), 0)
 	case m.kind == raftpb.MsgHeartbeatResp:
 		m.able, m.full, m.load, urgency = g.ableToLead(), g.host.config.Full(), g.host.advertisedLoad(), byTick
 		m.stopping = g.host.stopping.Load()
 	case m.kind == raftpb.MsgTimeoutNow:
 		m.forLoad = g.leadership.lastTransferForLoad
+	case m.kind == raftpb.MsgApp && m.commit == g.leadership.awaitedIndex:
 	case m.kind == raftpb.MsgApp && len(m.entries) == 0 && m.index >= g.logEnd().index:
 		// The next append or heartbeat carries the commit index too. So this empty append is needed only
 		// as a probe for lost entries.
@@ -425,8 +426,6 @@ func (g *Group) send(raw *raftpb.Message) {
 		if !g.probing {
 			return
 		}
-	case m.kind == raftpb.MsgApp:
-		urgency = g.proposing
 	case isAck(raw):
 		if g.lastAck == (ack{m.term, m.index}) {
 			urgency = byTick

@@ -140,5 +140,5 @@ func (h *Host) Condition() (voting bool, broken []base.ShardID) {
 func (g *Group) ableToLead() bool {
 	h := g.host
 	return h.ticks.Load()-h.lastFit.Load() <= 1 && !h.Starting() && g.machine != nil && !g.awaitsData.Load() &&
-		g.recovered() && g.unappliedBytes() <= h.maxApplyBytes()
+		g.recovered() && g.unappliedBytes() <= h.maxApplyBytes() && (h.config.Declines == nil || !h.config.Declines(g.shard))
 }

@@ -16,6 +16,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/ticker"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica/loadbalance"
 	"ledgerline/internal/kv/replica/snapstream"
 	"ledgerline/internal/net/transport"
@@ -72,9 +73,13 @@ type Config struct {
 
 	// NewMachine makes a group's Machine from what the store holds.
 	NewMachine func(*Group) (Machine, error)
+	// Version returns the cluster version, without blocking.
+	Version func() wire.Version
 	// Fit reports, without blocking, whether this node can serve. While it cannot, it transfers its
 	// leaderships to peers that can.
 	Fit func() bool
+	// Declines, if set, reports without blocking whether a fit node should not be handed one shard's leadership yet.
+	Declines func(base.ShardID) bool
 	// Full reports, without blocking, whether the disk is down to its reserve.
 	// That too makes the node unfit.
 	Full func() bool
@@ -83,9 +88,14 @@ type Config struct {
 	// TrustDisk means that the operator accepts the loss of whatever this disk lacks. Replicas then wait
 	// only briefly for a recovery quorum.
 	TrustDisk bool
+	// Shun has the node shun peers that stay silent: see shun.go.
+	Shun bool
 	// AnnounceLoss, if set, must succeed before TrustDisk, or a node's removal, lets a replica go on without
 	// writes that its shard may have acknowledged. It must need no shard.
 	AnnounceLoss func(context.Context) error
+	// PeersRestarted, if set, is told of a shard whose other replicas are recovering together, before they
+	// get this one's response. They may all be on old disks. It must not block.
+	PeersRestarted func(base.ShardID)
 	// ForgetBuilt, if set, deletes a shard's VoterRecord.Built. It tries only once.
 	ForgetBuilt func(context.Context, base.ShardID) error
 	// MaxLogBytes is the size at which the log is truncated; 0 for the default.
@@ -106,13 +116,19 @@ type Host struct {
 	groups atomic.Pointer[[]*Group] // by shard, or nil; copied on write
 	peers  *peerSet
 
+	shunning atomic.Pointer[shunning]
+
+	proposers     groupList
 	callbacks     callbackQueue
 	commitLatency commitLatency
+	logProgress   broadcast // a write has ended, or a tick has passed
 
 	leaderChanges atomic.Int64 // how often a replica has gained or lost leadership
 	advertised    atomic.Pointer[loadbalance.Load]
 
 	ticks      atomic.Int64  // since the start
+	hosted     atomic.Int64  // how many groups are not dormant
+	quiescent  atomic.Int64  // see Quiescent
 	lastFit    atomic.Int64  // the last tick at which the node was fit
 	stopping   atomic.Bool   // Resign has been called
 	stalled    atomic.Bool   // its disk is slow or hung
@@ -155,6 +171,7 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 		peers:       newPeerSet(config.Transport),
 	}
 	h.groups.Store(new([]*Group))
+	h.shunning.Store(new(shunning))
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	if err := h.boot(ctx); err != nil {
 		h.stop()
@@ -165,7 +182,9 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	}
 	batches.Handle(config.Transport, h.receive)
 	snapshots.Handle(config.Transport, h.receiveSnapshot)
+	vouchMethod.Handle(config.Transport, h.serveVouch)
 	h.flush()
+	h.spawn(h.keepShunning)
 	h.spawn(h.keepTicking)
 	h.spawn(h.keepCheckingLeaders)
 	h.spawn(h.keepReclaiming)
@@ -212,14 +231,6 @@ func (h *Host) Group(shard base.ShardID) *Group {
 		return g
 	}
 	return nil
-}
-
-// IsSoleVoter reports whether this node is the only voter of some shard.
-func (h *Host) IsSoleVoter() (sole bool) {
-	h.eachGroup(func(g *Group) {
-		sole = sole || g.phase == running && slices.Equal(g.applied.voters, []base.NodeID{h.self})
-	})
-	return sole
 }
 
 // find returns a shard's group, which may be dormant, or nil.
@@ -298,6 +309,7 @@ func (h *Host) spawn(task func()) {
 func (h *Host) keepTicking() {
 	stalls, slow := stallDetector{end: h.log.End()}, false
 	for range ticker.Every(h.ctx, tickInterval) {
+		h.logProgress.notify()
 		if fault.On("replica.frozen") {
 			continue
 		}
@@ -305,17 +317,16 @@ func (h *Host) keepTicking() {
 		h.stalled.Store(!stalls.keepsUp(h.log.Synced(), h.log.End(), now))
 		h.comparePeers(&stalls, now)
 		slow = h.config.Transport.Slow() || slow && now < stalls.bulkUntil // nobody is judged during a bulk load
-		if !h.stalled.Load() && h.config.Fit() && !h.config.Full() && !slow {
+		if slow {                                                          // that verdict has taken seconds already
+			h.lastFit.Store(min(h.lastFit.Load(), now-steadyTicks))
+		} else if !h.stalled.Load() && h.config.Fit() && !h.config.Full() {
 			h.lastFit.Store(now)
 		}
 		h.foundShards()
-		delayed := h.config.Transport.MidFrame()
-		h.eachGroup(func(g *Group) {
-			g.assumeHeartbeats(delayed)
-			g.tick(now)
-		})
+		h.proposeQueued()
+		h.tickGroups(now)
 		h.callbacks.deliver()
-		h.peers.flush(byTick)
+		h.peers.tick(now)
 		if h.log.Size() > h.config.MaxLogBytes {
 			signal(h.logFull)
 		}
@@ -330,6 +341,7 @@ func (h *Host) backlogged(unapplied int64) bool {
 
 // onLogSynced releases the messages that waited for a batch of the log to become durable.
 func (h *Host) onLogSynced(groups []raftlog.GroupID) {
+	h.logProgress.notify()
 	for _, id := range groups {
 		g := h.find(base.ShardID(id))
 		if g == nil { // the log of a shard that is gone was dropped at the start
@@ -339,7 +351,15 @@ func (h *Host) onLogSynced(groups []raftlog.GroupID) {
 		g.advance()
 		g.mu.Unlock()
 	}
-	h.peers.flush(bySync)
+	if h.log.Delay() == 0 { // so that the next write's entries share a frame with these acknowledgements
+		h.proposeQueued()
+	}
+	h.flush()
+}
+
+// beforeLogWrite adds the queued commands to the log's open batch, and sends them.
+func (h *Host) beforeLogWrite() {
+	h.proposeQueued()
 	h.flush()
 }
 
@@ -370,6 +390,9 @@ func (h *Host) receive(from base.NodeID, b *batch) {
 		p.ackedAt.Store(h.ticks.Load())
 	}
 	p.receive(b, h.dispatch)
+	if h.writeIsSlow() {
+		h.proposeQueued()
+	}
 	h.flush()
 }
 
@@ -380,7 +403,10 @@ func (h *Host) dispatch(from base.NodeID, b *batch) {
 		h.withGroup(b.messages[i].shard, func(g *Group) { g.deliver(from, &b.messages[i]) })
 	}
 	for _, q := range b.requests {
-		h.withGroup(q.shard, func(g *Group) { g.respond(from, q) })
+		h.withGroup(q.shard, func(g *Group) {
+			g.unquiesce()
+			g.respond(from, q)
+		})
 	}
 	for _, r := range b.responses {
 		h.withGroup(r.shard, func(g *Group) { g.handleResponse(from, r) })
@@ -391,5 +417,5 @@ func (h *Host) dispatch(from base.NodeID, b *batch) {
 // caller must hold no group's lock.
 func (h *Host) flush() {
 	h.callbacks.deliver()
-	h.peers.flush(atOnce)
+	h.peers.flush()
 }

@@ -40,6 +40,11 @@ type leadership struct {
 	installed           base.NodeID            // the last node to install a snapshot since the last membership change
 	snapshots           int                    // started for learners since the last membership change
 	progressAt          int64                  // the last tick at which no learner was stalled
+
+	accepting    bool     // Raft has taken a proposal, and no transfer has begun since
+	queued       [][]byte // see proposals.go
+	notableIndex uint64   // of the last command that must be applied with a checkpoint
+	awaitedIndex uint64   // of the last command of whose commit the followers are told at once
 }
 
 // A followerStatus summarizes a member's heartbeat responses.
@@ -91,8 +96,7 @@ func (l *leadership) reconcile(now int64) {
 	if (g.failure.broken || g.awaitsData.Load() && !g.leading()) && g.role == raft.StateLeader && now >= l.nextTransfer {
 		if to := l.firstAble(g.raftMembers().voters, now); to != 0 { // its Machine does not lead, so it has no lease to give up first
 			l.nextTransfer = now + transferTicks
-			g.node.TransferLeader(uint64(to))
-			g.advance()
+			g.transferLeader(to)
 		}
 	}
 	if !g.leading() {
@@ -106,6 +110,7 @@ func (l *leadership) reconcile(now int64) {
 			if !l.record.written || kind == raftpb.ConfChangeAddNode && !slices.Contains(l.record.Nodes, node) {
 				invariant.Violated("shard %d proposes %v of node %d ahead of its voter record %+v", g.shard, kind, node, *l.record)
 			}
+			g.proposeQueued()
 			if g.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node))}) == nil {
 				g.advance()
 				l.changeIndex, l.installed, l.snapshots = g.logEnd().index, 0, 0
@@ -238,8 +243,7 @@ func (l *leadership) transferTo(to base.NodeID, now int64) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if g.role == raft.StateLeader && g.state.Term == term {
-			g.node.TransferLeader(uint64(to))
-			g.advance()
+			g.transferLeader(to)
 		}
 	})
 }

@@ -77,6 +77,8 @@ type ledger struct {
 	count atomic.Int64
 	stall sync.RWMutex // while a test holds it, Apply waits
 
+	unstored [][]byte // the commands since the last checkpoint
+
 	closing atomic.Pointer[func()] // is called when it closes
 
 	mu      sync.Mutex
@@ -116,21 +118,20 @@ func (l *ledger) record(command []byte) {
 	}
 }
 
-func (l *ledger) Apply(_ context.Context, commands [][]byte, batch *pebble.Batch) error {
+func (l *ledger) Apply(_ context.Context, commands [][]byte, checkpoint *pebble.Batch) error {
 	l.stall.RLock()
 	defer l.stall.RUnlock()
 	if l.h.damaged.Load() == uint32(l.at.node) {
 		return errDamaged
 	}
 	for _, command := range commands {
-		key := store.RecordKey(l.at.shard, 'c', binary.BigEndian.AppendUint64(nil, uint64(l.count.Load())))
-		if err := batch.Set(key, command, nil); err != nil {
-			return err
-		}
 		l.record(command)
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
+	l.unstored = append(l.unstored, commands...)
+	if checkpoint != nil {
+		if err := l.store(checkpoint); err != nil {
+			return err
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -142,6 +143,18 @@ func (l *ledger) Apply(_ context.Context, commands [][]byte, batch *pebble.Batch
 		}
 	}
 	return nil
+}
+
+func (l *ledger) store(checkpoint *pebble.Batch) error {
+	first := int(l.count.Load()) - len(l.unstored)
+	for i, command := range l.unstored {
+		key := store.RecordKey(l.at.shard, 'c', binary.BigEndian.AppendUint64(nil, uint64(first+i)))
+		if err := checkpoint.Set(key, command, nil); err != nil {
+			return err
+		}
+	}
+	l.unstored = nil
+	return checkpoint.Commit(pebble.NoSync)
 }
 
 func (l *ledger) Lead(term uint64) {

@@ -127,7 +127,24 @@ func (h *Host) Revive(shard base.ShardID) {
 		g.revived = true
 		if g.phase == dormant {
 			g.beginRecovery(g.applied.blank(), h.trustTicks())
+		} else if g.phase == running {
+			g.dropRemovedVoters()
 		}
+	})
+}
+
+// dropRemovedVoters lets a revived parent elect a leader though most of its voters have been removed. Those
+// can elect nobody, and the loss of what only they had has been announced. It needs g.mu.
+func (g *Group) dropRemovedVoters() {
+	left := slices.DeleteFunc(slices.Clone(g.applied.voters), g.host.config.Placement.Removed)
+	mayBeOutdated := g.Leader() != 0 || g.applied.index < g.state.Commit || g.recovery.isBelowMinLog(g.logEnd())
+	if mayBeOutdated || !slices.Contains(left, g.host.self) || len(left) > len(g.applied.voters)/2 {
+		return
+	}
+	g.startRebuild(func() error { return nil }, func() {
+		g.applied.voters = left
+		g.alignLog()
+		g.start()
 	})
 }
 

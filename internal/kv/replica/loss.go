@@ -91,3 +91,21 @@ func (h *Host) announceLoss() {
 	}
 	h.announced.Store(true)
 }
+
+// An asker is a peer that has asked for a recovery response.
+type asker struct {
+	node   base.NodeID
+	commit uint64 // this replica's commit index then
+}
+
+// noteAsker notices when two peers recover with no commit in between. One that recovers alone learns what it
+// has lost from the other. It needs g.mu.
+func (g *Group) noteAsker(from base.NodeID) {
+	last := &g.lastAsker
+	if last.node == 0 || last.commit != g.state.Commit {
+		*last = asker{node: from, commit: g.state.Commit}
+	} else if tell := g.host.config.PeersRestarted; last.node != from && tell != nil {
+		last.node = from
+		tell(g.shard)
+	}
+}

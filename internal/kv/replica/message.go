@@ -51,6 +51,7 @@ type message struct {
 	stopping   bool             // in MsgHeartbeatResp: the sender is stopping; elsewhere sent by version 2, and ignored
 	forLoad    bool             // in MsgTimeoutNow: this is a load-based transfer
 	load       loadbalance.Load // in MsgHeartbeatResp: the sender's load
+	pause      int64            // in MsgHeartbeat: the ticks until the next, if the group quiesces; new in wire.V6
 	context    []byte
 	entries    []*raftpb.Entry // from index+1 on
 
@@ -68,20 +69,27 @@ func newMessage(shard base.ShardID, m *raftpb.Message) message {
 // otherwise be allocated for every entry. Raft keeps none of these messages, and copies a proposed entry.
 type raftInput struct {
 	message  raftpb.Message
-	entry    raftpb.Entry
-	entries  [1]*raftpb.Entry
+	entries  []*raftpb.Entry
 	kind     raftpb.EntryType
 	proposer uint64
 }
 
 var proposalType = raftpb.MsgProp.Enum()
 
-func (in *raftInput) propose(node *raft.RawNode, self base.NodeID, kind raftpb.EntryType, data []byte) error {
-	in.proposer, in.kind, in.entries[0] = uint64(self), kind, &in.entry
-	in.entry = raftpb.Entry{Type: &in.kind, Data: data}
-	in.message = raftpb.Message{Type: proposalType, From: &in.proposer, Entries: in.entries[:]}
+func (in *raftInput) propose(node *raft.RawNode, self base.NodeID, kind raftpb.EntryType, commands ...[]byte) error {
+	for len(in.entries) < len(commands) {
+		in.entries = append(in.entries, &raftpb.Entry{Type: &in.kind})
+	}
+	entries := in.entries[:len(commands)]
+	for i, e := range entries {
+		e.Data = commands[i]
+	}
+	in.proposer, in.kind = uint64(self), kind
+	in.message = raftpb.Message{Type: proposalType, From: &in.proposer, Entries: entries}
 	err := node.Step(&in.message)
-	in.entry.Data = nil
+	for _, e := range entries {
+		e.Data = nil
+	}
 	return err
 }
 
@@ -124,6 +132,10 @@ func (m *message) Wire(c *wire.Codec) {
 	switch m.kind {
 	case raftpb.MsgTimeoutNow:
 		c.Bool(&m.forLoad)
+	case raftpb.MsgHeartbeat:
+		if c.Since(wire.V6, m.pause != 0) {
+			wire.Int(c, &m.pause)
+		}
 	case raftpb.MsgHeartbeatResp:
 		m.load.Wire(c)
 	}

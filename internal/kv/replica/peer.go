@@ -22,7 +22,6 @@ type urgency int
 
 const (
 	atOnce urgency = iota // at the next flush
-	bySync                // when the log's current write ends
 	byTick
 )
 
@@ -35,10 +34,11 @@ type peer struct {
 	startEpoch, number uint64       // of the latest batch received
 	heardAt            atomic.Int64 // the tick at which that came
 	ackedAt            atomic.Int64 // the last tick at which it acknowledged entries, of any group
+	quiescentUntil     atomic.Int64 // no group that it shares is quiescent after this tick
 
 	sending sync.Mutex
 	outbox  batch
-	holds   [byTick]atomic.Bool // by urgency: whether outbox has such a message
+	urgent  atomic.Bool // outbox has a message that is to be sent atOnce
 }
 
 // A peerSet batches this node's messages to other nodes, with one outbox for each.
@@ -79,31 +79,42 @@ func (s *peerSet) find(id base.NodeID) *peer {
 	return nil
 }
 
-// flush sends the outboxes that hold a message of the given urgency. With byTick it sends all.
-func (s *peerSet) flush(due urgency) {
+// flush sends the outboxes that hold an urgent message.
+func (s *peerSet) flush() {
 	for _, p := range *s.list.Load() {
-		if due == byTick || p.holds[due].Load() {
-			p.sending.Lock()
-			p.send()
-			p.sending.Unlock()
+		if p.urgent.Load() {
+			p.flush(false)
 		}
+	}
+}
+
+// tick sends all outboxes. The peer of a quiescent group is sent even an empty one, and for a while longer than
+// it expects that.
+func (s *peerSet) tick(now int64) {
+	for _, p := range *s.list.Load() {
+		until := p.quiescentUntil.Load()
+		p.flush(until != 0 && now <= until+silentTicks)
+	}
+}
+
+func (p *peer) flush(evenEmpty bool) {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	if b := &p.outbox; evenEmpty || len(b.messages)+len(b.requests)+len(b.responses) > 0 {
+		p.send()
 	}
 }
 
 // send empties the outbox. The caller holds p.sending, which keeps the order.
 func (p *peer) send() {
 	b := &p.outbox
-	if len(b.messages)+len(b.requests)+len(b.responses) == 0 {
-		return
-	}
 	b.startEpoch, b.number = p.set.startEpoch, b.number+1
 	if !fault.On("replica.frozen") {
 		batches.Send(p.set.transport, p.id, b)
 	}
 	clear(b.messages)
 	*b = batch{number: b.number, messages: b.messages[:0]}
-	p.holds[atOnce].Store(false)
-	p.holds[bySync].Store(false)
+	p.urgent.Store(false)
 }
 
 func (p *peer) queue(m message, urgency urgency) {
@@ -119,8 +130,8 @@ func (p *peer) queue(m message, urgency urgency) {
 	for _, e := range m.entries {
 		p.outbox.bytes += len(e.GetData())
 	}
-	if urgency < byTick {
-		p.holds[urgency].Store(true)
+	if urgency == atOnce {
+		p.urgent.Store(true)
 	}
 	if p.outbox.bytes > maxMessageBytes {
 		p.send()
@@ -149,7 +160,7 @@ func (p *peer) post(add func(*batch)) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
 	add(&p.outbox)
-	p.holds[atOnce].Store(true)
+	p.urgent.Store(true)
 }
 
 // receive passes a batch to handle, unless a later batch from the peer has arrived already.

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
 	"ledgerline/internal/base"
 )
 
@@ -14,7 +17,7 @@ const maxUsefulSnapshots = 3
 // CatchUpProgress is a leader's report to the balancer on a replica move.
 type CatchUpProgress struct {
 	// Settled says that the members are exactly the nodes asked about, that all are voters, that no
-	// membership change is under way, and that the voter record agrees.
+	// membership change is under way, that a majority of them has stored the last, and that the voter record agrees.
 	Settled bool
 	// Stalled is how long a learner has failed to catch up. Time spent sending it a snapshot does not
 	// count, because a large shard may take arbitrarily long. Nor does time in which it has caught up, and
@@ -35,11 +38,23 @@ func (h *Host) CatchUpProgress(shard base.ShardID, nodes []base.NodeID) (progres
 	case !g.leading() || g.applied.index < g.leadership.changeIndex:
 	case len(g.applied.learners) == 0:
 		voters := union(g.applied.voters)
-		progress.Settled = slices.Equal(voters, union(nodes)) && slices.Equal(voters, g.leadership.record.Nodes)
+		progress.Settled = slices.Equal(voters, union(nodes)) && slices.Equal(voters, g.leadership.record.Nodes) && g.appliedIsReplicated()
 	case slices.Contains(nodes, g.applied.learners[0]):
 		progress.Stalled = time.Duration(h.ticks.Load()-g.leadership.progressAt) * tickInterval
 	}
 	return progress
+}
+
+// appliedIsReplicated reports whether most of the present voters have stored the entries that the leader has applied.
+// The voters before a change commit it, so a sole voter has the only copy of a second one's promotion at first.
+func (g *Group) appliedIsReplicated() bool {
+	stored := 0
+	g.node.WithProgress(func(_ uint64, kind raft.ProgressType, p tracker.Progress) {
+		if kind == raft.ProgressTypePeer && p.Match >= g.applied.index {
+			stored++
+		}
+	})
+	return stored > len(g.applied.voters)/2
 }
 
 // noteLearnerProgress is called at each tick of a leader.

@@ -23,6 +23,10 @@ import (
 // count as a disk failure. One node of that majority may therefore have an old disk as well, so only
 // peers that have finished their own recovery count.
 //
+// A replica need not hear from a peer that its node has excused (see shun.go), if all the rest are running. One
+// that has crashed too may have lost an entry which it had not synced, and which the other two had committed.
+// One that has itself started by an excuse counts as running only once it has caught up.
+//
 // quorum_model_test.go checks this against every history of a small group.
 type recoveryQuorum struct {
 	self      base.NodeID
@@ -30,6 +34,7 @@ type recoveryQuorum struct {
 	voters    []base.NodeID // by the voter record, as read since the recovery began
 	responses map[base.NodeID]recoveryResponse
 	removed   func(base.NodeID) bool
+	excused   func() base.NodeID // 0 for none
 }
 
 // accepts reports whether a response may be added to the others.
@@ -53,10 +58,15 @@ func (q recoveryQuorum) awaited() (missing []base.NodeID) {
 			missing = append(missing, node)
 		}
 	}
-	if !named && intact > len(q.voters)/2 {
+	if !named && intact > len(q.voters)/2 || named && q.isExcused(missing) {
 		return nil
 	}
 	return missing
+}
+
+func (q recoveryQuorum) isExcused(missing []base.NodeID) bool {
+	inDoubt := func(node base.NodeID) bool { return q.responses[node].recovering || q.removed(node) }
+	return len(missing) == 1 && missing[0] == q.excused() && len(q.voters) >= 3 && !slices.ContainsFunc(q.voters, inDoubt)
 }
 
 // removedHolders returns the nodes that an operator has removed, and that may have had the only other copy

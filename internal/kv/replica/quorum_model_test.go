@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // The model is of one Raft group and its voter record. Each node has a log and a term
@@ -24,6 +25,9 @@ import (
 // the disk, so this covers every old copy too. A node that the record does not name may
 // have been erased, so for such a node any one peer has an old disk as well. An election
 // is one step, and so are a recovery's read of the record and its responses.
+//
+// One node may shun another, and excuse it at any time after its third voter has vouched. What the two
+// had stored for each other before still counts toward a commit.
 
 const (
 	modelNodes   = 4
@@ -91,17 +95,49 @@ type history struct {
 
 	entries, elections uint8 // so far
 	written, crashed   bool
+
+	shun modelShun
 }
+
+type modelShun struct {
+	by, peer, third    nodeSet // one node each
+	term, end, endTerm uint8   // of the first, when it began
+	excused            bool
+}
+
+func (s *history) separates(a, b int) bool { return only(a)|only(b) == s.shun.by|s.shun.peer }
+
+// shun has a node take its next step toward excusing a peer.
+func (m groupModel) shun(s history, node int, visit func(string, history)) {
+	n := &s.nodes[node]
+	if others := n.voters() &^ only(node); s.shun.by == 0 && n.voters().size() == 3 && others.size() == 2 {
+		for _, id := range listOf[others] {
+			peer := only(int(id) - 1)
+			s.shun = modelShun{only(node), peer, others &^ peer, n.term, n.end, n.log[n.end].term, false}
+			visit("a node shuns a peer", s)
+		}
+	} else if was := s.shun; was.by.has(node) && !was.excused {
+		third := &s.nodes[listOf[was.third][0]-1]
+		asked := logState{term: uint64(was.term), end: entryID{uint64(was.end), uint64(was.endTerm)}}
+		if m.noVouching || (logState{term: uint64(third.term), end: third.id(third.end)}).covers(asked) {
+			s.shun = modelShun{by: was.by, peer: was.peer, excused: true}
+			visit(excusal, s)
+		}
+	}
+}
+
+const excusal = "a node excuses a peer"
 
 type groupModel struct {
 	founders           nodeSet
 	fewest, most       int // voters
 	entries, elections uint8
+	shuns              bool
 
 	// The parts of the rule to do without.
 	noRecord, noBarrier, noVersion, noOwnWrite bool
 	earlyPromotion, wholeLogs, earlyRemoval    bool
-	anyResponse                                bool
+	anyResponse, noVouching, noDropping        bool
 }
 
 func (m groupModel) explore() modelcheck.Result {
@@ -120,6 +156,9 @@ func (m groupModel) Next(s history, visit func(string, history)) {
 		if n.pending != 0 && n.commit >= n.barrier {
 			m.land(s, node, visit)
 		}
+		if m.shuns {
+			m.shun(s, node, visit)
+		}
 		if n.quorum == 0 {
 			m.elect(s, node, visit)
 			continue
@@ -127,6 +166,9 @@ func (m groupModel) Next(s history, visit func(string, history)) {
 		s.commit(node, visit)
 		if next := s; n.quorum != n.voters() {
 			next.nodes[node].quorum = n.voters()
+			if m.shuns && !n.voters().has(node) { // only shunning relies on Raft's StepDownOnRemoval
+				next.nodes[node].stepDown(n.term)
+			}
 			visit("the leader applies a change", next)
 		}
 		if next := s; n.end > n.commit && !s.crashed && m.elections > 0 {
@@ -211,7 +253,8 @@ func (m groupModel) propose(s history, leader int, voters nodeSet, event string,
 	n.log[n.end] = modelEntry{n.term, voters}
 	var able nodeSet
 	for node := range modelNodes {
-		if members.has(node) && node != leader && s.nodes[node].term <= n.term && !m.drops(n, node) && !m.withholds(n, node) {
+		if members.has(node) && node != leader && s.nodes[node].term <= n.term && !m.drops(n, node) && !m.withholds(n, node) &&
+			(m.noDropping || !s.separates(leader, node)) {
 			able |= only(node)
 		}
 	}
@@ -288,11 +331,11 @@ func (s history) commit(leader int, visit func(string, history)) {
 	}
 }
 
-// supporters returns the nodes that would vote for a candidate, by its log.
+// supporters returns the nodes that would hear a candidate, and vote for it by its log.
 func (s *history) supporters(candidate int) (nodes nodeSet) {
 	c := &s.nodes[candidate]
 	for node := range modelNodes {
-		if n := &s.nodes[node]; !c.id(c.end).before(n.id(n.end)) {
+		if n := &s.nodes[node]; !c.id(c.end).before(n.id(n.end)) && !s.separates(candidate, node) {
 			nodes |= only(node)
 		}
 	}
@@ -338,6 +381,12 @@ func (m groupModel) Broken(s history) string {
 	var removed nodeSet
 	q := recoveryQuorum{voters: listOf[s.record], responses: map[base.NodeID]recoveryResponse{}}
 	q.removed = func(id base.NodeID) bool { return removed.has(int(id) - 1) }
+	q.excused = func() base.NodeID {
+		if !s.shun.excused || !s.shun.by.has(int(q.self)-1) {
+			return 0
+		}
+		return listOf[s.shun.peer][0]
+	}
 	// An operator may remove the nodes that are outside a group of full size.
 	removals := []nodeSet{0}
 	if outside := s.record &^ s.committed.voters; outside != 0 && s.committed.voters.size() >= 3 {
@@ -413,19 +462,24 @@ func (s *history) reaches(minLog entryID) bool {
 }
 
 var (
-	oneMove   = groupModel{founders: 0b111, fewest: 3, most: 4, entries: 5, elections: 1}
-	twoMoves  = groupModel{founders: 0b111, fewest: 3, most: 4, entries: 7}
-	growing   = groupModel{founders: 0b1, fewest: 3, most: 3, entries: 6, elections: 1}
-	shrinking = groupModel{founders: 0b111, fewest: 2, most: 2, entries: 5, elections: 1}
+	oneMove         = groupModel{founders: 0b111, fewest: 3, most: 4, entries: 5, elections: 1}
+	twoMoves        = groupModel{founders: 0b111, fewest: 3, most: 4, entries: 7}
+	growing         = groupModel{founders: 0b1, fewest: 3, most: 3, entries: 6, elections: 1}
+	shunningAlone   = groupModel{founders: 0b111, fewest: 3, most: 3, entries: 3, elections: 2, shuns: true}
+	shunningInAMove = groupModel{founders: 0b111, fewest: 3, most: 4, entries: 4, shuns: true}
+	shrinking       = groupModel{founders: 0b111, fewest: 2, most: 2, entries: 5, elections: 1}
 )
 
 func TestOneLostDiskIsSafeWhileTheVotersChange(t *testing.T) {
+	tier.Long(t)
 	const lateWrite, lostEntry = "a deposed leader's write lands", "the leader crashes and loses an entry"
 	for name, c := range map[string]struct {
 		groupModel
 		events []string
 	}{
 		"a move and an election":   {oneMove, []string{"a promotion", "a removal", lateWrite, lostEntry}},
+		"shunning and elections":   {shunningAlone, []string{excusal, lostEntry}},
+		"shunning and a move":      {shunningInAMove, []string{excusal, "a removal"}},
 		"two moves":                {twoMoves, []string{"a promotion", "a removal"}},
 		"from one voter to three":  {growing, []string{"a promotion", lateWrite, lostEntry}},
 		"from three voters to two": {shrinking, []string{"a removal", lateWrite, lostEntry}},
@@ -438,12 +492,15 @@ func TestOneLostDiskIsSafeWhileTheVotersChange(t *testing.T) {
 }
 
 func TestEachPartOfTheVoterRuleIsNeeded(t *testing.T) {
+	tier.Long(t)
 	for name, c := range map[string]struct {
 		groupModel
 		without func(*groupModel)
 		broken  string
 	}{
 		"the record before the change":       {oneMove, func(m *groupModel) { m.noRecord = true }, candidateUnheard},
+		"the third voter's word":             {shunningAlone, func(m *groupModel) { m.noVouching = true }, termTooLow},
+		"dropping a shunned peer's messages": {shunningAlone, func(m *groupModel) { m.noDropping = true }, minLogTooLow},
 		"the barrier":                        {oneMove, func(m *groupModel) { m.noBarrier = true }, candidateUnheard},
 		"the record's version":               {oneMove, func(m *groupModel) { m.noVersion = true }, candidateUnheard},
 		"the leader's own write":             {oneMove, func(m *groupModel) { m.noOwnWrite = true }, candidateUnheard},

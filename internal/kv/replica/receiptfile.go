@@ -54,6 +54,10 @@ func readReceiptFile(fs vfs.FS, dir string) (*receiptFile, map[base.ShardID]entr
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		slog.Error("this node's receipts cannot be read", "error", err)
 	}
+	if len(f.slots) > 0 { // they may be only in the kernel's cache: see disk.Rewrite
+		f.next, f.to = make(chan struct{}), len(f.slots)
+		signal(f.due)
+	}
 	stored := map[base.ShardID]entryID{}
 	for shard := range base.ShardID(len(f.slots) / slotLen) {
 		if entry := decodeSlot(f.slots[int(shard)*slotLen:]); entry != (entryID{}) {
@@ -113,7 +117,7 @@ func (f *receiptFile) await(ctx context.Context) {
 	}
 }
 
-// keepWriting runs until ctx ends. A write that fails is logged, since its commits stand anyway.
+// keepWriting runs until ctx ends. A write that finds no space is logged, since its commits stand anyway.
 func (f *receiptFile) keepWriting(ctx context.Context) {
 	var file vfs.File
 	for failed := false; ; {

@@ -53,11 +53,11 @@ func (h *Host) keepReclaiming() {
 }
 
 func (h *Host) reclaim() (err error) {
-	// What was applied before the flush began is on disk when it ends.
+	// What was in a checkpoint before the flush began is on disk when it ends.
 	flushed := map[*Group]uint64{}
 	var unapplied int64
 	h.eachGroup(func(g *Group) {
-		flushed[g] = g.applied.index
+		flushed[g] = g.applied.index - g.unrecorded
 		g.log.RecordCommit(g.state)
 		unapplied += g.log.BytesAfter(g.applied.index)
 	})

@@ -53,6 +53,8 @@ type recovery struct {
 	minLog     entryID // the replica supports no candidate whose log ends before this
 	built      entryID // nor before this: see built.go
 
+	excusedAtStart base.NodeID // when Raft started; 0 for none
+
 	lacksReceipts bool // see hasLateReceipts
 	receiptsRound int  // the Witness's round that it waits for, or 0
 
@@ -99,6 +101,12 @@ func (r *recoveryResponse) Wire(c *wire.Codec) {
 
 // isBelowMinLog reports whether a log that ends at the given entry is behind the minimum log position.
 func (r *recovery) isBelowMinLog(logEnd entryID) bool { return r != nil && logEnd.before(r.minLog) }
+
+// restsOnExcuse reports whether the replica has started without an excused voter, and has not heard from it since.
+func (r *recovery) restsOnExcuse() bool {
+	_, heard := r.responses[r.excusedAtStart]
+	return slices.Contains(r.voters, r.self) && slices.Contains(r.voters, r.excusedAtStart) && !heard && !r.removed(r.excusedAtStart)
+}
 
 // setVoters takes a fresh reading of the voter record. If the record has changed, the
 // earlier responses no longer count.
@@ -178,7 +186,7 @@ func (g *Group) beginRecovery(lostData bool, trustTicks int) {
 	g.state.LostData = g.state.LostData || lostData
 	quorum := recoveryQuorum{
 		self: g.host.self, lostData: g.state.LostData, removed: g.host.config.Placement.Removed,
-		responses: map[base.NodeID]recoveryResponse{},
+		responses: map[base.NodeID]recoveryResponse{}, excused: func() base.NodeID { return g.host.Excused(g.shard) },
 	}
 	g.recovery = &recovery{recoveryQuorum: quorum, nonce: rand.Uint64() | 3, trustTicks: trustTicks}
 	g.enterPhase(recovering)
@@ -228,6 +236,9 @@ func (g *Group) respond(from base.NodeID, q recoveryRequest) {
 	if g.hasLeft() || g.isYetToFound() {
 		return
 	}
+	if q.nonce != 0 && g.raftMembers().has(from) {
+		g.noteAsker(from)
+	}
 	if g.role == raft.StateLeader && g.raftMembers().has(from) && g.leadership.isNewRecovery(from, q.nonce) {
 		g.forgetProgress(from)
 	}
@@ -246,6 +257,8 @@ func (g *Group) respond(from base.NodeID, q recoveryRequest) {
 	// Once running, its term and minimum log position make up for whatever it has lost.
 	r.recovering = g.phase != running
 	r.lostData = r.recovering && (g.state.LostData || g.applied.blank())
+	// But until it has caught up, its log cannot stand for that of a voter which the peer may have excused too.
+	r.recovering = r.recovering || g.recovery.isBelowMinLog(r.logEnd) && g.recovery.restsOnExcuse()
 	g.host.peers.get(from).post(func(b *batch) { b.responses = append(b.responses, r) })
 }
 
@@ -289,11 +302,12 @@ func (g *Group) handleResponse(from base.NodeID, r recoveryResponse) {
 	}
 }
 
-// lowerMinLog recomputes the minimum log position after Raft has started. It never rises.
+// lowerMinLog recomputes the minimum log position after Raft has started. It never rises. Nor does
+// it fall before an excused voter has responded, which may still have what another has lost.
 func (g *Group) lowerMinLog() {
 	r := g.recovery
 	_, minLog := r.highest()
-	if !minLog.before(r.minLog) {
+	if !minLog.before(r.minLog) || r.restsOnExcuse() {
 		return
 	}
 	if r.isBelowMinLog(g.logEnd()) && !g.mayIgnoreRemoved() {
@@ -322,7 +336,7 @@ func (g *Group) startIfRecovered(force bool) {
 		g.state.Vote = uint64(g.host.self)
 	}
 	g.state.Term = max(g.state.Term, term)
-	r.term, r.minLog = g.state.Term, minLog
+	r.term, r.minLog, r.excusedAtStart = g.state.Term, minLog, r.excused()
 	g.log.Append(g.state, nil)
 	g.start()
 }
@@ -334,6 +348,10 @@ func (g *Group) admits(from base.NodeID, m *message) bool {
 		return false
 	case m.isVoteRequest():
 		return !g.refusesLog(m.logEnd())
+	case m.kind == raftpb.MsgHeartbeat && m.commit > g.logEnd().index && !g.raftMembers().has(from):
+		// This disk is from before the sender joined, and has passed for a whole cluster. Raft would
+		// panic, before etcd's members could tell the operator why.
+		return false
 	case g.recovery == nil:
 		return true
 	case m.isFromLeader() && m.term <= g.recovery.term:

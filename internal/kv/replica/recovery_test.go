@@ -228,7 +228,7 @@ func TestRemovingADeadNodeEndsTheWaitForIt(t *testing.T) {
 
 // A minimum log position that only a dead node's log reaches must be dropped with that node.
 func TestRemovingADeadNodeLowersTheMinimumLogPosition(t *testing.T) {
-	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1, NoFalseSuspicion: true})
 	h.settle()
 	h.Stop(2)
 	h.Isolate(3)
@@ -425,7 +425,7 @@ func TestALossWithARemovedPeerIsAnnounced(t *testing.T) {
 
 // Node 2 has read the voter record before node 3's drain ended, and learns of the removal before it reads it again.
 func TestTheRemovalOfADrainedPeerIsNoLoss(t *testing.T) {
-	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1, NoFalseSuspicion: true})
 	h.Move(0, 1, 2, 3, 4)
 	h.awaitMembership(0, 4)
 	h.write(0, 5, 8)

@@ -42,7 +42,7 @@ func TestLeadershipFailsOverAndReturns(t *testing.T) {
 }
 
 func TestAWriteWaitsForAMajorityOfDisks(t *testing.T) {
-	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1})
+	h := newHarness(t, replicatest.Options{Nodes: 3, Shards: 1, NoFalseSuspicion: true})
 	h.settle()
 	h.Node(1).Syncs.Lock()
 	defer h.Node(1).Syncs.Unlock()

@@ -26,11 +26,7 @@ func (g *Group) ProposeSideloaded(term uint64, command []byte) error {
 	defer g.host.flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.propose(term, entrySideloaded, command, atOnce); err != nil {
-		return err
-	}
-	g.applyUrgently()
-	return nil
+	return g.proposeUrgently(term, entrySideloaded, command)
 }
 
 // A fetcher is the Machine that was last opened, until the next rebuild. It outlasts a failure to apply,

@@ -79,7 +79,7 @@ func (l *leadership) recordVoters(nodes []base.NodeID, changing bool) bool {
 		u.barrier = 0
 		return true
 	case u.barrier == 0:
-		if g.propose(g.state.Term, raftpb.EntryNormal, nil, atOnce) == nil {
+		if g.propose(g.state.Term, raftpb.EntryNormal, nil) == nil {
 			u.barrier = g.logEnd().index
 			g.applyUrgently()
 		}

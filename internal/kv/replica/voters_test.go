@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestALearnerIsNotPromotedUntilTheRecordNamesIt(t *testing.T) {
 
 // Peers that restart wait for every node that the record names, and may need its log.
 func TestAFormerVoterKeepsItsDataWhileTheRecordNamesIt(t *testing.T) {
-	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1, NoFalseSuspicion: true})
 	h.Move(0, 1, 2, 3, 4)
 	h.awaitMembership(0, 4)
 	h.Voters.ReadOnly.Store(true) // the leader has written all that it needs for a removal
@@ -78,7 +79,7 @@ func TestAFormerVoterKeepsItsDataWhileTheRecordNamesIt(t *testing.T) {
 // The leader is slow to apply the removal of node 3, and so sends it another entry.
 // All nodes then crash, before the leader has that entry on disk or node 2 has seen it.
 func TestAShardThatShrinksToTwoVotersSurvivesACrashOfAll(t *testing.T) {
-	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1})
+	h := newHarness(t, replicatest.Options{Nodes: 4, Shards: 1, NoFalseSuspicion: true})
 	h.settle()
 	awaitMembers := func(node base.NodeID, count int) {
 		h.Await("a change of members", func() bool { return len(h.Group(node, 0).Members()) == count })
@@ -117,4 +118,31 @@ func TestAShardThatShrinksToTwoVotersSurvivesACrashOfAll(t *testing.T) {
 	}
 	h.converge(0)
 	h.Await("node 3 to leave", func() bool { return h.Group(3, 0) == nil })
+}
+
+// The trap: a sole voter commits a promotion alone. If its disk is lost just then, the other is a learner for ever.
+func TestTrapASecondVoterSettlesOnlyOnceItHasStoredItsPromotion(t *testing.T) {
+	h := newHarness(t, replicatest.Options{Nodes: 2, Shards: 1, PowerLoss: true})
+	h.settle()
+	h.Move(0, 1)
+	h.Await("node 2 to leave", func() bool { return h.Group(2, 0) == nil })
+	first, second := h.Group(1, 0), h.Node(2)
+	settled := func() bool { return h.Node(1).Host.CatchUpProgress(0, h.Replicas(0)).Settled }
+	second.Spared.Store(new(func() bool { return len(first.CommittedVoters()) == 1 }))
+	second.Syncs.Lock()
+	release := sync.OnceFunc(second.Syncs.Unlock)
+	defer release()
+	h.Move(0, 1, 2)
+	h.Await("the promotion", func() bool { return len(first.Voters()) == 2 })
+	if settled() {
+		t.Error("the move has settled, and only node 1 has stored it")
+	}
+	release()
+	h.Await("the move to settle", settled)
+	h.Stop(2)
+	h.Stop(1)
+	h.Wipe(1)
+	h.Start(1)
+	h.Start(2)
+	h.converge(0)
 }

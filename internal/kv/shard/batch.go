@@ -6,8 +6,8 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/resource/pace"
 )
 
@@ -28,12 +28,12 @@ func newPrepareBatch() *prepareBatch {
 
 // propose adds a prepare to the batch. If l is deposed before the entry commits, the result
 // in reply becomes Unknown. The entry may apply a little late, unless its intent is expedited.
-func (b *prepareBatch) propose(l *leader, cmd *command, reply *PrepareReply, onApply func()) error {
+func (b *prepareBatch) propose(l *leader, cmd *command, reply *shardapi.PrepareReply, onApply func()) error {
 	b.pending.Add(1)
 	b.group = l.group
 	onCommit := func(committed bool) {
 		if !committed {
-			reply.PrepareResult = PrepareResult{Status: Unknown}
+			reply.PrepareResult = shardapi.PrepareResult{Status: shardapi.Unknown}
 		}
 		b.done()
 	}
@@ -65,23 +65,23 @@ func (b *prepareBatch) done() {
 	}
 }
 
-func (h *Host) servePrepares(ctx context.Context, requests *PrepareRequests, answer func(*PrepareReplies, error)) {
+func (h *Host) servePrepares(ctx context.Context, requests *shardapi.PrepareRequests, answer func(*shardapi.PrepareReplies, error)) {
 	fault.Reach("shard.before-prepare")
-	withReceipts := func(replies *PrepareReplies, err error) {
+	withReceipts := func(replies *shardapi.PrepareReplies, err error) {
 		for i := 0; err == nil && i < len(*replies); i++ {
 			h.addReceipt(&(*replies)[i], (*requests)[i].Shard)
 		}
 		answer(replies, err)
 	}
-	h.serveBatch(len(*requests), withReceipts, func(i int, batch *prepareBatch) (*PrepareReply, error) {
+	h.serveBatch(len(*requests), withReceipts, func(i int, batch *prepareBatch) (*shardapi.PrepareReply, error) {
 		req := &(*requests)[i]
-		return atLeader(h, req.Shard, func(l *leader) (*PrepareReply, error) { return asReply(l.prepareAttempt(ctx, req, batch)) })
+		return atLeader(h, req.Shard, func(l *leader) (*shardapi.PrepareReply, error) { return asReply(l.prepareAttempt(ctx, req, batch)) })
 	})
 }
 
 // serveBatch proposes the n parts of a call, and answers once all are committed.
-func (h *Host) serveBatch(n int, answer func(*PrepareReplies, error), propose func(int, *prepareBatch) (*PrepareReply, error)) {
-	batch, replies := newPrepareBatch(), make([]*PrepareReply, n)
+func (h *Host) serveBatch(n int, answer func(*shardapi.PrepareReplies, error), propose func(int, *prepareBatch) (*shardapi.PrepareReply, error)) {
+	batch, replies := newPrepareBatch(), make([]*shardapi.PrepareReply, n)
 	for i := range n {
 		reply, err := propose(i, batch)
 		if err != nil {
@@ -91,7 +91,7 @@ func (h *Host) serveBatch(n int, answer func(*PrepareReplies, error), propose fu
 		replies[i] = reply
 	}
 	batch.seal(func() {
-		all := make(PrepareReplies, len(replies))
+		all := make(shardapi.PrepareReplies, len(replies))
 		for i, reply := range replies {
 			all[i] = *reply
 		}
@@ -99,9 +99,9 @@ func (h *Host) serveBatch(n int, answer func(*PrepareReplies, error), propose fu
 	})
 }
 
-func (h *Host) servePushedUpdate(ctx context.Context, req *PushedUpdateRequest, answer func(*PrepareReply, error)) {
+func (h *Host) servePushedUpdate(ctx context.Context, req *shardapi.PushedUpdateRequest, answer func(*shardapi.PrepareReply, error)) {
 	batch := newPrepareBatch()
-	reply, err := atLeader(h, req.Key.Shard, func(l *leader) (*PrepareReply, error) { return l.pushedUpdate(ctx, req, batch) })
+	reply, err := atLeader(h, req.Key.Shard, func(l *leader) (*shardapi.PrepareReply, error) { return l.pushedUpdate(ctx, req, batch) })
 	batch.seal(func() {
 		if err == nil {
 			h.addReceipt(reply, req.Key.Shard)
@@ -111,11 +111,12 @@ func (h *Host) servePushedUpdate(ctx context.Context, req *PushedUpdateRequest, 
 }
 
 // addReceipt completes the reply for an attempt that a shard has logged.
-func (h *Host) addReceipt(reply *PrepareReply, shard base.ShardID) {
-	if reply.Status != Prepared && reply.Status != Committed || h.version() < wire.V3 {
+func (h *Host) addReceipt(reply *shardapi.PrepareReply, shard base.ShardID) {
+	if reply.Status != shardapi.Prepared && reply.Status != shardapi.Committed {
 		return
 	}
 	if m, ok := h.machines.Load(shard); ok {
 		reply.Receipt = m.(*machine).group.Receipt()
 	}
+	reply.Vote = h.clock.EndVote(h.clock.BeginVote(), reply.Time)
 }

@@ -110,7 +110,7 @@ func (m *machine) ingestBulk(b *bulk) error {
 				return err
 			}
 		}
-		index, key = write.Index, write.appendStoredKey(key[:0], m.id, at)
+		index, key = write.Index, appendStoredKey(key[:0], write, m.id, at)
 		if err := files.set(key, write.Value); err != nil {
 			return err
 		}

@@ -7,17 +7,18 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shardapi"
 )
 
 func TestMergeYieldsVersionsInTheStoresOrder(t *testing.T) {
-	write := func(index base.IndexID, key string, op Op) Write {
-		return Write{Key: Key{Index: index, Bytes: []byte(key)}, Op: op}
+	write := func(index base.IndexID, key string, op shardapi.Op) shardapi.Write {
+		return shardapi.Write{Key: shardapi.Key{Index: index, Bytes: []byte(key)}, Op: op}
 	}
 	var got []string
 	for w, at := range merge([]run{
-		{time: 1, rest: Pack(write(1, "b", Put), write(1, "c", Check), write(2, "a", Put))},
-		{time: 2, rest: Pack(write(1, "a", Put), write(1, "b", Delete), write(2, "b", Put))},
-		{time: 3, rest: Pack(write(1, "d", Check))},
+		{time: 1, rest: shardapi.Pack(write(1, "b", shardapi.Put), write(1, "c", shardapi.Check), write(2, "a", shardapi.Put))},
+		{time: 2, rest: shardapi.Pack(write(1, "a", shardapi.Put), write(1, "b", shardapi.Delete), write(2, "b", shardapi.Put))},
+		{time: 3, rest: shardapi.Pack(write(1, "d", shardapi.Check))},
 	}) {
 		got = append(got, fmt.Sprintf("%d%s@%d", w.Index, w.Bytes, at))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -36,8 +37,8 @@ func TestALargeCommitDoesNotWaitLongBehindOtherIngests(t *testing.T) {
 	<-stuck
 
 	timeout := time.AfterFunc(time.Minute, release)
-	writes := Pack(Write{Key: Key{Index: newIndex, Bytes: rowName(0)}, Value: make([]byte, startIngestBytes)})
-	b := &build{log: [][]byte{wire.Marshal(&command{Logged: &loggedAttempt{PrepareResult: PrepareResult{Status: Committed, Time: 1}, Attempt: &Attempt{Writes: writes}}})}}
+	writes := shardapi.Pack(shardapi.Write{Key: shardapi.Key{Index: newIndex, Bytes: rowName(0)}, Value: make([]byte, startIngestBytes)})
+	b := &build{log: [][]byte{wire.Marshal(&command{Logged: &loggedAttempt{PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed, Time: 1}, Attempt: &shardapi.Attempt{Writes: writes}}})}}
 	check(r.applyUpTo(t, b, 1))
 	if !timeout.Stop() || len(r.entriesAfter(0)) != 1 {
 		t.Errorf("it waited, or stored %v", r.entriesAfter(0))

@@ -6,12 +6,13 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/storage/store"
 )
 
 // A shard that a split has made begins empty, and is filling until it is activated. Meanwhile it serves
-// nothing and collects no garbage, and takes its parent's versions as Replays with the Index FromParent. Those
+// nothing and collects no garbage, and takes its parent's versions in Parts, and as Replays with the Index FromParent. They
 // have their original timestamps, so they may arrive in any order and any number of times. Once it is
 // activated it ignores them, since a late one could outlive the tombstone that must hide it.
 
@@ -19,13 +20,13 @@ import (
 const FromParent base.IndexID = 0
 
 // ActivateMethod belongs to format version 3. It is safe to repeat.
-var ActivateMethod = transport.NewMethod[ActivateRequest, Redirect](240, "shard.activate").FailFast()
+var ActivateMethod = transport.NewMethod[ActivateRequest, shardapi.Redirect](240, "shard.activate").FailFast()
 
 // An Inheritance is a sealed parent's state, apart from its versions.
 type Inheritance struct {
 	marks
 	indexes []indexTransition
-	locks   []locktable.Held[ID] // all of the parent's; nobody asks a child for those that are its sibling's
+	locks   []locktable.Held[shardapi.ID] // all of the parent's; nobody asks a child for those that are its sibling's
 }
 
 // Wire implements wire.Message.

@@ -10,6 +10,7 @@ import (
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // A successor that started from the inherited locks would tell the transaction that it still has all of its own.
@@ -35,8 +36,8 @@ func TestAChildGrantsNoLockWhileASuccessorWouldStartFromTheInheritedOnes(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	txn, parent := ID{Time: now.Latest, Gateway: 1}, newLockTable(nil)
-	parent.TryAcquire(1, []byte("inherited"), locktable.Request[ID]{Txn: txn})
+	txn, parent := shardapi.ID{Time: now.Latest, Gateway: 1}, newLockTable(nil)
+	parent.TryAcquire(1, []byte("inherited"), locktable.Request[shardapi.ID]{Txn: txn})
 	parent.Confirm(txn)
 
 	l.mu.Lock()
@@ -47,7 +48,7 @@ func TestAChildGrantsNoLockWhileASuccessorWouldStartFromTheInheritedOnes(t *test
 	if err := l.activate(t.Context(), &Inheritance{locks: parent.Transfer()}); err != nil {
 		t.Fatal(err)
 	}
-	req := &LockRequest{Txn: txn, At: now.Latest, Tenure: Tenure{Term: 1}, Locks: []Lock{{Key: Key{Index: 1, Bytes: []byte("new")}}}}
+	req := &shardapi.LockRequest{Txn: txn, At: now.Latest, Tenure: shardapi.Tenure{Term: 1}, Locks: []shardapi.Lock{{Key: shardapi.Key{Index: 1, Bytes: []byte("new")}}}}
 	if reply, err := l.lock(t.Context(), req); err != nil || len(reply.Locked) != 1 {
 		t.Fatalf("the lock got %+v, %v", reply, err)
 	}

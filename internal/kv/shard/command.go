@@ -4,6 +4,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // A command is one entry of the shard's log. Its parts apply in the order of
@@ -13,10 +14,10 @@ type command struct {
 
 	// Outcomes are piggybacked on whatever is proposed next. A prepare result that anybody has
 	// relied on never changes, so an outcome that is lost with its leader can be decided again.
-	Outcomes []Outcome
+	Outcomes []shardapi.Outcome
 
 	Logged       *loggedAttempt // a prepare, or a single-shard commit
-	Irrevocable  *ID            // a prepare that can no longer be withdrawn
+	Irrevocable  *shardapi.ID   // a prepare that can no longer be withdrawn
 	Renewal      *renewal
 	RefuseBefore base.Timestamp
 	Fence        uint64
@@ -25,6 +26,8 @@ type command struct {
 	Replay       *Replay
 	Split        *SplitState
 	Activation   *Inheritance
+	Part         *Part // what SSTSet is, if it is from a parent
+	Feed         *feedState
 }
 
 func (m *command) Wire(c *wire.Codec) {
@@ -42,19 +45,10 @@ func (m *command) Wire(c *wire.Codec) {
 		wire.Optional(c, &m.Split)
 		wire.Optional(c, &m.Activation)
 	}
-}
-
-// An Outcome ends an attempt that was logged as prepared. In the log it may also have the status
-// Prepared, and then only raises the timestamp of a prepare whose dependency has committed.
-type Outcome struct {
-	ID ID
-	PrepareResult
-}
-
-// Wire implements wire.Message.
-func (o *Outcome) Wire(c *wire.Codec) {
-	o.ID.Wire(c)
-	o.PrepareResult.Wire(c)
+	if c.Since(wire.V6, m.Feed != nil || m.Part != nil) {
+		wire.Optional(c, &m.Feed)
+		wire.Optional(c, &m.Part)
+	}
 }
 
 // A renewal sets the end of the leader's read lease, and brings the shard the cluster's
@@ -63,7 +57,7 @@ type renewal struct {
 	ReadLeaseEnd   base.Timestamp
 	OldestAccepted base.Timestamp
 	GCLimits
-	Locks []locktable.Held[ID] // the lock transfer of a leader that is about to step down
+	Locks []locktable.Held[shardapi.ID] // the lock transfer of a leader that is about to step down
 }
 
 func (r *renewal) Wire(c *wire.Codec) {

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/storage/store"
 )
@@ -51,7 +52,7 @@ func (r *fetchRequest) Wire(c *wire.Codec) {
 type fetchReply struct {
 	Removed bool // the index has been removed, so the set is no longer needed
 	Held    bool // the peer had the set when it read this page
-	Page
+	shardapi.Page
 }
 
 func (r *fetchReply) Wire(c *wire.Codec) {
@@ -62,32 +63,37 @@ func (r *fetchReply) Wire(c *wire.Codec) {
 
 // Holds implements replica.Machine.
 func (m *machine) Holds(entry []byte) bool {
-	set, err := sstSetOf(entry)
-	return err == nil && m.ingester.mayAppend(set)
+	set, err := sideloadOf(entry)
+	return err == nil && m.ingester.mayAppend(set.sstSet)
 }
 
 // Fetch implements replica.Machine.
 func (m *machine) Fetch(ctx context.Context, entry []byte) error {
-	set, err := sstSetOf(entry)
+	set, err := sideloadOf(entry)
 	if err != nil {
 		return err
 	}
 	return m.ingester.secure(ctx, set)
 }
 
-// sstSetOf returns the SST set that a sideloaded command refers to.
-func sstSetOf(entry []byte) (sstSet, error) {
+// A sideload is the SST set that a command refers to.
+type sideload struct {
+	sstSet
+	part *Part // nil for a build's
+}
+
+func sideloadOf(entry []byte) (sideload, error) {
 	var cmd command
 	if err := wire.Unmarshal(entry, &cmd); err != nil || cmd.SSTSet == nil {
-		return sstSet{}, wire.ErrMalformed
+		return sideload{}, wire.ErrMalformed
 	}
-	return *cmd.SSTSet, nil
+	return sideload{*cmd.SSTSet, cmd.Part}, nil
 }
 
 // secure makes one try at fetching a set, if this replica needs it.
-func (g *ingester) secure(ctx context.Context, set sstSet) error {
+func (g *ingester) secure(ctx context.Context, set sideload) error {
 	g.mu.Lock()
-	needed, err := g.needsLocked(set)
+	needed, err := g.needsLocked(set.sstSet)
 	g.mu.Unlock()
 	if err != nil || !needed {
 		return err
@@ -98,9 +104,9 @@ func (g *ingester) secure(ctx context.Context, set sstSet) error {
 // obtain returns once this replica holds the set whose entry it is applying. Normally it has
 // held the set since before it logged the entry. But a data directory may have been restored
 // with a store that is older than its log, and would then serve an index that lacks entries.
-func (g *ingester) obtain(ctx context.Context, set sstSet) error {
+func (g *ingester) obtain(ctx context.Context, set sideload) error {
 	for round := 1; ; round++ {
-		if held, err := g.holds(set); err != nil || held {
+		if held, err := g.holds(set.sstSet); err != nil || held {
 			return err
 		}
 		if round == 1 {
@@ -124,7 +130,14 @@ func (g *ingester) obtain(ctx context.Context, set sstSet) error {
 
 // fetchFromAnyPeer asks each peer once. The leader is sure to have the set, but it comes
 // last because it has the shard's traffic to serve.
-func (g *ingester) fetchFromAnyPeer(ctx context.Context, set sstSet) error {
+func (g *ingester) fetchFromAnyPeer(ctx context.Context, set sideload) error {
+	fetch := func(peer base.NodeID) error { return g.fetch(ctx, peer, set.sstSet) }
+	if set.part != nil {
+		if g.copyPart(ctx, set.part) == nil {
+			return nil
+		}
+		fetch = func(peer base.NodeID) error { return g.fetchPart(ctx, peer, set.part) }
+	}
 	fault.Reach("shard.fetch-sst-set")
 	leader := g.group.Leader()
 	peers := slices.DeleteFunc(g.group.Peers(), func(peer base.NodeID) bool { return peer == leader })
@@ -133,7 +146,7 @@ func (g *ingester) fetchFromAnyPeer(ctx context.Context, set sstSet) error {
 	}
 	err := errLacksSSTSet
 	for _, peer := range peers {
-		err = g.fetch(ctx, peer, set)
+		err = fetch(peer)
 		if err == nil {
 			break
 		}
@@ -223,7 +236,7 @@ func (h *Host) serveFetch(_ context.Context, _ base.NodeID, req *fetchRequest) (
 			break
 		}
 		if cursor.Live && cursor.Time == set.Snapshot {
-			reply.Entries = append(reply.Entries, Entry{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value)})
+			reply.Entries = append(reply.Entries, shardapi.Entry{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value)})
 		}
 	}
 	return reply, cursor.Err()

@@ -8,7 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/storage/store"
 )
@@ -19,34 +19,20 @@ import (
 // other commits change, and checks those too. The attempt then latches the index, and has
 // only the rest of the queue to check.
 
-// A FilteredRead records that a serializable transaction has scanned an index through a
-// pushdown. An entry that has changed since the snapshot is a conflict only if the pushdown's
-// result for that entry has changed too.
-type FilteredRead struct {
-	Index    base.IndexID
-	Pushdown []byte
-}
-
-// Wire implements wire.Message.
-func (r *FilteredRead) Wire(c *wire.Codec) {
-	wire.Uint(c, &r.Index)
-	c.Bytes(&r.Pushdown)
-}
-
 // advanceValidations does a bounded part of the validation of each of a transaction's
 // filtered reads. It latches nothing.
-func (l *leader) advanceValidations(ctx context.Context, req *ValidateRequest) (*ValidateReply, error) {
+func (l *leader) advanceValidations(ctx context.Context, req *shardapi.ValidateRequest) (*shardapi.ValidateReply, error) {
 	if err := l.runUnlocking(func() error { return admission.Yield(ctx) }); err != nil {
 		return nil, err
 	}
-	reply := new(ValidateReply)
+	reply := new(shardapi.ValidateReply)
 	for _, read := range req.Reads {
 		v := l.validations.find(req.Txn, read)
 		if v == nil {
 			v, reply.Started = l.validations.start(req.Txn, read), true
 		}
 		if v == nil {
-			return nil, &Refusal{Reason: Busy}
+			return nil, &shardapi.Refusal{Reason: shardapi.Busy}
 		}
 		if v.busy {
 			return nil, errWaitTimeout // the gateway has repeated a call that is still running
@@ -61,7 +47,7 @@ func (l *leader) advanceValidations(ctx context.Context, req *ValidateRequest) (
 }
 
 // advanceValidation checks a page of the queued keys, and the next page of the scan.
-func (l *leader) advanceValidation(ctx context.Context, v *readValidation, read FilteredRead, snapshot base.Timestamp) error {
+func (l *leader) advanceValidation(ctx context.Context, v *readValidation, read shardapi.FilteredRead, snapshot base.Timestamp) error {
 	page := validationPage{read: read, snapshot: snapshot, keys: v.dequeue(validationPageKeys()), scanned: v.scanned, resume: v.resume}
 	v.busy = true
 	err := l.runUnlocking(func() error { return page.check(ctx, l.machine) })
@@ -76,7 +62,7 @@ func (l *leader) advanceValidation(ctx context.Context, v *readValidation, read 
 
 // requireValidations refuses an attempt unless little is left to check of each of its filtered
 // reads. It spares writers a wait for an attempt that finishValidations would refuse.
-func (l *leader) requireValidations(req *PrepareRequest) error {
+func (l *leader) requireValidations(req *shardapi.PrepareRequest) error {
 	for _, read := range req.Filtered {
 		v := l.validations.find(req.Txn, read)
 		if v == nil || !v.scanned || v.queuedKeys > validationPageKeys() {
@@ -86,8 +72,8 @@ func (l *leader) requireValidations(req *PrepareRequest) error {
 	return nil
 }
 
-func (l *leader) unvalidated(read FilteredRead) *Refusal {
-	return &Refusal{Reason: Unvalidated, Key: Key{Shard: l.id, Index: read.Index}}
+func (l *leader) unvalidated(read shardapi.FilteredRead) *shardapi.Refusal {
+	return &shardapi.Refusal{Reason: shardapi.Unvalidated, Key: shardapi.Key{Shard: l.id, Index: read.Index}}
 }
 
 // finishValidations checks the keys that are still queued for the filtered reads of a latched
@@ -96,14 +82,12 @@ func (l *leader) unvalidated(read FilteredRead) *Refusal {
 //
 // It adds them first, and then waits for the writes that were in flight. In the other order it
 // might never find a moment at which a busy table has none.
-func (l *leader) finishValidations(ctx context.Context, in *intent, reads []FilteredRead) error {
-	var whole []Span
+func (l *leader) finishValidations(ctx context.Context, in *intent, reads []shardapi.FilteredRead) error {
+	var whole []shardapi.Span
 	for _, read := range reads {
-		whole = append(whole, Span{Index: read.Index})
+		whole = append(whole, shardapi.Span{Index: read.Index})
 	}
-	widened := *in.Attempt // a gateway on this node shares the original
-	widened.Reads = slices.Concat(in.Reads, whole)
-	in.Attempt = &widened
+	l.intents.addReads(in, whole)
 	for _, other := range l.intents.matching(func(other *intent) bool { return other != in && other.changes.overlapsAny(whole) }) {
 		for !other.ended {
 			if err := l.awaitConflict(ctx, in, other); err != nil {
@@ -130,7 +114,7 @@ func (l *leader) finishValidations(ctx context.Context, in *intent, reads []Filt
 
 // A validationPage is the part of a validation that is done with one view of the store.
 type validationPage struct {
-	read     FilteredRead
+	read     shardapi.FilteredRead
 	snapshot base.Timestamp
 	keys     []prefixList
 
@@ -205,23 +189,23 @@ func (p *validationPage) compare(ctx context.Context, key []byte, newest store.V
 	if err != nil || reduceAlike(p.reducer, key, old, newest) {
 		return err
 	}
-	return cmp.Or(context.Cause(ctx), error(&Refusal{Reason: ReadChanged, Seen: newest.Time}))
+	return cmp.Or(context.Cause(ctx), error(&shardapi.Refusal{Reason: shardapi.ReadChanged, Seen: newest.Time}))
 }
 
 // reduceAlike reports whether a Reducer gives the same result for two versions of a key.
 // If it fails on either, the read would not give the same result again.
 func reduceAlike(reducer Reducer, key []byte, a, b store.Version) bool {
-	var results [2][]Entry
+	var results [2][]shardapi.Entry
 	for i, version := range [...]store.Version{a, b} {
 		if !version.Live {
 			continue
 		}
-		err := reducer.Add(Entry{Key: key, Value: version.Value}, func(e Entry) {
-			results[i] = append(results[i], Entry{Key: bytes.Clone(e.Key), Value: bytes.Clone(e.Value)})
+		err := reducer.Add(shardapi.Entry{Key: key, Value: version.Value}, func(e shardapi.Entry) {
+			results[i] = append(results[i], shardapi.Entry{Key: bytes.Clone(e.Key), Value: bytes.Clone(e.Value)})
 		})
 		if err != nil {
 			return false
 		}
 	}
-	return slices.EqualFunc(results[0], results[1], func(a, b Entry) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) })
+	return slices.EqualFunc(results[0], results[1], func(a, b shardapi.Entry) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) })
 }

@@ -12,9 +12,9 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/ticker"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/replica"
+	"ledgerline/internal/kv/shard/rowcache"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/storage/store"
 )
@@ -25,7 +25,7 @@ type Config struct {
 	Transport  *transport.Transport
 	Clock      *clock.Clock
 	Pushdowns  Pushdowns
-	CacheBytes int64  // for the row caches of all the shards that the node leads
+	CacheBytes int64  // what the row caches of all the shards that the node leads may borrow of the store's memory
 	ScratchDir string // on the store's file system; emptied at start
 	// Retention is the cluster's retention period. It sets only how often obsolete records are deleted.
 	Retention time.Duration
@@ -36,8 +36,6 @@ type Config struct {
 	Elsewhere func(base.ShardID) base.NodeID
 	// IsChild, if not nil, reports whether a split has made a shard. The answer must be the same on every node.
 	IsChild func(base.ShardID) bool
-	// Version returns the cluster version. If it is nil, that is the newest.
-	Version func() wire.Version
 	// KeepBuilt, if not nil, stores a shard's receipt for the end of a build somewhere other than on its replicas' disks.
 	KeepBuilt func(context.Context, base.ShardID, replica.Receipt) error
 	// DependencyTimeout, if not 0, replaces the default time for which an attempt may wait for those that it is built on.
@@ -52,20 +50,23 @@ type Host struct {
 	pushdowns Pushdowns
 	elsewhere func(base.ShardID) base.NodeID
 	isChild   func(base.ShardID) bool
-	version   func() wire.Version
 	keepBuilt func(context.Context, base.ShardID, replica.Receipt) error
 
 	dependencyTimeout time.Duration
 	leasePeriod       time.Duration
 
 	machines     sync.Map // base.ShardID to *machine
+	leaders      sync.Map // those of them that lead
 	discarded    sync.Map // has each store.Part that was given to DiscardRemoved
 	held         sync.Map // has each base.ShardID that is on Hold
+	offered      sync.Map // a Part's ID to its *offer
 	hasDiscarded atomic.Bool
 	latestLimits atomic.Pointer[GCLimits]
 	trimPeriod   time.Duration
-	cacheBytes   int64
+	cachePool    *rowcache.Pool
+	loadBuffer   chan *loadBuffer
 	leading      atomic.Int64 // how many shards
+	leasesInUse  atomic.Int64 // as of the last renewal period
 	takeovers    chan struct{}
 	scratchDir   string
 	scratchFiles atomic.Uint64
@@ -79,13 +80,12 @@ func NewHost(cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		store: cfg.Store, transport: cfg.Transport, clock: cfg.Clock, pushdowns: cfg.Pushdowns, elsewhere: cfg.Elsewhere,
-		isChild: cfg.IsChild, keepBuilt: cfg.KeepBuilt, cacheBytes: cfg.CacheBytes, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
+		isChild: cfg.IsChild, keepBuilt: cfg.KeepBuilt, scratchDir: cfg.ScratchDir, leasePeriod: cfg.LeasePeriod,
+		cachePool: rowcache.NewPool(cfg.CacheBytes, cfg.Store.LendMemory), loadBuffer: make(chan *loadBuffer, 1),
 		trimPeriod: min(max(cfg.Retention, minTrimPeriod), maxTrimPeriod),
-		takeovers:  make(chan struct{}, 1), version: cfg.Version, dependencyTimeout: cmp.Or(cfg.DependencyTimeout, maxWait/2),
+		takeovers:  make(chan struct{}, 1), dependencyTimeout: cmp.Or(cfg.DependencyTimeout, maxWait/2),
 	}
-	if h.version == nil {
-		h.version = func() wire.Version { return wire.Newest }
-	}
+	h.loadBuffer <- new(loadBuffer)
 	h.SetGCLimits(GCLimits{})
 	h.handleRequests()
 	return h, nil
@@ -106,20 +106,28 @@ func (h *Host) NewMachine(group *replica.Group) (replica.Machine, error) {
 // together, so that they share their messages and one fsync.
 func (h *Host) Run(ctx context.Context) {
 	for range ticker.Every(ctx, renewalPeriod) {
-		var pins, locks, attempts int
+		var pins, locks, attempts, inUse int
 		var hot []HotKey
 		var group *replica.Group // any one, since Flush sends the messages of all
 		h.eachLeader(func(l *leader) {
 			l.renewIfWanted()
+			if l.isInUse() {
+				inUse++
+			}
 			group = l.group
 			l.locks.Age(renewalPeriod)
+			l.cache.Trim()
+			l.hits = 0
+			l.locks.DropAbsent(h.suspectsGateway)
 			hot = append(hot, l.hotKeys()...)
 			pins, locks, attempts = pins+l.state.pins, locks+l.locks.Len(), attempts+l.intents.len()
 		})
 		if group != nil {
 			group.Flush()
 		}
+		h.leasesInUse.Store(int64(inUse))
 		exportHotKeys(hot)
+		cacheBytes.Set(float64(h.cachePool.Bytes()))
 		pinsHeld.Set(float64(pins))
 		locksHeld.Set(float64(locks))
 		attemptsOpen.Set(float64(attempts))
@@ -130,9 +138,6 @@ func (h *Host) Run(ctx context.Context) {
 func (h *Host) SetGCLimits(limits GCLimits) { h.latestLimits.Store(&limits) }
 
 func (h *Host) limits() GCLimits { return *h.latestLimits.Load() }
-
-// cacheShare returns the budget of one leader's row cache.
-func (h *Host) cacheShare() int64 { return h.cacheBytes / max(1, h.leading.Load()) }
 
 // Lifetime returns a context that ends before this node's replica of a shard is
 // removed, or replaced by a snapshot.
@@ -166,7 +171,7 @@ func (h *Host) ifLeader(shard base.ShardID, visit func(*leader)) {
 }
 
 func (h *Host) eachLeader(visit func(*leader)) {
-	for _, m := range h.machines.Range {
+	for _, m := range h.leaders.Range {
 		m.(*machine).ifLeader(visit)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +16,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -55,12 +55,12 @@ func newBuild(backfilled bool) *build {
 	b := &build{backfilled: backfilled, want: map[string]base.Timestamp{}}
 	add := func(cmd command) { b.log = append(b.log, wire.Marshal(&cmd)) }
 	now := pinnedAt
-	write := func(op Op, row int, value []byte) {
+	write := func(op shardapi.Op, row int, value []byte) {
 		now++
-		w := Write{Key: Key{Index: newIndex, Bytes: rowName(row)}, Op: op, Value: value}
-		add(command{Logged: &loggedAttempt{PrepareResult: PrepareResult{Status: Committed, Time: now}, Attempt: &Attempt{ID: ID{Time: now}, Writes: Pack(w)}}})
+		w := shardapi.Write{Key: shardapi.Key{Index: newIndex, Bytes: rowName(row)}, Op: op, Value: value}
+		add(command{Logged: &loggedAttempt{PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed, Time: now}, Attempt: &shardapi.Attempt{ID: shardapi.ID{Time: now}, Writes: shardapi.Pack(w)}}})
 		b.want[string(w.Bytes)] = now
-		if op == Delete {
+		if op == shardapi.Delete {
 			delete(b.want, string(w.Bytes))
 		}
 	}
@@ -69,12 +69,12 @@ func newBuild(backfilled bool) *build {
 	}
 	add(command{Index: &indexTransition{newIndex, indexState{pinned, pinnedAt}}})
 	for row := range writtenRows {
-		write(Put, row, make([]byte, 2<<10))
+		write(shardapi.Put, row, make([]byte, 2<<10))
 	}
 	for first := range 2 {
 		b.early = len(b.log)
 		for row := first; row < 2*writtenRows; row += 3 {
-			write(Delete, row, nil)
+			write(shardapi.Delete, row, nil)
 		}
 		add(command{Renewal: &renewal{GCLimits: GCLimits{SafePoint: now}}})
 	}
@@ -96,7 +96,7 @@ func loadReplica(s *store.Store) loneReplica {
 
 // applyUpTo goes on from where the store says that it has got.
 func (r loneReplica) applyUpTo(t *testing.T, b *build, end int) error {
-	var applied ID
+	var applied shardapi.ID
 	must(getRecord(r.host.store, progressKey, &applied))
 	for int(applied.Sequence) < end {
 		entry := b.log[applied.Sequence]
@@ -194,37 +194,6 @@ func eachInterruption(t *testing.T, test func(*testing.T, *build, interruption))
 			t.Run(fmt.Sprintf("%s, backfilled %v", name, backfilled), func(t *testing.T) { test(t, newBuild(backfilled), interrupt) })
 		}
 	}
-}
-
-// A node of version 2 has left side writes in the store. An unreadable record among them stops their
-// conversion after each batch in turn. With that record taken out again, the store is as it was at
-// that moment.
-func TestConvertingSideWritesMayBeCutShortAfterAnyBatch(t *testing.T) {
-	recordKey := func(id ID) []byte { return attemptKey(0, sideWriteKind, id) }
-	eachInterruption(t, func(t *testing.T, b *build, interrupt interruption) {
-		b.log, b.early = slices.Delete(b.log, 1, 1+writtenRows), b.early-writtenRows
-		for batches := range writtenRows + 1 {
-			fs := vfs.NewCrashableMem()
-			r := openReplica(fs)
-			s, obstacle := r.host.store, recordKey(ID{Time: pinnedAt + base.Timestamp(batches), Sequence: 1})
-			for row := range writtenRows {
-				at := pinnedAt + 1 + base.Timestamp(row)
-				w := Write{Key: Key{Index: newIndex, Bytes: rowName(row)}, Value: make([]byte, maxConvertedBytes), SideWrite: true}
-				check(s.Set(recordKey(ID{Time: at}), wire.Marshal(&sideWrites{Time: at, Writes: Pack(w)}), pebble.NoSync))
-			}
-			check(s.Set(obstacle, nil, pebble.NoSync))
-			if err := r.convertSideWrites(); !errors.Is(err, wire.ErrMalformed) || len(r.entriesAfter(pinnedAt)) != batches {
-				t.Fatalf("meant to stop after %d rows, it ended with %v and %v", batches, err, r.entriesAfter(0))
-			}
-			check(errors.Join(s.Delete(obstacle, pebble.NoSync), s.Flush()))
-			resumed := interrupt(fs, s)()
-			if !must(resumed.host.store.IsEmpty(store.RecordSpan(0, sideWriteKind))) {
-				t.Errorf("after %d batches, side writes were left", batches)
-			}
-			resumed.mustFinish(t, b, batches)
-			check(s.Close())
-		}
-	})
 }
 
 // An ingest is durable at once, so a crash can leave an SST set in a store that has

@@ -5,24 +5,26 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"ledgerline/internal/kv/shardapi"
 )
 
 // Keys are two bytes, of which the first is a unique index's value.
 func drawIntent(t *rapid.T) *intent {
-	var writes []Write
+	var writes []shardapi.Write
 	for key := range byte(9) {
 		if rapid.IntRange(0, 3).Draw(t, "written") == 0 {
-			w := Write{Key: Key{Bytes: []byte{key / 3, key % 3}}, Op: rapid.SampledFrom([]Op{Put, Delete, Check}).Draw(t, "op")}
+			w := shardapi.Write{Key: shardapi.Key{Bytes: []byte{key / 3, key % 3}}, Op: rapid.SampledFrom([]shardapi.Op{shardapi.Put, shardapi.Delete, shardapi.Check}).Draw(t, "op")}
 			switch rapid.IntRange(0, 2).Draw(t, "guard") {
 			case 1:
-				w.Expect = Absent
+				w.Expect = shardapi.Absent
 			case 2:
 				w.UniqueLen = 1
 			}
 			writes = append(writes, w)
 		}
 	}
-	return newIntent(&Attempt{Writes: Pack(writes...)})
+	return newIntent(&shardapi.Attempt{Writes: shardapi.Pack(writes...)})
 }
 
 func TestTheIntentFilterHidesNoIntent(t *testing.T) {
@@ -34,7 +36,7 @@ func TestTheIntentFilterHidesNoIntent(t *testing.T) {
 		}
 		for _, in := range intents {
 			for i := range in.changes.len() {
-				if key := in.changes.at(i); !set.mayChange([]Span{key}) {
+				if key := in.changes.at(i); !set.mayChange([]shardapi.Span{key}) {
 					t.Fatalf("a read of %x would miss its intent", key.Start)
 				}
 			}
@@ -60,11 +62,11 @@ func TestHashBitsHideNoConflict(t *testing.T) {
 func TestTrapACheckForDuplicatesWaitsOnlyForEarlierWrites(t *testing.T) {
 	began := time.Now()
 	write := func(row byte, checked bool) *intent {
-		w := Write{Key: Key{Bytes: []byte{7, row}}, Op: Put}
+		w := shardapi.Write{Key: shardapi.Key{Bytes: []byte{7, row}}, Op: shardapi.Put}
 		if checked {
 			w.UniqueLen, w.RefuseIfPending = 1, true
 		}
-		in := newIntent(&Attempt{Writes: Pack(w)})
+		in := newIntent(&shardapi.Attempt{Writes: shardapi.Pack(w)})
 		in.since = began.Add(time.Duration(row))
 		return in
 	}

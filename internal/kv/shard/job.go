@@ -25,10 +25,10 @@ const (
 	// Remove makes an index unreadable, and lets GC delete its keys.
 	Remove
 	// OpenSideLog makes the shard remember which rows change, until the index's pin ends. It comes
-	// before Pin, and waits for every intent that is in flight. It needs wire.V3.
+	// before Pin, and waits for every intent that is in flight.
 	OpenSideLog
 	// ExpireSearches refuses Unchanged expectations that are older than a snapshot, and waits for
-	// every intent that is in flight. It needs wire.V3. See reference.go.
+	// every intent that is in flight. See reference.go.
 	ExpireSearches
 )
 
@@ -91,15 +91,20 @@ func (l *leader) pin(ctx context.Context, req *IndexOpRequest) (refused bool, er
 
 func (l *leader) markIngested(ctx context.Context, req *IndexOpRequest) (refused bool, err error) {
 	p := sstSet{Index: req.Index, Snapshot: l.state.indexes[req.Index].Snapshot}
+	return l.logSSTSet(ctx, sideload{sstSet: p})
+}
+
+// logSSTSet refuses a set that this replica does not hold, or has no more use for.
+func (l *leader) logSSTSet(ctx context.Context, set sideload) (refused bool, err error) {
 	var held bool
 	err = l.runUnlocking(func() (err error) {
-		held, err = l.ingester.holdsDurably(p)
+		held, err = l.ingester.holdsDurably(set.sstSet)
 		return err
 	})
-	if err != nil || !held || !l.state.isPinned(p.Index, p.Snapshot) {
+	if err != nil || !held || !l.state.takes(set.Index, set.Snapshot) {
 		return true, err
 	}
-	if err := l.proposeAndWait(ctx, &command{SSTSet: &p}); err != nil || len(l.group.Voters()) > 1 {
+	if err := l.proposeAndWait(ctx, &command{SSTSet: &set.sstSet, Part: set.part}); err != nil || len(l.group.Voters()) > 1 {
 		return false, err
 	}
 	// The last record of the store's manifest passes for torn if it is damaged. The log can make up
@@ -115,13 +120,19 @@ func (l *leader) unpin(ctx context.Context, index base.IndexID) error {
 	}
 	highest := l.highest
 	return l.runUnlocking(func() error {
-		if l.host.keepBuilt != nil {
-			if err := l.host.keepBuilt(ctx, l.id, l.group.Receipt()); err != nil {
-				return err
-			}
+		if err := l.keepReceipt(ctx); err != nil {
+			return err
 		}
 		return l.host.clock.WaitPast(ctx, highest)
 	})
+}
+
+// keepReceipt has the present position of the log stored away from the shard's disks.
+func (l *leader) keepReceipt(ctx context.Context) error {
+	if l.host.keepBuilt == nil {
+		return nil
+	}
+	return l.host.keepBuilt(ctx, l.id, l.group.Receipt())
 }
 
 // awaitPin returns once this replica has applied a pin that is still in force.
@@ -138,10 +149,19 @@ func (m *machine) awaitPin(ctx context.Context, id base.IndexID, snapshot base.T
 		case index.Phase > pinned || index.Snapshot > snapshot:
 			return ErrNotPinned
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := m.awaitChange(ctx, changed); err != nil {
+			return err
 		}
+	}
+}
+
+// awaitChange waits for an event that applying the log brings about, and keeps a follower from putting that off.
+func (m *machine) awaitChange(ctx context.Context, changed <-chan struct{}) error {
+	defer m.group.ApplyEagerly()()
+	select {
+	case <-changed:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 )
 
 const (
@@ -29,11 +30,11 @@ var hotKeyWaiters = promauto.NewGaugeVec(prometheus.GaugeOpts{
 }, []string{"shard", "index", "rank"})
 
 // A LockEntry is a transaction's hold on a lock, or its wait for one.
-type LockEntry = locktable.Entry[ID]
+type LockEntry = locktable.Entry[shardapi.ID]
 
 // A HotKey is a lock that requests have lately waited for.
 type HotKey struct {
-	Key
+	shardapi.Key
 	Waits   int           // in the last locktable.HotWindow
 	Waited  time.Duration // by all of those together
 	Waiters int           // at present
@@ -67,7 +68,7 @@ func (r *LocksRequest) Wire(c *wire.Codec) {
 
 // A LocksReply answers a LocksRequest. If there are many locks, those without waiters are left out first.
 type LocksReply struct {
-	Redirect
+	shardapi.Redirect
 	Hot     []HotKey
 	Entries []LockEntry
 }
@@ -82,6 +83,9 @@ func (r *LocksReply) Wire(c *wire.Codec) {
 		e.Txn.Wire(c)
 		e.Blocker.Wire(c)
 		wire.Int(c, &e.Age)
+		if c.Since(wire.V6, e.Mode != locktable.NoKeyUpdate) {
+			wire.Uint(c, &e.Mode)
+		}
 	})
 }
 
@@ -95,7 +99,7 @@ func (l *leader) reportLocks(req *LocksRequest) *LocksReply {
 
 func (l *leader) hotKeys() (keys []HotKey) {
 	for _, k := range l.locks.HotKeys() {
-		keys = append(keys, HotKey{Key{Shard: l.id, Index: k.Index, Bytes: k.Key}, int(math.Ceil(k.Waits)), k.Waited, k.Waiters})
+		keys = append(keys, HotKey{shardapi.Key{Shard: l.id, Index: k.Index, Bytes: k.Key}, int(math.Ceil(k.Waits)), k.Waited, k.Waiters})
 	}
 	return keys
 }

@@ -5,45 +5,30 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/kv/shard/locktable"
-	"ledgerline/internal/net/transport"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
-// A contended row takes one transaction at a time, from the grant of its lock until that holder's prepare
-// arrives. Every message in between is one of these three, so their delays add up to the row's limit.
-var _ = []transport.Urgent{(*LockRequest)(nil), (*LockReply)(nil), (*PrepareRequests)(nil)}
-
-// Urgent implements transport.Urgent.
-func (*LockRequest) Urgent() bool { return true }
-
-// Urgent implements transport.Urgent.
-func (*LockReply) Urgent() bool { return true }
-
-// Urgent implements transport.Urgent.
-func (p *PrepareRequests) Urgent() bool {
-	return slices.ContainsFunc(*p, func(r PrepareRequest) bool { return r.ReleaseEarly })
-}
-
 // lockedOut refuses an attempt that would write a key or a unique value that another
 // transaction has locked.
-func (l *leader) lockedOut(a *Attempt) *Refusal {
+func (l *leader) lockedOut(a *shardapi.Attempt) *shardapi.Refusal {
 	if l.locks.Len() == 0 {
 		return nil
 	}
 	for w := range a.Writes.All() {
-		span, latched := w.latchSpan()
+		span, latched := latchSpan(&w)
 		after := locktable.Ended
-		if w.Expect == Tentative {
+		if w.Expect == shardapi.Tentative {
 			after = locktable.Prepared
 		}
-		if latched && l.locks.Blocks(span.Index, span.Start, a.Txn, after) || l.isMarkLocked(&w, a.Txn) {
-			refusal := &Refusal{Reason: LockHeld, Key: Key{Shard: l.id, Index: w.Index, Bytes: w.Bytes}}
-			if w.isUniquePut() {
+		if latched && l.locks.Blocks(span.Index, span.Start, a.Txn, after) || l.isMarkLocked(&w, a.Txn) || l.hasRival(&w, a.Txn) {
+			refusal := &shardapi.Refusal{Reason: shardapi.LockHeld, Key: shardapi.Key{Shard: l.id, Index: w.Index, Bytes: w.Bytes}}
+			if w.IsUniquePut() {
 				refusal.Other = span.Start
 			}
 			return refusal
@@ -52,9 +37,23 @@ func (l *leader) lockedOut(a *Attempt) *Refusal {
 	return nil
 }
 
+// hasRival reports whether a write conflicts with the mode in which another transaction has a row's lock.
+func (l *leader) hasRival(w *shardapi.Write, txn shardapi.ID) bool {
+	mode := locktable.NoKeyUpdate
+	switch {
+	case w.Expect == shardapi.Present:
+		mode = locktable.KeyShare
+	case w.Op == shardapi.Check || w.Expect == 0 || w.Expect == shardapi.Absent:
+		return false
+	case w.Op == shardapi.Delete:
+		mode = locktable.Update
+	}
+	return l.locks.HasRival(w.Index, w.Bytes, txn, mode)
+}
+
 // acquire takes one lock, and returns req.Txn. If it does not get the lock in time, it returns
 // the holder in its way, if there still is one.
-func (l *leader) acquire(ctx context.Context, key Key, req locktable.Request[ID], wait bool) (holder ID, err error) {
+func (l *leader) acquire(ctx context.Context, key shardapi.Key, req locktable.Request[shardapi.ID], wait bool) (holder shardapi.ID, err error) {
 	holder = l.locks.TryAcquire(key.Index, key.Bytes, req)
 	if holder == req.Txn || !wait {
 		return holder, nil
@@ -64,43 +63,53 @@ func (l *leader) acquire(ctx context.Context, key Key, req locktable.Request[ID]
 	defer lockWaiters.Dec()
 	waiter, timeout := l.locks.Enqueue(key.Index, key.Bytes, req)
 	err = l.waitUnlocking(ctx, waiter.Ready(), timeout)
+	if asksAgain := !req.PushedDown && timeout != req.Timeout; err == errWaitTimeout && asksAgain {
+		holder = l.locks.Suspend(waiter)
+	} else {
+		holder = l.locks.Dequeue(waiter)
+	}
 	if err == errWaitTimeout {
 		err = nil
 	}
-	holder = l.locks.Dequeue(waiter)
 	// A gateway that has failed may have many requests in one queue. If each got the lock in its turn,
 	// the others would have to find out about each, after a timeout. One that is alive asks again.
 	// A transaction that has been told of other locks here loses them only through breakLocks.
-	t, gateway := l.host.transport, req.Txn.Gateway
-	if err == nil && holder == req.Txn && gateway != t.Self() && t.Suspects(gateway) && !l.locks.HasConfirmed(req.Txn) {
+	if err == nil && holder == req.Txn && l.host.suspectsGateway(req.Txn) && !l.locks.HasConfirmed(req.Txn) {
 		l.locks.Release(req.Txn)
-		return ID{}, errNotLeader
+		return shardapi.ID{}, errNotLeader
 	}
 	return holder, err
 }
 
+// suspectsGateway reports whether a transaction's gateway seems to have failed.
+func (h *Host) suspectsGateway(txn shardapi.ID) bool {
+	return txn.Gateway != h.transport.Self() && h.transport.Suspects(txn.Gateway)
+}
+
 // lock takes a request's locks in order, as far as it can.
-func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error) {
+func (l *leader) lock(ctx context.Context, req *shardapi.LockRequest) (*shardapi.LockReply, error) {
 	if err := l.markServed(ctx, req.At); err != nil {
 		return nil, err
 	}
 	l.locks.Reclaim(req.Txn) // it is not committing, whatever has become of its last attempt
 	if req.Confirm {
-		doubtful := func(target Lock) bool { return !l.vouchesFor(req.Txn, req.Tenure, target.Key) }
-		return &LockReply{Lost: !l.holds(req.Txn, req.Tenure) && slices.ContainsFunc(req.Locks, doubtful)}, nil
+		doubtful := func(target shardapi.Lock) bool {
+			return !l.vouchesFor(req.Txn, req.Tenure, target.Key, target.Mode == shardapi.ForKeyShare)
+		}
+		return &shardapi.LockReply{Lost: !l.holds(req.Txn, req.Tenure) && slices.ContainsFunc(req.Locks, doubtful)}, nil
 	}
-	if req.Tenure.isHeld() && !l.holds(req.Txn, req.Tenure) {
-		return &LockReply{Lost: true}, nil
+	if req.Tenure.IsHeld() && !l.holds(req.Txn, req.Tenure) {
+		return &shardapi.LockReply{Lost: true}, nil
 	}
 	leasesEnded := l.leasesEnded
-	reply := &LockReply{Locked: make([]LockedEntry, 0, len(req.Locks))}
+	reply := &shardapi.LockReply{Locked: make([]shardapi.LockedEntry, 0, len(req.Locks))}
 	size := 0
 	for i, target := range req.Locks {
 		entry, holder, err := l.lockOne(ctx, req, target, req.MayDeadlock || i > 0)
 		if err != nil {
 			return nil, err
 		}
-		if entry.Skipped && req.Wait != SkipLocked {
+		if entry.Skipped && req.Wait != shardapi.SkipLocked {
 			reply.Holder = holder
 			break
 		}
@@ -129,22 +138,29 @@ func (l *leader) lock(ctx context.Context, req *LockRequest) (*LockReply, error)
 }
 
 // holds reports whether a transaction has had its locks ever since they were granted.
-func (l *leader) holds(txn ID, tenure Tenure) bool {
-	return tenure.isHeld() && l.locks.HasConfirmed(txn)
+func (l *leader) holds(txn shardapi.ID, tenure shardapi.Tenure) bool {
+	return tenure.IsHeld() && l.locks.HasConfirmed(txn)
 }
 
 // vouchesFor reports whether nobody else can have had a lock that a transaction has lost. That is so if it had the lock
 // until the term before this one ended, and this leader has granted it to no other. So an election alone fails nobody.
-func (l *leader) vouchesFor(txn ID, tenure Tenure, key Key) bool {
+// Unless the transaction relies only on the row's key, the lock counts as one of the strongest that it has had here.
+func (l *leader) vouchesFor(txn shardapi.ID, tenure shardapi.Tenure, key shardapi.Key, onlyKey bool) bool {
 	if fault.On("shard.trust-lost-locks") {
 		return true
 	}
-	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore && l.locks.HadNoRival(key.Index, key.Bytes, txn)
+	mode := locktable.NoKeyUpdate
+	if onlyKey {
+		mode = locktable.KeyShare
+	} else if tenure.ForUpdate {
+		mode = locktable.Update
+	}
+	return tenure.Term == l.predecessorTerm && txn.Time >= l.brokenBefore && l.locks.HadNoRival(key.Index, key.Bytes, txn, mode)
 }
 
 // breakLocks releases the locks of a transaction that may still be running. It first logs
 // a watermark above the transaction's beginning, so that the next leader does not vouch for it.
-func (l *leader) breakLocks(ctx context.Context, txn ID) error {
+func (l *leader) breakLocks(ctx context.Context, txn shardapi.ID) error {
 	if l.locks.HasConfirmed(txn) && txn.Time >= l.state.RefusedBefore {
 		l.refusedBefore = max(l.refusedBefore, txn.Time+1)
 		if err := l.proposeAndWait(ctx, &command{RefuseBefore: txn.Time + 1}); err != nil {
@@ -159,69 +175,74 @@ func (l *leader) breakLocks(ctx context.Context, txn ID) error {
 // awaitPast is the commit wait for a lock's earlier holders that have left their row as it was. Without
 // it, the next holder's snapshot could lie below their commits.
 func (l *leader) awaitPast(ctx context.Context, at base.Timestamp) error {
-	for {
-		now, err := l.host.clock.Now()
-		if err != nil {
-			return errWaitTimeout
-		}
-		if now.Earliest > at {
-			return nil
-		}
-		if err := l.waitUnlocking(ctx, nil, min(time.Duration(at-now.Earliest+1), maxWait)); err != errWaitTimeout {
-			return err
-		}
+	if l.host.clock.HasPassed(at) {
+		return nil
 	}
+	l.mu.Unlock()
+	err := l.host.clock.WaitPast(clock.Urgently(ctx), at)
+	l.mu.Lock()
+	switch {
+	case l.leader != l:
+		return errNotLeader
+	case err != nil && ctx.Err() == nil:
+		return errWaitTimeout
+	}
+	return err
 }
 
 // stillHolds reports whether a transaction has the locks that a reply would let it rely on.
-func (l *leader) stillHolds(req *LockRequest, reply *LockReply) bool {
+func (l *leader) stillHolds(req *shardapi.LockRequest, reply *shardapi.LockReply) bool {
 	for i := range reply.Locked {
 		target, key := &req.Locks[i], req.Locks[i].Bytes
-		if target.Mode == KeyShare {
-			key = req.Txn.appendTo(slices.Clip(key))
+		if target.Mode == shardapi.KeyShare {
+			key = req.Txn.AppendTo(slices.Clip(key))
 		}
-		if target.NeedsConfirming(&reply.Locked[i]) && !l.locks.IsHolder(target.Index, key, req.Txn) {
+		if target.NeedsConfirming(&reply.Locked[i]) && !l.locks.Has(target.Index, key, req.Txn, tableMode(target.Mode)) {
 			return false
 		}
 	}
-	return !req.Tenure.isHeld() || l.holds(req.Txn, req.Tenure)
+	return !req.Tenure.IsHeld() || l.holds(req.Txn, req.Tenure)
 }
 
 // lockOne takes a lock and returns the entry under it. If it does not get the lock, it
 // returns a Skipped entry and the holder.
-func (l *leader) lockOne(ctx context.Context, req *LockRequest, target Lock, mayDeadlock bool) (entry LockedEntry, holder ID, err error) {
+func (l *leader) lockOne(ctx context.Context, req *shardapi.LockRequest, target shardapi.Lock, mayDeadlock bool) (entry shardapi.LockedEntry, holder shardapi.ID, err error) {
 	if req.Early {
 		return l.lockEarly(ctx, req, target.Key)
 	}
 	if target.Existing {
 		entry, err = l.readLocked(ctx, target)
 		if err != nil || entry.Time == 0 {
-			return entry, ID{}, err
+			return entry, shardapi.ID{}, err
 		}
 	}
 	if fault.On("shard.no-unique-lock") && target.Prefix {
 		entry, err = l.readLocked(ctx, target)
 		return entry, req.Txn, err
 	}
-	request := locktable.Request[ID]{Txn: req.Txn, Since: req.Since, MayDeadlock: mayDeadlock, Timeout: req.Timeout}
-	if target.Mode != Exclusive {
+	request := locktable.Request[shardapi.ID]{Txn: req.Txn, Mode: tableMode(target.Mode), Since: req.Since, MayDeadlock: mayDeadlock, Timeout: req.Timeout}
+	request.Patient = req.Wait == shardapi.Block && req.Since == req.At // it asks for the first time
+	if !target.Mode.IsOfRows() {
 		return l.lockInMode(ctx, request, target)
 	}
-	holder, err = l.acquire(ctx, target.Key, request, req.Wait == Block)
+	holder, err = l.acquire(ctx, target.Key, request, req.Wait == shardapi.Block)
 	if err != nil || holder != req.Txn {
-		return LockedEntry{Skipped: true}, holder, err
+		return shardapi.LockedEntry{Skipped: true}, holder, err
 	}
-	entry, err = l.readLocked(ctx, target)
+	if !target.Unread {
+		entry, err = l.readLocked(ctx, target)
+	}
 	return entry, holder, err
 }
 
 // readLocked waits for the intents under a lock, and returns the newest entry there.
-func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry, err error) {
-	span := PrefixSpan(target.Index, target.Bytes)
+func (l *leader) readLocked(ctx context.Context, target shardapi.Lock) (entry shardapi.LockedEntry, err error) {
+	span := shardapi.PrefixSpan(target.Index, target.Bytes)
 	blocks := func(in *intent) bool {
-		return in.changes.overlaps(span) || target.Mode == Exclusive && in.keepsLocked(span)
+		return in.changes.overlaps(span) || target.Mode.IsOfRows() && in.keepsLocked(span) ||
+			target.Mode == shardapi.ForUpdate && in.time != 0 && in.required.overlaps(span)
 	}
-	if err := l.awaitIntents(ctx, blocks); err != nil {
+	if err := l.awaitEnds(ctx, l.intents.matchingIn(blocks, span)); err != nil {
 		return entry, err
 	}
 	var newest store.Version
@@ -232,7 +253,7 @@ func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry
 	}
 	entry.Changed = newest.Time
 	if newest.Live {
-		entry.Entry = Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
+		entry.Entry = shardapi.Entry{Key: newest.Key, Value: newest.Value, Time: newest.Time}
 	} else if target.Prefix && target.Index == store.ReferenceIndex {
 		entry.Key = newest.Key
 	}
@@ -241,13 +262,13 @@ func (l *leader) readLocked(ctx context.Context, target Lock) (entry LockedEntry
 
 // newestUnder returns a copy of the first live version in a span, or else the key and the
 // timestamp of the last deletion there.
-func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
+func (m *machine) newestUnder(span shardapi.Span) (newest store.Version, err error) {
 	reader, err := m.host.store.NewReader(m.id)
 	if err != nil {
 		return newest, err
 	}
 	defer reader.Close()
-	cursor := span.scanNewest(reader)
+	cursor := scanNewest(span, reader)
 	for !newest.Live && cursor.Step() {
 		if cursor.Live {
 			newest = store.Version{Key: bytes.Clone(cursor.Key), Value: bytes.Clone(cursor.Value), Time: cursor.Time, Live: true}
@@ -255,5 +276,18 @@ func (m *machine) newestUnder(span Span) (newest store.Version, err error) {
 			newest.Key, newest.Time = append(newest.Key[:0], cursor.Key...), cursor.Time
 		}
 	}
-	return newest, cmp.Or(cursor.Err(), m.checkReadable(m.current(), store.Newest, []Span{span}))
+	return newest, cmp.Or(cursor.Err(), m.checkReadable(m.current(), store.Newest, []shardapi.Span{span}))
+}
+
+// tableMode returns a row's mode as the lock table has it.
+func tableMode(m shardapi.LockMode) locktable.Mode {
+	switch m {
+	case shardapi.ForUpdate:
+		return locktable.Update
+	case shardapi.ForShare:
+		return locktable.Share
+	case shardapi.ForKeyShare:
+		return locktable.KeyShare
+	}
+	return locktable.NoKeyUpdate
 }

@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -24,18 +25,22 @@ type machine struct {
 	id    base.ShardID
 
 	// Only the apply goroutine uses these.
-	prepares         map[ID]*prepare
+	prepares         map[shardapi.ID]*prepare
 	shared           map[base.ShardID]sharedCommits
-	transferredLocks []locktable.Held[ID] // of the last renewal; not stored, since locks may be lost
-	leaseTerm        uint64               // of the last renewal; likewise
+	transferredLocks []locktable.Held[shardapi.ID] // of the last renewal; not stored, since locks may be lost
+	leaseTerm        uint64                        // of the last renewal; likewise
+	unstored         unstoredRecords
 
-	mu             sync.Mutex
-	state          state // as stored; only the apply goroutine changes it
-	resolvedBefore base.Timestamp
-	changed        signal  // by a renewal, an index step, or Close
-	leader         *leader // nil while following
-	closed         bool
-	reads          map[base.IndexID]*IndexReport
+	mu    sync.Mutex
+	state state // as stored; only the apply goroutine changes it
+	// unstoredResults are the prepare results and outcomes since the last checkpoint, in order. Only the apply
+	// goroutine changes it.
+	unstoredResults []shardapi.Outcome
+	resolvedBefore  base.Timestamp
+	changed         signal  // by a renewal, an index step, or Close
+	leader          *leader // nil while following
+	closed          bool
+	reads           map[base.IndexID]*IndexReport
 
 	// aheadOfLog is held while versions are stored before their outcome is logged,
 	// and by the collector while it reads the GC safe point.
@@ -43,6 +48,7 @@ type machine struct {
 
 	ingester   ingester
 	bulkPolicy ingestPolicy
+	tallies    openTallies
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -51,10 +57,10 @@ type machine struct {
 
 // loadMachine reads a replica's state from the store.
 func loadMachine(h *Host, group *replica.Group, id base.ShardID) (*machine, error) {
-	m := &machine{host: h, group: group, id: id, prepares: map[ID]*prepare{}, reads: map[base.IndexID]*IndexReport{}}
+	m := &machine{host: h, group: group, id: id, prepares: map[shardapi.ID]*prepare{}, reads: map[base.IndexID]*IndexReport{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.ingester = ingester{host: h, group: group, shard: id, lifetime: m.ctx, state: m.current}
-	return m, errors.Join(m.convertSideWrites(), m.load())
+	return m, m.load()
 }
 
 func (m *machine) load() error {
@@ -63,6 +69,9 @@ func (m *machine) load() error {
 		return err
 	}
 	if _, err := getRecord(s, store.RecordKey(m.id, splitKind, nil), &m.state.split); err != nil {
+		return err
+	}
+	if _, err := getRecord(s, feedKey(m.id), &m.state.feed); err != nil {
 		return err
 	}
 	active, err := getRecord(s, activeKey(m.id), new(wire.Empty))
@@ -81,6 +90,7 @@ func (m *machine) load() error {
 		return err
 	}
 	m.state.countPins()
+	m.unstored = unstoredRecords{oldMarks: m.state.marks, commits: map[base.ShardID]sharedCommits{}}
 	if m.shared, err = m.storedShared(); err != nil {
 		return err
 	}
@@ -93,7 +103,7 @@ func (m *machine) load() error {
 	}
 	lo, hi = store.RecordSpan(m.id, irrevocableKind)
 	return scanRecords(s, lo, hi, func(_, value []byte) (bool, error) {
-		var id ID
+		var id shardapi.ID
 		err := wire.Unmarshal(value, &id)
 		if p := m.prepares[id]; p != nil {
 			p.irrevocable.Store(true)

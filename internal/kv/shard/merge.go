@@ -7,20 +7,21 @@ import (
 	"iter"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // A run is what is left of one commit's writes.
 type run struct {
-	head Write
-	rest Writes
+	head shardapi.Write
+	rest shardapi.Writes
 	time base.Timestamp
 }
 
 // advance moves to the next write that is stored as a version, if there is one.
 func (r *run) advance() bool {
 	for len(r.rest) > 0 {
-		r.rest, _ = r.rest.cut(&r.head)
-		if r.head.Op != Check {
+		r.rest, _ = r.rest.Cut(&r.head)
+		if r.head.Op != shardapi.Check {
 			return true
 		}
 	}
@@ -48,8 +49,8 @@ func (h *runs) Pop() any {
 }
 
 // merge yields the writes of runs with their times, in the order of the store.
-func merge(all []run) iter.Seq2[*Write, base.Timestamp] {
-	return func(yield func(*Write, base.Timestamp) bool) {
+func merge(all []run) iter.Seq2[*shardapi.Write, base.Timestamp] {
+	return func(yield func(*shardapi.Write, base.Timestamp) bool) {
 		var h runs
 		for _, r := range all {
 			if r.advance() {

@@ -2,11 +2,11 @@ package shard
 
 import (
 	"context"
-	"errors"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 )
 
@@ -35,7 +35,7 @@ func (h *Host) ServeNodeLease(end func() base.Timestamp) {
 }
 
 // AsksForNodeLease reports whether leaders ask an attempt's gateway for its node's lease. They do if the attempt's is too long to be that.
-func (h *Host) AsksForNodeLease(attempt ID, lease SchemaLease) bool {
+func (h *Host) AsksForNodeLease(attempt shardapi.ID, lease shardapi.SchemaLease) bool {
 	return h.leasePeriod != 0 && lease.End > attempt.Time.Add(h.leasePeriod)
 }
 
@@ -51,12 +51,8 @@ func (l *leader) limitToNodeLease(ctx context.Context, in *intent) error {
 		reply, err = nodeLeaseMethod.Call(ctx, l.host.transport, in.ID.Gateway, &wire.Empty{})
 		return err
 	})
-	switch {
-	case errors.Is(err, transport.ErrNoHandler) && l.host.version() < wire.V4:
-		// The gateway may have yet to be upgraded. From version 4 on it can only be starting, and so has no lease.
-		return nil
-	case err != nil || reply.End == 0:
-		return &Refusal{Reason: StaleLease}
+	if err != nil || reply.End == 0 {
+		return &shardapi.Refusal{Reason: shardapi.StaleLease}
 	}
 	in.nodeLeaseEnd = reply.End
 	return nil

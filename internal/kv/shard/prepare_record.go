@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -15,21 +16,18 @@ import (
 // lookup of a neighbouring record, until a compaction removed it, and would be too large for the block cache.
 const maxPieceBytes = 32 << 10
 
-// pieceKey returns the key of one piece of a prepare. Format version 2 knows only the first.
-func pieceKey(shard base.ShardID, id ID, piece int) []byte {
+// pieceKey returns the key of one piece of a prepare.
+func pieceKey(shard base.ShardID, id shardapi.ID, piece int) []byte {
 	if piece == 0 {
 		return attemptKey(shard, prepareKind, id)
 	}
-	return store.RecordKey(shard, prepareKind, binary.BigEndian.AppendUint32(id.appendTo(nil), uint32(piece)))
+	return store.RecordKey(shard, prepareKind, binary.BigEndian.AppendUint32(id.AppendTo(nil), uint32(piece)))
 }
 
 // storePrepare stores a prepare, in place of what was stored of it before.
 func (a *applier) storePrepare(p *prepare) {
-	size, pieces := len(p.entry), 0
-	if size > maxPieceBytes && a.host.version() >= wire.V3 {
-		size = maxPieceBytes
-	}
-	for piece := range slices.Chunk(p.entry, size) {
+	pieces := 0
+	for piece := range slices.Chunk(p.entry, maxPieceBytes) {
 		a.set(pieceKey(a.id, p.ID, pieces), piece)
 		pieces++
 	}

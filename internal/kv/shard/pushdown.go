@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // Pushdowns evaluates the filters, aggregates and updates that gateways push down to shards. A
@@ -22,14 +23,14 @@ type Pushdowns interface {
 // it filters, projects or aggregates. Entries are valid only during the call
 // that they are passed to, in either direction.
 type Reducer interface {
-	Add(entry Entry, emit func(Entry)) error
-	Finish(emit func(Entry)) error
+	Add(entry shardapi.Entry, emit func(shardapi.Entry)) error
+	Finish(emit func(shardapi.Entry)) error
 	Close()
 }
 
 // An UpdateResult is what a pushed-down update made of a row.
 type UpdateResult struct {
-	Op     Op // Check leaves the row as it is
+	Op     shardapi.Op // Check leaves the row as it is
 	Value  []byte
 	Result []byte // for the gateway
 }
@@ -37,6 +38,6 @@ type UpdateResult struct {
 // everything is the Reducer of a scan with no pushdown.
 type everything struct{}
 
-func (everything) Add(entry Entry, emit func(Entry)) error { emit(entry); return nil }
-func (everything) Finish(func(Entry)) error                { return nil }
-func (everything) Close()                                  {}
+func (everything) Add(entry shardapi.Entry, emit func(shardapi.Entry)) error { emit(entry); return nil }
+func (everything) Finish(func(shardapi.Entry)) error                         { return nil }
+func (everything) Close()                                                    {}

@@ -8,13 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
 // A slowFilter passes no entry. It leaves the cores idle, so they give its scan no reason to yield.
 type slowFilter struct{ everything }
 
-func (slowFilter) Add(Entry, func(Entry)) error {
+func (slowFilter) Add(shardapi.Entry, func(shardapi.Entry)) error {
 	time.Sleep(time.Millisecond)
 	return nil
 }
@@ -44,7 +45,7 @@ func TestASlowScanEndsItsTurnWhenAnotherReaderWaits(t *testing.T) {
 		}
 		other <- err
 	}()
-	page := pageWriter{answer: new(Answer[Page]), scan: new(Scan), reducer: slowFilter{}, reader: reader}
+	page := pageWriter{answer: new(shardapi.Answer[shardapi.Page]), scan: new(shardapi.Scan), reducer: slowFilter{}, scanReader: &scanReader{reader: reader}}
 	if done, err := page.fill(t.Context(), reader.Scan(2, nil, nil, store.Newest, false)); done || err != nil {
 		t.Errorf("the scan kept its turn for %d of %d rows: %v", page.keys, rows, err)
 	}

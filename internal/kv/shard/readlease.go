@@ -23,7 +23,18 @@ const (
 	maxUnusedRenewals = 50
 	// transferPause is how long a leader that has given its lease up leaves its successor to take over.
 	transferPause = 500 * time.Millisecond
+
+	// A node makes about renewalsPerPeriod renewals at most. If twice as many of its leases are in use, each is renewed
+	// less often, and so lasts longer, by up to maxSkippedRenewals periods.
+	renewalsPerPeriod, maxSkippedRenewals = 64, 9
+	// An idle shard skips idleSkipFactor times as many periods before it logs new GC limits.
+	idleSkipFactor = 30
 )
+
+// skippedRenewals returns how many periods each of so many leases should skip after a renewal.
+func skippedRenewals(leases int64) int {
+	return int(min(max(leases/renewalsPerPeriod-1, 0), maxSkippedRenewals))
+}
 
 // nextLeaseSpan returns the span that follows a renewal which took the given time. A lease has to last
 // from its own proposal until the next one has committed, which is two renewals and at most one period.
@@ -32,15 +43,23 @@ func nextLeaseSpan(span, took time.Duration) time.Duration {
 	return min(max(minLeaseSpan, span-span/leaseDecayDivisor, renewalPeriod+3*took), maxLeaseSpan)
 }
 
+// isInUse reports whether the lease should be kept from lapsing.
+func (l *leader) isInUse() bool {
+	return l.unused <= maxUnusedRenewals || l.intents.len()+len(l.unlogged) > 0
+}
+
 // renewIfWanted is called once a period. An idle shard logs nothing, unless its
 // followers have new GC limits to learn.
 func (l *leader) renewIfWanted() {
 	l.validations.dropUnused()
 	l.withdrawStuckDependents()
 	l.unused++
-	if l.unused <= maxUnusedRenewals || l.intents.len()+len(l.unlogged) > 0 {
-		l.renew()
-	} else if logged := l.loggedLimits; logged != l.host.limits() {
+	l.unrenewed++
+	if l.isInUse() {
+		if l.unrenewed > l.skipping {
+			l.renew()
+		}
+	} else if logged := l.loggedLimits; logged != l.host.limits() && l.unrenewed > idleSkipFactor*skippedRenewals(l.host.leading.Load()) {
 		l.renew()
 		if l.loggedLimits != logged {
 			idleRenewals.Inc()
@@ -56,8 +75,9 @@ func (l *leader) renew() {
 	if err != nil || l.renewing || time.Since(l.transferStarted) < transferPause {
 		return
 	}
+	skipping := skippedRenewals(l.host.leasesInUse.Load())
 	r := &renewal{
-		ReadLeaseEnd:   max(l.highest, now.Latest.Add(l.leaseSpan), l.servesUntil),
+		ReadLeaseEnd:   max(l.highest, now.Latest.Add(l.leaseSpan+time.Duration(skipping)*renewalPeriod), l.servesUntil),
 		OldestAccepted: now.Earliest.Add(-attemptLifetime),
 		GCLimits:       l.host.limits(),
 	}
@@ -69,7 +89,7 @@ func (l *leader) renew() {
 	}
 	submit := func(term uint64, data []byte) error { return l.group.CommitRenewal(term, data, onCommit) }
 	if l.propose(submit, &command{Renewal: r}, nil) == nil {
-		l.renewing, l.loggedLimits = true, r.GCLimits
+		l.renewing, l.loggedLimits, l.unrenewed, l.skipping = true, r.GCLimits, 0, skipping
 		l.oldestAccepted, l.highest = max(l.oldestAccepted, r.OldestAccepted), max(l.highest, r.SafePoint)
 	}
 }

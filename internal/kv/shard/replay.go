@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // A Replay holds writes to a pinned index that were derived from side logs. Each has the timestamp
@@ -15,15 +16,15 @@ import (
 // shards with replays too: see child.go.
 type Replay struct {
 	Shard    base.ShardID
-	ID       ID // names its record in the GC queue
+	ID       shardapi.ID // names its record in the change log
 	Index    base.IndexID
-	Snapshot base.Timestamp // of the pin
-	Writes   Writes         // in any order
+	Snapshot base.Timestamp  // of the pin
+	Writes   shardapi.Writes // in any order
 	Times    []base.Timestamp
 }
 
 // Add appends a write that committed at the given time.
-func (r *Replay) Add(w *Write, at base.Timestamp) {
+func (r *Replay) Add(w *shardapi.Write, at base.Timestamp) {
 	r.Writes, r.Times = r.Writes.Append(w), append(r.Times, at)
 }
 
@@ -35,7 +36,7 @@ func (r *Replay) Wire(c *wire.Codec) {
 	wire.Int(c, &r.Snapshot)
 	r.Writes.Wire(c)
 	wire.Slice(c, &r.Times, wire.Int[base.Timestamp])
-	if c.Decoding() && r.Writes.count() != len(r.Times) {
+	if c.Decoding() && r.Writes.Count() != len(r.Times) {
 		c.Fail()
 	}
 }
@@ -47,14 +48,14 @@ type Replays []Replay
 func (r *Replays) Wire(c *wire.Codec) { wire.Messages(c, (*[]Replay)(r)) }
 
 // serveReplays answers Committed for each replay that is in its shard's log.
-func (h *Host) serveReplays(ctx context.Context, replays *Replays, answer func(*PrepareReplies, error)) {
-	h.serveBatch(len(*replays), answer, func(i int, batch *prepareBatch) (*PrepareReply, error) {
+func (h *Host) serveReplays(ctx context.Context, replays *Replays, answer func(*shardapi.PrepareReplies, error)) {
+	h.serveBatch(len(*replays), answer, func(i int, batch *prepareBatch) (*shardapi.PrepareReply, error) {
 		r := &(*replays)[i]
-		return atLeader(h, r.Shard, func(l *leader) (*PrepareReply, error) { return l.proposeReplay(ctx, r, batch) })
+		return atLeader(h, r.Shard, func(l *leader) (*shardapi.PrepareReply, error) { return l.proposeReplay(ctx, r, batch) })
 	})
 }
 
-func (l *leader) proposeReplay(ctx context.Context, r *Replay, batch *prepareBatch) (*PrepareReply, error) {
+func (l *leader) proposeReplay(ctx context.Context, r *Replay, batch *prepareBatch) (*shardapi.PrepareReply, error) {
 	if err := l.awaitBacklog(ctx, len(r.Writes)); err != nil {
 		return nil, err
 	}
@@ -64,25 +65,23 @@ func (l *leader) proposeReplay(ctx context.Context, r *Replay, batch *prepareBat
 	case l.group.OutOfSpace():
 		return nil, errDiskFull
 	}
-	reply := &PrepareReply{PrepareResult: PrepareResult{Status: Committed}}
+	reply := &shardapi.PrepareReply{PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed}}
 	return reply, batch.propose(l, &command{Replay: r}, reply, nil)
 }
 
 // applyReplay ignores a replay that comes after the pin has ended, when GC may have removed a
 // tombstone that must hide one of its entries. The job no longer needs it by then.
 func (a *applier) applyReplay(r *Replay) {
-	if filling := r.Index == FromParent && a.next.filling; !filling && !a.next.isPinned(r.Index, r.Snapshot) {
+	if !a.next.takes(r.Index, r.Snapshot) {
 		return
 	}
-	var overwritten garbage
+	var logged changes
 	var latest base.Timestamp
 	times := r.Times
 	for w := range r.Writes.All() {
-		a.setVersion(&w, times[0])
-		a.enqueue(&overwritten, &w)
+		a.addVersion(&w, times[0])
+		a.enqueue(&logged, &w, times[0])
 		latest, times = max(latest, times[0]), times[1:]
 	}
-	if len(overwritten) > 0 {
-		a.setRecord(garbageKey(a.id, latest, r.ID), &overwritten)
-	}
+	a.logChanges(logged, latest, r.ID)
 }

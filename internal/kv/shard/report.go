@@ -6,6 +6,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -29,6 +30,15 @@ var (
 		Name: "ledgerline_shard_row_cache_lookups_total", Help: "Point reads that hit or missed the row cache, on shards led by this node.",
 	}, []string{"result"})
 	cacheHits, cacheMisses = cacheLookups.WithLabelValues("hit"), cacheLookups.WithLabelValues("miss")
+
+	headLookups = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "ledgerline_shard_row_cache_scans_total", Help: "Scans of a prefix whose first entries were or were not in the row cache, on shards led by this node.",
+	}, []string{"result"})
+	headHits, headMisses = headLookups.WithLabelValues("hit"), headLookups.WithLabelValues("miss")
+
+	cacheBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "ledgerline_shard_row_cache_bytes", Help: "Memory in the row caches of the shards led by this node.",
+	})
 
 	logEntries = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "ledgerline_shard_log_entries_total", Help: "Entries proposed by shards led by this node.",
@@ -72,7 +82,7 @@ func (r *ReportRequest) Wire(c *wire.Codec) {
 // lack the most recent writes. Measuring them goes through every file of the node, and the GC
 // coordinator asks for reports all the time. So only a request that names an index gets sizes.
 type Report struct {
-	Redirect
+	shardapi.Redirect
 	Node      base.NodeID // the leader
 	Replicas  []base.NodeID
 	Bytes     uint64
@@ -158,12 +168,15 @@ func (l *leader) reportUnlocking(req *ReportRequest) (*Report, error) {
 	return r, l.runUnlocking(func() (err error) {
 		r.Replicas = l.group.Members()
 		for i, index := range req.Indexes {
+			if index == store.GateIndex { // which has next to nothing, and is named only to get the shard's size
+				continue
+			}
 			if r.Indexes[i].Bytes, err = l.host.store.FileBytes(store.IndexSpan(l.id, index)); err != nil {
 				return err
 			}
 		}
 		if len(req.Indexes) > 0 {
-			r.Bytes, err = l.host.store.FileBytes(store.ShardSpan(l.id))
+			r.Bytes, err = l.host.store.ShardBytes(l.id)
 		}
 		return err
 	})

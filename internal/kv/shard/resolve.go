@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // learnOutcome records an attempt's outcome, which a gateway or a recovery has already decided.
@@ -14,18 +15,18 @@ import (
 // withdrawn; a gateway may withdraw one that nobody else has heard of (invariant 5). The outcome
 // is logged with the next proposal, and the versions are stored when that applies, unless the
 // intent is expedited.
-func (l *leader) learnOutcome(outcome Outcome) {
-	if outcome.Status == Prepared {
+func (l *leader) learnOutcome(outcome shardapi.Outcome) {
+	if outcome.Status == shardapi.Prepared {
 		l.learnOthersPrepared(outcome.ID, outcome.Time)
 		return
 	}
 	in := l.intents.find(outcome.ID)
-	if in == nil || in.isSingleShard() || in.time == 0 || in.committed != 0 {
+	if in == nil || in.IsSingleShard() || in.time == 0 || in.committed != 0 {
 		return
 	}
 	switch {
-	case outcome.Status == Aborted:
-		l.abort(in, Busy)
+	case outcome.Status == shardapi.Aborted:
+		l.abort(in, shardapi.Busy)
 	case in.hasUndecidedDependency(): // an earlier leader knew that they have committed
 		in.othersAt = outcome.Time
 	default:
@@ -35,7 +36,7 @@ func (l *leader) learnOutcome(outcome Outcome) {
 
 // commit records that a prepared intent has committed, and goes on with those that depend on it.
 func (l *leader) commit(in *intent, at base.Timestamp) {
-	l.unlogged = append(l.unlogged, Outcome{in.ID, PrepareResult{Committed, at, in.result}})
+	l.unlogged = append(l.unlogged, shardapi.Outcome{ID: in.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed, Time: at, Result: in.result}})
 	in.committed, in.revocable = at, false
 	l.highest = max(l.highest, at)
 	l.locks.Release(in.Txn) // from here on the intent's latches protect the rows
@@ -47,16 +48,16 @@ func (l *leader) commit(in *intent, at base.Timestamp) {
 
 // abort ends a prepared intent that can never commit, and all that depend on it. A gateway that
 // still waits for its prepare result is given the reason.
-func (l *leader) abort(in *intent, reason Reason) {
+func (l *leader) abort(in *intent, reason shardapi.Reason) {
 	if in.ended {
 		return
 	}
-	l.unlogged = append(l.unlogged, Outcome{in.ID, PrepareResult{Status: Aborted}})
+	l.unlogged = append(l.unlogged, shardapi.Outcome{ID: in.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Aborted}})
 	l.answer(in, refusedReply(reason))
 	for _, next := range in.dependents() {
 		fault.Reach("shard.cascading-abort")
 		cascadingAborts.Inc()
-		l.abort(next, Changed)
+		l.abort(next, shardapi.Changed)
 	}
 	l.end(in)
 }
@@ -120,16 +121,16 @@ func (l *leader) resolved(p *prepare) {
 // Lingering lists the prepares and locks, on a shard that this node leads, whose gateways
 // may have died. Package txn asks those gateways, and recovers what they have abandoned.
 type Lingering struct {
-	Prepares    []*Attempt
-	LockHolders []ID
+	Prepares    []*shardapi.Attempt
+	LockHolders []shardapi.ID
 	// Urgent are the lock holders that should not wait for their age: those whose release may have gone to
 	// an earlier leader, and those that block others. Waiters in a long queue ask about the holder only rarely.
-	Urgent []ID
+	Urgent []shardapi.ID
 }
 
 const (
 	// checkersPerTurn is how many of an attempt's shards check on it at the same age.
-	checkersPerTurn = 16
+	checkersPerTurn = shardapi.MaxNarrow
 	// lastContendedTurn is the latest turn of a shard where a request waits for the attempt.
 	lastContendedTurn = 5
 )
@@ -169,7 +170,7 @@ func (h *Host) Lingering(prepareAge, lockAge time.Duration) map[base.ShardID]Lin
 	h.eachLeader(func(l *leader) {
 		var found Lingering
 		now := time.Now()
-		for _, in := range l.intents.matching(func(in *intent) bool { return in.prepare != nil && in.committed == 0 && !in.isSingleShard() }) {
+		for _, in := range l.intents.matching(func(in *intent) bool { return in.prepare != nil && in.committed == 0 && !in.IsSingleShard() }) {
 			if in.isDue(l.id, now, prepareAge) {
 				found.Prepares = append(found.Prepares, in.Attempt)
 			}
@@ -195,7 +196,7 @@ func (h *Host) noteTakeover() {
 }
 
 // AwaitsOutcome reports whether this node leads a shard that has yet to learn how an attempt ended.
-func (h *Host) AwaitsOutcome(shard base.ShardID, attempt ID) (awaits bool) {
+func (h *Host) AwaitsOutcome(shard base.ShardID, attempt shardapi.ID) (awaits bool) {
 	h.ifLeader(shard, func(l *leader) {
 		in := l.intents.find(attempt)
 		awaits = in != nil && in.committed == 0

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // checks returns how often each participant checks on an attempt in the given number of periods.
 func checks(width, periods int, since time.Time) []int {
-	attempt := &Attempt{ID: ID{Sequence: 12345}}
+	attempt := &shardapi.Attempt{ID: shardapi.ID{Sequence: 12345}}
 	for id := range width {
 		attempt.Participants = append(attempt.Participants, base.ShardID(2*id))
 	}
@@ -50,7 +51,7 @@ func TestParticipantsTakeTurnsAtCheckingOnAPrepare(t *testing.T) {
 
 // The others may all have learned the outcome, and then none of them checks.
 func TestAContendedPrepareIsCheckedOnEarly(t *testing.T) {
-	attempt, prepared := new(Attempt), time.Unix(1, 0)
+	attempt, prepared := new(shardapi.Attempt), time.Unix(1, 0)
 	for id := range base.ShardID(800) {
 		attempt.Participants = append(attempt.Participants, id)
 	}

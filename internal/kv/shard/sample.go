@@ -12,6 +12,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/storage/store"
@@ -41,7 +42,7 @@ func (r *SampleRequest) Wire(c *wire.Codec) {
 // A Sample has the newest versions of some entries, at no one snapshot. Its weights add
 // up to an estimate of the shard's entries, which is exact if there are few.
 type Sample struct {
-	Redirect
+	shardapi.Redirect
 	Entries []SampledEntry
 }
 
@@ -73,6 +74,8 @@ const (
 	maxSampledBytes, maxSampleEntries = 512 << 10, 4096
 	// maxSampleDepth bounds the halvings of a range, and so keeps a weight from overflowing.
 	maxSampleDepth = 48
+	// readsPerYield is a few hundred microseconds of work.
+	readsPerYield = 16
 )
 
 // A sampler draws entries from the store without reading all of them.
@@ -89,6 +92,8 @@ type sampler struct {
 	random    *rand.Rand
 	timeSlice admission.TimeSlice
 	sample    Sample
+	yield     func() // keeps it to the pace of background work
+	reads     int    // since it last had a new reader
 
 	bytesRead, maxRead int // beyond maxRead, each range that is left gets only one descent
 	perLeaf            int // entries to take from each range that is read whole
@@ -102,7 +107,7 @@ type readLimit struct{ keys, bytes int }
 var leafLimit = readLimit{leafKeys, leafBytes}
 
 func (l *leader) sampleUnlocking(ctx context.Context, request *SampleRequest) (sample *Sample, err error) {
-	if err := l.admitRead(ctx, request.After, []Span{PrefixSpan(request.Index, nil)}); err != nil {
+	if err := l.admitRead(ctx, request.After, []shardapi.Span{shardapi.PrefixSpan(request.Index, nil)}); err != nil {
 		return nil, err
 	}
 	err = l.runUnlocking(func() (err error) {
@@ -115,7 +120,7 @@ func (l *leader) sampleUnlocking(ctx context.Context, request *SampleRequest) (s
 func newSampler(ctx context.Context, from *store.Store, request *SampleRequest) *sampler {
 	request.Entries, request.Bytes = min(max(request.Entries, 1), maxSampleEntries), min(max(request.Bytes, 1), maxSampledBytes)
 	// The same data gives the same sample, so plans do not change for no reason.
-	return &sampler{ctx: ctx, store: from, request: request, wide: map[string]int{}, random: rand.New(rand.NewPCG(uint64(request.Shard), 0))}
+	return &sampler{ctx: ctx, store: from, request: request, yield: from.NewYield(), wide: map[string]int{}, random: rand.New(rand.NewPCG(uint64(request.Shard), 0))}
 }
 
 func (s *sampler) draw() (_ *Sample, err error) {
@@ -313,12 +318,20 @@ func (s *sampler) read(start, end []byte, reverse bool, limit readLimit, wanted 
 
 // refreshReader yields at the end of a time slice. A Reader must not stay open meanwhile, since it keeps memtables alive.
 func (s *sampler) refreshReader() (err error) {
-	if s.reader != nil && (s.timeSlice.Expired(s.ctx) || s.reader.TurnIsOver()) {
+	s.reads++
+	if s.reads > readsPerYield && s.store.Contended() {
+		if err := s.closeReader(); err != nil {
+			return err
+		}
+		s.yield()
+	}
+	if s.timeSlice.Expired(s.ctx) || s.reader != nil && s.reader.TurnIsOver() {
 		if err := errors.Join(s.closeReader(), s.timeSlice.Wait(s.ctx)); err != nil {
 			return err
 		}
 	}
 	if s.reader == nil {
+		s.reads = 0
 		s.reader, err = s.store.AwaitReader(s.ctx, s.request.Shard, store.BlocksPerScan)
 	}
 	return err

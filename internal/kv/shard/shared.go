@@ -8,13 +8,15 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
 // If most disks of a shard go back to old copies, its replicas cannot tell that from a power cut. But its
 // partners can: the other participants of its commits. So each shard stores the last commits that it shares
-// with each partner. A node that starts has its shards compared with all others (txn.CompareShards).
+// with each partner. Once its replicas have restarted, a shard is compared with all others (txn.Comparisons).
 //
 // A shard loses only the end of its log. So of two commits, a partner need not be asked for the one that
 // committed before the other was made: the partner has logged that one first.
@@ -29,7 +31,7 @@ const (
 
 // A sharedCommit is a commit that a shard has in common with a partner.
 type sharedCommit struct {
-	id   ID
+	id   shardapi.ID
 	time base.Timestamp
 }
 
@@ -43,11 +45,15 @@ type sharedCommits []sharedCommit
 
 func (s *sharedCommits) Wire(c *wire.Codec) { wire.Messages(c, (*[]sharedCommit)(s)) }
 
-// with adds a commit, and drops those that it follows in the partner's log.
-func (s sharedCommits) with(commit sharedCommit) sharedCommits {
-	s = slices.DeleteFunc(s, func(old sharedCommit) bool { return old.time < commit.id.Time })
-	i, _ := slices.BinarySearchFunc(s, commit, func(a, b sharedCommit) int { return cmp.Compare(a.time, b.time) })
-	s = slices.Insert(s, i, commit)
+// with adds some commits, and drops those that another follows in the partner's log.
+func (s sharedCommits) with(commits ...sharedCommit) sharedCommits {
+	var lastMade base.Timestamp
+	for _, commit := range commits {
+		lastMade = max(lastMade, commit.id.Time)
+	}
+	followed := func(c sharedCommit) bool { return c.time < lastMade }
+	s = append(slices.DeleteFunc(s, followed), slices.DeleteFunc(commits, followed)...)
+	slices.SortFunc(s, func(a, b sharedCommit) int { return cmp.Compare(a.time, b.time) })
 	return slices.Delete(s, 0, max(len(s)-maxShared, 0))
 }
 
@@ -56,19 +62,25 @@ func sharedKey(shard, partner base.ShardID) []byte {
 }
 
 // share notes a commit for its partners. storeShared must follow.
-func (a *applier) share(attempt *Attempt, at base.Timestamp) {
+func (a *applier) share(attempt *shardapi.Attempt, at base.Timestamp) {
 	all := attempt.Participants
 	own, _ := slices.BinarySearch(all, a.id)
 	for step := 1; step < len(all) && step <= maxPartners; step++ {
 		partner := all[(own+step)%len(all)]
-		a.shared[partner] = a.shared[partner].with(sharedCommit{attempt.ID, at})
-		a.partners = append(a.partners, partner)
+		a.unstored.commits[partner] = append(a.unstored.commits[partner], sharedCommit{attempt.ID, at})
+	}
+	if len(all) > 1 {
+		fault.Reach("shard.shared")
 	}
 }
 
 func (a *applier) storeShared() {
-	slices.Sort(a.partners)
-	for _, partner := range slices.Compact(a.partners) {
+	for partner, commits := range a.unstored.commits {
+		if len(commits) == 0 {
+			delete(a.unstored.commits, partner)
+			continue
+		}
+		a.shared[partner], a.unstored.commits[partner] = a.shared[partner].with(commits...), commits[:0]
 		a.setRecord(sharedKey(a.id, partner), new(a.shared[partner]))
 	}
 }
@@ -90,7 +102,7 @@ func (m *machine) storedShared() (map[base.ShardID]sharedCommits, error) {
 type CompareRequest struct {
 	Shard    base.ShardID
 	Partners []base.ShardID // sorted
-	Commits  []ID           // that partners share with it
+	Commits  []shardapi.ID  // that partners share with it
 }
 
 // Wire implements wire.Message.
@@ -100,11 +112,15 @@ func (r *CompareRequest) Wire(c *wire.Codec) {
 	wire.Messages(c, &r.Commits)
 }
 
+// LossMark returns a commit that nobody has made. A shard that is asked for it accepts no earlier attempt from then on,
+// and stores a receipt as it does for a build. So it cannot lose any more of the commits before that time unnoticed.
+func LossMark(at base.Timestamp) shardapi.ID { return shardapi.ID{Time: at} }
+
 // A CompareReply answers a CompareRequest.
 type CompareReply struct {
-	Redirect
-	Shared []Reference // each names a partner, and a commit that it must have
-	Lost   bool        // the shard lacks one of the request's commits
+	shardapi.Redirect
+	Shared []shardapi.Reference // each names a partner, and a commit that it must have
+	Lost   bool                 // the shard lacks one of the request's commits
 }
 
 // Wire implements wire.Message.
@@ -121,20 +137,28 @@ func (l *leader) compare(ctx context.Context, req *CompareRequest) (*CompareRepl
 			continue
 		}
 		result, err := l.statusOrAbort(ctx, id)
+		if err == nil && id == LossMark(id.Time) {
+			err = l.runUnlocking(func() error { return l.keepReceipt(ctx) })
+		}
 		if err != nil {
 			return nil, err
 		}
-		reply.Lost = reply.Lost || result.Status == Aborted
+		reply.Lost = reply.Lost || result.Status == shardapi.Aborted
 	}
 	if len(req.Partners) == 0 {
 		return reply, nil
+	}
+	if len(l.unstoredResults) > 0 { // any proposal is applied with a checkpoint
+		if err := l.proposeAndWait(ctx, &command{}); err != nil {
+			return nil, err
+		}
 	}
 	return reply, l.runUnlocking(func() error {
 		shared, err := l.storedShared()
 		for _, partner := range slices.Sorted(maps.Keys(shared)) {
 			if _, wanted := slices.BinarySearch(req.Partners, partner); wanted {
 				for _, commit := range shared[partner] {
-					reply.Shared = append(reply.Shared, Reference{partner, commit.id})
+					reply.Shared = append(reply.Shared, shardapi.Reference{Shard: partner, ID: commit.id})
 				}
 			}
 		}
@@ -142,16 +166,25 @@ func (l *leader) compare(ctx context.Context, req *CompareRequest) (*CompareRepl
 	})
 }
 
-// Hold keeps this node from serving the data of some shards, each until Compared is called for it.
-// It must be called before the node has any replica.
-func (h *Host) Hold(shards []base.ShardID) {
-	for _, shard := range shards {
-		h.held.Store(shard, true)
-	}
+// Hold keeps this node from serving the data of a shard until Compared is called. It reports false if
+// the shard is held already.
+func (h *Host) Hold(shard base.ShardID) bool {
+	_, held := h.held.Swap(shard, true)
+	return !held
 }
 
 // Compared ends the Hold of a shard.
 func (h *Host) Compared(shard base.ShardID) { h.held.Delete(shard) }
+
+// NoteUnserved records that a shard's present leader does not serve it either: it has not answered a comparison,
+// or the shard has lost writes.
+func (h *Host) NoteUnserved(shard base.ShardID) { h.held.CompareAndSwap(shard, true, false) }
+
+// ServedBetterElsewhere reports whether a shard is held, and as far as the comparison knows its present leader serves it.
+func (h *Host) ServedBetterElsewhere(shard base.ShardID) bool {
+	answers, _ := h.held.Load(shard)
+	return answers == true
+}
 
 func (l *leader) isHeld() bool {
 	_, held := l.host.held.Load(l.id)

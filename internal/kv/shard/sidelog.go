@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -13,30 +14,17 @@ import (
 // shard have changed since the backfill's snapshot, and when, so that the job can derive the missed
 // entries afterwards (package catchup).
 //
-// Most of it exists anyway. The GC queue lists, in order of time, the keys that each commit
-// overwrote or deleted (gc.go). A pin keeps that queue from being consumed, and keeps the rows'
-// versions. So all that a build adds is that the queue lists inserted rows too, while any index is
-// pinned. A write gains no participant, no message and no bytes in the Raft log.
+// It is the change log (changelog.go), which a pin holds. The pin keeps the rows' versions too. A write gains
+// no participant, no message and no bytes in the Raft log.
 //
-// The queue also lists the new entries of a pinned index. A search for duplicates need look only at those,
-// on a shard whose backfill had none. While the shard is being split it lists every key that is written.
+// The log also lists the new entries of a pinned index. A search for duplicates need look only at those,
+// on a shard whose backfill had none.
 
 const (
 	// These bound one read of the side log, which holds a replica open and cannot yield.
 	maxLoggedKeysPerRead = 256
 	maxLookUpsPerRead    = 32
 )
-
-// enqueue adds a write to its commit's record in the GC queue, if GC or the side log needs it.
-func (w *writer) enqueue(record *garbage, write *Write) {
-	switch s := &w.pinState; {
-	case write.leavesGarbage():
-		record.note(write)
-	case s.pins > 0 && write.Op == Put && (write.Expect == Absent || s.indexes[write.Index].Phase == pinned),
-		s.split.underWay() && write.Op != Check:
-		*record = append(*record, overwrite{Index: write.Index, Key: write.Bytes, OverwrittenAt: Absent})
-	}
-}
 
 // openSideLog pins an index before its snapshot is chosen. That holds the GC safe point where it
 // is. When it returns, every commit that the side log lacks is at or below l.highest.
@@ -108,10 +96,10 @@ func (h *Host) ReadWrittenKeys(ctx context.Context, shard base.ShardID, r SideLo
 
 // walkSideLog calls lookUp for a few keys at a time, and then between, while it holds nothing.
 func (h *Host) walkSideLog(ctx context.Context, shard base.ShardID, r SideLogRange, lookUp keyVisitor, between func() error) error {
-	log := sideLogReader{SideLogRange: r, next: garbageKey(shard, r.After+1, ID{})}
+	log := sideLogReader{SideLogRange: r, next: changesFrom(shard, r.After+1)}
 	err := h.withReplica(shard, func(m *machine) error {
 		log.machine = m
-		return m.admitReadAsLeader(ctx, r.Through, []Span{PrefixSpan(r.Index, nil)})
+		return m.admitReadAsLeader(ctx, r.Through, []shardapi.Span{shardapi.PrefixSpan(r.Index, nil)})
 	})
 	for err == nil && !log.done() {
 		err = log.read(lookUp)
@@ -129,12 +117,12 @@ type keyVisitor func(*store.Reader, loggedKey) (size int, err error)
 type sideLogReader struct {
 	*machine
 	SideLogRange
-	keys []loggedKey // taken from the queue, and not yet looked up
-	next []byte      // where the rest of the range starts in the queue; nil if there is none
+	keys []loggedKey // taken from the log, and not yet looked up
+	next []byte      // where the rest of the range starts in the log; nil if there is none
 }
 
 type loggedKey struct {
-	overwrite
+	change
 	time base.Timestamp
 }
 
@@ -162,16 +150,16 @@ func (r *sideLogReader) read(visit keyVisitor) (err error) {
 func (r *sideLogReader) readKeys() error {
 	start, passed := r.next, 0
 	r.next = nil
-	return scanRecords(r.host.store, start, garbageKey(r.id, r.Through+1, ID{}), func(key, value []byte) (bool, error) {
+	return scanRecords(r.host.store, start, changesFrom(r.id, r.Through+1), func(key, value []byte) (bool, error) {
 		if passed >= maxLoggedKeysPerRead {
 			r.next = bytes.Clone(key)
 			return false, nil
 		}
-		var written garbage
+		var written changes
 		err := wire.Unmarshal(bytes.Clone(value), &written)
 		for _, o := range written {
 			if o.Index == r.Index || r.Index == everyIndex {
-				r.keys = append(r.keys, loggedKey{o, garbageTime(key)})
+				r.keys = append(r.keys, loggedKey{o, changesTime(key)})
 			}
 		}
 		passed += len(written)

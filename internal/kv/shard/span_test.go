@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"ledgerline/internal/kv/shardapi"
 )
 
 // Keys here are two bytes long, so none is a prefix of another.
-func contains(s Span, key []byte) bool {
+func contains(s shardapi.Span, key []byte) bool {
 	if s.Prefix {
 		return bytes.HasPrefix(key, s.Start)
 	}
@@ -19,13 +21,13 @@ func TestOverlapAndLimitAgreeWithEnumeration(t *testing.T) {
 	alphabet := []byte{0, 1, 0xff}
 	bound := rapid.SliceOfN(rapid.SampledFrom(alphabet), 0, 2)
 	rapid.Check(t, func(t *rapid.T) {
-		span := Span{Prefix: rapid.Bool().Draw(t, "prefix"), Start: bound.Draw(t, "start"), End: bound.Draw(t, "end")}
+		span := shardapi.Span{Prefix: rapid.Bool().Draw(t, "prefix"), Start: bound.Draw(t, "start"), End: bound.Draw(t, "end")}
 		var list prefixList
 		want := false
 		for _, a := range alphabet {
 			for _, b := range alphabet {
 				key := []byte{a, b}
-				if got := contains(Span{Start: span.Start, End: span.Limit()}, key); got != contains(span, key) {
+				if got := contains(shardapi.Span{Start: span.Start, End: span.Limit()}, key); got != contains(span, key) {
 					t.Fatalf("limit %x is wrong about %x", span.Limit(), key)
 				}
 				if rapid.Bool().Draw(t, "listed") {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +12,7 @@ import (
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -96,6 +96,7 @@ type Parent struct {
 	// State is the replicated state, after any method has succeeded. After an error it is unknown, and the
 	// Parent must not be used again.
 	State SplitState
+	page  copiedPage
 }
 
 // Leads reports whether this node leads a shard.
@@ -182,24 +183,41 @@ func (p *Parent) SaveProgress(ctx context.Context, caughtUp base.Timestamp, resu
 	return p.asLeader(func(l *leader) error { return l.logSplitState(ctx, next) })
 }
 
-// A Copied is one version, as the write that would make it. Its bytes are the receiver's.
+// A Copied is one of a parent's versions.
 type Copied struct {
-	Write
-	Time base.Timestamp
+	store.Version
+	Index   base.IndexID
+	MayHide bool // an older version, so that the child's GC must look at its key
 }
 
-// copyOf marks a version that may hide another, so that the child's GC looks at its key.
-func copyOf(index base.IndexID, v store.Version, mayHide bool) Copied {
-	w := Write{Key: Key{Index: index, Bytes: bytes.Clone(v.Key)}, Value: bytes.Clone(v.Value), Replaces: mayHide}
-	if !v.Live {
-		w.Op = Delete
+// Write returns the write that would make the version.
+func (c *Copied) Write() *shardapi.Write {
+	w := &shardapi.Write{Key: shardapi.Key{Index: c.Index, Bytes: c.Key}, Value: c.Value, Replaces: c.MayHide}
+	if !c.Live {
+		w.Op = shardapi.Delete
 	}
-	return Copied{w, v.Time}
+	return w
+}
+
+// A copiedPage holds the versions that a Parent has read last.
+type copiedPage struct {
+	versions []Copied
+	bytes    []byte
+}
+
+func (p *copiedPage) reset() { p.versions, p.bytes = p.versions[:0], p.bytes[:0] }
+
+func (p *copiedPage) add(index base.IndexID, v store.Version, mayHide bool) {
+	key, value := len(p.bytes), len(p.bytes)+len(v.Key)
+	p.bytes = append(append(p.bytes, v.Key...), v.Value...)
+	v.Key, v.Value = p.bytes[key:value:value], slices.Clip(p.bytes[value:])
+	p.versions = append(p.versions, Copied{v, index, mayHide})
 }
 
 // ReadSnapshot returns about maxBytes of the versions up to State.CaughtUp, from a position on, and the
-// next position, or nil at the end.
-func (p *Parent) ReadSnapshot(from store.Position, maxBytes int) (page []Copied, next *store.Position, err error) {
+// next position, or nil at the end. The versions are valid until the next read.
+func (p *Parent) ReadSnapshot(from store.Position, maxBytes int) (_ []Copied, next *store.Position, err error) {
+	p.page.reset()
 	err = p.asLeader(func(l *leader) error {
 		safePoint, snapshot := l.state.SafePoint, l.state.split.CaughtUp
 		if fault.On("shard.split-forgets-history") {
@@ -212,12 +230,12 @@ func (p *Parent) ReadSnapshot(from store.Position, maxBytes int) (page []Copied,
 			}
 			defer reader.Close()
 			next, err = reader.History(from, safePoint, snapshot, maxBytes, func(index base.IndexID, v store.Version) {
-				page = append(page, copyOf(index, v, v.Time > safePoint))
+				p.page.add(index, v, v.Time > safePoint)
 			})
 			return err
 		})
 	})
-	return page, next, p.confirmRead(err)
+	return p.page.versions, next, p.confirmRead(err)
 }
 
 // confirmRead fails if the term has ended during a read. A successor might have abandoned the split, and let GC go on.
@@ -240,19 +258,19 @@ func (p *Parent) ReadChanges(ctx context.Context, visit func([]Copied) error) (t
 		return l.admitReadOfAll(ctx, through)
 	})
 	log := sideLogReader{
-		machine: p.l.machine, SideLogRange: SideLogRange{Index: everyIndex, Through: through}, next: garbageKey(p.l.id, p.State.CaughtUp+1, ID{}),
+		machine: p.l.machine, SideLogRange: SideLogRange{Index: everyIndex, Through: through}, next: changesFrom(p.l.id, p.State.CaughtUp+1),
 	}
 	for err == nil && !log.done() {
-		var page []Copied
+		p.page.reset()
 		err = p.confirmRead(log.read(func(reader *store.Reader, logged loggedKey) (int, error) {
 			v, err := reader.Get(logged.Index, logged.Key, logged.time)
 			if v.Time == logged.time { // or else its index has been removed
-				page = append(page, copyOf(logged.Index, v, !logged.isInsert()))
+				p.page.add(logged.Index, v, !logged.isInsert())
 			}
 			return len(v.Value), err
 		}))
 		if err == nil {
-			err = visit(page)
+			err = visit(p.page.versions)
 		}
 	}
 	return through, err
@@ -297,7 +315,7 @@ func (p *Parent) Rewind(ctx context.Context, firstChild base.ShardID, sealedAt b
 		if giveUp {
 			for _, in := range l.intents.matching(inFlight) {
 				slog.Warn("a commit whose outcome no shard remembers is given up", "shard", l.id, "attempt", in.ID)
-				l.learnOutcome(Outcome{in.ID, PrepareResult{Status: Aborted}})
+				l.learnOutcome(shardapi.Outcome{ID: in.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Aborted}})
 			}
 		}
 		if err := l.awaitIntents(ctx, inFlight); err != nil {

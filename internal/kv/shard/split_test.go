@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 )
 
 func TestAParentIsNotSealedWithMoreLocksThanItCanHandOn(t *testing.T) {
@@ -30,10 +31,10 @@ func TestAParentIsNotSealedWithMoreLocksThanItCanHandOn(t *testing.T) {
 		return parent.Begin(t.Context(), 1)
 	}
 	cluster.Await("the split has begun", func() bool { return open() == nil })
-	txn := ID{Time: 1, Gateway: 1}
+	txn := shardapi.ID{Time: 1, Gateway: 1}
 	lockTenMegabytes := func(l *leader) {
 		for i := range uint32(10 << 10) {
-			l.locks.TryAcquire(1, binary.BigEndian.AppendUint32(make([]byte, 1<<10), i), locktable.Request[ID]{Txn: txn})
+			l.locks.TryAcquire(1, binary.BigEndian.AppendUint32(make([]byte, 1<<10), i), locktable.Request[shardapi.ID]{Txn: txn})
 		}
 		l.locks.Confirm(txn)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -16,12 +17,14 @@ const (
 	prepareKind     = 'r' // the command that prepared each attempt whose outcome is not logged, in pieces
 	irrevocableKind = 'f' // a marker for each of those prepares that can no longer be withdrawn
 	outcomeKind     = 'o' // a bundle of outcomes, by its latest attempt
-	garbageKind     = 'g' // the keys that a commit overwrote, by its time
+	changesKind     = 'g' // the change log: the keys that a commit wrote, by its time
 	sstSetKind      = 'p' // a marker for each SST set that this replica holds
 	splitKind       = 's' // the one SplitState, if the shard has ever been a parent
 	activeKind      = 'a' // a marker that a child has been activated
 	sharedKind      = 'c' // the last sharedCommits, by partner
-	sideWriteKind   = 'u' // sideWrites, which only version 2 makes
+	tallyKind       = 't' // a tally of garbage, by time and index
+	feedKind        = 'l' // the one feedState, if a change feed has ever read the shard
+	lapsKind        = 'w' // the one record of where this replica's GC has got to
 )
 
 // marks are the shard's replicated watermarks.
@@ -74,11 +77,26 @@ type state struct {
 	indexes map[base.IndexID]indexState
 	pins    int // how many of them are pinned
 	split   SplitState
+	feed    feedState
 	filling bool // it is a child that has not been activated
 }
 
 func (s *state) isPinned(index base.IndexID, at base.Timestamp) bool {
 	return s.indexes[index] == indexState{pinned, at}
+}
+
+// takes reports whether old versions may be added now: those of a build, or of a parent.
+func (s *state) takes(index base.IndexID, pin base.Timestamp) bool {
+	return index == FromParent && s.filling || s.isPinned(index, pin)
+}
+
+// mayYetTake reports whether takes holds for an SST set now, or may later.
+func (s *state) mayYetTake(set sstSet) bool {
+	if set.Index == FromParent {
+		return s.filling
+	}
+	index := s.indexes[set.Index]
+	return index.Phase <= pinned && index.Snapshot <= set.Snapshot
 }
 
 func (s *state) countPins() {
@@ -109,10 +127,10 @@ func (s *state) advanceIndex(index base.IndexID, next indexState) bool {
 
 // A loggedAttempt is an attempt with its prepare result, as it is logged.
 type loggedAttempt struct {
-	PrepareResult
-	Attempt *Attempt
+	shardapi.PrepareResult
+	Attempt *shardapi.Attempt
 	// After lists the prepares on this shard that the attempt depends on: see dependency.go.
-	After []ID
+	After []shardapi.ID
 }
 
 func (r *loggedAttempt) Wire(c *wire.Codec) {
@@ -123,9 +141,9 @@ func (r *loggedAttempt) Wire(c *wire.Codec) {
 	}
 }
 
-func attemptKey(shard base.ShardID, kind byte, id ID) []byte {
+func attemptKey(shard base.ShardID, kind byte, id shardapi.ID) []byte {
 	var name [20]byte
-	return store.RecordKey(shard, kind, id.appendTo(name[:0]))
+	return store.RecordKey(shard, kind, id.AppendTo(name[:0]))
 }
 
 func indexKey(shard base.ShardID, index base.IndexID) []byte {

@@ -4,13 +4,14 @@ import (
 	"context"
 
 	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
 // pushedUpdate reads a row, evaluates an update of it and commits the result, in one call and one
 // round of replication. It builds on the row's writes in flight (see dependency.go), so a hot row
 // is limited by the time to evaluate the update, and not by the time to replicate it.
-func (l *leader) pushedUpdate(ctx context.Context, req *PushedUpdateRequest, batch *prepareBatch) (*PrepareReply, error) {
+func (l *leader) pushedUpdate(ctx context.Context, req *shardapi.PushedUpdateRequest, batch *prepareBatch) (*shardapi.PrepareReply, error) {
 	if err := l.awaitReadLease(ctx, req.ID.Time); err != nil {
 		return asReply(nil, err)
 	}
@@ -23,8 +24,8 @@ func (l *leader) pushedUpdate(ctx context.Context, req *PushedUpdateRequest, bat
 		// an update that does not apply is refused, which has the gateway run the statement the
 		// ordinary way, with a read at its snapshot.
 		updated, _, _, err := l.evaluateUnlocking(ctx, req)
-		if err == nil && updated.Op == Check {
-			err = &Refusal{Reason: LockHeld, Key: req.Key}
+		if err == nil && updated.Op == shardapi.Check {
+			err = &shardapi.Refusal{Reason: shardapi.LockHeld, Key: req.Key}
 		}
 		if err != nil {
 			return asReply(nil, err)
@@ -34,19 +35,25 @@ func (l *leader) pushedUpdate(ctx context.Context, req *PushedUpdateRequest, bat
 	if err := l.lockForUpdate(ctx, req); err != nil {
 		return asReply(nil, err)
 	}
-	in := newIntent(&Attempt{ID: req.ID, Txn: req.ID, SchemaLease: req.SchemaLease, Writes: Pack(Write{Key: req.Key, Expect: Tentative})})
+	in := newIntent(&shardapi.Attempt{ID: req.ID, Txn: req.ID, SchemaLease: req.SchemaLease, Writes: shardapi.Pack(shardapi.Write{Key: req.Key, Expect: shardapi.Tentative})})
 	in.releasesEarly = true
 	if err := l.latch(ctx, in); err != nil {
 		return asReply(nil, err)
 	}
 
 	updated, old, oldIntent, err := l.evaluateUnlocking(ctx, req)
-	if err == nil && updated.Op != Check {
-		w := Write{Key: req.Key, Op: updated.Op, Value: updated.Value, Expect: Absent}
+	if err == nil && updated.Op == shardapi.Delete {
+		if l.locks.HasRival(req.Key.Index, req.Key.Bytes, req.ID, locktable.Update) {
+			err = &shardapi.Refusal{Reason: shardapi.LockHeld, Key: req.Key}
+		}
+		l.locks.NoteUse(req.Key.Index, req.Key.Bytes, req.ID, locktable.Update)
+	}
+	if err == nil && updated.Op != shardapi.Check {
+		w := shardapi.Write{Key: req.Key, Op: updated.Op, Value: updated.Value, Expect: shardapi.Absent}
 		if old.Live {
 			w.Expect = old.Time // this needs no check, but it tells GC which version is overwritten
 		}
-		in.Writes = Pack(w)
+		in.Writes = shardapi.Pack(w)
 		in.buildOn(oldIntent)
 		return asReply(l.proposePrepare(in, updated.Result, batch))
 	}
@@ -61,26 +68,26 @@ func (l *leader) pushedUpdate(ctx context.Context, req *PushedUpdateRequest, bat
 	if oldIntent != nil {
 		old.Time = oldIntent.committed
 		if old.Time == 0 {
-			err = &Refusal{Reason: Changed, Key: req.Key} // the row that it read never was
+			err = &shardapi.Refusal{Reason: shardapi.Changed, Key: req.Key} // the row that it read never was
 		}
 	}
 	if err != nil {
 		return asReply(nil, err)
 	}
-	return &PrepareReply{PrepareResult: PrepareResult{Status: Aborted, Time: old.Time, Result: updated.Result}}, nil
+	return &shardapi.PrepareReply{PrepareResult: shardapi.PrepareResult{Status: shardapi.Aborted, Time: old.Time, Result: updated.Result}}, nil
 }
 
 // lockForUpdate takes a pushed-down update's lock. If the holder before it has not prepared yet,
 // it hands the lock on while it waits for that.
-func (l *leader) lockForUpdate(ctx context.Context, req *PushedUpdateRequest) error {
-	request := locktable.Request[ID]{Txn: req.ID, Since: req.ID.Time, PushedDown: true, After: locktable.Written}
+func (l *leader) lockForUpdate(ctx context.Context, req *shardapi.PushedUpdateRequest) error {
+	request := locktable.Request[shardapi.ID]{Txn: req.ID, Since: req.ID.Time, PushedDown: true, After: locktable.Written}
 	if holder, err := l.acquire(ctx, req.Key, request, true); err != nil {
 		return err
 	} else if holder != req.ID {
-		return &Refusal{Reason: LockHeld, Key: req.Key}
+		return &shardapi.Refusal{Reason: shardapi.LockHeld, Key: req.Key}
 	}
 	if row := l.locks.WrittenAhead(req.Key.Index, req.Key.Bytes, req.ID); row != nil {
-		if err := l.releaseWrittenUnlocking(req.ID, req.Key, req.Pushdown, Entry{Value: row, Time: Tentative}); err != nil {
+		if err := l.releaseWrittenUnlocking(req.ID, req.Key, req.Pushdown, shardapi.Entry{Value: row, Time: shardapi.Tentative}); err != nil {
 			return err
 		}
 	}
@@ -89,8 +96,8 @@ func (l *leader) lockForUpdate(ctx context.Context, req *PushedUpdateRequest) er
 
 // evaluateUnlocking evaluates an update on its row's latest version. It also returns what
 // latestUnlocking does.
-func (l *leader) evaluateUnlocking(ctx context.Context, req *PushedUpdateRequest) (updated UpdateResult, old store.Version, oldIntent *intent, err error) {
-	old, oldIntent, err = l.latestUnlocking(ctx, PrefixSpan(req.Key.Index, req.Key.Bytes))
+func (l *leader) evaluateUnlocking(ctx context.Context, req *shardapi.PushedUpdateRequest) (updated UpdateResult, old store.Version, oldIntent *intent, err error) {
+	old, oldIntent, err = l.latestUnlocking(ctx, shardapi.PrefixSpan(req.Key.Index, req.Key.Bytes))
 	if err != nil {
 		return updated, old, oldIntent, err
 	}
@@ -99,11 +106,11 @@ func (l *leader) evaluateUnlocking(ctx context.Context, req *PushedUpdateRequest
 }
 
 // updateUnlocking evaluates an update on one version of its row.
-func (l *leader) updateUnlocking(pushdown []byte, key Key, old store.Version) (updated UpdateResult, err error) {
+func (l *leader) updateUnlocking(pushdown []byte, key shardapi.Key, old store.Version) (updated UpdateResult, err error) {
 	written := old.Time
 	if !old.Live {
 		written = 0
-	} else if written == Tentative {
+	} else if written == shardapi.Tentative {
 		written = store.Newest
 	}
 	err = l.runUnlocking(func() (err error) {
@@ -115,7 +122,7 @@ func (l *leader) updateUnlocking(pushdown []byte, key Key, old store.Version) (u
 
 // latestUnlocking returns a row's latest version, and its intent if that version is
 // proposed but not yet stored. The version's Time is Tentative if that intent is undecided.
-func (l *leader) latestUnlocking(ctx context.Context, row Span) (store.Version, *intent, error) {
+func (l *leader) latestUnlocking(ctx context.Context, row shardapi.Span) (store.Version, *intent, error) {
 	if in := l.intents.lastProposed(row); in != nil {
 		return in.version(row), in, nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
+	"ledgerline/internal/kv/shardapi"
 )
 
 const (
@@ -54,12 +55,12 @@ type readValidation struct {
 }
 
 type readValidationID struct {
-	txn      ID
+	txn      shardapi.ID
 	index    base.IndexID
 	pushdown [sha256.Size]byte
 }
 
-func validationOf(txn ID, read FilteredRead) readValidationID {
+func validationOf(txn shardapi.ID, read shardapi.FilteredRead) readValidationID {
 	return readValidationID{txn, read.Index, sha256.Sum256(read.Pushdown)}
 }
 
@@ -84,7 +85,7 @@ func (v *readValidation) dequeue(n int) (taken []prefixList) {
 type readValidationSet map[readValidationID]*readValidation
 
 // find returns the validation of a transaction's read, or nil. It counts as a use.
-func (s readValidationSet) find(txn ID, read FilteredRead) *readValidation {
+func (s readValidationSet) find(txn shardapi.ID, read shardapi.FilteredRead) *readValidation {
 	v := s[validationOf(txn, read)]
 	if v != nil {
 		v.used = time.Now()
@@ -93,7 +94,7 @@ func (s readValidationSet) find(txn ID, read FilteredRead) *readValidation {
 }
 
 // start adds a validation. It returns nil if there are too many.
-func (s readValidationSet) start(txn ID, read FilteredRead) *readValidation {
+func (s readValidationSet) start(txn shardapi.ID, read shardapi.FilteredRead) *readValidation {
 	if len(s) >= maxValidations {
 		return nil
 	}
@@ -107,8 +108,8 @@ func (s readValidationSet) start(txn ID, read FilteredRead) *readValidation {
 // flight when a validation started.
 func (s readValidationSet) enqueue(changes prefixList) {
 	for id, v := range s {
-		keys := changes.from(Span{Index: id.index})
-		keys.prefixes = keys.prefixes[:keys.len()-keys.from(Span{Index: id.index + 1}).len()]
+		keys := changes.from(shardapi.Span{Index: id.index})
+		keys.prefixes = keys.prefixes[:keys.len()-keys.from(shardapi.Span{Index: id.index + 1}).len()]
 		if keys.len() == 0 {
 			continue
 		}
@@ -128,7 +129,7 @@ func (s readValidationSet) drop(v *readValidation) {
 }
 
 // release drops the validations of a transaction that has ended.
-func (s readValidationSet) release(txn ID) {
+func (s readValidationSet) release(txn shardapi.ID) {
 	maps.DeleteFunc(s, func(id readValidationID, _ *readValidation) bool { return id.txn == txn })
 }
 

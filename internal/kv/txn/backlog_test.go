@@ -8,10 +8,12 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/tools/tier"
 )
 
 // Package replica only reports a backlog. It is the shard that must stop adding to it.
 func TestALargeCommitIsRefusedWhileTheLogIsBehind(t *testing.T) {
+	tier.Long(t)
 	const backlog = 256 << 10
 	c := startWith(t, replicatest.Options{BacklogBytes: backlog})
 	must(c.commit(1, put(key(0, "first"), "")))

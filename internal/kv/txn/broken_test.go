@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/storage/store"
+	"ledgerline/internal/tools/tier"
 )
 
 // breakNode makes a node fail to apply, now and at every later try.
@@ -60,6 +61,7 @@ func TestABrokenReplicaFetchesAnSSTSet(t *testing.T) {
 // Node 1 has the set's entry in its log, and its store loses the set, as an old store would have. The peers'
 // markers go too, so that its fetch never ends. It is then the preferred leader.
 func TestAReplicaThatWaitsForAnSSTSetDoesNotLead(t *testing.T) {
+	tier.Long(t)
 	c := start(t)
 	snapshot := c.now()
 	check(c.db(1).Pin(c.ctx, 0, entries, snapshot))

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // A shard holds back an attempt's prepare result until its dependency has committed. If the
@@ -20,25 +20,25 @@ const longChain = 3
 
 // prepareChained is prepareAll for an attempt that may be in a long chain on one shard. It also
 // reports whether it has told that shard of the other prepares, which are irrevocable from then on.
-func (db *DB) prepareChained(ctx context.Context, requests []shard.PrepareRequest, chained *base.ShardID) (replies []*shard.PrepareReply, told bool) {
+func (db *DB) prepareChained(ctx context.Context, requests []shardapi.PrepareRequest, chained *base.ShardID) (replies []*shardapi.PrepareReply, told bool) {
 	last := len(requests) - 1
-	i := slices.IndexFunc(requests, func(r shard.PrepareRequest) bool { return chained != nil && r.Shard == *chained })
+	i := slices.IndexFunc(requests, func(r shardapi.PrepareRequest) bool { return chained != nil && r.Shard == *chained })
 	if i < 0 || last == 0 {
 		return db.prepareAll(ctx, requests), false
 	}
 	requests[i], requests[last] = requests[last], requests[i]
-	id, held := requests[last].ID, make(chan *shard.PrepareReply, 1)
+	id, held := requests[last].ID, make(chan *shardapi.PrepareReply, 1)
 	go func() { held <- db.prepare(ctx, requests[last:]) }()
 	replies = db.prepareAll(ctx, requests[:last])
 
 	others := outcomeOf(replies)
-	told = others.Status == shard.Committed && len(held) == 0
+	told = others.Status == shardapi.Committed && len(held) == 0
 	if told {
-		others.Status = shard.Prepared
-		db.host.Resolve(db.leaderOf(*chained), []base.ShardID{*chained}, shard.Outcome{ID: id, PrepareResult: others})
+		others.Status = shardapi.Prepared
+		db.host.Resolve(db.leaderOf(*chained), []base.ShardID{*chained}, shardapi.Outcome{ID: id, PrepareResult: others})
 	}
 	reply := <-held
-	if told && reply.Status == shard.Unknown {
+	if told && reply.Status == shardapi.Unknown {
 		reply = db.finalizeOrAbort(ctx, *chained, id)
 	}
 	return append(replies, reply), told

@@ -19,6 +19,7 @@ import (
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // These tests run packages txn and shard together, on three nodes with real
@@ -49,6 +50,7 @@ type cluster struct {
 	dbs map[base.NodeID]*DB
 
 	interceptor atomic.Pointer[interceptor]
+	keepsBuilt  atomic.Bool // shards store their receipts with the voter record
 }
 
 // staticMap places shard s on node s+1 and the next two.
@@ -123,6 +125,12 @@ func (c *cluster) boot(n *replicatest.Node) (func(*replica.Group) (replica.Machi
 	host := must(shard.NewHost(shard.Config{
 		Store: n.Store, Transport: n.Transport, Clock: c.clock, Pushdowns: adder{},
 		CacheBytes: 1 << 20, ScratchDir: filepath.Join(n.Dir, "scratch"), DependencyTimeout: c.dependencyTimeout,
+		KeepBuilt: func(_ context.Context, id base.ShardID, receipt replica.Receipt) error {
+			if c.keepsBuilt.Load() {
+				c.Voters.KeepBuilt(id, receipt)
+			}
+			return nil
+		},
 	}))
 	db := New(Config{Transport: n.Transport, Clock: c.clock, Shards: c.shardMap, Host: host, Witness: n.Witness})
 	c.mu.Lock()
@@ -190,23 +198,23 @@ func (c *cluster) wantValue(node base.NodeID, k Key, want string) {
 type handMade struct {
 	*cluster
 	gateway *DB
-	shard.Attempt
+	shardapi.Attempt
 }
 
 func (c *cluster) attempt(node base.NodeID, participants ...base.ShardID) *handMade {
 	id := must(c.db(node).newID(0))
-	return &handMade{c, c.db(node), shard.Attempt{ID: id, Txn: id, SchemaLease: forever, Participants: participants}}
+	return &handMade{c, c.db(node), shardapi.Attempt{ID: id, Txn: id, SchemaLease: forever, Participants: participants}}
 }
 
-func (h *handMade) prepare(id base.ShardID, writes ...Write) *shard.PrepareReply {
-	req := &shard.PrepareRequest{Shard: id, Attempt: h.Attempt}
-	req.Writes = shard.Pack(writes...)
-	return &(*must(route(h.ctx, h.gateway, id, shard.PrepareMethod, &shard.PrepareRequests{*req}, routeOptions{})))[0]
+func (h *handMade) prepare(id base.ShardID, writes ...Write) *shardapi.PrepareReply {
+	req := &shardapi.PrepareRequest{Shard: id, Attempt: h.Attempt}
+	req.Writes = shardapi.Pack(writes...)
+	return &(*must(route(h.ctx, h.gateway, id, shardapi.PrepareMethod, &shardapi.PrepareRequests{*req}, routeOptions{})))[0]
 }
 
 func (h *handMade) mustPrepare(id base.ShardID, writes ...Write) {
 	h.t.Helper()
-	if reply := h.prepare(id, writes...); reply.Status != shard.Prepared {
+	if reply := h.prepare(id, writes...); reply.Status != shardapi.Prepared {
 		h.t.Fatalf("shard %d answered %+v", id, reply)
 	}
 }
@@ -242,7 +250,7 @@ func (c *cluster) blocked(what string, do func() error) func() error {
 	return func() error { return <-done }
 }
 
-func wantRefusal(t *testing.T, err error, reason shard.Reason) {
+func wantRefusal(t *testing.T, err error, reason shardapi.Reason) {
 	t.Helper()
 	if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Reason != reason {
 		t.Fatalf("got %v, want a refusal as %v", err, reason)

@@ -13,7 +13,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/replica/replicatest"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 func TestCommitIsVisibleFromItsTimeOnEveryShard(t *testing.T) {
@@ -64,20 +64,20 @@ func TestTrapLeaderChangeCommitsNothingBelowAServedTime(t *testing.T) {
 	must(c.readAt(old, served, k))
 	c.Isolate(old)
 
-	stale := make(chan *shard.PrepareReply)
+	stale := make(chan *shardapi.PrepareReply)
 	go func() {
-		req := &shard.PrepareRequest{Attempt: viaOld.Attempt}
-		req.Writes = shard.Pack(put(k, "deposed"))
-		stale <- &(*must(shard.PrepareMethod.Call(c.ctx, viaOld.gateway.transport, old, &shard.PrepareRequests{*req})))[0]
+		req := &shardapi.PrepareRequest{Attempt: viaOld.Attempt}
+		req.Writes = shardapi.Pack(put(k, "deposed"))
+		stale <- &(*must(shardapi.PrepareMethod.Call(c.ctx, viaOld.gateway.transport, old, &shardapi.PrepareRequests{*req})))[0]
 	}()
 	c.eventually("a successor leads", func() bool { return c.Node(other(old)).Host.Group(0).Leader() != old })
 	c.eventually("it is known", func() bool { _, err := viaNew.gateway.Status(c.ctx, 0); return err == nil })
 	result := viaNew.prepare(0, put(k, "successor"))
-	if result.Status != shard.Committed || result.Time <= served {
+	if result.Status != shardapi.Committed || result.Time <= served {
 		t.Fatalf("the successor answered %+v after a read at %d", result, served)
 	}
 	c.Heal(old)
-	if reply := <-stale; reply.Status == shard.Committed {
+	if reply := <-stale; reply.Status == shardapi.Committed {
 		t.Fatalf("the deposed leader committed at %d", reply.Time)
 	}
 	check(c.clock.WaitPast(c.ctx, result.Time))
@@ -164,7 +164,7 @@ func TestLatePrepareIsRefusedOnceRecoveryHasAsked(t *testing.T) {
 	h.mustPrepare(0, insert(key(0, "a"), "1"))
 	h.abandon()
 	c.wantValue(1, key(0, "a"), "")
-	if reply := h.prepare(1, insert(key(1, "b"), "2")); reply.Status != shard.Aborted {
+	if reply := h.prepare(1, insert(key(1, "b"), "2")); reply.Status != shardapi.Aborted {
 		t.Fatalf("the late prepare got %+v", reply)
 	}
 }
@@ -195,7 +195,7 @@ func TestOldestUnresolvedPrepareHoldsBackForgetting(t *testing.T) {
 	h.gateway.setWaiting(h.ID, lockWait{})
 	c.eventually("another shard finds it too old", func() bool {
 		if must(c.db(1).Status(c.ctx, 0)).Attempts == 0 {
-			if h.prepare(0, put(key(0, "a"), "")).Status != shard.Prepared {
+			if h.prepare(0, put(key(0, "a"), "")).Status != shardapi.Prepared {
 				h.ID.Time = h.ID.Time.Add(time.Second)
 				h.gateway.setWaiting(h.ID, lockWait{})
 			}
@@ -207,7 +207,7 @@ func TestOldestUnresolvedPrepareHoldsBackForgetting(t *testing.T) {
 	if before := must(c.db(1).Status(c.ctx, 0)).ResolvedBefore; before > h.ID.Time {
 		t.Fatalf("shard 0 calls everything before %d resolved, and holds %d", before, h.ID.Time)
 	}
-	if reply := h.prepare(1, put(key(1, "b"), "")); reply.Status != shard.Aborted {
+	if reply := h.prepare(1, put(key(1, "b"), "")); reply.Status != shardapi.Aborted {
 		t.Fatalf("an attempt that is too old got %+v", reply)
 	}
 }
@@ -239,7 +239,7 @@ func TestTrapRecoveryRespectsReadValidation(t *testing.T) {
 	id := must(c.db(3).newID(0))
 	for _, req := range requests {
 		req.ID, req.Txn = id, id
-		must(route(c.ctx, c.db(3), req.Shard, shard.PrepareMethod, &shard.PrepareRequests{req}, routeOptions{}))
+		must(route(c.ctx, c.db(3), req.Shard, shardapi.PrepareMethod, &shardapi.PrepareRequests{req}, routeOptions{}))
 	}
 	c.db(3).retire(id)
 	c.wantValue(1, key(0, "a"), "")
@@ -249,7 +249,7 @@ func TestValidatedReadsAreHeldUntilTheOutcome(t *testing.T) {
 	c := start(t)
 	h := c.attempt(3, 0, 1)
 	h.mustPrepare(0, insert(key(0, "a"), "1"))
-	h.Reads, h.Snapshot = []shard.Span{{Index: rows}}, c.now()
+	h.Reads, h.Snapshot = []shardapi.Span{{Index: rows}}, c.now()
 	h.mustPrepare(1)
 	written := c.blocked("a write into the span", func() error { _, err := c.commit(1, insert(key(1, "phantom"), "")); return err })
 	h.abandon()
@@ -402,7 +402,7 @@ func TestTrapAShardKeepsItsPrepareResultAtEveryStage(t *testing.T) {
 		result := h.prepare(0, insert(k, "1"))
 		announce := func() {
 			leader := c.Leader(0)
-			c.db(leader).host.Resolve(leader, []base.ShardID{0}, shard.Outcome{ID: h.ID, PrepareResult: shard.PrepareResult{Status: shard.Committed, Time: result.Time}})
+			c.db(leader).host.Resolve(leader, []base.ShardID{0}, shardapi.Outcome{ID: h.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed, Time: result.Time}})
 		}
 		stages := []func(){
 			announce,
@@ -415,7 +415,7 @@ func TestTrapAShardKeepsItsPrepareResultAtEveryStage(t *testing.T) {
 		for _, stage := range stages[:stop] {
 			stage()
 		}
-		if got := c.db(1).finalizeOrAbort(c.ctx, 0, h.ID); got.Status != shard.Prepared && got.Status != shard.Committed || got.Time != result.Time {
+		if got := c.db(1).finalizeOrAbort(c.ctx, 0, h.ID); got.Status != shardapi.Prepared && got.Status != shardapi.Committed || got.Time != result.Time {
 			t.Errorf("after %d stages the prepare result %+v has become %+v", stop, result, got)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // sentFrom returns a function that tells how many messages of a method have been sent
@@ -94,21 +94,21 @@ func TestAWideAttemptEndsAsItsPrepareResultsSay(t *testing.T) {
 }
 
 func TestTheOutcomeCacheKeepsOnlyOutcomesAndOnlyTheLatest(t *testing.T) {
-	d := outcomeCache{searches: map[shard.ID]*outcomeSearch{}}
-	find := func(sequence uint64, status shard.Status) (searched bool) {
-		v, opened := d.open(shard.ID{Sequence: sequence})
+	d := outcomeCache{searches: map[shardapi.ID]*outcomeSearch{}}
+	find := func(sequence uint64, status shardapi.Status) (searched bool) {
+		v, opened := d.open(shardapi.ID{Sequence: sequence})
 		if opened {
-			d.close(v, shard.PrepareResult{Status: status})
+			d.close(v, shardapi.PrepareResult{Status: status})
 		}
 		return opened
 	}
-	if !find(0, shard.Unknown) || !find(0, shard.Aborted) || find(0, shard.Aborted) {
+	if !find(0, shardapi.Unknown) || !find(0, shardapi.Aborted) || find(0, shardapi.Aborted) {
 		t.Error("a search must be repeated until it has an outcome, and no longer")
 	}
 	for sequence := range uint64(maxCachedOutcomes) {
-		find(sequence+1, shard.Committed)
+		find(sequence+1, shardapi.Committed)
 	}
-	if find(1, shard.Committed) || !find(0, shard.Aborted) {
+	if find(1, shardapi.Committed) || !find(0, shardapi.Aborted) {
 		t.Error("the oldest outcome, and only that, must be evicted")
 	}
 }

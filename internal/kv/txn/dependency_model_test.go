@@ -5,8 +5,9 @@ package txn
 import (
 	"testing"
 
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // Early lock release, for three attempts that update one row in turn. The model has the row's
@@ -43,7 +44,7 @@ const (
 
 // A record is what the row's shard knows of an attempt.
 type record struct {
-	status shard.Status
+	status shardapi.Status
 	time   int8
 	after  int8 // one more than the attempt that it depends on, or 0
 }
@@ -71,7 +72,7 @@ type dependencyWorld struct {
 
 func (w *dependencyWorld) conclude(i int, outcome record) {
 	outcome.after = 0
-	if outcome.status == shard.Aborted {
+	if outcome.status == shardapi.Aborted {
 		outcome.time = 0
 	}
 	w.disagreed = w.disagreed || w.outcome[i] != record{} && w.outcome[i] != outcome
@@ -82,11 +83,11 @@ func (w *dependencyWorld) propose() { w.proposals[w.proposed], w.proposed = w.ne
 
 // waits reports whether the leader takes an attempt to have an undecided dependency.
 func (w *dependencyWorld) waits(i int) bool {
-	return w.known[i].after > 0 && w.known[w.known[i].after-1].status == shard.Prepared
+	return w.known[i].after > 0 && w.known[w.known[i].after-1].status == shardapi.Prepared
 }
 
 func (w *dependencyWorld) dependsOn(j, i int) bool {
-	return w.known[j].status == shard.Prepared && int(w.known[j].after) == i+1 && !w.withdrawn[j]
+	return w.known[j].status == shardapi.Prepared && int(w.known[j].after) == i+1 && !w.withdrawn[j]
 }
 
 // learn is leader.commit and leader.abort.
@@ -95,10 +96,10 @@ func (m dependencyModel) learn(w *dependencyWorld, i int, outcome record) {
 	for j := range chainLength {
 		switch {
 		case !w.dependsOn(j, i):
-		case outcome.status == shard.Aborted && m.noCascade:
-		case outcome.status == shard.Aborted || outcome.time >= m.leaseEnd && !m.ignoresLease:
+		case outcome.status == shardapi.Aborted && m.noCascade:
+		case outcome.status == shardapi.Aborted || outcome.time >= m.leaseEnd && !m.ignoresLease:
 			before := w.next
-			m.learn(w, j, record{status: shard.Aborted})
+			m.learn(w, j, record{status: shardapi.Aborted})
 			if m.cascadeIsNotLogged {
 				w.next = before
 			}
@@ -113,7 +114,7 @@ func (m dependencyModel) learn(w *dependencyWorld, i int, outcome record) {
 
 // withdraw is leader.proposeWithdrawal, but for the proposal.
 func (m dependencyModel) withdraw(w *dependencyWorld, i int) {
-	w.withdrawn[i], w.next[i] = true, record{status: shard.Aborted}
+	w.withdrawn[i], w.next[i] = true, record{status: shardapi.Aborted}
 	for j := range chainLength {
 		if w.dependsOn(j, i) && !m.withdrawsAlone {
 			m.withdraw(w, j)
@@ -123,26 +124,26 @@ func (m dependencyModel) withdraw(w *dependencyWorld, i int) {
 
 // arrive has the next attempt checked against the row's latest version, and proposed.
 func (m dependencyModel) arrive(w dependencyWorld, visit func(string, dependencyWorld)) {
-	i, r := int(w.arrived), record{status: shard.Prepared, time: 1}
+	i, r := int(w.arrived), record{status: shardapi.Prepared, time: 1}
 	for j, earlier := range w.known[:i] {
-		if earlier.status == shard.Prepared && (w.withdrawn[j] || w.inherited[j]) {
+		if earlier.status == shardapi.Prepared && (w.withdrawn[j] || w.inherited[j]) {
 			return // it waits for that one to end
 		}
-		if earlier.status == shard.Prepared || earlier.status == shard.Committed {
+		if earlier.status == shardapi.Prepared || earlier.status == shardapi.Committed {
 			w.base[i], r.time, r.after = w.base[j]|1<<j, max(r.time, earlier.time+1), 0
 		}
-		if earlier.status == shard.Prepared {
+		if earlier.status == shardapi.Prepared {
 			r.after = int8(j + 1)
 		}
 	}
 	w.arrived++
 	if i > 0 && r.time > m.leaseEnd {
-		w.conclude(i, record{status: shard.Aborted})
+		w.conclude(i, record{status: shardapi.Aborted})
 		visit("an attempt is refused", w)
 		return
 	}
 	if m.single[i] && r.after == 0 {
-		r.status = shard.Committed
+		r.status = shardapi.Committed
 	}
 	w.known[i], w.next[i] = r, r
 	w.propose()
@@ -159,7 +160,7 @@ func (m dependencyModel) logSteps(w dependencyWorld, visit func(string, dependen
 		last = w.proposals[w.proposed-1]
 		next.logged, next.proposals, next.proposed = w.proposals[0], [maxProposals]records{w.proposals[1]}, w.proposed-1
 		for i, r := range next.logged {
-			if w.withdrawn[i] && r.status == shard.Aborted {
+			if w.withdrawn[i] && r.status == shardapi.Aborted {
 				next.known[i], next.withdrawn[i] = r, false
 			}
 		}
@@ -171,7 +172,7 @@ func (m dependencyModel) logSteps(w dependencyWorld, visit func(string, dependen
 	}
 	w.known, w.next, w.proposals, w.proposed, w.withdrawn = w.logged, w.logged, [maxProposals]records{}, 0, [chainLength]bool{}
 	for i, r := range w.logged {
-		w.inherited[i] = r.status == shard.Prepared
+		w.inherited[i] = r.status == shardapi.Prepared
 	}
 	visit("the leader fails", w)
 }
@@ -180,19 +181,19 @@ func (m dependencyModel) logSteps(w dependencyWorld, visit func(string, dependen
 func (m dependencyModel) reportSteps(w dependencyWorld, i int, visit func(string, dependencyWorld)) {
 	known, logged := w.known[i], w.logged[i]
 	switch {
-	case known.status == shard.Aborted && logged.status == shard.Prepared && m.reportsStoredRecord && !m.single[i]:
+	case known.status == shardapi.Aborted && logged.status == shardapi.Prepared && m.reportsStoredRecord && !m.single[i]:
 		w.heard[i] = logged
 		visit("a stored prepare is reported", w)
-	case known.status == shard.Aborted || known.status == shard.Unknown:
-		w.conclude(i, record{status: shard.Aborted})
+	case known.status == shardapi.Aborted || known.status == shardapi.Unknown:
+		w.conclude(i, record{status: shardapi.Aborted})
 		visit("an abort is reported", w)
-	case logged.status == shard.Unknown:
-	case known.status == shard.Committed:
+	case logged.status == shardapi.Unknown:
+	case known.status == shardapi.Committed:
 		w.conclude(i, known)
 		visit("a commit is reported", w)
 	case w.withdrawn[i] || w.waits(i) && !m.reportsEarly:
 	case m.single[i]:
-		m.learn(&w, i, record{status: shard.Committed, time: known.time})
+		m.learn(&w, i, record{status: shardapi.Committed, time: known.time})
 		visit("a dependent commits by itself", w)
 	default:
 		w.heard[i], w.withdrawing[i] = known, false // after a withdrawal has failed, the prepare is irrevocable
@@ -202,7 +203,7 @@ func (m dependencyModel) reportSteps(w dependencyWorld, i int, visit func(string
 
 func (m dependencyModel) attemptSteps(w dependencyWorld, i int, visit func(string, dependencyWorld)) {
 	m.reportSteps(w, i, visit)
-	prepared, mayPropose := w.known[i].status == shard.Prepared && !w.withdrawn[i], w.proposed < maxProposals
+	prepared, mayPropose := w.known[i].status == shardapi.Prepared && !w.withdrawn[i], w.proposed < maxProposals
 	if next := w; prepared && mayPropose && w.waits(i) && (!w.inherited[i] || m.successorTimesOut) {
 		m.withdraw(&next, i)
 		next.propose()
@@ -211,39 +212,39 @@ func (m dependencyModel) attemptSteps(w dependencyWorld, i int, visit func(strin
 	if m.single[i] {
 		return
 	}
-	mayWithdraw := !w.told[i] && w.outcome[i].status == shard.Unknown || w.told[i] && m.withdrawsAfterTelling
+	mayWithdraw := !w.told[i] && w.outcome[i].status == shardapi.Unknown || w.told[i] && m.withdrawsAfterTelling
 	if next := w; prepared && mayPropose && mayWithdraw {
 		m.withdraw(&next, i)
 		next.propose()
 		next.withdrawing[i] = true
 		visit("a gateway withdraws", next)
 	}
-	if w.other[i].status == shard.Unknown {
-		for _, result := range []record{{status: shard.Prepared}, {status: shard.Prepared, time: lateTime}, {status: shard.Aborted}} {
+	if w.other[i].status == shardapi.Unknown {
+		for _, result := range []record{{status: shardapi.Prepared}, {status: shardapi.Prepared, time: lateTime}, {status: shardapi.Aborted}} {
 			next := w
 			next.other[i] = result
-			if result.status == shard.Aborted {
+			if result.status == shardapi.Aborted {
 				next.conclude(i, result)
 			}
 			visit("another shard answers", next)
 		}
 	}
-	if next := w; w.heard[i].status == shard.Prepared && w.other[i].status == shard.Prepared && !w.withdrawing[i] {
-		next.conclude(i, record{status: shard.Committed, time: max(w.heard[i].time, w.other[i].time)})
+	if next := w; w.heard[i].status == shardapi.Prepared && w.other[i].status == shardapi.Prepared && !w.withdrawing[i] {
+		next.conclude(i, record{status: shardapi.Committed, time: max(w.heard[i].time, w.other[i].time)})
 		visit("a commit is decided", next)
 	}
-	if next := w; i > 0 && w.other[i].status == shard.Prepared && !w.withdrawing[i] && w.outcome[i].status == shard.Unknown {
+	if next := w; i > 0 && w.other[i].status == shardapi.Prepared && !w.withdrawing[i] && w.outcome[i].status == shardapi.Unknown {
 		next.told[i] = true
 		visit("a gateway tells of the other prepare", next)
 	}
-	if next := w; w.told[i] && prepared && w.logged[i].status == shard.Prepared && !w.waits(i) {
-		outcome := record{status: shard.Committed, time: max(w.known[i].time, w.other[i].time)}
+	if next := w; w.told[i] && prepared && w.logged[i].status == shardapi.Prepared && !w.waits(i) {
+		outcome := record{status: shardapi.Committed, time: max(w.known[i].time, w.other[i].time)}
 		m.learn(&next, i, outcome)
 		next.conclude(i, outcome) // readers may see it at once
 		visit("a shard that was told commits", next)
 	}
 	// The leader keeps the news of a commit until it has the dependencies' outcomes.
-	if outcome := w.outcome[i]; prepared && (outcome.status == shard.Aborted || outcome.status == shard.Committed && !w.waits(i)) {
+	if outcome := w.outcome[i]; prepared && (outcome.status == shardapi.Aborted || outcome.status == shardapi.Committed && !w.waits(i)) {
 		m.learn(&w, i, outcome)
 		visit("an outcome arrives", w)
 	}
@@ -269,7 +270,7 @@ const (
 
 func (m dependencyModel) Broken(w dependencyWorld) string {
 	for i, r := range w.logged {
-		if r.status == shard.Committed || r.status == shard.Aborted {
+		if r.status == shardapi.Committed || r.status == shardapi.Aborted {
 			w.conclude(i, r)
 		}
 	}
@@ -277,7 +278,7 @@ func (m dependencyModel) Broken(w dependencyWorld) string {
 		return twoOutcomes
 	}
 	for i, outcome := range w.outcome {
-		if outcome.status != shard.Committed {
+		if outcome.status != shardapi.Committed {
 			continue
 		}
 		if i > 0 && outcome.time > m.leaseEnd {
@@ -286,9 +287,9 @@ func (m dependencyModel) Broken(w dependencyWorld) string {
 		for j, earlier := range w.outcome[:i] {
 			builtOn := w.base[i]&(1<<j) != 0
 			switch {
-			case builtOn && earlier.status == shard.Aborted:
+			case builtOn && earlier.status == shardapi.Aborted:
 				return dirtyWrite
-			case earlier.status != shard.Committed:
+			case earlier.status != shardapi.Committed:
 			case !builtOn:
 				return lostUpdate
 			case earlier.time >= outcome.time:
@@ -307,6 +308,7 @@ func (m dependencyModel) explore() modelcheck.Result {
 }
 
 func TestEveryInterleavingOfDependentCommitsKeepsTheRowsOrder(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, single := range [][chainLength]bool{{}, {1: true}, {2: true}, {1: true, 2: true}} {
 		for _, leaseEnd := range []int8{lateTime, noLeaseEnd} {
@@ -317,6 +319,7 @@ func TestEveryInterleavingOfDependentCommitsKeepsTheRowsOrder(t *testing.T) {
 }
 
 func TestEachGuardOfDependentCommitsIsNeeded(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		model  dependencyModel

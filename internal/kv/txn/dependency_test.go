@@ -9,7 +9,8 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/replica/replicatest"
+	"ledgerline/internal/kv/shardapi"
 )
 
 const chainedTxns = longChain + 2
@@ -39,9 +40,9 @@ func entryOf(value int) Key {
 }
 
 func (h *handMade) prepareAndRelease(id base.ShardID, writes ...Write) {
-	req := shard.PrepareRequest{Shard: id, Attempt: h.Attempt, ReleaseEarly: true}
-	req.Writes = shard.Pack(writes...)
-	if reply := h.gateway.prepare(h.ctx, shard.PrepareRequests{req}); reply.Status != shard.Prepared {
+	req := shardapi.PrepareRequest{Shard: id, Attempt: h.Attempt, ReleaseEarly: true}
+	req.Writes = shardapi.Pack(writes...)
+	if reply := h.gateway.prepare(h.ctx, shardapi.PrepareRequests{req}); reply.Status != shardapi.Prepared {
 		h.t.Fatalf("shard %d answered %+v", id, reply)
 	}
 }
@@ -80,11 +81,11 @@ func (v *chain) joinByHand(participants ...base.ShardID) *handMade {
 	m := &member{Txn: v.begin(v.locker.id.Gateway, ReadCommitted), done: make(chan struct{})}
 	old := must(m.LockEarly(v.ctx, v.row, nil))
 	h := v.attempt(m.id.Gateway, participants...)
-	req := shard.PrepareRequest{Attempt: h.Attempt, ReleaseEarly: true, Tentative: m.tentative}
-	req.Txn, req.Writes = m.id, shard.Pack(update(v.row, old, number(toInt(old.Value)+1)))
+	req := shardapi.PrepareRequest{Attempt: h.Attempt, ReleaseEarly: true, Tentative: m.tentative}
+	req.Txn, req.Writes = m.id, shardapi.Pack(update(v.row, old, number(toInt(old.Value)+1)))
 	go func() {
 		defer close(m.done)
-		reply := h.gateway.prepare(v.ctx, shard.PrepareRequests{req})
+		reply := h.gateway.prepare(v.ctx, shardapi.PrepareRequests{req})
 		m.at = reply.Time
 		if reply.Refusal != nil {
 			m.err = reply.Refusal
@@ -119,12 +120,12 @@ func (v *chain) prepareHead() base.Timestamp {
 }
 
 func (v *chain) commitHeadAt(at base.Timestamp) {
-	outcome := shard.PrepareResult{Status: shard.Committed, Time: at}
-	v.head.gateway.announce(v.head.Participants, shard.Outcome{ID: v.head.ID, PrepareResult: outcome})
+	outcome := shardapi.PrepareResult{Status: shardapi.Committed, Time: at}
+	v.head.gateway.announce(v.head.Participants, shardapi.Outcome{ID: v.head.ID, PrepareResult: outcome})
 }
 
 func (v *chain) abortHead() {
-	v.head.gateway.announce(v.head.Participants, shard.Outcome{ID: v.head.ID, PrepareResult: shard.PrepareResult{Status: shard.Aborted}})
+	v.head.gateway.announce(v.head.Participants, shardapi.Outcome{ID: v.head.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Aborted}})
 }
 
 // wantOnly checks the row, and that it has no entry but its own.
@@ -195,7 +196,7 @@ func TestTrapAChainEndsWhereAMemberDropsOut(t *testing.T) {
 	v.join(forever)
 	dropout := v.joinByHand(0, 2)
 	v.join(forever)
-	dropout.gateway.announce(dropout.Participants, shard.Outcome{ID: dropout.ID, PrepareResult: shard.PrepareResult{Status: shard.Aborted}})
+	dropout.gateway.announce(dropout.Participants, shardapi.Outcome{ID: dropout.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Aborted}})
 	<-v.members[2].done
 	wantRefusal(t, v.members[2].err, Changed)
 	v.commitHead()
@@ -215,7 +216,7 @@ func TestRecoveryFindsACommitThatTheRowsShardHasDecided(t *testing.T) {
 	ahead := headAt.Add(80 * time.Millisecond)
 	must(v.readAt(2, ahead, key(2, "any"))) // so that the next prepare has the highest timestamp
 	other := h.prepare(2, put(entryOf(101), "here"))
-	h.gateway.host.Resolve(v.Leader(0), []base.ShardID{0}, shard.Outcome{ID: h.ID, PrepareResult: other.PrepareResult})
+	h.gateway.host.Resolve(v.Leader(0), []base.ShardID{0}, shardapi.Outcome{ID: h.ID, PrepareResult: other.PrepareResult})
 	v.commitHeadAt(headAt)
 	m := v.members[0]
 	<-m.done
@@ -244,7 +245,7 @@ func TestTrapADependentIsNotRaisedBeyondItsSchemaLease(t *testing.T) {
 	v := startChain(startPatient(t), 2)
 	end := v.now().Add(timeout)
 	m := v.join(SchemaLease{Version: 1, End: end})
-	v.head.gateway.announce([]base.ShardID{0}, shard.Outcome{ID: v.head.ID, PrepareResult: shard.PrepareResult{Status: shard.Committed, Time: end}})
+	v.head.gateway.announce([]base.ShardID{0}, shardapi.Outcome{ID: v.head.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed, Time: end}})
 	<-m.done
 	wantRefusal(t, m.err, StaleLease)
 }
@@ -279,6 +280,18 @@ func TestAPushedDownUpdateFollowsTheOutcomeOfThePrepareBelowIt(t *testing.T) {
 	}
 }
 
+// commitInTurn tries again each time that the shard has waited in vain for an earlier holder to prepare.
+func (c *cluster) commitInTurn(txn *Txn, batch Batch) error {
+	const lockWait = 200 * time.Millisecond
+	for {
+		began := time.Now()
+		_, err := txn.Commit(c.ctx, batch)
+		if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Reason != LockHeld || time.Since(began) < lockWait {
+			return err
+		}
+	}
+}
+
 // Three transactions of one update each have the row before any has prepared. The last to get it
 // is the first to commit.
 func TestUpdatesThatHandTheLockOnAtOnceCommitInTheirOrder(t *testing.T) {
@@ -301,7 +314,7 @@ func TestUpdatesThatHandTheLockOnAtOnceCommitInTheirOrder(t *testing.T) {
 				commits.Go(func() {
 					if i > 0 || firstCommits {
 						writes := []Write{update(row, olds[i], number(i+1)), put(entryOf(i+1), "here")}
-						_, errs[i] = txns[i].Commit(c.ctx, Batch{Lease: forever, Writes: writes, Locked: true})
+						errs[i] = c.commitInTurn(txns[i], Batch{Lease: forever, Writes: writes, Locked: true})
 					}
 					txns[i].Rollback()
 				})
@@ -341,7 +354,10 @@ func TestANewLeaderFinishesAChain(t *testing.T) {
 		"the head aborts later":  {func(*chain) {}, (*chain).abortHead, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := startChain(startFive(t), 5)
+			t.Parallel()
+			// A member that gave up while the chain is built would keep the lock from the next for ever.
+			c := (&cluster{dependencyTimeout: timeout / 3}).start(t, replicatest.Options{Nodes: 5})
+			v := startChain(c, 5)
 			v.joinAll()
 			tc.before(v)
 			v.Stop(1)
@@ -379,7 +395,7 @@ func TestHoldersWaitersAndHotKeysAreListed(t *testing.T) {
 	granted := c.blocked("the waiter", func() error { return c.lock(waiter, key(1, "a"), Block) })
 	c.eventually("both are listed", func() bool {
 		e := must(c.db(3).Locks(c.ctx, true))[1].Entries
-		return len(e) == 2 && e[0].Txn == holderID && e[0].Blocker == shard.ID{} && e[1].Txn == waiterID && e[1].Blocker == holderID
+		return len(e) == 2 && e[0].Txn == holderID && e[0].Blocker == shardapi.ID{} && e[1].Txn == waiterID && e[1].Blocker == holderID
 	})
 	holder.Rollback()
 	check(granted())

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // resolveDoubt fills in the prepare results whose replies were lost, as far as the
@@ -15,28 +15,28 @@ import (
 // blocks its keys on every other shard. So the gateway soon asks all participants to
 // withdraw their prepares. The first that does aborts the attempt, whatever the
 // unreachable shard has done.
-func (db *DB) resolveDoubt(ctx context.Context, requests []shard.PrepareRequest, replies []*shard.PrepareReply) {
+func (db *DB) resolveDoubt(ctx context.Context, requests []shardapi.PrepareRequest, replies []*shardapi.PrepareReply) {
 	id := requests[0].ID
 	if len(requests) == 1 {
 		replies[0] = db.finalizeOrAbort(ctx, requests[0].Shard, id)
 		return
 	}
-	collectResults(ctx, replies, func(ctx context.Context, i int) *shard.PrepareReply {
-		if replies[i].Status != shard.Unknown {
+	collectResults(ctx, replies, func(ctx context.Context, i int) *shardapi.PrepareReply {
+		if replies[i].Status != shardapi.Unknown {
 			return replies[i]
 		}
-		return db.queryBriefly(ctx, shard.StatusOrAbortMethod, requests[i].Shard, id)
+		return db.queryBriefly(ctx, shardapi.StatusOrAbortMethod, requests[i].Shard, id)
 	})
-	if outcomeOf(replies).Status != shard.Unknown {
+	if outcomeOf(replies).Status != shardapi.Unknown {
 		return
 	}
-	silent := requests[slices.IndexFunc(replies, func(r *shard.PrepareReply) bool { return r.Status == shard.Unknown })].Shard
+	silent := requests[slices.IndexFunc(replies, func(r *shardapi.PrepareReply) bool { return r.Status == shardapi.Unknown })].Shard
 	// Any prepare may be withdrawn from here on, so the earlier replies no longer count,
 	// even from a shard that does not answer again.
-	collectResults(ctx, replies, func(ctx context.Context, i int) *shard.PrepareReply {
-		reply := db.query(ctx, shard.WithdrawMethod, requests[i].Shard, id)
-		if reply.Status == shard.Aborted {
-			return refused(shard.Leaderless, silent)
+	collectResults(ctx, replies, func(ctx context.Context, i int) *shardapi.PrepareReply {
+		reply := db.query(ctx, shardapi.WithdrawMethod, requests[i].Shard, id)
+		if reply.Status == shardapi.Aborted {
+			return refused(shardapi.Leaderless, silent)
 		}
 		return reply
 	})
@@ -44,12 +44,12 @@ func (db *DB) resolveDoubt(ctx context.Context, requests []shard.PrepareRequest,
 
 // collectResults fills replies by calling ask for each, in parallel. It stops once one
 // shard knows the outcome, and may leave the rest Unknown.
-func collectResults(ctx context.Context, replies []*shard.PrepareReply, ask func(ctx context.Context, i int) *shard.PrepareReply) {
+func collectResults(ctx context.Context, replies []*shardapi.PrepareReply, ask func(ctx context.Context, i int) *shardapi.PrepareReply) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	inParallel(len(replies), func(i int) {
 		if ctx.Err() != nil {
-			replies[i] = &shard.PrepareReply{}
+			replies[i] = &shardapi.PrepareReply{}
 			return
 		}
 		replies[i] = ask(ctx, i)
@@ -60,51 +60,51 @@ func collectResults(ctx context.Context, replies []*shard.PrepareReply, ask func
 }
 
 // A queryMethod asks a shard for its prepare result. All three abort an attempt that the shard has
-// not seen. Of a prepare, shard.FinalizeOrAbortMethod makes it irrevocable, StatusOrAbortMethod
+// not seen. Of a prepare, shardapi.FinalizeOrAbortMethod makes it irrevocable, StatusOrAbortMethod
 // leaves it open to withdrawal, and WithdrawMethod asks for the withdrawal.
-type queryMethod = method[shard.Reference, shard.PrepareReply]
+type queryMethod = method[shardapi.Reference, shardapi.PrepareReply]
 
 // finalizeOrAbort returns a shard's irrevocable prepare result, or Unknown if it cannot be reached.
-func (db *DB) finalizeOrAbort(ctx context.Context, id base.ShardID, attempt shard.ID) *shard.PrepareReply {
-	return db.query(ctx, shard.FinalizeOrAbortMethod, id, attempt)
+func (db *DB) finalizeOrAbort(ctx context.Context, id base.ShardID, attempt shardapi.ID) *shardapi.PrepareReply {
+	return db.query(ctx, shardapi.FinalizeOrAbortMethod, id, attempt)
 }
 
 // query returns a shard's prepare result, or Unknown if the shard has no leader for
 // several elections' time.
-func (db *DB) query(ctx context.Context, m queryMethod, id base.ShardID, attempt shard.ID) *shard.PrepareReply {
+func (db *DB) query(ctx context.Context, m queryMethod, id base.ShardID, attempt shardapi.ID) *shardapi.PrepareReply {
 	for s := (retries{}); ; {
 		reply, err := db.queryOnce(ctx, m, id, attempt, false)
 		if err == nil {
 			return explained(reply)
 		}
 		if db.pause(ctx, &s, id) != nil {
-			return &shard.PrepareReply{}
+			return &shardapi.PrepareReply{}
 		}
 	}
 }
 
 // queryBriefly is like query, but gives up after blockingTimeout.
-func (db *DB) queryBriefly(ctx context.Context, m queryMethod, id base.ShardID, attempt shard.ID) *shard.PrepareReply {
+func (db *DB) queryBriefly(ctx context.Context, m queryMethod, id base.ShardID, attempt shardapi.ID) *shardapi.PrepareReply {
 	reply, err := db.queryOnce(ctx, m, id, attempt, true)
 	if err != nil {
-		return &shard.PrepareReply{}
+		return &shardapi.PrepareReply{}
 	}
 	return explained(reply)
 }
 
 // queryOnce routes a query to a shard's leader, unless the answer follows from a split.
-func (db *DB) queryOnce(ctx context.Context, m queryMethod, id base.ShardID, attempt shard.ID, briefly bool) (*shard.PrepareReply, error) {
+func (db *DB) queryOnce(ctx context.Context, m queryMethod, id base.ShardID, attempt shardapi.ID, briefly bool) (*shardapi.PrepareReply, error) {
 	if db.cameTooLate(id, attempt) {
-		return refused(shard.Busy, id), nil
+		return refused(shardapi.Busy, id), nil
 	}
-	return route(ctx, db, id, m, &shard.Reference{Shard: id, ID: attempt}, routeOptions{repeatable: true, blocksOthers: briefly, evenRetired: true})
+	return route(ctx, db, id, m, &shardapi.Reference{Shard: id, ID: attempt}, routeOptions{repeatable: true, blocksOthers: briefly, evenRetired: true})
 }
 
 // explained adds a reason to an abort that was learned by a query. The shard no longer
 // knows the true reason, so the gateway makes another attempt to find it.
-func explained(reply *shard.PrepareReply) *shard.PrepareReply {
-	if reply.Status == shard.Aborted {
-		reply.Refusal = &Refusal{Reason: shard.Busy}
+func explained(reply *shardapi.PrepareReply) *shardapi.PrepareReply {
+	if reply.Status == shardapi.Aborted {
+		reply.Refusal = &Refusal{Reason: shardapi.Busy}
 	}
 	return reply
 }

@@ -6,7 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // Without nodes 1 and 2 of five, shard 0 has no majority and shard 2 is whole.
@@ -63,35 +63,35 @@ func TestAPrepareIsWithdrawnOnlyIfNobodyElseQueriedIt(t *testing.T) {
 	// try prepares everywhere, and returns what shard 0 says to a withdrawal.
 	// Recovery must then come to the same end on both shards.
 	tries := 0
-	try := func(meanwhile func(shard.ID)) shard.Status {
+	try := func(meanwhile func(shardapi.ID)) shardapi.Status {
 		tries++
 		a, b := key(0, fmt.Sprint(tries)), key(1, fmt.Sprint(tries))
 		h := c.attempt(3, 0, 1)
 		h.mustPrepare(0, insert(a, "written"))
 		h.mustPrepare(1, insert(b, "written"))
 		meanwhile(h.ID)
-		result := must(ask(c.ctx, h.gateway, 0, shard.WithdrawMethod, &shard.Reference{ID: h.ID})).Status
+		result := must(ask(c.ctx, h.gateway, 0, shardapi.WithdrawMethod, &shardapi.Reference{ID: h.ID})).Status
 		h.abandon()
 		want := "written"
-		if result == shard.Aborted {
+		if result == shardapi.Aborted {
 			want = ""
 		}
 		c.wantValue(3, a, want)
 		c.wantValue(3, b, want)
 		return result
 	}
-	c.eventually("a prepare is withdrawn", func() bool { return try(func(shard.ID) {}) == shard.Aborted })
-	if try(func(id shard.ID) { c.db(2).finalizeOrAbort(c.ctx, 0, id) }) == shard.Aborted {
+	c.eventually("a prepare is withdrawn", func() bool { return try(func(shardapi.ID) {}) == shardapi.Aborted })
+	if try(func(id shardapi.ID) { c.db(2).finalizeOrAbort(c.ctx, 0, id) }) == shardapi.Aborted {
 		t.Error("a prepare was withdrawn after a query")
 	}
 	// The next leader learns of the query from its log, or after a restart from its store.
-	newLeader := func(id shard.ID) {
+	newLeader := func(id shardapi.ID) {
 		c.db(2).finalizeOrAbort(c.ctx, 0, id)
 		leader := c.Leader(0)
 		c.Shutdown(leader)
 		c.Start(leader)
 	}
-	if try(newLeader) == shard.Aborted {
+	if try(newLeader) == shardapi.Aborted {
 		t.Error("a leader withdrew a prepare that its predecessor had told of")
 	}
 }
@@ -110,7 +110,7 @@ func TestAPrepareStaysFinalWhenEveryReplicaRestarts(t *testing.T) {
 		c.Shutdown(node)
 		c.Start(node)
 	}
-	if result := h.gateway.query(c.ctx, shard.WithdrawMethod, 0, h.ID); result.Status != shard.Prepared {
+	if result := h.gateway.query(c.ctx, shardapi.WithdrawMethod, 0, h.ID); result.Status != shardapi.Prepared {
 		t.Errorf("the prepare result is now %+v", result)
 	}
 }

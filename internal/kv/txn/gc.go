@@ -2,19 +2,29 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
+	"strconv"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/net/transport"
 )
+
+var retentionSeconds = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "ledgerline_retention_seconds", Help: "How long old versions of rows, and dropped tables and indexes, are kept."})
 
 const (
 	limitsKey         = "limits"
@@ -25,6 +35,9 @@ const (
 	minGCPeriod, maxGCPeriod = 100 * time.Millisecond, 5 * time.Second
 )
 
+// An OldestSlot returns the oldest position of a change feed that is to be kept under a policy, or 0.
+type OldestSlot func(_ context.Context, now base.Timestamp, _ Policy) (base.Timestamp, error)
+
 // RunGCCoordinator follows the cluster's GC limits on this node until ctx ends: the safe
 // point for MVCC versions, and the time before which records of attempts may be deleted.
 // It also campaigns to be the one node that computes them. oldestSnapshot returns the
@@ -32,14 +45,19 @@ const (
 //
 // Correctness does not depend on the safe point being right: a read below it gets an
 // error.
-func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldestSnapshot func(context.Context) (base.Timestamp, error)) {
+func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldestSnapshot func(context.Context) (base.Timestamp, error), oldestSlot OldestSlot) {
+	retention := plane.Cluster().Retention
+	retentionSeconds.Set(retention.Seconds())
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() {
 		plane.Watch(ctx, limitsKey, func(update control.Update) {
 			for _, change := range update.Changes {
 				var limits shard.GCLimits
-				if wire.Unmarshal(change.Value, &limits) == nil {
+				if change.Key == periodKey {
+					period, _ := strconv.ParseInt(string(change.Value), 10, 64)
+					retentionSeconds.Set(time.Duration(period).Seconds())
+				} else if change.Key == limitsKey && wire.Unmarshal(change.Value, &limits) == nil {
 					db.host.SetGCLimits(limits)
 					db.safePoint.Store(max(db.safePoint.Load(), int64(limits.SafePoint)))
 					db.resolvedBefore.Store(max(db.resolvedBefore.Load(), int64(limits.ResolvedBefore)))
@@ -47,11 +65,10 @@ func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldest
 			}
 		})
 	})
-	retention := plane.Cluster().Retention
 	period := min(max(retention/4, minGCPeriod), plane.ScaleInterval(maxGCPeriod))
 	plane.Lead(ctx, gcCoordinatorRole, func(ctx context.Context, term control.Term) {
 		for async.Sleep(ctx, period) {
-			limits, err := db.computeLimits(ctx, plane, oldestSnapshot)
+			limits, err := db.computeLimits(ctx, plane, oldestSnapshot, oldestSlot)
 			if err == nil {
 				_, err = plane.Txn(ctx).If(term.Guard()).Then(clientv3.OpPut(limitsKey, string(wire.Marshal(&limits)))).Commit()
 			}
@@ -62,24 +79,36 @@ func (db *DB) RunGCCoordinator(ctx context.Context, plane *control.Plane, oldest
 	})
 }
 
-func (db *DB) computeLimits(ctx context.Context, plane *control.Plane, oldestSnapshot func(context.Context) (base.Timestamp, error)) (shard.GCLimits, error) {
+func (db *DB) computeLimits(ctx context.Context, plane *control.Plane, oldestSnapshot func(context.Context) (base.Timestamp, error), oldestSlot OldestSlot) (shard.GCLimits, error) {
 	now, err := db.clock.Now()
 	if err != nil {
 		return shard.GCLimits{}, err
 	}
-	limits := shard.GCLimits{SafePoint: now.Earliest.Add(-plane.Cluster().Retention), ResolvedBefore: math.MaxInt64}
+	policy, err := Retention{db, plane}.Policy(ctx)
+	if err != nil {
+		return shard.GCLimits{}, err
+	}
+	limits := shard.GCLimits{SafePoint: policy.From, ResolvedBefore: math.MaxInt64}
 	if oldest, err := oldestSnapshot(ctx); err != nil {
 		return shard.GCLimits{}, err
 	} else if oldest != 0 {
 		limits.SafePoint = min(limits.SafePoint, oldest)
 	}
+	if oldest, err := oldestSlot(ctx, now.Earliest, policy); err != nil {
+		return shard.GCLimits{}, err
+	} else if oldest != 0 {
+		limits.SafePoint = min(limits.SafePoint, oldest)
+	}
 	// A snapshot is retained while it is still open, so reading in this order cannot miss it.
-	retained, err := Retention{db, plane}.read(ctx, now.Earliest)
+	retained, skips, err := Retention{db, plane}.read(ctx, now.Earliest)
 	if err != nil {
 		return shard.GCLimits{}, err
 	}
 	for snapshot := range retained {
 		limits.SafePoint = min(limits.SafePoint, snapshot)
+	}
+	if err := skips.Forget(ctx, plane, limits.SafePoint); err != nil {
+		return shard.GCLimits{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxGCPeriod)
 	defer cancel()
@@ -98,3 +127,25 @@ func (db *DB) SafePoint() base.Timestamp { return base.Timestamp(db.safePoint.Lo
 
 // ResolvedBefore returns a timestamp such that no shard has, or will accept, an unresolved attempt made before it.
 func (db *DB) ResolvedBefore() base.Timestamp { return base.Timestamp(db.resolvedBefore.Load()) }
+
+// Vacuum has each replica delete the versions of some indexes that are below its GC safe point, and free their
+// space. It passes over a node that cannot be reached.
+func (db *DB) Vacuum(ctx context.Context, indexes []base.IndexID) error {
+	shards := map[base.NodeID][]base.ShardID{}
+	for _, id := range db.Layout().Live() {
+		for _, node := range db.Replicas(id) {
+			shards[node] = append(shards[node], id)
+		}
+	}
+	var calls errgroup.Group
+	for node, ids := range shards {
+		calls.Go(func() error {
+			_, err := shard.VacuumMethod.Call(ctx, db.transport, node, &shard.VacuumRequest{Shards: ids, Indexes: indexes})
+			if errors.Is(err, transport.ErrNotSent) || errors.Is(err, transport.ErrNoHandler) || errors.Is(err, transport.ErrLost) {
+				return context.Cause(ctx)
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}

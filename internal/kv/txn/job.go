@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -75,16 +76,22 @@ func (db *DB) replayAt(ctx context.Context, node base.NodeID, replays shard.Repl
 	replies, err := shard.ReplayMethod.Call(ctx, db.transport, node, &replays)
 	answered := err == nil && len(*replies) == len(replays)
 	for i := range replays {
-		committed := answered && (*replies)[i].Status == shard.Committed
+		committed := answered && (*replies)[i].Status == shardapi.Committed
 		for !committed { // its leader is elsewhere, or was deposed before the entry committed
 			reply, err := ask(ctx, db, replays[i].Shard, shard.ReplayMethod, new(replays[i:i+1]))
 			if err != nil {
 				return err
 			}
-			committed = (*reply)[0].Status == shard.Committed
+			committed = (*reply)[0].Status == shardapi.Committed
 		}
 	}
 	return nil
+}
+
+// LogPart returns once a part of a parent's versions is in a new shard's log.
+func (db *DB) LogPart(ctx context.Context, part *shard.Part) error {
+	_, err := ask(ctx, db, part.Shard, shard.LogPartMethod, part)
+	return err
 }
 
 // Activate tells a new shard that it has all of its parent's versions, and gives it the rest of the parent's state.

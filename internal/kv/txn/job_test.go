@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/kv/replica/replicatest"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/storage/store"
 )
 
@@ -157,7 +158,7 @@ func TestTrapIngestNeverResurrects(t *testing.T) {
 // and by a fetch.
 func TestLiveWritesOutrankTheBackfill(t *testing.T) {
 	c := start(t)
-	write := func(op shard.Op, name string) {
+	write := func(op shardapi.Op, name string) {
 		must(c.commit(1, Write{Key: entry(name), Op: op, Value: []byte("live")}, put(key(1, name), "")))
 	}
 	write(Put, "short-lived")
@@ -193,14 +194,6 @@ func TestLiveWritesShowWithoutAnSSTSet(t *testing.T) {
 	must(c.commit(1, Write{Key: entry("a"), Value: []byte("live")}))
 	check(c.db(1).Unpin(c.ctx, 0, entries))
 	c.wantValue(1, entry("a"), "live")
-}
-
-// A replica of version 2 may store the entry of an earlier side write long after this tombstone.
-func TestTheTombstoneOfASideWriteIsNeverCollected(t *testing.T) {
-	c := start(t)
-	must(c.commit(1, Write{Key: entry("marked"), Op: Delete, SideWrite: true}, Write{Key: entry("plain"), Op: Delete}))
-	c.raiseSafePoint(c.now())
-	c.eventually("only one is left", func() bool { return c.stored(c.Leader(0), entries) == 1 })
 }
 
 // The trap: a replica without the file skips the entry.

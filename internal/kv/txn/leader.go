@@ -9,7 +9,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // Every gateway looks for a lost leader at the same two replicas, which are busy with an
@@ -104,7 +104,7 @@ func (db *DB) awaitLeader(ctx context.Context, id base.ShardID, deadline time.Ti
 			async.Sleep(ctx, backoff(l.tries-freeTries, max(maxPause, time.Duration(db.Shards())*pausePerShard)))
 		}
 		node := db.leaderOf(id)
-		switch reply, err := shard.IsLeaderMethod.Call(ctx, db.transport, node, &shard.Reference{Shard: id}); {
+		switch reply, err := shardapi.IsLeaderMethod.Call(ctx, db.transport, node, &shardapi.Reference{Shard: id}); {
 		case ctx.Err() != nil:
 			return
 		case err != nil:

@@ -10,7 +10,8 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/kv/replica/replicatest"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
+	"ledgerline/internal/tools/tier"
 )
 
 // Node 3 is all that is left of shard 0. Requests that each tried for themselves
@@ -20,12 +21,12 @@ func TestOneRequestLooksForALostLeaderForAll(t *testing.T) {
 	c.Shutdown(1)
 	c.Shutdown(2)
 	var asked atomic.Int32
-	shard.GetMethod.Handle(c.Node(3).Transport, func(context.Context, base.NodeID, *shard.ReadRequest[Key]) (*shard.ReadReply[Entry], error) {
+	shardapi.GetMethod.Handle(c.Node(3).Transport, func(context.Context, base.NodeID, *shardapi.ReadRequest[Key]) (*shardapi.ReadReply[Entry], error) {
 		asked.Add(1)
-		return &shard.ReadReply[Entry]{Answers: []shard.Answer[Entry]{{Redirect: shard.Redirect{Redirected: true}}}}, nil
+		return &shardapi.ReadReply[Entry]{Answers: []shardapi.Answer[Entry]{{Redirect: shardapi.Redirect{Redirected: true}}}}, nil
 	})
 	c.eventually("node 3 does not lead", func() bool {
-		return must(shard.IsLeaderMethod.Call(c.ctx, c.Node(3).Transport, 3, &shard.Reference{})).Redirected
+		return must(shardapi.IsLeaderMethod.Call(c.ctx, c.Node(3).Transport, 3, &shardapi.Reference{})).Redirected
 	})
 
 	const readers = 100
@@ -50,16 +51,17 @@ func TestOneRequestLooksForALostLeaderForAll(t *testing.T) {
 // The leader is overloaded. It works on a scan for longer than leaderTimeout, and has the gateway
 // ask again both before and after that.
 func TestASlowLeaderIsNotTakenForAMissingOne(t *testing.T) {
+	tier.Long(t)
 	c := start(t)
 	var asked atomic.Int32
 	for node := range base.NodeID(nodes) {
-		shard.ScanMethod.Handle(c.Node(node+1).Transport, func(ctx context.Context, _ base.NodeID, _ *shard.ReadRequest[Scan]) (*shard.ReadReply[Page], error) {
+		shardapi.ScanMethod.Handle(c.Node(node+1).Transport, func(ctx context.Context, _ base.NodeID, _ *shardapi.ReadRequest[Scan]) (*shardapi.ReadReply[Page], error) {
 			try := asked.Add(1)
 			if try == freeTries+1 {
 				async.Sleep(ctx, leaderTimeout)
 			}
-			again := shard.Redirect{Redirected: try <= freeTries+1, Leader: 1}
-			return &shard.ReadReply[Page]{Answers: []shard.Answer[Page]{{Redirect: again}}}, nil
+			again := shardapi.Redirect{Redirected: try <= freeTries+1, Leader: 1}
+			return &shardapi.ReadReply[Page]{Answers: []shardapi.Answer[Page]{{Redirect: again}}}, nil
 		})
 	}
 	tx := c.begin(1, RepeatableRead)

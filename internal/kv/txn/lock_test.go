@@ -10,7 +10,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 func (c *cluster) lock(txn *Txn, k Key, wait Wait) error {
@@ -147,7 +147,8 @@ func TestATransactionThatHasLostARowLockCannotCommit(t *testing.T) {
 	c.Stop(leader)
 	for i, commit := range commits {
 		rival, _ := c.lockRow(other(gateway), locked[i].Key)
-		rival.Rollback()
+		rival.Rollback() // it waits only a second for the release, which a transfer of leadership can also lose
+		c.eventually("the rival's lock is gone", func() bool { return must(c.db(gateway).Status(c.ctx, 0)).Locks == 0 })
 		if _, err := txns[i].Commit(c.ctx, Batch{Lease: forever, Writes: commit.writes(txns[i], locked[i])}); err != ErrLocksLost {
 			t.Errorf("the %s got %v", commit.name, err)
 		}
@@ -175,7 +176,7 @@ func TestTheNextHolderOfARowWaitsForAPreparedCheck(t *testing.T) {
 	last.mustPrepare(1, insert(key(1, "booking"), "sold"))
 	at := c.now().Add(200 * time.Millisecond) // as under a new leader, which starts above the old one's lease
 	committed.Store(int64(at))
-	c.db(2).announce(last.Participants, shard.Outcome{ID: last.ID, PrepareResult: shard.PrepareResult{Status: shard.Committed, Time: at}})
+	c.db(2).announce(last.Participants, shardapi.Outcome{ID: last.ID, PrepareResult: shardapi.PrepareResult{Status: shardapi.Committed, Time: at}})
 	last.abandon()
 	check(next())
 }
@@ -184,7 +185,7 @@ func TestADeadlockOfAnyLengthIsFound(t *testing.T) {
 	const ring = 1100
 	c := start(t)
 	db := c.db(1)
-	ids := make([]shard.ID, ring)
+	ids := make([]shardapi.ID, ring)
 	for i := range ids {
 		ids[i] = must(db.newID(0))
 	}
@@ -193,7 +194,9 @@ func TestADeadlockOfAnyLengthIsFound(t *testing.T) {
 	for i, holder := range append(ids[1:], youngest.id) {
 		db.setWaiting(ids[i], lockWait{Holder: holder})
 	}
-	if _, err := youngest.contend(c.ctx, new(shard.LockRequest), ids[0]); !pgerr.Is(err, pgerr.DeadlockDetected) {
+	_, suspect, err := youngest.contend(c.ctx, new(shardapi.LockRequest), ids[0], nil)
+	check(err)
+	if _, _, err := youngest.contend(c.ctx, new(shardapi.LockRequest), ids[0], suspect); !pgerr.Is(err, pgerr.DeadlockDetected) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -230,7 +233,7 @@ func TestTheNextLeaderDoesNotVouchForALockThatWasBroken(t *testing.T) {
 	gateway := other(leader)
 	must(c.commit(gateway, insert(k, "")))
 	holder, row := c.lockRow(gateway, k)
-	must(ask(c.ctx, c.db(leader), 0, shard.WaitMethod, &shard.WaitRequest{Reference: shard.Reference{ID: holder.id}, Break: true}))
+	must(ask(c.ctx, c.db(leader), 0, shardapi.WaitMethod, &shardapi.WaitRequest{Reference: shardapi.Reference{ID: holder.id}, Break: true}))
 	rival, _ := c.lockRow(leader, k)
 	must(rival.Commit(c.ctx, Batch{Lease: forever, Writes: []Write{row}}))
 	c.Stop(leader)
@@ -252,7 +255,7 @@ func TestALostLockCausesNoDeadlock(t *testing.T) {
 		must(c.commit(gateway, insert(a, ""), insert(b, "")))
 		first, _ := c.lockRow(gateway, a)
 		check(c.lock(first, b, Block))
-		must(ask(c.ctx, c.db(gateway), 0, shard.WaitMethod, &shard.WaitRequest{Reference: shard.Reference{ID: first.id}, Break: true}))
+		must(ask(c.ctx, c.db(gateway), 0, shardapi.WaitMethod, &shardapi.WaitRequest{Reference: shardapi.Reference{ID: first.id}, Break: true}))
 		second, _ := c.lockRow(gateway, a)
 		granted := c.blocked("the second", func() error {
 			defer second.Rollback()
@@ -304,4 +307,28 @@ func TestLockOfAGatewayThatStaysSilentIsBroken(t *testing.T) {
 	waiter := c.blocked("the second lock", func() error { return c.lock(c.begin(other(gateway), ReadCommitted), k, Block) })
 	c.Isolate(gateway)
 	check(waiter())
+}
+
+// A waiter follows the waits from its lock's holder. Meanwhile the holder ends, the lock goes to the
+// waiter, and so the last transaction on its way waits for the waiter itself.
+func TestTrapALockThatIsGrantedDuringTheSearchClosesNoCycle(t *testing.T) {
+	c := start(t)
+	k := key(0, "a")
+	waiter, holder, last := c.begin(1, ReadCommitted), c.begin(2, ReadCommitted), must(c.db(3).newID(0))
+	check(c.lock(holder, k, Block))
+	check(waiter.identify())
+	c.db(2).setWaiting(holder.id, lockWait{Holder: last})
+	c.db(3).setWaiting(last, lockWait{Holder: waiter.id})
+
+	granted := make(chan error, 1)
+	func() {
+		c.db(3).mu.Lock() // holds up the search's last step
+		defer c.db(3).mu.Unlock()
+		go func() { granted <- c.lock(waiter, k, Block) }()
+		c.eventually("the search has begun", func() bool { return len(granted) > 0 || (&Txn{db: waiter.db, id: holder.id}).IsAwaited() })
+		must(ask(c.ctx, holder.db, 0, shardapi.WaitMethod, &shardapi.WaitRequest{Reference: shardapi.Reference{ID: holder.id}, Break: true}))
+	}()
+	if err := <-granted; err != nil {
+		t.Errorf("the waiter got %v", err)
+	}
 }

@@ -5,12 +5,13 @@ package txn
 import (
 	"testing"
 
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // The commit protocol, for one transaction of up to two attempts on two shards, with
-// shard.DecideOutcome as the rule. Any message may be delayed for ever, the gateway may
+// shardapi.DecideOutcome as the rule. Any message may be delayed for ever, the gateway may
 // die, and a leader may fail with outcomes that it has not logged. Each field of
 // commitModel but withdraws switches one guard off.
 type commitModel struct {
@@ -34,11 +35,11 @@ const last = modelShards - 1
 
 // participant is one attempt's life on one shard.
 type participant struct {
-	onTheWire  bool         // the prepare
-	record     shard.Status // as logged; Unknown if there is none
-	unlogged   shard.Status // an outcome that only the leader has
-	stored     bool         // its versions
-	tooOld     bool         // it is older than the oldest accepted transaction
+	onTheWire  bool            // the prepare
+	record     shardapi.Status // as logged; Unknown if there is none
+	unlogged   shardapi.Status // an outcome that only the leader has
+	stored     bool            // its versions
+	tooOld     bool            // it is older than the oldest accepted transaction
 	forgotten  bool
 	revocable  bool // the log does not say that the prepare is irrevocable
 	toWithdraw bool // the gateway's request is on the wire
@@ -47,21 +48,21 @@ type participant struct {
 // asker is the gateway, or a shard that is recovering an attempt.
 type asker struct {
 	attempt int
-	heard   [modelShards]shard.Status
+	heard   [modelShards]shardapi.Status
 }
 
 type commitWorld struct {
 	at          [modelAttempts][modelShards]participant
-	announced   [modelAttempts][shard.Aborted + 1]bool // outcomes that may arrive at any time
+	announced   [modelAttempts][shardapi.Aborted + 1]bool // outcomes that may arrive at any time
 	gateway     asker
 	recoverer   asker
-	told        shard.Status // what the client has been told
-	withdrawing bool         // the gateway has asked for a withdrawal
-	done        bool         // the gateway has answered or died
+	told        shardapi.Status // what the client has been told
+	withdrawing bool            // the gateway has asked for a withdrawal
+	done        bool            // the gateway has answered or died
 }
 
-func (a asker) outcome() shard.Status {
-	return shard.DecideOutcome([]shard.PrepareResult{{Status: a.heard[0]}, {Status: a.heard[1]}}).Status
+func (a asker) outcome() shardapi.Status {
+	return shardapi.DecideOutcome([]shardapi.PrepareResult{{Status: a.heard[0]}, {Status: a.heard[1]}}).Status
 }
 
 func (m commitModel) send(w commitWorld, attempt int) commitWorld {
@@ -83,7 +84,7 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 		next.recoverer.heard[s] = m.inquire(&next.at[w.recoverer.attempt][s])
 		visit("recovery asks", next)
 		next = w
-		if !w.done && w.gateway.heard[s] == shard.Unknown {
+		if !w.done && w.gateway.heard[s] == shardapi.Unknown {
 			next.gateway.heard[s] = m.inquire(&next.at[w.gateway.attempt][s])
 			visit("the gateway asks", next)
 			if !w.withdrawing || m.peeksAfterWithdrawal {
@@ -92,23 +93,23 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 			}
 		}
 		next = w
-		if m.withdraws && !w.done && w.gateway.outcome() == shard.Unknown {
+		if m.withdraws && !w.done && w.gateway.outcome() == shardapi.Unknown {
 			next.withdrawing = true
 			next.at[w.gateway.attempt][s].toWithdraw = true
 			if !m.countsOldResult {
-				next.gateway.heard[s] = shard.Unknown
+				next.gateway.heard[s] = shardapi.Unknown
 			}
 			visit("the gateway asks to withdraw", next)
 		}
 	}
-	if next := w; w.recoverer.outcome() != shard.Unknown {
+	if next := w; w.recoverer.outcome() != shardapi.Unknown {
 		next.announced[w.recoverer.attempt][w.recoverer.outcome()] = true
 		visit("recovery decides", next)
 	}
 	if next := w; !w.done {
 		outcome := w.gateway.outcome()
-		next.announced[w.gateway.attempt][outcome] = outcome != shard.Unknown
-		if !m.withdraws && w.gateway.attempt+1 < modelAttempts && (outcome == shard.Aborted || m.retriesWhenUnsure && outcome == shard.Unknown) {
+		next.announced[w.gateway.attempt][outcome] = outcome != shardapi.Unknown
+		if !m.withdraws && w.gateway.attempt+1 < modelAttempts && (outcome == shardapi.Aborted || m.retriesWhenUnsure && outcome == shardapi.Unknown) {
 			visit("the gateway tries again", m.send(next, w.gateway.attempt+1))
 		}
 		next.told, next.done = outcome, true
@@ -116,15 +117,15 @@ func (m commitModel) Next(w commitWorld, visit func(string, commitWorld)) {
 	}
 }
 
-func (m commitModel) inquire(p *participant) shard.Status {
+func (m commitModel) inquire(p *participant) shardapi.Status {
 	p.revocable = p.revocable && m.withdrawsHeardPrepares
 	switch {
-	case p.record != shard.Unknown || p.forgotten:
+	case p.record != shardapi.Unknown || p.forgotten:
 		return p.record
 	case !m.inquiryLogsNothing:
-		p.record = shard.Aborted
+		p.record = shardapi.Aborted
 	}
-	return shard.Aborted
+	return shardapi.Aborted
 }
 
 func (m commitModel) shardSteps(w commitWorld, attempt, s int, visit func(string, commitWorld)) {
@@ -134,47 +135,47 @@ func (m commitModel) shardSteps(w commitWorld, attempt, s int, visit func(string
 		change(&next.at[attempt][s])
 		return next
 	}
-	answer := func(event string, next commitWorld, result shard.Status) {
+	answer := func(event string, next commitWorld, result shardapi.Status) {
 		next.at[attempt][s].onTheWire = false
 		visit(event+", and the answer is lost", next)
-		if w.gateway.attempt == attempt && w.gateway.heard[s] == shard.Unknown && !w.withdrawing {
+		if w.gateway.attempt == attempt && w.gateway.heard[s] == shardapi.Unknown && !w.withdrawing {
 			next.gateway.heard[s] = result
 			visit(event, next)
 		}
 	}
 	if p.onTheWire {
-		answer("a shard refuses without logging", w, shard.Aborted)
-		if p.record == shard.Unknown && (!p.tooOld || m.noFloor) {
-			answer("a shard prepares", with(func(p *participant) { p.record, p.revocable = shard.Prepared, m.withdraws }), shard.Prepared)
+		answer("a shard refuses without logging", w, shardapi.Aborted)
+		if p.record == shardapi.Unknown && (!p.tooOld || m.noFloor) {
+			answer("a shard prepares", with(func(p *participant) { p.record, p.revocable = shardapi.Prepared, m.withdraws }), shardapi.Prepared)
 		}
 	}
-	if p.toWithdraw && p.revocable && p.record == shard.Prepared && p.unlogged == shard.Unknown {
-		visit("a prepare is withdrawn", with(func(p *participant) { p.record, p.revocable, p.toWithdraw = shard.Aborted, false, false }))
+	if p.toWithdraw && p.revocable && p.record == shardapi.Prepared && p.unlogged == shardapi.Unknown {
+		visit("a prepare is withdrawn", with(func(p *participant) { p.record, p.revocable, p.toWithdraw = shardapi.Aborted, false, false }))
 	}
-	if p.record == shard.Prepared && p.unlogged == shard.Unknown {
+	if p.record == shardapi.Prepared && p.unlogged == shardapi.Unknown {
 		next := w
 		next.recoverer = asker{attempt: attempt}
 		visit("a shard starts recovery", next)
-		for _, outcome := range []shard.Status{shard.Committed, shard.Aborted} {
+		for _, outcome := range []shardapi.Status{shardapi.Committed, shardapi.Aborted} {
 			if w.announced[attempt][outcome] {
 				visit("an outcome arrives", with(func(p *participant) {
-					p.unlogged, p.stored = outcome, p.stored || outcome == shard.Committed
+					p.unlogged, p.stored = outcome, p.stored || outcome == shardapi.Committed
 				}))
 			}
 		}
 	}
-	if p.unlogged != shard.Unknown {
-		visit("an outcome is logged", with(func(p *participant) { p.record, p.unlogged = p.unlogged, shard.Unknown }))
-		visit("a leader falls", with(func(p *participant) { p.unlogged = shard.Unknown }))
+	if p.unlogged != shardapi.Unknown {
+		visit("an outcome is logged", with(func(p *participant) { p.record, p.unlogged = p.unlogged, shardapi.Unknown }))
+		visit("a leader falls", with(func(p *participant) { p.unlogged = shardapi.Unknown }))
 	}
-	if m.finalityIsNotLogged && p.record == shard.Prepared && p.unlogged == shard.Unknown {
+	if m.finalityIsNotLogged && p.record == shardapi.Prepared && p.unlogged == shardapi.Unknown {
 		visit("a new leader takes over a prepare", with(func(p *participant) { p.revocable = true }))
 	}
 	visit("the attempt becomes too old", with(func(p *participant) { p.tooOld = true }))
-	resolved := func(p participant) bool { return p.tooOld && p.record != shard.Prepared }
+	resolved := func(p participant) bool { return p.tooOld && p.record != shardapi.Prepared }
 	if resolved(p) && (resolved(w.at[attempt][1-s]) || m.forgetsByAge) {
 		// Forgetting by age leaves no mark to tell "forgotten" from "never seen".
-		visit("a record is forgotten", with(func(p *participant) { p.record, p.forgotten = shard.Unknown, !m.forgetsByAge }))
+		visit("a record is forgotten", with(func(p *participant) { p.record, p.forgotten = shardapi.Unknown, !m.forgetsByAge }))
 	}
 }
 
@@ -189,10 +190,10 @@ func (commitModel) Broken(w commitWorld) string {
 	for attempt, at := range w.at {
 		for s, p := range at {
 			other := at[1-s]
-			if p.stored && !other.stored && (other.record != shard.Prepared || other.unlogged == shard.Aborted) {
+			if p.stored && !other.stored && (other.record != shardapi.Prepared || other.unlogged == shardapi.Aborted) {
 				return byHalves
 			}
-			if w.told == shard.Committed && attempt == w.gateway.attempt && !p.stored && (p.record != shard.Prepared || p.unlogged == shard.Aborted) {
+			if w.told == shardapi.Committed && attempt == w.gateway.attempt && !p.stored && (p.record != shardapi.Prepared || p.unlogged == shardapi.Aborted) {
 				return misled
 			}
 		}
@@ -203,13 +204,14 @@ func (commitModel) Broken(w commitWorld) string {
 	switch {
 	case committed > 1:
 		return twice
-	case committed > 0 && w.told == shard.Aborted:
+	case committed > 0 && w.told == shardapi.Aborted:
 		return misled
 	}
 	return ""
 }
 
 func TestEveryInterleavingOfACommitIsAtomic(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	commitModel{}.explore().ExpectSafe(t,
 		"recovery decides", "the gateway tries again", "a leader falls", "a record is forgotten")
@@ -218,6 +220,7 @@ func TestEveryInterleavingOfACommitIsAtomic(t *testing.T) {
 }
 
 func TestEachGuardOfTheCommitIsNeeded(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		model  commitModel

@@ -6,7 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/kv/replica/replicatest"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // These tests have five nodes. Without nodes 1 and 2, shard 0 has no majority. Shard 1
@@ -43,17 +43,17 @@ func (c *cluster) awaitNothingHeld() {
 
 // The gateway has shard 1's prepare result, or has lost it with the leader that gave it.
 func TestAGatewayWithdrawsAPrepareFromTheNextLeader(t *testing.T) {
-	for name, heard := range map[string]shard.Status{"it has the prepare result": shard.Prepared, "the prepare result was lost": shard.Unknown} {
+	for name, heard := range map[string]shardapi.Status{"it has the prepare result": shardapi.Prepared, "the prepare result was lost": shardapi.Unknown} {
 		t.Run(name, func(t *testing.T) {
 			c := startFive(t)
 			h := c.attempt(5, 0, 1)
 			h.mustPrepare(0, insert(key(0, "a"), "new"))
 			h.mustPrepare(1, insert(key(1, "a"), "new"))
 			c.cutTwoOff()
-			requests := []shard.PrepareRequest{{Shard: 0, Attempt: h.Attempt}, {Shard: 1, Attempt: h.Attempt}}
-			replies := []*shard.PrepareReply{{}, {PrepareResult: shard.PrepareResult{Status: heard}}}
+			requests := []shardapi.PrepareRequest{{Shard: 0, Attempt: h.Attempt}, {Shard: 1, Attempt: h.Attempt}}
+			replies := []*shardapi.PrepareReply{{}, {PrepareResult: shardapi.PrepareResult{Status: heard}}}
 			h.gateway.resolveDoubt(c.ctx, requests, replies)
-			if outcome := outcomeOf(replies); outcome.Status != shard.Aborted {
+			if outcome := outcomeOf(replies); outcome.Status != shardapi.Aborted {
 				t.Fatalf("the outcome is %+v", outcome)
 			}
 			h.abandon()

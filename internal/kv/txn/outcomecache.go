@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // maxCachedOutcomes covers an election at tens of thousands of commits a second, in 4 MB.
@@ -18,7 +18,7 @@ const maxCachedOutcomes = 1 << 17
 // have been lost in the same failure. So the successor asks the gateway's cache first.
 type outcomeCache struct {
 	mu       sync.Mutex
-	searches map[shard.ID]*outcomeSearch      // for wide attempts that are being decided
+	searches map[shardapi.ID]*outcomeSearch   // for wide attempts that are being decided
 	slots    [maxCachedOutcomes]cachedOutcome // by the attempt's sequence number
 }
 
@@ -27,40 +27,40 @@ type cachedOutcome struct {
 	began, committed base.Timestamp
 	sequence         uint64
 	gateway          base.NodeID
-	status           shard.Status
+	status           shardapi.Status
 }
 
 // An outcomeSearch lets many callers wait while one finds an attempt's outcome.
 type outcomeSearch struct {
-	attempt shard.ID
+	attempt shardapi.ID
 	reached chan struct{}
-	outcome shard.PrepareResult // set before reached is closed; it may be Unknown
+	outcome shardapi.PrepareResult // set before reached is closed; it may be Unknown
 }
 
-func (c *outcomeCache) add(id shard.ID, outcome shard.PrepareResult) {
+func (c *outcomeCache) add(id shardapi.ID, outcome shardapi.PrepareResult) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.slots[id.Sequence%maxCachedOutcomes] = cachedOutcome{id.Time, outcome.Time, id.Sequence, id.Gateway, outcome.Status}
 }
 
 // find returns an attempt's outcome, which is Unknown if it is not cached.
-func (c *outcomeCache) find(id shard.ID) shard.PrepareResult {
+func (c *outcomeCache) find(id shardapi.ID) shardapi.PrepareResult {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.findLocked(id)
 }
 
-func (c *outcomeCache) findLocked(id shard.ID) shard.PrepareResult {
+func (c *outcomeCache) findLocked(id shardapi.ID) shardapi.PrepareResult {
 	slot := c.slots[id.Sequence%maxCachedOutcomes]
-	if id != (shard.ID{Time: slot.began, Gateway: slot.gateway, Sequence: slot.sequence}) {
-		return shard.PrepareResult{}
+	if id != (shardapi.ID{Time: slot.began, Gateway: slot.gateway, Sequence: slot.sequence}) {
+		return shardapi.PrepareResult{}
 	}
-	return shard.PrepareResult{Status: slot.status, Time: slot.committed}
+	return shardapi.PrepareResult{Status: slot.status, Time: slot.committed}
 }
 
 // open returns the search for an attempt's outcome, which has already ended if the
 // outcome is cached. If opened is true, the caller must do the search and close it.
-func (c *outcomeCache) open(attempt shard.ID) (s *outcomeSearch, opened bool) {
+func (c *outcomeCache) open(attempt shardapi.ID) (s *outcomeSearch, opened bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.searches[attempt]; s != nil {
@@ -77,7 +77,7 @@ func (c *outcomeCache) open(attempt shard.ID) (s *outcomeSearch, opened bool) {
 
 // close gives the outcome to those who wait. If it is Unknown, the next caller of
 // open begins a new search.
-func (c *outcomeCache) close(s *outcomeSearch, outcome shard.PrepareResult) {
+func (c *outcomeCache) close(s *outcomeSearch, outcome shardapi.PrepareResult) {
 	if outcome.IsOutcome() {
 		c.add(s.attempt, outcome)
 	}

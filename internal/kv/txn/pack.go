@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // From manyWrites on, a batch is divided among the shards by a counting sort, and their
@@ -31,7 +31,7 @@ func slotOf(writes []Write, position int) slot {
 }
 
 // pack returns a request for each shard that is written to, in order of shard.
-func pack(writes []Write) []shard.PrepareRequest {
+func pack(writes []Write) []shardapi.PrepareRequest {
 	if len(writes) >= manyWrites {
 		return packMany(writes)
 	}
@@ -40,7 +40,13 @@ func pack(writes []Write) []shard.PrepareRequest {
 		slots = append(slots, slotOf(writes, i))
 	}
 	slices.SortStableFunc(slots, func(a, b slot) int { return cmp.Compare(a.shard, b.shard) })
-	var requests []shard.PrepareRequest
+	shards := 0
+	for i := range slots {
+		if i == 0 || slots[i].shard != slots[i-1].shard {
+			shards++
+		}
+	}
+	requests := make([]shardapi.PrepareRequest, 0, shards)
 	for start, end := 0, 1; start < len(slots); end++ {
 		if end == len(slots) || slots[end].shard != slots[start].shard {
 			requests = append(requests, packPart(writes, slots[start:end]))
@@ -50,7 +56,7 @@ func pack(writes []Write) []shard.PrepareRequest {
 	return requests
 }
 
-func packMany(writes []Write) []shard.PrepareRequest {
+func packMany(writes []Write) []shardapi.PrepareRequest {
 	var counts []int
 	for i := range writes {
 		id := int(writes[i].Shard)
@@ -67,13 +73,13 @@ func packMany(writes []Write) []shard.PrepareRequest {
 		parts[writes[i].Shard] = append(parts[writes[i].Shard], slotOf(writes, i))
 	}
 	parts = slices.DeleteFunc(parts, func(part []slot) bool { return len(part) == 0 })
-	requests := make([]shard.PrepareRequest, len(parts))
+	requests := make([]shardapi.PrepareRequest, len(parts))
 	inParallel(len(parts), func(i int) { requests[i] = packPart(writes, parts[i]) })
 	return requests
 }
 
 // packPart sorts and packs the writes to one shard.
-func packPart(writes []Write, slots []slot) shard.PrepareRequest {
+func packPart(writes []Write, slots []slot) shardapi.PrepareRequest {
 	size := 0
 	for _, s := range slots {
 		size += writes[s.position].Size()
@@ -87,9 +93,9 @@ func packPart(writes []Write, slots []slot) shard.PrepareRequest {
 		}
 		return bytes.Compare(writes[a.position].Bytes, writes[b.position].Bytes)
 	})
-	packed := make(shard.Writes, 0, size)
+	packed := make(shardapi.Writes, 0, size)
 	for _, s := range slots {
 		packed = packed.Append(&writes[s.position])
 	}
-	return shard.PrepareRequest{Shard: slots[0].shard, Attempt: shard.Attempt{Writes: packed}}
+	return shardapi.PrepareRequest{Shard: slots[0].shard, Attempt: shardapi.Attempt{Writes: packed}}
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 func TestPackOrdersEachShardsWrites(t *testing.T) {
@@ -35,7 +35,7 @@ func TestPackOrdersEachShardsWrites(t *testing.T) {
 func TestAConflictIsFoundAnywhereAmongManyKeys(t *testing.T) {
 	const many = 40
 	c := start(t)
-	for reason, write := range map[shard.Reason]func(value, row string) Write{
+	for reason, write := range map[shardapi.Reason]func(value, row string) Write{
 		Exists:    func(value, row string) Write { return insert(key(0, value), row) },
 		Duplicate: uniqueEntry,
 	} {

@@ -8,7 +8,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 )
 
@@ -19,15 +19,15 @@ const maxBatchedBytes = 32 << 10
 // A nodeBatch holds the prepares for one node, and the place for their replies.
 type nodeBatch struct {
 	node     base.NodeID
-	prepares shard.PrepareRequests
-	replies  []*shard.PrepareReply
-	call     transport.Pending[shard.PrepareRequests, shard.PrepareReplies]
+	prepares shardapi.PrepareRequests
+	replies  []*shardapi.PrepareReply
+	call     transport.Pending[shardapi.PrepareRequests, shardapi.PrepareReplies]
 }
 
 // prepareAll sends the prepares. It may reorder requests, and returns the replies in the
 // same order.
-func (db *DB) prepareAll(ctx context.Context, requests []shard.PrepareRequest) []*shard.PrepareReply {
-	replies := make([]*shard.PrepareReply, len(requests))
+func (db *DB) prepareAll(ctx context.Context, requests []shardapi.PrepareRequest) []*shardapi.PrepareReply {
+	replies := make([]*shardapi.PrepareReply, len(requests))
 	small := len(requests) > 1 && len(requests) <= maxFanOut && sizeOf(requests) <= maxBatchedBytes
 	if small {
 		db.prepareByNode(ctx, requests, replies)
@@ -47,7 +47,7 @@ func (db *DB) prepareAll(ctx context.Context, requests []shard.PrepareRequest) [
 		}
 		defer window.leave(window.enter(&requests[i].Attempt))
 		if doomed.Load() { // a prepare that is never sent counts as refused
-			replies[i] = refused(shard.Busy, requests[i].Shard)
+			replies[i] = refused(shardapi.Busy, requests[i].Shard)
 			return
 		}
 		replies[i] = db.prepare(ctx, requests[i:i+1])
@@ -61,10 +61,10 @@ func (db *DB) prepareAll(ctx context.Context, requests []shard.PrepareRequest) [
 // callsForRetry reports whether a refusal only leads to another attempt. The remaining
 // prepares then need not be sent: that attempt will find any other reason to refuse.
 func callsForRetry(r *Refusal) bool {
-	return r != nil && (r.Reason == shard.Busy || r.Reason == shard.Leaderless || r.Reason == shard.StaleLease || r.Reason == shard.Unvalidated)
+	return r != nil && (r.Reason == shardapi.Busy || r.Reason == shardapi.Leaderless || r.Reason == shardapi.StaleLease || r.Reason == shardapi.Unvalidated)
 }
 
-func sizeOf(requests []shard.PrepareRequest) (bytes int) {
+func sizeOf(requests []shardapi.PrepareRequest) (bytes int) {
 	for i := range requests {
 		bytes += requests[i].Size()
 	}
@@ -73,9 +73,9 @@ func sizeOf(requests []shard.PrepareRequest) (bytes int) {
 
 // prepareByNode makes one call to each node that seems to lead some of the shards.
 // A request that had no effect is left without a reply.
-func (db *DB) prepareByNode(ctx context.Context, requests []shard.PrepareRequest, replies []*shard.PrepareReply) {
+func (db *DB) prepareByNode(ctx context.Context, requests []shardapi.PrepareRequest, replies []*shardapi.PrepareReply) {
 	batches := make([]nodeBatch, 0, len(requests))
-	for node, led := range byLeader(db, requests, func(r *shard.PrepareRequest) base.ShardID { return r.Shard }) {
+	for node, led := range byLeader(db, requests, func(r *shardapi.PrepareRequest) base.ShardID { return r.Shard }) {
 		batches, replies = append(batches, nodeBatch{node: node, prepares: led, replies: replies[:len(led)]}), replies[len(led):]
 	}
 	// A call to this node runs inside Wait, so it is started last and waited for first.
@@ -87,7 +87,7 @@ func (db *DB) prepareByNode(ctx context.Context, requests []shard.PrepareRequest
 		if i == last {
 			fault.Reach("txn.between-prepares")
 		}
-		batches[i].call = shard.PrepareMethod.Start(ctx, db.transport, batches[i].node, &batches[i].prepares)
+		batches[i].call = shardapi.PrepareMethod.Start(ctx, db.transport, batches[i].node, &batches[i].prepares)
 	}
 	for i := last; i >= 0; i-- {
 		results, err := batches[i].call.Wait(ctx)
@@ -95,13 +95,13 @@ func (db *DB) prepareByNode(ctx context.Context, requests []shard.PrepareRequest
 	}
 }
 
-func (db *DB) unpack(p *nodeBatch, results *shard.PrepareReplies, err error) {
+func (db *DB) unpack(p *nodeBatch, results *shardapi.PrepareReplies, err error) {
 	for i := range p.prepares {
 		switch id := p.prepares[i].Shard; {
 		case errors.Is(err, transport.ErrNotSent):
 			db.missed(id, p.node, 0)
 		case err != nil || len(*results) != len(p.prepares):
-			p.replies[i] = &shard.PrepareReply{PrepareResult: shard.PrepareResult{Status: shard.Unknown}}
+			p.replies[i] = &shardapi.PrepareReply{PrepareResult: shardapi.PrepareResult{Status: shardapi.Unknown}}
 		case (*results)[i].Redirected:
 			db.missed(id, p.node, (*results)[i].Leader)
 		default:
@@ -111,8 +111,8 @@ func (db *DB) unpack(p *nodeBatch, results *shard.PrepareReplies, err error) {
 }
 
 // prepare sends one participant its prepare, wherever its leader is.
-func (db *DB) prepare(ctx context.Context, one shard.PrepareRequests) *shard.PrepareReply {
-	replies, err := route(ctx, db, one[0].Shard, shard.PrepareMethod, &one, routeOptions{blocksOthers: len(one[0].Participants) > 0})
+func (db *DB) prepare(ctx context.Context, one shardapi.PrepareRequests) *shardapi.PrepareReply {
+	replies, err := route(ctx, db, one[0].Shard, shardapi.PrepareMethod, &one, routeOptions{blocksOthers: len(one[0].Participants) > 0})
 	if err != nil {
 		return failedPrepare(one[0].Shard, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 // maxReadSpans bounds what a transaction remembers of its reads on one shard. Beyond it,
@@ -23,33 +23,24 @@ const maxReadBoundBytes = 1 << 10
 // shards check at its commit that none of that has changed since its snapshot,
 // so it could as well have run at that instant. If it only reads, it ran at
 // its snapshot.
-type readSet map[base.ShardID][]shard.Span
+type readSet map[base.ShardID][]shardapi.Span
 
 // AssumeEmpty has a SERIALIZABLE transaction validate a span on every shard, as if it had read it there.
 // The caller must know by other means that the span has no keys at the snapshot, and never will have.
-func (t *Txn) AssumeEmpty(span shard.Span) {
+func (t *Txn) AssumeEmpty(span shardapi.Span) {
 	for _, id := range t.db.Layout().Live() {
 		t.noteRead(id, span)
 	}
 }
 
-// RequireUnchanged has the commit validate a whole index, at any isolation level. All reads are then
-// validated from the earliest time that was given, which the caller must keep from garbage collection.
-func (t *Txn) RequireUnchanged(index base.IndexID, since base.Timestamp) {
-	t.readsSince = min(since, cmp.Or(t.readsSince, since))
-	for _, id := range t.db.Layout().Live() {
-		t.addRead(id, shard.Span{Index: index})
-	}
-}
-
 // NoteRead has a SERIALIZABLE transaction validate the keys that begin with the given one, as if it had read them.
 func (t *Txn) NoteRead(prefix Key) {
-	t.noteRead(prefix.Shard, shard.PrefixSpan(prefix.Index, prefix.Bytes))
+	t.noteRead(prefix.Shard, shardapi.PrefixSpan(prefix.Index, prefix.Bytes))
 }
 
 // SpansRead returns the distinct spans of an index that were read on any shard. Their order
 // is the same at every call, since a shard recognizes a filtered read by its bytes.
-func (t *Txn) SpansRead(index base.IndexID) (distinct []shard.Span) {
+func (t *Txn) SpansRead(index base.IndexID) (distinct []shardapi.Span) {
 	type bounds struct {
 		prefix     bool
 		start, end string
@@ -68,14 +59,14 @@ func (t *Txn) SpansRead(index base.IndexID) (distinct []shard.Span) {
 
 // SetFilteredReads has the commit validate these on every shard, beside the spans that were read.
 // Commit is refused as Unvalidated until ValidateFilteredReads has done most of that work.
-func (t *Txn) SetFilteredReads(reads []shard.FilteredRead) {
+func (t *Txn) SetFilteredReads(reads []shardapi.FilteredRead) {
 	t.filtered = reads
 	if len(reads) == 0 {
 		return
 	}
 	for _, id := range t.db.Layout().Live() {
 		if t.reads[id] == nil {
-			t.reads[id] = []shard.Span{} // so that the shard takes part
+			t.reads[id] = []shardapi.Span{} // so that the shard takes part
 		}
 	}
 }
@@ -111,11 +102,11 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 	for _, id := range live {
 		t.mayLockOn(id)
 	}
-	replies, errs, scans := make([]*shard.ValidateReply, shards), make([]error, shards), make([]int, shards)
+	replies, errs, scans := make([]*shardapi.ValidateReply, shards), make([]error, shards), make([]int, shards)
 	for catchUpRounds := 0; catchUpRounds < maxCatchUpRounds; {
 		inParallel(shards, func(i int) {
-			req := &shard.ValidateRequest{Shard: live[i], Txn: t.id, Snapshot: t.snapshot, Reads: t.filtered}
-			replies[i], errs[i] = ask(ctx, t.db, req.Shard, shard.ValidateMethod, req)
+			req := &shardapi.ValidateRequest{Shard: live[i], Txn: t.id, Snapshot: t.snapshot, Reads: t.filtered}
+			replies[i], errs[i] = ask(ctx, t.db, req.Shard, shardapi.ValidateMethod, req)
 		})
 		if err := cmp.Or(errs...); err == ErrRetired {
 			t.validated-- // the next attempt is refused, and has the new shards validate
@@ -129,7 +120,7 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 				scans[i]++
 			}
 			switch r := reply.Refusal; {
-			case r != nil && r.Reason == shard.ReadChanged:
+			case r != nil && r.Reason == shardapi.ReadChanged:
 				return cmp.Or(t.db.commitWait(ctx, r.Seen), error(errReadChanged))
 			case r != nil || scans[i] > maxValidationScans:
 				return errContention
@@ -146,36 +137,36 @@ func (t *Txn) ValidateFilteredReads(ctx context.Context) error {
 	return errContention
 }
 
-func (t *Txn) noteRead(id base.ShardID, span shard.Span) {
+func (t *Txn) noteRead(id base.ShardID, span shardapi.Span) {
 	if t.isolation == Serializable {
 		t.addRead(id, span)
 	}
 }
 
-func (t *Txn) addRead(id base.ShardID, span shard.Span) {
+func (t *Txn) addRead(id base.ShardID, span shardapi.Span) {
 	if t.reads == nil {
 		t.reads = readSet{}
 	}
 	spans := t.reads[id]
-	if slices.ContainsFunc(spans, func(s shard.Span) bool { return s.Index == span.Index && isWholeIndex(s) }) {
+	if slices.ContainsFunc(spans, func(s shardapi.Span) bool { return s.Index == span.Index && isWholeIndex(s) }) {
 		return
 	}
 	if len(span.Start) > maxReadBoundBytes {
 		span.Start = span.Start[:maxReadBoundBytes]
 	}
 	if len(span.End) > maxReadBoundBytes {
-		span.End = shard.PrefixSpan(span.Index, span.End[:maxReadBoundBytes]).Limit()
+		span.End = shardapi.PrefixSpan(span.Index, span.End[:maxReadBoundBytes]).Limit()
 	}
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	spans = append(spans, span)
 	if len(spans) > maxReadSpans {
 		for i, s := range spans {
-			spans[i] = shard.Span{Index: s.Index}
+			spans[i] = shardapi.Span{Index: s.Index}
 		}
-		slices.SortFunc(spans, func(a, b shard.Span) int { return int(a.Index) - int(b.Index) })
-		spans = slices.CompactFunc(spans, func(a, b shard.Span) bool { return a.Index == b.Index })
+		slices.SortFunc(spans, func(a, b shardapi.Span) int { return int(a.Index) - int(b.Index) })
+		spans = slices.CompactFunc(spans, func(a, b shardapi.Span) bool { return a.Index == b.Index })
 	}
 	t.reads[id] = spans
 }
 
-func isWholeIndex(s shard.Span) bool { return len(s.Start) == 0 && len(s.End) == 0 }
+func isWholeIndex(s shardapi.Span) bool { return len(s.Start) == 0 && len(s.End) == 0 }

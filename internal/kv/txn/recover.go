@@ -12,10 +12,11 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/base/ticker"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 const (
@@ -61,7 +62,7 @@ func (db *DB) Recover(ctx context.Context) {
 type recovery struct {
 	db                *DB
 	work, delegations errgroup.Group
-	underWay          sync.Map // by shard.Reference; a wide attempt by its shard.ID, once for all shards
+	underWay          sync.Map // by shardapi.Reference; a wide attempt by its shardapi.ID, once for all shards
 }
 
 // followLeaderChanges surveys at short intervals after this node becomes a leader. On a
@@ -93,7 +94,7 @@ func (r *recovery) survey(ctx context.Context, oldLocks bool) {
 			holders = append(holders, found.LockHolders...)
 		}
 		for _, holder := range holders {
-			ref := shard.Reference{Shard: id, ID: holder}
+			ref := shardapi.Reference{Shard: id, ID: holder}
 			r.ifAbandoned(ctx, ref, func(gateway *probeReply) {
 				if gateway.forfeitsLocks() {
 					db.releaseAbandoned(ctx, db.transport.Self(), ref, gateway)
@@ -103,12 +104,12 @@ func (r *recovery) survey(ctx context.Context, oldLocks bool) {
 	}
 }
 
-func (r *recovery) lookInto(ctx context.Context, own base.ShardID, attempt *shard.Attempt) {
+func (r *recovery) lookInto(ctx context.Context, own base.ShardID, attempt *shardapi.Attempt) {
 	if attempt.IsWide() {
 		r.start(&r.delegations, attempt.ID, func() { r.db.delegateRecovery(ctx, own, attempt) })
 		return
 	}
-	r.ifAbandoned(ctx, shard.Reference{Shard: own, ID: attempt.ID}, func(gateway *probeReply) {
+	r.ifAbandoned(ctx, shardapi.Reference{Shard: own, ID: attempt.ID}, func(gateway *probeReply) {
 		outcome := gateway.Outcome
 		if !r.db.host.AwaitsOutcome(own, attempt.ID) {
 			return // the outcome arrived while the gateway was being probed
@@ -117,16 +118,16 @@ func (r *recovery) lookInto(ctx context.Context, own base.ShardID, attempt *shar
 			outcome = r.db.recover(ctx, attempt)
 		}
 		if outcome.IsOutcome() { // the announcement may have gone to this shard's previous leader
-			r.db.host.Resolve(r.db.transport.Self(), []base.ShardID{own}, shard.Outcome{ID: attempt.ID, PrepareResult: outcome})
+			r.db.host.Resolve(r.db.transport.Self(), []base.ShardID{own}, shardapi.Outcome{ID: attempt.ID, PrepareResult: outcome})
 		}
 	})
 }
 
 // ifAbandoned calls finish if the gateway of an attempt or lock holder has ended it, or
 // is unreachable. The reply has the attempt's outcome, if the gateway has that cached.
-func (r *recovery) ifAbandoned(ctx context.Context, ref shard.Reference, finish func(gateway *probeReply)) {
+func (r *recovery) ifAbandoned(ctx context.Context, ref shardapi.Reference, finish func(gateway *probeReply)) {
 	r.start(&r.work, ref, func() {
-		if gateway := r.db.probe(ctx, ref.ID); !gateway.Live {
+		if gateway := r.db.probe(ctx, ref.ID); !gateway.Live && !(gateway.silent && fault.On("txn.await-silent-gateways")) {
 			finish(gateway)
 		}
 	})
@@ -151,10 +152,10 @@ func (r *recovery) start(group *errgroup.Group, key any, look func()) {
 // announces it, as its gateway would have. It does not wait for a shard without a leader,
 // which would hold up other recoveries. If the outcome stays unknown, a later survey
 // tries again.
-func (db *DB) recover(ctx context.Context, attempt *shard.Attempt) shard.PrepareResult {
-	replies := make([]*shard.PrepareReply, len(attempt.Participants))
-	collectResults(ctx, replies, func(ctx context.Context, i int) *shard.PrepareReply {
-		return db.queryBriefly(ctx, shard.FinalizeOrAbortMethod, attempt.Participants[i], attempt.ID)
+func (db *DB) recover(ctx context.Context, attempt *shardapi.Attempt) shardapi.PrepareResult {
+	replies := make([]*shardapi.PrepareReply, len(attempt.Participants))
+	collectResults(ctx, replies, func(ctx context.Context, i int) *shardapi.PrepareReply {
+		return db.queryBriefly(ctx, shardapi.FinalizeOrAbortMethod, attempt.Participants[i], attempt.ID)
 	})
 	outcome := outcomeOf(replies)
 	if outcome.IsOutcome() {
@@ -163,14 +164,14 @@ func (db *DB) recover(ctx context.Context, attempt *shard.Attempt) shard.Prepare
 	return outcome
 }
 
-func (db *DB) conclude(attempt *shard.Attempt, outcome shard.PrepareResult) {
+func (db *DB) conclude(attempt *shardapi.Attempt, outcome shardapi.PrepareResult) {
 	recoveries.Inc()
-	db.announce(attempt.Participants, shard.Outcome{ID: attempt.ID, PrepareResult: outcome})
+	db.announce(attempt.Participants, shardapi.Outcome{ID: attempt.ID, PrepareResult: outcome})
 }
 
 // announce tells the participants an outcome, in one message for each node. If
 // that is lost, Recover on the shard's leader finds the outcome again.
-func (db *DB) announce(participants []base.ShardID, outcome shard.Outcome) {
+func (db *DB) announce(participants []base.ShardID, outcome shardapi.Outcome) {
 	if !outcome.IsOutcome() {
 		invariant.Violated("attempt %v is announced in status %d", outcome.ID, outcome.Status)
 	}

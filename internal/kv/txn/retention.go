@@ -11,6 +11,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 )
 
@@ -45,7 +46,7 @@ func (r Retention) Retain(ctx context.Context, snapshot base.Timestamp, duration
 	case snapshot <= 0 || snapshot < r.DB.SafePoint():
 		return pgerr.New(pgerr.SnapshotTooOld, "the snapshot is no longer retained")
 	}
-	retained, err := r.read(ctx, now.Earliest)
+	retained, _, err := r.read(ctx, now.Earliest)
 	if err != nil {
 		return err
 	}
@@ -57,23 +58,28 @@ func (r Retention) Retain(ctx context.Context, snapshot base.Timestamp, duration
 }
 
 // read returns the snapshots that are retained at a time, and deletes the records of the others.
-func (r Retention) read(ctx context.Context, now base.Timestamp) (map[base.Timestamp]bool, error) {
+// It also returns the skips of cluster time, which it has not counted.
+func (r Retention) read(ctx context.Context, now base.Timestamp) (map[base.Timestamp]bool, clock.Skips, error) {
+	skips, err := clock.LoadSkips(ctx, r.Plane)
+	if err != nil {
+		return nil, nil, err
+	}
 	reply, err := r.Plane.Get(ctx, retainedPrefix, clientv3.WithPrefix())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	retained := map[base.Timestamp]bool{}
 	for _, kv := range reply.Kvs {
 		key := string(kv.Key)
 		snapshot, _ := strconv.ParseInt(strings.TrimPrefix(key, retainedPrefix), 10, 64)
-		if until, _ := strconv.ParseInt(string(kv.Value), 10, 64); base.Timestamp(until) > now {
+		if until, _ := strconv.ParseInt(string(kv.Value), 10, 64); base.Timestamp(until).Add(skips.Since(kv.ModRevision)) > now {
 			retained[base.Timestamp(snapshot)] = true
 			continue
 		}
 		unrenewed := clientv3.Compare(clientv3.ModRevision(key), "=", kv.ModRevision)
 		if _, err := r.Plane.Txn(ctx).If(unrenewed).Then(clientv3.OpDelete(key)).Commit(); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return retained, nil
+	return retained, skips, nil
 }

@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/net/transport"
 )
 
@@ -111,13 +111,13 @@ type method[Req, Rep any] interface {
 var errUnsure = errors.New("the outcome of the call is not known")
 
 // ask sends a repeatable request to a shard's leader, wherever that is.
-func ask[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id base.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
+func ask[Req, Rep any, P shardapi.Reply[Rep]](ctx context.Context, db *DB, id base.ShardID, m method[Req, Rep], req *Req) (*Rep, error) {
 	return route[Req, Rep, P](ctx, db, id, m, req, routeOptions{repeatable: true})
 }
 
 // route calls a shard's leader, following redirects. If the request is not repeatable,
 // any error but errUnsure means that it has had no effect and never will.
-func route[Req, Rep any, P shard.Reply[Rep]](ctx context.Context, db *DB, id base.ShardID, m method[Req, Rep], req *Req, how routeOptions) (*Rep, error) {
+func route[Req, Rep any, P shardapi.Reply[Rep]](ctx context.Context, db *DB, id base.ShardID, m method[Req, Rep], req *Req, how routeOptions) (*Rep, error) {
 	for s := (retries{}); ; {
 		if !how.evenRetired && db.Layout().IsRetired(id) {
 			return nil, ErrRetired

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"ledgerline/internal/cluster/clock"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/resource/quota"
 )
 
@@ -23,7 +23,7 @@ type window struct {
 // newWindow returns a window that holds prepares back for at most half of what is left of
 // their schema lease. Shards refuse prepares that arrive after the lease's end, so on
 // slow disks a strict window would abort a large commit.
-func newWindow(requests []shard.PrepareRequest, bytes int, readClock func() (clock.Interval, error)) *window {
+func newWindow(requests []shardapi.PrepareRequest, bytes int, readClock func() (clock.Interval, error)) *window {
 	if sizeOf(requests) <= bytes {
 		return nil
 	}
@@ -37,7 +37,7 @@ func newWindow(requests []shard.PrepareRequest, bytes int, readClock func() (clo
 }
 
 // enter waits until a prepare may be sent, and returns the amount to pass to leave.
-func (w *window) enter(a *shard.Attempt) (taken int64) {
+func (w *window) enter(a *shardapi.Attempt) (taken int64) {
 	if w == nil {
 		return 0
 	}

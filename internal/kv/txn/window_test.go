@@ -8,16 +8,16 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/cluster/clock"
-	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shardapi"
 )
 
 func TestAWindowHoldsPreparesBackForHalfOfTheLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		attempt := shard.Attempt{
+		attempt := shardapi.Attempt{
 			SchemaLease: SchemaLease{End: base.Timestamp(10 * time.Second)},
-			Writes:      shard.Pack(Write{Value: make([]byte, 1000)}),
+			Writes:      shardapi.Pack(Write{Value: make([]byte, 1000)}),
 		}
-		requests := make([]shard.PrepareRequest, 6)
+		requests := make([]shardapi.PrepareRequest, 6)
 		for i := range requests {
 			requests[i].Attempt = attempt
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"ledgerline/internal/base/machine"
+	"ledgerline/internal/net/socket"
 )
 
 // A Func connects to HOST:PORT.
@@ -16,7 +17,8 @@ type Func func(ctx context.Context, address string) (net.Conn, error)
 // Dial calls f. A nil Func makes a plain TCP connection.
 func (f Func) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if f == nil {
-		return machine.Current().Dial(ctx, address)
+		conn, err := machine.Current().Dial(ctx, address)
+		return socket.Wrap(conn), err
 	}
 	return f(ctx, address)
 }
@@ -28,13 +30,13 @@ func (f Func) WithTLS(configFor func(host string) *tls.Config) Func {
 		if err != nil {
 			return nil, err
 		}
-		socket, err := f.Dial(ctx, address)
+		plain, err := f.Dial(ctx, address)
 		if err != nil {
 			return nil, err
 		}
-		encrypted := tls.Client(socket, configFor(host))
+		encrypted := tls.Client(plain, configFor(host))
 		if err := encrypted.HandshakeContext(ctx); err != nil {
-			socket.Close()
+			plain.Close()
 			return nil, err
 		}
 		return abruptClose{encrypted}, nil

@@ -26,6 +26,7 @@ import (
 	"ledgerline/internal/base/certs"
 	"ledgerline/internal/base/machine"
 	"ledgerline/internal/net/pending"
+	"ledgerline/internal/net/socket"
 	"ledgerline/internal/net/transport"
 )
 
@@ -142,7 +143,7 @@ func (p *Port) accept() {
 			routed := p.unrouted.Add(conn)
 			go func() {
 				defer routed()
-				p.route(conn)
+				p.route(socket.Wrap(conn))
 			}()
 		}
 	}
@@ -241,6 +242,9 @@ func (c *tlsConn) Read(p []byte) (int, error) {
 
 // Close leaves out TLS's closing alert, whose write can block for seconds if the peer has stopped reading.
 func (c *tlsConn) Close() error { return c.socket.Close() }
+
+// NetConn returns the connection under TLS.
+func (c *tlsConn) NetConn() net.Conn { return c.socket }
 
 // UserOf returns the user whose certificate an OutsideHTTP connection has presented, or "".
 func UserOf(conn net.Conn) string { return conn.(*tlsConn).user }

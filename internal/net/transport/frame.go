@@ -48,8 +48,6 @@ const (
 	kindPong
 )
 
-var errClockContradicted = errors.New("the peer's time is ahead of ours")
-
 func (h header) put(dst []byte, length int) {
 	binary.BigEndian.PutUint32(dst, uint32(min(length, math.MaxInt32)))
 	dst[4], dst[5] = byte(h.kind), h.method
@@ -89,7 +87,7 @@ func readFrame(r *bufio.Reader, limit uint32) (header, []byte, error) {
 	return h, message, err
 }
 
-// nextFrame returns the next frame that is not a sender's timestamp. It checks those on the way.
+// nextFrame returns the next frame that is not a sender's timestamp. It passes those to the clock.
 func (t *Transport) nextFrame(r *bufio.Reader) (header, []byte, error) {
 	for {
 		h, message, err := readFrame(r, MaxMessageBytes)
@@ -97,8 +95,8 @@ func (t *Transport) nextFrame(r *bufio.Reader) (header, []byte, error) {
 			t.patience.noteMessage(len(message))
 			return h, message, err
 		}
-		if c := t.clock.Load(); c != nil && !(*c).CheckTimestamp(int64(h.number)) {
-			return h, nil, errClockContradicted
+		if c := t.clock.Load(); c != nil {
+			(*c).ObserveTimestamp(int64(h.number))
 		}
 	}
 }

@@ -14,8 +14,10 @@ import (
 
 // A handler serves one ID. Only the fields of that ID's kind are set.
 type handler struct {
-	call   func(context.Context, base.NodeID, []byte) (wire.Message, error)
-	direct any // the same before decoding, for calls to self
+	decode func([]byte) (wire.Message, error)
+	call   func(context.Context, base.NodeID, wire.Message) (wire.Message, error)
+	inline func(in *inbound, number uint64, request wire.Message) (taken bool) // may be nil
+	direct any                                                                 // call with the method's own types, for calls to self
 	oneWay func(base.NodeID, []byte) error
 	stream func(context.Context, base.NodeID, net.Conn)
 }
@@ -44,7 +46,15 @@ type Method[Request, Reply any] struct {
 }
 
 // NewMethod declares a method. No two methods, one-way messages or streams may
-// share an ID.
+// share an ID, and an ID that a release has used is never given to another method.
+// test/format/testdata/methods lists those in use. A new one comes from its subject's range:
+//
+//	  4-9    time                   133-149  index builds
+//	 17-28   replicas and disks     157-169  the change log, feeds and history
+//	 69-80   schema-change jobs     171-179  table and row locks
+//	 95-109  reads and commits      182-199  statistics of statements, and notifications
+//	110-119  sequences              213-229  large transactions
+//	120-129  founding and upgrades  244-255  splits and placement
 func NewMethod[Request, Reply any, _ wire.Pointer[Request], _ wire.Pointer[Reply]](id uint8, name string) *Method[Request, Reply] {
 	return &Method[Request, Reply]{endpoint: newEndpoint(id, name)}
 }
@@ -62,12 +72,9 @@ func (m *Method[Request, Reply]) FailFast() *Method[Request, Reply] {
 func (m *Method[Request, Reply]) Handle(t *Transport, f func(ctx context.Context, from base.NodeID, request *Request) (*Reply, error)) {
 	t.handlers[m.id].Store(&handler{
 		direct: f,
-		call: func(ctx context.Context, from base.NodeID, message []byte) (wire.Message, error) {
-			request, err := decode[Request](message)
-			if err != nil {
-				return nil, err
-			}
-			reply, err := f(ctx, from, request)
+		decode: decodeMessage[Request],
+		call: func(ctx context.Context, from base.NodeID, request wire.Message) (wire.Message, error) {
+			reply, err := f(ctx, from, any(request).(*Request))
 			if reply == nil && err == nil {
 				reply = new(Reply)
 			}
@@ -152,8 +159,16 @@ func (o *OneWay[Message]) Handle(t *Transport, f func(from base.NodeID, m *Messa
 // Send encodes and queues m, or drops it, and never blocks. A message to this
 // node takes the same path as any other, so the sender may hold locks that
 // the handler takes.
-func (o *OneWay[Message]) Send(t *Transport, to base.NodeID, m *Message) {
-	if t.connection(to).send(o.id, any(m).(wire.Message)) {
+func (o *OneWay[Message]) Send(t *Transport, to base.NodeID, m *Message) { o.send(t, to, m, byWriter) }
+
+// SendLater is Send for a message that is not worth a write of its own. It leaves with the next frame for
+// its peer, or after a millisecond or two.
+func (o *OneWay[Message]) SendLater(t *Transport, to base.NodeID, m *Message) {
+	o.send(t, to, m, withNext)
+}
+
+func (o *OneWay[Message]) send(t *Transport, to base.NodeID, m *Message, how departure) {
+	if t.connection(to).send(o.id, any(m).(wire.Message), how) {
 		o.sent.Inc()
 	} else {
 		messagesDropped.Inc()
@@ -199,4 +214,9 @@ func (s *Stream) Open(ctx context.Context, t *Transport, to base.NodeID) (net.Co
 func decode[T any](message []byte) (*T, error) {
 	m := new(T)
 	return m, wire.Unmarshal(message, any(m).(wire.Message))
+}
+
+func decodeMessage[T any](message []byte) (wire.Message, error) {
+	m, err := decode[T](message)
+	return any(m).(wire.Message), err
 }

@@ -200,12 +200,12 @@ func (o *outbound) forget(number uint64) chan<- answer {
 }
 
 // send queues a one-way message, and reports whether it could.
-func (o *outbound) send(method uint8, m wire.Message) bool {
+func (o *outbound) send(method uint8, m wire.Message, how departure) bool {
 	if o.usable(false) != nil {
 		return false
 	}
 	o.unanswered.Store(true)
-	_, err := o.outbox.offer(header{kind: kindOneWay, method: method}, m)
+	_, err := o.outbox.enqueue(header{kind: kindOneWay, method: method}, m, how)
 	return err == nil
 }
 

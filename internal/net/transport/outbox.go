@@ -3,8 +3,9 @@ package transport
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/wire"
@@ -19,6 +20,8 @@ const (
 	maxOneWayBytes = 2 * maxQueuedBytes
 	// maxKeptBytes bounds a write buffer that is kept for reuse.
 	maxKeptBytes = 1 << 20
+	// maxLinger is how long a frame waits for another to share its write.
+	maxLinger = time.Millisecond
 )
 
 var errQueueFull = errors.New("the queue to the peer is full")
@@ -27,20 +30,40 @@ var errQueueFull = errors.New("the queue to the peer is full")
 // a lock's holder. If Urgent reports true it is not delayed to share a write, and nor are the frames before it.
 type Urgent interface{ Urgent() bool }
 
+func isUrgent(m wire.Message) bool {
+	u, ok := m.(Urgent)
+	return ok && u.Urgent()
+}
+
+// A departure says how a frame leaves its outbox.
+type departure uint8
+
+const (
+	byWriter departure = iota // one of the connection's writers is woken for it
+	withNext                  // it waits for another frame, up to maxLinger
+)
+
 // An outbox collects a connection's outgoing frames, which are written in batches.
-// Senders never touch the socket, so they may hold locks.
+// Senders never wait for the socket, so they may hold locks.
 type outbox struct {
-	ctx    context.Context // the connection's
-	wake   chan struct{}   // tells the ordinary writer that queued is no longer empty
-	urgent chan struct{}   // tells the other writer that it has an Urgent frame
+	ctx    context.Context      // the connection's
+	link   atomic.Pointer[link] // nil until the writers run
+	wake   chan struct{}        // tells the ordinary writer that queued is no longer empty
+	urgent chan struct{}        // tells the other writer that it has an Urgent frame
 
 	patience *patience
 
 	writing sync.Mutex // held from the taking of a batch to the end of its write, which keeps the order
 	spare   []byte     // the buffer of the last batch
+	stalled bool       // the socket has taken only a part of that batch
 
 	mu      sync.Mutex
 	queued  []byte        // a header for the sender's timestamp, then frames; or empty
+	woken   bool          // the ordinary writer has been told of them
+	hurried bool          // one of them is Urgent
+	corked  bool          // the connection's reader will see to them
+	linger  *time.Timer   // runs while they all leave withNext
+	lingers bool          // it is running
 	drained chan struct{} // closed when queued is taken; nil unless someone waits
 	taken   uint64        // how many batches have been taken for writing
 }
@@ -49,9 +72,14 @@ func newOutbox(ctx context.Context, p *patience) *outbox {
 	return &outbox{ctx: ctx, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), patience: p}
 }
 
-// offer queues a frame unless the queue is full, and returns the number of its batch.
-// It never blocks.
+// offer is enqueue for a frame that leaves byWriter.
 func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
+	return b.enqueue(h, m, byWriter)
+}
+
+// enqueue queues a frame unless the queue is full, and returns the number of its batch.
+// It never blocks.
+func (b *outbox) enqueue(h header, m wire.Message, how departure) (batch uint64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	limit := maxQueuedBytes
@@ -62,10 +90,11 @@ func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 	if m != nil && len(b.queued) > limit {
 		return 0, errQueueFull
 	}
-	if u, ok := m.(Urgent); ok && u.Urgent() {
-		notify(b.urgent)
-	} else if len(b.queued) == 0 {
-		notify(b.wake)
+	b.hurried = b.hurried || isUrgent(m)
+	if how == byWriter && !b.corked {
+		b.wakeWriter()
+	} else if how == withNext && len(b.queued) == 0 {
+		b.startLingering()
 	}
 	if len(b.queued) == 0 {
 		b.queued = append(b.queued, make([]byte, headerBytes)...)
@@ -74,6 +103,54 @@ func (b *outbox) offer(h header, m wire.Message) (batch uint64, err error) {
 	b.queued, err = appendFrame(b.queued, h, m)
 	b.patience.noteMessage(len(b.queued) - before)
 	return b.taken + 1, err
+}
+
+// wakeWriter is called with mu held.
+func (b *outbox) wakeWriter() {
+	if b.hurried {
+		notify(b.urgent)
+	} else if !b.woken {
+		b.woken = true
+		notify(b.wake)
+	}
+}
+
+// startLingering is called with mu held.
+func (b *outbox) startLingering() {
+	b.lingers = true
+	if b.linger == nil {
+		b.linger = time.AfterFunc(maxLinger, b.flush)
+	} else {
+		b.linger.Reset(maxLinger)
+	}
+}
+
+// cork keeps frames from waking a writer until uncork is called, which must be soon. It
+// reports false, and does nothing, if the peer is slow to take what is queued.
+func (b *outbox) cork() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.queued) > maxKeptBytes {
+		return false
+	}
+	b.corked = true
+	return true
+}
+
+// uncork writes what has been queued, unless that is to wait for the node's other writes.
+func (b *outbox) uncork() {
+	l := b.link.Load()
+	b.mu.Lock()
+	b.corked = false
+	now := len(b.queued) > 0
+	if now && !b.hurried && (l == nil || l.t.coalescer.interval() > 0) {
+		now = false
+		b.wakeWriter()
+	}
+	b.mu.Unlock()
+	if now {
+		b.flush()
+	}
 }
 
 func notify(signals chan<- struct{}) {
@@ -128,6 +205,12 @@ func (b *outbox) mayHaveLeft(batch uint64) bool {
 // signal sends a frame that has no message.
 func (b *outbox) signal(h header) { b.offer(h, nil) }
 
+func (b *outbox) length() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.queued)
+}
+
 // take returns the queued batch, and queues later frames in spare. Once the connection has ended it
 // takes nothing, which mayHaveLeft relies on.
 func (b *outbox) take(spare []byte) (batch []byte) {
@@ -138,55 +221,13 @@ func (b *outbox) take(spare []byte) (batch []byte) {
 	}
 	batch, b.queued = b.queued, spare[:0]
 	b.taken++
+	if b.lingers {
+		b.linger.Stop()
+	}
+	b.woken, b.hurried, b.lingers = false, false, false
 	if b.drained != nil {
 		close(b.drained)
 		b.drained = nil
 	}
 	return batch
-}
-
-// write runs the connection's two writers, and returns when the connection ends. The ordinary one lets
-// frames gather, which saves system calls. On a busy node it then waits at the back of the run queue,
-// where nothing can hurry it. So another writes the batch at once when an Urgent frame joins it.
-func (b *outbox) write(l *link) error {
-	var urgent sync.WaitGroup
-	defer urgent.Wait()
-	urgent.Go(func() { _ = b.writeWhen(l, b.urgent, func() {}) }) // its failure closes l, and so ends the other
-	return b.writeWhen(l, b.wake, func() {
-		if !l.t.coalescer.await() {
-			runtime.Gosched()
-		}
-	})
-}
-
-// writeWhen writes a batch for each signal, after calling gather. It closes the link when it returns.
-func (b *outbox) writeWhen(l *link, signals <-chan struct{}, gather func()) error {
-	defer l.Close()
-	for {
-		select {
-		case <-signals:
-		case <-l.ctx.Done():
-			return context.Cause(l.ctx)
-		}
-		gather()
-		if err := b.writeBatch(l); err != nil {
-			return err
-		}
-	}
-}
-
-func (b *outbox) writeBatch(l *link) error {
-	b.writing.Lock()
-	defer b.writing.Unlock()
-	batch := b.take(b.spare)
-	if batch == nil {
-		return nil
-	}
-	b.spare = batch
-	if cap(batch) > maxKeptBytes {
-		b.spare = nil
-	}
-	l.t.putTimestamp(batch)
-	_, err := l.Write(batch)
-	return err
 }

@@ -26,6 +26,9 @@ const (
 	// A peer is slow if its lasting delay exceeds slowFactor times the others' median tail, plus slowMargin.
 	// Among dozens of machines of uneven speed, most would be slow beside the fastest.
 	slowFactor, slowMargin = 2, 10 * time.Millisecond
+	// A peer that stalls in bursts answers most pings quickly. It is slow if it has had minStalls separate delays
+	// above slowFactor times the others' median worst, plus stallMargin.
+	minStalls, stallMargin = 3, 50 * time.Millisecond
 	// verdictLifetime is how long a peer's verdict counts.
 	verdictLifetime = time.Second
 
@@ -51,6 +54,8 @@ type delayMeter struct {
 type delay struct {
 	lasting time.Duration // what a quarter of them exceeded in every period
 	tail    time.Duration // the 95th percentile of all
+	stall   time.Duration // what minStalls separate delays have reached
+	worst   time.Duration
 }
 
 func (m *delayMeter) add(roundTrip time.Duration) {
@@ -68,29 +73,44 @@ func (m *delayMeter) delay() delay {
 	if count < len(samples) {
 		return delay{}
 	}
-	lasting := time.Duration(math.MaxInt64)
+	lasting, stall := time.Duration(math.MaxInt64), recurringStall(samples)
 	for period := range slices.Chunk(samples, periodTicks) {
 		slices.Sort(period)
 		lasting = min(lasting, period[periodTicks*3/4])
 	}
 	slices.Sort(samples)
-	return delay{lasting: lasting, tail: samples[len(samples)*95/100]}
+	return delay{lasting: lasting, tail: samples[len(samples)*95/100], stall: stall, worst: samples[len(samples)-1]}
+}
+
+// recurringStall takes round trips in the order of their pings. One stall delays several in a row,
+// so it counts only the peaks, each by its rise since the last low.
+func recurringStall(samples []time.Duration) time.Duration {
+	delays := make([]time.Duration, minStalls, len(samples))
+	low := samples[0]
+	for i := 1; i < len(samples); i++ {
+		if samples[i] < samples[i-1] {
+			delays, low = append(delays, samples[i-1]-low), samples[i]
+		}
+	}
+	slices.Sort(delays)
+	return delays[len(delays)-minStalls]
 }
 
 // judge returns a verdict on each of the given delays.
 func judge(delays []delay) []uint8 {
-	var tails []time.Duration
+	var tails, worst []time.Duration
 	for _, d := range delays {
 		if d != (delay{}) {
-			tails = append(tails, d.tail)
+			tails, worst = append(tails, d.tail), append(worst, d.worst)
 		}
 	}
 	slices.Sort(tails)
+	slices.Sort(worst)
+	median := (len(tails) - 1) / 2 // of the others, since a slow peer sorts after it
 	verdicts := make([]uint8, len(delays))
 	for i, d := range delays {
 		verdicts[i] = verdictFast
-		// The tail of a slow peer sorts after this one, which is therefore the median of the others.
-		if len(tails) > 1 && d.lasting > slowFactor*tails[(len(tails)-1)/2]+slowMargin {
+		if len(tails) > 1 && (d.lasting > slowFactor*tails[median]+slowMargin || d.stall > slowFactor*worst[median]+stallMargin) {
 			verdicts[i] = verdictSlow
 		}
 	}

@@ -38,10 +38,10 @@ func TestOnlyAnOutlierIsJudgedSlow(t *testing.T) {
 		delays []delay
 		want   []uint8
 	}{
-		{[]delay{{2 * ms, 4 * ms}, {50 * ms, 60 * ms}, {6 * ms, 12 * ms}}, []uint8{fast, slow, fast}},
-		{[]delay{{80 * ms, 120 * ms}, {200 * ms, 300 * ms}}, []uint8{fast, fast}}, // all are overloaded
-		{[]delay{{3 * ms, 30 * ms}, {50 * ms, 60 * ms}}, []uint8{fast, fast}},     // all are noisy
-		{[]delay{{}, {200 * ms, 200 * ms}}, []uint8{fast, fast}},
+		{[]delay{{lasting: 2 * ms, tail: 4 * ms}, {lasting: 50 * ms, tail: 60 * ms}, {lasting: 6 * ms, tail: 12 * ms}}, []uint8{fast, slow, fast}},
+		{[]delay{{lasting: 80 * ms, tail: 120 * ms}, {lasting: 200 * ms, tail: 300 * ms}}, []uint8{fast, fast}}, // all are overloaded
+		{[]delay{{lasting: 3 * ms, tail: 30 * ms}, {lasting: 50 * ms, tail: 60 * ms}}, []uint8{fast, fast}},     // all are noisy
+		{[]delay{{}, {lasting: 200 * ms, tail: 200 * ms}}, []uint8{fast, fast}},
 	} {
 		if got := judge(c.delays); !slices.Equal(got, c.want) {
 			t.Errorf("the verdicts on %v are %v", c.delays, got)
@@ -101,6 +101,36 @@ func TestOnlyAPositiveDiskDelayLengthensARoundTrip(t *testing.T) {
 		in.t.Compare(nil, diskDelay)
 		if got := in.echo(header{kind: kindPing, method: verdictFast, number: 1000}); got != want {
 			t.Errorf("with a disk delay of %d the pong carries %d", diskDelay, got)
+		}
+	}
+}
+
+func TestAPeerThatStallsInBurstsIsSlow(t *testing.T) {
+	// delayOf has so many bursts of round trips, a second apart, after a calm time.
+	delayOf := func(bursts int, milliseconds ...time.Duration) delay {
+		var m delayMeter
+		for range periods * periodTicks {
+			m.add(time.Millisecond)
+		}
+		for range bursts {
+			for _, roundTrip := range append(milliseconds, make([]time.Duration, 10-len(milliseconds))...) {
+				m.add((1 + roundTrip) * time.Millisecond)
+			}
+		}
+		return m.delay()
+	}
+	for name, c := range map[string]struct {
+		peer, others delay
+		want         uint8
+	}{
+		"three stalls":               {delayOf(3, 150, 50), delayOf(9, 20), verdictSlow},
+		"two stalls":                 {delayOf(2, 150, 50), delayOf(0), verdictFast},
+		"one long stall":             {delayOf(1, 500, 400, 300, 200, 100), delayOf(0), verdictFast},
+		"one long write to its disk": {delayOf(1, 100, 200, 300, 400), delayOf(0), verdictFast},
+		"a machine that is as busy":  {delayOf(9, 150, 50), delayOf(1, 100), verdictFast},
+	} {
+		if got := judge([]delay{c.peer, c.others, c.others}); !slices.Equal(got, []uint8{c.want, verdictFast, verdictFast}) {
+			t.Errorf("%s: the verdicts are %v", name, got)
 		}
 	}
 }

@@ -4,6 +4,7 @@
 // A node dials a peer when it first has something to send. That connection multiplexes all of its
 // calls and one-way messages to the peer, and the replies. Frames that are queued during one write
 // are batched into the next, and while calls are slow a write may wait a millisecond for more, unless one is Urgent.
+// A short handler may run on the connection's reader, which then writes the replies itself (inline.go).
 // Each stream has its own connection, so bulk data never delays a call.
 //
 // Invariants:
@@ -63,14 +64,12 @@ type Config struct {
 	NoFalseSuspicion bool
 }
 
-// A Clock lets the nodes check their times against each other.
+// A Clock keeps a message from arriving before it was sent.
 type Clock interface {
-	// SenderTimestamp returns a time that has certainly passed, or 0. It precedes each batch of
-	// frames.
+	// SenderTimestamp returns a time that the sender has reached, or 0. It precedes each batch of frames.
 	SenderTimestamp() int64
-	// CheckTimestamp reports whether a sender's timestamp can be in the past. If not, the transport
-	// drops the connection, with the frames that followed the timestamp.
-	CheckTimestamp(timestamp int64) bool
+	// ObserveTimestamp is given that time before any of the batch's frames is delivered.
+	ObserveTimestamp(timestamp int64)
 }
 
 // A Transport is one node's end of all its connections.
@@ -111,7 +110,7 @@ func (t *Transport) Self() base.NodeID { return t.cfg.Self }
 // Closed reports whether Close was called, after which no retry can succeed.
 func (t *Transport) Closed() bool { return t.ctx.Err() != nil }
 
-// SetClock makes the transport send c's timestamp with all traffic, and check those of its peers.
+// SetClock makes the transport send c's timestamp with all traffic, and observe those of its peers.
 func (t *Transport) SetClock(c Clock) { t.clock.Store(&c) }
 
 // Serve accepts peers from l in the background, and closes l on Close. A

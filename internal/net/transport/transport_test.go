@@ -243,23 +243,21 @@ func TestHandshakeRefusesStrangers(t *testing.T) {
 	}
 }
 
-type fixedClock struct{ now atomic.Int64 }
+type logicalClock struct{ now atomic.Int64 }
 
-func (c *fixedClock) SenderTimestamp() int64              { return c.now.Load() }
-func (c *fixedClock) CheckTimestamp(timestamp int64) bool { return timestamp <= c.now.Load() }
+func (c *logicalClock) SenderTimestamp() int64           { return c.now.Load() }
+func (c *logicalClock) ObserveTimestamp(timestamp int64) { c.now.Store(max(c.now.Load(), timestamp)) }
 
-func TestReplyFromTheFutureIsDiscarded(t *testing.T) {
+func TestAReplyBringsItsSendersTimestamp(t *testing.T) {
 	_, a, b := pair(t)
-	var behind, ahead fixedClock
+	var behind, ahead logicalClock
 	a.SetClock(&behind)
-	b.SetClock(&ahead)
 	awaitEcho(t, a)
 	ahead.now.Store(5)
-	if _, err := echo.Call(t.Context(), a, 2, &blob{}); !errors.Is(err, transport.ErrLost) {
-		t.Fatalf("got %v", err)
+	b.SetClock(&ahead)
+	if _, err := echo.Call(t.Context(), a, 2, &blob{}); err != nil || behind.now.Load() != 5 {
+		t.Fatalf("the time is %d: %v", behind.now.Load(), err)
 	}
-	behind.now.Store(5)
-	awaitEcho(t, a)
 }
 
 func FuzzHostileBytes(f *testing.F) {

@@ -24,8 +24,8 @@ import (
 // Paths are the patterns that the console serves to a browser.
 var Paths = []string{"GET /{$}", "GET /static/", "/api/"}
 
-// requestTimeout outlasts the views' own wait for a silent shard.
-const requestTimeout = 8 * time.Second
+// requestTimeout outlasts the views' own wait for a silent shard. The advice samples tables, and needs more.
+const requestTimeout, adviceTimeout = 8 * time.Second, time.Minute
 
 //go:embed static
 var static embed.FS
@@ -38,6 +38,10 @@ var queries = map[string]string{
 	"shards":     "SELECT * FROM ledgerline.shards ORDER BY id",
 	"indexes":    "SELECT * FROM ledgerline.indexes ORDER BY bytes DESC, name LIMIT 1000",
 	"hot_keys":   "SELECT * FROM ledgerline.hot_keys LIMIT 10",
+	// A number of JavaScript cannot hold a queryid.
+	"statements": `SELECT queryid::text, query, rolname, calls, rows, total_exec_time, mean_exec_time, max_exec_time
+		FROM pg_stat_statements LEFT JOIN pg_roles ON oid = userid ORDER BY total_exec_time DESC LIMIT 50`,
+	"advice": `SELECT action, statement, reason, queryids::text[], seconds_saved_a_day, build_seconds, extra_shards_per_write FROM ledgerline.advice`,
 }
 
 // actions are all that it can do, each to the job with some id.
@@ -64,6 +68,7 @@ func Register(mux *http.ServeMux, node func() (Node, error)) {
 	own.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, static, "static/index.html") })
 	own.Handle("GET /static/", http.FileServerFS(static))
 	own.Handle("GET /api/views/{name}", c.api(readView))
+	own.Handle("GET /api/jobs/{id}/duplicates", c.api(readDuplicates))
 	own.Handle("POST /api/jobs/{id}/{action}", c.api(steerJob))
 	own.Handle("GET /api/latency", c.api(clusterLatency))
 	mux.Handle("GET "+ownLatencyPath, c.api(ownLatency))
@@ -80,7 +85,11 @@ func Register(mux *http.ServeMux, node func() (Node, error)) {
 
 func (c console) api(answer func(Node, *http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+		timeout := requestTimeout
+		if r.PathValue("name") == "advice" {
+			timeout = adviceTimeout
+		}
+		ctx, cancel := context.WithTimeoutCause(r.Context(), timeout, errTimeout)
 		defer cancel()
 		var value any
 		node, err := c.node()
@@ -101,6 +110,8 @@ func (c console) api(answer func(Node, *http.Request) (any, error)) http.Handler
 	}
 }
 
+var errTimeout = pgerr.New(pgerr.QueryCanceled, "the cluster has not answered in time")
+
 var errNotFound = pgerr.New(pgerr.UndefinedObject, "there is no such view or action")
 
 func readView(node Node, r *http.Request) (any, error) {
@@ -108,7 +119,15 @@ func readView(node Node, r *http.Request) (any, error) {
 	if !known {
 		return nil, errNotFound
 	}
-	return query(r.Context(), node.Engine, text)
+	return Query(r.Context(), node.Engine, text)
+}
+
+func readDuplicates(node Node, r *http.Request) (any, error) {
+	id, err := strconv.ParseInt(r.PathValue("id"), 10, 64)
+	if err != nil {
+		return nil, errNotFound
+	}
+	return Query(r.Context(), node.Engine, fmt.Sprintf("SELECT * FROM ledgerline.duplicates(%d)", id))
 }
 
 func steerJob(node Node, r *http.Request) (any, error) {
@@ -117,5 +136,5 @@ func steerJob(node Node, r *http.Request) (any, error) {
 	if !known || err != nil {
 		return nil, errNotFound
 	}
-	return query(r.Context(), node.Engine, "SELECT ledgerline."+fmt.Sprintf(call, id))
+	return Query(r.Context(), node.Engine, "SELECT ledgerline."+fmt.Sprintf(call, id))
 }

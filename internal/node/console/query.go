@@ -11,10 +11,10 @@ import (
 	"ledgerline/internal/value/datum"
 )
 
-// query runs a statement as the administrator, and returns its rows as objects for JSON.
-func query(ctx context.Context, engine *sql.Engine, text string) ([]map[string]any, error) {
+// Query runs a statement as the administrator, and returns its rows as objects for JSON.
+func Query(ctx context.Context, engine *sql.Engine, text string) ([]map[string]any, error) {
 	result := &collector{rows: []map[string]any{}}
-	login := sql.Login{User: access.User{Name: catalog.Administrator}, Superuser: true}
+	login := sql.Login{User: access.User{Name: catalog.Administrator}, Superuser: true, Internal: true}
 	session, err := engine.Connect(login, map[string]string{"user": catalog.Administrator, "application_name": "console"}, result)
 	if err != nil {
 		return nil, err

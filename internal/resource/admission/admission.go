@@ -19,6 +19,7 @@
 //  5. Below the limit a statement costs two short critical sections and one
 //     reading of the clock, and the controller has no timer.
 //  6. While a call to the control plane is late, clients get only what it leaves of the cores.
+//  7. A request waits for about one short slice of long work, however much of that is running.
 package admission
 
 import (
@@ -71,7 +72,7 @@ var (
 
 	process = machine.NewLocal(func(c *controller) {
 		cores := machine.Current().Cores()
-		c.slots, c.maxRefusals, c.cores = slotsPerCore*cores, refusalsPerCore*cores, new(scheduler)
+		c.slots, c.maxRefusals, c.cores = slotsPerCore*cores, refusalsPerCore*cores, newScheduler()
 	})
 )
 

@@ -25,6 +25,7 @@ type fixture struct {
 }
 
 func (f *fixture) spare() int    { return int(f.free.Load()) }
+func (*fixture) awaitIdle()      { runtime.Gosched() }
 func (f *fixture) lagging() bool { return f.lags.Load() }
 
 func (f *fixture) used() time.Duration { return time.Since(f.born) / f.sharers }

@@ -26,6 +26,8 @@ type cores interface {
 	lagging() bool
 	// used returns the processor time that the process has had so far.
 	used() time.Duration
+	// awaitIdle lets all other work go first, also that which has not been read from the network yet.
+	awaitIdle()
 }
 
 // A scheduler measures Go's scheduling latency with a probe: a goroutine that goes to the back of
@@ -33,13 +35,21 @@ type cores interface {
 type scheduler struct {
 	probeSent    atomic.Int64 // when the last probe was sent, since began
 	probePending atomic.Bool  // that probe has not run yet
+	idle         idleQueue
+}
+
+func newScheduler() *scheduler {
+	m := machine.Current()
+	return &scheduler{idle: idleQueue{awaitPoll: m.AwaitPoll, perPoll: divideUp(m.Cores(), 2)}}
 }
 
 var began = time.Now()
 
 func (s *scheduler) spare() int {
-	return readyPerCore*machine.Current().Cores() - machine.Current().Runnable()
+	return readyPerCore*machine.Current().Cores() - machine.Current().Runnable() - int(s.idle.length.Load())
 }
+
+func (s *scheduler) awaitIdle() { s.idle.wait() }
 
 func (s *scheduler) lagging() bool {
 	out, sent, now := s.probePending.Load(), s.probeSent.Load(), time.Since(began)

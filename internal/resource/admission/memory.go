@@ -21,6 +21,8 @@ const (
 	fewStatements = 16
 	// memoryInterval is how often that is checked.
 	memoryInterval = 100 * time.Millisecond
+	// After a collection that the check has forced, it forces none for forcedPause times as long as that took.
+	forcedPause, maxForcedPause = 10, 3 * time.Second
 	// reserveTimeout bounds the wait in Reserve. It also ends the rare deadlock between
 	// statements that fill a quota while they wait for a lock, and the lock's holder.
 	reserveTimeout = 30 * time.Second
@@ -79,15 +81,21 @@ func Reserve(ctx context.Context, q *quota.Quota, what string, bytes int64, work
 		WithDetail("It has waited %v for others like it.", reserveTimeout).WithHint("%s", errMemory.Hint)
 }
 
+// HeapIsFull reports whether work should do without memory that only makes it faster.
+func HeapIsFull() bool { return memoryFull.Get().Load() }
+
 // WatchMemory checks whether the heap is full, until ctx ends.
 func WatchMemory(ctx context.Context) {
 	var last uint64
+	var mayForceAt time.Time
 	for range ticker.Every(ctx, memoryInterval) {
 		full, collections := readHeap()
-		if full && collections == last {
+		if full && collections == last && !time.Now().Before(mayForceAt) {
 			// Only a collection can show that memory is free again, and a node
 			// that lets nothing in starts none.
+			began := time.Now()
 			runtime.GC()
+			mayForceAt = time.Now().Add(min(forcedPause*time.Since(began), maxForcedPause))
 			full, collections = readHeap()
 		}
 		memoryFull.Get().Store(full)

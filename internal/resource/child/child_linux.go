@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/machine"
 )
 
@@ -41,6 +42,7 @@ type Process struct {
 	reserved int64                // of the parent's limit on its heap
 	killed   bool
 	cores    unix.CPUSet // to which it was last confined
+	idle     bool        // its priority
 }
 
 func socketPair() (near, far *os.File, err error) {
@@ -70,6 +72,7 @@ func Start(arguments []string) (*Process, error) {
 	if err := p.command.Start(); err != nil {
 		return nil, errors.Join(err, control.Close())
 	}
+	_ = forEachThread(p.command.Process.Pid, lowerPriority) // if it has died, Check will say so
 	return p, nil
 }
 
@@ -87,6 +90,25 @@ func (p *Process) Confine(part float64) {
 		p.cores = cores
 		_ = forEachThread(p.command.Process.Pid, func(thread int) { _ = unix.SchedSetaffinity(thread, &cores) })
 	}
+}
+
+// SetIdle gives the child idle priority, or ordinary priority again. A sandbox may refuse either, and
+// Linux refuses the second unless the parent is privileged or its RLIMIT_NICE allows it.
+func (p *Process) SetIdle(idle bool) (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if idle == p.idle || p.killed {
+		return nil
+	}
+	policy := uint32(unix.SCHED_BATCH)
+	if idle {
+		policy = unix.SCHED_IDLE
+	}
+	if err := setPolicy(p.command.Process.Pid, policy); err != nil {
+		return err
+	}
+	p.idle = idle
+	return forEachThread(p.command.Process.Pid, func(thread int) { _ = setPolicy(thread, policy) })
 }
 
 func lastCores(cores unix.CPUSet, part float64) unix.CPUSet {
@@ -138,6 +160,7 @@ func (s *connection) Close() error {
 // Kill ends the child and its connections, and must be called once. It does not wait, because
 // a process that is stuck in the kernel may take any time to exit.
 func (p *Process) Kill() {
+	_ = p.SetIdle(false) // or on busy cores it would keep its memory for long
 	_ = p.command.Process.Kill()
 	go func() { _ = p.command.Wait() }()
 	p.mu.Lock()
@@ -193,11 +216,9 @@ func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	debug.SetMemoryLimit(memory)
 	debug.SetGCPercent(gcPercent)
+	useHugePages(memory)
 	// With a thread for each connection, the kernel does all the scheduling.
 	runtime.GOMAXPROCS(threads + 1)
-	if err := forEachThread(os.Getpid(), lowerPriority); err != nil {
-		return err
-	}
 	for {
 		socket, err := accept()
 		if socket == nil {
@@ -208,6 +229,16 @@ func Serve(memory int64, threads int, serve func(io.ReadWriteCloser)) error {
 			defer runtime.UnlockOSThread()
 			serve(socket)
 		}()
+	}
+}
+
+// useHugePages asks for huge pages under the first half of a large heap, by growing it once with an object that is
+// never touched. Bulk work touches most of its memory only a few times, so a fault for every 4 KB is much of its cost.
+func useHugePages(memory int64) {
+	const leastBytes, mostBytes = 128 << 20, 1 << 30
+	if memory/2 >= leastBytes && !invariant.UnderRaceDetector {
+		_ = unix.Madvise(make([]byte, min(memory/2, mostBytes)), unix.MADV_HUGEPAGE)
+		debug.FreeOSMemory()
 	}
 }
 
@@ -252,10 +283,24 @@ func forEachThread(pid int, change func(thread int)) error {
 // child then still works.
 func lowerPriority(thread int) {
 	const ioPriorityOfThread, lowestBestEffort = 1, 2<<13 | 7
-	if inherited, err := unix.SchedGetAttr(thread, 0); err == nil {
-		_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: inherited.Nice}, 0)
-	}
+	_ = setPolicy(thread, unix.SCHED_BATCH)
 	_, _, _ = unix.Syscall(unix.SYS_IOPRIO_SET, ioPriorityOfThread, uintptr(thread), lowestBestEffort)
+}
+
+func setPolicy(thread int, policy uint32) error {
+	inherited, err := unix.SchedGetAttr(thread, 0)
+	if err != nil {
+		return err
+	}
+	return unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: policy, Nice: inherited.Nice}, 0)
+}
+
+// OfferIfIdle lets other threads have the core, if the calling one has idle priority. At ordinary
+// priority on a saturated machine, that would forfeit its fair share.
+func OfferIfIdle() {
+	if policy, _, _ := unix.RawSyscall(unix.SYS_SCHED_GETSCHEDULER, 0, 0, 0); policy == unix.SCHED_IDLE {
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // raw, or Go would wake a thread to take over
+	}
 }
 
 // ThreadTime returns how much CPU time the calling thread has had.

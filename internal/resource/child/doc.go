@@ -1,11 +1,11 @@
-// Package child runs a server for bulk work in a child process of the same binary, and confines that
-// process to some of the parent's cores. Its heap, its garbage collector and its goroutines are its own.
+// Package child runs a server for bulk work in a child process of the same binary, at a priority and on
+// cores that the parent chooses. Its heap, its garbage collector and its goroutines are its own, so
+// a thread of its that gets no CPU holds up nothing in the parent.
 //
-// The child runs at ordinary priority on the last of the parent's cores, so the kernel moves the
-// parent's threads to the others. Several parents on the same cores confine their children to the
-// same ones, and so together lose no more cores than each would alone. Idle priority (SCHED_IDLE)
-// on all cores does worse on a busy machine: the child then runs for tens of microseconds at a
-// time, which nearly doubles its CPU time, and the kernel promises it no CPU at all.
+// At idle priority (SCHED_IDLE) the child runs only where a core has nothing else to do, and the kernel
+// wakes other threads on such a core as if it were free. But the child is promised no CPU at all.
+// At ordinary priority it can be confined to the last of the parent's cores, and the kernel then moves the
+// parent's threads to the others. Several parents on the same cores choose the same ones.
 //
 // Invariants:
 //

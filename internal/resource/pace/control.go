@@ -140,6 +140,16 @@ func (c *controller) step(r *reading) float64 {
 	return share
 }
 
+// slowPart returns the part of a tick's reads and writes that were above their limits.
+func (c *controller) slowPart(r *reading) float64 {
+	var slow, all float64
+	for _, i := range []int{readSignal, writeSignal} {
+		slow += r.latencies[i].from(bucketOf(c.bySignal[i].limit()))
+		all += r.latencies[i].from(0)
+	}
+	return slow / max(all, 1)
+}
+
 func (c *controller) share() float64 {
 	share := c.most
 	for i := range c.bySignal {

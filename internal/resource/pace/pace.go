@@ -68,10 +68,15 @@ type Governor struct {
 	used                    time.Duration // by slices since the last tick
 	worked                  time.Duration // by all slices
 	workerTime              time.Duration // of the worker process, in all
+	workerBegan, workerSeen time.Time     // its first and its last work for the present jobs
+	spare                   float64       // cores that are idle, or used by the worker process
+	hasIdleTime             bool          // see Saturated
+	slowPart                float64       // of the recent requests
 	building                bool          // some of them were a job's
 	workerCPU, disk, copies rate
 	busy                    atomic.Bool // see Busy
 	hasForeground           atomic.Bool // there is a foreground
+	hasRequests             atomic.Bool // it was active in the last tick
 }
 
 // NewGovernor returns a governor that follows the foreground until ctx ends.
@@ -114,6 +119,7 @@ func (g *Governor) updateShare(control *controller, scheduler *schedulerRecorder
 	g.share = control.step(&r)
 	g.stepRates(r, period)
 	g.hasForeground.Store(!math.IsInf(g.share, 1))
+	g.hasRequests.Store(control.idle == 0)
 	g.busy.Store(g.hasForeground.Load() && control.sinceJob <= jobGapTicks)
 	building.Get().Store(control.sinceJob <= jobGapTicks)
 	shareGauge.Set(min(g.share, control.most))
@@ -125,6 +131,16 @@ func (g *Governor) updateShare(control *controller, scheduler *schedulerRecorder
 
 // Busy reports whether a job has run recently while there was foreground traffic.
 func (g *Governor) Busy() bool { return g.busy.Load() }
+
+// NoteJob says that a job is at work, although it has charged nothing.
+func (g *Governor) NoteJob() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.building = true
+}
+
+// HasRequests reports whether clients are sending requests at this moment.
+func (g *Governor) HasRequests() bool { return g.hasRequests.Load() }
 
 // Share returns how many cores background work may use now. It may be infinite.
 func (g *Governor) Share() float64 {

@@ -255,7 +255,7 @@ func TestDiskWritesSettleWhereTheLogsSyncSuffers(t *testing.T) {
 
 func TestTheWorkersShareStaysBetweenItsLeastAndTheSpareCores(t *testing.T) {
 	c := newWorkerCPURate(8).control
-	for _, spare := range []struct{ bound, want float64 }{{3, 3}, {0.2, 1}, {5, 5}} {
+	for _, spare := range []struct{ bound, want float64 }{{3, 3}, {0.2, 2}, {5, 5}} {
 		c.bound(spare.bound)
 		var share float64
 		for range 100 {
@@ -265,4 +265,23 @@ func TestTheWorkersShareStaysBetweenItsLeastAndTheSpareCores(t *testing.T) {
 			t.Errorf("with %v spare cores the share is %v", spare.bound, share)
 		}
 	}
+}
+
+func TestAJobHasPrecedenceOnlyForItsFirstSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := new(Governor)
+		g.hasRequests.Store(true)
+		for _, length := range []time.Duration{2 * precedence, precedence / 2} {
+			for began := time.Now(); time.Since(began) < length; time.Sleep(tick) {
+				g.NewWorker().Account(Use{WorkerCPU: slice}, true)
+				if age := time.Since(began); g.PrefersJob() != (age < precedence) {
+					t.Fatalf("after %v the job is preferred: %t", age, g.PrefersJob())
+				}
+			}
+			time.Sleep(jobGapTicks * tick)
+			if g.PrefersJob() {
+				t.Error("a job that has ended is preferred")
+			}
+		}
+	})
 }

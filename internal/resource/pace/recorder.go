@@ -22,7 +22,16 @@ var requested machine.Local[atomic.Bool] // since the last tick
 func NoteRequest() {
 	if requested := requested.Get(); !requested.Load() { // most calls then leave the cache line shared
 		requested.Store(true)
+		lastRequest.Get().Store(new(time.Now()))
 	}
+}
+
+var lastRequest machine.Local[atomic.Pointer[time.Time]] // to within a tick
+
+// RequestedLately reports whether NoteRequest has been called in the last second or so.
+func RequestedLately() bool {
+	last := lastRequest.Get().Load()
+	return requested.Get().Load() || last != nil && time.Since(*last) < time.Second
 }
 
 // A Recorder counts latencies. It is safe for concurrent use.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 func TestTryAcquireDoesNotOvertakeAWaiter(t *testing.T) {
@@ -44,7 +43,7 @@ func TestConcurrentUsersKeepTheLimitAndAllFinish(t *testing.T) {
 					case 2:
 						held = q.AcquireLow(ctx, user+1) == nil
 					case 3:
-						time.AfterFunc(0, cancel)
+						go cancel() // in a bubble, timers that are due at once can crash the race detector
 						held = q.Acquire(ctx, user+1) == nil
 					}
 					cancel()

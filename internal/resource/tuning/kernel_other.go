@@ -2,6 +2,7 @@
 
 package tuning
 
-func useHugePages(int64)    {}
-func shortenTimeSlices()    {}
-func raiseTimerSlack() bool { return false }
+func inheritHugeMalloc(int64) {}
+func useHugePages(int64)      {}
+func shortenTimeSlices()      {}
+func raiseTimerSlack() bool   { return false }

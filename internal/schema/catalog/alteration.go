@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"ledgerline/internal/base"
@@ -29,25 +30,18 @@ type Alteration struct {
 	References  []base.IndexID `json:",omitempty"` // the foreign keys of Target that are not known to hold
 	// Gate is set once writes are to take notice of the foreign keys that Target adds. See Reference.
 	Gate base.IndexID `json:",omitzero"`
+
+	// These are set, since wire.V6, if it is a block's: see staging.go.
+	Holder    uint64         `json:",omitzero"`  // a random number, which the block knows
+	Built     []base.IndexID `json:",omitempty"` // the hidden indexes of the block's earlier statements
+	Abandoned bool           `json:",omitzero"`  // they are being retired
 }
 
 // A Conversion gives a column of a rewritten row its value, computed from the old row.
 type Conversion struct {
 	Slot  int
 	Value *expr.Expr
-}
-
-// onlyCasts reports whether a conversion loses no more of a value than a later write of it to the column, of its new type, would.
-func (c Conversion) onlyCasts(column datum.Type) bool {
-	value := c.Value
-	for ; value.Op == expr.Cast; value = value.Args[0] {
-		from, to := value.Args[0].Type.Kind, value.Type.Kind
-		cuts := value.Explicit && (to.Type().IsString() || value.Type.Mod != column.Mod)
-		if cuts || from == datum.Int4 && to == datum.Bool || to != c.Value.Type.Kind && to != datum.Text {
-			return false
-		}
-	}
-	return value.Op == expr.Column && value.Index == c.Slot
+	Keeps *KeptKey `json:",omitzero"` // only since wire.V6
 }
 
 // Rewrites reports whether the rows of t move to a new primary index.
@@ -64,24 +58,6 @@ func (a *Alteration) Rekeys(t *Table) bool {
 // Converts reports whether a column gets new values.
 func (a *Alteration) Converts(slot int) bool {
 	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot })
-}
-
-// Discarded returns the columns of t whose values are dropped, or are replaced by others that are not just casts of them.
-func (a *Alteration) Discarded(t *Table) (slots []int) {
-	for slot, column := range t.Columns {
-		replaced := slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Slot == slot && !c.onlyCasts(a.Target.Columns[slot].Type) })
-		if !column.Hidden && (replaced || a.Target.Columns[slot].Dropped) {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
-}
-
-// Copies reports whether a column gets values that are computed from another, which the table keeps.
-func (a *Alteration) Copies() bool {
-	return slices.ContainsFunc(a.Conversions, func(c Conversion) bool {
-		return slices.ContainsFunc(c.Value.Columns(), func(slot int) bool { return slot != c.Slot && !a.Target.Columns[slot].Hidden })
-	})
 }
 
 // Fills reports whether each row of t must be given a volatile default.
@@ -158,7 +134,7 @@ func (e *Edit) BeginValidation(id TableID) {
 			gate = key
 		}
 	}
-	e.Put(t.withGate(gate))
+	e.Put(t.withGate(cmp.Or(t.Alteration.Gate, gate)))
 }
 
 // Builds returns the hidden indexes to build on t, in order, including those that it has already. spare is an id for one that Target will not keep.
@@ -167,13 +143,13 @@ func (a *Alteration) Builds(t *Table, spare base.IndexID) (builds []*Index) {
 		ix.Hidden, ix.ForTarget, ix.State, ix.Published, ix.ReadableAt, ix.Round = true, true, Absent, false, 0, 0
 		builds = append(builds, &ix)
 	}
-	if primary := a.Target.Primary(); a.Rekeys(t) && primary.Constraint {
+	if primary := a.Target.Primary(); a.Rekeys(t) && primary.Constraint && !slices.Contains(a.Built, primary.ID) {
 		// Two rows with one new key would be one entry in the new primary index, so that cannot
 		// find them. An ordinary unique index must do so first.
 		add(Index{ID: spare, Name: primary.Name, Keys: primary.Keys, Routing: primary.Routing, Unique: true})
 	}
 	for _, ix := range a.Target.Indexes {
-		if built := t.Index(ix.ID); built == nil || built.ForTarget {
+		if built := t.Index(ix.ID); built == nil || built.ForTarget && !slices.Contains(a.Built, ix.ID) {
 			add(*ix)
 			builds[len(builds)-1].Unique = ix.Unique && !ix.Primary
 		}
@@ -231,7 +207,11 @@ func EmptyIndex(id base.IndexID) *Index {
 func (a *Alteration) Convert(env *expr.Env, dst, row []datum.Datum) (err error) {
 	copy(dst, row)
 	for _, c := range a.Conversions {
-		if dst[c.Slot], err = c.Value.Eval(env, row); err != nil {
+		dst[c.Slot], err = c.Value.Eval(env, row)
+		if err == nil && c.Keeps != nil {
+			err = c.Keeps.check(row[c.Slot], dst[c.Slot], c.Value.Type)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -278,6 +258,11 @@ func (t *Table) BeforeRewrite() *Table {
 		old.Columns[c.Slot].Missing = t.Rewritten.Missing[i]
 	}
 	return old
+}
+
+// LacksDefaults reports whether a row with that many columns lacks one with a volatile default.
+func (t *Table) LacksDefaults(stored int) bool {
+	return slices.ContainsFunc(t.Columns[min(stored, len(t.Columns)):], func(c Column) bool { return c.Filled })
 }
 
 // MayHaveLostDefault reports whether a row with that many columns, from before t was Rewritten, may lack a volatile

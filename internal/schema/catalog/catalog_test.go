@@ -61,17 +61,17 @@ func TestEditLeavesItsBaseAlone(t *testing.T) {
 	e = base.Edit()
 	ix := e.AddIndex(a.ID, &Index{Keys: keys(1)}, DeleteOnly)
 	e.Truncate(a.ID, true, 0)
-	if after, _ := json.Marshal(base.Tables()); string(after) != string(before) || base.Has(ix.Name) {
+	if after, _ := json.Marshal(base.Tables()); string(after) != string(before) || base.Has(InPublic(ix.Name)) {
 		t.Errorf("the base changed from\n%s to\n%s", before, after)
 	}
 	next := e.Schema()
-	if next.Version != base.Version+1 || next.Table("b") != b {
+	if next.Version != base.Version+1 || next.Table(InPublic("b")) != b {
 		t.Error("the next version does not share the table that it left alone")
 	}
-	if table, _ := next.IndexByID(a.Primary().ID); table != nil || next.Table("a").ID != a.ID {
+	if table, _ := next.IndexByID(a.Primary().ID); table != nil || next.Table(InPublic("a")).ID != a.ID {
 		t.Error("TRUNCATE must keep the table's id and retire those of its indexes")
 	}
-	if next.Table("a").Columns[3].Sequence.ID == a.Columns[3].Sequence.ID {
+	if next.Table(InPublic("a")).Columns[3].Sequence.ID == a.Columns[3].Sequence.ID {
 		t.Error("the sequence was not restarted")
 	}
 }
@@ -83,7 +83,7 @@ func TestNamesAreChosenAsInPostgreSQL(t *testing.T) {
 		&Index{Keys: keys(1), Unique: true, Constraint: true}))
 	e.AddIndex(table.ID, &Index{Keys: keys(1, 0)}, DeleteOnly)
 	var names []string
-	for _, ix := range e.Schema().Table("t").Indexes {
+	for _, ix := range e.Schema().Table(InPublic("t")).Indexes {
 		names = append(names, ix.Name)
 	}
 	if want := []string{"t_pkey", "t_buyer_key", "t_buyer_key1", "t_buyer_id_idx"}; !slices.Equal(names, want) {
@@ -98,13 +98,13 @@ func TestNamesAreChosenAsInPostgreSQL(t *testing.T) {
 func TestNameIsReservedUntilTheIndexIsAbsent(t *testing.T) {
 	e := Empty().Edit()
 	ix := e.AddIndex(e.AddTable(orders(t, "t", nil)).ID, &Index{Name: "i", Keys: keys(1)}, DeleteOnly)
-	for _, names := range [][]string{{"i"}, {"t"}, {"new", "new"}} {
+	for _, names := range [][]Name{{InPublic("i")}, {InPublic("t")}, {InPublic("new"), InPublic("new")}} {
 		if err := e.Schema().CheckFree(names...); !pgerr.Is(err, pgerr.DuplicateTable) {
 			t.Errorf("CheckFree(%v) = %v", names, err)
 		}
 	}
 	e.SetIndex(ix.ID, func(ix *Index) { ix.State = Absent })
-	if err := e.Schema().CheckFree("i", "", ""); err != nil {
+	if err := e.Schema().CheckFree(InPublic("i"), InPublic(""), InPublic("")); err != nil {
 		t.Error(err)
 	}
 }
@@ -153,7 +153,7 @@ func fancyIndex() *Index {
 }
 
 func TestDefinition(t *testing.T) {
-	got := fancyIndex().Definition(orders(t, "t", nil))
+	got := fancyIndex().Definition(Empty(), orders(t, "t", nil))
 	want := `CREATE UNIQUE INDEX i ON public.t USING btree (buyer, "Total" DESC NULLS LAST) INCLUDE (id) WITH (route_by='buyer, "Total"') WHERE (buyer IS NULL)`
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
@@ -182,7 +182,7 @@ func TestTableSurvivesBothEncodings(t *testing.T) {
 	definition.Checks = []Check{{Name: "positive", Expr: fancyIndex().Predicate}}
 	definition.Columns[1].Default = expr.NewConst(datum.NewInt(3), datum.Int8.Type())
 	e.AddIndex(e.AddTable(definition).ID, fancyIndex(), WriteOnly)
-	table := e.Schema().Table("t")
+	table := e.Schema().Table(InPublic("t"))
 
 	sent, stored := new(Table), new(Table)
 	if err := wire.Unmarshal(wire.Marshal(table), sent); err != nil {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
@@ -57,7 +58,7 @@ type Constraint struct {
 	// Reference is the id of a foreign key, and 0 for a check.
 	Reference base.IndexID
 
-	stem, label string // of the name that it gets by default
+	stem, label string // what follows the table's name in the one that it gets by default
 	remove      func()
 }
 
@@ -67,9 +68,9 @@ func (c Constraint) Remove() { c.remove() }
 // constraints lists t's constraints that have no index. They may be changed only if t is a Clone.
 func (t *Table) constraints() (all []Constraint) {
 	for i := range t.Checks {
-		check, stem := &t.Checks[i], t.Name
+		check, stem := &t.Checks[i], ""
 		if columns := check.Expr.Columns(); len(columns) == 1 {
-			stem += "_" + t.ColumnName(columns[0])
+			stem = t.ColumnName(columns[0])
 		}
 		all = append(all, Constraint{
 			Name: &check.Name, State: &check.State, Comment: &check.Comment, stem: stem, label: "check",
@@ -77,12 +78,13 @@ func (t *Table) constraints() (all []Constraint) {
 		})
 	}
 	for i := range t.ForeignKeys {
-		fk, stem := &t.ForeignKeys[i], t.Name
+		fk := &t.ForeignKeys[i]
+		var columns []string
 		for _, slot := range fk.Columns {
-			stem += "_" + t.ColumnName(slot)
+			columns = append(columns, t.ColumnName(slot))
 		}
 		all = append(all, Constraint{
-			Name: &fk.Name, State: &fk.State, Comment: &fk.Comment, Reference: fk.ID, stem: stem, label: "fkey",
+			Name: &fk.Name, State: &fk.State, Comment: &fk.Comment, Reference: fk.ID, stem: strings.Join(columns, "_"), label: "fkey",
 			remove: func() { t.RemoveForeignKey(fk.ID) },
 		})
 	}
@@ -119,21 +121,36 @@ func (t *Table) UnprovenReferences(old *Table) (keys []base.IndexID) {
 	return keys
 }
 
-// NameConstraints names the constraints without an index that have no name, and refuses a name that is used twice.
-func (t *Table) NameConstraints() error {
-	taken, all := map[string]bool{}, t.constraints()
+// CheckConstraintNames refuses a name that is used twice.
+func (t *Table) CheckConstraintNames() error {
+	_, err := t.takenConstraintNames()
+	return err
+}
+
+func (t *Table) takenConstraintNames() (map[string]bool, error) {
+	taken := map[string]bool{}
 	for _, ix := range t.Indexes {
 		taken[ix.Name] = taken[ix.Name] || ix.Constraint
 	}
-	for _, c := range all {
+	for _, c := range t.constraints() {
 		if *c.Name != "" && taken[*c.Name] {
-			return pgerr.New(pgerr.DuplicateObject, "constraint %q for relation %q already exists", *c.Name, t.Name)
+			return nil, pgerr.New(pgerr.DuplicateObject, "constraint %q for relation %q already exists", *c.Name, t.Name)
 		}
 		taken[*c.Name] = true
 	}
-	for _, c := range all {
+	return taken, nil
+}
+
+// NameConstraints is CheckConstraintNames, and then names those of t's constraints without an index that have no name.
+func (s *Schema) NameConstraints(t *Table) error {
+	taken, err := t.takenConstraintNames()
+	if err != nil {
+		return err
+	}
+	elsewhere := sync.OnceValue(func() map[string]bool { return s.constraintNames(t) })
+	for _, c := range t.constraints() {
 		if *c.Name == "" && *c.State != Dropping {
-			*c.Name = chooseName(c.stem, c.label, func(name string) bool { return taken[name] })
+			*c.Name = chooseName(t.Name, c.stem, c.label, func(name string) bool { return taken[name] || elsewhere()[name] })
 			taken[*c.Name] = true
 		}
 	}
@@ -142,15 +159,15 @@ func (t *Table) NameConstraints() error {
 
 // CheckRow enforces NOT NULL and CHECK on a new row. old is the row that it replaces, or nil. That
 // may have a NULL from a node whose later version has dropped the column, and the new row may keep it.
-// A check goes by the functions of the cluster's version, whichever it was made with.
-func (t *Table) CheckRow(env *expr.Env, version wire.Version, row, old []datum.Datum) error {
+// A check goes by the functions of a Schema.Revision, whichever it was made with.
+func (t *Table) CheckRow(env *expr.Env, revision wire.Version, row, old []datum.Datum) error {
 	for slot := range t.Columns {
 		if t.Columns[slot].NotNull && row[slot].IsNull() && (old == nil || !old[slot].IsNull()) {
 			return t.nullViolation(row, slot)
 		}
 	}
 	for _, check := range t.Checks {
-		check.Expr = check.Expr.Revised(version)
+		check.Expr = check.Expr.Revised(revision)
 		if err := t.Enforce(env, []Check{check}, row); err != nil {
 			return err
 		}

@@ -5,15 +5,17 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/net/transport/transporttest"
 )
 
 func TestCounters(t *testing.T) {
 	plane := controltest.Start(t).Join(control.Config{})
-	version := wire.First
+	version := wire.V5
 	node := func() *Sequences {
-		s := NewSequences(plane)
+		s := NewSequences(plane, transporttest.NewNetwork(t).Start(1), clock.Local())
 		s.version = func() wire.Version { return version }
 		return s
 	}
@@ -37,15 +39,14 @@ func TestCounters(t *testing.T) {
 		}
 	}
 
-	// A node of version 2 must be able to read the counter, and to go on from it.
+	// A counter of format version 2 says how many values have been reserved.
 	old := &Sequence{ID: 1, Start: 10, Increment: 5}
-	draw(a, old, 10)
-	draw(b, old, 10+5*minBlock)
-	if reply, err := plane.Get(t.Context(), old.ID.key()); err != nil || string(reply.Kvs[0].Value) != "64" {
-		t.Fatalf("the counter is %v, %v", reply, err)
+	if _, err := plane.Put(t.Context(), old.ID.key(), "1"); err != nil {
+		t.Fatal(err)
 	}
-	version = wire.V3
-	draw(node(), old, 10+2*5*minBlock)
+	draw(a, old, 15)
+	draw(b, old, 15+5*minBlock)
+	draw(node(), old, 15+2*5*minBlock)
 
 	// The version that follows a setval ends the blocks of that sequence, and of no other.
 	other := &Sequence{ID: 2, Start: 1, Increment: 1}

@@ -11,16 +11,17 @@ import (
 var serialNames = map[datum.Kind]string{datum.Int2: "smallserial", datum.Int4: "serial", datum.Int8: "bigserial"}
 
 // Definition returns the CREATE TABLE that makes t again, with its valid constraints but not its other indexes.
-func (t *Table) Definition() string {
+func (t *Table) Definition(s *Schema) string {
 	var parts []string
 	for _, column := range t.Columns {
 		if !column.Hidden {
+			column.Default = s.WithNames(column.Default, s.Spelled)
 			parts = append(parts, column.definition())
 		}
 	}
 	for _, ix := range t.Indexes {
 		if ix.Constraint && ix.State.Reads() {
-			parts = append(parts, ix.constraintDefinition(t))
+			parts = append(parts, "CONSTRAINT "+expr.QuoteIdentifier(ix.Name)+" "+ix.ConstraintDefinition(t, ix.routingClause(t), t.print))
 		}
 	}
 	for _, check := range t.Checks {
@@ -28,12 +29,15 @@ func (t *Table) Definition() string {
 			parts = append(parts, "CONSTRAINT "+expr.QuoteIdentifier(check.Name)+" "+check.Definition(t))
 		}
 	}
-	return fmt.Sprintf("CREATE TABLE public.%s (\n    %s\n)", expr.QuoteIdentifier(t.Name), strings.Join(parts, ",\n    "))
+	return fmt.Sprintf("CREATE %sTABLE %s (\n    %s\n)", t.Persistence(), s.Qualified(t.FullName()), strings.Join(parts, ",\n    "))
 }
 
 func (column Column) definition() string {
 	name := expr.QuoteIdentifier(column.Name)
 	text := name + " " + column.typeName()
+	if column.Collation != "" {
+		text += " COLLATE " + expr.QuoteIdentifier(column.Collation)
+	}
 	switch {
 	case column.Identity != NoIdentity:
 		when := map[Identity]string{IdentityByDefault: "BY DEFAULT", IdentityAlways: "ALWAYS"}[column.Identity]
@@ -75,6 +79,8 @@ func (column Column) typeName() string {
 	switch t := column.Type; {
 	case t.Kind == datum.Char && t.Mod == 0: // a bare "character" would mean character(1)
 		return strings.Replace(t.String(), "character", "bpchar", 1)
+	case t.Kind == datum.Bit && t.Mod == 0: // likewise
+		return strings.Replace(t.String(), "bit", `"bit"`, 1)
 	case t.IsSystem() && t.Array && !t.ZeroBased(): // an earlier release's CREATE TABLE AS allowed these
 		return "text[]"
 	case t.IsSystem(), t.Is(datum.Void):
@@ -84,32 +90,77 @@ func (column Column) typeName() string {
 	}
 }
 
-func (ix *Index) constraintDefinition(t *Table) string {
-	kind := "UNIQUE"
+// ConstraintDefinition returns the index as a constraint, given its options.
+func (ix *Index) ConstraintDefinition(t *Table, options string, print func(*expr.Expr) string) string {
+	columns := ix.ColumnsDefinition(t, print) + options
 	if ix.Primary {
-		kind = "PRIMARY KEY"
+		return "PRIMARY KEY " + columns
 	}
-	return "CONSTRAINT " + expr.QuoteIdentifier(ix.Name) + " " + kind + " " + ix.keysDefinition(t)
+	text := "UNIQUE" + ix.nullsClause() + " " + columns
+	if ix.Exclusion {
+		text = ix.exclusion(t, options, print)
+	}
+	if ix.Deferrable {
+		text += " DEFERRABLE"
+	}
+	if ix.InitiallyDeferred {
+		text += " INITIALLY DEFERRED"
+	}
+	return text
+}
+
+func (ix *Index) exclusion(t *Table, options string, print func(*expr.Expr) string) string {
+	var keys []string
+	for _, key := range ix.Keys {
+		keys = append(keys, key.definition("", print)+" WITH =")
+	}
+	text := "EXCLUDE USING btree (" + strings.Join(keys, ", ") + ")"
+	if len(ix.Include) > 0 {
+		text += " INCLUDE (" + t.quotedColumns(ix.Include) + ")"
+	}
+	if ix.Predicate != nil {
+		options += " WHERE (" + print(ix.Predicate) + ")"
+	}
+	return text + options
 }
 
 // Keyword returns what statements call an object of t's kind.
 func (t *Table) Keyword() string {
 	switch {
+	case t.IsDatabase():
+		return "DATABASE"
+	case t.Scope != nil:
+		return "SCHEMA"
 	case t.Materialized != nil:
 		return "MATERIALIZED VIEW"
 	case t.View != nil:
 		return "VIEW"
-	case t.Enum != nil:
+	case t.Enum != nil, t.Composite:
 		return "TYPE"
 	case t.Sequence != nil:
 		return "SEQUENCE"
+	case t.Routine != nil && t.Routine.Procedure:
+		return "PROCEDURE"
+	case t.Routine != nil:
+		return "FUNCTION"
 	}
 	return "TABLE"
 }
 
+// Persistence returns what goes between CREATE and the Keyword.
+func (t *Table) Persistence() string { return map[bool]string{true: "UNLOGGED "}[t.Unlogged] }
+
+// Written returns what follows the Keyword in a statement about t.
+func (s *Schema) Written(t *Table) string {
+	if t.Scope != nil {
+		return expr.QuoteIdentifier(t.Name)
+	}
+	return s.Qualified(t.FullName())
+}
+
 // Comments returns the COMMENT statements for an object and its parts.
 func (s *Schema) Comments(t *Table) (statements []string) {
-	name := "public." + expr.QuoteIdentifier(t.Name)
+	name := s.Written(t)
 	add := func(object, comment string) {
 		if comment != "" {
 			statements = append(statements, "COMMENT ON "+object+" IS '"+strings.ReplaceAll(comment, "'", "''")+"'")
@@ -117,7 +168,7 @@ func (s *Schema) Comments(t *Table) (statements []string) {
 	}
 	add(t.Keyword()+" "+name, t.Comment)
 	for found := range s.sequencesOf(t) {
-		add("SEQUENCE public."+expr.QuoteIdentifier(found.Name), found.Comment)
+		add("SEQUENCE "+s.Qualified(found.FullName()), found.Comment)
 	}
 	for _, column := range t.Columns {
 		if !column.Hidden {
@@ -126,7 +177,7 @@ func (s *Schema) Comments(t *Table) (statements []string) {
 	}
 	for _, ix := range t.Indexes {
 		if ix.State.Reads() && (ix.Constraint || !ix.Primary) {
-			add("INDEX public."+expr.QuoteIdentifier(ix.Name), ix.Comment)
+			add("INDEX "+s.Qualified(t.Sibling(ix.Name)), ix.Comment)
 			add("CONSTRAINT "+expr.QuoteIdentifier(ix.Name)+" ON "+name, ix.ConstraintComment)
 		}
 	}
@@ -141,7 +192,7 @@ func (s *Schema) Comments(t *Table) (statements []string) {
 // IsSerial reports whether the word serial says all that there is to say about a column's sequence.
 func (t *Table) IsSerial(slot int) bool {
 	column, never := t.Columns[slot], func(string) bool { return false }
-	sequence, plain := t.sequenceAt(slot, never), Sequence{Start: 1, Increment: 1, Kind: column.Type.Kind}
+	sequence, plain := t.sequenceAt(slot), Sequence{Start: 1, Increment: 1, Kind: column.Type.Kind}
 	return column.NotNull && column.Type.IsInteger() && sequence.Type() == column.Type &&
-		sequence.Name == chooseName(t.Name+"_"+column.Name, "seq", never) && sequence.Options() == plain.Options()
+		sequence.Name == chooseName(t.Name, column.Name, "seq", never) && sequence.Options() == plain.Options()
 }

@@ -12,18 +12,22 @@ import (
 // A backup has only what ledgerline.definitions prints. So whoever adds something to the catalog
 // must print it there (see Table.Definition and sql/system/backup.go), or else decide that a
 // restored cluster does not need it, and then list it here.
+// Routine.Bound and BodyUses survive only as the schemas and casts in the body: see KNOWN-BUGS.md (N1).
 func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
-		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges children enums setvals losses",
-		reflect.TypeFor[Table]():    "ID Name Columns Indexes Checks Offline Revision CopiedAt Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View",
-		reflect.TypeFor[Column]():   "Name Type NotNull Default Sequence Identity Hidden HadNulls Dropped Missing Filled Comment",
+		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision flaws",
+		reflect.TypeFor[Table]():    "ID Name Namespace Scope Unlogged FullIdentity Columns Indexes Checks Offline Revision CopiedAt Alteration Rewritten Comment Owner ForeignKeys Materialized Unpopulated Sequence Enum View Triggers Routine Composite",
+		reflect.TypeFor[Column]():   "Name Type NotNull Default Sequence Identity Hidden Collation HadNulls Dropped Missing Filled Comment",
 		reflect.TypeFor[Check]():    "Name Expr State NotNull Comment",
 		reflect.TypeFor[Sequence](): "ID Start Increment Name Kind Min Max Cycle Cache Restart OwnedBy Comment",
-		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Renamed Barrier",
+		reflect.TypeFor[View]():     "Query Relations Types Enums Functions Routines Renamed Checked Barrier",
+		reflect.TypeFor[Routine]():  "Name Params Result Set Procedure Language Body Bound BodyUses Inline Volatility Strict Definer Settings Private Executors Leakproof Parallel Cost Rows",
+		reflect.TypeFor[Trigger]():  "ID Name Events Columns Before EachRow Function BuiltIn Args Disabled Comment When Reads",
 		reflect.TypeFor[Enum]():     "Values",
-		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses NewRegexps RoutedBy Replaces Hidden ForTarget Asserts Comment ConstraintComment",
-		reflect.TypeFor[Key]():      "Expr Order Class",
-		reflect.TypeFor[Role]():     "ID Name Superuser Login Verifier Grants",
+		reflect.TypeFor[Index]():    "ID Name Keys Include Predicate Unique Primary Constraint Routing Local BucketWidth Invisible Heavy State Published ReadableAt Round Losses NewRegexps KeepsDuplicates UniqueOptions SinceRevision UntilRevision Machine Origin PrecedesPrimary RoutedBy Replaces Hidden ForTarget Loaded Asserts Comment ConstraintComment",
+		reflect.TypeFor[Key]():      "Expr Order Class Tokens",
+		reflect.TypeFor[Role]():     "ID Name Superuser Login CreateDB MemberOf Settings Defaults Verifier Grants",
+		reflect.TypeFor[Scope]():    "ACL OfDatabaseOwner Node",
 	} {
 		for field := range typ.Fields() {
 			if !slices.Contains(strings.Fields(known), field.Name) {

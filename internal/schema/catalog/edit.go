@@ -14,7 +14,7 @@ import (
 type Edit struct {
 	next    *Schema
 	changed []TableID
-	drops   []string // the names whose record of a drop has changed
+	drops   []Name   // the names whose record of a drop has changed
 	roles   []string // the names of those that have changed
 	head    bool     // the reservations have changed
 	setval  *Setval
@@ -41,27 +41,20 @@ func (e *Edit) AddTable(definition *Table) *Table {
 	t.ID = TableID(e.NewID())
 	e.renumberSequences(t)
 	e.next.NameSequences(t)
-	e.renumberIndexes(t, e.next.nameFreeSince(t.Name))
+	e.renumberIndexes(t, e.next.nameFreeSince(t.FullName()))
 	e.next.NameIndexes(t)
 	e.Put(t)
 	return t
 }
 
 // nameFreeSince returns a time above every snapshot that saw a dropped table of that name.
-func (s *Schema) nameFreeSince(name string) base.Timestamp { return max(s.drops[name], s.lastDrop) }
+func (s *Schema) nameFreeSince(name Name) base.Timestamp { return max(s.drops[name], s.lastDrop) }
 
-// TakeOffline makes statements on a table wait for a later version.
-func (e *Edit) TakeOffline(id TableID) {
-	t := e.next.tables[id].Clone()
-	t.Offline = true
-	e.Put(t)
-}
-
-// Truncate empties a table by giving its indexes new ids, and brings it online.
+// Truncate empties a table by giving its indexes new ids.
 // now is above every snapshot that has seen its rows.
 func (e *Edit) Truncate(id TableID, restartSequences bool, now base.Timestamp) {
 	t := e.next.tables[id].Clone()
-	t.Offline, t.Rewritten = false, nil
+	t.Rewritten = nil
 	e.renumberIndexes(t, now)
 	if restartSequences {
 		e.renumberSequences(t)
@@ -79,7 +72,9 @@ func (e *Edit) Truncate(id TableID, restartSequences bool, now base.Timestamp) {
 
 // RemoveTable removes a table with its indexes. now is as for Truncate.
 func (e *Edit) RemoveTable(id TableID, now base.Timestamp) {
-	e.noteDrop(e.next.tables[id].Name, now)
+	if t := e.next.tables[id]; !e.next.IsTemporary(t.Namespace) && (t.Scope == nil || t.Scope.Node == 0) { // no other snapshot has seen those
+		e.noteDrop(t.FullName(), now)
+	}
 	e.Remove(id)
 }
 
@@ -94,14 +89,14 @@ const maxDrops = 1024
 
 // noteDrop records when a table of some name was dropped. If that makes too many
 // names, it forgets the oldest, whose time then counts for every name.
-func (e *Edit) noteDrop(name string, now base.Timestamp) {
+func (e *Edit) noteDrop(name Name, now base.Timestamp) {
 	s := e.next
 	s.drops[name] = max(s.drops[name], now)
 	e.drops = append(e.drops, name)
 	if len(s.drops) <= maxDrops {
 		return
 	}
-	oldest := slices.MinFunc(slices.Sorted(maps.Keys(s.drops)), func(a, b string) int { return cmp.Compare(s.drops[a], s.drops[b]) })
+	oldest := slices.MinFunc(slices.Collect(maps.Keys(s.drops)), func(a, b Name) int { return cmp.Or(cmp.Compare(s.drops[a], s.drops[b]), a.Compare(b)) })
 	s.lastDrop = max(s.lastDrop, s.drops[oldest])
 	delete(s.drops, oldest)
 	e.drops = append(e.drops, oldest)
@@ -137,22 +132,32 @@ func (e *Edit) SetIndex(id base.IndexID, change func(*Index)) {
 	e.Put(t)
 }
 
-// Swap gives an index the name and the constraint of the one that it replaces, which gets another name.
+// Swap gives an index the name, the constraint and the place of the one that it replaces, which gets another name.
 func (e *Edit) Swap(successor base.IndexID) {
 	t := e.next.byIndex[successor].Clone()
 	next := *t.Index(successor)
 	old := *t.Index(next.Replaces)
-	next.Name, next.Constraint, next.Replaces = old.Name, old.Constraint, 0
-	next.Comment, next.ConstraintComment = old.Comment, old.ConstraintComment
-	old.Name, old.Constraint = chooseName(old.Name, "ccold", e.next.Has), false
+	next.Name, next.Constraint, next.Replaces, next.SinceRevision = old.Name, old.Constraint, 0, 0
+	next.Comment, next.ConstraintComment, next.Origin = old.Comment, old.ConstraintComment, e.next.OriginAfter(t.ID, &old)
+	old.Name, old.Constraint = chooseName(old.Name, "", "ccold", func(name string) bool { return e.next.Has(t.Sibling(name)) }), false
+	if e.next.IsReferenced(t.ID) { // a foreign key must not take it for a second index, on which it could go on
+		old.Origin = next.Lineage()
+	}
 	for i, ix := range t.Indexes {
 		switch ix.ID {
-		case next.ID:
-			t.Indexes[i] = &next
 		case old.ID:
+			t.Indexes[i] = &next
+		case next.ID:
 			t.Indexes[i] = &old
 		}
 	}
+	e.Put(t)
+}
+
+// Recopy gives new ids to all the indexes of a Clone, whose rows are all to be stored again.
+func (e *Edit) Recopy(t *Table) {
+	t.Rewritten = nil
+	e.renumberIndexes(t, 0)
 	e.Put(t)
 }
 
@@ -162,7 +167,8 @@ func (e *Edit) renumberIndexes(t *Table, since base.Timestamp) {
 	for i, old := range t.Indexes {
 		ix := *old
 		ix.ID, ix.State, ix.Published, ix.ReadableAt = base.IndexID(e.NewID()), Readable, true, 0
-		ix.Losses = e.next.losses
+		ix.Losses, ix.Origin = e.next.losses, e.next.OriginAfter(t.ID, old)
+		ix.KeepsDuplicates = false
 		t.Indexes[i] = &ix
 	}
 	t.Primary().ReadableAt = since
@@ -206,7 +212,8 @@ func (e *Edit) Put(t *Table) {
 		invariant.Violated("table %q has id %d, which the catalog may give out again", t.Name, t.ID)
 	}
 	if e.next.IsPrivate() {
-		e.touchNewEnums(t)
+		e.touchNew(t, (*Table).Enums)
+		e.touchNew(t, (*Table).RoutineUses)
 		e.next.keepSequenceNames(t)
 	}
 	e.next.put(t)
@@ -214,9 +221,10 @@ func (e *Edit) Put(t *Table) {
 	e.Touch(t.ID)
 }
 
-func (e *Edit) touchNewEnums(t *Table) {
-	before := e.next.tables[t.ID].Enums()
-	for _, id := range t.Enums() {
+// touchNew touches the objects of some kind that t comes to use.
+func (e *Edit) touchNew(t *Table, uses func(*Table) []TableID) {
+	before := uses(e.next.tables[t.ID])
+	for _, id := range uses(t) {
 		if !slices.Contains(before, id) {
 			e.Touch(id)
 		}

@@ -31,7 +31,7 @@ func (e *Enum) Definition() string {
 }
 
 // Enum returns the enum of that name, or nil.
-func (s *Schema) Enum(name string) *datum.EnumType {
+func (s *Schema) Enum(name Name) *datum.EnumType {
 	if t := s.Object(name); t != nil {
 		return s.enums[uint32(t.ID)]
 	}
@@ -59,12 +59,21 @@ func (s *Schema) Link(t datum.Type) datum.Type {
 
 // putEnum makes every object use a new version of an enum. That changes nothing that is stored.
 func (s *Schema) putEnum(t *Table) {
-	s.enums[uint32(t.ID)] = &datum.EnumType{ID: uint32(t.ID), Name: expr.QuoteIdentifier(t.Name), Values: t.Enum.Values}
+	s.enums[uint32(t.ID)] = &datum.EnumType{ID: uint32(t.ID), Name: s.Spelled(t.FullName()), Values: t.Enum.Values}
 	for id, user := range s.tables {
 		if linked := s.withEnums(user); linked != user {
 			size := s.sizes[id]
 			s.put(linked)
 			s.sizes[id] = size
+		}
+	}
+}
+
+// respellEnums gives the enums of a namespace its present name.
+func (s *Schema) respellEnums(namespace *Table) {
+	for id := range s.enums {
+		if t := s.tables[TableID(id)]; t.Namespace == namespace.Inside() && s.enums[id].Name != s.Spelled(t.FullName()) {
+			s.putEnum(t)
 		}
 	}
 }

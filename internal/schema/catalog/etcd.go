@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 )
 
@@ -23,7 +24,7 @@ const (
 	headKey     = prefix + "head"
 	tablePrefix = prefix + "tables/"
 	dropPrefix  = prefix + "drops/"
-	rolePrefix  = prefix + "roles/" // since wire.V3
+	rolePrefix  = prefix + "roles/"
 )
 
 type head struct {
@@ -31,9 +32,10 @@ type head struct {
 	NextID   uint32
 	LastDrop base.Timestamp `json:",omitempty"`
 
-	Reservations []Reservation `json:",omitempty"` // since wire.V3
-	Setvals      uint64        `json:",omitzero"`  // since wire.V3
-	Losses       uint64        `json:",omitzero"`  // since wire.V3
+	Reservations []Reservation `json:",omitempty"`
+	Setvals      uint64        `json:",omitzero"`
+	Losses       uint64        `json:",omitzero"`
+	Revision     wire.Version  `json:",omitzero"` // since wire.V6
 }
 
 func tableKey(id TableID) string { return tablePrefix + fmt.Sprint(id) }
@@ -49,7 +51,7 @@ func IsCurrent(version uint64) clientv3.Cmp {
 // Ops returns the writes that publish the edit. They belong in one transaction
 // that checks IsCurrent for the version before.
 func (e *Edit) Ops() ([]clientv3.Op, error) {
-	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop, e.next.reservations, e.next.setvals, e.next.losses})
+	value, err := json.Marshal(head{e.next.Version, e.next.nextID, e.next.lastDrop, e.next.reservations, e.next.setvals, e.next.losses, e.next.revision})
 	if err != nil {
 		return nil, err
 	}
@@ -57,11 +59,11 @@ func (e *Edit) Ops() ([]clientv3.Op, error) {
 	if e.setval != nil {
 		ops = append(ops, e.setval.write())
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(e.drops))) {
+	for _, name := range slices.Compact(slices.SortedFunc(slices.Values(e.drops), Name.Compare)) {
 		if at, ok := e.next.drops[name]; ok {
-			ops = append(ops, clientv3.OpPut(dropPrefix+name, fmt.Sprint(int64(at))))
+			ops = append(ops, clientv3.OpPut(dropPrefix+name.key(), fmt.Sprint(int64(at))))
 		} else {
-			ops = append(ops, clientv3.OpDelete(dropPrefix+name))
+			ops = append(ops, clientv3.OpDelete(dropPrefix+name.key()))
 		}
 	}
 	for _, name := range e.roles {
@@ -74,7 +76,7 @@ func (e *Edit) Ops() ([]clientv3.Op, error) {
 	}
 	for _, id := range e.changed {
 		key, t := tableKey(id), e.next.tables[id]
-		if t == nil {
+		if t == nil && id != PublicRecord { // which exists unless it is stored as null
 			ops = append(ops, clientv3.OpDelete(key))
 			continue
 		}
@@ -103,7 +105,11 @@ func Commit(ctx context.Context, etcd clientv3.KV, e *Edit) error {
 
 // apply makes one change from etcd to a schema that nobody has seen yet.
 func (s *Schema) apply(change control.Change) error {
-	dropped, isDrop := strings.CutPrefix(change.Key, dropPrefix)
+	var dropped Name
+	key, isDrop := strings.CutPrefix(change.Key, dropPrefix)
+	if err := dropped.UnmarshalText([]byte(key)); err != nil {
+		return err
+	}
 	role, isRole := strings.CutPrefix(change.Key, rolePrefix)
 	switch {
 	case isRole && change.Deleted:
@@ -123,9 +129,9 @@ func (s *Schema) apply(change control.Change) error {
 		var h head
 		err := json.Unmarshal(change.Value, &h)
 		s.Version, s.nextID, s.lastDrop, s.reservations = h.Version, h.NextID, h.LastDrop, h.Reservations
-		s.setvals, s.losses = h.Setvals, h.Losses
+		s.setvals, s.losses, s.revision = h.Setvals, h.Losses, h.Revision
 		return err
-	case change.Deleted:
+	case change.Deleted, string(change.Value) == "null":
 		id, err := strconv.ParseUint(strings.TrimPrefix(change.Key, tablePrefix), 10, 32)
 		s.remove(TableID(id))
 		return err

@@ -12,8 +12,10 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/controltest"
+	"ledgerline/internal/net/transport/transporttest"
 )
 
 // One follower only watches and one only refreshes, skipping versions. Both
@@ -52,20 +54,26 @@ func TestFollowersLoadOnlyWhatChanged(t *testing.T) {
 			if !reflect.DeepEqual(f.Schema(), schema) {
 				t.Fatalf("follower %d has\n%+v, want\n%+v", i, f.Schema(), schema)
 			}
-			steady[i] = f.Schema().Table("steady")
+			steady[i] = f.Schema().Table(InPublic("steady"))
 		}
 		return steady
 	}
 
 	publish(func(e *Edit) { e.AddTable(orders(t, "steady", nil)) })
 	publish(func(e *Edit) { e.AddTable(orders(t, "a", nil)); e.AddTable(orders(t, "b", nil)) })
-	publish(func(e *Edit) { e.AddIndex(schema.Table("b").ID, &Index{Name: "i", Keys: keys(1)}, DeleteOnly) })
+	publish(func(e *Edit) {
+		e.AddIndex(schema.Table(InPublic("b")).ID, &Index{Name: "i", Keys: keys(1)}, DeleteOnly)
+	})
 	before := catchUp()
 	// The name i passes to a table that is loaded before the one that had it.
-	publish(func(e *Edit) { e.SetIndex(schema.Table("b").Indexes[1].ID, func(ix *Index) { ix.State = Absent }) })
-	publish(func(e *Edit) { e.AddIndex(schema.Table("a").ID, &Index{Name: "i", Keys: keys(2)}, DeleteOnly) })
+	publish(func(e *Edit) {
+		e.SetIndex(schema.Table(InPublic("b")).Indexes[1].ID, func(ix *Index) { ix.State = Absent })
+	})
+	publish(func(e *Edit) {
+		e.AddIndex(schema.Table(InPublic("a")).ID, &Index{Name: "i", Keys: keys(2)}, DeleteOnly)
+	})
 	catchUp()
-	publish(func(e *Edit) { e.RemoveTable(schema.Table("b").ID, 7) })
+	publish(func(e *Edit) { e.RemoveTable(schema.Table(InPublic("b")).ID, 7) })
 	if after := catchUp(); after != before {
 		t.Error("an unchanged table was loaded again")
 	}
@@ -98,7 +106,7 @@ func TestSequenceValuesAreNeverRepeated(t *testing.T) {
 	var seen sync.Map
 	var drawing sync.WaitGroup
 	for range 4 {
-		node := NewSequences(plane)
+		node := NewSequences(plane, transporttest.NewNetwork(t).Start(1), clock.Local())
 		for range 2 {
 			drawing.Go(func() {
 				for range 1000 {
@@ -115,7 +123,7 @@ func TestSequenceValuesAreNeverRepeated(t *testing.T) {
 }
 
 func TestSequenceDoesNotWrapAround(t *testing.T) {
-	node := NewSequences(controltest.Start(t).Join(control.Config{}))
+	node := NewSequences(controltest.Start(t).Join(control.Config{}), transporttest.NewNetwork(t).Start(1), clock.Local())
 	sequence := &Sequence{ID: 1, Start: math.MaxInt64 - 1, Increment: 1}
 	for _, want := range []int64{math.MaxInt64 - 1, math.MaxInt64} {
 		if got, err := node.Next(t.Context(), sequence); got != want || err != nil {

@@ -122,7 +122,7 @@ func (s *Schema) keepOnly(keys []control.Change) {
 		}
 	}
 	for id := range s.tables {
-		if !present[tableKey(id)] {
+		if builtIn := id < firstID; !builtIn && !present[tableKey(id)] {
 			s.remove(id)
 		}
 	}

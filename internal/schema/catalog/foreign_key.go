@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ const (
 var actionNames = map[Action]string{Restrict: "RESTRICT", Cascade: "CASCADE", SetNull: "SET NULL", SetDefault: "SET DEFAULT"}
 
 // A ForeignKey is a constraint of its child table, whose rows refer to those of a parent. It exists
-// since wire.V3. It names none of the parent's indexes, because TRUNCATE and REINDEX replace those.
+// since wire.V3.
 type ForeignKey struct {
 	ID            base.IndexID // from the same space, so that it can name a gate
 	Name          string
@@ -34,6 +35,9 @@ type ForeignKey struct {
 	Columns       []int
 	Parent        TableID
 	ParentColumns []int // one for each of Columns
+	// Index is the Lineage of the parent's index that the key was made on, or 0 if that was before wire.V6.
+	// It decides only which index takes the key along when it is dropped.
+	Index base.IndexID `json:",omitzero"`
 
 	OnDelete, OnUpdate Action
 	// Cleared lists the Columns that ON DELETE SET NULL or SET DEFAULT assigns, unless it assigns all.
@@ -49,10 +53,10 @@ type ForeignKey struct {
 }
 
 // Definition returns the constraint as ADD CONSTRAINT takes it, after its name. t is its child table.
-// qualifier goes before the parent's name.
-func (fk *ForeignKey) Definition(t, parent *Table, qualifier string) string {
-	text := fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s%s(%s)",
-		t.quotedColumns(fk.Columns), qualifier, expr.QuoteIdentifier(parent.Name), parent.quotedColumns(fk.ParentColumns))
+// The caller spells the parent's name.
+func (fk *ForeignKey) Definition(t, parent *Table, parentName string) string {
+	text := fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s(%s)",
+		t.quotedColumns(fk.Columns), parentName, parent.quotedColumns(fk.ParentColumns))
 	for _, clause := range []struct {
 		applies bool
 		text    string
@@ -93,7 +97,7 @@ func (t *Table) ForeignKey(id base.IndexID) *ForeignKey {
 // IsKeyOn reports whether the index is unique on exactly some columns, in any order, so that a
 // foreign key can refer to them.
 func (ix *Index) IsKeyOn(slots []int) bool {
-	return ix.Unique && ix.Predicate == nil && len(ix.Keys) == len(slots) && !slices.ContainsFunc(slots, func(slot int) bool {
+	return ix.Unique && !ix.Deferrable && !ix.Exclusion && ix.Predicate == nil && len(ix.Keys) == len(slots) && !slices.ContainsFunc(slots, func(slot int) bool {
 		return !slices.ContainsFunc(ix.Keys, func(k Key) bool { own, plain := k.Column(); return plain && own == slot })
 	})
 }
@@ -108,10 +112,41 @@ func (t *Table) KeyOn(slots []int) *Index {
 	return nil
 }
 
-// Uses reports whether the key looks its values up in one of its parent's indexes.
-func (fk *ForeignKey) Uses(parent *Table, ix *Index) bool {
-	used := parent.KeyOn(fk.ParentColumns)
-	return used != nil && used.ID == ix.ID
+// Lineage identifies an index to the foreign keys that were made on it, however often it is built again.
+func (ix *Index) Lineage() base.IndexID { return cmp.Or(ix.Origin, ix.ID) }
+
+// OriginAfter returns the Origin for an index that takes the place of one of a table's.
+func (s *Schema) OriginAfter(parent TableID, old *Index) base.IndexID {
+	if slices.ContainsFunc(s.Dependents(parent), func(r Reference) bool { return r.Index == old.Lineage() }) {
+		return old.Lineage()
+	}
+	return old.Origin
+}
+
+// KeysOn returns the indexes that a foreign key on some columns could be made on. The first is the oldest.
+// Their ids do not tell that, since those of a transaction's indexes come from another counter.
+func (t *Table) KeysOn(slots []int) []*Index {
+	keys := slices.DeleteFunc(slices.Clone(t.Indexes), func(ix *Index) bool {
+		return !ix.State.Reads() || ix.Hidden || ix.Replaces != 0 || !ix.IsKeyOn(slots)
+	})
+	if at := slices.IndexFunc(keys, func(ix *Index) bool { return ix.PrecedesPrimary }); at > 0 {
+		keys[0], keys[at] = keys[at], keys[0]
+	}
+	return keys
+}
+
+// MadeOn returns the parent's index that the key was made on or, if that is not known, all that it may have been.
+func (fk *ForeignKey) MadeOn(parent *Table) []*Index {
+	keys := parent.KeysOn(fk.ParentColumns)
+	if at := slices.IndexFunc(keys, func(ix *Index) bool { return ix.Lineage() == fk.Index }); at >= 0 {
+		return keys[at : at+1]
+	}
+	return keys
+}
+
+// DependsOn reports whether the key cannot outlive one of its parent's indexes.
+func (fk *ForeignKey) DependsOn(parent *Table, ix *Index) bool {
+	return ix.IsKeyOn(fk.ParentColumns) && !slices.ContainsFunc(fk.MadeOn(parent), func(other *Index) bool { return other.Lineage() != ix.Lineage() })
 }
 
 // RemoveForeignKey removes one of t's foreign keys. t must be a Clone.

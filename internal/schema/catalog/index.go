@@ -1,21 +1,24 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
+	"ledgerline/internal/value/inverted"
 )
 
 // maxIndexColumns is PostgreSQL's limit, keys and INCLUDE together.
 const maxIndexColumns = 32
 
-// An Index is an ordered set of entries, at most one for each row of its table.
+// An Index is an ordered set of entries, at most one for each row of its table unless it is Inverted.
 type Index struct {
 	ID         base.IndexID
 	Name       string
@@ -29,10 +32,12 @@ type Index struct {
 	Local      bool       `json:",omitempty"` // instead, an entry lives on its row's shard
 	Invisible  bool       `json:",omitempty"` // maintained, but not chosen by the planner
 
+	UniqueOptions
+
 	Comment           string `json:",omitzero"`
 	ConstraintComment string `json:",omitzero"`
 
-	// BucketWidth, unless it is 0, routes by ranges of so many values of the first key instead (range_routing.go). It is set only since wire.V3.
+	// BucketWidth, unless it is 0, routes by ranges of so many values of the first key instead (range_routing.go).
 	BucketWidth int64 `json:",omitzero"`
 
 	// Heavy lists the exceptions to Routing, in the order of their hashes. Like
@@ -50,10 +55,27 @@ type Index struct {
 	// Losses is what Schema.Losses was when the index got its id (loss.go).
 	Losses uint64 `json:",omitzero"`
 	// NewRegexps says that no node of version 2 has derived entries for an index that would otherwise be
-	// Outdated. It is set only since wire.V3. A node that drops it only takes the index out of use.
+	// outdated (invalid.go).
 	NewRegexps bool `json:",omitzero"`
+	// KeepsDuplicates says that a unique index was rebuilt without a search for duplicates, since one had found
+	// some. Once it is published it refuses new ones. It is set only since wire.V6.
+	KeepsDuplicates bool `json:",omitzero"`
+	// Machine is the expr.Machine of every node that has derived entries for a unique index that is
+	// MachineDependent, or 0 if that is not known. It is set only since wire.V6.
+	Machine uint64 `json:",omitzero"`
+	// An index that is rebuilt for a later Schema.Revision waits beside the one that it Replaces, and writes maintain both.
+	// So one version can change the functions and any number of indexes. The new one has that revision as its SinceRevision
+	// until the swap, and once it is readable the old one has it as its UntilRevision. They are set only since wire.V6.
+	SinceRevision wire.Version `json:",omitzero"`
+	UntilRevision wire.Version `json:",omitzero"`
 
-	// These are set only since wire.V3, and only jobs read them.
+	// Origin is the id that a foreign key knows the index by, if REINDEX, TRUNCATE or a rewrite has given it another since.
+	Origin base.IndexID `json:",omitzero"`
+	// PrecedesPrimary says that a unique index is older than a primary key on the same columns. Otherwise a table
+	// lists its indexes by age. It needs no format version: only a node of wire.V6 records the index of a foreign key.
+	PrecedesPrimary bool `json:",omitzero"`
+
+	// Only jobs read these.
 	RoutedBy Chooser      `json:",omitzero"`
 	Replaces base.IndexID `json:",omitzero"` // during a REINDEX, the index whose place this one is to take
 
@@ -61,9 +83,28 @@ type Index struct {
 	// it, or it is ForTarget: one of the table's Alteration, whose entries come from converted rows.
 	Hidden    bool `json:",omitzero"`
 	ForTarget bool `json:",omitzero"`
+	// Loaded says, since wire.V6, that it only stands for the id of an index which a block fills by itself.
+	Loaded bool `json:",omitzero"`
 	// Asserts are constraints that are validated by building the index: a row that violates one
 	// has no entry, as if its key were too long.
 	Asserts []Check `json:",omitempty"`
+}
+
+// UniqueOptions vary what a unique index refuses, and when. They are set only since wire.V6, and never for a primary index.
+type UniqueOptions struct {
+	NullsNotDistinct bool `json:",omitzero"`
+	// A commit checks every unique index. These let its statements leave that to it.
+	Deferrable        bool `json:",omitzero"`
+	InitiallyDeferred bool `json:",omitzero"`
+	// Exclusion says that it was written as EXCLUDE with =. That refuses the same rows, under another name. It is set only since wire.V6.
+	Exclusion bool `json:",omitzero"`
+}
+
+func (o UniqueOptions) nullsClause() string {
+	if o.NullsNotDistinct {
+		return " NULLS NOT DISTINCT"
+	}
+	return ""
 }
 
 // A Chooser says who chose the routing of an index.
@@ -79,8 +120,8 @@ const (
 // Successor returns the definition of an index to replace ix. Its routing is left to be chosen afresh, unless the user chose it.
 func (ix *Index) Successor(s *Schema) *Index {
 	next := &Index{
-		Name: chooseName(ix.Name, "ccnew", s.Has), Keys: ix.Keys, Include: ix.Include, Predicate: ix.Predicate,
-		Unique: ix.Unique, Invisible: ix.Invisible, Replaces: ix.ID,
+		Name: chooseName(ix.Name, "", "ccnew", func(name string) bool { return s.Has(cmp.Or(s.byIndex[ix.ID], new(Table)).Sibling(name)) }), Keys: ix.Keys, Include: ix.Include, Predicate: ix.Predicate,
+		Unique: ix.Unique, UniqueOptions: ix.UniqueOptions, Invisible: ix.Invisible, PrecedesPrimary: ix.PrecedesPrimary, Replaces: ix.ID,
 	}
 	if ix.RoutedBy == ByUser || ix.RoutedBy == UnknownChooser && (ix.Local || !slices.Equal(ix.Routing, []int{0})) {
 		next.Routing, next.Local = ix.Routing, ix.Local
@@ -91,13 +132,42 @@ func (ix *Index) Successor(s *Schema) *Index {
 	return next
 }
 
+// CheckReindex returns the error for which an index cannot be rebuilt, if any.
+func (s *Schema) CheckReindex(index Name) error {
+	t, ix := s.Index(index)
+	switch {
+	case ix == nil && s.Has(index):
+		return pgerr.New(pgerr.WrongObjectType, "%q is not an index", index)
+	case ix == nil:
+		return pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", index)
+	case ix.Primary:
+		return pgerr.Unsupported("REINDEX of the index that holds a table's rows")
+	case !ix.State.Reads():
+		return InUse("cannot reindex %q because it is being built or dropped", ix.Name)
+	}
+	return t.CheckNotReindexed(ix)
+}
+
+// CheckNotReindexed refuses a change to either index of a REINDEX, until the new one has taken the old one's place.
+func (t *Table) CheckNotReindexed(ix *Index) error {
+	if ix.IsPaired() {
+		return errPaired(ix)
+	}
+	if ix.Replaces != 0 || slices.ContainsFunc(t.Indexes, func(other *Index) bool { return other.Replaces == ix.ID }) {
+		return InUse("index %q is being rebuilt", ix.Name)
+	}
+	return nil
+}
+
 // A Key is one column or expression of an index, with its order.
 type Key struct {
 	Expr  *expr.Expr
 	Order datum.Order
 	// Class is one of PostgreSQL's operator classes for LIKE, or "". It is only for showing the index as it was
-	// defined: text sorts by bytes, so every index serves LIKE. A node before wire.V3 may drop it.
+	// defined: text sorts by bytes, so every index serves LIKE.
 	Class string `json:",omitzero"`
+	// Tokens is the operator class of a key of an inverted index. It is set only since wire.V6.
+	Tokens inverted.Class `json:",omitzero"`
 }
 
 // Column returns the position of the key's column, if it is a plain column.
@@ -148,11 +218,14 @@ func (ix *Index) Validate() error {
 	if ix.Predicate != nil && ix.Predicate.Volatility() != expr.Immutable {
 		return pgerr.New(pgerr.InvalidObjectDefinition, "functions in index predicate must be marked IMMUTABLE")
 	}
+	if fault.On("catalog.any-function") {
+		return nil
+	}
 	return ix.CheckReproducible()
 }
 
 // CheckReproducible fails if nodes could derive different entries from one row. Only an
-// index that an earlier release has made can fail it, once it exists.
+// index of format version 2 can fail it, once it exists.
 func (ix *Index) CheckReproducible() error {
 	for _, key := range ix.Keys {
 		if err := key.Expr.CheckReproducible(); err != nil {
@@ -162,71 +235,59 @@ func (ix *Index) CheckReproducible() error {
 	return ix.Predicate.CheckReproducible()
 }
 
-// Outdated reports whether the index may hold what format version 2 made of a regular expression.
-// Then it is maintained but not read, until REINDEX. No index of format version 2 says who routed it.
-func (ix *Index) Outdated() bool {
-	differs := func(e *expr.Expr) bool { return e.DifferedInVersion2() }
-	return !ix.NewRegexps && ix.RoutedBy == UnknownChooser && (differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) }))
-}
-
-// MatchesRows reports whether the index's entries are those that this node would derive. Otherwise it must not be read.
-func (ix *Index) MatchesRows() bool { return ix.CheckReproducible() == nil && !ix.Outdated() }
-
-// MarkCurrent is for an index whose entries are all still to be derived.
-func (ix *Index) MarkCurrent() { ix.NewRegexps = ix.NewRegexps || ix.Outdated() }
-
-// Revise gives an index without entries the functions of a cluster version (expr.Expr.Revised).
-func (ix *Index) Revise(version wire.Version) {
-	ix.Keys, ix.Predicate = slices.Clone(ix.Keys), ix.Predicate.Revised(version)
-	for i := range ix.Keys {
-		ix.Keys[i].Expr = ix.Keys[i].Expr.Revised(version)
-	}
-}
-
-// RevisedBetween reports whether a later cluster version corrects values of the index that an earlier one does not.
-func (ix *Index) RevisedBetween(earlier, later wire.Version) bool {
-	differs := func(e *expr.Expr) bool { return !e.Revised(earlier).Equal(e.Revised(later)) }
-	return differs(ix.Predicate) || slices.ContainsFunc(ix.Keys, func(k Key) bool { return differs(k.Expr) })
-}
-
 // Definition returns the index as pg_indexes shows it.
-func (ix *Index) Definition(t *Table) string {
-	return ix.definition("public."+expr.QuoteIdentifier(t.Name), ix.keysDefinition(t), t.print)
+func (ix *Index) Definition(s *Schema, t *Table) string {
+	return ix.definition(s.Qualified(t.FullName()), ix.ColumnsDefinition(t, t.print)+ix.nullsClause()+ix.routingClause(t), t.print)
+}
+
+// ShortDefinition is what follows the table's name in a CREATE INDEX, without the routing.
+func (ix *Index) ShortDefinition(t *Table) string {
+	text := ix.ColumnsDefinition(t, t.print)
+	if ix.Inverted() {
+		text = "USING " + ix.Method() + " " + text
+	}
+	if ix.Predicate != nil {
+		text += " WHERE " + t.print(ix.Predicate)
+	}
+	return text
 }
 
 // StandardDefinition is Definition without the options that PostgreSQL lacks. The caller names the table, and prints the expressions.
-func (ix *Index) StandardDefinition(t *Table, tableName string, print func(*expr.Expr) string) string {
-	return ix.definition(tableName, ix.ColumnsDefinition(t, print), print)
+// The qualifier goes before an extension's operator class.
+func (ix *Index) StandardDefinition(t *Table, tableName, qualifier string, print func(*expr.Expr) string) string {
+	return ix.definition(tableName, ix.columnsDefinition(t, qualifier, print)+ix.nullsClause(), print)
 }
 
 func (t *Table) print(e *expr.Expr) string { return e.SQL(t.ColumnName) }
 
 func (ix *Index) definition(table, keys string, print func(*expr.Expr) string) string {
 	unique := ""
-	if ix.Unique {
+	if ix.Unique && !ix.Exclusion {
 		unique = "UNIQUE "
 	}
-	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING btree %s", unique, expr.QuoteIdentifier(ix.Name), table, keys)
+	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s %s", unique, expr.QuoteIdentifier(ix.Name), table, ix.Method(), keys)
 	if ix.Predicate != nil {
 		text += " WHERE " + print(ix.Predicate)
 	}
 	return text
 }
 
-// keysDefinition returns the part of a definition that an index shares with a constraint.
-func (ix *Index) keysDefinition(t *Table) string {
-	text := ix.ColumnsDefinition(t, t.print)
-	if ix.Local || ix.Ranged() || len(ix.Routing) != 1 || ix.Routing[0] != 0 {
-		text += " WITH (route_by='" + strings.ReplaceAll(ix.routedBy(t), "'", "''") + "')"
+func (ix *Index) routingClause(t *Table) string {
+	if !ix.Inverted() && (ix.Local || ix.Ranged() || len(ix.Routing) != 1 || ix.Routing[0] != 0) {
+		return " WITH (route_by='" + strings.ReplaceAll(ix.routedBy(t), "'", "''") + "')"
 	}
-	return text
+	return ""
 }
 
 // ColumnsDefinition returns the lists of an index's keys and included columns.
 func (ix *Index) ColumnsDefinition(t *Table, print func(*expr.Expr) string) string {
+	return ix.columnsDefinition(t, "", print)
+}
+
+func (ix *Index) columnsDefinition(t *Table, qualifier string, print func(*expr.Expr) string) string {
 	keys := make([]string, len(ix.Keys))
 	for i, key := range ix.Keys {
-		keys[i] = key.definition(print)
+		keys[i] = key.definition(qualifier, print)
 	}
 	text := "(" + strings.Join(keys, ", ") + ")"
 	if len(ix.Include) > 0 {
@@ -248,10 +309,15 @@ func (k Key) Element(print func(*expr.Expr) string) string {
 	return "(" + print(k.Expr) + ")"
 }
 
-func (k Key) definition(print func(*expr.Expr) string) string {
+func (k Key) definition(qualifier string, print func(*expr.Expr) string) string {
 	text := k.Element(print)
 	if k.Class != "" {
 		text += " " + k.Class
+	} else if !k.Tokens.IsDefault() {
+		if k.Tokens.Extension() == "" {
+			qualifier = ""
+		}
+		text += " " + qualifier + k.Tokens.Name(k.Expr.Type)
 	}
 	switch k.Order {
 	case datum.Order{Desc: true, NullsFirst: true}:

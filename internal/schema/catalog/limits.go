@@ -46,7 +46,7 @@ func (s *Schema) checkTotals() error {
 		total += size
 	}
 	switch {
-	case len(s.tables) > maxTables:
+	case len(s.tables) > maxTables+builtInScopes:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a cluster can have at most %d tables", maxTables)
 	case len(s.byIndex) > maxIndexes:
 		return pgerr.New(pgerr.ProgramLimitExceeded, "a cluster can have at most %d indexes, counting one for each table's rows", maxIndexes)

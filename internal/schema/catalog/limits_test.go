@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/tier"
 )
 
 func TestTheCatalogHasLimits(t *testing.T) {
@@ -38,7 +39,7 @@ func TestTheCatalogHasLimits(t *testing.T) {
 		add := func(name string) func(*Edit) TableID {
 			return func(e *Edit) TableID { return e.AddTable(c.table(name)).ID }
 		}
-		if err := e.Schema().CheckLimits(add("last")); err != nil || e.Schema().Has("last") {
+		if err := e.Schema().CheckLimits(add("last")); err != nil || e.Schema().Has(InPublic("last")) {
 			t.Errorf("the last table that fits: %v", err)
 		}
 		add("last")(e)
@@ -51,6 +52,7 @@ func TestTheCatalogHasLimits(t *testing.T) {
 // The names that the catalog chooses for indexes are part of the definition, and
 // JSON can take six bytes for a character.
 func TestATablesLimitCountsTheNamesThatItWillBeGiven(t *testing.T) {
+	tier.Long(t)
 	var constraints []*Index
 	for range 1500 {
 		constraints = append(constraints, &Index{Keys: keys(1)})

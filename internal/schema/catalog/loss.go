@@ -1,7 +1,5 @@
 package catalog
 
-import "ledgerline/internal/base/pgerr"
-
 // A shard can go on without writes that it had acknowledged, mostly on an operator's word. Those may be a build's
 // entries, or one half of a commit whose rows and entries are on different shards. So the catalog counts
 // such losses, and a secondary index that is older than the last one is suspect until it is rebuilt.
@@ -12,8 +10,7 @@ func (e *Edit) NoteLoss() { e.next.losses, e.head = e.next.losses+1, true }
 // Losses returns how often a loss has been noted.
 func (s *Schema) Losses() uint64 { return s.losses }
 
-// Suspect reports whether an index may not match its table. Writes maintain such an index, but
-// statements do not read it, and it cannot tell that a value is unique.
+// Suspect reports whether an index is invalid for LostWrites.
 func (s *Schema) Suspect(ix *Index) bool { return !ix.Primary && s.Predates(ix) }
 
 // Predates reports whether a loss has been noted since an index, even a primary one, got its id.
@@ -29,7 +26,4 @@ func (s *Schema) Reported(fk ForeignKey) *ForeignKey {
 }
 
 // ErrSuspect is the error of a statement that cannot do without a suspect index.
-func ErrSuspect(ix *Index) error {
-	return pgerr.New(pgerr.IndexCorrupted, "index %q may not match its table, because a shard has lost writes", ix.Name).
-		WithHint("Rebuild it with REINDEX.")
-}
+func ErrSuspect(ix *Index) error { return LostWrites.Err(ix) }

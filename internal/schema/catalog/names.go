@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,17 +14,45 @@ import (
 // could not be typed.
 const maxNameBytes = 63
 
-// chooseName names an object as PostgreSQL does: stem_label, with a number
-// after the label if that is taken.
-func chooseName(stem, label string, taken func(string) bool) string {
+// chooseName names an object as PostgreSQL does: table_columns_label, with a number after the label if
+// that is taken. The longer of the first two parts is cut until the name fits. columns may be empty.
+func chooseName(table, columns, label string, taken func(string) bool) string {
+	if columns != "" {
+		columns = "_" + columns
+	}
 	suffix := "_" + label
 	for n := 1; ; n++ {
-		name := strings.ToValidUTF8(stem[:min(len(stem), maxNameBytes-len(suffix))], "") + suffix
+		first, second := len(table), len(columns)
+		for first+second+len(suffix) > maxNameBytes {
+			if first >= second {
+				first--
+			} else {
+				second--
+			}
+		}
+		name := strings.ToValidUTF8(table[:first], "") + strings.ToValidUTF8(columns[:second], "") + suffix
 		if !taken(name) {
 			return name
 		}
 		suffix = "_" + label + strconv.Itoa(n)
 	}
+}
+
+// constraintNames returns the names of the constraints without an index, of the other tables in a table's namespace. PostgreSQL chooses none of them again.
+func (s *Schema) constraintNames(of *Table) map[string]bool {
+	names := map[string]bool{}
+	for id, t := range s.tables {
+		if id == of.ID || t.Namespace != of.Namespace {
+			continue
+		}
+		for i := 0; i < len(t.Checks); i++ {
+			names[t.Checks[i].Name] = true
+		}
+		for i := 0; i < len(t.ForeignKeys); i++ {
+			names[t.ForeignKeys[i].Name] = true
+		}
+	}
+	return names
 }
 
 // NameIndexes names those of t's indexes that have no name. t must be a Clone.
@@ -40,47 +69,72 @@ func (s *Schema) NameIndexes(t *Table) {
 // chooseIndexName takes t's names from t, which may be newer than the table that s has.
 func (s *Schema) chooseIndexName(t *Table, ix *Index) string {
 	own := t.Names()
-	taken := func(name string) bool {
+	taken := func(local string) bool {
+		name := t.Sibling(local)
 		holder := s.byName[name]
-		return holder != nil && holder.ID != t.ID || slices.Contains(own, name) || s.Reserved(nil, []string{name})
+		return holder != nil && holder.ID != t.ID || slices.Contains(own, name) || s.Reserved(nil, []Name{name})
 	}
 	switch {
 	case ix.Primary && ix.Constraint:
-		return chooseName(t.Name, "pkey", taken)
+		return chooseName(t.Name, "", "pkey", taken)
 	case ix.Primary:
-		return chooseName(t.Name, "rows", taken)
-	}
-	parts := []string{t.Name}
-	for _, key := range ix.Keys {
-		parts = append(parts, key.Label(t))
-	}
-	for _, position := range ix.Include {
-		parts = append(parts, t.ColumnName(position))
+		return chooseName(t.Name, "", "rows", taken)
 	}
 	label := "idx"
-	if ix.Constraint {
+	if ix.Exclusion {
+		label = "excl"
+	} else if ix.Constraint {
 		label = "key"
 	}
-	return chooseName(strings.Join(parts, "_"), label, taken)
+	return chooseName(t.Name, strings.Join(ix.ColumnNames(t), "_"), label, taken)
 }
 
-// Label returns the name that PostgreSQL gives the key's column in the index.
-func (k Key) Label(t *Table) string {
-	if position, ok := k.Column(); ok {
-		return t.ColumnName(position)
+// ColumnNames returns the names that PostgreSQL gives the index's keys and included columns. One that repeats gets a number.
+func (ix *Index) ColumnNames(t *Table) (names []string) {
+	add := func(label string) {
+		name := label
+		for n := 1; slices.Contains(names, name); n++ {
+			number := strconv.Itoa(n)
+			name = strings.ToValidUTF8(label[:min(len(label), maxNameBytes-len(number))], "") + number
+		}
+		names = append(names, name)
 	}
-	if k.Expr.Op == expr.Call && expr.QuoteIdentifier(k.Expr.Func.Name) == k.Expr.Func.Name {
-		return k.Expr.Func.Name
+	for _, key := range ix.Keys {
+		add(cmp.Or(labelOf(t, key.Expr), "expr"))
 	}
-	return "expr"
+	for _, position := range ix.Include {
+		add(t.ColumnName(position))
+	}
+	return names
+}
+
+// labelOf returns the name that an expression would have in a select list, or "".
+func labelOf(t *Table, e *expr.Expr) string {
+	switch e.Op {
+	case expr.Column:
+		return t.ColumnName(e.Index)
+	case expr.Cast:
+		return cmp.Or(labelOf(t, e.Args[0]), e.Type.Kind.String())
+	case expr.Array:
+		return "array"
+	case expr.Coalesce:
+		return "coalesce"
+	case expr.Case, expr.Switch:
+		return cmp.Or(labelOf(t, e.Args[len(e.Args)-1]), "case")
+	case expr.Call:
+		if name := e.Func.Name; name[0] >= 'a' && name[0] <= 'z' {
+			return name
+		}
+	}
+	return ""
 }
 
 // CheckFree returns an error if one of the names is in use, or is given twice.
 // An empty name stands for one that is yet to be chosen.
-func (s *Schema) CheckFree(names ...string) error {
-	given := map[string]bool{}
+func (s *Schema) CheckFree(names ...Name) error {
+	given := map[Name]bool{}
 	for _, name := range names {
-		if name != "" && (s.Has(name) || given[name]) {
+		if name.Local != "" && (s.Has(name) || given[name]) {
 			return pgerr.New(pgerr.DuplicateTable, "relation %q already exists", name)
 		}
 		given[name] = true
@@ -89,7 +143,7 @@ func (s *Schema) CheckFree(names ...string) error {
 }
 
 // BeingAltered returns the table that a name belongs to, if that has an Alteration.
-func (s *Schema) BeingAltered(name string) *Table {
+func (s *Schema) BeingAltered(name Name) *Table {
 	if s.Has(name) && s.byName[name].Alteration != nil {
 		return s.byName[name]
 	}
@@ -97,7 +151,7 @@ func (s *Schema) BeingAltered(name string) *Table {
 }
 
 // IsProvisional reports whether a name belongs to something that a job is still adding, or is dropping.
-func (s *Schema) IsProvisional(name string) bool {
+func (s *Schema) IsProvisional(name Name) bool {
 	if _, ix := s.Index(name); ix != nil {
 		return !ix.State.Reads()
 	}

@@ -18,8 +18,8 @@ import (
 )
 
 // A transaction's DDL edits a private schema: a copy of a published version that only this
-// transaction sees. Each statement makes a new one, so a savepoint keeps just a pointer. Nothing is
-// locked. The transaction fails with 40001 if an object that it has changed is changed by another
+// transaction sees. Each statement makes a new one, so a savepoint keeps just a pointer. Safety rests on
+// no lock: the transaction fails with 40001 if an object that it has changed is changed by another
 // first. At COMMIT the differences become Changes (change.go).
 
 // firstPrivateID is where the ids of a transaction's objects begin. Their rows are written before
@@ -64,9 +64,12 @@ const (
 	// Protected keeps the table's unique keys from being removed, until every node knows of a
 	// new foreign key that refers to them.
 	Protected
-	// MustBeUnchanged is Offline, and fails the commit if the table has been written since the transaction
-	// first read it. The transaction may have copied the values that it gives up.
-	MustBeUnchanged
+	// copied comes with Offline, and only from a gateway of format version 5, which takes no locks. See Table.CopiedAt.
+	copied
+	// These come with Offline and a new primary index, and are only for the catalog's history. A node of format version 5 ignores them.
+	// Emptied says that the index has none of the table's former rows, and Written that the transaction has also written the table.
+	Emptied
+	Written
 )
 
 // IsPrivate reports whether s is a transaction's own.
@@ -79,31 +82,6 @@ func (s *Schema) Published() *Schema { return cmp.Or(s.published, s) }
 func (s *Schema) Drafts(id TableID) bool {
 	_, touched := s.drafted[id] // any other differs at most in the version of an enum that it uses
 	return touched && s.tables[id] != s.published.tables[id]
-}
-
-// Altered returns the objects that a private schema Drafts, the tables to which it adds, drops or retypes a reference,
-// and those that refer to a column which it retypes.
-func (s *Schema) Altered() (ids []TableID) {
-	for id, needs := range s.drafted {
-		if s.Drafts(id) || needs&Protected != 0 {
-			ids = append(ids, id)
-		}
-		old, t := s.published.tables[id], cmp.Or(s.tables[id], new(Table))
-		retyped := func(slot int) bool {
-			return slot < len(t.Columns) && (t.Columns[slot].Type.Kind != old.Columns[slot].Type.Kind || t.Columns[slot].Type.Mod != old.Columns[slot].Type.Mod)
-		}
-		for _, fk := range cmp.Or(old, new(Table)).ForeignKeys {
-			if t.ForeignKey(fk.ID) == nil || slices.ContainsFunc(fk.Columns, retyped) {
-				ids = append(ids, fk.Parent)
-			}
-		}
-		for _, child := range s.published.children[id] {
-			if slices.ContainsFunc(s.published.tables[child].ForeignKeys, func(fk ForeignKey) bool { return fk.Parent == id && slices.ContainsFunc(fk.ParentColumns, retyped) }) {
-				ids = append(ids, child)
-			}
-		}
-	}
-	return ids
 }
 
 // BytesBeyond returns about how much memory a private schema keeps that an earlier one, which may be nil, does not.
@@ -151,7 +129,7 @@ func (s *Schema) TurnsBack(sequence *Sequence) bool {
 func (s *Schema) private() *Schema {
 	next := s.successor()
 	next.Version, next.Edition, next.published = s.Version, rand.Uint64()|1, s.Published()
-	next.drafted, next.roleChanges = map[TableID]Needs{}, s.roleChanges
+	next.drafted, next.roleChanges, next.stagings, next.skipped = map[TableID]Needs{}, s.roleChanges, s.stagings, s.skipped
 	maps.Copy(next.drafted, s.drafted)
 	return next
 }
@@ -167,12 +145,24 @@ func (e *Edit) Require(id TableID, needs Needs) {
 	e.next.drafted[id] |= needs
 }
 
+// MustBeEmpty reports whether the commit of a private schema has that need for a table.
+func (s *Schema) MustBeEmpty(id TableID) bool { return s.drafted[id]&MustBeEmpty != 0 }
+
 // Protect is Touch for the table that a new foreign key refers to.
 func (e *Edit) Protect(id TableID) { e.Require(id, Protected) }
 
 // ErrBusy says that another change to an object is about to end. The statement should run again
 // under the next version.
 var ErrBusy = errors.New("catalog: another schema change is under way")
+
+// A StagedError is ErrBusy, for a table that another block has staged in some version. That lasts as long as the block's client likes.
+type StagedError struct {
+	Table   TableID
+	Version uint64
+}
+
+func (StagedError) Error() string { return ErrBusy.Error() }
+func (StagedError) Unwrap() error { return ErrBusy }
 
 // maxRoleChanges bounds those of one transaction, which are made again whenever its schema is rebased.
 const maxRoleChanges = 1000
@@ -188,7 +178,7 @@ func (e *Edit) Finish() (*Schema, error) {
 	}
 	for _, id := range e.changed {
 		old, t := s.published.tables[id], s.tables[id]
-		if old != nil && (old != t || old.Alteration != nil) {
+		if old != nil && (old != t || old.Alteration != nil) && !s.holds(old) {
 			if err := s.published.CheckIdle(old); err != nil {
 				return nil, err
 			}
@@ -200,25 +190,34 @@ func (e *Edit) Finish() (*Schema, error) {
 			grew = true
 		}
 	}
+	if err := s.published.checkReliances(s); err != nil {
+		return nil, err
+	}
 	if grew {
 		return s, s.checkTotals()
 	}
 	return s, nil
 }
 
-// CheckIdle returns ErrBusy if a brief change to a table is under way. A build may take hours, so
+// CheckIdle returns ErrBusy if a brief change to a table is under way, or a block's. A build may take hours, so
 // for that it returns an error for the client.
 func (s *Schema) CheckIdle(t *Table) error {
+	if t.IsStaged() {
+		return StagedError{t.ID, s.Version}
+	}
 	if t.Alteration != nil {
 		return InUse("cannot change %q because an ALTER TABLE is under way on it", t.Name)
 	}
 	for _, ix := range t.Indexes {
+		if ix.IsPaired() {
+			return errPaired(ix)
+		}
 		// An index is Published once it has become readable, and stays so while it is dropped.
 		if !ix.Published || ix.Replaces != 0 {
 			return InUse("cannot change %q because index %q is being built on it", t.Name, ix.Name)
 		}
 	}
-	if t.Offline || t.IsRetiring() || s.Reserved([]TableID{t.ID}, nil) || slices.ContainsFunc(t.Indexes, func(ix *Index) bool { return !ix.State.Reads() }) {
+	if t.IsRetiring() || s.Reserved([]TableID{t.ID}, nil) || slices.ContainsFunc(t.Indexes, func(ix *Index) bool { return !ix.State.Reads() }) {
 		return ErrBusy
 	}
 	return nil
@@ -245,10 +244,10 @@ func (s *Schema) Rebase(published *Schema, job int64) (*Schema, error) {
 		return nil, err
 	}
 	next, ids := published.private(), slices.Sorted(maps.Keys(s.drafted))
-	next.drafted = s.drafted
+	next.drafted, next.stagings, next.skipped = s.drafted, s.stagings, s.skipped
 	next.release(job)
 	for _, id := range ids {
-		if old := s.published.tables[id]; !sameDefinition(old, published.tables[id]) {
+		if old := s.published.tables[id]; !sameDefinition(s.withoutStaging(old), s.withoutStaging(published.tables[id])) {
 			return nil, ErrConflict(cmp.Or(old, published.tables[id]).Name)
 		}
 		if s.Drafts(id) {
@@ -264,7 +263,7 @@ func (s *Schema) Rebase(published *Schema, job int64) (*Schema, error) {
 			next.sizes[id] = s.sizes[id]
 		}
 	}
-	return next, next.changeRoles(s.roleChanges)
+	return next, cmp.Or(next.checkScopes(ids), next.changeRoles(s.roleChanges))
 }
 
 func sameDefinition(a, b *Table) bool {

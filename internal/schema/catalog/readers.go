@@ -1,13 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"math"
 	"reflect"
 
 	"ledgerline/internal/base"
 )
 
-// Readers says since when each role has been allowed to read each relation, as far as one node has seen.
+// Readers says since when each role has had each privilege on each relation, as far as one node has seen.
 // The catalog keeps no such times, so a node notes when it moves to each version. It is immutable.
 type Readers struct {
 	schema  *Schema
@@ -17,7 +18,13 @@ type Readers struct {
 
 type readerTimes struct {
 	created base.Timestamp
-	granted map[TableID]base.Timestamp // SELECT
+	joined  map[RoleRef]base.Timestamp
+	granted map[privilegeOn]base.Timestamp
+}
+
+type privilegeOn struct {
+	relation  TableID
+	privilege Privileges // just one
 }
 
 type objectTimes struct {
@@ -42,13 +49,19 @@ func (r *Readers) Next(s *Schema, now base.Timestamp) (next *Readers, gained boo
 	for name, role := range s.roles {
 		old, times := r.schema.roles[name], r.roles[name]
 		if old != role {
-			same, granted := old != nil && old.ID == role.ID, map[TableID]base.Timestamp{}
+			same, granted := old != nil && old.ID == role.ID, map[privilegeOn]base.Timestamp{}
 			for id, held := range role.Grants {
-				if held&Select != 0 {
-					granted[id] = since(same, times.granted[id])
+				for privilege := Select; privilege <= held; privilege <<= 1 {
+					if key := (privilegeOn{id, privilege}); held&privilege != 0 {
+						granted[key] = since(same, times.granted[key])
+					}
 				}
 			}
-			times = readerTimes{since(same, times.created), granted}
+			joined := map[RoleRef]base.Timestamp{}
+			for _, group := range role.MemberOf {
+				joined[group] = since(same, times.joined[group])
+			}
+			times = readerTimes{since(same, times.created), joined, granted}
 		}
 		next.roles[name] = times
 	}
@@ -66,20 +79,29 @@ func (r *Readers) Next(s *Schema, now base.Timestamp) (next *Readers, gained boo
 	return next, gained
 }
 
-// Since returns a time from which a role that is no superuser has been allowed to read a relation
-// without a break. If it is not allowed to, that is the greatest timestamp.
-func (r *Readers) Since(role *Role, id TableID) base.Timestamp {
+// Since returns a time from which a role that is no superuser has had some privileges on a relation
+// without a break. If it lacks one, that is the greatest timestamp.
+func (r *Readers) Since(role *Role, id TableID, privileges Privileges) (since base.Timestamp) {
+	for privilege := Select; privilege <= privileges; privilege <<= 1 {
+		if privileges&privilege != 0 {
+			since = max(since, r.sinceOne(role, id, privilege))
+		}
+	}
+	return since
+}
+
+func (r *Readers) sinceOne(role *Role, id TableID, privilege Privileges) base.Timestamp {
 	since := base.Timestamp(math.MaxInt64)
 	t, current := r.schema.tables[id], r.schema.roles[role.Name]
 	if t == nil || current == nil || current.ID != role.ID {
 		return since
 	}
-	if t.Owner != 0 && t.Owner == role.ID {
-		since = r.objects[id].owned
-	}
-	for _, name := range []string{role.Name, Everyone} {
-		if granted, ok := r.roles[name].granted[id]; ok {
-			since = min(since, granted)
+	since = r.sinceOwn(&Role{Name: Everyone}, t, privilege)
+	var joined base.Timestamp // the last of the memberships so far, which is late enough for any way to the next group
+	for group := range r.schema.WithGroups(current) {
+		since = min(since, max(joined, r.sinceOwn(group, t, privilege)))
+		for _, at := range r.roles[group.Name].joined {
+			joined = max(joined, at)
 		}
 	}
 	if t.View != nil { // an earlier definition may have hidden more
@@ -90,4 +112,13 @@ func (r *Readers) Since(role *Role, id TableID) base.Timestamp {
 		}
 	}
 	return max(since, r.roles[role.Name].created)
+}
+
+// sinceOwn leaves out what a role has as a member of others.
+func (r *Readers) sinceOwn(role *Role, t *Table, privilege Privileges) base.Timestamp {
+	since := cmp.Or(r.roles[role.Name].granted[privilegeOn{t.ID, privilege}], math.MaxInt64)
+	if t.Owner != 0 && t.Owner == role.ID {
+		return min(since, r.objects[t.ID].owned)
+	}
+	return since
 }

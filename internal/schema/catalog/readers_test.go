@@ -11,11 +11,11 @@ func TestReadersTrustNothingFromBeforeAMissedVersion(t *testing.T) {
 	var readers *Readers
 	readers, _ = readers.Next(version(1), 100)
 	readers, gained := readers.Next(version(2), 200)
-	if since := readers.Since(role, table); since != 100 || gained {
+	if since := readers.Since(role, table, Select); since != 100 || gained {
 		t.Errorf("after the next version: since %d, gained %t", since, gained)
 	}
 	readers, _ = readers.Next(version(4), 400)
-	if since := readers.Since(role, table); since != 400 {
+	if since := readers.Since(role, table, Select); since != 400 {
 		t.Errorf("after a missed version: since %d", since)
 	}
 }

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/base/pgerr"
 )
@@ -21,8 +23,8 @@ const (
 	maxGrants = 200_000
 )
 
-// Privileges are what a role may do with a table.
-type Privileges uint8
+// Privileges are what a role may do with an object.
+type Privileges uint16
 
 // The privileges. They are stored, so their values are fixed.
 const (
@@ -31,12 +33,19 @@ const (
 	Update
 	Delete
 	Truncate
+	Usage  // of a namespace
+	Create // in a namespace or a database
+	Connect
+	Temporary
 
-	AllPrivileges = Select | Insert | Update | Delete | Truncate
+	AllPrivileges = Select | Insert | Update | Delete | Truncate // on a relation
 )
 
 // PrivilegeNames gives each privilege its name in GRANT.
-var PrivilegeNames = map[string]Privileges{"select": Select, "insert": Insert, "update": Update, "delete": Delete, "truncate": Truncate}
+var PrivilegeNames = map[string]Privileges{
+	"select": Select, "insert": Insert, "update": Update, "delete": Delete, "truncate": Truncate,
+	"usage": Usage, "create": Create, "connect": Connect, "temporary": Temporary,
+}
 
 // A Role is a user, if it may log in.
 type Role struct {
@@ -44,8 +53,14 @@ type Role struct {
 	Name      string
 	Superuser bool                   `json:",omitempty"`
 	Login     bool                   `json:",omitempty"`
+	CreateDB  bool                   `json:",omitzero"`  // since wire.V6
 	Verifier  string                 `json:",omitempty"` // of its password, if it has one, in PostgreSQL's SCRAM form
 	Grants    map[TableID]Privileges `json:",omitempty"` // may name tables that have since been dropped
+
+	// These are set only since wire.V6.
+	MemberOf []RoleRef       `json:",omitempty"`
+	Settings []Setting       `json:",omitempty"`
+	Defaults map[TableID]ACL `json:",omitempty"` // for the tables that it makes, by the id of a database or a namespace
 }
 
 // builtInRoles exist before anything has been stored for them.
@@ -66,6 +81,7 @@ func (s *Schema) Roles() (roles []*Role) {
 
 // OwnerOf returns the role that owns an object.
 func (s *Schema) OwnerOf(t *Table) *Role {
+	t = s.ownedWith(t)
 	if t.Owner != 0 {
 		for _, role := range s.roles {
 			if role.ID == t.Owner {
@@ -76,12 +92,49 @@ func (s *Schema) OwnerOf(t *Table) *Role {
 	return s.roles[Administrator]
 }
 
-// Privileges returns what a role may do with a table.
-func (s *Schema) Privileges(role *Role, table TableID) Privileges {
-	if t := s.tables[table]; role.Superuser || t != nil && t.Owner != 0 && t.Owner == role.ID {
-		return AllPrivileges
+// ownedWith returns the record that says who owns t.
+func (s *Schema) ownedWith(t *Table) *Table {
+	switch {
+	case t.Scope != nil && t.Scope.OfDatabaseOwner:
+		return cmp.Or(s.Scope(t.Namespace), t)
+	case t.Sequence != nil && t.Sequence.OwnedBy != nil:
+		return cmp.Or(s.tables[t.Sequence.OwnedBy.Table], t)
 	}
-	return role.Grants[table] | s.roles[Everyone].Grants[table]
+	return t
+}
+
+// Owns reports whether a role may change and drop an object.
+func (s *Schema) Owns(role *Role, t *Table) bool {
+	temporary := t.Scope != nil && t.Scope.Node != 0 // only its own session can name that
+	return role.Superuser || temporary || s.IsMember(role, s.ownedWith(t).Owner)
+}
+
+// Grantable returns the privileges that there are on an object.
+func (t *Table) Grantable() Privileges {
+	switch {
+	case t == nil || t.Scope == nil:
+		return AllPrivileges
+	case t.IsDatabase():
+		return Create | Connect | Temporary
+	}
+	return Usage | Create
+}
+
+// Privileges returns what a role may do with an object.
+func (s *Schema) Privileges(role *Role, id TableID) Privileges {
+	t := s.tables[id]
+	if role.Superuser || t != nil && s.Owns(role, t) {
+		return t.Grantable()
+	}
+	var acl ACL
+	if t != nil && t.Scope != nil {
+		acl = t.Scope.ACL
+	}
+	held := acl.Everyone | s.roles[Everyone].Grants[id]
+	for group := range s.WithGroups(role) {
+		held |= acl.Grants[group.ID] | group.Grants[id]
+	}
+	return held
 }
 
 // A RoleChange is one statement's effect on one role. Nil fields are left as they are.
@@ -89,10 +142,24 @@ type RoleChange struct {
 	Name             string
 	ID               uint32     `json:",omitempty"` // if it is set, a later role of the same name is not meant
 	Create, Drop     bool       `json:",omitempty"`
+	CreateDB         *bool      `json:",omitempty"` // since wire.V6
 	Superuser, Login *bool      `json:",omitempty"`
 	Verifier         *string    `json:",omitempty"`
 	Tables           []TableID  `json:",omitempty"`
 	Grant, Revoke    Privileges `json:",omitempty"` // on those tables
+
+	// These are set only since wire.V6.
+	Join, Leave *RoleRef       `json:",omitempty"`
+	Set         *SettingChange `json:",omitempty"`
+	Default     *DefaultChange `json:",omitempty"`
+}
+
+// Downgrade prepares a change for a cluster below wire.V6, and reports whether it means the same there.
+func (c *RoleChange) Downgrade() bool {
+	if c.CreateDB != nil && !*c.CreateDB {
+		c.CreateDB = nil
+	}
+	return c.CreateDB == nil && c.Join == nil && c.Leave == nil && c.Set == nil && c.Default == nil
 }
 
 // ChangeRole makes a change, or returns why it cannot and leaves the edit as it is.
@@ -129,7 +196,7 @@ func (e *Edit) ChangeRole(change RoleChange) error {
 func (s *Schema) RoleChanges() []RoleChange { return s.roleChanges }
 
 // AllRoles is the name that a transaction reserves if it changes any role. No object can have it.
-const AllRoles = "\x00roles"
+var AllRoles = InPublic("\x00roles")
 
 // CheckRolesIn returns 40001 if a later version has changed what a private schema changes: a role's attributes, or its
 // privileges on the same table. Made again on top of that, the changes would undo it, and could keep a demoted user a superuser.
@@ -140,7 +207,7 @@ func (s *Schema) CheckRolesIn(published *Schema) error {
 			continue
 		}
 		setsAttributes := change.Grant|change.Revoke == 0
-		if was.ID != is.ID || setsAttributes && (was.Superuser != is.Superuser || was.Login != is.Login || was.Verifier != is.Verifier) ||
+		if was.ID != is.ID || setsAttributes && (was.Superuser != is.Superuser || was.Login != is.Login || was.CreateDB != is.CreateDB || was.Verifier != is.Verifier) ||
 			slices.ContainsFunc(change.Tables, func(id TableID) bool { return was.Grants[id] != is.Grants[id] }) {
 			return ErrConflict(change.Name)
 		}
@@ -163,7 +230,7 @@ func (s *Schema) checkRoleChange(change RoleChange) error {
 	exists := s.roles[change.Name] != nil
 	demotes := change.Drop || change.Superuser != nil && !*change.Superuser || change.Login != nil && !*change.Login
 	switch {
-	case change.Name == Everyone && change.Grant|change.Revoke == 0:
+	case change.Name == Everyone && change.Grant|change.Revoke == 0 && change.Set == nil:
 		return pgerr.New(pgerr.ReservedName, "role name %q is reserved", change.Name)
 	case change.Create && exists:
 		return pgerr.New(pgerr.DuplicateObject, "role %q already exists", change.Name)
@@ -183,6 +250,7 @@ func (s *Schema) changedRole(change RoleChange) (*Role, error) {
 		role = *s.roles[change.Name]
 	}
 	setIfGiven(&role.Superuser, change.Superuser)
+	setIfGiven(&role.CreateDB, change.CreateDB)
 	setIfGiven(&role.Login, change.Login)
 	setIfGiven(&role.Verifier, change.Verifier)
 
@@ -200,11 +268,20 @@ func (s *Schema) changedRole(change RoleChange) (*Role, error) {
 		return nil, pgerr.New(pgerr.ProgramLimitExceeded, "all roles together can have privileges on at most %d tables", maxGrants)
 	}
 	role.Grants = grants
-	return &role, nil
+	if change.Set != nil || change.Default != nil {
+		return &role, s.changeDefaults(&role, change.Set, change.Default)
+	}
+	return &role, s.changeMembership(&role, change.Join, change.Leave)
 }
 
 func setIfGiven[T any](field, value *T) {
 	if value != nil {
 		*field = *value
 	}
+}
+
+// String returns privileges as GRANT lists them.
+func (p Privileges) String() string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(PrivilegeNames)), func(name string) bool { return p&PrivilegeNames[name] == 0 })
+	return strings.ToUpper(strings.Join(names, ", "))
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -17,8 +16,10 @@ type HeavyValue struct {
 
 // Parts returns into how many parts the entries with a routing hash are divided.
 func (ix *Index) Parts(hash uint64) int {
-	if i, found := slices.BinarySearchFunc(ix.Heavy, hash, func(v HeavyValue, hash uint64) int { return cmp.Compare(v.Hash, hash) }); found {
-		return ix.Heavy[i].Parts
+	for _, value := range ix.Heavy {
+		if value.Hash == hash {
+			return value.Parts
+		}
 	}
 	return 1
 }
@@ -31,7 +32,9 @@ func (ix *Index) SpreadsEvenly() bool { return len(ix.Routing) == len(ix.Keys) &
 
 // RouteByDefault routes the index by its first key, unless a choice has been made.
 func (ix *Index) RouteByDefault() {
-	if !ix.Routed() {
+	if ix.Inverted() {
+		ix.Local = true
+	} else if !ix.Routed() {
 		ix.Routing = []int{0}
 	}
 }

@@ -19,8 +19,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 )
 
@@ -37,10 +39,10 @@ type Schema struct {
 	Edition uint64
 
 	nextID   uint32
-	drops    map[string]base.Timestamp // by table name: a time above every snapshot that saw the dropped table
-	lastDrop base.Timestamp            // the same, for all the names that drops has forgotten
+	drops    map[Name]base.Timestamp // by table name: a time above every snapshot that saw the dropped table
+	lastDrop base.Timestamp          // the same, for all the names that drops has forgotten
 	tables   map[TableID]*Table
-	byName   map[string]*Table // under its own name and those of its indexes
+	byName   map[Name]*Table // under its own name and those of its indexes
 	byIndex  map[base.IndexID]*Table
 	children map[TableID][]TableID // the tables whose foreign keys refer to each, in order
 	roles    map[string]*Role
@@ -50,31 +52,45 @@ type Schema struct {
 	setvals uint64                     // see Edit.Setval
 	losses  uint64                     // see loss.go
 
+	routines map[string][]TableID // the overloads of each name, in order
+
+	revision wire.Version // see invalid.go
+	flaws    sync.Map     // what Invalid has found
+
 	reservations []Reservation
 
-	published   *Schema           // the one that a private schema is based on
-	drafted     map[TableID]Needs // the objects in which a private schema may differ from it
-	roleChanges []RoleChange      // and what makes its roles differ
+	published   *Schema              // the one that a private schema is based on
+	drafted     map[TableID]Needs    // the objects in which a private schema may differ from it
+	roleChanges []RoleChange         // and what makes its roles differ
+	stagings    map[TableID]*Staging // never changed in place
+	skipped     map[TableID]*Staging // likewise: see Edit.Skip
 }
+
+// IsFirst reports whether no version has been published.
+func (s *Schema) IsFirst() bool { return s.Version == firstVersion }
 
 // Empty returns the schema of a new cluster.
 func Empty() *Schema {
-	return &Schema{
+	s := &Schema{
 		Version:  firstVersion,
 		nextID:   firstID,
-		drops:    map[string]base.Timestamp{},
+		revision: wire.Newest,
+		drops:    map[Name]base.Timestamp{},
 		tables:   map[TableID]*Table{},
-		byName:   map[string]*Table{},
+		byName:   map[Name]*Table{},
 		byIndex:  map[base.IndexID]*Table{},
 		sizes:    map[TableID]int{},
 		children: map[TableID][]TableID{},
 		roles:    builtInRoles(),
 		enums:    map[uint32]*datum.EnumType{},
+		routines: map[string][]TableID{},
 	}
+	s.putBuiltInScopes()
+	return s
 }
 
 // Table returns the table of that name, or nil.
-func (s *Schema) Table(name string) *Table {
+func (s *Schema) Table(name Name) *Table {
 	if t := s.Object(name); t != nil && t.IsTable() {
 		return t
 	}
@@ -82,8 +98,8 @@ func (s *Schema) Table(name string) *Table {
 }
 
 // Object returns the table or other object of that name, or nil.
-func (s *Schema) Object(name string) *Table {
-	if t := s.byName[name]; t != nil && t.Name == name {
+func (s *Schema) Object(name Name) *Table {
+	if t := s.byName[name]; t != nil && t.Name == name.Local {
 		return t
 	}
 	return nil
@@ -97,10 +113,10 @@ func (s *Schema) ObjectByID(id TableID) *Table { return s.tables[id] }
 
 // Index returns the index of that name, whatever its state, and its table; or
 // two nils.
-func (s *Schema) Index(name string) (*Table, *Index) {
+func (s *Schema) Index(name Name) (*Table, *Index) {
 	if t := s.byName[name]; t != nil {
 		for _, ix := range t.Indexes {
-			if ix.Name == name && !ix.Hidden {
+			if ix.Name == name.Local && !ix.Hidden {
 				return t, ix
 			}
 		}
@@ -117,7 +133,7 @@ func (s *Schema) IndexByID(id base.IndexID) (*Table, *Index) {
 }
 
 // Has reports whether a table or an index has that name.
-func (s *Schema) Has(name string) bool { return s.byName[name] != nil }
+func (s *Schema) Has(name Name) bool { return s.byName[name] != nil }
 
 // Tables returns every table, by id.
 func (s *Schema) Tables() []*Table {
@@ -134,9 +150,17 @@ func (s *Schema) UnpublishedIndex() *Index {
 	return nil
 }
 
-// Objects returns every table and other object, by id.
-func (s *Schema) Objects() []*Table {
-	return slices.SortedFunc(maps.Values(s.tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
+// Objects returns every table and other object, by id. It leaves out databases and namespaces.
+func (s *Schema) Objects() []*Table { return s.records(func(t *Table) bool { return t.Scope == nil }) }
+
+func (s *Schema) records(wanted func(*Table) bool) (some []*Table) {
+	for _, t := range s.tables {
+		if wanted(t) {
+			some = append(some, t)
+		}
+	}
+	slices.SortFunc(some, func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
+	return some
 }
 
 // successor returns a copy of s as the next version. It may be changed until it
@@ -154,8 +178,10 @@ func (s *Schema) successor() *Schema {
 		children: maps.Clone(s.children),
 		roles:    maps.Clone(s.roles),
 		enums:    maps.Clone(s.enums),
+		routines: maps.Clone(s.routines),
 		setvals:  s.setvals,
 		losses:   s.losses,
+		revision: s.revision,
 
 		reservations: s.reservations,
 	}
@@ -166,8 +192,11 @@ func (s *Schema) put(t *Table) {
 	t = s.withEnums(t)
 	s.tables[t.ID] = t
 	s.link(t)
+	s.listRoutine(t, true)
 	if t.Enum != nil {
 		s.putEnum(t)
+	} else if t.Scope != nil {
+		s.respellEnums(t)
 	}
 	for _, name := range t.Names() {
 		s.byName[name] = t
@@ -190,6 +219,7 @@ func (s *Schema) remove(id TableID) {
 		}
 	}
 	s.unlink(t)
+	s.listRoutine(t, false)
 	delete(s.tables, id)
 	delete(s.sizes, id)
 	delete(s.enums, uint32(id))

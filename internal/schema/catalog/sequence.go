@@ -16,7 +16,7 @@ import (
 // a restart takes effect with its transaction, and no node can go on with values that it had reserved.
 type SequenceID uint32
 
-// A Sequence gives the values Start, Start+Increment, and so on. As with CACHE in PostgreSQL, they
+// A Sequence gives the values Start, Start+Increment, and so on. With a Cache above 1, they
 // rise on each node but not across nodes.
 //
 // The sequence of a serial or identity column is stored in that column, as it was in version 2. Any
@@ -25,12 +25,12 @@ type Sequence struct {
 	ID               SequenceID
 	Start, Increment int64
 
-	// A node of version 2 drops these. Until wire.V3 only the first two are set, and they can be derived again.
+	// A sequence of format version 2 has none of these. The first two are then derived.
 	Name     string     `json:",omitzero"` // if it is stored in a column
 	Kind     datum.Kind `json:",omitzero"` // which gives the limits that are not set
 	Min, Max *int64     `json:",omitzero"`
 	Cycle    bool       `json:",omitzero"`
-	Cache    int64      `json:",omitzero"` // only for showing: each node chooses how many values it reserves
+	Cache    int64      `json:",omitzero"` // above 1, each node draws from a block of its own, whose size it chooses
 	Restart  *int64     `json:",omitzero"` // the counter's first value, if that is not Start
 	OwnedBy  *ColumnRef `json:",omitzero"` // if it is an object of its own, and is dropped with a column
 	Comment  string     `json:",omitzero"`
@@ -108,18 +108,21 @@ type NamedSequence struct {
 	Slot   int    // of the column that owns it
 }
 
+// FullName returns its name.
+func (n NamedSequence) FullName() Name { return n.Record.Sibling(n.Name) }
+
 // InColumn reports whether it is the sequence of a serial or identity column.
 func (n NamedSequence) InColumn() bool { return n.Record.IsTable() }
 
 // Sequence finds a sequence by name.
-func (s *Schema) Sequence(name string) (NamedSequence, bool) {
+func (s *Schema) Sequence(name Name) (NamedSequence, bool) {
 	candidates := []*Table{s.byName[name]}
-	if candidates[0] == nil && strings.HasSuffix(name, "_seq") {
+	if candidates[0] == nil && name.Namespace == Public && strings.HasSuffix(name.Local, "_seq") {
 		candidates = s.Tables() // a table of version 2 has not stored its sequences' names
 	}
 	for _, t := range candidates {
 		for sequence := range s.sequencesOf(t) {
-			if sequence.Name == name {
+			if sequence.FullName() == name {
 				return sequence, true
 			}
 		}
@@ -146,7 +149,7 @@ func (s *Schema) sequencesOf(t *Table) func(yield func(NamedSequence) bool) {
 		default:
 			for slot := range t.Columns {
 				if column := &t.Columns[slot]; column.Sequence != nil && !column.Hidden {
-					sequence := t.sequenceAt(slot, func(string) bool { return false })
+					sequence := t.sequenceAt(slot)
 					if !yield(NamedSequence{sequence, sequence.Name, t, t, slot}) {
 						return
 					}
@@ -156,14 +159,14 @@ func (s *Schema) sequencesOf(t *Table) func(yield func(NamedSequence) bool) {
 	}
 }
 
-// sequenceAt returns a column's sequence, with a name and a kind if it has none yet.
-func (t *Table) sequenceAt(slot int, taken func(string) bool) *Sequence {
+// sequenceAt returns a column's sequence, with the name and the kind that version 2 implied if it has none.
+func (t *Table) sequenceAt(slot int) *Sequence {
 	column := &t.Columns[slot]
 	if column.Sequence.Name != "" {
 		return column.Sequence
 	}
 	named := column.Sequence.ofColumn(column.Type)
-	named.Name = chooseName(t.Name+"_"+column.Name, "seq", taken)
+	named.Name = chooseName(t.Name+"_"+column.Name, "", "seq", func(string) bool { return false })
 	return named
 }
 
@@ -178,10 +181,12 @@ func (s *Sequence) ofColumn(column datum.Type) *Sequence {
 
 // NameSequences gives names to those sequences of t's columns that have none. t must be a Clone.
 func (s *Schema) NameSequences(t *Table) {
-	taken := func(name string) bool { return s.Has(name) || slices.Contains(t.Names(), name) }
+	taken := func(name string) bool { return s.Has(t.Sibling(name)) || slices.Contains(t.Names(), t.Sibling(name)) }
 	for slot, column := range t.Columns {
-		if column.Sequence != nil && !column.Hidden {
-			t.Columns[slot].Sequence = t.sequenceAt(slot, taken)
+		if column.Sequence != nil && !column.Hidden && column.Sequence.Name == "" {
+			named := column.Sequence.ofColumn(column.Type)
+			named.Name = chooseName(t.Name, column.Name, "seq", taken)
+			t.Columns[slot].Sequence = named
 		}
 	}
 }
@@ -190,7 +195,7 @@ func (s *Schema) NameSequences(t *Table) {
 // definition t. They are derived from the names of the table and its columns, which may be changing.
 func (s *Schema) keepSequenceNames(t *Table) {
 	for found := range s.sequencesOf(s.tables[t.ID]) {
-		if !found.InColumn() || s.Has(found.Name) {
+		if !found.InColumn() || s.Has(found.FullName()) {
 			continue
 		}
 		if column := &t.Columns[found.Slot]; column.Sequence != nil && column.Sequence.Name == "" {
@@ -231,10 +236,10 @@ func (e *Edit) Restart(sequence *Sequence, value *int64) {
 // DetachSequence takes a serial column's sequence out of t, which must be a Clone, and returns it as an
 // object that is still to be given an id. The column goes on owning it, and taking its default from it.
 func (t *Table) DetachSequence(slot int) *Table {
-	column, sequence := &t.Columns[slot], *t.sequenceAt(slot, func(string) bool { return false })
-	object := &Table{Name: sequence.Name, Sequence: &sequence}
+	column, sequence := &t.Columns[slot], *t.sequenceAt(slot)
+	object := &Table{Namespace: t.Namespace, Name: sequence.Name, Owner: t.Owner, Sequence: &sequence}
 	sequence.Name, sequence.OwnedBy = "", &ColumnRef{t.ID, slot}
-	column.Sequence, column.Default = nil, expr.NextValue(object.Name)
+	column.Sequence, column.Default = nil, NextValue(object.FullName())
 	if !column.Type.Is(datum.Int8) {
 		column.Default = &expr.Expr{Op: expr.Cast, Type: column.Type, Args: []*expr.Expr{column.Default}}
 	}

@@ -25,24 +25,32 @@ type TableID uint32
 type Table struct {
 	ID   TableID
 	Name string
+	// Namespace is the scope that holds it: see scope.go. It is set only since wire.V6.
+	Namespace TableID `json:",omitzero"`
 	// A column's position is its id in stored rows and its slot in the
 	// catalog's expressions, so columns are never removed or reordered.
 	Columns     []Column
 	Indexes     []*Index     // the primary index first
 	Checks      []Check      `json:",omitempty"`
 	ForeignKeys []ForeignKey `json:",omitempty"`
-	// Offline is how a cluster of version 2 takes a table offline. See Schema.Offline.
+	Triggers    []Trigger    `json:",omitempty"` // by name, which is the order in which they fire
+	// Offline is never set, but has its place in the encoding. See Schema.Offline.
 	Offline bool `json:",omitempty"`
 
 	Comment string `json:",omitzero"`
+	// Unlogged is only reported, since the rows are as durable as any. It is set only since wire.V6.
+	Unlogged bool `json:",omitzero"`
 	// Owner is the id of a role that has all privileges on the object. If it is 0, or that role has been dropped, the administrator owns it.
 	Owner uint32 `json:",omitzero"`
+
+	// FullIdentity makes the change feed give the whole of a row that is updated or deleted. It is set only since wire.V6.
+	FullIdentity bool `json:",omitzero"`
 
 	// Revision counts the transactions that have changed the object or come to depend on it.
 	Revision   uint64      `json:",omitzero"`
 	Alteration *Alteration `json:",omitempty"` // while a job prepares an ALTER TABLE
 	Rewritten  *Rewrite    `json:",omitempty"` // how its rows came to be in its primary index, if a job put them there
-	// CopiedAt is the Revision of its last change with MustBeUnchanged. A row that was written under an earlier one has missed the copy.
+	// CopiedAt is the Revision of its last change by a block that had copied it without a lock. A row that was written under an earlier one has missed the copy.
 	CopiedAt uint64 `json:",omitzero"`
 
 	// Materialized is the query of a materialized view, which is otherwise a table. It cannot be read while it is Unpopulated.
@@ -53,6 +61,10 @@ type Table struct {
 	Sequence *Sequence `json:",omitempty"`
 	Enum     *Enum     `json:",omitempty"`
 	View     *View     `json:",omitempty"`
+	Scope    *Scope    `json:",omitempty"` // since wire.V6
+	Routine  *Routine  `json:",omitempty"` // likewise
+	// Composite says that it is a type, whose fields are its Columns. That is also since wire.V6.
+	Composite bool `json:",omitzero"`
 }
 
 // A Column is one attribute of a table.
@@ -66,7 +78,9 @@ type Column struct {
 	Hidden   bool       `json:",omitempty"` // no statement can name it: it is the row id, or Dropped
 	Dropped  bool       `json:",omitzero"`
 	Comment  string     `json:",omitzero"`
-	HadNulls bool       `json:",omitzero"` // NotNull was set later, so an older snapshot may still find a NULL
+	// Collation is "C", "POSIX", or empty for the default one. It is set only since wire.V6.
+	Collation string `json:",omitzero"`
+	HadNulls  bool   `json:",omitzero"` // NotNull was set later, so an older snapshot may still find a NULL
 
 	// A stored row lacks the columns that were added after it was written. Such a column has a
 	// constant, Missing, to stand in for its value. If it is also Filled, its default is volatile,
@@ -150,7 +164,7 @@ func (t *Table) Complete(primaryKey *Index) error {
 		}
 		ix.RouteByDefault()
 	}
-	return t.NameConstraints()
+	return t.CheckConstraintNames()
 }
 
 // CheckColumns returns an error if t has too many columns, or two of one name.
@@ -186,7 +200,7 @@ func (t *Table) DropColumn(slot int) {
 func (t *Table) Clone() *Table {
 	c := *t
 	c.Columns, c.Indexes, c.Checks = slices.Clone(t.Columns), slices.Clone(t.Indexes), slices.Clone(t.Checks)
-	c.ForeignKeys = slices.Clone(t.ForeignKeys)
+	c.ForeignKeys, c.Triggers = slices.Clone(t.ForeignKeys), slices.Clone(t.Triggers)
 	return &c
 }
 
@@ -203,20 +217,20 @@ func (t *Table) RemoveIndex(id base.IndexID) {
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(ix *Index) bool { return ix.ID == id })
 }
 
-// Names returns the names that t, its indexes and its sequences take in the catalog's one namespace.
-func (t *Table) Names() []string {
-	names := []string{t.Name}
+// Names returns the names that t, its indexes and its sequences take in its namespace.
+func (t *Table) Names() []Name {
+	names := []Name{t.FullName()}
 	for _, ix := range t.Indexes {
 		if !ix.Hidden {
-			names = append(names, ix.Name)
+			names = append(names, t.Sibling(ix.Name))
 		}
 	}
 	for _, c := range t.Columns {
 		if c.Sequence != nil && c.Sequence.Name != "" {
-			names = append(names, c.Sequence.Name)
+			names = append(names, t.Sibling(c.Sequence.Name))
 		}
 	}
-	if t.Alteration != nil {
+	if t.Alteration != nil && !t.IsStaged() { // a block takes its names only when it commits
 		names = append(names, t.Alteration.Target.Names()...)
 	}
 	return names

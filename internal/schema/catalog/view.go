@@ -9,7 +9,7 @@ import (
 
 // A View is a stored query. Its object's Columns are those of its result.
 //
-// The query is kept as text, in which each name of a table, a view or an enum is qualified by "public". It
+// The query is kept as text, in which each name of a table, a view or an enum is qualified. It
 // must go on meaning what it meant when it was defined, whatever is renamed or added later. So the view also
 // records what each of those names stood for, and package logical translates them when it expands the view.
 type View struct {
@@ -18,12 +18,16 @@ type View struct {
 	Types     []Binding `json:",omitempty"`
 	Enums     []TableID `json:",omitempty"` // all that it uses, named or not
 	Functions []string  `json:",omitempty"` // that it calls, by bind.BuiltinName: its reader must be allowed to call them
+	Routines  []TableID `json:",omitempty"` // those of them that users have defined; their names are qualified
 	Renamed   bool      `json:",omitzero"`  // its columns do not have the names that the query gives them
-	Barrier   bool      `json:",omitzero"`  // security_barrier: its reader's conditions see only the rows that it returns
+	// Checked says that its creator was no superuser, so its owner must be allowed to read its relations. It is set only since wire.V6.
+	Checked bool `json:",omitzero"`
+	Barrier bool `json:",omitzero"` // security_barrier: its reader's conditions see only the rows that it returns
 }
 
 // A Binding is what a name in a view's query stands for.
 type Binding struct {
+	Schema  string `json:",omitzero"` // empty for "public"
 	Name    string
 	ID      TableID
 	Columns []string           `json:",omitempty"` // the names that its columns had, by slot
@@ -57,4 +61,13 @@ func (s *Schema) Views() []*Table {
 		all.View.Relations = append(all.View.Relations, Binding{ID: t.ID})
 	}
 	return s.ViewsUnder(all)
+}
+
+// NewBinding returns one for an object, under the name that it has now.
+func (s *Schema) NewBinding(t *Table) Binding {
+	b := Binding{Schema: s.ScopeName(t.Namespace), Name: t.Name, ID: t.ID}
+	if b.Schema == PublicName {
+		b.Schema = ""
+	}
+	return b
 }

@@ -21,6 +21,9 @@ func (a *Alteration) Wire(c *wire.Codec) {
 	wire.Slice(c, &a.Conversions, func(c *wire.Codec, conversion *Conversion) {
 		wire.Int(c, &conversion.Slot)
 		wire.Optional(c, &conversion.Value)
+		if c.Since(wire.V6, conversion.Keeps != nil) {
+			wire.Optional(c, &conversion.Keeps)
+		}
 	})
 }
 
@@ -61,6 +64,9 @@ func (ix *Index) Wire(c *wire.Codec) {
 	wire.Slice(c, &ix.Keys, func(c *wire.Codec, key *Key) {
 		wire.Optional(c, &key.Expr)
 		key.Order.Wire(c)
+		if c.Since(wire.V6, key.Tokens != 0) {
+			wire.Uint(c, &key.Tokens)
+		}
 	})
 	wire.Slice(c, &ix.Include, wire.Int[int])
 	wire.Optional(c, &ix.Predicate)
@@ -80,5 +86,9 @@ func (ix *Index) Wire(c *wire.Codec) {
 	}
 	if c.Since(wire.V3, ix.Ranged()) {
 		wire.Int(c, &ix.BucketWidth)
+	}
+	if c.Since(wire.V6, ix.Machine != 0 || ix.NullsNotDistinct) {
+		wire.Uint(c, &ix.Machine)
+		c.Bool(&ix.NullsNotDistinct)
 	}
 }

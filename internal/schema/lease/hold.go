@@ -30,13 +30,14 @@ var errNoLease = pgerr.New(pgerr.CannotConnectNow, "this node has no schema leas
 
 // A grant is this node's lease on one version.
 type grant struct {
-	schema   *catalog.Schema
-	serial   uint64 // 0, unless the lease is a single commit's (HoldFor)
-	end      atomic.Int64
-	holds    atomic.Int64
-	lastRead atomic.Int64 // the highest Hold.Now; a clock's `latest` can step back
-	retired  atomic.Bool  // it gives no more holds
-	idle     chan struct{}
+	schema    *catalog.Schema
+	serial    uint64 // 0, unless the lease is a single commit's (HoldFor)
+	end       atomic.Int64
+	holds     atomic.Int64
+	lastRead  atomic.Int64 // the highest Hold.Now; a clock's `latest` can step back
+	retired   atomic.Bool  // it gives no more holds
+	confirmed atomic.Bool  // see confirmGrant
+	idle      chan struct{}
 }
 
 func newGrant(schema *catalog.Schema) *grant {
@@ -64,6 +65,18 @@ func (h Hold) Release() {
 	}
 }
 
+// Allows reports whether a released hold could have had a later Now. If so, the caller may read at that time under its schema.
+func (h Hold) Allows(later base.Timestamp) bool {
+	g := h.grant
+	g.holds.Add(1) // before retired is read, as in hold
+	defer g.release()
+	if later >= h.End || g.retired.Load() {
+		return false
+	}
+	raise(&g.lastRead, int64(later))
+	return true
+}
+
 func (g *grant) release() {
 	holds := g.holds.Add(-1)
 	if holds < 0 { // the lease could be given back while another hold uses it
@@ -75,14 +88,25 @@ func (g *grant) release() {
 }
 
 // Hold returns a hold on the node's lease, or 57P03 if it has none.
-func (h *Holder) Hold(ctx context.Context) (Hold, error) {
+func (h *Holder) Hold(ctx context.Context) (Hold, error) { return h.hold(ctx, false) }
+
+// HoldCatalog is Hold for one who reads no table at Hold.Now. It never needs the time quorum.
+func (h *Holder) HoldCatalog(ctx context.Context) (Hold, error) { return h.hold(ctx, true) }
+
+func (h *Holder) hold(ctx context.Context, catalogOnly bool) (Hold, error) {
 	for {
 		g := h.current.Load()
+		if !catalogOnly && !g.confirmed.Load() && g.endsAt() != 0 {
+			if err := h.Confirm(ctx, false); err != nil {
+				return Hold{}, err
+			}
+			g.confirmed.Store(true)
+		}
 		// The count rises before retired is read, and retired is set before the
 		// count is read, so either this hold fails or the release waits for it.
 		g.holds.Add(1)
 		now, err := h.clock.Now()
-		if end := g.endsAt(); err == nil && Usable(end, now) && !g.retired.Load() {
+		if end := g.endsAt(); err == nil && Usable(end, now) && !g.retired.Load() && (catalogOnly || g.confirmed.Load()) {
 			raise(&g.lastRead, int64(now.Latest))
 			return Hold{Schema: g.schema, End: end, Now: now.Latest, grant: g}, nil
 		}

@@ -165,6 +165,21 @@ func TestTrapHoldKeepsTheOldLease(t *testing.T) {
 	}
 }
 
+func TestAReleasedHoldAllowsALaterReadOnlyInsideItsLease(t *testing.T) {
+	g := newGrant(nil)
+	hold := Hold{Now: 10, End: 100, grant: g}
+	if !hold.Allows(50) || g.lastRead.Load() != 50 {
+		t.Errorf("a read inside the lease was refused, or left its last read at %d", g.lastRead.Load())
+	}
+	if hold.Allows(100) {
+		t.Error("it allows a read at the lease's end")
+	}
+	g.retired.Store(true)
+	if hold.Allows(60) || g.holds.Load() != 0 {
+		t.Errorf("it allows a read under a lease that is being given back, or leaves %d holds", g.holds.Load())
+	}
+}
+
 func TestOnlyTheCurrentVersionIsGranted(t *testing.T) {
 	c := newCluster(t, forever)
 	h := c.start(Config{})

@@ -41,8 +41,14 @@ func (h *Holder) record(ctx context.Context, g *grant, r Record) (bool, error) {
 	reply, err := h.plane.IdempotentTxn(ctx).If(catalog.IsCurrent(r.Version)).Then(
 		clientv3.OpDelete(h.key(g, 0), clientv3.WithRange(key)),
 		clientv3.OpPut(key, strconv.FormatInt(int64(r.OldestSnapshot), 10)),
+		clientv3.OpPut(h.tenureKey(), ""),
+		clientv3.OpGet(h.tenureKey()),
 	).Commit()
-	return err == nil && reply.Succeeded, err
+	if err != nil || !reply.Succeeded {
+		return false, err
+	}
+	raise(&h.tenure, reply.Responses[3].GetResponseRange().Kvs[0].CreateRevision)
+	return true, nil
 }
 
 // erase removes this process's leases on a version.
@@ -52,8 +58,7 @@ func (h *Holder) erase(ctx context.Context, g *grant) error {
 }
 
 func parseRecord(key, value []byte) (r Record, err error) {
-	var process uint64
-	if _, err = fmt.Sscanf(string(key), keyFormat, &r.Version, &r.Node, &process, &r.End); err == nil {
+	if _, err = fmt.Sscanf(string(key), keyFormat, &r.Version, &r.Node, &r.process, &r.End); err == nil {
 		_, err = fmt.Sscan(string(value), &r.OldestSnapshot)
 	}
 	if err != nil {

@@ -36,27 +36,27 @@ type Record struct {
 	// It is part of the lease so that a dead node stops holding back garbage collection
 	// when its lease expires.
 	OldestSnapshot base.Timestamp
+
+	process uint64 // as in its key
 }
 
-// A node knows the time only as an uncertainty interval, and judges a lease by the safe
-// end of it: the holder stops using the lease early, and the others wait it out late.
+// The holder judges its lease by the late end of its uncertainty interval. The others wait until the lease's end has
+// passed at the time quorum, which puts the holder's next statement beyond it, whatever its clock says.
 
 // Usable reports whether the holder of a lease may still use it.
 func Usable(end base.Timestamp, now clock.Interval) bool { return now.Latest < end }
 
-// Expired reports whether the others may forget a lease.
-func (r Record) Expired(now clock.Interval) bool { return now.Earliest > r.End }
+// Expired reports whether the others may forget a lease, given a time that has passed.
+func (r Record) Expired(passed base.Timestamp) bool { return r.End <= passed }
 
 // Delays reports whether r is a live lease on something older than version. The cluster
 // has settled on the current version, and the next may be published, once no record
 // delays it. None can begin to afterwards, since only the current version is granted.
-func (r Record) Delays(version uint64, now clock.Interval) bool {
-	return r.Version < version && !r.Expired(now)
+func (r Record) Delays(version uint64, passed base.Timestamp) bool {
+	return r.Version < version && !r.Expired(passed)
 }
 
 // Releasable reports whether a node that has moved to a newer version may give a lease
 // back early. No commit or statement may hold it, and every later commit, on any node,
 // must get a timestamp above those that the node read at.
-func Releasable(holds int64, lastRead base.Timestamp, now clock.Interval) bool {
-	return holds == 0 && now.Earliest > lastRead
-}
+func Releasable(holds int64, lastReadHasPassed bool) bool { return holds == 0 && lastReadHasPassed }

@@ -18,6 +18,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/plan"
 )
 
 // A User is who a session runs as.
@@ -86,8 +87,11 @@ func NewRules(views, functions, open []string) Rules {
 
 // Check returns an error unless the user meets the needs of a statement. The caller has found that
 // the user is not a superuser.
-func (r Rules) Check(needs *Needs, user User, schema *catalog.Schema) error {
+func (r Rules) Check(needs *Needs, user User, schema *catalog.Schema, options plan.Options) error {
 	if err := user.CheckExists(schema); err != nil {
+		return err
+	}
+	if err := user.CheckConnect(schema, options.Path.DatabaseName()); err != nil {
 		return err
 	}
 	if needs.superuser && (needs.ownPassword == nil || !needs.ownPassword.is(user)) {
@@ -96,18 +100,25 @@ func (r Rules) Check(needs *Needs, user User, schema *catalog.Schema) error {
 	if err := r.checkFunctions(needs.functions); err != nil {
 		return err
 	}
+	for _, name := range needs.functionSchemas {
+		if namespace := schema.Namespace(options.Path, name); namespace != nil {
+			if err := user.CheckScope(schema, namespace, catalog.Usage); err != nil {
+				return err
+			}
+		}
+	}
 	for _, use := range needs.relations {
-		if err := r.checkRelation(use, needs, user, schema); err != nil {
+		if err := r.checkRelation(use, needs, user, schema, options); err != nil {
 			return err
 		}
 	}
-	return nil
+	return needs.checkOwned(user, schema, options)
 }
 
-func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *catalog.Schema) error {
-	name := use.name
+func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *catalog.Schema, options plan.Options) error {
+	name, found := use.name, options.Find(schema, use.name)
 	open, isView := r.views[bind.SystemName(name.Schemaname, name.Relname)]
-	sequence, isSequence := schema.Sequence(name.Relname)
+	sequence, isSequence := schema.Sequence(found)
 	switch {
 	case isView && !open:
 		return denied("permission denied for view %s", name.Relname)
@@ -115,12 +126,18 @@ func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *c
 		return nil
 	case isSequence && !isView:
 		return user.CheckSequence(schema, sequence)
-	case schema.Has(name.Relname):
-		t := schema.Object(name.Relname)
-		if user.Privileges(schema, t)&use.privileges != use.privileges {
+	case schema.Has(found):
+		t := schema.Object(found)
+		if err := user.CheckScope(schema, schema.Scope(found.Namespace), catalog.Usage); err != nil {
+			return err
+		}
+		if granted := user.Privileges(schema, t) & use.privileges; granted != use.privileges && (granted == 0 || !needs.anyOne) {
 			return denied("permission denied for table %s", name.Relname)
 		}
-		return r.checkView(t, schema)
+		if needs.anyOne { // a lock on a view is one on its tables too
+			return r.checkView(t, schema, use.privileges)
+		}
+		return r.checkView(t, schema, catalog.Select)
 	case isView, name.Schemaname == "" && use.privileges&^catalog.Update == catalog.Select && slices.Contains(needs.withQueries, name.Relname):
 		return nil
 	}
@@ -128,28 +145,38 @@ func (r Rules) checkRelation(use relationUse, needs *Needs, user User, schema *c
 	return bind.At(pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", full), name.Location)
 }
 
-// CheckSnapshot returns an error if a statement reads a relation at a snapshot from before the user was
-// allowed to. Anybody can make up a snapshot, and would see rows that were deleted before the GRANT.
-func (u User) CheckSnapshot(needs *Needs, schema *catalog.Schema, readers *catalog.Readers, snapshot base.Timestamp) error {
+// CheckSnapshot returns an error if a statement uses a relation at a snapshot from before the user was
+// allowed to. Anybody can make up a snapshot, and would see rows that were deleted before the GRANT,
+// or learn their keys from the conflicts of a write.
+func (u User) CheckSnapshot(needs *Needs, schema *catalog.Schema, options plan.Options, readers *catalog.Readers, snapshot base.Timestamp) error {
 	for _, use := range needs.relations {
-		t := schema.Object(use.name.Relname)
-		if t != nil && use.privileges&u.Privileges(schema, t)&catalog.Select != 0 && snapshot < readers.Since(u.Role(schema), t.ID) {
+		t := schema.Object(options.Find(schema, use.name))
+		if t != nil && snapshot < readers.Since(u.Role(schema), t.ID, use.privileges&u.Privileges(schema, t)) {
 			return pgerr.New(pgerr.SnapshotTooOld, "snapshot too old").
-				WithDetail("This node does not know that role %q could read %q as of %d.", u.Name, t.Name, snapshot)
+				WithDetail("This node does not know that role %q could use %q as of %d.", u.Name, t.Name, snapshot)
 		}
 	}
 	return nil
 }
 
-// checkView checks the functions of a view, if t is one. As in PostgreSQL, a view reads relations with the rights
-// of its creator, who is a superuser, but calls functions with those of its reader.
-func (r Rules) checkView(t *catalog.Table, schema *catalog.Schema) error {
+// checkView checks what a view uses, if t is one. As in PostgreSQL, it calls functions with the rights of its reader. Its
+// owner needs one of some privileges on its relations, unless a superuser has made it.
+func (r Rules) checkView(t *catalog.Table, schema *catalog.Schema, oneOf catalog.Privileges) error {
 	if t.View == nil {
 		return nil
 	}
 	for _, view := range append(schema.ViewsUnder(t), t) {
 		if err := r.checkFunctions(view.Query().Functions); err != nil {
 			return err
+		}
+		if view.View == nil || !view.View.Checked {
+			continue
+		}
+		owner := schema.OwnerOf(view)
+		for _, binding := range view.View.Relations {
+			if owner.ID != view.Owner || schema.Privileges(owner, binding.ID)&oneOf == 0 {
+				return denied("permission denied for table %s", binding.Name)
+			}
 		}
 	}
 	return nil
@@ -169,7 +196,7 @@ func (u User) CheckSequence(schema *catalog.Schema, sequence catalog.NamedSequen
 	if sequence.Owner != nil && u.Privileges(schema, sequence.Owner)&(catalog.Insert|catalog.Update) == 0 {
 		return denied("permission denied for sequence %s", sequence.Name)
 	}
-	return nil
+	return u.CheckScope(schema, schema.Scope(sequence.Record.Namespace), catalog.Usage)
 }
 
 func denied(format string, args ...any) error {
@@ -178,9 +205,14 @@ func denied(format string, args ...any) error {
 
 // Redact removes the values of a row from a constraint's error, unless the user could read them
 // anyway. Otherwise a user that may only update a table could have it print any row.
-func (u User) Redact(err *pgerr.Error, schema *catalog.Schema) *pgerr.Error {
+// The error does not say which namespace its table is in, so that must hold of all the database's tables of that name.
+func (u User) Redact(err *pgerr.Error, schema *catalog.Schema, path catalog.Path) *pgerr.Error {
 	const constraintClass = "23"
-	if !strings.HasPrefix(string(err.Code), constraintClass) || u.Privileges(schema, schema.Table(err.Table))&catalog.Select != 0 {
+	if !strings.HasPrefix(string(err.Code), constraintClass) {
+		return err
+	}
+	tables := schema.Namesakes(path, err.Table)
+	if len(tables) > 0 && !slices.ContainsFunc(tables, func(t *catalog.Table) bool { return u.Privileges(schema, t)&catalog.Select == 0 }) {
 		return err
 	}
 	return err.WithDetail("")

@@ -13,11 +13,15 @@ import (
 
 // Needs are what a statement asks of its user. They depend on nothing but the statement's text.
 type Needs struct {
+	anyOne      bool // one of a relation's privileges is enough
 	superuser   bool
 	ownPassword *roleSpec // the role that may run it although it is no superuser
 	relations   []relationUse
 	functions   []string // by bind.BuiltinName
 	withQueries []string
+
+	functionSchemas []string // that qualify the names of its functions
+	definition
 
 	columnRefs int // counts them as the tree is walked
 }
@@ -32,11 +36,12 @@ type roleSpec struct{ *pg.RoleSpec }
 func (r roleSpec) is(user User) bool { return RoleName(r.RoleSpec, user) == user.Name }
 
 // SessionOnly reports whether a statement concerns only its own session, so that anyone may run it.
-// What PREPARE and EXECUTE name is checked when it is planned, and again whenever it runs.
+// What PREPARE and EXECUTE name is checked when it is planned, and again whenever it runs. A channel needs only CONNECT.
 func SessionOnly(statement *pg.Node) bool {
 	switch statement.Node.(type) {
 	case *pg.Node_TransactionStmt, *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt, *pg.Node_ConstraintsSetStmt,
-		*pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_DiscardStmt, *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt:
+		*pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_DiscardStmt, *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt,
+		*pg.Node_ListenStmt, *pg.Node_UnlistenStmt, *pg.Node_NotifyStmt:
 		return true
 	}
 	return false
@@ -46,24 +51,42 @@ func SessionOnly(statement *pg.Node) bool {
 func NeedsOf(statement *pg.Node) *Needs {
 	n := new(Needs)
 	switch s := statement.Node.(type) {
-	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_CopyStmt, *pg.Node_LockStmt:
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_CopyStmt, *pg.Node_CallStmt, *pg.Node_DoStmt:
 		n.walk(statement, catalog.Select)
+	case *pg.Node_LockStmt:
+		n.anyOne = true
+		n.walk(statement, lockPrivileges(s.LockStmt.Mode))
 	case *pg.Node_ExplainStmt:
 		return NeedsOf(s.ExplainStmt.Query)
 	case *pg.Node_DeclareCursorStmt:
 		return NeedsOf(s.DeclareCursorStmt.Query)
 	case *pg.Node_TruncateStmt:
-		n.superuser = s.TruncateStmt.RestartSeqs || s.TruncateStmt.Behavior == pg.DropBehavior_DROP_CASCADE
 		n.walk(statement, catalog.Truncate)
+		n.truncate(s.TruncateStmt)
 	case *pg.Node_AlterRoleStmt:
 		n.superuser = true
 		if options := s.AlterRoleStmt.Options; len(options) == 1 && options[0].GetDefElem().GetDefname() == "password" {
 			n.ownPassword = &roleSpec{s.AlterRoleStmt.Role}
 		}
 	default:
-		n.superuser = true
+		n.Defines = true
+		if !n.define(statement) {
+			n.superuser = true
+		}
 	}
 	return n
+}
+
+// lockPrivileges returns those of which LOCK TABLE needs one. The mode has the parser's number.
+func lockPrivileges(mode int32) catalog.Privileges {
+	const accessShare, rowExclusive = 1, 3
+	switch mode {
+	case accessShare:
+		return catalog.Select
+	case rowExclusive:
+		return catalog.Insert | catalog.Update | catalog.Delete | catalog.Truncate
+	}
+	return catalog.Update | catalog.Delete | catalog.Truncate
 }
 
 // walk notes what a part of a statement needs. Each relation that it names needs the given privileges.
@@ -79,9 +102,13 @@ func (n *Needs) walk(part proto.Message, privileges catalog.Privileges) {
 		if name := bind.BuiltinName(node.Funcname); !slices.Contains(n.functions, name) {
 			n.functions = append(n.functions, name)
 		}
+		n.lookUp(node.Funcname)
 	case *pg.CommonTableExpr:
 		n.withQueries = append(n.withQueries, node.Ctename)
-	case *pg.IntoClause, *pg.MergeStmt:
+	case *pg.IntoClause:
+		n.Defines = true
+		return
+	case *pg.MergeStmt:
 		n.superuser = true
 	case *pg.SelectStmt:
 		if node.LockingClause != nil { // PostgreSQL asks this only of the tables that are locked
@@ -103,6 +130,13 @@ func (n *Needs) walk(part proto.Message, privileges catalog.Privileges) {
 		}
 	}
 	eachChild(part, func(child proto.Message) { n.walk(child, privileges) })
+}
+
+// lookUp notes the schema in the name of a function.
+func (n *Needs) lookUp(function []*pg.Node) {
+	if schema := bind.RelationName(function).Schemaname; schema != "" && !slices.Contains(n.functionSchemas, schema) {
+		n.functionSchemas = append(n.functionSchemas, schema)
+	}
 }
 
 func (n *Needs) insert(statement *pg.InsertStmt) {

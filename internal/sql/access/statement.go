@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -44,7 +45,7 @@ func AlterRole(statement *pg.AlterRoleStmt, user User) (catalog.RoleChange, erro
 }
 
 // fixedAttributes are those of PostgreSQL's roles that have one value here.
-var fixedAttributes = map[string]bool{"inherit": true, "createdb": false, "createrole": false, "isreplication": false, "bypassrls": false}
+var fixedAttributes = map[string]bool{"inherit": true, "createrole": false, "isreplication": false, "bypassrls": false}
 
 func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleChange, error) {
 	seen := map[string]bool{}
@@ -58,6 +59,9 @@ func withOptions(change catalog.RoleChange, options []*pg.Node) (catalog.RoleCha
 		switch option.Defname {
 		case "superuser":
 			change.Superuser = &on
+		case "addroleto": // see InRoles
+		case "createdb":
+			change.CreateDB = &on
 		case "canlogin":
 			change.Login = &on
 		case "password":
@@ -83,8 +87,8 @@ func Grant(statement *pg.GrantStmt, user User, schema *catalog.Schema, options p
 	var change catalog.RoleChange
 	privileges := catalog.AllPrivileges
 	if statement.Objtype == pg.ObjectType_OBJECT_TABLE {
-		if privileges, err = privilegesOf(statement.Privileges); err == nil {
-			change.Tables, err = tablesOf(statement, schema, options)
+		if privileges, err = PrivilegesOf(statement, catalog.AllPrivileges); err == nil {
+			change.Tables, err = tablesOf(statement, user, schema, options)
 		}
 	} else {
 		err = checkAlwaysHeld(statement)
@@ -116,10 +120,10 @@ func checkNotOwner(change catalog.RoleChange, schema *catalog.Schema) error {
 	return nil
 }
 
-// alwaysHeld are the privileges that every user has, on the one database, the one schema and the
+// alwaysHeld are the privileges that every user has, on
 // sequences (see CheckSequence) and types. Scripts written for PostgreSQL grant them.
 var alwaysHeld = map[pg.ObjectType][]string{
-	pg.ObjectType_OBJECT_DATABASE: {"connect"}, pg.ObjectType_OBJECT_SCHEMA: {"usage"}, pg.ObjectType_OBJECT_SEQUENCE: {"usage", "select"}, pg.ObjectType_OBJECT_TYPE: {"usage"},
+	pg.ObjectType_OBJECT_SEQUENCE: {"usage", "select"}, pg.ObjectType_OBJECT_TYPE: {"usage"},
 }
 
 func checkAlwaysHeld(statement *pg.GrantStmt) error {
@@ -130,43 +134,55 @@ func checkAlwaysHeld(statement *pg.GrantStmt) error {
 		return nil
 	}
 	return pgerr.Unsupported("this privilege on a %s", strings.ToLower(strings.TrimPrefix(statement.Objtype.String(), "OBJECT_"))).
-		WithHint("Privileges are granted on tables. Only a superuser can create or change one.")
+		WithHint("Privileges are granted on tables, functions, schemas and databases, and by default only on tables.")
 }
 
-func privilegesOf(list []*pg.Node) (all catalog.Privileges, err error) {
-	if len(list) == 0 {
-		return catalog.AllPrivileges, nil
+// PrivilegesOf returns those that a GRANT or a REVOKE lists, of all that there are on its objects.
+func PrivilegesOf(statement *pg.GrantStmt, grantable catalog.Privileges) (all catalog.Privileges, err error) {
+	if statement.GrantOption {
+		return 0, pgerr.Unsupported("GRANT OPTION")
 	}
-	for _, item := range list {
+	for _, item := range statement.Privileges {
 		privilege := item.GetAccessPriv()
-		if len(privilege.Cols) > 0 {
-			return 0, pgerr.Unsupported("a privilege on a column")
+		one := catalog.PrivilegeNames[privilege.PrivName]
+		if privilege.PrivName == "temp" {
+			one = catalog.Temporary
 		}
-		one, known := catalog.PrivilegeNames[privilege.PrivName]
-		if !known {
-			return 0, pgerr.Unsupported("the privilege %s on a table", strings.ToUpper(privilege.PrivName))
+		switch name := strings.ToUpper(privilege.PrivName); {
+		case len(privilege.Cols) > 0:
+			return 0, pgerr.Unsupported("a privilege on a column")
+		case one == 0:
+			return 0, pgerr.Unsupported("the privilege %s", name)
+		case one&grantable == 0:
+			return 0, pgerr.New(pgerr.InvalidGrantOperation, "invalid privilege type %s for this kind of object", name)
 		}
 		all |= one
 	}
-	return all, nil
+	return cmp.Or(all, grantable), nil
 }
 
-func tablesOf(statement *pg.GrantStmt, schema *catalog.Schema, options plan.Options) (ids []catalog.TableID, err error) {
+func tablesOf(statement *pg.GrantStmt, user User, schema *catalog.Schema, options plan.Options) (ids []catalog.TableID, err error) {
 	if statement.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA {
 		for _, name := range syntax.Names(statement.Objects) {
-			if name != "public" {
-				return nil, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", name)
+			namespace, missing := options.Namespace(schema, name)
+			if missing != nil {
+				return nil, missing
+			}
+			for _, t := range schema.Members(namespace.Inside()) {
+				if t.IsTable() || t.View != nil {
+					ids, err = append(ids, t.ID), cmp.Or(err, user.CheckOwns(schema, t))
+				}
 			}
 		}
-		for _, t := range append(schema.Tables(), schema.Views()...) {
-			ids = append(ids, t.ID)
-		}
-		return ids, nil
+		return ids, err
 	}
 	for _, item := range statement.Objects {
 		t, err := options.Table(schema, item.GetRangeVar())
-		if view := schema.Object(item.GetRangeVar().Relname); pgerr.Is(err, pgerr.WrongObjectType) && view != nil && view.View != nil {
+		if view := schema.Object(options.Find(schema, item.GetRangeVar())); pgerr.Is(err, pgerr.WrongObjectType) && view != nil && view.View != nil {
 			t, err = view, nil
+		}
+		if err == nil {
+			err = user.CheckOwns(schema, t)
 		}
 		if err != nil {
 			return nil, err

@@ -44,6 +44,7 @@ func (p PID) Number() uint32 { return uint32(p % pidsPerNode) }
 type Session struct {
 	PID                                                PID
 	User, Application, Client                          string
+	Database                                           string // empty for the main one
 	State, Query                                       string
 	Started, TransactionStarted, QueryStarted, Changed int64
 }
@@ -56,6 +57,9 @@ func (s *Session) Wire(c *wire.Codec) {
 	}
 	for _, at := range []*int64{&s.Started, &s.TransactionStarted, &s.QueryStarted, &s.Changed} {
 		wire.Int(c, at)
+	}
+	if c.Since(wire.V6, s.Database != "") {
+		c.String(&s.Database)
 	}
 }
 
@@ -87,7 +91,6 @@ type signalReply struct{ found bool }
 
 func (r *signalReply) Wire(c *wire.Codec) { c.Bool(&r.found) }
 
-// Both are new in wire.V3. A node of an earlier version has no handler, and so counts as silent.
 var (
 	listMethod   = relay.NewMethod[wire.Empty, listReply](180, "activity.list")
 	signalMethod = transport.NewMethod[Signal, signalReply](181, "activity.signal")

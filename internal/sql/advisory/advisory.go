@@ -27,7 +27,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/clock"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/resource/quota"
@@ -100,9 +99,6 @@ func (s *Service) Close() {
 
 // reserve accounts for one more record of a session that has some already.
 func (s *Service) reserve(ctx context.Context, held int) error {
-	if s.plane.Version() < wire.V3 {
-		return pgerr.Unsupported("an advisory lock before every node has been upgraded")
-	}
 	if held >= maxSessionLocks {
 		return errTooMany(fmt.Sprintf("A session may hold %d.", maxSessionLocks))
 	}

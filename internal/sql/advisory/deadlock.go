@@ -2,6 +2,7 @@ package advisory
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -88,6 +89,16 @@ type Wait struct {
 	jobSince int64 // if Waiter waits for the row through a job: the revision at which it said so
 }
 
+// ID tells apart the waits of the same two sessions.
+func (w Wait) ID() [3]uint64 {
+	return [3]uint64{w.Transactions[0], w.Transactions[1], uint64(w.since + w.jobSince)}
+}
+
+// Waits returns the waits for advisory locks and rows, for the search of a deadlock that has other waits too.
+func (s *Service) Waits(ctx context.Context) []Wait {
+	return slices.Collect(maps.Keys(s.survey(ctx, time.Now()).waits))
+}
+
 // A survey is the waits of the whole cluster. It is not read at one instant, so it may show a cycle that never was.
 type survey struct {
 	began, ended time.Time
@@ -116,8 +127,8 @@ func (s *Service) survey(ctx context.Context, after time.Time) survey {
 		defer cancel()
 		throughJob := false
 		for _, wait := range s.RowWaits(limited) {
+			waits[wait] = true
 			if wait.Waiter != 0 {
-				waits[wait] = true
 				continue
 			}
 			for _, entry := range byKey[jobKey(wait.Index)] {

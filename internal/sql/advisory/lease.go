@@ -223,6 +223,9 @@ func (s *Service) revokeIfEnded(ctx context.Context, kv *mvccpb.KeyValue) (revok
 	if err != nil || now.Earliest <= base.Timestamp(end) {
 		return false, err
 	}
+	if err := s.clock.WaitPast(ctx, base.Timestamp(end)); err != nil {
+		return false, err
+	}
 	key := string(kv.Key)
 	reply, err := s.kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", kv.ModRevision)).Then(clientv3.OpDelete(key)).Commit()
 	return err == nil && reply.Succeeded, err

@@ -17,6 +17,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -49,15 +50,35 @@ type Binder struct {
 	NoParams bool
 	// Zone is the time zone in which literals are read. Nil is UTC.
 	Zone *time.Location
+	// Now, unless it is zero, is the time at which a literal such as 'now' or 'today' is read. Otherwise that is left to each execution.
+	Now time.Time
+	// Labels are the versions of enums in which literals are read, if those are not the present ones.
+	Labels Labels
+	// Styles say how values become text.
+	Styles datum.Styles
 	// OnLiteral, unless it is nil, is told how each quoted literal has been read, and where in the statement it stands.
 	OnLiteral func(location int32, text string, value *expr.Expr)
 	// Functions adds those that need a session, by name. SQL's keywords, such
 	// as CURRENT_USER, are looked up in lower case.
 	Functions map[string][]*expr.Func
+	// Database is the session's, which may qualify a column.
+	Database string
 	// Enums, unless it is nil, finds an enum by its name, which may be qualified. It returns nil if there is none.
 	Enums func(name *pg.RangeVar) *datum.EnumType
+	// Routines finds the functions that users have defined. OnRoutine, unless it is nil, is told of each call of one.
+	Routines  Routines
+	OnRoutine func(*pg.FuncCall, *catalog.Table)
+	// OnConversion, unless it is nil, is told of each argument of a routine that lacks its parameter's type.
+	OnConversion func(arg *pg.Node, to datum.Type)
+	// Pins are those of the text that is being bound.
+	Pins Pins
+	// Procedure is the call that a CALL makes, or nil.
+	Procedure *pg.FuncCall
+	// Variables, unless it is nil, names all the Params.
+	Variables *Variables
 	// Version, unless it is 0, is the cluster's. Types and functions that a node of that version lacks are refused.
-	Version wire.Version
+	Version  wire.Version
+	Revision wire.Version // of the catalog: it chooses between a function and its Former ones
 	// Meter, unless it is nil, stops a binding that is cancelled. It is charged for
 	// what grows faster than the statement's text: stars, repeated subtrees, and
 	// literals such as 1e100000.
@@ -71,8 +92,15 @@ type Binder struct {
 	// NeedsLiterals is set if the statement could mean something else with literals in place of its
 	// parameters. A parameter has one type wherever it is read, and equals no other expression.
 	NeedsLiterals bool
+	// HasRelative is set if a literal is one that Now applies to.
+	HasRelative bool
+	// UsedLabels has the enums of the literals.
+	UsedLabels Labels
 
 	depth, repeatedNodes int
+	collated             map[*expr.Expr]string   // the values in a query that have a COLLATE
+	records              map[*expr.Expr][]Column // see FieldsOf
+	inlining             []uint32                // the routines whose bodies are being bound
 }
 
 // A Clause is a place where an expression stands.
@@ -85,12 +113,16 @@ type Clause struct {
 
 // Queries is the part of binding that needs to know about whole queries.
 type Queries interface {
+	// ResultOf returns the ID of the column whose value a scalar subquery has, or whose values an array of one has.
+	ResultOf(subquery *expr.Expr) int
 	// SubLink binds a subquery, which has one column unless the caller wants a row.
 	// For ANY and ALL, left is what its rows are compared with.
 	SubLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, s Scope, c Clause) ([]*expr.Expr, error)
 	// Call binds a call of a window function or of a function that returns a set.
 	// For any other call it returns nil.
 	Call(n *pg.FuncCall, s Scope, c Clause) (*expr.Expr, error)
+	// RoutineSet takes a call in a select list of a routine that returns a set.
+	RoutineSet(*RoutineCall) (*expr.Expr, error)
 }
 
 // A clauseBinder binds the expressions of one clause.
@@ -238,7 +270,7 @@ func (s clauseBinder) dispatch(n *pg.Node) (*expr.Expr, error) {
 	case *pg.Node_ParamRef:
 		return s.param(int(node.ParamRef.Number))
 	case *pg.Node_ColumnRef:
-		return s.column(node.ColumnRef)
+		return s.columnOrVariable(node.ColumnRef)
 	case *pg.Node_TypeCast:
 		return s.cast(node.TypeCast)
 	case *pg.Node_AExpr:
@@ -274,6 +306,10 @@ func (s clauseBinder) dispatch(n *pg.Node) (*expr.Expr, error) {
 		return s.keywordCall(node.SqlvalueFunction)
 	case *pg.Node_CollateClause:
 		return s.collate(node.CollateClause)
+	case *pg.Node_RowExpr:
+		if s.Variables != nil && len(node.RowExpr.Args) > 0 { // a routine may return it, or assign it
+			return s.recordOr(n)
+		}
 	case *pg.Node_SetToDefault:
 		return nil, pgerr.New(pgerr.SyntaxError, "DEFAULT is not allowed in this context")
 	}
@@ -350,7 +386,8 @@ func (b *Binder) repeat(subtrees []*expr.Expr) error {
 
 // literal reads the text of a constant.
 func (b *Binder) literal(t datum.Type, text string) (*expr.Expr, error) {
-	d, err := datum.ParseText(t, text, b.Zone)
+	b.UsedLabels = b.UsedLabels.with(t)
+	d, err := datum.ParseText(b.Labels.of(t), text, b.Zone)
 	if err == nil {
 		err = b.Meter.Step(d.Work())
 	}
@@ -367,7 +404,7 @@ func SystemName(schema, name string) string {
 	if strings.Contains(name, ".") { // "a.b" in quotes is not b in the schema a
 		name = expr.QuoteIdentifier(name)
 	}
-	if schema == "" || schema == "pg_catalog" {
+	if schema == "" || schema == "pg_catalog" || schema == "public" && (trigramNames.MatchString(name) || expr.ExtensionFunctions[name] != "") {
 		return name
 	}
 	return schema + "." + name

@@ -16,6 +16,8 @@ func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 	switch {
 	case n.AggWithinGroup:
 		return nil, pgerr.Unsupported("WITHIN GROUP")
+	case len(s.Overloads(n)) > 0 && expr.AggregateSignatures(name) == nil && expr.SetFunctions(name) == nil:
+		return s.routineCall(name, n)
 	case n.FuncVariadic:
 		return nil, pgerr.Unsupported("VARIADIC")
 	case s.Queries != nil:
@@ -32,15 +34,25 @@ func (s clauseBinder) call(n *pg.FuncCall) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.builtinCall(name, n, args)
+}
+
+func (s clauseBinder) builtinCall(name string, n *pg.FuncCall, args []*expr.Expr) (*expr.Expr, error) {
 	e, err := s.function(name, args)
 	if err == nil && (n.AggStar || n.AggDistinct || n.AggFilter != nil || n.AggOrder != nil) {
 		err = pgerr.New(pgerr.WrongObjectType, "%s is not an aggregate function", name)
 	}
-	return e, err
+	if err != nil {
+		return nil, err
+	}
+	return s.underCollation(e, n.Args)
 }
 
 func (b *Binder) function(name string, args []*expr.Expr) (*expr.Expr, error) {
 	overloads := slices.Concat(b.Functions[name], expr.Builtins(name))
+	if name == "nextval" { // the session's follows search_path, and hides the one for stored expressions
+		overloads = overloads[:1]
+	}
 	kind, namesType := datum.KindNamed(name)
 	switch {
 	case len(overloads) == 0 && !namesType && name != "row_to_json" && absentFunctions.MatchString(name):
@@ -49,10 +61,18 @@ func (b *Binder) function(name string, args []*expr.Expr) (*expr.Expr, error) {
 		return args[0], nil // see rowsAsJSON
 	case namesType && kind != datum.Enum && kind != datum.Unknown && len(args) == 1 && expr.CoercionOf(args[0].Type, kind.Type()) <= expr.Explicit:
 		return b.coerce(args[0], kind.Type(), expr.Explicit)
+	case len(args) == 1 && takesSearchConfig(overloads):
+		return b.withSearchConfig(name, args)
 	case name == "age" && len(args) == 1:
 		args = []*expr.Expr{expr.NewCall(expr.Builtins("current_date")[0]), args[0]}
 	case name == "to_char" && len(args) > 0 && (implicit(args[0].Type, datum.Float8.Type()) || args[0].Type.Is(datum.Interval)):
 		return nil, pgerr.Unsupported("to_char of a number or an interval")
+	case name == "pg_typeof" && len(args) == 1 && args[0].Type.Enum != nil: // whose name depends on search_path
+		call, err := b.Apply(name, overloads, args)
+		if err != nil {
+			return nil, err
+		}
+		return b.WithPresentName(call), nil
 	}
 	return b.Apply(name, overloads, args)
 }
@@ -105,7 +125,7 @@ func (s clauseBinder) aggregate(name string, n *pg.FuncCall) (*expr.Expr, error)
 			return nil, pgerr.New(pgerr.GroupingError, "aggregate function calls cannot be nested")
 		}
 	}
-	id := s.NewColumn("", name, a.Type)
+	id := s.NewColumnOf(name, a.Type, a.Args...)
 	s.Columns[id].Level = level
 	level.Aggregates = append(level.Aggregates, Aggregate{a, id})
 	return expr.NewColumn(id, a.Type), nil
@@ -149,7 +169,12 @@ func (b *Binder) AggregateCall(n *pg.FuncCall, scope Scope, arguments Clause) (a
 	}
 	a = expr.Aggregate{Name: name, Args: args, Distinct: n.AggDistinct, Type: call.Type}
 	if a.Distinct {
-		if err := CheckComparable(args[0].Type); err != nil {
+		for i, arg := range args { // texts do not compare as their intervals do
+			if written[i].Type.Kind == datum.Interval && arg.Type.Kind == datum.Text {
+				return a, pgerr.Unsupported("a JSON aggregate of DISTINCT intervals, while IntervalStyle is iso_8601,").WithHint("Use SELECT DISTINCT in a subquery.")
+			}
+		}
+		if err := s.CheckKey(args[0]); err != nil {
 			return a, err
 		}
 	}
@@ -173,7 +198,7 @@ func (s clauseBinder) aggregateOrder(a *expr.Aggregate, written []*expr.Expr, te
 		case a.Distinct && !slices.ContainsFunc(slices.Concat(written, a.Args), key.Equal):
 			return nil, pgerr.New(pgerr.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
-		if err := CheckComparable(key.Type); err != nil {
+		if err := s.CheckKey(key); err != nil {
 			return nil, err
 		}
 		keys = append(keys, expr.SortKey{Expr: key, Order: SortOrder(term.SortbyDir, term.SortbyNulls)})

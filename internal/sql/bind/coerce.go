@@ -1,11 +1,14 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
@@ -21,6 +24,7 @@ const (
 	intervalCategory
 	arrayCategory
 	networkCategory
+	bitCategory
 )
 
 // categoryOf also reports whether t is the type that its category prefers.
@@ -40,6 +44,8 @@ func categoryOf(t datum.Type) (c category, preferred bool) {
 		return dateCategory, t.Kind == datum.TimestampTZ
 	case datum.Interval:
 		return intervalCategory, true
+	case datum.Bit, datum.VarBit:
+		return bitCategory, t.Kind == datum.VarBit
 	case datum.Inet, datum.Cidr:
 		return networkCategory, t.Kind == datum.Inet
 	}
@@ -77,9 +83,12 @@ func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.
 		t = t.AsZeroBasedArray()
 	}
 	if e.Type.Is(datum.Unknown) {
+		collation, isCollated := b.collated[e]
 		var err error
 		if e, err = b.resolveUnknown(e, t.Base()); err != nil {
 			return nil, err
+		} else if isCollated {
+			b.collated[e] = collation
 		}
 	}
 	switch {
@@ -87,6 +96,9 @@ func (b *Binder) coerce(e *expr.Expr, t datum.Type, place expr.Coercion) (*expr.
 		return e, nil
 	case expr.CoercionOf(e.Type, t) > place:
 		return nil, pgerr.New(pgerr.CannotCoerce, "cannot cast type %s to %s", e.Type.Base(), t.Base())
+	}
+	if t.Elem().IsString() {
+		e = b.styled(e)
 	}
 	// Only a cast with a modifier differs for being explicit. Marking no other
 	// lets a::bigint in a query match the implied cast in an index.
@@ -119,21 +131,25 @@ func (b *Binder) operand(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 // resolveUnknown gives a type to a literal or a parameter that had none.
 func (b *Binder) resolveUnknown(e *expr.Expr, t datum.Type) (*expr.Expr, error) {
 	text := e.Value.Text()
+	relative := datum.IsRelative(t, text)
+	b.HasRelative = b.HasRelative || relative
 	switch c, _ := categoryOf(t); {
 	case e.Op == expr.Param:
 		b.Params[e.Index] = t
 		return expr.NewParam(e.Index, t), nil
 	case e.Value.IsNull():
 		return expr.NewConst(datum.Null, t), nil
+	case relative && !b.Now.IsZero():
+		text = datetime.Resolve(text, b.Now, cmp.Or(b.Zone, time.UTC))
 	case c == dateCategory && strings.EqualFold(text, "now"):
 		return b.coerce(expr.NewCall(expr.Builtins("now")[0]), t, expr.Explicit)
-	case datum.IsRelative(t, text):
+	case relative:
 		// The plan may be cached, so the word is read when it runs.
 		return b.coerce(expr.NewConst(e.Value, textType), t, expr.Explicit)
 	}
 	literal, err := b.literal(t, text)
 	if err == nil && b.OnLiteral != nil {
-		b.OnLiteral(int32(e.Index), text, literal)
+		b.OnLiteral(int32(e.Index), e.Value.Text(), literal)
 	}
 	return literal, At(err, int32(e.Index))
 }

@@ -48,6 +48,9 @@ func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr
 	if !ok {
 		return nil, nil, unresolved(op.Symbol(), []datum.Type{left.Type, right.Type}, false)
 	}
+	if err := b.RefuseRecords("a comparison", left, right); err != nil {
+		return nil, nil, err
+	}
 	if left, err = b.operand(left, l); err == nil {
 		right, err = b.operand(right, r)
 	}
@@ -59,7 +62,10 @@ type tuple []*expr.Expr
 
 func (s clauseBinder) tuple(n *pg.Node) (tuple, error) {
 	if row := n.GetRowExpr(); len(row.GetArgs()) > 0 {
-		return s.bindAll(row.Args)
+		return s.bindAll(s.Spread(row.Args, s.scope))
+	}
+	if row, ok := s.rowVariable(n.GetColumnRef()); ok && len(row.Fields) > 0 {
+		return s.record(s.fieldsAt(row), nil).Args, nil
 	}
 	e, err := s.bind(n)
 	return tuple{e}, err
@@ -178,6 +184,9 @@ func (b *Binder) inList(value *expr.Expr, list []*expr.Expr) (*expr.Expr, error)
 	if !ok || len(list) < 2 || slices.ContainsFunc(types, func(t datum.Type) bool { return !implicit(t, common) }) {
 		return nil, nil
 	}
+	if err := b.RefuseRecords("a comparison", append([]*expr.Expr{value}, list...)...); err != nil {
+		return nil, err
+	}
 	err := b.coerceAll(list, common.Base(), expr.Implicit)
 	left := value
 	for i := 0; i < len(list) && err == nil; i++ {
@@ -195,11 +204,15 @@ func (s clauseBinder) quantified(quantifier expr.Op, n *pg.A_Expr) (*expr.Expr, 
 		return nil, pgerr.Unsupported("the operator %s with ANY or ALL", symbol)
 	}
 	args, err := s.bindAll([]*pg.Node{n.Lexpr, n.Rexpr})
-	if err != nil {
+	if err := cmp.Or(err, s.RefuseRecords("a comparison", args...)); err != nil {
 		return nil, err
 	}
 	if !isComparison {
-		return s.Apply(symbol, matchers, args)
+		call, err := s.Apply(symbol, matchers, args)
+		if err != nil {
+			return nil, err
+		}
+		return s.underCollation(call, []*pg.Node{n.Lexpr, n.Rexpr})
 	}
 	value, array := s.refresh(args[0]), args[1]
 	if !array.Type.Array && !array.Type.Is(datum.Unknown) {

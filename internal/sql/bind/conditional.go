@@ -34,13 +34,22 @@ func (s clauseBinder) nullTest(n *pg.NullTest) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(fields) > 1 || s.FieldsOf(fields[0]) == nil {
+		return testNulls(n, fields), nil
+	}
+	e, err := s.overRecord(fields[0], "nulls", func(columns []Column) (*expr.Expr, error) { return testNulls(n, s.record(columns, nil).Args), nil })
+	ofNull := expr.NewConst(datum.NewBool(n.Nulltesttype == pg.NullTestType_IS_NULL), boolType)
+	return &expr.Expr{Op: expr.Coalesce, Type: boolType, Args: []*expr.Expr{e, ofNull}}, err
+}
+
+func testNulls(n *pg.NullTest, fields []*expr.Expr) *expr.Expr {
 	for i, field := range fields {
 		if field.Op == expr.Const && field.Type.Is(datum.Unknown) {
 			field = expr.NewConst(field.Value, textType)
 		}
 		fields[i] = negateIf(n.Nulltesttype == pg.NullTestType_IS_NOT_NULL, expr.NewIsNull(field))
 	}
-	return expr.NewAnd(fields...), nil
+	return expr.NewAnd(fields...)
 }
 
 func (s clauseBinder) booleanTest(n *pg.BooleanTest) (*expr.Expr, error) {
@@ -58,6 +67,9 @@ func (s clauseBinder) booleanTest(n *pg.BooleanTest) (*expr.Expr, error) {
 func (s clauseBinder) ofOneType(e expr.Expr, construct string, args []*pg.Node) (_ *expr.Expr, err error) {
 	if e.Args, err = s.bindAll(args); err == nil {
 		e.Type, err = s.Unify(e.Args, construct)
+	}
+	if err == nil && e.Op != expr.Coalesce {
+		err = s.RefuseRecords(construct, e.Args...)
 	}
 	return &e, err
 }

@@ -33,10 +33,8 @@ func (s clauseBinder) arguments(function string, nodes []*pg.Node) (args []*expr
 		case err != nil:
 			return nil, err
 		case args[i] != nil:
-		case function == "row_to_json":
-			return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row")
 		default:
-			if args[i], err = s.bind(n); err != nil {
+			if args[i], err = s.recordAsJSON(function, n); err != nil {
 				return nil, err
 			}
 		}
@@ -44,18 +42,54 @@ func (s clauseBinder) arguments(function string, nodes []*pg.Node) (args []*expr
 	return args, nil
 }
 
+// recordAsJSON binds an argument that is not spelled as a row, but may be a record.
+func (s clauseBinder) recordAsJSON(function string, n *pg.Node) (*expr.Expr, error) {
+	switch e, err := s.bind(n); {
+	case err == nil && s.FieldsOf(e) != nil:
+		return s.objectOf(e)
+	case err == nil && function == "row_to_json":
+		return nil, pgerr.New(pgerr.UndefinedFunction, "function row_to_json takes one row")
+	default:
+		return e, err
+	}
+}
+
+// objectOf turns a record into JSON.
+func (b *Binder) objectOf(record *expr.Expr) (*expr.Expr, error) {
+	return b.overRecord(record, "row_to_json", func(fields []Column) (*expr.Expr, error) { return b.object(fields) })
+}
+
+// object makes JSON of the fields of a row.
+func (b *Binder) object(fields []Column) (_ *expr.Expr, err error) {
+	object := expr.NewCall(expr.Builtins(expr.RowToJSON)[0])
+	for _, field := range fields {
+		value := field.Expr()
+		if b.FieldsOf(value) != nil {
+			if value, err = b.objectOf(value); err != nil {
+				return nil, err
+			}
+		}
+		object.Args = append(object.Args, expr.NewConst(datum.NewText(field.Name), textType), b.styled(value))
+	}
+	return object, nil
+}
+
 // rowAsJSON returns nil if n is not a row.
 func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
-	object := expr.NewCall(expr.Builtins(expr.RowToJSON)[0])
-	add := func(name string, value *expr.Expr) {
-		object.Args = append(object.Args, expr.NewConst(datum.NewText(name), textType), value)
-	}
-	for i, field := range n.GetRowExpr().GetArgs() {
+	var fields []Column
+	for i, field := range s.Spread(n.GetRowExpr().GetArgs(), s.scope) {
 		value, err := s.bindKnown(field)
 		if err != nil {
 			return nil, err
 		}
-		add("f"+strconv.Itoa(i+1), value)
+		fields = append(fields, Column{Name: "f" + strconv.Itoa(i+1), Merged: value})
+	}
+	if row, ok := s.rowVariable(n.GetColumnRef()); ok {
+		object, err := s.object(s.fieldsAt(row))
+		if err != nil {
+			return nil, err
+		}
+		return nullIf(s.typedParam(row.param), object), nil
 	}
 	var relation Relation
 	if ref := n.GetColumnRef(); ref != nil {
@@ -66,11 +100,12 @@ func (s clauseBinder) rowAsJSON(n *pg.Node) (*expr.Expr, error) {
 	}
 	for _, column := range relation.Columns {
 		if !column.System {
-			add(column.Name, column.Expr())
+			fields = append(fields, column)
 		}
 	}
-	if len(object.Args) == 0 {
-		return nil, nil
+	object, err := s.object(fields)
+	if err != nil || len(fields) == 0 {
+		return nil, err
 	}
 	if err := s.Meter.Reserve(len(object.Args) * nodeBytes); err != nil || !relation.Nullable {
 		return object, err

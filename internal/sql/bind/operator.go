@@ -12,6 +12,9 @@ import (
 
 // operator binds all that the parser treats as an operator, IN and BETWEEN too.
 func (s clauseBinder) operator(n *pg.A_Expr) (*expr.Expr, error) {
+	if e, err := s.compareWhole(n); e != nil || err != nil {
+		return e, err
+	}
 	symbol := BuiltinName(n.Name)
 	op, isComparison := expr.ComparisonNamed(symbol)
 	switch n.Kind {
@@ -51,8 +54,8 @@ func negateIf(negate bool, e *expr.Expr) *expr.Expr {
 }
 
 func (s clauseBinder) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, error) {
-	if symbol == "@?" || symbol == "@@" {
-		return nil, pgerr.Unsupported("the operator %s, of jsonpath and text search,", symbol)
+	if symbol == "@?" {
+		return nil, pgerr.Unsupported("the operator @? of jsonpath")
 	}
 	nodes := []*pg.Node{n.Lexpr, n.Rexpr}
 	if n.Lexpr == nil {
@@ -61,22 +64,34 @@ func (s clauseBinder) operatorCall(symbol string, n *pg.A_Expr) (*expr.Expr, err
 	args, err := s.bindAll(nodes)
 	if err == nil && symbol == "||" && len(args) == 2 {
 		err = s.prepareConcatenation(args)
+	} else if err == nil && symbol == "@@" && len(args) == 2 {
+		err = s.prepareMatch(args)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.Apply(symbol, expr.Builtins(symbol), args)
+	if _, ok := similarityOperators[symbol]; ok && len(args) == 2 && mayBeText(s.refresh(args[0])) && mayBeText(s.refresh(args[1])) {
+		return s.similar(symbol, args)
+	}
+	e, err := s.Apply(symbol, expr.Builtins(symbol), args)
+	if err != nil {
+		return nil, err
+	}
+	return s.underCollation(e, nodes)
 }
 
 // prepareConcatenation lets a scalar of any type join a string, as its text. A
-// literal beside an array, a bytea or a jsonb takes that type instead.
+// literal beside an array, or a type with a || of its own, takes that type instead.
 func (b *Binder) prepareConcatenation(args []*expr.Expr) (err error) {
+	joins := func(t datum.Type) bool {
+		return t.Is(datum.Bytea) || t.IsBits() || t.Is(datum.JSONB) || t.Is(datum.TSVector) || t.Is(datum.TSQuery)
+	}
 	for i := 0; i < len(args) && err == nil; i++ {
 		switch this, other := args[i].Type, args[1-i].Type; {
-		case this.Is(datum.Unknown) && (other.Array || other.Is(datum.Bytea) || other.Is(datum.JSONB)):
+		case this.Is(datum.Unknown) && (other.Array || joins(other)):
 			args[i], err = b.coerce(args[i], other.Base(), expr.Implicit)
 		case this.Array || this.IsString() || this.Is(datum.Unknown):
-		case other.IsString() || other.Is(datum.Unknown) && !this.Is(datum.Bytea) && !this.Is(datum.JSONB):
+		case other.IsString() || other.Is(datum.Unknown) && !joins(this):
 			args[i], err = b.coerce(args[i], textType, expr.Explicit)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -167,9 +166,14 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 	if len(best) != 1 {
 		return nil, unresolved(name, types, len(best) > 1)
 	}
+	if !slices.Contains(takesRecords, name) || slices.ContainsFunc(types, func(t datum.Type) bool { return t.Array && name == "||" }) {
+		if err := b.RefuseRecords(name, args...); err != nil {
+			return nil, err
+		}
+	}
 	f := best[0]
-	if f.Former != nil && b.Version != 0 && b.Version < f.Since {
-		f = f.Former
+	if b.Version != 0 {
+		f = f.In(min(cmp.Or(b.Revision, b.Version), b.Version))
 	}
 	if i := slices.Index(f.Args, expr.AnyArray); i >= 0 && types[i].Is(datum.Unknown) && !slices.ContainsFunc(f.Args[1:], isPseudo) {
 		return nil, pgerr.New(pgerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
@@ -179,6 +183,9 @@ func (b *Binder) Apply(name string, overloads []*expr.Func, args []*expr.Expr) (
 		var err error
 		if args[i], err = b.operand(args[i], instantiate(declaredAt(f, i), element, types[i])); err != nil {
 			return nil, err
+		}
+		if printsArgument(f, i) {
+			args[i] = b.styled(args[i])
 		}
 	}
 	e := expr.NewCall(f, args...)
@@ -212,9 +219,6 @@ func (b *Binder) substringSimilar(args []*expr.Expr) (*expr.Expr, error) {
 	if !slices.ContainsFunc(args[1:], isText) {
 		return nil, pgerr.Unsupported("substring with arguments that may be a SIMILAR pattern or a position").
 			WithHint("For a position and a length, cast them to integer. For a pattern, cast it to text.")
-	}
-	if b.Version != 0 && b.Version < wire.V5 { // an older node could not read such a view
-		return nil, pgerr.New(pgerr.NotInPrerequisiteState, "substring with a SIMILAR pattern cannot be used until every node has been upgraded")
 	}
 	pattern, err := b.Apply("similar_to_escape", expr.Builtins("similar_to_escape"), args[1:])
 	if err != nil {

@@ -1,16 +1,45 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
-	"strings"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
-// field binds (record).name. The only records are the rows of a function in a select list. Their
-// values are text in PostgreSQL's format for a record, and the column that holds them knows their fields.
+// A record is a row that a function returns, or that a routine takes or has in a variable. Its value is text, in
+// the format of expr.FormatRecord. The binder knows its fields.
+//
+// That text neither sorts nor compares as the row does. So a record may be passed on, printed or taken apart, and any other use is refused.
+
+// takesRecords lists the functions that only print a record, count it or pass it on.
+var takesRecords = []string{
+	"||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable", "count", "num_nulls", "num_nonnulls",
+	"lag", "lead", "first_value", "last_value", "nth_value",
+}
+
+// RefuseRecords returns an error if one of some values is a record. use completes "a whole row in".
+func (b *Binder) RefuseRecords(use string, values ...*expr.Expr) error {
+	for _, e := range values {
+		if b.FieldsOf(e) != nil {
+			return pgerr.Unsupported("a whole row in %s", use).WithHint("Name its fields, or cast it to text.")
+		}
+	}
+	return nil
+}
+
+// CheckKey refuses a value that cannot be sorted or grouped by.
+func (b *Binder) CheckKey(key *expr.Expr) error {
+	return cmp.Or(CheckComparable(key.Type), b.RefuseRecords("sorting or grouping", key))
+}
+
+// field binds (record).name.
 func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	fields := b.FieldsOf(record)
 	if fields == nil {
@@ -20,48 +49,177 @@ func (b *Binder) field(record *expr.Expr, name string) (*expr.Expr, error) {
 	if position < 0 {
 		return nil, pgerr.New(pgerr.UndefinedColumn, "could not identify column %q in record data type", name)
 	}
-	extract := &expr.Func{Name: "field_" + name, Args: []datum.Type{textType}, Result: textType}
-	extract.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+	e, err := b.overRecord(record, "field_"+name, func(fields []Column) (*expr.Expr, error) { return fields[position].Expr(), nil })
+	if err != nil {
+		return nil, err
+	}
+	return b.noteRecord(e, b.FieldsOf(fields[position].Merged)), nil
+}
+
+// overRecord returns an expression of the fields of a record, which it computes once. That is NULL if the record is.
+func (b *Binder) overRecord(record *expr.Expr, name string, build func(fields []Column) (*expr.Expr, error)) (_ *expr.Expr, err error) {
+	fields := slices.Clone(b.FieldsOf(record))
+	for i := 0; i < len(fields) && err == nil; i++ {
+		text := b.noteRecord(expr.NewColumn(i, textType), b.FieldsOf(fields[i].Merged)) // it is no column of the query
+		fields[i].Merged, err = b.coerce(text, fields[i].Type, expr.Explicit)
+	}
+	if err = cmp.Or(err, b.Meter.Step(len(fields)*bindWork), b.Meter.Reserve(4*len(fields)*nodeBytes)); err != nil {
+		return nil, err
+	}
+	value, err := build(fields)
+	if err != nil {
+		return nil, err
+	}
+	width := len(fields)
+	f := &expr.Func{Name: name, Args: []datum.Type{textType}, Result: value.Type, Volatility: expr.Stable}
+	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		if err := env.Reserve(len(args.At(0).Text())); err != nil {
 			return datum.Null, err
 		}
-		return recordField(args.At(0).Text(), position), nil
+		row, err := expr.ParseRecord(args.At(0).Text(), width)
+		if err != nil {
+			return datum.Null, err
+		}
+		return value.Eval(env, row)
 	}
-	return b.coerce(expr.NewCall(extract, record), fields[position].Type, expr.Explicit)
+	return expr.NewCall(f, record), nil
+}
+
+// castToRow binds a cast to a composite type, or to the rows of a table.
+func (s clauseBinder) castToRow(n *pg.Node, t *catalog.Table) (*expr.Expr, error) {
+	fields, _ := RowFields(s.Routines.Schema, t.ID)
+	e, err := s.recordOr(n)
+	if err != nil {
+		return nil, err
+	}
+	columns := ColumnsOf(fields)
+	if given := s.FieldsOf(e); given != nil && len(given) != len(fields) || !e.Type.IsString() && !e.Type.Is(datum.Unknown) {
+		return nil, pgerr.New(pgerr.CannotCoerce, "cannot cast this value to %s", t.Name)
+	}
+	if e.Func == makeRecord {
+		for i := 0; i < len(fields) && err == nil; i++ {
+			columns[i].Merged, err = s.coerce(e.Args[i], fields[i].Type, expr.Explicit)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.record(columns, nil), nil
+	}
+	if e, err = s.coerce(e, textType, expr.Implicit); err == nil {
+		e, err = s.overRecord(s.noteRecord(&expr.Expr{Op: expr.Cast, Type: textType, Args: []*expr.Expr{e}}, columns), "row", func(fields []Column) (*expr.Expr, error) { return s.record(fields, nil), nil })
+	}
+	return s.noteRecord(e, columns), err
+}
+
+// spreadRecord returns the fields of (record).*, as PostgreSQL does: each computes the record anew. For any other node it returns nil.
+func (s clauseBinder) spreadRecord(n *pg.Node) (fields []*pg.Node) {
+	star := n.GetAIndirection()
+	if len(star.GetIndirection()) != 1 || star.Indirection[0].GetAStar() == nil {
+		return nil
+	}
+	record, err := s.recordOr(star.Arg)
+	if err != nil { // whoever binds the node will meet that too
+		return nil
+	}
+	for _, field := range s.FieldsOf(record) {
+		fields = append(fields, &pg.Node{Node: &pg.Node_AIndirection{AIndirection: &pg.A_Indirection{Arg: star.Arg, Indirection: []*pg.Node{pg.MakeStrNode(field.Name)}}}})
+	}
+	return fields
 }
 
 // FieldsOf returns the fields of e if it is a record, and otherwise nil.
 func (b *Binder) FieldsOf(e *expr.Expr) []Column {
-	if e.Op != expr.Column || b.Level == nil {
-		return nil
+	switch fields, isNoted := b.records[e]; {
+	case b.records == nil || e == nil || e.Type != textType:
+	case isNoted:
+		return fields
+	case e.Op == expr.Column && b.Level != nil:
+		return b.Columns[e.Index].Fields
+	case e.Op == expr.Subquery && b.Level != nil:
+		return b.Columns[b.Queries.ResultOf(e)].Fields
+	case e.Op == expr.Coalesce || e.Op == expr.Case || e.Op == expr.Switch:
+		for _, arg := range e.Args {
+			if fields := b.FieldsOf(arg); fields != nil {
+				return fields
+			}
+		}
 	}
-	return b.Columns[e.Index].Fields
+	return nil
 }
 
-// recordField returns one field of a record's text. A field with nothing in it, not even quotes, is NULL.
-func recordField(record string, position int) datum.Datum {
-	var value strings.Builder
-	quoted, present := false, false
-	for i := 1; i < len(record)-1 && position >= 0; i++ {
-		c := record[i]
-		if c == ',' && !quoted {
-			position--
-			continue
-		}
-		present = present || position == 0
-		switch {
-		case c == '\\', c == '"' && quoted && record[i+1] == '"':
-			i++
-		case c == '"':
-			quoted = !quoted
-			continue
-		}
-		if position == 0 {
-			value.WriteByte(record[i])
+// SetFields says that a column holds records or, if fields is nil, that it does not.
+func (b *Binder) SetFields(id int, fields []expr.Field) {
+	b.Columns[id].Fields = nil
+	if fields != nil {
+		b.Inherit(id, b.withFields(expr.NewColumn(id, textType), fields))
+	}
+}
+
+// withFields notes that e is a record, unless fields is nil. So it does for the records within.
+func (b *Binder) withFields(e *expr.Expr, fields []expr.Field) *expr.Expr {
+	if fields == nil {
+		return e
+	}
+	columns := ColumnsOf(fields)
+	for i, field := range fields {
+		if field.Fields != nil {
+			columns[i].Merged = b.withFields(expr.NewColumn(i, textType), field.Fields)
 		}
 	}
-	if !present {
-		return datum.Null
+	return b.noteRecord(e, columns)
+}
+
+func (b *Binder) noteRecord(e *expr.Expr, fields []Column) *expr.Expr {
+	if b.records == nil {
+		b.records = map[*expr.Expr][]Column{}
 	}
-	return datum.NewText(value.String())
+	b.records[e] = fields
+	return e
+}
+
+var makeRecord = &expr.Func{Name: "row", Args: []datum.Type{expr.AnyType}, Variadic: true, Result: textType, Volatility: expr.Stable, TakesNulls: true,
+	Eval: func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		fields, row, bytes := make([]expr.Field, args.Len()), make([]datum.Datum, args.Len()), 0
+		for i := range row {
+			fields[i].Type, row[i] = args.Type(i), args.At(i)
+			bytes += 2 * datum.MaxTextBytes(args.Type(i), args.At(i))
+		}
+		if err := env.Reserve(bytes); err != nil {
+			return datum.Null, err
+		}
+		return expr.FormatRecord(env, fields, row), nil
+	}}
+
+// record makes one of some columns. It is NULL under a condition, which may be nil.
+func (b *Binder) record(fields []Column, isNull *expr.Expr) *expr.Expr {
+	e, fields := expr.NewCall(makeRecord), slices.Clone(fields)
+	for i := range fields {
+		fields[i].Merged = fields[i].Expr() // which tells whether it is a record too
+		e.Args = append(e.Args, fields[i].Merged)
+	}
+	if isNull != nil {
+		e = nullIf(isNull, e)
+	}
+	return b.noteRecord(e, fields)
+}
+
+// recordOr binds a row constructor or a whole row of a relation as a record, and anything else as usual.
+func (s clauseBinder) recordOr(n *pg.Node) (*expr.Expr, error) {
+	var fields []Column
+	for i, arg := range s.Spread(n.GetRowExpr().GetArgs(), s.scope) {
+		value, err := s.bindKnown(arg)
+		if err != nil {
+			return nil, err
+		}
+		fields = append(fields, Column{Name: "f" + strconv.Itoa(i+1), Type: value.Type, Merged: value})
+	}
+	if ref := n.GetColumnRef(); ref != nil {
+		if relation := s.wholeRow(ref); !relation.Nullable {
+			fields = slices.DeleteFunc(slices.Clone(relation.Columns), func(c Column) bool { return c.System })
+		}
+	}
+	if len(fields) == 0 {
+		return s.bind(n)
+	}
+	return s.record(fields, nil), s.Meter.Reserve(len(fields) * nodeBytes)
 }

@@ -12,9 +12,6 @@ import (
 	"ledgerline/internal/value/expr"
 )
 
-// Database is the name of the only database.
-const Database = "ledgerline"
-
 // A Scope holds the relations of one query whose columns an expression may name.
 type Scope []Relation
 
@@ -43,10 +40,12 @@ type Column struct {
 	Name    string
 	Type    datum.Type
 	NotNull bool // unless its relation is Nullable
+	// Collation is read only in the definition of a table or an index. A query has it in ColumnInfo.
+	Collation string
 	// Slot is the column's ID in a query. In the definition of a table or an index it is
 	// the column's position in the row.
 	Slot int
-	// Merged, if it is set, is the value instead. A column in USING has one.
+	// Merged, if it is set, is the value instead. A column in USING has one, and so has a stored regclass.
 	Merged *expr.Expr
 	// System says that a star leaves the column out, as it does tableoid.
 	System bool
@@ -79,6 +78,7 @@ type Aggregate struct {
 type ColumnInfo struct {
 	Relation, Name string
 	Type           datum.Type
+	Collation      string   // empty for the default one
 	Level          *Level   // the query that has it
 	Fields         []Column // if it holds records
 }
@@ -103,13 +103,22 @@ func (s clauseBinder) qualified(ref *pg.ColumnRef) (Scope, error) {
 	switch {
 	case len(names) > 3:
 		return nil, pgerr.New(pgerr.SyntaxError, "improper qualified name (too many dotted names): %s", strings.Join(names, "."))
-	case len(names) == 3 && names[0] != Database:
+	case len(names) == 3 && names[0] != s.Database:
 		return nil, pgerr.New(pgerr.FeatureNotSupported, "cross-database references are not implemented: %s", strings.Join(names, "."))
 	}
 	name := names[len(names)-1]
 	for scope := range s.scopes {
-		switch i := scope.Find(name); {
-		case i < 0:
+		i := scope.Find(name)
+		if i < 0 {
+			continue
+		}
+		namesake := scope[i+1:].Find(name) >= 0 // from another schema
+		if namesake && len(names) > 1 {
+			i = max(i, slices.IndexFunc(scope, func(r Relation) bool { return r.Name == name && r.Schema == names[len(names)-2] }))
+		}
+		switch {
+		case namesake && len(names) == 1:
+			return nil, pgerr.New(pgerr.AmbiguousAlias, `table reference "%s" is ambiguous`, name)
 		case len(names) > 1 && names[len(names)-2] != scope[i].Schema:
 			return nil, pgerr.New(pgerr.UndefinedTable, `invalid reference to FROM-clause entry for table "%s"`, name)
 		default:

@@ -38,6 +38,14 @@ func (b *Binder) Targets(list []*pg.Node, s Scope, c Clause) ([]Target, error) {
 				return nil, At(err, ref.Location)
 			}
 			targets = append(targets, columns...)
+		} else if fields := (clauseBinder{b, s, c}).spreadRecord(item.Val); fields != nil {
+			for _, field := range fields {
+				e, err := b.Expr(field, s, c)
+				if err != nil {
+					return nil, err
+				}
+				targets = append(targets, Target{ColumnName(field), e})
+			}
 		} else {
 			e, err := b.Expr(item.Val, s, c)
 			if err != nil {
@@ -54,7 +62,9 @@ func (b *Binder) Targets(list []*pg.Node, s Scope, c Clause) ([]Target, error) {
 
 func (s clauseBinder) expand(star *pg.ColumnRef) (targets []Target, err error) {
 	relations := s.scope
-	if len(star.Fields) > 1 {
+	if row, ok := s.rowVariable(star); ok {
+		relations = Scope{{Columns: s.fieldsAt(row)}}
+	} else if len(star.Fields) > 1 {
 		relations, err = s.qualified(star)
 	} else if len(relations) == 0 {
 		err = pgerr.New(pgerr.SyntaxError, "SELECT * with no tables specified is not valid")

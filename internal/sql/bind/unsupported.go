@@ -14,19 +14,19 @@ import (
 // that it is unsupported, not that it is misspelt.
 var (
 	absentTypes = anyOf(`
-		jsonpath xml money macaddr8? bit varbit timetz tid xid8? cid pg_lsn record
-		tsvector tsquery point line lseg box path polygon circle
-		reg(oper|operator|config|dictionary|collation)
+		jsonpath xml money macaddr8? timetz tid xid8? cid pg_lsn record
+		point line lseg box path polygon circle
+		reg(oper|operator|dictionary|collation)
 		(int4|int8|num|ts|tstz|date)(multi)?range`)
 	absentFunctions = anyOf(`
 		.*json.* .*xml.* xpath.* pg_.* txid_.* lo_.* has_.*_privilege .*_description ts_.* .*ts(vector|query)
 		regexp_.* array_.*
-		corr covar_.* regr_.* bit_count percentile_.* mode
+		corr covar_.* regr_.* percentile_.* mode
 		currval setval lastval setseed current_time timetz timeofday overlaps
 		to_(date|number|ascii|reg.*) make_(interval|time|timestamptz) justify_.* date_bin
 		hash.* gcd lcm factorial width_bucket min_scale cotd a?(sin|cos|tan)[dh] atan2d
-		normalize is_normalized unistr parse_ident convert [gs]et_(bit|byte)
-		format_type inet_.* abbrev (int4|int8|num|ts|tstz|date)range`)
+		normalize is_normalized unistr parse_ident convert current_query
+		pgp_.* (en|de)crypt(_iv)? (de)?armor format_type inet_.* abbrev (int4|int8|num|ts|tstz|date)range`)
 )
 
 func anyOf(patterns string) *regexp.Regexp {

@@ -39,13 +39,18 @@ func (b *Binder) constant(c *pg.A_Const) (*expr.Expr, error) {
 		}
 		return expr.NewConst(datum.NewInt(n), datum.Int8.Type()), nil
 	case *pg.A_Const_Bsval:
-		return nil, pgerr.Unsupported("a bit string")
+		return b.literal(datum.Bit.Type(), value.Bsval.GetBsval())
 	}
 	return expr.NewConst(datum.Null, datum.Unknown.Type()), nil
 }
 
 func (b *Binder) param(number int) (*expr.Expr, error) {
-	if b.NoParams || number < 1 || number > maxParams {
+	if b.Variables != nil {
+		if found, ok := b.Variables.find([]string{"$" + strconv.Itoa(number)}); ok {
+			return b.variable(found)
+		}
+	}
+	if b.NoParams || b.Variables != nil || number < 1 || number > maxParams {
 		return nil, pgerr.New(pgerr.UndefinedParameter, "there is no parameter $%d", number)
 	}
 	for len(b.Params) < number {
@@ -92,6 +97,8 @@ func (b *Binder) typeName(n *pg.TypeName) (datum.Type, error) {
 		}
 	}
 	switch {
+	case !ok && b.Routines.RowType(n) != nil:
+		return t, pgerr.Unsupported("the composite type %s in a table, a view or an array", name)
 	case t.Enum == nil && absentTypes.MatchString(name):
 		return t, pgerr.Unsupported("the type %s", name)
 	case !ok || t.OID() == 0:
@@ -122,6 +129,9 @@ func (s clauseBinder) cast(c *pg.TypeCast) (*expr.Expr, error) {
 	}
 	t, err := s.TypeName(c.TypeName)
 	if err != nil {
+		if row := s.Routines.RowType(c.TypeName); row != nil && len(c.TypeName.ArrayBounds) == 0 && s.Functions != nil && s.OnLiteral == nil {
+			return s.castToRow(c.Arg, row)
+		}
 		return nil, err
 	}
 	if array := c.Arg.GetAArrayExpr(); array != nil && t.Array {
@@ -130,6 +140,9 @@ func (s clauseBinder) cast(c *pg.TypeCast) (*expr.Expr, error) {
 	e, err := s.bind(c.Arg)
 	if err != nil {
 		return nil, err
+	}
+	if t == textType && s.FieldsOf(e) != nil { // it is then no longer a record
+		return &expr.Expr{Op: expr.Cast, Type: t, Args: []*expr.Expr{e}}, nil
 	}
 	return s.coerce(e, t, expr.Explicit)
 }
@@ -161,6 +174,9 @@ func (s clauseBinder) array(a *pg.A_ArrayExpr, t datum.Type) (*expr.Expr, error)
 	default:
 		t, err = s.Unify(elements, "ARRAY")
 		t.Array = true
+		if err == nil {
+			err = s.RefuseRecords("an array", elements...)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -207,22 +223,6 @@ func (s clauseBinder) slice(array *expr.Expr, indices *pg.A_Indices) (_ *expr.Ex
 		if bound != nil && err == nil {
 			e.Args[1+i], err = s.bindAs(bound, integer, "a subscript")
 		}
-	}
-	return e, err
-}
-
-// SortsByBytes reports whether a collation orders text as Ledgerline does. No other is accepted.
-func SortsByBytes(collation []*pg.Node) bool {
-	return slices.Contains([]string{"default", "C", "POSIX", "ucs_basic"}, BuiltinName(collation))
-}
-
-func (s clauseBinder) collate(c *pg.CollateClause) (*expr.Expr, error) {
-	if !SortsByBytes(c.Collname) {
-		return nil, pgerr.Unsupported(`the collation "%s"`, BuiltinName(c.Collname))
-	}
-	e, err := s.bind(c.Arg)
-	if err == nil && !e.Type.Elem().IsString() && !e.Type.Is(datum.Unknown) {
-		err = pgerr.New(pgerr.DatatypeMismatch, "collations are not supported by type %s", e.Type.Base())
 	}
 	return e, err
 }

@@ -27,16 +27,23 @@ type alterer struct {
 }
 
 func (c *Context) newAlterer(t *catalog.Table) *alterer {
-	return &alterer{tableBuilder: tableBuilder{Context: c, binder: c.newBinder(), table: t.Clone()}, old: t, oldChecks: len(t.Checks)}
+	return &alterer{tableBuilder: tableBuilder{Context: c, binder: c.newTableBinder(), table: t.Clone()}, old: t, oldChecks: len(t.Checks)}
 }
 
 // idleTable finds a table that is to be altered. The definition of one that a job is changing cannot be built on.
 func (c *Context) idleTable(name *pg.RangeVar) (*catalog.Table, error) {
 	t, err := c.Options.Table(c.Schema(), name)
-	if err != nil || c.Schema().Drafts(t.ID) {
-		return t, err
+	if err != nil {
+		return nil, err
 	}
-	return t, c.Schema().CheckIdle(t)
+	return t, c.checkIdle(t)
+}
+
+func (c *Context) checkIdle(t *catalog.Table) error {
+	if c.Schema().Drafts(t.ID) {
+		return nil
+	}
+	return c.Schema().CheckIdle(t)
 }
 
 // maxSubcommands does for ALTER TABLE what maxConstraints does for a new table.
@@ -132,10 +139,31 @@ func (a *alterer) apply(command *pg.AlterTableCmd) error {
 	case pg.AlterTableType_AT_SetStatistics, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression,
 		pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions:
 		return a.onColumn(command, func(int, *pg.AlterTableCmd) error { return nil }) // they only tune PostgreSQL
-	case pg.AlterTableType_AT_ClusterOn, pg.AlterTableType_AT_ReplicaIdentity:
-		return nil // they only instruct CLUSTER and logical replication, which are refused
-	case pg.AlterTableType_AT_SetLogged, pg.AlterTableType_AT_DropOids, pg.AlterTableType_AT_DropCluster,
-		pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_DisableTrigUser, pg.AlterTableType_AT_DisableRowSecurity:
+	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser:
+		return enableTriggers(a.table, command.Name, true)
+	case pg.AlterTableType_AT_DisableTrigAll:
+		if len(a.table.ForeignKeys) > 0 || a.Schema().IsReferenced(a.table.ID) {
+			return pgerr.Unsupported("disabling foreign keys").WithHint("Use DISABLE TRIGGER USER.")
+		}
+		fallthrough
+	case pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_DisableTrigUser:
+		return enableTriggers(a.table, command.Name, false)
+	case pg.AlterTableType_AT_ReplicaIdentity: // the whole row has the columns of any index
+		kind := command.Def.GetReplicaIdentityStmt().IdentityType
+		a.table.FullIdentity = kind == "f" || kind == "i"
+		if a.table.FullIdentity {
+			return a.checkUpgraded("REPLICA IDENTITY")
+		}
+		return nil
+	case pg.AlterTableType_AT_ClusterOn:
+		return nil // it only instructs CLUSTER, which is refused
+	case pg.AlterTableType_AT_SetLogged:
+		a.table.Unlogged = false
+		return nil
+	case pg.AlterTableType_AT_SetUnLogged:
+		a.table.Unlogged = true
+		return a.checkUpgraded("an unlogged table")
+	case pg.AlterTableType_AT_DropOids, pg.AlterTableType_AT_DropCluster, pg.AlterTableType_AT_DisableRowSecurity:
 		return nil // that is so already
 	}
 	return pgerr.Unsupported("ALTER TABLE ... %s", wordsOf(strings.TrimPrefix(command.Subtype.String(), "AT_")))
@@ -218,8 +246,9 @@ func (a *alterer) dropIndexOfTable(ix *catalog.Index, cascade bool) error {
 	if err := a.beforeDropIndex(a.table, ix, cascade); err != nil {
 		return err
 	}
-	if ix.Primary {
+	if ix.Primary { // it holds its place until settlePrimaryKey, but no foreign key may count on it
 		a.keyless = true
+		a.table.ChangeIndex(ix.ID, func(ix *catalog.Index) { ix.Unique = false })
 	} else {
 		a.table.RemoveIndex(ix.ID)
 	}
@@ -231,13 +260,18 @@ func (a *alterer) errNoConstraint(name string) error {
 }
 
 func (a *alterer) validateConstraint(name string) error {
+	provenByFormerValues := func(check catalog.Check) bool { return check.Name == name && check.Expr.DiffersIn(a.binder.Revision) }
+	if at := slices.IndexFunc(a.writtenKeys, func(key writtenKey) bool { return key.Conname == name }); at >= 0 {
+		a.writtenKeys[at].state = catalog.Valid
+		return nil
+	}
 	c, ok := a.table.Constraint(name)
 	switch {
 	case !ok && constraintIndex(a.table, name) != nil:
 		return pgerr.New(pgerr.WrongObjectType, "constraint %q of relation %q is not a foreign key or check constraint", name, a.table.Name)
 	case !ok:
 		return a.errNoConstraint(name)
-	case *c.State == catalog.NotValid:
+	case *c.State == catalog.NotValid, *c.State == catalog.Valid && slices.ContainsFunc(a.table.Checks, provenByFormerValues):
 		*c.State, a.unproven = catalog.Valid, append(a.unproven, name)
 	}
 	if at := slices.IndexFunc(a.table.ForeignKeys, func(fk catalog.ForeignKey) bool { return fk.Name == name }); at >= 0 {
@@ -250,7 +284,7 @@ func (a *alterer) validateConstraint(name string) error {
 func (a *alterer) finish() error {
 	t := a.table
 	a.altered = append(a.altered, t.ID)
-	if err := a.settlePrimaryKey(); err != nil {
+	if err := cmp.Or(a.settlePrimaryKey(), a.checkRetypedKeys()); err != nil {
 		return err
 	}
 	alteration := &catalog.Alteration{Target: t, Conversions: a.conversions}
@@ -261,7 +295,7 @@ func (a *alterer) finish() error {
 		t.Rewritten = nil
 	}
 	a.Schema().NameIndexes(t)
-	if err := cmp.Or(t.CheckColumns(), a.checkNames(), a.bindForeignKeys(t), t.NameConstraints()); err != nil {
+	if err := cmp.Or(t.CheckColumns(), a.checkNames(), a.bindForeignKeys(t), a.Schema().NameConstraints(t)); err != nil {
 		return err
 	}
 	a.Edit.NumberSequences(t)
@@ -295,8 +329,12 @@ func (a *alterer) settlePrimaryKey() error {
 		t.Columns[k.Expr.Index].NotNull = key.Constraint
 	}
 	key.RouteByDefault()
-	key.RouteByDefault()
 	t.Indexes[0] = key
+	for _, ix := range t.Indexes[1:] {
+		if ix.ID != 0 && ix.IsKeyOn(key.Columns()) {
+			t.ChangeIndex(ix.ID, func(ix *catalog.Index) { ix.PrecedesPrimary = true })
+		}
+	}
 	return nil
 }
 
@@ -313,7 +351,7 @@ func (a *alterer) numberIndexes(alteration *catalog.Alteration) error {
 			return err
 		}
 		ix.ID, ix.State, ix.Published, ix.ReadableAt, ix.Round = base.IndexID(a.Edit.NewID()), catalog.Readable, true, 0, 0
-		ix.Losses = a.Edit.Schema().Losses()
+		ix.Losses, ix.Origin = a.Edit.Schema().Losses(), a.Schema().OriginAfter(t.ID, old)
 		ix.MarkCurrent()
 		if old.State == catalog.Absent && ix.Routed() && !ix.Primary { // it is new
 			ix.RoutedBy = catalog.ByUser
@@ -345,8 +383,8 @@ func (a *alterer) asserts() (checks []catalog.Check) {
 	}
 	for i, check := range t.Checks {
 		if check.State == catalog.Valid && (i >= a.oldChecks || slices.Contains(a.unproven, check.Name)) {
-			check.Expr = check.Expr.Revised(a.binder.Version)
-			checks = append(checks, check)
+			t.Checks[i].Expr = check.Expr.Revised(a.binder.Revision) // it is proven by the corrected values
+			checks = append(checks, t.Checks[i])
 		}
 	}
 	return checks

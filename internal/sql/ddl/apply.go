@@ -2,10 +2,10 @@ package ddl
 
 import (
 	"cmp"
-	"errors"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
@@ -24,6 +24,8 @@ type Context struct {
 
 	System    *plan.System       // for a view's query
 	Sequences *catalog.Sequences // for ALTER SEQUENCE, which has to know the last value
+	// SettingValue checks the SET clause of a routine, and returns its value.
+	SettingValue func(*pg.VariableSetStmt) (string, error)
 
 	// Alteration is set by a statement that has to visit a table's rows. The caller must do that,
 	// and only then put its Target in the schema.
@@ -31,31 +33,51 @@ type Context struct {
 	// Fill is an INSERT that the caller must run, under the new schema, to finish the statement.
 	Fill *pg.Node
 
+	// Temporary returns the name that the session's temporary namespace has or is to have, and its node.
+	Temporary func() (string, base.NodeID, error)
+	// DropAtCommit is set to a new table that the caller must pass to Drop before its transaction commits.
+	DropAtCommit catalog.TableID
+
+	before      *catalog.Schema // the statement, if that may drop or rename something
 	writtenKeys []writtenKey
-	altered     []catalog.TableID            // the tables whose columns or constraints the statement may have changed
-	named       map[catalog.TableID][]string // see namedByViews; as it was before the statement
+	altered     []catalog.TableID                  // the tables whose columns or constraints the statement may have changed
+	named       map[catalog.TableID][]catalog.Name // see namedByViews; as it was before the statement
 }
 
 // Apply makes a statement's changes to the private schema, and returns its command tag. After an
 // error the caller must discard the edit.
 func (c *Context) Apply(tree *pg.Node) (command string, err error) {
 	can, cascade := removes(tree)
-	rename := tree.GetRenameStmt()
-	if can || rename != nil {
+	renames := tree.GetRenameStmt() != nil || tree.GetAlterObjectSchemaStmt() != nil
+	if can || renames {
+		c.before = c.Schema().EditPrivately(nil).Schema()
 		if c.named, err = c.namedByViews(); err != nil {
 			return "", err
 		}
 	}
+	returned := c.rowsReturnedToViews(tree)
 	command, err = c.dispatch(tree)
+	if err == nil {
+		err = c.checkSameColumns(returned)
+	}
+	if err == nil && c.Options.Path.Temporary != "" {
+		err = c.checkLifetimes()
+	}
+	if a := c.Alteration; a != nil && err == nil {
+		c.Edit.Rely(a, c.Schema().TableByID(a.Target.ID))
+	}
 	if can && err == nil {
 		err = c.dropDependents(cascade)
-	} else if rename != nil && err == nil {
-		err = c.renameInViews(rename.Newname)
+	} else if renames && err == nil {
+		err = cmp.Or(c.checkStoredNames(), c.renameInViews(c.before, tree.GetRenameStmt().GetNewname()), c.renameInTriggers())
 	}
 	return command, err
 }
 
 func (c *Context) dispatch(tree *pg.Node) (command string, err error) {
+	if command, err := c.dispatchRoutine(tree); command != "" {
+		return command, err
+	}
 	switch statement := tree.Node.(type) {
 	case *pg.Node_ViewStmt:
 		return "CREATE VIEW", c.createView(statement.ViewStmt)
@@ -71,12 +93,16 @@ func (c *Context) dispatch(tree *pg.Node) (command string, err error) {
 		return "ALTER SEQUENCE", c.alterSequence(statement.AlterSeqStmt)
 	case *pg.Node_CreateEnumStmt:
 		return "CREATE TYPE", c.createEnum(statement.CreateEnumStmt)
+	case *pg.Node_CompositeTypeStmt:
+		return "CREATE TYPE", c.createComposite(statement.CompositeTypeStmt)
 	case *pg.Node_AlterEnumStmt:
 		return "ALTER TYPE", c.alterEnum(statement.AlterEnumStmt)
 	case *pg.Node_CreateStmt:
 		return "CREATE TABLE", c.createTable(statement.CreateStmt)
 	case *pg.Node_IndexStmt:
 		return "CREATE INDEX", c.createIndex(statement.IndexStmt)
+	case *pg.Node_ReindexStmt:
+		return "REINDEX", c.reindex(statement.ReindexStmt)
 	case *pg.Node_DropStmt:
 		return c.drop(statement.DropStmt)
 	case *pg.Node_TruncateStmt:
@@ -89,6 +115,15 @@ func (c *Context) dispatch(tree *pg.Node) (command string, err error) {
 		return "CREATE EXTENSION", c.createExtension(statement.CreateExtensionStmt)
 	case *pg.Node_CreateSchemaStmt:
 		return "CREATE SCHEMA", c.createSchema(statement.CreateSchemaStmt)
+	case *pg.Node_CreatedbStmt:
+		return "CREATE DATABASE", c.createDatabase(statement.CreatedbStmt)
+	case *pg.Node_DropdbStmt:
+		return "DROP DATABASE", c.skipIf(statement.DropdbStmt.MissingOk, pgerr.InvalidCatalogName, c.dropDatabase(statement.DropdbStmt.Dbname))
+	case *pg.Node_GrantStmt:
+		return map[bool]string{true: "GRANT", false: "REVOKE"}[statement.GrantStmt.IsGrant], c.grantOnScopes(statement.GrantStmt)
+	case *pg.Node_AlterObjectSchemaStmt:
+		s := statement.AlterObjectSchemaStmt
+		return "ALTER " + kindOf(s.ObjectType), c.skipIf(s.MissingOk, pgerr.UndefinedTable, c.setSchema(s))
 	case *pg.Node_RenameStmt:
 		return c.rename(statement.RenameStmt)
 	case *pg.Node_AlterTableStmt:
@@ -122,9 +157,9 @@ func RelationName(list *pg.Node) *pg.RangeVar { return bind.RelationName(list.Ge
 
 // index finds an index by name.
 func (c *Context) index(name *pg.RangeVar) (*catalog.Table, *catalog.Index, error) {
-	t, ix := c.Schema().Index(name.Relname)
+	t, ix := c.Schema().Index(c.find(name))
 	switch {
-	case !c.Options.Public(name), !c.Schema().Has(name.Relname):
+	case !c.Schema().Has(c.find(name)):
 		return nil, nil, pgerr.New(pgerr.UndefinedObject, "index %q does not exist", name.Relname)
 	case ix == nil:
 		return nil, nil, pgerr.New(pgerr.WrongObjectType, "%q is not an index", name.Relname)
@@ -133,13 +168,11 @@ func (c *Context) index(name *pg.RangeVar) (*catalog.Table, *catalog.Index, erro
 }
 
 func (c *Context) createTable(s *pg.CreateStmt) error {
-	if !c.Options.Public(s.Relation) {
-		return ErrNotPublic
-	}
-	if err := c.Schema().CheckFree(s.Relation.Relname); err != nil {
+	name, err := c.place(s.Relation)
+	if err := cmp.Or(err, c.Schema().CheckFree(name)); err != nil {
 		return c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
 	}
-	t, primaryKey, err := c.Table(s)
+	t, primaryKey, err := c.Table(s, name)
 	if err != nil {
 		return err
 	}
@@ -150,15 +183,9 @@ func (c *Context) createTable(s *pg.CreateStmt) error {
 		return err
 	}
 	t = c.Edit.AddTable(t).Clone()
-	if err := cmp.Or(c.bindForeignKeys(t), t.NameConstraints()); err != nil {
+	if err := cmp.Or(c.bindForeignKeys(t), c.Schema().NameConstraints(t)); err != nil {
 		return err
 	}
 	c.Edit.Put(t)
-	return nil
+	return c.finishCreating(t.ID, s.Relation, s.Oncommit)
 }
-
-// ErrNeedsJob says that a statement cannot run in its transaction.
-var ErrNeedsJob = errors.New("ddl: the statement needs a job of its own")
-
-// ErrNotPublic refuses an object in another schema.
-var ErrNotPublic = pgerr.New(pgerr.InvalidSchemaName, `tables can be created only in the schema "public"`)

@@ -28,6 +28,9 @@ func (a *alterer) addNewColumn(def *pg.ColumnDef, ifNotExists bool) error {
 		return bind.At(err, def.Location)
 	}
 	column := &t.Columns[len(t.Columns)-1]
+	if column.Default.Contains((*expr.Expr).IsStoredCall) { // the job that would fill it has no session
+		return pgerr.Unsupported("adding a column whose default calls a user-defined function").WithHint("Add the column, then SET DEFAULT, and then UPDATE its rows.")
+	}
 	column.Missing, column.Filled = nullOf(column.Type), column.Sequence != nil || column.Default.Volatility() == expr.Volatile
 	if column.Default != nil && !column.Filled {
 		value, err := column.Default.Eval(a.Env, nil)
@@ -41,6 +44,9 @@ func (a *alterer) addNewColumn(def *pg.ColumnDef, ifNotExists bool) error {
 
 // dropColumn also drops the table's own indexes and constraints on the column.
 func (a *alterer) dropColumn(slot int, command *pg.AlterTableCmd) error {
+	if err := releaseColumn(a.table, slot, cascades(command.Behavior), pgerr.DependentObjectsStillExist); err != nil {
+		return err
+	}
 	t, cascade := a.table, cascades(command.Behavior)
 	if err := a.beforeDropColumn(t, slot, cascade); err != nil {
 		return err

@@ -37,7 +37,9 @@ func (c *Context) comment(s *pg.CommentStmt) error {
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		return c.commentOnPart(s, commentOnConstraint)
 	case pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_DATABASE:
-		return c.ignoreOnBuiltIn(s.Objtype, s.Object, "a comment")
+		return c.describeScope(s.Objtype, s.Object, "a comment", func(t *catalog.Table) { t.Comment = s.Comment })
+	case pg.ObjectType_OBJECT_EXTENSION:
+		return c.commentOnExtension(s.Object.GetString_().GetSval())
 	}
 	return pgerr.Unsupported("COMMENT ON %s", kindOf(s.Objtype))
 }
@@ -45,7 +47,7 @@ func (c *Context) comment(s *pg.CommentStmt) error {
 // changeRelation changes a copy of a table or a view.
 func (c *Context) changeRelation(name *pg.RangeVar, change func(*catalog.Table) error) error {
 	t, err := c.Options.Table(c.Schema(), name)
-	if view := c.Schema().Object(name.Relname); pgerr.Is(err, pgerr.WrongObjectType) && view != nil && view.View != nil {
+	if view := c.Schema().Object(c.find(name)); pgerr.Is(err, pgerr.WrongObjectType) && view != nil && view.View != nil {
 		t, err = view, nil
 	}
 	if err != nil {
@@ -68,7 +70,7 @@ func checkKind(t *catalog.Table, kind pg.ObjectType) error {
 }
 
 func (c *Context) changeEnum(names []*pg.Node, change func(*catalog.Table)) error {
-	t, err := c.enum(names)
+	t, err := c.userType(names)
 	if err == nil {
 		t = t.Clone()
 		change(t)

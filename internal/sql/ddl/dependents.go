@@ -22,11 +22,6 @@ func (c *Context) beforeDropColumn(t *catalog.Table, slot int, cascade bool) err
 	return c.dropReferencesToColumn(t, slot, cascade)
 }
 
-// beforeRetypeColumn is called when t has the column's new type. converted says whether its values change.
-func (c *Context) beforeRetypeColumn(t *catalog.Table, slot int, converted bool) error {
-	return c.checkRetypedKeys(t, slot, converted)
-}
-
 // beforeDropIndex is also called for the index of a UNIQUE constraint or a primary key.
 func (c *Context) beforeDropIndex(t *catalog.Table, ix *catalog.Index, cascade bool) error {
 	return c.dropReferencesToIndex(t, ix, cascade)

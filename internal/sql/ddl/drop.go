@@ -32,8 +32,12 @@ func (c *Context) drop(s *pg.DropStmt) (command string, err error) {
 		return command, c.dropSequences(s)
 	case pg.ObjectType_OBJECT_TYPE:
 		return command, c.dropEnums(s)
-	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_TRIGGER, pg.ObjectType_OBJECT_EXTENSION, pg.ObjectType_OBJECT_POLICY:
-		if s.MissingOk { // none of these can have been made
+	case pg.ObjectType_OBJECT_SCHEMA:
+		return command, c.dropSchemas(s)
+	case pg.ObjectType_OBJECT_EXTENSION:
+		return command, c.dropExtensions(s)
+	case pg.ObjectType_OBJECT_POLICY:
+		if s.MissingOk { // none can have been made
 			c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "no such %s exists, skipping", strings.ToLower(kindOf(s.RemoveType))))
 			return command, nil
 		}
@@ -42,26 +46,25 @@ func (c *Context) drop(s *pg.DropStmt) (command string, err error) {
 }
 
 // distinctObjects returns the names in a DROP of relations, without those that repeat an earlier one.
-func (c *Context) distinctObjects(s *pg.DropStmt) []*pg.Node {
-	seen := map[string]bool{}
-	return slices.DeleteFunc(slices.Clone(s.Objects), func(item *pg.Node) bool {
-		name := RelationName(item)
-		if !c.Options.Public(name) {
-			return false
+func (c *Context) distinctObjects(s *pg.DropStmt) (items []*pg.Node) {
+	seen := map[catalog.Name]bool{}
+	for _, item := range s.Objects {
+		name := c.find(RelationName(item))
+		if name.Namespace == catalog.Nowhere || !seen[name] {
+			items = append(items, item)
 		}
-		repeated := seen[name.Relname]
-		seen[name.Relname] = true
-		return repeated
-	})
+		seen[name] = true
+	}
+	return items
 }
 
 func (c *Context) dropTables(s *pg.DropStmt) error {
 	var tables []*catalog.Table
 	for _, item := range s.Objects {
 		name := RelationName(item)
-		t := c.Schema().Table(name.Relname)
+		t := c.Schema().Table(c.find(name))
 		switch {
-		case !c.Options.Public(name), !c.Schema().Has(name.Relname):
+		case !c.Schema().Has(c.find(name)):
 			if err := c.skipIf(s.MissingOk, pgerr.UndefinedTable, pgerr.New(pgerr.UndefinedTable, "table %q does not exist", name.Relname)); err != nil {
 				return err
 			}
@@ -83,13 +86,8 @@ func (c *Context) dropTables(s *pg.DropStmt) error {
 }
 
 func (c *Context) dropIndexes(s *pg.DropStmt) error {
-	seen := map[string]bool{}
-	for _, item := range s.Objects {
+	for _, item := range c.distinctObjects(s) {
 		name := RelationName(item)
-		if seen[name.Relname] {
-			continue
-		}
-		seen[name.Relname] = true
 		if err := c.skipIf(s.MissingOk, pgerr.UndefinedObject, c.dropIndex(name, cascades(s.Behavior))); err != nil {
 			return err
 		}
@@ -126,6 +124,7 @@ func (c *Context) truncate(s *pg.TruncateStmt) error {
 	tables, err := c.truncatedWith(tables, cascades(s.Behavior))
 	for _, t := range tables {
 		c.Edit.Truncate(t.ID, s.RestartSeqs, 0)
+		c.Edit.Require(t.ID, catalog.Emptied)
 	}
 	return err
 }

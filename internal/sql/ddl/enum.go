@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,14 +22,12 @@ const (
 )
 
 func (c *Context) createEnum(s *pg.CreateEnumStmt) error {
-	name := bind.RelationName(s.TypeName)
-	if !c.Options.Public(name) {
-		return ErrNotPublic
-	}
-	if err := c.checkTypeName(name.Relname); err != nil {
+	name, err := c.place(bind.RelationName(s.TypeName))
+	if err := cmp.Or(err, c.checkTypeName(name)); err != nil {
 		return err
 	}
-	t := &catalog.Table{Name: name.Relname, Enum: new(catalog.Enum)}
+	t := c.newObject(name)
+	t.Enum = new(catalog.Enum)
 	for i, label := range syntax.Names(s.Vals) {
 		if t.Enum.Position(label) >= 0 { // PostgreSQL finds this out from an index of its catalog
 			return pgerr.New(pgerr.UniqueViolation, "enum label %q is given twice", label)
@@ -48,7 +47,7 @@ func (c *Context) createEnum(s *pg.CreateEnumStmt) error {
 	return nil
 }
 
-func (c *Context) checkTypeName(name string) error {
+func (c *Context) checkTypeName(name catalog.Name) error {
 	if c.Schema().Has(name) {
 		return pgerr.New(pgerr.DuplicateObject, "type %q already exists", name)
 	}
@@ -76,17 +75,17 @@ func addLabel(enum *catalog.Enum, label string, position int) error {
 	return nil
 }
 
-// enum finds one by name.
+// enum finds one by name, which the user must own.
 func (c *Context) enum(names []*pg.Node) (*catalog.Table, error) {
 	name := bind.RelationName(names)
-	switch t := c.Schema().Object(name.Relname); {
-	case t == nil || !c.Options.Public(name):
-		return nil, pgerr.New(pgerr.UndefinedObject, "type %q does not exist", name.Relname)
-	case t.Enum == nil:
-		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not an enum", name.Relname)
-	default:
-		return t, nil
+	if enum := c.Options.Enums(c.Schema())(name); enum != nil {
+		t := c.Schema().ObjectByID(catalog.TableID(enum.ID))
+		return t, c.User.CheckOwns(c.Schema(), t)
 	}
+	if c.Schema().Object(c.find(name)) != nil {
+		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not an enum", name.Relname)
+	}
+	return nil, pgerr.New(pgerr.UndefinedObject, "type %q does not exist", name.Relname)
 }
 
 // alterEnum runs ADD VALUE and RENAME VALUE. Neither touches a row or an index, and neither needs a state in between: see datum.EnumValue.
@@ -125,7 +124,7 @@ func (c *Context) alterEnum(s *pg.AlterEnumStmt) error {
 func (c *Context) renameLabel(t *catalog.Table, position int, label string) error {
 	value := &t.Enum.Values[position]
 	// A view keeps its query as text, in which a literal does not say of which type it is.
-	for _, view := range c.Schema().Objects() {
+	for _, view := range c.objects() {
 		if view.Query() == nil {
 			continue
 		}
@@ -171,7 +170,7 @@ func (c *Context) renameEnum(s *pg.RenameStmt) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkTypeName(s.Newname); err != nil {
+	if err := c.checkTypeName(t.Sibling(s.Newname)); err != nil {
 		return err
 	}
 	t = t.Clone()
@@ -182,7 +181,7 @@ func (c *Context) renameEnum(s *pg.RenameStmt) error {
 
 func (c *Context) dropEnums(s *pg.DropStmt) error {
 	for _, item := range s.Objects {
-		t, err := c.enum(item.GetTypeName().Names)
+		t, err := c.userType(item.GetTypeName().Names)
 		if err == nil {
 			err = c.dropEnum(t, cascades(s.Behavior))
 		}
@@ -195,12 +194,14 @@ func (c *Context) dropEnums(s *pg.DropStmt) error {
 
 func (c *Context) dropEnum(enum *catalog.Table, cascade bool) error {
 	for _, user := range c.Schema().Objects() {
-		switch a := user.Alteration; {
-		case a != nil && slices.Contains(a.Target.Enums(), enum.ID):
-			return c.Schema().CheckIdle(user)
+		switch {
 		case !slices.Contains(user.Enums(), enum.ID):
+		case user.Alteration != nil:
+			return c.Schema().CheckIdle(user)
 		case !cascade:
 			return errDependent("type "+enum.Name, user)
+		case user.Composite:
+			return pgerr.Unsupported("CASCADE from an enum to a field").WithHint("Drop the type %s first.", user.Name)
 		case user.Query() != nil:
 			c.Edit.Remove(user.ID)
 		default:

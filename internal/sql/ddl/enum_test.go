@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
@@ -15,7 +16,7 @@ type testSchema struct{ *catalog.Schema }
 
 func (s *testSchema) context() *Context {
 	system := &plan.System{Functions: map[string][]*expr.Func{bind.LookUpReg: {{Name: bind.LookUpReg, Volatility: expr.Stable}}}}
-	return &Context{Edit: s.Edit(), Env: new(expr.Env), System: system}
+	return &Context{Edit: s.Edit(), Env: new(expr.Env), System: system, User: access.User{Name: catalog.Administrator}}
 }
 
 func (s *testSchema) apply(statement string) error {
@@ -38,13 +39,13 @@ func TestAnOlderViewFollowsANameThatHasNoCast(t *testing.T) {
 			t.Fatal(statement, err)
 		}
 	}
-	schema.Object("older").View.Query = query // as an earlier release stored it
+	schema.Object(catalog.InPublic("older")).View.Query = query // as an earlier release stored it
 	if err := schema.apply("DROP TYPE e"); err == nil || pgerr.From(err).Code != pgerr.DependentObjectsStillExist {
 		t.Fatalf("got %v, want a refusal", err)
 	}
 	err := schema.apply("ALTER TYPE e RENAME TO f")
 	const want = "SELECT pg_typeof(1) IN ('public.f'::regtype, 'text'::regtype) AS found, 'e' AS plain"
-	if got := schema.Object("older").View.Query; got != want {
+	if got := schema.Object(catalog.InPublic("older")).View.Query; got != want {
 		t.Errorf("the view became %s (%v)", got, err)
 	}
 }
@@ -57,8 +58,8 @@ func TestAJobDoesNotDropAnIndexThatAnOlderViewNamesWithoutACast(t *testing.T) {
 			t.Fatal(statement, err)
 		}
 	}
-	schema.Object("older").View.Query = query // as an earlier release stored it
-	if err := schema.context().CheckUnnamed("t_pkey"); !pgerr.Is(err, pgerr.DependentObjectsStillExist) {
+	schema.Object(catalog.InPublic("older")).View.Query = query // as an earlier release stored it
+	if err := schema.context().CheckUnnamed(catalog.InPublic("t_pkey")); !pgerr.Is(err, pgerr.DependentObjectsStillExist) {
 		t.Errorf("got %v, want a refusal", err)
 	}
 }
@@ -73,7 +74,7 @@ func TestAStringIsNotTakenForTheNameAtItsPlaceInAnotherView(t *testing.T) {
 			t.Fatal(statement, err)
 		}
 	}
-	if got := schema.Object("above").View.Query; got != "SELECT 'e' AS plain FROM public.below" {
+	if got := schema.Object(catalog.InPublic("above")).View.Query; got != "SELECT 'e' AS plain FROM public.below" {
 		t.Errorf("the view became %s", got)
 	}
 }
@@ -89,7 +90,7 @@ func TestALabelIsNotRenamedUnderAnOlderViewThatDoesNotListItsEnum(t *testing.T) 
 			t.Fatal(statement, err)
 		}
 	}
-	schema.Object("older").View.Enums = nil // as an earlier release stored it
+	schema.Object(catalog.InPublic("older")).View.Enums = nil // as an earlier release stored it
 	if err := schema.apply("ALTER TYPE e RENAME VALUE 'b' TO 'c'"); err != nil {
 		t.Errorf("a string that is no label prevents a rename: %v", err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
@@ -20,36 +21,31 @@ import (
 // key that the same statement gives its own table.
 type writtenKey struct {
 	constraint
-	state                        catalog.ConstraintState
-	deferrable, deferred, denied bool // denied: it says NOT DEFERRABLE
+	state                catalog.ConstraintState
+	deferrable, deferred bool
 }
 
 func (b *tableBuilder) addForeignKey(c constraint) error {
-	if !b.Schema().IsPrivate() {
-		return pgerr.Unsupported("a foreign key before every node has been upgraded")
-	}
 	b.writtenKeys = append(b.writtenKeys, writtenKey{constraint: c, state: b.stateOf(c), deferrable: c.Deferrable, deferred: c.Initdeferred})
 	return nil
 }
 
 // addAttribute applies DEFERRABLE, INITIALLY DEFERRED or their opposites, which follow a column's constraint.
 func (b *tableBuilder) addAttribute(c constraint) error {
-	defers := c.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRABLE || c.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRED
+	b.attributes = append(b.attributes, c.Contype)
+	deferred := slices.Contains(b.attributes, pg.ConstrType_CONSTR_ATTR_DEFERRED)
 	switch {
 	case b.previous.column != c.column, b.previous.Contype == pg.ConstrType_CONSTR_CHECK:
 		return pgerr.New(pgerr.SyntaxError, "misplaced DEFERRABLE or INITIALLY clause")
-	case b.previous.Contype != pg.ConstrType_CONSTR_FOREIGN && defers:
-		return errDeferrable
-	case b.previous.Contype != pg.ConstrType_CONSTR_FOREIGN:
+	case !deferred && !slices.Contains(b.attributes, pg.ConstrType_CONSTR_ATTR_DEFERRABLE):
 		return nil
+	case slices.Contains(b.attributes, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE):
+		return pgerr.New(pgerr.SyntaxError, "constraint declared INITIALLY DEFERRED must be DEFERRABLE")
+	case b.previous.Contype != pg.ConstrType_CONSTR_FOREIGN:
+		return b.deferLastKey(deferred)
 	}
 	key := &b.writtenKeys[len(b.writtenKeys)-1]
-	key.deferrable = key.deferrable || defers
-	key.deferred = key.deferred || c.Contype == pg.ConstrType_CONSTR_ATTR_DEFERRED
-	key.denied = key.denied || c.Contype == pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE
-	if key.denied && key.deferrable {
-		return pgerr.New(pgerr.SyntaxError, "constraint declared INITIALLY DEFERRED must be DEFERRABLE")
-	}
+	key.deferrable, key.deferred = true, deferred
 	return nil
 }
 
@@ -93,7 +89,13 @@ func (c *Context) bindForeignKey(t *catalog.Table, w writtenKey) (fk catalog.For
 	if fk.ParentColumns, err = referencedColumns(parent, syntax.Names(w.PkAttrs)); err != nil {
 		return fk, err
 	}
-	return fk, checkForeignKey(&fk, t, parent)
+	if keys := parent.KeysOn(fk.ParentColumns); len(keys) > 0 && c.Env.Version >= wire.V6 {
+		fk.Index = keys[0].Lineage()
+		if len(w.PkAttrs) == 0 {
+			fk.Index = parent.Primary().Lineage()
+		}
+	}
+	return fk, c.checkForeignKey(&fk, t, parent)
 }
 
 func referencedColumns(parent *catalog.Table, names []string) (slots []int, err error) {
@@ -118,7 +120,7 @@ func referencedColumns(parent *catalog.Table, names []string) (slots []int, err 
 	return slots, nil
 }
 
-func checkForeignKey(fk *catalog.ForeignKey, child, parent *catalog.Table) error {
+func (c *Context) checkForeignKey(fk *catalog.ForeignKey, child, parent *catalog.Table) error {
 	if len(fk.Columns) != len(fk.ParentColumns) {
 		return pgerr.New(pgerr.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
 	}
@@ -131,10 +133,15 @@ func checkForeignKey(fk *catalog.ForeignKey, child, parent *catalog.Table) error
 		own, referred := child.Columns[slot], parent.Columns[fk.ParentColumns[i]]
 		switch {
 		case haveSameKeys(own.Type, referred.Type):
+		case own.Type.IsInteger() && referred.Type.Is(datum.Numeric) && c.Env.Version >= wire.V6: // see catalog.Comparable
 		case expr.CoercionOf(own.Type, referred.Type) == expr.Implicit:
 			return pgerr.Unsupported("a foreign key from %s to %s", own.Type.Base(), referred.Type.Base())
 		default:
-			return pgerr.New(pgerr.DatatypeMismatch, "foreign key constraint cannot be implemented").
+			what := "foreign key constraint"
+			if fk.Name != "" { // a new one may have none yet
+				what += fmt.Sprintf(" %q", fk.Name)
+			}
+			return pgerr.New(pgerr.DatatypeMismatch, "%s cannot be implemented", what).
 				WithDetail("Key columns %q and %q are of incompatible types: %s and %s.", own.Name, referred.Name, own.Type.Base(), referred.Type.Base())
 		}
 	}
@@ -215,7 +222,7 @@ func (c *Context) dropReferencesToIndex(t *catalog.Table, ix *catalog.Index, cas
 	if ix.Constraint {
 		what = fmt.Sprintf("constraint %s on table %s", ix.Name, t.Name)
 	}
-	return c.dropReferences(t, what, "index "+ix.Name, cascade, func(r catalog.Reference) bool { return r.Uses(t, ix) })
+	return c.dropReferences(t, what, "index "+ix.Name, cascade, func(r catalog.Reference) bool { return r.DependsOn(t, ix) })
 }
 
 func hasTable(tables []*catalog.Table, id catalog.TableID) bool {
@@ -239,28 +246,4 @@ func (c *Context) withChildren(tables []*catalog.Table, cascade bool) ([]*catalo
 		}
 	}
 	return tables, nil
-}
-
-// checkRetypedKeys checks the foreign keys on both sides of a column that has a new type.
-func (c *Context) checkRetypedKeys(t *catalog.Table, slot int, converted bool) error {
-	affected := slices.DeleteFunc(c.referencesTo(t), func(r catalog.Reference) bool { return !slices.Contains(r.ParentColumns, slot) })
-	for _, fk := range t.ForeignKeys {
-		if slices.Contains(fk.Columns, slot) {
-			affected = append(affected, catalog.Reference{ForeignKey: &fk, Child: t})
-		}
-	}
-	for _, r := range affected {
-		parent := t
-		if r.Parent != t.ID {
-			parent = c.Schema().TableByID(r.Parent)
-		}
-		if err := checkForeignKey(r.ForeignKey, r.Child, parent); err != nil {
-			return err
-		}
-		if converted {
-			return pgerr.Unsupported("a change of type that can change the values of foreign key %q", r.Name).
-				WithHint("Drop the constraint first, and add it again afterwards.")
-		}
-	}
-	return nil
 }

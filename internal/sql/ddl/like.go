@@ -5,7 +5,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/value/expr"
 )
@@ -29,7 +28,7 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 		return err
 	}
 	moved := func(e *expr.Expr) *expr.Expr {
-		return e.Revised(b.binder.Version).Rewrite(func(part *expr.Expr) *expr.Expr {
+		return e.Revised(b.binder.Revision).Rewrite(func(part *expr.Expr) *expr.Expr {
 			if part.Op == expr.Column {
 				return expr.NewColumn(slots[part.Index], part.Type)
 			}
@@ -42,11 +41,11 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 		}
 	}
 	for _, ix := range source.Indexes {
-		if clause.Options&likeIndexes == 0 || !ix.State.Reads() || ix.Primary && !ix.Constraint {
+		if clause.Options&likeIndexes == 0 || !ix.State.Reads() || ix.Replaces != 0 || ix.Primary && !ix.Constraint {
 			continue
 		}
 		copied := &catalog.Index{
-			Keys: slices.Clone(ix.Keys), Predicate: moved(ix.Predicate), Unique: ix.Unique, Constraint: ix.Constraint,
+			Keys: slices.Clone(ix.Keys), Predicate: moved(ix.Predicate), Unique: ix.Unique, UniqueOptions: ix.UniqueOptions, Constraint: ix.Constraint,
 			Routing: ix.Routing, BucketWidth: ix.BucketWidth, Comment: likeComment(ix.Comment, clause.Options),
 		}
 		for i := range copied.Keys {
@@ -56,9 +55,7 @@ func (b *tableBuilder) addLike(clause *pg.TableLikeClause) error {
 			copied.Include = append(copied.Include, slots[slot])
 		}
 		if !ix.Primary {
-			if b.binder.Version >= wire.V3 {
-				copied.MarkCurrent()
-			}
+			copied.MarkCurrent()
 			t.Indexes = append(t.Indexes, copied)
 		} else if err := b.setPrimaryKey(copied); err != nil {
 			return err
@@ -76,7 +73,7 @@ func likeComment(comment string, options uint32) string {
 
 func (b *tableBuilder) likeColumn(source *catalog.Table, slot int, options uint32) catalog.Column {
 	from := source.Columns[slot]
-	column := catalog.Column{Name: from.Name, Type: from.Type, NotNull: from.NotNull, Comment: likeComment(from.Comment, options)}
+	column := catalog.Column{Name: from.Name, Type: from.Type, Collation: from.Collation, NotNull: from.NotNull, Comment: likeComment(from.Comment, options)}
 	switch {
 	case from.Identity != catalog.NoIdentity && options&likeIdentity != 0:
 		sequence := *from.Sequence

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"cmp"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -24,15 +26,16 @@ func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err er
 	switch {
 	case err != nil:
 		return "", err
-	case !c.Options.Public(into.Rel):
-		return "", ErrNotPublic
+	case materialized && (c.isTemporary(into.Rel) || into.Rel.Relpersistence == "u"):
+		return "", pgerr.Unsupported("a temporary or unlogged materialized view")
 	case s.Query.GetSelectStmt() == nil:
 		return "", pgerr.Unsupported("%s with EXECUTE", command)
 	}
-	if err := c.Schema().CheckFree(into.Rel.Relname); err != nil {
+	name, err := c.place(into.Rel)
+	if err := cmp.Or(err, c.Schema().CheckFree(name)); err != nil {
 		return command, c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
 	}
-	t := &catalog.Table{Name: into.Rel.Relname}
+	t := c.newObject(name)
 	if materialized {
 		err = c.defineView(t, &pg.ViewStmt{Query: s.Query, Aliases: into.ColNames})
 		t.View, t.Materialized, t.Unpopulated = nil, t.View, into.SkipData
@@ -45,11 +48,33 @@ func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err er
 	if err != nil {
 		return "", err
 	}
-	c.Edit.AddTable(t)
 	if !into.SkipData {
-		c.Fill = logical.Fill(t.Name, s.Query.GetSelectStmt())
+		query, err := c.withoutCapture(s.Query, name)
+		if err != nil {
+			return "", err
+		}
+		c.Fill = logical.Fill(c.Schema(), t, query.GetSelectStmt())
 	}
-	return command, nil
+	return command, c.finishCreating(c.Edit.AddTable(t).ID, into.Rel, into.OnCommit)
+}
+
+// withoutCapture returns a query that will mean the same once a name is taken, which may hide one later in the search path.
+func (c *Context) withoutCapture(query *pg.Node, taken catalog.Name) (*pg.Node, error) {
+	hidden := c.find(&pg.RangeVar{Relname: taken.Local})
+	if hidden.Namespace == catalog.Nowhere {
+		return query, nil
+	}
+	query = proto.CloneOf(query)
+	builder, _, err := c.bindColumns(new(catalog.Table), c.Schema(), c.newBinder(), query, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, use := range builder.Uses {
+		if use.Via == nil && use.Name != nil {
+			use.Name.Schemaname = use.Schema
+		}
+	}
+	return query, nil
 }
 
 // selectInto runs SELECT INTO, which is another way to write CREATE TABLE AS.
@@ -61,8 +86,8 @@ func (c *Context) selectInto(tree *pg.Node) (command string, err error) {
 
 // materializedView finds one by name.
 func (c *Context) materializedView(name *pg.RangeVar) (*catalog.Table, error) {
-	switch t := c.Schema().Object(name.Relname); {
-	case !c.Options.Public(name), !c.Schema().Has(name.Relname):
+	switch t := c.Schema().Object(c.find(name)); {
+	case !c.Schema().Has(c.find(name)):
 		return nil, pgerr.New(pgerr.UndefinedTable, "materialized view %q does not exist", name.Relname)
 	case t == nil, t.Materialized == nil:
 		return nil, pgerr.New(pgerr.WrongObjectType, "%q is not a materialized view", name.Relname)
@@ -85,7 +110,7 @@ func (c *Context) refresh(s *pg.RefreshMatViewStmt) error {
 		return nil
 	}
 	view, err := logical.StoredView(c.Schema(), t, &c.Env.Meter)
-	c.Fill = logical.Fill(t.Name, view.Query)
+	c.Fill = logical.Fill(c.Schema(), t, view.Query)
 	return err
 }
 

@@ -1,9 +1,9 @@
 package ddl
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -69,7 +69,7 @@ func (c *Context) mayHaveNameTypes(view *catalog.View) bool {
 var nameTypeSources = regexp.MustCompile(`regclass|regtype|pg_typeof`)
 
 // relationNamed returns the record that has a relation or an enum, or nil.
-func (c *Context) relationNamed(name string) *catalog.Table {
+func (c *Context) relationNamed(name catalog.Name) *catalog.Table {
 	if found, ok := c.Schema().Sequence(name); ok {
 		if !c.hasSequence(name) {
 			return nil
@@ -82,25 +82,35 @@ func (c *Context) relationNamed(name string) *catalog.Table {
 	return c.Schema().Object(name)
 }
 
-// touchNamed makes a new view conflict with later changes to what it names. It refuses an index
+// touchNamed makes a new view conflict with later changes to what it names. It refuses a missing relation, and an index
 // whose name a job may yet take away, since that job has begun and will look at no view again.
 func (c *Context) touchNamed(query *pg.Node) (err error) {
-	logical.NameVisitor{IsEnum: logical.EnumsOf(c.Schema()), Visit: func(name string) string {
+	logical.NameVisitor{Schema: c.Schema(), Path: c.Options.Path, Visit: func(name catalog.Name) string {
 		if _, ix := c.Schema().Index(name); c.Schema().IsProvisional(name) || ix != nil && ix.Replaces != 0 {
 			err = catalog.InUse("index %q is being built or dropped", name)
 		} else if t := c.relationNamed(name); t != nil {
 			c.Edit.Touch(t.ID)
 		}
 		return ""
+	}, Missing: func(parts []string) {
+		if !c.Options.ForwardReferences && !c.mayBeBuiltIn(parts[len(parts)-1]) {
+			err = pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", strings.Join(parts, "."))
+		}
 	}}.Walk(query)
 	return err
 }
 
+// mayBeBuiltIn reports whether a regclass may be a system relation, an OID, or "-" for none.
+func (c *Context) mayBeBuiltIn(name string) bool {
+	return strings.HasPrefix(name, "pg_") || strings.Trim(name, "-0123456789") == "" ||
+		c.System.Queries["information_schema."+name] != nil || c.System.Views["information_schema."+name] != nil
+}
+
 // namedByViews returns, for each view, the objects that its literals name and that exist.
-func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
-	named := map[catalog.TableID][]string{}
-	for _, t := range c.Schema().Objects() {
-		names, err := logical.NamedObjects(c.Schema(), c.withCasts(t))
+func (c *Context) namedByViews() (map[catalog.TableID][]catalog.Name, error) {
+	named := map[catalog.TableID][]catalog.Name{}
+	for _, t := range c.objects() {
+		names, err := logical.NamedObjects(c.Schema(), t, c.withCasts(t))
 		if err != nil {
 			return nil, err
 		}
@@ -114,11 +124,11 @@ func (c *Context) namedByViews() (map[catalog.TableID][]string, error) {
 }
 
 // CheckUnnamed refuses the drop of an index that a view names, before its job is submitted.
-func (c *Context) CheckUnnamed(index string) error {
+func (c *Context) CheckUnnamed(index catalog.Name) error {
 	named, err := c.namedByViews()
-	for _, view := range c.Schema().Objects() {
+	for _, view := range c.objects() {
 		if slices.Contains(named[view.ID], index) {
-			return errDependent(index, view)
+			return errDependent(index.Local, view)
 		}
 	}
 	return err
@@ -126,14 +136,14 @@ func (c *Context) CheckUnnamed(index string) error {
 
 // CheckStillUnnamed is CheckUnnamed for the job's first step. It binds no view, because
 // those that were defined since the statement's check have their casts.
-func CheckStillUnnamed(schema *catalog.Schema, index string) error {
+func CheckStillUnnamed(schema *catalog.Schema, index catalog.Name) error {
 	for _, view := range schema.Objects() {
-		names, err := logical.NamedObjects(schema, view.Query())
+		names, err := logical.NamedObjects(schema, view, view.Query())
 		if err != nil {
 			return pgerr.From(err)
 		}
 		if slices.Contains(names, index) {
-			return errDependent(index, view)
+			return errDependent(index.Local, view)
 		}
 	}
 	return nil
@@ -143,17 +153,26 @@ func CheckStillUnnamed(schema *catalog.Schema, index string) error {
 func (c *Context) lostName(view *catalog.Table) string {
 	for _, name := range c.named[view.ID] {
 		if c.relationNamed(name) == nil {
-			return name
+			return name.Local
 		}
 	}
 	return ""
 }
 
-// renameInViews runs after a RENAME.
-func (c *Context) renameInViews(to string) error {
-	for _, t := range c.Schema().Objects() {
-		from := c.lostName(t)
-		if from == "" || c.relationNamed(to) == nil {
+// renameInViews runs after a RENAME, which gives its new name, or a SET SCHEMA. before is the schema that the statement began with.
+func (c *Context) renameInViews(before *catalog.Schema, to string) error {
+	respell := func(name catalog.Name) string {
+		now := c.Schema().ObjectByID(before.Holder(name).ID).Sibling(name.Local)
+		if c.relationNamed(now) == nil {
+			now.Local = to
+		}
+		if c.relationNamed(now) == nil || c.Schema().Qualified(now) == before.Qualified(name) {
+			return ""
+		}
+		return c.Schema().Qualified(now)
+	}
+	for _, t := range c.objects() {
+		if !slices.ContainsFunc(c.named[t.ID], func(name catalog.Name) bool { return respell(name) != "" }) {
 			continue
 		}
 		view := *c.withCasts(t)
@@ -161,11 +180,7 @@ func (c *Context) renameInViews(to string) error {
 		if err != nil {
 			return err
 		}
-		renamed, isEnum := map[string]string{from: to}, logical.EnumsOf(c.Schema())
-		logical.NameVisitor{
-			IsEnum: func(name string) bool { return name != to && isEnum(cmp.Or(renamed[name], name)) }, // before the statement
-			Visit:  func(name string) string { return renamed[name] },
-		}.Walk(query)
+		logical.NameVisitor{Schema: before, Path: before.HomeOf(t), Visit: respell}.Walk(query)
 		if view.Query, err = syntax.Deparse(query); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/expr"
 )
@@ -16,7 +17,7 @@ import (
 
 // addObject adds one that is not a table.
 func (c *Context) addObject(t *catalog.Table) error {
-	if err := c.Schema().CheckFree(t.Name); err != nil {
+	if err := c.Schema().CheckFree(t.FullName()); err != nil {
 		return err
 	}
 	t.ID = catalog.TableID(c.Edit.NewID())
@@ -27,8 +28,8 @@ func (c *Context) addObject(t *catalog.Table) error {
 func (c *Context) dropViews(s *pg.DropStmt) error {
 	for _, item := range c.distinctObjects(s) {
 		name := RelationName(item)
-		switch t := c.Schema().Object(name.Relname); {
-		case !c.Options.Public(name) || !c.Schema().Has(name.Relname):
+		switch t := c.Schema().Object(c.find(name)); {
+		case !c.Schema().Has(c.find(name)):
 			if err := c.skipIf(s.MissingOk, pgerr.UndefinedTable, pgerr.New(pgerr.UndefinedTable, "view %q does not exist", name.Relname)); err != nil {
 				return err
 			}
@@ -52,7 +53,7 @@ func removes(tree *pg.Node) (can, cascade bool) {
 
 func errDependent(dropped string, dependent *catalog.Table) error {
 	return pgerr.New(pgerr.DependentObjectsStillExist, "cannot drop %s because other objects depend on it", dropped).
-		WithDetail("%s depends on it.", dependent.Name).WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
+		WithDetail("%s depends on it.", dependent.Label()).WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
 }
 
 // dropDependents runs after a statement. It looks for the objects that have lost what they need, rather
@@ -60,10 +61,10 @@ func errDependent(dropped string, dependent *catalog.Table) error {
 func (c *Context) dropDependents(cascade bool) error {
 	for again := true; again; {
 		again = false
-		for _, t := range c.Schema().Objects() {
-			var dropped bool
-			var err error
+		for _, t := range c.objects() {
+			dropped, err := c.dropBrokenUses(t, cascade)
 			switch {
+			case dropped || err != nil:
 			case t.Query() != nil:
 				dropped, err = c.dropIfBroken(t, cascade)
 			case t.Sequence != nil && t.Sequence.OwnedBy != nil:
@@ -143,7 +144,9 @@ func (c *Context) stillBinds(view *catalog.Table) (bool, error) {
 	stored, err := logical.StoredView(after.Schema(), view, &c.Env.Meter)
 	if err == nil {
 		query := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}
-		_, _, err = c.bindColumns(new(catalog.Table), after.Schema(), c.newBinder(), query, nil)
+		binder := c.newBinder()
+		binder.Pins = bind.PinTo(stored.Routines)
+		_, _, err = c.bindColumns(new(catalog.Table), after.Schema(), binder, query, nil)
 	}
 	const invalidQuery = "42" // a class of SQLSTATEs
 	if err != nil && strings.HasPrefix(string(pgerr.From(err).Code), invalidQuery) {
@@ -157,8 +160,8 @@ func (c *Context) dropLostDefaults(t *catalog.Table, cascade bool) error {
 	for slot := range t.Columns {
 		var lost string
 		t.Columns[slot].Default.Walk(func(e *expr.Expr) bool {
-			if name, ok := e.Sequence(); ok && !c.hasSequence(expr.UnquoteIdentifier(name)) {
-				lost = name
+			if name, ok := catalog.DrawsFrom(e); ok && !c.hasSequence(name) {
+				lost = expr.QuoteIdentifier(name.Local)
 			}
 			return true
 		})
@@ -177,7 +180,7 @@ func (c *Context) dropLostDefaults(t *catalog.Table, cascade bool) error {
 	return nil
 }
 
-func (c *Context) hasSequence(name string) bool {
+func (c *Context) hasSequence(name catalog.Name) bool {
 	found, ok := c.Schema().Sequence(name)
 	return ok && (!found.InColumn() || c.definition(found.Owner.ID).Columns[found.Slot].Sequence != nil)
 }

@@ -17,6 +17,9 @@ func (c *Context) owner(spec *pg.RoleSpec) (uint32, error) {
 			return 0, pgerr.New(pgerr.UndefinedObject, "role %q does not exist", name)
 		}
 	}
+	if own := c.User.Role(c.Schema()); !own.Superuser && !c.Schema().IsMember(own, role.ID) {
+		return 0, pgerr.New(pgerr.InsufficientPrivilege, "must be member of role %q", role.Name)
+	}
 	return role.ID, nil
 }
 
@@ -65,6 +68,9 @@ func (c *Context) alterRelationOwner(s *pg.AlterTableStmt) error {
 
 // alterOwner runs OWNER TO on what is not a relation.
 func (c *Context) alterOwner(s *pg.AlterOwnerStmt) error {
+	if s.ObjectType == pg.ObjectType_OBJECT_SCHEMA && s.Newowner.Rolename == "pg_database_owner" {
+		return c.describeScope(s.ObjectType, s.Object, "an owner", func(t *catalog.Table) { t.Owner, t.Scope.OfDatabaseOwner = 0, true })
+	}
 	owner, err := c.owner(s.Newowner)
 	if err != nil {
 		return err
@@ -73,7 +79,7 @@ func (c *Context) alterOwner(s *pg.AlterOwnerStmt) error {
 	case pg.ObjectType_OBJECT_TYPE:
 		return c.changeEnum(s.Object.GetList().Items, func(t *catalog.Table) { t.Owner = owner })
 	case pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_DATABASE:
-		return c.ignoreOnBuiltIn(s.ObjectType, s.Object, "an owner")
+		return c.describeScope(s.ObjectType, s.Object, "an owner", func(t *catalog.Table) { t.Owner, t.Scope.OfDatabaseOwner = owner, false })
 	}
 	return pgerr.Unsupported("ALTER %s ... OWNER TO", kindOf(s.ObjectType))
 }

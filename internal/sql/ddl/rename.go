@@ -15,6 +15,8 @@ func (c *Context) rename(s *pg.RenameStmt) (command string, err error) {
 		command, err = "ALTER "+kindOf(s.RenameType), c.renameRelation(s.Relation, s.Newname)
 	case pg.ObjectType_OBJECT_TYPE:
 		return "ALTER TYPE", c.renameEnum(s)
+	case pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_DATABASE:
+		return "ALTER " + kindOf(s.RenameType), c.renameScope(s)
 	case pg.ObjectType_OBJECT_COLUMN:
 		command = "ALTER " + kindOf(s.RelationType)
 		err = c.renamePart(s, renameColumn)
@@ -31,14 +33,14 @@ func (c *Context) renameRelation(name *pg.RangeVar, to string) error {
 	if found, err := c.sequence(name); err == nil {
 		return c.renameSequence(found, to)
 	}
-	t, ix := c.Schema().Index(name.Relname)
+	t, ix := c.Schema().Index(c.find(name))
 	if ix == nil {
-		t = c.Schema().Object(name.Relname)
+		t = c.Schema().Object(c.find(name))
 	}
-	if t == nil || t.Enum != nil || !c.Options.Public(name) {
+	if t == nil || t.Enum != nil {
 		return pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", name.Relname)
 	}
-	if err := c.Schema().CheckFree(to); err != nil {
+	if err := c.Schema().CheckFree(t.Sibling(to)); err != nil {
 		return err
 	}
 	t = t.Clone()
@@ -48,7 +50,7 @@ func (c *Context) renameRelation(name *pg.RangeVar, to string) error {
 		t.Name = to
 	}
 	c.Edit.Put(t)
-	return t.NameConstraints()
+	return t.CheckConstraintNames()
 }
 
 func (c *Context) renamePart(s *pg.RenameStmt, rename func(t *catalog.Table, from, to string) error) error {
@@ -78,17 +80,17 @@ func renameColumn(t *catalog.Table, from, to string) error {
 func (c *Context) renameConstraint(t *catalog.Table, from, to string) error {
 	if constraint, ok := t.Constraint(from); ok {
 		*constraint.Name = to
-		return t.NameConstraints()
+		return t.CheckConstraintNames()
 	}
 	ix := constraintIndex(t, from)
 	if ix == nil {
 		return pgerr.New(pgerr.UndefinedObject, "constraint %q for table %q does not exist", from, t.Name)
 	}
-	if err := c.Schema().CheckFree(to); err != nil {
+	if err := c.Schema().CheckFree(t.Sibling(to)); err != nil {
 		return err
 	}
 	t.ChangeIndex(ix.ID, func(ix *catalog.Index) { ix.Name = to })
-	return t.NameConstraints()
+	return t.CheckConstraintNames()
 }
 
 // constraintIndex returns the index of a UNIQUE constraint or a primary key, or nil.

@@ -21,8 +21,11 @@ func (a *alterer) changeType(slot int, command *pg.AlterTableCmd) error {
 	if slices.Contains(a.retyped, slot) {
 		return pgerr.New(pgerr.FeatureNotSupported, "cannot alter type of column %q twice", column.Name)
 	}
+	if err := releaseColumn(a.table, slot, false, pgerr.FeatureNotSupported); err != nil {
+		return err
+	}
 	a.retyped = append(a.retyped, slot)
-	to, err := a.columnType(def, column.Name)
+	to, collation, err := a.columnType(def, column.Name)
 	if err != nil {
 		return err
 	}
@@ -38,10 +41,7 @@ func (a *alterer) changeType(slot int, command *pg.AlterTableCmd) error {
 		a.conversions = append(a.conversions, catalog.Conversion{Slot: slot, Value: value})
 		column.Missing, column.Filled = nil, false
 	}
-	column.Type = to
-	if err := a.beforeRetypeColumn(a.table, slot, converted); err != nil {
-		return err
-	}
+	column.Type, column.Collation = to, collation
 	return a.rebindUsers(slot, converted)
 }
 
@@ -50,8 +50,14 @@ func (a *alterer) conversion(slot int, using *pg.Node, to datum.Type) (value *ex
 	column := a.old.Columns[slot]
 	value = expr.NewColumn(slot, column.Type)
 	if using != nil {
-		if value, err = a.binder.Untyped(using, bind.Scope{logical.TableRelation(a.old)}, bind.Clause{Name: "transform expressions"}); err != nil {
+		if value, err = a.binder.Untyped(using, bind.Scope{logical.TableRelation(a.old)}, bind.Clause{Name: bind.InConversion}); err != nil {
 			return nil, err
+		}
+		if value, err = a.withSequences(value); err != nil {
+			return nil, err
+		}
+		if value.Contains((*expr.Expr).IsStoredCall) { // the job has no session, but an empty table needs none
+			value = expr.NewRefusedCall(value.Type)
 		}
 	}
 	switch {
@@ -153,6 +159,10 @@ func (a *alterer) rebindUsers(slot int, converted bool) (err error) {
 		if err != nil || !slices.Contains(e.Columns(), slot) {
 			return e
 		}
+		if a.old.Columns[slot].Collation != "" && t.Columns[slot].Collation == "" && e.Contains(bind.IsASCIICase) { // its text no longer says lower or upper
+			err = pgerr.Unsupported("taking the collation from a column whose case an index or a constraint uses")
+			return e
+		}
 		var bound *expr.Expr
 		if bound, err = a.rebind(e); err != nil {
 			return e
@@ -168,6 +178,9 @@ func (a *alterer) rebindUsers(slot int, converted bool) (err error) {
 			key.Expr = rebind(key.Expr)
 			if err == nil && key.Class != "" {
 				err = logical.CheckOperatorClass(key.Class, key.Expr.Type)
+			} else if err == nil && old.Inverted() {
+				err = retokenize(key)
+				same = same && key.Tokens == old.Keys[k].Tokens
 			}
 		}
 		ix.Predicate = rebind(ix.Predicate)
@@ -196,7 +209,7 @@ func (a *alterer) rebindUsers(slot int, converted bool) (err error) {
 
 // rebind binds an expression's text in the table as it is now, which is what PostgreSQL does.
 func (a *alterer) rebind(e *expr.Expr) (*expr.Expr, error) {
-	parts, err := syntax.Split(nil, "SELECT "+e.SQL(a.table.ColumnName))
+	parts, err := syntax.Split(nil, "SELECT "+a.Schema().WithNames(e, a.Schema().Qualified).SQL(a.table.ColumnName))
 	if err != nil {
 		return nil, err
 	}

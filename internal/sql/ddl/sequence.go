@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
@@ -16,23 +15,20 @@ import (
 )
 
 func (c *Context) createSequence(s *pg.CreateSeqStmt) error {
-	switch {
-	case s.Sequence.Relpersistence != "p":
-		return pgerr.Unsupported("a temporary or unlogged sequence")
-	case !c.Options.Public(s.Sequence):
-		return ErrNotPublic
-	}
-	if err := c.Schema().CheckFree(s.Sequence.Relname); err != nil {
+	name, err := c.place(s.Sequence)
+	if err := cmp.Or(err, c.Schema().CheckFree(name)); err != nil {
 		return c.skipIf(s.IfNotExists, pgerr.DuplicateTable, err)
 	}
 	sequence := &catalog.Sequence{ID: catalog.SequenceID(c.Edit.NewID()), Kind: datum.Int8}
 	if err := c.setSequenceOptions(sequence, s.Options); err != nil {
 		return err
 	}
-	if err := c.addObject(&catalog.Table{Name: s.Sequence.Relname, Sequence: sequence}); err != nil {
+	t := c.newObject(name)
+	t.Sequence = sequence
+	if err := c.addObject(t); err != nil {
 		return err
 	}
-	return c.setOwner(s.Sequence.Relname, s.Options)
+	return cmp.Or(c.finishCreating(t.ID, s.Sequence, pg.OnCommitAction_ONCOMMIT_NOOP), c.setOwner(name, s.Options))
 }
 
 // identitySequence returns the sequence of a new identity column.
@@ -43,9 +39,6 @@ func (c *Context) identitySequence(t datum.Type, options []*pg.Node) (*catalog.S
 	}
 	if err := c.setSequenceOptions(sequence, options); err != nil {
 		return nil, err
-	}
-	if c.Env.Version != 0 && c.Env.Version < wire.V3 && (sequence.Min != nil || sequence.Max != nil || sequence.Cycle || sequence.Name != "") {
-		return nil, pgerr.New(pgerr.NotInPrerequisiteState, "these options of a sequence cannot be used until every node has been upgraded")
 	}
 	return sequence, nil
 }
@@ -172,10 +165,7 @@ func checkSequence(s *catalog.Sequence, least, greatest int64, restart *int64) e
 }
 
 func (c *Context) sequence(name *pg.RangeVar) (catalog.NamedSequence, error) {
-	if !c.Options.Public(name) {
-		return catalog.NamedSequence{}, pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", name.Relname)
-	}
-	return plan.SequenceNamed(c.Schema(), name.Relname)
+	return plan.SequenceNamed(c.Schema(), c.find(name))
 }
 
 func (c *Context) alterSequence(s *pg.AlterSeqStmt) error {
@@ -190,7 +180,7 @@ func (c *Context) alterSequence(s *pg.AlterSeqStmt) error {
 		}
 		c.Edit.SetSequence(found, func(sequence *catalog.Sequence) { *sequence = *altered })
 	}
-	return c.setOwner(found.Name, s.Options)
+	return c.setOwner(found.FullName(), s.Options)
 }
 
 // alteredSequence returns a copy of a sequence with other options.
@@ -207,7 +197,7 @@ func (c *Context) alteredSequence(old *catalog.Sequence, options []*pg.Node) (*c
 }
 
 // setOwner runs OWNED BY, if that is among the options.
-func (c *Context) setOwner(name string, options []*pg.Node) error {
+func (c *Context) setOwner(name catalog.Name, options []*pg.Node) error {
 	option := optionNamed(options, "owned_by")
 	if option == nil {
 		return nil
@@ -217,6 +207,8 @@ func (c *Context) setOwner(name string, options []*pg.Node) error {
 	switch {
 	case err != nil:
 		return err
+	case owner != nil && c.Schema().TableByID(owner.Table).Namespace != name.Namespace:
+		return pgerr.New(pgerr.NotInPrerequisiteState, "sequence must be in same schema as table it is linked to")
 	case found.InColumn() && found.Owner.Columns[found.Slot].Identity != catalog.NoIdentity:
 		return pgerr.New(pgerr.FeatureNotSupported, "cannot change ownership of identity sequence")
 	case found.InColumn() && owner != nil && *owner == catalog.ColumnRef{Table: found.Owner.ID, Slot: found.Slot}:
@@ -244,7 +236,7 @@ func (c *Context) columnRef(names []*pg.Node) (*catalog.ColumnRef, error) {
 		return nil, pgerr.New(pgerr.UndefinedColumn, "column %q of relation %q does not exist", column, t.Name)
 	}
 	c.Edit.Touch(t.ID)
-	return &catalog.ColumnRef{Table: t.ID, Slot: slot}, nil
+	return &catalog.ColumnRef{Table: t.ID, Slot: slot}, c.User.CheckOwns(c.Schema(), t)
 }
 
 // detached makes a serial column's sequence an object of its own, unless it is one.
@@ -257,7 +249,7 @@ func (c *Context) detached(found catalog.NamedSequence) catalog.NamedSequence {
 	object.ID = catalog.TableID(c.Edit.NewID())
 	c.Edit.Put(t)
 	c.Edit.Put(object)
-	found, _ = c.Schema().Sequence(found.Name)
+	found, _ = c.Schema().Sequence(found.FullName())
 	return found
 }
 
@@ -279,9 +271,8 @@ func (c *Context) dropSequences(s *pg.DropStmt) error {
 	return nil
 }
 
-// renameSequence also rewrites the defaults that draw from it, since those hold its name.
 func (c *Context) renameSequence(found catalog.NamedSequence, to string) error {
-	if err := c.Schema().CheckFree(to); err != nil {
+	if err := c.Schema().CheckFree(found.Record.Sibling(to)); err != nil {
 		return err
 	}
 	if found.InColumn() {
@@ -291,11 +282,17 @@ func (c *Context) renameSequence(found catalog.NamedSequence, to string) error {
 		t.Name = to
 		c.Edit.Put(t)
 	}
+	c.renameInDefaults(found.FullName(), found.Record.Sibling(to))
+	return nil
+}
+
+// renameInDefaults rewrites those that draw from a sequence, since they hold its name.
+func (c *Context) renameInDefaults(from, to catalog.Name) {
 	for _, t := range c.Schema().Tables() {
 		for slot, column := range t.Columns {
 			renamed := column.Default.Rewrite(func(e *expr.Expr) *expr.Expr {
-				if name, ok := e.Sequence(); ok && name == expr.QuoteIdentifier(found.Name) {
-					return expr.NextValue(to)
+				if name, ok := catalog.DrawsFrom(e); ok && name == from {
+					return catalog.NextValue(to)
 				}
 				return nil
 			})
@@ -306,22 +303,26 @@ func (c *Context) renameSequence(found catalog.NamedSequence, to string) error {
 			}
 		}
 	}
-	return nil
 }
 
 // withSequences checks the sequences that a default draws from, and gives their names one spelling.
 func (c *Context) withSequences(value *expr.Expr) (_ *expr.Expr, err error) {
 	value = value.Rewrite(func(e *expr.Expr) *expr.Expr {
 		name, ok := e.Sequence()
+		// A job that fills a column has no session, by which to resolve such a name or to refuse it.
+		if computed := !ok && e.Op == expr.Call && e.Func.Name == "nextval"; computed && !(c.Options.Path.InMain() && c.User.Role(c.Schema()).Superuser) {
+			err = pgerr.Unsupported("a stored expression that computes the name of its sequence")
+		}
 		if !ok || err != nil {
 			return nil
 		}
 		var found catalog.NamedSequence
-		if found, err = plan.FindSequence(c.Schema(), name); err != nil {
+		if found, err = plan.FindSequence(c.Schema(), c.Options.Path, name); err != nil {
 			return nil
 		}
 		c.Edit.Touch(found.Record.ID)
-		return expr.NextValue(found.Name)
+		err = c.User.CheckSequence(c.Schema(), found)
+		return catalog.NextValue(found.FullName())
 	})
 	return value, err
 }

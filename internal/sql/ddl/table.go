@@ -4,6 +4,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -30,8 +31,9 @@ type tableBuilder struct {
 	binder     *bind.Binder
 	table      *catalog.Table
 	primaryKey *catalog.Index
-	previous   constraint   // the last that was added
-	deferred   []constraint // they may name any column, so they are added after all columns
+	previous   constraint      // the last that was added
+	attributes []pg.ConstrType // that have followed it
+	deferred   []constraint    // they may name any column, so they are added after all columns
 }
 
 // A constraint is of the table, or of the column that it was written on.
@@ -43,17 +45,24 @@ type constraint struct {
 // NewBinder returns a binder without session functions, because the catalog stores
 // what it binds and any node may evaluate it.
 func NewBinder(env *expr.Env, options plan.Options, schema *catalog.Schema) *bind.Binder {
-	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Enums: options.Enums(schema)}
+	return &bind.Binder{NoParams: true, Zone: env.Zone, Meter: &env.Meter, Version: env.Version, Revision: schema.Revision(), Enums: options.Enums(schema), Routines: options.Routines(schema)}
 }
 
 func (c *Context) newBinder() *bind.Binder { return NewBinder(c.Env, c.Options, c.Schema()) }
 
+// newTableBinder returns one for defaults, constraints and views, in which a literal such as 'now' is read once.
+func (c *Context) newTableBinder() *bind.Binder {
+	binder := c.newBinder()
+	binder.Now = c.Env.TransactionTime
+	return binder
+}
+
 // Table returns the table that s defines, and its primary key if it has one.
-func (c *Context) Table(s *pg.CreateStmt) (*catalog.Table, *catalog.Index, error) {
+func (c *Context) Table(s *pg.CreateStmt, name catalog.Name) (*catalog.Table, *catalog.Index, error) {
 	if err := checkTable(s); err != nil {
 		return nil, nil, err
 	}
-	b := &tableBuilder{Context: c, binder: c.newBinder(), table: &catalog.Table{Name: s.Relation.Relname}}
+	b := &tableBuilder{Context: c, binder: c.newTableBinder(), table: c.newObject(name)}
 	for _, element := range s.TableElts {
 		switch element := element.Node.(type) {
 		case *pg.Node_ColumnDef:
@@ -63,9 +72,6 @@ func (c *Context) Table(s *pg.CreateStmt) (*catalog.Table, *catalog.Index, error
 		case *pg.Node_Constraint:
 			b.deferred = append(b.deferred, constraint{Constraint: element.Constraint})
 		case *pg.Node_TableLikeClause:
-			if b.Env.Version < wire.V3 {
-				return nil, nil, pgerr.Unsupported("CREATE TABLE ... LIKE before every node has been upgraded")
-			}
 			if err := b.addLike(element.TableLikeClause); err != nil {
 				return nil, nil, err
 			}
@@ -90,10 +96,6 @@ func (b *tableBuilder) addDeferred() error {
 
 func checkTable(s *pg.CreateStmt) error {
 	switch {
-	case s.Relation.Relpersistence == "t", s.Oncommit != pg.OnCommitAction_ONCOMMIT_NOOP:
-		return pgerr.Unsupported("a temporary table")
-	case s.Relation.Relpersistence == "u":
-		return pgerr.Unsupported("an unlogged table")
 	case s.Partspec != nil, s.Partbound != nil:
 		return pgerr.Unsupported("partitioning").WithHint("Every table is sharded by its primary key.")
 	case len(s.InhRelations) > 0, s.OfTypename != nil:
@@ -136,7 +138,7 @@ func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
 	}
 	if kind, ok := serialKinds[strings.Join(syntax.Names(def.TypeName.Names), ".")]; ok && len(def.TypeName.ArrayBounds) == 0 {
 		column.Type, column.NotNull, column.Sequence = kind.Type(), true, &catalog.Sequence{Start: 1, Increment: 1}
-	} else if column.Type, err = b.columnType(def, column.Name); err != nil {
+	} else if column.Type, column.Collation, err = b.columnType(def, column.Name); err != nil {
 		return err
 	}
 	nullable := false
@@ -161,15 +163,16 @@ func (b *tableBuilder) addColumn(def *pg.ColumnDef) (err error) {
 	return nil
 }
 
-func (b *tableBuilder) columnType(def *pg.ColumnDef, name string) (datum.Type, error) {
-	if def.CollClause != nil && !bind.SortsByBytes(def.CollClause.Collname) {
-		return datum.Type{}, pgerr.Unsupported("COLLATE").WithHint("Text sorts by bytes.")
+// columnType returns the type and the collation in a column's definition.
+func (b *tableBuilder) columnType(def *pg.ColumnDef, name string) (t datum.Type, collation string, err error) {
+	t, err = b.binder.TypeName(def.TypeName)
+	if err == nil && def.CollClause != nil {
+		collation, err = bind.Collation(def.CollClause, t)
 	}
-	t, err := b.binder.TypeName(def.TypeName)
-	if err == nil {
-		err = checkColumnTypes(catalog.Column{Name: name, Type: t})
+	if collation != "" && b.Env.Version < wire.V6 {
+		err = pgerr.Unsupported("a column with a collation before every node has been upgraded")
 	}
-	return t, err
+	return t, collation, cmp.Or(err, checkColumnTypes(catalog.Column{Name: name, Type: t}))
 }
 
 // checkColumnTypes refuses the types that no column of a table may have.
@@ -193,7 +196,7 @@ func (b *tableBuilder) setDefault(column *catalog.Column, c *pg.Constraint) (err
 		return pgerr.New(pgerr.SyntaxError, "multiple default values specified for column %q of table %q", column.Name, b.table.Name)
 	}
 	if c.Contype == pg.ConstrType_CONSTR_DEFAULT {
-		column.Default, err = b.binder.Assign(c.RawExpr, nil, bind.Clause{Name: "DEFAULT expressions"}, column.Name, column.Type)
+		column.Default, err = b.binder.Assign(c.RawExpr, nil, bind.Clause{Name: bind.InDefault}, column.Name, column.Type)
 		if err == nil {
 			column.Default, err = b.withSequences(column.Default)
 		}
@@ -214,12 +217,12 @@ func (b *tableBuilder) addConstraint(c constraint) error {
 	if c.Contype >= pg.ConstrType_CONSTR_ATTR_DEFERRABLE && c.Contype <= pg.ConstrType_CONSTR_ATTR_IMMEDIATE {
 		return b.addAttribute(c)
 	}
-	b.previous = c
+	b.previous, b.attributes = c, nil
 	switch c.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
 		condition, err := b.binder.Condition(c.RawExpr, bind.Scope{logical.TableRelation(b.table)}, bind.Clause{Name: "check constraints"})
 		b.table.Checks = append(b.table.Checks, catalog.Check{Name: c.Conname, Expr: condition, State: b.stateOf(c)})
-		return err
+		return cmp.Or(err, b.checkDraws(condition), b.Schema().CheckCalls(b.User.Role(b.Schema()), catalog.CallsOf(condition)))
 	case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE:
 		return b.addKey(c)
 	case pg.ConstrType_CONSTR_FOREIGN:
@@ -227,9 +230,22 @@ func (b *tableBuilder) addConstraint(c constraint) error {
 	case pg.ConstrType_CONSTR_GENERATED:
 		return pgerr.Unsupported("a generated column")
 	case pg.ConstrType_CONSTR_EXCLUSION:
-		return pgerr.Unsupported("an exclusion constraint")
+		return b.addExclusion(c)
 	}
 	return errDeferrable
+}
+
+// checkDraws is for a CHECK, which is stored as it was written. That can name only a sequence of the first public.
+func (b *tableBuilder) checkDraws(condition *expr.Expr) error {
+	resolved, err := b.withSequences(condition)
+	elsewhere := func(e *expr.Expr) bool {
+		name, _ := catalog.DrawsFrom(e)
+		return name.Namespace != catalog.Public
+	}
+	if err == nil && resolved.Contains(elsewhere) {
+		return pgerr.Unsupported("a check constraint that draws from a sequence of another schema or database")
+	}
+	return err
 }
 
 // stateOf returns the state that a new constraint is to have. NOT VALID means nothing in a new table, which has no id yet.
@@ -240,14 +256,12 @@ func (b *tableBuilder) stateOf(c constraint) catalog.ConstraintState {
 	return catalog.Valid
 }
 
-var errDeferrable = pgerr.Unsupported("a deferrable constraint that is not a foreign key")
+var errDeferrable = pgerr.Unsupported("DEFERRABLE with PRIMARY KEY or USING INDEX")
 
 func (b *tableBuilder) addKey(c constraint) error {
 	switch {
-	case c.Deferrable, c.Initdeferred:
-		return errDeferrable
-	case c.NullsNotDistinct:
-		return errNullsNotDistinct
+	case c.NullsNotDistinct && b.Env.Version < wire.V6:
+		return errUniqueOptions
 	case c.Indexname != "":
 		return pgerr.New(pgerr.FeatureNotSupported, "cannot use an existing index in CREATE TABLE")
 	case c.Indexspace != "":
@@ -274,10 +288,48 @@ func (b *tableBuilder) addKey(c constraint) error {
 	if err := setOptions(b.table, index, c.Options); err != nil {
 		return err
 	}
+	index.NullsNotDistinct = c.NullsNotDistinct
 	if index.Primary {
-		return b.setPrimaryKey(index)
+		err = b.setPrimaryKey(index)
+	} else {
+		b.table.Indexes = append(b.table.Indexes, index)
 	}
+	if err != nil || !c.Deferrable {
+		return err
+	}
+	return b.deferLastKey(c.Initdeferred)
+}
+
+// addExclusion adds a unique index, if every operator is equality.
+func (b *tableBuilder) addExclusion(c constraint) error {
+	s := &pg.IndexStmt{Idxname: c.Conname, AccessMethod: "btree", Unique: true, WhereClause: c.WhereClause, Options: c.Options, TableSpace: c.Indexspace}
+	for _, item := range c.Exclusions {
+		element, operator := item.GetList().Items[0], item.GetList().Items[1].GetList().Items
+		if bind.BuiltinName(operator) != "=" || c.AccessMethod != "btree" && c.AccessMethod != "hash" {
+			return pgerr.Unsupported("an exclusion constraint with an operator other than =, or a method other than btree or hash,")
+		}
+		s.IndexParams = append(s.IndexParams, element)
+	}
+	index, err := Index(s, b.table, b.newBinder())
+	if err := cmp.Or(err, b.checkUpgraded("an exclusion constraint")); err != nil {
+		return err
+	}
+	index.Constraint, index.Exclusion, index.Deferrable, index.InitiallyDeferred = true, true, c.Deferrable, c.Initdeferred
+	index.Include, err = slotsOf(b.table, syntax.Names(c.Including))
 	b.table.Indexes = append(b.table.Indexes, index)
+	return err
+}
+
+// deferLastKey makes the key that was added last deferrable.
+func (b *tableBuilder) deferLastKey(initially bool) error {
+	switch {
+	case b.previous.Contype != pg.ConstrType_CONSTR_UNIQUE:
+		return errDeferrable
+	case b.Env.Version < wire.V6:
+		return errUniqueOptions
+	}
+	index := b.table.Indexes[len(b.table.Indexes)-1]
+	index.Deferrable, index.InitiallyDeferred = true, initially
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -20,23 +22,31 @@ import (
 )
 
 func (c *Context) createView(s *pg.ViewStmt) error {
-	switch {
-	case s.View.Relpersistence == "t":
-		return pgerr.Unsupported("a temporary view")
-	case s.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION:
+	if s.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		return pgerr.Unsupported("WITH CHECK OPTION")
-	case !c.Options.Public(s.View):
-		return ErrNotPublic
 	}
-	view := &catalog.Table{Name: s.View.Relname}
+	name, err := c.place(s.View)
+	if err != nil {
+		return err
+	}
+	view := c.newObject(name)
 	if err := c.defineView(view, s); err != nil {
 		return err
 	}
-	old := c.Schema().Object(view.Name)
-	if old == nil || !s.Replace {
-		return c.addObject(view)
+	if !c.isTemporary(s.View) && c.needsTemporary(view) {
+		c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "view %q will be a temporary view", name))
+		s = proto.CloneOf(s)
+		s.View.Relpersistence = "t"
+		return c.createView(s)
 	}
-	if err := c.checkReplacement(old, view); err != nil {
+	old := c.Schema().Object(name)
+	if old == nil || !s.Replace {
+		if err := c.addObject(view); err != nil {
+			return err
+		}
+		return c.finishCreating(view.ID, s.View, pg.OnCommitAction_ONCOMMIT_NOOP)
+	}
+	if err := cmp.Or(c.User.CheckOwns(c.Schema(), old), c.checkReplacement(old, view)); err != nil {
 		return err
 	}
 	replaced := old.Clone()
@@ -48,17 +58,23 @@ func (c *Context) createView(s *pg.ViewStmt) error {
 // defineView binds the query, and records what each name in it stands for.
 func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	view.View = &catalog.View{Renamed: len(s.Aliases) > 0}
+	var ownerRights bool // with which a restore makes a view of a user who is no superuser
 	for _, item := range s.Options {
 		option := item.GetDefElem()
-		if option.Defname != "security_barrier" {
+		flag := map[string]*bool{"security_barrier": &view.View.Barrier, "owner_rights": &ownerRights}[option.Defname]
+		if flag == nil {
 			return pgerr.Unsupported("the option %s of a view", option.Defname)
 		}
-		if view.View.Barrier, err = plan.BoolOption(option); err != nil {
+		if *flag, err = plan.BoolOption(option); err != nil {
 			return err
 		}
 	}
+	view.View.Checked = view.Owner != 0 || ownerRights
+	if err := c.checkUpgraded("owner_rights"); ownerRights && err != nil {
+		return err
+	}
 	query := proto.CloneOf(s.Query) // other sessions share the statement's tree
-	binder, instants, names := c.newBinder(), zonedLiterals{}, nameLiterals{}
+	binder, instants, names := c.newTableBinder(), timeLiterals{}, nameLiterals{}
 	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
 		instants.note(location, text, value)
 		names.note(location, text, value)
@@ -66,13 +82,20 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 			view.View.Enums = append(view.View.Enums, catalog.TableID(enum.ID))
 		}
 	}
+	spellOutCalls := c.noteCalls(binder, view.View)
 	builder, root, err := c.bindColumns(view, c.Schema(), binder, query, s.Aliases)
-	if err != nil {
+	if err := cmp.Or(err, spellOutCalls()); err != nil {
 		return err
 	}
 	instants.spellOut(query)
 	if !fault.On("ddl.no-name-casts") {
 		names.spellOut(query)
+	}
+	if c.Env.Version >= wire.V6 && !fault.On("ddl.no-name-casts") {
+		logical.QualifyLiterals(c.Schema(), c.Options.Path, query)
+	}
+	if builder.Namesakes {
+		return pgerr.Unsupported("a view that joins two tables of the same name").WithHint("Give one of them an alias.")
 	}
 	if err := c.touchNamed(query); err != nil {
 		return err
@@ -92,9 +115,9 @@ func (c *Context) defineView(view *catalog.Table, s *pg.ViewStmt) (err error) {
 	return view.CheckColumns()
 }
 
-// zonedLiterals has the literals of a query that are read as timestamptz, each in a form that says its time zone.
-// A view stores that form, so that the literal does not mean another instant to a reader in another zone.
-type zonedLiterals map[writtenLiteral]string
+// timeLiterals has the literals of a query that are read as timestamptz, or have a word such as "now", each in a form that
+// says just what it means. A view stores that form, so that it means no other time in another zone or on another day.
+type timeLiterals map[writtenLiteral]string
 
 // A writtenLiteral is a quoted literal of the query itself, and not of a view that it reads.
 type writtenLiteral struct {
@@ -102,13 +125,13 @@ type writtenLiteral struct {
 	text     string
 }
 
-func (z zonedLiterals) note(location int32, text string, value *expr.Expr) {
-	if value.Type.Elem().Is(datum.TimestampTZ) {
+func (z timeLiterals) note(location int32, text string, value *expr.Expr) {
+	if value.Type.Elem().Is(datum.TimestampTZ) || datum.IsRelative(value.Type, text) {
 		z[writtenLiteral{location, text}] = string(datum.AppendText(nil, value.Type, value.Value, time.UTC))
 	}
 }
 
-func (z zonedLiterals) spellOut(query *pg.Node) {
+func (z timeLiterals) spellOut(query *pg.Node) {
 	syntax.Each(query, func(constant *pg.A_Const) {
 		if zoned, found := z[writtenLiteral{constant.Location, constant.GetSval().GetSval()}]; found {
 			constant.GetSval().Sval = zoned
@@ -119,7 +142,7 @@ func (z zonedLiterals) spellOut(query *pg.Node) {
 // eachLiteral binds a stored view again, to tell how its quoted literals are read.
 func (c *Context) eachLiteral(view *catalog.Table, visit func(location int32, text string, value *expr.Expr)) error {
 	binder := c.newBinder()
-	binder.OnLiteral = visit
+	binder.OnLiteral, binder.Pins = visit, bind.PinTo(view.Query().Routines)
 	stored, err := logical.StoredView(c.Schema(), view, &c.Env.Meter)
 	if err == nil {
 		_, _, err = c.bindColumns(new(catalog.Table), c.Schema(), binder, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stored.Query}}, nil)
@@ -138,8 +161,8 @@ func (c *Context) bindColumns(t *catalog.Table, schema *catalog.Schema, binder *
 	if len(aliases) > len(result.Columns) {
 		return nil, nil, pgerr.New(pgerr.SyntaxError, "more column names are given than the query has columns")
 	}
-	for _, column := range result.Columns {
-		t.Columns = append(t.Columns, catalog.Column{Name: column.Name, Type: column.Type})
+	for i, column := range result.Columns {
+		t.Columns = append(t.Columns, catalog.Column{Name: column.Name, Type: column.Type, Collation: binder.Columns[result.IDs[i]].Collation})
 	}
 	for i, name := range syntax.Names(aliases) {
 		t.Columns[i].Name = name
@@ -149,20 +172,21 @@ func (c *Context) bindColumns(t *catalog.Table, schema *catalog.Schema, binder *
 
 // bindRelations qualifies the names of the tables and views that a query itself mentions.
 func (c *Context) bindRelations(view *catalog.View, uses []logical.Use, read map[int]bool) error {
-	bindings := map[string]catalog.Binding{}
+	bindings := map[catalog.Name]catalog.Binding{}
 	for _, use := range uses {
 		if use.Via != nil || use.Name == nil || c.System.Has(use.Name) {
 			continue
 		}
-		t := c.Schema().Object(use.Name.Relname)
+		t := c.Schema().Object(c.find(use.Name))
 		if t == nil || t.Sequence != nil {
-			return pgerr.Unsupported("a view of a sequence")
+			return pgerr.Unsupported("a view of a sequence, or of another database,")
 		}
-		use.Name.Catalogname, use.Name.Schemaname = "", "public"
-		binding, seen := bindings[t.Name]
+		use.Name.Catalogname, use.Name.Schemaname = "", use.Schema
+		binding, seen := bindings[t.FullName()]
 		if !seen {
-			binding = catalog.Binding{Name: t.Name, ID: t.ID, Columns: make([]string, len(t.Columns)), Reads: map[int]datum.Type{}}
-			bindings[t.Name] = binding
+			binding = c.Schema().NewBinding(t)
+			binding.Columns, binding.Reads = make([]string, len(t.Columns)), map[int]datum.Type{}
+			bindings[t.FullName()] = binding
 			c.Edit.Touch(t.ID)
 		}
 		for slot, column := range t.Columns {
@@ -174,7 +198,7 @@ func (c *Context) bindRelations(view *catalog.View, uses []logical.Use, read map
 			}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(bindings)) {
+	for _, name := range slices.SortedFunc(maps.Keys(bindings), catalog.Name.Compare) {
 		view.Relations = append(view.Relations, bindings[name])
 	}
 	return nil
@@ -188,12 +212,18 @@ func (c *Context) bindTypesAndFunctions(view *catalog.View, query *pg.Node) {
 			return
 		}
 		enum := c.Schema().ObjectByID(catalog.TableID(t.Enum.ID))
-		name.Names = []*pg.Node{pg.MakeStrNode("public"), pg.MakeStrNode(enum.Name)}
+		name.Names = []*pg.Node{pg.MakeStrNode(c.Schema().ScopeName(enum.Namespace)), pg.MakeStrNode(enum.Name)}
 		if !slices.ContainsFunc(view.Types, func(b catalog.Binding) bool { return b.ID == enum.ID }) {
-			view.Types = append(view.Types, catalog.Binding{Name: enum.Name, ID: enum.ID})
+			view.Types = append(view.Types, c.Schema().NewBinding(enum))
 		}
 	})
-	syntax.Each(query, func(call *pg.FuncCall) { view.Functions = append(view.Functions, bind.BuiltinName(call.Funcname)) })
+	syntax.Each(query, func(call *pg.FuncCall) {
+		name := bind.BuiltinName(call.Funcname)
+		view.Functions = append(view.Functions, name)
+		if expr.ExtensionFunctions[name] != "" { // a dump is read without a search path
+			call.Funcname = []*pg.Node{pg.MakeStrNode(catalog.PublicName), pg.MakeStrNode(name)}
+		}
+	})
 	slices.Sort(view.Functions)
 	view.Functions = slices.Compact(view.Functions)
 }

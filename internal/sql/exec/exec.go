@@ -1,13 +1,13 @@
 // Package exec is the gateway's Volcano-style executor. Each node of a plan becomes
 // an operator, from which its parent pulls rows one at a time. So results stream,
-// and a portal can be suspended between any two rows. Nothing runs between calls.
+// and a portal can be suspended between any two rows.
 //
 // Invariants:
 //
 //   - A row, and the strings in it, are valid until the operator's next call.
 //   - What an operator keeps, and the values that expressions compute, are charged
-//     to the statement's account in the node's Workspace. Sorts, joins, windows, CTEs
-//     and most groupings spill to disk; the rest fail with 53200.
+//     to the statement's account in the node's Workspace. Sorts, joins, windows, CTEs,
+//     groupings and DISTINCT spill to disk; the rest fail with 53200.
 //   - An operator is opened once. What has to run again, such as a correlated subquery,
 //     runs in an Execution of its own, which is closed and opened anew (nested.go).
 package exec
@@ -21,6 +21,7 @@ import (
 	"ledgerline/internal/resource/admission"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -41,6 +42,7 @@ type Execution struct {
 	Env       expr.Env // its Context is set by each call
 	Statement *table.Statement
 	Workspace *Workspace
+	Tally     *querystats.Tally                            // may be nil
 	Shards    int                                          // of the cluster
 	Feed      func(row []datum.Datum) (ok bool, err error) // fills in the next row of a COPY FROM
 	// MaySuspend says that the client may stop after any row, so that no row is locked before it is asked for.
@@ -206,6 +208,7 @@ type demand struct {
 	atMost bool  // no more will be taken, so a sort may drop the others; otherwise rows only sizes batches
 	// certain is how many will be taken for sure, if there are that many. Only those may be locked ahead.
 	certain int64
+	top     int64 // if not 0, the rows go to a sort that keeps only so many
 }
 
 // everything is the demand of an operator that reads its input to the end.
@@ -220,14 +223,22 @@ func (d demand) expected() demand {
 }
 
 // lockable returns how many rows may be locked at once, when some of a demand's have been taken.
-func (x *Execution) lockable(want demand, taken int64) int64 {
+func (x *Execution) lockable(want demand, taken int64) int64 { return max(x.certain(want)-taken, 1) }
+
+// certain returns how many of a demand's rows will be taken for sure.
+func (x *Execution) certain(want demand) int64 {
+	if x.top().MaySuspend {
+		return 0
+	}
+	return want.certain
+}
+
+// top returns the execution of the whole statement.
+func (x *Execution) top() *Execution {
 	for x.parent != nil {
 		x = x.parent
 	}
-	if x.MaySuspend {
-		return 1
-	}
-	return max(want.certain-taken, 1)
+	return x
 }
 
 // A rowCount is what EXPLAIN ANALYZE reports of a node.
@@ -273,13 +284,13 @@ func (x *Execution) operatorFor(node plan.Node, want demand) (operator, error) {
 	case *plan.Hedge:
 		return x.hedge(node, want)
 	case *plan.Aggregate:
-		return deferred(func() (operator, error) { return x.aggregate(node) }), nil
+		return x.bySegment(node.Input, node.Presorted, want.expected(), x.newGrouper(node).group), nil
 	case *plan.Window:
 		return deferred(func() (operator, error) { return x.window(node) }), nil
 	case *plan.Distinct:
 		return x.distinct(node, want)
 	case *plan.Sort:
-		return deferred(func() (operator, error) { return x.sort(node, want) }), nil
+		return x.sort(node, want), nil
 	case *plan.Limit:
 		return x.limit(node, want)
 	case *plan.Append:
@@ -320,6 +331,14 @@ func deferred(start func() (operator, error)) operatorFunc {
 // each calls visit with every row of a node.
 func (x *Execution) each(node plan.Node, visit func(row []datum.Datum) error) error {
 	input, err := x.open(node, everything)
+	if err != nil {
+		return err
+	}
+	return drain(input, visit)
+}
+
+// drain calls visit with every remaining row of an operator.
+func drain(input operator, visit func(row []datum.Datum) error) (err error) {
 	for err == nil {
 		var row []datum.Datum
 		row, err = input.next()

@@ -151,6 +151,10 @@ func (x *explainer) describeNode(s *step, node plan.Node) error {
 	case *plan.Sort:
 		s.title = "Sort"
 		s.detail("Sort Key", x.showOrder(s.slots, node.Keys)...)
+		if node.Presorted > 0 {
+			s.title = "Incremental Sort"
+			s.detail("Presorted Key", x.showOrder(s.slots, node.Keys[:node.Presorted])...)
+		}
 	case *plan.Limit:
 		s.title = "Limit"
 	case *plan.Append:
@@ -233,17 +237,20 @@ func (x *explainer) describeJoin(s *step, node *plan.Join) {
 	switch {
 	case node.Batched:
 		method, label = "Lookup", "Lookup Cond"
-	case node.Probe != nil || len(node.OuterKeys) == 0:
+	case node.Probe != nil || len(node.Keys) == 0:
 		method, label = "Nested Loop", "Join Cond"
 	}
 	s.title = method + joinKinds[node.Kind] + " Join"
 	outer, inner := s.inputs[0].slots[:node.OuterWidth], s.inputs[1].slots[:node.InnerWidth]
 	s.slots = slices.Concat(outer, inner)
-	keys := x.show(outer, node.OuterKeys...)
-	for i, key := range x.show(inner, node.InnerKeys...) {
-		keys[i] = "(" + keys[i] + " = " + key + ")"
+	for _, key := range node.Keys {
+		equalities := x.show(outer, key.Outer...)
+		for i, e := range x.show(inner, key.Inner...) {
+			equalities[i] = "(" + equalities[i] + " = " + e + ")"
+		}
+		s.detail(label, equalities...)
+		label = "Or"
 	}
-	s.detail(label, keys...)
 	s.detail("Join Filter", x.show(s.slots, node.Condition)...)
 	if len(s.inputs) == 3 {
 		s.inputs[2] = &step{title: "Switched to a hash join with", inputs: []*step{s.inputs[2]}, label: true}
@@ -292,7 +299,7 @@ func (s *step) detail(label string, items ...string) {
 
 func (x *explainer) describeScan(s *step, node *plan.Scan) (err error) {
 	// Which shards are asked is not known if the keys come from a join or a subquery.
-	keysKnown := node.IsFull() || !node.Where.Contains(func(e *expr.Expr) bool {
+	keysKnown := node.IsFull() && node.Search == nil || !node.Where.Contains(func(e *expr.Expr) bool {
 		return e.Op == expr.Subquery || e.Op == expr.Param && e.Index >= len(x.Env.Params)
 	})
 	request := table.Scan{Table: node.Table, Index: node.Index, Columns: node.Columns, Filter: node.Filter}
@@ -309,7 +316,13 @@ func (x *explainer) describeScan(s *step, node *plan.Scan) (err error) {
 	if err != nil {
 		return err
 	}
+	conditions := node.Conditions
 	switch index := expr.QuoteIdentifier(node.Index.Name); {
+	case node.Search != nil && (access.Searches || !keysKnown):
+		s.title, conditions = searchTitle(node.Search, access), slices.Concat(conditions, node.Search.Conditions)
+		if keysKnown {
+			request.Filter = request.Search.Rest
+		}
 	case node.Index.Primary && node.IsFull() && !node.Ordered:
 		s.title = "Seq Scan"
 	case access.IndexOnly && !node.Index.Primary:
@@ -322,7 +335,7 @@ func (x *explainer) describeScan(s *step, node *plan.Scan) (err error) {
 		s.title += " " + expr.QuoteIdentifier(node.Alias)
 	}
 	s.slots = columnNames(node.Table)
-	s.detail("Index Cond", x.show(s.slots, expr.NewAnd(node.Conditions...))...)
+	s.detail("Index Cond", x.show(s.slots, expr.NewAnd(conditions...))...)
 	s.detail("Filter", x.show(s.slots, request.Filter)...)
 	if node.Reverse {
 		s.detail("Direction", "backward")
@@ -340,6 +353,17 @@ func (x *explainer) describeScan(s *step, node *plan.Scan) (err error) {
 		s.slots[slot] = expr.QuoteIdentifier(node.Alias) + "." + s.slots[slot]
 	}
 	return nil
+}
+
+func searchTitle(search *plan.Search, access table.Access) string {
+	names := make([]string, len(search.Indexes))
+	for i, index := range search.Indexes {
+		names[i] = expr.QuoteIdentifier(index.Name)
+	}
+	if access.IndexOnly {
+		return "Inverted Index Only Scan using " + strings.Join(names, ", ")
+	}
+	return "Inverted Index Scan using " + strings.Join(names, ", ")
 }
 
 // describeShards also suggests routing by range, for a short ordered scan that asks many shards.
@@ -368,6 +392,8 @@ func (x *explainer) describeAggregate(s *step, node *plan.Aggregate) {
 	s.title = "HashAggregate"
 	if len(node.Keys) == 0 {
 		s.title = "Aggregate"
+	} else if len(node.Presorted) > 0 {
+		s.title = "GroupAggregate"
 	}
 	keys := x.show(s.slots, node.Keys...)
 	s.detail("Group Key", keys...)

@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/value/datum"
 )
 
@@ -48,22 +49,24 @@ func (in *inserter) next() ([]datum.Datum, error) {
 
 // propose makes a whole, valid row from the next row of the input.
 func (in *inserter) propose() ([]datum.Datum, error) {
-	if in.drained {
-		return nil, nil
+	for !in.drained {
+		given, err := in.input.next()
+		in.drained = given == nil
+		if in.drained || err != nil {
+			return nil, err
+		}
+		if err := in.x.Env.EvalRow(in.row, in.node.Row, given, &in.held); err != nil {
+			return nil, err
+		}
+		if proceed, err := in.x.Statement.Propose(&in.x.Env, in.node.Table, in.row); proceed || err != nil {
+			return in.row, err
+		}
 	}
-	given, err := in.input.next()
-	in.drained = given == nil
-	if in.drained || err != nil {
-		return nil, err
-	}
-	if err := in.x.Env.EvalRow(in.row, in.node.Row, given, &in.held); err != nil {
-		return nil, err
-	}
-	return in.row, in.node.Table.CheckRow(&in.x.Env, in.x.Statement.Version(), in.row, nil)
+	return nil, nil
 }
 
 func (in *inserter) nextProposed() (row []datum.Datum, err error) {
-	if in.node.Conflict == nil {
+	if in.node.Conflict == nil || in.x.Statement.Triggers() != nil { // a routine must find the earlier rows written
 		return in.propose()
 	}
 	if len(in.batch) == 0 {
@@ -92,18 +95,23 @@ func (in *inserter) fillBatch() error {
 	return in.x.Statement.Reserve(in.x.Env.Context, in.node.Table, in.node.Conflict.Arbiters, in.batch)
 }
 
+func (in *inserter) add(row []datum.Datum) error {
+	in.x.Tally.Add(in.node.Table, querystats.Inserted, 1)
+	return in.x.Statement.Insert(in.node.Table, row)
+}
+
 // write returns the row that RETURNING reads, or nil if nothing was written.
 func (in *inserter) write(row []datum.Datum) ([]datum.Datum, error) {
 	t, conflict := in.node.Table, in.node.Conflict
 	if conflict == nil {
-		return row, in.x.Statement.Insert(t, row)
+		return row, in.add(row)
 	}
 	old, own, err := in.x.Statement.Conflict(in.x.Env.Context, t, conflict.Arbiters, row)
 	switch {
 	case err != nil:
 		return nil, err
 	case old == nil:
-		return row, in.x.Statement.Insert(t, row)
+		return row, in.add(row)
 	case len(conflict.Set) == 0:
 		return nil, nil
 	case own:

@@ -21,10 +21,11 @@ type joiner struct {
 	inner *run
 	row   []datum.Datum // the outer row, then the inner one
 
-	outerKey, innerKey keyMaker
-	table              *rowIndex
-	whole              bool     // table has all of Inner
-	used               []uint64 // if its unmatched rows are wanted, a bit for each row of table
+	keys  []joinKey // the node's alternatives
+	key   int       // the one that is being searched for
+	table *rowIndex
+	whole bool     // table has all of Inner
+	used  []uint64 // if its unmatched rows are wanted, a bit for each row of table
 
 	batch     *cursor // over the outer rows that table was filled for
 	taken     int     // of them
@@ -34,9 +35,15 @@ type joiner struct {
 	spent     float64 // on probes
 	budget    float64 // for them
 
-	state   joinState
-	matched bool // the outer row has had a match
-	drained bool // outer has ended
+	state     joinState
+	matched   bool // the outer row has had a match
+	drained   bool // outer has ended
+	regrouped bool // outer is in the order of the spilled table
+}
+
+type joinKey struct {
+	outer, inner keyMaker
+	usable       bool // the outer row's has no NULL
 }
 
 type joinState uint8
@@ -53,6 +60,7 @@ const (
 // A keyMaker computes the join keys of one side's rows.
 type keyMaker struct {
 	exprs  []*expr.Expr
+	number byte // tells a join's alternative keys apart in one table
 	values []datum.Datum
 	held   int
 	bytes  []byte
@@ -64,16 +72,19 @@ func (k *keyMaker) make(env *expr.Env, row []datum.Datum) (bool, error) {
 		k.values = make([]datum.Datum, len(k.exprs))
 	}
 	err := env.EvalRow(k.values, k.exprs, row, &k.held)
-	k.bytes = appendKeys(k.bytes[:0], k.values)
+	k.bytes = appendKeys(append(k.bytes[:0], k.number), k.values)
 	return err == nil && !hasNull(k.values), err
 }
 
 func (x *Execution) join(node *plan.Join, want demand) (_ operator, err error) {
 	j := &joiner{
 		x: x, node: node, inner: x.newRun(), row: make([]datum.Datum, node.OuterWidth+node.InnerWidth),
-		outerKey: keyMaker{exprs: node.OuterKeys}, innerKey: keyMaker{exprs: node.InnerKeys},
+		keys:  make([]joinKey, max(len(node.Keys), 1)),
 		table: x.newRowIndex(node.InnerWidth), batch: x.newRowBuffer(node.OuterWidth).newCursor(),
 		batchRows: plan.LookupBatch, want: want.expected(), budget: math.Inf(1),
+	}
+	for i, key := range node.Keys {
+		j.keys[i] = joinKey{outer: keyMaker{exprs: key.Outer, number: byte(i)}, inner: keyMaker{exprs: key.Inner, number: byte(i)}}
 	}
 	if node.Inner != nil {
 		j.budget = node.Inner.Estimated().Cost
@@ -83,6 +94,9 @@ func (x *Execution) join(node *plan.Join, want demand) (_ operator, err error) {
 		j.batchRows = int(min(want.rows, plan.LookupBatch))
 	}
 	j.outer, err = x.open(node.Outer, j.want)
+	if node.Probe != nil && !node.Batched {
+		j.outer = x.lookAhead(j.outer, j.want, probe{node.Probe, node.Bindings, j.probeDemand()})
+	}
 	return j, err
 }
 
@@ -125,8 +139,13 @@ func (j *joiner) advance() error {
 	}
 	copy(j.row, outer[:j.node.OuterWidth])
 	j.state, j.matched = exhausted, false
-	if ok, err := j.outerKey.make(&j.x.Env, j.row); !ok {
-		return err
+	for i := range j.keys {
+		if j.keys[i].usable, err = j.keys[i].outer.make(&j.x.Env, j.row); err != nil {
+			return err
+		}
+	}
+	if !j.findKey(0) {
+		return nil
 	}
 	if !j.node.Batched {
 		if err := j.buildIfDue(0); err != nil {
@@ -135,11 +154,30 @@ func (j *joiner) advance() error {
 	}
 	if j.whole || j.node.Batched {
 		j.state = searching
-		j.table.seek(j.outerKey.bytes)
+		j.table.seek(j.keys[j.key].outer.bytes)
 		return nil
 	}
 	j.state = probing
 	return j.probeRow()
+}
+
+// findKey moves to the first usable key from some position on, and reports whether there is one.
+func (j *joiner) findKey(from int) bool {
+	for j.key = from; j.key < len(j.keys) && !j.keys[j.key].usable; {
+		j.key++
+	}
+	return j.key < len(j.keys)
+}
+
+// hasKey reports whether an inner row agrees with the outer one in any of some keys.
+func (j *joiner) hasKey(inner []datum.Datum, keys []joinKey) (bool, error) {
+	for i := range keys {
+		key := &keys[i]
+		if ok, err := key.inner.make(&j.x.Env, inner); err != nil || ok && bytes.Equal(key.inner.bytes, key.outer.bytes) {
+			return ok, err
+		}
+	}
+	return false, nil
 }
 
 func (j *joiner) finish() error {
@@ -167,8 +205,30 @@ func (j *joiner) nextOuter() ([]datum.Datum, error) {
 		return j.batch.at(j.taken - 1)
 	case j.drained:
 		return nil, nil
+	case j.whole && !j.regrouped && j.node.AnyOrder && j.want == everything && j.table.isThrashing():
+		if err := j.regroupOuter(); err != nil {
+			return nil, err
+		}
 	}
 	return j.outer.next()
+}
+
+// regroupOuter sorts the remaining outer rows as the spilled table is sorted, so that each of its blocks is read once more.
+func (j *joiner) regroupOuter() (err error) {
+	j.regrouped = true
+	sorter, key := j.x.newSorter(), &j.keys[0].outer
+	var place, value []byte
+	err = drain(j.outer, func(row []datum.Datum) error {
+		if _, err := key.make(&j.x.Env, row); err != nil {
+			return err
+		}
+		place, value = appendPlace(place[:0], hashOf(key.bytes)), datum.AppendValues(value[:0], row[:j.node.OuterWidth])
+		return sorter.add(place, value)
+	})
+	if err == nil {
+		j.outer, err = sorter.rows(j.node.OuterWidth)
+	}
+	return err
 }
 
 // match looks at one inner row, and reports whether the join yields a row for it.
@@ -193,8 +253,18 @@ func (j *joiner) match() (bool, error) {
 }
 
 func (j *joiner) nextInner() ([]datum.Datum, error) {
-	if j.state == searching {
-		return j.table.next()
+	for j.state == searching {
+		row, err := j.table.next()
+		switch {
+		case err != nil || row == nil && !j.findKey(j.key+1):
+			return nil, err
+		case row == nil:
+			j.table.seek(j.keys[j.key].outer.bytes)
+		default:
+			if foundBefore, err := j.hasKey(row, j.keys[:j.key]); !foundBefore {
+				return row, err
+			}
+		}
 	}
 	defer j.charge(j.x.work())
 	for {
@@ -202,7 +272,7 @@ func (j *joiner) nextInner() ([]datum.Datum, error) {
 		if row == nil || err != nil {
 			return nil, err
 		}
-		if ok, err := j.innerKey.make(&j.x.Env, row); err != nil || ok && bytes.Equal(j.innerKey.bytes, j.outerKey.bytes) {
+		if ok, err := j.hasKey(row, j.keys); ok || err != nil {
 			return row, err
 		}
 	}
@@ -239,6 +309,9 @@ func (j *joiner) buildIfDue(foreseen float64) error {
 	j.inner.probeKeys = 0
 	whole, err := j.fill(j.node.Inner, limit)
 	j.whole, j.budget = whole, 2*budgetFactor*spent
+	if ahead, ok := j.outer.(*lookAhead); ok && whole {
+		ahead.probes = nil
+	}
 	if err != nil || !j.keepsInner() {
 		return err
 	}
@@ -251,12 +324,18 @@ func (j *joiner) fill(node plan.Node, limit float64) (whole bool, err error) {
 	j.table.close()
 	whole = true
 	err = j.inner.each(j.x, node, everything, func(row []datum.Datum) (bool, error) {
-		ok, err := j.innerKey.make(&j.x.Env, row)
-		if err == nil && (ok || j.keepsInner()) {
-			err = j.table.add(j.innerKey.bytes, row)
+		for i := range j.keys {
+			key := &j.keys[i].inner
+			ok, err := key.make(&j.x.Env, row)
+			if err == nil && (ok || j.keepsInner()) {
+				err = j.table.add(key.bytes, row)
+			}
+			if err != nil {
+				return false, err
+			}
 		}
 		whole = j.x.work() <= limit
-		return whole, err
+		return whole, nil
 	})
 	if err != nil || !whole {
 		j.table.close()
@@ -272,21 +351,20 @@ func (j *joiner) probeRow() error {
 	env := &j.x.Env
 	env.Release(j.bound)
 	mark := env.Held()
-	for _, binding := range j.node.Bindings {
-		value, err := binding.Value.Eval(env, j.row)
-		if err != nil {
-			return err
-		}
-		env.Params[binding.Param] = value
+	if err := j.x.bind(j.node.Bindings, j.row); err != nil {
+		return err
 	}
 	j.bound = env.Held() - mark
-	var want demand
+	defer j.charge(j.x.work() - probeStart)
+	j.inner.probeKeys = 1
+	return j.inner.start(j.x, j.node.Probe, j.probeDemand())
+}
+
+func (j *joiner) probeDemand() (want demand) {
 	if j.node.Kind == logical.SemiJoin || j.node.Kind == logical.AntiJoin {
 		want.rows = 1
 	}
-	defer j.charge(j.x.work() - probeStart)
-	j.inner.probeKeys = 1
-	return j.inner.start(j.x, j.node.Probe, want)
+	return want
 }
 
 // nextBatch reads some outer rows, and fills the table with the inner rows that have their keys.

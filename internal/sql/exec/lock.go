@@ -23,9 +23,9 @@ type locker struct {
 }
 
 type lockedRow struct {
-	values  []datum.Datum
-	target  *table.Row // of the last target that was locked
-	changed bool
+	values []datum.Datum
+	target *table.Row    // of the last target that was locked
+	chosen []datum.Datum // the values at the snapshot, if any has changed since
 }
 
 func (x *Execution) lock(node *plan.Lock, want demand) (_ *locker, err error) {
@@ -89,7 +89,7 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		}
 		return key
 	}
-	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Wait: target.Wait}}}
+	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Mode: target.Mode, Wait: target.Wait}}}
 	waiting := map[string][]*lockedRow{}
 	for i := range l.batch {
 		row := &l.batch[i]
@@ -110,7 +110,10 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		}
 		locked := &table.Row{Values: slices.Clone(found.Values), Ref: found.Ref}
 		for _, row := range waiting[string(appendKeys(nil, keyOf(func(column int) datum.Datum { return chosen[column] })))] {
-			row.target, row.changed = locked, row.changed || l.x.Statement.Changed(locked.Ref)
+			row.target = locked
+			if row.chosen == nil && l.x.Statement.Changed(locked.Ref) {
+				row.chosen = slices.Clone(row.values)
+			}
 			place(row.values, target.Slots, locked.Values)
 		}
 	}
@@ -130,11 +133,11 @@ func place(joined []datum.Datum, slots []int, values []datum.Datum) {
 // recheck reports whether a row still qualifies. As in PostgreSQL, a row that has changed is
 // tested with the same rows of the other tables that it was joined with at the snapshot.
 func (l *locker) recheck(row lockedRow) (bool, error) {
-	if !row.changed {
+	if row.chosen == nil {
 		return true, nil
 	}
 	for _, recheck := range l.node.Rechecks {
-		ok, err := recheck.Condition.Holds(&l.x.Env, row.values)
+		ok, err := recheck.Condition.Holds(&l.x.Env, slices.Concat(row.values, row.chosen))
 		if err != nil || !ok && !recheck.Outer {
 			return false, err
 		}

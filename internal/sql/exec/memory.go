@@ -22,6 +22,14 @@ func NewWorkspace(memory *quota.Quota, dir string) *Workspace {
 	return &Workspace{memory: memory, disk: spool.NewSpace(dir, 0)}
 }
 
+// Limited returns the workspace of a statement or cursor with a temp_file_limit, which is negative for none.
+func (w *Workspace) Limited(fileBytes int64) *Workspace {
+	if fileBytes < 0 {
+		return w
+	}
+	return &Workspace{memory: w.memory, disk: w.disk.Limited(fileBytes)}
+}
+
 // Account opens the account of one statement.
 func (w *Workspace) Account() quota.Account { return w.memory.Account(allowance) }
 

@@ -4,7 +4,9 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/table"
+	"ledgerline/internal/table/pushdown"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -30,12 +32,14 @@ func (m *modifier) next() ([]datum.Datum, error) {
 		if row, err := m.pushDown(); m.done || err != nil {
 			return row, err
 		}
+		m.request.Certain = everything.certain
 		if err := m.start(m.node.Scan, m.node.Condition); err != nil {
 			return nil, err
 		}
 		m.updated = make([]datum.Datum, len(m.node.Scan.Table.Columns))
 	}
 	for {
+		m.rows.LockAtMost(everything.certain)
 		old, err := m.nextRow()
 		if err != nil {
 			return nil, err
@@ -56,9 +60,10 @@ func (x *Execution) write(t *catalog.Table, old *table.Row, set []logical.Assign
 	if len(set) > 0 {
 		return x.update(t, old, set, input, dst)
 	}
-	if ok, err := x.Statement.Delete(t, old.Ref); !ok || err != nil {
+	if ok, err := x.Statement.Replace(table.Change{Table: t, Event: catalog.OnDelete, Old: old.Values}, old.Ref, 0); !ok || err != nil {
 		return nil, err
 	}
+	x.Tally.Add(t, querystats.Deleted, 1)
 	return old.Values, nil
 }
 
@@ -72,7 +77,7 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 	env := &m.x.Env
 	request := table.PushedUpdate{
 		Table: m.request.Table, Key: m.request.Ranges[0].Equal, Filter: m.request.Filter,
-		Set: make([]table.Assignment, len(m.node.Set)), Returning: m.x.returns,
+		Set: make([]pushdown.Assignment, len(m.node.Set)), Returning: m.x.returns,
 	}
 	for i, set := range m.node.Set {
 		request.Set[i].Slot = set.Slot
@@ -81,7 +86,7 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 		}
 	}
 	for _, check := range request.Table.Checks {
-		folded, err := check.Expr.Revised(m.x.Statement.Version()).Fold(env)
+		folded, err := check.Expr.Revised(m.x.Statement.Schema().Revision()).Fold(env)
 		if err != nil || folded.Volatility() == expr.Volatile || folded.NeedsSession() {
 			return nil, err
 		}
@@ -95,6 +100,8 @@ func (m *modifier) pushDown() (_ []datum.Datum, err error) {
 	if !result.Matched || !done || err != nil {
 		return nil, err
 	}
+	m.x.Tally.Add(request.Table, querystats.IndexRows, 1)
+	m.x.Tally.Add(request.Table, querystats.Updated, 1)
 	if result.Values == nil {
 		return []datum.Datum{}, nil
 	}
@@ -114,12 +121,14 @@ func (x *Execution) update(t *catalog.Table, old *table.Row, set []logical.Assig
 		}
 	}
 	x.assigned = x.Env.Held() - mark
-	if err := t.CheckRow(&x.Env, x.Statement.Version(), dst, old.Values); err != nil {
+	change := table.Change{Table: t, Event: catalog.OnUpdate, Old: old.Values, New: dst}
+	for i := 0; i < len(set) && len(t.Triggers) > 0; i++ {
+		change.Assigned = append(change.Assigned, set[i].Slot)
+	}
+	if ok, err := x.Statement.Replace(change, old.Ref, width); !ok || err != nil {
 		return nil, err
 	}
-	if ok, err := x.Statement.Update(t, old.Ref, dst, width); !ok || err != nil {
-		return nil, err
-	}
+	x.Tally.Add(t, querystats.Updated, 1)
 	return dst, nil
 }
 

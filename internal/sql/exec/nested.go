@@ -32,7 +32,7 @@ func (r *run) start(parent *Execution, node plan.Node, want demand) (err error) 
 		return err
 	}
 	r.x = Execution{
-		Env: parent.Env, Statement: parent.Statement, Workspace: parent.Workspace, Shards: parent.Shards,
+		Env: parent.Env, Statement: parent.Statement, Workspace: parent.Workspace, Shards: parent.Shards, Tally: parent.Tally,
 		parent: parent, shared: parent.share(), ctes: r.ctes, probeKeys: cmp.Or(r.probeKeys, parent.probeKeys),
 	}
 	r.x.Env.Meter = expr.Meter{Context: parent.Env.Context, Memory: parent.Workspace.memory.Account(nestedAllowance)}

@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/pushdown"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -26,6 +27,8 @@ type scanner struct {
 	node  *plan.Scan // nil if its work is not watched
 	spent float64
 	tally *tally
+
+	sequential bool // as EXPLAIN has it
 }
 
 func (s *scanner) close() { s.rows.Close() }
@@ -40,6 +43,7 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 		Table: node.Table, Index: node.Index, Columns: node.Columns,
 		Ordered: node.Ordered, Reverse: node.Reverse, Whole: node.Whole, Limit: limit,
 	}
+	s.countScan(node)
 	if node.Expected > 0 {
 		s.node = node
 	}
@@ -64,7 +68,11 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 			s.request.Ranges = nil
 		}
 	}
-	return s, nil
+	if node.Search == nil {
+		return s, nil
+	}
+	s.request.Search, err = node.Search.For(&x.Env, s.request.Filter)
+	return s, err
 }
 
 // mayBeUnneeded reports whether folding e may have failed in a subquery that no row would have reached.
@@ -103,6 +111,7 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.request.Certain = x.certain(want)
 	if s.late != nil && !node.Locks {
 		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Holds(&x.Env, row) }), s.start(node, nil)
 	}
@@ -114,10 +123,31 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 			return s.next()
 		}), s.start(node, nil)
 	}
+	if want.top > 0 && node.SortedBy != nil {
+		s.request.Top = x.topOf(node.SortedBy, want.top)
+	}
 	if node.Fallback != nil {
 		return s.hedged(node, want), s.start(node, nil)
 	}
 	return s, s.start(node, nil)
+}
+
+// topOf returns what lets the shards keep back the rows that a sort would drop, or nil.
+func (x *Execution) topOf(order []expr.SortKey, rows int64) *pushdown.Top {
+	const maxRows, maxBytes = 1000, 8 << 10
+	if rows > maxRows {
+		return nil
+	}
+	top, bytes := &pushdown.Top{Rows: int(rows)}, 0
+	for _, key := range order {
+		folded, err := key.Expr.Fold(&x.Env)
+		bytes += folded.Size()
+		if err != nil || bytes > maxBytes { // the sort meets that error, if there is a row
+			return nil
+		}
+		top.Order = append(top.Order, expr.SortKey{Expr: folded, Order: key.Order})
+	}
+	return top
 }
 
 // start opens the scan. If it locks rows, residual is the part of their condition
@@ -138,7 +168,7 @@ func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking,
 		where, residual = nil, expr.NewAnd(where, residual)
 	}
 	recheck, err := where.Fold(&x.Env)
-	locking := &table.Locking{Wait: node.Wait, Recheck: recheck}
+	locking := &table.Locking{Mode: node.Mode, Wait: node.Wait, Recheck: recheck}
 	if residual != nil {
 		locking.Residual = func(row []datum.Datum) (bool, error) { return residual.Holds(&x.Env, row) }
 	}
@@ -146,6 +176,10 @@ func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking,
 }
 
 func (s *scanner) nextRow() (*table.Row, error) {
+	if row, err := s.rows.NextAtHand(s.x.Env.Context); row != nil || err != nil {
+		return row, err
+	}
+	defer s.countRows(s.x.Statement.Work())
 	if s.node != nil {
 		defer s.charge(s.x.work())
 	}

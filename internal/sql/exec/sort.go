@@ -5,28 +5,21 @@ import (
 	"slices"
 
 	"ledgerline/internal/resource/admission"
+	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/storage/extsort"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/expr"
 )
 
-func (x *Execution) sort(node *plan.Sort, want demand) (operator, error) {
-	var limit int64
-	if want.atMost {
-		limit = want.rows
-	}
+func (x *Execution) sort(node *plan.Sort, want demand) operator {
 	var (
-		sorter      = x.newSorter(limit)
+		sorter      = x.newSorter()
 		key, value  []byte
 		width, held int
 	)
-	exprs, parts := make([]*expr.Expr, len(node.Keys)), make([]datum.Datum, len(node.Keys))
-	for i, by := range node.Keys {
-		exprs[i] = by.Expr
-	}
-	err := x.each(node.Input, func(row []datum.Datum) error {
-		if err := x.Env.EvalRow(parts, exprs, row, &held); err != nil {
+	exprs, parts := logical.SortExprs(node.Keys), make([]datum.Datum, len(node.Keys))
+	add := func(input []datum.Datum) error {
+		if err := x.Env.EvalRow(parts, exprs, input, &held); err != nil {
 			return err
 		}
 		key = key[:0]
@@ -36,21 +29,21 @@ func (x *Execution) sort(node *plan.Sort, want demand) (operator, error) {
 		if sorter.isBeyondLimit(key) {
 			return nil
 		}
-		width, value = len(row), datum.AppendValues(value[:0], row)
+		width, value = len(input), datum.AppendValues(value[:0], input)
 		return sorter.add(key, value)
-	})
-	if err != nil {
-		return nil, err
 	}
-	row := make([]datum.Datum, width)
-	return operatorFunc(func() ([]datum.Datum, error) {
-		r, ok, err := sorter.next()
-		if !ok {
+	want.top = 0
+	if want.atMost {
+		want.top = want.rows
+	}
+	return x.bySegment(node.Input, exprs[:node.Presorted], want, func(rows segment) (operator, error) {
+		sorter.close()
+		sorter.limit = int(want.top)
+		if err := rows(add); err != nil {
 			return nil, err
 		}
-		_, err = datum.DecodeValues(r.value, row)
-		return row, err
-	}), sorter.finish()
+		return sorter.rows(width)
+	})
 }
 
 const (
@@ -78,8 +71,8 @@ type sorter struct {
 	sorted   *extsort.Iterator
 }
 
-func (x *Execution) newSorter(limit int64) *sorter {
-	s := &sorter{x: x, limit: int(limit)}
+func (x *Execution) newSorter() *sorter {
+	s := &sorter{x: x}
 	x.own(s)
 	return s
 }
@@ -169,6 +162,20 @@ func (s *sorter) next() (r record, ok bool, err error) {
 	return r, err == nil, err
 }
 
+// rows finishes the sort, and yields the values of its records, which are rows of one width.
+func (s *sorter) rows(width int) (operator, error) {
+	row := make([]datum.Datum, width)
+	return operatorFunc(func() ([]datum.Datum, error) {
+		r, ok, err := s.next()
+		if !ok {
+			return nil, err
+		}
+		_, err = datum.DecodeValues(r.value, row)
+		return row, err
+	}), s.finish()
+}
+
+// close empties the sorter, which may then be filled again.
 func (s *sorter) close() {
 	if s.external != nil {
 		s.external.Close()

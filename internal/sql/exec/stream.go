@@ -27,6 +27,7 @@ func filterRows(input operator, keep func(row []datum.Datum) (bool, error)) oper
 
 func (x *Execution) filter(node *plan.Filter, want demand) (operator, error) {
 	input, err := x.open(node.Input, want.expected())
+	input = x.lookAhead(input, want.expected(), x.subqueryProbes(node.Condition)...)
 	return filterRows(input, func(row []datum.Datum) (bool, error) { return node.Condition.Holds(&x.Env, row) }), err
 }
 
@@ -42,6 +43,7 @@ type projector struct {
 
 func (x *Execution) project(node *plan.Project, want demand) (operator, error) {
 	input, err := x.open(node.Input, want)
+	input = x.lookAhead(input, want, x.subqueryProbes(node.Exprs...)...)
 	return &projector{x: x, exprs: node.Exprs, input: input, out: make([]datum.Datum, len(node.Exprs))}, err
 }
 
@@ -77,20 +79,6 @@ func (p *projector) checkConstants() error {
 	return nil
 }
 
-// mapEntryBytes is what a map takes for an entry, beside the bytes of its key.
-const mapEntryBytes = 64
-
-func (x *Execution) distinct(node *plan.Distinct, want demand) (operator, error) {
-	input, err := x.open(node.Input, want.expected())
-	seen, values, held := keySet{x: x, what: "DISTINCT"}, make([]datum.Datum, len(node.Keys)), 0
-	return filterRows(input, func(row []datum.Datum) (bool, error) {
-		if err := x.Env.EvalRow(values, node.Keys, row, &held); err != nil {
-			return false, err
-		}
-		return seen.add(values)
-	}), err
-}
-
 // appendKeys appends bytes that are the same for lists of equal values.
 func appendKeys(dst []byte, values []datum.Datum) []byte {
 	for _, value := range values {
@@ -116,17 +104,25 @@ func (x *Execution) limit(node *plan.Limit, above demand) (operator, error) {
 	if len(node.Ties) > 0 {
 		return x.withTies(input, node.Ties, offset, count), err
 	}
-	return operatorFunc(func() ([]datum.Datum, error) {
-		if count == 0 {
-			return nil, nil
+	return &limiter{input, offset, count}, err
+}
+
+// A limiter is the operator of a plan.Limit. It has the rows that are left to skip, and to yield.
+type limiter struct {
+	input         operator
+	offset, count int64
+}
+
+func (l *limiter) next() ([]datum.Datum, error) {
+	if l.count == 0 {
+		return nil, nil
+	}
+	for l.count--; l.offset > 0; l.offset-- {
+		if row, err := l.input.next(); row == nil || err != nil {
+			return nil, err
 		}
-		for count--; offset > 0; offset-- {
-			if row, err := input.next(); row == nil || err != nil {
-				return nil, err
-			}
-		}
-		return input.next()
-	}), err
+	}
+	return l.input.next()
 }
 
 // withTies is a limit that goes on while the rows tie with its last.

@@ -6,6 +6,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -46,6 +47,9 @@ func (x *Execution) subquery(index int) *subquery {
 
 // Subquery implements expr.Subqueries.
 func (x *Execution) Subquery(e *expr.Expr, args []datum.Datum) (datum.Datum, error) {
+	if x.Statement.Rehearses() { // what it would leave half done, the real run could not finish
+		return datum.Null, table.ErrRehearsed
+	}
 	s, field := x.subquery(e.Index), 0
 	if s.Of.Kind == logical.Any && len(s.Params) == 0 {
 		return s.search(x, args)
@@ -101,12 +105,25 @@ func cloneRow(row []datum.Datum) []datum.Datum {
 
 var errSeveralRows = pgerr.New(pgerr.CardinalityViolation, "more than one row returned by a subquery used as an expression")
 
+// demandOf returns how many of its rows a subquery needs.
+func demandOf(s *plan.Subplan) demand {
+	switch s.Of.Kind {
+	case logical.Scalar:
+		return demand{rows: 2}
+	case logical.Exists:
+		return demand{rows: 1, atMost: true}
+	case logical.Array:
+		return everything
+	}
+	return demand{}
+}
+
 // compute runs the subquery. Only a Scalar has more than one value in its result.
 func (s *subquery) compute(x *Execution, compared []datum.Datum) (result []datum.Datum, err error) {
 	width := len(s.Of.IDs)
 	switch s.Of.Kind {
 	case logical.Scalar:
-		err = s.run.each(x, s.Root, demand{rows: 2}, func(row []datum.Datum) (bool, error) {
+		err = s.run.each(x, s.Root, demandOf(s.Subplan), func(row []datum.Datum) (bool, error) {
 			if result != nil {
 				return false, errSeveralRows
 			}
@@ -120,11 +137,8 @@ func (s *subquery) compute(x *Execution, compared []datum.Datum) (result []datum
 	case logical.Array:
 		return s.collect(x)
 	}
-	truth, want := datum.NewBool(false), demand{}
-	if s.Of.Kind == logical.Exists {
-		want = demand{rows: 1, atMost: true}
-	}
-	err = s.run.each(x, s.Root, want, func(row []datum.Datum) (bool, error) {
+	truth := datum.NewBool(false)
+	err = s.run.each(x, s.Root, demandOf(s.Subplan), func(row []datum.Datum) (bool, error) {
 		decided, err := s.test(x, compared, row[:width], &truth)
 		return !decided, err
 	})

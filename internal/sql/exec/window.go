@@ -28,6 +28,7 @@ type windower struct {
 	position               int // of the row that was last yielded
 
 	start, end, peersStart, peersEnd frameEdge
+	edges                            []*frameEdge // those of them that the calls depend on
 	calls                            []windowCall
 	row                              []datum.Datum
 	held                             int // bytes reserved for its results
@@ -69,6 +70,7 @@ func (x *Execution) window(node *plan.Window) (_ operator, err error) {
 	for i := range window.Calls {
 		w.calls = append(w.calls, windowCall{WindowCall: &window.Calls[i], cursor: w.newCursor()})
 	}
+	w.edges = w.neededEdges()
 	if err := cmp.Or(w.start.evalOffset(&x.Env), w.end.evalOffset(&x.Env)); err != nil {
 		return nil, err
 	}
@@ -76,6 +78,26 @@ func (x *Execution) window(node *plan.Window) (_ operator, err error) {
 		w.ahead, err = w.input.next()
 	}
 	return w, err
+}
+
+func (w *windower) neededEdges() (edges []*frameEdge) {
+	var peers, frame bool
+	for _, call := range w.calls {
+		switch call.Name {
+		case "row_number", "dense_rank", "ntile", "lag", "lead":
+		case "rank", "percent_rank", "cume_dist":
+			peers = true
+		default:
+			peers, frame = peers || w.window.Frame.Exclude != logical.NoOthers, true
+		}
+	}
+	if peers {
+		edges = append(edges, &w.peersStart, &w.peersEnd)
+	}
+	if frame {
+		edges = append(edges, &w.start, &w.end)
+	}
+	return edges
 }
 
 func (w *windower) newCursor() *cursor {
@@ -117,7 +139,7 @@ func (w *windower) next() ([]datum.Datum, error) {
 	}
 	w.position++
 	current, err := w.current.at(w.position)
-	for _, edge := range [...]*frameEdge{&w.peersStart, &w.peersEnd, &w.start, &w.end} {
+	for _, edge := range w.edges {
 		if err == nil {
 			err = w.move(edge, current)
 		}

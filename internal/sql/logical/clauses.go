@@ -141,7 +141,7 @@ func (b *Builder) resolveTargets(c *clauses, s *pg.SelectStmt) error {
 		}
 		for _, target := range targets {
 			c.targets = append(c.targets, target.Expr)
-			c.columns = append(c.columns, Column{target.Name, target.Expr.Type})
+			c.columns = append(c.columns, Column{Name: target.Name, Type: target.Expr.Type})
 		}
 		if len(c.targets) > bind.MaxTargets {
 			return bind.ErrTooManyTargets
@@ -389,8 +389,6 @@ func (b *Builder) resolveLocking(c *clauses, s *pg.SelectStmt) error {
 	for _, item := range s.LockingClause {
 		clause := item.GetLockingClause()
 		switch {
-		case clause.Strength == pg.LockClauseStrength_LCS_FORSHARE, clause.Strength == pg.LockClauseStrength_LCS_FORKEYSHARE:
-			return pgerr.Unsupported("FOR SHARE")
 		case isSetOperation(s):
 			return errLockedSetOperation
 		case c.grouped(b), len(c.distinct)+len(c.windows)+len(c.sets)+len(s.ValuesLists) > 0:
@@ -401,7 +399,7 @@ func (b *Builder) resolveLocking(c *clauses, s *pg.SelectStmt) error {
 			return err
 		}
 		for _, item := range items {
-			if err := b.lockItem(c, item, clause.WaitPolicy, len(clause.LockedRels) > 0); err != nil {
+			if err := b.lockItem(c, item, clause); err != nil {
 				return err
 			}
 		}
@@ -424,7 +422,19 @@ func (c *clauses) lockedItems(names []*pg.Node) (items []fromItem, err error) {
 	return items, nil
 }
 
-func (b *Builder) lockItem(c *clauses, item fromItem, policy pg.LockWaitPolicy, named bool) error {
+// lockModes has the mode for each pg.LockClauseStrength, of which the weakest comes first.
+var lockModes = []txn.LockMode{
+	pg.LockClauseStrength_LCS_FORKEYSHARE - weakestLock:    txn.ForKeyShare,
+	pg.LockClauseStrength_LCS_FORSHARE - weakestLock:       txn.ForShare,
+	pg.LockClauseStrength_LCS_FORNOKEYUPDATE - weakestLock: txn.Exclusive,
+	pg.LockClauseStrength_LCS_FORUPDATE - weakestLock:      txn.ForUpdate,
+}
+
+const weakestLock = pg.LockClauseStrength_LCS_FORKEYSHARE
+
+// lockItem applies a clause to a table. If several do, the strongest mode counts, and the least patient policy.
+func (b *Builder) lockItem(c *clauses, item fromItem, clause *pg.LockingClause) error {
+	policy, named := clause.WaitPolicy, len(clause.LockedRels) > 0
 	switch {
 	case item.derived, item.scan == nil && named:
 		return pgerr.Unsupported("FOR UPDATE of anything but a table")
@@ -435,11 +445,13 @@ func (b *Builder) lockItem(c *clauses, item fromItem, policy pg.LockWaitPolicy, 
 	}
 	i := slices.IndexFunc(c.locks, func(target LockTarget) bool { return target.Scan == item.scan })
 	if i < 0 {
-		i, c.locks = len(c.locks), append(c.locks, LockTarget{Scan: item.scan})
+		i, c.locks = len(c.locks), append(c.locks, LockTarget{Scan: item.scan, Mode: lockModes[0]})
 		b.Uses[item.use].Access |= Updates
 		b.Writes = cmp.Or(b.Writes, LocksRows)
 	}
-	switch target := &c.locks[i]; {
+	target := &c.locks[i]
+	target.Mode = lockModes[max(slices.Index(lockModes, target.Mode), int(clause.Strength-weakestLock))]
+	switch {
 	case policy == pg.LockWaitPolicy_LockWaitError:
 		target.Wait = txn.NoWait
 	case policy == pg.LockWaitPolicy_LockWaitSkip && target.Wait != txn.NoWait:

@@ -1,9 +1,9 @@
 package logical
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -43,7 +43,7 @@ func (b *Builder) from(all source, items []*pg.Node, lateral func(bind.Scope) bi
 		}
 		if all.node == nil {
 			all = item
-		} else if all, err = joined(InnerJoin, all, item); err != nil {
+		} else if all, err = b.joined(InnerJoin, all, item); err != nil {
 			return all, err
 		}
 	}
@@ -53,11 +53,15 @@ func (b *Builder) from(all source, items []*pg.Node, lateral func(bind.Scope) bi
 	return all, nil
 }
 
-func joined(kind JoinKind, left, right source) (source, error) {
+func (b *Builder) joined(kind JoinKind, left, right source) (source, error) {
 	for _, relation := range right.scope {
-		if relation.Name != "" && left.scope.Find(relation.Name) >= 0 {
+		clashes := func(r bind.Relation) bool {
+			return r.Name == relation.Name && (r.Schema == relation.Schema || r.Schema == "" || relation.Schema == "")
+		}
+		if relation.Name != "" && slices.ContainsFunc(left.scope, clashes) {
 			return source{}, pgerr.New(pgerr.DuplicateAlias, "table name %q specified more than once", relation.Name)
 		}
+		b.Namesakes = b.Namesakes || relation.Name != "" && left.scope.Find(relation.Name) >= 0
 	}
 	if len(left.items)+len(right.items) > maxFromItems {
 		return source{}, pgerr.New(pgerr.StatementTooComplex, "a FROM clause can have at most %d relations", maxFromItems)
@@ -108,11 +112,6 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 		}
 		b.use(relation, Selects)
 		b.Uses[uses].Name = item.RangeVar
-		if t := relation.Table; t != nil && t.Materialized != nil && slices.ContainsFunc(t.Columns, holdsNames) {
-			result, err = b.withPresentNames(t, uses)
-			schema, isView = "public", true
-			break
-		}
 		if relation.Table != nil {
 			s, err := b.table(relation.Table, alias)
 			if err == nil {
@@ -120,10 +119,7 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 			}
 			return s, err
 		}
-		schema = "public"
-		if relation.System {
-			schema = cmp.Or(item.RangeVar.Schemaname, "pg_catalog")
-		}
+		schema = relation.Schema
 		result, err = b.virtual(relation)
 		hasTableOID, isView = relation.Source != nil && relation.Source.OID != 0, relation.Source == nil
 	case *pg.Node_RangeSubselect:
@@ -157,26 +153,6 @@ func (b *Builder) fromItem(n *pg.Node, lateral bind.Scope) (source, error) {
 	return s, err
 }
 
-func holdsNames(column catalog.Column) bool { return column.Type.Kind.IsReg() }
-
-// withPresentNames reads a materialized view that has a regclass or another alias of oid. Each such value
-// is stored with its object's name, which may have changed since.
-func (b *Builder) withPresentNames(t *catalog.Table, use int) (result Result, _ error) {
-	s, err := b.table(t, nil)
-	if err != nil {
-		return result, err
-	}
-	b.Uses[use].IDs = s.items[0].scan.IDs
-	var exprs []*expr.Expr
-	for _, column := range s.scope[0].Columns {
-		exprs = append(exprs, b.binder.WithPresentName(expr.NewColumn(column.Slot, column.Type)))
-		result.Columns = append(result.Columns, Column{column.Name, column.Type})
-	}
-	project := b.project(s.node, exprs)
-	result.Node, result.IDs = project, project.IDs
-	return result, nil
-}
-
 // virtual builds a view or a virtual table.
 func (b *Builder) virtual(relation Relation) (Result, error) {
 	if table := relation.Source; table != nil {
@@ -189,6 +165,13 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 	level, onLiteral, ctes, view := b.binder.Level, b.binder.OnLiteral, b.ctes, b.view
 	b.binder.Level, b.binder.OnLiteral, b.ctes, b.view = new(bind.Level), nil, nil, relation.View
 	defer func() { b.binder.Level, b.binder.OnLiteral, b.ctes, b.view = level, onLiteral, ctes, view }()
+	// Nor is their meaning the statement's to fix: their labels follow renames, and a view of an earlier release can hold 'now'.
+	now, labels := b.binder.Now, b.binder.Labels
+	b.binder.Now, b.binder.Labels = time.Time{}, nil
+	defer func() { b.binder.Now, b.binder.Labels = now, labels }()
+	variables, pins := b.binder.Variables, b.binder.Pins
+	b.binder.Variables, b.binder.Pins = nil, bind.PinTo(relation.View.Routines)
+	defer func() { b.binder.Variables, b.binder.Pins = variables, pins }()
 	result, err := b.query(relation.View.Query, nil, bind.Clause{})
 	if err == nil {
 		result.Columns = renamed(result.Columns, relation.View.Columns)
@@ -201,17 +184,24 @@ func (b *Builder) virtual(relation Relation) (Result, error) {
 
 // TableRelation returns the columns of t as expressions may name them, by position.
 func TableRelation(t *catalog.Table) bind.Relation {
-	relation := bind.Relation{Name: t.Name, Schema: "public", Columns: make([]bind.Column, 0, len(t.Columns))}
+	relation := bind.Relation{Name: t.Name, Schema: catalog.PublicName, Columns: make([]bind.Column, 0, len(t.Columns))}
 	for slot, column := range t.Columns {
 		if !column.Hidden {
-			relation.Columns = append(relation.Columns, bind.Column{Name: column.Name, Type: column.Type, NotNull: column.NotNull, Slot: slot})
+			relation.Columns = append(relation.Columns, bind.Column{Name: column.Name, Type: column.Type, NotNull: column.NotNull, Collation: column.Collation, Slot: slot})
 		}
 	}
 	return relation
 }
 
+// tableRelation is TableRelation for a query, in which the table's namespace may qualify its name.
+func (b *Builder) tableRelation(t *catalog.Table) bind.Relation {
+	relation := TableRelation(t)
+	relation.Schema = b.catalog.NamespaceOf(t)
+	return relation
+}
+
 func (b *Builder) table(t *catalog.Table, alias *pg.Alias) (source, error) {
-	relation, err := aliased(TableRelation(t), alias)
+	relation, err := aliased(b.tableRelation(t), alias)
 	if err != nil {
 		return source{}, err
 	}
@@ -221,12 +211,15 @@ func (b *Builder) table(t *catalog.Table, alias *pg.Alias) (source, error) {
 	scan := &Scan{Table: t, Alias: relation.Name, IDs: make([]int, len(t.Columns))}
 	for slot, column := range t.Columns {
 		scan.IDs[slot] = b.binder.NewColumn(relation.Name, column.Name, column.Type)
+		b.binder.Columns[scan.IDs[slot]].Collation = column.Collation
 	}
-	for i := range relation.Columns {
-		relation.Columns[i].Slot += scan.IDs[0]
-	}
-	for i := range relation.Row {
-		relation.Row[i].Slot += scan.IDs[0]
+	for _, columns := range [][]bind.Column{relation.Columns, relation.Row} {
+		for i := range columns {
+			columns[i].Slot += scan.IDs[0]
+			if columns[i].Type.Kind.IsReg() { // it is stored with its object's name, which may have changed since
+				columns[i].Merged = b.binder.WithPresentName(columns[i].Expr())
+			}
+		}
 	}
 	if key := t.Primary().Keys[0].Expr; t.Columns[key.Index].Hidden {
 		relation.RowID = expr.NewColumn(scan.IDs[key.Index], key.Type)
@@ -299,7 +292,7 @@ func (b *Builder) join(n *pg.JoinExpr, lateral bind.Scope) (source, error) {
 	if err != nil {
 		return source{}, err
 	}
-	s, err := joined(kind, left, right)
+	s, err := b.joined(kind, left, right)
 	if err != nil {
 		return s, err
 	}
@@ -421,9 +414,14 @@ func (b *Builder) values(lists []*pg.Node) (Result, error) {
 		for row, item := range column {
 			values.Rows[row] = append(values.Rows[row], item)
 		}
-		columns[i] = Column{"column" + strconv.Itoa(i+1), commonModifier(column)}
+		columns[i] = Column{Name: "column" + strconv.Itoa(i+1), Type: commonModifier(column)}
 	}
 	result := b.newColumns("", columns)
+	for _, row := range values.Rows {
+		for i, item := range row {
+			b.binder.Inherit(result.IDs[i], item)
+		}
+	}
 	values.IDs, result.Node = result.IDs, values
 	return result, nil
 }

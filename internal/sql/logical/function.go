@@ -55,6 +55,9 @@ func (b *Builder) arguments(n *pg.FuncCall, scope bind.Scope, clause bind.Clause
 	for i := 0; i < len(args) && err == nil; i++ {
 		args[i], err = b.binder.Untyped(n.Args[i], scope, clause)
 	}
+	if err == nil && expr.SetFunctions(functionName(n)) != nil {
+		err = b.binder.CollateArguments(n, args)
+	}
 	return args, err
 }
 
@@ -153,7 +156,7 @@ func (b *Builder) series(args []*expr.Expr) (Call, error) {
 			return true, nil
 		}, nil
 	}
-	return Call{Name: "generate_series", Args: args, Columns: []Column{{"generate_series", item}}, Open: strict(open)}, err
+	return Call{Name: "generate_series", Args: args, Columns: []Column{{Name: "generate_series", Type: item}}, Open: strict(open)}, err
 }
 
 // elementBytes is what an element of an array takes once it is decoded.
@@ -180,7 +183,7 @@ func (b *Builder) unnest(args []*expr.Expr) (Call, error) {
 		return Call{}, err
 	}
 	open := func(env *expr.Env, args []datum.Datum) (Iterator, error) { return rowsOf(env, args[0]) }
-	return Call{Name: "unnest", Args: args, Columns: []Column{{"unnest", args[0].Type.Elem()}}, Open: open}, nil
+	return Call{Name: "unnest", Args: args, Columns: []Column{{Name: "unnest", Type: args[0].Type.Elem()}}, Open: open}, nil
 }
 
 // expandArray is a helper of PostgreSQL's information_schema, which its JDBC driver calls too.
@@ -201,7 +204,7 @@ func (b *Builder) numberedElements(args []*expr.Expr) (Call, error) {
 			return next(row[:1])
 		}, err
 	}
-	return Call{Name: expandArray, Args: elements.Args, Columns: []Column{{"x", elements.Columns[0].Type}, {"n", datum.Int4.Type()}}, Open: open}, nil
+	return Call{Name: expandArray, Args: elements.Args, Columns: []Column{{Name: "x", Type: elements.Columns[0].Type}, {Name: "n", Type: datum.Int4.Type()}}, Open: open}, nil
 }
 
 // listed binds a call of one of expr.SetFunctions.
@@ -216,7 +219,7 @@ func (b *Builder) listed(name string, args []*expr.Expr) (Call, error) {
 	}
 	var columns []Column
 	for _, column := range listedNames(name) {
-		columns = append(columns, Column{column, datum.Text.Type()})
+		columns = append(columns, Column{Name: column, Type: datum.Text.Type()})
 	}
 	columns[len(columns)-1].Type = resolved.Type
 	return Call{Name: name, Args: args, Columns: columns, Open: func(env *expr.Env, args []datum.Datum) (Iterator, error) {
@@ -246,7 +249,7 @@ func (b *Builder) subscripts(args []*expr.Expr) (Call, error) {
 		return Call{}, err
 	}
 	call, err := b.series([]*expr.Expr{expr.NewConst(datum.NewInt(int64(args[0].Type.FirstIndex())), datum.Int4.Type()), last})
-	call.Name, call.Columns = name, []Column{{name, datum.Int4.Type()}}
+	call.Name, call.Columns = name, []Column{{Name: name, Type: datum.Int4.Type()}}
 	return call, err
 }
 
@@ -259,23 +262,15 @@ func (b *Builder) records(name string, args []*expr.Expr, definitions []*pg.Node
 	if _, err := b.binder.Apply(name, []*expr.Func{{Name: name, Args: []datum.Type{recordFunctions[name].Type()}}}, args); err != nil {
 		return Call{}, err
 	}
-	call := Call{Name: name, Args: args}
+	columns, err := b.definedColumns(name, definitions)
+	if err != nil {
+		return Call{}, err
+	}
+	call := Call{Name: name, Args: args, Columns: columns}
 	var names []string
 	var types []datum.Type
-	for _, n := range definitions {
-		column := n.GetColumnDef()
-		t, err := b.binder.TypeName(column.TypeName)
-		switch {
-		case err != nil:
-			return Call{}, err
-		case len(names) == maxRecordColumns:
-			return Call{}, pgerr.New(pgerr.TooManyColumns, "column definition lists can have at most %d entries", maxRecordColumns)
-		case slices.Contains(names, column.Colname):
-			return Call{}, pgerr.New(pgerr.DuplicateColumn, "column name %q specified more than once", column.Colname)
-		case t.Kind.IsReg():
-			return Call{}, pgerr.Unsupported("a column of type %s in %s", t, name)
-		}
-		call.Columns, names, types = append(call.Columns, Column{column.Colname, t}), append(names, column.Colname), append(types, t)
+	for _, column := range columns {
+		names, types = append(names, column.Name), append(types, column.Type)
 	}
 	many := strings.HasSuffix(name, "set")
 	call.Open = func(env *expr.Env, args []datum.Datum) (Iterator, error) {
@@ -292,6 +287,26 @@ func (b *Builder) records(name string, args []*expr.Expr, definitions []*pg.Node
 }
 
 const maxRecordColumns = 1600
+
+// definedColumns reads the column definition list of a function.
+func (b *Builder) definedColumns(function string, definitions []*pg.Node) (columns []Column, _ error) {
+	for _, n := range definitions {
+		column := n.GetColumnDef()
+		t, err := b.binder.TypeName(column.TypeName)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(columns) == maxRecordColumns:
+			return nil, pgerr.New(pgerr.TooManyColumns, "column definition lists can have at most %d entries", maxRecordColumns)
+		case slices.ContainsFunc(columns, func(c Column) bool { return c.Name == column.Colname }):
+			return nil, pgerr.New(pgerr.DuplicateColumn, "column name %q specified more than once", column.Colname)
+		case t.Kind.IsReg():
+			return nil, pgerr.Unsupported("a column of type %s in %s", t, function)
+		}
+		columns = append(columns, Column{Name: column.Colname, Type: t})
+	}
+	return columns, nil
+}
 
 // functionItem builds a function in FROM, or ROWS FROM with several.
 func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Result, string, error) {
@@ -311,9 +326,19 @@ func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Resu
 		columns[0].Name = item.Alias.Aliasname
 	}
 	if item.Ordinality {
-		columns = append(columns, Column{"ordinality", datum.Int8.Type()})
+		columns = append(columns, Column{Name: "ordinality", Type: datum.Int8.Type()})
 	}
 	result := b.newColumns("", columns)
+	ids := result.IDs
+	for _, call := range function.Calls {
+		for _, column := range call.Columns {
+			b.binder.Inherit(ids[0], call.Args...)
+			if call.Routine != 0 {
+				b.binder.SetFields(ids[0], column.Fields)
+			}
+			ids = ids[1:]
+		}
+	}
 	function.IDs, result.Node = result.IDs, function
 	return result, bind.ColumnName(item.Functions[0].GetList().Items[0]), nil
 }
@@ -323,15 +348,16 @@ func (b *Builder) functionItem(item *pg.RangeFunction, lateral bind.Scope) (Resu
 func (b *Builder) callsInFrom(n *pg.Node, definitions []*pg.Node, lateral bind.Scope) (calls []Call, err error) {
 	clause, name := bind.Clause{Name: "functions in FROM"}, functionName(n.GetFuncCall())
 	switch _, returnsRecord := recordFunctions[name]; {
+	case !returnsRecord && !b.returnsSet(name) && len(b.binder.Overloads(n.GetFuncCall())) > 0:
+		return b.routineInFrom(n.GetFuncCall(), definitions, lateral, clause)
 	case returnsRecord != (len(definitions) > 0):
-		return nil, pgerr.New(pgerr.SyntaxError, `a column definition list is required for functions returning "record", and allowed only for them`)
+		return nil, bind.ErrUnknownRecord
 	case !returnsRecord && !b.returnsSet(name):
 		value, err := b.binder.Expr(n, lateral, clause)
 		if err != nil {
 			return nil, err
 		}
-		open := func(_ *expr.Env, args []datum.Datum) (Iterator, error) { return Iterate([][]datum.Datum{args}), nil }
-		return []Call{{Name: bind.ColumnName(n), Args: []*expr.Expr{value}, Columns: []Column{{bind.ColumnName(n), value.Type}}, Open: open}}, nil
+		return []Call{oneValue(bind.ColumnName(n), value)}, nil
 	}
 	args, err := b.arguments(n.GetFuncCall(), lateral, clause)
 	if err != nil {
@@ -355,6 +381,11 @@ func (b *Builder) callsInFrom(n *pg.Node, definitions []*pg.Node, lateral bind.S
 	return calls, nil
 }
 
+func oneValue(name string, value *expr.Expr) Call {
+	open := func(_ *expr.Env, args []datum.Datum) (Iterator, error) { return Iterate([][]datum.Datum{args}), nil }
+	return Call{Name: name, Args: []*expr.Expr{value}, Columns: []Column{{Name: name, Type: value.Type}}, Open: open}
+}
+
 // A targetSet is a call in a select list of a function that returns rows.
 type targetSet struct {
 	Call
@@ -375,11 +406,13 @@ func (b *Builder) setInTargets(n *pg.FuncCall, scope bind.Scope, clause bind.Cla
 	if err != nil {
 		return nil, err
 	}
-	var fields []bind.Column
-	if len(call.Columns) > 1 {
-		for _, column := range call.Columns {
-			fields = append(fields, bind.Column{Name: column.Name, Type: column.Type})
-		}
+	return b.addTargetSet(call, len(call.Columns) > 1)
+}
+
+func (b *Builder) addTargetSet(call Call, isRow bool) (*expr.Expr, error) {
+	fields := call.Columns[0].Fields
+	if isRow {
+		fields = call.Columns
 		call = asRecords(call)
 	}
 	c, set := b.clauses, targetSet{Call: call}
@@ -388,15 +421,15 @@ func (b *Builder) setInTargets(n *pg.FuncCall, scope bind.Scope, clause bind.Cla
 	}
 	read := ColumnsOf(call.Args)
 	for _, other := range c.sets {
-		if other.Name == call.Name && slices.EqualFunc(other.Args, call.Args, (*expr.Expr).Equal) {
+		if other.Name == call.Name && other.Routine == call.Routine && (!call.Volatile || other.Place == call.Place) && slices.EqualFunc(other.Args, call.Args, (*expr.Expr).Equal) {
 			return b.column(other.id), nil
 		}
 		if slices.Contains(read, other.id) {
 			set.depth = max(set.depth, other.depth+1)
 		}
 	}
-	set.id = b.binder.NewColumn("", call.Name, call.Columns[0].Type)
-	b.binder.Columns[set.id].Fields = fields
+	set.id = b.binder.NewColumnOf(call.Name, call.Columns[0].Type, call.Args...)
+	b.binder.SetFields(set.id, fields)
 	c.sets = append(c.sets, set)
 	return b.column(set.id), nil
 }
@@ -431,33 +464,19 @@ func joinSets(input Node, sets []targetSet) Node {
 
 // asRecords prints each row of a call as PostgreSQL prints a record.
 func asRecords(call Call) Call {
-	records := Call{Name: call.Name, Args: call.Args, Columns: []Column{{call.Name, datum.Text.Type()}}}
+	records := Call{Name: call.Name, Args: call.Args, Columns: []Column{{Name: call.Name, Type: datum.Text.Type()}}, Routine: call.Routine, Volatile: call.Volatile, Place: call.Place}
 	records.Open = func(env *expr.Env, args []datum.Datum) (Iterator, error) {
 		next, err := call.Open(env, args)
-		values, fields := make([]datum.Datum, len(call.Columns)), make([]string, len(call.Columns))
+		values := make([]datum.Datum, len(call.Columns))
 		return func(row []datum.Datum) (bool, error) {
 			if ok, err := next(values); !ok {
 				return false, err
 			}
-			for i, value := range values {
-				fields[i] = recordField(env, call.Columns[i].Type, value)
-			}
-			row[0] = datum.NewText("(" + strings.Join(fields, ",") + ")")
+			row[0] = expr.FormatRecord(env, call.Columns, values)
 			return true, nil
 		}, err
 	}
 	return records
-}
-
-func recordField(env *expr.Env, t datum.Type, value datum.Datum) string {
-	if value.IsNull() {
-		return ""
-	}
-	text := string(datum.AppendText(nil, t, value, env.Zone))
-	if text == "" || strings.ContainsAny(text, "\"\\(), \t\r\n") {
-		return `"` + strings.NewReplacer(`"`, `""`, `\`, `\\`).Replace(text) + `"`
-	}
-	return text
 }
 
 // ColumnsOf returns the columns that the expressions read, in order.

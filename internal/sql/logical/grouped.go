@@ -31,7 +31,7 @@ func (b *Builder) KeysUnder(schema *catalog.Schema, view *catalog.Table) (tables
 		return nil
 	}
 	for _, name := range b.groupedByKey(tree) {
-		tables = append(tables, schema.Table(name.Relname).ID)
+		tables = append(tables, translated(schema, view, name).ID)
 	}
 	slices.Sort(tables)
 	return slices.Compact(tables)

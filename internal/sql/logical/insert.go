@@ -180,7 +180,7 @@ func (b *Builder) insertValues(lists []*pg.Node, columns []*catalog.Column) (_ R
 func described(columns []*catalog.Column) []Column {
 	description := make([]Column, len(columns))
 	for i, column := range columns {
-		description[i] = Column{column.Name, column.Type}
+		description[i] = Column{Name: column.Name, Type: column.Type}
 	}
 	return description
 }
@@ -211,7 +211,7 @@ func (b *Builder) conflict(target source, clause *pg.OnConflictClause) (*Conflic
 // inferred binds the part of an ON CONFLICT clause that says which indexes it is about.
 func (b *Builder) inferred(target *Scan, infer *pg.InferClause) (conflict *Conflict, err error) {
 	conflict = &Conflict{Constraint: infer.GetConname()}
-	relation := TableRelation(target.Table)
+	relation := b.tableRelation(target.Table)
 	relation.Name = target.Alias
 	binder := *b.binder
 	binder.Queries, binder.Level = nil, nil

@@ -19,6 +19,7 @@
 package logical
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -31,10 +32,7 @@ import (
 )
 
 // A Column of a result.
-type Column struct {
-	Name string
-	Type datum.Type
-}
+type Column = expr.Field
 
 // A Source is a virtual table, or a function that returns rows. The gateway computes its rows.
 type Source struct {
@@ -48,10 +46,13 @@ type Source struct {
 
 // A View is a query under a name. It is planned as a part of each statement that reads it.
 type View struct {
+	ID      catalog.TableID // 0 if it is built in
 	Name    string
 	Query   *pg.SelectStmt
 	Columns []string // names for the query's first columns, in place of their own
 	Barrier bool     // its reader's conditions must not see the rows that it leaves out
+
+	Routines []catalog.TableID // that it calls
 }
 
 // A Relation is what a name in FROM stands for. Exactly one of its pointers is set.
@@ -59,7 +60,8 @@ type Relation struct {
 	Table  *catalog.Table
 	Source *Source
 	View   *View
-	System bool // it is not in public
+	System bool   // it is built in
+	Schema string // the name of its namespace
 }
 
 // A Catalog resolves the names of relations and of functions that return rows.
@@ -67,6 +69,8 @@ type Catalog interface {
 	Relation(name *pg.RangeVar) (Relation, error)
 	// Set returns the function with a name, which is qualified unless it is in pg_catalog, or nil.
 	Set(name string) *Source
+	// NamespaceOf returns the name of the one that holds a table.
+	NamespaceOf(t *catalog.Table) string
 	// Next returns the next value of a column's sequence, as an expression.
 	Next(column *catalog.Column) *expr.Expr
 }
@@ -92,9 +96,7 @@ type Use struct {
 	Name *pg.RangeVar
 	IDs  []int // of a table's columns, by slot
 
-	// These are set for the target of a write.
-	Reads, Assigns []int // slots
-	HasValues      bool  // its assignments or its condition may depend on more than its own columns
+	Assigns []int // the slots that an update of the table assigns
 }
 
 // A Result is a node, and the columns of it that a client or an outer query sees.
@@ -115,6 +117,8 @@ type Builder struct {
 	Uses []Use
 	// Writes names what a read-only transaction must refuse, or is "".
 	Writes string
+	// Namesakes says that a FROM has two relations that only their schemas tell apart.
+	Namesakes bool
 
 	binder   *bind.Binder
 	catalog  Catalog
@@ -160,7 +164,7 @@ func (b *Builder) statement(n *pg.Node) (Result, error) {
 	case *pg.Node_SelectStmt:
 		return b.query(s.SelectStmt, nil, bind.Clause{})
 	case *pg.Node_InsertStmt:
-		with, body = s.InsertStmt.WithClause, func() (Result, error) { return b.insert(s.InsertStmt) }
+		with, body = s.InsertStmt.WithClause, func() (Result, error) { return b.insert(b.spreadValues(s.InsertStmt)) }
 	case *pg.Node_UpdateStmt:
 		with, body = s.UpdateStmt.WithClause, func() (Result, error) { return b.update(s.UpdateStmt) }
 	case *pg.Node_DeleteStmt:
@@ -215,12 +219,24 @@ func (b *Builder) newColumns(relation string, columns []Column) Result {
 	return result
 }
 
+// inherit gives the columns of a result the collations and fields of those at the same positions in some others.
+func (b *Builder) inherit(result Result, from ...Result) {
+	for _, source := range from {
+		for i, id := range source.IDs[:min(len(source.IDs), len(result.IDs))] {
+			column := &b.binder.Columns[result.IDs[i]]
+			column.Collation = cmp.Or(column.Collation, b.binder.Columns[id].Collation)
+			if column.Fields == nil {
+				column.Fields = b.binder.Columns[id].Fields
+			}
+		}
+	}
+}
+
 // project returns a node that computes exprs, each as a new column.
 func (b *Builder) project(input Node, exprs []*expr.Expr) *Project {
 	project := &Project{Input: input, Exprs: exprs, IDs: make([]int, len(exprs))}
 	for i, e := range exprs {
-		project.IDs[i] = b.binder.NewColumn("", "", e.Type)
-		b.binder.Columns[project.IDs[i]].Fields = b.binder.FieldsOf(e)
+		project.IDs[i] = b.binder.NewColumnOf("", e.Type, e)
 	}
 	return project
 }

@@ -1,6 +1,7 @@
 package logical
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -11,22 +12,29 @@ import (
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
-	"ledgerline/internal/value/expr"
 )
 
 var sequenceFunctions = []string{"nextval", "currval", "setval"}
 
-// A NameVisitor is told of each object of the schema public that a query names in a literal: a sequence that it draws from,
+// A NameVisitor is told of each object that a query names in a literal: a sequence that it draws from,
 // and whatever it casts to regclass, to regtype or to an array of either.
 type NameVisitor struct {
-	IsEnum func(name string) bool
-	// Visit returns the name that the literal shall have, with its schema, or "" to leave it as it is.
-	Visit func(name string) string
+	Schema *catalog.Schema
+	Path   catalog.Path
+	// Visit returns how the literal shall spell the name, or "" to leave it as it is.
+	Visit func(catalog.Name) string
+	// Missing, if set, is told of each relation's name that the catalog lacks, as it does those of the system.
+	Missing func(parts []string)
 }
 
-// EnumsOf returns the IsEnum of a schema.
-func EnumsOf(schema *catalog.Schema) func(string) bool {
-	return func(name string) bool { return schema.Enum(name) != nil }
+// QualifyLiterals makes the names in a query's literals mean the same under any search path.
+func QualifyLiterals(schema *catalog.Schema, path catalog.Path, query *pg.Node) {
+	NameVisitor{Schema: schema, Path: path, Visit: func(name catalog.Name) string {
+		if strings.HasPrefix(name.Local, "pg_") { // it may mean a system catalog
+			return ""
+		}
+		return schema.Qualified(name)
+	}}.Walk(query)
 }
 
 // Walk visits the names in a query.
@@ -75,9 +83,13 @@ func rewriteElements(text string, rewrite func(string) string) string {
 }
 
 func (v NameVisitor) relation(text string) string {
-	if parts, err := syntax.SplitName(text); err == nil && isPublic(parts) {
-		if to := v.Visit(parts[len(parts)-1]); to != "" {
-			return "public." + expr.QuoteIdentifier(to)
+	if parts, err := syntax.SplitName(text); err == nil {
+		name := v.Schema.FindParts(v.Path, parts)
+		if v.Missing != nil && !v.Schema.Has(name) {
+			v.Missing(parts)
+		}
+		if name.Namespace != catalog.Nowhere {
+			return cmp.Or(v.Visit(name), text)
 		}
 	}
 	return text
@@ -85,34 +97,33 @@ func (v NameVisitor) relation(text string) string {
 
 func (v NameVisitor) enum(text string) string {
 	written, err := syntax.ParseTypeName(text)
-	if err != nil || !isPublic(syntax.Names(written.Names)) {
+	if err != nil {
 		return text
 	}
 	if _, err := new(bind.Binder).TypeName(written); err == nil { // a built-in type hides an enum of its name
 		return text
 	}
-	name, brackets := bind.RelationName(written.Names).Relname, ""
+	parts, brackets := syntax.Names(written.Names), ""
+	name := v.Schema.FindParts(v.Path, parts)
 	if len(written.ArrayBounds) > 0 {
 		brackets = "[]"
 	}
-	if element, isArray := strings.CutPrefix(name, "_"); isArray && !v.IsEnum(name) && v.IsEnum(element) {
-		name, brackets = element, "[]"
-		text = "public." + expr.QuoteIdentifier(name) + brackets // since an enum may take the array's name
+	spelled := text
+	if element, isArray := strings.CutPrefix(name.Local, "_"); isArray && v.Schema.Enum(name) == nil {
+		name, brackets = v.Schema.FindParts(v.Path, append(parts[:len(parts)-1], element)), "[]"
+		spelled = v.Schema.Qualified(name) + brackets // since an enum may take the array's name
 	}
-	if v.IsEnum(name) {
-		if to := v.Visit(name); to != "" {
-			return "public." + expr.QuoteIdentifier(to) + brackets
-		}
+	if v.Schema.Enum(name) == nil {
+		return text
 	}
-	return text
+	if to := v.Visit(name); to != "" {
+		return to + brackets
+	}
+	return spelled
 }
 
-func isPublic(name []string) bool {
-	return len(name) > 0 && slices.Contains([]string{"", "public", bind.Database + ".public"}, strings.Join(name[:len(name)-1], "."))
-}
-
-// NamedObjects returns the names that a NameVisitor finds in a view, which may be nil.
-func NamedObjects(schema *catalog.Schema, view *catalog.View) (names []string, _ error) {
+// NamedObjects returns the names that a NameVisitor finds in an object's query, which may be nil.
+func NamedObjects(schema *catalog.Schema, t *catalog.Table, view *catalog.View) (names []catalog.Name, _ error) {
 	if view == nil || !strings.Contains(view.Query, "regclass") && !strings.Contains(view.Query, "regtype") &&
 		!slices.ContainsFunc(sequenceFunctions, func(f string) bool { return slices.Contains(view.Functions, f) }) {
 		return nil, nil
@@ -121,10 +132,10 @@ func NamedObjects(schema *catalog.Schema, view *catalog.View) (names []string, _
 	if err != nil {
 		return nil, err
 	}
-	NameVisitor{EnumsOf(schema), func(name string) string {
+	NameVisitor{Schema: schema, Path: schema.HomeOf(t), Visit: func(name catalog.Name) string {
 		names = append(names, name)
 		return ""
 	}}.Walk(query)
-	slices.Sort(names)
+	slices.SortFunc(names, catalog.Name.Compare)
 	return slices.Compact(names), nil
 }

@@ -44,6 +44,10 @@ type Call struct {
 	Open    func(env *expr.Env, args []datum.Datum) (Iterator, error)
 	Table   *Source // in place of Open: a virtual table, whose rows a statement computes once
 	Keys    []int   // the planner may ask only for the rows of Table that have Args in these columns
+
+	Routine  uint32 // its id, if a user has defined it
+	Volatile bool
+	Place    int32 // where it is written
 }
 
 // An Iterator fills in the next row, and reports whether there was one.
@@ -174,6 +178,7 @@ type Lock struct {
 // A LockTarget is a table whose rows are locked.
 type LockTarget struct {
 	Scan *Scan
+	Mode txn.LockMode
 	Wait txn.Wait
 }
 
@@ -324,10 +329,14 @@ type Description struct {
 	Volatile       bool  // running it twice is not the same as running it once
 	Locks          bool  // it has a FOR UPDATE
 	HasEffects     bool  // it is volatile for another reason than that
+	NeedsTime      bool  // it calls one of timeFunctions
 	// Arbitrary says that its rows can depend on the order in which tables are read, as they do when
 	// a LIMIT or a row_number meets ties. Parts of two runs then need not make up the result of any one.
 	Arbitrary bool
 }
+
+// timeFunctions read no table, but are right only if the node's time is. They show the snapshot, or rely on a server's lease.
+var timeFunctions = []string{"nextval", "pg_export_snapshot", "ledgerline.snapshot"}
 
 // Describe walks a tree. It need not enter subqueries: what they read of the tree is in their arguments.
 func Describe(root Node) Description {
@@ -353,12 +362,17 @@ func (d *Description) add(node Node) {
 			d.Reads[id] = true
 		}
 		d.HasEffects = d.HasEffects || e.Volatility() == expr.Volatile
+		d.NeedsTime = d.NeedsTime || e.Contains(func(part *expr.Expr) bool {
+			return part.Op == expr.Call && slices.Contains(timeFunctions, part.Func.Name)
+		})
 	}
 	switch node := node.(type) {
 	case *Lock:
 		d.Locks = true
 	case *Insert, *Modify:
 		d.HasEffects = true
+	case *Function:
+		d.HasEffects = d.HasEffects || slices.ContainsFunc(node.Calls, func(call Call) bool { return call.Volatile })
 	case *Limit, *Distinct, *Window:
 		d.Arbitrary = true
 	case *Aggregate:
@@ -380,16 +394,3 @@ func filtered(input Node, condition *expr.Expr) Node {
 
 // oneRow returns the input of a query without FROM.
 func oneRow() Node { return &Values{Rows: [][]*expr.Expr{nil}} }
-
-// IsPlain reports whether a tree only copies all the rows that it reads, so that neither their count nor a function with an effect tells what they hold.
-func IsPlain(node Node) bool {
-	switch node.(type) {
-	case *Scan, *Values, *Function, *Project, *Insert, *Modify:
-	default:
-		return false
-	}
-	inputs, exprs, _ := node.parts()
-	return every(inputs, IsPlain) && every(exprs, func(e *expr.Expr) bool {
-		return e == nil || e.Volatility() != expr.Volatile || len(e.Columns()) == 0
-	})
-}

@@ -34,7 +34,7 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 	if err := b.resolve(c, s); err != nil {
 		return Result{}, err
 	}
-	if err := c.checkComparable(); err != nil {
+	if err := c.checkComparable(b.binder); err != nil {
 		return Result{}, err
 	}
 	node := b.where(c.node, c.where)
@@ -64,17 +64,17 @@ func (b *Builder) queryBody(s *pg.SelectStmt, untyped bool) (Result, error) {
 }
 
 // checkComparable checks the types of what the query sorts and groups by.
-func (c *clauses) checkComparable() (err error) {
+func (c *clauses) checkComparable(binder *bind.Binder) (err error) {
 	for _, key := range slices.Concat(c.groupBy, SortExprs(c.order(c.targets))) {
-		err = cmp.Or(err, bind.CheckComparable(key.Type))
+		err = cmp.Or(err, binder.CheckKey(key))
 	}
 	for _, window := range c.windows {
 		for _, key := range slices.Concat(window.Partition, SortExprs(window.Order)) {
-			err = cmp.Or(err, bind.CheckComparable(key.Type))
+			err = cmp.Or(err, binder.CheckKey(key))
 		}
 	}
 	for _, target := range c.distinct {
-		err = cmp.Or(err, bind.CheckComparable(c.targets[target].Type))
+		err = cmp.Or(err, binder.CheckKey(c.targets[target]))
 	}
 	return err
 }
@@ -127,7 +127,7 @@ func (b *Builder) sorted(c *clauses, node Node) Node {
 	keys := &Extend{Input: node}
 	for i, e := range c.targets {
 		if c.isKey(i) && isVolatile(e) {
-			id := b.binder.NewColumn("", "", e.Type)
+			id := b.binder.NewColumnOf("", e.Type, e)
 			keys.Exprs, keys.IDs, c.targets[i] = append(keys.Exprs, e), append(keys.IDs, id), b.column(id)
 			node = keys
 		}
@@ -146,7 +146,7 @@ func (b *Builder) windowKeys(c *clauses, node Node) Node {
 		i := slices.IndexFunc(keys.Exprs, e.Equal)
 		if i < 0 {
 			i, node, b.binder.NeedsLiterals = len(keys.Exprs), keys, true
-			keys.Exprs, keys.IDs = append(keys.Exprs, e), append(keys.IDs, b.binder.NewColumn("", "", e.Type))
+			keys.Exprs, keys.IDs = append(keys.Exprs, e), append(keys.IDs, b.binder.NewColumnOf("", e.Type, e))
 			if target := slices.IndexFunc(c.targets, e.Equal); target >= 0 {
 				c.targets[target] = b.column(keys.IDs[i])
 			}
@@ -273,7 +273,7 @@ type grouping struct {
 func (g *grouping) addKey(key *expr.Expr) {
 	id := key.Index
 	if key.Op != expr.Column || g.binder.Columns[id].Level != g.binder.Level {
-		id = g.binder.NewColumn("", "", key.Type)
+		id = g.binder.NewColumnOf("", key.Type, key)
 	}
 	g.node.Keys, g.node.IDs = append(g.node.Keys, key), append(g.node.IDs, id)
 }

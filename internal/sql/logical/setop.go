@@ -47,10 +47,8 @@ func (b *Builder) combine(s *pg.SelectStmt, left, right Result) (Result, error) 
 	if err != nil {
 		return Result{}, err
 	}
-	for _, column := range columns {
-		if err := bind.CheckComparable(column.Type); err != nil && !(s.All && s.Op == pg.SetOperation_SETOP_UNION) {
-			return Result{}, err
-		}
+	if err := b.checkComparable(columns, left, right); err != nil && !(s.All && s.Op == pg.SetOperation_SETOP_UNION) {
+		return Result{}, err
 	}
 	if s.Op != pg.SetOperation_SETOP_UNION {
 		result, err := b.intersectOrExcept(s, columns, left, right)
@@ -62,6 +60,7 @@ func (b *Builder) combine(s *pg.SelectStmt, left, right Result) (Result, error) 
 		return result, err
 	}
 	result, union := b.newColumns("", columns), &Union{}
+	b.inherit(result, left, right)
 	for _, side := range []Result{left, right} {
 		if side, err = b.conform(side, columns); err != nil {
 			return Result{}, err
@@ -116,6 +115,16 @@ func (b *Builder) commonColumns(operation string, left, right Result) ([]Column,
 	return columns, nil
 }
 
+// checkComparable refuses to compare the rows of two results, which have some common columns.
+func (b *Builder) checkComparable(columns []Column, left, right Result) (err error) {
+	for i := 0; i < len(columns) && err == nil; i++ {
+		if err = bind.CheckComparable(columns[i].Type); err == nil {
+			err = b.binder.RefuseRecords("a set operation", b.column(left.IDs[i]), b.column(right.IDs[i]))
+		}
+	}
+	return err
+}
+
 // conform converts a result to the types of the given columns, and appends extra ones.
 func (b *Builder) conform(r Result, columns []Column, extra ...*expr.Expr) (_ Result, err error) {
 	exprs := make([]*expr.Expr, len(columns))
@@ -140,6 +149,7 @@ func (b *Builder) intersectOrExcept(s *pg.SelectStmt, columns []Column, left, ri
 		return Result{}, err
 	}
 	result, isLeft := b.newColumns("", columns), b.column(b.binder.NewColumn("", "is_left", datum.Bool.Type()))
+	b.inherit(result, left, right)
 	groups := b.groupBy(&Union{[]Result{left, right}, append(slices.Clip(result.IDs), isLeft.Index)}, result.IDs)
 	count := func(side *expr.Expr) *expr.Expr {
 		id := b.binder.NewColumn("", "count", datum.Int8.Type())

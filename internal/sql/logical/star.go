@@ -19,9 +19,11 @@ import (
 
 // A starExpander does that for the relations of a translated query whose later columns cannot be hidden in a subquery.
 type starExpander struct {
-	schema *catalog.Schema
-	tree   *pg.Node
-	grown  []*pg.RangeVar
+	builder *Builder
+	schema  *catalog.Schema
+	view    *catalog.Table
+	tree    *pg.Node
+	grown   []*pg.RangeVar
 }
 
 // usesWholeRow reports whether a query may have a relation's whole row as a function's argument.
@@ -36,8 +38,8 @@ func usesWholeRow(tree *pg.Node, relation string) bool {
 
 // exposeLaterColumns gives names to the later columns of the relations whose whole row or primary key a query uses.
 // It returns false if it cannot tell what a star or a join's aliases stand for, and leaves those.
-func (b *Builder) exposeLaterColumns(schema *catalog.Schema, tree *pg.Node) bool {
-	x := starExpander{schema: schema, tree: tree}
+func (b *Builder) exposeLaterColumns(schema *catalog.Schema, view *catalog.Table, tree *pg.Node) bool {
+	x := starExpander{builder: b, schema: schema, view: view, tree: tree}
 	keyed := b.groupedByKey(tree)
 	syntax.Each(tree, func(name *pg.RangeVar) {
 		if slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) && (usesWholeRow(tree, name.Alias.Aliasname) || slices.Contains(keyed, name)) {
@@ -273,14 +275,33 @@ func (x *starExpander) columnNames(item *pg.Node) (names []string, known bool) {
 	} else if function := item.GetRangeFunction(); function != nil {
 		alias = function.Alias
 		names, known = functionColumns(function)
-	} else if t := x.schema.Object(name.GetRelname()); t != nil && name.Schemaname == "public" {
+	} else if t := translated(x.schema, x.view, name); t != nil {
 		names, known = columnNames(t), true
 	} else if cte := x.onlyCTE(name.GetRelname()); cte != nil && name.Schemaname == "" {
 		names, known = x.resultNames(cte.Ctequery.GetSelectStmt())
 		copy(names, syntax.Names(cte.Aliascolnames))
+	} else if name != nil {
+		names, known = x.systemColumns(name)
 	}
 	copy(names, syntax.Names(alias.GetColnames()))
 	return slices.DeleteFunc(names, func(name string) bool { return name == laterColumn }), known
+}
+
+// systemColumns returns the names that a star stands for in a system catalog or view.
+func (x *starExpander) systemColumns(name *pg.RangeVar) (names []string, known bool) {
+	if name.Schemaname == "" && syntax.Contains(x.tree, func(cte *pg.CommonTableExpr) bool { return cte.Ctename == name.Relname }) {
+		return nil, false
+	}
+	item, err := x.builder.fromItem(&pg.Node{Node: &pg.Node_RangeVar{RangeVar: name}}, nil)
+	if err != nil {
+		return nil, false
+	}
+	for _, column := range item.scope[0].Columns {
+		if !column.System {
+			names = append(names, column.Name)
+		}
+	}
+	return names, true
 }
 
 // onlyCTE returns nil unless there is exactly one of that name.

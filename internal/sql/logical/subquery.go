@@ -30,9 +30,9 @@ const (
 type Subquery struct {
 	Kind SubqueryKind
 	Result
-	Free                 []int
-	Volatile, HasEffects bool   // as in its Description
-	CTEs                 []*CTE // that it names
+	Free                            []int
+	Volatile, HasEffects, NeedsTime bool   // as in its Description
+	CTEs                            []*CTE // that it names
 
 	// Test reads a row that has the values to compare, and then the subquery's columns.
 	Test     *expr.Expr
@@ -103,7 +103,7 @@ func (b *Builder) subLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope 
 			return nil, datum.ErrManyDimensions
 		}
 		sub.Kind, t.Array = Array, true
-		return []*expr.Expr{b.addSubquery(sub, t, nil)}, nil
+		return []*expr.Expr{b.addSubquery(sub, t, nil)}, b.binder.RefuseRecords("an array", b.column(result.IDs[0]))
 	}
 	first := b.addSubquery(sub, datum.Type{}, nil)
 	fields := make([]*expr.Expr, len(result.Columns))
@@ -113,6 +113,11 @@ func (b *Builder) subLink(n *pg.SubLink, left []*expr.Expr, wantRow bool, scope 
 		fields[i] = &field
 	}
 	return fields, nil
+}
+
+// ResultOf implements bind.Queries.
+func (b *Builder) ResultOf(subquery *expr.Expr) int {
+	return b.Subqueries[subquery.Index].IDs[subquery.Value.Int()]
 }
 
 // existence strips from a query what has no bearing on whether it has rows.
@@ -126,6 +131,10 @@ func existence(node Node) Node {
 		return existence(n.Input)
 	case *Distinct:
 		return existence(n.Input)
+	case *Aggregate:
+		if len(n.Keys) > 0 && len(n.Aggregates) == 0 {
+			return existence(n.Input)
+		}
 	case *Limit:
 		if n.Offset == nil && n.Count.Op == expr.Const && n.Count.Value.Int() > 0 {
 			return existence(n.Input)
@@ -136,7 +145,7 @@ func existence(node Node) Node {
 
 func (b *Builder) addSubquery(sub *Subquery, t datum.Type, compared []*expr.Expr) *expr.Expr {
 	d := Describe(sub.Node)
-	sub.Free, sub.Volatile, sub.HasEffects = d.Free, d.Volatile, d.HasEffects
+	sub.Free, sub.Volatile, sub.HasEffects, sub.NeedsTime = d.Free, d.Volatile, d.HasEffects, d.NeedsTime
 	b.Subqueries = append(b.Subqueries, sub)
 	f := &expr.Func{Name: fmt.Sprint("SubPlan ", len(b.Subqueries)), Volatility: expr.Stable}
 	if d.Volatile && len(d.Free) > 0 { // one that is not correlated runs only once

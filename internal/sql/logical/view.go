@@ -1,8 +1,8 @@
 package logical
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -19,7 +19,7 @@ const laterColumn = ""
 // StoredView returns a view of the catalog, ready to be expanded.
 func StoredView(schema *catalog.Schema, view *catalog.Table, meter *expr.Meter) (*View, error) {
 	tree, err := translatedQuery(schema, view.Query(), meter)
-	return &View{Name: view.Name, Query: tree.GetSelectStmt(), Columns: columnNames(view), Barrier: view.Query().Barrier}, err
+	return &View{ID: view.ID, Name: view.Name, Query: tree.GetSelectStmt(), Columns: columnNames(view), Barrier: view.Query().Barrier, Routines: view.Query().Routines}, err
 }
 
 func columnNames(t *catalog.Table) (names []string) {
@@ -35,9 +35,9 @@ func columnNames(t *catalog.Table) (names []string) {
 const filling = "fill"
 
 // Fill returns an INSERT of a query's rows into a table or a materialized view.
-func Fill(table string, query *pg.SelectStmt) *pg.Node {
+func Fill(schema *catalog.Schema, t *catalog.Table, query *pg.SelectStmt) *pg.Node {
 	return &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{
-		Relation:   &pg.RangeVar{Schemaname: "public", Relname: table, Relpersistence: filling, Location: -1},
+		Relation:   &pg.RangeVar{Schemaname: schema.ScopeName(t.Namespace), Relname: t.Name, Relpersistence: filling, Location: -1},
 		SelectStmt: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}, Override: pg.OverridingKind_OVERRIDING_NOT_SET,
 	}}}
 }
@@ -60,6 +60,7 @@ func translatedQuery(schema *catalog.Schema, view *catalog.View, meter *expr.Met
 		name.Location = -1
 		if binding, now := bound(schema, view.Relations, name); now != nil {
 			aliasAsBound(name, binding, now)
+			name.Schemaname = schema.ScopeName(now.Namespace)
 		}
 	})
 	syntax.Each(tree, func(ref *pg.ColumnRef) { // no schema may qualify an alias
@@ -67,7 +68,7 @@ func translatedQuery(schema *catalog.Schema, view *catalog.View, meter *expr.Met
 	})
 	syntax.Each(tree, func(name *pg.TypeName) {
 		if _, now := bound(schema, view.Types, bind.RelationName(name.Names)); now != nil {
-			name.Names[len(name.Names)-1] = pg.MakeStrNode(now.Name)
+			name.Names = stringNodes([]string{schema.ScopeName(now.Namespace), now.Name})
 		}
 	})
 	syntax.Each(tree, castPositions)
@@ -90,11 +91,23 @@ func castPositions(call *pg.FuncCall) {
 }
 
 func bound(schema *catalog.Schema, bindings []catalog.Binding, name *pg.RangeVar) (catalog.Binding, *catalog.Table) {
-	i := slices.IndexFunc(bindings, func(b catalog.Binding) bool { return b.Name == name.Relname })
-	if i < 0 || name.Schemaname != "public" {
+	i := slices.IndexFunc(bindings, func(b catalog.Binding) bool {
+		return b.Name == name.Relname && cmp.Or(b.Schema, catalog.PublicName) == name.Schemaname
+	})
+	if i < 0 {
 		return catalog.Binding{}, nil
 	}
 	return bindings[i], schema.ObjectByID(bindings[i].ID)
+}
+
+// translated returns the object that a name stands for in a view's translatedQuery, or nil.
+func translated(schema *catalog.Schema, view *catalog.Table, name *pg.RangeVar) *catalog.Table {
+	for _, binding := range view.Query().Relations {
+		if t := schema.ObjectByID(binding.ID); t != nil && t.Name == name.GetRelname() && schema.ScopeName(t.Namespace) == name.GetSchemaname() {
+			return t
+		}
+	}
+	return nil
 }
 
 func aliasAsBound(name *pg.RangeVar, binding catalog.Binding, now *catalog.Table) {
@@ -148,13 +161,8 @@ func (b *Builder) DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (t
 	if err != nil {
 		return "", false, err
 	}
-	NameVisitor{EnumsOf(schema), func(name string) string { // a dump is loaded with an empty search_path
-		if schema.Has(name) && !strings.HasPrefix(name, "pg_") {
-			return name
-		}
-		return ""
-	}}.Walk(tree)
-	exact = b.exposeLaterColumns(schema, tree)
+	QualifyLiterals(schema, schema.HomeOf(view), tree) // a dump is loaded with an empty search_path
+	exact = b.exposeLaterColumns(schema, view, tree)
 	// A column that has been added is in the way only if the query would take it for one that it means.
 	inTheWay := syntax.Contains(tree, func(*pg.A_Star) bool { return true }) ||
 		syntax.Contains(tree, func(j *pg.JoinExpr) bool { return j.IsNatural || len(j.Alias.GetColnames()) > 0 })
@@ -163,7 +171,7 @@ func (b *Builder) DraftViewQuery(schema *catalog.Schema, view *catalog.Table) (t
 		if name == nil || !slices.Contains(syntax.Names(name.Alias.GetColnames()), laterColumn) {
 			return
 		}
-		columns, aliases := TableRelation(schema.Object(name.Relname)).Columns, syntax.Names(name.Alias.Colnames)
+		columns, aliases := TableRelation(translated(schema, view, name)).Columns, syntax.Names(name.Alias.Colnames)
 		kept := slices.Index(aliases, laterColumn)
 		name.Alias.Colnames = name.Alias.Colnames[:kept]
 		if inTheWay || slices.ContainsFunc(columns[kept:], func(c bind.Column) bool { return mentionsName(tree, c.Name) }) {

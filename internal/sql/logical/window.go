@@ -162,7 +162,7 @@ func (b *Builder) windowCall(name string, n *pg.FuncCall, scope bind.Scope, clau
 	if c.windowCalls > bind.MaxTargets {
 		return nil, bind.ErrTooManyTargets
 	}
-	call.ID = b.binder.NewColumn("", name, call.Type)
+	call.ID = b.binder.NewColumnOf(name, call.Type, call.Args...)
 	window.Calls = append(window.Calls, call)
 	return b.column(call.ID), nil
 }

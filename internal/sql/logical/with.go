@@ -137,6 +137,7 @@ func (b *Builder) recursiveUnion(e *cteEntry, s *pg.SelectStmt) (Result, error) 
 			return Result{}, err
 		}
 		previous := &CTE{Name: e.Name}
+		previous.IDs = start.IDs // for their collations
 		if previous.Columns, err = e.renamed(start.Columns); err != nil {
 			return Result{}, err
 		}
@@ -159,10 +160,10 @@ func (b *Builder) recursion(name string, r *Recursion) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if err := b.checkComparable(columns, r.Start, r.Step); err != nil && r.Distinct {
+		return Result{}, err
+	}
 	for i, column := range columns {
-		if err := bind.CheckComparable(column.Type); err != nil && r.Distinct {
-			return Result{}, err
-		}
 		if first := r.Start.Columns[i].Type; column.Type != first {
 			return Result{}, pgerr.New(pgerr.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall",
 				name, i+1, first, column.Type).WithHint("Cast the output of the non-recursive term to the correct type.")
@@ -170,6 +171,7 @@ func (b *Builder) recursion(name string, r *Recursion) (Result, error) {
 	}
 	r.Step, err = b.conform(r.Step, columns)
 	result := b.newColumns("", columns)
+	b.inherit(result, r.Start, r.Step)
 	r.IDs, result.Node = result.IDs, r
 	return result, err
 }
@@ -212,6 +214,7 @@ func (b *Builder) cteScan(e *cteEntry) (Result, error) {
 	e.references++
 	b.scanned = append(b.scanned, cte)
 	result := b.newColumns(e.Name, cte.Columns)
+	b.inherit(result, cte.Result)
 	result.Node = &CTEScan{cte, result.IDs}
 	return result, nil
 }

@@ -44,21 +44,14 @@ func (b *Builder) written(name *pg.RangeVar, access Access, command string) (sou
 // lastTarget returns the table of the write that is being bound. No other write can stand in its clauses.
 func (b *Builder) lastTarget() *Use { return &b.Uses[b.targets[len(b.targets)-1].use] }
 
-func (u *Use) noteValues(e *expr.Expr) {
-	e.Walk(func(e *expr.Expr) bool {
-		u.HasValues = u.HasValues || e.Op == expr.Const || e.Op == expr.Param || e.Op == expr.Subquery
-		return !u.HasValues
-	})
-}
-
 // noteTargetReads records which of the written tables the statement also reads columns of.
 func (b *Builder) noteTargetReads(root Node) {
 	reads := Describe(root).Reads
 	for _, target := range b.targets {
 		use := &b.Uses[target.use]
-		for slot, id := range target.ids {
+		for _, id := range target.ids {
 			if reads[id] {
-				use.Access, use.Reads = use.Access|Selects, append(use.Reads, slot)
+				use.Access |= Selects
 			}
 		}
 	}
@@ -95,9 +88,6 @@ func (b *Builder) modify(name *pg.RangeVar, access Access, command string, other
 		return nil, nil, err
 	}
 	where, err := b.binder.Condition(condition, all.scope, bind.Clause{Name: "WHERE"})
-	use := b.lastTarget()
-	use.HasValues = len(others) > 0
-	use.noteValues(where)
 	return all.scope, &Modify{Input: b.where(all.node, where), Target: target}, err
 }
 
@@ -111,7 +101,7 @@ func (b *Builder) returning(write Node, list []*pg.Node, scope bind.Scope) (resu
 	}
 	var exprs []*expr.Expr
 	for _, target := range targets {
-		exprs, result.Columns = append(exprs, target.Expr), append(result.Columns, Column{target.Name, target.Expr.Type})
+		exprs, result.Columns = append(exprs, target.Expr), append(result.Columns, Column{Name: target.Name, Type: target.Expr.Type})
 	}
 	project := b.project(write, exprs)
 	result.Node, result.IDs = project, project.IDs
@@ -165,7 +155,6 @@ func (b *Builder) assignments(t *catalog.Table, list []*pg.Node, scope bind.Scop
 		set = append(set, Assignment{slot, value})
 		use := b.lastTarget()
 		use.Assigns = append(use.Assigns, slot)
-		use.noteValues(value)
 	}
 	return set, nil
 }
@@ -210,7 +199,7 @@ func (b *Builder) columnValue(column *catalog.Column, n *pg.Node, scope bind.Sco
 
 func (b *Builder) defaultOf(column *catalog.Column) (*expr.Expr, error) {
 	if column.Default != nil {
-		return column.Default, nil
+		return column.Default.Revised(b.binder.Revision), nil
 	}
 	if column.Sequence == nil {
 		return expr.NewConst(datum.Null, column.Type), nil

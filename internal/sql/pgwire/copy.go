@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/text/encoding/charmap"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/resource/admission"
@@ -128,32 +129,40 @@ func (c *conn) nextCopyData() ([]byte, error) {
 func (c *conn) CopyOut(options *plan.Copy) (sql.CopyWriter, error) {
 	overall, columns := copyFormats(options)
 	c.send(&pgproto3.CopyOutResponse{OverallFormat: overall, ColumnFormatCodes: columns})
-	sink := &copySink{conn: c, encoder: copydata.NewEncoder(options, c.session.Location())}
-	sink.sendData(sink.encoder.Header())
-	return sink, nil
+	sink := &copySink{conn: c, encoder: copydata.NewEncoder(options, c.session.Location()), encoding: options.Encoding}
+	return sink, sink.sendData(sink.encoder.Header())
 }
 
 // A copySink sends each row in a message of its own, as clients expect.
 type copySink struct {
-	conn    *conn
-	encoder *copydata.Encoder
+	conn     *conn
+	encoder  *copydata.Encoder
+	encoding *charmap.Charmap
 }
 
 func (s *copySink) Row(row []datum.Datum) error {
-	s.sendData(s.encoder.Row(row))
+	if err := s.sendData(s.encoder.Row(row)); err != nil {
+		return err
+	}
 	return s.conn.flushIfFull()
 }
 
 func (s *copySink) Close() error {
-	s.sendData(s.encoder.Trailer())
+	err := s.sendData(s.encoder.Trailer())
 	s.conn.send(&pgproto3.CopyDone{})
-	return nil
+	return err
 }
 
-func (s *copySink) sendData(data []byte) {
+func (s *copySink) sendData(data []byte) (err error) {
+	if s.encoding != nil {
+		if data, err = s.encoding.NewEncoder().Bytes(data); err != nil {
+			return pgerr.New(pgerr.UntranslatableCharacter, "a character has no equivalent in the encoding %q", s.encoding)
+		}
+	}
 	if len(data) > 0 {
 		start := s.conn.begin('d')
 		s.conn.out = append(s.conn.out, data...)
 		s.conn.finish(start)
 	}
+	return nil
 }

@@ -70,6 +70,15 @@ func (c *conn) startTLS() error {
 	return nil
 }
 
+// endTLS sends TLS's closing alert. Without it, libpq takes the end of a cancel request for a failure.
+func (c *conn) endTLS() {
+	const patience = time.Second // with a client that does not read
+	if encrypted, ok := c.stream.(*tls.Conn); ok {
+		defer time.AfterFunc(patience, func() { _ = c.socket.Close() }).Stop()
+		_ = encrypted.CloseWrite()
+	}
+}
+
 // authenticate finds out whether the client is the user that it names. A node without certificates
 // takes its word. Any other wants TLS, and then either that user's certificate or the password.
 func (c *conn) authenticate(name string) (sql.Login, error) {

@@ -70,8 +70,8 @@ func (c *conn) flushIfFull() error {
 
 // Columns implements sql.Client.
 func (c *conn) Columns(columns []plan.Column, origins []plan.Origin) error {
-	c.columns, c.formats = columns, nil
-	c.sendRowDescription(columns, origins, nil)
+	c.columns = columns
+	c.sendRowDescription(columns, origins, c.formats)
 	return nil
 }
 
@@ -108,8 +108,8 @@ func (c *conn) Row(row []datum.Datum) error {
 		switch t := c.columns[i].Type; {
 		case c.formats.of(i) == pgproto3.BinaryFormat:
 			out = datum.AppendBinary(out, t, value)
-		case t.Kind == datum.Interval && c.session.ISOIntervals():
-			out = datum.AppendISOIntervals(out, t, value)
+		case c.session.Styles().Change(t):
+			out = datum.AppendStyled(out, t, value)
 		default:
 			out = datum.AppendText(out, t, value, zone)
 		}

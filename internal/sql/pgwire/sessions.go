@@ -2,13 +2,13 @@ package pgwire
 
 import (
 	"crypto/subtle"
-	"regexp"
 	"strings"
 	"time"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/activity"
+	"ledgerline/internal/sql/syntax"
 )
 
 // maxShownBytes is PostgreSQL's track_activity_query_size.
@@ -17,6 +17,7 @@ const maxShownBytes = 1024
 // shown is what pg_stat_activity shows of a connection. control.mu guards it.
 type shown struct {
 	user                                          access.User // it has no name before the login
+	database                                      string
 	application, query                            string
 	status                                        byte // as in ReadyForQuery, or 0 during a request
 	started, transactionStarted, queried, changed time.Time
@@ -44,17 +45,14 @@ func (c *conn) noteReady(status byte) {
 	defer c.control.mu.Unlock()
 	s := &c.control.shown
 	s.user, s.application = c.session.Names()
+	s.database = c.session.OtherDatabase()
 	s.status, s.changed = status, now
 	if status == 'I' {
 		s.transactionStarted = time.Time{}
 	}
 }
 
-var (
-	stateNames = map[byte]string{0: "active", 'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}
-	// setsPassword matches a statement about a role, up to where its password may begin.
-	setsPassword = regexp.MustCompile(`(?is)^.*?\b(create|alter)\b.*?\b(user|role|group)\b.*?\bpassword\b`)
-)
+var stateNames = map[byte]string{0: "active", 'I': "idle", 'T': "idle in transaction", 'E': "idle in transaction (aborted)"}
 
 // ownerName returns "" for a user that has been dropped, whose sessions are not those of a later user of its name.
 func (s *Server) ownerName(user access.User) string {
@@ -72,14 +70,14 @@ func (s *Server) Sessions() (sessions []activity.Session) {
 		defer c.control.mu.Unlock()
 		if now := c.control.shown; now.user.Name != "" {
 			sessions = append(sessions, activity.Session{
-				PID: c.pid, User: s.ownerName(now.user), Application: now.application, Client: c.socket.RemoteAddr().String(), State: stateNames[now.status], Query: now.query,
+				PID: c.pid, Database: now.database, User: s.ownerName(now.user), Application: now.application, Client: c.socket.RemoteAddr().String(), State: stateNames[now.status], Query: now.query,
 				Started: micros(now.started), TransactionStarted: micros(now.transactionStarted), QueryStarted: micros(now.queried), Changed: micros(now.changed),
 			})
 		}
 	})
 	for i := range sessions {
 		query := printable(sessions[i].Query)
-		if before := setsPassword.FindString(query); before != "" {
+		if before, found := syntax.BeforeSecret(query); found {
 			query = before + " ..."
 		}
 		sessions[i].Query, sessions[i].Application, sessions[i].User = query, printable(sessions[i].Application), printable(sessions[i].User)

@@ -50,9 +50,15 @@ func (p *planner) access(t *catalog.Table, d requirement) path {
 			continue
 		}
 		sensitive = sensitive || p.dependsOnValues(index, d)
-		if path, ok := p.pathThrough(t, index, d); ok {
+		if path, ok := p.pathThrough(t, index, d); ok && index.Primary && !path.scan.IsFull() {
+			// The first path wins a tie. A range may seem to have every row, until more are inserted beyond it.
+			paths = slices.Insert(paths, 0, path)
+		} else if ok {
 			paths = append(paths, path)
 		}
+	}
+	if search, ok := p.searchPath(t, d); ok { // it is the same scan of the rows, with some skipped
+		paths = append(slices.DeleteFunc(paths, func(path path) bool { return path.scan.Index.Primary }), search)
 	}
 	// A read by a unique key needs no statistics, and so its plan never changes with them.
 	var f *profile
@@ -60,6 +66,7 @@ func (p *planner) access(t *catalog.Table, d requirement) path {
 		paths = slices.DeleteFunc(paths, func(path path) bool { return !path.single })
 	} else if len(paths) > 1 || p.estimatesRows {
 		f = p.profileOf(t)
+		p.suggest(t, d)
 	}
 	p.estimateFlows(f, paths, d)
 	scale := 1.0
@@ -69,7 +76,10 @@ func (p *planner) access(t *catalog.Table, d requirement) path {
 	}
 	probe := paths[0].scan.Where.Contains(func(e *expr.Expr) bool { return e.Op == expr.Param && !p.isParameter(e) })
 	for i := range paths {
-		paths[i].scan.ID = PathID{d.scan, paths[i].scan.Index.ID, probe}
+		paths[i].scan.ID = PathID{d.scan, paths[i].scan.Indexes()[0].ID, probe}
+		if paths[i].scan.Search != nil {
+			p.narrowFlow(f, &paths[i])
+		}
 		p.price(&paths[i], d, scale)
 		if f == nil {
 			paths[i].scan.Expected = 0
@@ -125,15 +135,17 @@ func (p *planner) mayRead(index *catalog.Index) bool {
 	if p.NoIndexScan && !p.NoSeqScan {
 		return false
 	}
-	return index.State.Reads() && !index.Invisible && index.MatchesRows() && (p.Usable == nil || p.Usable(index))
+	return index.State.Reads() && !index.Invisible && p.Schema.Invalid(index) == "" && (p.Usable == nil || p.Usable(index))
 }
 
 // dependsOnValues reports whether it takes the value of a parameter to tell if
-// an index fits: to match a constant in its definition, or to see how a pattern starts.
+// an index fits: to match a constant in its definition, to see how a pattern starts, or whether a condition applies at all.
 func (p *planner) dependsOnValues(index *catalog.Index, d requirement) bool {
 	var definition []*expr.Expr
-	if !implies(d.where, p.simplify(index.Predicate)) {
+	if !implies(d.where, p.simplify(asBoundNow(index.Predicate))) {
 		definition = append(definition, index.Predicate)
+	} else if index.Inverted() {
+		d = p.withoutTerms(index, d)
 	}
 	for _, key := range index.Keys {
 		if key.Expr.Contains(func(e *expr.Expr) bool { return e.Op == expr.Const }) {
@@ -142,8 +154,20 @@ func (p *planner) dependsOnValues(index *catalog.Index, d requirement) bool {
 	}
 	return slices.ContainsFunc(d.exprs(), func(e *expr.Expr) bool {
 		return e.Contains(p.isParameter) &&
-			(overlap(e.Columns(), logical.ColumnsOf(definition)) || e.Contains(isLike) && overlap(e.Columns(), index.Columns()))
+			(overlap(e.Columns(), logical.ColumnsOf(definition)) || (e.Contains(isLike) || e.Contains(p.isSwitched)) && overlap(e.Columns(), index.Columns()))
 	})
+}
+
+// isSwitched reports whether a parameter decides which part of e counts, as in "$1 IS NULL OR a = $1" or "a = COALESCE($1, a)".
+func (p *planner) isSwitched(e *expr.Expr) bool {
+	isSwitch := func(part *expr.Expr) bool { return isRowIndependent(part) && part.Contains(p.isParameter) }
+	switch e.Op {
+	case expr.Or:
+		return slices.ContainsFunc(e.Args, isSwitch)
+	case expr.Coalesce, expr.Case:
+		return isSwitch(e.Args[0]) && e.Contains(isColumn)
+	}
+	return false
 }
 
 func (d requirement) exprs() []*expr.Expr { return append(logical.SortExprs(d.order), d.where...) }
@@ -154,8 +178,8 @@ func newScan(t *catalog.Table, index *catalog.Index, d requirement, filter []*ex
 
 // pathThrough returns the path through an index, if that is correct and of any use.
 func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d requirement) (path, bool) {
-	predicate := p.simplify(index.Predicate)
-	if !implies(d.where, predicate) {
+	predicate := p.simplify(asBoundNow(index.Predicate))
+	if index.Inverted() || !implies(d.where, predicate) {
 		return path{}, false
 	}
 	prover, given := new(prover), predicate.Conjuncts()
@@ -164,7 +188,7 @@ func (p *planner) pathThrough(t *catalog.Table, index *catalog.Index, d requirem
 	})
 	keys := slices.Clone(index.Keys)
 	for i := range keys {
-		keys[i].Expr = p.simplify(keys[i].Expr)
+		keys[i].Expr = p.simplify(asBoundNow(keys[i].Expr))
 	}
 	if !index.Primary {
 		keys = append(keys, t.Primary().Keys...)

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"ledgerline/internal/base/fault"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -91,7 +91,7 @@ func (p *planner) buildUnfiltered(node logical.Node, n need) relation {
 			return p.build(node.Input, need{columns: n.columns, limit: n.limit}.reading(node.Keys...))
 		})
 		r.Cost, r.Rows, r.sorted = r.Cost+r.Rows*hashCost, p.groups(node.Keys, r.Rows), false
-		return r.with(&Distinct{Input: r.node, Keys: p.lowerAll(node.Keys, r.slots)})
+		return r.with(&Distinct{Input: r.node, Keys: p.lowerAll(node.Keys, r.slots), Adjacent: isGroupedBy(node.Input, node.Keys)})
 	case *logical.Limit:
 		return p.limit(node, n)
 	case *logical.Recursion:
@@ -142,10 +142,7 @@ func (p *planner) project(node *logical.Project, n need) relation {
 		below := need{columns: logical.ColumnsOf(exprs), where: definitions.applyAll(n.where)}
 		ordered := every(logical.SortExprs(n.order), takes)
 		if ordered {
-			below.order, below.limit = slices.Clone(n.order), n.limit
-			for i, key := range n.order {
-				below.order[i].Expr = definitions.apply(key.Expr)
-			}
+			below.order, below.limit = definitions.applyToOrder(n.order), n.limit
 		}
 		r := p.build(node.Input, below)
 		r.sorted = r.sorted && ordered
@@ -194,7 +191,32 @@ func (p *planner) sorted(node logical.Node, keys []expr.SortKey, n need) relatio
 func (p *planner) sort(r relation, keys []expr.SortKey) relation {
 	r.Cost += r.Rows * sortCost
 	r.Startup, r.sorted = r.Cost, true
-	return r.with(&Sort{Input: r.node, Keys: p.lowerOrder(keys, r.slots)})
+	keys = p.lowerOrder(keys, r.slots)
+	if p.Env.Version >= wire.V6 {
+		r.node = toldOrder(r.node, keys)
+	}
+	return r.with(&Sort{Input: r.node, Keys: keys})
+}
+
+// toldOrder returns a sort's input. If that is a scan, perhaps beneath projections, it is told the order.
+func toldOrder(input Node, order []expr.SortKey) Node {
+	keys := logical.SortExprs(order)
+	switch node := input.(type) {
+	case *Scan:
+		if !node.Locks && every(keys, runsOnShards) {
+			told := *node
+			told.SortedBy = order
+			return &told
+		}
+	case *Project:
+		definitions := substitution(maps.Collect(slices.All(node.Exprs)))
+		if every(node.Exprs, pushable) && every(keys, definitions.allows) {
+			told := *node
+			told.Input = toldOrder(node.Input, definitions.applyToOrder(order))
+			return &told
+		}
+	}
+	return input
 }
 
 func (p *planner) limit(node *logical.Limit, n need) relation {
@@ -213,78 +235,6 @@ func (p *planner) limit(node *logical.Limit, n need) relation {
 		r.Rows = min(r.Rows, count)
 	}
 	return r.with(&Limit{Input: r.node, Count: p.lower(node.Count, nil), Offset: p.lower(node.Offset, nil), Ties: p.lowerAll(node.Ties, r.slots)})
-}
-
-func (p *planner) aggregate(node *logical.Aggregate, n need) relation {
-	keys, results := substitutionOf(node.IDs, node.Keys), node.IDs[len(node.Keys):]
-	onKeys := func(e *expr.Expr) bool {
-		return len(node.Keys) > 0 && pushable(e) && !overlap(e.Columns(), results) && keys.allows(e)
-	}
-	return p.filtered(n, onKeys, func(n need) relation {
-		node, where := throughProject(*node, keys.applyAll(n.where))
-		below := need{where: where}.reading(node.Exprs()...)
-		r := p.grouped(&node, p.build(node.Input, below))
-		if first, ok := p.extremeRow(&node, below); ok && first.Cost <= r.Cost {
-			return p.grouped(&node, first)
-		}
-		return r
-	})
-}
-
-// throughProject makes a grouping read the input of a projection below it, so that the shards can do all of it.
-func throughProject(node logical.Aggregate, where []*expr.Expr) (logical.Aggregate, []*expr.Expr) {
-	project, ok := node.Input.(*logical.Project)
-	if !ok || !every(project.Exprs, pushable) {
-		return node, where
-	}
-	definitions := substitutionOf(project.IDs, project.Exprs)
-	if !every(append(node.Exprs(), where...), definitions.allows) {
-		return node, where
-	}
-	node.Input, node.Keys = project.Input, definitions.applyAll(node.Keys)
-	node.Aggregates = mapAggregates(node.Aggregates, definitions.apply)
-	return throughProject(node, definitions.applyAll(where))
-}
-
-func mapAggregates(calls []expr.Aggregate, f func(*expr.Expr) *expr.Expr) []expr.Aggregate {
-	mapped := make([]expr.Aggregate, len(calls))
-	for i := range calls {
-		mapped[i], _ = calls[i].Map(func(e *expr.Expr) (*expr.Expr, error) { return f(e), nil })
-	}
-	return mapped
-}
-
-func (p *planner) grouped(node *logical.Aggregate, input relation) relation {
-	lowered := logical.Aggregate{
-		Keys:       p.lowerAll(node.Keys, input.slots),
-		Aggregates: mapAggregates(node.Aggregates, func(e *expr.Expr) *expr.Expr { return p.lower(e, input.slots) }),
-	}
-	aggregate := &Aggregate{Input: input.node, Keys: lowered.Keys, Aggregates: lowered.Aggregates}
-	aggregate.Mergeable = every(node.Aggregates, func(call expr.Aggregate) bool { return call.Mergeable() })
-	_, overScan := input.node.(*Scan)
-	aggregate.Pushed = overScan && (!input.node.(*Scan).Locks || fault.On("plan.aggregate-skips-locks")) && aggregate.Mergeable &&
-		every(lowered.Exprs(), func(e *expr.Expr) bool { return pushable(e) && !logical.HasSubquery(e) })
-	cost := input.Cost + input.Rows*p.perRow(lowered.Exprs()...)
-	for i, key := range node.Keys {
-		p.inherit(node.IDs[i], key)
-	}
-	return newRelation(aggregate, node.IDs, Estimate{Rows: p.groups(node.Keys, input.Rows), Startup: cost, Cost: cost})
-}
-
-// extremeRow returns a read of the one row that decides a lone min or max, if an index gives that order.
-func (p *planner) extremeRow(node *logical.Aggregate, n need) (relation, bool) {
-	if len(node.Keys) > 0 || len(node.Aggregates) != 1 {
-		return relation{}, false
-	}
-	call := node.Aggregates[0]
-	if scan, _ := tableOf(node.Input); scan == nil || call.Name != "min" && call.Name != "max" || call.Filter != nil || !pushable(call.Args[0]) {
-		return relation{}, false
-	}
-	n.where = append(slices.Clip(n.where), isNotNull(call.Args[0]))
-	n.order, n.limit = []expr.SortKey{{Expr: call.Args[0], Order: datum.Order{Desc: call.Name == "max"}}}, 1
-	r := p.build(node.Input, n)
-	r.Cost, r.Rows = r.price(n), 1
-	return r.with(&Limit{Input: r.node, Count: one}), r.sorted
 }
 
 // tableOf returns the scan and the conditions of a node that reads one table and does no more than filter it.
@@ -399,7 +349,13 @@ func (p *planner) bindings(params []int, values []*expr.Expr, slots layout) []Bi
 
 // scan plans a read of one table.
 func (p *planner) scan(node *logical.Scan, n need) relation {
-	r, _, kept := p.scanPath(node, n, false)
+	r, best, kept := p.scanPath(node, n, false)
+	if arms, ok := p.scanByArms(node, n, best); ok {
+		return arms
+	}
+	if ties, ok := p.scanSortingTies(node, n, best); ok {
+		return ties
+	}
 	return p.filter(r, kept)
 }
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 
 	"ledgerline/internal/value/datum"
@@ -47,6 +48,8 @@ func constrain(key, condition *expr.Expr) *constraint {
 		return anyOf(constrainEach(key, args))
 	case op == expr.Not:
 		return negation(key, args[0])
+	case op == expr.Distinct && args[0].Equal(key) && isTruth(args[1]): // IS NOT TRUE, or IS NOT FALSE
+		return anyOf([]*constraint{fixed(compared(expr.Equal, datum.NewBool(!args[1].Value.Bool())), onePoint), fixed(valueSet{null: true}, onePoint)})
 	case op == expr.IsNull && args[0].Equal(key):
 		return fixed(valueSet{null: true}, onePoint)
 	case op.IsComparison():
@@ -108,8 +111,30 @@ func negation(key, negated *expr.Expr) *constraint {
 		return comparison(key, key, expr.Equal, falseConst)
 	case negated.Op == expr.IsNull && negated.Args[0].Equal(key):
 		return fixed(notNull, wide)
+	case negated.Op == expr.Distinct:
+		return cmp.Or(sameness(key, negated.Args[0], negated.Args[1]), sameness(key, negated.Args[1], negated.Args[0]))
 	}
 	return nil
+}
+
+func isTruth(e *expr.Expr) bool { return e.Equal(trueConst) || e.Equal(falseConst) }
+
+// sameness is the constraint of "subject IS NOT DISTINCT FROM value", which IS TRUE and IS FALSE are too.
+func sameness(key, subject, value *expr.Expr) *constraint {
+	switch {
+	case value.Equal(trueConst):
+		return constrain(key, subject)
+	case value.Op == expr.Const && !value.Value.IsNull():
+		return comparison(key, subject, expr.Equal, value)
+	case !subject.Equal(key) || !isRowIndependent(value):
+		return nil
+	}
+	return &constraint{shape: onePoint, count: 1, exact: true, values: func(env *expr.Env) (valueSet, error) {
+		v, err := value.Eval(env, nil)
+		set := compared(expr.Equal, v)
+		set.null = v.IsNull()
+		return set, err
+	}}
 }
 
 var comparisonShapes = map[expr.Op]shape{
@@ -132,7 +157,7 @@ func comparison(key, subject *expr.Expr, op expr.Op, value *expr.Expr) *constrai
 		if err != nil {
 			return valueSet{}, err
 		}
-		return via.preimage(compared(op, v)), nil
+		return via.preimage(compared(op, v), env), nil
 	}
 	return c
 }
@@ -167,7 +192,7 @@ func membership(key, condition *expr.Expr) *constraint {
 			set.include(compared(expr.Equal, element))
 		}
 		set.normalize()
-		return via.preimage(set), nil
+		return via.preimage(set, env), nil
 	}
 	c := &constraint{values: values, shape: max(points, via.narrowest), count: unknownList, exact: via.exact}
 	if array.Op == expr.Const {

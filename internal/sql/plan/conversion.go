@@ -1,23 +1,25 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/expr"
 )
 
 // A conversion stands between a key and the value that it is compared with,
 // as in quantity < 2.5, where the integer is cast to numeric.
 type conversion struct {
-	// preimage returns the keys that are converted into the given set.
-	preimage  func(valueSet) valueSet
+	// preimage returns the keys that are converted into the given set. Without an Env, that is in any time zone.
+	preimage  func(valueSet, *expr.Env) valueSet
 	exact     bool  // and no others
 	narrowest shape // of any preimage
 }
 
-var identity = conversion{preimage: func(set valueSet) valueSet { return set }, exact: true}
+var identity = conversion{preimage: func(set valueSet, _ *expr.Env) valueSet { return set }, exact: true}
 
 // conversionOf reports whether subject is key, or a cast of it that an index can see through.
 func conversionOf(key, subject *expr.Expr) (conversion, bool) {
@@ -36,18 +38,18 @@ func conversionOf(key, subject *expr.Expr) (conversion, bool) {
 	case from.Is(datum.Float4) && to.Is(datum.Float8):
 		return identity, true // one representation
 	case from.Is(datum.Timestamp) && to.Is(datum.TimestampTZ):
-		return timeConversion(1), true
+		return timeConversion(1, true), true
 	case from.Is(datum.Date) && (to.Is(datum.Timestamp) || to.Is(datum.TimestampTZ)):
-		return timeConversion(microsecondsPerDay), true
+		return timeConversion(microsecondsPerDay, to.Is(datum.TimestampTZ)), true
 	}
 	return conversion{}, false
 }
 
 // mapIntervals converts each interval of a set, and drops those that come out empty.
-func mapIntervals(convert func(interval) (interval, bool)) func(valueSet) valueSet {
-	return func(set valueSet) (keys valueSet) {
+func mapIntervals(convert func(interval, *expr.Env) (interval, bool)) func(valueSet, *expr.Env) valueSet {
+	return func(set valueSet, env *expr.Env) (keys valueSet) {
 		for _, i := range set.intervals {
-			if i, ok := convert(i); ok && !i.isEmpty() {
+			if i, ok := convert(i, env); ok && !i.isEmpty() {
 				keys.intervals = append(keys.intervals, i)
 			}
 		}
@@ -75,7 +77,7 @@ func integerConversion(cast func(int64) datum.Datum) conversion {
 		}
 		return low, reached(low)
 	}
-	convert := func(i interval) (keys interval, ok bool) {
+	convert := func(i interval, _ *expr.Env) (keys interval, ok bool) {
 		if !i.low.value.IsNull() {
 			least, found := first(i.low.value, !i.low.exclusive)
 			if !found {
@@ -96,18 +98,38 @@ func integerConversion(cast func(int64) datum.Datum) conversion {
 
 const microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
 
-// timeConversion inverts a cast from local time, counted in the given unit. Time
-// zones make that cast jump both ways, so it widens the interval by more than any offset.
-func timeConversion(microsecondsPerUnit int64) conversion {
-	const slack = 8 * microsecondsPerDay // SET TIME ZONE allows a week
-	widen := func(e edge, by int64) edge {
-		if e.value.IsNull() || e.value.Int() > math.MaxInt64-slack || e.value.Int() < math.MinInt64+slack {
+// maxOffset is more than that of any time zone. SET TIME ZONE allows a week.
+const maxOffset = 8 * microsecondsPerDay
+
+// timeConversion inverts a cast from local time, counted in the given unit. A time zone makes that
+// cast jump both ways, so each edge moves by the furthest offset that the zone has around it.
+func timeConversion(microsecondsPerUnit int64, zoned bool) conversion {
+	move := func(e edge, env *expr.Env, direction int64) edge {
+		at := e.value.Int()
+		if e.value.IsNull() || at > math.MaxInt64-2*maxOffset || at < math.MinInt64+2*maxOffset {
 			return edge{}
 		}
-		return edge{value: datum.NewInt((e.value.Int() + by) / microsecondsPerUnit)}
+		if zoned {
+			at += furthestOffset(at, env, direction)
+		}
+		return edge{value: datum.NewInt(at / microsecondsPerUnit)}
 	}
-	convert := func(i interval) (interval, bool) {
-		return interval{widen(i.low, -slack), widen(i.high, slack)}, true
+	convert := func(i interval, env *expr.Env) (interval, bool) {
+		return interval{move(i.low, env, -1), move(i.high, env, 1)}, true
 	}
 	return conversion{preimage: mapIntervals(convert), narrowest: bounded}
+}
+
+// furthestOffset returns the least or the greatest offset from UTC that the session's zone has near an instant.
+func furthestOffset(instant int64, env *expr.Env, direction int64) int64 {
+	if env == nil {
+		return direction * maxOffset
+	}
+	// No zone has jumped by more than a day, or kept an offset for less than one.
+	furthest := -maxOffset
+	for day := int64(-2); day <= 2; day++ {
+		_, seconds := datetime.ToTime(instant + day*microsecondsPerDay).In(cmp.Or(env.Zone, time.UTC)).Zone()
+		furthest = max(furthest, direction*int64(seconds)*1e6)
+	}
+	return direction * furthest
 }

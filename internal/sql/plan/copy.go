@@ -6,11 +6,13 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"golang.org/x/text/encoding/charmap"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/value/datum"
 )
 
 // A CopyFormat is the way that COPY writes rows.
@@ -25,14 +27,16 @@ const (
 
 // Copy describes the data of a COPY, with every option checked and filled in.
 type Copy struct {
-	In      bool // FROM STDIN, not TO STDOUT
-	Table   string
-	Columns []Column
-	Format  CopyFormat
+	In       bool // FROM STDIN, not TO STDOUT
+	Table    string
+	Columns  []Column
+	Format   CopyFormat
+	Encoding *charmap.Charmap // nil for UTF-8
 
 	Delimiter, Quote, Escape            byte
 	Null                                string
 	Header, MatchHeader                 bool
+	Styles                              datum.Styles
 	ForceQuote, ForceNotNull, ForceNull []bool // by column
 }
 
@@ -82,7 +86,7 @@ func (p *planner) copyOut(s *pg.CopyStmt, c *Copy) (Node, error) {
 		statement = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 	}
 	node, err := p.statement(statement)
-	c.Columns = p.plan.Columns
+	c.Columns, c.Styles = p.plan.Columns, p.Styles
 	if err == nil && c.Columns == nil {
 		return nil, pgerr.New(pgerr.FeatureNotSupported, "COPY query must have a RETURNING clause")
 	}
@@ -154,9 +158,7 @@ func (c *Copy) setOption(option *pg.DefElem) (err error) {
 	case "freeze": // it only concerns VACUUM, so it has no effect
 		_, err = BoolOption(option)
 	case "encoding":
-		if !strings.EqualFold(strings.ReplaceAll(value, "-", ""), "utf8") {
-			return pgerr.Unsupported("COPY in the encoding %q", value)
-		}
+		return c.setEncoding(value)
 	case "force_quote":
 		return c.mark(c.ForceQuote, option, !c.In)
 	case "force_not_null":

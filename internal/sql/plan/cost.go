@@ -17,12 +17,12 @@ import (
 // fits the conditions, since on a large table a needless full scan costs most.
 const (
 	tableRows    = 1e6
-	partialRows  = 0.1 // of a table, that a partial index holds
-	booleanRows  = 0.1 // that have one value of a boolean
-	localPenalty = 10  // an index is made local when it has few distinct values
+	partialRows  = 0.06 // of a table, that a partial index holds
+	booleanRows  = 0.06 // that have one value of a boolean
+	localPenalty = 10   // an index is made local when it has few distinct values
 )
 
-var selectivity = [...]float64{onePoint: 1e-4, points: 5e-4, bounded: 2e-3, from: 0.1, upTo: 0.1, wide: 0.95}
+var selectivity = [...]float64{onePoint: 1e-4, points: 5e-4, bounded: 2e-3, from: 0.06, upTo: 0.06, wide: 0.95}
 
 const (
 	// entryCost is a little less than a row's, since an entry of a secondary index is shorter.
@@ -219,7 +219,7 @@ func (p *planner) price(path *path, d requirement, scale float64) {
 	if !path.sorted {
 		extra = w.rows * sortCost
 	}
-	if p.NoSeqScan && path.scan.Index.Primary && path.scan.IsFull() {
+	if p.NoSeqScan && path.scan.Index.Primary && path.scan.IsFull() && path.scan.Search == nil {
 		extra += disableCost
 	}
 	path.expected, path.worst = path.expected+extra, path.worst+extra

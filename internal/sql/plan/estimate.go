@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/stats"
@@ -116,8 +117,7 @@ func (p *planner) known(e *expr.Expr) *expr.Expr {
 
 // isBuiltIn reports whether a node can be evaluated without a session or an execution, and to no effect.
 func isBuiltIn(e *expr.Expr) bool {
-	isCalled := func(f *expr.Func) bool { return f == e.Func || f.Former == e.Func }
-	return e.Op != expr.Subquery && (e.Op != expr.Call || e.Func.Volatility != expr.Volatile && slices.ContainsFunc(expr.Builtins(e.Func.Name), isCalled))
+	return e.Op != expr.Subquery && (e.Op != expr.Call || e.Func.Volatility != expr.Volatile && slices.Contains(expr.Builtins(e.Func.Name), e.Func.In(wire.Newest)))
 }
 
 // share estimates the share of a table's rows that meet some conditions. If asRanges is set, it
@@ -181,7 +181,11 @@ func (p *planner) shareOfSubject(f *profile, s subject) (share float64, known bo
 	}
 	share = 1
 	if c := allOf(parts); c != nil {
-		if set, err := c.values(nil); err == nil {
+		var env *expr.Env // a long list is not looked at without one
+		if !c.exact && every(s.conditions, func(e *expr.Expr) bool { return e.Op.IsComparison() }) {
+			env = &expr.Env{Zone: p.Zone}
+		}
+		if set, err := c.values(env); err == nil {
 			share = shareOfSet(d, set)
 		} else {
 			parts = nil
@@ -384,6 +388,12 @@ func (p *planner) selectivity(e *expr.Expr) float64 {
 		return p.equalShare(e.Args[0], e.Args[1], 1/unknownShare, 1)
 	case expr.And:
 		return p.selectivityOfAll(e.Args)
+	case expr.Or:
+		share := 0.0
+		for _, arm := range e.Args {
+			share += p.selectivity(arm)
+		}
+		return min(share, unknownShare)
 	}
 	return unknownShare
 }

@@ -49,8 +49,9 @@ type joinCondition struct {
 	*expr.Expr
 	number      int
 	members     []*member
-	of          *member      // whose outer join or semi-join it belongs to; nil if it is like one in WHERE
-	sides       [2][]*member // if it is an equality that can be hashed, the members that each side reads
+	of          *member            // whose outer join or semi-join it belongs to; nil if it is like one in WHERE
+	sides       [2][]*member       // if it is an equality that can be hashed, the members that each side reads
+	arms        [][]*joinCondition // if it is an OR, the equalities in each of its arms
 	selectivity float64
 	commonest   bool // the rows of one side are taken to include the commonest key of the other
 }
@@ -308,14 +309,29 @@ func (g *joinGraph) place() {
 }
 
 func (g *joinGraph) addCondition(e *expr.Expr, members []*member, of *member) {
-	c := &joinCondition{Expr: e, number: len(g.conditions), members: members, of: of}
-	if e.Op == expr.Equal && e.Volatility() != expr.Volatile {
-		c.sides = [2][]*member{g.membersOf(e.Args[0]), g.membersOf(e.Args[1])}
+	c := &joinCondition{Expr: e, number: len(g.conditions), members: members, of: of, sides: g.sidesOf(e)}
+	if e.Op == expr.Or && len(e.Args) <= maxParts && e.Volatility() != expr.Volatile {
+		c.arms = make([][]*joinCondition, len(e.Args))
+		for i, arm := range e.Args {
+			for _, part := range arm.Conjuncts() {
+				// A key is computed for every row, so it must not be one that fails where the OR would not have come to it.
+				if part.Op == expr.Equal && every(part.Args, isColumn) {
+					c.arms[i] = append(c.arms[i], &joinCondition{Expr: part, sides: g.sidesOf(part)})
+				}
+			}
+		}
 	}
 	g.conditions = append(g.conditions, c)
 	for _, m := range members {
 		m.conditions = append(m.conditions, c)
 	}
+}
+
+func (g *joinGraph) sidesOf(e *expr.Expr) (sides [2][]*member) {
+	if e.Op == expr.Equal && e.Volatility() != expr.Volatile {
+		sides = [2][]*member{g.membersOf(e.Args[0]), g.membersOf(e.Args[1])}
+	}
+	return sides
 }
 
 // planMembers plans each member by itself.
@@ -369,8 +385,9 @@ func (p *planner) fullJoin(node *logical.Join, n need) relation {
 	reads := func(e *expr.Expr, r relation) bool {
 		return slices.ContainsFunc(e.Columns(), func(id int) bool { _, ok := r.slots[id]; return ok })
 	}
-	join, pairs := &Join{Kind: logical.FullJoin, Inner: inner.node}, outer.Rows*inner.Rows
+	join, pairs := &Join{Kind: logical.FullJoin, Inner: inner.node, AnyOrder: true}, outer.Rows*inner.Rows
 	var rest []*expr.Expr
+	var key JoinKey
 	for _, e := range node.On.Conjuncts() {
 		if e.Op != expr.Equal || e.Volatility() == expr.Volatile {
 			rest = append(rest, e)
@@ -384,7 +401,8 @@ func (p *planner) fullJoin(node *logical.Join, n need) relation {
 			rest = append(rest, e)
 			continue
 		}
-		join.OuterKeys, join.InnerKeys = append(join.OuterKeys, p.lower(left, outer.slots)), append(join.InnerKeys, p.lower(right, inner.slots))
+		key = JoinKey{append(key.Outer, p.lower(left, outer.slots)), append(key.Inner, p.lower(right, inner.slots))}
+		join.Keys = []JoinKey{key}
 		pairs *= p.equalShare(left, right, outer.Rows, inner.Rows)
 	}
 	e := hashJoinEstimate(outer.Estimate, inner.Estimate, pairs)

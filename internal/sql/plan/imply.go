@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
@@ -83,7 +84,7 @@ func subjectOf(condition *expr.Expr) *expr.Expr {
 		return subjectOf(condition.Args[0])
 	case op.IsComparison() && isRowIndependent(condition.Args[0]):
 		return condition.Args[1]
-	case op.IsComparison(), op == expr.In, op == expr.Any, op == expr.IsNull:
+	case op.IsComparison(), op == expr.In, op == expr.Any, op == expr.IsNull, op == expr.Distinct:
 		return condition.Args[0]
 	}
 	return condition
@@ -102,6 +103,22 @@ func rejectsNull(condition, subject *expr.Expr) bool {
 		return isSubject(condition.Args[0])
 	}
 	return false
+}
+
+// asBoundNow drops the casts of a varchar to text that an index of format version 2 has on its operands, as the binder does.
+func asBoundNow(e *expr.Expr) *expr.Expr {
+	return e.Rewrite(func(e *expr.Expr) *expr.Expr {
+		for i, arg := range e.Args {
+			takesText := e.Op.IsComparison() || e.Op == expr.Call && i < len(e.Func.Args) && e.Func.Args[i].Is(datum.Text)
+			if takesText && arg.Op == expr.Cast && arg.Type == datum.Text.Type() && arg.Args[0].Type.Is(datum.Varchar) {
+				bare := *e
+				bare.Args = slices.Clone(e.Args)
+				bare.Args[i] = arg.Args[0]
+				return asBoundNow(&bare)
+			}
+		}
+		return nil
+	})
 }
 
 // simplify computes the parts of e that are constant, so that two spellings of

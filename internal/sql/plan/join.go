@@ -32,6 +32,7 @@ type joinOrder struct {
 type joinStep struct {
 	member  *member
 	keys    []joinKey
+	either  []joinKey        // if there are no keys, one from each arm of an OR among the others
 	others  []*joinCondition // that decide which rows match
 	filters []*joinCondition // on the result of an outer join
 	probe   *probe           // nil for a hash join
@@ -137,6 +138,13 @@ func (g *joinGraph) step(o *joinOrder, m *member) joinStep {
 		pairs *= math.Pow(key.selectivity, 1/float64(int(1)<<min(i, 8)))
 	}
 	rows := s.rowsFrom(o.Rows, pairs)
+	if len(s.either) > 0 {
+		share := 0.0
+		for _, key := range s.either {
+			share += g.equalShare(key.outer, key.inner, o.Rows, m.plan.Rows)
+		}
+		pairs *= min(share, 1)
+	}
 	if len(m.lateral) > 0 {
 		s.probe = &probe{relation: m.plan, params: m.params, values: g.columns(m.lateral), perKey: m.plan.Cost}
 		s.Estimate = s.probe.estimate(o.Estimate, o.Rows*m.plan.Rows)
@@ -145,7 +153,8 @@ func (g *joinGraph) step(o *joinOrder, m *member) joinStep {
 	}
 	s.Estimate = hashJoinEstimate(o.Estimate, m.plan.Estimate, pairs)
 	isCheaper := func(e Estimate) bool { return e.costOf(o.fraction) < s.costOf(o.fraction) }
-	if e := hashJoinEstimate(m.plan.Estimate, o.Estimate, pairs); !o.ordered && m.kind <= logical.LeftJoin && isCheaper(e) {
+	maySwap := !o.ordered && (m.kind == logical.InnerJoin || m.kind == logical.LeftJoin && len(s.either) == 0)
+	if e := hashJoinEstimate(m.plan.Estimate, o.Estimate, pairs); maySwap && isCheaper(e) {
 		s.Estimate, s.swapped = e, true
 	}
 	var probes []*probe
@@ -167,25 +176,49 @@ func (g *joinGraph) step(o *joinOrder, m *member) joinStep {
 // conditionsFor returns a step with the conditions that can be applied once a member is joined.
 func (o *joinOrder) conditionsFor(m *member) joinStep {
 	s := joinStep{member: m}
-	isJoined := func(other *member) bool { return o.joined[other] }
-	splits := func(outer, inner []*member) bool {
-		return len(outer) > 0 && every(outer, isJoined) && len(inner) == 1 && inner[0] == m
-	}
 	for _, c := range m.conditions {
+		key, isKey := o.keyOf(c, m)
 		switch {
 		case !every(c.members, func(other *member) bool { return other == m || o.joined[other] }):
 		case c.of == nil && m.kind != logical.InnerJoin:
 			s.filters = append(s.filters, c)
-		case splits(c.sides[0], c.sides[1]):
-			s.keys = append(s.keys, joinKey{c, c.Args[0], c.Args[1]})
-		case splits(c.sides[1], c.sides[0]):
-			s.keys = append(s.keys, joinKey{c, c.Args[1], c.Args[0]})
+		case isKey:
+			s.keys = append(s.keys, key)
 		default:
 			s.others = append(s.others, c)
 		}
 	}
+	for i := 0; i < len(s.others) && len(s.keys)+len(s.either) == 0; i++ {
+		s.either = o.keysOfArms(s.others[i], m)
+	}
 	slices.SortStableFunc(s.keys, func(a, b joinKey) int { return cmp.Compare(a.selectivity, b.selectivity) })
 	return s
+}
+
+// keyOf reports whether a condition is an equality between the rows so far and a member.
+func (o *joinOrder) keyOf(c *joinCondition, m *member) (joinKey, bool) {
+	for side, outer := range c.sides {
+		inner := c.sides[1-side]
+		if len(outer) > 0 && len(inner) == 1 && inner[0] == m && every(outer, func(other *member) bool { return o.joined[other] }) {
+			return joinKey{c, c.Args[side], c.Args[1-side]}, true
+		}
+	}
+	return joinKey{}, false
+}
+
+// keysOfArms returns a key from each arm of an OR, or none if some arm has none.
+func (o *joinOrder) keysOfArms(c *joinCondition, m *member) (keys []joinKey) {
+	for i, arm := range c.arms {
+		for _, equality := range arm {
+			if key, ok := o.keyOf(equality, m); ok && len(keys) == i {
+				keys = append(keys, key)
+			}
+		}
+	}
+	if len(keys) < len(c.arms) {
+		return nil
+	}
+	return keys
 }
 
 // rowsFrom estimates the rows of a step, given the outer rows and the pairs that agree in their keys.
@@ -336,7 +369,7 @@ func (g *joinGraph) assemble(o *joinOrder) relation {
 				carried = append(carried, id)
 			}
 		}
-		r = g.assembleStep(g.cut(r, union(carried, nil)), s)
+		r = g.assembleStep(g.cut(r, union(carried, nil)), s, o.ordered)
 	}
 	r.sorted = o.ordered
 	return r
@@ -348,8 +381,8 @@ func noteRead(lastRead map[int]int, ids []int, step int) {
 	}
 }
 
-func (g *joinGraph) assembleStep(outer relation, s joinStep) relation {
-	join, inner := &Join{Kind: s.member.kind}, s.member.plan
+func (g *joinGraph) assembleStep(outer relation, s joinStep, ordered bool) relation {
+	join, inner := &Join{Kind: s.member.kind, AnyOrder: !ordered}, s.member.plan
 	if s.swapped {
 		outer, inner = inner, outer
 		if join.Kind == logical.LeftJoin {
@@ -364,11 +397,15 @@ func (g *joinGraph) assembleStep(outer relation, s joinStep) relation {
 		join.Common, join.Once = s.probe.common, s.member.Arbitrary
 		join.OuterLocks = g.plan.Writes != "" && mayLock(outer.node)
 	}
-	for _, key := range s.keys {
+	for i, key := range slices.Concat(s.keys, s.either) {
 		if s.swapped {
 			key.outer, key.inner = key.inner, key.outer
 		}
-		join.OuterKeys, join.InnerKeys = append(join.OuterKeys, g.lower(key.outer, outer.slots)), append(join.InnerKeys, g.lower(key.inner, inner.slots))
+		if i == 0 || len(s.either) > 0 {
+			join.Keys = append(join.Keys, JoinKey{})
+		}
+		last := &join.Keys[len(join.Keys)-1]
+		last.Outer, last.Inner = append(last.Outer, g.lower(key.outer, outer.slots)), append(last.Inner, g.lower(key.inner, inner.slots))
 	}
 	r := g.joined(join, outer, inner, s.Estimate)
 	join.Condition = g.lower(expr.NewAnd(exprsOf(s.others)...), r.slots)

@@ -39,9 +39,11 @@ type Scan struct {
 	Where            *expr.Expr   // all that the rows satisfy
 	Conditions       []*expr.Expr // the part of Where that Ranges is made from
 	Filter           *expr.Expr   // the part of Where that neither Ranges nor the index guarantees
+	Search           *Search      // narrows a scan of the primary index; may be nil
 	Ordered, Reverse bool
 	Whole            bool // read the table's row even if the index would do
 	Locks            bool
+	Mode             txn.LockMode
 	Wait             txn.Wait
 	Limit            float64 // how many rows are expected to be taken, or 0 for all
 
@@ -55,8 +57,19 @@ type Scan struct {
 	Fallback Node
 	Budget   float64
 
+	// SortedBy is the order into which a Sort puts all the scan's rows, if the shards can compute it.
+	SortedBy []expr.SortKey
+
 	arms      []bounds // none: the whole index
 	rangeCost float64  // of the entries in its ranges and their rows, without calls and requests
+}
+
+// Indexes returns those by which the scan finds its rows.
+func (n *Scan) Indexes() []*catalog.Index {
+	if n.Search != nil {
+		return n.Search.Indexes
+	}
+	return []*catalog.Index{n.Index}
 }
 
 // FixesFirstKey reports whether the scan reads only some listed values of its index's first key.
@@ -111,8 +124,9 @@ type Join struct {
 	Kind                   logical.JoinKind // with Outer as the left side
 	Outer, Inner           Node             // Inner is nil if the join is lateral
 	OuterWidth, InnerWidth int
-	OuterKeys, InnerKeys   []*expr.Expr // each over its own side; rows match only if these are equal
-	Condition              *expr.Expr   // over both sides
+	Keys                   []JoinKey  // unless there are none, rows match only if they agree in one of these; a join that keeps inner rows has at most one
+	Condition              *expr.Expr // over both sides
+	AnyOrder               bool       // nothing relies on the order of Outer
 
 	// Probe, if it is set, yields the inner rows that may match, once Bindings have given its
 	// parameters their values. It runs for each outer row or, if Batched, for many at once,
@@ -126,6 +140,9 @@ type Join struct {
 
 	OuterLocks bool // so a batch may take only the outer rows that are certain to be needed
 }
+
+// A JoinKey has lists of expressions that must be equal, each over its own side.
+type JoinKey struct{ Outer, Inner []*expr.Expr }
 
 // Hedge yields the rows of Input, a tree of joins. If the common keys that those are about to look up
 // cost more than Threshold, it turns to Fallback, which has the same rows and columns and the same promised order.
@@ -149,8 +166,8 @@ type Aggregate struct {
 	Input      Node
 	Keys       []*expr.Expr
 	Aggregates []expr.Aggregate
-	Mergeable  bool // every aggregate has a partial state
-	Pushed     bool // Input is a Scan, and the shards compute partial states
+	Presorted  []*expr.Expr // the keys by which Input is sorted; the groups then come in that order, as they are complete
+	Pushed     bool         // Input is a Scan, and the shards compute partial states
 }
 
 // Window appends the results of its calls to each row. Input is sorted by partition, and then by the window's order.
@@ -164,15 +181,17 @@ type Window struct {
 // Distinct passes on the first row with each value of Keys.
 type Distinct struct {
 	Estimate
-	Input Node
-	Keys  []*expr.Expr
+	Input    Node
+	Keys     []*expr.Expr
+	Adjacent bool // rows with equal keys follow each other
 }
 
 // Sort orders rows.
 type Sort struct {
 	Estimate
-	Input Node
-	Keys  []expr.SortKey
+	Input     Node
+	Keys      []expr.SortKey
+	Presorted int // Input is sorted by so many of Keys, and only its ties are left to sort
 }
 
 // Limit is logical.Limit.
@@ -238,11 +257,12 @@ type Lock struct {
 // A LockTarget is a table whose rows a Lock locks.
 type LockTarget struct {
 	Table *catalog.Table
+	Mode  txn.LockMode
 	Wait  txn.Wait
 	Slots []int // of each column in Input's rows, or -1; those of the primary key are there
 }
 
-// A Recheck is a condition that a changed row must still meet.
+// A Recheck is a condition that a changed row must still meet. It reads that row, followed by the one that was chosen at the snapshot.
 type Recheck struct {
 	Condition *expr.Expr
 	// Outer marks the condition of a left join. A row that fails it stays, with NULL in the slots Nullable.
@@ -274,6 +294,7 @@ type Modify struct {
 	Scan      *Scan
 	Condition *expr.Expr           // the part of WHERE that cannot run on a shard
 	Set       []logical.Assignment // none: DELETE
+	Single    bool                 // it names one row by a unique key
 	ByKey     bool                 // it names one row by primary key, and can run as a pushed-down update
 }
 
@@ -338,6 +359,9 @@ func (n *With) Inputs() []Node {
 func pushable(e *expr.Expr) bool {
 	return e.Volatility() != expr.Volatile && !runsSubqueryPerRow(e) && !e.NeedsSession()
 }
+
+// runsOnShards is pushable for what is folded even if there are no rows, and so may not have a subquery, which could fail.
+func runsOnShards(e *expr.Expr) bool { return pushable(e) && !logical.HasSubquery(e) }
 
 func runsSubqueryPerRow(e *expr.Expr) bool {
 	return e.Contains(func(part *expr.Expr) bool { return part.Op == expr.Subquery && part.Contains(isColumn) })

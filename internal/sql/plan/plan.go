@@ -60,6 +60,8 @@ type Plan struct {
 	InnerParams []string
 	// Uses lists every relation that the statement reads or writes, and how.
 	Uses []logical.Use
+	// Routines lists those that it calls, but not those of triggers and defaults.
+	Routines []*catalog.Table
 
 	// Bytes estimates the memory that the plan takes beyond what its text accounts for.
 	Bytes int
@@ -68,14 +70,20 @@ type Plan struct {
 	Indexes []*catalog.Index
 	// UsesTables is set unless all that it reads is system views, functions and values.
 	UsesTables bool
-	// Plain is set for a write that has no subquery, and is logical.IsPlain.
-	Plain bool
+	// NeedsTime is set if it uses tables, or relies on the node's time in another way. Otherwise it can run without the time quorum.
+	NeedsTime bool
+	// HasEffects is set if it writes, or calls a volatile function.
+	HasEffects bool
 	// Offline is set if a table is being truncated or dropped. The plan must not run.
 	Offline bool
 	// Sensitive is set if the values of the parameters could allow a better plan.
 	Sensitive bool
 	// NeedsLiterals is set if the plan may not stand for a statement that has literals in place of the parameters.
 	NeedsLiterals bool
+	// HasRelative is set if the statement has a literal such as 'now' or 'today'.
+	HasRelative bool
+	// Labels has the enums of its literals.
+	Labels bind.Labels
 
 	// Statistics are those that its choices rest on.
 	Statistics []*stats.Handle
@@ -96,8 +104,12 @@ const LocksRows = logical.LocksRows
 // Options are the settings of a session that shape a plan.
 type Options struct {
 	NoSeqScan, NoIndexScan, NoIndexOnlyScan bool
-	NoPublic                                bool // search_path lacks the one schema that holds tables
+	Path                                    catalog.Path
+	ForwardReferences                       bool // a view's literal may name what does not exist yet, as in a restore
+	Styles                                  datum.Styles
 	Zone                                    *time.Location
+	// Now, unless it is nil, is when a literal such as 'now' is read. Otherwise that is left to each execution.
+	Now *time.Time
 }
 
 // System is what a node offers beside the tables.
@@ -114,15 +126,19 @@ type Input struct {
 	Env        *expr.Env // planning is charged to its Meter, and stops with its context; may be nil
 	System     *System
 	Schema     *catalog.Schema
+	Labels     bind.Labels               // those of its first plan, if it is prepared and one has been renamed
 	Usable     func(*catalog.Index) bool // at the statement's snapshot; nil allows all
 	Parameters []datum.Type              // Unknown where they are to be inferred
 	Values     []datum.Datum             // if set, the plan is valid only for these values
+	Variables  *bind.Variables           // if the statement is a routine's
 
 	// These shape the estimates. The plan is right whatever they say.
 	Shards     int
 	Statistics func(*catalog.Table) (*stats.Handle, *stats.Table) // nil if there are none
 	Peek       []datum.Datum                                      // values of the parameters
 	Observed   map[PathID]float64                                 // the least that some paths will cost
+
+	WhatIf *WhatIf // nil for a plan that is to run
 }
 
 type planner struct {
@@ -159,7 +175,7 @@ func Plannable(statement *pg.Node) bool {
 	case *pg.Node_SelectStmt:
 		return statement.GetSelectStmt().IntoClause == nil
 	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
-		*pg.Node_CopyStmt, *pg.Node_ExplainStmt:
+		*pg.Node_CopyStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt:
 		return true
 	}
 	return false
@@ -168,7 +184,7 @@ func Plannable(statement *pg.Node) bool {
 // Build plans a statement. It does not change the tree.
 func Build(statement *pg.Node, in Input) (*Plan, error) {
 	p := &planner{
-		Input: in, origins: map[int]origin{}, cteRows: map[*logical.CTE]float64{},
+		Input: in, estimatesRows: in.WhatIf != nil, origins: map[int]origin{}, cteRows: map[*logical.CTE]float64{},
 		profiles: map[*catalog.Table]*profile{}, knowns: map[*expr.Expr]*expr.Expr{},
 	}
 	if p.Env == nil {
@@ -177,12 +193,25 @@ func Build(statement *pg.Node, in Input) (*Plan, error) {
 	mark := p.Env.Held()
 	defer p.Env.ReleaseTo(mark)
 	p.binder = bind.Binder{
+		Database:  in.Path.DatabaseName(),
 		Params:    append([]datum.Type(nil), in.Parameters...),
 		Zone:      in.Zone,
+		Styles:    in.Styles,
 		Version:   p.Env.Version,
+		Revision:  in.Schema.Revision(),
 		Functions: in.System.Functions,
 		Enums:     in.Enums(in.Schema),
 		Meter:     &p.Env.Meter,
+		Routines:  in.Routines(in.Schema),
+		OnRoutine: p.noteRoutine,
+		Variables: in.Variables,
+		Labels:    in.Labels,
+	}
+	if in.Variables != nil {
+		p.binder.Pins = in.Variables.Pins
+	}
+	if in.Now != nil {
+		p.binder.Now = *in.Now
 	}
 	for i, t := range in.Parameters {
 		p.binder.Params[i] = in.Schema.Link(t)
@@ -202,7 +231,7 @@ func Build(statement *pg.Node, in Input) (*Plan, error) {
 	}
 	plan := p.plan // a copy, so that the cache does not keep the planner
 	plan.Root, plan.Parameters, plan.Bytes = root, p.binder.Params, p.Env.Held()-mark
-	plan.NeedsLiterals = p.binder.NeedsLiterals
+	plan.NeedsLiterals, plan.HasRelative, plan.Labels = p.binder.NeedsLiterals, p.binder.HasRelative, p.binder.UsedLabels
 	return &plan, nil
 }
 
@@ -220,6 +249,8 @@ func (p *planner) statement(statement *pg.Node) (Node, error) {
 		return p.copy(s.CopyStmt)
 	case *pg.Node_ExplainStmt:
 		return p.explain(s.ExplainStmt)
+	case *pg.Node_CallStmt:
+		return p.call(s.CallStmt)
 	default:
 		return nil, Unsupported(statement)
 	}
@@ -229,6 +260,9 @@ func (p *planner) statement(statement *pg.Node) (Node, error) {
 		return nil, err
 	}
 	p.plan.Columns = result.Columns
+	if err := p.noteRecords(result); err != nil {
+		return nil, err
+	}
 	root, err := p.optimize(builder, result)
 	p.noteResultOrigins(result.IDs[:len(result.Columns)])
 	return root, err
@@ -251,7 +285,6 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 		return nil, err
 	}
 	p.plan.Writes, p.plan.Uses = builder.Writes, builder.Uses
-	p.plan.Plain = builder.Writes != "" && len(builder.Subqueries) == 0 && logical.IsPlain(result.Node)
 	for _, use := range builder.Uses {
 		if use.Table == nil {
 			continue
@@ -263,6 +296,11 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 		p.plan.UsesTables, p.plan.Offline = true, p.plan.Offline || p.Schema.Offline(use.Table)
 	}
 	p.subqueries, p.plan.Subplans = builder.Subqueries, make([]*Subplan, len(builder.Subqueries))
+	described := logical.Describe(result.Node)
+	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
+	for _, sub := range builder.Subqueries {
+		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
+	}
 	_, p.hasWith = result.Node.(*logical.With)
 	root := p.result(result).node
 	p.checkReturning(root, result)
@@ -271,8 +309,12 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 
 // noteIndexes adds the secondary indexes that a tree reads to the plan's.
 func (p *planner) noteIndexes(node Node) {
-	if scan, ok := node.(*Scan); ok && !scan.Index.Primary && !slices.Contains(p.plan.Indexes, scan.Index) {
-		p.plan.Indexes = append(p.plan.Indexes, scan.Index)
+	if scan, ok := node.(*Scan); ok {
+		for _, index := range scan.Indexes() {
+			if !index.Primary && !slices.Contains(p.plan.Indexes, index) {
+				p.plan.Indexes = append(p.plan.Indexes, index)
+			}
+		}
 	}
 	for _, input := range node.Inputs() {
 		p.noteIndexes(input)
@@ -297,42 +339,6 @@ var statementNames = map[string]string{
 	"RENAME": "ALTER ... RENAME", "CREATE ENUM": "CREATE TYPE", "COMPOSITE TYPE": "a composite type", "DO": "a DO block",
 	"RULE": "CREATE RULE", "LOCK": "LOCK TABLE", "CONSTRAINTS SET": "SET CONSTRAINTS",
 	"CLOSE PORTAL": "CLOSE", "CREATE STATS": "CREATE STATISTICS", "DEFINE": "CREATE of this kind of object",
-}
-
-// ExplainColumns are the columns of EXPLAIN.
-var ExplainColumns = []Column{{Name: "QUERY PLAN", Type: datum.Text.Type()}}
-
-func (p *planner) explain(s *pg.ExplainStmt) (Node, error) {
-	explain := &Explain{Costs: true}
-	for _, node := range s.Options {
-		option := node.GetDefElem()
-		var err error
-		switch option.Defname {
-		case "analyze":
-			explain.Analyze, err = BoolOption(option)
-		case "costs":
-			explain.Costs, err = BoolOption(option)
-		case "verbose", "buffers", "timing", "summary", "settings", "wal":
-			_, err = BoolOption(option) // they are accepted, and change nothing
-		case "format":
-			if format := TextOption(option); format != "text" {
-				err = pgerr.Unsupported("EXPLAIN (FORMAT %s)", strings.ToUpper(format))
-			}
-		default:
-			err = pgerr.New(pgerr.SyntaxError, "unrecognized EXPLAIN option %q", option.Defname)
-		}
-		if err != nil {
-			return nil, bind.At(err, option.Location)
-		}
-	}
-	p.estimatesRows = explain.Costs
-	var err error
-	explain.Input, err = p.statement(s.Query)
-	if !explain.Analyze {
-		p.plan.Writes = ""
-	}
-	p.plan.Command, p.plan.Columns, p.plan.Origins = "EXPLAIN", ExplainColumns, nil
-	return explain, err
 }
 
 // Sources returns the tables that the statement has in a FROM.

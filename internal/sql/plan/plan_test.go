@@ -65,7 +65,7 @@ func define(schema *catalog.Schema, tree *pg.Node) (*catalog.Schema, error) {
 		edit.AddIndex(t.ID, index, catalog.Readable)
 		return edit.Schema(), nil
 	}
-	t, primaryKey, err := (&ddl.Context{Edit: catalog.Empty().Edit(), Env: new(expr.Env)}).Table(tree.GetCreateStmt())
+	t, primaryKey, err := (&ddl.Context{Edit: catalog.Empty().Edit(), Env: new(expr.Env)}).Table(tree.GetCreateStmt(), catalog.InPublic(tree.GetCreateStmt().Relation.Relname))
 	if err == nil {
 		err = t.Complete(primaryKey)
 	}
@@ -88,7 +88,11 @@ func summary(p *plan.Plan) string {
 func describe(node plan.Node, env *expr.Env) string {
 	switch node := node.(type) {
 	case *plan.Scan:
-		return describeScan(node, env)
+		text := describeScan(node, env)
+		for i := 0; node.Search != nil && i < len(node.Search.Indexes); i++ {
+			text += "; searches " + node.Search.Indexes[i].Name
+		}
+		return text
 	case *plan.Project:
 		return describe(node.Input, env)
 	case *plan.Filter:

@@ -293,6 +293,14 @@ func (s substitution) applyAll(exprs []*expr.Expr) []*expr.Expr {
 	return applied
 }
 
+func (s substitution) applyToOrder(order []expr.SortKey) []expr.SortKey {
+	order = slices.Clone(order)
+	for i, key := range order {
+		order[i].Expr = s.apply(key.Expr)
+	}
+	return order
+}
+
 // allows reports whether e may be rewritten. The definitions that it reads must be safe to
 // compute twice, and the result must be small: through nested queries it could double each time.
 func (s substitution) allows(e *expr.Expr) bool {

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"strings"
-
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/syntax"
@@ -28,24 +26,24 @@ func (in *Input) Next(column *catalog.Column) *expr.Expr {
 	return expr.NewCall(next)
 }
 
-// FindSequence finds the sequence whose name a function was given. It ignores search_path, because
-// the name may be that in a column's default.
-func FindSequence(schema *catalog.Schema, text string) (found catalog.NamedSequence, err error) {
+// FindSequence finds the sequence whose name a function was given. If search_path has none, it looks in public too.
+func FindSequence(schema *catalog.Schema, path catalog.Path, text string) (found catalog.NamedSequence, err error) {
 	parts, err := syntax.SplitName(text)
+	if err == nil && len(parts) > 1 {
+		_, err = Options{Path: path}.Namespace(schema, parts[len(parts)-2])
+	}
 	if err != nil {
 		return found, err
 	}
-	name := parts[len(parts)-1]
-	switch qualifier := strings.Join(parts[:len(parts)-1], "."); qualifier {
-	case "", "public", Database + ".public":
-	default:
-		return found, pgerr.New(pgerr.InvalidSchemaName, "schema %q does not exist", qualifier)
+	name := schema.FindParts(path, parts)
+	if name.Namespace == catalog.Nowhere && len(parts) == 1 {
+		name = schema.Find(path, "", catalog.PublicName, name.Local)
 	}
 	return SequenceNamed(schema, name)
 }
 
-// SequenceNamed is FindSequence for a name without quotes or a schema.
-func SequenceNamed(schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
+// SequenceNamed is FindSequence for a name that has been resolved.
+func SequenceNamed(schema *catalog.Schema, name catalog.Name) (catalog.NamedSequence, error) {
 	found, ok := schema.Sequence(name)
 	switch {
 	case ok:
@@ -64,4 +62,18 @@ func sequenceSource(found catalog.NamedSequence) *Source {
 		value, called, err := env.Session.(SequenceSession).LastValue(env, found.Sequence)
 		return [][]datum.Datum{{datum.NewInt(value), datum.NewInt(0), datum.NewBool(called)}}, err
 	}}
+}
+
+// ListedRows returns how many rows an INSERT lists after VALUES, or 0.
+func (p *Plan) ListedRows() int64 {
+	root := p.Root
+	if project, ok := root.(*Project); ok {
+		root = project.Input
+	}
+	if insert, ok := root.(*Insert); ok {
+		if values, ok := insert.Input.(*Values); ok {
+			return int64(len(values.Lists))
+		}
+	}
+	return 0
 }

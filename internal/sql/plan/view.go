@@ -11,17 +11,17 @@ import (
 
 // ViewBuilder returns a Builder with which to examine one stored view. It expands no other view of the
 // schema, so it does no more work than the view's definition did, and needs no meter.
-func (s *System) ViewBuilder(schema *catalog.Schema) *logical.Builder {
-	in := &Input{Env: new(expr.Env), System: s, Schema: schema}
-	return logical.NewBuilder(&bind.Binder{NoParams: true, Functions: s.Functions, Enums: in.Enums(schema)}, unexpanded{in})
+func (s *System) ViewBuilder(schema *catalog.Schema, view *catalog.Table) *logical.Builder {
+	in := &Input{Options: Options{Path: schema.HomeOf(view)}, Env: new(expr.Env), System: s, Schema: schema}
+	return logical.NewBuilder(&bind.Binder{NoParams: true, Functions: s.Functions, Enums: in.Enums(schema), Routines: in.Routines(schema), Pins: bind.PinTo(view.Query().Routines)}, unexpanded{in})
 }
 
 // unexpanded is a Catalog in which a stored view is a virtual table.
 type unexpanded struct{ *Input }
 
 func (u unexpanded) Relation(name *pg.RangeVar) (logical.Relation, error) {
-	view := u.Schema.Object(name.Relname)
-	if view == nil || view.View == nil || name.Schemaname != "public" {
+	view := u.Schema.Object(u.Find(u.Schema, name))
+	if view == nil || view.View == nil || name.Schemaname == "" {
 		return u.Input.Relation(name)
 	}
 	source := &Source{Name: view.Name}

@@ -5,6 +5,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/expr"
@@ -13,7 +14,7 @@ import (
 // lockableScan returns the table of a node whose rows the scan itself can lock, and its conditions.
 func (p *planner) lockableScan(node logical.Node) (*logical.Scan, []*expr.Expr) {
 	scan, where := tableOf(node)
-	if slices.ContainsFunc(where, p.isJoinable) {
+	if slices.ContainsFunc(where, p.isSemiJoin) {
 		return nil, nil
 	}
 	return scan, where
@@ -39,7 +40,7 @@ func (p *planner) lock(node *logical.Lock, n need) relation {
 	if scan, where := p.lockableScan(input); scan != nil {
 		r, path, kept := p.scanPath(scan, need{columns: n.columns, where: where, order: order, limit: n.limit}, true)
 		if r.sorted && len(kept) == 0 {
-			path.scan.Locks, path.scan.Wait, r.sorted = true, node.Targets[0].Wait, false
+			path.scan.Locks, path.scan.Mode, path.scan.Wait, r.sorted = true, node.Targets[0].Mode, node.Targets[0].Wait, false
 			return r
 		}
 	}
@@ -79,58 +80,32 @@ func (p *planner) lockJoined(input logical.Node, order []expr.SortKey, targets [
 				slots[column] = slot
 			}
 		}
-		lock.Targets = append(lock.Targets, LockTarget{target.Scan.Table, target.Wait, slots})
+		lock.Targets = append(lock.Targets, LockTarget{target.Scan.Table, target.Mode, target.Wait, slots})
 	}
 	for _, recheck := range rechecks {
-		lowered := Recheck{Condition: p.lower(recheck.condition, r.slots), Outer: recheck.nullable != nil}
-		for id := range recheck.nullable {
-			if slot, ok := r.slots[id]; ok {
-				lowered.Nullable = append(lowered.Nullable, slot)
-			}
-		}
-		lock.Rechecks = append(lock.Rechecks, lowered)
+		lock.Rechecks = append(lock.Rechecks, p.lowerRecheck(recheck, r))
 	}
 	r.Cost, r.sorted = r.Cost+r.Rows*float64(len(targets))*lookupCost, false
 	return r.with(lock)
 }
 
-type recheck struct {
-	condition *expr.Expr
-	nullable  map[int]bool // for a left join, the columns of its right side
-}
-
-// rechecksOf appends the conditions of a FROM and its WHERE, in the order in which they apply.
-// No locked table is on the nullable side of a join, so the conditions inside that side cannot change.
-func rechecksOf(list []recheck, node logical.Node) []recheck {
-	switch node := node.(type) {
-	case *logical.Extend:
-		return rechecksOf(list, node.Input)
-	case *logical.Filter:
-		return append(rechecksOf(list, node.Input), recheck{condition: node.Condition})
-	case *logical.Join:
-		switch node.Kind {
-		case logical.InnerJoin:
-			return append(rechecksOf(rechecksOf(list, node.Left), node.Right), recheck{condition: node.On})
-		case logical.LeftJoin:
-			return append(rechecksOf(list, node.Left), recheck{node.On, logical.Describe(node.Right).Defines})
-		}
-	}
-	return list
-}
-
 func (p *planner) modify(node *logical.Modify, n need) relation {
+	mode := txn.Exclusive
+	if len(node.Set) == 0 {
+		mode = txn.ForUpdate
+	}
 	scan, where := p.lockableScan(node.Input)
 	if scan == nil {
 		below := need{columns: n.columns}.reading(logical.Assigned(node.Set)...)
-		r := p.lockJoined(node.Input, nil, []logical.LockTarget{{Scan: node.Target}}, below)
+		r := p.lockJoined(node.Input, nil, []logical.LockTarget{{Scan: node.Target, Mode: mode}}, below)
 		return r.with(&ModifyJoined{Input: r.node.(*Lock), Set: p.lowerAssignments(node.Set, r.slots)})
 	}
 	r, path, kept := p.scanPath(scan, need{columns: scan.IDs, where: where}, true)
-	path.scan.Locks, r.sorted = true, false
-	modify := &Modify{Scan: path.scan, Condition: p.lower(expr.NewAnd(kept...), r.slots), Set: p.lowerAssignments(node.Set, r.slots)}
+	path.scan.Locks, path.scan.Mode, r.sorted = true, mode, false
+	modify := &Modify{Scan: path.scan, Condition: p.lower(expr.NewAnd(kept...), r.slots), Set: p.lowerAssignments(node.Set, r.slots), Single: path.single}
 	// A pushed-down update commits by itself, so it must be all that the statement does.
 	modify.ByKey = path.single && path.scan.Index.Primary && len(kept) == 0 && every(logical.Assigned(modify.Set), pushable) &&
-		len(p.subqueries) == 0 && !p.hasWith
+		len(p.subqueries) == 0 && !p.hasWith && len(scan.Table.Triggers)+len(p.plan.Routines) == 0
 	return r.with(modify)
 }
 
@@ -176,6 +151,9 @@ func (p *planner) insert(node *logical.Insert) relation {
 	if c := node.Conflict; c != nil {
 		slots := layoutOf(slices.Concat(node.Target.IDs, c.Excluded))
 		arbiters, err := p.arbiters(insert.Table, c)
+		if slices.ContainsFunc(arbiters, func(index *catalog.Index) bool { return index.Deferrable }) {
+			err = pgerr.New(pgerr.NotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters")
+		}
 		p.fail(err)
 		insert.Conflict = &Conflict{arbiters, p.lowerAssignments(c.Set, slots), p.lower(c.Where, slots)}
 	}
@@ -196,7 +174,7 @@ func (p *planner) arbiters(t *catalog.Table, c *logical.Conflict) ([]*catalog.In
 		// During a REINDEX two indexes enforce the constraint, and a row that meets one meets the other.
 		named := enforced[at]
 		return slices.DeleteFunc(enforced, func(index *catalog.Index) bool {
-			return index != named && (index.Predicate != nil || !p.hasKeys(index, p.keysOf(named)))
+			return index != named && (index.Predicate != nil || index.UniqueOptions != named.UniqueOptions || !p.hasKeys(index, p.keysOf(named)))
 		}), nil
 	}
 	if len(c.Keys) == 0 {

@@ -10,6 +10,9 @@ import (
 	"time"
 	"unicode"
 
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 )
 
@@ -29,6 +32,9 @@ var known = []setting{
 	{name: "max_index_keys", initial: "32"},
 	{name: "max_function_args", initial: "100"},
 	{name: "max_prepared_transactions", initial: "0"},
+	{name: "wal_level", initial: "logical"},
+	{name: "max_replication_slots", initial: "64"},
+	{name: "data_directory_mode", initial: "0700"},
 	{name: "block_size", initial: "8192"},
 	{name: "lc_collate", initial: "C"},
 	{name: "lc_ctype", initial: "C.UTF-8"}, // upper and lower follow Unicode
@@ -39,19 +45,27 @@ var known = []setting{
 	{name: "application_name", apply: applicationName, reported: true},
 	{name: "TimeZone", initial: "UTC", apply: timeZone, reported: true},
 	{name: "search_path", initial: `"$user", public`, apply: searchPath},
+	{name: "ledgerline.database", initial: catalog.MainDatabaseName, apply: database},
 	{name: "client_min_messages", initial: "notice", apply: minMessages},
 	{name: "statement_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.StatementTimeout })},
 	{name: "lock_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.LockTimeout })},
 	{name: "idle_in_transaction_session_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.IdleInBlock })},
 	{name: "idle_session_timeout", initial: "0", apply: duration(func(v *Values) *time.Duration { return &v.IdleOutOfBlock })},
+	{name: "temp_file_limit", initial: "-1", apply: tempFileLimit},
+	{name: LogMinDuration, initial: "-1", apply: logMinDuration},
 	{name: "default_transaction_isolation", initial: ReadCommitted, apply: isolation},
 	{name: "default_transaction_read_only", initial: "off", apply: flag(func(v *Values, on bool) { v.ReadOnly = on }), reported: true},
 	{name: "enable_seqscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoSeqScan = !on })},
 	{name: "enable_indexscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoIndexScan = !on })},
 	{name: "enable_indexonlyscan", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.NoIndexOnlyScan = !on })},
+	{name: "default_text_search_config", initial: "pg_catalog.english", apply: searchConfig},
+	{name: "pg_trgm.similarity_threshold", initial: "0.3", apply: fraction},
+	{name: "pg_trgm.word_similarity_threshold", initial: "0.6", apply: fraction},
+	{name: "pg_trgm.strict_word_similarity_threshold", initial: "0.5", apply: fraction},
 	{name: "ledgerline.detach", initial: "off", apply: flag(func(v *Values, on bool) { v.Detach = on })},
 	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
 	{name: "ledgerline.copy_shard", apply: copyShard},
+	{name: "ledgerline.past_definitions", initial: "off", apply: flag(func(v *Values, on bool) { v.PastDefinitions = on })},
 	{name: "ledgerline.copy_paced", initial: "off", apply: flag(func(v *Values, on bool) { v.CopyPaced = on })},
 
 	// These have one supported behaviour. They exist because drivers set them.
@@ -60,7 +74,7 @@ var known = []setting{
 	{name: "IntervalStyle", initial: "postgres", apply: intervalStyle, reported: true},
 	{name: "standard_conforming_strings", initial: "on", apply: only("on", "true"), reported: true},
 	{name: "extra_float_digits", initial: "1", apply: only("1", "2", "3")},
-	{name: "bytea_output", initial: "hex", apply: only("hex")},
+	{name: "bytea_output", initial: "hex", apply: byteaOutput},
 	{name: "transaction_timeout", initial: "0", apply: only("0")},
 	{name: "backslash_quote", initial: "safe_encoding", apply: only("safe_encoding")},
 	{name: "default_tablespace", apply: only("")},
@@ -87,7 +101,7 @@ var known = []setting{
 	{name: "synchronize_seqscans", initial: "on", apply: advisoryFlag},
 	{name: "default_transaction_deferrable", initial: "off", apply: advisoryFlag}, // a read-only transaction is never refused
 	{name: "jit", initial: "off", apply: advisoryFlag},
-	{name: "check_function_bodies", initial: "on", apply: advisoryFlag},
+	{name: "check_function_bodies", initial: "on", apply: flag(func(v *Values, on bool) { v.Planner.ForwardReferences = !on })},
 	{name: "escape_string_warning", initial: "on", apply: advisoryFlag},
 	{name: "row_security", initial: "on", apply: advisoryFlag},
 	{name: "synchronous_commit", initial: "on", apply: anything}, // every commit is synchronous and replicated
@@ -105,7 +119,6 @@ var known = []setting{
 	{name: "default_toast_compression", initial: "pglz", apply: anything},
 	{name: "constraint_exclusion", initial: "partition", apply: anything},
 	{name: "log_statement", initial: "none", apply: anything},
-	{name: "log_min_duration_statement", initial: "-1", apply: anything},
 	{name: "tcp_keepalives_idle", initial: "0", apply: anything},
 	{name: "tcp_keepalives_interval", initial: "0", apply: anything},
 	{name: "tcp_keepalives_count", initial: "0", apply: anything},
@@ -153,44 +166,64 @@ func flag(set func(v *Values, on bool)) applier {
 
 var advisoryFlag = flag(func(*Values, bool) {})
 
+// A unit's size is in those in which a setting is kept.
 type unit struct {
 	name string
-	size time.Duration
+	size float64
 }
 
-var units = []unit{
-	{"d", 24 * time.Hour}, {"h", time.Hour}, {"min", time.Minute}, {"s", time.Second},
-	{"ms", time.Millisecond}, {"us", time.Microsecond}, {"", time.Millisecond},
-}
+var (
+	milliseconds = []unit{{"d", 24 * 3600e3}, {"h", 3600e3}, {"min", 60e3}, {"s", 1e3}, {"ms", 1}, {"us", 1e-3}, {"", 1}}
+	kilobytes    = []unit{{"TB", 1 << 30}, {"GB", 1 << 20}, {"MB", 1 << 10}, {"kB", 1}, {"B", 1.0 / (1 << 10)}, {"", 1}}
+)
 
-func parseDuration(value string) (time.Duration, error) {
+// parseAmount reads a number with a unit. It also returns it as SHOW gives it, in the largest unit that divides it.
+func parseAmount(value string, units []unit, least float64) (_ int64, shown string, _ error) {
 	value = strings.TrimSpace(value)
 	digits := strings.TrimRightFunc(value, unicode.IsLetter)
 	amount, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	given := slices.IndexFunc(units, func(u unit) bool { return u.name == value[len(digits):] })
 	if err != nil || given < 0 {
-		return 0, errInvalid
+		return 0, "", errInvalid
 	}
-	milliseconds := math.Round(amount * float64(units[given].size) / float64(time.Millisecond))
-	if milliseconds < 0 || milliseconds > math.MaxInt32 {
-		return 0, errInvalid
+	amount = math.Round(amount * units[given].size)
+	switch {
+	case !(amount >= least && amount <= math.MaxInt32):
+		return 0, "", errInvalid
+	case amount <= 0:
+		return int64(amount), fmt.Sprint(int64(amount)), nil
 	}
-	return time.Duration(milliseconds) * time.Millisecond, nil
+	largest := units[slices.IndexFunc(units, func(u unit) bool { return math.Mod(amount, u.size) == 0 })]
+	return int64(amount), fmt.Sprintf("%d%s", int64(amount/largest.size), largest.name), nil
 }
 
 func duration(field func(*Values) *time.Duration) applier {
 	return func(v *Values, value string) (string, error) {
-		d, err := parseDuration(value)
-		if err != nil {
-			return "", err
-		}
-		*field(v) = d
-		if d == 0 {
-			return "0", nil
-		}
-		shown := units[slices.IndexFunc(units, func(u unit) bool { return d%u.size == 0 })]
-		return fmt.Sprintf("%d%s", int64(d/shown.size), shown.name), nil
+		amount, shown, err := parseAmount(value, milliseconds, 0)
+		*field(v) = time.Duration(amount) * time.Millisecond
+		return shown, err
 	}
+}
+
+func tempFileLimit(v *Values, value string) (string, error) {
+	amount, shown, err := parseAmount(value, kilobytes, -1)
+	v.TempFileBytes = amount << 10
+	return shown, err
+}
+
+// LogMinDuration is the name of the setting for the log of slow statements.
+const LogMinDuration = "log_min_duration_statement"
+
+// logMinDuration is for superusers, as in PostgreSQL. Anyone else could fill the log, or keep out of it.
+func logMinDuration(v *Values, value string) (string, error) {
+	if v.text["is_superuser"] == "off" {
+		return "", pgerr.New(pgerr.InsufficientPrivilege, "permission denied to set parameter %q", LogMinDuration)
+	}
+	if strings.TrimSpace(value) == "-1" {
+		v.LogMinDuration = -1
+		return "-1", nil
+	}
+	return duration(func(v *Values) *time.Duration { return &v.LogMinDuration })(v, value)
 }
 
 func isolation(v *Values, value string) (string, error) {
@@ -229,6 +262,22 @@ func copyBatchRows(v *Values, value string) (_ string, err error) {
 	return strconv.FormatInt(v.CopyBatchRows, 10), nil
 }
 
+func searchConfig(_ *Values, value string) (string, error) {
+	config, err := datum.ParseText(datum.RegConfig.Type(), value, nil)
+	if err != nil {
+		return "", errInvalid
+	}
+	return "pg_catalog." + config.Text(), nil
+}
+
+func fraction(_ *Values, value string) (string, error) {
+	number, err := strconv.ParseFloat(strings.TrimSpace(value), 64)
+	if err != nil || !(0 <= number && number <= 1) {
+		return "", errInvalid
+	}
+	return strconv.FormatFloat(number, 'g', -1, 64), nil
+}
+
 func timeZone(v *Values, value string) (_ string, err error) {
 	if v.Planner.Zone, err = datum.LoadZone(value); err != nil {
 		return "", err
@@ -251,7 +300,27 @@ func listItems(value string) []string {
 }
 
 func searchPath(v *Values, value string) (string, error) {
-	v.Planner.NoPublic = !slices.Contains(listItems(value), "public")
+	const maxItems = 256 // each name in a statement may be looked for in all
+	items, err := syntax.SplitList(value)
+	if err != nil {
+		return "", errInvalid
+	}
+	if len(items) > maxItems {
+		return "", pgerr.New(pgerr.ProgramLimitExceeded, "search_path can have at most %d schemas", maxItems)
+	}
+	v.Planner.Path.Search = catalog.NewSearchList(items)
+	return value, nil
+}
+
+// database is for superusers. Another user could make the names in a SECURITY DEFINER function mean tables of its own.
+func database(v *Values, value string) (string, error) {
+	if value == "" {
+		return "", errInvalid
+	}
+	if value != v.Planner.Path.DatabaseName() && v.text["is_superuser"] != "on" {
+		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.database"`)
+	}
+	v.Planner.Path.Database = value
 	return value, nil
 }
 
@@ -282,7 +351,13 @@ func role(v *Values, value string) (string, error) {
 
 func intervalStyle(v *Values, value string) (string, error) {
 	value, err := only("postgres", "iso_8601")(v, value)
-	v.ISOIntervals = value == "iso_8601"
+	v.Planner.Styles.ISOIntervals = value == "iso_8601"
+	return value, err
+}
+
+func byteaOutput(v *Values, value string) (string, error) {
+	value, err := only("hex", "escape")(v, value)
+	v.Planner.Styles.EscapedBytes = value == "escape"
 	return value, err
 }
 

@@ -1,12 +1,14 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"strings"
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 )
 
 // A Session tracks the settings of one connection.
@@ -15,13 +17,17 @@ type Session struct {
 	lasting  *Values // those in force, without the effects of SET LOCAL
 	initial  *Values // what RESET restores
 	reported *Values // what the client was last told
+
+	temporary string // see SetTemporary
 }
 
-// NewSession applies the parameters of a startup message to the defaults.
-func NewSession(params map[string]string, superuser bool) (s Session, err error) {
-	values := new(*defaults)
-	values.text = maps.Clone(defaults.text)
+// NewSession applies the parameters of a startup message to a node's settings, or with nil to the defaults.
+func NewSession(node *Values, params map[string]string, superuser bool) (s Session, err error) {
+	values := new(*cmp.Or(node, defaults))
+	values.text = maps.Clone(values.text)
 	values.text["session_authorization"] = params["user"]
+	values.Planner.Path.User, values.Planner.Path.Database = params["user"], cmp.Or(params["database"], catalog.MainDatabaseName)
+	values.text["ledgerline.database"] = values.Planner.Path.Database
 	values.text["is_superuser"] = OnOff(superuser)
 
 	// options is a command line: -c name=value or --name=value, with spaces in a value escaped.
@@ -70,6 +76,53 @@ func (s *Session) Set(name, value string, local bool) error {
 	return nil
 }
 
+// Override sets some values, each given as name=value, until restore is called. As in PostgreSQL, a SET that comes meanwhile lasts.
+func (s *Session) Override(settings []string) (restore func(), err error) {
+	before, during := s.Snapshot(), s.Values
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(setting, "=")
+		if during, err = during.With(name, value); err != nil {
+			return nil, err
+		}
+	}
+	s.Values = during
+	return func() {
+		if s.Values == during {
+			s.Values = before.current
+			return
+		}
+		for _, setting := range settings {
+			name, _, _ := strings.Cut(setting, "=")
+			value := before.current.text[name]
+			if s.lasting.text[name] != before.lasting.text[name] {
+				value = s.lasting.text[name]
+			}
+			_ = s.Set(name, value, true) // it has had that value before
+		}
+	}, nil
+}
+
+// SearchAs changes the user for whom search_path is read.
+func (s *Session) SearchAs(user string) {
+	same := s.lasting == s.Values
+	s.Values, s.lasting = new(*s.Values), new(*s.lasting)
+	s.Planner.Path.User, s.lasting.Planner.Path.User = user, user
+	if same {
+		s.lasting = s.Values
+	}
+}
+
+// Shows reports whether client_min_messages lets a message of some severity through.
+func (v *Values) Shows(severity string) bool {
+	switch level := v.text["client_min_messages"]; severity {
+	case "DEBUG":
+		return strings.HasPrefix(level, "debug")
+	case "LOG":
+		return strings.HasPrefix(level, "debug") || level == "log"
+	}
+	return severity == "INFO" || !v.NoWarnings && (severity == "WARNING" || !v.NoNotices)
+}
+
 // Initial returns the value that RESET gives a setting. It is "" if the setting
 // did not exist when the session began.
 func (s *Session) Initial(name string) string { return s.initial.text[name] }
@@ -99,7 +152,23 @@ func (s Snapshot) BytesBeyond(earlier Snapshot) (bytes int) {
 }
 
 // Restore undoes every change since the snapshot was taken.
-func (s *Session) Restore(to Snapshot) { s.Values, s.lasting = to.current, to.lasting }
+func (s *Session) Restore(to Snapshot) {
+	s.Values, s.lasting = to.current, to.lasting
+	if s.temporary != "" {
+		s.SetTemporary(s.temporary)
+	}
+}
+
+// SetTemporary names the session's temporary namespace in its Path. Nothing undoes that.
+func (s *Session) SetTemporary(name string) {
+	s.temporary = name
+	for _, values := range []**Values{&s.Values, &s.lasting, &s.initial} {
+		if (*values).Planner.Path.Temporary != name {
+			*values = new(**values)
+			(*values).Planner.Path.Temporary = name
+		}
+	}
+}
 
 // Report tells a client of each reported setting that has changed since the last call.
 func (s *Session) Report(client interface{ ParameterStatus(name, value string) }) {

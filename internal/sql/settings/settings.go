@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 )
 
@@ -34,16 +35,18 @@ type Values struct {
 	Planner               plan.Options
 	StatementTimeout      time.Duration
 	LockTimeout           time.Duration
+	LogMinDuration        time.Duration // negative: no statement is logged
 	IdleInBlock           time.Duration
 	IdleOutOfBlock        time.Duration
+	TempFileBytes         int64  // of one statement; negative for no limit
 	Isolation             string // of new transactions
 	ReadOnly              bool   // likewise
 	Detach                bool
 	CopyBatchRows         int64
 	CopyShard, CopyShards int // COPY TO gives only this one of so many equal ranges of hashes, unless that is 0
 	Application           string
+	PastDefinitions       bool
 	CopyPaced             bool
-	ISOIntervals          bool
 	NoNotices             bool
 	NoWarnings            bool
 
@@ -59,8 +62,7 @@ type setting struct {
 }
 
 var (
-	byName = map[string]*setting{}
-	// defaults are the settings of a session that has set nothing.
+	byName   = map[string]*setting{}
 	defaults = &Values{text: map[string]string{}}
 )
 
@@ -77,6 +79,9 @@ func init() {
 		}
 	}
 }
+
+// Defaults returns the settings of a session that has set nothing, on a node that has set nothing.
+func Defaults() *Values { return defaults }
 
 func unrecognized(name string) error {
 	return pgerr.New(pgerr.UndefinedObject, "unrecognized configuration parameter %q", name)
@@ -136,6 +141,15 @@ func (v *Values) With(name, value string) (*Values, error) {
 	return &changed, nil
 }
 
+// CheckDefault returns why sessions cannot begin with a setting, if they cannot.
+func CheckDefault(s catalog.Setting) error {
+	if s.Name == "ledgerline.database" || s.Name == "session_authorization" {
+		return pgerr.New(pgerr.CantChangeRuntimeParam, "parameter %q cannot have a default", s.Name)
+	}
+	_, err := defaults.With(s.Name, s.Value)
+	return err
+}
+
 // Name returns the name of a setting as SHOW heads its column.
 func Name(name string) string {
 	if s := byName[strings.ToLower(name)]; s != nil {
@@ -162,8 +176,10 @@ func Describe(name, value string) Description {
 	case notNumber == nil:
 		d.Type = "integer"
 	}
-	if length, err := parseDuration(value); err == nil && s.initial == "0" && strings.HasSuffix(s.name, "_timeout") {
-		d.Value, d.Unit = strconv.FormatInt(length.Milliseconds(), 10), "ms"
+	if length, _, err := parseAmount(value, milliseconds, 0); err == nil && s.initial == "0" && strings.HasSuffix(s.name, "_timeout") {
+		d.Value, d.Unit = strconv.FormatInt(length, 10), "ms"
+	} else if size, _, err := parseAmount(value, kilobytes, -1); err == nil && s.name == "temp_file_limit" {
+		d.Value, d.Unit = strconv.FormatInt(size, 10), "kB"
 	}
 	return d
 }

@@ -27,3 +27,16 @@ func TestPlanningWaitsOnceForASampleThatItHurries(t *testing.T) {
 		})
 	}
 }
+
+func TestANewIndexDoesNotHaveALargeTableSampledAgain(t *testing.T) {
+	for _, c := range []struct {
+		rows float64
+		age  time.Duration
+		want bool
+	}{{largeRows / 2, time.Hour, true}, {largeRows, time.Hour, false}, {largeRows, 3 * time.Hour, true}} {
+		e := &entry{handle: NewHandle(&Table{Rows: c.rows}), taken: time.Now().Add(-c.age), interval: time.Hour, rest: time.Minute}
+		if got := e.isNew(&catalog.Index{ID: 2}); got != c.want {
+			t.Errorf("%+v: a new sample is wanted: %v", c, got)
+		}
+	}
+}

@@ -58,20 +58,22 @@ func EstimateIndex(ctx context.Context, shards sample.Shards, files *store.Store
 	for _, row := range rows {
 		weight := float64(row.Weight) * tableRows / sampled
 		estimate.TableBytes += weight * float64(len(row.Key)+len(row.Value))
-		e, ok, err := deriver.Derive(env, row.Key, row.Value)
+		derived, err := deriver.Entries(env, row.Key, row.Value)
 		if err != nil { // the build would fail too
 			return estimate, err
 		}
-		if !ok {
+		if len(derived) == 0 {
 			continue
 		}
+		e := derived[len(entries)%len(derived)] // of a row's many entries, one stands for all
+		weight *= float64(len(derived))
 		mark += 3 * (len(e.Key) + len(e.Value))
 		if err := env.Reserve(max(mark-env.Held(), 0)); err != nil {
 			return estimate, err
 		}
 		env.ReleaseTo(mark)
 		keys, _, hasNull, _ := format.Split(e.Key)
-		estimate.Duplicates, seen[string(keys)] = estimate.Duplicates || !hasNull && seen[string(keys)], true
+		estimate.Duplicates, seen[string(keys)] = estimate.Duplicates || !index.Inverted() && !hasNull && seen[string(keys)], true
 		estimate.Entries, estimate.EntryBytes = estimate.Entries+weight, estimate.EntryBytes+weight*float64(len(e.Key)+len(e.Value))
 		entries = append(entries, indexEntry{
 			bytes.Clone(e.Key), bytes.Clone(e.Value), prefixLength(index, e.Key, 1), prefixLength(index, e.Key, format.RoutingFields()), weight,

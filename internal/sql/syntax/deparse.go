@@ -5,10 +5,15 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/pganalyze/pg_query_go/v6/parser"
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/pgerr"
 )
+
+// maxPrintedHeight bounds the nested messages of a tree that is printed. An operator takes two. The printer
+// needs up to 2 KB of its stack of 8 MB for each, which is over ten times as much as the parser does.
+const maxPrintedHeight = 3000
 
 // Deparse returns a text that parses to the given tree, which Parse has returned or could have.
 //
@@ -29,9 +34,11 @@ func Deparse(tree *pg.Node) (string, error) {
 // deparseAs prints a tree, and fails unless the text parses to want.
 func deparseAs(tree, want *pg.Node) (string, error) {
 	errUnprintable := pgerr.Unsupported("storing this query")
-	result, _ := pg.Parse("") // for the version of the trees
-	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
-	text, err := pg.Deparse(result)
+	encoded, err := encode(tree)
+	if err != nil {
+		return "", err
+	}
+	text, err := parser.DeparseFromProtobuf(encoded)
 	if err != nil {
 		return "", errUnprintable.WithDetail("%v", err)
 	}
@@ -42,6 +49,20 @@ func deparseAs(tree, want *pg.Node) (string, error) {
 		return "", errUnprintable.WithDetail("It cannot be printed in a form that means the same.")
 	}
 	return text, nil
+}
+
+// encode returns a tree as the printer takes it, unless it is too deep for that.
+func encode(tree *pg.Node) ([]byte, error) {
+	result, _ := pg.Parse("") // for the version of the trees
+	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
+	encoded, err := proto.Marshal(result)
+	if err != nil {
+		return nil, errEncoding
+	}
+	if (proto.UnmarshalOptions{RecursionLimit: maxPrintedHeight}).Unmarshal(encoded, new(pg.ParseResult)) != nil {
+		return nil, errTooDeep
+	}
+	return encoded, nil
 }
 
 // Fingerprint returns bytes that two subqueries share if they are written alike, wherever they stand.

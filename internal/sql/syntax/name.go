@@ -13,6 +13,7 @@ import (
 var (
 	// ErrInvalidName refuses text that is not a name.
 	ErrInvalidName = pgerr.New(pgerr.InvalidName, "invalid name syntax")
+	listItem       = regexp.MustCompile(`^\s*(?:"((?:[^"\x00]|"")*)"|([^\s,"\x00]+))\s*`)
 	namePart       = regexp.MustCompile(`^\s*(?:"((?:[^"]|"")+)"|([^\s."]+))\s*`)
 )
 
@@ -21,8 +22,23 @@ const MaxNameBytes = 1000
 
 // SplitName splits a name such as public."Order", and puts its unquoted parts in lower case.
 func SplitName(text string) (parts []string, err error) {
-	for more := len(text) <= MaxNameBytes; more; text, more = strings.CutPrefix(text, ".") {
-		match := namePart.FindStringSubmatch(text)
+	if len(text) > MaxNameBytes {
+		return nil, ErrInvalidName
+	}
+	return splitNames(text, ".", namePart)
+}
+
+// SplitList is SplitName for a list such as search_path, which may be empty. So may an item, in quotes.
+func SplitList(text string) (items []string, err error) {
+	if strings.TrimSpace(text) == "" {
+		return nil, nil
+	}
+	return splitNames(text, ",", listItem)
+}
+
+func splitNames(text, separator string, pattern *regexp.Regexp) (parts []string, err error) {
+	for more := true; more; text, more = strings.CutPrefix(text, separator) {
+		match := pattern.FindStringSubmatch(text)
 		if match == nil {
 			return nil, ErrInvalidName
 		}
@@ -49,9 +65,12 @@ func ParseTypeName(text string) (*pg.TypeName, error) {
 	if len(text) > MaxNameBytes {
 		return nil, errInvalid
 	}
-	tree, err := Parse("PREPARE p (" + text + "\n) AS SELECT")
+	tree, err := Parse(TypeStatement(text))
 	if err != nil || len(tree.GetPrepareStmt().GetArgtypes()) != 1 {
 		return nil, errInvalid
 	}
 	return tree.GetPrepareStmt().Argtypes[0].GetTypeName(), nil
 }
+
+// TypeStatement returns a statement whose one parameter has a type.
+func TypeStatement(name string) string { return "PREPARE p (" + name + "\n) AS SELECT" }

@@ -20,7 +20,7 @@ type Literal struct {
 // literals is nil if there is nothing to replace.
 func Parameterize(statement string) (parameterized string, literals []Literal) {
 	lexer := lexer{text: statement}
-	previous := lexer.next()
+	previous := lexer.skipExplain()
 	if !previous.isAny("select", "insert", "update", "delete", "with") {
 		return "", nil
 	}
@@ -56,6 +56,31 @@ func Parameterize(statement string) (parameterized string, literals []Literal) {
 	}
 	out.WriteString(statement[copied:])
 	return out.String(), literals
+}
+
+// Explained returns the statement that an EXPLAIN is about.
+func Explained(explain string) string {
+	lexer := lexer{text: explain}
+	return explain[lexer.skipExplain().start:]
+}
+
+// skipExplain returns the first token of a statement, or of the statement that it explains.
+func (l *lexer) skipExplain() token {
+	t := l.next()
+	if !t.is("explain") {
+		return t
+	}
+	t = l.next()
+	if ahead := *l; t.is("(") && !ahead.next().isAny("(", "select", "with", "values", "table") {
+		for t.kind != end && !t.is(")") {
+			t = l.next()
+		}
+		t = l.next()
+	}
+	for t.isAny("analyze", "analyse", "verbose") {
+		t = l.next()
+	}
+	return t
 }
 
 // ordinals tracks ORDER BY, GROUP BY and DISTINCT ON, where 1 names a column.

@@ -34,6 +34,9 @@ func Parse(text string) (*pg.Node, error) {
 		syntaxError.Position = bytePosition(text, failure.Cursorpos)
 		return nil, syntaxError
 	}
+	if err != nil && strings.Contains(err.Error(), "recursion depth") { // the decoder exports none of its errors
+		return nil, errTooDeep
+	}
 	if err != nil { // an escape made a string that is not text
 		return nil, errEncoding
 	}

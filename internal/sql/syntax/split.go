@@ -15,7 +15,10 @@ const (
 	maxTokens = 1 << 20
 )
 
-var errEncoding = pgerr.New(pgerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+var (
+	errEncoding = pgerr.New(pgerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+	errTooDeep  = pgerr.New(pgerr.StatementTooComplex, "statement is nested too deeply").WithDetail("The limit is about %d levels.", maxDepth/2)
+)
 
 // A Statement is a part of a text, without the semicolon and the blanks around it.
 type Statement struct {
@@ -26,9 +29,12 @@ type Statement struct {
 
 // Footprint estimates the most memory that the statement takes: in the C parser,
 // as a tree, and as a plan. The figures were measured on lists of values.
-func (s Statement) Footprint() int64 {
+func (s Statement) Footprint() int64 { return Footprint(s.Text, s.tokens) }
+
+// Footprint is that of a text with so many tokens.
+func Footprint(text string, tokens int) int64 {
 	const perToken, perByte = 320, 6
-	return perToken*int64(s.tokens) + perByte*int64(len(s.Text))
+	return perToken*int64(tokens) + perByte*int64(len(text))
 }
 
 // Split appends the statements of text to dst.
@@ -50,8 +56,7 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 			}
 			stop = lexer.at
 			if len(text) > maxDepth && depth.add(t) > maxDepth {
-				return nil, pgerr.New(pgerr.StatementTooComplex, "statement is nested too deeply").
-					WithDetail("The limit is about %d levels.", maxDepth/2)
+				return nil, errTooDeep
 			}
 			continue
 		}
@@ -68,8 +73,8 @@ func Split(dst []Statement, text string) ([]Statement, error) {
 		WithHint("Send it in parts, or use COPY.")
 }
 
-// A depthEstimator gives an upper bound on the height of a statement's tree from its
-// tokens. Every token may add a level, but the items of a list are siblings.
+// A depthEstimator bounds the height of a statement's tree from its tokens. Every token may add a level,
+// but the items of a list are siblings. So are the operands of AND and OR, which can make the tree a few times higher.
 type depthEstimator struct {
 	level
 	outer    []level

@@ -9,9 +9,11 @@ import (
 	"strconv"
 	"time"
 
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/kv/shard/locktable"
+	"ledgerline/internal/kv/shardapi"
 	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/activity"
 	"ledgerline/internal/sql/advisory"
 	"ledgerline/internal/sql/plan"
@@ -22,7 +24,7 @@ import (
 )
 
 // pidOf returns the session that a transaction belongs to, or 0 if it is a job's.
-func pidOf(id shard.ID) activity.PID {
+func pidOf(id shardapi.ID) activity.PID {
 	if txn.SessionOf(id) == 0 {
 		return 0
 	}
@@ -67,12 +69,12 @@ func (c Cluster) advisoryLocks(env *expr.Env) []advisory.Entry {
 type Waits struct {
 	statement time.Time
 	blockers  map[activity.PID][]activity.PID
-	advisory  map[activity.PID]bool // the sessions that wait for an advisory lock
+	events    map[activity.PID]string // what kind of lock each session waits for, unless it is a row's
 }
 
 func (c Cluster) blockers(env *expr.Env) (map[activity.PID][]activity.PID, error) {
 	waits := sessionOf(env).Waits()
-	if waits.statement == env.StatementTime || c.Plane.Version() < wire.V3 {
+	if waits.statement == env.StatementTime {
 		return waits.blockers, nil
 	}
 	reports, err := c.locks(env)
@@ -82,18 +84,25 @@ func (c Cluster) blockers(env *expr.Env) (map[activity.PID][]activity.PID, error
 	blockers := map[activity.PID][]activity.PID{}
 	for _, report := range reports {
 		for _, entry := range report.Entries {
-			if waiter, holder := pidOf(entry.Txn), pidOf(entry.Blocker); entry.Blocker != (shard.ID{}) && !slices.Contains(blockers[waiter], holder) {
+			if waiter, holder := pidOf(entry.Txn), pidOf(entry.Blocker); entry.Blocker != (shardapi.ID{}) && !slices.Contains(blockers[waiter], holder) {
 				blockers[waiter] = append(blockers[waiter], holder)
 			}
 		}
 	}
-	advisory := map[activity.PID]bool{}
+	events := map[activity.PID]string{}
 	for _, entry := range c.advisoryLocks(env) {
 		if len(entry.Blockers) > 0 {
-			blockers[entry.PID], advisory[entry.PID] = entry.Blockers, true
+			blockers[entry.PID], events[entry.PID] = entry.Blockers, "advisory"
 		}
 	}
-	*waits = Waits{env.StatementTime, blockers, advisory}
+	_, tableWaits := c.tableLocks(env)
+	for _, wait := range tableWaits {
+		events[wait.Waiter] = "relation"
+		if !slices.Contains(blockers[wait.Waiter], wait.Holder) {
+			blockers[wait.Waiter] = append(blockers[wait.Waiter], wait.Holder)
+		}
+	}
+	*waits = Waits{env.StatementTime, blockers, events}
 	return blockers, nil
 }
 
@@ -131,20 +140,23 @@ func activityRow(env *expr.Env, s activity.Session, blocked bool) row {
 	}
 	if s.State != "active" {
 		waitType, wait = text("Client"), text("ClientRead")
-	} else if sessionOf(env).Waits().advisory[s.PID] {
-		waitType, wait = text("Lock"), text("advisory")
 	} else if blocked {
-		waitType, wait = text("Lock"), text("tuple")
+		waitType, wait = text("Lock"), text(cmp.Or(sessionOf(env).Waits().events[s.PID], "tuple"))
 	}
 	return row{
-		integer(1), text(plan.Database), pidDatum(s.PID), datum.Null, userID, orNull(s.User, text), text(s.Application),
+		databaseID(env, s.Database), text(cmp.Or(s.Database, catalog.MainDatabaseName)), pidDatum(s.PID), datum.Null, userID, orNull(s.User, text), text(s.Application),
 		text(host), datum.Null, integer(portNumber), at(s.Started), orNull(s.TransactionStarted, at), orNull(s.QueryStarted, at),
 		at(s.Changed), waitType, wait, text(s.State), text(s.Query), text("client backend"), integer(s.PID.Node()),
 	}
 }
 
-// locksView has a row for each lock on a row or on a unique value, for each advisory lock, and for
-// each wait for one. There are no other locks. PostgreSQL's columns that only other kinds of lock use are NULL.
+// tupleLockModes has PostgreSQL's names for the modes of a row's lock.
+var tupleLockModes = map[locktable.Mode]string{
+	locktable.KeyShare: "AccessShareLock", locktable.Share: "RowShareLock", locktable.NoKeyUpdate: "ExclusiveLock", locktable.Update: "AccessExclusiveLock",
+}
+
+// locksView has a row for each lock on a row or on a unique value, for each advisory lock and table lock, and for
+// each wait for one. PostgreSQL's columns that only other kinds of lock use are NULL.
 func (c Cluster) locksView() *plan.Source {
 	return &plan.Source{
 		Name: "pg_locks",
@@ -160,7 +172,7 @@ func (c Cluster) locksView() *plan.Source {
 					if index == nil {
 						continue
 					}
-					granted, since := entry.Blocker == shard.ID{}, null
+					granted, since := entry.Blocker == shardapi.ID{}, null
 					if !granted {
 						since = datum.NewTimestamp(now.Add(-entry.Age))
 					}
@@ -168,13 +180,17 @@ func (c Cluster) locksView() *plan.Source {
 					rows = append(rows, row{
 						text("tuple"), integer(1), integer(table.ID), null, null, null, null, null, null,
 						null, text(fmt.Sprint(entry.Txn.Gateway, "/", entry.Txn.Sequence)), orNull(pidOf(entry.Txn), pidDatum),
-						text("ExclusiveLock"), datum.NewBool(granted), datum.NewBool(false), since,
-						text(table.Name), text(index.Name), text("(" + key.Columns + ")=(" + key.Values + ")"), integer(id),
+						text(tupleLockModes[entry.Mode]), datum.NewBool(granted), datum.NewBool(false), since,
+						label(env, table.FullName()), label(env, table.Sibling(index.Name)), text("(" + key.Columns + ")=(" + key.Values + ")"), integer(id),
 					})
 				}
 			}
 			for _, entry := range c.advisoryLocks(env) {
 				rows = append(rows, advisoryLockRow(entry))
+			}
+			entries, _ := c.tableLocks(env)
+			for _, entry := range entries {
+				rows = append(rows, tableLockRow(env, entry))
 			}
 			return rows, err
 		},

@@ -31,21 +31,13 @@ func (c Cluster) definitionsView(system *plan.System, sequences *catalog.Sequenc
 	return &plan.Source{
 		Name: "ledgerline.definitions", Columns: columns("kind text, name text, statement text, has_primary_key bool"),
 		Rows: func(env *expr.Env, _ row) ([]row, error) {
-			var d definitions
-			schema := schemaOf(env)
+			if !sessionOf(env).Path().InMain() {
+				return nil, pgerr.New(pgerr.NotInPrerequisiteState, "the definitions are those of the whole cluster: connect to database %q", catalog.MainDatabaseName)
+			}
 			if err := c.checkFitsRows(env); err != nil {
 				return nil, err
 			}
-			apart := d.addTables(schema)
-			d.addLateDefaults(schema)
-			d.addIndexes(ordinaryTables(schema)...)
-			d.addUnvalidated(schema)
-			d.addForeignKeys(schema)
-			err := cmp.Or(d.addSequences(env.Context, schema, apart, sequences), d.addViews(system, schema))
-			d.addRoles(schema)
-			d.addRefreshes(schema) // their queries may name users
-			d.addRoleAttributes(schema)
-			return d, err
+			return listDefinitions(env.Context, schemaOf(env), system, sequences)
 		},
 	}
 }
@@ -54,6 +46,9 @@ var errSchemaChanging = pgerr.New(pgerr.SerializationFailure, "could not list th
 
 // checkFitsRows returns nil once a statement's schema describes the rows of its snapshot, whichever node is asked for them.
 func (c Cluster) checkFitsRows(env *expr.Env) error {
+	if sessionOf(env).Statement().ReadsPast() {
+		return nil
+	}
 	schema := schemaOf(env).Published()
 	if len(schema.Reservers()) > 0 { // the snapshot may have a transaction's rows, whose definitions are still to come
 		return errSchemaChanging
@@ -66,32 +61,97 @@ func (c Cluster) checkFitsRows(env *expr.Env) error {
 	return c.Leases.AwaitEverywhere(env.Context, schema.Version)
 }
 
-type definitions []row
+// definitions gathers those of one database.
+type definitions struct {
+	rows     []row
+	schema   *catalog.Schema // with only that database
+	database *catalog.Table
+	apart    []catalog.NamedSequence // see addTables
+	routineOrder
+	hasRivals bool
+}
 
-func (d *definitions) add(kind, name, format string, args ...any) {
-	*d = append(*d, row{text(kind), text(name), text(fmt.Sprintf(format, args...)), datum.NewBool(false)})
+// listDefinitions takes each step for all databases before the next, so that every table comes before any rows.
+func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.System, sequences *catalog.Sequences) (rows []row, err error) {
+	var all []*definitions
+	for _, database := range schema.Members(catalog.Cluster) { // the main one is first
+		all = append(all, &definitions{schema: schema.Only(database).Lasting(""), database: database, hasRivals: hasRivals(schema, system)})
+	}
+	step := func(some []*definitions, add func(*definitions)) {
+		for _, d := range some {
+			add(d)
+			rows, d.rows = append(rows, d.rows...), nil
+		}
+	}
+	step(all, (*definitions).addScopes)
+	step(all, func(d *definitions) { d.apart = d.addTables(d.schema) })
+	step(all, func(d *definitions) {
+		d.addRoutinesAfter(ordinaryTables(d.schema)...)
+		d.addLateDefaults(d.schema)
+		d.addIndexes(ordinaryTables(d.schema)...)
+		d.addUnvalidated(d.schema)
+		d.addForeignKeys(d.schema)
+		err = cmp.Or(err, d.addSequences(ctx, d.schema, d.apart, sequences), d.addViews(system, d.schema))
+		d.addTriggers(d.schema)
+	})
+	step(all[:1], func(d *definitions) { d.addRoles(schema) })
+	step(all, func(d *definitions) {
+		d.addGrants(d.schema)
+		d.addOwnersAndComments(d.schema)
+		d.addRoutineOptions(d.schema)
+		d.addScopeOptions()
+		d.addDefaultPrivileges()
+		d.addRefreshes(d.schema) // their queries may name users
+	})
+	step(all[:1], func(d *definitions) {
+		d.addMemberships()
+		d.addSettings()
+		d.addRoleAttributes(schema)
+	})
+	return rows, err
+}
+
+// add lists a name that is not in the main database's public with all three of its parts, each in quotes.
+func (d *definitions) add(kind string, name catalog.Name, format string, args ...any) {
+	listed := name.Local
+	if d.schema.DatabaseOf(name.Namespace) != nil {
+		namespace := d.schema.ScopeName(name.Namespace)
+		if d.database.ID != catalog.MainDatabase || namespace != catalog.PublicName || strings.Contains(listed, `"."`) {
+			quote := strings.NewReplacer(`"`, `""`).Replace
+			listed = fmt.Sprintf(`"%s"."%s"."%s"`, quote(d.database.Name), quote(namespace), quote(listed))
+		}
+	}
+	if d.hasRivals && (kind == "view" || kind == "routine" || kind == "trigger") {
+		format = "SET LOCAL search_path = pg_catalog; " + format // they qualify all but what is built in
+	}
+	statement := catalog.Path{}.Entering(d.database.Name) + fmt.Sprintf(format, args...)
+	d.rows = append(d.rows, row{text(kind), text(listed), text(statement), datum.NewBool(kind == "table" && d.schema.Table(name).Primary().Constraint)})
+}
+
+func nameOfRole(role *catalog.Role) catalog.Name {
+	return catalog.Name{Namespace: catalog.Cluster, Local: role.Name}
 }
 
 func literal(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
 
 // addIndexes leaves out those that are being built or dropped, and one that a REINDEX has yet to put in place.
 func (d *definitions) addIndexes(tables ...*catalog.Table) {
-	var invisible []string
+	var invisible []catalog.Name
 	for _, t := range tables {
 		for _, index := range indexesOf(t) {
 			if !index.State.Reads() || index.Replaces != 0 {
 				continue
 			}
 			if !index.Constraint {
-				d.add("index", index.Name, "%s", portable(index, t).Definition(t))
+				d.add("index", t.Sibling(index.Name), "%s", d.indexPastRivals(portable(index, t)).Definition(d.schema, t))
 			}
 			if index.Invisible {
-				invisible = append(invisible, index.Name)
+				invisible = append(invisible, t.Sibling(index.Name))
 			}
 		}
 	}
 	for _, name := range invisible {
-		d.add("option", name, "ALTER INDEX public.%s SET (visible = false)", expr.QuoteIdentifier(name))
+		d.add("option", name, "ALTER INDEX %s SET (visible = false)", d.schema.Qualified(name))
 	}
 }
 
@@ -100,8 +160,8 @@ func (d *definitions) addUnvalidated(schema *catalog.Schema) {
 	for _, t := range schema.Tables() {
 		for _, check := range t.Checks {
 			if comesAfterRows(check) {
-				check.State = catalog.NotValid
-				d.add("constraint", check.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(check.Name), check.Definition(t))
+				check.State, check.Expr = catalog.NotValid, d.pastRivals(check.Expr)
+				d.add("constraint", t.Sibling(check.Name), "ALTER TABLE %s ADD CONSTRAINT %s %s", schema.Qualified(t.FullName()), expr.QuoteIdentifier(check.Name), check.Definition(t))
 			}
 		}
 	}
@@ -110,7 +170,7 @@ func (d *definitions) addUnvalidated(schema *catalog.Schema) {
 // comesAfterRows also holds for a valid check that depends on the time or the time zone, or on the
 // former values of a function. Its rows met it when they were written.
 func comesAfterRows(check catalog.Check) bool {
-	mayDiffer := check.Expr.Volatility() != expr.Immutable || !check.Expr.Equal(check.Expr.Revised(wire.Newest))
+	mayDiffer := check.Expr.Volatility() != expr.Immutable || check.Expr.DiffersIn(wire.Newest)
 	return check.State == catalog.NotValid || check.State == catalog.Valid && mayDiffer
 }
 
@@ -119,7 +179,7 @@ func (d *definitions) addForeignKeys(schema *catalog.Schema) {
 	for _, t := range schema.Tables() {
 		for _, fk := range t.ForeignKeys {
 			if parent := schema.TableByID(fk.Parent); parent != nil {
-				d.add("constraint", fk.Name, "ALTER TABLE public.%s ADD CONSTRAINT %s %s", expr.QuoteIdentifier(t.Name), expr.QuoteIdentifier(fk.Name), schema.Reported(fk).Definition(t, parent, "public."))
+				d.add("constraint", t.Sibling(fk.Name), "ALTER TABLE %s ADD CONSTRAINT %s %s", schema.Qualified(t.FullName()), expr.QuoteIdentifier(fk.Name), schema.Reported(fk).Definition(t, parent, schema.Qualified(parent.FullName())))
 			}
 		}
 	}
@@ -139,14 +199,14 @@ func portable(index *catalog.Index, t *catalog.Table) *catalog.Index {
 // addTables adds the tables, after the enums and the sequences that they use. It returns the sequences that are
 // made apart from their columns: all but those of identity columns, and those that the word serial describes.
 func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSequence) {
-	drawnFrom := map[string]bool{}
+	drawnFrom := map[catalog.Name]bool{}
 	for _, t := range schema.Objects() {
 		if t.Enum != nil {
-			d.add("type", t.Name, "CREATE TYPE %s %s", qualified(t.Name), t.Enum.Definition())
+			d.add("type", t.FullName(), "CREATE TYPE %s %s", schema.Qualified(t.FullName()), t.Enum.Definition())
 		}
 		for _, column := range t.Columns {
 			column.Default.Walk(func(e *expr.Expr) bool {
-				name, _ := e.Sequence()
+				name, _ := catalog.DrawsFrom(e)
 				drawnFrom[name] = true
 				return true
 			})
@@ -155,24 +215,34 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 	tables := map[catalog.TableID]*catalog.Table{}
 	for _, found := range schema.Sequences() {
 		if t := found.Record; found.InColumn() {
-			if t.Columns[found.Slot].Identity != catalog.NoIdentity || t.IsSerial(found.Slot) && !drawnFrom[expr.QuoteIdentifier(found.Name)] {
+			if t.Columns[found.Slot].Identity != catalog.NoIdentity || t.IsSerial(found.Slot) && !drawnFrom[found.FullName()] {
 				continue
 			}
 			tables[t.ID] = cmp.Or(tables[t.ID], t.Clone())
 			tables[t.ID].DetachSequence(found.Slot)
 		}
-		d.add("sequence", found.Name, "CREATE SEQUENCE %s AS %s %s", qualified(found.Name), found.Type(), found.Options())
+		d.add("sequence", found.FullName(), "CREATE %sSEQUENCE %s AS %s %s", found.Record.Persistence(), schema.Qualified(found.FullName()), found.Type(), found.Options())
 		apart = append(apart, found)
 	}
+	for _, t := range schema.Objects() {
+		if t.Composite {
+			d.add("type", t.FullName(), "%s", schema.CompositeDefinition(t))
+		}
+	}
+	d.addRoutinesAfter()
 	for _, t := range ordinaryTables(schema) {
 		created := cmp.Or(tables[t.ID], t.Clone())
 		created.Checks = slices.DeleteFunc(created.Checks, comesAfterRows)
+		for i, check := range created.Checks {
+			created.Checks[i].Expr = d.pastRivals(check.Expr)
+		}
 		for slot, column := range t.Columns {
+			created.Columns[slot].Default = d.pastRivals(created.Columns[slot].Default)
 			if drawsFromIdentity(schema, column.Default) {
 				created.Columns[slot].Default = nil
 			}
 		}
-		*d = append(*d, row{text("table"), text(t.Name), text(created.Definition()), datum.NewBool(t.Primary().Constraint)})
+		d.add("table", t.FullName(), "%s", created.Definition(schema))
 	}
 	return apart
 }
@@ -182,7 +252,7 @@ func (d *definitions) addLateDefaults(schema *catalog.Schema) {
 	for _, t := range ordinaryTables(schema) {
 		for _, column := range t.Columns {
 			if !column.Hidden && drawsFromIdentity(schema, column.Default) {
-				d.add("option", t.Name, "ALTER TABLE %s ALTER %s SET DEFAULT (%s)", qualified(t.Name), expr.QuoteIdentifier(column.Name), column.Default.SQL(nil))
+				d.add("option", t.FullName(), "ALTER TABLE %s ALTER %s SET DEFAULT (%s)", schema.Qualified(t.FullName()), expr.QuoteIdentifier(column.Name), schema.WithNames(column.Default, schema.Spelled).SQL(nil))
 			}
 		}
 	}
@@ -190,8 +260,8 @@ func (d *definitions) addLateDefaults(schema *catalog.Schema) {
 
 func drawsFromIdentity(schema *catalog.Schema, value *expr.Expr) bool {
 	return value.Contains(func(e *expr.Expr) bool {
-		name, _ := e.Sequence()
-		found, ok := schema.Sequence(expr.UnquoteIdentifier(name))
+		name, _ := catalog.DrawsFrom(e)
+		found, ok := schema.Sequence(name)
 		return ok && found.InColumn() && found.Owner.Columns[found.Slot].Identity != catalog.NoIdentity
 	})
 }
@@ -200,13 +270,11 @@ func ordinaryTables(schema *catalog.Schema) []*catalog.Table {
 	return slices.DeleteFunc(schema.Tables(), func(t *catalog.Table) bool { return t.Materialized != nil })
 }
 
-func qualified(name string) string { return "public." + expr.QuoteIdentifier(name) }
-
 // addSequences reads the counters after the statement's snapshot, so they are beyond every value in it.
 func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, apart []catalog.NamedSequence, sequences *catalog.Sequences) error {
 	for _, found := range apart {
 		if owner := found.Owner; owner != nil {
-			d.add("sequence", found.Name, "ALTER SEQUENCE %s OWNED BY %s.%s", qualified(found.Name), qualified(owner.Name), expr.QuoteIdentifier(owner.ColumnName(found.Slot)))
+			d.add("sequence", found.FullName(), "ALTER SEQUENCE %s OWNED BY %s.%s", schema.Qualified(found.FullName()), schema.Qualified(owner.FullName()), expr.QuoteIdentifier(owner.ColumnName(found.Slot)))
 		}
 	}
 	for _, found := range schema.Sequences() {
@@ -217,12 +285,12 @@ func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, 
 		if least, greatest := found.Limits(); value < least || value > greatest { // an earlier release has narrowed its type
 			value, called = min(max(value, least), greatest), true
 		}
-		name := literal(qualified(found.Name))
+		name := literal(schema.Qualified(found.FullName()))
 		if found.InColumn() && found.Owner.Columns[found.Slot].Sequence.Name == "" { // it is of version 2, and its derived name need not be unique
-			name = fmt.Sprintf("pg_get_serial_sequence(%s, %s)", literal(qualified(found.Owner.Name)), literal(found.Owner.ColumnName(found.Slot)))
+			name = fmt.Sprintf("pg_get_serial_sequence(%s, %s)", literal(schema.Qualified(found.Owner.FullName())), literal(found.Owner.ColumnName(found.Slot)))
 		}
 		if called || value != found.Start {
-			d.add("sequence", found.Name, "SELECT setval(%s, %d, %t)", name, value, called)
+			d.add("sequence", found.FullName(), "SELECT setval(%s, %d, %t)", name, value, called)
 		}
 	}
 	return nil
@@ -231,7 +299,7 @@ func (d *definitions) addSequences(ctx context.Context, schema *catalog.Schema, 
 // addViews has the rows of materialized views computed again, as pg_dump does.
 func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) error {
 	for _, view := range schema.Views() {
-		query, exact, err := system.ViewBuilder(schema).DraftViewQuery(schema, view)
+		query, exact, err := system.ViewBuilder(schema, view).DraftViewQuery(schema, view)
 		if err != nil {
 			return err
 		}
@@ -240,11 +308,14 @@ func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) erro
 			kind, advice = "draft", "Spell out each * without the columns added_N in: "
 		}
 		if view.Materialized == nil {
-			d.add(kind, view.Name, "%sCREATE VIEW %s WITH (security_barrier = %t) AS %s", advice, qualified(view.Name), view.View.Barrier, query)
+			rights := map[bool]string{true: ", owner_rights"}[view.View.Checked]
+			d.add(kind, view.FullName(), "%sCREATE VIEW %s WITH (security_barrier = %t%s) AS %s", advice, schema.Qualified(view.FullName()), view.View.Barrier, rights, query)
+			d.addRoutinesAfter(view)
 			continue
 		}
-		d.add(kind, view.Name, "%sCREATE MATERIALIZED VIEW %s AS %s WITH NO DATA", advice, qualified(view.Name), query)
+		d.add(kind, view.FullName(), "%sCREATE MATERIALIZED VIEW %s AS %s WITH NO DATA", advice, schema.Qualified(view.FullName()), query)
 		d.addIndexes(view)
+		d.addRoutinesAfter(view)
 	}
 	return nil
 }
@@ -253,7 +324,7 @@ func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) erro
 func (d *definitions) addRefreshes(schema *catalog.Schema) {
 	for _, view := range schema.Views() {
 		if view.Materialized != nil && !slices.ContainsFunc(append(schema.ViewsUnder(view), view), func(t *catalog.Table) bool { return t.Unpopulated }) {
-			d.add("refresh", view.Name, "REFRESH MATERIALIZED VIEW %s", qualified(view.Name))
+			d.add("refresh", view.FullName(), "REFRESH MATERIALIZED VIEW %s", schema.Qualified(view.FullName()))
 		}
 	}
 }
@@ -266,30 +337,30 @@ var negated = map[bool]string{false: "NO"}
 
 func (d *definitions) addRoles(schema *catalog.Schema) {
 	for _, role := range usersOf(schema) { // without certificates, the session that restores becomes the role of its name at once
-		d.add("role", role.Name, "CREATE ROLE %s %sSUPERUSER", expr.QuoteIdentifier(role.Name), negated[role.Superuser])
+		d.add("role", nameOfRole(role), "CREATE ROLE %s %sSUPERUSER%s", expr.QuoteIdentifier(role.Name), negated[role.Superuser], map[bool]string{true: " CREATEDB"}[role.CreateDB])
 	}
-	names := slices.Sorted(maps.Keys(catalog.PrivilegeNames))
+}
+
+func (d *definitions) addGrants(schema *catalog.Schema) {
 	for _, role := range schema.Roles() {
 		tables := map[catalog.Privileges][]string{}
 		for _, t := range schema.Objects() {
 			if held := role.Grants[t.ID]; held != 0 {
-				tables[held] = append(tables[held], "public."+expr.QuoteIdentifier(t.Name))
+				tables[held] = append(tables[held], schema.Qualified(t.FullName()))
 			}
 		}
 		for _, held := range slices.Sorted(maps.Keys(tables)) {
-			granted := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return held&catalog.PrivilegeNames[name] == 0 })
-			d.add("grant", role.Name, "GRANT %s ON %s TO %s",
-				strings.ToUpper(strings.Join(granted, ", ")), strings.Join(slices.Sorted(slices.Values(tables[held])), ", "), expr.QuoteIdentifier(role.Name))
+			d.add("grant", nameOfRole(role), "GRANT %s ON %s TO %s",
+				held, strings.Join(slices.Sorted(slices.Values(tables[held])), ", "), expr.QuoteIdentifier(role.Name))
 		}
 	}
-	d.addOwnersAndComments(schema)
 }
 
 // addRoleAttributes leaves out the administrator's password, which belongs to the cluster and not to its
 // data. Attributes come last, because they may take away the rights of the user that restores.
 func (d *definitions) addRoleAttributes(schema *catalog.Schema) {
 	for _, role := range usersOf(schema) {
-		d.add("option", role.Name, "ALTER ROLE %s %sSUPERUSER %sLOGIN PASSWORD %s",
+		d.add("option", nameOfRole(role), "ALTER ROLE %s %sSUPERUSER %sLOGIN PASSWORD %s",
 			expr.QuoteIdentifier(role.Name), negated[role.Superuser], negated[role.Login], literal(role.Verifier))
 	}
 }
@@ -323,10 +394,13 @@ func (d *definitions) addOwnersAndComments(schema *catalog.Schema) {
 	for _, t := range schema.Objects() {
 		statements := schema.Comments(t)
 		if owner := schema.OwnerOf(t); owner.Name != catalog.Administrator && (t.Sequence == nil || t.Sequence.OwnedBy == nil) {
-			statements = append(statements, fmt.Sprintf("ALTER %s %s OWNER TO %s", t.Keyword(), qualified(t.Name), expr.QuoteIdentifier(owner.Name)))
+			statements = append(statements, fmt.Sprintf("ALTER %s %s OWNER TO %s", t.Keyword(), schema.Qualified(t.FullName()), expr.QuoteIdentifier(owner.Name)))
 		}
-		if len(statements) > 0 {
-			d.add("option", t.Name, "%s", strings.Join(statements, ";\n"))
+		if t.FullIdentity {
+			statements = append(statements, fmt.Sprintf("ALTER TABLE %s REPLICA IDENTITY FULL", schema.Qualified(t.FullName())))
+		}
+		if len(statements) > 0 && t.Routine == nil {
+			d.add("option", t.FullName(), "%s", strings.Join(statements, ";\n"))
 		}
 	}
 }
@@ -335,7 +409,7 @@ func (c Cluster) backupFunctions(sequences *catalog.Sequences) []*expr.Func {
 	return []*expr.Func{
 		stableFunction("ledgerline.cluster_id", datum.Text, func(Session) datum.Datum { return text(strconv.FormatUint(c.Plane.Cluster().ID, 16)) }),
 		volatileFunction("ledgerline.layout", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return text(layoutOf(schemaOf(env).Table(args.At(0).Text()))), nil
+			return text(layoutOf(schemaOf(env).Table(findName(env, args.At(0).Text())))), nil
 		}, datum.Text),
 		volatileFunction("ledgerline.retain_snapshot", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			seconds := time.Duration(args.At(1).Int()) * time.Second
@@ -343,7 +417,7 @@ func (c Cluster) backupFunctions(sequences *catalog.Sequences) []*expr.Func {
 		}, datum.Int8, datum.Int4),
 		// A backup of version 2 says how many values of a column's sequence had been reserved.
 		volatileFunction("ledgerline.skip_sequence", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			if t := schemaOf(env).Table(args.At(0).Text()); t != nil {
+			if t := schemaOf(env).Table(findName(env, args.At(0).Text())); t != nil {
 				if position, ok := t.Column(args.At(1).Text()); ok && t.Columns[position].Sequence != nil {
 					found := catalog.NamedSequence{Sequence: t.Columns[position].Sequence, Name: t.Name}
 					return datum.NewBool(true), c.setval(env, sequences, found, found.Nth(max(args.At(2).Int(), 1)-1), true)

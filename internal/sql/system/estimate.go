@@ -33,23 +33,36 @@ func (c Cluster) estimate() *plan.Source {
 			if err != nil {
 				return nil, err
 			}
-			if _, err := c.Jobs.Route(env.Context, t, index, sessionOf(env).Notice); err != nil {
+			e, err := c.sampleIndex(env, t, index, sessionOf(env).Notice)
+			if err != nil {
 				return nil, err
 			}
-			e, err := stats.EstimateIndex(env.Context, c.Txns, c.Store, t, index, env)
-			extraShards := 0.0
-			if !index.Local && c.Txns.Shards() > 1 {
-				extraShards = 1
-				if index.Predicate != nil && e.TableRows > 0 {
-					extraShards = e.Entries / e.TableRows
-				}
-			}
 			return []row{{
-				integer(int64(math.Round(e.Entries))), integer(int64(e.StoredBytes)), rounded(buildSeconds(e, cores), 2), rounded(extraShards, 3),
-				rounded(e.MostCommonShare, 9), datum.NewBool(e.Duplicates), orNull(redundantWith(t, index), text),
-			}}, err
+				integer(int64(math.Round(e.Entries))), integer(int64(e.StoredBytes)), rounded(buildSeconds(e, cores), 2), rounded(c.extraShards(index, e), 3),
+				rounded(e.MostCommonShare, 9), datum.NewBool(e.Duplicates), orNull(plan.RedundantWith(t, index), text),
+			}}, nil
 		},
 	}
+}
+
+// sampleIndex routes an index that does not exist as CREATE INDEX would, and estimates it.
+func (c Cluster) sampleIndex(env *expr.Env, t *catalog.Table, index *catalog.Index, notice func(*pgerr.Error)) (stats.Index, error) {
+	if _, err := c.Jobs.Router.Route(env.Context, t, index, notice); err != nil {
+		return stats.Index{}, err
+	}
+	defer env.ReleaseTo(env.Held())
+	return stats.EstimateIndex(env.Context, c.Txns, c.Store, t, index, env)
+}
+
+// extraShards returns how many more shards the insert of a row writes to because of an index.
+func (c Cluster) extraShards(index *catalog.Index, e stats.Index) float64 {
+	switch {
+	case index.Local || c.Txns.Shards() <= 1:
+		return 0
+	case index.Predicate != nil && e.TableRows > 0:
+		return e.Entries / e.TableRows
+	}
+	return 1
 }
 
 func rounded(x float64, digits int) datum.Datum {
@@ -82,27 +95,16 @@ func definedIndex(env *expr.Env, statement string) (_ *catalog.Table, _ *catalog
 	case tree.GetIndexStmt() == nil:
 		return nil, nil, errNoIndex
 	}
-	t, err := plan.Options{NoPublic: !sessionOf(env).SeesPublic()}.Table(schemaOf(env), tree.GetIndexStmt().Relation)
+	options := plan.Options{Path: sessionOf(env).Path()}
+	t, err := options.Table(schemaOf(env), tree.GetIndexStmt().Relation)
 	if err != nil {
 		return nil, nil, err
 	}
-	index, err := ddl.Index(tree.GetIndexStmt(), t, ddl.NewBinder(env, plan.Options{}, schemaOf(env)))
+	index, err := ddl.Index(tree.GetIndexStmt(), t, ddl.NewBinder(env, options, schemaOf(env)))
 	if err != nil {
 		return nil, nil, err
 	}
 	return t, index, index.Validate()
-}
-
-// redundantWith returns the name of an index that serves every read that the given one does, or "".
-func redundantWith(t *catalog.Table, index *catalog.Index) string {
-	for _, other := range t.Indexes {
-		// Of two that are alike, only the newer is redundant. One that does not exist yet has no ID.
-		alike := index.ID != 0 && other.ID >= index.ID && plan.Subsumes(t, index, other)
-		if other.State.Reads() && !other.Invisible && !index.Primary && !alike && plan.Subsumes(t, other, index) {
-			return other.Name
-		}
-	}
-	return ""
 }
 
 // spareCores returns how many cores a build would get now. It takes the other machines to be like this one.

@@ -38,7 +38,7 @@ func (c Cluster) hotKeysView() *plan.Source {
 				}
 				d := codec.NewTable(table).Index(k.Index).Describe(k.Bytes)
 				rows = append(rows, row{
-					text(table.Name), text(index.Name), text("(" + d.Columns + ")=(" + d.Values + ")"), integer(k.Shard),
+					label(env, table.FullName()), label(env, table.Sibling(index.Name)), text("(" + d.Columns + ")=(" + d.Values + ")"), integer(k.Shard),
 					integer(k.Waiters), datum.NewFloat(k.MeanWaiters()), integer(k.Waits),
 					datum.NewFloat(1000 * k.Waited.Seconds() / float64(k.Waits)),
 				})

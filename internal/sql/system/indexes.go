@@ -3,7 +3,6 @@ package system
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"ledgerline/internal/base"
@@ -30,7 +29,7 @@ var pgTables = &plan.Source{
 		no := datum.NewBool(false)
 		for _, t := range visibleTables(env) {
 			if t.Materialized == nil {
-				rows = append(rows, row{text("public"), text(t.Name), text(schemaOf(env).OwnerOf(t).Name), datum.Null, datum.NewBool(len(indexesOf(t)) > 0), no, datum.NewBool(len(t.ForeignKeys) > 0 || schemaOf(env).IsReferenced(t.ID)), no})
+				rows = append(rows, row{text(schemaOf(env).ScopeName(t.Namespace)), text(t.Name), text(schemaOf(env).OwnerOf(t).Name), datum.Null, datum.NewBool(len(indexesOf(t)) > 0), no, datum.NewBool(len(t.ForeignKeys) > 0 || schemaOf(env).IsReferenced(t.ID)), no})
 			}
 		}
 		return rows, nil
@@ -44,7 +43,7 @@ var pgIndexes = &plan.Source{
 		for _, t := range visibleTables(env) {
 			for _, index := range indexesOf(t) {
 				if index.State.Reads() {
-					rows = append(rows, row{text("public"), text(t.Name), text(index.Name), datum.Null, text(index.Definition(t))})
+					rows = append(rows, row{text(schemaOf(env).ScopeName(t.Namespace)), text(t.Name), text(index.Name), datum.Null, text(index.Definition(schemaOf(env), t))})
 				}
 			}
 		}
@@ -55,10 +54,15 @@ var pgIndexes = &plan.Source{
 // unusedAfter is how long an index must go without a read to count as unused again.
 const unusedAfter = 7 * 24 * time.Hour
 
+// isUnused is false for a unique index, which is in use whenever a row is written.
+func isUnused(index *catalog.Index, lastRead datum.Datum) bool {
+	return index.State.Reads() && !index.Unique && (lastRead.IsNull() || time.Since(lastRead.Time()) > unusedAfter)
+}
+
 func (c Cluster) indexesView() *plan.Source {
 	return &plan.Source{
 		Name:    "ledgerline.indexes",
-		Columns: columns("name text, table_name text, state text, visible bool, bytes bigint, reads bigint, last_read timestamptz, unused bool, redundant_with text"),
+		Columns: columns("name text, table_name text, state text, visible bool, bytes bigint, reads bigint, last_read timestamptz, unused bool, redundant_with text, invalid text, columns text, is_unique bool, is_primary bool"),
 		Rows: func(env *expr.Env, _ row) (rows []row, err error) {
 			var ids []base.IndexID
 			for _, t := range schemaOf(env).Tables() {
@@ -77,11 +81,10 @@ func (c Cluster) indexesView() *plan.Source {
 			for i, id := range ids {
 				t, index := schemaOf(env).IndexByID(id)
 				use, lastRead := uses[i], orNull(uses[i].LastRead, onWall)
-				// A unique index is in use whenever a row is written.
-				unused := index.State.Reads() && !index.Unique && (lastRead.IsNull() || time.Since(lastRead.Time()) > unusedAfter)
 				rows = append(rows, row{
-					text(index.Name), text(t.Name), text(index.State.String()), datum.NewBool(!index.Invisible),
-					integer(use.Bytes), integer(use.Reads), lastRead, datum.NewBool(unused), orNull(redundantWith(t, index), text),
+					label(env, t.Sibling(index.Name)), label(env, t.FullName()), text(index.State.String()), datum.NewBool(!index.Invisible),
+					integer(use.Bytes), integer(use.Reads), lastRead, datum.NewBool(isUnused(index, lastRead)), orNull(plan.RedundantWith(t, index), text),
+					orNull(string(schemaOf(env).Invalid(index)), text), text(index.ShortDefinition(t)), datum.NewBool(index.Unique), datum.NewBool(index.Primary),
 				})
 				if err := env.Step(len(t.Indexes) * comparisonWork); err != nil {
 					return nil, err
@@ -117,9 +120,6 @@ func (c Cluster) usesOf(env *expr.Env, ids []base.IndexID) ([]shard.IndexReport,
 	for i := range ids {
 		uses[i] = sumOf(reports, i)
 	}
-	if !c.Usage.Enabled() {
-		return uses, nil
-	}
 	counts, err := c.Usage.Sums(env.Context)
 	for i, id := range ids {
 		uses[i].Reads, uses[i].LastRead = counts[id].Reads, counts[id].LastRead
@@ -150,10 +150,7 @@ func (c Cluster) IndexReads(env *expr.Env, ids []base.IndexID) (reads []int64, e
 
 // LastRead returns how long ago an index was last read, if that is known.
 func (c Cluster) LastRead(ctx context.Context, index *catalog.Index) (ago time.Duration, read bool) {
-	if !c.Usage.Enabled() {
-		return 0, false
-	}
-	hold, err := c.Leases.Hold(ctx)
+	hold, err := c.Leases.HoldCatalog(ctx)
 	if err != nil {
 		return 0, false
 	}
@@ -177,7 +174,7 @@ func (c Cluster) checkIndex() *plan.Source {
 		Columns: columns("rows bigint, missing bigint, extra bigint"),
 		Rows: func(env *expr.Env, args row) ([]row, error) {
 			at, name := sessionOf(env).Statement(), args[0].Text()
-			t, index := at.Schema().Index(strings.TrimPrefix(name, "public."))
+			t, index := at.Schema().Index(findName(env, name))
 			switch {
 			case index == nil:
 				return nil, pgerr.New(pgerr.UndefinedObject, "index %q does not exist", name)
@@ -191,6 +188,9 @@ func (c Cluster) checkIndex() *plan.Source {
 				return nil, err
 			}
 			uncovered, err := at.CountUncovered(env.Context, t, index) // a scan could miss those too
+			if err == nil {
+				err = at.ConfirmIndexes(env.Context)
+			}
 			return []row{{integer(report.Rows), integer(report.Missing + uncovered), integer(report.Extra)}}, err
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -25,7 +26,7 @@ func (c Cluster) jobsView() *plan.Source {
 					secondsLeft = datum.NewFloat(job.SecondsLeft)
 				}
 				rows = append(rows, row{
-					integer(job.ID), text(job.Statement), orNull(job.IndexName, text), text(job.Status), orNull(job.IndexState, text),
+					integer(job.ID), text(job.Statement), orNull(schemaOf(env).Label(sessionOf(env).Path(), catalog.Name{Namespace: job.Namespace, Local: job.IndexName}), text), text(job.Status), orNull(job.IndexState, text),
 					integer(job.RowsDone), integer(job.RowsTotal), secondsLeft, orNull(job.WaitingFor, text), orNull(job.Error, errorText),
 					orNull(job.StartedAt, datum.NewTimestamp), orNull(job.FinishedAt, datum.NewTimestamp), orNull(job.Profile, text), orNull(job.Pace, text),
 				})
@@ -75,8 +76,9 @@ func (c Cluster) progressView() *plan.Source {
 			zero := integer(0)
 			for _, job := range jobs {
 				if job.Building {
+					database := schemaOf(env).HomeOf(&catalog.Table{Namespace: job.Namespace}).Database
 					rows = append(rows, row{
-						integer(job.ID), integer(1), text(plan.Database), integer(job.Table), integer(job.Index),
+						integer(job.ID), databaseID(env, database), text(database), integer(job.Table), integer(job.Index),
 						text("CREATE INDEX CONCURRENTLY"), text(job.Phase), zero, zero, zero, zero, zero,
 						integer(job.RowsTotal), integer(job.RowsDone), zero, zero,
 					})

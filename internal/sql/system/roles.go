@@ -14,11 +14,11 @@ import (
 // Whatever is listed here must show a user nothing of another's sessions, or of a table on which
 // the user has no privilege (see visibleTables).
 var openToAll = []string{
-	"pg_tables", "pg_indexes",
+	"pg_tables", "pg_indexes", "pg_stat_statements", "pg_stat_statements_info",
 	"version", "current_user", "current_role", "session_user", "user", "current_database", "current_catalog", "current_schema",
-	"pg_is_in_recovery", "pg_export_snapshot", "current_setting", "set_config", "pg_sleep", "currval", "lastval",
-	"pg_stat_activity", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend",
-	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of",
+	"pg_is_in_recovery", "pg_export_snapshot", "current_setting", "set_config", "pg_sleep", "nextval", "setval", "currval", "lastval",
+	"pg_notify", "pg_listening_channels", "pg_stat_activity", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend",
+	"ledgerline.snapshot", "ledgerline.last_commit", "ledgerline.shard_of", "ledgerline.timestamp_at",
 }
 
 // rules says which of a System's views and functions are for superusers only.
@@ -38,7 +38,8 @@ func isVisible(env *expr.Env, t *catalog.Table) bool {
 	return t != nil && sessionOf(env).User().Privileges(schemaOf(env), t) != 0
 }
 
-// visibleTables returns the tables on which the session's user has some privilege.
+// visibleTables returns the tables of its database on which the session's user has some privilege.
 func visibleTables(env *expr.Env) []*catalog.Table {
-	return slices.DeleteFunc(schemaOf(env).Tables(), func(t *catalog.Table) bool { return !isVisible(env, t) })
+	schema, path := schemaOf(env), sessionOf(env).Path()
+	return slices.DeleteFunc(schema.Only(schema.Database(path.Database)).Lasting(path.Temporary).Tables(), func(t *catalog.Table) bool { return !isVisible(env, t) })
 }

@@ -1,8 +1,9 @@
 package system
 
 import (
+	"cmp"
+
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
@@ -14,6 +15,8 @@ const maxDrawn = 50_000
 
 // Drawn is what a session remembers for currval and lastval. The zero value is ready.
 type Drawn struct {
+	Ahead catalog.Draws // of the running statement
+
 	last    catalog.SequenceID // 0 before the first value
 	value   int64              // of that one, so that inserts into one table touch no map
 	earlier map[catalog.SequenceID]int64
@@ -36,16 +39,38 @@ func (d *Drawn) keep(id catalog.SequenceID, value int64) {
 
 // SequenceFor finds a sequence by the name that a function was given, if the session's user may draw from it.
 func SequenceFor(env *expr.Env, schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
-	found, err := plan.FindSequence(schema, name)
+	found, err := plan.FindSequence(schema, sessionOf(env).Path(), name)
 	if err == nil {
 		err = sessionOf(env).User().CheckSequence(schema, found)
 	}
 	return found, err
 }
 
+// StoredSequence is SequenceFor for the name in a stored expression.
+func StoredSequence(env *expr.Env, schema *catalog.Schema, name string) (catalog.NamedSequence, error) {
+	found, ok := schema.Sequence(catalog.StoredName(name))
+	user := sessionOf(env).User()
+	if ok && (schema.DatabaseOf(found.Record.Namespace) == schema.Database(sessionOf(env).Path().Database) || user.Role(schema).Superuser) {
+		return found, user.CheckSequence(schema, found)
+	}
+	return SequenceFor(env, schema, name)
+}
+
+func nextval(env *expr.Env, args expr.Args) (datum.Datum, error) {
+	found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
+	if err := cmp.Or(sessionOf(env).CheckWritable("nextval()"), err); err != nil {
+		return datum.Null, err
+	}
+	value, err := env.Session.(plan.SequenceSession).Draw(env, found.Sequence, true)
+	return integer(value), err
+}
+
 func (c Cluster) sequenceFunctions(sequences *catalog.Sequences) []*expr.Func {
 	setval := func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		found, err := SequenceFor(env, schemaOf(env), args.At(0).Text())
+		if err == nil {
+			err = sessionOf(env).User().CheckOwns(schemaOf(env), found.Record)
+		}
 		if err == nil {
 			err = c.setval(env, sequences, found, args.At(1).Int(), args.Len() == 2 || args.At(2).Bool())
 		}
@@ -54,6 +79,7 @@ func (c Cluster) sequenceFunctions(sequences *catalog.Sequences) []*expr.Func {
 	return []*expr.Func{
 		volatileFunction("setval", datum.Int8, setval, datum.Text, datum.Int8),
 		volatileFunction("setval", datum.Int8, setval, datum.Text, datum.Int8, datum.Bool),
+		volatileFunction("nextval", datum.Int8, nextval, datum.Text),
 		volatileFunction("currval", datum.Int8, currval, datum.Text),
 		volatileFunction("lastval", datum.Int8, func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
 			if drawn := sessionOf(env).Drawn(); drawn.last != 0 {
@@ -85,12 +111,15 @@ func (c Cluster) setval(env *expr.Env, sequences *catalog.Sequences, found catal
 		return err
 	}
 	switch least, greatest := found.Limits(); {
-	case c.Plane.Version() < wire.V3:
-		return pgerr.New(pgerr.NotInPrerequisiteState, "setval cannot be used until every node has been upgraded")
 	case value < least || value > greatest:
 		return pgerr.New(pgerr.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (%d..%d)", value, found.Name, least, greatest)
 	}
-	err := sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return c.Jobs.Setval(env.Context, found.Name, v) })
+	jobs := c.Jobs
+	if !isSuperuser(env) {
+		jobs = jobs.Restricted()
+	}
+	sequences.GiveBack(&sessionOf(env).Drawn().Ahead)
+	err := sequences.Set(env.Context, found.Sequence, value, called, func(v catalog.Setval) error { return jobs.Setval(env.Context, found.Name, v) })
 	switch drawn := sessionOf(env).Drawn(); {
 	case err != nil || !called:
 	case drawn.last == found.ID:

@@ -32,19 +32,25 @@ func volatileFunction(name string, result datum.Kind, eval func(*expr.Env, expr.
 
 func sessionFunctions() []*expr.Func {
 	user := func(s Session) datum.Datum { return text(s.User().Name) }
-	database := func(Session) datum.Datum { return text(plan.Database) }
+	database := func(s Session) datum.Datum { return text(s.Path().DatabaseName()) }
 	set := volatileFunction("set_config", datum.Text, setConfig, datum.Text, datum.Text, datum.Bool)
-	set.TakesNulls = true
+	send := volatileFunction("pg_notify", datum.Void, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		return text(""), sessionOf(env).Notify(env.Context, args.At(0).Text(), args.At(1).Text())
+	}, datum.Text, datum.Text)
+	set.TakesNulls, send.TakesNulls = true, true
 	return []*expr.Func{
 		stableFunction("version", datum.Text, func(Session) datum.Datum { return text("PostgreSQL " + settings.ServerVersion + " (Ledgerline)") }),
 		stableFunction("current_user", datum.Name, user),
 		stableFunction("current_role", datum.Name, user),
-		stableFunction("session_user", datum.Name, user),
+		stableFunction("session_user", datum.Name, func(s Session) datum.Datum { return text(s.Login()) }),
 		stableFunction("user", datum.Name, user),
 		stableFunction("current_database", datum.Name, database),
 		stableFunction("current_catalog", datum.Name, database),
 		stableFunction("current_schema", datum.Name, func(s Session) datum.Datum {
-			return orNull(s.SeesPublic(), func(bool) datum.Datum { return text("public") })
+			for namespace := range s.Schema().Listed(s.Path()) {
+				return text(namespace.Name)
+			}
+			return datum.Null
 		}),
 		stableFunction("pg_is_in_recovery", datum.Bool, func(Session) datum.Datum { return datum.NewBool(false) }),
 		stableFunction("ledgerline.snapshot", datum.Int8, func(s Session) datum.Datum { return integer(s.Statement().Snapshot()) }),
@@ -55,6 +61,7 @@ func sessionFunctions() []*expr.Func {
 		volatileFunction("current_setting", datum.Text, currentSetting, datum.Text),
 		volatileFunction("current_setting", datum.Text, currentSetting, datum.Text, datum.Bool),
 		set,
+		send,
 		volatileFunction("pg_sleep", datum.Void, sleep, datum.Float8),
 	}
 }
@@ -92,4 +99,14 @@ func sleep(env *expr.Env, args expr.Args) (datum.Datum, error) {
 		<-env.Context.Done() // its timer is due too, but may run after ours
 	}
 	return text(""), context.Cause(env.Context)
+}
+
+var listeningChannels = &plan.Source{
+	Name: "pg_listening_channels", Columns: columns("pg_listening_channels text"),
+	Rows: func(env *expr.Env, _ row) (rows []row, _ error) {
+		for _, name := range sessionOf(env).Channels() {
+			rows = append(rows, row{text(name)})
+		}
+		return rows, nil
+	},
 }

@@ -1,8 +1,6 @@
 package system
 
 import (
-	"strings"
-
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -19,7 +17,7 @@ func shardOf() *expr.Func {
 
 func evalShardOf(env *expr.Env, args expr.Args) (datum.Datum, error) {
 	statement, name := sessionOf(env).Statement(), args.At(0).Text()
-	t := statement.Schema().Table(strings.TrimPrefix(name, "public."))
+	t := statement.Schema().Table(findName(env, name))
 	if !isVisible(env, t) {
 		return datum.Null, pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", name)
 	}

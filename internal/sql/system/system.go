@@ -5,6 +5,7 @@
 package system
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/jobs/change"
+	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/kv/placement"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
@@ -23,8 +25,10 @@ import (
 	"ledgerline/internal/sql/advisory"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/stats"
 	"ledgerline/internal/sql/system/pgcatalog"
+	"ledgerline/internal/sql/tablelock"
 	"ledgerline/internal/sql/usage"
 	"ledgerline/internal/storage/store"
 	"ledgerline/internal/table"
@@ -39,27 +43,34 @@ type Cluster struct {
 	Leases     *lease.Holder
 	Txns       *txn.DB
 	Jobs       *change.Jobs
+	Feed       *feed.Service
 	Backfill   *backfill.Service
 	Statistics *stats.Cache
+	Queries    *querystats.Service
 	Usage      *usage.Counter
 	Store      *store.Store
 	Activity   activity.Service
 	Advisory   *advisory.Service
+	TableLocks *tablelock.Service
 }
 
 // A Session is what expr.Env.Session must be.
 type Session interface {
 	pgcatalog.Session
 	Schema() *catalog.Schema // of the running statement
+	Login() string
 	PID() activity.PID
 	Waits() *Waits
 	Drawn() *Drawn
 	CheckWritable(command string) error
 	AdvisoryLocks() *advisory.Session
 	LockTimeout() time.Duration
+	Notify(ctx context.Context, channel, payload string) error
+	Channels() []string
 	Notice(*pgerr.Error)
 	Warn(*pgerr.Error)
 	Statement() *table.Statement
+	CopyAsOf(ctx context.Context, source string, at base.Timestamp, target string) (rows int64, err error)
 	LastCommit() base.Timestamp // 0 if there was none
 	Set(name, value string, local bool) error
 	Reset(name string, local bool) error
@@ -73,12 +84,12 @@ func schemaOf(env *expr.Env) *catalog.Schema { return sessionOf(env).Schema() }
 func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rules) {
 	system := &plan.System{
 		Functions: map[string][]*expr.Func{},
-		Sets:      byName(c.checkIndex(), c.estimate(), c.duplicates()),
+		Sets:      byName(listeningChannels, c.checkIndex(), c.estimate(), c.duplicates(), c.createSlot()),
 		Queries:   map[string]*logical.View{},
 	}
 	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
-		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView())
-	for _, f := range slices.Concat(sessionFunctions(), advisoryFunctions(), c.jobFunctions(), c.nodeFunctions(), c.activityFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
+		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
+	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}
 	return system, rules(system, pgcatalog.AddTo(system, c, sequences))
@@ -94,7 +105,7 @@ func byName(sources ...*plan.Source) map[string]*plan.Source {
 
 var kinds = map[string]datum.Kind{
 	"bool": datum.Bool, "int": datum.Int4, "bigint": datum.Int8, "oid": datum.OID, "float": datum.Float8,
-	"text": datum.Text, "name": datum.Name, "timestamptz": datum.TimestampTZ,
+	"text": datum.Text, "name": datum.Name, "numeric": datum.Numeric, "timestamptz": datum.TimestampTZ, "interval": datum.Interval,
 }
 
 // columns reads a list such as "id int, replicas int[]".
@@ -125,7 +136,7 @@ func orNull[T comparable](value T, convert func(T) datum.Datum) datum.Datum {
 // wallClock returns a function that shows cluster times as timestamptz. The two
 // clocks need not agree, so it converts by the distance from the current time.
 func (c Cluster) wallClock(env *expr.Env) (func(base.Timestamp) datum.Datum, error) {
-	hold, err := c.Leases.Hold(env.Context)
+	hold, err := c.Leases.HoldCatalog(env.Context)
 	if err != nil {
 		return nil, err
 	}

@@ -97,9 +97,6 @@ func New(config Config) *Counter {
 	return c
 }
 
-// Enabled reports whether the counts are kept. While a node of format version 2 is left, only the shards' leaders have any.
-func (c *Counter) Enabled() bool { return c.Plane.Version() >= wire.V3 }
-
 // Run stores the counts from time to time, until ctx ends.
 func (c *Counter) Run(ctx context.Context) {
 	// The first turn reads the record, which Close may no longer be able to.
@@ -132,9 +129,6 @@ func (c *Counter) update(ctx context.Context) (*record, error) {
 	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.Enabled() {
-		return new(record), nil
-	}
 	if err := c.load(ctx); err != nil {
 		return nil, err
 	}
@@ -224,7 +218,7 @@ func (r *record) addTo(sums map[base.IndexID]Count) {
 
 // forgetDropped bounds the record by the size of the catalog. It keeps an index that is newer than this node's schema.
 func (c *Counter) forgetDropped(ctx context.Context) {
-	hold, err := c.Leases.Hold(ctx)
+	hold, err := c.Leases.HoldCatalog(ctx)
 	if err != nil {
 		return
 	}

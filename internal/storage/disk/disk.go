@@ -1,6 +1,6 @@
 // Package disk is the file system under a node's directory, and its handling of a full
 // disk. Every file that a node writes goes through FS, except its identity and the files
-// of the embedded etcd.
+// of the embedded etcd, which no switch reaches.
 //
 // A disk that fills up meets three defences in turn:
 //
@@ -9,6 +9,10 @@
 //  2. When the reserve is gone too, the Monitor frees a ballast file. That is for disks
 //     that another program has filled: leases and DROP need a little space.
 //  3. After that, a RetryingFS makes the writes that must not fail wait for space.
+//
+// A disk that fails stops the node (FailStop). What the next process reads may then be only in the kernel's
+// cache. So a file counts in one of two ways: it gets its name once it is synced (Replace), or whatever
+// may follow its last good sync is written again before anything rests on it (Rewrite).
 package disk
 
 import (
@@ -19,6 +23,10 @@ import (
 
 	"ledgerline/internal/base/fault"
 )
+
+// WritebackBytes is how much of a large file may be dirty before it is sent to the disk. The Raft log's
+// next fsync waits behind one such piece, so their size decides what the traffic feels, and their rate hardly does.
+const WritebackBytes = 128 << 10
 
 // FS is the operating system's file system. In a build with faults, a test can make it slow or
 // full, or have it lose unsynced writes.

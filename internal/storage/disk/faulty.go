@@ -3,7 +3,9 @@ package disk
 import (
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -28,14 +30,15 @@ func (fs faultyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if fault.On("disk.full") {
 		return nil, syscall.ENOSPC
 	}
-	return faulty(fs.FS.Create(name, category))
+	_ = fs.FS.Remove(name + unsavedSuffix) // as a rule there is none
+	return faulty(name)(fs.FS.Create(name, category))
 }
 
 func (fs faultyFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return faulty(fs.FS.OpenReadWrite(name, category, options...))
+	return faulty(name)(fs.FS.OpenReadWrite(name, category, options...))
 }
 
-func (fs faultyFS) OpenDir(name string) (vfs.File, error) { return faulty(fs.FS.OpenDir(name)) }
+func (fs faultyFS) OpenDir(name string) (vfs.File, error) { return faulty(name)(fs.FS.OpenDir(name)) }
 
 func (fs faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := fs.FS.GetDiskUsage(path)
@@ -49,11 +52,14 @@ func (fs faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 // are synced, so that killing the process loses them as a power cut would.
 type faultyFile struct {
 	vfs.File
+	name string
 
 	mu            sync.Mutex
 	end           int64 // where the next Write goes
 	unsynced      []write
 	unsyncedBytes int
+	dirty         []stretch // written since the last sync
+	unsaved       []stretch // see unsavedSuffix
 }
 
 type write struct {
@@ -61,11 +67,13 @@ type write struct {
 	at   int64
 }
 
-func faulty(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
+func faulty(name string) func(vfs.File, error) (vfs.File, error) {
+	return func(file vfs.File, err error) (vfs.File, error) {
+		if err != nil {
+			return nil, err
+		}
+		return &faultyFile{File: file, name: name, unsaved: readUnsaved(name)}, nil
 	}
-	return &faultyFile{File: file}, nil
 }
 
 func (f *faultyFile) Write(data []byte) (int, error) {
@@ -78,6 +86,7 @@ func (f *faultyFile) WriteAt(data []byte, at int64) (int, error) {
 	if fault.On("disk.full") {
 		return 0, syscall.ENOSPC
 	}
+	f.noteDirty(stretch{at, at + int64(len(data))})
 	if !fault.On("disk.volatile") {
 		return f.File.WriteAt(data, at)
 	}
@@ -131,5 +140,36 @@ func (f *faultyFile) syncWith(sync func() error) error {
 	for fault.On("disk.hung") {
 		time.Sleep(hungPoll)
 	}
-	return errors.Join(f.writeBack(), sync())
+	return errors.Join(f.writeBack(), f.settleDirty(), sync())
+}
+
+func (f *faultyFile) noteDirty(s stretch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := len(f.dirty) - 1; last >= 0 && f.dirty[last].To == s.From {
+		f.dirty[last].To = s.To
+	} else {
+		f.dirty = append(f.dirty, s)
+	}
+}
+
+// settleDirty decides whether a sync saves what is dirty. Either way that is clean afterwards.
+func (f *faultyFile) settleDirty() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	dirty := f.dirty
+	f.dirty = nil
+	fails := func(part string) bool { return part != "" && fault.On("disk.fail-sync/"+part) }
+	if kind, _, _ := strings.Cut(filepath.Base(f.name), "-"); len(dirty) > 0 && (fails(kind) || fails(strings.TrimPrefix(filepath.Ext(f.name), "."))) {
+		f.unsaved = append(readUnsaved(f.name), dirty...)
+		return errors.Join(syscall.EIO, writeUnsaved(f.name, f.unsaved))
+	}
+	if len(f.unsaved) == 0 {
+		return nil
+	}
+	f.unsaved = readUnsaved(f.name) // another descriptor may have saved some
+	for _, s := range dirty {
+		f.unsaved = without(f.unsaved, s)
+	}
+	return writeUnsaved(f.name, f.unsaved)
 }

@@ -59,6 +59,12 @@ func (w *Monitor) Full() bool {
 	return err != nil || !hasSpaceAgain(usage)
 }
 
+// Fits reports whether so many more bytes would leave the reserve free.
+func (w *Monitor) Fits(bytes uint64) bool {
+	usage, err := w.fs.GetDiskUsage(w.dir)
+	return err != nil || usage.AvailBytes >= reserveOf(usage)+bytes
+}
+
 func reserveOf(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/4, maxReserve) }
 
 // Spare returns how much a job may write to a disk. It leaves the reserve, and a margin for the writes that go on meanwhile.
@@ -66,6 +72,10 @@ func Spare(usage vfs.DiskUsage) uint64 {
 	kept := reserveOf(usage) + reserveOf(usage)/8
 	return max(usage.AvailBytes, kept) - kept
 }
+
+// ForStatements returns how large the temporary files of statements may be, now that they have left this
+// much of a disk. A little is always allowed, so that reads go on when it is full.
+func ForStatements(usage vfs.DiskUsage) uint64 { return max(Spare(usage), reserveOf(usage)/16) }
 
 // hasSpaceAgain asks for a little over the reserve, to keep the state from flapping.
 func hasSpaceAgain(usage vfs.DiskUsage) bool {

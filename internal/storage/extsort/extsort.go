@@ -1,7 +1,7 @@
 // Package extsort sorts any number of records, each a key and a value of
 // bytes, in bounded memory.
 //
-// Records gather in a buffer. A full buffer is radix sorted and written to a
+// Records gather in a buffer. A full buffer is sorted (buckets.go, radix.go) and written to a
 // spool as a run, and the runs are merged at the end. Input that fits in the
 // buffer never reaches the spool.
 //
@@ -17,26 +17,24 @@
 package extsort
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/crlib/crbytes"
-
-	"ledgerline/internal/base/invariant"
+	"ledgerline/internal/base/packed"
 	"ledgerline/internal/storage/spool"
 )
 
 const (
 	// blockBytes is the size of a run's blocks. A merge holds one for each run.
 	blockBytes = 32 << 10
-	// cacheBytes is a buffer that stays in a core's cache while it is sorted.
-	cacheBytes = 2 << 20
-	// yieldRecords is how many records are handled between calls of Yield.
-	yieldRecords = 2048
+	// cacheBytes is a buffer that stays in a core's cache while it is sorted. Records are read at random, so they get
+	// no larger one. Short ones do, if there is leastLargeBytes of memory: a smaller buffer would not spare them the merge.
+	cacheBytes, leastLargeBytes = 2 << 20, 12 << 20
 	// maxMemory keeps an offset into the buffer within 32 bits.
 	maxMemory = math.MaxInt32
+	// yieldRecords is how many records are handled between calls of Yield.
+	yieldRecords = 2048
 )
 
 // Config is what a Sorter may use.
@@ -50,12 +48,17 @@ type Config struct {
 
 // A Sorter takes records in any order, and gives them back sorted.
 type Sorter struct {
-	config  Config
-	records []byte // the buffer, in the order of arrival
-	items   []item // one for each record in the buffer
-	scratch []item
-	block   []byte // of the run being written
-	largest int    // of the records given to Add
+	config   Config
+	records  []byte   // of the buffer, in the order of arrival, but for the short ones
+	input    bucket   // an item for each record of the buffer, until that is sorted
+	buckets  []bucket // those items meanwhile, the smallest keys last
+	spare    []*[chunkItems]item
+	items    []item // of the bucket that was sorted last
+	scratch  []item
+	tail     [3 * spool.ShortRecordBytes]byte // the end of a block, with spare capacity
+	counters []uint32                         // of a radix sort
+	block    []byte                           // of the run being written
+	largest  int                              // of the records given to Add
 	*runSet
 	work int   // records handled since the last Yield
 	err  error // from Yield or from the spool; it ends the sort
@@ -63,10 +66,9 @@ type Sorter struct {
 
 // A runSet holds the runs of a Sorter and its forks.
 type runSet struct {
-	spool  *spool.Spool
-	mu     sync.Mutex // needed until the input ends
-	runs   []run      // oldest first
-	shared []byte     // the prefix of every key in them
+	spool *spool.Spool
+	mu    sync.Mutex // needed until the input ends
+	runs  []run      // oldest first
 }
 
 // A run is a sorted sequence of records.
@@ -99,10 +101,10 @@ func (s *Sorter) Runs() int {
 
 // Flush writes the buffer out, and frees it.
 func (s *Sorter) Flush() error {
-	if len(s.items) > 0 {
+	if s.input.count > 0 {
 		s.err = s.spill()
 	}
-	s.records, s.items, s.scratch = nil, nil, nil
+	s.records, s.spare, s.items, s.scratch = nil, nil, nil, nil
 	return s.err
 }
 
@@ -111,10 +113,14 @@ func (s *Sorter) Add(key, value []byte) error {
 	if err := s.spillIfFull(len(key) + len(value)); err != nil {
 		return err
 	}
-	s.largest = max(s.largest, len(key)+len(value))
-	offset := len(s.records)
-	s.records = spool.AppendRecord(doubled(s.records, len(key)+len(value)), key, value)
-	s.items = append(doubled(s.items, 1), item{wordOf(key), uint32(offset), uint32(len(s.records) - offset)})
+	it := item{wordOf(key), wordOf(key[min(len(key), wordBytes):])}
+	if !isShort(len(key), len(value)) {
+		offset, size := len(s.records), len(key)+len(value)
+		s.largest, s.records = max(s.largest, size), spool.AppendRecord(doubled(s.records, size), key, value)
+		it = recordItem(it.word, offset, len(s.records)-offset)
+	}
+	s.room(&s.input)[0] = it
+	s.input.count++
 	return nil
 }
 
@@ -124,43 +130,70 @@ func (s *Sorter) AddBlock(block []byte) (int, error) {
 	if err := s.spillIfFull(len(block)); err != nil {
 		return 0, err
 	}
+	before := s.input.count
+	for count := 1; count > 0 && len(block) > 0; s.input.count += count {
+		if len(block) < 2*spool.ShortRecordBytes {
+			block = append(s.tail[:0], block...)
+		}
+		count, block = cutShortRecords(s.room(&s.input), block)
+	}
+	// From the first long record on, all are kept as records.
+	base := len(s.records)
 	s.records = append(doubled(s.records, len(block)), block...)
-	items, before := s.items, len(s.items)
-	for len(block) > 0 {
-		key, _, rest := spool.CutRecord(block)
-		items = append(doubled(items, 1), item{wordOf(key), uint32(len(s.records) - len(block)), uint32(len(block) - len(rest))})
-		block = rest
+	for at := 0; at < len(block); {
+		room, count := s.room(&s.input), 0
+		for ; count < len(room) && at < len(block); count++ {
+			key, value, end := spool.LocateShortRecord(block, at)
+			if end == 0 {
+				key, value, end = spool.LocateRecord(block, at)
+			}
+			room[count], at = recordItem(wordOf(block[key:value]), base+at, end-at), end
+		}
+		s.input.count += count
 	}
-	s.items = items
-	return len(items) - before, nil
+	return s.input.count - before, nil
 }
 
-func (s *Sorter) spillIfFull(size int) error {
-	if len(s.items) > 0 && len(s.records)+size+2*itemBytes*len(s.items) > s.bufferBytes() {
-		return s.spill()
+// cutShortRecords makes items of the short records at the start of a block. It stops within ShortRecordBytes of its capacity.
+func cutShortRecords(items []item, block []byte) (count int, rest []byte) {
+	at := 0
+	for ; count < len(items) && at < len(block) && at+spool.ShortRecordBytes <= cap(block); count++ {
+		key, value, end := spool.LocateShortRecord(block, at)
+		if end == 0 || !isShort(value-key, end-value) {
+			break
+		}
+		items[count], at = shortItem(packed.Window(block, key), value-key), end
 	}
-	return nil
+	return count, block[at:]
 }
 
-// bufferBytes is small for as long as the runs can still be merged in one pass.
-func (s *Sorter) bufferBytes() int {
-	if s.Runs() < s.mergeWidth()/2 {
-		return min(cacheBytes, s.config.Memory)
-	}
-	return s.config.Memory
-}
-
-// mergeWidth allows for a block that is as large as the largest record.
-func (s *Sorter) mergeWidth() int { return max(2, s.config.Memory/max(blockBytes, s.largest)) }
-
-// doubled makes room for n more elements. Append alone would grow a large
+// doubled makes room for n more bytes. Append alone would grow a large
 // slice by a quarter at a time, and copy it five times over.
-func doubled[T any](s []T, n int) []T {
+func doubled(s []byte, n int) []byte {
 	if len(s)+n <= cap(s) {
 		return s
 	}
 	return slices.Grow(s, max(n, len(s)))
 }
+
+func (s *Sorter) spillIfFull(size int) error {
+	if s.input.count > 0 && len(s.records)+size+itemBytes*(s.input.count+2*min(s.input.count, maxBucketItems)) > s.bufferBytes() {
+		return s.spill()
+	}
+	return nil
+}
+
+// bufferBytes is small only for as long as the runs can still be merged in one pass.
+func (s *Sorter) bufferBytes() int {
+	mostlyShort := len(s.records) <= s.input.count
+	if mostlyShort && s.config.Memory >= leastLargeBytes || s.Runs() >= s.mergeWidth()/2 {
+		return s.config.Memory
+	}
+	return min(cacheBytes, s.config.Memory)
+}
+
+// mergeWidth allows for a block that is as large as the largest record.
+func (s *Sorter) mergeWidth() int { return max(2, s.config.Memory/max(blockBytes, s.largest)) }
 
 // Sort ends the input, and returns the records in order.
 func (s *Sorter) Sort() (*Iterator, error) {
@@ -172,11 +205,11 @@ func (s *Sorter) Sort() (*Iterator, error) {
 }
 
 // Split ends the input, and cuts it into up to n ranges of about one size, in
-// order. If it has all stayed in the buffer there is one, which no fork can merge.
+// order. Each can be merged once.
 func (s *Sorter) Split(n int) ([]Range, error) {
 	if len(s.runs) == 0 {
-		s.sortBuffer()
-		return []Range{{}}, s.err
+		ranges := s.rangesOfBuffer(n)
+		return ranges, s.err
 	}
 	if err := s.Flush(); err != nil { // the merge needs the memory
 		return nil, err
@@ -192,7 +225,8 @@ func (s *Sorter) Split(n int) ([]Range, error) {
 // Merge returns the records of a range in order.
 func (s *Sorter) Merge(keys Range) *Iterator {
 	if len(s.runs) == 0 {
-		return &Iterator{sorter: s, items: s.items, at: new(reader)}
+		s.records, s.buckets = keys.records, keys.buckets
+		return &Iterator{sorter: s}
 	}
 	return s.merge(s.runs, keys)
 }
@@ -200,42 +234,25 @@ func (s *Sorter) Merge(keys Range) *Iterator {
 // Close frees the sorter's runs. Its Iterator must not be used afterwards.
 func (s *Sorter) Close() { s.spool.Close() }
 
-func (s *Sorter) sortBuffer() {
-	s.scratch = slices.Grow(s.scratch[:0], len(s.items))[:len(s.items)]
-	s.sortItems(s.items, s.scratch, 0)
-}
-
 // spill turns the buffer into a run.
 func (s *Sorter) spill() error {
-	s.sortBuffer()
-	// This loop does not read the records, so its cache misses overlap.
+	s.endInput()
+	s.records = slices.Grow(s.records, packed.Slack)
 	w := s.newRunWriter(s.spool)
-	for items := range slices.Chunk(s.items, yieldRecords) {
-		if !s.worked(len(items)) {
-			break
-		}
-		for _, it := range items {
-			w.add(s.records[it.offset:][:it.size])
+	for bucket := s.nextSorted(); len(bucket) > 0; bucket = s.nextSorted() {
+		for items := range slices.Chunk(bucket, yieldRecords) {
+			if !s.worked(len(items)) {
+				break
+			}
+			w.gather(s.records, items)
 		}
 	}
 	sorted, err := w.finish()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.narrowShared()
 	s.runs = append(s.runs, sorted)
-	s.records, s.items = s.records[:0], s.items[:0]
+	s.records = s.records[:0]
 	return err
-}
-
-// narrowShared takes the sorted buffer into account. What its first and last
-// keys share, all do.
-func (s *Sorter) narrowShared() {
-	first, _, _ := spool.CutRecord(s.records[s.items[0].offset:])
-	last, _, _ := spool.CutRecord(s.records[s.items[len(s.items)-1].offset:])
-	if len(s.runs) == 0 {
-		s.shared = bytes.Clone(first)
-	}
-	s.shared = s.shared[:min(crbytes.CommonPrefix(s.shared, first), crbytes.CommonPrefix(s.shared, last))]
 }
 
 // mergePass replaces each width neighbouring runs with one.
@@ -245,7 +262,7 @@ func (s *Sorter) mergePass(width int) error {
 	for group := range slices.Chunk(s.runs, width) {
 		w := s.newRunWriter(next)
 		for records := s.merge(group, Range{}); records.Next(); {
-			w.add(records.at.record)
+			w.add(records.Key(), records.Value())
 		}
 		longer, err := w.finish()
 		if err != nil {
@@ -272,8 +289,38 @@ func (s *Sorter) newRunWriter(to *spool.Spool) runWriter {
 	return runWriter{sorter: s, to: to, data: s.block}
 }
 
-func (w *runWriter) add(record []byte) {
-	w.data = append(w.data, record...)
+// gather adds the records of some items. It does not wait for any record's bytes, so its cache misses overlap.
+func (w *runWriter) gather(records []byte, items []item) {
+	for len(items) > 0 {
+		if items[0].rest >= inBuffer {
+			w.data = slices.Grow(w.data, items[0].size()+packed.Slack)
+		}
+		w.data, items = fillBlock(w.data, records, items)
+		if len(w.data) >= blockBytes {
+			w.finishBlock()
+		}
+	}
+}
+
+// fillBlock appends records until the block is full or has no room, and returns the items that are left.
+func fillBlock(block, records []byte, items []item) ([]byte, []item) {
+	at, i := len(block), 0
+	for ; i < len(items) && at < blockBytes; i++ {
+		if it := items[i]; it.rest < inBuffer {
+			record := (*[spool.ShortRecordBytes]byte)(block[at : at+spool.ShortRecordBytes])
+			record[0], record[1] = byte(it.shortKey((*[packed.Slack]byte)(record[2:]))), 0
+			at += 2 + int(record[0])
+		} else if at+it.size()+packed.Slack <= cap(block) {
+			at = packed.Move(block, at, records, it.offset(), it.offset()+it.size())
+		} else {
+			break
+		}
+	}
+	return block[:at], items[i:]
+}
+
+func (w *runWriter) add(key, value []byte) {
+	w.data = spool.AppendRecord(w.data, key, value)
 	if len(w.data) >= blockBytes {
 		w.finishBlock()
 	}
@@ -309,54 +356,3 @@ func (s *Sorter) yield() {
 		s.err = s.config.Yield()
 	}
 }
-
-// An Iterator walks sorted records.
-type Iterator struct {
-	sorter     *Sorter
-	items      []item      // what is left of the buffer, or
-	tournament *tournament // the runs being merged
-	at         *reader     // holds the current record
-	previous   []byte      // the key before it, if invariant.Enabled
-}
-
-// Next moves to the next record. After it returns false, see Err.
-func (it *Iterator) Next() bool {
-	s := it.sorter
-	s.work++
-	if s.work >= yieldRecords {
-		s.yield()
-	}
-	if it.tournament != nil {
-		it.at = it.tournament.next()
-		if it.at.ended || s.err != nil {
-			return false
-		}
-		it.checkOrder()
-		return true
-	}
-	if len(it.items) == 0 || s.err != nil {
-		return false
-	}
-	it.at.key, it.at.value, _ = spool.CutRecord(s.records[it.items[0].offset:])
-	it.items = it.items[1:]
-	it.checkOrder()
-	return true
-}
-
-func (it *Iterator) checkOrder() {
-	if invariant.Enabled {
-		if bytes.Compare(it.at.key, it.previous) < 0 {
-			invariant.Violated("a sort has returned the key %x after %x", it.at.key, it.previous)
-		}
-		it.previous = append(it.previous[:0], it.at.key...)
-	}
-}
-
-// Key returns the record's key, which is valid until the next call of Next.
-func (it *Iterator) Key() []byte { return it.at.key }
-
-// Value returns the record's value, which is valid as long as its key.
-func (it *Iterator) Value() []byte { return it.at.value }
-
-// Err returns the error that ended the walk early, if any.
-func (it *Iterator) Err() error { return it.sorter.err }

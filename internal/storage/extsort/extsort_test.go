@@ -22,6 +22,13 @@ var keyShapes = map[string]func(*rand.Rand) []byte{
 	"zeros":    func(r *rand.Rand) []byte { return make([]byte, r.IntN(20)) },
 	"high":     func(r *rand.Rand) []byte { return bytes.Repeat([]byte{0xff}, r.IntN(20)) },
 	"prefixed": func(r *rand.Rand) []byte { return fmt.Appendf(bytes.Repeat([]byte("p"), 200), "%d", r.IntN(500)) },
+	"skewed": func(r *rand.Rand) []byte {
+		key := []byte("nearly all")
+		if r.IntN(1000) == 0 {
+			key[r.IntN(len(key))] = byte(r.Int())
+		}
+		return key
+	},
 	"two letters": func(r *rand.Rand) []byte {
 		key := make([]byte, r.IntN(30))
 		for i := range key {
@@ -49,6 +56,30 @@ func TestAgreesWithStableSort(t *testing.T) {
 	}
 }
 
+// Few keys have a value, so short and long records mix. Shapes that are mostly short go through the sample sort, and the others into runs.
+func TestBlocksOfManyRecordsAgreeWithStableSort(t *testing.T) {
+	for shape, newKey := range keyShapes {
+		random := rand.New(rand.NewPCG(3, 4))
+		sorter := New(Config{Memory: 64 << 20, Space: spool.NewSpace(t.TempDir(), 0)})
+		records := make([]record, 2*maxBucketItems+1)
+		for some := range slices.Chunk(records, 1000) {
+			var block []byte
+			for i := range some {
+				some[i].key = newKey(random)
+				if random.IntN(20_000) == 0 {
+					some[i].value = fmt.Append(nil, random.Int())
+				}
+				block = spool.AppendRecord(block, some[i].key, some[i].value)
+			}
+			if added, err := sorter.AddBlock(slices.Clip(block)); added != len(some) || err != nil {
+				t.Fatalf("%s: %d records of %d were added: %v", shape, added, len(some), err)
+			}
+		}
+		checkSorted(t, sorter, records)
+		sorter.Close()
+	}
+}
+
 func TestRecordsLargerThanMemory(t *testing.T) {
 	big := make([]byte, 3*blockBytes)
 	checkSort(t, []record{{[]byte("b"), big}, {big, nil}, {nil, nil}, {[]byte("a"), big}}, 1<<10)
@@ -61,10 +92,14 @@ func checkSort(t *testing.T, records []record, memory int) {
 		if err := sorter.Add(r.key, r.value); err != nil {
 			t.Fatal(err)
 		}
-		if held := len(sorter.records); len(sorter.items) > 1 && held > memory {
+		if held := len(sorter.records); sorter.input.count > 1 && held > memory {
 			t.Fatalf("the buffer holds %d bytes of %d", held, memory)
 		}
 	}
+	checkSorted(t, sorter, records)
+}
+
+func checkSorted(t *testing.T, sorter *Sorter, records []record) {
 	sorted, err := sorter.Sort()
 	if err != nil {
 		t.Fatal(err)
@@ -141,6 +176,37 @@ func BenchmarkSort(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/count, "ns/record")
 		})
+	}
+}
+
+func TestForksShareTheRangesOfABuffer(t *testing.T) {
+	const wanted = 2
+	const count = wanted * minRangeBlocks * blockBytes / itemBytes
+	sorter := New(Config{Memory: 64 << 20, Space: spool.NewSpace(t.TempDir(), 0)})
+	defer sorter.Close()
+	keyOf := func(n int) []byte { return binary.BigEndian.AppendUint32([]byte("a prefix"), uint32(n)) }
+	for _, n := range rand.New(rand.NewPCG(1, 2)).Perm(count) {
+		_ = sorter.Add(keyOf(n), nil) // Split has the error too
+	}
+	ranges, err := sorter.Split(wanted)
+	if err != nil || len(ranges) != wanted || sorter.Runs() > 0 {
+		t.Fatalf("%d ranges and %d runs: %v", len(ranges), sorter.Runs(), err)
+	}
+	got := make([][][]byte, wanted)
+	var merging sync.WaitGroup
+	for i, keys := range ranges {
+		merging.Go(func() {
+			for sorted := sorter.Fork(nil).Merge(keys); sorted.Next(); {
+				got[i] = append(got[i], bytes.Clone(sorted.Key()))
+			}
+		})
+	}
+	merging.Wait()
+	all := slices.Concat(got...)
+	for n := range max(count, len(all)) {
+		if n >= min(count, len(all)) || !bytes.Equal(all[n], keyOf(n)) {
+			t.Fatalf("key %d of %d is wrong", n, len(all))
+		}
 	}
 }
 

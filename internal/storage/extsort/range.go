@@ -19,7 +19,32 @@ const (
 // A Range is the keys from one bound up to, but without, another. An empty
 // bound is none. Neither is longer than boundBytes, so a key that is cut to
 // that length still falls on the same side.
-type Range struct{ from, to string }
+type Range struct {
+	from, to string
+	// If the input has stayed in the buffer, a range is some of its buckets instead.
+	records []byte
+	buckets []bucket
+}
+
+func (s *Sorter) rangesOfBuffer(n int) (ranges []Range) {
+	left := s.input.count
+	n = max(1, min(n, (len(s.records)+itemBytes*left)/(minRangeBlocks*blockBytes)))
+	s.endInput()
+	for n > 1 && len(s.buckets) == 1 && left > maxBucketItems && !s.buckets[0].sorted && s.err == nil {
+		whole := s.buckets[0]
+		s.buckets = nil
+		s.divide(whole)
+	}
+	for ; len(s.buckets) > 0 || len(ranges) == 0; n-- {
+		first := len(s.buckets)
+		for others := left - left/n; first > 0 && (left > others || first == len(s.buckets)); {
+			first--
+			left -= s.buckets[first].count
+		}
+		ranges, s.buckets = append(ranges, Range{records: s.records, buckets: slices.Clone(s.buckets[first:])}), s.buckets[:first]
+	}
+	return ranges
+}
 
 // rangesOf cuts at the blocks' first keys, which are an even sample of all.
 func rangesOf(runs []run, n int) []Range {

@@ -28,7 +28,7 @@ func TestAppendsWithinTheSyncIntervalShareASync(t *testing.T) {
 			if took != 0 {
 				t.Errorf("%s: a write that has not begun has taken %v", when, took)
 			}
-			if durable := l.Durable() == l.End(); syncs.Load() != wantSyncs || durable != wantDurable || writing == durable {
+			if durable := l.Durable() == l.End(); syncs.Load() != wantSyncs || durable != wantDurable || writing {
 				t.Errorf("%s: %d syncs, durable %v, writing %v", when, syncs.Load(), durable, writing)
 			}
 		}

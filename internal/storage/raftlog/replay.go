@@ -3,6 +3,8 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+
+	"ledgerline/internal/storage/disk"
 )
 
 // replay rebuilds the groups from the segments, and finds the end of the log.
@@ -11,13 +13,18 @@ func (l *Log) replay() error {
 		return err
 	}
 	var end Position
+	var last []byte // the last good frame
 	for i, s := range l.segments {
 		if i > 0 && s.start != end {
 			return fmt.Errorf("%w: nothing readable from %d to %d", ErrCorrupt, end, s.start)
 		}
-		var err error
-		if end, err = l.replaySegment(s); err != nil {
+		frame, at, err := l.replaySegment(s)
+		if err != nil {
 			return err
+		}
+		end = at
+		if frame != nil {
+			last = frame
 		}
 	}
 	if err := l.checkMark(end); err != nil {
@@ -41,36 +48,35 @@ func (l *Log) replay() error {
 	if len(l.segments) == 0 {
 		return nil
 	}
-	// A killed process may have left its last frame in the page cache only.
+	// The last frame may be in the page cache only. By invariant 1 no other can be.
 	newest := l.segments[len(l.segments)-1]
 	l.segmentFrom = newest.start
-	return newest.file.SyncData()
+	return disk.Rewrite(l.config.FS, l.segmentPath(newest.start), last, int64(end-newest.start)-int64(len(last)))
 }
 
-// replaySegment applies a segment's frames, and returns where they end.
-func (l *Log) replaySegment(s *segment) (Position, error) {
+// replaySegment applies a segment's frames. It returns the last, and where that ends.
+func (l *Log) replaySegment(s *segment) (last []byte, at Position, err error) {
 	data, err := s.readAll()
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
-	at := s.start
-	for {
+	for at = s.start; ; at += Position(len(last)) {
 		records, ok := openFrame(data, at)
 		if !ok {
 			break
 		}
 		if err := l.replayRecords(records, at+frameHeaderLen); err != nil {
-			return 0, err
+			return nil, 0, err
 		}
-		data = data[frameHeaderLen+len(records):]
-		at += Position(frameHeaderLen + len(records))
+		size := frameHeaderLen + len(records)
+		last, data = data[:size], data[size:]
 	}
 	for skip := 1; skip < len(data); skip++ {
 		if hasHeader(data[skip:], at+Position(skip)) {
-			return 0, fmt.Errorf("%w: the frame at %d is bad, and is not the last", ErrCorrupt, at)
+			return nil, 0, fmt.Errorf("%w: the frame at %d is bad, and is not the last", ErrCorrupt, at)
 		}
 	}
-	return at, nil
+	return last, at, nil
 }
 
 func (l *Log) replayRecords(data []byte, at Position) error {

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/storage/disk"
 )
 
 const (
@@ -130,10 +132,4 @@ func (l *Log) closeSegments() (err error) {
 	return err
 }
 
-func (l *Log) syncDir(path string) error {
-	dir, err := l.config.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (l *Log) syncDir(path string) error { return disk.SyncDir(l.config.FS, path) }

@@ -4,6 +4,8 @@
 // Invariants:
 //
 //   - The spools of one Space together hold no more memory than its budget.
+//   - Statements' files leave as much of the disk spare as they take, so that no query makes
+//     the node refuse writes. A job's files may take all that is spare.
 //   - A spool's file is unlinked as soon as it is made, so no crash leaves one
 //     behind.
 //   - A block that comes back from disk has passed its checksum.
@@ -33,9 +35,8 @@ import (
 	"ledgerline/internal/storage/disk"
 )
 
-// WritebackBytes is how much of a temporary file may be dirty before it is
-// sent to the disk.
-const WritebackBytes = 512 << 10
+// checkBytes is how much a space may write between two looks at the free space.
+const checkBytes = 256 << 10
 
 var (
 	heldBytes    machine.Local[atomic.Int64]
@@ -51,22 +52,59 @@ func Held() int64 { return heldBytes.Get().Load() }
 
 // A Space is a directory and a memory budget that spools share.
 type Space struct {
+	*directory
+	limit *quota.Quota // on its spools' files; nil if there is none
+}
+
+type directory struct {
 	fs      vfs.FS
 	dir     string
+	forJob  bool
 	memory  *quota.Quota
 	files   atomic.Int64 // made so far, to name the next
 	spilled atomic.Int64
+	onDisk  atomic.Int64 // bytes of the files that are open
+	checked atomic.Int64 // what onDisk may rise to without a look at the free space
 }
 
-// NewSpace returns a space that keeps up to memory bytes off the disk. It
+// NewSpace returns a space for statements that keeps up to memory bytes off the disk. It
 // makes dir when it first needs it.
 func NewSpace(dir string, memory int64) *Space {
-	return &Space{fs: disk.FS, dir: dir, memory: quota.New(memory)}
+	return &Space{directory: &directory{fs: disk.FS, dir: dir, memory: quota.New(memory)}}
 }
 
-// NewJobSpace is NewSpace on disk.JobFS.
+// NewJobSpace is NewSpace for a job, on disk.JobFS.
 func NewJobSpace(dir string, memory int64) *Space {
-	return &Space{fs: disk.JobFS, dir: dir, memory: quota.New(memory)}
+	return &Space{directory: &directory{fs: disk.JobFS, dir: dir, forJob: true, memory: quota.New(memory)}}
+}
+
+// Limited returns a part of s whose spools together may have only so many bytes on disk.
+func (s *Space) Limited(bytes int64) *Space { return &Space{s.directory, quota.New(bytes)} }
+
+// takeDisk accounts for bytes that are about to be written, unless they would be too many.
+func (s *Space) takeDisk(bytes int64) error {
+	if s.limit != nil && !s.limit.TryAcquire(bytes) {
+		return pgerr.New(pgerr.ConfigurationLimitExceeded, "temporary file size exceeds temp_file_limit (%dkB)", s.limit.Limit()>>10)
+	}
+	held := s.onDisk.Add(bytes)
+	if s.forJob || held <= s.checked.Load() {
+		return nil
+	}
+	if usage, err := s.fs.GetDiskUsage(s.dir); err == nil && uint64(held) > disk.ForStatements(usage) {
+		s.releaseDisk(bytes)
+		return pgerr.New(pgerr.DiskFull, "could not write a temporary file: too little space is left on the node's disk").
+			WithDetail("The temporary files of a node's statements may take half of its free space.")
+	}
+	s.checked.Store(held + checkBytes)
+	return nil
+}
+
+func (s *Space) releaseDisk(bytes int64) {
+	s.onDisk.Add(-bytes)
+	s.checked.Store(0)
+	if s.limit != nil {
+		s.limit.Release(bytes)
+	}
 }
 
 // Spilled returns how many bytes the space has written to disk, in all.
@@ -87,7 +125,7 @@ func (s *Space) createFile() (vfs.File, error) {
 	if err := os.Remove(path); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: WritebackBytes, NoSyncOnClose: true}), nil
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: disk.WritebackBytes, NoSyncOnClose: true}), nil
 }
 
 // A Spool is a set of blocks that are freed together. It is safe for
@@ -150,8 +188,14 @@ func (s *Spool) spill(data []byte, checksum uint32) (_ Block, err error) {
 			return Block{}, err
 		}
 	}
+	if err := s.space.takeDisk(int64(len(data))); err != nil {
+		return Block{}, err
+	}
 	block := Block{position: s.fileBytes, length: uint32(len(data)), checksum: checksum, onDisk: true}
 	n, err := s.file.Write(data)
+	if n < len(data) {
+		s.space.releaseDisk(int64(len(data) - n))
+	}
 	s.fileBytes += int64(n)
 	heldBytes.Get().Add(int64(n))
 	spilledBytes.Add(float64(n))
@@ -192,6 +236,7 @@ func (s *Spool) Close() {
 	heldBytes.Get().Add(-s.reserved - s.fileBytes)
 	if s.file != nil {
 		_ = s.file.Close() // nothing in it is wanted any more
+		s.space.releaseDisk(s.fileBytes)
 	}
 }
 

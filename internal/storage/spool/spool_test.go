@@ -4,6 +4,11 @@ import (
 	"bytes"
 	"os"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/storage/disk"
 )
 
 func put(t *testing.T, s *Spool, data []byte) Block {
@@ -50,5 +55,36 @@ func TestCorruptBlockIsRefused(t *testing.T) {
 	}
 	if got, err := s.Get(block, new([]byte)); err == nil {
 		t.Errorf("Get returned %q", got)
+	}
+}
+
+// A smallDisk holds nothing but the files of one space.
+type smallDisk struct {
+	vfs.FS
+	space *Space
+}
+
+const smallDiskBytes = 64 << 20
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: smallDiskBytes, AvailBytes: uint64(smallDiskBytes - d.space.onDisk.Load())}, nil
+}
+
+func TestStatementsTogetherTakeHalfOfTheSpareDisk(t *testing.T) {
+	space := NewSpace(t.TempDir(), 0)
+	space.fs = smallDisk{space.fs, space}
+	empty, _ := space.fs.GetDiskUsage("")
+	half, block := int64(disk.Spare(empty)/2), make([]byte, 64<<10)
+	for range 2 { // closing the spools makes room again
+		spools := []*Spool{space.New(), space.Limited(smallDiskBytes).New()}
+		var err error
+		for i := 0; err == nil && i < smallDiskBytes/len(block); i++ {
+			_, err = spools[i%2].Put(block)
+		}
+		if held := space.onDisk.Load(); !pgerr.Is(err, pgerr.DiskFull) || held < half-checkBytes || held > half+checkBytes {
+			t.Errorf("the spools stopped at %d bytes, not near %d, with the error %v", held, half, err)
+		}
+		spools[0].Close()
+		spools[1].Close()
 	}
 }

@@ -1,14 +1,14 @@
 package sst
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"ledgerline/internal/base/packed"
 )
 
 const (
@@ -19,87 +19,65 @@ const (
 
 	// constantUints marks a column of integers that stores one for all rows.
 	constantUints = 0x80
-	// columnHeaderBytes is a column's type and where it begins.
-	columnHeaderBytes = 1 + 4
 )
-
-// A list is strings laid end to end.
-type list struct {
-	data []byte
-	ends []uint32
-}
-
-func (l *list) reset() { l.data, l.ends = l.data[:0], l.ends[:0] }
-
-// end closes the string that has been appended to data.
-func (l *list) end() { l.ends = append(l.ends, uint32(len(l.data))) }
-
-func (l *list) add(s []byte) {
-	l.data = append(l.data, s...)
-	l.end()
-}
-
-// at returns string i of a list that was begun with an empty one.
-func (l *list) at(i int) []byte { return l.data[l.ends[i]:l.ends[i+1]] }
-
-// appendTo encodes the list as a column: the width of an offset, the offsets,
-// and the bytes.
-func (l *list) appendTo(dst []byte) []byte {
-	switch {
-	case len(l.data) == 0:
-		dst = append(dst, 0)
-	case len(l.data) <= math.MaxUint16:
-		dst = padded(append(dst, 2), 2)
-		for _, end := range l.ends {
-			dst = binary.LittleEndian.AppendUint16(dst, uint16(end))
-		}
-	default:
-		dst = padded(append(dst, 4), 4)
-		for _, end := range l.ends {
-			dst = binary.LittleEndian.AppendUint32(dst, end)
-		}
-	}
-	return append(dst, l.data...)
-}
-
-func padded(dst []byte, multiple int) []byte {
-	for len(dst)%multiple != 0 {
-		dst = append(dst, 0)
-	}
-	return dst
-}
 
 // A dataBlock gathers rows, and works out their encoding only when it is full.
 type dataBlock struct {
 	shape        KeyShape
-	keys, values list // keys with their zeros, but no head or suffix
-	longest      int  // of keys
+	keys, values packed.Strings // keys with their zeros, but no head or suffix
+	longest      int            // of keys
 
-	prefixes, suffixes list
+	prefixes, suffixes packed.Strings
 	encoded            []byte
 }
 
 func (b *dataBlock) reset() {
-	b.keys.reset()
-	b.keys.end()
-	b.values.reset()
-	b.values.end()
+	b.keys.Reset()
+	b.values.Reset()
 	b.longest = 0
 }
 
-func (b *dataBlock) rows() int { return len(b.keys.ends) - 1 }
+func (b *dataBlock) rows() int { return b.keys.Len() }
 
-func (b *dataBlock) add(key, value []byte) {
-	b.keys.data = append(append(b.keys.data, key...), 0)
-	b.keys.end()
-	b.values.add(value)
-	b.longest = max(b.longest, len(key)+1)
+// fill adds entries until the block has the given size, and returns how many it took.
+func (b *dataBlock) fill(keys, values [][]byte, size int) (taken int) {
+	longest, overhead := b.longest, 1+b.rowOverhead()
+	values = values[:len(keys)]
+	var keyBytes, valueBytes int
+	for room := size - b.bytes(); taken < len(keys) && keyBytes+valueBytes < room; taken++ {
+		longest = max(longest, len(keys[taken])+1)
+		keyBytes, valueBytes = keyBytes+len(keys[taken])+overhead, valueBytes+len(values[taken])
+	}
+	b.longest = longest
+	appendAll(&b.keys, keys[:taken], keyBytes, 1)
+	appendAll(&b.values, values[:taken], valueBytes, 0)
+	return taken
+}
+
+// appendAll appends strings, each followed by one zero or none, that take at most so many bytes.
+func appendAll(list *packed.Strings, strings [][]byte, size, zeros int) {
+	list.Offsets = slices.Grow(list.Offsets, len(strings))[:len(list.Offsets)+len(strings)]
+	data, at, ends := slices.Grow(list.Data, size+packed.Slack), len(list.Data), list.Offsets[len(list.Offsets)-len(strings):][:len(strings)]
+	for i := 0; i < len(ends) && size == 0; i++ {
+		ends[i] = uint32(at)
+	}
+	for i := 0; i < len(ends) && size > 0; i++ {
+		at = packed.Copy(data, at, strings[i])
+		packed.Window(data, at)[0] = 0
+		at += zeros
+		ends[i] = uint32(at)
+	}
+	list.Data = data[:at]
 }
 
 // bytes is about what the block would take if no keys began alike.
 func (b *dataBlock) bytes() int {
+	return len(b.keys.Data) + len(b.values.Data) + b.rows()*b.rowOverhead()
+}
+
+func (b *dataBlock) rowOverhead() int {
 	const offsetBytes = 2 * 2
-	return len(b.keys.data) + len(b.values.data) + b.rows()*(len(b.shape.Suffix)+offsetBytes)
+	return len(b.shape.Suffix) + offsetBytes
 }
 
 // encode returns the block as Pebble stores it. It must have a row.
@@ -110,7 +88,7 @@ func (b *dataBlock) encode() []byte {
 	binary.LittleEndian.PutUint32(dst, uint32(len(b.shape.Head)+b.longest+len(b.shape.Suffix)))
 	colblk.Header{Version: colblk.Version1, Columns: columns, Rows: uint32(rows)}.Encode(dst[longestKeyBytes:])
 	begin := func(column int, holds colblk.DataType) []byte {
-		header := dst[start-(columns-column)*columnHeaderBytes:]
+		header := columnHeader(dst, column)
 		header[0] = byte(holds)
 		binary.LittleEndian.PutUint32(header[1:], uint32(len(dst)))
 		return dst
@@ -120,11 +98,11 @@ func (b *dataBlock) encode() []byte {
 	set := sstable.InternalKey{}
 	set.SetKind(sstable.InternalKeyKindSet)
 
-	dst = b.bundled().appendTo(append(begin(prefixColumn, colblk.DataTypePrefixBytes), bundleShift))
-	dst = b.repeatedSuffix().appendTo(begin(suffixColumn, colblk.DataTypeBytes))
+	dst = appendStrings(append(begin(prefixColumn, colblk.DataTypePrefixBytes), bundleShift), b.bundled())
+	dst = appendStrings(begin(suffixColumn, colblk.DataTypeBytes), b.repeatedSuffix())
 	dst = binary.LittleEndian.AppendUint64(append(begin(trailerColumn, colblk.DataTypeUint), constantUints), uint64(set.Trailer))
 	dst = appendBitmap(begin(newPrefixColumn, colblk.DataTypeBool), &all, rows)
-	dst = b.values.appendTo(begin(valueColumn, colblk.DataTypeBytes))
+	dst = appendStrings(begin(valueColumn, colblk.DataTypeBytes), &b.values)
 	dst = appendBitmap(begin(externalColumn, colblk.DataTypeBool), &none, rows)
 	dst = appendBitmap(begin(obsoleteColumn, colblk.DataTypeBool), &none, rows)
 	b.encoded = append(dst, 0) // so that the end of the last column is inside the block
@@ -133,41 +111,45 @@ func (b *dataBlock) encode() []byte {
 
 // bundled returns the strings of the prefix column. The keys are sorted, so all
 // of a range begin with what its first and last do.
-func (b *dataBlock) bundled() *list {
-	rows, out := b.rows(), &b.prefixes
-	shared := commonPrefix(b.keys.at(0), b.keys.at(rows-1))
-	out.reset()
-	out.data = append(out.data, b.shape.Head...)
-	out.add(shared)
+func (b *dataBlock) bundled() *packed.Strings {
+	b.keys.Data = slices.Grow(b.keys.Data, packed.Slack)
+	rows, keys := b.rows(), b.keys.Data
+	shared := commonPrefix(b.keys.At(0), b.keys.At(rows-1))
+	data := append(append(b.prefixes.Data[:0], b.shape.Head...), shared...)
+	ends := append(b.prefixes.Offsets[:0], uint32(len(data))) // this column leaves out the first offset
+	data, ends = slices.Grow(data, len(keys)+packed.Slack), slices.Grow(ends, 2*rows)
 	for first := 0; first < rows; first += bundleRows {
 		end := min(first+bundleRows, rows)
-		bundle := commonPrefix(b.keys.at(first), b.keys.at(end-1))
-		out.add(bundle[len(shared):])
-		for row := first; row < end; row++ {
-			out.add(b.keys.at(row)[len(bundle):])
-		}
+		bundle := commonPrefix(b.keys.At(first), b.keys.At(end-1))
+		data = packed.Append(data, bundle[len(shared):])
+		ends = append(ends, uint32(len(data)))
+		data = appendRests(data, ends[len(ends):len(ends)+end-first], keys, b.keys.Offsets[first:], len(bundle))
+		ends = ends[:len(ends)+end-first]
 	}
-	return out
+	b.prefixes = packed.Strings{Data: data, Offsets: ends}
+	return &b.prefixes
 }
 
-func (b *dataBlock) repeatedSuffix() *list {
+// appendRests appends keys without their first skip bytes, and fills in where each ends.
+func appendRests(dst []byte, ends []uint32, keys []byte, offsets []uint32, skip int) []byte {
+	at := len(dst)
+	for i := range ends {
+		at = packed.Move(dst, at, keys, int(offsets[i])+skip, int(offsets[i+1]))
+		ends[i] = uint32(at)
+	}
+	return dst[:at]
+}
+
+func (b *dataBlock) repeatedSuffix() *packed.Strings {
 	rows, size := b.rows(), len(b.shape.Suffix)
-	if len(b.suffixes.ends) <= rows {
-		b.suffixes.reset()
-		b.suffixes.data = bytes.Repeat(b.shape.Suffix, 2*rows)
-		for row := range 2*rows + 1 {
-			b.suffixes.ends = append(b.suffixes.ends, uint32(row*size))
+	if len(b.suffixes.Offsets) <= rows {
+		b.suffixes.Reset()
+		for range 2 * rows {
+			b.suffixes.Data = append(b.suffixes.Data, b.shape.Suffix...)
+			b.suffixes.End()
 		}
 	}
-	return &list{data: b.suffixes.data[:rows*size], ends: b.suffixes.ends[:rows+1]}
-}
-
-func appendBitmap(dst []byte, bitmap *colblk.BitmapBuilder, rows int) []byte {
-	start := uint32(len(dst))
-	end := bitmap.Size(rows, start)
-	dst = slices.Grow(dst, int(end-start))[:end]
-	bitmap.Finish(0, rows, start, dst)
-	return dst
+	return &packed.Strings{Data: b.suffixes.Data[:rows*size], Offsets: b.suffixes.Offsets[:rows+1]}
 }
 
 func commonPrefix(a, b []byte) []byte { return a[:crbytes.CommonPrefix(a, b)] }

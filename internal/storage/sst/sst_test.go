@@ -2,7 +2,6 @@ package sst
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,9 +72,8 @@ func drawEntries(t *rapid.T) map[string][]byte {
 	return entries
 }
 
-func open(fs vfs.FS) *sstable.Reader {
-	file := must(sstable.NewSimpleReadable(must(fs.Open("table"))))
-	return must(sstable.NewReader(context.Background(), file, sstable.ReaderOptions{Comparer: comparer, KeySchemas: sstable.MakeKeySchemas(&schema)}))
+func open(fs vfs.FS) (*File, error) {
+	return Open(fs, "table", sstable.ReaderOptions{Comparer: comparer, KeySchemas: sstable.MakeKeySchemas(&schema)})
 }
 
 func TestPebbleReadsWhatAWriterWrote(t *testing.T) {
@@ -92,7 +90,7 @@ func TestPebbleReadsWhatAWriterWrote(t *testing.T) {
 		}
 		check(w.Close())
 
-		reader := open(fs)
+		reader := must(open(fs))
 		defer reader.Close()
 		check(reader.ValidateBlockChecksums())
 		got := must(reader.ReadPropertiesBlock(t.Context(), nil))
@@ -136,27 +134,36 @@ func TestAScannerShowsWhatPebbleWrote(t *testing.T) {
 		bound := func(name string) []byte {
 			return stored(keys.Draw(t, name), rapid.SliceOfN(rapid.ByteRange(1, 3), 0, 1).Draw(t, "suffix")...)
 		}
-		bounds := Bounds{Lower: bound("lower"), Upper: bound("upper"), IncludesUpper: rapid.Bool().Draw(t, "inclusive")}
+		bounds := Bounds{Lower: bound("lower"), Upper: bound("upper"), IncludesUpper: rapid.Bool().Draw(t, "inclusive"), HeadBytes: len(shape.Head)}
 		if bytes.Compare(bounds.Lower, bounds.Upper) > 0 && rapid.IntRange(0, 9).Draw(t, "inverted") > 0 {
 			bounds.Lower, bounds.Upper = bounds.Upper, bounds.Lower
 		}
 		fs, entries := vfs.NewMem(), drawEntries(t)
 		w := sstable.NewRawWriter(objstorageprovider.NewFileWritable(must(fs.Create("table", ""))), drawOptions(t))
 		var want []string
-		shown := make(map[string]int) // of each prefix
+		addOthers := func(head string) { // they share blocks with the keys, but not all of the head
+			for i := range rapid.SampledFrom([]byte{0, 1, 20}).Draw(t, "others") {
+				check(w.Add(pebble.MakeInternalKey(append([]byte(head), 'a'+i, 0), 1, pebble.InternalKeyKindSet), nil, false))
+			}
+		}
+		addOthers("h\x01")
 		for _, name := range slices.Sorted(maps.Keys(entries)) {
 			for version := range rapid.SampledFrom([]byte{1, 1, 1, 2, 6}).Draw(t, "versions") {
-				key := pebble.MakeInternalKey(stored(name, 1+version/2), pebble.SeqNum(9-version), pebble.InternalKeyKindSet)
-				check(w.Add(key, entries[name], false))
+				key, value := pebble.MakeInternalKey(stored(name, 1+version/2), pebble.SeqNum(9-version), pebble.InternalKeyKindSet), entries[name]
+				if rapid.IntRange(0, 9).Draw(t, "deleted") == 5 {
+					key.SetKind(pebble.InternalKeyKindDelete)
+					value = nil
+				}
+				check(w.Add(key, value, false))
 				if upper := bytes.Compare(key.UserKey, bounds.Upper); bytes.Compare(key.UserKey, bounds.Lower) >= 0 && (upper < 0 || upper == 0 && bounds.IncludesUpper) {
-					want = append(want, fmt.Sprintf("%s %d %s", key.UserKey, key.Trailer, entries[name]))
-					shown[string(stored(name))]++
+					want = append(want, fmt.Sprintf("%s %d %s", key.UserKey, key.Trailer, value))
 				}
 			}
 		}
+		addOthers("i")
 		check(w.Close())
 
-		reader := open(fs)
+		reader := must(open(fs))
 		defer reader.Close()
 		var buffers block.BufferPool
 		buffers.Init(4)
@@ -164,15 +171,43 @@ func TestAScannerShowsWhatPebbleWrote(t *testing.T) {
 		var s Scanner
 		defer s.Close()
 		var got []string
-		for more := s.Open(reader, bounds, &buffers); more; more = s.Next() {
-			got = append(got, fmt.Sprintf("%s%s %d %s", s.Prefix(), s.Suffix(), s.Trailer(), s.Value()))
-			if s.IsAlone() && shown[string(s.Prefix())] != 1 {
-				t.Fatalf("%q is not alone", s.Prefix())
+		for more := s.Open(reader, bounds, &buffers); more; more = s.NextBlock() {
+			for ; s.Row < s.End; s.Row++ {
+				got = append(got, fmt.Sprintf("%s %d %s", stored(string(s.Key()), s.Suffix()...), s.Trailer(), s.Value()))
+				if end := s.PlainEnd(); end > s.Row != s.IsSet() || end > s.Row+1 && bytes.Equal(s.Key(), s.Keys.At(s.Row+1)) {
+					t.Fatalf("the entries from %d, with the key %q, are not plain up to %d", s.Row, s.Key(), end)
+				}
 			}
 		}
 		check(s.Err())
 		if !slices.Equal(got, want) {
 			t.Fatalf("the scanner showed %.60q, not %.60q", got, want)
+		}
+	})
+}
+
+func TestAScrubFindsWhatPebbleWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		fs := vfs.NewMem()
+		w := NewWriter(must(fs.Create("table", "")), drawOptions(t), shape)
+		for i := range 50 {
+			check(w.Add([]byte{byte(i)}, []byte("value")))
+		}
+		check(w.Close())
+		file, damaged := must(fs.OpenReadWrite("table", "")), make([]byte, 1)
+		at := rapid.Int64Range(0, must(file.Stat()).Size()-1).Draw(t, "position")
+		must(file.ReadAt(damaged, at))
+		damaged[0] ^= rapid.Byte().Draw(t, "flipped bits")
+		must(file.WriteAt(damaged, at))
+		check(file.Close())
+
+		table, err := open(fs)
+		if err != nil {
+			return
+		}
+		defer table.Close()
+		if got, want := table.Scrub(), table.ValidateBlockChecksums(); (got == nil) != (want == nil) {
+			t.Fatalf("the scrub says %v, and Pebble %v", got, want)
 		}
 	})
 }

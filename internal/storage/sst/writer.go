@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base/packed"
 )
 
 const (
@@ -43,7 +45,7 @@ type Writer struct {
 	compressed  []byte
 
 	block    dataBlock
-	previous []byte // the last key added, within block or last
+	previous []byte // the last key added
 	last     []byte // the last key of the last block, as stored
 	index    colblk.IndexBlockWriter
 	leaves   []leaf
@@ -65,33 +67,61 @@ func NewWriter(file vfs.File, options sstable.WriterOptions, shape KeyShape) *Wr
 }
 
 // Add appends an entry, whose key must be above all before it.
-func (w *Writer) Add(key, value []byte) error {
-	if w.previous != nil && bytes.Compare(w.previous, key) >= 0 {
-		return fmt.Errorf("sst: key %x was added after %x", key, w.previous)
+func (w *Writer) Add(key, value []byte) error { return w.AddAll([][]byte{key}, [][]byte{value}) }
+
+// AddAll is Add for many entries.
+func (w *Writer) AddAll(keys, values [][]byte) error {
+	if err := w.checkOrder(keys); err != nil {
+		return err
 	}
-	b := &w.block
-	start := len(b.keys.data)
-	b.add(key, value)
-	w.previous = b.keys.data[start:][:len(key)]
-	if b.bytes() < w.options.BlockSize {
+	for len(keys) > 0 {
+		taken := w.block.fill(keys, values, w.options.BlockSize)
+		keys, values = keys[taken:], values[taken:]
+		if w.block.bytes() < w.options.BlockSize {
+			continue
+		}
+		if err := w.finishBlock(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Writer) checkOrder(keys [][]byte) error {
+	if len(keys) == 0 {
 		return nil
 	}
-	return w.finishBlock()
+	previous := w.previous
+	if w.entries == 0 && w.block.rows() == 0 {
+		previous, keys = keys[0], keys[1:]
+	}
+	before := packed.Word(previous)
+	for _, key := range keys {
+		word := packed.Word(key)
+		if word <= before && bytes.Compare(key, previous) <= 0 {
+			return fmt.Errorf("sst: key %x was added after %x", string(key), string(previous))
+		}
+		previous, before = key, word
+	}
+	w.previous = append(w.previous[:0], previous...)
+	return nil
 }
+
+// RawBytes returns about how much the entries so far would take uncompressed, as Pebble counts that.
+func (w *Writer) RawBytes() uint64 { return w.keyBytes + w.valueBytes }
 
 func (w *Writer) finishBlock() error {
 	b, shape := &w.block, &w.block.shape
 	handle, err := w.writeCompressed(b.encode(), blockkind.SSTableData)
-	w.last = append(append(append(w.last[:0], shape.Head...), b.keys.at(b.rows()-1)...), shape.Suffix...)
-	w.previous = w.last[len(shape.Head):][:len(w.previous)]
+	w.last = append(append(append(w.last[:0], shape.Head...), b.keys.At(b.rows()-1)...), shape.Suffix...)
 	w.index.AddBlockHandle(w.last, handle, nil)
 	if w.index.Size() >= w.options.IndexBlockSize {
 		w.finishLeaf()
 	}
 	w.dataBlocks++
 	w.entries += uint64(b.rows())
-	w.keyBytes += uint64(len(b.keys.data) + b.rows()*(len(shape.Head)+len(shape.Suffix)+trailerBytes))
-	w.valueBytes += uint64(len(b.values.data))
+	w.keyBytes += uint64(len(b.keys.Data) + b.rows()*(len(shape.Head)+len(shape.Suffix)+trailerBytes))
+	w.valueBytes += uint64(len(b.values.Data))
 	b.reset()
 	return err
 }

@@ -2,21 +2,14 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"ledgerline/internal/base"
 )
 
 const (
-	// maxPointDeletions is how many of a key's versions are deleted one by one. A
-	// hot row whose history was pinned for hours has millions, and the rest of
-	// those go by one range deletion.
-	maxPointDeletions = 4096
 	// The store remembers collected tombstones of up to a memtable's size divided by
 	// rememberedDivisor. Each counts for its key and tombstoneOverhead.
 	rememberedDivisor = 8
@@ -25,69 +18,19 @@ const (
 	maxSeqNum pebble.SeqNum = 1<<56 - 1
 )
 
-// A Collection is one batch of MVCC garbage collection in a shard. It is committed whole: deleting
-// a tombstone before the versions under it would make them visible again.
-type Collection struct {
-	store      *Store
-	reader     *Reader
-	batch      *pebble.Batch
-	tombstones [][]byte // those that were the newest version of their key
-}
-
-// NewCollection returns an empty Collection, which the caller must close.
-func (s *Store) NewCollection(shard base.ShardID) (*Collection, error) {
-	reader, err := s.NewReader(shard)
-	if err != nil {
-		return nil, err
+// commitDeletions commits a batch of a sweep, which deletes the given tombstones among other versions.
+func (s *Store) commitDeletions(batch *pebble.Batch, tombstones [][]byte) error {
+	if len(tombstones) == 0 {
+		return batch.Commit(pebble.NoSync)
 	}
-	return &Collection{store: s, reader: reader, batch: s.NewBatch()}, nil
-}
-
-// Close releases the Collection.
-func (c *Collection) Close() error { return errors.Join(c.reader.Close(), c.batch.Close()) }
-
-// DeleteOverwritten deletes a live version that a newer one, at or below the GC safe point, hides.
-func (c *Collection) DeleteOverwritten(index base.IndexID, key []byte, at base.Timestamp) error {
-	r := c.reader
-	r.scratch = VersionKey(r.scratch[:0], r.shard, index, key, at)
-	return c.batch.Delete(r.scratch, nil)
-}
-
-// Collect deletes the versions of a key that no read at or above safePoint can see.
-func (c *Collection) Collect(index base.IndexID, key []byte, safePoint base.Timestamp) error {
-	r := c.reader
-	found := r.seek(index, key, safePoint)
-	if found && isLive(r.iter.Key()) {
-		found = r.iter.Next()
-	} else if found {
-		c.tombstones = append(c.tombstones, bytes.Clone(r.iter.Key()))
-	}
-	for n := 0; found; n++ {
-		if n == maxPointDeletions {
-			return c.batch.DeleteRange(r.iter.Key(), append(appendBare(nil, r.shard, index, key), endOfKey), nil)
-		}
-		if err := c.batch.Delete(r.iter.Key(), nil); err != nil {
-			return err
-		}
-		found = r.iter.Next()
-	}
-	return r.iter.Error()
-}
-
-// Commit stores the deletions, and returns how many there were.
-func (c *Collection) Commit() (deletions int, err error) {
-	deletions = int(c.batch.Count())
-	if len(c.tombstones) == 0 {
-		return deletions, c.batch.Commit(pebble.NoSync)
-	}
-	group := c.store.collected.begin(c.tombstones)
-	err = c.batch.Commit(pebble.NoSync)
-	if err == nil && c.batch.SeqNum() == 0 {
+	group := s.collected.begin(tombstones)
+	err := batch.Commit(pebble.NoSync)
+	if err == nil && batch.SeqNum() == 0 {
 		// Pebble has made a very large batch into a memtable of its own, and does not tell its number.
-		err = c.store.Flush()
+		err = s.Flush()
 	}
-	c.store.collected.end(group, c.batch.SeqNum())
-	return deletions, err
+	s.collected.end(group, batch.SeqNum())
+	return err
 }
 
 // collectedTombstones remembers the tombstones whose deletion is still in the memtable, for a
@@ -102,7 +45,7 @@ type collectedTombstones struct {
 	bytes  int
 }
 
-// A tombstoneGroup is the tombstones of one Collection.
+// A tombstoneGroup is the tombstones of one batch.
 type tombstoneGroup struct {
 	keys   [][]byte // nil if there was no room for them
 	bytes  int

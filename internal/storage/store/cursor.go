@@ -15,6 +15,8 @@ type Cursor struct {
 	Version // of the current key
 
 	reader  *Reader
+	index   base.IndexID
+	live    uint64 // how many such keys it has met
 	at      base.Timestamp
 	reverse bool
 	started bool
@@ -25,21 +27,15 @@ type Cursor struct {
 }
 
 // Scan returns a cursor over the keys of an index in [start, end), placed
-// before the first. A nil bound is open.
+// before the first. A nil bound is open. The cursor is valid until the Reader is next used.
 func (r *Reader) Scan(index base.IndexID, start, end []byte, at base.Timestamp, reverse bool) *Cursor {
-	r.scratch = appendBare(r.scratch[:0], r.shard, index, start)
-	middle := len(r.scratch)
-	switch {
-	case end == nil:
-		r.scratch = appendBare(r.scratch, r.shard, index+1, nil)
-	case bytes.Compare(start, end) < 0:
-		r.scratch = appendBare(r.scratch, r.shard, index, end)
-	default:
-		r.scratch = appendBare(r.scratch, r.shard, index, start)
-	}
-	r.iter.SetBounds(r.scratch[:middle], r.scratch[middle:])
+	r.endScan()
+	r.lo, r.hi = appendKeySpan(r.lo[:0], r.hi[:0], r.shard, index, start, end)
+	r.iter.SetBounds(r.lo, r.hi)
+	r.iter.ResetStats()
 	r.bounded = true
-	return &Cursor{reader: r, at: at, reverse: reverse}
+	r.cursor = Cursor{reader: r, index: index, at: at, reverse: reverse}
+	return &r.cursor
 }
 
 // Next moves to the next key that is live at the cursor's time.
@@ -62,6 +58,9 @@ func (c *Cursor) Step() bool {
 		c.findVersionBackward()
 	} else {
 		c.findVersionForward()
+	}
+	if c.Live {
+		c.live++
 	}
 	return c.err == nil && (c.reader.iter.Valid() || c.Err() == nil) // Error asks every level
 }

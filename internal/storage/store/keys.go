@@ -63,6 +63,19 @@ func IndexSpan(shard base.ShardID, index base.IndexID) (lo, hi []byte) {
 	return appendBare(nil, shard, index, nil), appendBare(nil, shard, index+1, nil)
 }
 
+// appendKeySpan appends the bounds of the versions of an index's keys in [start, end). A nil end is open.
+func appendKeySpan(lo, hi []byte, shard base.ShardID, index base.IndexID, start, end []byte) (_, _ []byte) {
+	switch {
+	case end == nil:
+		hi = appendBare(hi, shard, index+1, nil)
+	case bytes.Compare(start, end) < 0:
+		hi = appendBare(hi, shard, index, end)
+	default:
+		hi = appendBare(hi, shard, index, start)
+	}
+	return appendBare(lo, shard, index, start), hi
+}
+
 // VersionKey appends the key under which an index key's value, as of the
 // given time, is stored. The value is stored as it is.
 func VersionKey(dst []byte, shard base.ShardID, index base.IndexID, key []byte, at base.Timestamp) []byte {
@@ -72,6 +85,14 @@ func VersionKey(dst []byte, shard base.ShardID, index base.IndexID, key []byte, 
 // TombstoneKey appends the key that records an index key's deletion.
 func TombstoneKey(dst []byte, shard base.ShardID, index base.IndexID, key []byte, at base.Timestamp) []byte {
 	return appendSuffix(appendBare(dst, shard, index, key), at, deletedMarker)
+}
+
+// AppendKey appends the key under which a version is stored.
+func (v *Version) AppendKey(dst []byte, shard base.ShardID, index base.IndexID) []byte {
+	if v.Live {
+		return VersionKey(dst, shard, index, v.Key, v.Time)
+	}
+	return TombstoneKey(dst, shard, index, v.Key, v.Time)
 }
 
 // appendBare appends a key with no suffix, which sorts before all its versions.

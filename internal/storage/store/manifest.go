@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/storage/disk"
 )
 
 // A record of Pebble's manifest starts with checksum(4) length(2) kind(1).
@@ -20,10 +22,13 @@ const (
 	wholeRecord       = 1 // the kind of one that is not split
 )
 
-// checkManifest fails if a bad record of the manifest has a good one after it.
+// secureManifest fails if a bad record of the manifest has a good one after it.
 // Pebble takes any bad record for a torn last one. It would open an older
 // store, and delete every file that was added since.
-func checkManifest(files vfs.FS, dir string) error {
+//
+// It also makes the last record durable, which is the only one that may not be. Pebble deletes the
+// files that the record replaces, and the Raft log is cut behind it, long before there is a new manifest.
+func secureManifest(files vfs.FS, dir string) error {
 	found, err := pebble.Peek(dir, files)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -45,13 +50,16 @@ func checkManifest(files vfs.FS, dir string) error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	end := validPrefix(data)
+	last, end := validPrefix(data)
 	for at := end + 1; at+manifestHeaderLen < len(data); at++ {
-		if data[at+manifestHeaderLen-1] == wholeRecord && validPrefix(data[at:]) > 0 {
+		if data[at+manifestHeaderLen-1] != wholeRecord {
+			continue
+		}
+		if _, length := validPrefix(data[at:]); length > 0 {
 			return fmt.Errorf("%s is corrupt at byte %d", found.ManifestFilename, end)
 		}
 	}
-	return nil
+	return disk.Rewrite(files, found.ManifestFilename, data[last:end], int64(last))
 }
 
 // tableFiles returns the names of the table files in dir.
@@ -98,15 +106,15 @@ func openReadOnly(files vfs.FS, dir string) (*pebble.DB, error) {
 	return db, nil
 }
 
-// validPrefix returns the length of the good records that data starts with.
-func validPrefix(data []byte) (end int) {
-	for records := record.NewReader(bytes.NewReader(data), 0); ; end = int(records.Offset()) {
+// validPrefix returns where the last of the good records that data starts with begins and ends.
+func validPrefix(data []byte) (last, end int) {
+	for records := record.NewReader(bytes.NewReader(data), 0); ; last, end = end, int(records.Offset()) {
 		next, err := records.Next()
 		if err == nil {
 			_, err = io.Copy(io.Discard, next)
 		}
 		if err != nil {
-			return end
+			return last, end
 		}
 	}
 }

@@ -30,7 +30,7 @@ func TestATornManifestIsToldFromACorruptOne(t *testing.T) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return checkManifest(disk.FS, dir) == nil
+		return secureManifest(disk.FS, dir) == nil
 	}
 	for at := range sound {
 		if !accepts(sound[:at]) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 
@@ -56,6 +55,16 @@ func (s *Store) viewMemtable(from, to []byte) (_ *memtableView, err error) {
 	return v, nil
 }
 
+// hasUnflushed reports whether the memtable has a version, or the deletion of one, in a range within one shard.
+func (s *Store) hasUnflushed(from, to []byte) bool {
+	v, err := s.viewMemtable(from, to)
+	if err != nil {
+		return false
+	}
+	defer v.close()
+	return v.iter.First() || v.iter.Stats().InternalStats.PointCount > 0
+}
+
 // isExact reports whether the view can be used, given the tables in its range. Format version 2 wrote
 // backfilled files without the property, and the view would show their versions even after a newer
 // file has deleted them. A compaction writes no such file.
@@ -71,17 +80,12 @@ func (v *memtableView) isExact(tables []pebble.SSTableInfo) bool {
 func (s *Store) hasObsoleteKeyProperty(t pebble.SSTableInfo) bool {
 	properties := t.Properties.UserProperties
 	if t.Virtual {
-		file, err := openWindowed(s.fs, s.fs.PathJoin(s.dir, fileOf(t)))
+		file, err := sst.Open(s.fs, s.fs.PathJoin(s.dir, fileOf(t)), fileOptions().MakeReaderOptions())
 		if err != nil {
 			return false
 		}
-		reader, err := sstable.NewReader(context.Background(), file, fileOptions().MakeReaderOptions())
-		if err != nil {
-			_ = file.Close()
-			return false
-		}
-		defer reader.Close()
-		properties = reader.UserProperties
+		defer file.Close()
+		properties = file.UserProperties
 	}
 	_, has := properties[sst.ObsoleteKeyProperty]
 	return has

@@ -23,14 +23,15 @@ type Version struct {
 // A Reader sees a shard as it was stored when the Reader was made. It serves
 // one Get or one Cursor at a time.
 type Reader struct {
-	iter      *pebble.Iterator
-	store     *Store
-	charged   int64 // see AwaitReader
-	turnBegan time.Time
-	shard     base.ShardID
-	bounded   bool // by the span of an earlier Scan
-	scratch   []byte
-	inline    [96]byte
+	iter            *pebble.Iterator
+	store           *Store
+	charged         int64 // see AwaitReader
+	turnBegan       time.Time
+	shard           base.ShardID
+	bounded         bool   // by the span of an earlier Scan
+	cursor          Cursor // of that Scan
+	lo, hi, scratch []byte
+	inline          [3][48]byte
 }
 
 // NewReader returns a Reader, which the caller must close.
@@ -40,12 +41,13 @@ func (s *Store) NewReader(shard base.ShardID) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{iter: iter, store: s, shard: shard}
-	r.scratch = r.inline[:0]
+	r.lo, r.hi, r.scratch = r.inline[0][:0], r.inline[1][:0], r.inline[2][:0]
 	return r, nil
 }
 
 // Close releases the Reader.
 func (r *Reader) Close() error {
+	r.endScan()
 	if r.charged > 0 {
 		defer r.store.wideBlocks.readers.Release(r.charged)
 	}
@@ -80,6 +82,7 @@ func (r *Reader) Record(key []byte) (value []byte, found bool, err error) {
 
 func (r *Reader) unbound() {
 	if r.bounded {
+		r.endScan()
 		r.iter.SetBounds(nil, nil)
 		r.bounded = false
 	}

@@ -62,12 +62,9 @@ func TestCollectingALongHistoryTakesASmallBatch(t *testing.T) {
 		check(s.Set(VersionKey(nil, 1, 5, []byte("a\x00"), time), []byte("hot"), pebble.NoSync))
 	}
 	check(s.Set(VersionKey(nil, 1, 5, []byte("a\x01"), 1), []byte("next"), pebble.NoSync))
-	c := must(s.NewCollection(1))
-	check(c.Collect(5, []byte("a\x00"), versions-1))
-	if deletions := must(c.Commit()); deletions > versions/10 {
+	if deletions := collect(s, []byte("a\x00"), versions-1); deletions > versions/10 {
 		t.Errorf("the batch has %d deletions", deletions)
 	}
-	check(c.Close())
 	check(s.Flush())
 
 	var left []base.Timestamp

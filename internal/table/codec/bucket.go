@@ -131,7 +131,7 @@ func (x *Index) firstSlot(b Bucket) (hash uint64, slots int) {
 // routeByRange is route for an index that is routed by range.
 func (x *Index) routeByRange(key []byte) (hash uint64, parts int, err error) {
 	b, err := x.BucketOf(key)
-	if err == nil && b.IsNull() && !x.Primary { // no row has a NULL there, but a query may ask for one
+	if err == nil && b.IsNull() && !x.Primary && !x.NullsNotDistinct { // no row has a NULL there, but a query may ask for one
 		hash, err = x.rowHash(key)
 		return hash, 1, err
 	}

@@ -5,6 +5,7 @@
 //	index      key                          value
 //	primary    primary key                  the whole row
 //	secondary  key columns, primary key     the covered columns that the key cannot give back
+//	inverted   token, primary key           nothing
 //
 // Invariants:
 //
@@ -39,6 +40,7 @@ const (
 type Table struct {
 	*catalog.Table
 	Primary   *Index
+	Keys      *Index   // Primary, for reading its keys alone
 	Secondary []*Index // in any state
 
 	// Target is what the table's Alteration makes of it, or nil.
@@ -77,6 +79,7 @@ func NewTable(definition *catalog.Table) *Table {
 	t.Primary = &Index{Index: primary, Fields: primary.Keys, table: t, stored: all, covered: all}
 	t.Primary.rows = t.Primary
 	t.Primary.reader = t.Primary.Reader(all)
+	t.Keys = t.Primary.withoutValues()
 	if definition.Alteration != nil {
 		t.Target = newTarget(t)
 	}
@@ -114,6 +117,9 @@ func (t *Table) compile(definition *catalog.Index) *Index {
 		x.rows = t.source.Primary // the target will not keep the index, and its own keys may not be unique yet
 	}
 	x.Fields = slices.Concat(definition.Keys, x.rows.Keys)
+	if x.Inverted() {
+		x.Fields = slices.Concat([]catalog.Key{tokenField}, x.rows.Keys)
+	}
 	stored, covered := slices.Clone(x.Include), slices.Clone(x.Include)
 	for _, field := range x.Fields {
 		slot, plain := field.Column()
@@ -199,3 +205,6 @@ func distinct(slots []int) []int {
 	slices.Sort(slots)
 	return slices.Compact(slots)
 }
+
+// FullName returns the name of the index.
+func (ix *Index) FullName() catalog.Name { return ix.table.Sibling(ix.Name) }

@@ -1,10 +1,13 @@
 package codec
 
 import (
+	"sync"
+
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
+	"ledgerline/internal/value/inverted"
 )
 
 // An Entry is what one row contributes to one secondary index.
@@ -25,32 +28,60 @@ type Deriver struct {
 	source     []datum.Datum // the row before its conversion, for an index of a target
 	key, value []byte
 	primaryKey []byte
+
+	// See inverted.go.
+	tokens  *inverted.Tokens
+	entries []Entry
+	twin    *Deriver
 }
 
 // NewDeriver returns a Deriver for a secondary index.
 func (x *Index) NewDeriver() *Deriver {
 	d := &Deriver{index: x, row: make([]datum.Datum, len(x.table.Columns))}
+	if x.Inverted() {
+		d.tokens = new(inverted.Tokens)
+	}
 	if x.ForTarget {
 		d.source = make([]datum.Datum, len(d.row))
 	}
 	return d
 }
 
+// idleDerivers holds those that have been returned, with only the space for a row and a key.
+var idleDerivers sync.Pool
+
+// BorrowDeriver is NewDeriver for a few rows. The caller ends with Return.
+func (x *Index) BorrowDeriver() *Deriver {
+	if !x.Inverted() && !x.ForTarget {
+		if d, ok := idleDerivers.Get().(*Deriver); ok && cap(d.row) >= len(x.table.Columns) {
+			*d = Deriver{index: x, row: d.row[:len(x.table.Columns)], key: d.key[:0]}
+			return d
+		}
+	}
+	return x.NewDeriver()
+}
+
+// Return gives a borrowed Deriver back, after which its entries are not valid.
+func (d *Deriver) Return() {
+	clear(d.row)
+	*d = Deriver{row: d.row, key: d.key}
+	idleDerivers.Put(d)
+}
+
 // Derive returns the entry of the row that has the given primary entry, or
 // false if the row lies outside a partial index. The entry is valid until the
 // next call. An error that is expr.Interrupted does not mean that the row has
-// no entry.
+// no entry. For an inverted index, use Entries.
 func (d *Deriver) Derive(env *expr.Env, primaryKey, stored []byte) (e Entry, indexed bool, err error) {
-	indexed, err = d.DeriveInto(&e, env, primaryKey, stored)
+	indexed, err = d.deriveInto(&e, env, primaryKey, stored)
 	if !indexed {
 		return Entry{}, false, err
 	}
 	return e, true, nil
 }
 
-// DeriveInto is Derive for a loop over many rows, in which copying each Entry would take a tenth of
-// the time. It leaves e undefined unless it reports true.
-func (d *Deriver) DeriveInto(e *Entry, env *expr.Env, primaryKey, stored []byte) (bool, error) {
+// deriveInto leaves e undefined unless it reports true.
+func (d *Deriver) deriveInto(e *Entry, env *expr.Env, primaryKey, stored []byte) (bool, error) {
 	if d.source != nil {
 		return d.deriveForTarget(e, env, primaryKey, stored)
 	}
@@ -95,15 +126,22 @@ func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []
 // entry sets e to the entry of d.row.
 func (d *Deriver) entry(e *Entry, env *expr.Env, primaryKey []byte) (bool, error) {
 	x := d.index
+	if err := x.checkMachine(); err != nil {
+		return false, err
+	}
 	if inside, err := x.Predicate.Holds(env, d.row); !inside || err != nil {
 		return false, err
 	}
-	key, hasNull, err := x.AppendKey(env, d.key[:0], d.row)
+	if d.tokens != nil {
+		err := d.invert(env, primaryKey)
+		return err == nil, err
+	}
+	key, exempt, err := x.AppendKey(env, d.key[:0], d.row)
 	if err != nil {
 		return false, err
 	}
 	uniqueLen := 0
-	if x.Unique && !hasNull {
+	if x.Unique && !exempt {
 		uniqueLen = len(key)
 	}
 	d.key = append(key, primaryKey...)
@@ -121,8 +159,8 @@ func (d *Deriver) entry(e *Entry, env *expr.Env, primaryKey []byte) (bool, error
 }
 
 // AppendKey appends the index's own key columns of a row. For the primary
-// index that is the whole key.
-func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []byte, hasNull bool, err error) {
+// index that is the whole key. For exempt, see Split.
+func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []byte, exempt bool, err error) {
 	if env != nil {
 		defer env.ReleaseTo(env.Held())
 	}
@@ -135,13 +173,20 @@ func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []b
 		if size := len(value.Text()); size > MaxRowBytes {
 			return nil, false, x.keyTooLong(size)
 		}
-		hasNull = hasNull || value.IsNull()
+		exempt = exempt || value.IsNull()
 		dst = datum.AppendKey(dst, value, field.Order)
 		if size := len(dst) - start; size > MaxKeyBytes {
 			return nil, false, x.keyTooLong(size)
 		}
 	}
-	return dst, hasNull, nil
+	return dst, exempt && !x.NullsNotDistinct, nil
+}
+
+func (x *Index) checkMachine() error {
+	if x.Machine != 0 && !x.Published && x.Machine != expr.Machine() {
+		return pgerr.New(pgerr.NotInPrerequisiteState, "index %q cannot be rebuilt while the nodes differ in their arithmetic or their rules for time zones", x.Name)
+	}
+	return nil
 }
 
 func (x *Index) keyTooLong(size int) error {

@@ -42,7 +42,7 @@ func RemainderOf(row []byte, known int, written base.Timestamp) Remainder {
 }
 
 // AppendSparing is AppendTo for an UPDATE that has assigned no column after the first n. It leaves out those of the rest that the old
-// version lacks, which still have the values that they were added with. So a row that lacks a column shows that nobody has assigned it.
+// version lacks, which still have the values that they were added with.
 func (r Remainder) AppendSparing(row []byte, known, n int) []byte {
 	n = max(n, r.Columns)
 	if n < known {

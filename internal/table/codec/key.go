@@ -12,38 +12,51 @@ import (
 )
 
 // Split cuts a key into the index's own columns and the primary key. In the
-// primary index both are the whole key.
-func (x *Index) Split(key []byte) (value, primaryKey []byte, hasNull bool, err error) {
+// primary index both are the whole key. A value is exempt if a NULL makes it unlike every other.
+func (x *Index) Split(key []byte) (value, primaryKey []byte, exempt bool, err error) {
 	if x.Primary {
 		return key, key, false, nil
 	}
 	rest := key
-	for _, field := range x.Keys {
+	for _, field := range x.Fields[:x.ownFields()] {
 		next, err := datum.SkipKey(rest, field.Order)
 		if err != nil {
 			return nil, nil, false, err
 		}
-		hasNull = hasNull || isNull(rest)
+		exempt = exempt || isNull(rest)
 		rest = next
 	}
 	n := len(key) - len(rest)
-	return key[:n:n], rest, hasNull, nil
+	return key[:n:n], rest, exempt && !x.NullsNotDistinct, nil
+}
+
+// ownFields returns how many of the Fields are the index's own.
+func (x *Index) ownFields() int {
+	if x.Inverted() {
+		return 1
+	}
+	return len(x.Keys)
 }
 
 // isNull reports whether the first field of a key is NULL.
 func isNull(key []byte) bool { return key[0] == 0x00 || key[0] == 0xFF }
 
 // Hash returns the hash that picks an entry's shard. In a unique index, the
-// value will do in place of the key, unless a routing column is NULL.
+// value will do in place of the key, unless it is exempt.
 //
 // NULL is often most of a column, and is not looked up as values are. So an entry
 // with a NULL routing column lives with its row, as all those of a local
-// index do.
+// index do. Only NULLs that are not distinct have to meet.
 func (x *Index) Hash(key []byte) (uint64, error) {
 	hash, parts, err := x.route(key)
 	if parts <= 1 || err != nil {
 		return hash, err
 	}
+	return x.hashOfPart(key, hash, parts)
+}
+
+// hashOfPart is Hash for a key whose routing value has the given hash, and is divided into parts.
+func (x *Index) hashOfPart(key []byte, hash uint64, parts int) (_ uint64, err error) {
 	switch {
 	case x.Primary: // a part of a key would have another hash
 		for i, rest := 0, key; i < len(x.Keys) && err == nil; i++ {
@@ -92,7 +105,7 @@ func (x *Index) route(key []byte) (hash uint64, parts int, err error) {
 			return 0, 0, err
 		}
 		if slices.Contains(x.Routing, position) {
-			if isNull(rest) && !x.Primary {
+			if isNull(rest) && !x.Primary && !x.NullsNotDistinct {
 				hash, err = x.rowHash(key)
 				return hash, 1, err
 			}
@@ -117,7 +130,7 @@ func (x *Index) rowHash(key []byte) (uint64, error) {
 // for a heavy value or a bucket, its few shards.
 func (x *Index) RoutingFields() int {
 	if x.Local {
-		return len(x.Keys) + x.rows.RoutingFields()
+		return x.ownFields() + x.rows.RoutingFields()
 	}
 	return slices.Max(x.Routing) + 1
 }
@@ -140,7 +153,7 @@ func (x *Index) Describe(key []byte) Description {
 		}
 		names, values = append(names, field.Expr.SQL(x.table.ColumnName)), append(values, text)
 	}
-	own, primary := len(x.Keys), len(x.Fields)-len(x.rows.Keys)
+	own, primary := x.ownFields(), len(x.Fields)-len(x.rows.Keys)
 	return Description{
 		Columns: strings.Join(names[:own], ", "), Values: strings.Join(values[:own], ", "),
 		PrimaryColumns: strings.Join(names[primary:], ", "), PrimaryKey: strings.Join(values[primary:], ", "),
@@ -151,6 +164,9 @@ func (x *Index) Describe(key []byte) Description {
 func (x *Index) Duplicate(key []byte) *pgerr.Error {
 	d := x.Describe(key)
 	err := pgerr.New(pgerr.UniqueViolation, "duplicate key value violates unique constraint %q", x.Name)
+	if x.Exclusion {
+		err = pgerr.New(pgerr.ExclusionViolation, "conflicting key value violates exclusion constraint %q", x.Name)
+	}
 	err.Table, err.Constraint = x.table.Name, x.Name
 	return err.WithDetail("Key (%s)=(%s) already exists.", d.Columns, d.Values)
 }

@@ -47,7 +47,7 @@ const (
 	inconclusiveKey = rescanKey + LastRound
 	// The key after those is no part of the gate, but is kept and removed with it. See package occupancy.
 	occupancyKey = rescanKey + LastRound + 1
-	// Nor is this one, which says that a node has begun to search a published index for misplaced rows. See table/former.go.
+	// Nor is this one, which only a node of version 5 writes.
 	searchedKey = occupancyKey + 1
 )
 
@@ -112,21 +112,6 @@ func (g Gate) key(name uint8) txn.Key {
 
 // OccupancyKey returns the key of the index's occupancy record.
 func (g Gate) OccupancyKey() txn.Key { return g.anyKey(occupancyKey) }
-
-// MarkSearched refuses every later commit that has RequireUnsearched. The earlier ones are visible once it returns.
-func (g Gate) MarkSearched(ctx context.Context) error {
-	t := g.Txns.Begin(txn.ReadCommitted)
-	defer t.Rollback()
-	return g.commit(ctx, t, txn.Write{Key: g.anyKey(searchedKey), Op: txn.Put, Replaces: true})
-}
-
-// RequireUnsearched returns what a commit adds to its writes if it must come before MarkSearched.
-func (g Gate) RequireUnsearched() txn.Write {
-	return txn.Write{Key: g.anyKey(searchedKey), Op: txn.Check, Expect: txn.Absent}
-}
-
-// IsSearchedKey reports whether a key of store.GateIndex is that of MarkSearched.
-func IsSearchedKey(key txn.Key) bool { return key.Bytes[len(key.Bytes)-1] == searchedKey }
 
 func (g Gate) anyKey(name uint8) txn.Key {
 	bytes := append(binary.BigEndian.AppendUint32(nil, uint32(g.Index)), name)

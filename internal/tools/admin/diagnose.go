@@ -52,6 +52,8 @@ type selfReport struct {
 	Peers              []string  `json:"peers"`
 	EtcdAwaits         []string  `json:"etcd_awaits"`
 	ReplicasAwait      []string  `json:"replicas_await"`
+	TimeAwaits         []string  `json:"time_awaits"`
+	TimeMembers        []int64   `json:"time_members"`
 	DiskFull           bool      `json:"disk_full"`
 	Damaged            bool      `json:"damaged"`
 	BrokenReplicas     int       `json:"broken_replicas"`
@@ -203,11 +205,13 @@ func (s *survey) judge() {
 	for _, address := range addresses {
 		s.judgeWaits(s.reports[address])
 	}
+	s.judgeTimeQuorum(addresses)
 	s.judgeAbsences()
 	for _, address := range addresses {
 		s.judgeNode(s.reports[address])
 	}
 	s.judgeShards()
+	s.judgeZones()
 }
 
 // name is how a problem refers to the node at an address.
@@ -241,6 +245,10 @@ func (s *survey) judgeWaits(r selfReport) {
 	if awaited := slices.DeleteFunc(r.EtcdAwaits, answers); len(awaited) > 0 && !r.Joined {
 		s.note(Degraded, fmt.Sprintf("%s has an empty directory, and waits for %s, to found the cluster or to rejoin it.", s.name(r.Address), s.names(awaited)),
 			fmt.Sprintf("Start %s.", s.names(awaited)))
+	} else if !r.Joined {
+		s.note(Degraded, fmt.Sprintf("%s has an empty directory, and waits to join a cluster.", s.name(r.Address)),
+			"If its cluster exists, start that cluster's other nodes.",
+			fmt.Sprintf("Only if there is none yet, found one: ledgerline init --addr %s", r.Address))
 	} else if len(awaited) > 0 {
 		command := "its usual command and --trust-disk"
 		if r.Command != nil {
@@ -253,6 +261,19 @@ func (s *survey) judgeWaits(r selfReport) {
 	if awaited := slices.DeleteFunc(r.ReplicasAwait, answers); len(awaited) > 0 {
 		s.note(Degraded, fmt.Sprintf("%s has restarted, and its replicas wait to hear from %s.", s.name(r.Address), s.names(awaited)),
 			fmt.Sprintf(startIt, s.names(awaited)), "If it is gone for good, give up what only it has:\n"+s.removal(awaited[0]))
+	}
+}
+
+// judgeTimeQuorum reports that half or more of its members are silent. With the operator's etcd nothing else shows that.
+func (s *survey) judgeTimeQuorum(reporters []string) {
+	for _, reporter := range reporters {
+		members := s.reports[reporter].TimeAwaits
+		silent := slices.DeleteFunc(slices.Clone(members), func(address string) bool { _, ok := s.reports[address]; return ok })
+		if s.reachesPeers && len(silent) > 0 && 2*len(silent) >= len(members) {
+			s.note(NotServing, fmt.Sprintf("the time quorum has no majority without %s, so statements on tables fail.", s.names(silent)),
+				"Start them, or remove those that are gone for good. Never remove one that may only be frozen.")
+			return
+		}
 	}
 }
 

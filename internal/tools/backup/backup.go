@@ -10,13 +10,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,7 +23,7 @@ import (
 
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/admin"
+	"ledgerline/internal/tools/backup/place"
 )
 
 const (
@@ -41,36 +38,70 @@ const (
 
 	backupStreamsPerNode = 2
 	releaseTimeout       = 10 * time.Second
+	// progressInterval is how much work a killed backup may have to do again.
+	progressInterval = time.Second
 )
 
 // A backup is one run of the command, which may continue an earlier one.
 type backup struct {
 	*cluster
 	*manifest
-	leaders []admin.Shard
+	files place.Place
 
-	mu         sync.Mutex // guards journal and partsDone
-	journal    *os.File
+	mu         sync.Mutex // guards the parts' contents, and partsDone
 	partsDone  int64
 	rowsCopied atomic.Int64
 }
 
-// Backup takes a backup into a directory that is empty, or finishes one there that was interrupted.
+// Backup takes a backup into a directory that is empty, or finishes one there that was interrupted. An incremental
+// one may also follow others.
 func Backup(ctx context.Context, options Options) (Summary, error) {
 	if options.ResumeFor < minResumeFor {
 		return Summary{}, fmt.Errorf("--resume-for must be at least %v", minResumeFor)
 	}
-	lock, earlier, err := claim(options.Dir)
+	files, err := place.Parse(options.Dir)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer lock.Close()
-	c, status, err := open(ctx, options)
+	release, err := files.Claim()
+	if err != nil {
+		return Summary{}, err
+	}
+	defer release()
+	links, err := readChain(ctx, files)
+	if err == nil && len(links) == 0 {
+		_, err = readPlan(ctx, files) // so that a wrong place is refused without a cluster too
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	if len(links) > 0 && !options.Incremental {
+		return Summary{}, fmt.Errorf("%s holds a finished backup; give a new directory, or --incremental", files)
+	}
+	c, err := open(ctx, options)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer c.close()
-	b := &backup{cluster: c, manifest: earlier, leaders: status.Shards}
+	if options.Incremental {
+		links, err = c.extend(ctx, files, links)
+	} else {
+		links = chain{{}}
+		links[0].manifest, err = c.takeFull(ctx, files, func(*manifest) error { return nil })
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	return links.summary(), nil
+}
+
+// takeFull copies all rows. It then calls copied, while their snapshot is still retained.
+func (c *cluster) takeFull(ctx context.Context, files place.Place, copied func(*manifest) error) (*manifest, error) {
+	earlier, err := readPlan(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	b := &backup{cluster: c, manifest: earlier, files: files}
 	if earlier == nil {
 		err = b.plan(ctx)
 	} else if earlier.Cluster != c.id {
@@ -81,47 +112,35 @@ func Backup(ctx context.Context, options Options) (Summary, error) {
 	if err == nil {
 		err = b.copyParts(ctx)
 	}
+	if err == nil {
+		err = copied(b.manifest)
+	}
 	if hasCode(err, pgerr.SnapshotTooOld) || hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.NotInPrerequisiteState) || errors.Is(err, errAltered) {
 		b.release(ctx)
-		return Summary{}, fmt.Errorf("this backup cannot be finished, as its snapshot has expired or a table has been dropped, truncated or altered; empty %s and begin again: %w", c.Dir, err)
+		return nil, fmt.Errorf("this backup cannot be finished, as its snapshot has expired or a table has been dropped, truncated or altered; remove %s and begin again: %w", files.Path("*"), err)
 	}
 	if err != nil {
-		return Summary{}, err
+		return nil, err
 	}
-	if err := writeManifest(c.Dir, manifestFile, b.manifest); err != nil {
-		return Summary{}, err
+	if err := writeManifest(ctx, files, manifestFile, b.manifest); err != nil {
+		return nil, err
 	}
 	b.release(ctx)
-	return b.summary(), errors.Join(os.Remove(filepath.Join(c.Dir, progressFile)), os.Remove(filepath.Join(c.Dir, planFile)))
+	// The backup is whole without this, and a bucket may forbid deletions.
+	_, _ = files.Remove(ctx, progressFile), files.Remove(ctx, planFile)
+	return b.manifest, nil
 }
 
-// claim locks the directory, and returns the plan of the backup that was begun in it, if any.
-func claim(dir string) (lock *os.File, plan *manifest, err error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, nil, err
-	}
-	if lock, err = os.Open(dir); err != nil {
-		return nil, nil, err
-	}
-	if syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK {
-		lock.Close()
-		return nil, nil, fmt.Errorf("another backup is writing to %s", dir)
-	}
-	names, err := lock.Readdirnames(0)
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == planFile+".partial" })
-	switch {
-	case err != nil || len(names) == 0:
-	case slices.Contains(names, manifestFile):
-		err = fmt.Errorf("%s holds a finished backup; give a new directory", dir)
+// readPlan returns the plan of the backup that was begun in a place, or nil if that is empty.
+func readPlan(ctx context.Context, files place.Place) (*manifest, error) {
+	switch names, err := files.List(ctx); {
+	case err != nil || len(names) == 0, slices.Equal(names, []string{changesFile}): // of an increment that was not finished
+		return nil, err
 	case slices.Contains(names, planFile):
-		plan, err = readManifest(dir, planFile)
+		return readManifest(ctx, files, planFile)
 	default:
-		err = fmt.Errorf("%s is not empty: it has %q", dir, names[0])
+		return nil, fmt.Errorf("%s is not empty: it has %q", files, names[0])
 	}
-	if err != nil {
-		lock.Close()
-	}
-	return lock, plan, err
 }
 
 // plan takes the snapshot, and decides which files there will be.
@@ -139,7 +158,7 @@ func (b *backup) plan(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		err = b.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return b.takeSnapshot(ctx, conn, m) })
+		err = b.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return b.takeSnapshot(ctx, conn, m, b.ResumeFor) })
 	}
 	if err != nil {
 		return err
@@ -155,19 +174,28 @@ func (b *backup) plan(ctx context.Context) error {
 		}
 	}
 	b.manifest = m
-	return writeManifest(b.Dir, planFile, m)
+	return writeManifest(ctx, b.files, planFile, m)
 }
+
+const listDefinitions = "SELECT kind, name, statement, has_primary_key, ledgerline.layout(name) FROM ledgerline.definitions"
 
 // takeSnapshot reads the schema in the transaction's first statement, which has its schema and its
 // snapshot from the same moment.
-func (b *backup) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest) error {
+func (c *cluster) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest, retainFor time.Duration) error {
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) (err error) {
-		if m.Definitions, err = collect[definition](ctx, conn, "SELECT kind, name, statement, has_primary_key, ledgerline.layout(name) FROM ledgerline.definitions"); err != nil {
+		if m.Definitions, err = collect[definition](ctx, conn, listDefinitions); err != nil {
 			return err
 		}
-		m.TakenAt = time.Now().UTC()
+		m.TakenAt = time.Now()
+		if c.Incremental { // a restore to a moment needs it exactly, and by the clock that the application has seen
+			const exactly = "SELECT now() - (ledgerline.timestamp_at(now()) - ledgerline.snapshot()) / 1000 * interval '1 us'"
+			if err := conn.QueryRow(ctx, exactly).Scan(&m.TakenAt); err != nil {
+				return err
+			}
+		}
+		m.TakenAt = m.TakenAt.UTC()
 		const retain = "SELECT ledgerline.snapshot(), ledgerline.retain_snapshot(ledgerline.snapshot(), $1)"
-		return conn.QueryRow(ctx, retain, int(b.ResumeFor.Seconds())).Scan(&m.Snapshot, nil)
+		return conn.QueryRow(ctx, retain, int(retainFor.Seconds())).Scan(&m.Snapshot, nil)
 	})
 }
 
@@ -184,14 +212,11 @@ func (b *backup) release(ctx context.Context) {
 	}
 }
 
-func (b *backup) copyParts(ctx context.Context) (err error) {
-	if err := b.adoptFinishedParts(); err != nil {
+func (b *backup) copyParts(ctx context.Context) error {
+	if err := b.adoptFinishedParts(ctx); err != nil {
 		return err
 	}
-	if b.journal, err = os.OpenFile(filepath.Join(b.Dir, progressFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NOFOLLOW, 0o600); err != nil {
-		return err
-	}
-	defer b.journal.Close()
+	defer async.Spawn(b.recordProgress)()
 	defer async.Spawn(func(ctx context.Context) {
 		for async.Sleep(ctx, min(b.ResumeFor/4, time.Minute)) {
 			_ = b.retain(ctx, b.ResumeFor) // if the snapshot is lost, the copies fail and say so
@@ -210,9 +235,30 @@ func (b *backup) copyParts(ctx context.Context) (err error) {
 	return copies.Wait()
 }
 
+// recordProgress lists the finished parts now and then, and once more when ctx ends. It may fail: a part that is not listed is copied again.
+func (b *backup) recordProgress(ctx context.Context) {
+	for recorded, more := int64(0), true; more; {
+		more = async.Sleep(ctx, progressInterval)
+		var lines bytes.Buffer
+		b.mu.Lock()
+		done := b.partsDone
+		for i := 0; done > recorded && i < len(b.Parts); i++ {
+			if b.Parts[i].SHA256 != "" {
+				_ = json.NewEncoder(&lines).Encode(b.Parts[i])
+			}
+		}
+		b.mu.Unlock()
+		writing, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+		if done > recorded && b.files.Write(writing, progressFile, place.Bytes(lines.Bytes())) == nil {
+			recorded = done
+		}
+		cancel()
+	}
+}
+
 // adoptFinishedParts takes over the files of an earlier run that are still intact.
-func (b *backup) adoptFinishedParts() error {
-	text, err := os.ReadFile(filepath.Join(b.Dir, progressFile))
+func (b *backup) adoptFinishedParts(ctx context.Context) error {
+	text, err := place.Read(ctx, b.files, progressFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -224,7 +270,7 @@ func (b *backup) adoptFinishedParts() error {
 		}
 	}
 	for i, planned := range b.Parts {
-		if p, ok := finished[planned.File]; ok && p.check(b.Dir) == nil {
+		if p, ok := finished[planned.File]; ok && p.check(ctx, b.files) == nil {
 			b.Parts[i].contents = p.contents
 			b.partsDone++
 			b.rowsCopied.Add(p.Rows)
@@ -257,7 +303,7 @@ func (b *backup) leaderOf(p *part) int64 {
 func (b *backup) copyPart(ctx context.Context, p *part) error {
 	var written contents
 	err := b.do(ctx, b.leaderOf(p), func(ctx context.Context, conn *pgx.Conn) error {
-		return writeFile(b.Dir, p.File, func(file io.Writer) (err error) {
+		return b.files.Write(ctx, p.File, func(file io.Writer) (err error) {
 			written, err = b.copyRows(ctx, conn, p, file)
 			return err
 		})
@@ -269,10 +315,7 @@ func (b *backup) copyPart(ctx context.Context, p *part) error {
 	defer b.mu.Unlock()
 	p.contents = written
 	b.partsDone++
-	line, _ := json.Marshal(p)
-	// The line needs no sync: if it is lost, the part is copied again. The first newline ends any torn line.
-	_, err = fmt.Fprintf(b.journal, "\n%s\n", line)
-	return err
+	return nil
 }
 
 func (b *backup) copyRows(ctx context.Context, conn *pgx.Conn, p *part, file io.Writer) (contents, error) {
@@ -288,7 +331,7 @@ func (b *backup) copyRows(ctx context.Context, conn *pgx.Conn, p *part, file io.
 	}
 	hash := sha256.New()
 	compressed := &meter{Writer: io.MultiWriter(file, hash)}
-	compressor, err := zstd.NewWriter(compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
+	compressor, err := newCompressor(compressed)
 	if err != nil {
 		return contents{}, err
 	}
@@ -305,6 +348,10 @@ func (b *backup) copyRows(ctx context.Context, conn *pgx.Conn, p *part, file io.
 		return contents{}, err
 	}
 	return contents{Rows: tag.RowsAffected(), Bytes: compressed.bytes, SHA256: fmt.Sprintf("%x", hash.Sum(nil))}, nil
+}
+
+func newCompressor(compressed io.Writer) (*zstd.Encoder, error) {
+	return zstd.NewWriter(compressed, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithZeroFrames(true))
 }
 
 var errAltered = errors.New("its columns have changed since the snapshot")

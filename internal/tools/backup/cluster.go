@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -44,17 +45,22 @@ type Options struct {
 	Progress     io.Writer
 
 	// For a backup only:
-	FullPace  bool          // do not yield to the traffic
-	ResumeFor time.Duration // how long the snapshot is retained after an interruption
+	Incremental bool          // add to the backup that is there
+	FullPace    bool          // do not yield to the traffic
+	ResumeFor   time.Duration // how long the snapshot is retained after an interruption
+
+	// At is the moment to restore, as the user has typed it. Without one it is the latest.
+	At string
 }
 
 // A cluster runs steps on whichever of a cluster's nodes will do them.
 type cluster struct {
 	Options
-	id    string
-	nodes []*node // the operator's DSNs, and then every node at its advertised address
-	board *progress.Board
-	stop  func()
+	id      string
+	leaders []admin.Shard
+	nodes   []*node // the operator's DSNs, and then every node at its advertised address
+	board   *progress.Board
+	stop    func()
 }
 
 type node struct {
@@ -86,12 +92,12 @@ func hasCode(err error, code pgerr.Code) bool {
 }
 
 // open learns a cluster's nodes. It fails at once if none of the given ones serves.
-func open(ctx context.Context, options Options) (*cluster, admin.Status, error) {
+func open(ctx context.Context, options Options) (*cluster, error) {
 	status, err := admin.ReadStatus(ctx, options.DSNs)
 	if err != nil {
-		return nil, status, err
+		return nil, err
 	}
-	c := &cluster{Options: options}
+	c := &cluster{Options: options, leaders: status.Shards}
 	for _, dsn := range options.DSNs {
 		c.nodes = append(c.nodes, &node{Node: nodehttp.Node{DSN: dsn}})
 	}
@@ -110,10 +116,10 @@ func open(ctx context.Context, options Options) (*cluster, admin.Status, error) 
 	var id string
 	if err := c.scan(ctx, "SELECT ledgerline.cluster_id()", &id); err != nil {
 		c.close()
-		return nil, status, err
+		return nil, err
 	}
 	c.id = id
-	return c, status, nil
+	return c, nil
 }
 
 func (c *cluster) close() {
@@ -214,7 +220,8 @@ func (c *cluster) try(ctx context.Context, n *node, s step) (err error) {
 
 // sessionSettings undo what a connection string may have set, and would change or stop a COPY.
 const sessionSettings = `SET TimeZone = 'UTC'; SET statement_timeout = 0; SET search_path = public; SET ledgerline.copy_batch_rows = 0;
-	SET ledgerline.detach = off; SET enable_seqscan = on; SET enable_indexscan = off; SET enable_indexonlyscan = off`
+	SET ledgerline.detach = off; SET enable_seqscan = on; SET enable_indexscan = off; SET enable_indexonlyscan = off;
+	SET default_transaction_read_only = off; SET idle_in_transaction_session_timeout = 0`
 
 // connect makes sure that the node belongs to the cluster. From here, another may answer at its address.
 func (c *cluster) connect(ctx context.Context, n *node) (*pgx.Conn, error) {
@@ -252,7 +259,15 @@ func collect[Row any](ctx context.Context, conn *pgx.Conn, query string) ([]Row,
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[Row])
 }
 
-func quoted(table string) string { return pgx.Identifier{"public", table}.Sanitize() }
+// fullName matches how ledgerline.definitions lists a name that is not in the main database's public.
+var fullName = regexp.MustCompile(`^("[^"]*")+\.("[^"]*")+\.("[^"]*")+$`)
+
+func quoted(table string) string {
+	if fullName.MatchString(table) {
+		return table
+	}
+	return pgx.Identifier{"public", table}.Sanitize()
+}
 
 // report calls show a few times a second, until the function that it returns is called.
 func report(show func()) (stop func()) {

@@ -1,10 +1,11 @@
-// Package backup copies a cluster's tables, indexes, sequences and users to a directory, and restores
+// Package backup copies a cluster's tables, indexes, sequences and users to a directory or a bucket, and restores
 // them into an empty cluster of any size. It is an ordinary SQL client.
 //
 // A backup is logical, so it does not depend on the format version or the number of shards:
 //
 //	manifest.json  the statements that make the schema, and each data file's size, rows and SHA-256
 //	N-S.zst        the rows of table N that were on shard S, in COPY's text format, compressed
+//	000001.*       an increment, or a later full backup (chain.go)
 //
 // Invariants:
 //
@@ -17,21 +18,14 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"ledgerline/internal/tools/backup/place"
 )
 
 const (
@@ -47,11 +41,15 @@ const (
 type manifest struct {
 	Format      int
 	Cluster     string
+	After       int64 `json:",omitempty"` // of an increment: the snapshot that it follows
+	Cut         bool  `json:",omitempty"` // a change to a table has ended the increment, so it has the definitions of the link before
 	Snapshot    int64
 	TakenAt     time.Time
 	Shards      int
 	Definitions []definition
 	Parts       []part
+	// PartialCommits has pairs of timestamps, strictly between which an increment may have only a part of a transaction.
+	PartialCommits [][2]int64 `json:",omitempty"`
 }
 
 // A definition is a row of ledgerline.definitions.
@@ -76,6 +74,15 @@ type contents struct {
 	SHA256      string
 }
 
+// beforeRows returns the definitions of the tables, with the enums and the sequences that come before them.
+func (m *manifest) beforeRows() []definition {
+	tables := m.Definitions
+	for len(tables) > 0 && tables[len(tables)-1].Kind != "table" {
+		tables = tables[:len(tables)-1]
+	}
+	return tables
+}
+
 func (m *manifest) summary() Summary {
 	s := Summary{Snapshot: m.Snapshot, TakenAt: m.TakenAt}
 	for _, d := range m.Definitions {
@@ -96,6 +103,9 @@ type Summary struct {
 	Tables   int       `json:"tables"`
 	Rows     int64     `json:"rows"`
 	Bytes    int64     `json:"bytes"` // compressed
+	// Changes counts those to rows in the increments after the last full backup, whose are the tables and rows.
+	Changes int64    `json:"changes"`
+	Covers  []string `json:"covers"` // the moments and periods that can be restored
 }
 
 // sealed is how a manifest is stored: with a checksum of its text.
@@ -106,20 +116,17 @@ type sealed struct {
 
 func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-func writeManifest(dir, name string, m *manifest) error {
+func writeManifest(ctx context.Context, files place.Place, name string, m *manifest) error {
 	text, err := json.MarshalIndent(m, "", " ")
 	if err != nil {
 		return err
 	}
-	return writeFile(dir, name, func(w io.Writer) error {
-		_, err := fmt.Fprintf(w, "{\"SHA256\": %q, \"Manifest\": %s}", checksum(text), text)
-		return err
-	})
+	return files.Create(ctx, name, fmt.Appendf(nil, "{\"SHA256\": %q, \"Manifest\": %s}", checksum(text), text))
 }
 
-func readManifest(dir, name string) (*manifest, error) {
-	path := filepath.Join(dir, name)
-	text, err := os.ReadFile(path)
+func readManifest(ctx context.Context, files place.Place, name string) (*manifest, error) {
+	path := files.Path(name)
+	text, err := place.Read(ctx, files, name)
 	if err != nil {
 		return nil, err
 	}
@@ -137,83 +144,4 @@ func readManifest(dir, name string) (*manifest, error) {
 		}
 	}
 	return m, nil
-}
-
-// writeFile makes a file that is either whole and durable under its name, or absent.
-func writeFile(dir, name string, write func(io.Writer) error) error {
-	path := filepath.Join(dir, name)
-	_ = os.Remove(path + ".partial") // it may be a link, or open to others
-	file, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
-}
-
-// check returns an error unless the part's file is as it was written.
-func (p part) check(dir string) error {
-	file, err := os.Open(filepath.Join(dir, p.File))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return err
-	}
-	if want, _ := hex.DecodeString(p.SHA256); !bytes.Equal(hash.Sum(nil), want) {
-		return fmt.Errorf("%s does not match its checksum", file.Name())
-	}
-	return nil
-}
-
-// Verify reads a whole backup, and returns an error if it is unfinished or damaged.
-func Verify(ctx context.Context, dir string) (Summary, error) {
-	m, err := openVerified(ctx, dir)
-	if err != nil {
-		return Summary{}, err
-	}
-	return m.summary(), nil
-}
-
-func openVerified(ctx context.Context, dir string) (*manifest, error) {
-	m, err := readManifest(dir, manifestFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		if _, planned := os.Stat(filepath.Join(dir, planFile)); planned == nil {
-			return nil, fmt.Errorf("the backup in %s is unfinished: run the backup again to finish it", dir)
-		}
-		return nil, fmt.Errorf("there is no backup in %s: %w", dir, err)
-	} else if err != nil {
-		return nil, err
-	}
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range m.Parts {
-		checks.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			if err := p.check(dir); err != nil {
-				return fmt.Errorf("the backup is damaged: %w", err)
-			}
-			return nil
-		})
-	}
-	return m, checks.Wait()
 }

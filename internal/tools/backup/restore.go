@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +19,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/admin"
+	"ledgerline/internal/tools/backup/place"
 )
 
 // A restore may lose a connection during a commit, and may be killed and run again. So it records each
@@ -42,6 +41,10 @@ const (
 type restore struct {
 	*cluster
 	*manifest
+	files      place.Place
+	increments chain
+	through    int64  // the timestamp to restore
+	outdated   bool   // the definitions are older than that
 	marker     string // the table's name
 	committed  map[batchID]bool
 	rowsLoaded atomic.Int64
@@ -51,6 +54,7 @@ type restore struct {
 	// omitted has the statements of the indexes that the rows do not fit, as after a function has been corrected,
 	// of the views that this release refuses or that could not be printed, and those that needed either. They must not keep the rest from being restored either.
 	omitted   error
+	leftOut   bool // defineOne has left out an index
 	omittedMu sync.Mutex
 }
 
@@ -58,30 +62,39 @@ type batchID struct{ Part, Batch int }
 
 // Restore loads a backup into a cluster that has no tables, or finishes a restore of the same backup there.
 func Restore(ctx context.Context, options Options) (Summary, error) {
-	m, err := openVerified(ctx, options.Dir)
+	var through int64
+	links, err := openChain(ctx, options.Dir)
+	if err == nil {
+		links, through, err = links.upTo(options.At)
+	}
+	if err == nil {
+		err = links.check(ctx)
+	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing has been written", err)
 	}
-	c, _, err := open(ctx, options)
+	c, err := open(ctx, options)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer c.close()
-	r := &restore{cluster: c, manifest: m, marker: fmt.Sprint(markerPrefix, m.Snapshot)}
-	tables := m.Definitions // with the enums and the sequences that come before them
-	for len(tables) > 0 && tables[len(tables)-1].Kind != "table" {
-		tables = tables[:len(tables)-1]
+	r := &restore{cluster: c, manifest: links[0].manifest, files: links[0].files, increments: links[1:], through: through, marker: fmt.Sprint(markerPrefix, through)}
+	last, tables := links[len(links)-1], r.beforeRows()
+	definitions := last.Definitions // of which those before the rows are the same in all links
+	if through < last.Snapshot {
+		definitions = withCountersOf(definitions, links[len(links)-2].Definitions)
 	}
+	r.outdated = last.Cut || through < last.Snapshot
 	for i, d := range tables {
 		tables[i].Statement = withWideIdentities(withoutSystemTypes(withBpchar(d.Statement)))
 	}
 	for _, stage := range []func(context.Context) error{
 		r.begin,
 		func(ctx context.Context) error { return r.define(ctx, tables) },
-		r.loadPastChecks,
-		r.countRows,
+		r.loadFull,
+		r.rollForward,
 		r.addChecks,
-		func(ctx context.Context) error { return r.define(ctx, m.Definitions[len(tables):]) },
+		func(ctx context.Context) error { return r.define(ctx, definitions[len(tables):]) },
 		func(ctx context.Context) error { return r.exec(ctx, "DROP TABLE IF EXISTS "+r.marker) },
 	} {
 		if err := stage(ctx); err != nil {
@@ -94,7 +107,20 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	if r.unrefreshed != nil {
 		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
 	}
-	return m.summary(), nil
+	summary := links.summary()
+	summary.Snapshot, summary.TakenAt = through, last.timeOf(through)
+	return summary, nil
+}
+
+// loadFull loads the rows of the full backup, unless an earlier run has gone on to change them.
+func (r *restore) loadFull(ctx context.Context) error {
+	if r.committed[batchID{Part: changesPart}] {
+		return nil
+	}
+	if err := r.loadPastChecks(ctx); err != nil {
+		return err
+	}
+	return r.countRows(ctx)
 }
 
 // begin claims the cluster, and finds out which batches an earlier run has committed.
@@ -130,6 +156,14 @@ func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named
 	}
 	others, err := collect[named](ctx, conn, `SELECT relname::text FROM pg_class WHERE relnamespace = 'public'::regnamespace
 		UNION ALL SELECT typname::text FROM pg_type WHERE typtype = 'e'`)
+	if err != nil {
+		return err
+	}
+	scopes, err := collect[struct{ Kind, Name string }](ctx, conn, `SELECT 'database', datname::text FROM pg_database WHERE datname <> current_database()
+		UNION ALL SELECT 'schema', nspname::text FROM pg_namespace WHERE nspname !~ '^(public$|information_schema$|pg_)'`)
+	if len(scopes) > 0 {
+		return permanent{fmt.Errorf("the cluster is not empty: it has the %s %q; nothing has been written", scopes[0].Kind, scopes[0].Name)}
+	}
 	for _, d := range r.Definitions {
 		if slices.Contains(objectKinds, d.Kind) && slices.Contains(others, named{d.Name}) {
 			return permanent{fmt.Errorf("the cluster is not empty: it has an object named %q, as the backup has; nothing has been written", d.Name)}
@@ -156,8 +190,8 @@ func (r *restore) define(ctx context.Context, definitions []definition) error {
 		}
 		for i, d := range definitions[:end] {
 			statements.Go(func() error {
-				switch err := r.do(ctx, 0, d.run); {
-				case err == nil || r.omit(d, err):
+				switch err := r.defineOne(ctx, d); {
+				case err == nil || r.omit(d, err), kind == "counter" && (hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.InvalidSchemaName) || hasCode(err, pgerr.InvalidCatalogName)):
 				case kind == "refresh" && ctx.Err() == nil:
 					r.unrefreshed = errors.Join(r.unrefreshed, fmt.Errorf("%s: %w", d.Name, err))
 				default:
@@ -177,18 +211,41 @@ func (r *restore) define(ctx context.Context, definitions []definition) error {
 	return nil
 }
 
+// defineOne relaxes a rule that is older than the rows, if they violate it. It must have been dropped in between.
+func (r *restore) defineOne(ctx context.Context, d definition) error {
+	err := r.do(ctx, 0, d.run)
+	switch {
+	case !r.outdated:
+	case d.Kind == "constraint" && hasCode(err, pgerr.ForeignKeyViolation):
+		fmt.Fprintf(r.Progress, "The foreign key %q did not hold at that moment, so it is restored as NOT VALID.\n", d.Name)
+		d.Statement += " NOT VALID"
+		return r.do(ctx, 0, d.run)
+	case d.isUnfitIndex(err):
+		r.omittedMu.Lock()
+		defer r.omittedMu.Unlock()
+		fmt.Fprintf(r.Progress, "The index %q did not fit the rows at that moment, so it is left out.\n", d.Name)
+		r.leftOut = true
+		return nil
+	}
+	return err
+}
+
+func (d definition) isUnfitIndex(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	const dataException = "22"
+	return ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
+}
+
 // omit records a definition that has failed, if the restore can go on without it.
 func (r *restore) omit(d definition, err error) bool {
 	r.omittedMu.Lock()
 	defer r.omittedMu.Unlock()
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	const dataException = "22"
-	unfit := ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
-	unfit = unfit || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported) || d.Kind == "draft" && hasCode(err, pgerr.SyntaxError)
+	unfit := d.isUnfitIndex(err) || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported) || d.Kind == "draft" && hasCode(err, pgerr.SyntaxError)
 	mistyped := hasCode(err, pgerr.UndefinedFunction) || hasCode(err, pgerr.DatatypeMismatch) // as when a column has become text
 	unfit = unfit || d.Kind == "view" && mistyped
 	missing := hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject)
-	orphaned := r.omitted != nil && missing && slices.Contains([]string{"view", "index", "refresh", "grant", "option"}, d.Kind)
+	missing = missing && slices.Contains([]string{"view", "index", "refresh", "grant", "option"}, d.Kind) || hasCode(err, pgerr.InvalidForeignKey)
+	orphaned := missing && (r.omitted != nil || r.leftOut)
 	if unfit || orphaned {
 		r.omitted = errors.Join(r.omitted, fmt.Errorf("%s: %w", d.Statement, err))
 	}
@@ -197,7 +254,14 @@ func (r *restore) omit(d definition, err error) bool {
 
 // run takes an object that exists already for the work of an earlier try.
 func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
-	exists := func(err error) bool { return hasCode(err, pgerr.DuplicateTable) || hasCode(err, pgerr.DuplicateObject) }
+	exists := func(err error) bool {
+		return hasCode(err, pgerr.DuplicateTable) || hasCode(err, pgerr.DuplicateObject) || hasCode(err, pgerr.DuplicateDatabase)
+	}
+	if d.Kind == "view" { // its literals may name a later view, or in an earlier release nothing
+		if _, err := conn.Exec(ctx, "SET check_function_bodies = off"); err != nil {
+			return err
+		}
+	}
 	err := conn.PgConn().Exec(ctx, d.Statement).Close()
 	if call := setvalCall.FindStringSubmatch(d.Statement); call != nil && hasCode(err, pgerr.NumericValueOutOfRange) {
 		return conn.PgConn().Exec(ctx, fmt.Sprintf(setvalToLimit, call[1], call[2])).Close()
@@ -214,6 +278,8 @@ func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
 		return errors.New(err.Error()) // not permanent: a node that was slow may have submitted that job only now
 	case !exists(err):
 		return err
+	case d.Kind == "index" && fullName.MatchString(d.Name):
+		return conn.QueryRow(ctx, "SELECT rows FROM ledgerline.check_index($1)", d.Name).Scan(nil)
 	case d.Kind == "index":
 		return conn.QueryRow(ctx, "SELECT 1 FROM pg_indexes WHERE indexname = $1", d.Name).Scan(nil)
 	}
@@ -275,7 +341,7 @@ func (r *restore) load(ctx context.Context) error {
 // cut sends the batches of one part.
 func (r *restore) cut(ctx context.Context, index int, to chan<- batch) error {
 	p := r.Parts[index]
-	file, err := os.Open(filepath.Join(r.Dir, p.File))
+	file, err := r.files.Open(ctx, p.File)
 	if err != nil {
 		return err
 	}
@@ -294,7 +360,7 @@ func (r *restore) cut(ctx context.Context, index int, to chan<- batch) error {
 			b.data, b.rows = append(append(b.data, lines.Bytes()...), '\n'), b.rows+1
 		}
 		if lines.Err() != nil {
-			return fmt.Errorf("reading %s: %w", file.Name(), lines.Err())
+			return fmt.Errorf("reading %s: %w", r.files.Path(p.File), lines.Err())
 		} else if b.rows == 0 {
 			return nil
 		}

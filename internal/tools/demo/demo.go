@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"ledgerline/internal/tools/supervisor"
 	"ledgerline/internal/tools/workload"
 	"ledgerline/internal/tools/workload/orders"
@@ -27,8 +29,8 @@ const DefaultRows = 300_000
 // part of the peak than the benchmark's half.
 const peakShare = 0.25
 
-// Run loads orders into a cluster that is up, and changes their indexes under traffic, and
-// describes each step on out.
+// Run loads orders into a cluster that is up, finds the slow query, changes the indexes under traffic as it
+// is advised to, and shows the gain. It describes each step on out.
 func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Writer) error {
 	fmt.Fprintf(out, "\n== Loading the orders of Tallow Market\n")
 	load := workload.LoadOptions{
@@ -39,7 +41,33 @@ func Run(ctx context.Context, cluster *supervisor.Cluster, rows int64, out io.Wr
 		return err
 	}
 
-	fmt.Fprintf(out, "\n== Under traffic: adding an index, dropping a stale one, and trying a unique one that cannot be\n")
+	fmt.Fprintf(out, "\n== Finding the slow query, and asking what to do\n")
+	var before float64
+	err := withConnection(ctx, cluster.DSNs()[0], func(admin *pgx.Conn) (err error) {
+		if before, err = browse(ctx, admin, cluster.DSNs(), out); err != nil {
+			return err
+		}
+		return askForAdvice(ctx, admin, out)
+	})
+	if err != nil {
+		return err
+	}
+	if err := changeIndexes(ctx, cluster, out); err != nil {
+		return err
+	}
+
+	fmt.Fprintf(out, "\n== The same queries again\n")
+	return withConnection(ctx, cluster.DSNs()[0], func(admin *pgx.Conn) error {
+		after, err := browse(ctx, admin, cluster.DSNs(), out)
+		if err == nil {
+			fmt.Fprintf(out, "A buyer's orders took %.2f ms, and now take %.2f ms: %.0f times as fast.\n", before, after, before/after)
+		}
+		return err
+	})
+}
+
+func changeIndexes(ctx context.Context, cluster *supervisor.Cluster, out io.Writer) error {
+	fmt.Fprintf(out, "\n== Under traffic: adding that index as orders_buyer, dropping the stale one, and trying a unique one that cannot be\n")
 	result, err := workload.Run(ctx, workload.RunOptions{
 		Writes: workload.TallowWrites, Busiest: orders.TallowBusiest,
 		DSNs:          cluster.DSNs(),

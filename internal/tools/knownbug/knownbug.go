@@ -2,17 +2,17 @@
 //
 // Such a test runs like any other. It sets its case up, which must succeed, and then passes what
 // it saw to this package: an error that describes the bug, or nil if the system behaved rightly.
-// The README's known issues name each of these tests.
+// docs/KNOWN-BUGS.md names each of these tests.
 package knownbug
 
 import "testing"
 
 // Expect records that the bug has shown. If it has not, the test fails, so that whoever
-// fixed the bug turns the test into an ordinary one and corrects the README.
+// fixed the bug turns the test into an ordinary one and corrects that list.
 func Expect(t testing.TB, bug error) {
 	t.Helper()
 	if bug == nil {
-		t.Fatal("this known bug did not show: if it is fixed, assert that here, and remove it from the README")
+		t.Fatal("this known bug did not show: if it is fixed, assert that here, and remove it from docs/KNOWN-BUGS.md")
 	}
 	t.Logf("expected failure: %v", bug)
 }

@@ -41,6 +41,13 @@ type layout struct {
 
 func (c *Cluster) layoutPath() string { return filepath.Join(c.Dir, "layout.json") }
 
+func (c *Cluster) unfoundedPath() string { return filepath.Join(c.Dir, "unfounded") }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
 // resolveLayout returns the directory's layout, or a new one if it has none.
 func (c *Cluster) resolveLayout(options Options) (layout, error) {
 	var old layout
@@ -77,6 +84,11 @@ func (c *Cluster) resolveLayout(options Options) (layout, error) {
 	for port := l.Port; port < l.Port+l.Nodes; port++ {
 		if inUse(port) {
 			return l, fmt.Errorf("port %d is in use", port)
+		}
+	}
+	if old == (layout{}) {
+		if err := os.WriteFile(c.unfoundedPath(), nil, 0o600); err != nil {
+			return l, err
 		}
 	}
 	return l, replaceFile(c.layoutPath(), l)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"ledgerline/internal/tools/admin"
 	"ledgerline/internal/tools/nodehttp"
 )
 
@@ -187,7 +189,16 @@ func (n *Node) askReady() (ready bool, whyNot string) {
 func (n *Node) Request(method, path string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return nodehttp.Node{DSN: cmp.Or(n.certifiedDSN, n.HTTP)}.Do(ctx, method, path)
+	return n.asAdministrator().Do(ctx, method, path)
+}
+
+func (n *Node) asAdministrator() nodehttp.Node {
+	return nodehttp.Node{DSN: cmp.Or(n.certifiedDSN, n.HTTP)}
+}
+
+// Init does what "ledgerline init" does, with --alone if the node has no --join.
+func (n *Node) Init(ctx context.Context) error {
+	return admin.Init(ctx, n.asAdministrator(), !slices.Contains(n.Argv, "--join"))
 }
 
 // status also finds a process that someone else started from the node's Argv.

@@ -53,17 +53,26 @@ func loadSecrets(dir certs.Dir) (*secrets, error) {
 // SecureDSN returns a connection string that verifies the node, and logs in with a password. If
 // that is empty, it logs in with the user's certificate in dir.
 func SecureDSN(address string, dir certs.Dir, user, password string) string {
-	// libpq does not take a plus for a space. A slash needs no escape, and paths read better without.
-	escape := func(path string) string {
-		return strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(path))
-	}
-	dsn := url.URL{Scheme: "postgres", User: url.UserPassword(user, password), Host: address, Path: "ledgerline"}
-	dsn.RawQuery = "sslmode=verify-full&sslrootcert=" + escape(dir.CA().Cert)
 	if password == "" {
-		dsn.User = url.User(user)
-		dsn.RawQuery += "&sslcert=" + escape(dir.Client(user).Cert) + "&sslkey=" + escape(dir.Client(user).Key)
+		return CertifiedDSN(address, dir, user, dir.Client(user))
 	}
+	return verifiedDSN(address, dir, url.UserPassword(user, password))
+}
+
+// CertifiedDSN returns a connection string that verifies the node, and presents a certificate.
+func CertifiedDSN(address string, dir certs.Dir, user string, identity certs.Pair) string {
+	return verifiedDSN(address, dir, url.User(user)) + "&sslcert=" + escapePath(identity.Cert) + "&sslkey=" + escapePath(identity.Key)
+}
+
+func verifiedDSN(address string, dir certs.Dir, user *url.Userinfo) string {
+	dsn := url.URL{Scheme: "postgres", User: user, Host: address, Path: "ledgerline", RawQuery: "sslmode=verify-full&sslrootcert=" + escapePath(dir.CA().Cert)}
 	return dsn.String()
+}
+
+// escapePath escapes as libpq expects, which does not take a plus for a space. A slash needs no escape,
+// and paths read better without.
+func escapePath(path string) string {
+	return strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(path))
 }
 
 // secure makes a node use the secrets.
@@ -73,9 +82,9 @@ func (s *secrets) secure(n *Node) {
 	n.DSN, n.certifiedDSN = SecureDSN(address, s.dir, Administrator, s.password), SecureDSN(address, s.dir, Administrator, "")
 }
 
-// SetPassword gives a secure cluster's administrator the password in the nodes' DSNs, unless that
-// works already. Start calls it. The first node must be serving.
-func (c *Cluster) SetPassword(ctx context.Context) error {
+// setPassword gives a secure cluster's administrator the password in the nodes' DSNs, unless that
+// works already. The first node must be serving.
+func (c *Cluster) setPassword(ctx context.Context) error {
 	if c.secrets == nil {
 		return nil
 	}

@@ -5,6 +5,7 @@
 // A cluster's directory holds:
 //
 //	layout.json   the shape and the ports, fixed when the cluster is made
+//	unfounded     is there from then until the cluster has first served
 //	cluster.json  how to reach and restart each node, while the cluster is up
 //	certs         a secure cluster's certificates, and its administrator's password
 //	n1, n1.log    the first node's disk and its output, and so on
@@ -26,6 +27,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"ledgerline/internal/base/async"
 )
 
 const (
@@ -118,19 +121,33 @@ func (c *Cluster) lock() error {
 }
 
 // Start starts every node, waits until all of them serve SQL, and writes
-// cluster.json.
-func (c *Cluster) Start(ctx context.Context) error {
-	for _, n := range c.Nodes {
+// cluster.json. In a new directory it founds the cluster.
+func (c *Cluster) Start(ctx context.Context) error { return c.StartOnly(ctx, c.Nodes) }
+
+// StartOnly is Start for some of the nodes.
+func (c *Cluster) StartOnly(ctx context.Context, nodes []*Node) error {
+	isNew := exists(c.unfoundedPath())
+	if !isNew && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return exists(n.Dir) }) {
+		return fmt.Errorf("%s held a cluster, but has none of its nodes' directories; to begin a new one, delete it", c.Dir)
+	}
+	for _, n := range nodes {
 		if err := n.Start(); err != nil {
 			return err
 		}
 	}
-	for waiting := c.Nodes; len(waiting) > 0; {
+	if isNew {
+		defer async.Spawn(func(ctx context.Context) {
+			// It fails for good if an earlier attempt has got far enough, and the nodes then serve by themselves.
+			for nodes[0].Init(ctx) != nil && async.Sleep(ctx, pollInterval) {
+			}
+		})()
+	}
+	for waiting := nodes; len(waiting) > 0; {
 		if waiting[0].Ready() {
 			waiting = waiting[1:]
 			continue
 		}
-		for _, n := range c.Nodes {
+		for _, n := range nodes {
 			if !n.Running() {
 				return fmt.Errorf("node %d exited; the end of %s:\n%s", n.ID, n.LogPath, n.LogTail(5))
 			}
@@ -141,7 +158,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 		case <-time.After(pollInterval):
 		}
 	}
-	if err := c.SetPassword(ctx); err != nil {
+	if err := errors.Join(os.RemoveAll(c.unfoundedPath()), c.setPassword(ctx)); err != nil {
 		return err
 	}
 	return c.publish()

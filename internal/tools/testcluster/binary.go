@@ -27,16 +27,15 @@ func Binary(t testing.TB) string {
 // buildOnce builds to a path that is the same for every test process of a
 // checkout. The go command then links only when the sources have changed.
 var buildOnce = sync.OnceValues(func() (string, error) {
-	output, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := moduleRoot()
 	if err != nil {
-		return "", fmt.Errorf("finding the module: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(output)))
 	if err := dependOnSources(root); err != nil {
 		return "", err
 	}
 	args := []string{"build", "-tags=faults,invariants", "-buildvcs=false"}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if underRaceDetector() {
 		args = append(args, "-race")
 	}
 	name := fmt.Sprintf("ledgerline-%.6x", sha256.Sum256(fmt.Append(nil, root, args)))
@@ -54,6 +53,19 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+func moduleRoot() (string, error) {
+	output, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the module: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(output))), nil
+}
+
+func underRaceDetector() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 // dependOnSources lists the directories of the server's code. The go command
 // reuses a test's result until a file that the test looked at changes, and

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"ledgerline/internal/base/fault"
 )
@@ -70,4 +71,41 @@ func (p *Point) state() (state fault.State) {
 
 func (p *Point) steer(action fault.Action) {
 	p.node.request(http.MethodPut, p.path()+"?do="+string(action))
+}
+
+// Points are the same point in several nodes, for work that any of them may get.
+type Points []*Point
+
+// Points returns every node's point of that name.
+func (c *Cluster) Points(name string) (points Points) {
+	for _, n := range c.Nodes {
+		points = append(points, n.Point(name))
+	}
+	return points
+}
+
+// Hold holds them all.
+func (ps Points) Hold() {
+	for _, p := range ps {
+		p.Hold()
+	}
+}
+
+// Release releases them all.
+func (ps Points) Release() {
+	for _, p := range ps {
+		p.Release()
+	}
+}
+
+// AwaitHeld waits until a goroutine waits at one of them.
+func (ps Points) AwaitHeld() {
+	t := ps[0].node.t
+	t.Helper()
+	Eventually(t, "a node to be held", func() error {
+		if !slices.ContainsFunc(ps, func(p *Point) bool { return p.Held() > 0 }) {
+			return fmt.Errorf("none has come to %q", ps[0].name)
+		}
+		return nil
+	})
 }

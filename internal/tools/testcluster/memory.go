@@ -4,15 +4,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 )
 
 // SkipUnlessMemoryIsMeasurable comes first in a test that calls Node.Memory.
 func SkipUnlessMemoryIsMeasurable(t testing.TB) {
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if underRaceDetector() {
 		t.Skip("the race detector multiplies memory")
 	}
 	if runtime.GOOS != "linux" {

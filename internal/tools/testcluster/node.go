@@ -32,6 +32,14 @@ func (n *Node) Restart() {
 	n.AwaitReady()
 }
 
+// Found starts a dead node that has an empty directory, has it found a cluster, and waits until it is ready.
+func (n *Node) Found() {
+	n.t.Helper()
+	n.Start()
+	check(n.t, n.Init(n.t.Context()))
+	n.AwaitReady()
+}
+
 // Pause stops the node's process, and returns once it has stopped.
 func (n *Node) Pause() {
 	n.t.Helper()
@@ -64,6 +72,16 @@ func (n *Node) AwaitPaused() {
 func (n *Node) AwaitExit() {
 	n.t.Helper()
 	n.await("exit", func() bool { return !n.Running() })
+}
+
+// awaitTimeQuorum waits while the node votes in etcd, but is not in the time quorum. A founder that was slow
+// to register joins that a second later, and until then the cluster would not outlast the loss of another.
+func (n *Node) awaitTimeQuorum() {
+	n.t.Helper()
+	n.await("join the time quorum", func() bool {
+		m, err := scrape.Metrics(n.t.Context(), n.DSN)
+		return err == nil && (m["ledgerline_clock_epoch"] == 0 || m["ledgerline_clock_member"] >= m[`ledgerline_role{role="etcd-voter"}`])
+	})
 }
 
 func (n *Node) await(what string, done func() bool) {
@@ -130,4 +148,9 @@ func (n *Node) RestoreDisk(disk Disk) {
 	n.t.Helper()
 	n.WipeDisk()
 	check(n.t, os.CopyFS(n.Dir, os.DirFS(disk.dir)))
+}
+
+// Foreign returns a server that is no node, such as a PostgreSQL, as a Node that can only be connected to.
+func Foreign(t testing.TB, dsn string) *Node {
+	return &Node{t: t, Node: &supervisor.Node{Description: supervisor.Description{DSN: dsn}}}
 }

@@ -14,6 +14,7 @@ package testcluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"ledgerline/internal/base/certs"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/tools/supervisor"
+	"ledgerline/internal/tools/tier"
 )
 
 // WaitTimeout bounds every wait. It is far above what anything should take, so
@@ -40,7 +42,18 @@ type Options struct {
 	Shards int      // 4 by default
 	Flags  []string // added to each node's "ledgerline start"
 	Faults []string // the named faults that are on whenever a node starts
+	Zones  string   // a letter for each founder, which is its zone
 	Secure bool     // the nodes require TLS and a login
+
+	Release string // the commit whose binary the nodes begin with, unless it is the present one
+}
+
+func (o Options) binary(t testing.TB) string {
+	t.Helper()
+	if o.Release != "" {
+		return Release(t, o.Release)
+	}
+	return Binary(t)
 }
 
 // A Cluster is the nodes of one test.
@@ -53,7 +66,7 @@ type Cluster struct {
 // Start starts a cluster, and returns once every node serves SQL.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	Binary(t)
+	options.binary(t)
 	AwaitTurn(t)
 	return start(t, options)
 }
@@ -67,9 +80,9 @@ func (c *Cluster) Beside(t testing.TB, options Options) *Cluster {
 func start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	supervised, err := supervisor.Open(supervisor.Options{
-		Binary: Binary(t),
+		Binary: options.binary(t),
 		Dir:    t.TempDir(),
-		Nodes:  cmp.Or(options.Nodes, 3),
+		Nodes:  cmp.Or(options.Nodes, len(options.Zones), 3),
 		Shards: cmp.Or(options.Shards, 4),
 		Flags:  options.Flags,
 		Secure: options.Secure,
@@ -77,6 +90,9 @@ func start(t testing.TB, options Options) *Cluster {
 	})
 	check(t, err)
 	c := &Cluster{supervisor: supervised}
+	for i, zone := range options.Zones {
+		supervised.Nodes[i].Argv = append(supervised.Nodes[i].Argv, "--zone", string(zone))
+	}
 	for _, n := range supervised.Nodes {
 		c.Nodes = append(c.Nodes, &Node{Node: n, t: t})
 	}
@@ -85,6 +101,11 @@ func start(t testing.TB, options Options) *Cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
 	defer cancel()
 	check(t, supervised.Start(ctx))
+	if len(c.Nodes) > 1 && !options.Secure {
+		for _, n := range c.Nodes {
+			n.awaitTimeQuorum()
+		}
+	}
 	return c
 }
 
@@ -126,13 +147,16 @@ func (c *Cluster) finish(t testing.TB) {
 // its last error if that takes longer than WaitTimeout.
 func Eventually(t testing.TB, what string, condition func() error) {
 	t.Helper()
-	deadline := time.Now().Add(WaitTimeout)
+	began := time.Now()
 	for {
 		err := condition()
 		if err == nil {
+			if waited := time.Since(began); waited > WaitTimeout/4 {
+				t.Attr(tier.LongWaitAttribute, fmt.Sprintf("%.0f s for %q", waited.Seconds(), what))
+			}
 			return
 		}
-		if time.Now().After(deadline) {
+		if time.Since(began) > WaitTimeout {
 			t.Fatalf("gave up waiting for %s: %v", what, err)
 		}
 		time.Sleep(pollInterval)

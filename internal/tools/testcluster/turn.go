@@ -11,43 +11,60 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"ledgerline/internal/tools/tier"
 )
 
-// A cluster under test mostly waits, for leases and elections, so even the
-// smallest machine runs a few side by side.
+// The machine has a slot for each core. A cluster under test mostly waits, for leases and elections,
+// and keeps about two thirds of a core busy. So even the smallest machine runs a few side by side.
 const (
-	coresPerCluster = 2
-	minClusters     = 3
+	raceSlots   = 3 // that a cluster takes under the race detector, which costs five times the CPU; any other takes one
+	minClusters = 3
 )
 
-// queue lets one test of this process look for a slot at a time, so that packages get equal shares. Otherwise
+// queue lets one test of this process wait in line at a time, so that packages get equal shares. Otherwise
 // one whose tests run in sequence would wait behind hundreds of tests each time, until "go test" timed it out.
 var queue sync.Mutex
 
-// AwaitTurn waits until the machine has a free slot for another cluster, and holds the slot
+// AwaitTurn waits until the machine has room for another cluster, and holds its slots
 // until the test ends. Start calls it; so should a test that starts nodes in some other way. A
 // slot is a file lock, which is released even if the test process is killed.
 func AwaitTurn(t testing.TB) {
 	t.Helper()
+	began := time.Now()
 	queue.Lock()
 	defer queue.Unlock()
-	for {
-		for turn := range max(minClusters, runtime.NumCPU()/coresPerCluster) {
-			lock, err := lockShared(fmt.Sprintf("turn-%d.lock", turn), syscall.LOCK_EX|syscall.LOCK_NB)
-			if errors.Is(err, syscall.EWOULDBLOCK) {
-				continue
+	// Only the head of the line takes slots. So one that needs several is not overtaken for ever, and no two hold part of a turn each.
+	head, err := lockShared("line.lock", syscall.LOCK_EX)
+	check(t, err)
+	defer head.Close()
+	needed := 1
+	if underRaceDetector() {
+		needed = raceSlots
+	}
+	for range needed {
+		slot := awaitSlot(t, max(minClusters*needed, runtime.NumCPU()))
+		t.Cleanup(func() { _ = slot.Close() })
+	}
+	t.Attr(tier.TurnAttribute, time.Since(began).String())
+	limitTurn(t)
+}
+
+func awaitSlot(t testing.TB, slots int) *os.File {
+	t.Helper()
+	for ; ; time.Sleep(pollInterval) {
+		for slot := range slots {
+			lock, err := lockShared(fmt.Sprintf("turn-%d.lock", slot), syscall.LOCK_EX|syscall.LOCK_NB)
+			if !errors.Is(err, syscall.EWOULDBLOCK) {
+				check(t, err)
+				return lock
 			}
-			check(t, err)
-			t.Cleanup(func() { _ = lock.Close() })
-			limitTurn(t)
-			return
 		}
-		time.Sleep(5 * pollInterval)
 	}
 }
 
-// timeoutVariable names a limit on how long a test may hold its slot. It takes the place of the
-// timeout of "go test", which also counts the time that a package waits for slots.
+// timeoutVariable names a limit on how long a test may hold its turn. It takes the place of the
+// timeout of "go test", which also counts the time that a package waits for turns.
 const timeoutVariable = "LEDGERLINE_TURN_TIMEOUT"
 
 // limitTurn ends the process, as "go test" would, if the test outlasts that limit.

@@ -15,6 +15,7 @@ type Simulation struct {
 	Machines  nemesis.Machines
 	FirstPort int
 	Bounds    history.Bounds
+	Attach    func(*history.Recorder) // gives the machines the run's recorder, for what only they can see
 
 	Slowdown    int           // see client.Config
 	FaultGap    time.Duration // the mean time between the beginnings of two faults

@@ -49,7 +49,7 @@ type Config struct {
 	WaitTimeout time.Duration // for each thing that must happen once the faults are over
 
 	Light, Skew, HotRow, MoreSQL, Migrations, ForeignKeys, Moves, Fleet, Rolling bool // see Variants
-	Ranged, Splits, Locks, Grown                                                 bool // likewise
+	Ranged, Inverted, Splits, Locks, TableLocks, Grown                           bool // likewise
 
 	DSNs []string // if set, an external cluster, and no faults are injected; otherwise:
 
@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r := &run{Config: config, recorder: history.NewRecorder()}
 	if config.Simulation != nil {
 		r.simulation = *config.Simulation
+		r.simulation.Attach(r.recorder)
 	}
 	do := r.local
 	if len(config.DSNs) > 0 {
@@ -101,7 +102,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	r.recorder.Count(companionBuild, r.monitor.total(companionBuild))
 	h := r.recorder.History()
 	h.Wanted = config.wanted()
-	if r.experiments() && r.nemesis.HasHooks {
+	if r.experiments() {
 		h.Wanted = append(h.Wanted, client.PausedBuild)
 		if !config.Light {
 			h.Wanted = append(h.Wanted, client.LargeWrite)
@@ -224,17 +225,7 @@ func (r *run) startFounders(ctx context.Context, cluster *supervisor.Cluster, fo
 		join := &node.Argv[slices.Index(node.Argv, "--join")+1]
 		*join = strings.Join(strings.Split(*join, ",")[:founders], ",")
 	}
-	for _, node := range cluster.Nodes[:founders] {
-		if err := node.Start(); err != nil {
-			return err
-		}
-	}
-	for _, node := range cluster.Nodes[:founders] {
-		if !nemesis.Await(ctx, node.Ready) {
-			return context.Cause(ctx)
-		}
-	}
-	return cluster.SetPassword(ctx)
+	return cluster.StartOnly(ctx, cluster.Nodes[:founders])
 }
 
 // injectFaults follows a schedule for the run's duration. A slow machine gets through few
@@ -281,9 +272,9 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, disrupt f
 	}
 	clients, err := client.Prepare(ctx, client.Config{
 		DSNs: r.DSNs, Seed: r.Seed, Rate: cmp.Or(r.Rate, DefaultRate), WaitTimeout: cmp.Or(r.WaitTimeout, defaultWaitTimeout),
-		Light: r.Light, Ranged: r.Ranged, Skew: r.Skew, HotRow: r.HotRow, Numbered: local != nil, Recorder: r.recorder,
+		Light: r.Light, Ranged: r.Ranged, Inverted: r.Inverted, Skew: r.Skew, HotRow: r.HotRow, Numbered: local != nil, Recorder: r.recorder,
 		Slowdown: r.simulation.Slowdown, Blind: r.Simulation != nil || r.MoreSQL, MoreSQL: r.MoreSQL, Migrations: r.Migrations, ForeignKeys: r.ForeignKeys, Rereads: r.Splits,
-		Locks: r.Locks,
+		Locks: r.Locks, TableLocks: r.TableLocks,
 	})
 	if err != nil {
 		return err
@@ -332,9 +323,10 @@ func (r *run) underTraffic(ctx context.Context, local []*nemesis.Node, disrupt f
 }
 
 // experiments reports whether the run ends with client.Experiment. That needs a cluster in
-// which nobody else injects faults.
+// which nobody else injects faults, and hooks: a build that is not held ends early, and its index
+// then rightly refuses the duplicates that the experiments write.
 func (r *run) experiments() bool {
-	return r.nemesis != nil && r.Scenario == nil && (r.Simulation == nil || r.Simulation.Experiments)
+	return r.nemesis != nil && r.nemesis.HasHooks && r.Scenario == nil && (r.Simulation == nil || r.Simulation.Experiments)
 }
 
 // stallChanges runs before the faults. It holds the index changes at each of their steps, and

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/dustin/go-humanize"
@@ -24,22 +25,38 @@ const maxFindings = 5
 // useTable keeps the planner from every index.
 const useTable = "SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off"
 
+// beginSnapshot makes readings comparable. The traffic has stopped, but a write
+// that was not answered in time may commit at any moment.
+const beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+
 // A Finding is the result of a client's audit of its share, with the traffic stopped.
 type Finding struct {
 	Wrong  string        // a discrepancy
 	Digest orders.Digest // what the share must add up to, if it was not read
 }
 
+// An AuditSpec says how a client audits its share.
+type AuditSpec struct {
+	Snapshot string        // at which the coordinator sums the table; if empty, the client reads its share
+	Since    time.Duration // by the client's clock, a time before that snapshot was taken
+}
+
+// Now reads the client's clock.
+func (s *Session) Now(_ struct{}, reading *time.Duration) error {
+	*reading = now()
+	return nil
+}
+
 // Audit checks the client's share against every write that was acknowledged to it.
-func (s *Session) Audit(summed bool, finding *Finding) (err error) {
+func (s *Session) Audit(spec AuditSpec, finding *Finding) (err error) {
 	s.mu.Lock()
 	model := s.model
 	s.mu.Unlock()
 	switch {
 	case model == nil:
 		return errNoShare
-	case summed:
-		finding.Digest, err = model.Digest(s.fetch, now())
+	case spec.Snapshot != "":
+		finding.Digest, err = model.Digest(func(ids []int64) orders.Scan { return s.fetch(spec.Snapshot, ids) }, spec.Since)
 	default:
 		err = model.Audit(s.scan(model.Share), now())
 	}
@@ -85,26 +102,52 @@ func (c *coordinator) audit(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
+// connectAt returns a connection that reads at an exported snapshot, or at a new one if that is "".
+func connectAt(ctx context.Context, dsns []string, snapshot string) (*pgx.Conn, error) {
+	conn, err := connect(ctx, dsns, 0)
+	if err != nil {
+		return nil, err
+	}
+	begin := beginSnapshot
+	if snapshot != "" {
+		begin += "; SET TRANSACTION SNAPSHOT '" + strings.ReplaceAll(snapshot, "'", "''") + "'"
+	}
+	if _, err := conn.Exec(ctx, begin); err != nil {
+		conn.Close(ctx)
+		return nil, err
+	}
+	return conn, nil
+}
+
 var wholeRows = orders.DigestSQL(strings.Split(orders.Columns, ", "))
 
 func (c *coordinator) auditTable(ctx context.Context, summed bool) (string, error) {
-	var stored []orders.Digest
+	since := make(map[*remote]time.Duration)
+	var conn *pgx.Conn
+	var snapshot string
+	var stored orders.Digest
 	var err error
 	var summing sync.WaitGroup
 	if summed {
-		summing.Go(func() {
-			stored, err = collect(ctx, c.DSNs, "SELECT "+wholeRows+" FROM orders", pgx.RowToStructByPos[orders.Digest])
-		})
+		call(c.clients, "Now", timeLeft(ctx)/2, same(struct{}{}), func(r *remote, now *time.Duration) { since[r] = *now })
+		if conn, err = connectAt(ctx, c.DSNs, ""); err != nil {
+			return "", err
+		}
+		defer conn.Close(ctx)
+		if err := conn.QueryRow(ctx, "SELECT pg_export_snapshot()").Scan(&snapshot); err != nil {
+			return "", err
+		}
+		summing.Go(func() { err = conn.QueryRow(ctx, "SELECT "+wholeRows+" FROM orders").Scan(&stored.Rows, &stored.Sum) })
 	}
 	findings := make(map[*remote]*Finding)
 	var expected orders.Digest
-	call(c.clients, "Audit", timeLeft(ctx)/2, same(summed), func(r *remote, f *Finding) {
+	call(c.clients, "Audit", timeLeft(ctx)/2, func(r *remote) any { return AuditSpec{snapshot, since[r]} }, func(r *remote, f *Finding) {
 		findings[r] = f
 		expected.Add(f.Digest)
 	})
 	summing.Wait()
-	if err == nil && summed && stored[0] != expected {
-		err = c.compareShares(ctx, findings)
+	if err == nil && summed && stored != expected {
+		err = c.compareShares(ctx, conn, findings)
 	}
 	var wrongs []error
 	for r, f := range findings {
@@ -127,13 +170,14 @@ func (c *coordinator) auditTable(ctx context.Context, summed bool) (string, erro
 // compareShares finds out which shares make the table's digest differ: a wrong
 // one, or only those of clients that were left out. Grouping asks fewer shards at
 // once, so this takes longer than the one digest did.
-func (c *coordinator) compareShares(ctx context.Context, findings map[*remote]*Finding) error {
+func (c *coordinator) compareShares(ctx context.Context, conn *pgx.Conn, findings map[*remote]*Finding) error {
 	type share struct {
 		Part int
 		orders.Digest
 	}
 	query := fmt.Sprintf("SELECT seller_id %% %d, %s FROM orders GROUP BY 1", c.Processes, wholeRows)
-	shares, err := collect(ctx, c.DSNs, query, pgx.RowToStructByPos[share])
+	rows, _ := conn.Query(ctx, query)
+	shares, err := pgx.CollectRows(rows, pgx.RowToStructByPos[share])
 	if err != nil {
 		return err
 	}
@@ -152,10 +196,10 @@ func (c *coordinator) compareShares(ctx context.Context, findings map[*remote]*F
 	return nil
 }
 
-// audit compares the index with the table by reading both, as any client could. Nothing may
-// write meanwhile. It returns a sentence that says what was verified.
+// audit compares the index with the table by reading both, as any client could.
+// It returns a sentence that says what was verified.
 func (i index) audit(ctx context.Context, dsns []string, summed bool) (string, error) {
-	conn, err := connect(ctx, dsns, 0)
+	conn, err := connectAt(ctx, dsns, "")
 	if err != nil {
 		return "", err
 	}

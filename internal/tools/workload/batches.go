@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -120,13 +122,17 @@ func (c *copier) divide(ctx context.Context, s *session, first, last int64) (gro
 		return [][]int64{ids}, nil
 	}
 	err = s.do(ctx, func(conn *pgx.Conn) error {
-		groups = make([][]int64, c.shards)
+		byShard := map[int64][]int64{} // after a split, their IDs have gaps
 		var id, shard int64
 		rows, _ := conn.Query(ctx, "SELECT id, ledgerline.shard_of('orders', id) FROM generate_series($1::bigint, $2::bigint) AS id", first, last)
 		_, err := pgx.ForEachRow(rows, []any{&id, &shard}, func() error {
-			groups[shard] = append(groups[shard], id)
+			byShard[shard] = append(byShard[shard], id)
 			return nil
 		})
+		groups = nil
+		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+			groups = append(groups, byShard[shard])
+		}
 		return err
 	})
 	return groups, err

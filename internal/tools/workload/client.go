@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/rpc"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,6 +58,9 @@ type client struct {
 	alarm   *alarm
 	backlog chan request
 
+	overflow []string     // nodes that get half of the connections, if there are any
+	near     chan request // reaches the free connections of the other half; nil without overflow
+
 	mu      sync.Mutex
 	share   Share
 	model   *orders.Model // nil until the share is known
@@ -84,7 +88,8 @@ type Assignment struct {
 
 // ServeClient makes this process a client of the given nodes until ctx ends. It takes commands
 // from the coordinator that connected last, and sends traffic only while that is connected.
-func ServeClient(ctx context.Context, listener net.Listener, dsns []string) error {
+// The nodes of overflow get requests only while all its connections to those of dsns are busy.
+func ServeClient(ctx context.Context, listener net.Listener, dsns, overflow []string) error {
 	runtime.GOMAXPROCS(min(clientThreads, (runtime.GOMAXPROCS(0)+1)/2))
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	alarm, err := newAlarm()
@@ -93,6 +98,9 @@ func ServeClient(ctx context.Context, listener net.Listener, dsns []string) erro
 	}
 	defer alarm.Close()
 	c := &client{ctx: ctx, dsns: dsns, alarm: alarm, backlog: make(chan request, maxBacklog)}
+	if len(overflow) > 0 {
+		c.overflow, c.near = overflow, make(chan request)
+	}
 	var control sync.Mutex
 	var coordinator net.Conn
 	for {
@@ -162,6 +170,14 @@ func (s *Session) Assign(a Assignment, known *bool) error {
 	defer cancel()
 	for ; s.senders < a.Connections; s.senders++ {
 		sender := &sender{dsns: s.dsns, node: int(a.Part)*a.Connections + s.senders, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+		if s.senders%2 == 0 {
+			sender.near = s.near
+		} else if s.overflow != nil {
+			sender.dsns = s.overflow
+		}
+		if s.overflow != nil {
+			sender.node /= 2 // so that each half reaches all its nodes
+		}
 		group.Go(func() error {
 			err := sender.connect(ctx)
 			go s.work(sender)
@@ -194,12 +210,12 @@ func (s *Session) Adopt(struct{}, *struct{}) error {
 	if model.Rows*model.Parts <= maxAdoptedReads {
 		err = model.Adopt(s.scan(model.Share))
 	} else {
-		err = s.fetch(model.FirstInserts(probedInserts))(func(*orders.Order) error {
+		err = s.fetch("", model.FirstInserts(probedInserts))(func(*orders.Order) error {
 			return errors.New("it does not know what was written to its share, and the table is too large to read")
 		})
 	}
 	if err == nil {
-		err = model.AdoptCommon(s.fetch(model.Common))
+		err = model.AdoptCommon(s.fetch("", model.Common))
 	}
 	if err == nil {
 		s.model = model
@@ -209,16 +225,16 @@ func (s *Session) Adopt(struct{}, *struct{}) error {
 
 // scan reads a whole share.
 func (c *client) scan(share *orders.Share) orders.Scan {
-	return c.query(fmt.Sprintf("seller_id %% %d = %d", share.Parts, share.Part))
+	return c.query("", fmt.Sprintf("seller_id %% %d = %d", share.Parts, share.Part))
 }
 
 // fetch reads some orders by key.
-func (c *client) fetch(ids []int64) orders.Scan {
+func (c *client) fetch(snapshot string, ids []int64) orders.Scan {
 	var conditions []string
 	for ; len(ids) > 0; ids = ids[min(len(ids), fetchBatch):] {
 		conditions = append(conditions, "order_id IN ("+list(ids[:min(len(ids), fetchBatch)])+")")
 	}
-	return c.query(conditions...)
+	return c.query(snapshot, conditions...)
 }
 
 func list(ids []int64) string {
@@ -229,10 +245,11 @@ func list(ids []int64) string {
 	return strings.Join(texts, ", ")
 }
 
-// query reads the orders of each condition in turn.
-func (c *client) query(conditions ...string) orders.Scan {
+// query reads the orders of each condition in turn, at a snapshot as connectAt takes it.
+func (c *client) query(snapshot string, conditions ...string) orders.Scan {
 	return func(visit func(*orders.Order) error) error {
-		conn, err := connect(c.ctx, c.dsns, rand.IntN(len(c.dsns)))
+		first := rand.IntN(len(c.dsns))
+		conn, err := connectAt(c.ctx, slices.Concat(c.dsns[first:], c.dsns[:first]), snapshot)
 		if err != nil {
 			return err
 		}

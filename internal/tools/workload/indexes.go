@@ -19,7 +19,7 @@ type index struct {
 var (
 	sellerIndex = index{name: "orders_seller", columns: "seller_id, created_at DESC", covers: []string{"seller_id >= 0"}}
 	promoIndex  = index{name: "orders_promo", columns: "promo", covers: []string{"promo >= ''", "promo IS NULL"}}
-	allBuyers   = []string{"buyer_id >= 0", "buyer_id IS NULL"}
+	allBuyers   = []string{"buyer_id >= 0", "buyer_id < 0", "buyer_id IS NULL"}
 )
 
 // A Variant says which index a run builds.

@@ -13,7 +13,7 @@
 //   - Every answer is checked (see package orders), and no request is retried.
 //   - A client that does not answer in time is left out, and named in the result.
 //
-// docs/BENCHMARK.md defines the run.
+// bench/README.md defines the run.
 package workload
 
 import (

@@ -3,10 +3,12 @@ package datum
 import (
 	"encoding/binary"
 	"math"
+	"strconv"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/datum/decimal"
+	"ledgerline/internal/value/datum/lexeme"
 )
 
 // ParseBinary reads a value of type t in PostgreSQL's binary format, and fits
@@ -52,6 +54,14 @@ func parseBinaryScalar(k Kind, data []byte) (Datum, error) {
 	case Numeric:
 		d, err := decimal.ParseBinary(data)
 		return NewNumeric(d), err
+	case TSVector:
+		return NewTSVector(lexeme.ParseBinaryVector(asString(data)))
+	case TSQuery:
+		return NewTSQuery(lexeme.ParseBinaryQuery(asString(data)))
+	case RegConfig:
+		return parseSearchConfig(strconv.FormatUint(bigEndian(data), 10))
+	case Bit, VarBit:
+		return parseBinaryBits(k, data)
 	case Bytea, UUID:
 		return NewBytes(data), nil
 	case Interval:
@@ -89,6 +99,10 @@ func AppendBinary(dst []byte, t Type, d Datum) []byte {
 		return appendBinaryNetwork(dst, t.Kind, d.Network())
 	case t.Kind == Enum:
 		return append(dst, t.Enum.label(d)...)
+	case t.Kind == RegConfig:
+		return binary.BigEndian.AppendUint32(dst, searchConfigOID(d.s))
+	case t.IsBits():
+		return appendBinaryBits(dst, d.s)
 	case t.Kind == Float4:
 		return binary.BigEndian.AppendUint32(dst, math.Float32bits(float32(d.Float())))
 	case d.form == formInt || d.form == formFloat:

@@ -116,24 +116,37 @@ func AppendKey(dst []byte, d Datum, o Order) []byte {
 }
 
 func appendIntKey(dst []byte, n int64) []byte {
-	size := (bits.Len64(uint64(n^n>>63)) + 7) / 8
-	tag := keyZero + size
-	if n < 0 {
-		tag = keyZero - 1 - size
-	}
-	dst = append(dst, byte(tag))
-	return binary.BigEndian.AppendUint64(dst, uint64(n)<<(64-8*size))[:len(dst)+size]
+	tag, word, size := intKey(n)
+	dst = append(dst, tag)
+	return binary.BigEndian.AppendUint64(dst, word)[:len(dst)+size]
+}
+
+// intKey returns an integer's key: the tag, and then the first size bytes of the word.
+func intKey(n int64) (tag byte, word uint64, size int) {
+	size = int(uint(bits.Len64(uint64(n^n>>63))+7) / 8)
+	return byte(keyZero + (size ^ int(n>>63))), uint64(n) << (-8 * size & 63), size
 }
 
 func appendStringKey(dst []byte, s string) []byte {
 	dst = append(dst, keyString)
 	plain := 0 // where the bytes that need no escape began
-	for i := range len(s) {
+	for i := plainWords(s); i < len(s); i++ {
 		if s[i] <= keyEscape {
 			dst, plain = append(append(dst, s[plain:i]...), keyEscape, s[i]+1), i+1
 		}
 	}
 	return append(append(dst, s[plain:]...), keyEnd)
+}
+
+// plainWords returns the length of the whole words at the start of s in which no byte needs an escape.
+func plainWords(s string) (length int) {
+	const ones = 0x0101010101010101
+	for ; length+8 <= len(s); length += 8 {
+		if word := binary.LittleEndian.Uint64([]byte(s[length : length+8])); (word-(keyEscape+1)*ones)&^word&(0x80*ones) != 0 {
+			break
+		}
+	}
+	return length
 }
 
 func appendNumericKey(dst []byte, d decimal.Decimal) []byte {

@@ -23,7 +23,7 @@ func (t Type) WithModifier(numbers ...int) (Type, error) {
 		return Type{}, pgerr.New(pgerr.InvalidParameterValue, format, args...)
 	}
 	switch n := numbers[0]; t.Kind {
-	case Varchar, Char:
+	case Varchar, Char, Bit, VarBit:
 		if len(numbers) > 1 || n < 1 || n > maxStringLength {
 			return invalid("length for type %s must be between 1 and %d", t, maxStringLength)
 		}
@@ -61,6 +61,9 @@ func (t Type) precisionAndScale() (precision, scale int) {
 
 // Typmod returns t's modifier as PostgreSQL reports it, which is -1 for none.
 func (t Type) Typmod() int32 {
+	if t.Mod != 0 && t.Elem().IsBits() {
+		return t.Mod
+	}
 	if t.Mod != 0 && (t.Kind == Varchar || t.Kind == Char || t.Kind == Numeric) {
 		return t.Mod + 4
 	}
@@ -75,6 +78,8 @@ func (t Type) WithTypmod(typmod int32) Type {
 	switch {
 	case typmod > 4 && (t.Kind == Varchar || t.Kind == Char || t.Kind == Numeric):
 		t.Mod = typmod - 4
+	case typmod > 0 && t.Elem().IsBits():
+		t.Mod = typmod
 	case typmod >= 0 && (t.Kind == Time || t.Kind == Timestamp || t.Kind == TimestampTZ || t.Kind == Interval):
 		t.Mod = min(typmod&0xFFFF, maxSecondDigits) + 1
 	}
@@ -98,6 +103,8 @@ func (t Type) Fit(d Datum, explicit bool) (Datum, error) {
 		}
 		v.Micros = datetime.Round(v.Micros, int(t.Mod-1))
 		return NewInterval(v), nil
+	case t.IsBits():
+		return t.fitBits(d.s, explicit)
 	case !t.IsString():
 		return NewInt(datetime.Round(d.n, int(t.Typmod()))), nil
 	}

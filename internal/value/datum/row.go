@@ -76,14 +76,20 @@ func (l Layout) Append(dst []byte, row []Datum) []byte {
 func (l Layout) Decode(data []byte, row []Datum) error {
 	var id ColumnID
 	for at := 0; len(l) > 0 && at < len(data); {
-		tag, step, start, end := locateValue(data, at)
+		if id+1 < l[0].ID {
+			at, id = skipBefore(data, at, id, l[0].ID)
+		}
+		tag, step, start, end := locateInt(data, at)
+		if end < 0 {
+			tag, step, start, end = locateValue(data, at)
+		}
 		if end < 0 {
 			return errCorruptRow
 		}
 		for id += step; len(l) > 0 && l[0].ID <= id; l = l[1:] {
 			if l[0].ID != id {
 				l[0].setMissing(row)
-			} else if !row[l[0].Slot].decode(tag, data[start:end]) {
+			} else if !row[l[0].Slot].decode(tag, data[start:], end-start) {
 				return errCorruptRow
 			}
 		}
@@ -132,7 +138,7 @@ func DecodeValues(data []byte, values []Datum) (rest []byte, err error) {
 			return nil, errCorruptRow
 		}
 		tag, _, start, end := locateValue(data, 0)
-		if end < 0 || !values[i].decode(tag, data[start:end]) {
+		if end < 0 || !values[i].decode(tag, data[start:], end-start) {
 			return nil, errCorruptRow
 		}
 		data = data[end:]
@@ -213,17 +219,72 @@ func locateValue(data []byte, at int) (tag byte, step ColumnID, start, end int) 
 	return tag, step, start, start + int(size)
 }
 
-// decode sets d from a payload, and reports whether that was well formed.
-func (d *Datum) decode(tag byte, payload []byte) bool {
-	switch {
+// skipBefore passes over numbers, NULLs and short strings of the columns before a wanted one, but never the
+// row's last value. It takes and returns a position in the row, and the id of the value before that.
+func skipBefore(data []byte, at int, id, wanted ColumnID) (int, ColumnID) {
+	for at+1 < len(data) {
+		h := skips[data[at]]
+		size := data[at+1] & h.sized
+		end := at + int(h.fixed+size)
+		if uint64(id)+uint64(h.step) >= uint64(wanted) || size >= 0x80 || end >= len(data) {
+			break
+		}
+		at, id = end, id+h.step
+	}
+	return at, id
+}
+
+// A skip says how to pass over a value, given the first byte of its header.
+type skip struct {
+	step  ColumnID // beyond any column if the step is far
+	fixed byte     // the header's size, and the payload's if the tag gives it
+	sized byte     // all ones if the next byte gives that instead
+}
+
+var skips = func() (all [256]skip) {
+	for header := range all {
+		tag, s := byte(header)&(1<<tagBits-1), &all[header]
+		*s = skip{step: ColumnID(header >> tagBits), fixed: 1 + min(max(tag, tagInt)-tagInt, 8)}
+		if tag >= tagString {
+			s.fixed, s.sized = 2, 0xff
+		}
+		if s.step == farStep {
+			s.step = ^ColumnID(0)
+		}
+	}
+	return all
+}()
+
+// locateInt is locateValue for an integer, and is inlined. For other values end is negative.
+func locateInt(data []byte, at int) (tag byte, step ColumnID, start, end int) {
+	tag, step, start = data[at]&(1<<tagBits-1), ColumnID(data[at]>>tagBits), at+1
+	end = at + int(tag)
+	if tag-tagInt > 8 || step == farStep || end > len(data) {
+		end = -1
+	}
+	return tag, step, start, end
+}
+
+// decodeInt decodes the integer in the first size bytes of data.
+func decodeInt(data []byte, size int) int64 {
+	var zigzag uint64
+	if len(data) >= 8 {
+		zigzag = binary.LittleEndian.Uint64(data) & (1<<(8*uint(size)) - 1)
+	} else {
+		for i, b := range data[:size] {
+			zigzag |= uint64(b) << (8 * i & 63)
+		}
+	}
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// decode sets d from the payload in the first size bytes of data, and reports whether that was well formed.
+func (d *Datum) decode(tag byte, data []byte, size int) bool {
+	switch payload := data[:size]; {
 	case tag == tagNull:
 		*d = Null
 	case tag < tagFloat:
-		var zigzag uint64
-		for i, b := range payload {
-			zigzag |= uint64(b) << (8 * i & 63)
-		}
-		*d = NewInt(int64(zigzag>>1) ^ -int64(zigzag&1))
+		*d = NewInt(decodeInt(data, size))
 	case tag == tagFloat:
 		*d = Datum{form: formFloat, n: int64(binary.LittleEndian.Uint64(payload))}
 	case tag <= tagPadded:

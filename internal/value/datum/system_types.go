@@ -92,7 +92,9 @@ func VectorNamed(name string) (Type, bool) {
 func (t Type) IsVector() bool { return t.Mod == vectorMod && t.ZeroBased() }
 
 // ZeroBased reports whether t is a type of arrays whose first index is 0.
-func (t Type) ZeroBased() bool { return t.Mod < 0 && (t.Kind == Int2 || t.Kind == OID) }
+func (t Type) ZeroBased() bool {
+	return t.Mod < 0 && (t.Kind == Int2 || t.Kind == OID || t.Kind == Text)
+}
 
 // AsZeroBasedArray returns the type of a vector that has been cast to an array.
 func (t Type) AsZeroBasedArray() Type { return Type{Kind: t.Kind, Array: true, Mod: zeroBasedMod} }

@@ -13,6 +13,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/datum/decimal"
+	"ledgerline/internal/value/datum/lexeme"
 )
 
 const (
@@ -70,6 +71,8 @@ func parseScalar(k Kind, text string, zone *time.Location) (Datum, error) {
 		return NewText(strings.Clone(strings.ToValidUTF8(text[:min(len(text), 1)], "?"))), nil
 	case RegClass, RegType, RegProc, RegProcedure, RegNamespace, RegRole:
 		return ParseReg(text), nil
+	case Bit, VarBit:
+		return parseBits(text)
 	case Bytea:
 		return parseBytea(text)
 	case UUID:
@@ -89,6 +92,12 @@ func parseScalar(k Kind, text string, zone *time.Location) (Datum, error) {
 		return parseJSON(k, text)
 	case Inet, Cidr:
 		return parseNetwork(k, text)
+	case TSVector:
+		return NewTSVector(lexeme.ParseVector(text))
+	case TSQuery:
+		return NewTSQuery(lexeme.ParseQuery(text, nil))
+	case RegConfig:
+		return parseSearchConfig(text)
 	}
 	return NewText(strings.Clone(text)), nil
 }
@@ -253,25 +262,57 @@ func AppendText(dst []byte, t Type, d Datum, zone *time.Location) []byte {
 		return datetime.AppendInterval(dst, d.Interval())
 	case Inet, Cidr:
 		return appendNetwork(dst, t.Kind, d.Network())
+	case TSVector:
+		return d.TSVector().AppendText(dst)
+	case TSQuery:
+		return d.TSQuery().AppendText(dst)
 	case Enum:
 		return append(dst, t.Enum.label(d)...)
 	}
 	return append(dst, d.s...)
 }
 
-// AppendISOIntervals is AppendText for an interval or an array of them, when IntervalStyle is iso_8601.
-func AppendISOIntervals(dst []byte, t Type, d Datum) []byte {
-	if !t.Array {
+// Styles are the settings that change how values are printed. The zero value has the defaults.
+type Styles struct {
+	ISOIntervals bool // IntervalStyle is iso_8601
+	EscapedBytes bool // bytea_output is escape
+}
+
+// Change reports whether AppendStyled takes the place of AppendText for a type.
+func (s Styles) Change(t Type) bool {
+	return t.Kind == Interval && s.ISOIntervals || t.Kind == Bytea && s.EscapedBytes
+}
+
+// AppendStyled is AppendText in the style that is not the default.
+func AppendStyled(dst []byte, t Type, d Datum) []byte {
+	if t.Array {
+		return appendArray(dst, Text.Type(), StyledTexts(t, d), nil)
+	} else if t.Kind == Interval {
 		return datetime.AppendISOInterval(dst, d.Interval())
 	}
+	for _, b := range asBytes(d.s) {
+		switch {
+		case b == '\\':
+			dst = append(dst, b, b)
+		case b < ' ' || b > '~':
+			dst = append(dst, '\\', '0'+b>>6, '0'+b>>3&7, '0'+b&7)
+		default:
+			dst = append(dst, b)
+		}
+	}
+	return dst
+}
+
+// StyledTexts turns an array into one of the texts that AppendStyled gives its elements.
+func StyledTexts(t Type, d Datum) Datum {
 	var texts []Datum
 	for element := range d.Elements() {
 		if !element.IsNull() {
-			element = TakeBytes(datetime.AppendISOInterval(nil, element.Interval()))
+			element = TakeBytes(AppendStyled(nil, t.Elem(), element))
 		}
 		texts = append(texts, element)
 	}
-	return appendArray(dst, Text.Type(), NewArray(texts), nil)
+	return NewArray(texts)
 }
 
 // MaxTextBytes bounds the length of d in the text format. The binary format is
@@ -283,7 +324,7 @@ func MaxTextBytes(t Type, d Datum) int {
 		size := len("{}")
 		for d.n > 0 {
 			element := MaxTextBytes(t.Elem(), d.takeElement())
-			if t.Elem().IsString() || t.Kind == JSON || t.Kind == JSONB || t.Kind == Enum {
+			if t.Elem().IsString() || t.Elem().IsBits() || t.Kind == JSON || t.Kind == JSONB || t.Kind == Enum || t.Kind == TSVector || t.Kind == TSQuery {
 				element *= 2 // each byte may need an escape
 			}
 			size += element + len(`"NULL",`)
@@ -293,6 +334,8 @@ func MaxTextBytes(t Type, d Datum) int {
 		return len(d.s)
 	case t.Kind == JSON || t.Kind == JSONB:
 		return 1 + len(d.s)
+	case t.Kind == TSVector || t.Kind == TSQuery:
+		return 4 * len(d.s)
 	case t.IsInteger():
 		return 2 + bits.Len64(uint64(d.n^d.n>>63))/3
 	case t.Kind == Numeric:

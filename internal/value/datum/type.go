@@ -44,6 +44,13 @@ const (
 	Inet
 	Cidr
 	Enum // any enum: Type.Enum says which
+
+	// These are used only since wire.V6.
+	TSVector
+	TSQuery
+	RegConfig // unlike the other aliases of oid, it can be stored
+	Bit
+	VarBit
 )
 
 var kinds = [...]struct {
@@ -77,6 +84,11 @@ var kinds = [...]struct {
 	Inet:        {"inet", "inet", 869, 1041, -1},
 	Cidr:        {"cidr", "cidr", 650, 651, -1},
 	Enum:        {"anyenum", "anyenum", 3500, 0, 4},
+	TSVector:    {"tsvector", "tsvector", 3614, 3643, -1},
+	TSQuery:     {"tsquery", "tsquery", 3615, 3645, -1},
+	RegConfig:   {"regconfig", "regconfig", 3734, 3735, 4},
+	Bit:         {"bit", "bit", 1560, 1561, -1},
+	VarBit:      {"varbit", "bit varying", 1562, 1563, -1},
 
 	InternalChar: {"char", `"char"`, 18, 1002, 1},
 	RegClass:     {"regclass", "regclass", 2205, 2210, 4},
@@ -182,6 +194,9 @@ func (t Type) ArrayOf() Type { return Type{Kind: t.Kind, Array: true, Enum: t.En
 
 // Since returns the cluster version from which values of t may be stored or sent to another node.
 func (t Type) Since() wire.Version {
+	if TSVector <= t.Kind && t.Kind <= VarBit {
+		return wire.V6
+	}
 	if t.Kind >= JSON || t.ZeroBased() || t.Kind == Interval && t.Mod != 0 {
 		return wire.V3
 	}
@@ -217,7 +232,7 @@ func (t Type) String() string {
 	case t.Kind == Numeric:
 		precision, scale := t.precisionAndScale()
 		name += fmt.Sprintf("(%d,%d)", precision, scale)
-	case t.Kind == Varchar || t.Kind == Char:
+	case t.Kind == Varchar || t.Kind == Char || t.Elem().IsBits():
 		name += "(" + strconv.Itoa(int(t.Mod)) + ")"
 	default:
 		first, _, _ := strings.Cut(name, " ")

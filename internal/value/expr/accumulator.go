@@ -19,9 +19,9 @@ type Accumulator struct {
 	count     int64
 	value     datum.Datum // NULL until there is an input
 
-	seen      map[string]struct{} // for DISTINCT, the keys of the inputs so far
-	collected []input             // for an aggregate that needs them all at once
-	heldBytes int                 // in those two
+	seen      map[string]int32 // for DISTINCT, the keys of the inputs so far, each with its place in collected
+	collected []input          // for an aggregate that needs them all at once
+	heldBytes int              // in those two
 }
 
 // An input is the arguments from one row, with its key in the ORDER BY.
@@ -64,7 +64,8 @@ func (s *Accumulator) Add(env *Env, row []datum.Datum) (err error) {
 	switch {
 	case a.Distinct && !s.markSeen(args):
 		return nil
-	case a.collects():
+	case a.Distinct && a.Name == "count":
+	case !a.Mergeable():
 		return s.collect(in, env, row)
 	}
 	return s.reduce(in.args[0])
@@ -78,12 +79,16 @@ func (s *Accumulator) markSeen(args []datum.Datum) bool {
 	if _, seen := s.seen[string(key)]; seen {
 		return false
 	}
-	if s.seen == nil {
-		s.seen = map[string]struct{}{}
-	}
-	s.seen[string(key)] = struct{}{}
+	s.remember(key)
 	s.heldBytes += len(key) + seenEntryBytes
 	return true
+}
+
+func (s *Accumulator) remember(key []byte) {
+	if s.seen == nil {
+		s.seen = map[string]int32{}
+	}
+	s.seen[string(key)] = int32(len(s.collected))
 }
 
 func (s *Accumulator) collect(in input, env *Env, row []datum.Datum) error {
@@ -106,9 +111,13 @@ func (s *Accumulator) collect(in input, env *Env, row []datum.Datum) error {
 		}
 		in.args = [2]datum.Datum{member}
 	}
-	s.collected = append(s.collected, input{[2]datum.Datum{in.args[0].Clone(), in.args[1].Clone()}, string(key)})
-	s.heldBytes += in.args[0].Size() + in.args[1].Size() + int(unsafe.Sizeof(in.sortKey)) + len(key)
+	s.keep(in.args, key)
 	return nil
+}
+
+func (s *Accumulator) keep(args [2]datum.Datum, sortKey []byte) {
+	s.collected = append(s.collected, input{[2]datum.Datum{args[0].Clone(), args[1].Clone()}, string(sortKey)})
+	s.heldBytes += args[0].Size() + args[1].Size() + int(unsafe.Sizeof("")) + len(sortKey)
 }
 
 // reduce takes in one input. It converts an integer if the sum is numeric.
@@ -160,20 +169,6 @@ func add(k datum.Kind, a, b datum.Datum) (datum.Datum, error) {
 		return result(a.Interval().Add(b.Interval()))
 	}
 	return result(addFloats(k, a.Float(), b.Float()))
-}
-
-// AppendPartial appends the state of a mergeable aggregate.
-func (s *Accumulator) AppendPartial(dst []byte) []byte {
-	return datum.AppendValues(dst, []datum.Datum{datum.NewInt(s.count), s.value})
-}
-
-// Merge takes in the state at the start of partial, and returns what follows it.
-func (s *Accumulator) Merge(partial []byte) (rest []byte, err error) {
-	var state [2]datum.Datum
-	if rest, err = datum.DecodeValues(partial, state[:]); err != nil {
-		return nil, err
-	}
-	return rest, s.combine(state[0].Int(), state[1])
 }
 
 // Size returns the bytes of memory that s holds.

@@ -39,8 +39,8 @@ var aggregates = func() library {
 		"bool_and bool_or every(bool) bool",
 		"string_agg(text, text) text", "string_agg(bytea, bytea) bytea",
 		"array_agg(anyelement) anyarray",
-		"bit_and bit_or bit_xor(int2) int2 v3", "bit_and bit_or bit_xor(int4) int4 v3", "bit_and bit_or bit_xor(int8) int8 v3",
-		"json_agg(any) json v3", "jsonb_agg(any) jsonb v3", "json_object_agg(any, any) json v3", "jsonb_object_agg(any, any) jsonb v3",
+		"bit_and bit_or bit_xor(int2) int2", "bit_and bit_or bit_xor(int4) int4", "bit_and bit_or bit_xor(int8) int8",
+		"json_agg(any) json", "jsonb_agg(any) jsonb", "json_object_agg(any, any) json", "jsonb_object_agg(any, any) jsonb",
 	} {
 		table = append(table, builtin{declaration: declaration})
 	}

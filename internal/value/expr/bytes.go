@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
@@ -19,21 +20,23 @@ import (
 var bytesFunctions = []builtin{
 	{"||(bytea, bytea) bytea copies=0", metered2(concatenate)},
 	{"length octet_length(bytea) int4", total1(octets)},
-	{"substr substring(bytea, int4, ?int4) bytea copies=0", substring(func(s string, n int64) int { return int(min(max(n, 0), octets(s))) })},
+	{"substr substring(bytea, int4, ?int4) bytea copies=0", substring(skipOctets)},
 	{"position(bytea, bytea) int4", total2(func(s, part string) int64 { return int64(strings.Index(s, part) + 1) })},
 	{"md5(text) text copies=1", total1(hexMD5)},
 	{"md5(bytea) text copies=1", total1(hexMD5)},
 	{"crc32c(text) int8 copies=1", total1(checksum)},
 	{"crc32c(bytea) int8 copies=1", total1(checksum)},
 	{"sha256(bytea) bytea copies=1", total1(func(s string) string { return fmt.Sprintf("%s", sha256.Sum256([]byte(s))) })},
-	{"sha224(bytea) bytea copies=1 v3", total1(func(s string) string { return fmt.Sprintf("%s", sha256.Sum224([]byte(s))) })},
-	{"sha384(bytea) bytea copies=1 v3", total1(func(s string) string { return fmt.Sprintf("%s", sha512.Sum384([]byte(s))) })},
-	{"get_byte(bytea, int4) int4 v3", partial2(func(s string, i int64) (int64, error) {
-		if i < 0 || i >= octets(s) {
-			return 0, pgerr.New(pgerr.ArraySubscriptError, "index %d out of valid range, 0..%d", i, len(s)-1)
-		}
-		return int64(s[i]), nil
-	})},
+	{"sha224(bytea) bytea copies=1", total1(func(s string) string { return fmt.Sprintf("%s", sha256.Sum224([]byte(s))) })},
+	{"sha384(bytea) bytea copies=1", total1(func(s string) string { return fmt.Sprintf("%s", sha512.Sum384([]byte(s))) })},
+	{"get_byte(bytea, int4) int4", partial2(func(s string, i int64) (int64, error) { return getBits(s, i, 8) })},
+	{"get_bit(bytea, int8) int4 v6", partial2(func(s string, i int64) (int64, error) { return getBits(s, i, 1) })},
+	{"set_byte(bytea, int4, int4) bytea copies=1 v6", partial3(func(s string, i, to int64) (string, error) { return setBits(s, i, 8, to&0xff) })},
+	{"set_bit(bytea, int8, int4) bytea copies=1 v6", partial3(func(s string, i, to int64) (string, error) { return setBits(s, i, 1, to) })},
+	{"overlay(bytea, bytea, int4, ?int4) bytea copies=1 v6", overlay(octets, skipOctets)},
+	{"uuid_send(uuid) bytea v6", total1(func(s string) string { return s })},
+	{"int4send(int4) bytea v6", total1(func(n int64) string { return string(binary.BigEndian.AppendUint32(nil, uint32(n))) })},
+	{"int8send(int8) bytea v6", total1(func(n int64) string { return string(binary.BigEndian.AppendUint64(nil, uint64(n))) })},
 	{"sha512(bytea) bytea copies=1", total1(func(s string) string { return fmt.Sprintf("%s", sha512.Sum512([]byte(s))) })},
 	{"encode(bytea, text) text copies=9", partial2(encode)},
 	{"decode(text, text) bytea copies=4", partial2(decode)},
@@ -119,4 +122,25 @@ func randomUUID() string {
 	rand.Read(id[:])
 	id[6], id[8] = id[6]&0x0F|0x40, id[8]&0x3F|0x80 // version 4 of RFC 4122
 	return string(id[:])
+}
+
+func skipOctets(s string, n int64) int { return int(min(max(n, 0), octets(s))) }
+
+// getBits returns one of the fields of s, which are 1 or 8 bits wide. A byte's lowest bit is its first.
+func getBits(s string, i, width int64) (int64, error) {
+	if count := octets(s) * 8 / width; i < 0 || i >= count {
+		return 0, pgerr.New(pgerr.ArraySubscriptError, "index %d out of valid range, 0..%d", i, count-1)
+	}
+	return int64(s[i*width/8]) >> (i * width % 8) & (1<<width - 1), nil
+}
+
+func setBits(s string, i, width, to int64) (string, error) {
+	old, err := getBits(s, i, width)
+	if err != nil {
+		return "", err
+	} else if to>>width != 0 {
+		return "", errNotABit
+	}
+	at := i * width / 8
+	return s[:at] + string([]byte{s[at] ^ byte(old^to)<<(i*width%8)}) + s[at+1:], nil
 }

@@ -52,6 +52,12 @@ var casts = map[[2]datum.Kind]Coercion{
 	{datum.JSON, datum.JSONB}:            Assignment,
 	{datum.JSONB, datum.JSON}:            Assignment,
 	{datum.JSONB, datum.Bool}:            Explicit,
+	{datum.Bit, datum.VarBit}:            Implicit,
+	{datum.VarBit, datum.Bit}:            Implicit,
+	{datum.Bit, datum.Int4}:              Explicit,
+	{datum.Bit, datum.Int8}:              Explicit,
+	{datum.Int4, datum.Bit}:              Explicit,
+	{datum.Int8, datum.Bit}:              Explicit,
 	{datum.Cidr, datum.Inet}:             Implicit,
 	{datum.Inet, datum.Cidr}:             Assignment,
 }
@@ -110,6 +116,8 @@ func (e *Expr) cast(env *Env, d datum.Datum, from, to datum.Type) (_ datum.Datum
 	}
 	switch {
 	case from.Base() == to.Base():
+	case from.IsBits() && to.IsInteger(), from.IsInteger() && to.IsBits():
+		return castBits(env, d, to)
 	case to.IsString() && !from.IsString():
 		env.reserve(2 * datum.MaxTextBytes(from, d))
 	case to.Is(datum.Text) || to.Is(datum.Varchar):
@@ -190,7 +198,7 @@ func convert(d datum.Datum, from, to datum.Type, zone *time.Location) (datum.Dat
 	switch to.Kind {
 	case datum.JSONB:
 		return datum.NormalizeJSON(d.Text())
-	case datum.Inet:
+	case datum.Inet, datum.Bit, datum.VarBit:
 		return d, nil
 	case datum.Cidr:
 		return datum.NewNetwork(d.Network().Masked()), nil

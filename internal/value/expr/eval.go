@@ -23,7 +23,7 @@ type Env struct {
 	Subqueries      Subqueries
 	Version         wire.Version // of the cluster, while a statement is bound
 
-	inFormer bool // during a call of a Former function
+	uncorrected wire.Version // during a call of a Former function, the first version whose correction it lacks
 }
 
 // Subqueries runs the subqueries of a statement.
@@ -145,6 +145,10 @@ func (e *Expr) eval(env *Env, row []datum.Datum) (d datum.Datum, err error) {
 
 func evalAll(dst []datum.Datum, args []*Expr, env *Env, row []datum.Datum) ([]datum.Datum, error) {
 	for _, arg := range args {
+		if arg.Op == Column {
+			dst = append(dst, row[arg.Index])
+			continue
+		}
 		d, err := arg.eval(env, row)
 		if err != nil {
 			return nil, err

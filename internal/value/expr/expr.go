@@ -6,8 +6,8 @@
 //   - It is well typed. Each operand has the representation that its operator
 //     expects, so evaluation checks no types.
 //   - An immutable tree depends on its row alone. An index may be built on it if
-//     it also passes CheckReproducible. Unicode's tables are left out of that
-//     check: package control lets only nodes with the same tables join.
+//     it also passes CheckReproducible. Unicode's tables are ours (package unichar),
+//     so they do not change with the toolchain.
 //   - After Fold, a tree that is not volatile, has no subquery that reads its row, and does not
 //     report NeedsSession may be encoded and sent to a shard.
 //   - Evaluation reserves its memory from a Meter before it allocates, and counts

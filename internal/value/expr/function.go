@@ -34,12 +34,13 @@ type Func struct {
 	Variadic   bool // the last argument may be repeated
 	Result     datum.Type
 	Volatility Volatility
-	TakesNulls bool // otherwise a NULL argument gives NULL, without a call
+	TakesNulls bool   // otherwise a NULL argument gives NULL, without a call
+	Routine    uint32 // its id in the catalog, if a user has defined it
 	Eval       func(env *Env, args Args) (datum.Datum, error)
 
 	// These are set if it is built in.
 	Since       wire.Version // the first version whose nodes have it
-	Former      *Func        // what a call means in a cluster before Since, if it then had other values: see revision.go
+	Former      *Func        // what a call means in a revision before Since, if it then had other values: see revision.go
 	revised     *Func        // the one whose Former this is
 	signature   string
 	copies      int  // of its arguments' bytes, that a call may allocate without reserving them
@@ -113,16 +114,8 @@ func Library() (all []*Func) {
 
 var builtins = index(arithmeticFunctions(), mathFunctions, stringFunctions, bytesFunctions,
 	patternFunctions, timeOperators, timeFunctions, genericFunctions,
-	sinceV3(arrayFunctions, regexpFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions))
-
-// sinceV3 marks functions that the nodes of version 2 lack.
-func sinceV3(tables ...[]builtin) []builtin {
-	table := slices.Concat(tables...)
-	for i := range table {
-		table[i].declaration += " v3"
-	}
-	return table
-}
+	arrayFunctions, regexpFunctions, collationFunctions, trigramFunctions, textSearchFunctions, jsonFunctions, jsonbEditFunctions, jsonBuildFunctions, networkFunctions, enumFunctions, sequenceFunctions, routineFunctions,
+	hashFunctions, bitFunctions, cryptoFunctions, uuidFunctions)
 
 type evalFunc = func(*Env, Args) (datum.Datum, error)
 
@@ -134,7 +127,7 @@ type evalFunc = func(*Env, Args) (datum.Datum, error)
 //
 // It has one or more names; the arguments, optional after a question mark; the
 // result; and the properties of a function that is not immutable, strict and exact.
-// regexp marks one that takes a regular expression, and rounded one whose rounding has been corrected. Each has a Former.
+// The properties regexp, rounded and words mark those that have a Former: see corrections. v6 marks those that came with wire.V6.
 //
 // Two more properties tell the Meter what a call costs. copies=N is how many
 // times the size of its arguments it allocates: by default 2 if its result has
@@ -162,8 +155,8 @@ func index(tables ...[]builtin) library {
 		} else if strings.Contains(properties, "volatile") {
 			f.Volatility = Volatile
 		}
-		if strings.Contains(properties, "v3") {
-			f.Since = wire.V3
+		if strings.Contains(properties, "v6") {
+			f.Since = wire.V6
 		}
 		f.approximate = strings.Contains(properties, "approximate")
 		f.copies, f.work = declaredCost(f.Result, properties)
@@ -185,9 +178,9 @@ func (l library) add(template Func, names string, args []string, properties stri
 	for name := range strings.FieldsSeq(names) {
 		f := template
 		f.Name, f.signature = name, name+"("+strings.Join(args, ",")+")"
-		for property, since := range map[string]wire.Version{"regexp": wire.V4, "rounded": wire.V5} {
-			if strings.Contains(properties, property) {
-				former := f.splitOffFormer(since)
+		for _, c := range corrections {
+			if strings.Contains(properties, c.property) {
+				former := f.splitOffFormer(c.version)
 				l.bySignature[former.signature] = former
 			}
 		}

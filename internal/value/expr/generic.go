@@ -116,6 +116,18 @@ func containsAll(env *Env, a Args) (datum.Datum, error) {
 
 // countShared counts the elements of wanted that equal one of array.
 func countShared(env *Env, array, wanted datum.Datum) (count int) {
+	const few = 4 // which are found sooner than the array is sorted
+	if wanted.Len() <= few {
+		for d := range wanted.Elements() {
+			for element := range array.Elements() {
+				if !d.IsNull() && env.compare(element, d) == 0 {
+					count++
+					break
+				}
+			}
+		}
+		return count
+	}
 	env.reserve(array.Len() * datum.Null.Size())
 	elements := slices.AppendSeq(make([]datum.Datum, 0, array.Len()), array.Elements())
 	slices.SortFunc(elements, env.compare)

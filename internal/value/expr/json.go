@@ -226,7 +226,7 @@ func containsJSON(env *Env, outer, inner string) bool {
 	case kind != jsontext.KindOf(outer):
 		return false
 	case kind == jsontext.Number:
-		return env.compare(datum.NewJSONB(outer), datum.NewJSONB(inner)) == 0
+		return jsontext.ShortestNumber(outer) == jsontext.ShortestNumber(inner)
 	case kind.IsScalar():
 		return outer == inner
 	}

@@ -68,7 +68,7 @@ var mathFunctions = []builtin{
 	{"sin(float8) float8 approximate", trigonometric(math.Sin)},
 	{"cos(float8) float8 approximate", trigonometric(math.Cos)},
 	{"tan(float8) float8 approximate", trigonometric(math.Tan)},
-	{"cot(float8) float8 approximate v3", trigonometric(func(f float64) float64 { return 1 / math.Tan(f) })},
+	{"cot(float8) float8 approximate", trigonometric(func(f float64) float64 { return 1 / math.Tan(f) })},
 	{"asin(float8) float8 approximate", trigonometric(math.Asin)},
 	{"acos(float8) float8 approximate", trigonometric(math.Acos)},
 	{"atan(float8) float8 approximate", trigonometric(math.Atan)},

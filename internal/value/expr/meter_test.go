@@ -176,22 +176,25 @@ func TestAPlanKeepsNoLargeConstant(t *testing.T) {
 }
 
 // The search for each match starts in mid-text, where it must still see the character before.
+// The × belongs to no word, for Go or for us, but has the automaton search for the edges of one.
 func TestGlobalSearchAgreesWithGo(t *testing.T) {
-	atoms := rapid.SampledFrom([]string{"a", "é", "^", "$", `\y`, `\Y`, "a*", "(a|aé)", "(a|éa)", "(é)?", ".", "|", " "})
+	atoms := rapid.SampledFrom([]string{"a", "×", "^", "$", `\y`, `\Y`, "a*", "(a|a×)", "(a|×a)", "(×)?", ".", "|", " "})
 	rapid.Check(t, func(t *rapid.T) {
-		s := rapid.StringMatching(`[aé \n]{0,8}`).Draw(t, "text")
+		s := rapid.StringMatching(`[a× \n]{0,8}`).Draw(t, "text")
 		s = strings.Repeat(s, rapid.SampledFrom([]int{1, 1, 1, 3000}).Draw(t, "repeats")) // so that both ways to search are used
 		pattern := strings.Join(rapid.SliceOfN(atoms, 0, 4).Draw(t, "pattern"), "")
 		twin := regexp.MustCompile("(?m)" + strings.NewReplacer(`\y`, `\b`, `\Y`, `\B`).Replace(pattern))
 		twin.Longest()
 		replacement, template := `<\1\&\\\x$>`, `<${1}${0}\\x$$>`
-		if strings.Contains(pattern, "(a|aé)") { // Go takes the first alternative, and PostgreSQL the longest
+		if strings.Contains(pattern, "(a|a×)") { // Go takes the first alternative, and PostgreSQL the longest
 			replacement, template = `<\&\\\x$>`, `<${0}\\x$$>`
 		}
 		var got [][]int
 		var replaced []byte
 		copied := 0
-		err := eachMatch(new(Env), s, pattern, "gn", false, func(bounds []int) error {
+		byAutomaton := strings.Contains(strings.ToLower(pattern), `\y`) // which finds no groups unasked
+		same := func(a, b []int) bool { return slices.Equal(a, b) || byAutomaton && slices.Equal(a[:2], b[:2]) }
+		err := eachMatch(new(Env), s, pattern, "gn", byAutomaton, func(bounds []int) error {
 			if len(got) == 0 || bounds[1] > got[len(got)-1][1] { // Go skips an empty match right after another
 				got = append(got, bounds)
 			}
@@ -199,7 +202,7 @@ func TestGlobalSearchAgreesWithGo(t *testing.T) {
 			copied = bounds[1]
 			return nil
 		})
-		if want := twin.FindAllStringSubmatchIndex(s, -1); err != nil || !slices.EqualFunc(got, want, slices.Equal) {
+		if want := twin.FindAllStringSubmatchIndex(s, -1); err != nil || !slices.EqualFunc(got, want, same) {
 			t.Fatalf("got %.60s, %v; want %.60s", fmt.Sprint(got), err, fmt.Sprint(want))
 		}
 		result, err := call("regexp_replace(text,text,text,text)", text(s), text(pattern), text(replacement), text("gn")).Eval(new(Env), nil)

@@ -8,6 +8,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/unichar"
 )
 
 // A char(n) is matched with its padding, so it has overloads of its own.
@@ -38,14 +39,14 @@ func matchOperators(subject datum.Kind) (table []builtin) {
 		}
 		table = append(table, builtin{symbol + "(%s, text) bool" + regular, metered2(match)})
 		for _, quantifier := range []Op{Any, All} {
-			table = append(table, builtin{QuantifiedName(symbol, quantifier) + "(%s, text[]) bool nulls v3" + regular, quantifiedMatch(quantifier, match)})
+			table = append(table, builtin{QuantifiedName(symbol, quantifier) + "(%s, text[]) bool nulls" + regular, quantifiedMatch(quantifier, match)})
 		}
 	}
 	for symbol, match := range map[string]matcher{
 		"~~": like,
 		"~~*": func(env *Env, s, pattern string) (bool, error) {
 			env.reserve(len(s) + len(pattern))
-			return like(env, strings.ToLower(s), strings.ToLower(pattern))
+			return like(env, unichar.Lower(s), unichar.Lower(pattern))
 		},
 		"~":  func(env *Env, s, pattern string) (bool, error) { return matchRegexp(env, s, pattern, "") },
 		"~*": func(env *Env, s, pattern string) (bool, error) { return matchRegexp(env, s, pattern, "i") },
@@ -100,6 +101,14 @@ func like(env *Env, s, pattern string) (bool, error) {
 			s, pattern = s[1:], literal[1:]
 		case canRetry:
 			retryText = retryText[skipCharacters(retryText, 1):]
+			if retryPattern != "" && !strings.Contains(`%_\`, retryPattern[:1]) { // in UTF-8, only a character's start can equal that byte
+				skipped := strings.IndexByte(retryText, retryPattern[0])
+				if skipped < 0 {
+					skipped = len(retryText)
+				}
+				env.step(skipped)
+				retryText = retryText[skipped:]
+			}
 			s, pattern = retryText, retryPattern
 		default:
 			return false, nil

@@ -37,7 +37,7 @@ func (e *Expr) String() string {
 // A Printer prints expressions as SQL.
 type Printer struct {
 	ColumnName func(slot int) string
-	Qualifier  string // goes before the names of the schema's own types and sequences
+	Extensions string // goes before the names of the ExtensionFunctions
 	Pretty     bool   // leave out the parentheses that PostgreSQL's psql does
 }
 
@@ -163,11 +163,16 @@ func (p Printer) cases(e *Expr) string {
 
 func (p Printer) call(e *Expr) string {
 	if sequence, ok := e.Sequence(); ok {
-		return "nextval('" + p.Qualifier + strings.ReplaceAll(sequence, "'", "''") + "'::regclass)"
+		return "nextval('" + strings.ReplaceAll(sequence, "'", "''") + "'::regclass)"
+	}
+	if id, name := e.Routine(); id != 0 {
+		return name + "(" + p.arguments(e.Args[firstRoutineArg:]) + ")"
 	}
 	switch name := e.Func.Name; {
 	case name == Subscript:
 		return fmt.Sprintf("(%s)[%s]", p.expr(e.Args[0]), p.expr(e.Args[1]))
+	case name == CollateC:
+		return fmt.Sprintf(`(%s COLLATE "C")`, p.expr(e.Args[0]))
 	case name == Slice:
 		return fmt.Sprintf("(%s)[%s]", p.expr(e.Args[0]), p.list(e.Args[1:], ":"))
 	case IsOperator(name) && strings.Contains(name, "_"): // see QuantifiedName
@@ -178,6 +183,8 @@ func (p Printer) call(e *Expr) string {
 		return "(" + p.list(e.Args, " "+name+" ") + ")"
 	case name == "nullif" || name == "greatest" || name == "least":
 		return strings.ToUpper(name) + "(" + p.arguments(e.Args) + ")"
+	case ExtensionFunctions[name] != "" && e.Func.Routine == 0:
+		return p.Extensions + name + "(" + p.arguments(e.Args) + ")"
 	case keywords[name] && len(e.Args) == 0:
 		return strings.ToUpper(name)
 	case keywords[name]:
@@ -200,13 +207,13 @@ func (p Printer) literal(d datum.Datum, t datum.Type) string {
 	return "'" + strings.ReplaceAll(text, "'", "''") + "'::" + p.castName(t)
 }
 
-// castName avoids a bare "character", which would mean character(1).
+// castName avoids a bare "character" or "bit", which would have the length 1.
 func (p Printer) castName(t datum.Type) string {
-	if t.Enum != nil {
-		return p.Qualifier + strings.TrimPrefix(t.String(), p.Qualifier)
-	}
 	if t.Kind == datum.Char && t.Mod == 0 {
 		return strings.Replace(t.String(), "character", "bpchar", 1)
+	}
+	if t.Kind == datum.Bit && t.Mod == 0 {
+		return strings.Replace(t.String(), "bit", `"bit"`, 1)
 	}
 	return t.String()
 }
@@ -223,7 +230,7 @@ func QuoteIdentifier(name string) string {
 
 // UnquoteIdentifier is the inverse of QuoteIdentifier.
 func UnquoteIdentifier(text string) string {
-	if !strings.HasPrefix(text, `"`) {
+	if len(text) < 2 || text[0] != '"' {
 		return text
 	}
 	return strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)

@@ -11,11 +11,14 @@ import (
 	"sync/atomic"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/unichar"
 )
 
-// Regular expressions are Go's, with PostgreSQL's syntax (regexp_syntax.go), its choice among matches (find)
-// and its groups (regexp_groups.go). They lack back references and lookaround. A search takes time in proportion to the
+// Regular expressions are Go's, with PostgreSQL's syntax (regexp_syntax.go), its choice among matches (find),
+// its groups (regexp_groups.go) and its classes (regexp_unicode.go).
+// They lack back references and lookaround. A search takes time in proportion to the
 // length of the text times the size of the program, and both can be large.
 //
 // Compiled ones are kept in fixed tables, where a new entry evicts the one in
@@ -23,7 +26,9 @@ import (
 var (
 	smallRegexps [64]atomic.Pointer[compiledRegexp]
 	largeRegexps [2]atomic.Pointer[compiledRegexp]
-	regexpSeed   = maphash.MakeSeed()
+	// largeAutomata has the few patterns that keep an automaton of more than smallRegexpLimit states.
+	largeAutomata [4]atomic.Pointer[compiledRegexp]
+	regexpSeed    = maphash.MakeSeed()
 
 	// To ignore case, the parser visits every character of such a range.
 	wideRange = regexp.MustCompile(`-(\\x|[^\x00-\x7F])`)
@@ -40,6 +45,7 @@ const (
 	maxWideRanges    = 64
 	maxInstructions  = 64 << 10
 	smallRegexpLimit = 1 << 10 // instructions
+	maxKeptStates    = 16 << 10
 
 	instructionBytes = 128 // while compiling
 )
@@ -57,23 +63,56 @@ type compiledRegexp struct {
 	// shorter is nil unless the shortest match is wanted. At the start of a text it matches no
 	// character, or else one, then the pattern as its first group, and then one character more.
 	shorter [2]program
-	// automaton finds the groups of a match. It is made from source when it is first needed, and kept only if it is small.
+	// automaton finds the groups of a match and, in the texts that need it, the match. It is made from
+	// source when it is first needed, and kept unless it is very large.
 	automaton atomic.Pointer[automaton]
 	source    string
-	// former says that this is for a Former function, which has mirror in place of automaton. That is nil unless there
-	// are groups, and choices that could change them. It is like shorter, with the mirrored pattern and without the last character.
-	former bool
-	mirror [2]program
+	need      need
+	// uncorrected is that of the Env. Before wire.V4 mirror takes the place of automaton. It is nil unless there are groups,
+	// and choices that could change them. It is like shorter, with the mirrored pattern and without the last character.
+	uncorrected wire.Version
+	mirror      [2]program
+}
+
+// A regexpSearch is a pattern's search of one text.
+type regexpSearch struct {
+	*compiledRegexp
+	text   string
+	finder *automaton // nil if Go's engine finds the matches
+}
+
+func newRegexpSearch(env *Env, text, pattern, flags string) (s regexpSearch, err error) {
+	s.text = text
+	s.compiledRegexp, err = compileRegexp(env, pattern, flags)
+	if err == nil && (s.need == everyText || s.need == textBeyondASCII && !unichar.IsASCII(text)) {
+		s.finder, err = s.loadAutomaton(env)
+	}
+	return s, err
+}
+
+func (r *compiledRegexp) loadAutomaton(env *Env) (*automaton, error) {
+	if a := r.automaton.Load(); a != nil {
+		return a, nil
+	}
+	a, err := newAutomaton(env, r.source, strings.HasPrefix(r.pattern, asciiDirector))
+	if err != nil || len(a.edges) > maxKeptStates {
+		return a, err
+	}
+	r.automaton.Store(a)
+	if len(a.edges) > smallRegexpLimit {
+		evicted := largeAutomata[maphash.String(regexpSeed, r.source)%uint64(len(largeAutomata))].Swap(r)
+		if evicted != nil && evicted != r {
+			evicted.automaton.Store(nil)
+		}
+	}
+	return a, nil
 }
 
 func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
-	hash := maphash.Comparable(regexpSeed, [2]string{pattern, flags})
-	if env.inFormer {
-		hash++
-	}
+	hash := maphash.Comparable(regexpSeed, [2]string{pattern, flags}) + uint64(env.uncorrected)
 	small, large := &smallRegexps[hash%uint64(len(smallRegexps))], &largeRegexps[hash%uint64(len(largeRegexps))]
 	for _, cached := range [...]*compiledRegexp{small.Load(), large.Load()} {
-		if cached != nil && cached.pattern == pattern && cached.flags == flags && cached.former == env.inFormer {
+		if cached != nil && cached.pattern == pattern && cached.flags == flags && cached.uncorrected == env.uncorrected {
 			return cached, nil
 		}
 	}
@@ -81,15 +120,18 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, former: env.inFormer, instructions: instructionsOf(tree)}
+	r := &compiledRegexp{pattern: strings.Clone(pattern), flags: strings.Clone(flags), source: source, uncorrected: env.uncorrected, instructions: instructionsOf(tree)}
 	if r.instructions > maxInstructions {
 		return nil, errRegexpTooComplex
 	}
 	env.reserve(r.instructions * instructionBytes)
 	root, _ := parseTerms(source)
 	longest := root.atom.prefers != shortest
-	if r.former {
+	if env.precedes(wire.V4) {
 		longest = !beginsReluctant(source)
+	}
+	if !env.precedes(wire.V6) {
+		r.need = needsAutomaton(source)
 	}
 	compile := func(source string) (*regexp.Regexp, error) {
 		compiled, err := regexp.Compile(source)
@@ -101,7 +143,7 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 		}
 		return compiled, nil
 	}
-	if r.Regexp, err = compile(source); err != nil {
+	if r.Regexp, err = compile(inGoSyntax(source)); err != nil {
 		return nil, err
 	}
 	between := func(before string, tree *syntax.Regexp, after string) program {
@@ -113,7 +155,7 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	for i, before := range []string{`\A`, `\A(?s:.)`} {
 		if !longest {
 			r.shorter[i] = between(before, tree, "(?s:.)")
-		} else if r.former && r.NumSubexp() > 0 {
+		} else if env.precedes(wire.V4) && r.NumSubexp() > 0 {
 			if mirror, differs := mirrored(tree, false); differs {
 				r.mirror[i] = between(before, mirror, "")
 			}
@@ -127,14 +169,17 @@ func compileRegexp(env *Env, pattern, flags string) (*compiledRegexp, error) {
 	return r, nil
 }
 
-// parseRegexp also returns the pattern in Go's syntax.
+// parseRegexp also returns the pattern in Go's syntax, apart from \m and \M.
 func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.Regexp, err error) {
 	const maxFlags = 64
 	if len(pattern) > maxRegexpBytes || len(flags) > maxFlags {
 		return "", nil, errRegexpTooComplex
 	}
 	env.reserve(len(pattern) * 2 * instructionBytes)
-	marked, err := translateRegexp(pattern, flags, env.inFormer)
+	if !env.precedes(wire.V6) {
+		pattern = strings.TrimPrefix(pattern, asciiDirector)
+	}
+	marked, err := translateRegexp(pattern, flags, env.precedes(wire.V4))
 	if err != nil {
 		return "", nil, err
 	}
@@ -142,8 +187,9 @@ func parseRegexp(env *Env, pattern, flags string) (source string, tree *syntax.R
 		return "", nil, errRegexpTooComplex
 	}
 	source = wordEdges.Replace(marked)
-	tree, err = syntax.Parse(source, syntax.Perl)
-	if err == nil && source != marked {
+	tree, err = syntax.Parse(inGoSyntax(source), syntax.Perl)
+	if err == nil && source != marked && env.precedes(wire.V6) {
+		source = inGoSyntax(source)
 		var edges *syntax.Regexp
 		if edges, err = syntax.Parse("("+marked+")", syntax.Perl); err == nil {
 			err = checkWordEdges(edges)
@@ -210,7 +256,16 @@ func (r *compiledRegexp) meter(env *Env, s string, groups int) *meteredText {
 
 // find returns the bounds of the first match at or after an offset, and of its groups.
 // Of the matches that begin at one place, PostgreSQL takes the longest or the shortest.
-func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err error) {
+func (r regexpSearch) find(env *Env, offset int) (bounds []int, err error) {
+	s := r.text
+	if r.finder != nil {
+		bounds = r.finder.find(env, s, offset)
+		if bounds != nil {
+			env.step(r.NumSubexp())
+			bounds = append(bounds, make([]int, 2*r.NumSubexp())...)
+		}
+		return bounds, nil
+	}
 	if offset > 0 && r.afterCharacter != nil {
 		bounds, err = r.search(env, r.afterCharacter, s, offset-1) // the last byte of a longer character is no newline and no letter either
 	} else {
@@ -230,25 +285,22 @@ func (r *compiledRegexp) find(env *Env, s string, offset int) (bounds []int, err
 	return bounds, nil
 }
 
-// findGroups replaces Go's bounds of a match's groups by PostgreSQL's.
-func (r *compiledRegexp) findGroups(env *Env, s string, bounds []int) (err error) {
-	if r.former {
-		return r.checkGroups(env, s, bounds)
+// findGroups sets the bounds of a match's groups, which those of find only make room for.
+func (r regexpSearch) findGroups(env *Env, bounds []int) (err error) {
+	if env.precedes(wire.V4) {
+		return r.checkGroups(env, r.text, bounds)
 	}
 	if r.NumSubexp() == 0 {
 		return nil
 	}
 	defer env.ReleaseTo(env.held)
-	a := r.automaton.Load()
+	a := r.finder
 	if a == nil {
-		if a, err = newAutomaton(env, r.source); err != nil {
+		if a, err = r.loadAutomaton(env); err != nil {
 			return err
 		}
-		if len(a.edges) <= smallRegexpLimit {
-			r.automaton.Store(a)
-		}
 	}
-	return a.findGroups(env, s, bounds)
+	return a.findGroups(env, r.text, bounds)
 }
 
 // search runs the pattern from an offset, or else a program that has the pattern as its first group.
@@ -277,9 +329,12 @@ func (r *compiledRegexp) search(env *Env, around program, s string, offset int) 
 }
 
 func matchRegexp(env *Env, s, pattern, flags string) (bool, error) {
-	r, err := compileRegexp(env, pattern, flags)
+	r, err := newRegexpSearch(env, s, pattern, flags)
 	if err != nil {
 		return false, err
+	}
+	if r.finder != nil {
+		return r.finder.find(env, s, 0) != nil, nil
 	}
 	if text := r.meter(env, s, r.NumSubexp()); text != nil {
 		return r.MatchReader(text), nil
@@ -290,13 +345,13 @@ func matchRegexp(env *Env, s, pattern, flags string) (bool, error) {
 // regexpMatch returns the groups of the first match, or all of it if it has none.
 func regexpMatch(env *Env, a Args) (datum.Datum, error) {
 	s := a.At(0).Text()
-	r, err := compileRegexp(env, a.At(1).Text(), a.or(2, datum.Null).Text())
+	r, err := newRegexpSearch(env, s, a.At(1).Text(), a.or(2, datum.Null).Text())
 	if err != nil {
 		return datum.Null, err
 	}
-	bounds, err := r.find(env, s, 0)
+	bounds, err := r.find(env, 0)
 	if bounds != nil {
-		err = r.findGroups(env, s, bounds)
+		err = r.findGroups(env, bounds)
 	}
 	if bounds == nil || err != nil {
 		return datum.Null, err
@@ -335,15 +390,15 @@ var regexpFunctions = []builtin{
 // eachMatch visits the bounds of the first match, or with the flag g of every match.
 // groups says that the bounds of the groups are wanted too.
 func eachMatch(env *Env, s, pattern, flags string, groups bool, visit func(bounds []int) error) error {
-	r, err := compileRegexp(env, pattern, strings.ReplaceAll(flags, "g", ""))
+	r, err := newRegexpSearch(env, s, pattern, strings.ReplaceAll(flags, "g", ""))
 	for offset := 0; err == nil && offset <= len(s); {
 		var bounds []int
-		bounds, err = r.find(env, s, offset)
+		bounds, err = r.find(env, offset)
 		if bounds == nil {
 			break
 		}
 		if groups {
-			err = r.findGroups(env, s, bounds)
+			err = r.findGroups(env, bounds)
 		}
 		if err == nil {
 			err = visit(bounds)

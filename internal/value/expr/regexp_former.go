@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// These are the rules of format version 3, which the Former functions follow. Their groups are Go's, and
+// These are the rules of format version 3, which the oldest Former functions follow. Their groups are Go's, and
 // not always PostgreSQL's. Indexes hold their values, so nothing here may be corrected.
 
 var (
@@ -76,4 +76,50 @@ func (r *compiledRegexp) checkGroups(env *Env, s string, bounds []int) error {
 		}
 	}
 	return err
+}
+
+// checkWordEdges is for the functions before wire.V6. It requires a word's character after each \m and before each \M.
+// They then mean what Go's \b does, which matches both edges.
+func checkWordEdges(tree *syntax.Regexp) error {
+	for i, sub := range tree.Sub {
+		switch inSequence := tree.Op == syntax.OpConcat; {
+		case sub.Name == "start" && !(inSequence && i+1 < len(tree.Sub) && isWordAt(tree.Sub[i+1], false)),
+			sub.Name == "end" && !(inSequence && i > 0 && isWordAt(tree.Sub[i-1], true)):
+			return unsupportedInRegexp(`\m or \M that is not next to a letter or a digit`)
+		}
+		if err := checkWordEdges(sub); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isWordAt reports whether all that a tree matches begins, or else ends, with a word's character.
+func isWordAt(tree *syntax.Regexp, end bool) bool {
+	index := func(length int) int {
+		if end {
+			return length - 1
+		}
+		return 0
+	}
+	switch tree.Op {
+	case syntax.OpLiteral:
+		return syntax.IsWordChar(tree.Rune[index(len(tree.Rune))])
+	case syntax.OpCharClass:
+		for bounds := range slices.Chunk(tree.Rune, 2) {
+			for r := bounds[0]; r <= bounds[1]; r++ {
+				if !syntax.IsWordChar(r) && r != 'ſ' && r != '\u212A' { // ignoring case adds those to s and k
+					return false
+				}
+			}
+		}
+		return true
+	case syntax.OpRepeat:
+		return tree.Min > 0 && isWordAt(tree.Sub[0], end)
+	case syntax.OpCapture, syntax.OpPlus, syntax.OpConcat:
+		return isWordAt(tree.Sub[index(len(tree.Sub))], end)
+	case syntax.OpAlternate:
+		return !slices.ContainsFunc(tree.Sub, func(sub *syntax.Regexp) bool { return !isWordAt(sub, end) })
+	}
+	return false
 }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"ledgerline/internal/base/wire"
 )
 
 // Go's engine finds a match, and this file divides it among the groups as PostgreSQL does: from the outside in,
@@ -121,15 +123,24 @@ type automaton struct {
 	root  *part
 
 	// These serve while it is being made.
-	meter        *Meter
-	modes        string
-	instructions map[string]*syntax.Inst // by token
-	err          error
+	meter   *Meter
+	modes   string
+	unicode bool             // see regexp_unicode.go
+	ascii   bool             // see asciiDirector
+	tests   map[string]*test // by token
+	err     error
 }
 
 type edge struct {
 	to   int
-	test *syntax.Inst // for a character or an assertion; nil if there is none
+	test *test // nil if there is none
+}
+
+// A test is either of the next character, or of the place between two. Beyond the text those are -1.
+type test struct {
+	character func(rune) bool
+	place     func(before, after rune) bool
+	work      int // beyond that of a simple one
 }
 
 const (
@@ -155,13 +166,13 @@ type part struct {
 	rounds []int
 }
 
-func newAutomaton(env *Env, source string) (*automaton, error) {
+func newAutomaton(env *Env, source string, ascii bool) (*automaton, error) {
 	env.reserve(len(source) * stateBytes)
 	env.step(len(source) * stateBytes)
 	root, modes := parseTerms(source)
-	a := &automaton{meter: &env.Meter, modes: modes, instructions: map[string]*syntax.Inst{}}
+	a := &automaton{meter: &env.Meter, modes: modes, ascii: ascii, unicode: !env.precedes(wire.V6), tests: map[string]*test{}}
 	a.root = a.atomPart(root, a.state(), a.state())
-	a.meter, a.instructions = nil, nil
+	a.meter, a.tests = nil, nil
 	return a, a.err
 }
 
@@ -175,34 +186,46 @@ func (a *automaton) state() int {
 	return len(a.edges) - 1
 }
 
-func (a *automaton) connect(from, to int, test *syntax.Inst) {
+func (a *automaton) connect(from, to int, test *test) {
 	a.meter.reserve(edgeBytes)
 	a.meter.step(edgeBytes)
 	a.edges[from][forward] = append(a.edges[from][forward], edge{to, test})
 	a.edges[to][backward] = append(a.edges[to][backward], edge{from, test})
 }
 
-// instruction returns the test for a token.
-func (a *automaton) instruction(token string) *syntax.Inst {
-	if a.instructions[token] == nil {
-		tree, err := syntax.Parse(a.modes+token, syntax.Perl)
-		var program *syntax.Prog
-		if err == nil {
-			program, err = syntax.Compile(tree)
-		}
-		if err != nil {
-			a.err = errGroupsNotFound
-			return nil
-		}
-		a.instructions[token] = &program.Inst[program.Start]
+func (a *automaton) test(token string) *test {
+	if a.tests[token] == nil && a.unicode {
+		a.tests[token] = unicodeTest(token, ignoresCase(a.modes), a.ascii)
 	}
-	return a.instructions[token]
+	if a.tests[token] == nil {
+		a.tests[token] = a.goTest(token)
+	}
+	return a.tests[token]
+}
+
+// goTest returns the test that Go's engine makes for a token.
+func (a *automaton) goTest(token string) *test {
+	tree, err := syntax.Parse(a.modes+token, syntax.Perl)
+	var program *syntax.Prog
+	if err == nil {
+		program, err = syntax.Compile(tree)
+	}
+	if err != nil {
+		a.err = errGroupsNotFound
+		return nil
+	}
+	switch first := &program.Inst[program.Start]; first.Op {
+	case syntax.InstEmptyWidth:
+		return &test{place: first.MatchEmptyWidth}
+	default:
+		return &test{character: first.MatchRune}
+	}
 }
 
 // addAtom adds the paths for a term without its quantifier. None leads back to from, and none goes on from to.
 func (a *automaton) addAtom(t *term, from, to int) {
 	if t.alternatives == nil {
-		a.connect(from, to, a.instruction(t.token))
+		a.connect(from, to, a.test(t.token))
 	}
 	for _, terms := range t.alternatives {
 		at := from
@@ -399,19 +422,12 @@ func (d *division) take(p *part, begin, least, end int) int {
 // arrive with each position at which one has reached the goal, until that returns false.
 func (d *division) walk(direction, start, goal, position, limit int, arrive func(position int) bool) {
 	for d.stack = append(d.stack[:0], start); len(d.stack) > 0; {
-		before, sizeBefore := utf8.DecodeLastRuneInString(d.text[:position])
-		after, sizeAfter := utf8.DecodeRuneInString(d.text[position:])
-		if sizeBefore == 0 {
-			before = -1
-		}
-		if sizeAfter == 0 {
-			after = -1
-		}
-		character, distance := after, sizeAfter
+		before, after, sizeBefore, distance := around(d.text, position)
 		if direction == backward {
-			character, distance = before, -sizeBefore
+			distance = -sizeBefore
 		}
-		d.advance(direction, goal, syntax.EmptyOpContext(before, after), character)
+		d.steps, d.active = d.steps+1, d.active[:0]
+		d.advance(direction, goal, before, after)
 		if d.visited[goal] == d.steps && !arrive(position) || position == limit {
 			return
 		}
@@ -419,9 +435,22 @@ func (d *division) walk(direction, start, goal, position, limit int, arrive func
 	}
 }
 
-// advance visits the states that those on the stack lead to in a context, and leaves those that follow the character active.
-func (d *division) advance(direction, goal int, context syntax.EmptyOp, character rune) {
-	d.steps, d.active = d.steps+1, d.active[:0]
+// around returns the characters on both sides of a position, each -1 if there is none, and their sizes.
+func around(text string, position int) (before, after rune, sizeBefore, sizeAfter int) {
+	before, sizeBefore = utf8.DecodeLastRuneInString(text[:position])
+	if sizeBefore == 0 {
+		before = -1
+	}
+	after, sizeAfter = utf8.DecodeRuneInString(text[position:])
+	if sizeAfter == 0 {
+		after = -1
+	}
+	return before, after, sizeBefore, sizeAfter
+}
+
+// advance visits the states that those on the stack lead to between two characters, and makes those active that follow the next.
+func (d *division) advance(direction, goal int, before, after rune) {
+	character := [...]rune{forward: after, backward: before}[direction]
 	for len(d.stack) > 0 {
 		state := d.stack[len(d.stack)-1]
 		d.stack = d.stack[:len(d.stack)-1]
@@ -433,10 +462,13 @@ func (d *division) advance(direction, goal int, context syntax.EmptyOp, characte
 		d.env.step(8 * len(d.edges[state][direction]))
 		for _, e := range d.edges[state][direction] {
 			switch {
-			case e.test == nil, e.test.Op == syntax.InstEmptyWidth && syntax.EmptyOp(e.test.Arg)&^context == 0:
+			case e.test == nil, e.test.place != nil && e.test.place(before, after):
 				d.stack = append(d.stack, e.to)
-			case e.test.MatchRune(character):
-				d.active = append(d.active, e.to)
+			case e.test.character != nil:
+				d.env.step(4 * e.test.work)
+				if e.test.character(character) {
+					d.active = append(d.active, e.to)
+				}
 			}
 		}
 	}

@@ -1,10 +1,12 @@
 package expr
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 )
 
@@ -32,16 +34,12 @@ func (e *Expr) DifferedInVersion2() bool {
 
 // hadOtherValues reports whether a call may have had another value in version 3 or, with version2, in either.
 func (e *Expr) hadOtherValues(version2 bool) bool {
-	var args [4]string
-	for i := 1; i < len(e.Args); i++ {
-		arg, err := e.Args[i].Fold(nil)
-		if err != nil || arg.Op != Const || arg.Type.Array {
-			return true
-		}
-		args[i] = arg.Value.Text()
+	args, ok := e.constantArguments()
+	if !ok {
+		return true
 	}
-	pattern, flags, replaces := args[1], args[patternFlags[e.Func.Name]], e.Func.Name == "regexp_replace"
-	source, _, err := parseRegexp(new(Env), pattern, strings.ReplaceAll(flags, "g", ""))
+	pattern, flags, replaces := args[1], e.flagsIn(args), e.Func.Name == "regexp_replace"
+	source, _, err := parseRegexp(&Env{uncorrected: wire.V6}, pattern, flags)
 	if err != nil {
 		return true
 	}
@@ -50,8 +48,28 @@ func (e *Expr) hadOtherValues(version2 bool) bool {
 	if usesGroups && choiceOfGroups.MatchString(pattern) || misreadBound.MatchString(pattern) {
 		return true
 	}
-	return version2 && (misreadSyntax.MatchString(pattern) || strings.Trim(flags, "gi") != "" || replaces && root.mayBeEmpty() ||
+	return version2 && (misreadSyntax.MatchString(pattern) || strings.Trim(flags, "i") != "" || replaces && root.mayBeEmpty() ||
 		e.Args[1].Op != Const && misreadBrackets.MatchString(pattern))
+}
+
+// constantArguments returns the arguments of a call after its first, each at its position, if they are all constant texts.
+func (e *Expr) constantArguments() (args [4]string, ok bool) {
+	for i := 1; i < len(e.Args); i++ {
+		arg, err := e.Args[i].Fold(nil)
+		if err != nil || arg.Op != Const || arg.Type.Array {
+			return args, false
+		}
+		args[i] = arg.Value.Text()
+	}
+	return args, true
+}
+
+// flagsIn returns the flags with which a call compiles its pattern.
+func (e *Expr) flagsIn(args [4]string) string {
+	if strings.HasSuffix(e.Func.Name, "~*") {
+		return "i"
+	}
+	return strings.ReplaceAll(args[cmp.Or(patternFlags[e.Func.Name], 2)], "g", "")
 }
 
 // mayBeEmpty reports whether a term's atom can match without a character.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -16,7 +15,7 @@ import (
 // This file translates PostgreSQL's syntax of regular expressions into Go's. What Go cannot say is refused.
 
 const (
-	// The start and the end of a word, \m and \M, are marked like this until checkWordEdges has seen them.
+	// The start and the end of a word, \m and \M, are marked like this for checkWordEdges.
 	wordStart, wordEnd = `(?P<start>\b)`, `(?P<end>\b)`
 	whiteSpace         = `[:space:]` // unlike Go's \s, it has the vertical tab
 )
@@ -27,7 +26,8 @@ var (
 	regexpBound     = regexp.MustCompile(`^\{\d+(?:,\d*)?\}`)
 	leadingZeros    = regexp.MustCompile(`([{,])0+(\d)`) // with those, Go takes a bound for plain text
 	namedClass      = regexp.MustCompile(`^\[:[a-z]+:\]`)
-	wordEdges       = strings.NewReplacer(wordStart, `\b`, wordEnd, `\b`)
+	wordEdges       = strings.NewReplacer(wordStart, `\m`, wordEnd, `\M`)
+	inGoSyntax      = strings.NewReplacer(`\m`, `\b`, `\M`, `\b`).Replace // no backslash of a translation is escaped
 
 	characterEscapes = map[byte]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1B, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
 	classEscapes     = map[byte]string{'d': `\d`, 'D': `\D`, 'w': `\w`, 'W': `\W`, 's': whiteSpace, 'S': `[:^space:]`}
@@ -44,7 +44,7 @@ func unsupportedInRegexp(what string) error {
 	return pgerr.Unsupported("%s in a regular expression", what)
 }
 
-// translateRegexp returns a pattern with its flags in Go's syntax. Former functions take a bound with leading zeros for text, and know no ***=.
+// translateRegexp returns a pattern with its flags in Go's syntax. Those of version 3 take a bound with leading zeros for text, and know no ***=.
 func translateRegexp(pattern, flags string, former bool) (string, error) {
 	if literal, ok := strings.CutPrefix(pattern, "***="); ok && !former {
 		pattern = regexp.QuoteMeta(literal)
@@ -152,51 +152,6 @@ func translateBracket(s string, byLine bool) (_ string, length int, _ error) {
 		rest = rest[length:]
 	}
 	return "", 0, invalidRegexp("brackets [] not balanced")
-}
-
-// checkWordEdges requires a word's character after each \m and before each \M. They then mean what Go's \b does, which matches both edges.
-func checkWordEdges(tree *syntax.Regexp) error {
-	for i, sub := range tree.Sub {
-		switch inSequence := tree.Op == syntax.OpConcat; {
-		case sub.Name == "start" && !(inSequence && i+1 < len(tree.Sub) && isWordAt(tree.Sub[i+1], false)),
-			sub.Name == "end" && !(inSequence && i > 0 && isWordAt(tree.Sub[i-1], true)):
-			return unsupportedInRegexp(`\m or \M that is not next to a letter or a digit`)
-		}
-		if err := checkWordEdges(sub); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isWordAt reports whether all that a tree matches begins, or else ends, with a word's character.
-func isWordAt(tree *syntax.Regexp, end bool) bool {
-	index := func(length int) int {
-		if end {
-			return length - 1
-		}
-		return 0
-	}
-	switch tree.Op {
-	case syntax.OpLiteral:
-		return syntax.IsWordChar(tree.Rune[index(len(tree.Rune))])
-	case syntax.OpCharClass:
-		for bounds := range slices.Chunk(tree.Rune, 2) {
-			for r := bounds[0]; r <= bounds[1]; r++ {
-				if !syntax.IsWordChar(r) && r != 'ſ' && r != '\u212A' { // ignoring case adds those to s and k
-					return false
-				}
-			}
-		}
-		return true
-	case syntax.OpRepeat:
-		return tree.Min > 0 && isWordAt(tree.Sub[0], end)
-	case syntax.OpCapture, syntax.OpPlus, syntax.OpConcat:
-		return isWordAt(tree.Sub[index(len(tree.Sub))], end)
-	case syntax.OpAlternate:
-		return !slices.ContainsFunc(tree.Sub, func(sub *syntax.Regexp) bool { return !isWordAt(sub, end) })
-	}
-	return false
 }
 
 var (

@@ -61,6 +61,11 @@ func TestFormerFunctionsKeepTheirValues(t *testing.T) {
 		{"regexp_like(text,text)", "aa", `a{02}`, "f", "t"},
 		{"~(text,text)", "aa", `a{02}`, "f", "t"},
 		{"!~*(text,text)", "AA", `a{02}`, "t", "f"},
+		{"substring(text,text)", "José", `\w+`, "Jos", "José"},
+		{"substring(text,text) v4", "José", `[[:alpha:]]+`, "Jos", "José"},
+		{"~(text,text) v4", "éa", `\ma`, "t", "f"},
+		{"~*(text,text) v4", "ſ", `s`, "t", "f"},
+		{"substring(text,text) v4", "é12", `\d+`, "12", "12"},
 		{"substring(text,text)", "a@b", `@(.*)$`, "b", "b"},
 	} {
 		former := NewCall(builtins.bySignature[c.signature], text(c.text), text(c.pattern))
@@ -80,7 +85,7 @@ func TestCallsThatCountAsEqualAgree(t *testing.T) {
 	var sequence func(t *rapid.T, depth int) string
 	sequence = func(t *rapid.T, depth int) (pattern string) {
 		for range rapid.IntRange(1, 3).Draw(t, "terms") {
-			atom := rapid.SampledFrom([]string{"a", "b", ".", "(", "(?:"}).Draw(t, "atom")
+			atom := rapid.SampledFrom([]string{"a", "b", ".", "(", "(?:", "a", "b", ".", "(", "(?:", `\w`, `\D`, "é"}).Draw(t, "atom")
 			if atom[0] == '(' && depth == 0 {
 				atom = "[ab]"
 			} else if atom[0] == '(' {
@@ -91,7 +96,7 @@ func TestCallsThatCountAsEqualAgree(t *testing.T) {
 		return pattern
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		s, pattern := rapid.StringMatching(`[abc]{0,7}`).Draw(t, "text"), sequence(t, 2)
+		s, pattern := rapid.StringMatching(`[abcé]{0,7}`).Draw(t, "text"), sequence(t, 2)
 		for _, signature := range []string{"regexp_match(text,text)", "regexp_split_to_array(text,text)", "regexp_substr(text,text)", "~(text,text)"} {
 			former := NewCall(builtins.bySignature[signature], text(s), text(pattern))
 			was, failed := former.Eval(new(Env), nil)
@@ -101,4 +106,51 @@ func TestCallsThatCountAsEqualAgree(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The answers are those of PostgreSQL 15 with the locale C.UTF-8.
+func TestClassesWordsAndCaseFollowUnicode(t *testing.T) {
+	for _, c := range []struct{ text, pattern, flags, want string }{
+		{"José Müller", `[^[:alpha:] ]`, "", "José Müller"},
+		{"é_٣ 中!", `\w+`, "", "<é_٣> <中>!"},
+		{"é_٣ 中!", `[\W\d]`, "", "é_٣< >中<!>"},
+		{"a\u2003b\u00a0c", `\s`, "", "a<\u2003>b\u00a0c"},
+		{"Éé«€", `[[:upper:]]|[[:punct:]]`, "", "<É>é<«><€>"},
+		{"Éé中", `[[:lower:]]`, "i", "<É><é><中>"},
+		{"café éa", `\y`, "", "<>café<> <>éa<>"},
+		{"café éa", `\m.|.\M`, "", "<c>af<é> <é><a>"},
+		{"éa a", `\Ya`, "", "é<a> a"},
+		{"ééé é", `\w+?\y`, "", "<ééé> <é>"},
+		{"ééé", `\w{1,2}?`, "", "<é><é><é>"},
+		{"σςΣ", `σ`, "i", "<σ>ς<Σ>"},
+		{"σςΣ", `ς`, "i", "σ<ς><Σ>"},
+		{"sſSK\u212a", `[sk]`, "i", "<s>ſ<S><K>\u212a"},
+		{"Ss", `ſ`, "i", "<S>s"},
+		{"Ǆǅǆ", `ǅ`, "i", "<Ǆ>ǅ<ǆ>"},
+		{"ÀàÐðé", `[^à-é]`, "i", "Àà<Ð><ð>é"},
+		{"é\né", `[^\w]|é$`, "n", "<é>\n<é>"},
+	} {
+		got, err := call("regexp_replace(text,text,text,text)", text(c.text), text(c.pattern), text(`<\&>`), text(c.flags+"g")).Eval(new(Env), nil)
+		if err != nil || got.Text() != c.want {
+			t.Errorf("%s with the flags %q marks %q, %v; want %q", c.pattern, c.flags, got.Text(), err, c.want)
+		}
+	}
+	former := NewCall(builtins.bySignature["initcap(text)"], text("ⅷa कीa"))
+	was, _ := former.Eval(new(Env), nil)
+	is, _ := former.Revised(wire.Newest).Eval(new(Env), nil)
+	if was.Text() != "ⅧA कीA" || is.Text() != "Ⅷa कीa" || !former.DiffersIn(wire.V6) || former.DiffersIn(wire.V5) {
+		t.Errorf("initcap was %s, and is %s", was.Text(), is.Text())
+	}
+}
+
+func TestALargeAutomatonIsNotMadeAgainForEachRow(t *testing.T) {
+	match := call("~(text,text)", text("José Müller"), text(`^\w{1,255} \w{1,255} ?\w{0,255}$`))
+	allocations := testing.AllocsPerRun(10, func() {
+		if matched, err := match.Eval(new(Env), nil); err != nil || !matched.Bool() {
+			t.Fatal(matched, err)
+		}
+	})
+	if allocations > 50 {
+		t.Errorf("a row takes %v allocations", allocations)
+	}
 }

@@ -8,7 +8,7 @@ import (
 // Sequences is what Env.Session must be for nextval. That function is built in, although it needs the
 // catalog, so that a column's default can be stored with a call of it.
 type Sequences interface {
-	// NextValue is given the name of a sequence as SQL would write it.
+	// NextValue is given the argument of a stored call: see catalog.NextValue.
 	NextValue(env *Env, name string) (int64, error)
 }
 
@@ -22,9 +22,9 @@ var sequenceFunctions = []builtin{
 	}},
 }
 
-// NextValue returns a call of nextval, given the sequence's name without quotes.
+// NextValue returns a call of nextval.
 func NextValue(sequence string) *Expr {
-	return NewCall(Builtins("nextval")[0], NewConst(datum.NewText(QuoteIdentifier(sequence)), datum.Text.Type()))
+	return NewCall(Builtins("nextval")[0], NewConst(datum.NewText(sequence), datum.Text.Type()))
 }
 
 // Sequence recognizes a call of nextval with a constant name.

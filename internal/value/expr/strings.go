@@ -11,7 +11,9 @@ import (
 	"unicode/utf8"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/unichar"
 )
 
 var stringFunctions = []builtin{
@@ -21,9 +23,9 @@ var stringFunctions = []builtin{
 	{"octet_length(text) int4", total1(octets)},
 	{"octet_length(bpchar) int4", total1(octets)},
 	{"bit_length(text) int4", total1(func(s string) int64 { return 8 * octets(s) })},
-	{"lower(text) text", total1(strings.ToLower)},
-	{"upper(text) text", total1(strings.ToUpper)},
-	{"initcap(text) text", total1(initcap)},
+	{"lower(text) text", total1(unichar.Lower)},
+	{"upper(text) text", total1(unichar.Upper)},
+	{"initcap(text) text words", initcap},
 	{"btrim(text, ?text) text copies=0", trimming(strings.TrimFunc)},
 	{"ltrim(text, ?text) text copies=0", trimming(strings.TrimLeftFunc)},
 	{"rtrim(text, ?text) text copies=0", trimming(strings.TrimRightFunc)},
@@ -42,7 +44,7 @@ var stringFunctions = []builtin{
 		return s[skipCharacters(s, characters(s)-n):]
 	})},
 	{"substr substring(text, int4, ?int4) text copies=0", substring(skipCharacters)},
-	{"overlay(text, text, int4, ?int4) text copies=1", overlay},
+	{"overlay(text, text, int4, ?int4) text copies=1", overlay(characters, skipCharacters)},
 	{"strpos position(text, text) int4", total2(func(s, part string) int64 {
 		if i := strings.Index(s, part); i >= 0 {
 			return characters(s[:i]) + 1
@@ -68,7 +70,7 @@ var stringFunctions = []builtin{
 		env.reserve(5 * datum.MaxTextBytes(a.Type(0), a.At(0)))
 		return datum.NewText(quoteLiteral(asText(a.At(0), a.Type(0), env.Zone))), nil
 	}},
-	{"quote_nullable(any) text stable nulls copies=0 v3", func(env *Env, a Args) (datum.Datum, error) {
+	{"quote_nullable(any) text stable nulls copies=0", func(env *Env, a Args) (datum.Datum, error) {
 		return result(formatArgument(env, 'L', a.Type(0), a.At(0)))
 	}},
 	{"concat(any...) text stable nulls copies=0", func(env *Env, a Args) (datum.Datum, error) { return join(env, &a, 0, "") }},
@@ -120,16 +122,19 @@ func reverse(s string) string {
 	return out.String()
 }
 
-func initcap(s string) string {
-	inWord := false
-	return strings.Map(func(r rune) rune {
+func initcap(env *Env, a Args) (datum.Datum, error) {
+	inWord, isAlnum := false, unichar.IsAlnum
+	if env.precedes(wire.V6) {
+		isAlnum = func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+	}
+	return datum.NewText(strings.Map(func(r rune) rune {
 		first := !inWord
-		inWord = unicode.IsLetter(r) || unicode.IsDigit(r)
+		inWord = isAlnum(r)
 		if first {
-			return unicode.ToUpper(r)
+			return unichar.ToUpper(r)
 		}
-		return unicode.ToLower(r)
-	}, s)
+		return unichar.ToLower(r)
+	}, a.At(0).Text())), nil
 }
 
 var space = datum.NewText(" ")
@@ -173,13 +178,15 @@ func substring(skip func(s string, n int64) int) evalFunc {
 	}
 }
 
-func overlay(env *Env, a Args) (datum.Datum, error) {
-	s, patch, before := a.At(0).Text(), a.At(1).Text(), a.At(2).Int()-1
-	if before < 0 {
-		return datum.Null, errNegativeLength
+func overlay(count func(string) int64, skip func(string, int64) int) evalFunc {
+	return func(env *Env, a Args) (datum.Datum, error) {
+		s, patch, before := a.At(0).Text(), a.At(1).Text(), a.At(2).Int()-1
+		if before < 0 {
+			return datum.Null, errNegativeLength
+		}
+		length := a.or(3, datum.NewInt(count(patch))).Int()
+		return result(concatenate(env, s[:skip(s, before)]+patch, s[skip(s, before+length):]))
 	}
-	length := a.or(3, datum.NewInt(characters(patch))).Int()
-	return result(concatenate(env, s[:skipCharacters(s, before)]+patch, s[skipCharacters(s, before+length):]))
 }
 
 func replace(env *Env, s, from, to string) (string, error) {

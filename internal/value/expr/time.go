@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/datum/datetime"
 	"ledgerline/internal/value/datum/decimal"
@@ -207,7 +208,7 @@ func datePart(env *Env, a Args) (d datum.Datum, err error) {
 	}
 	d, err = toFloat(d, datum.Numeric, datum.Float8)
 	// A date is a whole number of seconds, so both ways of rounding agree on it.
-	if field := datetime.ParseField(a.At(0).Text()); err == nil && !env.inFormer && roundsInSteps(field, kind) && !math.IsInf(d.Float(), 0) {
+	if field := datetime.ParseField(a.At(0).Text()); err == nil && !env.precedes(wire.V5) && roundsInSteps(field, kind) && !math.IsInf(d.Float(), 0) {
 		d = datum.NewFloat(roundInSteps(field, kind, value, d.Float()))
 	}
 	return d, err

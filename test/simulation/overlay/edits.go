@@ -69,6 +69,12 @@ func holdsAddress(t *abi.Type) bool {
 	{file: "internal/runtime/maps/table.go", old: "maxTableCapacity = 1024", new: "maxTableCapacity = 8192"},
 	after("internal/runtime/maps/table.go", "func (t *table) split(typ *abi.MapType, m *Map) {", `if holdsAddress(typ.Key) { fatal("a simulation cannot hold over 7,168 addresses in the keys of one map") }`),
 
+	// Thousands of goroutines take short turns all over a large heap, which is faster on huge pages.
+	after("runtime/mem_linux.go", "\t// Disable huge pages if the GODEBUG for it is set.", "sysHugePageOS(v, n)"),
+
+	// A seed that exceeds run.sh's limit on processor time ends with its stacks.
+	{file: "runtime/sigtab_linux_generic.go", old: `{_SigNotify, "SIGXCPU`, new: `{_SigNotify + _SigThrow, "SIGXCPU`},
+
 	// etcd resets a ticker to the time that some work took, which only here can be none.
 	after("time/tick.go", "func (t *Ticker) Reset(d Duration) {", "if d == 0 { d = 1 }"),
 

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,12 +16,16 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/tools/torture/history"
 )
 
 // A node's files are real ones, best kept on a tmpfs, because etcd maps its database into memory.
 // What is simulated is their durability. Before each write the simulator saves what it will
 // overwrite, a sync takes simulated time and discards what was saved before it began, and a power
 // cut puts some of the rest back. Making, renaming, truncating and removing a file are durable at once.
+//
+// A process may also die of a failed sync. As on Linux, what it had not synced then stays readable, but no
+// sync saves it unless it is written again, and the next power cut takes it.
 
 const (
 	sectorBytes = 512
@@ -35,16 +40,18 @@ const (
 var openFiles [1 << 16]*openFile
 
 type openFile struct {
-	process *process
-	inode   uint64
-	ofEtcd  bool
+	process    *process
+	inode      uint64
+	ofEtcd     bool
+	ofReceipts bool
 }
 
-// An inode is a file that has unsynced writes.
+// An inode is a file that has unsynced or unsaved writes.
 type inode struct {
 	number     uint64
 	descriptor int // the simulator's own
 	writes     []unsyncedWrite
+	unsaved    map[int64][]byte // by offset, what the disk holds of each sector whose sync has failed
 }
 
 type unsyncedWrite struct {
@@ -65,7 +72,10 @@ type fileHooks struct{}
 
 func (fileHooks) Opened(descriptor int, name string) {
 	if p := current(); p != nil && p.child != nil {
-		openFiles[descriptor] = &openFile{process: p, inode: stat(descriptor).Ino, ofEtcd: strings.Contains(name, "/"+control.EtcdDir+"/")}
+		openFiles[descriptor] = &openFile{
+			process: p, inode: stat(descriptor).Ino,
+			ofEtcd: strings.Contains(name, "/"+control.EtcdDir+"/"), ofReceipts: strings.HasSuffix(name, "/RECEIPTS"),
+		}
 	}
 }
 
@@ -93,6 +103,9 @@ func (fileHooks) Writing(descriptor int, offset int64, bytes int) error {
 	if len(old) > 0 {
 		must(syscall.Pread(dirty.descriptor, old, offset))
 	}
+	for sector := range sectors(offset, int64(bytes)) {
+		delete(dirty.unsaved, sector)
+	}
 	dirty.writes = append(dirty.writes, unsyncedWrite{time.Now(), offset, int64(bytes), size, old})
 	return nil
 }
@@ -111,9 +124,21 @@ func syncFile(descriptor int) {
 	for file.ofEtcd && fault.On("disk.hung") {
 		time.Sleep(hungPoll)
 	}
+	if file.ofReceipts {
+		p.host.recordReceiptSync(began)
+	}
 	if dirty := p.host.unsyncedFile(file.inode); dirty != nil {
 		dirty.writes = slices.DeleteFunc(dirty.writes, func(w unsyncedWrite) bool { return !w.at.After(began) })
 	}
+}
+
+// recordReceiptSync records a sync that has just ended. What is left of a statement that waited for it is the round
+// trip of the commit wait, and the answer.
+func (h *host) recordReceiptSync(began time.Time) {
+	r := h.world.recorder
+	r.History().ReceiptSyncs = append(r.History().ReceiptSyncs, &history.ReceiptSync{
+		Span: history.Span{Call: r.At(began), Return: r.Now()}, Node: h.id, AnswerBy: r.Now() + 3*h.world.delay + turns,
+	})
 }
 
 func (h *host) unsyncedFile(number uint64) *inode {
@@ -126,7 +151,7 @@ func (h *host) unsyncedFile(number uint64) *inode {
 // writeBack forgets the files that have no recent unsynced write.
 func (h *host) writeBack() {
 	h.unsynced = slices.DeleteFunc(h.unsynced, func(n *inode) bool {
-		clean := len(n.writes) == 0 || time.Since(n.writes[len(n.writes)-1].at) > writeBackAge
+		clean := len(n.unsaved) == 0 && (len(n.writes) == 0 || time.Since(n.writes[len(n.writes)-1].at) > writeBackAge)
 		if clean {
 			syscall.Close(n.descriptor)
 		}
@@ -147,9 +172,45 @@ func (h *host) loseUnsynced() {
 			}
 			dirty.undo(w, from)
 		}
+		size := stat(dirty.descriptor).Size
+		for sector, onDisk := range dirty.unsaved {
+			if sector < size {
+				must(syscall.Pwrite(dirty.descriptor, onDisk[:min(sectorBytes, size-sector)], sector))
+			}
+		}
 		syscall.Close(dirty.descriptor)
 	}
 	h.unsynced = nil
+}
+
+// failSyncs marks every recent unsynced write as clean, without saving it.
+func (h *host) failSyncs() {
+	h.writeBack()
+	for _, dirty := range h.unsynced {
+		if dirty.unsaved == nil {
+			dirty.unsaved = map[int64][]byte{}
+		}
+		for _, w := range slices.Backward(dirty.writes) {
+			old := append(w.oldData, make([]byte, w.bytes-int64(len(w.oldData)))...)
+			for sector := range sectors(w.offset, w.bytes) {
+				if dirty.unsaved[sector] == nil {
+					dirty.unsaved[sector] = make([]byte, sectorBytes)
+					must(syscall.Pread(dirty.descriptor, dirty.unsaved[sector], sector))
+				}
+				from := max(sector, w.offset)
+				copy(dirty.unsaved[sector][from-sector:], old[from-w.offset:])
+			}
+		}
+		dirty.writes = nil
+	}
+}
+
+// sectors yields the offset of each sector that a write touches.
+func sectors(offset, bytes int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for sector := offset / sectorBytes * sectorBytes; bytes > 0 && sector < offset+bytes && yield(sector); sector += sectorBytes {
+		}
+	}
 }
 
 // undo takes back the part of a write that begins at an offset.

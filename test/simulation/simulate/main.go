@@ -1,6 +1,5 @@
 //go:build simulation
 
-// Command simulate runs one seed of the simulation. test/simulation/run.sh builds and starts it.
 package main
 
 import (
@@ -45,7 +44,9 @@ func main() {
 		fmt.Println("skipped")
 		return
 	}
+	d.Simulation.Bounds = d.bounds()
 	w := newWorld(*seed, d.hardware)
+	w.upgrade, d.Simulation.Attach = d.upgrade, w.attach
 	d.Dir, d.Simulation.Launcher, d.Simulation.Machines = filepath.Join(must(os.Getwd()), "run"), w, w
 	if *without != "" {
 		d.Switches = append(d.Switches, strings.Split(*without, ",")...)
@@ -65,9 +66,10 @@ func main() {
 	if len(report.Violations) > 0 {
 		result = "FAILED"
 	}
-	fmt.Printf("%s %s: %d faults, %d schema changes, %d transactions, %.0f s; longest write %v, failover %v; %v\n",
+	fmt.Printf("%s %s: %d faults, %d schema changes, %d transactions, %.0f s; longest write %v, with a receipt %v, failover %v; %v\n",
 		heading, result, report.Faults, report.Changes, report.Transactions, time.Since(began).Seconds(),
-		report.Longest.Write.Round(10*time.Microsecond), report.Longest.Failover.Round(time.Millisecond), d)
+		report.Longest.Write.Round(10*time.Microsecond), report.Longest.WriteWithReceipt.Round(10*time.Microsecond),
+		report.Longest.Failover.Round(time.Millisecond), d)
 	for _, violation := range report.Violations {
 		fmt.Println(" ", violation)
 	}

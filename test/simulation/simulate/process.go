@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ledgerline/internal/base/async"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/machine"
 	"ledgerline/internal/node"
 	"ledgerline/internal/tools/supervisor"
@@ -66,6 +68,11 @@ func (w *world) Launch(argv, env []string, log *os.File) (supervisor.Process, er
 	}
 	h := w.hostAt(config.Listen)
 	h.powerOn()
+	if w.upgrade && !h.launched {
+		env = slices.Clone(env)
+		env[slices.IndexFunc(env, func(setting string) bool { return strings.HasPrefix(setting, fault.Variable+"=") })] += ",version.five"
+	}
+	h.launched = true
 	w.processes++
 	child := &child{pid: w.processes, statuses: make(chan syscall.WaitStatus, maxStatuses)}
 	child.exec(h, config, env, log)
@@ -130,7 +137,12 @@ func (c *child) Signal(signal syscall.Signal) {
 	switch p := c.process; {
 	case p.ended:
 	case signal == syscall.SIGKILL:
-		p.end(rand.Float64() < p.host.world.powerCutShare)
+		// One draw decides both, and half of the kills that leave the power on stand for a failed sync.
+		draw, powerCutShare := rand.Float64(), p.host.world.powerCutShare
+		if draw >= (1+powerCutShare)/2 {
+			p.host.failSyncs()
+		}
+		p.end(draw < powerCutShare)
 		c.statuses <- syscall.WaitStatus(signal)
 	case signal == syscall.SIGTERM:
 		p.terminate()
@@ -173,6 +185,7 @@ func (*process) ProcessTime() time.Duration                     { return 0 }
 func (*process) CoreSeconds() (taken, idle float64)             { return 0, 0 }
 func (*process) Runnable() int                                  { return 0 }
 func (*process) SchedulingLatencies() *metrics.Float64Histogram { return new(metrics.Float64Histogram) }
+func (*process) AwaitPoll()                                     { runtime.Gosched() }
 func (*process) OfferCore()                                     {}
 func (*process) Heap() machine.Heap                             { return machine.Heap{} }
 func (*process) ReserveHeap(int64)                              {}

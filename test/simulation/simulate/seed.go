@@ -18,6 +18,8 @@ const (
 	faultyTime = 100 * time.Second
 	// failoverBound is the promise of docs/OPERATIONS.md.
 	failoverBound = 2 * time.Second
+	// turns is the time for the goroutines' turns in one attempt of a write. Each takes up to 2 µs.
+	turns = time.Millisecond
 )
 
 // harmlessSwitches make a node take paths that only a large cluster, a large table or an
@@ -27,10 +29,17 @@ var harmlessSwitches = []string{"change.no-side-log", "relay.always", "spool.spi
 // seedsWithoutKeys are in seeds.txt for bugs that they found before there were foreign keys, so they keep the traffic that they had.
 var seedsWithoutKeys = []uint64{7, 11, 1515, 5575, 12527, 31071, 32415, 34039}
 
+// seedsWithoutTableLocks are the same for table locks.
+var seedsWithoutTableLocks = []uint64{7, 4017, 12527, 80132}
+
+// firstInvertedSeed is above those of seeds.txt, and below those that CI takes from the time.
+const firstInvertedSeed = 1_799_000_000_000
+
 // A design is all that a seed decides before its run begins.
 type design struct {
 	hardware
 	torture.Config
+	upgrade bool // the cluster begins at the previous format version, and is upgraded just before the faults
 }
 
 type dice struct{ *rand.Rand }
@@ -67,7 +76,7 @@ func drawDesign(seed uint64) design {
 		}
 	}
 	c.Simulation = &torture.Simulation{
-		FirstPort: firstPort, Bounds: h.bounds(),
+		FirstPort: firstPort,
 		Failovers: pick(d, 0, 0, 0, 0, 1), Experiments: d.oneIn(40),
 		Slowdown: pick(d, 4, 16, 16, 32, 32), FaultGap: pick(d, 200*time.Millisecond, 400*time.Millisecond, 800*time.Millisecond),
 		LongOneIn: pick(d, 0, 0, 5, 15),
@@ -90,7 +99,13 @@ func drawDesign(seed uint64) design {
 	if keys && seed%8 == 7 || c.Splits && seed%9 == 1 { // The commit's own checks otherwise matter only when a leader has lost its locks.
 		c.Switches = append(c.Switches, "table.no-key-locks")
 	}
-	return design{h, c}
+	c.TableLocks = seed%5 == 2 && !slices.Contains(seedsWithoutTableLocks, seed)
+	c.Inverted = seed >= firstInvertedSeed && seed%3 != 0
+	drawn := design{hardware: h, Config: c}
+	if seed%10 == 6 || seed%10 == 8 { // which leaves those of seeds.txt as they were
+		drawn.add([]string{nemesis.Freeze})
+	}
+	return drawn
 }
 
 // add gives a design further variants and kinds of fault. A name that is neither is refused when the faults are drawn.
@@ -99,9 +114,23 @@ func (d *design) add(names []string) {
 	for _, name := range names {
 		if i := slices.IndexFunc(variants, func(v torture.Variant) bool { return v.Name == name }); i >= 0 {
 			*variants[i].On = true
+		} else if name == "upgrade" {
+			d.upgrade = true
+		} else if name == "long-lead" { // which delays commits by more than the calm part allows
+			d.Switches, d.Simulation.SkipCalm = append(d.Switches, "clock.long-lead"), true
 		} else if !slices.Contains(d.Faults, name) {
 			d.Faults = append(d.Faults, name)
 		}
+	}
+	if slices.Contains(names, nemesis.Freeze) {
+		d.upgrade = d.upgrade || d.Seed%7 < 2 && d.Nodes <= 7 && !d.Fleet && !d.Grown && !d.Migrations && !d.ForeignKeys && !d.Splits
+		if d.Seed%3 == 1 {
+			d.Switches = append(d.Switches, "clock.relays")
+		}
+	}
+	if d.upgrade { // so that the first faults meet the switch to the time quorum
+		d.Inverted = false // the earlier version would refuse them
+		d.Rolling, d.Simulation.SkipCalm, d.Simulation.Failovers = true, true, 0
 	}
 	if d.Grown { // which excludes those
 		d.Fleet, d.Simulation.Turnover = false, false
@@ -147,9 +176,17 @@ func drawFaultKinds(d dice) (kinds []string) {
 // value, the prepare, its replication, and the commit wait. It waits for one fsync that is under way
 // and for its own. If its schema lease has just become stale, it does all that once more. That is the
 // only delay that an index change may cause, so there is no term for one.
-func (h hardware) bounds() history.Bounds {
-	const turns = time.Millisecond // of the goroutines, which take up to 2 µs each
-	return history.Bounds{Write: 2 * (12*h.delay + 2*h.sync + turns), Failover: failoverBound}
+//
+// A gateway without a replica of one of the shards then stores its receipt (replica.Witness). That takes
+// two more fsyncs in the same way, but only once, and only a write that ends with such a sync is granted them.
+// On three nodes, every gateway has every replica.
+func (d design) bounds() history.Bounds {
+	write := 2 * (12*d.delay + 2*d.sync + turns)
+	bounds := history.Bounds{Write: write, WriteWithReceipt: write, Failover: failoverBound}
+	if d.Nodes > 3 || d.Fleet {
+		bounds.WriteWithReceipt += 2 * d.sync
+	}
+	return bounds
 }
 
 func (d design) String() string {
@@ -161,6 +198,12 @@ func (d design) String() string {
 	}
 	if d.Simulation.Turnover {
 		words = append(words, "turnover")
+	}
+	if d.upgrade {
+		words = append(words, "upgrade")
+	}
+	if slices.Contains(d.Faults, nemesis.Freeze) {
+		words = append(words, "freezes")
 	}
 	if len(d.Faults) <= 4 {
 		words = append(words, "only "+strings.Join(d.Faults, " "))

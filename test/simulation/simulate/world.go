@@ -19,6 +19,7 @@ import (
 
 	"ledgerline/internal/base/machine"
 	"ledgerline/internal/storage/disk"
+	"ledgerline/internal/tools/torture/history"
 )
 
 // firstPort is the port of the first node. Nothing listens on it in the real world.
@@ -32,6 +33,8 @@ type world struct {
 	processes int
 	conns     int
 	trace     *xxhash.Digest
+	recorder  *history.Recorder
+	upgrade   bool      // each machine's first process supports only the previous format version
 	stopAt    time.Time // when to print all stacks, and exit
 }
 
@@ -46,12 +49,13 @@ type hardware struct {
 
 // A host is one machine.
 type host struct {
-	world   *world
-	id      int
-	cores   int
-	booted  time.Time // when its raw clock read zero
-	off     bool
-	process *process // the latest
+	world    *world
+	id       int
+	cores    int
+	booted   time.Time // when its raw clock read zero
+	launched bool
+	off      bool
+	process  *process // the latest
 
 	listener *listener
 	links    map[int]*link // to other hosts, by their IDs
@@ -79,6 +83,8 @@ func newWorld(seed uint64, h hardware) *world {
 	log.SetFlags(log.Ltime | log.Lmicroseconds | log.LUTC)
 	return w
 }
+
+func (w *world) attach(r *history.Recorder) { w.recorder = r }
 
 // processLog writes to the log of the caller's process.
 type processLog struct{}
@@ -130,6 +136,18 @@ func (w *world) record(from, to int, data []byte) {
 
 // upTo returns a duration from a quarter of d to d.
 func upTo(d time.Duration) time.Duration { return d/4 + rand.N(d-d/4) }
+
+// StopClocks implements nemesis.Machines. The node is paused, so the raw clock need only be set back before it wakes.
+// Go's timers, on which no rule rests, go on: those that fall due meanwhile fire at once.
+func (w *world) StopClocks(id int) (restart func()) {
+	h, stopped := w.host(id), time.Now()
+	frozen := h.process
+	return func() {
+		if h.process == frozen { // else the machine has been restarted
+			h.booted = h.booted.Add(time.Since(stopped))
+		}
+	}
+}
 
 // Stall implements nemesis.Machines.
 func (w *world) Stall(id int, longest time.Duration) (end func()) {

@@ -30,7 +30,7 @@ func Start(t testing.TB) *Etcd {
 	}
 	e := &Etcd{Address: l.Addr().String(), t: t}
 	cfg := member.Config{Dir: t.TempDir(), Address: e.Address, Known: func() []string { return []string{e.Address} }, AlwaysAlone: true,
-		Mux: http.NewServeMux(), Listen: func() net.Listener { return l }}
+		MayFound: func() bool { return true }, Mux: http.NewServeMux(), Listen: func() net.Listener { return l }}
 	t.Cleanup(async.Spawn(func(ctx context.Context) {
 		if err := member.New(cfg).Run(ctx); err != nil {
 			t.Error(err)
@@ -48,6 +48,7 @@ func (e *Etcd) Join(cfg control.Config) *control.Plane {
 		cfg.Address = address(e.joined)
 	}
 	cfg.Dir, cfg.Etcd, cfg.Mux = e.t.TempDir(), []string{e.Address}, http.NewServeMux()
+	cfg.FoundUnasked = true
 	p, err := control.Join(e.t.Context(), cfg)
 	if err != nil {
 		e.t.Fatal(err)

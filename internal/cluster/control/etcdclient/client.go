@@ -149,9 +149,13 @@ func isTransient(err error) bool {
 }
 
 // wasRefused reports whether a write is certainly in no Raft log, because its member had no leader,
-// or was the leader and was transferring the leadership, or is a learner.
+// or was the leader and was transferring the leadership, or is a learner, or is far behind in applying its log.
 func wasRefused(err error) bool {
-	return errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) || status.Convert(err).Message() == raft.ErrProposalDropped.Error() || isFromLearner(err)
+	switch status.Convert(err).Message() { // the codes differ between etcd's versions
+	case rpctypes.ErrNoLeader.Error(), rpctypes.ErrTooManyRequests.Error(), raft.ErrProposalDropped.Error():
+		return true
+	}
+	return isFromLearner(err)
 }
 
 // isFromLearner reports a learner's refusal. A new learner passes a session's check, until it has

@@ -13,7 +13,7 @@ import (
 
 // A real etcd writes the log, and no database is read.
 func TestTheLogAloneGivesTheMembership(t *testing.T) {
-	const address = "127.0.0.1:1"
+	address, third := absentPeer(t), absentPeer(t)
 	dir := t.TempDir()
 	s, err := newServer(Config{Dir: dir, Address: address}, unconfirmedMembership([]string{address}), true)
 	if err != nil {
@@ -28,10 +28,10 @@ func TestTheLogAloneGivesTheMembership(t *testing.T) {
 		}
 		return uint64(learner.ID)
 	}
-	if _, err := s.etcd.RemoveMember(t.Context(), add("127.0.0.1:2")); err != nil {
+	if _, err := s.etcd.RemoveMember(t.Context(), add(absentPeer(t))); err != nil {
 		t.Fatal(err)
 	}
-	learner := add("127.0.0.1:3")
+	learner := add(third)
 	if err := s.commitBarrier(t.Context()); err != nil { // it takes the commit index to the disk
 		t.Fatal(err)
 	}
@@ -50,7 +50,7 @@ func TestTheLogAloneGivesTheMembership(t *testing.T) {
 	if founder.applyLog(tail) != promotion.index || len(founder.Membership.voters()) != 2 {
 		t.Errorf("the only voter commits a promotion by storing it, but its log gives %+v", founder)
 	}
-	state.ID, state.Address = learner, "127.0.0.1:3"
+	state.ID, state.Address = learner, third
 	state.applyLog(tail)
 	if err != nil || len(state.Membership.voters()) != 1 {
 		t.Errorf("a promotion that is only logged gives %+v (%v)", state, err)

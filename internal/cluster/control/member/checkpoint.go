@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -20,6 +22,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/storage/disk"
 )
 
 // etcd's database file has no checksums, so one flipped bit could hide a record without a trace.
@@ -80,12 +84,27 @@ func (c *checkpoint) commit() error {
 	return syncDir(dir)
 }
 
-func syncDir(dir string) error {
-	file, err := fileutil.OpenDir(dir)
-	if err != nil {
-		return err
+func syncDir(dir string) error { return disk.SyncDir(vfs.Default, dir) }
+
+// SecureLog makes durable all that can be read of a stopped member's log: see disk.Rewrite. It must come
+// before New. etcd syncs each file before it begins the next, so only the last needs it.
+func SecureLog(dir string) error {
+	const pageBytes = 4096
+	names, _ := fileutil.ReadDir(datadir.ToWALDir(dir), fileutil.WithExt(".wal"))
+	if len(names) == 0 {
+		return nil
 	}
-	return errors.Join(fileutil.Fsync(file), file.Close())
+	path := filepath.Join(datadir.ToWALDir(dir), names[len(names)-1])
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil // the member finds that it is damaged
+	}
+	// The file is allocated ahead, and its last record may end in zeros.
+	used := min(len(bytes.TrimRight(data, "\x00"))+pageBytes, len(data))
+	if err := disk.Rewrite(vfs.Default, path, data[:used], 0); err != nil {
+		return fmt.Errorf("the disk has failed to sync %s: %w", path, err)
+	}
+	return nil
 }
 
 // listCheckpoints returns the checkpoints in a directory, the newest first.
@@ -118,7 +137,7 @@ func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, e
 		return c, logTail{}, nil
 	}
 	end := max(state.Log.Index, whole.storedCommit, readApplied(dir))
-	if err := cmp.Or(checkRecordTypes(dir), checkLogEnd(dir), adoptDatabase(dir)); err != nil {
+	if err := cmp.Or(checkRecordTypes(dir), checkLogEnd(dir)); err != nil {
 		return c, tail, err
 	}
 	if c, err = newestCheckpoint(dir); err != nil {
@@ -225,23 +244,6 @@ func leadingFields(encoded []byte, n int) []byte {
 	return encoded[:end]
 }
 
-// adoptDatabase makes the first checkpoint of a directory that was written before there were any.
-func adoptDatabase(dir string) error {
-	if fileutil.Exist(filepath.Join(dir, appliedName)) || len(listCheckpoints(dir)) > 0 {
-		return nil
-	}
-	database, err := os.Open(datadir.ToBackendFileName(dir))
-	if err != nil {
-		return err
-	}
-	defer database.Close()
-	c, err := copyDatabase(dir, local, database)
-	if err != nil {
-		return err
-	}
-	return c.commit()
-}
-
 // newestCheckpoint returns the newest checkpoint that counts, once it has passed its checksum.
 func newestCheckpoint(dir string) (c checkpoint, err error) {
 	records, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
@@ -339,8 +341,7 @@ func (c checkpoint) removeBefore(dir string) error {
 	return err
 }
 
-// createApplied durably creates the file of the applied index. It comes before the log, so that
-// adoptDatabase can tell an older directory by its absence.
+// createApplied durably creates the file of the applied index.
 func createApplied(dir string) error {
 	if err := os.MkdirAll(dir, fileutil.PrivateDirMode); err != nil {
 		return err

@@ -55,7 +55,14 @@ func putKeys(t *testing.T, s *server, first, end, size int) {
 	var writers sync.WaitGroup
 	for i := first; i < end; i++ {
 		writers.Go(func() {
-			must(s.etcd.Put(t.Context(), putRequest(fmt.Sprintf("key%05d", i), size)))
+			request := putRequest(fmt.Sprintf("key%05d", i), size)
+			deadline := time.Now().Add(time.Minute)
+			reply, err := s.etcd.Put(t.Context(), request)
+			// etcd drops a proposal at an election, and gives up on one after a few seconds.
+			for err != nil && strings.Contains(err.Error(), "request timed out") && time.Now().Before(deadline) {
+				reply, err = s.etcd.Put(t.Context(), request)
+			}
+			must(reply, err)
 		})
 		if i%100 == 0 {
 			writers.Wait()
@@ -124,6 +131,21 @@ func TestAStartIgnoresTheDatabaseFile(t *testing.T) {
 		_, s = startInDir(t, dir)
 		expectKeys(t, s, keys)
 	}
+}
+
+// The trap: with no checkpoint and no applied index, the directory looks as if the database were all that it has.
+func TestTrapAStartIgnoresTheDatabaseFileWhateverElseIsMissing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	_, s := startInDir(t, dir)
+	putKeys(t, s, 0, 200, 10)
+	s.etcd.HardStop()
+	hideKey(t, datadir.ToBackendFileName(dir))
+	if err := os.RemoveAll(filepath.Join(dir, appliedName)); err != nil {
+		t.Fatal(err)
+	}
+	_, s = startInDir(t, dir)
+	expectKeys(t, s, 200)
 }
 
 func TestEveryFlippedBitInACheckpointIsFound(t *testing.T) {

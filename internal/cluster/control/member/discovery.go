@@ -24,14 +24,22 @@ type status struct {
 	Term       uint64 // the highest Raft term that it has stored
 	Installing bool   // its database has yet to take in a snapshot, so Membership may be far behind Log
 
-	Recovered   bool   // it runs, and filters no Raft messages (filter.go)
-	FirstMember string `json:",omitempty"` // as in its Config
+	Recovered   bool     // it runs, and filters no Raft messages (filter.go)
+	CaughtUp    bool     `json:",omitempty"` // it runs, and has had a leader since it started
+	Voters      []string `json:",omitempty"` // as its node last heard of them, whatever its own disk has
+	FirstMember string   `json:",omitempty"` // as in its Config
 }
 
 // holds reports whether the status comes from the given member, and not from an earlier member at the
 // same address.
 func (s status) holds(member memberInfo) bool {
 	return s.Address == member.Address && (s.ID == member.ID || s.ID == 0 || member.ID == 0)
+}
+
+// isCopyOf reports whether two statuses are of one member. Only a lone node may change its address, so at
+// two addresses they are separate databases that began as copies of one directory.
+func (s status) isCopyOf(other status) bool {
+	return s.ID != 0 && s.ID == other.ID && s.Cluster == other.Cluster
 }
 
 // isSoleVoter reports whether the member is the only voter of its own membership.
@@ -45,6 +53,8 @@ type discovery struct {
 	self   status
 	others []status
 	newest status // the status with the newest membership
+	// witnesses have proved that the node's disk is current (clean_stop.go).
+	witnesses []memberInfo
 }
 
 // discover asks every node that may be a member for its status, and then every member that those name.
@@ -59,7 +69,7 @@ func (m *Member) discover(ctx context.Context, further ...string) discovery {
 			next = append(next, m.Peers...)
 		}
 		for _, s := range heard.others {
-			next = append(next, addresses(s.Membership.Members)...)
+			next = slices.Concat(next, addresses(s.Membership.Members), s.Voters)
 		}
 		slices.Sort(next)
 		next = slices.DeleteFunc(slices.Compact(next), func(address string) bool { return slices.Contains(asked, address) })
@@ -80,7 +90,7 @@ func (m *Member) discover(ctx context.Context, further ...string) discovery {
 
 func (h *discovery) add(statuses []status) {
 	for _, s := range statuses {
-		if s.Address == h.self.Address {
+		if s.Address == h.self.Address || s.isCopyOf(h.self) {
 			continue
 		}
 		h.others = append(h.others, s)

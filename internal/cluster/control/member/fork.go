@@ -20,7 +20,7 @@ import (
 	"ledgerline/internal/cluster/control/peerhttp"
 )
 
-// Former members that all start on old disks cannot tell that from a restart of the whole
+// Former members that all start on disks from before any other node joined cannot tell that from a restart of the whole
 // cluster, and form a second etcd cluster: a fork. The true leader calls every node that is not
 // live or is leaving, so they hear of it before they start, unless they are cut off.
 // Indexes and terms do not show which cluster is the true one, since both advance. But the removal

@@ -71,7 +71,7 @@ func TestTrapAMemberDoesNotFollowThoseThatItHasSeenRemoved(t *testing.T) {
 	for _, checkpointed := range []bool{false, true} {
 		dir := t.TempDir()
 		m, s := startInDir(t, dir)
-		removed := addAsLearner(t, m, "127.0.0.1:1", 101)
+		removed := addAsLearner(t, m, absentPeer(t), 101)
 		must(s.etcd.RemoveMember(t.Context(), removed))
 		putKeys(t, s, 0, 2, 1) // a later entry stores the commit index
 		if checkpointed {

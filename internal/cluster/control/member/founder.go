@@ -12,14 +12,14 @@ import (
 )
 
 // A cluster of one founder begins with a single member, the first member. So did one of two, in earlier releases.
-// If that node later returns with an empty disk, or with a copy from that time, its
+// If that node later returns with a copy of its disk from that time, that
 // disk tells it that it is a majority by itself. Only its command line or another
 // node can tell it that etcd has grown:
 //
 //   - If --join names other nodes, it does not start until they have all answered.
 //     This depends on no timing, so a cluster grows only from such a node (control.checkMayGrow).
 //   - If it names none, the node may really be a whole database, and must start. But its cluster
-//     may have grown in an earlier release, or have lost its --join together with its disk.
+//     may have grown in an earlier release, or have lost its --join as its disk went back.
 //     So it listens for loneWait first, and the other members keep calling it.
 //     If no call reaches it in time, it stops at the first that does (fork.go).
 
@@ -102,7 +102,7 @@ func (m *Member) call(ctx context.Context, addresses []string) {
 func (m *Member) adviseJoin(ctx context.Context) {
 	for sleep(ctx, idleInterval) {
 		if voters := m.Known(); len(voters) > 1 {
-			slog.Warn("the cluster has grown: set this node's --join to other nodes, or on an old or empty disk it may take itself for the whole cluster",
+			slog.Warn("the cluster has grown: set this node's --join to other nodes, or on an old disk it may take itself for the whole cluster",
 				"members", voters)
 			return
 		}

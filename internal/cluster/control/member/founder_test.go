@@ -3,7 +3,9 @@ package member
 import (
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,12 +35,31 @@ func awaitChangeable(t *testing.T, s *server) {
 	must(s.etcd.Put(t.Context(), &pb.PutRequest{Key: []byte(barrierKey)}))
 }
 
+// absentPeer returns an address of the test's own, at which every request fails.
+func absentPeer(t *testing.T) string {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
 // stoppedMember returns a member that has read a directory, and answers on a listener.
 func stoppedMember(t *testing.T, l net.Listener, dir string, known ...string) *Member {
-	m := New(Config{Dir: dir, Address: l.Addr().String(), Known: func() []string { return known }, Mux: http.NewServeMux()})
-	server := &http.Server{Handler: m.Mux}
+	m := New(Config{Dir: dir, Address: l.Addr().String(), Known: func() []string { return known }, MayFound: func() bool { return true }, Mux: http.NewServeMux()})
+	var receiving sync.RWMutex // Close does not wait for a handler, and that of a snapshot writes to dir
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == snapshotPath {
+			if !receiving.TryRLock() {
+				return
+			}
+			defer receiving.RUnlock()
+		}
+		m.Mux.ServeHTTP(w, r)
+	})}
 	go server.Serve(l)
-	t.Cleanup(func() { server.Close() })
+	t.Cleanup(func() {
+		server.Close()
+		receiving.Lock()
+	})
 	return m
 }
 
@@ -51,7 +72,7 @@ func TestTrapFormerMembersDoNotFollowAnOldDisk(t *testing.T) {
 		listeners = append(listeners, must(net.Listen("tcp", "127.0.0.1:0")))
 		founders = append(founders, listeners[len(listeners)-1].Addr().String())
 	}
-	current := []string{founders[0], "127.0.0.1:1", "127.0.0.1:2"}
+	current := []string{founders[0], absentPeer(t), absentPeer(t)}
 	old := stoppedMember(t, listeners[0], t.TempDir(), founders...)
 	t.Cleanup(must(old.startServer(unconfirmedMembership(founders), bootstrap)).etcd.HardStop)
 	for old.status().Membership.Index < uint64(len(founders)) {

@@ -47,6 +47,8 @@ func (m *Member) serveHTTP() {
 		}
 		fault.Reach("member.transferred")
 	}))
+	m.Mux.Handle("GET "+proofPath, m.ifRunning(m.serveTestimony))
+	m.Mux.Handle("POST "+proofPath, m.ifRunning((*server).keepProof))
 	m.Mux.Handle("GET "+removedPath, m.ifRunning((*server).serveRemoved))
 	m.Mux.Handle("GET "+digestPath, m.ifRunning((*server).serveDigest))
 	m.Mux.HandleFunc("GET /version", m.reportVersions)

@@ -18,13 +18,16 @@
 //     the members that run already, and the stopped ones with the best logs (decide.go).
 //     The remaining members follow by rule 1.
 //  3. Only the first member bootstraps a cluster, and only when every member has reported an
-//     empty disk and its node knows of no cluster.
+//     empty disk, its node knows of no cluster, and the operator asks for one.
 //  4. The bare majority may be unable to elect a leader, as when all stopped in the middle of a
 //     membership change. After electionWait, the other members that have a log start too.
 //  5. However it restarted, a member keeps a minimum log position (min_log.go). Members may go
 //     by different memberships, so the choice of who starts cannot make elections safe by itself.
 //  6. A member that starts without a leader drops every Raft message until a recovery quorum
 //     has stored its new term.
+//  7. If no member has run on from a time with a leader, most of the other nodes that the disk
+//     knows of must answer first (cold.go).
+//  8. After a clean stop, fewer members than a recovery quorum can vouch for its disk, once (clean_stop.go).
 //
 // The rules rely on three invariants: a learner stores only committed entries (filter.go), three
 // voters never become two (plan.go), and a member ID is never used again.
@@ -32,8 +35,9 @@
 // A member starts from a checksummed checkpoint and its log, never from etcd's own database file
 // (checkpoint.go).
 //
-// No rule can stop a majority of former members that all start on old disks. They stop when the
-// true leader contacts them, and no member follows them or empties its disk for them (fork.go).
+// No rule can stop a majority of former members that all start on disks from before any other
+// node joined. They stop when the true leader contacts them, and no member follows them or empties
+// its disk for them (fork.go).
 // founder.go deals with a member that was once alone.
 //
 // etcd's leader changes the membership one member at a time (reconcile.go), and keeps no record
@@ -104,8 +108,12 @@ type Config struct {
 	FirstMember string
 	// Peers are the other nodes that the operator named in --join.
 	Peers []string
+	// Others are the other nodes of the cluster, as the disk has them (cold.go).
+	Others []string
 	// Founded says that the node knows its cluster to exist, so that empty disks are no reason to begin one.
 	Founded bool
+	// MayFound reports whether the operator is asking for a new cluster. It must not block.
+	MayFound func() bool
 	// AlwaysAlone promises that a sole member has never had peers, so it need not wait for any.
 	AlwaysAlone bool
 	// TrustDisk is the operator's assurance that no disk is an old copy. It lets a bare majority start
@@ -130,9 +138,10 @@ type Member struct {
 	Config
 	created         time.Time
 	learnerRequests chan learnerRequest
-	damage          error      // why its files cannot be used
-	alone           bool       // its disk shows it as the only voter
-	checkpoint      checkpoint // from which it starts
+	damage          error        // why its files cannot be used
+	alone           bool         // its disk shows it as the only voter
+	checkpoint      checkpoint   // from which it starts
+	witnesses       []memberInfo // on whose word it starts, if on any
 	// commit is the commit index with which it starts. That is beyond the one in its log if it has
 	// committed a promotion as the only voter. It then applies that at once, and cannot elect itself alone.
 	commit uint64
@@ -165,7 +174,11 @@ func (m *Member) Run(ctx context.Context) error {
 		go m.watchForFork(ctx, s)
 		go m.recoverMinLog(ctx, s)
 		go m.stopIfRemoved(ctx, s)
-		if err := s.serve(ctx, m.Listen()); err != errRemoved {
+		err = s.serve(ctx, m.Listen())
+		if err == nil && s.caughtUp.Load() {
+			m.leaveProof()
+		}
+		if err != errRemoved {
 			return err
 		}
 		slog.Info("this node has been removed from etcd's membership")
@@ -206,7 +219,7 @@ func (m *Member) readDisk() {
 	state := status{Address: m.Address, FirstMember: m.FirstMember}
 	var tail logTail
 	m.checkpoint, tail, m.damage = readStoppedMember(m.Dir, &state)
-	m.commit = state.applyLog(tail)
+	m.commit, m.witnesses = state.applyLog(tail), nil
 	if m.damage != nil {
 		slog.Error("the embedded etcd's files are damaged", "dir", m.Dir, "error", m.damage)
 		state.Log, state.Membership, state.Installing = position{}, membership{}, false
@@ -229,12 +242,13 @@ func (m *Member) status() status {
 	m.mu.Unlock()
 	if s != nil {
 		state.Cluster, state.ID, state.Leader = uint64(s.etcd.Cluster().ID()), uint64(s.etcd.MemberID()), s.isLeader()
-		state.Recovered = !s.filters()
+		state.Recovered, state.CaughtUp = !s.filters(), s.caughtUp.Load()
 		// While etcd replays its log, the membership that was read from the disk is the newer.
 		if applied := s.etcd.AppliedIndex(); applied >= state.Membership.Index {
 			state.Membership = newMembership(applied, s.etcd.Cluster().Members(), state.ID, m.Address)
 		}
 	}
+	state.Voters = m.Known()
 	if state.Membership.Index == 0 || len(state.Membership.Members) == 0 {
 		state.Membership = unconfirmedMembership(m.Known())
 	}
@@ -248,6 +262,7 @@ type startup struct {
 	minorityAt      time.Time // when it last saw no majority of the voters running
 	removed         bool      // etcd has been seen to go on without this node
 	outgrown        bool      // some node has said that this one is no longer the only member
+	vouched         []string  // see awaitedOthers
 }
 
 // startWhenSafe returns the started server. It returns neither that nor an
@@ -280,7 +295,7 @@ func (m *Member) startWhenSafe(ctx context.Context) (*server, error) {
 // tryStart returns a started server, or an error that is permanent, or neither if the member must
 // wait.
 func (st *startup) tryStart(ctx context.Context) (*server, error) {
-	heard := st.discover(ctx, st.Peers[:min(len(st.Peers), maxPeersAsked)]...)
+	heard := st.discover(ctx, st.othersToAsk()...)
 	st.outgrown = st.outgrown || slices.ContainsFunc(heard.others, func(s status) bool { return s.hasOutgrown(st.Address) })
 	membership := heard.newest.Membership
 	own, listed := membership.find(st.Address)
@@ -304,6 +319,9 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 		st.readDisk()
 		return nil, err
 	}
+	if !heard.intersectsEveryQuorum() && !heard.hasLeader() && st.damage == nil {
+		heard.witnesses = st.findWitnesses(ctx, heard)
+	}
 	self, others := heard.voterReports()
 	next := st.choose(self, others, st.TrustDisk || heard.intersectsEveryQuorum())
 	if st.damage != nil && (next == bootstrap || next == start) && !slices.ContainsFunc(others, func(r voterReport) bool { return r.Running }) {
@@ -311,6 +329,11 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 			return nil, fmt.Errorf("%s is damaged, and no other member has a copy: %w", st.Dir, st.damage)
 		}
 		next = wait // until a member with a copy runs
+	}
+	if awaited := st.awaitedOthers(heard); next == start && len(awaited) > 0 {
+		st.noteAwaiting(awaited)
+		st.warn("the embedded etcd waits to hear from most of the other nodes; if they are gone for good, see --trust-disk", "silent", awaited)
+		return nil, nil
 	}
 	var s *server
 	var err error
@@ -323,6 +346,9 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 	case wrongCluster:
 		return nil, fmt.Errorf("directory %s belongs to another cluster than the one at %v", st.Dir, self.Members)
 	case bootstrap:
+		if !st.Founded && !st.MayFound() {
+			break
+		}
 		if !st.Founded {
 			if err := st.discardDisk(); err != nil { // an earlier attempt may have left files
 				return nil, err
@@ -335,6 +361,7 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 		}
 	case start:
 		if self.Cluster != 0 && st.damage == nil {
+			st.witnesses = heard.witnesses
 			return st.startServer(membership, start)
 		}
 		if st.TrustDisk || !heard.mayBeFormerMember(st.Known()) {
@@ -347,6 +374,8 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 	}
 	if s == nil {
 		st.noteAwaiting(heard.silentAmong(addresses(membership.Members)))
+	}
+	if s == nil && (st.Founded || heard.newest.Cluster != 0) {
 		st.warn("the embedded etcd waits for its other members; if they are gone for good, see --trust-disk",
 			"silent", heard.silentAmong(addresses(membership.Members)), "error", err)
 	}
@@ -433,7 +462,7 @@ func (m *Member) startServer(r membership, how startMode) (*server, error) {
 		s.etcd.HardStop()
 		return nil, err
 	}
-	s.membership, s.checkpoints.newest = r, m.checkpoint.applied.Index
+	s.membership, s.witnesses, s.checkpoints.newest = r, m.witnesses, m.checkpoint.applied.Index
 	switch {
 	case own.Learner: // a new learner has acknowledged nothing, so it needs no minimum log position
 		s.newcomer, s.addedBy = true, r.Index

@@ -99,7 +99,7 @@ func (m *Member) askForLogs(ctx context.Context, s *server, own status, term uin
 	if first.hasLeader() && !s.isolated.Load() {
 		return discovery{}, false
 	}
-	heard = discovery{self: own, newest: own}
+	heard = discovery{self: own, newest: own, witnesses: s.witnesses}
 	// Whoever knew of the membership that this member started with may be gone.
 	if own.Membership.Index < s.membership.Index {
 		heard.newest.Membership = s.membership
@@ -178,8 +178,7 @@ func (m *Member) storeTerm(term uint64) (status, error) {
 	if state.Term >= term || state.Log == (position{}) {
 		return state, nil
 	}
-	err := appendToLog(m.Dir, nil, func(h *raftpb.HardState) { h.Term, h.Vote = &term, nil })
-	if err != nil {
+	if err := appendToLog(m.Dir, nil, func(h *raftpb.HardState) { h.Term, h.Vote = &term, nil }); err != nil {
 		return status{}, err
 	}
 	m.mu.Lock()

@@ -27,6 +27,7 @@ type Node struct {
 	Live          bool
 	// Leaving says that it has been dead for long, or is drained or removed.
 	Leaving bool
+	absent  bool // it has not been live for absenceTimeout
 }
 
 // A change adds, promotes or removes one member.
@@ -62,9 +63,14 @@ func (s clusterView) node(address string) (_ Node, registered bool) {
 	return Node{Address: address}, false
 }
 
+// leaving reports whether a member is to be replaced. While two voters are absent, as when a zone is lost, no
+// other may fail. A member is cheap to move, so they are not given the time that their replicas get.
 func (s clusterView) leaving(member memberInfo) bool {
 	n, _ := s.node(member.Address)
-	return n.Leaving
+	return n.Leaving || n.absent && slices.ContainsFunc(s.membership.voters(), func(voter memberInfo) bool {
+		other, _ := s.node(voter.Address)
+		return voter != member && other.absent
+	})
 }
 
 func (s clusterView) down(member memberInfo) bool { return !s.up[member.Address] }
@@ -95,10 +101,26 @@ func (s clusterView) size() int {
 
 func (s clusterView) needsVoter() bool { return s.size() > 1 && len(s.stayingVoters()) < s.size() }
 
+// wants reports whether a node that is no voter should become one: because one is lacking, or because
+// some zone has two voters more than the node's own. The fullest zone then loses one.
+func (s clusterView) wants(address string) bool {
+	if s.needsVoter() {
+		return true
+	}
+	fullest := 0
+	for _, voter := range s.membership.voters() {
+		if n, _ := s.node(voter.Address); !n.Live {
+			return false
+		}
+		fullest = max(fullest, s.votersInZone(voter.Address))
+	}
+	return fullest >= s.votersInZone(address)+2
+}
+
 // settled reports whether no change is due, whichever members are up.
 func (s clusterView) settled() bool {
-	_, found := s.candidate()
-	return len(s.membership.Members) == len(s.membership.voters()) && len(s.membership.Members) <= s.size() && !(found && s.needsVoter())
+	n, found := s.candidate()
+	return len(s.membership.Members) == len(s.membership.voters()) && len(s.membership.Members) <= s.size() && !(found && s.wants(n.Address))
 }
 
 // next returns the next change. No change leaves a bare majority where one more voter could fail
@@ -111,7 +133,7 @@ func (s clusterView) next() change {
 	if len(voters) > s.size() {
 		return change{removeMember, s.voterToRemove(voters)}
 	}
-	if n, found := s.candidate(); found && s.needsVoter() {
+	if n, found := s.candidate(); found && s.wants(n.Address) {
 		return change{addMember, memberInfo{Address: n.Address, Learner: true}}
 	}
 	return change{}
@@ -124,7 +146,7 @@ func (s clusterView) next() change {
 func (s clusterView) nextWith(learner memberInfo, voters []memberInfo) change {
 	replacesDead := slices.ContainsFunc(voters, func(member memberInfo) bool { return s.down(member) && s.leaving(member) })
 	switch {
-	case s.down(learner) || s.leaving(learner) || !s.needsVoter():
+	case s.down(learner) || s.leaving(learner) || !s.wants(learner.Address):
 		return change{removeMember, learner}
 	case !s.caughtUp:
 		return change{}

@@ -8,11 +8,12 @@ import (
 )
 
 // parseView reads one word for each node, such as "a1v": its zone, its name, and any of
-// v for a voter, d if it is down, and l if it is leaving. The first leads.
+// v for a voter, d if it is down, x if that has lasted, and l if it is leaving. The first leads.
 func parseView(words string) clusterView {
 	s := clusterView{up: map[string]bool{}, caughtUp: true}
 	for word := range strings.FieldsSeq(words) {
 		n := Node{Zone: word[:1], Address: word[1:2], Live: !strings.Contains(word[2:], "d"), Leaving: strings.Contains(word[2:], "l")}
+		n.absent = strings.Contains(word[2:], "x")
 		s.nodes, s.up[n.Address] = append(s.nodes, n), n.Live
 		if strings.Contains(word[2:], "v") {
 			s.membership.Members = append(s.membership.Members, memberInfo{Address: n.Address})
@@ -56,6 +57,13 @@ func TestPlannedChanges(t *testing.T) {
 		"the lost zone is preferred":         {"a1v b2v c3vdl a4d a5dl b6l c7", "?7 +7 -3"},
 		"of equals, the emptiest zone":       {"a1v a2v b3v b4v c5vdl a6 b7 c8", "?8 +8 -5"},
 		"with no successor three stay three": {"a1v a2v a3vdl", ""},
+		"three spread over the zones":        {"a1v a2v b3v c4", "?4 +4 -2"},
+		"and so do five":                     {"a1v a2v a3v b4v b5v b6 c7 c8", "?7 +7 -2"},
+		"but only while all are up":          {"a1v a2v a3v b4v b5vd c7", ""},
+		"a difference of one is even":        {"a1v a2v b3v b4v c5v c6", ""},
+		"one absent voter stays":             {"a1v a2v b3v b4v c5vdx a6", ""},
+		"of two, one is replaced":            {"a1v a2v b3v c4vdx c5vdx a6 b7", "?7 +7 -4"},
+		"if a node is free":                  {"a1v a2v b3v c4vdx c5vdx", ""},
 		"and five become three":              {"a1v b2v b3v c4v c5vdl", "-5 -2"},
 	} {
 		s := parseView(c.parseView)
@@ -67,12 +75,18 @@ func TestPlannedChanges(t *testing.T) {
 
 // This tries every state of up to six nodes in which etcd has a leader.
 func TestNoChangeRisksTheMajority(t *testing.T) {
-	states := []string{"", "d", "l", "v", "vd", "vl", "vdl"}
+	for _, zones := range []string{"aaaaaa", "aaabbc"} {
+		tryEveryState(t, zones)
+	}
+}
+
+func tryEveryState(t *testing.T, zones string) {
+	states := []string{"", "d", "l", "v", "vd", "vdx", "vl", "vdl"}
 	var try func(words string, count int)
 	try = func(words string, count int) {
 		for _, state := range states {
 			if count < 6 {
-				try(fmt.Sprintf("%s a%d%s", words, count+1, state), count+1)
+				try(fmt.Sprintf("%s %c%d%s", words, zones[count], count+1, state), count+1)
 			}
 		}
 		s := parseView(words)

@@ -33,8 +33,11 @@ func (h discovery) answersFrom(members []memberInfo) (answers []status) {
 }
 
 // intersectsEveryQuorum reports whether enough members have answered, whether or not
-// the learner has become a voter.
+// the learner has become a voter. A member that has forgotten nothing counts itself, and needs only its witnesses.
 func (h discovery) intersectsEveryQuorum() bool {
+	if len(h.witnesses) > 0 && len(h.answersFrom(h.witnesses)) == len(h.witnesses) {
+		return true
+	}
 	enoughOf := func(members []memberInfo) bool { return len(h.answersFrom(members)) >= recoveryQuorum(len(members)) }
 	return enoughOf(h.newest.Membership.voters()) && enoughOf(h.newest.Membership.Members)
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // The model is of one term of etcd, which node 0 leads. The leader logs changes of
@@ -237,6 +238,7 @@ func (m etcdModel) explore() modelcheck.Result {
 }
 
 func TestModelTheMinimumLogCoversEveryCommittedEntry(t *testing.T) {
+	tier.Long(t)
 	for _, m := range []etcdModel{
 		{nodes: 4, voters: 2, entries: 4},
 		{nodes: 4, voters: 2, entries: 4, learner: true},

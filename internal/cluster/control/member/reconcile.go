@@ -31,6 +31,10 @@ const (
 	maxCalled = 8
 	// learnerRetry is how long a node that failed as a learner is not asked again.
 	learnerRetry = 30 * time.Second
+	// busyRetry is that for a node which could not even begin. It leaves a removed member time to stop.
+	busyRetry = 2 * idleInterval
+	// absenceTimeout is how long a node must not be live before it is taken for more than restarting.
+	absenceTimeout = 10 * time.Second
 )
 
 // A reconciler holds the state of Reconcile. None of it is needed after a crash, because each change
@@ -39,17 +43,20 @@ type reconciler struct {
 	*Member
 	learner   memberInfo
 	noticedAt time.Time // when the learner was first seen
-	failedAt  map[string]time.Time
+	retryAt   map[string]time.Time
+	downSince map[string]time.Time // of the nodes that have not been live at any check since
 }
 
-// Reconcile keeps etcd's members on nodes that stay in the cluster, until ctx ends. It acts only while
+// Reconcile keeps etcd's members on nodes that stay in the cluster, and spread over its zones,
+// until ctx ends. It acts only while
 // this member leads, and checks the nodes once in each interval.
 func (m *Member) Reconcile(ctx context.Context, interval time.Duration, nodes func(context.Context) ([]Node, error)) {
-	r := reconciler{Member: m, failedAt: map[string]time.Time{}}
+	r := reconciler{Member: m, retryAt: map[string]time.Time{}, downSince: map[string]time.Time{}}
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		pause = interval
 		s := m.started()
 		if s == nil || !s.isLeader() {
+			clear(r.downSince)
 			continue
 		}
 		all, err := nodes(ctx)
@@ -130,7 +137,14 @@ func removeFromMembership(ctx context.Context, s *server, now clusterView, membe
 func (r *reconciler) view(nodes []Node) clusterView {
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	for i, n := range nodes {
-		nodes[i].Live = n.Live && time.Since(r.failedAt[n.Address]) > learnerRetry
+		if since, wasDown := r.downSince[n.Address]; n.Live {
+			delete(r.downSince, n.Address)
+		} else if wasDown {
+			nodes[i].absent = time.Since(since) >= absenceTimeout
+		} else {
+			r.downSince[n.Address] = time.Now()
+		}
+		nodes[i].Live = n.Live && time.Now().After(r.retryAt[n.Address])
 	}
 	return clusterView{membership: r.status().Membership, leader: r.Address, nodes: nodes}
 }
@@ -183,10 +197,11 @@ func (s clusterView) successor() string {
 // addLearner adds a node as a learner, and has it start. A learner is started only in this way, and
 // only once, because Raft cannot handle one that has forgotten entries.
 func (r *reconciler) addLearner(ctx context.Context, s *server, address string) error {
-	r.failedAt[address] = time.Now()
+	r.retryAt[address] = time.Now().Add(busyRetry)
 	if idle := peerhttp.Gather[status](ctx, r.Dial, []string{address}, statusPath, statusTimeout); len(idle) == 0 || idle[0].Running {
 		return fmt.Errorf("%s does not answer, or still runs a member", address)
 	}
+	r.retryAt[address] = time.Now().Add(learnerRetry)
 	if len(s.etcd.Cluster().Members()) == 1 {
 		if err := s.forceSnapshot(ctx); err != nil {
 			return err
@@ -200,7 +215,7 @@ func (r *reconciler) addLearner(ctx context.Context, s *server, address string) 
 	fault.Reach("member.added")
 	err := peerhttp.Post(ctx, r.Dial, address, startLearnerPath+"?"+url.Values{"by": {r.Address}}.Encode(), changeTimeout)
 	if err == nil {
-		delete(r.failedAt, address)
+		delete(r.retryAt, address)
 	}
 	return err
 }

@@ -52,11 +52,11 @@ func createLog(dir string, cluster, member uint64) error {
 	return errors.Join(log.Sync(), log.Close())
 }
 
-// stopIfRemoved stops a member that is removed before it has caught up. etcd finds that out only from a peer
-// that it knows.
+// stopIfRemoved stops a member that is removed before it has caught up and votes. etcd finds that out only from
+// a peer that it knows, and not from a sole voter, which drops its requests.
 func (m *Member) stopIfRemoved(ctx context.Context, s *server) {
 	path := fmt.Sprint(removedPath, "?member=", uint64(s.etcd.MemberID()))
-	for sleep(ctx, idleInterval) && !s.caughtUp.Load() && !s.isStopping() {
+	for sleep(ctx, idleInterval) && !s.isStopping() && (!s.caughtUp.Load() || s.isLearner()) {
 		others := slices.Compact(slices.Sorted(slices.Values(slices.Concat(addresses(s.membership.Members), m.DiscoveredMembers()))))
 		if slices.Contains(peerhttp.Gather[bool](ctx, m.Dial, others, path, statusTimeout), true) {
 			s.etcd.HardStop()

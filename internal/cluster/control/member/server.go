@@ -79,6 +79,10 @@ type server struct {
 
 	membership membership // the newest that was known when it started
 
+	// These are for clean_stop.go.
+	witnesses []memberInfo // of its last stop, if it has started on their word
+	proofs    sync.Map     // another member's ID, in decimal, to the stopProof that it has left here
+
 	// newcomer says that it started as a learner, or on a disk that does not show it as a voter.
 	newcomer bool
 	// addedBy, for a new learner, is an index at or after the entry that added it.
@@ -359,6 +363,9 @@ func lastSnapshot(walDir string) (*walpb.Snapshot, error) {
 // appendToLog changes the term, vote or commit index in a stopped member's log. It also appends a
 // snapshot record, unless that is nil.
 func appendToLog(dir string, record *walpb.Snapshot, update func(*raftpb.HardState)) (err error) {
+	if err := SecureLog(dir); err != nil { // an earlier call may have failed in its sync
+		return err
+	}
 	walDir := datadir.ToWALDir(dir)
 	if !wal.Repair(zap.NewNop(), walDir) { // as etcd would, it cuts off a torn write
 		return errors.New("the log cannot be opened for writing")

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"ledgerline/internal/tools/modelcheck"
+	"ledgerline/internal/tools/tier"
 )
 
 // This model is of elections among five voters, A to E. Either A leads the first term and B
@@ -190,6 +191,7 @@ func (m termModel) explore() modelcheck.Result {
 }
 
 func TestModelANewTermVoidsWhatAMemberHasForgotten(t *testing.T) {
+	tier.Long(t)
 	t.Parallel()
 	for _, led := range []bool{true, false} {
 		termModel{led: led}.explore().ExpectSafe(t, "B stands in term 1002", "E stores the entry of B", "A reports its log")

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/packed"
 )
 
 // A Digest is the count and hash of a set of index entries. It does not depend on their order, or
@@ -15,15 +16,33 @@ type Digest struct {
 	Sum   uint64
 }
 
+// A Hashing is how entries are hashed for a Digest. All the tasks of a job must use the same.
+type Hashing struct {
+	// ByWords hashes a short key as two words, which costs a third as much. It needs wire.V6.
+	ByWords bool
+}
+
 // add counts one entry. The shard goes into its hash, because a reader would
 // not find the right entry on the wrong shard.
-func (d *Digest) add(shard base.ShardID, key, value []byte) {
-	hash := mix(xxhash.Sum64(key), uint64(shard))
+func (d *Digest) add(h Hashing, shard base.ShardID, key, value []byte) {
+	var hash uint64
+	if h.ByWords && len(key) <= packed.Slack {
+		var padded [packed.Slack]byte
+		packed.Copy(padded[:], 0, key)
+		first, second := packed.Words(&padded, len(key))
+		hash = hashWords(shard, first, second, len(key))
+	} else {
+		hash = mix(xxhash.Sum64(key), uint64(shard))
+	}
 	if len(value) > 0 {
 		hash = mix(hash, xxhash.Sum64(value))
 	}
 	d.Count++
 	d.Sum += hash
+}
+
+func hashWords(shard base.ShardID, first, second uint64, length int) uint64 {
+	return mix(mix(first, uint64(shard)<<8|uint64(length)), second)
 }
 
 // Merge counts the entries of another digest.

@@ -7,6 +7,11 @@ import (
 )
 
 func TestDigestIgnoresOrderAndNothingElse(t *testing.T) {
+	checkDigest(t, Hashing{})
+	checkDigest(t, Hashing{ByWords: true})
+}
+
+func checkDigest(t *testing.T, hashing Hashing) {
 	type entry struct {
 		shard      base.ShardID
 		key, value string
@@ -14,7 +19,7 @@ func TestDigestIgnoresOrderAndNothingElse(t *testing.T) {
 	of := func(entries ...entry) (d Digest) {
 		for _, e := range entries {
 			var part Digest
-			part.add(e.shard, []byte(e.key), []byte(e.value))
+			part.add(hashing, e.shard, []byte(e.key), []byte(e.value))
 			d.Merge(part)
 		}
 		return d
@@ -27,10 +32,18 @@ func TestDigestIgnoresOrderAndNothingElse(t *testing.T) {
 		"traded values": of(entry{0, "a", "y"}, entry{1, "b", "x"}),
 		"traded shards": of(entry{1, "a", "x"}, entry{0, "b", "y"}),
 		"another key":   of(entry{0, "a", "x"}, entry{1, "c", "y"}),
+		"a longer key":  of(entry{0, "a", "x"}, entry{1, "b\x00", "y"}),
 		"a lost value":  of(entry{0, "a", "x"}, entry{1, "b", ""}),
 	} {
 		if got == want {
 			t.Errorf("%s went unnoticed", name)
+		}
+	}
+	for key := "k"; len(key) < 20; key += "k" {
+		for i := range key {
+			if of(entry{key: key}) == of(entry{key: key[:i] + "j" + key[i+1:]}) {
+				t.Errorf("byte %d of %d went unnoticed", i, len(key))
+			}
 		}
 	}
 }

@@ -25,17 +25,21 @@ type DuplicateFinder struct {
 	previous []byte
 }
 
-// Add takes the next key. The keys of one value must come together, and each only once.
-func (f *DuplicateFinder) Add(key []byte) error {
-	value, _, hasNull, err := f.Index.Split(key)
-	if err != nil {
-		return err
+// Add takes the next keys. The keys of one value must come together, and each only once.
+func (f *DuplicateFinder) Add(keys ...[]byte) error {
+	previous := f.previous
+	for _, key := range keys {
+		value, _, hasNull, err := f.Index.Split(key)
+		if err != nil {
+			return err
+		}
+		// Values are prefix-free, so this compares the whole of both.
+		if !hasNull && bytes.HasPrefix(previous, value) && !f.IsFull() {
+			f.Pairs = append(f.Pairs, DuplicatePair{bytes.Clone(previous), bytes.Clone(key)})
+		}
+		previous = key
 	}
-	// Values are prefix-free, so this compares the whole of both.
-	if !hasNull && bytes.HasPrefix(f.previous, value) && !f.IsFull() {
-		f.Pairs = append(f.Pairs, DuplicatePair{bytes.Clone(f.previous), bytes.Clone(key)})
-	}
-	f.previous = append(f.previous[:0], key...)
+	f.previous = append(f.previous[:0], previous...)
 	return nil
 }
 
@@ -55,23 +59,26 @@ func (s *servedSession) duplicateFinder() *DuplicateFinder {
 
 func (s *servedSession) digest(index *store.Segment) error {
 	totals, finder := &s.result.Totals[0], s.duplicateFinder()
+	hashing, shard := s.Targets[0].Hashing, s.Shard
 	var first []byte
-	err := index.Read(disk.FS, func(key, value []byte, _ store.Period) error {
-		totals.Digest.add(s.Shard, key, value)
+	err := index.Read(disk.FS, func(keys, values [][]byte, _ store.Period) error {
+		for i, key := range keys {
+			totals.Digest.add(hashing, shard, key, values[i])
+		}
 		if finder.Index.Unique && len(finder.Pairs) == 0 {
 			if first == nil {
-				first = bytes.Clone(key)
+				first = bytes.Clone(keys[0])
 			}
-			if err := finder.Add(key); err != nil {
+			if err := finder.Add(keys...); err != nil {
 				return err
 			}
 		}
-		return s.countEntry()
+		return s.countEntries(len(keys), readingHalves)
 	}, s.yield)
 	if first != nil {
 		totals.Witnesses = append(totals.Witnesses, first, bytes.Clone(finder.previous))
-		for _, pair := range finder.Pairs {
-			totals.Witnesses = append(totals.Witnesses, pair.First)
+		for _, pair := range finder.Pairs[:min(1, len(finder.Pairs))] {
+			totals.Witnesses = append(totals.Witnesses, pair.First, pair.Second)
 		}
 	}
 	return err
@@ -79,13 +86,13 @@ func (s *servedSession) digest(index *store.Segment) error {
 
 func (s *servedSession) findDuplicates(segment *store.Segment) error {
 	finder := s.duplicateFinder()
-	err := segment.Read(disk.FS, func(key, _ []byte, _ store.Period) error {
+	err := segment.Read(disk.FS, func(keys, _ [][]byte, _ store.Period) error {
 		if finder.IsFull() {
 			return errEnough
-		} else if err := finder.Add(key); err != nil {
+		} else if err := finder.Add(keys...); err != nil {
 			return err
 		}
-		return s.countEntry()
+		return s.countEntries(len(keys), readingHalves)
 	}, s.yield)
 	s.result.Duplicates = finder.Pairs
 	if errors.Is(err, errEnough) {
@@ -101,25 +108,26 @@ func (s *servedSession) compare(index *store.Segment) error {
 		if err != nil {
 			return err
 		}
-		s.sorting.wanted = &distinct{Iterator: sorted}
-		s.sorting.wanted.next()
+		s.sorting.wanted = newDistinct(sorted)
 	}
 	wanted := s.sorting.wanted
 	if index == nil {
-		for ; wanted.valid; wanted.next() {
+		for ; wanted.valid(); wanted.skip(1) {
 			s.result.Missing++
 		}
-		return wanted.Err()
+		return wanted.sorted.Err()
 	}
-	return index.Read(disk.FS, func(key, value []byte, _ store.Period) error {
-		for ; wanted.valid && bytes.Compare(wanted.Key(), key) < 0; wanted.next() {
-			s.result.Missing++
+	return index.Read(disk.FS, func(keys, values [][]byte, _ store.Period) error {
+		for i, key := range keys {
+			for ; wanted.valid() && bytes.Compare(wanted.keys[0], key) < 0; wanted.skip(1) {
+				s.result.Missing++
+			}
+			if wanted.valid() && bytes.Equal(wanted.keys[0], key) && bytes.Equal(wanted.values[0], values[i]) {
+				wanted.skip(1)
+			} else {
+				s.result.Extra++
+			}
 		}
-		if wanted.valid && bytes.Equal(wanted.Key(), key) && bytes.Equal(wanted.Value(), value) {
-			wanted.next()
-		} else {
-			s.result.Extra++
-		}
-		return s.countEntry()
+		return s.countEntries(len(keys), readingHalves)
 	}, s.yield)
 }

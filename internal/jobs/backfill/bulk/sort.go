@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/minio/minlz"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/fault"
@@ -60,19 +59,18 @@ func (s *servedSession) closeSort() {
 	}
 }
 
-func (s *servedSession) add(blocks [][]byte) (err error) {
+func (s *servedSession) add(blocks [][]byte) error {
 	own := s.sorting
 	for _, block := range blocks {
-		if len(block) > 0 && block[0] == uncompressed {
-			own.unpacked = append(own.unpacked[:0], block[1:]...)
-		} else if own.unpacked, err = minlz.Decode(own.unpacked[:cap(own.unpacked)], block); err != nil {
-			return err
-		}
-		entries, err := own.sorter.AddBlock(own.unpacked)
+		records, err := unpack(block, &own.unpacked)
 		if err != nil {
 			return err
 		}
-		s.progress.Entries += int64(entries)
+		entries, err := own.sorter.AddBlock(records)
+		if err != nil {
+			return err
+		}
+		s.progress.Entries += int64(entries * addingHalves / 2)
 		if err := s.yield(); err != nil {
 			return err
 		}
@@ -90,34 +88,53 @@ func (s *servedSession) split(n int) (err error) {
 // distinct skips the entries that came twice because a pull broke off and was
 // made again. Every key ends in its row's primary key, so it skips no others.
 type distinct struct {
-	*extsort.Iterator
-	valid    bool
-	previous []byte // no entry has an empty key
+	sorted       *extsort.Iterator
+	keys, values [][]byte // the next few entries
+	previous     []byte   // no entry has an empty key
 }
 
-func (d *distinct) next() {
-	for d.valid = d.Next(); d.valid && bytes.Equal(d.Key(), d.previous); {
-		d.valid = d.Next()
-	}
-	if d.valid {
-		d.previous = append(d.previous[:0], d.Key()...)
+func newDistinct(sorted *extsort.Iterator) *distinct {
+	d := &distinct{sorted: sorted}
+	d.skip(0)
+	return d
+}
+
+func (d *distinct) valid() bool { return len(d.keys) > 0 }
+
+// skip passes some of the entries that it shows, and finds more if that leaves none.
+func (d *distinct) skip(n int) {
+	for d.keys, d.values = d.keys[n:], d.values[n:]; !d.valid(); {
+		keys, values := d.sorted.NextBatch()
+		if len(keys) == 0 {
+			return
+		}
+		kept, previous := 0, d.previous
+		for i, key := range keys {
+			if last := len(key) - 1; len(key) == len(previous) && key[last] == previous[last] && bytes.Equal(key, previous) {
+				continue
+			} else if kept < i {
+				keys[kept], values[kept] = key, values[i]
+			}
+			kept, previous = kept+1, key
+		}
+		d.keys, d.values, d.previous = keys[:kept], values[:kept], append(d.previous[:0], previous...)
 	}
 }
 
 func (s *servedSession) writeRange(number int, dir string) error {
-	entries := &distinct{Iterator: s.sorting.sorter.Merge(s.sorting.ranges[number])}
-	if fault.On("backfill.lose-entry") {
-		entries.next()
+	entries := newDistinct(s.sorting.sorter.Merge(s.sorting.ranges[number]))
+	if fault.On("backfill.lose-entry") && entries.valid() {
+		entries.skip(1)
 	}
 	s.result.Files, s.result.Written = nil, 0
-	for entries.next(); entries.valid; {
+	for entries.valid() {
 		path := filepath.Join(dir, fmt.Sprintf("%d-%d.sst", number, len(s.result.Files)))
 		s.result.Files = append(s.result.Files, path)
 		if err := s.writeFile(path, entries); err != nil {
 			return err
 		}
 	}
-	return entries.Err()
+	return entries.sorted.Err()
 }
 
 // writeFile starts with the current entry.
@@ -131,12 +148,10 @@ func (s *servedSession) writeFile(path string, entries *distinct) error {
 		return err
 	}
 	writer := store.NewVersionWriter(countedFile{file, &s.progress.Written}, s.Shard, s.Targets[0].Index, at)
-	for size := 0; entries.valid && size < fileBytes && err == nil; entries.next() {
-		key, value := entries.Key(), entries.Value()
-		size += len(key) + len(value) + store.VersionOverhead
-		s.result.Written++
-		if err = writer.Add(key, value); err == nil {
-			err = s.countEntry()
+	for ; entries.valid() && writer.RawBytes() < fileBytes && err == nil; entries.skip(len(entries.keys)) {
+		s.result.Written += int64(len(entries.keys))
+		if err = writer.AddAll(entries.keys, entries.values); err == nil {
+			err = s.countEntries(len(entries.keys), writingHalves)
 		}
 	}
 	return errors.Join(err, writer.Close())

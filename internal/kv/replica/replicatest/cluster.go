@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/kv/replica"
 	"ledgerline/internal/net/transport"
 	"ledgerline/internal/net/transport/transporttest"
@@ -39,11 +40,13 @@ type Options struct {
 	Nodes, Shards int
 	MaxLogBytes   int64
 	BacklogBytes  int64
+	Version       wire.Version // the cluster version; 0 for the newest
 	// PowerLoss keeps the disks in memory, and makes Stop lose a random part
 	// of what was not synced.
 	PowerLoss bool
 	// NoFalseSuspicion keeps a node from being suspected unless the test has stopped or isolated it.
 	NoFalseSuspicion bool
+	Shun             bool // as in replica.Config
 	// Boot runs at each start of a node, before its Host opens. Its stop, if
 	// not nil, runs after the Host has closed and before the store does.
 	Boot func(n *Node) (newMachine func(*replica.Group) (replica.Machine, error), stop func())
@@ -142,8 +145,8 @@ func (c *Cluster) TryStart(id base.NodeID) (err error) {
 		Store: n.Store, Transport: n.Transport, Placement: c.Placement, DiskEpochs: &s.epochs, Voters: c.Voters, Witness: n.Witness,
 		Fit: func() bool { return !n.Unfit.Load() }, Full: n.Full.Load,
 		Usage:       func() replica.Usage { return *cmp.Or(n.Usage.Load(), new(replica.Usage)) },
-		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks,
-		AnnounceLoss: c.announceLoss,
+		MaxLogBytes: c.options.MaxLogBytes, BacklogBytes: c.options.BacklogBytes, TrustDisk: c.TrustDisks, Shun: c.options.Shun,
+		AnnounceLoss: c.announceLoss, Version: func() wire.Version { return cmp.Or(c.options.Version, wire.Newest) },
 	}
 	config.NewMachine, n.stop = c.options.Boot(n)
 	s.epochs.unreachable.Store(false)

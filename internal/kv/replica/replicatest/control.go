@@ -107,8 +107,17 @@ func (v *Voters) Replace(_ context.Context, shard base.ShardID, version int64, n
 	if v.ReadOnly.Load() || v.records[shard].Version != version {
 		return 0, errors.New("the write was refused")
 	}
-	v.records[shard] = replica.VoterRecord{Nodes: nodes, Version: version + 1}
+	v.records[shard] = replica.VoterRecord{Nodes: nodes, Version: version + 1, Built: v.records[shard].Built}
 	return version + 1, nil
+}
+
+// KeepBuilt sets a shard's replica.VoterRecord.Built.
+func (v *Voters) KeepBuilt(shard base.ShardID, receipt replica.Receipt) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	record := v.records[shard]
+	record.Built = receipt
+	v.records[shard] = record
 }
 
 // epochStore implements replica.DiskEpochStore.
@@ -116,6 +125,20 @@ type epochStore struct {
 	reporting   sync.Mutex
 	last        atomic.Value
 	unreachable atomic.Bool
+	shunned     atomic.Value
+}
+
+func (s *epochStore) LoadShunned(context.Context) (replica.ShunRecord, error) {
+	record, _ := s.shunned.Load().(replica.ShunRecord)
+	return record, nil
+}
+
+func (s *epochStore) ReplaceShunned(_ context.Context, record replica.ShunRecord, _ uint64) error {
+	if s.unreachable.Load() {
+		return errors.New("the control plane is out of reach")
+	}
+	s.shunned.Store(record) // no write is ever late
+	return nil
 }
 
 func (s *epochStore) Load(context.Context) (replica.DiskEpoch, error) {

@@ -14,6 +14,7 @@ type Entry[T comparable] struct {
 	Index base.IndexID
 	Key   []byte
 	Txn   T
+	Mode  Mode
 	// Blocker is the holder that the transaction waits for. It is zero if the lock is granted.
 	Blocker T
 	// Age is how long the transaction has waited or, if the lock is granted, how long it has held
@@ -35,12 +36,19 @@ func (t *Table[T]) List(limit int) (entries []Entry[T]) {
 			}
 			key := []byte(l.key.key)
 			for _, h := range l.holders {
-				if !slices.ContainsFunc(l.stalled, func(w *Waiter[T]) bool { return w.Txn == h.txn }) {
-					entries = append(entries, Entry[T]{Index: l.key.index, Key: key, Txn: h.txn, Age: now.Sub(h.since)})
+				if !slices.ContainsFunc(l.stalled, func(w *Waiter[T]) bool { return w.Txn == h.txn && w.Mode == l.modeOf(h) }) {
+					entries = append(entries, Entry[T]{Index: l.key.index, Key: key, Txn: h.txn, Mode: l.modeOf(h), Age: now.Sub(h.since)})
 				}
 			}
+			for _, s := range l.sharers {
+				entries = append(entries, Entry[T]{Index: l.key.index, Key: key, Txn: s.txn, Mode: s.mode, Age: now.Sub(s.since)})
+			}
 			for _, w := range slices.Concat(l.stalled, l.waiters) {
-				entries = append(entries, Entry[T]{l.key.index, key, w.Txn, l.owner(w.Txn, w.After), now.Sub(w.joined)})
+				blocker := l.owner(&w.Request)
+				if starving := l.yieldsTo(&w.Request); starving != nil {
+					blocker = starving.Txn
+				}
+				entries = append(entries, Entry[T]{l.key.index, key, w.Txn, w.Mode, blocker, now.Sub(w.joined)})
 			}
 		}
 	}

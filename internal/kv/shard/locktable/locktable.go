@@ -1,5 +1,6 @@
-// Package locktable holds a shard leader's exclusive locks, on rows and on unique
-// values, and the queue of waiters for each. Like TiKV's in-memory pessimistic
+// Package locktable holds a shard leader's locks, on rows and on unique
+// values, and the queue of waiters for each. A row's lock has four modes: see Mode.
+// Like TiKV's in-memory pessimistic
 // locks they are not replicated, so a leader that fails loses them. A transaction
 // has all its locks in a table or loses all, which HasConfirmed tells.
 //
@@ -9,7 +10,7 @@
 //
 // Invariants:
 //
-//  1. A lock is in the table exactly as long as it has a holder. A release hands it
+//  1. A lock is in the table exactly as long as it has a holder or a sharer. A release hands it
 //     straight to the next waiter, so that a newcomer cannot overtake the queue.
 //  2. Waiters are served in the order in which their transactions first asked, but
 //     for the batches that queue.go describes.
@@ -55,7 +56,8 @@ type Table[T comparable] struct {
 	byKey    map[lockKey]*lock[T]
 	byHolder map[T]*holding[T]
 	waiting  map[T]*Waiter[T]       // the transactions that are blocked in a call
-	shares   map[lockKey][]*lock[T] // see share.go
+	absent   map[T]*Waiter[T]       // see absent.go
+	shares   map[lockKey][]*lock[T] // see mark.go
 	hot      hotKeys
 	history  history[T]
 }
@@ -66,19 +68,23 @@ type lockKey struct {
 }
 
 type lock[T comparable] struct {
-	key     lockKey
-	holders []*holding[T]  // in the order of their grants
-	one     [1]*holding[T] // most locks never have more
-	// stalled are the waiters that are among the holders already, but may not use the lock yet.
+	key        lockKey
+	holders    []*holding[T]  // in the order of their grants
+	one        [1]*holding[T] // most locks never have more
+	updater    *holding[T]    // the holder in the mode Update, if any
+	sharers    []sharer[T]
+	overtakers int // the sharers that have passed a waiter, since a holder last had the lock to itself
+	// stalled are the waiters outside the queue: those that are among the holders already, and those that have a rival.
 	stalled []*Waiter[T]
 	queue[T]
-	sharedLen int // in a sharer's lock, the length of the key that it shares
+	sharedLen int // in the lock of a mark's sharer, the length of the mark
 }
 
 // A holding is the locks of one transaction.
 type holding[T comparable] struct {
 	txn         T
-	locks       []*lock[T]
+	locks       []*lock[T] // of which it is a holder
+	shared      []*lock[T] // and a sharer
 	since       time.Time
 	confirmed   bool // its gateway has been told that it holds a lock
 	transferred bool // an earlier leader granted the locks
@@ -116,16 +122,28 @@ func (l *lock[T]) blocker(txn T, after Stage) *holding[T] {
 	return nil
 }
 
-// owner returns txn if it may use the lock, and otherwise a holder for which it has to wait.
-// The result is zero if the lock has left the table.
-func (l *lock[T]) owner(txn T, after Stage) (owner T) {
-	if h := l.blocker(txn, after); h != nil {
+// obstacle returns a transaction that keeps a request from being granted, or nil.
+func (l *lock[T]) obstacle(req *Request[T]) *holding[T] {
+	if req.Mode == KeyShare {
+		return l.rival(req.Txn, req.Mode)
+	}
+	return cmp.Or(l.blocker(req.Txn, req.After), l.rival(req.Txn, req.Mode))
+}
+
+func (l *lock[T]) skipsQueue(req *Request[T]) bool {
+	return req.Mode == KeyShare || l.position(req.Txn) >= 0
+}
+
+// owner returns req.Txn if it may use the lock, and otherwise a transaction for which it has to wait.
+// The result is zero if there is none.
+func (l *lock[T]) owner(req *Request[T]) (owner T) {
+	if h := l.obstacle(req); h != nil {
 		return h.txn
 	}
-	if l.position(txn) >= 0 {
-		return txn
+	if l.has(req.Txn, req.Mode) {
+		return req.Txn
 	}
-	if len(l.holders) > 0 {
+	if len(l.holders) > 0 && req.Mode != KeyShare {
 		return l.holders[0].txn
 	}
 	return owner
@@ -137,20 +155,23 @@ func (t *Table[T]) Len() int { return len(t.byKey) }
 // Blocks reports whether a lock is held, and txn may not use it.
 func (t *Table[T]) Blocks(index base.IndexID, key []byte, txn T, after Stage) bool {
 	l := t.byKey[lockKey{index, string(key)}]
-	return l != nil && l.owner(txn, after) != txn
+	return l != nil && len(l.holders) > 0 && (l.position(txn) < 0 || l.blocker(txn, after) != nil)
 }
 
 // TryAcquire grants a lock if that takes no wait. It returns req.Txn if the transaction may use
 // the lock, and otherwise a holder for which it would have to wait.
 func (t *Table[T]) TryAcquire(index base.IndexID, key []byte, req Request[T]) T {
+	if len(t.absent) > 0 {
+		t.endAbsence(req.Txn, t.byKey[lockKey{index, string(key)}])
+	}
 	l := t.byKey[lockKey{index, string(key)}]
 	if l == nil {
 		l = t.add(lockKey{index, string(key)})
 	}
-	if len(l.waiters) == 0 && l.blocker(req.Txn, req.After) == nil {
-		t.grant(l, req.Txn)
+	if l.obstacle(&req) == nil && l.yieldsTo(&req) == nil && (len(l.waiters) == 0 || l.skipsQueue(&req)) {
+		t.grant(l, req.Txn, req.Mode)
 	}
-	return l.owner(req.Txn, req.After)
+	return l.owner(&req)
 }
 
 func (t *Table[T]) add(key lockKey) *lock[T] {
@@ -163,9 +184,9 @@ func (t *Table[T]) add(key lockKey) *lock[T] {
 // is Ready, but no longer than timeout, and then calls Dequeue.
 func (t *Table[T]) Enqueue(index base.IndexID, key []byte, req Request[T]) (w *Waiter[T], timeout time.Duration) {
 	l := t.byKey[lockKey{index, string(key)}]
-	w = &Waiter[T]{Request: req, lock: l, joined: time.Now(), ready: make(chan struct{})}
+	w = &Waiter[T]{Request: req, lock: l, joined: time.Now(), ready: make(chan struct{}), isHolder: l.position(req.Txn) >= 0}
 	t.waiting[req.Txn] = w
-	if l.position(req.Txn) >= 0 {
+	if l.skipsQueue(&req) || l.standsAside(&req) {
 		l.stalled, timeout = append(l.stalled, w), waitTimeout
 	} else {
 		timeout = l.join(w)
@@ -177,11 +198,15 @@ func (t *Table[T]) Enqueue(index base.IndexID, key []byte, req Request[T]) (w *W
 // Dequeue ends a wait. Its result is like that of TryAcquire, but may also be zero.
 func (t *Table[T]) Dequeue(w *Waiter[T]) T {
 	t.abandon(w)
+	return t.endWait(w)
+}
+
+func (t *Table[T]) endWait(w *Waiter[T]) T {
 	t.hot.record(w.lock.key, time.Since(w.joined))
 	if t.waiting[w.Txn] == w { // a repeated call may have replaced it
 		delete(t.waiting, w.Txn)
 	}
-	return w.lock.owner(w.Txn, w.After)
+	return w.lock.owner(&w.Request)
 }
 
 // abandon removes a waiter from its lock, and reports whether it was still waiting.
@@ -189,9 +214,7 @@ func (t *Table[T]) abandon(w *Waiter[T]) bool {
 	l := w.lock
 	if i := slices.Index(l.stalled, w); i >= 0 {
 		l.stalled = slices.Delete(l.stalled, i, i+1)
-		return true
-	}
-	if !l.leave(w) {
+	} else if !l.leave(w) {
 		return false
 	}
 	t.serve(l)
@@ -200,6 +223,7 @@ func (t *Table[T]) abandon(w *Waiter[T]) bool {
 
 // Release hands each of a transaction's locks to its next waiter.
 func (t *Table[T]) Release(txn T) {
+	t.endAbsence(txn, nil)
 	h := t.byHolder[txn]
 	if h == nil {
 		return
@@ -215,13 +239,25 @@ func (t *Table[T]) Release(txn T) {
 		}
 		t.leave(l, i)
 	}
+	for _, l := range h.shared {
+		l.sharers = slices.DeleteFunc(l.sharers, func(s sharer[T]) bool { return s.holding == h })
+		t.handOn(l)
+	}
 }
 
 // leave removes one of a lock's holders.
 func (t *Table[T]) leave(l *lock[T], position int) {
+	if l.holders[position] == l.updater {
+		l.updater = nil
+	}
 	l.holders = slices.Delete(l.holders, position, position+1)
+	t.handOn(l)
+}
+
+// handOn serves a lock that a transaction has left, and removes it if nobody has it then.
+func (t *Table[T]) handOn(l *lock[T]) {
 	t.serve(l)
-	if len(l.holders) > 0 {
+	if len(l.holders)+len(l.sharers) > 0 {
 		return
 	}
 	delete(t.byKey, l.key)
@@ -286,27 +322,39 @@ func (t *Table[T]) Reclaim(txn T) {
 
 // serve wakes the waiters that may now use a lock.
 func (t *Table[T]) serve(l *lock[T]) {
-	l.stalled = slices.DeleteFunc(l.stalled, func(w *Waiter[T]) bool {
-		done := l.position(w.Txn) < 0 || l.blocker(w.Txn, w.After) == nil
-		if done {
+	for i := 0; i < len(l.stalled); {
+		switch w := l.stalled[i]; {
+		case w.hasLostLock():
+			close(w.ready)
+		case !l.skipsQueue(&w.Request) && !l.standsAside(&w.Request):
+			l.join(w)
+		case l.obstacle(&w.Request) != nil || l.yieldsTo(&w.Request) != nil:
+			i++
+			continue
+		default:
+			t.grant(l, w.Txn, w.Mode)
 			close(w.ready)
 		}
-		return done
-	})
+		l.stalled = slices.Delete(l.stalled, i, i+1)
+	}
 	for len(l.waiters) > 0 {
 		w := l.front()
 		if l.blocker(w.Txn, w.After) != nil {
 			return
 		}
 		l.admit()
-		t.grant(l, w.Txn)
+		if l.standsAside(&w.Request) {
+			l.stalled = append(l.stalled, w)
+			continue
+		}
+		t.grant(l, w.Txn, w.Mode)
 		close(w.ready)
 	}
 }
 
-// grant adds txn to a lock's holders, unless it is among them.
-func (t *Table[T]) grant(l *lock[T], txn T) {
-	if l.position(txn) >= 0 {
+// grant gives txn a lock in a mode, unless it has that.
+func (t *Table[T]) grant(l *lock[T], txn T, mode Mode) {
+	if l.has(txn, mode) {
 		return
 	}
 	h := t.byHolder[txn]
@@ -314,8 +362,18 @@ func (t *Table[T]) grant(l *lock[T], txn T) {
 		h = &holding[T]{txn: txn, since: time.Now(), stage: working}
 		t.byHolder[txn] = h
 	}
-	h.locks, l.holders = append(h.locks, l), append(l.holders, h)
-	t.history.add(l.key, txn)
+	if mode.isShared() {
+		l.share(h, mode)
+	} else if l.position(txn) < 0 {
+		h.locks, l.holders = append(h.locks, l), append(l.holders, h)
+	}
+	if len(l.sharers) == 0 {
+		l.overtakers = 0
+	}
+	if mode == Update {
+		l.updater = h
+	}
+	t.history.add(grantKey{l.key, mode}, txn)
 }
 
 // Confirm records that a transaction's gateway is being told of its locks. From
@@ -332,32 +390,31 @@ func (t *Table[T]) HasConfirmed(txn T) bool {
 	return h != nil && h.confirmed
 }
 
-// IsHolder reports whether a transaction is among the holders of a lock.
-func (t *Table[T]) IsHolder(index base.IndexID, key []byte, txn T) bool {
+// Has reports whether a transaction has been granted a lock in a mode.
+func (t *Table[T]) Has(index base.IndexID, key []byte, txn T, mode Mode) bool {
 	l := t.byKey[lockKey{index, string(key)}]
-	return l != nil && l.position(txn) >= 0
+	return l != nil && l.has(txn, mode)
 }
 
-// IsConfirmed reports whether a lock is held by a transaction that Confirm was called for.
+// IsConfirmed reports whether a lock is held, or shared against updates, by a transaction that Confirm was called for.
 func (t *Table[T]) IsConfirmed(index base.IndexID, key []byte) bool {
 	l := t.byKey[lockKey{index, string(key)}]
-	return l != nil && slices.ContainsFunc(l.holders, func(h *holding[T]) bool { return h.confirmed })
+	return l != nil && (slices.ContainsFunc(l.holders, func(h *holding[T]) bool { return h.confirmed }) ||
+		slices.ContainsFunc(l.sharers, func(s sharer[T]) bool { return s.confirmed && s.mode == Share }))
 }
 
 // Blocker returns the holder that a transaction waits for, if any: its edge in the
 // waits-for graph. With interrupt, the wait also ends as if it had timed out.
+// It returns txn for a waiter that has been granted its lock, and has yet to learn of that.
 func (t *Table[T]) Blocker(txn T, interrupt bool) (holder T) {
-	w := t.waiting[txn]
+	w := cmp.Or(t.waiting[txn], t.absent[txn])
 	if w == nil {
 		return holder
 	}
-	if interrupt && t.abandon(w) {
+	if interrupt && w != t.absent[txn] && t.abandon(w) {
 		close(w.ready)
 	}
-	if owner := w.lock.owner(txn, w.After); owner != txn {
-		return owner
-	}
-	return holder
+	return w.lock.owner(&w.Request)
 }
 
 // InterruptAll ends every wait.
@@ -371,7 +428,7 @@ func (t *Table[T]) InterruptAll() {
 func (t *Table[T]) Blocking(before time.Time) (blocking []T) {
 	hasWaiters := func(l *lock[T]) bool { return len(l.waiters)+len(l.stalled) > 0 }
 	for txn, h := range t.byHolder {
-		if len(t.waiting) > 0 && h.since.Before(before) && slices.ContainsFunc(h.locks, hasWaiters) {
+		if len(t.waiting) > 0 && h.since.Before(before) && (slices.ContainsFunc(h.locks, hasWaiters) || slices.ContainsFunc(h.shared, hasWaiters)) {
 			blocking = append(blocking, txn)
 		}
 	}

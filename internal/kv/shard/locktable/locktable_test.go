@@ -20,7 +20,7 @@ func isReady(w *Waiter[int]) bool {
 
 func checkEmpty(t *testing.T, table *Table[int]) {
 	t.Helper()
-	if len(table.byKey)+len(table.byHolder)+len(table.waiting) > 0 {
+	if len(table.byKey)+len(table.byHolder)+len(table.waiting)+len(table.absent) > 0 {
 		t.Errorf("left over: %+v", table)
 	}
 }
@@ -183,7 +183,7 @@ func TestATransferKeepsManyLocksAndTheSharersOfAKey(t *testing.T) {
 	const sharer, remover, many = 1, 2, 100_000
 	name := func(txn int) []byte { return []byte{byte(txn)} }
 	table := New[int](nil)
-	table.Share(1, row, name(sharer), sharer, false)
+	table.ShareMark(1, row, name(sharer), sharer, false)
 	for i := range many {
 		table.TryAcquire(2, []byte(strconv.Itoa(i)), Request[int]{Txn: sharer})
 	}
@@ -205,18 +205,18 @@ func TestATableRemembersItsFirstGrants(t *testing.T) {
 		table.Release(txn)
 	}
 	grant(row, 1)
-	if !table.HadNoRival(1, row, 1) || table.HadNoRival(1, row, 2) || !table.HadNoRival(2, row, 2) {
+	if !table.HadNoRival(1, row, 1, NoKeyUpdate) || table.HadNoRival(1, row, 2, NoKeyUpdate) || !table.HadNoRival(2, row, 2, NoKeyUpdate) {
 		t.Error("it is wrong about a lock that one transaction has had")
 	}
 	grant(row, 2)
 	grant(row, 1)
-	if table.HadNoRival(1, row, 1) {
+	if table.HadNoRival(1, row, 1, NoKeyUpdate) {
 		t.Error("it has forgotten the second holder")
 	}
 	for i := range maxHistory {
 		grant([]byte(strconv.Itoa(i)), 1)
 	}
-	if table.HadNoRival(2, row, 2) {
+	if table.HadNoRival(2, row, 2, NoKeyUpdate) {
 		t.Error("it is certain after it has overflowed")
 	}
 }

@@ -20,7 +20,8 @@ const (
 
 // A Request asks for one lock.
 type Request[T comparable] struct {
-	Txn T
+	Txn  T
+	Mode Mode
 	// Since is when the transaction first asked. The queue is sorted by it, so a
 	// request that times out and is sent again keeps its position.
 	Since base.Timestamp
@@ -28,6 +29,8 @@ type Request[T comparable] struct {
 	PushedDown bool
 	// MayDeadlock says that the gateway has not yet ruled out a deadlock in this wait.
 	MayDeadlock bool
+	// Patient lets a request for a shared mode be delayed for a starving waiter: see yieldsTo.
+	Patient bool
 	// After is the stage that the earlier holders must have reached.
 	After Stage
 	// Timeout, if not 0, shortens the wait.
@@ -37,13 +40,18 @@ type Request[T comparable] struct {
 // A Waiter is a Request in a lock's queue.
 type Waiter[T comparable] struct {
 	Request[T]
-	lock   *lock[T]
-	joined time.Time
-	ready  chan struct{}
+	lock     *lock[T]
+	joined   time.Time
+	left     time.Time // when it became absent
+	ready    chan struct{}
+	isHolder bool // when it began to wait
 }
 
 // Ready is closed when the waiter is granted the lock, or is interrupted.
 func (w *Waiter[T]) Ready() <-chan struct{} { return w.ready }
+
+// hasLostLock reports whether the waiter was a holder, whose locks have been taken away.
+func (w *Waiter[T]) hasLostLock() bool { return w.isHolder && w.lock.position(w.Txn) < 0 }
 
 // A queue is the waiters for one lock. They are served in order, unless more than
 // shortQueue of them are transactions, each of which holds the lock for a round trip or more.

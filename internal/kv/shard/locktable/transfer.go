@@ -20,7 +20,7 @@ const (
 // To be encoded, *T must be a wire.Message.
 type Held[T comparable] struct {
 	holder T
-	keys   []lockKey
+	keys   []grantKey
 }
 
 // Wire implements wire.Message.
@@ -29,9 +29,12 @@ func (h *Held[T]) Wire(c *wire.Codec) {
 	wire.Messages(c, &h.keys)
 }
 
-func (k *lockKey) Wire(c *wire.Codec) {
+func (k *grantKey) Wire(c *wire.Codec) {
 	wire.Uint(c, &k.index)
 	c.String(&k.key)
+	if c.Since(wire.V6, k.mode != NoKeyUpdate) {
+		wire.Uint(c, &k.mode)
+	}
 }
 
 // Transfer returns the confirmed locks, for the next leader to pass to New. Waiters
@@ -56,7 +59,7 @@ func (t *Table[T]) FitsTransfer() bool {
 }
 
 func (h *holding[T]) size() (bytes int) {
-	for _, l := range h.locks {
+	for _, l := range slices.Concat(h.locks, h.shared) {
 		bytes += len(l.key.key) + lockOverhead
 	}
 	return bytes
@@ -64,7 +67,7 @@ func (h *holding[T]) size() (bytes int) {
 
 func (t *Table[T]) transfer(left int) (transferred []Held[T]) {
 	var behind [maxHolders][]Held[T] // by position among a lock's holders
-	smallestFirst := func(a, b *holding[T]) int { return cmp.Compare(len(a.locks), len(b.locks)) }
+	smallestFirst := func(a, b *holding[T]) int { return cmp.Compare(len(a.locks)+len(a.shared), len(b.locks)+len(b.shared)) }
 	for _, h := range slices.SortedFunc(maps.Values(t.byHolder), smallestFirst) {
 		size := h.size()
 		if !h.confirmed || size > left {
@@ -73,11 +76,15 @@ func (t *Table[T]) transfer(left int) (transferred []Held[T]) {
 		left -= size
 		first := Held[T]{holder: h.txn}
 		for _, l := range h.locks {
+			key := grantKey{l.key, l.modeOf(h)}
 			if i := l.position(h.txn); i > 0 {
-				behind[i] = append(behind[i], Held[T]{h.txn, []lockKey{l.key}})
+				behind[i] = append(behind[i], Held[T]{h.txn, []grantKey{key}})
 			} else {
-				first.keys = append(first.keys, l.key)
+				first.keys = append(first.keys, key)
 			}
+		}
+		for _, l := range h.shared {
+			first.keys = append(first.keys, grantKey{l.key, l.sharers[l.shareOf(h.txn)].mode})
 		}
 		transferred = append(transferred, first)
 	}
@@ -86,14 +93,14 @@ func (t *Table[T]) transfer(left int) (transferred []Held[T]) {
 
 // New returns a table that holds the transferred locks, if any. None of them is released early.
 func New[T comparable](transferred []Held[T]) *Table[T] {
-	t := &Table[T]{byKey: map[lockKey]*lock[T]{}, byHolder: map[T]*holding[T]{}, waiting: map[T]*Waiter[T]{}, shares: map[lockKey][]*lock[T]{}, hot: hotKeys{}, history: history[T]{}}
+	t := &Table[T]{byKey: map[lockKey]*lock[T]{}, byHolder: map[T]*holding[T]{}, waiting: map[T]*Waiter[T]{}, absent: map[T]*Waiter[T]{}, shares: map[lockKey][]*lock[T]{}, hot: hotKeys{}, history: history[T]{}}
 	for _, held := range transferred {
 		for _, key := range held.keys {
-			l := t.byKey[key]
+			l := t.byKey[key.lockKey]
 			if l == nil {
-				l = t.add(key)
+				l = t.add(key.lockKey)
 			}
-			t.grant(l, held.holder)
+			t.grant(l, held.holder, key.mode)
 		}
 	}
 	for _, h := range t.byHolder {

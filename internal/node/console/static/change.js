@@ -1,6 +1,6 @@
-// The card of a schema change that is under way.
+// The card of a schema change that is under way, or has just ended.
 
-import {cells, count, duration, h, largest, legend, pill} from './dom.js';
+import {cells, count, duration, h, largest, legend, pill, table} from './dom.js';
 
 // What writes and reads do with an index in each of F1's states.
 const meanings = {
@@ -19,18 +19,26 @@ export const isActive = job => job.status === 'running' || job.status === 'pause
 
 export const isBuild = job => job.pace != null;
 
-export function changeCard(job, shards, nodes) {
+const tones = {running: 'busy', paused: 'warn', done: 'good', failed: 'bad', cancelled: 'idle'};
+
+export const statusPill = job => isActive(job) && job.error ? pill('bad', 'rolling back') : pill(tones[job.status], job.status);
+
+export const duplicatesTable = rows => h('div.duplicates', table(rows, [
+  ['Clashing value', row => h('code', row.value)], ['In the row', row => h('code', row.primary_key)]]));
+
+export function changeCard(job, shards, nodes, duplicates) {
   const rollingBack = job.error != null;
-  return h('section.card.change', {'data-job': job.id},
+  return h('section.card.change', {'data-key': job.id, 'data-job': job.id},
     h('header',
       h('div.title',
-        h('div.eyebrow', `Job ${job.id}`, rollingBack ? pill('bad', 'rolling back') : pill(job.status === 'paused' ? 'warn' : 'busy', job.status)),
+        h('div.eyebrow', `Job ${job.id}`, statusPill(job)),
         h('h2.statement', job.statement)),
-      job.index_state && !rollingBack && controls(job)),
+      isActive(job) ? job.index_state && !rollingBack && controls(job) : h('button', {'data-action': 'dismiss'}, 'Dismiss')),
     job.index_state && ladder(job, isBuild(job) && !rollingBack),
     rollingBack && h('p.notice.bad', job.error),
+    duplicates?.length > 0 && duplicatesTable(duplicates),
     job.waiting_for && h('p.notice.warn', h('b', 'Waiting for '), job.waiting_for),
-    h('div.split', isBuild(job) && !rollingBack && progress(job, shards), versions(nodes)));
+    isActive(job) && h('div.split', isBuild(job) && !rollingBack && progress(job, shards), versions(nodes)));
 }
 
 function controls(job) {
@@ -44,8 +52,8 @@ function controls(job) {
 }
 
 function ladder(job, rising) {
-  const all = Object.keys(meanings);
-  const states = rising ? all : all.reverse().filter(state => state !== 'backfilled' || state === job.index_state);
+  const all = Object.keys(meanings), skipped = isBuild(job) ? ['backfilled', 'readable'] : ['backfilled'];
+  const states = rising ? all : all.reverse().filter(state => !skipped.includes(state) || state === job.index_state);
   const present = states.indexOf(job.index_state);
   const meaning = state => rising && state === 'absent' ? 'Built while writes ignore it' : meanings[state];
   return h('ol.ladder', states.map((state, i) =>

@@ -23,19 +23,27 @@ function setAttribute(element, name, value) {
 }
 
 // update makes a node equal to another, changing only what differs. So a button that is being
-// clicked, a selection and a scroll position all outlast a refresh.
+// clicked, a selection and a scroll position all outlast a refresh. An element with a data-key is never
+// reused for another key, so a press that began on one job's button cannot end on another's.
 export function update(node, wanted) {
   if (node.isEqualNode(wanted)) return;
   if (node.nodeName !== wanted.nodeName || node.nodeType === Node.TEXT_NODE) return node.replaceWith(wanted);
   for (const name of node.getAttributeNames()) {
-    if (!wanted.hasAttribute(name)) node.removeAttribute(name);
+    if (!wanted.hasAttribute(name) && name !== 'open') node.removeAttribute(name); // the user opens details
   }
   for (const {name, value} of wanted.attributes) {
     if (node.getAttribute(name) !== value) setAttribute(node, name, value);
   }
-  const old = [...node.childNodes], children = [...wanted.childNodes];
-  children.forEach((child, i) => old[i] ? update(old[i], child) : node.append(child));
-  old.slice(children.length).forEach(child => child.remove());
+  const children = [...wanted.childNodes], keyOf = child => child.dataset?.key, keys = new Set(children.map(keyOf));
+  for (const child of [...node.childNodes]) {
+    if (!keys.has(keyOf(child))) child.remove();
+  }
+  children.forEach((child, i) => {
+    const old = node.childNodes[i] ?? null;
+    if (old && keyOf(old) === keyOf(child)) update(old, child);
+    else node.insertBefore(child, old);
+  });
+  [...node.childNodes].slice(children.length).forEach(child => child.remove());
 }
 
 export const count = n => Math.round(n).toLocaleString('en');

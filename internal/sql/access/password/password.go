@@ -15,6 +15,7 @@ import (
 
 	"github.com/xdg-go/scram"
 	"github.com/xdg-go/stringprep"
+	"golang.org/x/text/unicode/norm"
 
 	"ledgerline/internal/base/pgerr"
 )
@@ -58,13 +59,24 @@ func Verifier(text string) (string, error) {
 	return fmt.Sprintf("%s%d:%s$%s:%s", prefix, iterations, encode(salt), encode(keys.StoredKey), encode(keys.ServerKey)), err
 }
 
-// derive uses a password as it is if SASLprep refuses it, as PostgreSQL and its drivers do.
+// beforeNormalizing is SASLprep (RFC 4013) as PostgreSQL and libpq have it. They map U+200B to a space and
+// drop U+1806, and judge the characters before they normalize them.
+var beforeNormalizing = stringprep.Profile{
+	Mappings:  append([]stringprep.Mapping{{'\u200B': {' '}, '\u1806': {}}}, stringprep.SASLprep.Mappings...),
+	Prohibits: stringprep.SASLprep.Prohibits,
+	CheckBiDi: true,
+}
+
+// derive uses a password as it is if SASLprep refuses it or leaves nothing of it, as PostgreSQL and its drivers do.
 func derive(password string, factors scram.KeyFactors) (scram.StoredCredentials, error) {
 	if len(password) > maxBytes {
 		return scram.StoredCredentials{}, pgerr.New(pgerr.ProgramLimitExceeded, "a password can have at most %d bytes", maxBytes)
 	}
-	if prepared, err := stringprep.SASLprep.Prepare(password); err == nil {
-		password = prepared
+	if prepared, err := beforeNormalizing.Prepare(password); err == nil && prepared != "" {
+		password = norm.NFKC.String(prepared)
+		if strings.Contains(password, norm.GraphemeJoiner) { // package norm has added it, and no client would
+			return scram.StoredCredentials{}, pgerr.New(pgerr.ProgramLimitExceeded, "a password can have at most 30 combining characters in a row")
+		}
 	}
 	client, err := scram.SHA256.NewClientUnprepped("", password, "")
 	if err != nil {

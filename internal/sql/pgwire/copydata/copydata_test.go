@@ -10,6 +10,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"golang.org/x/text/encoding/charmap"
 	"pgregory.net/rapid"
 
 	"ledgerline/internal/base/pgerr"
@@ -68,6 +69,7 @@ const (
 func TestReading(t *testing.T) {
 	text, csv, binary := options(plan.CopyText), options(plan.CopyCSV), options(plan.CopyBinary)
 	header := options(plan.CopyCSV, func(o *plan.Copy) { o.Header = true })
+	western := options(plan.CopyCSV, func(o *plan.Copy) { o.Encoding = charmap.Windows1252 })
 	matched := options(plan.CopyCSV, func(o *plan.Copy) { o.Header, o.MatchHeader = true, true })
 	for _, c := range []struct {
 		options     *plan.Copy
@@ -82,7 +84,10 @@ func TestReading(t *testing.T) {
 		{text, "1\ta\n2\n", "22P04 line 2"},
 		{text, "1\ta\tb\n", "22P04 line 1"},
 		{text, "1\ta\n\n", "22P04 line 2"},
-		{text, "1\ta\rb\n", "22P04 line 1"},
+		{text, "1\ta\rb\n", "22P04 line 2"},
+		{text, "1\ta\n2\ta\rb\n", "22P04 line 2"},
+		{text, "1\ta\\\rb\r2\t\\\nc\r\\.\rignored", "1|a\rb 2|\nc"},
+		{text, "1\ta\r2\tb\nc\r", "22P04 line 2"},
 		{text, "1\ta\n2\tb\nx\tc\n", "22P02 line 3, column n"},
 		{text, "1\t\\xff\n", "22021 line 1, column s"},
 		{text, "1\t\\0\n", "22021 line 1, column s"},
@@ -98,6 +103,12 @@ func TestReading(t *testing.T) {
 		{options(plan.CopyCSV, func(o *plan.Copy) { o.ForceNull[1] = true }), "1,\"\"\n", "1|null"},
 		{header, "any,thing,at all\n1,a\n", "1|a"},
 		{header, "", ""},
+		{header, "n,s\r1,\"a\rb\nc\"\r2,d\r", "1|a\rb\nc 2|d"},
+		{csv, "1,\"a\rb\"\n2,c\n", "1|a\rb 2|c"},
+		{csv, "1,a\r2,b\r\n3,c\r", "22P04 line 3"},
+		{header, "\xff\xfen\x00\r\x00\n\x00", "22021 line 2"},
+		{western, "1,caf\xe9\n2,\x805\n", "1|café 2|€5"},
+		{western, "1,a\n2,\x81\n", "22P05 line 2"},
 		{matched, "n,s\n1,a\n", "1|a"},
 		{matched, "s,n\n1,a\n", "22P04 line 1"},
 

@@ -20,6 +20,8 @@ func (r *lineReader) splitCSV() (err error) {
 			}
 		case r.raw[i] == '\r':
 			return malformed("unquoted carriage return found in data").WithHint("Use quoted CSV field to represent carriage return.")
+		case r.raw[i] == '\n':
+			return malformed("unquoted newline found in data").WithHint("Use quoted CSV field to represent newline.")
 		default:
 			r.values = append(r.values, r.raw[i])
 		}

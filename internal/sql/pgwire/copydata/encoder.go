@@ -48,7 +48,11 @@ func (e *Encoder) Row(row []datum.Datum) []byte {
 			e.out = append(e.out, e.options.Null...)
 			continue
 		}
-		e.value = datum.AppendText(e.value[:0], e.options.Columns[i].Type, value, e.zone)
+		if t := e.options.Columns[i].Type; e.options.Styles.Change(t) {
+			e.value = datum.AppendStyled(e.value[:0], t, value)
+		} else {
+			e.value = datum.AppendText(e.value[:0], t, value, e.zone)
+		}
 		e.appendValue(e.value, e.options.ForceQuote[i])
 	}
 	e.out = append(e.out, '\n')

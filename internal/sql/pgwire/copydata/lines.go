@@ -3,9 +3,12 @@ package copydata
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 	"time"
+	"unicode/utf8"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/datum/datetime"
@@ -24,6 +27,8 @@ type lineReader struct {
 	input
 	zone *time.Location
 	now  time.Time
+
+	lineEnd byte // the last of the first row, as in PostgreSQL; 0 until that is known
 
 	raw    []byte // the current row as it was sent, which may be several lines
 	values []byte // its fields, unescaped, one after another
@@ -44,7 +49,9 @@ func (r *lineReader) Next(row []datum.Datum) error {
 		}
 	}()
 	if r.line == 0 && (r.options.Header || r.options.MatchHeader) {
-		if err := r.readFields(); err != nil {
+		if err := r.readFields(); err == io.EOF && r.options.MatchHeader {
+			return malformed("the header line is missing")
+		} else if err != nil {
 			return err
 		}
 		if err := r.matchHeader(); err != nil {
@@ -84,7 +91,11 @@ func (r *lineReader) Next(row []datum.Datum) error {
 	return nil
 }
 
+// locateInRow blames the encoding if that is wrong too, as it is the likelier cause.
 func (r *lineReader) locateInRow(err error) error {
+	if _, invalid := datum.ParseText(datum.Text.Type(), string(r.raw), nil); pgerr.Is(invalid, pgerr.CharacterNotInRepertoire) {
+		return r.locate(invalid, "")
+	}
 	return r.locate(err, excerpt(string(trimLineEnd(r.raw))))
 }
 
@@ -96,6 +107,9 @@ func (r *lineReader) matchHeader() error {
 		return malformed("wrong number of fields in header line: got %d, expected %d", len(r.fields), len(r.options.Columns))
 	}
 	for i, f := range r.fields {
+		if f.null {
+			return malformed("column name mismatch in header line field %d: got null value (%q), expected %q", i+1, r.options.Null, r.options.Columns[i].Name)
+		}
 		if got, want := string(r.values[f.start:f.end]), r.options.Columns[i].Name; got != want {
 			return malformed("column name mismatch in header line field %d: got %q, expected %q", i+1, got, want)
 		}
@@ -121,9 +135,13 @@ func (r *lineReader) readFields() error {
 	default:
 		err = r.splitText()
 	}
+	if r.options.Encoding != nil && bytes.ContainsRune(r.raw, utf8.RuneError) { // which none of them has
+		err = pgerr.New(pgerr.UntranslatableCharacter, "a byte is no character in the encoding %q", r.options.Encoding)
+	}
 	if err != nil {
 		return r.locateInRow(err)
 	}
+	r.lineEnd = cmp.Or(r.lineEnd, r.raw[len(r.raw)-1])
 	return nil
 }
 
@@ -137,7 +155,7 @@ func (r *lineReader) atEndMarker() bool {
 func (r *lineReader) readLine() (bool, error) {
 	before := len(r.raw)
 	for {
-		fragment, err := r.source.ReadSlice('\n')
+		fragment, err := r.readFragment()
 		if err := r.admit(len(r.raw) + len(fragment)); err != nil {
 			r.line++
 			return true, err
@@ -155,6 +173,28 @@ func (r *lineReader) readLine() (bool, error) {
 		r.line++
 		return true, err
 	}
+}
+
+// readFragment is bufio.Reader.ReadSlice up to a line end. Until it is known which kind the data has, any will do.
+func (r *lineReader) readFragment() ([]byte, error) {
+	if r.lineEnd != 0 {
+		return r.source.ReadSlice(r.lineEnd)
+	}
+	next, err := r.source.Peek(1)
+	if string(next) == "\r" {
+		next, err = r.source.Peek(2)
+		if string(next) != "\r\n" {
+			next = next[:1]
+		}
+	} else if err == nil && next[0] != '\n' {
+		next, _ = r.source.Peek(r.source.Buffered())
+		if end := bytes.IndexAny(next, "\r\n"); end >= 0 {
+			next = next[:end]
+		}
+		err = bufio.ErrBufferFull
+	}
+	_, _ = r.source.Discard(len(next)) // they are in its buffer
+	return next, err
 }
 
 // endField makes a field of what has been added to values since the last one.

@@ -24,12 +24,14 @@ func (r *lineReader) splitText() error {
 		switch {
 		case b == '\r':
 			return malformed("literal carriage return found in data").WithHint(`Use "\r" to represent carriage return.`)
+		case b == '\n':
+			return malformed("literal newline found in data").WithHint(`Use "\n" to represent newline.`)
 		case b != '\\':
 		case i == len(r.raw): // a backslash that ends the data is no part of its field
 			return r.endField(r.raw[start:i-1], false)
 		case r.raw[i] == '.':
 			return malformed("end-of-copy marker corrupt")
-		case r.raw[i] == '\n':
+		case i == len(r.raw)-1 && r.atLineEnd(i):
 			if _, err := r.readLine(); err != nil {
 				return err
 			}

@@ -27,11 +27,13 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/querystats"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -41,7 +43,7 @@ import (
 type Session interface {
 	CatalogSchema() *catalog.Schema
 	User() access.User
-	SeesPublic() bool // search_path has the schema public
+	Path() catalog.Path
 	Setting(name string) (string, error)
 }
 
@@ -51,6 +53,15 @@ type Storage interface {
 	IndexBytes(env *expr.Env, ids []base.IndexID) (int64, error)
 	// IndexReads returns how often each of some indexes has been read.
 	IndexReads(env *expr.Env, ids []base.IndexID) ([]int64, error)
+	// TableStatistics returns those of each of some tables.
+	TableStatistics(env *expr.Env, tables []*catalog.Table) ([]TableStatistics, error)
+	ChangeFeed() *feed.Service
+}
+
+// TableStatistics are what pg_stat_all_tables shows of a table.
+type TableStatistics struct {
+	Counts *querystats.TableCounts // nil if they are not known
+	Rows   datum.Datum             // an estimate, or NULL
 }
 
 // A Catalog has a node's system catalogs.
@@ -89,15 +100,31 @@ var fillers = map[string]func(*snapshot, *writer){
 	"pg_rewrite":         (*snapshot).fillRules,
 	"pg_roles":           (*snapshot).fillRoles,
 	"pg_sequence":        (*snapshot).fillSequences,
-	"pg_stat_all_tables": (*snapshot).fillTableStatistics,
+	"pg_shdescription":   (*snapshot).fillSharedDescriptions,
+	"pg_auth_members":    (*snapshot).fillMembers,
+	"pg_db_role_setting": (*snapshot).fillRoleSettings,
+	"pg_default_acl":     (*snapshot).fillDefaultACLs,
 	"pg_tablespace":      (*snapshot).fillTablespaces,
 	"pg_type":            (*snapshot).fillTypes,
+
+	"pg_trigger":                  (*snapshot).fillTriggers,
+	"information_schema.triggers": (*snapshot).fillTriggerInformation,
+	"information_schema.routines": (*snapshot).fillRoutineInformation,
+
+	"pg_ts_config":            (*snapshot).fillSearchConfigs,
+	"pg_extension":            (*snapshot).fillExtensions,
+	"pg_available_extensions": (*snapshot).fillAvailableExtensions,
 }
 
 // liveFillers compute the rows that a snapshot does not determine, for each statement.
 var liveFillers = map[string]func(*Catalog, *writer) error{
-	"pg_settings":         (*Catalog).fillSettings,
-	"pg_stat_all_indexes": (*Catalog).fillIndexStatistics,
+	"pg_publication":        (*Catalog).fillPublications,
+	"pg_publication_rel":    (*Catalog).fillPublicationMembers,
+	"pg_publication_tables": (*Catalog).fillPublicationTables,
+	"pg_replication_slots":  (*Catalog).fillSlots,
+	"pg_settings":           (*Catalog).fillSettings,
+	"pg_stat_all_tables":    (*Catalog).fillTableStatistics,
+	"pg_stat_all_indexes":   (*Catalog).fillIndexStatistics,
 }
 
 // secret lists the relations that are for superusers only.
@@ -158,7 +185,7 @@ func builtInRelations(system *plan.System) (relations []*relation) {
 	for i, full := range names {
 		r := &relation{oid: firstViewOID + uint32(i), namespace: catalogNamespace, name: full, kind: viewKind, owner: AdministratorOID}
 		if schema, name, qualified := strings.Cut(full, "."); qualified {
-			r.namespace, r.name = namespaceOID(schema), name
+			r.namespace, r.name = builtInNamespaces[schema], name
 		}
 		if r.namespace == 0 {
 			continue
@@ -193,7 +220,10 @@ func columnsOf(system *plan.System, name string) []plan.Column {
 // snapshot returns what the session of a statement sees.
 func (c *Catalog) snapshot(env *expr.Env) *snapshot {
 	session := env.Session.(Session)
-	key := viewpoint{session.CatalogSchema(), session.User(), session.SeesPublic(), c.system}
+	return c.snapshotFrom(viewpoint{session.CatalogSchema(), session.User(), session.Path(), c.system})
+}
+
+func (c *Catalog) snapshotFrom(key viewpoint) *snapshot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, pointer := range c.recent {

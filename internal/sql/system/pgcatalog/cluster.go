@@ -4,22 +4,11 @@ import (
 	"slices"
 
 	"ledgerline/internal/base"
-	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/settings"
 )
 
 // This file has the tables that describe the database as a whole.
-
-func (s *snapshot) fillDatabase(w *writer) { w.columns("oid datname")(databaseOID, plan.Database) }
-
-func (s *snapshot) fillNamespaces(w *writer) {
-	add := w.columns("oid nspname nspowner nspacl")
-	add(catalogNamespace, namespaces[catalogNamespace], AdministratorOID, nil)
-	// These are PostgreSQL's initial owner and privileges. A dump would impose any others on the database that it is restored into.
-	acl := append(s.defaultACL("n", databaseOwnerOID), aclItem("", "U", s.roleName(databaseOwnerOID)))
-	add(publicNamespace, namespaces[publicNamespace], databaseOwnerOID, acl)
-	add(informationNamespace, namespaces[informationNamespace], AdministratorOID, nil)
-}
 
 func (s *snapshot) fillTablespaces(w *writer) { w.columns("oid spcname")(1663, "pg_default") }
 
@@ -27,9 +16,8 @@ func (s *snapshot) fillAccessMethods(w *writer) {
 	add := w.columns("oid amname amhandler amtype")
 	add(heapMethod, "heap", regproc("heap_tableam_handler"), "t")
 	add(btreeMethod, "btree", regproc("bthandler"), "i")
+	add(ginMethod, "gin", regproc("ginhandler"), "i")
 }
-
-func (s *snapshot) fillLanguages(w *writer) { w.columns("oid lanname")(12, "internal") }
 
 func (s *snapshot) fillCollations(w *writer) {
 	add := w.columns("oid collname collprovider collcollate collctype")
@@ -38,34 +26,50 @@ func (s *snapshot) fillCollations(w *writer) {
 	add(cCollation+1, "POSIX", "c", "POSIX", "POSIX")
 }
 
+// fillRoles has only the names of other users, and only of those who own what the user can see. pg_dump needs those.
 func (s *snapshot) fillRoles(w *writer) {
-	add := w.columns("oid rolname rolsuper rolcanlogin rolpassword")
-	for _, role := range s.roles {
-		add(roleOID(role), role.Name, role.Superuser, role.Login, "********")
+	add := w.columns("oid rolname rolsuper rolcanlogin rolcreatedb rolpassword rolconfig")
+	for _, role := range s.schema.Roles() {
+		if slices.Contains(s.roles, role) {
+			add(roleOID(role), role.Name, role.Superuser, role.Login, role.CreateDB, "********", configOf(role, 0))
+		} else if role.Name == catalog.Administrator || s.owners[role.ID] == role {
+			add(roleOID(role), role.Name, nil, nil, nil, "********", nil)
+		}
 	}
-	if s.user.Role(s.schema).Superuser {
-		add(databaseOwnerOID, s.roleName(databaseOwnerOID), false, false, "********")
-	}
+	add(databaseOwnerOID, s.roleName(databaseOwnerOID), false, false, false, "********", nil)
 }
 
 // fillAuthID shows the verifiers of passwords, which a backup needs.
 func (s *snapshot) fillAuthID(w *writer) {
-	add := w.columns("oid rolname rolsuper rolcanlogin rolpassword")
+	add := w.columns("oid rolname rolsuper rolcanlogin rolcreatedb rolpassword")
 	for _, role := range s.roles {
 		if s.user.Role(s.schema).Superuser {
-			add(roleOID(role), role.Name, role.Superuser, role.Login, orNull(role.Verifier))
+			add(roleOID(role), role.Name, role.Superuser, role.Login, role.CreateDB, orNull(role.Verifier))
 		}
 	}
 }
 
-// fillTableStatistics leaves the counters NULL, since nothing counts them.
-func (s *snapshot) fillTableStatistics(w *writer) {
-	add := w.columns("relid schemaname relname")
-	for _, r := range s.relations {
+// fillTableStatistics leaves the columns about dead rows, VACUUM and ANALYZE NULL.
+func (c *Catalog) fillTableStatistics(w *writer) error {
+	var tables []*catalog.Table
+	for _, r := range c.snapshot(w.env).relations {
 		if r.kind == tableKind && r.table != nil || r.kind == materializedKind {
-			add(r.oid, namespaces[r.namespace], r.name)
+			tables = append(tables, r.table)
 		}
 	}
+	all, err := c.storage.TableStatistics(w.env, tables)
+	const always = "relid schemaname relname n_live_tup"
+	for i, statistics := range all {
+		names, values := always, []any{uint32(tables[i].ID), c.snapshot(w.env).schema.ScopeName(tables[i].Namespace), tables[i].Name, statistics.Rows}
+		if statistics.Counts != nil {
+			names += " seq_scan seq_tup_read idx_scan idx_tup_fetch n_tup_ins n_tup_upd n_tup_del"
+			for _, count := range statistics.Counts {
+				values = append(values, count)
+			}
+		}
+		w.columns(names)(values...)
+	}
+	return err
 }
 
 // fillIndexStatistics gives the reads of ledgerline.indexes as idx_scan, which is where tools look for unused indexes.
@@ -81,7 +85,7 @@ func (c *Catalog) fillIndexStatistics(w *writer) error {
 	}
 	add := w.columns("relid indexrelid schemaname relname indexrelname idx_scan")
 	for i, r := range indexes {
-		add(uint32(r.table.ID), r.oid, namespaces[r.namespace], r.table.Name, r.name, reads[i])
+		add(uint32(r.table.ID), r.oid, c.snapshot(w.env).namespaceName(r.namespace), r.table.Name, r.name, reads[i])
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 
 	"ledgerline/internal/schema/catalog"
@@ -9,10 +10,11 @@ import (
 
 // The values of pg_constraint.contype.
 const (
-	checkConstraint   = "c"
-	foreignConstraint = "f"
-	primaryConstraint = "p"
-	uniqueConstraint  = "u"
+	checkConstraint     = "c"
+	foreignConstraint   = "f"
+	primaryConstraint   = "p"
+	uniqueConstraint    = "u"
+	exclusionConstraint = "x"
 )
 
 // A constraint is a row of pg_constraint.
@@ -39,7 +41,7 @@ func (s *snapshot) addConstraints(r *relation) {
 	}
 	for _, index := range r.table.Indexes {
 		if index.Constraint && index.State.Reads() {
-			add(constraint{name: index.Name, comment: index.ConstraintComment, kind: choose(index.Primary, primaryConstraint, uniqueConstraint), columns: keyNumbers(index), index: index})
+			add(constraint{name: index.Name, comment: index.ConstraintComment, kind: choose(index.Primary, primaryConstraint, choose(index.Exclusion, exclusionConstraint, uniqueConstraint)), columns: keyNumbers(index), index: index})
 		}
 	}
 	for _, check := range r.table.Checks {
@@ -52,15 +54,15 @@ func (s *snapshot) addConstraints(r *relation) {
 		if parent := s.schema.TableByID(key.Parent); key.State.Public() && parent != nil && s.user.Privileges(s.schema, parent) != 0 {
 			add(constraint{
 				oid: uint32(key.ID), name: key.Name, comment: key.Comment, kind: foreignConstraint, columns: attributeNumbers(key.Columns),
-				notValid: key.State == catalog.NotValid, index: parent.KeyOn(key.ParentColumns), key: key, parent: parent,
+				notValid: key.State == catalog.NotValid, index: cmp.Or(key.MadeOn(parent)...), key: key, parent: parent,
 			})
 		}
 	}
 }
 
-// hasTriggers is true where PostgreSQL would have those of a foreign key. Clients look for keys only on such tables.
+// hasTriggers is also true where PostgreSQL would have those of a foreign key. Clients look for keys only on such tables.
 func (s *snapshot) hasTriggers(r *relation) bool {
-	return r.kind == tableKind && r.table != nil && (len(r.table.ForeignKeys) > 0 || s.schema.IsReferenced(r.table.ID))
+	return r.kind == tableKind && r.table != nil && (len(r.table.Triggers)+len(r.table.ForeignKeys) > 0 || s.schema.IsReferenced(r.table.ID))
 }
 
 // count returns how many constraints of a kind a relation has.
@@ -79,15 +81,17 @@ func (c *constraint) indexOID() uint32 {
 }
 
 func (s *snapshot) fillConstraints(w *writer) {
-	add := w.columns("oid conname contype convalidated conrelid conindid connoinherit conkey conbin " +
+	add := w.columns("oid connamespace conname contype convalidated conrelid conindid connoinherit conkey conbin " +
 		"condeferrable condeferred confrelid confkey confdelsetcols confupdtype confdeltype confmatchtype")
 	for _, r := range s.relations {
 		for _, c := range r.constraints {
 			key, match := &catalog.ForeignKey{OnUpdate: " ", OnDelete: " "}, " "
 			if c.key != nil {
 				key, match = c.key, choose(c.key.MatchFull, "f", "s")
+			} else if c.index != nil {
+				key.Deferrable, key.InitiallyDeferred = c.index.Deferrable, c.index.InitiallyDeferred
 			}
-			add(c.oid, c.name, c.kind, !c.notValid, r.oid, c.indexOID(), c.check == nil, c.columns, s.stored(r.table, c.check),
+			add(c.oid, r.namespace, c.name, c.kind, !c.notValid, r.oid, c.indexOID(), c.check == nil, c.columns, s.stored(r.table, c.check),
 				key.Deferrable, key.InitiallyDeferred, uint32(key.Parent), attributeNumbers(key.ParentColumns), attributeNumbers(key.Cleared),
 				string(key.OnUpdate), string(key.OnDelete), match)
 		}
@@ -104,7 +108,7 @@ func (c *constraint) addDependencies(add func(...any)) {
 		}
 		add(constraintClass, c.oid, 0, relationClass, c.indexOID(), 0, normalDependency)
 	}
-	if c.kind == primaryConstraint || c.kind == uniqueConstraint {
+	if c.index != nil && c.key == nil {
 		add(relationClass, c.indexOID(), 0, constraintClass, c.oid, 0, internalDependency)
 	}
 }
@@ -116,11 +120,9 @@ func (s *snapshot) constraintDefinition(c *constraint, pretty bool) (text string
 	case checkConstraint:
 		text = "CHECK (" + print(c.check) + ")"
 	case foreignConstraint:
-		return c.key.Definition(c.on.table, c.parent, s.qualifier())
-	case primaryConstraint:
-		text = "PRIMARY KEY " + c.index.ColumnsDefinition(c.on.table, print)
-	case uniqueConstraint:
-		text = "UNIQUE " + c.index.ColumnsDefinition(c.on.table, print)
+		return c.key.Definition(c.on.table, c.parent, s.spell(c.parent.FullName()))
+	default:
+		text = c.index.ConstraintDefinition(c.on.table, "", print)
 	}
 	return text + choose(c.notValid, " NOT VALID", "")
 }

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,7 +9,6 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/bind"
-	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -55,7 +55,7 @@ func (c call) relation(i int) (*relation, error) {
 }
 
 func (c *Catalog) functions() (all []*expr.Func) {
-	for _, f := range slices.Concat(nameFunctions, definitionFunctions, serverFunctions, sizeFunctions, informationFunctions, inquiries()) {
+	for _, f := range slices.Concat(nameFunctions, definitionFunctions, routineFunctions, serverFunctions, sizeFunctions, informationFunctions, inquiries()) {
 		names, rest, _ := strings.Cut(f.declaration, "(")
 		args, rest, _ := strings.Cut(rest, ") ")
 		result, takesNulls := strings.CutSuffix(rest, " nulls")
@@ -120,19 +120,19 @@ var nameFunctions = []function{
 		if r == nil {
 			return nil, nil
 		}
-		return c.isInPath(r.namespace) && (r.namespace == catalogNamespace || c.byName[qualifiedName{catalogNamespace, r.name}] == nil), nil
+		return c.isVisible(r.namespace, r.name), nil
 	}},
 	{"pg_type_is_visible(oid) bool", func(c call) (any, error) {
 		if t := c.typesByOID[c.oid(0)]; t != nil {
-			return c.isInPath(t.namespace), nil
+			return c.isVisible(t.namespace, cmp.Or(c.typesByOID[t.element], t).name), nil
 		}
 		return nil, nil
 	}},
 	// All objects of these kinds are in pg_catalog.
-	{`pg_function_is_visible pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_collation_is_visible pg_conversion_is_visible
+	{`pg_operator_is_visible pg_opclass_is_visible pg_opfamily_is_visible pg_collation_is_visible pg_conversion_is_visible
 		pg_statistics_obj_is_visible pg_ts_config_is_visible pg_ts_dict_is_visible pg_ts_parser_is_visible pg_ts_template_is_visible(oid) bool`, constant(true)},
 	{"current_schemas(bool) name[]", func(c call) (any, error) {
-		return slices.Concat([]string{"pg_catalog"}, choose(c.seesPublic, []string{"public"}, nil))[choose(c.At(0).Bool(), 0, 1):], nil
+		return slices.Concat([]string{"pg_catalog"}, c.searchPath())[choose(c.At(0).Bool(), 0, 1):], nil
 	}},
 }
 
@@ -153,20 +153,19 @@ var definitionFunctions = []function{
 	{"pg_get_serial_sequence(text, text) text", serialSequence},
 	{"pg_sequence_last_value(regclass) int8", lastValue},
 	{"obj_description(oid, ?name) text", objectDescription},
-	{"shobj_description(oid, name) text", constant(nil)},
+	{"shobj_description(oid, name) text", objectDescription},
 	{"col_description(oid, int4) text", func(c call) (any, error) {
 		return orNull(c.comment(description{relationClass, c.oid(0), int(c.At(1).Int())})), nil
 	}},
-	{"pg_get_function_arguments pg_get_function_identity_arguments(oid) text", ofProcedure(func(p *procedure) []datum.Type { return p.args })},
-	{"pg_get_function_result(oid) text", ofProcedure(func(p *procedure) []datum.Type { return p.result })},
 	{"acldefault(char, oid) text[]", func(c call) (any, error) { return c.defaultACL(c.text(0), c.oid(1)), nil }},
 
 	// There is no object of the kinds that these describe, and PostgreSQL gives NULL for an OID that is not of one.
-	{"pg_get_triggerdef pg_get_ruledef(oid, ?bool) text", constant(nil)},
-	{`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_functiondef
+	{"pg_get_ruledef(oid, ?bool) text", constant(nil)},
+	{`pg_get_partkeydef pg_get_partition_constraintdef pg_get_statisticsobjdef pg_get_statisticsobjdef_columns
 		pg_get_function_sqlbody(oid) text`, constant(nil)},
-	{"pg_partition_root pg_get_replica_identity_index(regclass) regclass", constant(nil)},
-	{"pg_relation_is_publishable(regclass) bool", constant(false)},
+	{"pg_partition_root(regclass) regclass", constant(nil)},
+	{"pg_get_replica_identity_index(regclass) regclass", replicaIdentityIndex},
+	{"pg_relation_is_publishable(regclass) bool", isPublishable},
 }
 
 func indexDefinition(c call) (any, error) {
@@ -198,14 +197,15 @@ func serialSequence(c call) (any, error) {
 	}
 	for _, r := range c.relations {
 		if r.column == column && r.table == table.table {
-			return "public." + expr.QuoteIdentifier(r.name), nil
+			return c.schema.Qualified(r.table.Sibling(r.name)), nil
 		}
 	}
 	return nil, nil
 }
 
 func objectDescription(c call) (any, error) {
-	classes := map[string]uint32{"pg_class": relationClass, "pg_constraint": constraintClass, "pg_type": typeClass, "pg_namespace": namespaceClass}
+	classes := map[string]uint32{"pg_class": relationClass, "pg_constraint": constraintClass, "pg_type": typeClass, "pg_namespace": namespaceClass, "pg_database": databaseClass,
+		"pg_proc": procedureClass, "pg_trigger": triggerClass}
 	for name, class := range classes {
 		if text := c.comment(description{class: class, oid: c.oid(0)}); text != "" && (c.Len() == 1 || c.text(1) == name) {
 			return text, nil
@@ -218,9 +218,9 @@ func inquiries() []function {
 	return slices.Concat(
 		privilegeFunctions("has_table_privilege has_any_column_privilege has_sequence_privilege", onRelation, "text", "oid"),
 		privilegeFunctions("has_column_privilege", onColumn, "text, text", "text, int2", "oid, text", "oid, int2"),
-		privilegeFunctions("has_schema_privilege", onObject(datum.RegNamespace, "USAGE"), "text", "oid"),
+		privilegeFunctions("has_schema_privilege", onNamespace, "text", "oid"),
 		privilegeFunctions("has_type_privilege", onObject(datum.RegType, "USAGE"), "text", "oid"),
-		privilegeFunctions("has_function_privilege", onObject(datum.RegProcedure, "EXECUTE"), "text", "oid"),
+		privilegeFunctions("has_function_privilege", onRoutine, "text", "oid"),
 		privilegeFunctions("has_database_privilege", onDatabase, "text", "oid"),
 		privilegeFunctions("pg_has_role", onRole, "name", "oid"),
 	)
@@ -236,7 +236,7 @@ var serverFunctions = []function{
 	{"getdatabaseencoding() name", constant("UTF8")},
 	{"pg_client_encoding() name", func(c call) (any, error) { return c.env.Session.(Session).Setting("client_encoding") }},
 	{"pg_postmaster_start_time() timestamptz", func(c call) (any, error) { return datum.NewTimestamp(c.node.started), nil }},
-	{"pg_my_temp_schema() oid", constant(0)},
+	{"pg_my_temp_schema() oid", func(c call) (any, error) { return c.temporary(), nil }},
 	{"pg_is_other_temp_schema(oid) bool", constant(false)},
 	{"pg_tablespace_location(oid) text", constant("")},
 }
@@ -286,11 +286,14 @@ func size(own, others bool) func(call) (any, error) {
 
 // databaseSize counts the tables that the user may see.
 func databaseSize(c call) (any, error) {
-	if c.Type(0).IsString() && c.text(0) != plan.Database {
-		return nil, missingDatabase(c.text(0))
+	database, err := c.database(0)
+	if database == nil {
+		return nil, err
 	}
+	from := c.viewpoint
+	from.path.Database = database.Name
 	var ids []base.IndexID
-	for _, r := range c.relations {
+	for _, r := range c.node.snapshotFrom(from).relations {
 		ids = append(ids, r.storedIn(true, false)...)
 	}
 	return c.node.storage.IndexBytes(c.env, ids)
@@ -309,8 +312,9 @@ func prettySize(bytes int64) string {
 	return fmt.Sprint((halves+choose[int64](halves < 0, -1, 1))/2, " ", units[0])
 }
 
-// informationFunctions take a type's OID and modifier, and compute columns of information_schema.columns.
+// informationFunctions compute columns of information_schema, most from a type's OID and modifier.
 var informationFunctions = []function{
+	{"information_schema._pg_schema_name(oid) name", func(c call) (any, error) { return orNull(c.namespaceName(c.oid(0))), nil }},
 	{"information_schema._pg_char_max_length(oid, int4) int4", ofType(func(t datum.Type, typmod int) any {
 		return choose[any](t.IsString() && typmod >= 0, typmod-4, nil)
 	})},

@@ -3,27 +3,19 @@ package pgcatalog
 import (
 	"maps"
 	"slices"
-	"strconv"
 
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
 // indexColumns names the columns of an index as PostgreSQL does.
 func indexColumns(t *catalog.Table, index *catalog.Index) (columns []catalog.Column) {
-	add := func(label string, columnType datum.Type) {
-		name := label
-		for n := 1; slices.ContainsFunc(columns, func(c catalog.Column) bool { return c.Name == name }); n++ {
-			name = label + strconv.Itoa(n)
-		}
-		columns = append(columns, catalog.Column{Name: name, Type: columnType})
-	}
-	for _, key := range index.Keys {
-		add(key.Label(t), key.Expr.Type)
+	names := index.ColumnNames(t)
+	for i, key := range index.Keys {
+		columns = append(columns, catalog.Column{Name: names[i], Type: key.Expr.Type})
 	}
 	for _, position := range index.Include {
-		add(t.ColumnName(position), t.Columns[position].Type)
+		columns = append(columns, catalog.Column{Name: names[len(columns)], Type: t.Columns[position].Type})
 	}
 	return columns
 }
@@ -48,7 +40,8 @@ func attributeNumbers(positions []int) (numbers []int) {
 
 func (s *snapshot) fillIndexes(w *writer) {
 	const descending, nullsFirst = 1, 2 // the bits of indoption
-	add := w.columns("indexrelid indrelid indnatts indnkeyatts indisunique indisprimary indkey indcollation indclass indoption indexprs indpred")
+	add := w.columns("indexrelid indrelid indnatts indnkeyatts indisunique indisprimary indisvalid indkey indcollation indclass indoption indexprs indpred " +
+		"indnullsnotdistinct indimmediate indisexclusion")
 	for _, r := range s.relations {
 		index := r.index
 		if index == nil {
@@ -59,15 +52,15 @@ func (s *snapshot) fillIndexes(w *writer) {
 		var expressions []*expr.Expr
 		for _, key := range index.Keys {
 			t := s.typesByOID[key.Expr.Type.OID()]
-			collations, classes = append(collations, t.collation), append(classes, operatorClassOf(t, key.Class))
+			collations, classes = append(collations, t.collation), append(classes, choose(index.Inverted(), ginClassOID(key.Tokens, key.Expr.Type.Kind), operatorClassOf(t, key.Class)))
 			options = append(options, choose(key.Order.Desc, descending, 0)|choose(key.Order.NullsFirst, nullsFirst, 0))
 			if _, isColumn := key.Column(); !isColumn {
 				expressions = append(expressions, key.Expr)
 			}
 		}
-		add(r.oid, uint32(r.table.ID), len(r.columns), len(index.Keys), index.Unique, index.Primary,
+		add(r.oid, uint32(r.table.ID), len(r.columns), len(index.Keys), index.Unique && !index.Exclusion, index.Primary, s.schema.Invalid(index) == "",
 			slices.Concat(keyNumbers(index), attributeNumbers(index.Include)), collations, classes, options,
-			s.stored(r.table, expressions...), s.stored(r.table, index.Predicate))
+			s.stored(r.table, expressions...), s.stored(r.table, index.Predicate), index.NullsNotDistinct, !index.Deferrable, index.Exclusion)
 	}
 }
 
@@ -77,8 +70,8 @@ func (s *snapshot) indexDefinition(r *relation, column int, pretty bool) string 
 	index := r.index
 	switch {
 	case column == 0:
-		table := choose(pretty, s.qualify(publicNamespace, r.table.Name), "public."+expr.QuoteIdentifier(r.table.Name))
-		return index.StandardDefinition(r.table, table, func(e *expr.Expr) string { return s.print(e, r.table, pretty) })
+		table := choose(pretty, s.spell(r.table.FullName()), s.schema.Qualified(r.table.FullName()))
+		return index.StandardDefinition(r.table, table, s.qualifier(), func(e *expr.Expr) string { return s.print(e, r.table, pretty) })
 	case column < 0 || column > len(r.columns):
 		return ""
 	case column > len(index.Keys):
@@ -93,8 +86,8 @@ func indexColumnProperty(c call) (any, error) {
 	if r == nil || r.index == nil || column < 1 || column > len(r.columns) {
 		return nil, nil
 	}
-	properties := map[string]any{"returnable": true, "orderable": false, "distance_orderable": false}
-	if column <= len(r.index.Keys) {
+	properties := map[string]any{"returnable": !r.index.Inverted(), "orderable": false, "distance_orderable": false}
+	if column <= len(r.index.Keys) && !r.index.Inverted() {
 		order := r.index.Keys[column-1].Order
 		maps.Copy(properties, map[string]any{
 			"asc": !order.Desc, "desc": order.Desc, "nulls_first": order.NullsFirst, "nulls_last": !order.NullsFirst,

@@ -1,12 +1,12 @@
 package pgcatalog
 
 import (
-	"cmp"
+	"slices"
 	"strings"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
-	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -16,20 +16,22 @@ import (
 
 // candidates returns what a name may stand for, in the order of the search path.
 func (s *snapshot) candidates(parts []string) ([]qualifiedName, error) {
-	if len(parts) == 3 && parts[0] == plan.Database {
+	if len(parts) == 3 && parts[0] == s.path.DatabaseName() {
 		parts = parts[1:]
 	}
 	switch {
 	case len(parts) > 2:
 		return nil, pgerr.Unsupported("a reference to another database, as in %s,", strings.Join(parts, "."))
-	case len(parts) == 2 && namespaceOID(parts[0]) == 0:
+	case len(parts) == 2 && s.namespaceOID(parts[0]) == 0:
 		return nil, missingSchema(parts[0])
 	case len(parts) == 2:
-		return []qualifiedName{{namespaceOID(parts[0]), parts[1]}}, nil
-	case s.seesPublic:
-		return []qualifiedName{{catalogNamespace, parts[0]}, {publicNamespace, parts[0]}}, nil
+		return []qualifiedName{{s.namespaceOID(parts[0]), parts[1]}}, nil
 	}
-	return []qualifiedName{{catalogNamespace, parts[0]}}, nil
+	names := []qualifiedName{{catalogNamespace, parts[0]}}
+	for namespace := range s.schema.Searched(s.path, "", "") {
+		names = append(names, qualifiedName{namespaceOf(namespace), parts[0]})
+	}
+	return names, nil
 }
 
 func missingSchema(name string) error {
@@ -64,13 +66,19 @@ func (s *snapshot) typeNamed(text string) (uint32, error) {
 	}
 	for _, candidate := range candidates {
 		for _, t := range s.types {
-			hidden := t.Array && t.namespace == publicNamespace && s.schema.Enum(t.name) != nil // PostgreSQL would have renamed the array
-			if candidate == (qualifiedName{t.namespace, t.name}) && !hidden {
+			if candidate == (qualifiedName{t.namespace, t.name}) && !s.isHiddenArray(t) {
 				return choose(len(name.ArrayBounds) > 0 && !t.Array, t.array, t.oid), nil
 			}
 		}
 	}
 	return 0, pgerr.New(pgerr.UndefinedObject, "type %q does not exist", bind.BuiltinName(name.Names))
+}
+
+// isHiddenArray reports whether an enum has the name of an array type. PostgreSQL would have renamed the array.
+func (s *snapshot) isHiddenArray(t *sqlType) bool {
+	return t.Array && slices.ContainsFunc(s.types, func(other *sqlType) bool {
+		return !other.Array && other.namespace == t.namespace && other.name == t.name
+	})
 }
 
 // oidNamed finds an object of the kind that an alias of oid identifies.
@@ -84,7 +92,9 @@ func (s *snapshot) oidNamed(kind datum.Kind, text string) (uint32, error) {
 			return 0, err
 		}
 		return r.oid, nil
-	case datum.RegProcedure:
+	}
+	whole := text
+	if kind == datum.RegProcedure {
 		text, _, _ = strings.Cut(text, "(")
 	}
 	parts, err := syntax.SplitName(text)
@@ -97,13 +107,13 @@ func (s *snapshot) oidNamed(kind datum.Kind, text string) (uint32, error) {
 		if p := procedures().byName[name]; p != nil && (len(parts) == 1 || parts[0] == "pg_catalog") {
 			return p.oid, nil
 		}
-		return 0, pgerr.New(pgerr.UndefinedFunction, "function %q does not exist", text)
+		return s.routineNamed(parts, whole)
 	case len(parts) > 1:
 		return 0, syntax.ErrInvalidName
-	case kind == datum.RegNamespace && namespaceOID(name) == 0:
+	case kind == datum.RegNamespace && s.namespaceOID(name) == 0:
 		return 0, missingSchema(name)
 	case kind == datum.RegNamespace:
-		return namespaceOID(name), nil
+		return s.namespaceOID(name), nil
 	case s.roleNamed(name) == nil:
 		return 0, missingRole(name)
 	}
@@ -122,27 +132,47 @@ func (s *snapshot) nameOfOID(kind datum.Kind, oid uint32) string {
 	case kind == datum.RegType && s.typesByOID[oid] != nil:
 		return s.formatType(oid, nil)
 	case kind == datum.RegNamespace:
-		return namespaces[oid]
+		return choose(s.namespaceName(oid) == "", "", expr.QuoteIdentifier(s.namespaceName(oid)))
 	case kind == datum.RegRole && s.roleName(oid) != "":
 		return expr.QuoteIdentifier(s.roleName(oid))
 	case (kind == datum.RegProc || kind == datum.RegProcedure) && procedures().byOID[oid] != nil:
 		return procedures().byOID[oid].name
+	case kind == datum.RegProc && s.routine(oid) != nil:
+		return s.namer(s.routine(oid), s.routine(oid).Routine.Name)
+	case kind == datum.RegProcedure && s.routine(oid) != nil:
+		return s.schema.Signature(s.routine(oid), s.namer)
 	}
 	return ""
 }
 
-// complete returns a value of an alias of oid with both its OID and its name. A stored value keeps its name
-// if the user cannot see its object, or that has a new OID.
-func (s *snapshot) complete(kind datum.Kind, value datum.Datum) (_ datum.Datum, err error) {
+// complete returns a value of an alias of oid with both its OID and its name.
+func (c call) complete(kind datum.Kind, value datum.Datum) (_ datum.Datum, err error) {
 	if value.IsNull() {
 		return value, nil
 	}
-	oid, name := value.Reg()
-	if oid == 0 && name != "" {
-		oid, err = s.oidNamed(kind, name)
-		name = ""
+	oid, given := value.Reg()
+	if oid == 0 && given != "" {
+		oid, err = c.oidNamed(kind, given)
+		given = ""
 	}
-	return datum.NewReg(oid, cmp.Or(s.nameOfOID(kind, oid), name)), err
+	name := c.nameOfOID(kind, oid)
+	if name == "" && given != "" { // it is a stored value, whose reader may know the name of an object that it cannot see
+		all := c.viewpoint
+		all.user = access.User{Unverified: true}
+		name = c.node.snapshotFrom(all).presentName(kind, oid, given)
+	}
+	return datum.NewReg(oid, name), err
+}
+
+// presentName is nameOfOID for a value that was stored with a name. An index or a sequence can get a new OID, and is then known by that name.
+func (s *snapshot) presentName(kind datum.Kind, oid uint32, stored string) string {
+	name := s.nameOfOID(kind, oid)
+	if name == "" && kind == datum.RegClass {
+		if r, err := s.relationNamed(stored); err == nil && (r.kind == indexKind || r.kind == sequenceKind) {
+			return stored
+		}
+	}
+	return name
 }
 
 // lookUpWork is what it may cost to complete a value, in the units of expr.Meter.

@@ -14,15 +14,15 @@ import (
 
 // addObjects comes after the tables have been added. Every user sees every enum, as in PostgreSQL.
 func (s *snapshot) addObjects() {
-	for _, t := range s.schema.Objects() {
+	for _, t := range s.local.Objects() {
 		switch {
 		case t.Enum != nil:
-			s.addEnum(t, s.schema.Enum(t.Name).Type())
+			s.addEnum(t, s.schema.Enum(t.FullName()).Type())
 		case t.View != nil && s.user.Privileges(s.schema, t) != 0:
 			s.deriveOID(ruleKey(s.addOwned(t, relation{oid: uint32(t.ID), name: t.Name, kind: viewKind, comment: t.Comment, columns: t.Columns})))
 		}
 	}
-	for _, found := range s.schema.Sequences() {
+	for _, found := range s.local.Sequences() {
 		r := relation{oid: uint32(found.Record.ID), name: found.Name, kind: sequenceKind, comment: found.Comment, columns: sequenceColumns, sequence: found.Sequence}
 		if found.InColumn() {
 			r.oid = uint32(found.ID)
@@ -50,7 +50,7 @@ func (s *snapshot) addMissingEnums() {
 
 func (s *snapshot) addEnum(t *catalog.Table, enum datum.Type) {
 	described := &sqlType{
-		Type: enum, oid: enum.OID(), namespace: publicNamespace, owner: s.ownerOf(t), name: t.Name, comment: t.Comment, kind: "e", category: "E",
+		Type: enum, oid: enum.OID(), namespace: namespaceOf(t.Namespace), owner: s.ownerOf(t), name: t.Name, comment: t.Comment, kind: "e", category: "E",
 		length: int(enum.Size()), array: enum.ArrayOf().OID(), functions: "enum_",
 	}
 	s.addType(described)
@@ -125,13 +125,13 @@ func (s *snapshot) addObjectDependencies(r *relation, add func(...any)) {
 			add(rewriteClass, rule, 0, relationClass, uint32(binding.ID), 0, normalDependency)
 		}
 	}
-	names, _ := logical.NamedObjects(s.schema, r.table.Query()) // whoever asks for the view's definition gets the error
+	names, _ := logical.NamedObjects(s.schema, r.table, r.table.Query()) // whoever asks for the view's definition gets the error
 	for _, name := range names {
-		if named := s.byName[qualifiedName{publicNamespace, name}]; named != nil && named != r {
+		if named := s.byName[keyOf(name)]; named != nil && named != r {
 			add(rewriteClass, rule, 0, relationClass, named.oid, 0, normalDependency)
 		}
 	}
-	for _, id := range s.system.ViewBuilder(s.schema).KeysUnder(s.schema, r.table) {
+	for _, id := range s.system.ViewBuilder(s.schema, r.table).KeysUnder(s.schema, r.table) {
 		if table := s.byOID[uint32(id)]; table != nil {
 			for _, c := range table.constraints {
 				if c.kind == primaryConstraint {
@@ -145,8 +145,8 @@ func (s *snapshot) addObjectDependencies(r *relation, add func(...any)) {
 // drawnFrom returns the visible sequences that a column's default names.
 func (s *snapshot) drawnFrom(column *catalog.Column) (sequences []*relation) {
 	column.Default.Walk(func(e *expr.Expr) bool {
-		if name, ok := e.Sequence(); ok {
-			if r := s.byName[qualifiedName{publicNamespace, expr.UnquoteIdentifier(name)}]; r != nil {
+		if name, ok := catalog.DrawsFrom(e); ok {
+			if r := s.byName[keyOf(name)]; r != nil {
 				sequences = append(sequences, r)
 			}
 		}
@@ -160,7 +160,7 @@ func viewDefinition(c call) (any, error) {
 	if r == nil || !r.isStoredView() {
 		return nil, err
 	}
-	query, err := c.system.ViewBuilder(c.schema).ViewQuery(c.schema, r.table)
+	query, err := c.system.ViewBuilder(c.schema, r.table).ViewQuery(c.schema, r.table)
 	return " " + query + ";", err
 }
 
@@ -170,7 +170,7 @@ func lastValue(c call) (any, error) {
 	if r == nil || r.sequence == nil {
 		return nil, nil
 	}
-	if found, _ := c.schema.Sequence(r.name); c.user.CheckSequence(c.schema, found) != nil {
+	if found, _ := c.schema.Sequence(r.table.Sibling(r.name)); c.user.CheckSequence(c.schema, found) != nil {
 		return nil, nil
 	}
 	value, called, err := c.node.sequences.Last(c.env.Context, r.sequence)

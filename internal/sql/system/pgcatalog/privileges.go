@@ -7,7 +7,6 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
-	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -20,7 +19,14 @@ var letters = []struct {
 }{
 	{"a", "INSERT", catalog.Insert}, {"r", "SELECT", catalog.Select}, {"w", "UPDATE", catalog.Update}, {"d", "DELETE", catalog.Delete},
 	{"D", "TRUNCATE", catalog.Truncate}, {"x", "REFERENCES", 0}, {"t", "TRIGGER", 0},
-	{"X", "EXECUTE", 0}, {"U", "USAGE", 0}, {"C", "CREATE", 0}, {"T", "TEMPORARY", 0}, {"c", "CONNECT", 0},
+	{"X", "EXECUTE", 0}, {"U", "USAGE", catalog.Usage}, {"C", "CREATE", catalog.Create}, {"T", "TEMPORARY", catalog.Temporary}, {"c", "CONNECT", catalog.Connect},
+}
+
+func lettersOf(held catalog.Privileges) (text string) {
+	for _, l := range letters {
+		text += choose(held&l.privilege != 0, l.letter, "")
+	}
+	return text
 }
 
 // aclItem returns an aclitem's text. An empty grantee is PUBLIC.
@@ -48,11 +54,8 @@ func (s *snapshot) acl(r *relation) (items []string) {
 	if r.table == nil || r.oid != uint32(r.table.ID) {
 		return nil
 	}
-	for _, role := range append(slices.Clip(s.roles), s.schema.Role(catalog.Everyone)) {
-		held, granted := role.Grants[r.table.ID], ""
-		for _, l := range letters {
-			granted += choose(held&l.privilege != 0, l.letter, "")
-		}
+	for _, role := range s.granteesOf(r.table) {
+		granted := lettersOf(role.Grants[r.table.ID])
 		if isPublic := role.Name == catalog.Everyone; granted != "" && (isPublic || roleOID(role) != r.owner) {
 			items = append(items, aclItem(choose(isPublic, "", role.Name), granted, s.roleName(r.owner)))
 		}
@@ -151,7 +154,7 @@ func onRelation(c call, role *catalog.Role, first int, privilege string) (any, e
 // isHidden reports whether a name is that of a relation which the snapshot leaves out. Any query would tell the user as much.
 func (s *snapshot) isHidden(name string) bool {
 	parts, err := syntax.SplitName(name)
-	return err == nil && s.schema.Has(parts[len(parts)-1])
+	return err == nil && s.schema.Has(s.schema.FindParts(s.path, parts))
 }
 
 // onColumn gives the privilege on the table, since there are none on single columns.
@@ -182,27 +185,13 @@ func onObject(kind datum.Kind, everybodys string) inquiry {
 	}
 }
 
-func onDatabase(c call, role *catalog.Role, first int, privilege string) (any, error) {
-	switch byOID := c.Type(first).Is(datum.OID); {
-	case byOID && c.oid(first) != databaseOID:
-		return nil, nil
-	case !byOID && c.text(first) != plan.Database:
-		return nil, missingDatabase(c.text(first))
-	}
-	return role.Superuser || privilege == "CONNECT", nil
-}
-
-func missingDatabase(name string) error {
-	return pgerr.New(pgerr.InvalidCatalogName, "database %q does not exist", name)
-}
-
-// onRole knows no memberships but a role's own.
 func onRole(c call, role *catalog.Role, first int, _ string) (any, error) {
 	if c.Type(first).Is(datum.OID) {
-		return role.Superuser || roleOID(role) == c.oid(first), nil
+		return role.Superuser || c.schema.IsMember(role, c.oid(first)), nil
 	}
-	if c.roleNamed(c.text(first)) == nil {
+	group := c.schema.Role(c.text(first))
+	if c.roleNamed(c.text(first)) == nil && (group == nil || c.owners[group.ID] != group) {
 		return nil, missingRole(c.text(first))
 	}
-	return role.Superuser || role.Name == c.text(first), nil
+	return role.Superuser || c.schema.IsMember(role, group.ID), nil
 }

@@ -10,7 +10,7 @@ import (
 	"ledgerline/internal/value/expr"
 )
 
-// A procedure is a row of pg_proc. All are built in.
+// A procedure is a row of pg_proc that is built in.
 type procedure struct {
 	oid          uint32
 	name, kind   string
@@ -38,11 +38,11 @@ var procedures = sync.OnceValue(func() procedureSet {
 			set.byName[p.name] = &p
 		}
 	}
-	for name, oid := range map[string]uint32{"array_in": 750, "array_out": 751, "array_recv": 2400, "array_send": 2401} {
+	for name, oid := range map[string]uint32{"ginhandler": 333, "array_in": 750, "array_out": 751, "array_recv": 2400, "array_send": 2401} {
 		add(procedure{oid: oid, name: name, kind: "f"})
 	}
 	names := []string{arraySubscript, "bthandler", "heap_tableam_handler"}
-	for _, t := range append(slices.Clone(builtInTypes()), &sqlType{functions: "enum_"}) {
+	for _, t := range append(slices.Clone(builtInTypes()), &sqlType{functions: "enum_"}, &sqlType{functions: "record_"}) {
 		names = append(names, t.functions+"in", t.functions+"out", t.functions+"recv", t.functions+"send")
 	}
 	for _, name := range names {
@@ -74,12 +74,12 @@ func typeOIDs(types []datum.Type) []uint32 {
 
 func (s *snapshot) fillProcedures(w *writer) {
 	add := w.columns("oid proname prosrc prokind pronargs proargtypes prorettype proisstrict provolatile")
-	volatilities := map[expr.Volatility]string{expr.Immutable: "i", expr.Stable: "s", expr.Volatile: "v"}
 	for _, oid := range slices.Sorted(maps.Keys(procedures().byOID)) {
 		p := procedures().byOID[oid]
 		f := choose(p.function != nil, p.function, &expr.Func{Result: datum.Void.Type()})
 		add(oid, p.name, p.name, p.kind, len(p.args), typeOIDs(p.args), typeOIDs([]datum.Type{f.Result})[0], !f.TakesNulls, volatilities[f.Volatility])
 	}
+	s.fillRoutines(w)
 }
 
 // ofProcedure returns a function that prints some of a procedure's types.

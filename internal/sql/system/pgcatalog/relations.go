@@ -15,11 +15,11 @@ import (
 // This file has the tables that describe relations and their columns.
 
 func (s *snapshot) fillClass(w *writer) {
-	add := w.columns("oid relname relnamespace relowner relam relfilenode relkind relnatts relchecks relhasindex relhasrules relhastriggers relreplident relispopulated relacl reloptions")
+	add := w.columns("oid relpersistence relname relnamespace relowner relam relfilenode relkind relnatts relchecks relhasindex relhasrules relhastriggers relreplident relispopulated relacl reloptions")
 	methods := map[string]int{tableKind: heapMethod, materializedKind: heapMethod, indexKind: btreeMethod}
 	for _, r := range s.relations {
-		add(r.oid, r.name, r.namespace, r.owner, methods[r.kind], choose(r.kind == viewKind, 0, r.oid), r.kind, r.attributeCount(), r.count(checkConstraint),
-			r.hasIndexes, r.kind == viewKind || r.kind == materializedKind, s.hasTriggers(r), choose(methods[r.kind] == heapMethod, "d", "n"),
+		add(r.oid, s.persistence(r), r.name, r.namespace, r.owner, choose(r.index != nil && r.index.Inverted(), ginMethod, methods[r.kind]), choose(r.kind == viewKind, 0, r.oid), r.kind, r.attributeCount(), r.count(checkConstraint),
+			r.hasIndexes, r.kind == viewKind || r.kind == materializedKind, s.hasTriggers(r), r.replicaIdentity(),
 			r.kind != materializedKind || !r.table.Unpopulated, s.acl(r), r.options())
 	}
 }
@@ -60,8 +60,12 @@ func (s *snapshot) fillAttributes(w *writer) {
 				continue
 			}
 			t := s.typesByOID[column.Type.OID()]
+			collation := t.collation
+			if column.Collation != "" {
+				collation = choose[uint32](column.Collation == "C", cCollation, cCollation+1)
+			}
 			add(r.oid, column.Name, t.oid, t.length, i+1, choose(column.Type.Array, 1, 0), int(column.Type.Typmod()), t.byValue(), t.alignment(), t.storage(),
-				column.NotNull, hasDefault(column), identityCodes[column.Identity], t.collation)
+				column.NotNull, hasDefault(column), identityCodes[column.Identity], collation)
 		}
 	}
 }
@@ -107,7 +111,7 @@ func (s *snapshot) defaultOf(column *catalog.Column, pretty bool) string {
 
 // print returns an expression on the columns of a table, which may be nil if it reads none.
 func (s *snapshot) print(e *expr.Expr, t *catalog.Table, pretty bool) string {
-	return expr.Printer{ColumnName: t.ColumnName, Qualifier: s.qualifier(), Pretty: pretty}.Print(e)
+	return expr.Printer{ColumnName: t.ColumnName, Pretty: pretty, Extensions: s.qualifier()}.Print(s.schema.WithNames(e, s.spell))
 }
 
 // stored returns the value of a column such as conbin, where PostgreSQL has a tree that only pg_get_expr reads.
@@ -153,6 +157,7 @@ const (
 // fillDependencies has what pg_dump needs to order a dump, and what tools use to find a column's sequence.
 func (s *snapshot) fillDependencies(w *writer) {
 	add := w.columns("classid objid objsubid refclassid refobjid refobjsubid deptype")
+	s.addRoutineDependencies(add)
 	for _, r := range s.relations {
 		switch {
 		case r.table == nil:
@@ -206,10 +211,10 @@ func (s *snapshot) comment(of description) string {
 		return s.constraints[of.oid].comment
 	case of.class == typeClass && s.typesByOID[of.oid] != nil:
 		return s.typesByOID[of.oid].comment
-	case of.class == namespaceClass && of.oid == publicNamespace:
-		return "standard public schema" // pg_dump leaves out a comment that says just this
+	case (of.class == namespaceClass || of.class == databaseClass) && s.scope(of.oid, of.class == databaseClass) != nil:
+		return s.schema.ObjectByID(catalog.TableID(of.oid)).Comment
 	}
-	return ""
+	return s.routineComment(of)
 }
 
 func (s *snapshot) fillDescriptions(w *writer) {
@@ -219,7 +224,9 @@ func (s *snapshot) fillDescriptions(w *writer) {
 			add(class, oid, column, text)
 		}
 	}
-	describe(namespaceClass, publicNamespace, 0)
+	for _, t := range s.namespaces() {
+		describe(namespaceClass, uint32(t.ID), 0)
+	}
 	for _, r := range s.relations {
 		for column := range len(r.columns) + 1 {
 			describe(relationClass, r.oid, column)
@@ -230,5 +237,11 @@ func (s *snapshot) fillDescriptions(w *writer) {
 	}
 	for _, t := range s.types {
 		describe(typeClass, t.oid, 0)
+	}
+	for _, t := range s.routines() {
+		describe(procedureClass, uint32(t.ID), 0)
+	}
+	for _, t := range s.triggers {
+		describe(triggerClass, t.ID, 0)
 	}
 }

@@ -35,6 +35,7 @@ func (c *Catalog) sets() []*plan.Source {
 	}
 	none := func(*expr.Env, row) []row { return nil }
 	return []*plan.Source{
+		c.publicationTables(),
 		set("aclexplode", "text[]", "grantor oid, grantee oid, privilege_type text, is_grantable bool",
 			func(env *expr.Env, args row) []row { return c.snapshot(env).explodeACL(args[0]) }),
 		set("pg_options_to_table", "text[]", "option_name text, option_value text", options),

@@ -10,17 +10,14 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/plan"
-	"ledgerline/internal/value/expr"
 )
 
 // These OIDs are PostgreSQL's own, and some clients have them built in.
 const (
 	AdministratorOID = 10
-	databaseOwnerOID = 6171  // the role pg_database_owner
-	databaseOID      = 16383 // any number would do that no object of a schema can have
+	databaseOwnerOID = 6171 // the role pg_database_owner
 
 	catalogNamespace     = 11
-	publicNamespace      = 2200
 	informationNamespace = 13000
 
 	firstInitializedOID = 12000 // those below belong to catalog tables, and not to views
@@ -30,6 +27,7 @@ const (
 	defaultClass    = 2604
 	constraintClass = 2606
 	namespaceClass  = 2615
+	databaseClass   = 1262
 	rewriteClass    = 2618
 
 	heapMethod  = 2
@@ -39,20 +37,8 @@ const (
 	cCollation       = 950
 )
 
-// namespaces leaves out the schema ledgerline. Tools take any schema that they do not know for a user's, and would dump it or empty it.
-var namespaces = map[uint32]string{
-	catalogNamespace: "pg_catalog", publicNamespace: "public", informationNamespace: "information_schema",
-}
-
-// namespaceOID returns 0 if there is no such schema.
-func namespaceOID(name string) uint32 {
-	for oid, other := range namespaces {
-		if other == name {
-			return oid
-		}
-	}
-	return 0
-}
+// builtInNamespaces leaves out the schema ledgerline. Tools take any schema that they do not know for a user's, and would dump it or empty it.
+var builtInNamespaces = map[string]uint32{"pg_catalog": catalogNamespace, "information_schema": informationNamespace}
 
 // The values of pg_class.relkind.
 const (
@@ -85,17 +71,18 @@ type qualifiedName struct {
 
 // A viewpoint is all that the contents of the catalogs depend on.
 type viewpoint struct {
-	schema     *catalog.Schema
-	user       access.User
-	seesPublic bool
-	system     *plan.System
+	schema *catalog.Schema
+	user   access.User
+	path   catalog.Path
+	system *plan.System
 }
 
 // A snapshot has the objects that can be seen from a viewpoint. Only its cache of rows ever changes.
 type snapshot struct {
 	viewpoint
+	local       *catalog.Schema          // the part of the schema that is in the session's database
 	roles       []*catalog.Role          // without PUBLIC
-	owners      map[uint32]*catalog.Role // of the visible objects, by Table.Owner
+	owners      map[uint32]*catalog.Role // of the visible objects, by Table.Owner; and the grantees of the user's own
 	relations   []*relation
 	byOID       map[uint32]*relation
 	byName      map[qualifiedName]*relation
@@ -105,6 +92,9 @@ type snapshot struct {
 	derived     map[string]uint32 // see deriveOID
 	taken       map[uint32]bool   // the values of derived
 
+	triggers      []trigger
+	triggersByOID map[uint32]trigger
+
 	rows sync.Map // *table → []row
 }
 
@@ -113,9 +103,10 @@ func newSnapshot(from viewpoint, builtIn []*relation) *snapshot {
 		viewpoint: from, byOID: map[uint32]*relation{}, byName: map[qualifiedName]*relation{}, constraints: map[uint32]*constraint{},
 		owners: map[uint32]*catalog.Role{}, typesByOID: map[uint32]*sqlType{}, derived: map[string]uint32{}, taken: map[uint32]bool{},
 	}
+	s.local = s.schema.Only(s.schema.Database(s.path.Database)).Lasting(s.path.Temporary)
 	own := s.user.Role(s.schema)
 	s.roles = slices.DeleteFunc(s.schema.Roles(), func(role *catalog.Role) bool {
-		return role.Name == catalog.Everyone || !own.Superuser && role != own
+		return role.Name == catalog.Everyone || !own.Superuser && !s.schema.IsMember(own, role.ID)
 	})
 	for _, t := range builtInTypes() {
 		s.addType(t)
@@ -123,13 +114,20 @@ func newSnapshot(from viewpoint, builtIn []*relation) *snapshot {
 	for _, r := range builtIn {
 		s.add(r)
 	}
-	for _, t := range s.schema.Tables() {
+	for _, t := range s.local.Tables() {
 		if s.user.Privileges(s.schema, t) != 0 {
 			s.addTable(t)
 		}
 	}
 	s.addObjects()
 	s.addMissingEnums()
+	s.addRoutines()
+	for _, t := range append(s.namespaces(), s.schema.Members(catalog.Cluster)...) {
+		s.ownerOf(t)
+	}
+	if !own.Superuser {
+		s.addGrantees(own)
+	}
 	return s
 }
 
@@ -145,7 +143,7 @@ func (s *snapshot) addType(t *sqlType) {
 
 // addOwned adds a relation that is, or belongs to, a record of the schema.
 func (s *snapshot) addOwned(t *catalog.Table, r relation) *relation {
-	r.table, r.namespace, r.owner = t, publicNamespace, s.ownerOf(t)
+	r.table, r.namespace, r.owner = t, namespaceOf(t.Namespace), s.ownerOf(t)
 	return s.add(&r)
 }
 
@@ -188,22 +186,6 @@ func (s *snapshot) deriveOID(key string) uint32 {
 }
 
 func defaultKey(r *relation, position int) string { return fmt.Sprint("default ", r.oid, position) }
-
-// isInPath reports whether the objects of a schema can be named without it.
-func (s *snapshot) isInPath(namespace uint32) bool {
-	return namespace == catalogNamespace || namespace == publicNamespace && s.seesPublic
-}
-
-// qualify returns the name of an object as the session must write it.
-func (s *snapshot) qualify(namespace uint32, name string) string {
-	if s.isInPath(namespace) {
-		return expr.QuoteIdentifier(name)
-	}
-	return namespaces[namespace] + "." + expr.QuoteIdentifier(name)
-}
-
-// qualifier returns what must go before the name of a table or a type of the schema public.
-func (s *snapshot) qualifier() string { return choose(s.seesPublic, "", "public.") }
 
 func (s *snapshot) nameOf(r *relation) string { return s.qualify(r.namespace, r.name) }
 

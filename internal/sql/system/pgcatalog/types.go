@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +24,7 @@ type sqlType struct {
 // categories lists the types by typcategory. Any other is in U. A star marks the preferred ones.
 var categories = map[string]string{
 	"B": "bool*", "D": "date time timestamp timestamptz*", "I": "cidr inet*", "P": "void record", "S": "text* varchar bpchar name",
-	"N": "int2 int4 int8 oid* float4 float8* numeric regclass regtype regproc regprocedure regnamespace regrole",
+	"N": "int2 int4 int8 oid* float4 float8* numeric regclass regtype regproc regprocedure regnamespace regrole regconfig",
 	"T": "interval*", "X": "unknown", "Z": "char",
 }
 
@@ -107,13 +108,13 @@ func (t *sqlType) storage() string {
 
 func (s *snapshot) fillTypes(w *writer) {
 	add := w.columns(`oid typname typnamespace typowner typlen typbyval typtype typcategory typispreferred typdelim typsubscript typelem typarray
-		typinput typoutput typreceive typsend typalign typstorage typtypmod typcollation`)
+		typinput typoutput typreceive typsend typalign typstorage typtypmod typcollation typrelid`)
 	for _, t := range s.types {
 		_, preferred := categoryOf(t.name)
 		subscript := choose(t.Array, regproc(arraySubscript), datum.NewReg(0, ""))
 		add(t.oid, t.name, t.namespace, t.owner, t.length, t.byValue(), t.kind, t.category, preferred && t.namespace == catalogNamespace, ",", subscript, t.element, t.array,
 			regproc(t.functions+"in"), regproc(t.functions+"out"), regproc(t.functions+"recv"), regproc(t.functions+"send"),
-			t.alignment(), t.storage(), -1, t.collation)
+			t.alignment(), t.storage(), -1, t.collation, choose(t.kind == "c", t.oid, 0))
 	}
 }
 
@@ -122,7 +123,7 @@ func (s *snapshot) formatType(oid uint32, typmod *int) string {
 	t := s.typesByOID[oid]
 	switch {
 	case t == nil:
-		return choose(oid == 0, "-", "???")
+		return cmp.Or(s.routineTypeName(oid), choose(oid == 0, "-", "???"))
 	case t.Array && !t.IsVector():
 		return s.formatType(t.element, typmod) + "[]"
 	case t.namespace != catalogNamespace:
@@ -153,7 +154,7 @@ var operatorClasses = sync.OnceValue(func() []operatorClass {
 	}
 	const first = 10100
 	for _, t := range builtInTypes() {
-		if !t.Array && t.kind == "b" && !t.Kind.IsReg() && t.Kind != datum.Varchar {
+		if !t.Array && t.kind == "b" && !t.Kind.IsReg() && t.Kind != datum.Varchar && t.Kind != datum.RegConfig {
 			classes = append(classes, operatorClass{first + uint32(t.Kind), t.name + "_ops", t.oid, true})
 		}
 	}
@@ -180,8 +181,11 @@ func operatorClassOf(t *sqlType, name string) uint32 {
 }
 
 func (s *snapshot) fillOperatorClasses(w *writer) {
-	add := w.columns("oid opcname opcintype opcdefault")
+	add := w.columns("oid opcname opcintype opcdefault opcmethod")
 	for _, class := range operatorClasses() {
-		add(class.oid, class.name, class.input, class.isDefault)
+		add(class.oid, class.name, class.input, class.isDefault, btreeMethod)
+	}
+	for _, class := range ginClasses() {
+		add(class.oid, class.name, class.input, class.isDefault, ginMethod)
 	}
 }

@@ -20,12 +20,12 @@ SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS 
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
 CREATE VIEW pg_matviews AS
-SELECT 'public'::name AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
+SELECT information_schema._pg_schema_name(relnamespace) AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
     relhasindex AS hasindexes, relispopulated AS ispopulated, pg_get_viewdef(oid) AS definition
 FROM pg_class WHERE relkind = 'm';
 
 CREATE VIEW pg_sequences AS
-SELECT 'public'::name AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner, seqtypid::regtype AS data_type,
+SELECT information_schema._pg_schema_name(relnamespace) AS schemaname, relname AS sequencename, pg_get_userbyid(relowner) AS sequenceowner, seqtypid::regtype AS data_type,
     seqstart AS start_value, seqmin AS min_value, seqmax AS max_value, seqincrement AS increment_by, seqcycle AS cycle,
     seqcache AS cache_size, pg_sequence_last_value(seqrelid) AS last_value
 FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid;
@@ -40,10 +40,10 @@ FROM pg_namespace;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
+    CASE WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar AS table_type,
     NULL::name AS self_referencing_column_name, NULL::varchar AS reference_generation,
     NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema, NULL::name AS user_defined_type_name,
-    CASE WHEN relkind = 'r' AND nspname = 'public' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
+    CASE WHEN relkind = 'r' AND nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END::varchar AS is_insertable_into,
     'NO'::varchar AS is_typed, NULL::varchar AS commit_action
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind IN ('r', 'v');
 
@@ -77,7 +77,7 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, relname A
     seqmax::varchar AS identity_maximum, seqmin::varchar AS identity_minimum,
     CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS identity_cycle,
     'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
-    CASE WHEN relkind = 'r' AND n.nspname = 'public' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
+    CASE WHEN relkind = 'r' AND n.nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END::varchar AS is_updatable
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = relnamespace
 JOIN pg_attribute ON attrelid = c.oid
@@ -88,7 +88,7 @@ LEFT JOIN (pg_depend JOIN pg_sequence ON seqrelid = objid AND deptype = 'i') ON 
 WHERE relkind IN ('r', 'v') AND NOT attisdropped;
 
 CREATE VIEW information_schema.sequences AS
-SELECT current_database() AS sequence_catalog, 'public'::name AS sequence_schema, relname AS sequence_name,
+SELECT current_database() AS sequence_catalog, information_schema._pg_schema_name(relnamespace) AS sequence_schema, relname AS sequence_name,
     format_type(seqtypid, NULL)::varchar AS data_type, information_schema._pg_numeric_precision(seqtypid, -1) AS numeric_precision,
     2 AS numeric_precision_radix, 0 AS numeric_scale, seqstart::varchar AS start_value, seqmin::varchar AS minimum_value,
     seqmax::varchar AS maximum_value, seqincrement::varchar AS increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar AS cycle_option
@@ -97,53 +97,54 @@ WHERE NOT EXISTS (SELECT FROM pg_depend WHERE objid = seqrelid AND deptype = 'i'
 
 -- The standard counts NOT NULL as a check constraint, whose name is made of the numbers of its schema, table and column.
 CREATE VIEW information_schema.table_constraints AS
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name,
-    current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
+SELECT current_database() AS constraint_catalog, information_schema._pg_schema_name(relnamespace) AS constraint_schema, conname AS constraint_name,
+    current_database() AS table_catalog, information_schema._pg_schema_name(relnamespace) AS table_schema, relname AS table_name,
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar AS constraint_type,
     CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END::varchar AS is_deferrable,
     CASE WHEN condeferred THEN 'YES' ELSE 'NO' END::varchar AS initially_deferred, 'YES'::varchar AS enforced,
-    CASE contype WHEN 'u' THEN 'YES' END::varchar AS nulls_distinct
+    CASE contype WHEN 'u' THEN CASE WHEN conindid IN (SELECT indexrelid FROM pg_index WHERE indnullsnotdistinct) THEN 'NO' ELSE 'YES' END END::varchar AS nulls_distinct
 FROM (
-    SELECT conrelid, conname, contype, condeferrable, condeferred FROM pg_constraint
+    SELECT conrelid, conname, contype, condeferrable, condeferred, conindid FROM pg_constraint WHERE contype <> 'x'
     UNION ALL
-    SELECT attrelid, concat('2200_', attrelid, '_', attnum, '_not_null')::name, 'c', false, false FROM pg_attribute WHERE attnotnull
+    SELECT attrelid, concat(relnamespace, '_', attrelid, '_', attnum, '_not_null')::name, 'c', false, false, 0::oid
+    FROM pg_attribute JOIN pg_class ON oid = attrelid WHERE attnotnull
 ) constraints JOIN pg_class c ON c.oid = conrelid AND relkind = 'r';
 
 CREATE VIEW information_schema.check_constraints AS
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name,
+SELECT current_database() AS constraint_catalog, information_schema._pg_schema_name(connamespace) AS constraint_schema, conname AS constraint_name,
     substr(pg_get_constraintdef(oid), length('CHECK ') + 1)::varchar AS check_clause
 FROM pg_constraint WHERE contype = 'c'
 UNION
-SELECT current_database(), 'public', concat('2200_', attrelid, '_', attnum, '_not_null')::name, (attname || ' IS NOT NULL')::varchar
+SELECT current_database(), information_schema._pg_schema_name(relnamespace), concat(relnamespace, '_', attrelid, '_', attnum, '_not_null')::name, (attname || ' IS NOT NULL')::varchar
 FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attnotnull AND relkind = 'r';
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name,
-    current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name, attname AS column_name,
+SELECT current_database() AS constraint_catalog, information_schema._pg_schema_name(relnamespace) AS constraint_schema, conname AS constraint_name,
+    current_database() AS table_catalog, information_schema._pg_schema_name(relnamespace) AS table_schema, relname AS table_name, attname AS column_name,
     array_position(conkey, attnum) AS ordinal_position,
     array_position(indkey, confkey[array_position(conkey, attnum)]) + 1 AS position_in_unique_constraint
 FROM pg_constraint
 JOIN pg_class c ON c.oid = conrelid
 JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 LEFT JOIN pg_index ON indexrelid = conindid AND contype = 'f'
-WHERE contype <> 'c';
+WHERE contype NOT IN ('c', 'x');
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name, attname AS column_name,
-    current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name
+SELECT current_database() AS table_catalog, information_schema._pg_schema_name(relnamespace) AS table_schema, relname AS table_name, attname AS column_name,
+    current_database() AS constraint_catalog, information_schema._pg_schema_name(connamespace) AS constraint_schema, conname AS constraint_name
 FROM pg_constraint
 JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END
 JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (coalesce(confkey, conkey));
 
 CREATE VIEW information_schema.constraint_table_usage AS
-SELECT current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name,
-    current_database() AS constraint_catalog, 'public'::name AS constraint_schema, conname AS constraint_name
-FROM pg_constraint JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END WHERE contype <> 'c';
+SELECT current_database() AS table_catalog, information_schema._pg_schema_name(relnamespace) AS table_schema, relname AS table_name,
+    current_database() AS constraint_catalog, information_schema._pg_schema_name(connamespace) AS constraint_schema, conname AS constraint_name
+FROM pg_constraint JOIN pg_class c ON c.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END WHERE contype NOT IN ('c', 'x');
 
 CREATE VIEW information_schema.referential_constraints AS
-SELECT current_database() AS constraint_catalog, 'public'::name AS constraint_schema, f.conname AS constraint_name,
+SELECT current_database() AS constraint_catalog, information_schema._pg_schema_name(f.connamespace) AS constraint_schema, f.conname AS constraint_name,
     CASE WHEN u.oid IS NOT NULL THEN current_database() END AS unique_constraint_catalog,
-    CASE WHEN u.oid IS NOT NULL THEN 'public'::name END AS unique_constraint_schema, u.conname AS unique_constraint_name,
+    information_schema._pg_schema_name(u.connamespace) AS unique_constraint_schema, u.conname AS unique_constraint_name,
     CASE f.confmatchtype WHEN 'f' THEN 'FULL' ELSE 'NONE' END::varchar AS match_option,
     (ARRAY['NO ACTION', 'RESTRICT', 'CASCADE', 'SET NULL', 'SET DEFAULT'])[strpos('arcnd', f.confupdtype)]::varchar AS update_rule,
     (ARRAY['NO ACTION', 'RESTRICT', 'CASCADE', 'SET NULL', 'SET DEFAULT'])[strpos('arcnd', f.confdeltype)]::varchar AS delete_rule
@@ -160,11 +161,12 @@ SELECT table_catalog AS object_catalog, table_schema AS object_schema, table_nam
     collation_catalog, collation_schema, collation_name, numeric_precision, numeric_precision_radix, numeric_scale, datetime_precision,
     interval_type, interval_precision, NULL::varchar AS domain_default, udt_catalog, udt_schema, e.typname AS udt_name,
     scope_catalog, scope_schema, scope_name, maximum_cardinality, ('a' || dtd_identifier)::name AS dtd_identifier
-FROM information_schema.columns JOIN pg_type a ON a.typname = udt_name AND data_type = 'ARRAY' JOIN pg_type e ON e.oid = a.typelem;
+FROM information_schema.columns JOIN pg_type a ON a.typname = udt_name AND information_schema._pg_schema_name(a.typnamespace) = udt_schema
+    AND data_type = 'ARRAY' JOIN pg_type e ON e.oid = a.typelem;
 
 CREATE VIEW information_schema.view_table_usage AS
-SELECT DISTINCT current_database() AS view_catalog, 'public'::name AS view_schema, v.relname AS view_name,
-    current_database() AS table_catalog, 'public'::name AS table_schema, t.relname AS table_name
+SELECT DISTINCT current_database() AS view_catalog, information_schema._pg_schema_name(v.relnamespace) AS view_schema, v.relname AS view_name,
+    current_database() AS table_catalog, information_schema._pg_schema_name(t.relnamespace) AS table_schema, t.relname AS table_name
 FROM pg_rewrite r JOIN pg_class v ON v.oid = ev_class JOIN pg_depend ON objid = r.oid JOIN pg_class t ON t.oid = refobjid
 WHERE t.oid <> v.oid AND t.relkind IN ('r', 'v');
 
@@ -172,16 +174,16 @@ CREATE VIEW information_schema.enabled_roles AS SELECT rolname AS role_name FROM
 
 CREATE VIEW information_schema.table_privileges AS
 SELECT pg_get_userbyid(grantor) AS grantor, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE pg_get_userbyid(grantee) END AS grantee,
-    current_database() AS table_catalog, 'public'::name AS table_schema, relname AS table_name, privilege_type::varchar AS privilege_type,
+    current_database() AS table_catalog, information_schema._pg_schema_name(relnamespace) AS table_schema, relname AS table_name, privilege_type::varchar AS privilege_type,
     CASE grantee WHEN relowner THEN 'YES' ELSE 'NO' END::varchar AS is_grantable,
     CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END::varchar AS with_hierarchy
 FROM pg_class, aclexplode(coalesce(relacl, acldefault('r', relowner)))
-WHERE relnamespace = 2200 AND relkind IN ('r', 'v');
+WHERE relnamespace NOT IN (11, 13000) AND relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.column_privileges AS
 SELECT grantor, grantee, table_catalog, table_schema, table_name, attname AS column_name, privilege_type, is_grantable
 FROM information_schema.table_privileges
-JOIN pg_class c ON relname = table_name AND relnamespace = 2200
+JOIN pg_class c ON relname = table_name AND information_schema._pg_schema_name(relnamespace) = table_schema
 JOIN pg_attribute ON attrelid = c.oid AND NOT attisdropped
 WHERE privilege_type IN ('SELECT', 'INSERT', 'UPDATE', 'REFERENCES');
 

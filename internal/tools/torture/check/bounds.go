@@ -2,6 +2,7 @@ package check
 
 import (
 	"iter"
+	"slices"
 
 	"ledgerline/internal/tools/torture/history"
 )
@@ -11,10 +12,14 @@ func (c *checker) checkBounds() {
 	if c.Bounds == (history.Bounds{}) {
 		return
 	}
-	for what, span := range unopposedWrites(c.History) {
-		if span.Length() > c.Bounds.Write {
+	for what, w := range unopposedWrites(c.History) {
+		bound := c.Bounds.Write
+		if w.endsWithReceipt(c.History) {
+			bound = c.Bounds.WriteWithReceipt
+		}
+		if w.Length() > bound {
 			c.report("wait", "%v: %v took %v while nothing but index changes went on; the network and the disks explain %v",
-				span, what, rounded(span.Length()), c.Bounds.Write)
+				w.Span, what, rounded(w.Length()), bound)
 		}
 	}
 	for _, fault := range c.Faults {
@@ -27,8 +32,12 @@ func (c *checker) checkBounds() {
 
 // LongestWaits returns the longest waits of the kinds that have bounds.
 func LongestWaits(h *history.History) (longest history.Bounds) {
-	for _, span := range unopposedWrites(h) {
-		longest.Write = max(longest.Write, span.Length())
+	for _, w := range unopposedWrites(h) {
+		if w.endsWithReceipt(h) {
+			longest.WriteWithReceipt = max(longest.WriteWithReceipt, w.Length())
+		} else {
+			longest.Write = max(longest.Write, w.Length())
+		}
 	}
 	for _, fault := range h.Faults {
 		longest.Failover = max(longest.Failover, fault.Outage)
@@ -36,18 +45,31 @@ func LongestWaits(h *history.History) (longest history.Bounds) {
 	return longest
 }
 
+// A boundedWrite is a statement whose wait has a bound.
+type boundedWrite struct {
+	history.Span
+	gateway int
+}
+
+// endsWithReceipt reports whether the gateway began to sync its receipts during the write, and answered right after.
+func (w boundedWrite) endsWithReceipt(h *history.History) bool {
+	return slices.ContainsFunc(h.ReceiptSyncs, func(s *history.ReceiptSync) bool {
+		return s.Node == w.gateway && w.Call < s.Call && s.Return < w.Return && w.Return <= s.AnswerBy
+	})
+}
+
 // unopposedWrites yields the autocommit writes that met no fault, and no other writer of their rows.
 // In the experiments, those are the inserts of new rows into the table that gets an index.
-func unopposedWrites(h *history.History) iter.Seq2[any, history.Span] {
-	return func(yield func(any, history.Span) bool) {
+func unopposedWrites(h *history.History) iter.Seq2[any, boundedWrite] {
+	return func(yield func(any, boundedWrite) bool) {
 		for _, t := range h.Transactions {
-			if t.Private && !t.Block && t.Return <= h.FaultFreeUntil && !yield(t, t.Span) {
+			if t.Private && !t.Block && t.Return <= h.FaultFreeUntil && !yield(t, boundedWrite{t.Span, t.Node}) {
 				return
 			}
 		}
 		for _, e := range h.Experiments {
 			for _, w := range e.Treated {
-				if w.Kind == history.PlainInsert && !yield(e.Name+": "+w.Kind, w.Span) {
+				if w.Kind == history.PlainInsert && !yield(e.Name+": "+w.Kind, boundedWrite{w.Span, w.Node}) {
 					return
 				}
 			}

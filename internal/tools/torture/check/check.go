@@ -22,7 +22,7 @@ const maxPerCheck = 5
 
 // A Violation is a broken promise.
 type Violation struct {
-	Check  string `json:"check"` // as docs/GUARANTEES.md names it
+	Check  string `json:"check"` // as ../README.md names it
 	Detail string `json:"detail"`
 }
 

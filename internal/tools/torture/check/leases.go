@@ -40,29 +40,53 @@ func (c *checker) checkLeases() {
 // checkCut does not rely on what the cluster reports. A node that has been cut off from etcd
 // for a whole lease period has no schema lease. From then on it must not answer a new
 // statement, and none of its writes may commit, however long ago it was sent.
+//
+// A lease runs in the cluster's time, which may stand still while machines are frozen. For as long
+// as that can have put its end off, a statement is judged by its timestamp.
 func (c *checker) checkCut(cut *history.Fault) {
-	ended := cut.Call + c.Lease + leaseSlack
-	late := int64(math.MaxInt64) // a timestamp from after the lease
-	for _, t := range c.Transactions {
-		for _, step := range t.Steps {
-			if t.Call > ended && t.AsOf == 0 && step.Snapshot != 0 {
-				late = min(late, step.Snapshot)
-			}
-		}
-	}
+	period := c.Lease + leaseSlack
+	due, ended := cut.Call+period, c.afterUnfrozen(cut.Call, period)
+	cutAt, dueAt, endedAt := c.timestampAfter(cut.Call), c.timestampAfter(due), c.timestampAfter(ended)
+	isBeyond := func(timestamp int64) bool { return timestamp-cutAt > int64(period) }
 	for _, t := range c.Transactions {
 		// A restart would end the cut. An older connection shows that there was none.
 		if !slices.Contains(cut.Nodes, t.Node) || t.Connected > cut.Call {
 			continue
 		}
-		served := t.Commit > late && t.Return < cut.Return
+		served := (t.Commit > endedAt || t.Commit > dueAt && isBeyond(t.Commit)) && t.Return < cut.Return
 		for _, step := range t.Steps {
-			served = served || step.Answered && step.Call > ended && step.Return < cut.Return
+			late := step.Call > ended || step.Call > due && isBeyond(step.Snapshot)
+			served = served || step.Answered && late && step.Return < cut.Return
 		}
 		if served {
 			c.report("lease", "%v was served by a node that was cut off from etcd during %v", t, cut.Span)
 		}
 	}
+}
+
+// timestampAfter returns the least snapshot of the transactions that began after a moment.
+func (c *checker) timestampAfter(moment time.Duration) int64 {
+	least := int64(math.MaxInt64)
+	for _, t := range c.Transactions {
+		for _, step := range t.Steps {
+			if t.Call > moment && t.AsOf == 0 && step.Snapshot != 0 {
+				least = min(least, step.Snapshot)
+			}
+		}
+	}
+	return least
+}
+
+// afterUnfrozen returns the end of a period that runs only while no machine is frozen.
+func (c *checker) afterUnfrozen(from, period time.Duration) time.Duration {
+	end := from + period
+	for _, f := range slices.SortedFunc(slices.Values(c.Faults), func(a, b *history.Fault) int { return cmp.Compare(a.Call, b.Call) }) {
+		if f.Kind == history.Freeze && f.Call < end && f.Return > from {
+			end += f.Return - max(f.Call, from)
+			from = f.Return
+		}
+	}
+	return end
 }
 
 // checkAgainstReadings compares an answer with its node's lease, as the cluster reported it

@@ -178,6 +178,9 @@ func (s *session) compare(query string, asOf int64) bool {
 	if audit.Index != "" && strings.Contains(indexed.plan, " at first") {
 		s.Recorder.Count(RangedAudit, 1)
 	}
+	if strings.Contains(indexed.plan, "Inverted Index") {
+		s.Recorder.Count(InvertedAudit, 1)
+	}
 	if dividesValue(query, indexed.plan) {
 		s.Recorder.Count(DividedValue, 1)
 	}

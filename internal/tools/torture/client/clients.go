@@ -37,7 +37,9 @@ type Config struct {
 	Migrations  bool          // see migrate.go
 	ForeignKeys bool          // see foreignkeys.go
 	Locks       bool          // see locks.go
+	TableLocks  bool          // see tablelocks.go
 	Ranged      bool          // see ranged.go
+	Inverted    bool          // see inverted.go
 	Rereads     bool          // one client keeps reading snapshots that are seconds old
 	Numbered    bool          // DSNs[i] is node i+1, or will be once it has joined
 	Slowdown    int           // if above 1, all clients but the writers wait that many times as long between requests
@@ -53,8 +55,9 @@ type Clients struct {
 	large      *table      // nil if the traffic is light
 	migrations *migrations // nil without Migrations
 
-	family   *family   // nil without ForeignKeys
-	counters *counters // nil without Locks
+	family   *family     // nil without ForeignKeys
+	counters *counters   // nil without Locks
+	office   *postOffice // nil without TableLocks
 
 	tasks   chan task
 	streams atomic.Uint64
@@ -131,6 +134,11 @@ func Prepare(ctx context.Context, config Config) (*Clients, error) {
 			return nil, err
 		}
 	}
+	if c.TableLocks {
+		if err := c.createPostOffice(ctx, first); err != nil {
+			return nil, err
+		}
+	}
 	if c.ForeignKeys {
 		return c, c.createFamily(ctx, first)
 	}
@@ -191,6 +199,9 @@ func (c *Clients) Start(ctx context.Context) {
 				c.newSession(random).claimCounters(ctx, mutexGroup, groups)
 			})
 		}
+	}
+	if c.TableLocks {
+		c.startPostOffice(start)
 	}
 	if c.Light {
 		return

@@ -37,7 +37,7 @@ const (
 	longestFinish = 20 * time.Second
 )
 
-// Points stops the nodes at the fault points of docs/TESTING.md.
+// Points stops the nodes at the fault points of package fault.
 type Points interface {
 	// Hold stops whatever reaches the point, until it is released.
 	Hold(point string) (release func())
@@ -47,9 +47,9 @@ type Points interface {
 
 // ExperimentOptions describe the cluster that the experiments run on.
 type ExperimentOptions struct {
-	Points Points // If the binary has none, a build may end before it can be paused.
-	Absent []int  // as for Settle
-	Large  bool   // whether to try a commit near the size limit
+	Points Points
+	Absent []int // as for Settle
+	Large  bool  // whether to try a commit near the size limit
 }
 
 // Experiment runs the experiments in turn. No fault may be in force, and no other
@@ -310,7 +310,7 @@ func (e *experiment) send(ctx context.Context, a *arm, conn *connection, write w
 	ctx, cancel := context.WithTimeout(e.requestCtx, e.WaitTimeout)
 	defer cancel()
 	statements := write.render(a.table, id)
-	timed := history.TimedWrite{Kind: write.kind, Copies: write.copies, Span: history.Span{Call: e.Recorder.Now()}}
+	timed := history.TimedWrite{Node: conn.id, Kind: write.kind, Copies: write.copies, Span: history.Span{Call: e.Recorder.Now()}}
 	timed.Failure = failure(conn.run(ctx, statements...))
 	timed.Return = e.Recorder.Now()
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) { // This is a violation however slow the control table is.

@@ -266,7 +266,7 @@ func (s *session) takeTurns(ctx context.Context) {
 			}
 			return conn.run(ctx, pick(s.random, "SELECT pg_advisory_unlock_all()", "SELECT 1"))
 		})
-		s.expect(err, "a turn under an advisory lock", "55P03")
+		s.expect(err, "a turn under an advisory lock", lockNotAvailable)
 		conn.close()
 	}
 }

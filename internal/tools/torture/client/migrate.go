@@ -18,6 +18,7 @@ import (
 const (
 	Altered  = "altered"  // a client was told that an ALTER TABLE which visits the rows is done
 	Migrated = "migrated" // a client was told that a transaction with DDL and rows has committed
+	Staged   = "staged"   // or one whose DDL has visited the rows of a table that others write
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 type migrations struct {
 	ledger, version, copy string // the tables
 
-	// round numbers the columns that the ledger gains and loses: x1 and y1, then x2 and y2.
+	// round numbers the columns that the ledger gains and loses: x1, y1 and z1, then x2 and so on.
 	round atomic.Int64
 	// refused has each round in which a write was refused for its x. unconstrained has each round
 	// whose constraint was reported to have failed. No round may be in both.
@@ -58,9 +59,9 @@ func (m *migrations) expand(sql string) string {
 	return strings.NewReplacer("$ledger", m.ledger, "$version", m.version, "$copy", m.copy).Replace(sql)
 }
 
-// inRound also replaces $x and $y by the columns of a round.
+// inRound also replaces $x, $y and $z by the columns of a round.
 func (m *migrations) inRound(round int64, sql string) string {
-	return m.expand(strings.NewReplacer("$x", fmt.Sprint("x", round), "$y", fmt.Sprint("y", round)).Replace(sql))
+	return m.expand(strings.NewReplacer("$x", fmt.Sprint("x", round), "$y", fmt.Sprint("y", round), "$z", fmt.Sprint("z", round)).Replace(sql))
 }
 
 func (c *Clients) startMigrations(start func(func(context.Context, *rand.Rand))) {
@@ -124,11 +125,12 @@ func (s *session) alterLedger(ctx context.Context) {
 		alter := func(commands string, alsoFine ...string) string {
 			return s.alter(m.inRound(round, "ALTER TABLE $ledger "+commands), alsoFine...)
 		}
+		s.alterInBlock(round)
 		if alter("ADD $x int DEFAULT "+pick(s.random, "NULL", "0")) == "" {
 			s.alterRound(ctx, round, alter)
 		}
 		for old := max(round-2, 1); old <= round; old++ { // in case a drop has failed
-			s.alter(m.inRound(old, "ALTER TABLE $ledger DROP IF EXISTS $x, DROP IF EXISTS $y"))
+			s.alter(m.inRound(old, "ALTER TABLE $ledger DROP IF EXISTS $x, DROP IF EXISTS $y, DROP IF EXISTS $z"))
 		}
 	}
 }
@@ -171,6 +173,36 @@ func (s *session) alterRound(ctx context.Context, round int64, alter func(comman
 	}
 	if counts, ok := ask("SELECT count(*), count(DISTINCT $y) FROM $ledger"); ok && counts[0][0] != counts[0][1] {
 		s.Recorder.Incident("change", "%s rows have %s different defaults in round %d", counts[0][0], counts[0][1], round)
+	}
+}
+
+// ledgerBlocks each add a column with an index, around a rewrite. They leave the ledger's values as the writers see them, but only
+// if they are atomic, and if those that work on rows keep the writers out.
+var ledgerBlocks = []string{
+	"ALTER TABLE $ledger ADD $z int DEFAULT 1; CREATE INDEX $ledger_$z ON $ledger ($z, n); ALTER TABLE $ledger %s",
+	"ALTER TABLE $ledger ADD $z int; ALTER TABLE $ledger %s; SAVEPOINT s; ALTER TABLE $ledger ALTER n TYPE int USING -1; ROLLBACK TO s; CREATE UNIQUE INDEX $ledger_$z ON $ledger (id, $z)",
+	"ALTER TABLE $ledger ADD $z int; CREATE INDEX $ledger_$z ON $ledger ($z); ALTER TABLE $ledger %s; UPDATE $ledger SET $z = n, n = -1; UPDATE $ledger SET n = $z",
+	"ALTER TABLE $ledger ADD $z int; UPDATE $ledger SET $z = n, n = -1 WHERE id %% 2 = 0; ALTER TABLE $ledger %s; CREATE INDEX $ledger_$z ON $ledger ($z); UPDATE $ledger SET n = $z WHERE id %% 2 = 0",
+}
+
+// alterInBlock runs one of those, and requires that it takes effect whole if it commits, and otherwise not at all.
+func (s *session) alterInBlock(round int64) {
+	m, end := s.migrations, pick(s.random, "COMMIT", "COMMIT", "ROLLBACK")
+	block := m.inRound(round, "BEGIN; "+fmt.Sprintf(pick(s.random, ledgerBlocks...), pick(s.random, ledgerRewrites...))+"; "+end)
+	outcome := s.alter(block)
+	committed := outcome == "" && end == "COMMIT"
+	sql := m.inRound(round, `SELECT (SELECT count(*) FROM information_schema.columns WHERE table_name = '$ledger' AND column_name = '$z'),
+		(SELECT count(*) FROM pg_indexes WHERE indexname = '$ledger_$z')`)
+	rows, err := s.ask(sql)
+	s.expect(err, sql)
+	if err != nil {
+		return
+	}
+	if column, index := rows[0][0], rows[0][1]; column != index || outcome != "40003" && committed != (column == "1") {
+		s.Recorder.Incident("change", "%s ended with %q, and has left %s columns and %s indexes", block, outcome, column, index)
+	} else if committed {
+		s.Recorder.Count(Staged, 1)
+		s.checkIndex(m.inRound(round, "$ledger_$z"))
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"ledgerline/internal/tools/torture/history"
@@ -48,10 +49,14 @@ func (s *session) auditEnds(t *table, candidates []form, asOf int64) {
 
 // forms returns the kinds of index that the run builds.
 func (c *Config) forms() []form {
+	ordered := forms
 	if c.Ranged {
-		return rangedForms
+		ordered = rangedForms
 	}
-	return forms
+	if c.Inverted { // twice, so that about half of the builds are of these
+		return slices.Concat(ordered, invertedForms, invertedForms)
+	}
+	return ordered
 }
 
 // drawPage returns an ORDER BY and a LIMIT that the index can serve, from either end.

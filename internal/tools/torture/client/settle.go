@@ -29,6 +29,9 @@ func (c *Clients) Settle(ctx context.Context, absent []int) bool {
 	if c.Locks {
 		settled = settled && c.Eventually(ctx, "a counter stays locked", s.settleCounters)
 	}
+	if c.TableLocks {
+		settled = settled && c.Eventually(ctx, "a table stays locked", s.settlePostOffice)
+	}
 	if c.ForeignKeys {
 		settled = settled && c.Eventually(ctx, "the tables with foreign keys cannot be read", s.auditFamily)
 	}

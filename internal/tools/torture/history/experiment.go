@@ -38,6 +38,7 @@ type Stage struct {
 // statements but for their keys, and no two writers write the same row.
 type TimedWrite struct {
 	Span
+	Node    int
 	Kind    string
 	Failure *Failure `json:",omitempty"`
 	// Copies is how often the index repeats the bytes of a large write, which may

@@ -39,6 +39,7 @@ type History struct {
 	Faults        []*Fault
 	Incidents     []*Incident
 	Experiments   []*Experiment
+	ReceiptSyncs  []*ReceiptSync `json:",omitempty"`
 }
 
 // Bounds are the longest waits that a cluster may cause. They can be judged only in simulated time,
@@ -46,8 +47,17 @@ type History struct {
 type Bounds struct {
 	// Write is for a statement on rows that nobody else writes, while nothing but index changes go on.
 	Write time.Duration
+	// WriteWithReceipt takes its place if the statement ends with a ReceiptSync of its gateway.
+	WriteWithReceipt time.Duration
 	// Failover is for a write to every shard through a healthy node, when one other node fails.
 	Failover time.Duration
+}
+
+// A ReceiptSync is one fsync of the receipts of a node's commits, as a simulated disk saw it.
+type ReceiptSync struct {
+	Span
+	Node     int
+	AnswerBy time.Duration // a statement that has waited for it is answered by then
 }
 
 // A Span is the real time from a request to its answer.
@@ -104,6 +114,9 @@ type Fault struct {
 
 // CutEtcd is the kind of fault during which a node cannot renew its lease.
 const CutEtcd = "cut-etcd"
+
+// Freeze is the kind of fault that stops machines together with their clocks.
+const Freeze = "freeze"
 
 // KillAll is the kind of fault in which every node is down.
 const KillAll = "kill-all"

@@ -11,6 +11,9 @@ import (
 	"ledgerline/internal/tools/torture/history"
 )
 
+// Freeze is the kind of fault that stops machines together with their clocks.
+const Freeze = history.Freeze
+
 const (
 	killAll      = history.KillAll
 	longestPause = time.Minute
@@ -30,6 +33,7 @@ type kind struct {
 	simulated    bool // it needs Machines
 	onRequest    bool // it is drawn only if it is named, so that all seeds keep their schedules
 	extraVictims int  // further nodes that it affects
+	anyGroup     bool // it affects any number of nodes, up to all
 	inject       func(context.Context, *injection)
 }
 
@@ -69,6 +73,7 @@ var kinds = []kind{
 	{name: "slow-network", weight: 3, simulated: true, inject: slowNetwork},
 	{name: "reset-connections", weight: 3, simulated: true, inject: resetConnections},
 	{name: "stall", weight: 6, simulated: true, inject: stall},
+	{name: Freeze, weight: 40, simulated: true, onRequest: true, anyGroup: true, inject: freeze},
 	{name: "frozen-replicas", weight: 3, simulated: true, inject: withSwitches("replica.frozen")},
 	{name: "kill-at-any", weight: 5, simulated: true, atPoint: true, inject: killAt},
 	{name: "pause-at-any", weight: 5, simulated: true, atPoint: true, inject: pauseAt},
@@ -80,7 +85,7 @@ var (
 	ChangePoints = []string{"change.fenced", "change.pinned", "backfill.scan", "backfill.ingest", "change.built", "change.publishing"}
 	writePoints  = []string{"table.statement", "table.commit", "table.commit", "txn.between-prepares", "txn.after-prepare", "shard.after-prepare", "backfill.scan", "backfill.ingest"}
 
-	splitPoints = []string{"split.founded", "split.begun", "split.saving", "split.copied", "split.sealing", "split.sealed", "split.sealed", "split.activated", "split.activated"}
+	splitPoints = []string{"split.founded", "split.begun", "split.delivered", "split.saving", "split.copied", "split.sealing", "split.sealed", "split.sealed", "split.activated", "split.activated"}
 
 	// A simulation has time for many more, by the role of the node that is likely to reach them.
 	furtherPoints = map[string][]string{
@@ -93,7 +98,7 @@ var (
 	}
 )
 
-// Skipped returns the faults that need hooks which this binary lacks.
+// Skipped returns the faults and checks that need hooks which this binary lacks.
 func (n *Nemesis) Skipped() (names []string) {
 	for _, k := range kinds {
 		if k.needsHooks && !n.HasHooks {
@@ -101,7 +106,7 @@ func (n *Nemesis) Skipped() (names []string) {
 		}
 	}
 	if !n.HasHooks {
-		names = append(names, "unsynced-loss")
+		names = append(names, "unsynced-loss", "experiments")
 	}
 	return names
 }
@@ -244,6 +249,7 @@ func (a *injection) switched(ctx context.Context, switches func(*Node) []string)
 }
 
 // Hold holds whoever reaches a point, on any node, until release is called.
+// It needs hooks: a node without them refuses the release, and is restarted for that.
 func (n *Nemesis) Hold(point string) (release func()) {
 	for _, node := range n.Nodes {
 		_ = node.Arm(point, "hold") // If it is not armed, another node may still be.

@@ -18,6 +18,8 @@ type Machines interface {
 	ResetConnections(id int)
 	// Stall now and then keeps one of a node's goroutines from running, while the others go on.
 	Stall(id int, longest time.Duration) (end func())
+	// StopClocks stops the clocks by which a machine's node measures time. Nothing on it can tell afterwards.
+	StopClocks(id int) (restart func())
 }
 
 // Kinds returns the names of all kinds of fault, but those that are drawn only on request.
@@ -89,6 +91,40 @@ func stall(ctx context.Context, a *injection) {
 	a.sustain(ctx, fmt.Sprint(longest))
 }
 
+// freeze stops any number of machines, with their clocks. They mostly wake cut off from the rest, so that their
+// clients reach them before any news does. Meanwhile one of them may restart, which ends an epoch of the time quorum.
+func freeze(ctx context.Context, a *injection) {
+	a.Record(a.name, a.Target, a.group, func() {
+		var thaws []func()
+		for _, node := range a.group {
+			node.Suspend()
+			thaws = append(thaws, a.Machines.StopClocks(node.ID), node.Resume)
+			Sleep(ctx, pick(a.random, []time.Duration{0, 0, 0, time.Millisecond, 20 * time.Millisecond}))
+		}
+		cutOff := pick(a.random, []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second})
+		if cutOff > 0 {
+			defer a.isolate(a.group)()
+		}
+		Sleep(ctx, a.Duration)
+		for _, thaw := range thaws {
+			thaw()
+		}
+		if a.random.IntN(4) == 0 {
+			Sleep(ctx, cutOff/4)
+			a.Crash()
+			a.EnsureRunning()
+		}
+		Sleep(ctx, cutOff)
+	})
+}
+
+// isolate cuts a group off from all other nodes.
+func (n *Nemesis) isolate(group []*Node) (heal func()) {
+	return n.alterLinks(group, func(victim, other int) []func() {
+		return []func(){n.Machines.Cut(victim, other), n.Machines.Cut(other, victim)}
+	})
+}
+
 // Failures are the ways in which Fail can make a node fail.
 var Failures = []string{"kill", "pause", "partition"}
 
@@ -102,7 +138,5 @@ func (n *Nemesis) Fail(node *Node, how string) (heal func()) {
 		node.Suspend()
 		return node.Resume
 	}
-	return n.alterLinks([]*Node{node}, func(victim, other int) []func() {
-		return []func(){n.Machines.Cut(victim, other), n.Machines.Cut(other, victim)}
-	})
+	return n.isolate([]*Node{node})
 }

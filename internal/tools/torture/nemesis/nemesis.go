@@ -1,8 +1,8 @@
 // Package nemesis injects faults into a local cluster: into its processes by signals, into its
 // disks directly, and into the network, clocks and code through the fault switches and points
-// of docs/TESTING.md.
+// of package fault.
 //
-// It stays within the assumptions of docs/OPERATIONS.md, so whatever it does, a
+// It stays within the fault model of docs/GUARANTEES.md, so whatever it does, a
 // wrong answer is the database's fault:
 //
 //   - A node suffers one fault at a time, but several nodes may at once.
@@ -134,6 +134,9 @@ func (n *Nemesis) Run(ctx context.Context, schedule []ScheduledFault) {
 // It takes none if the fault would have to wait for a node to return.
 func (a *injection) acquireVictims(ctx context.Context) []*Node {
 	order := a.random.Perm(len(a.Nodes))
+	if a.anyGroup { // half of the time a minority, without which the rest goes on
+		a.extraVictims = a.random.IntN(pick(a.random, []int{len(a.Nodes), max(1, (len(a.Nodes)-1)/2)}))
+	}
 	targeted := a.Holder(ctx, a.Target, a.random)
 	if targeted != nil {
 		order = slices.Insert(order, 0, slices.Index(a.Nodes, targeted))
@@ -160,7 +163,7 @@ func (n *Nemesis) take(order []int, k kind) (victims []*Node) {
 			victims = append(victims, node)
 		}
 	}
-	if len(victims) == 0 || len(n.victims)+len(victims) > victimsPerFault*n.faultsAtOnce() {
+	if len(victims) == 0 || !k.anyGroup && len(n.victims)+len(victims) > victimsPerFault*n.faultsAtOnce() {
 		return nil
 	}
 	for _, node := range victims {

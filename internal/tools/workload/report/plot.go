@@ -83,7 +83,7 @@ func (p *plot) drawPhases() {
 	start := 0.0
 	for _, phase := range p.phases {
 		from, to := p.x(start), p.x(start+phase.Seconds)
-		if phase.Name == During || phase.Name == Drop {
+		if phase.Name == During || phase.Name == Drop || phase.Name == Free {
 			p.rectangle(from, top, to-from, bottom-top, "#fdf3d8")
 		}
 		p.text((from+to)/2, top-8, 13, "middle", phase.Name)

@@ -17,6 +17,8 @@ const (
 	SameMix   = "same mix" // after the build, but with no request that reads the new index: what its upkeep costs
 	After     = "after"
 	Drop      = "drop"
+	Retain    = "retain"  // the dropped index is kept for older snapshots; it does not count for latency
+	Free      = "free"    // its space is given back; it counts as Drop does
 	Failing   = "failing" // a unique build that must fail, if one was asked for
 	PeakAfter = "peak after"
 	Steady    = "steady" // traffic alone, as a step of its own
@@ -52,8 +54,9 @@ type Run struct {
 	BuildSeconds float64  `json:"build_seconds"`
 	BuildError   string   `json:"build_error,omitempty"` // the expected end of a build on duplicates
 	DropSeconds  float64  `json:"drop_seconds"`
-	BuildCost    *Usage   `json:"build_cost,omitempty"` // beyond what the traffic alone used before
-	PeakAfter    float64  `json:"peak_rate_after"`      // with the new index in use; zero if it was not measured
+	FreeSeconds  float64  `json:"free_seconds,omitempty"` // from the drop until its space was free, if the run waited for that
+	BuildCost    *Usage   `json:"build_cost,omitempty"`   // beyond what the traffic alone used before
+	PeakAfter    float64  `json:"peak_rate_after"`        // with the new index in use; zero if it was not measured
 	RoundTrip    *Latency `json:"round_trip,omitempty"`
 	Held         float64  `json:"peak_held,omitempty"`  // the highest rate of a ramp that was held
 	HeldLimit    string   `json:"peak_limit,omitempty"` // why no higher one was
@@ -134,7 +137,7 @@ func (r *Run) Phase(name string) *Phase {
 }
 
 func (p *Phase) judged() bool {
-	return p.Name == Before || p.Name == During || p.Name == After || p.Name == Drop
+	return p.Name == Before || p.Name == During || p.Name == After || p.Name == Drop || p.Name == Free
 }
 
 // Judge decides whether a run that has ended was correct, and its traffic unharmed.
@@ -169,7 +172,7 @@ func (r *Run) Judge() {
 
 func (r *Run) judgeLatency(phase, kind string, p99, before float64) {
 	limit := r.CeilingMillis
-	if phase == During || phase == Drop {
+	if phase == During || phase == Drop || phase == Free {
 		limit = min(limit, max(before*harmFactor, before+harmMarginMillis))
 	}
 	if p99 > limit {

@@ -38,7 +38,7 @@ func TestStatsOfSeveralProcessesMerge(t *testing.T) {
 
 func steadyRun() *Run {
 	r := &Run{Rate: 1000, Processes: 1, CeilingMillis: 20}
-	for _, name := range []string{WarmUp, Before, During, After, Drop} {
+	for _, name := range []string{WarmUp, Before, During, After, Drop, Free} {
 		reads, writes := Latency{P99: 1, P99BySecond: []float64{1, 1}}, Latency{P99: 12, P99BySecond: []float64{12, 12}}
 		r.Phases = append(r.Phases, Phase{Name: name, Seconds: 2, Rate: 1000, Reads: reads, Writes: writes})
 	}
@@ -55,6 +55,7 @@ func TestSummary(t *testing.T) {
 		{"inside the margin", func(r *Run) { r.Phase(During).Reads.P99 = 2.9 }, "Unharmed"},
 		{"beyond the margin", func(r *Run) { r.Phase(During).Reads.P99 = 3.1 }, "during: p99 of reads"},
 		{"inside the factor", func(r *Run) { r.Phase(Drop).Writes.P99 = 14.9 }, "Unharmed"},
+		{"while the space is freed", func(r *Run) { r.Phase(Free).Writes.P99 = 15.1 }, "free: p99 of writes"},
 		{"beyond the factor", func(r *Run) { r.Phase(Drop).Writes.P99 = 15.1 }, "drop: p99 of writes"},
 		{"slower afterwards", func(r *Run) { r.Phase(After).Writes.P99 = 19 }, "Unharmed"},
 		{"above the ceiling", func(r *Run) { r.Phase(Before).Writes.P99 = 21 }, "before: p99 of writes"},

@@ -52,6 +52,9 @@ func (r *Run) printChanges(w io.Writer) {
 	if r.DropSeconds > 0 {
 		fmt.Fprintf(w, "  drop      %.2f s for the stale index\n", r.DropSeconds)
 	}
+	if r.FreeSeconds > 0 {
+		fmt.Fprintf(w, "  free      %.1f s until its space was free\n", r.FreeSeconds)
+	}
 	if peak := r.Phase(PeakAfter); peak != nil {
 		fmt.Fprintf(w, "  peak      %s requests a second afterwards", count(peak.Rate))
 		if peak.Usage != nil {

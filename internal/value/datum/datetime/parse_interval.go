@@ -162,9 +162,13 @@ func (sum *intervalSum) add(field Field, whole int64, fraction float64) error {
 	} else {
 		spiltDays, rest := math.Modf(fraction * float64(unit.Months*daysPerMonth+unit.Days))
 		days += int64(spiltDays)
-		micros += int64(math.RoundToEven(float64(rest*float64(Day)) + float64(fraction*float64(unit.Micros))))
+		total, fits := addChecked(micros, int64(math.RoundToEven(float64(rest*float64(Day))+float64(fraction*float64(unit.Micros)))))
+		if !fits {
+			return errIntervalField
+		}
+		micros = total
 	}
-	term, err := MakeInterval(months, days, micros)
+	term, err := MakeInterval(months, days, micros) // a sum that has wrapped is far outside 32 bits too
 	if err == nil {
 		sum.Interval, err = sum.Add(term)
 	}

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"regexp"
 	"strings"
@@ -20,6 +21,9 @@ import (
 //
 //go:embed zoneinfo.zip
 var zoneinfo string
+
+// ZoneChecksum tells one edition of the tz database from another.
+func ZoneChecksum() uint32 { return crc32.ChecksumIEEE([]byte(zoneinfo)) }
 
 // zoneDatabase has a loader for each named zone, by its name in lower case.
 var zoneDatabase = sync.OnceValue(func() map[string]func() (*time.Location, error) {

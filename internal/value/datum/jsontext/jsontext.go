@@ -55,7 +55,9 @@ func (k Kind) IsScalar() bool { return k < Array }
 
 // KindOf returns the kind of a value, or of the value that a token begins.
 func KindOf(value string) Kind {
-	switch strings.TrimLeft(value, Space)[0] {
+	switch value[0] {
+	case ' ', '\t', '\r', '\n':
+		return KindOf(strings.TrimLeft(value, Space))
 	case 'n':
 		return Null
 	case '"':
@@ -68,6 +70,14 @@ func KindOf(value string) Kind {
 		return Object
 	}
 	return Number
+}
+
+// ShortestNumber takes the trailing zeros off the fraction of a normalized number, so that equal ones have the same text.
+func ShortestNumber(number string) string {
+	if !strings.Contains(number, ".") {
+		return number
+	}
+	return strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
 }
 
 // Check returns an error unless text is one JSON value of a permitted depth.

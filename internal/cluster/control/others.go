@@ -1,0 +1,93 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/async"
+	"ledgerline/internal/storage/disk"
+)
+
+// othersFile lists the other nodes that are staying in the cluster, in the directory of a node that has
+// been a member of etcd. A cold start must hear from most of them: see package member.
+const othersFile = "nodes.json"
+
+// An othersRecord is the content of othersFile. A damaged address would be dialled, and awaited for ever.
+type othersRecord struct {
+	Addresses []string
+	Checksum  uint32
+}
+
+func newOthersRecord(addresses []string) othersRecord {
+	return othersRecord{addresses, crc32.ChecksumIEEE([]byte(encode(addresses)))}
+}
+
+// readOthers returns no node if the file is missing or damaged. The other members still go by their own.
+func readOthers(dir string) []string {
+	data, _ := os.ReadFile(filepath.Join(dir, othersFile))
+	var record othersRecord
+	if json.Unmarshal(data, &record) != nil || record.Checksum != newOthersRecord(record.Addresses).Checksum {
+		return nil
+	}
+	return record.Addresses
+}
+
+func writeOthers(dir string, addresses []string) error {
+	return disk.Replace(vfs.Default, filepath.Join(dir, othersFile), []byte(encode(newOthersRecord(addresses))))
+}
+
+// recordOthers keeps othersFile current from when this node is a member, until ctx ends.
+func (p *Plane) recordOthers(ctx context.Context, leaving func(base.NodeID) bool) {
+	for !slices.Contains(p.Members(), p.self.Address) {
+		if !async.Sleep(ctx, reconcileInterval) {
+			return
+		}
+	}
+	updates := make(chan Update)
+	defer async.Spawn(func(ctx context.Context) {
+		p.Watch(ctx, nodesPrefix, func(update Update) {
+			select {
+			case updates <- update:
+			case <-ctx.Done():
+			}
+		})
+	})()
+	registered, recorded := map[base.NodeID]string{}, readOthers(p.dir)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case update := <-updates:
+			for _, change := range update.Changes {
+				if node := (Node{}); json.Unmarshal(change.Value, &node) == nil {
+					registered[node.ID] = node.Address
+				}
+			}
+		case <-time.After(reconcileInterval): // a node may have begun to leave
+		}
+		var others []string
+		for _, id := range slices.Sorted(maps.Keys(registered)) {
+			if id != p.self.ID && !leaving(id) {
+				others = append(others, registered[id])
+			}
+		}
+		if len(registered) == 0 || slices.Equal(others, recorded) {
+			continue
+		}
+		if err := writeOthers(p.dir, others); err != nil {
+			slog.Debug("cannot record the cluster's nodes for now", "error", err)
+			continue
+		}
+		recorded = others
+	}
+}

@@ -1,0 +1,31 @@
+package control
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestADamagedListOfNodesNamesNoStranger(t *testing.T) {
+	t.Parallel()
+	dir, addresses := t.TempDir(), []string{"a.test:5433", "b.test:5433"}
+	if err := writeOthers(dir, addresses); err != nil || !slices.Equal(readOthers(dir), addresses) {
+		t.Fatalf("read %q back: %v", readOthers(dir), err)
+	}
+	path := filepath.Join(dir, othersFile)
+	intact, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(intact) {
+		damaged := slices.Clone(intact)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := readOthers(dir); got != nil && !slices.Equal(got, addresses) {
+			t.Fatalf("%q is read as %q", damaged, got)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package change
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/schema/history"
+)
+
+// The publisher keeps the catalog's history (package history). A definition's record has a time below that of
+// every row which needs the next definition. A transaction with DDL commits such rows before its definitions are installed.
+
+// noteReservation follows a job's transition.
+func (p *publisher) noteReservation(j *job, now base.Timestamp) {
+	if j.Phase == reserved && j.Gate != 0 && j.ReservedAt == 0 && p.Plane.Version() >= wire.V6 {
+		j.ReservedAt = now
+	}
+}
+
+// pendingRecords returns, for the objects that some jobs have yet to install, what only those jobs know of their records.
+func pendingRecords(batch []*proposal) map[catalog.TableID]history.Record {
+	pending := map[catalog.TableID]history.Record{}
+	for _, m := range batch {
+		for _, c := range m.job.Changes {
+			if m.job.Phase == installing { // another job may be waiting for the same object
+				pending[c.ID] = history.Record{ReservedAt: m.job.ReservedAt, Needs: c.Needs}
+			}
+		}
+	}
+	return pending
+}
+
+// recordHistory keeps the definitions that an edit outdates. The version's own transaction may have no room for them.
+func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pending map[catalog.TableID]history.Record, now base.Timestamp) error {
+	var records []history.Record
+	for _, old := range edit.Outdated(p.schema) {
+		r := pending[old.ID]
+		r.At, r.Object, r.Checks = now, old, p.schema.ObjectByID(old.ID).ChecksDigest()
+		if r.ReservedAt != 0 && p.schema.CanPrecede(edit.Schema().ObjectByID(old.ID)) {
+			r.At = r.ReservedAt
+		}
+		records = append(records, r)
+	}
+	if len(records) == 0 || p.Plane.Version() < wire.V6 {
+		return nil
+	}
+	err := history.Store(records, func(ops ...clientv3.Op) error {
+		_, err := p.write(ctx, []clientv3.Cmp{catalog.IsCurrent(p.schema.Version)}, ops...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return p.Clock.WaitPast(ctx, now)
+}

@@ -1,0 +1,210 @@
+package feed
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
+	"ledgerline/internal/kv/shard"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/value/datum"
+)
+
+// A commit keeps only the outcome for each row, and not the order of its statements. A subscriber checks unique indexes
+// row by row. So a transaction's changes are sent in phases, in which no row takes a value before another has given it up.
+
+type phase uint8
+
+const (
+	announcing phase = iota // an update takes some unique values; nothing is sent
+	deleting
+	displacing // an update gives some up; if another takes one, the row is deleted here, and later inserted
+	updating
+	inserting
+	// These replace a table's rows.
+	emptying
+	truncating
+	filling
+	completing // an update gives a row the volatile defaults of its new columns
+)
+
+func (p *period) add(in phase, c *shard.Change) error {
+	p.key = append(binary.BigEndian.AppendUint64(p.key[:0], uint64(c.Time)), byte(in))
+	p.key = append(binary.BigEndian.AppendUint32(p.key, uint32(c.Index)), c.Key...)
+	p.value = wire.Append(p.value[:0], c)
+	p.bytes += len(p.key) + len(p.value)
+	return p.sorter.Add(p.key, p.value)
+}
+
+func phaseOf(key []byte) phase { return phase(key[8]) }
+
+func (p *period) addChange(c *shard.Change) error {
+	switch operations := p.tables[c.Index].operations; {
+	case !c.Existed && operations&Insert != 0:
+		return p.add(inserting, c)
+	case !c.Exists && operations&Delete != 0:
+		return p.add(deleting, c)
+	case !c.Existed || !c.Exists || operations&Update == 0 || p.onlyFills(c):
+		return nil
+	case operations&anyRow == anyRow:
+		if freed, taken := p.uniqueValues(c); len(freed)+len(taken) > 0 {
+			for _, in := range []phase{announcing, displacing} {
+				if err := p.add(in, c); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return p.add(updating, c)
+}
+
+// onlyFills reports whether an update does no more than store the volatile default of a column that is yet to be added.
+func (p *period) onlyFills(c *shard.Change) bool {
+	t := p.tables[c.Index]
+	columns := func(stored []byte) int { return codec.RemainderOf(stored, len(t.Columns), 0).Columns }
+	if n := columns(c.After); n <= len(t.Columns) || n <= columns(c.Before) {
+		return false
+	}
+	var known [2][]byte
+	row := make([]datum.Datum, len(t.Columns))
+	for i, stored := range [][]byte{c.Before, c.After} {
+		err := t.Decode(stored, row)
+		if err == nil {
+			known[i], err = t.AppendRow(nil, row)
+		}
+		if err != nil { // which its delivery reports
+			return false
+		}
+	}
+	return slices.Equal(known[0], known[1])
+}
+
+// uniqueValues returns the hashes of the values that an update gives up, and of those that it takes.
+func (p *period) uniqueValues(c *shard.Change) (freed, taken []uint64) {
+	for _, index := range p.tables[c.Index].Secondary {
+		if !index.Unique || index.Hidden {
+			continue
+		}
+		deriver := index.BorrowDeriver()
+		appendHash := func(hashes []uint64, row []byte) []uint64 {
+			entry, indexed, err := deriver.Derive(p.env, c.Key, row)
+			if err != nil || !indexed || entry.UniqueLen == 0 { // after an error, the index is younger than the row
+				return hashes
+			}
+			return append(hashes, xxhash.Sum64(entry.Key[:entry.UniqueLen])+uint64(index.ID))
+		}
+		if !deriver.SameInputs(c.Before, c.After) {
+			if before, after := appendHash(nil, c.Before), appendHash(nil, c.After); !slices.Equal(before, after) {
+				freed, taken = append(freed, before...), append(taken, after...)
+			}
+		}
+		deriver.Return()
+	}
+	return freed, taken
+}
+
+// A delivery passes a period's changes to a sink.
+type delivery struct {
+	*period
+	sink          Sink
+	at            base.Timestamp  // of the open transaction, or 0
+	taken         map[uint64]bool // the unique values that its updates take
+	before, after []datum.Datum
+}
+
+func (p *period) deliver(sink Sink) error {
+	sorted, err := p.sorter.Sort()
+	if err != nil {
+		return err
+	}
+	d := delivery{period: p, sink: sink, taken: map[uint64]bool{}}
+	for c := new(shard.Change); sorted.Next(); {
+		if err := wire.Unmarshal(sorted.Value(), c); err != nil {
+			return err
+		}
+		if err := d.moveTo(c.Time); err != nil {
+			return err
+		}
+		if err := d.send(phaseOf(sorted.Key()), c); err != nil {
+			return err
+		}
+	}
+	if err := sorted.Err(); err != nil {
+		return err
+	}
+	return d.moveTo(0)
+}
+
+// moveTo makes the transaction of a time the open one.
+func (d *delivery) moveTo(at base.Timestamp) error {
+	if at == d.at {
+		return nil
+	}
+	if d.at != 0 {
+		if err := d.sink.Commit(); err != nil || at == 0 {
+			return err
+		}
+	}
+	if len(d.taken) > 0 {
+		d.taken = map[uint64]bool{}
+	}
+	d.at = at
+	return d.sink.Begin(at)
+}
+
+func (d *delivery) send(in phase, c *shard.Change) (err error) {
+	switch in {
+	case truncating:
+		return d.sink.Truncate(d.past.Schema, d.truncated)
+	case announcing:
+		_, taken := d.uniqueValues(c)
+		for _, hash := range taken {
+			d.taken[hash] = true
+		}
+		return nil
+	case displacing:
+		if !d.isDisplaced(c) {
+			return nil
+		}
+		c.Exists = false
+	case updating:
+		c.Existed = !d.isDisplaced(c)
+	case completing:
+		c.Existed, c.Before = true, c.After
+	}
+	t := d.tables[c.Index]
+	if in >= filling {
+		t = d.refilled[c.Index]
+	}
+	decode := func(exists bool, stored []byte, row *[]datum.Datum) []datum.Datum {
+		if !exists || err != nil {
+			return nil
+		}
+		*row = slices.Grow((*row)[:0], len(t.Columns))[:len(t.Columns)]
+		err = t.Decode(stored, *row)
+		return *row
+	}
+	before, after := decode(c.Existed, c.Before, &d.before), decode(c.Exists, c.After, &d.after)
+	if err != nil {
+		return err
+	}
+	if in == completing {
+		for slot := len(d.tables[c.Index].Columns); slot < len(before); slot++ {
+			if t.Columns[slot].Filled {
+				before[slot] = datum.Null
+			}
+		}
+	}
+	return d.sink.Row(t.schema, t.Table.Table, before, after)
+}
+
+func (d *delivery) isDisplaced(c *shard.Change) bool {
+	if len(d.taken) == 0 {
+		return false
+	}
+	freed, _ := d.uniqueValues(c)
+	return slices.ContainsFunc(freed, func(hash uint64) bool { return d.taken[hash] })
+}

@@ -1,0 +1,28 @@
+// The page of the costliest statements, with the advice beside them.
+
+import {card} from './card.js';
+import {count, duration, h, largest, meter, milliseconds, pill, table} from './dom.js';
+import {current} from './state.js';
+
+function advice() {
+  const figure = (value, format) => value ? format(value) : '–';
+  return card('advice', ['Advice', h('small', "by the planner's estimates")], null, rows => rows.length ? table(rows, [
+    ['Action', row => pill(row.action === 'create' ? 'good' : 'warn', row.action)],
+    ['Statement to run', row => [h('code.whole', row.statement), h('p.hint', row.reason)]],
+    ['>Helps', row => count(row.queryids.length)], ['>Saves a day', row => figure(row.seconds_saved_a_day, duration)],
+    ['>Build', row => figure(row.build_seconds, duration)],
+    ['>Shards a write', row => figure(row.extra_shards_per_write, n => n.toLocaleString('en', {signDisplay: 'always'}))],
+  ]) : h('p.empty', 'No index needs to be created or dropped.'));
+}
+
+function statements() {
+  const advised = statement => (current('advice') ?? []).filter(row => row.action === 'create' && row.queryids.includes(statement.queryid));
+  return card('statements', ['Costliest statements', h('small', 'of all nodes, since they started')], null, rows => rows.length ? table(rows, [
+    ['Statement', row => [h('code.query', row.query), advised(row).map(({statement}) => h('p.advised', pill('good', 'needs'), h('code.whole', statement)))]],
+    ['User', row => row.rolname ?? '–'], ['>Calls', row => count(row.calls)], ['>Rows a call', row => count(row.rows / row.calls)],
+    ['>Mean', row => milliseconds(row.mean_exec_time)], ['>Longest', row => milliseconds(row.max_exec_time)],
+    ['>Total', row => [duration(row.total_exec_time / 1000), meter(row.total_exec_time / largest(rows, row => row.total_exec_time))]],
+  ]) : h('p.empty', 'No statement has run yet.'));
+}
+
+export const statementsPage = () => [advice(), statements()];

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"ledgerline/internal/value/datum"
+)
+
+// This file has what package history needs of the catalog.
+
+// Outdated returns the definitions in the schema before an edit, of the objects that the edit drops, makes read otherwise, or gives other checks.
+// Temporary ones are left out. They have only what it takes to read them.
+func (e *Edit) Outdated(before *Schema) (outdated []*Table) {
+	for _, id := range e.changed {
+		old, t := before.tables[id], e.next.tables[id]
+		if old != nil && !before.IsTemporary(old.Namespace) && (old.Scope == nil || !before.IsTemporary(id)) && (t == nil || old.ChecksDigest() != t.ChecksDigest() || !sameDefinition(old.forReading(false), t.forReading(false))) {
+			outdated = append(outdated, old.forReading(true))
+		}
+	}
+	return outdated
+}
+
+// ChecksDigest stands for the checks and unique constraints that all of a table's rows are known to meet.
+func (t *Table) ChecksDigest() (digest uint64) {
+	for _, check := range t.Checks {
+		if check.State == Valid {
+			condition, _ := json.Marshal(check.Expr) // as it is stored
+			digest += xxhash.Sum64(condition)
+		}
+	}
+	for _, ix := range t.Indexes {
+		if ix.Constraint && !ix.Primary && !ix.Hidden && ix.State.Reads() && ix.Replaces == 0 {
+			condition, _ := json.Marshal([]any{ix.Columns(), ix.UniqueOptions})
+			digest += xxhash.Sum64(condition)
+		}
+	}
+	return digest
+}
+
+func (t *Table) forReading(withUniqueIndexes bool) *Table {
+	bare := *t
+	bare.Checks, bare.Alteration, bare.Rewritten, bare.Comment, bare.Revision, bare.CopiedAt = nil, nil, nil, "", 0, 0
+	bare.Columns, bare.Indexes, bare.Triggers = nil, nil, nil
+	for _, c := range t.Columns {
+		c.Default, c.Comment = nil, ""
+		bare.Columns = append(bare.Columns, c)
+	}
+	for i, ix := range t.Indexes {
+		if i == 0 || withUniqueIndexes && ix.Unique && !ix.Hidden && ix.State.Reads() {
+			bare.Indexes = append(bare.Indexes, ix)
+		}
+	}
+	return &bare
+}
+
+// CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes
+// the same stored rows, and its name is no other's.
+func (s *Schema) CanPrecede(next *Table) bool {
+	if next == nil {
+		return false
+	}
+	old, named := s.tables[next.ID], s.byName[next.FullName()]
+	return (named == nil || named == old) && (!next.IsTable() || next.Primary().ID == old.Primary().ID)
+}
+
+// Reverted returns a private schema, for reading only, in which some objects have definitions that Outdated has returned.
+// Those come oldest first. Of several that have had a name, the first to lose it was the first to have it.
+func (s *Schema) Reverted(former []*Table) *Schema {
+	past := s.private()
+	past.reservations = nil
+	for _, t := range former {
+		past.remove(t.ID)
+	}
+	for _, t := range slices.Backward(former) {
+		for _, name := range t.Names() {
+			if later := past.byName[name]; later != nil && past.Object(name) == later {
+				past.remove(later.ID)
+			}
+		}
+		past.put(t)
+	}
+	return past
+}
+
+// BareColumns returns a table's columns and primary key, for a CREATE TABLE under a later schema. A column becomes
+// text if its enum has since been dropped, or has lost a label.
+func (t *Table) BareColumns(later *Schema) string {
+	var parts []string
+	for _, c := range t.Columns {
+		if c.Type.Enum != nil && !later.hasLabelsOf(c.Type.Enum) {
+			c.Type = datum.Type{Kind: datum.Text, Array: c.Type.Array}
+		} else if enum := c.Type.Enum; enum != nil {
+			c.Type.Enum = &datum.EnumType{Name: later.Qualified(later.tables[TableID(enum.ID)].FullName())}
+		}
+		if !c.Hidden {
+			parts = append(parts, Column{Name: c.Name, Type: c.Type, Collation: c.Collation}.definition())
+		}
+	}
+	if t.Primary().Constraint {
+		parts = append(parts, "PRIMARY KEY "+t.Primary().ColumnsDefinition(t, t.print)+t.Primary().routingClause(t))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (s *Schema) hasLabelsOf(former *datum.EnumType) bool {
+	present := s.enums[former.ID]
+	return present != nil && !slices.ContainsFunc(former.Values, func(was datum.EnumValue) bool {
+		return !slices.ContainsFunc(present.Values, func(is datum.EnumValue) bool { return is.Label == was.Label && bytes.Equal(is.Stored, was.Stored) })
+	})
+}

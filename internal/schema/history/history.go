@@ -1,0 +1,190 @@
+// Package history keeps the catalog's former definitions for as long as the shards keep the rows that they describe.
+// With them a table can be read as of a time before it was dropped, truncated or altered.
+//
+// Invariants:
+//
+//   - A record says that an object had a definition at a time. It is written before the version that outdates the
+//     definition, and is true whether or not that version is then published.
+//   - So an object's definition at any time is that of its first record from then on, or else the present one.
+//   - No record is deleted until the GC safe point has passed its time.
+//
+// The making of an object leaves no record. Before it, a table reads as empty.
+package history
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/schema/catalog"
+)
+
+const (
+	prefix = "history/"
+	// These keep a request and a reply within etcd's limits.
+	recordsAtOnce, bytesAtOnce = 64, 256 << 10
+)
+
+// A Record says that an object had a definition at a time.
+type Record struct {
+	At     base.Timestamp
+	Object *catalog.Table
+	// Checks is the ChecksDigest of the definition, since Object has none.
+	Checks uint64 `json:",omitzero"`
+	// ReservedAt, unless it is 0, is a time before the rows of the transaction that has outdated the definition.
+	ReservedAt base.Timestamp `json:",omitzero"`
+	// Needs are those of the change that has outdated it.
+	Needs catalog.Needs `json:",omitzero"`
+}
+
+func keysFrom(at base.Timestamp) string { return fmt.Sprintf("%s%020d/", prefix, at) }
+
+// Store stores records of the current definitions. write commits one transaction, on condition that they still are.
+func Store(records []Record, write func(...clientv3.Op) error) error {
+	for len(records) > 0 {
+		var ops []clientv3.Op
+		for size := 0; len(records) > 0 && len(ops) < recordsAtOnce && size < bytesAtOnce; records = records[1:] {
+			value, err := json.Marshal(records[0])
+			if err != nil {
+				return err
+			}
+			ops, size = append(ops, clientv3.OpPut(fmt.Sprint(keysFrom(records[0].At), records[0].Object.ID), string(value))), size+len(value)
+		}
+		if err := write(ops...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Trim returns the write that deletes the records below the GC safe point.
+func Trim(safePoint base.Timestamp) clientv3.Op {
+	return clientv3.OpDelete(prefix, clientv3.WithRange(keysFrom(safePoint)))
+}
+
+// HasExpired reports whether Trim has anything to delete.
+func HasExpired(ctx context.Context, etcd clientv3.KV, safePoint base.Timestamp) (bool, error) {
+	reply, err := etcd.Get(ctx, prefix, clientv3.WithRange(keysFrom(safePoint)), clientv3.WithCountOnly())
+	return err == nil && reply.Count > 0, err
+}
+
+// A Past is the catalog as of a time.
+type Past struct {
+	*catalog.Schema
+	// Through has, for each object that may have changed since, a time up to which it has not.
+	Through map[catalog.TableID]base.Timestamp
+	// Needs has those of the change at that time.
+	Needs map[catalog.TableID]catalog.Needs
+}
+
+// At returns the catalog as of a time at or above the GC safe point. present must have been the newest version after that time.
+func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.Timestamp) (Past, error) {
+	var former []*catalog.Table
+	through, needs := map[catalog.TableID]base.Timestamp{}, map[catalog.TableID]catalog.Needs{}
+	err := scan(ctx, etcd, at, func(r Record) {
+		if through[r.Object.ID] == 0 {
+			former, through[r.Object.ID], needs[r.Object.ID] = append(former, r.Object), r.At, r.Needs
+		}
+	})
+	if err != nil {
+		return Past{}, err
+	}
+	return Past{present.Reverted(former), through, needs}, nil
+}
+
+// Unaltered returns the last time, from a given one on, that has nothing of a transaction which has outdated a definition.
+// That is 0 if there has been none. It is before the record's own time, at which a change feed has a table's new rows.
+// A change to a view does not count, and nor does one that leaves a table its name, columns, checks, keys and sequences.
+// present must have been the newest version after any time that the caller goes on to rely on.
+func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (through base.Timestamp, err error) {
+	count := func(r Record) {
+		last := max(cmp.Or(r.ReservedAt, r.At)-1, since)
+		through = min(cmp.Or(through, last), last)
+	}
+	tables := map[catalog.TableID]Record{} // whose next definition is yet to be seen
+	follow := func(id catalog.TableID, next Record) {
+		if r, found := tables[id]; found && !r.isKeptIn(next, present) {
+			count(r)
+		}
+		delete(tables, id)
+	}
+	err = scan(ctx, etcd, since, func(r Record) {
+		follow(r.Object.ID, r)
+		switch {
+		case r.Object.View != nil || r.Object.Materialized != nil:
+		case r.Object.IsTable():
+			tables[r.Object.ID] = r
+		default:
+			count(r)
+		}
+	})
+	for id := range tables {
+		follow(id, recordOf(present.TableByID(id)))
+	}
+	return through, err
+}
+
+// recordOf returns a record without a time. That of no table is zero.
+func recordOf(t *catalog.Table) Record {
+	if t == nil {
+		return Record{}
+	}
+	return Record{Object: t, Checks: t.ChecksDigest()}
+}
+
+func (r Record) isKeptIn(next Record, present *catalog.Schema) bool {
+	old, t := r.Object, next.Object
+	return t != nil && t.FullName() == old.FullName() && slices.Equal(t.SequenceIDs(), old.SequenceIDs()) && r.hasColumnsOf(next, present)
+}
+
+func (r Record) hasColumnsOf(other Record, present *catalog.Schema) bool {
+	return r.Checks == other.Checks && r.Object.BareColumns(present) == other.Object.BareColumns(present) &&
+		slices.EqualFunc(r.Object.Columns, other.Object.Columns, func(a, b catalog.Column) bool { return a.NotNull == b.NotNull })
+}
+
+// SameColumns reports whether each table of a schema has had its columns, checks and keys ever since a time, and each sequence its counter.
+func SameColumns(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (bool, error) {
+	same := true
+	err := scan(ctx, etcd, since, func(r Record) {
+		if t := present.ObjectByID(r.Object.ID); t != nil {
+			same = same && slices.Equal(t.SequenceIDs(), r.Object.SequenceIDs()) && (!t.IsTable() || r.hasColumnsOf(recordOf(t), present))
+		}
+	})
+	return same, err
+}
+
+// PartialCommits returns pairs of times, from a given one on, strictly between which a change feed may have only a part of a
+// transaction: its rows have committed, and its truncation or rewrite of a table is yet to be installed.
+func PartialCommits(ctx context.Context, etcd clientv3.KV, since base.Timestamp) (periods [][2]base.Timestamp, err error) {
+	err = scan(ctx, etcd, since, func(r Record) {
+		if r.ReservedAt != 0 && r.ReservedAt < r.At && r.Object.IsTable() && r.Object.Materialized == nil {
+			periods = append(periods, [2]base.Timestamp{r.ReservedAt, r.At})
+		}
+	})
+	return slices.Compact(periods), err
+}
+
+// scan shows visit the records from a time on, oldest first.
+func scan(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {
+	for from, more := keysFrom(since), true; more; {
+		reply, err := etcd.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(recordsAtOnce))
+		if err != nil {
+			return err
+		}
+		for _, kv := range reply.Kvs {
+			var r Record
+			if err := json.Unmarshal(kv.Value, &r); err != nil {
+				return fmt.Errorf("decoding %s: %w", kv.Key, err)
+			}
+			visit(r)
+			from = string(kv.Key) + "\x00"
+		}
+		more = reply.More
+	}
+	return nil
+}

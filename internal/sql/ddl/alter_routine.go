@@ -1,0 +1,296 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+)
+
+// This file has the statements about a routine that exists, and what depends on one.
+
+func isRoutine(kind pg.ObjectType) bool {
+	return kind == pg.ObjectType_OBJECT_FUNCTION || kind == pg.ObjectType_OBJECT_PROCEDURE || kind == pg.ObjectType_OBJECT_ROUTINE
+}
+
+func isOfKind(t *catalog.Table, kind pg.ObjectType) bool {
+	return kind == pg.ObjectType_OBJECT_ROUTINE || t.Keyword() == kindOf(kind)
+}
+
+// GrantsRoutines reports whether a statement is a GRANT or a REVOKE on routines. That changes them, and no role.
+func GrantsRoutines(tree *pg.Node) bool { return isRoutine(tree.GetGrantStmt().GetObjtype()) }
+
+// dispatchRoutine runs a statement about a routine or a trigger. For any other it returns no command.
+func (c *Context) dispatchRoutine(tree *pg.Node) (command string, err error) {
+	drop, rename, owner, comment := tree.GetDropStmt(), tree.GetRenameStmt(), tree.GetAlterOwnerStmt(), tree.GetCommentStmt()
+	switch create, alter, move := tree.GetCreateFunctionStmt(), tree.GetAlterFunctionStmt(), tree.GetAlterObjectSchemaStmt(); {
+	case create.GetIsProcedure():
+		return "CREATE PROCEDURE", c.createRoutine(create)
+	case create != nil:
+		return "CREATE FUNCTION", c.createRoutine(create)
+	case alter != nil:
+		return "ALTER " + kindOf(alter.Objtype), c.alterRoutine(alter)
+	case isRoutine(drop.GetRemoveType()):
+		return "DROP " + kindOf(drop.RemoveType), c.dropRoutines(drop)
+	case isRoutine(rename.GetRenameType()):
+		return "ALTER " + kindOf(rename.RenameType), c.renameRoutine(rename)
+	case isRoutine(owner.GetObjectType()):
+		return "ALTER " + kindOf(owner.ObjectType), c.changeRoutine(owner.Object, owner.ObjectType, func(t *catalog.Table) (err error) {
+			t.Owner, err = c.owner(owner.Newowner)
+			return err
+		})
+	case isRoutine(comment.GetObjtype()):
+		return "COMMENT", c.changeRoutine(comment.Object, comment.Objtype, func(t *catalog.Table) error {
+			t.Comment = comment.Comment
+			return nil
+		})
+	case isRoutine(move.GetObjectType()):
+		return "ALTER " + kindOf(move.ObjectType), c.changeRoutine(move.Object, move.ObjectType, func(t *catalog.Table) error {
+			to, err := c.place(&pg.RangeVar{Schemaname: move.Newschema, Relname: t.Name})
+			if err == nil && to != t.FullName() && c.Schema().Has(to) {
+				err = errDuplicateRoutine(t.Routine)
+			}
+			t.Namespace = to.Namespace
+			return err
+		})
+	case GrantsRoutines(tree):
+		return map[bool]string{true: "GRANT", false: "REVOKE"}[tree.GetGrantStmt().IsGrant], c.grantExecute(tree.GetGrantStmt())
+	}
+	return c.dispatchTrigger(tree)
+}
+
+// routine finds one by its name and, unless that is enough, the types of its arguments.
+func (c *Context) routine(n *pg.ObjectWithArgs, kind pg.ObjectType) (*catalog.Table, error) {
+	var wanted []catalog.Param
+	var names []string
+	for _, arg := range n.Objargs {
+		t, err := c.signatureType(arg.GetTypeName())
+		if err != nil {
+			return nil, err
+		}
+		wanted, names = append(wanted, catalog.Param{Type: t}), append(names, c.Schema().TypeName(t, catalog.BareNamer))
+	}
+	name, word := bind.RelationName(n.Objname), strings.ToLower(kindOf(kind))
+	found := slices.DeleteFunc(c.Options.Routines(c.Schema()).Find(name), func(t *catalog.Table) bool {
+		if n.ArgsUnspecified {
+			return !isOfKind(t, kind)
+		}
+		return !slices.EqualFunc(t.Routine.Inputs(), wanted, func(a, b catalog.Param) bool { return a.Type.OID() == b.Type.OID() })
+	})
+	switch {
+	case len(found) == 0:
+		return nil, pgerr.New(pgerr.UndefinedFunction, "%s %s(%s) does not exist", word, name.Relname, strings.Join(names, ", "))
+	case len(found) > 1:
+		return nil, pgerr.New(pgerr.AmbiguousFunction, "%s name %q is not unique", word, name.Relname).WithHint("Specify the argument list.")
+	case !isOfKind(found[0], kind):
+		return nil, pgerr.New(pgerr.WrongObjectType, "%s is not a %s", name.Relname, word)
+	}
+	return found[0], nil
+}
+
+// ownRoutine is routine, for one that the user must own.
+func (c *Context) ownRoutine(n *pg.ObjectWithArgs, kind pg.ObjectType) (*catalog.Table, error) {
+	t, err := c.routine(n, kind)
+	if err != nil {
+		return nil, err
+	}
+	return t, c.User.CheckOwns(c.Schema(), t)
+}
+
+func (c *Context) changeRoutine(name *pg.Node, kind pg.ObjectType, change func(*catalog.Table) error) error {
+	t, err := c.ownRoutine(name.GetObjectWithArgs(), kind)
+	if err != nil {
+		return err
+	}
+	t = t.Clone()
+	if err = change(t); err != nil {
+		return err
+	}
+	c.Edit.Put(t)
+	return nil
+}
+
+func (c *Context) alterRoutine(s *pg.AlterFunctionStmt) error {
+	t, err := c.ownRoutine(s.Func, s.Objtype)
+	if err != nil {
+		return err
+	}
+	r := *t.Routine
+	if err := c.setOptions(&r, s.Actions); err != nil {
+		return err
+	}
+	if err := c.setBody(&r, nil); err != nil {
+		return err
+	}
+	return c.replaceRoutine(t, &r)
+}
+
+func (c *Context) renameRoutine(s *pg.RenameStmt) error {
+	t, err := c.ownRoutine(s.Object.GetObjectWithArgs(), s.RenameType)
+	if err != nil {
+		return err
+	}
+	r := *t.Routine
+	r.Name = s.Newname
+	if c.Schema().Has(t.Sibling(r.Key())) {
+		return errDuplicateRoutine(&r)
+	}
+	return c.replaceRoutine(t, &r)
+}
+
+func (c *Context) dropRoutines(s *pg.DropStmt) error {
+	for _, item := range s.Objects {
+		t, err := c.ownRoutine(item.GetObjectWithArgs(), s.RemoveType)
+		if err == nil {
+			c.Edit.Remove(t.ID)
+		}
+		if err := c.skipIf(s.MissingOk, pgerr.UndefinedFunction, c.skipIf(s.MissingOk, pgerr.UndefinedObject, err)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Context) grantExecute(s *pg.GrantStmt) error {
+	for _, item := range s.Privileges {
+		if name := item.GetAccessPriv().PrivName; name != "execute" {
+			return pgerr.New(pgerr.InvalidGrantOperation, "invalid privilege type %s for function", strings.ToUpper(name))
+		}
+	}
+	if s.GrantOption {
+		return pgerr.Unsupported("GRANT OPTION")
+	}
+	grantees, err := c.User.FindRoles(c.Schema(), s.Grantees)
+	if err != nil {
+		return err
+	}
+	routines, err := c.grantedRoutines(s)
+	if err != nil {
+		return err
+	}
+	for _, t := range routines {
+		r := *t.Routine
+		for _, role := range grantees {
+			r.Executors = slices.DeleteFunc(slices.Clone(r.Executors), func(id uint32) bool { return id == role.ID })
+			if role.Name == catalog.Everyone {
+				r.Private = !s.IsGrant
+			} else if s.IsGrant && role.ID != 0 {
+				r.Executors = append(r.Executors, role.ID)
+			}
+		}
+		if err := c.replaceRoutine(t, &r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Context) grantedRoutines(s *pg.GrantStmt) (routines []*catalog.Table, _ error) {
+	for _, item := range s.Objects {
+		if s.Targtype == pg.GrantTargetType_ACL_TARGET_OBJECT {
+			t, err := c.ownRoutine(item.GetObjectWithArgs(), s.Objtype)
+			if err != nil {
+				return nil, err
+			}
+			routines = append(routines, t)
+			continue
+		}
+		namespace, err := c.Options.Namespace(c.Schema(), item.GetString_().GetSval())
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range c.Schema().Members(namespace.Inside()) {
+			if t.Routine != nil && isOfKind(t, s.Objtype) {
+				if err := c.User.CheckOwns(c.Schema(), t); err != nil {
+					return nil, err
+				}
+				routines = append(routines, t)
+			}
+		}
+	}
+	return routines, nil
+}
+
+// dropBrokenUses deals with what an object has lost, of those that catalog.Table.RoutineUses lists. It reports whether the object itself has to go.
+func (c *Context) dropBrokenUses(t *catalog.Table, cascade bool) (dropped bool, _ error) {
+	isLost := func(id catalog.TableID) bool {
+		return c.Schema().ObjectByID(id) == nil && c.before.ObjectByID(id) != nil
+	}
+	anyLost := func(ids []catalog.TableID) bool { return slices.ContainsFunc(ids, isLost) }
+	uses := t.RoutineUses()
+	switch {
+	case !anyLost(uses):
+		return false, nil
+	case !cascade:
+		return false, errDependent(c.before.ObjectByID(uses[slices.IndexFunc(uses, isLost)]).Label(), t)
+	case t.Routine != nil, t.Query() != nil && anyLost(t.Query().Routines):
+		c.Notice(pgerr.New(pgerr.SuccessfulCompletion, "drop cascades to %s", t.Label()))
+		return true, nil
+	}
+	t = t.Clone()
+	t.Triggers = slices.DeleteFunc(t.Triggers, func(trigger catalog.Trigger) bool { return anyLost(trigger.Uses()) })
+	t.Checks = slices.DeleteFunc(t.Checks, func(check catalog.Check) bool { return anyLost(catalog.CallsOf(check.Expr)) })
+	t.Indexes = slices.DeleteFunc(t.Indexes, func(ix *catalog.Index) bool { return anyLost(ix.Calls()) })
+	for slot := range t.Columns {
+		if anyLost(catalog.CallsOf(t.Columns[slot].Default)) {
+			t.Columns[slot].Default = nil
+		}
+	}
+	c.Edit.Put(t)
+	return false, nil
+}
+
+// checkStoredNames refuses to rename what some definition has kept by its name.
+func (c *Context) checkStoredNames() error {
+	for _, t := range c.objects() {
+		uses := t.RoutineUses()
+		for _, id := range uses {
+			was, now := c.before.ObjectByID(id), c.Schema().ObjectByID(id)
+			isText := func(source *catalog.Source) bool { return source != nil && slices.Contains(source.Uses, id) }
+			switch {
+			case was == nil || now == nil || c.before.FullNamer(was, was.Name) == c.Schema().FullNamer(now, now.Name):
+			case now.Routine != nil && now.Routine.Result.Pseudo != catalog.TriggerType,
+				slices.ContainsFunc(t.Triggers, func(trigger catalog.Trigger) bool { return isText(trigger.When) }),
+				t.Routine != nil && slices.Contains(t.Routine.BodyUses, id),
+				t.Routine != nil && slices.ContainsFunc(t.Routine.Params, func(p catalog.Param) bool { return isText(p.Default) }):
+				return pgerr.Unsupported("renaming %s, which the definition of %s names,", was.Label(), t.Label())
+			}
+		}
+	}
+	return nil
+}
+
+// rowsReturnedToViews lists the relations whose rows a view gets from a function, if a statement may change their columns.
+func (c *Context) rowsReturnedToViews(tree *pg.Node) (relations []*catalog.Table) {
+	if tree.GetAlterTableStmt() == nil && tree.GetRenameStmt() == nil && !tree.GetViewStmt().GetReplace() {
+		return nil
+	}
+	for _, view := range c.objects() {
+		if view.Query() == nil {
+			continue
+		}
+		for _, id := range view.Query().Routines {
+			if row := c.Schema().ObjectByID(id).Routine.Result.Row; row != 0 {
+				relations = append(relations, c.definition(row).Clone())
+			}
+		}
+	}
+	return relations
+}
+
+// checkSameColumns refuses a change to those. A view keeps the columns that a relation had, but not those of a function.
+func (c *Context) checkSameColumns(relations []*catalog.Table) error {
+	shown := func(t *catalog.Table) []catalog.Column {
+		return slices.DeleteFunc(slices.Clone(t.Columns), func(c catalog.Column) bool { return c.Hidden || c.Dropped })
+	}
+	for _, was := range relations {
+		if !slices.EqualFunc(shown(was), shown(c.definition(was.ID)), func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }) {
+			return pgerr.Unsupported("changing the columns of %q, whose rows a function returns to a view,", was.Name).WithHint("Drop the view first, and make it again afterwards.")
+		}
+	}
+	return nil
+}

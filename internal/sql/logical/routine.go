@@ -1,0 +1,84 @@
+package logical
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// This file has the routines that users have defined, as sources of rows.
+
+// routineRows runs a call to its end before the first row is read, as PL/pgSQL does.
+func routineRows(bound *bind.RoutineCall) Call {
+	call, isSet := bound.RoutineCall, bound.Routine.Set
+	return Call{Name: bound.Routine.Name, Args: bound.Values, Columns: call.Columns,
+		Routine: call.ID, Place: bound.Place, Volatile: bound.Routine.Volatility == expr.Volatile,
+		Open: func(env *expr.Env, args []datum.Datum) (Iterator, error) {
+			var rows []byte
+			add := func(row []datum.Datum) error {
+				if row == nil {
+					row = make([]datum.Datum, len(call.Columns))
+				}
+				before := cap(rows)
+				rows = datum.AppendValues(rows, row)
+				return env.Memory.Grow(cap(rows)-before, "the rows of a function")
+			}
+			err := call.Each(env, args, add)
+			if err == nil && !isSet && rows == nil {
+				err = add(nil)
+			}
+			return func(row []datum.Datum) (_ bool, err error) {
+				if len(rows) == 0 {
+					return false, nil
+				}
+				rows, err = datum.DecodeValues(rows, row)
+				return err == nil, err
+			}, err
+		}}
+}
+
+// routineInFrom binds a call for which there are overloads.
+func (b *Builder) routineInFrom(n *pg.FuncCall, definitions []*pg.Node, lateral bind.Scope, clause bind.Clause) ([]Call, error) {
+	name := functionName(n)
+	call, args, err := b.binder.ResolveRoutine(n, slices.Concat(b.binder.Functions[name], expr.Builtins(name)), lateral, clause)
+	switch {
+	case err != nil:
+		return nil, err
+	case (call != nil && call.Columns == nil) != (len(definitions) > 0):
+		return nil, bind.ErrUnknownRecord
+	case call == nil:
+		value, err := b.binder.Apply(name, slices.Concat(b.binder.Functions[name], expr.Builtins(name)), args)
+		if err != nil {
+			return nil, err
+		}
+		return []Call{oneValue(name, value)}, nil
+	case call.Columns == nil:
+		call.Columns, err = b.definedColumns(name, definitions)
+	}
+	return []Call{routineRows(call)}, err
+}
+
+// RoutineSet implements bind.Queries.
+func (b *Builder) RoutineSet(call *bind.RoutineCall) (*expr.Expr, error) {
+	if call.Columns == nil {
+		return nil, bind.ErrUnknownRecord
+	}
+	return b.addTargetSet(routineRows(call), call.IsRow)
+}
+
+// spreadValues returns an INSERT in whose VALUES each item such as NEW.* is spelled out.
+func (b *Builder) spreadValues(s *pg.InsertStmt) *pg.InsertStmt {
+	if b.binder.Variables == nil || plainValues(s) == nil {
+		return s
+	}
+	s = proto.CloneOf(s)
+	for _, list := range plainValues(s) {
+		list.GetList().Items = b.binder.Spread(list.GetList().Items, nil)
+	}
+	return s
+}

@@ -1,0 +1,245 @@
+package sql
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/ddl"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/plpgsql"
+	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/sql/tablelock"
+	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// A routineHost implements plpgsql.Host. It runs a routine's statements as it would the client's next ones in a
+// block, in the middle of the statement that has called the routine.
+type routineHost struct{ *Session }
+
+func (s routineHost) Env() *expr.Env { return s.calls.env }
+
+func (s routineHost) Notice(severity string, notice *pgerr.Error) {
+	if s.settings.Shows(severity) {
+		s.calls.noticed = true
+		s.notices.client.Notice(severity, notice)
+	}
+}
+
+func (s routineHost) NewCursorName() string {
+	s.calls.cursors++
+	return fmt.Sprintf("<unnamed portal %d>", s.calls.cursors)
+}
+
+func (s routineHost) Type(text string) (plpgsql.Type, error) {
+	q, err := s.engine.plans.parse(syntax.TypeStatement(text), nil) // which spares each call the parser
+	if err != nil {
+		return plpgsql.Type{}, err
+	}
+	env, name := s.calls.env, q.tree.GetPrepareStmt().GetArgtypes()[0].GetTypeName()
+	schema, err := s.planner.schema(env.Context)
+	if err != nil {
+		return plpgsql.Type{}, err
+	}
+	t, err := ddl.RoutineType(name, env, s.settings.Planner, schema)
+	if err != nil || t.Row == 0 {
+		return plpgsql.Type{Scalar: schema.ValueType(t)}, err
+	}
+	fields, err := bind.RowFields(schema, t.Row)
+	return plpgsql.Type{IsRow: true, Fields: fields}, err
+}
+
+func (s routineHost) Try(part func() error) (*pgerr.Error, error) {
+	b, at, ctx := &s.block, len(s.block.savepoints), s.calls.env.Context
+	if err := b.pushSavepoint(""); err != nil { // no statement can spell that name
+		return nil, err
+	}
+	defer func() { b.keepSavepoints(min(at, len(b.savepoints))) }()
+	err := part()
+	failure, isShown := errors.AsType[*pgerr.Error](err)
+	// After a bug the block's writes cannot be trusted.
+	if !isShown || ctx.Err() != nil || failure.Code == pgerr.InternalError && !errors.Is(err, plpgsql.ErrRaised) {
+		return nil, err
+	}
+	b.returnTo(ctx, at)
+	return failure, err
+}
+
+// maxStatementStack is the most that one statement's nesting can take.
+const maxStatementStack = 2 << 20
+
+func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []datum.Datum, visit plpgsql.Visitor) (outcome plpgsql.Outcome, err error) {
+	env := s.calls.env
+	pop, err := s.calls.push(min(text.Footprint, maxStatementStack), text.Footprint)
+	if err != nil {
+		return outcome, err
+	}
+	restrictedBy, countsAs, params := s.restrictedBy, s.countsAs, env.Params
+	defer func() {
+		if failure, ok := errors.AsType[*pgerr.Error](err); ok && s.restrictedBy != nil && !errors.Is(err, plpgsql.ErrRaised) {
+			if shown := s.variables.user.Redact(failure, s.restrictedBy, s.settings.Planner.Path); shown != failure {
+				err = shown // a handler may see no more than a client
+			}
+		}
+		s.restrictedBy, s.countsAs, env.Params, env.Zone = restrictedBy, countsAs, params, s.Location()
+		pop()
+	}()
+	q, err := s.engine.plans.parseWith(text.Text, variables)
+	if err != nil {
+		return outcome, err
+	}
+	statement, err := s.describe(env.Context, q)
+	if err != nil {
+		return outcome, err
+	}
+	if statement.plan == nil || statement.plan.expression == nil {
+		return s.runNested(env.Context, statement, args, visit)
+	}
+	// A mere expression needs neither a snapshot nor the time.
+	defer env.ReleaseTo(env.Held())
+	env.Params, env.Zone = args, s.Location()
+	value, err := datum.Null, s.checkExecute(s.engine.Leases.Latest(), statement.plan.Routines...)
+	if err == nil {
+		value, err = statement.plan.expression.Eval(env, nil)
+	}
+	if err == nil {
+		_, err = visit(statement.Columns, []datum.Datum{value})
+	}
+	return plpgsql.Outcome{Columns: statement.Columns, Rows: 1, Counted: true}, err
+}
+
+func (s *Session) runNested(ctx context.Context, statement *Statement, args []datum.Datum, visit plpgsql.Visitor) (plpgsql.Outcome, error) {
+	if err := cmp.Or(s.block.advisory.Check(), s.checkNestable(ctx, statement)); err != nil {
+		return plpgsql.Outcome{}, err
+	}
+	txn, outer, client := s.block.transaction(false), s.block.statement, s.client
+	if outer != nil {
+		defer outer.Interrupt()()
+	}
+	var p Portal
+	p.bind(statement, args, nil)
+	results := &resultVisitor{Client: client, visit: visit}
+	statement.adHoc, p.needsHeader, s.client = true, true, results
+	s.running = append(s.running, &p)
+	defer func() {
+		p.close()
+		s.block.statement, s.client, s.running = outer, client, s.running[:len(s.running)-1]
+	}()
+	tag, err := s.dispatch(ctx, &p, 0, false)
+	if errors.Is(err, errEnough) {
+		err = results.failure
+		if err == nil && p.run.Statement != nil {
+			err = p.run.Statement.ConfirmLocks(ctx)
+		}
+	}
+	if planned := p.target.plan; planned != nil {
+		results.Counted = tagOf(planned.Plan, 0).Counted
+		results.Wrote = results.Counted && planned.Command != "SELECT"
+		if results.Wrote {
+			results.Rows = p.written
+		}
+	} else if tag.Counted {
+		results.Rows = tag.Rows
+	}
+	// The caller will read on, which it cannot with commit dependencies.
+	return results.Outcome, cmp.Or(err, txn.AwaitDependencies(ctx))
+}
+
+// checkNestable refuses what a routine must not do.
+func (s *Session) checkNestable(ctx context.Context, statement *Statement) error {
+	tree := statement.query.tree
+	if s.calls.isConfined && changesSession(tree) {
+		return errConfined
+	}
+	switch tree.Node.(type) {
+	case *pg.Node_TransactionStmt:
+		return plpgsql.ErrTransactionControl
+	case *pg.Node_CopyStmt, *pg.Node_DiscardStmt:
+		return pgerr.Unsupported("COPY or DISCARD in a function")
+	case *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt:
+		name := tree.GetFetchStmt().GetPortalname() + tree.GetClosePortalStmt().GetPortalname()
+		if p := s.portals.get(name); name == "" || p != nil && p.run.Statement != nil && (p.run.Statement == s.block.statement || p.run.Statement.IsInterrupted()) {
+			return pgerr.New(pgerr.ObjectInUse, "a function cannot use or close a cursor that may be running")
+		}
+		return nil
+	case *pg.Node_DeclareCursorStmt:
+		return nil
+	}
+	if s.calls.view != nil && (statement.plan == nil || statement.plan.Writes != "") {
+		return pgerr.New(pgerr.FeatureNotSupported, "only a query is allowed in a non-volatile function")
+	}
+	if statement.plan != nil {
+		return nil
+	}
+	schema, err := s.planner.schema(ctx)
+	if err != nil {
+		return err
+	}
+	for _, wanted := range ddl.Locks(tree, schema, s.settings.Planner) {
+		for _, p := range s.running {
+			if planned := p.target.plan; planned != nil && slices.ContainsFunc(planned.needs.locks, func(l tablelock.Lock) bool {
+				return l.Table == wanted.Table && (wanted.Mode == tablelock.AccessExclusive || l.Mode == tablelock.RowExclusive)
+			}) {
+				return pgerr.New(pgerr.ObjectInUse, "cannot change %q because it is being used by active queries in this session", schema.ObjectByID(wanted.Table).Name)
+			}
+		}
+	}
+	return nil
+}
+
+// changesSession reports whether a statement leaves something in its session, other than a setting or a temporary table.
+func changesSession(tree *pg.Node) bool {
+	switch tree.Node.(type) {
+	case *pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_ListenStmt, *pg.Node_UnlistenStmt:
+		return true
+	}
+	return tree.GetDeclareCursorStmt().GetOptions()&declaredHold != 0
+}
+
+// statements returns what starts a statement that has the view.
+func (v *view) statements(txn *table.Txn) func(context.Context) (*table.Statement, error) {
+	return func(ctx context.Context) (*table.Statement, error) {
+		if v.statement == nil {
+			first, err := txn.Statement(ctx)
+			if err != nil {
+				return nil, err
+			}
+			v.statement, v.release = first, first.KeepSnapshot()
+		}
+		return v.statement.Sibling(ctx)
+	}
+}
+
+// errEnough ends a statement whose other rows are not wanted.
+var errEnough = errors.New("sql: the routine has had enough rows")
+
+// A resultVisitor stands in for the client of a nested statement.
+type resultVisitor struct {
+	Client
+	plpgsql.Outcome
+	visit   plpgsql.Visitor
+	failure error // of visit
+}
+
+func (r *resultVisitor) Columns(columns []plan.Column, _ []plan.Origin) error {
+	r.Outcome.Columns = columns
+	return nil
+}
+
+func (r *resultVisitor) Row(row []datum.Datum) (err error) {
+	r.Rows++
+	var more bool
+	more, r.failure = r.visit(r.Outcome.Columns, row)
+	if !more || r.failure != nil {
+		return errEnough
+	}
+	return nil
+}

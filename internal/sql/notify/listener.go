@@ -1,0 +1,156 @@
+package notify
+
+import (
+	"slices"
+	"sync"
+
+	"ledgerline/internal/base/pgerr"
+)
+
+// A Listener is a session that has run LISTEN. Its notifications wait until it is outside a transaction.
+type Listener struct {
+	hub       *Hub
+	terminate func(*pgerr.Error)
+	sending   sync.Mutex // held from taking the backlog until that is sent
+
+	// The Hub's mutex guards these.
+	channels map[Channel]bool
+	backlog  []*Notification
+	bytes    int
+	send     func([]*Notification) // nil while it is paused
+	woken    bool                  // a goroutine is about to take the backlog
+}
+
+// NewListener returns one that is paused. terminate ends its connection, and must not block.
+func (h *Hub) NewListener(terminate func(*pgerr.Error)) *Listener {
+	return &Listener{hub: h, terminate: terminate, channels: map[Channel]bool{}}
+}
+
+// Listen adds a channel.
+func (l *Listener) Listen(c Channel) {
+	h := l.hub
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.listeners[c] == nil {
+		h.listeners[c] = map[*Listener]bool{}
+	}
+	h.listeners[c][l], l.channels[c] = true, true
+}
+
+// Unlisten removes a channel, or all if its name is empty.
+func (l *Listener) Unlisten(c Channel) {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	l.unlisten(c)
+}
+
+func (l *Listener) unlisten(removed Channel) {
+	for c := range l.channels {
+		if c != removed && removed.Name != "" {
+			continue
+		}
+		delete(l.channels, c)
+		delete(l.hub.listeners[c], l)
+		if len(l.hub.listeners[c]) == 0 {
+			delete(l.hub.listeners, c)
+		}
+	}
+	for _, n := range l.take() {
+		if l.channels[n.Channel] {
+			l.add(n)
+		}
+	}
+}
+
+// Channels returns their names, in order.
+func (l *Listener) Channels() (names []string) {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	for c := range l.channels {
+		names = append(names, c.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Resume sends what has been waiting. Until Pause, other goroutines then call send, one at a time.
+func (l *Listener) Resume(send func([]*Notification)) {
+	l.hub.mu.Lock()
+	l.send = send
+	l.hub.mu.Unlock()
+	l.drain()
+}
+
+// Pause keeps later notifications back.
+func (l *Listener) Pause() {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	l.send = nil
+}
+
+func (l *Listener) drain() {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	var items []*Notification
+	l.hub.mu.Lock()
+	send := l.send
+	if send != nil {
+		items = l.take()
+	}
+	l.woken = false
+	l.hub.mu.Unlock()
+	if len(items) > 0 {
+		send(items)
+	}
+}
+
+func (l *Listener) add(n *Notification) {
+	l.backlog, l.bytes = append(l.backlog, n), l.bytes+n.Bytes()
+	l.hub.backlogBytes += n.Bytes()
+}
+
+func (l *Listener) take() (items []*Notification) {
+	l.hub.backlogBytes -= l.bytes
+	items, l.backlog, l.bytes = l.backlog, nil, 0
+	return items
+}
+
+// Disconnect ends the connection of one that may have missed a notification.
+func (l *Listener) Disconnect() {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	l.disconnect(errMissed)
+}
+
+func (l *Listener) disconnect(cause *pgerr.Error) {
+	l.unlisten(Channel{})
+	l.terminate(cause)
+}
+
+var errBehind = pgerr.New(pgerr.ProgramLimitExceeded, "terminating connection because too many notifications wait for it").
+	WithHint("A session that listens must end its transactions, and read from its connection.")
+
+// minBacklog is what any listener may have waiting, however many there are. They share a notification, which counts for each.
+const minBacklog = 2 * maxBatchBytes
+
+func (h *Hub) distribute(items []*Notification) {
+	for _, n := range items {
+		for l := range h.listeners[n.Channel] {
+			l.add(n)
+			if h.backlogBytes > h.budget && l.bytes > minBacklog {
+				l.disconnect(errBehind)
+			} else if l.send != nil && !l.woken {
+				l.woken = true
+				go l.drain()
+			}
+		}
+	}
+}
+
+func (h *Hub) eachListener(visit func(*Listener)) {
+	for _, listeners := range h.listeners {
+		for l := range listeners {
+			visit(l)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package sql
+
+import (
+	"slices"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/tablelock"
+)
+
+// statementLocks are the table locks that a plan runs under. PostgreSQL takes those for a foreign key only when a
+// row needs them. Here they are all taken first, so that nothing has to start again half way.
+type statementLocks struct {
+	locks []tablelock.Lock
+	// usesRows is set unless the plan reads only the system catalogs, or does not run its statement.
+	usesRows bool
+	// oneRow is set for a write of one row, by its key or as one VALUES, that reads no other table.
+	oneRow bool
+	// runsRoutines is set if other statements may run in the middle of it: those of its functions, triggers and defaults.
+	runsRoutines bool
+	// copied has the functions in the checks and indexes that it computes. Its user must be allowed to call them.
+	copied []*catalog.Table
+}
+
+func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLocks) {
+	explain, _ := p.Root.(*plan.Explain)
+	needs.usesRows = p.UsesTables && (explain == nil || explain.Analyze)
+	needs.runsRoutines = len(p.Routines) > 0
+	w := writeWalk{statementLocks: &needs, schema: schema}
+	for _, use := range p.Uses {
+		switch {
+		case use.View != nil && !use.System:
+			needs.add(use.View.ID, tablelock.AccessShare)
+		case use.Table == nil:
+		case use.Access&(logical.Inserts|logical.Deletes) != 0 || len(use.Assigns) > 0:
+			w.write(use.Table, use.Access&logical.Inserts != 0, use.Access&logical.Deletes != 0, use.Assigns)
+			needs.copied = append(needs.copied, schema.CopiesComputed(use.Table, use.Access&logical.Inserts != 0, use.Assigns)...)
+		case use.Access&logical.Updates != 0:
+			needs.add(use.Table.ID, tablelock.RowShare)
+		default:
+			needs.add(use.Table.ID, tablelock.AccessShare)
+		}
+	}
+	needs.oneRow = len(p.Uses) == 1 && len(w.followed) == 0 && writesOneRow(p.Root)
+	return needs
+}
+
+func (needs *statementLocks) add(table catalog.TableID, mode tablelock.Mode) {
+	if l := (tablelock.Lock{Table: table, Mode: mode}); !slices.Contains(needs.locks, l) {
+		needs.locks = append(needs.locks, l)
+	}
+}
+
+// worksOnRows reports whether the statement may rely on the locks that are due. A migration tool's
+// bookkeeping does not: that is a write of one row, which involves none of their tables.
+func (needs *statementLocks) worksOnRows(due func() []tablelock.Lock) bool {
+	return needs.usesRows && (!needs.oneRow || slices.ContainsFunc(due(), func(d tablelock.Lock) bool {
+		return slices.ContainsFunc(needs.locks, func(l tablelock.Lock) bool { return l.Table == d.Table })
+	}))
+}
+
+func writesOneRow(root plan.Node) bool {
+	switch node := withoutProjects(root).(type) {
+	case *plan.Modify:
+		return node.Single
+	case *plan.Insert:
+		values, ok := withoutProjects(node.Input).(*plan.Values)
+		return ok && len(values.Lists) == 1
+	}
+	return false
+}
+
+func withoutProjects(node plan.Node) plan.Node {
+	if project, ok := node.(*plan.Project); ok {
+		return withoutProjects(project.Input)
+	}
+	return node
+}
+
+// A writeWalk follows a write along the foreign keys.
+type writeWalk struct {
+	*statementLocks
+	schema   *catalog.Schema
+	followed []keyAction
+}
+
+type keyAction struct {
+	key      *catalog.ForeignKey
+	onDelete bool
+}
+
+// write adds the locks for inserting rows, deleting rows, and assigning some columns.
+func (w *writeWalk) write(t *catalog.Table, inserts, deletes bool, assigns []int) {
+	assignsAny := func(slots []int) bool {
+		return slices.ContainsFunc(slots, func(slot int) bool { return slices.Contains(assigns, slot) })
+	}
+	w.add(t.ID, tablelock.RowExclusive)
+	w.runsRoutines = w.runsRoutines || t.RunsRoutines()
+	for _, r := range t.References() {
+		if !r.Pending && (inserts || assignsAny(r.Columns)) {
+			w.add(r.Parent, tablelock.RowShare)
+		}
+	}
+	for _, r := range w.schema.ReferencesTo(t.ID) {
+		if !r.Pending && deletes {
+			w.act(r, r.OnDelete, true)
+		}
+		if !r.Pending && assignsAny(r.ParentColumns) {
+			w.act(r, r.OnUpdate, false)
+		}
+	}
+}
+
+// act adds the locks for what a foreign key does when one of its parent's keys goes.
+func (w *writeWalk) act(r catalog.Reference, action catalog.Action, onDelete bool) {
+	if action == catalog.NoAction || action == catalog.Restrict {
+		w.add(r.Child.ID, tablelock.RowShare)
+	} else if step := (keyAction{r.ForeignKey, onDelete}); !slices.Contains(w.followed, step) {
+		w.followed = append(w.followed, step)
+		if onDelete && action == catalog.Cascade {
+			w.write(r.Child, false, true, nil)
+		} else {
+			w.write(r.Child, false, false, r.Columns)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package system
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/expr"
+)
+
+// A routineOrder adds each routine to the definitions as soon as what its signature needs has been made.
+// So it comes before the tables and the views that call it.
+type routineOrder struct {
+	waiting []*catalog.Table
+	made    map[catalog.TableID]bool
+}
+
+// addRoutinesAfter is called when the types, and some more objects, have been added.
+func (d *definitions) addRoutinesAfter(objects ...*catalog.Table) {
+	if d.made == nil {
+		d.routineOrder = routineOrder{d.schema.Routines(), map[catalog.TableID]bool{}}
+	}
+	for _, t := range objects {
+		d.made[t.ID] = true
+	}
+	isMissing := func(id catalog.TableID) bool { return !d.made[id] && d.schema.ObjectByID(id).Keyword() != "TYPE" }
+	for left := -1; left != len(d.waiting); {
+		left = len(d.waiting)
+		d.waiting = slices.DeleteFunc(d.waiting, func(t *catalog.Table) bool {
+			d.made[t.ID] = !slices.ContainsFunc(t.Routine.Uses(), isMissing)
+			if d.made[t.ID] {
+				d.add("routine", t.Sibling(t.Routine.Name), "%s", d.schema.RoutineDefinition(t, d.schema.FullNamer))
+			}
+			return d.made[t.ID]
+		})
+	}
+}
+
+// hasRivals reports whether some routine has the name of a built-in function.
+func hasRivals(schema *catalog.Schema, system *plan.System) bool {
+	return slices.ContainsFunc(schema.Routines(), func(t *catalog.Table) bool {
+		return expr.Builtins(t.Routine.Name) != nil || system.Functions[t.Routine.Name] != nil
+	})
+}
+
+// pastRivals returns an expression for printing, in which a built-in function is qualified if a routine has its name.
+func (d *definitions) pastRivals(e *expr.Expr) *expr.Expr {
+	if e == nil || !d.hasRivals {
+		return e
+	}
+	return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		if _, draws := part.Sequence(); draws || part.Op != expr.Call || d.schema.Overloads(part.Func.Name) == nil {
+			return nil
+		}
+		call, f := *part, *part.Func
+		call.Func, call.Args, f.Name = &f, nil, "pg_catalog."+expr.QuoteIdentifier(f.Name)
+		for _, arg := range part.Args {
+			call.Args = append(call.Args, d.pastRivals(arg))
+		}
+		return &call
+	})
+}
+
+func (d *definitions) indexPastRivals(index *catalog.Index) *catalog.Index {
+	printed := *index
+	printed.Keys, printed.Predicate = slices.Clone(index.Keys), d.pastRivals(index.Predicate)
+	for i, key := range index.Keys {
+		printed.Keys[i].Expr = d.pastRivals(key.Expr)
+	}
+	return &printed
+}
+
+// addTriggers comes after the rows, which must not fire them again.
+func (d *definitions) addTriggers(schema *catalog.Schema) {
+	for _, t := range schema.Tables() {
+		for _, trigger := range t.Triggers {
+			text, name, table := schema.TriggerDefinition(t, &trigger, schema.FullNamer), expr.QuoteIdentifier(trigger.Name), schema.FullNamer(t, t.Name)
+			if trigger.Disabled {
+				text += fmt.Sprintf(";\nALTER TABLE %s DISABLE TRIGGER %s", table, name)
+			}
+			if trigger.Comment != "" {
+				text += fmt.Sprintf(";\nCOMMENT ON TRIGGER %s ON %s IS %s", name, table, expr.QuoteLiteral(trigger.Comment))
+			}
+			d.add("trigger", t.Sibling(trigger.Name), "%s", text)
+		}
+	}
+}
+
+// addRoutineOptions comes after the roles.
+func (d *definitions) addRoutineOptions(schema *catalog.Schema) {
+	for _, t := range schema.Routines() {
+		name := t.Keyword() + " " + schema.Signature(t, schema.FullNamer)
+		statements := []string{"ALTER " + name + " OWNER TO " + expr.QuoteIdentifier(schema.OwnerOf(t).Name)}
+		if t.Comment != "" {
+			statements = append(statements, "COMMENT ON "+name+" IS "+expr.QuoteLiteral(t.Comment))
+		}
+		if t.Routine.Private {
+			statements = append(statements, "REVOKE EXECUTE ON "+name+" FROM PUBLIC")
+		}
+		for _, role := range usersOf(schema) {
+			if slices.Contains(t.Routine.Executors, role.ID) {
+				statements = append(statements, "GRANT EXECUTE ON "+name+" TO "+expr.QuoteIdentifier(role.Name))
+			}
+		}
+		d.add("option", t.Sibling(t.Routine.Name), "%s", strings.Join(statements, ";\n"))
+	}
+}

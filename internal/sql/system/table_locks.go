@@ -1,0 +1,50 @@
+package system
+
+import (
+	"context"
+	"time"
+
+	"ledgerline/internal/sql/tablelock"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// OtherWaits returns the waits for advisory locks and for rows, those of jobs too.
+func (c Cluster) OtherWaits(ctx context.Context) (waits []tablelock.Wait) {
+	for _, w := range c.Advisory.Waits(ctx) {
+		wait := tablelock.Wait{Waiter: w.Waiter, Holder: w.Holder, ID: w.ID()}
+		if table, _ := c.Leases.Latest().IndexByID(w.Index); w.Waiter == 0 && table != nil {
+			wait.Job = table.ID
+		}
+		waits = append(waits, wait)
+	}
+	return waits
+}
+
+func (c Cluster) tableLocks(env *expr.Env) ([]tablelock.Entry, []tablelock.Wait) {
+	ctx, cancel := context.WithTimeout(env.Context, shardReportTimeout)
+	defer cancel()
+	return c.TableLocks.List(ctx)
+}
+
+// tableLockRow returns a row of pg_locks. A lock that is only due has a type of its own, since it blocks no reader or writer.
+func tableLockRow(env *expr.Env, entry tablelock.Entry) row {
+	null := datum.Null
+	kind, name, since := "relation", null, null
+	if entry.Kind.IsDue() {
+		kind = "definition"
+	}
+	if t := schemaOf(env).ObjectByID(entry.Table); t != nil {
+		name = label(env, t.FullName())
+	} else if t := schemaOf(env).Published().ObjectByID(entry.Table); t != nil {
+		name = label(env, t.FullName())
+	}
+	if !entry.Granted {
+		since = datum.NewTimestamp(time.Unix(0, int64(entry.Began)))
+	}
+	return row{
+		text(kind), integer(1), integer(entry.Table), null, null, null, null, null, null,
+		null, null, orNull(entry.PID, pidDatum), text(entry.Mode.String()), datum.NewBool(entry.Granted), datum.NewBool(entry.Kind == tablelock.Implicit && entry.Granted), since,
+		name, null, null, null,
+	}
+}

@@ -1,0 +1,246 @@
+package sql
+
+import (
+	"context"
+	"slices"
+
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/ddl"
+	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/sql/plpgsql"
+	"ledgerline/internal/table"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// A firing has the triggers of one attempt at a statement. It implements table.Triggers.
+//
+// Triggers run at the gateway, inside the statement's transaction, so an attempt that is undone takes their writes
+// with it. AFTER triggers wait until the statement has run its foreign keys' actions and checked its constraints.
+type firing struct {
+	session    *Session
+	env        *expr.Env // the statement's
+	statements []table.Change
+	queue      []afterEvent
+}
+
+// An afterEvent is a call of an AFTER trigger for a row.
+type afterEvent struct {
+	table   *catalog.Table
+	trigger *catalog.Trigger
+	event   catalog.Events
+	rows    []byte // the old one and then the new one, where there are such
+}
+
+// afterEventBytes is what an afterEvent takes in a queue that grows, without its rows.
+const afterEventBytes = 96
+
+// begin fires the BEFORE triggers of a plan's statement.
+func (f *firing) begin(planned *plan.Plan) (err error) {
+	for _, use := range planned.Uses {
+		for i, writes := range []bool{use.Access&logical.Inserts != 0, use.Access&logical.Deletes != 0, len(use.Assigns) > 0} {
+			if writes && use.Table != nil && err == nil {
+				err = f.BeforeStatement(table.Change{Table: use.Table, Event: catalog.OnInsert << i, Assigned: use.Assigns})
+			}
+		}
+	}
+	return err
+}
+
+// each visits the triggers of one kind that a change fires, in the order of their names.
+func (f *firing) each(c table.Change, before, eachRow bool, visit func(*catalog.Trigger) (more bool, _ error)) (more bool, err error) {
+	more = true
+	for i := 0; i < len(c.Table.Triggers) && more && err == nil; i++ {
+		trigger := &c.Table.Triggers[i]
+		if trigger.Before != before || trigger.EachRow != eachRow || !trigger.FiresOn(c.Event, c.Assigned) {
+			continue
+		}
+		var holds bool
+		holds, err = f.holds(trigger, c)
+		if holds {
+			more, err = visit(trigger)
+		}
+	}
+	return more, err
+}
+
+func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
+	if ddl.IsIdle(trigger, c.Table, c.Assigned) {
+		return false, nil
+	} else if trigger.When == nil {
+		return true, nil
+	}
+	defer f.session.enterRoutines(f.env)()
+	return plpgsql.Holds(routineHost{f.session}, trigger.When, rowArguments(c))
+}
+
+func (f *firing) BeforeStatement(c table.Change) error {
+	if slices.ContainsFunc(f.statements, func(known table.Change) bool { return known.Table.ID == c.Table.ID && known.Event == c.Event }) {
+		return nil
+	}
+	f.statements = append(f.statements, c)
+	return f.fireForStatement(c, true)
+}
+
+func (f *firing) fireForStatement(c table.Change, before bool) error {
+	_, err := f.each(c, before, false, func(trigger *catalog.Trigger) (bool, error) { return true, f.fire(trigger, c, func([]datum.Datum) {}) })
+	return err
+}
+
+func (f *firing) BeforeRow(c table.Change) (bool, error) {
+	return f.each(c, true, true, func(trigger *catalog.Trigger) (proceed bool, _ error) {
+		err := f.fire(trigger, c, func(row []datum.Datum) {
+			proceed = row != nil
+			for slot := 0; slot < len(c.New) && proceed; slot++ {
+				if !c.Table.Columns[slot].Hidden {
+					c.New[slot], row = row[0], row[1:]
+				}
+			}
+		})
+		return proceed, err
+	})
+}
+
+func (f *firing) AfterRow(c table.Change) error {
+	var rows []byte
+	_, err := f.each(c, false, true, func(trigger *catalog.Trigger) (bool, error) {
+		bytes := afterEventBytes
+		if rows == nil {
+			rows = datum.AppendValues(datum.AppendValues(nil, c.Old), c.New)
+			bytes += cap(rows)
+		}
+		f.queue = append(f.queue, afterEvent{c.Table, trigger, c.Event, rows})
+		return true, f.env.Memory.Grow(bytes, "the rows of AFTER triggers")
+	})
+	return err
+}
+
+// finish fires the AFTER triggers.
+func (f *firing) finish() (err error) {
+	for _, e := range f.queue {
+		c := table.Change{Table: e.table, Event: e.event}
+		for _, side := range []struct {
+			row   *[]datum.Datum
+			lacks catalog.Events
+		}{{&c.Old, catalog.OnInsert}, {&c.New, catalog.OnDelete}} {
+			if e.event != side.lacks && err == nil {
+				*side.row = make([]datum.Datum, len(e.table.Columns))
+				e.rows, err = datum.DecodeValues(e.rows, *side.row)
+			}
+		}
+		if err == nil {
+			err = f.fire(e.trigger, c, func([]datum.Datum) {})
+		}
+	}
+	// PostgreSQL ends the update of an upsert before its insert.
+	if len(f.statements) > 1 && f.statements[0].Event == catalog.OnInsert && f.statements[0].Table == f.statements[1].Table {
+		slices.Reverse(f.statements[:2])
+	}
+	for i := 0; i < len(f.statements) && err == nil; i++ {
+		err = f.fireForStatement(f.statements[i], false)
+	}
+	return err
+}
+
+// rowArguments returns NEW and OLD.
+func rowArguments(c table.Change) []plpgsql.Argument {
+	t, rows := plpgsql.Type{IsRow: true, Fields: make([]expr.Field, 0, len(c.Table.Columns))}, [2][]datum.Datum{}
+	for slot, column := range c.Table.Columns {
+		if column.Hidden {
+			continue
+		}
+		t.Fields = append(t.Fields, expr.Field{Name: column.Name, Type: column.Type})
+		for i, whole := range [2][]datum.Datum{c.New, c.Old} {
+			if whole != nil {
+				rows[i] = append(rows[i], whole[slot])
+			}
+		}
+	}
+	return []plpgsql.Argument{{Name: "new", Type: t, Value: plpgsql.Value{Type: t, Row: rows[0]}}, {Name: "old", Type: t, Value: plpgsql.Value{Type: t, Row: rows[1]}}}
+}
+
+func (f *firing) function(trigger *catalog.Trigger) (*catalog.Schema, *catalog.Table, error) {
+	if trigger.BuiltIn == nil {
+		return f.session.routine(f.env.Context, trigger.Function)
+	}
+	schema, err := f.session.planner.schema(f.env.Context)
+	return schema, &catalog.Table{Routine: trigger.BuiltIn}, err
+}
+
+// fire calls a trigger's function, and passes on the row that it returns, which owns its memory.
+func (f *firing) fire(trigger *catalog.Trigger, c table.Change, returned func([]datum.Datum)) error {
+	s := f.session
+	schema, function, err := f.function(trigger)
+	if err != nil {
+		return err
+	}
+	args := rowArguments(c)
+	add := func(name string, t datum.Type, value datum.Datum) {
+		args = append(args, plpgsql.Argument{Name: name, Type: plpgsql.Type{Scalar: t}, Value: plpgsql.Value{Type: plpgsql.Type{Scalar: t}, Datum: value}})
+	}
+	for _, name := range [][2]string{{"tg_name", trigger.Name}, {"tg_table_name", c.Table.Name}, {"tg_relname", c.Table.Name}, {"tg_table_schema", schema.ScopeName(c.Table.Namespace)}} {
+		add(name[0], datum.Name.Type(), datum.NewText(name[1]))
+	}
+	for _, text := range [][2]string{{"tg_when", trigger.Timing()}, {"tg_level", trigger.Level()}, {"tg_op", c.Event.Names()[0]}} {
+		add(text[0], datum.Text.Type(), datum.NewText(text[1]))
+	}
+	add("tg_relid", datum.OID.Type(), datum.NewInt(int64(c.Table.ID)))
+	add("tg_nargs", datum.Int4.Type(), datum.NewInt(int64(len(trigger.Args))))
+	add("tg_argv", datum.Text.ArrayType().AsZeroBasedArray(), textArray(trigger.Args))
+	s.calls.triggers++
+	defer func() { s.calls.triggers-- }()
+	return s.invoke(f.env, schema, function, plpgsql.Call{Arguments: args, Result: args[0].Type, Emit: func(row []datum.Datum) error {
+		returned(row)
+		return nil
+	}})
+}
+
+func textArray(texts []string) datum.Datum {
+	if len(texts) == 0 {
+		return datum.Null
+	}
+	elements := make([]datum.Datum, len(texts))
+	for i, text := range texts {
+		elements[i] = datum.NewText(text)
+	}
+	return datum.NewArray(elements)
+}
+
+// drain runs a started write to its end, with its triggers.
+func (s *Session) drain(ctx context.Context, p *Portal) (count int64, err error) {
+	if needs := &p.target.plan.needs; !needs.runsRoutines || !needs.usesRows {
+		return p.run.Drain(ctx)
+	}
+	f, txn := &firing{session: s, env: &p.run.Env}, s.block.txn
+	txn.SetTriggers(f)
+	defer txn.SetTriggers(nil)
+	if err = f.begin(p.choice.Plan); err == nil {
+		count, err = p.run.Drain(ctx)
+	}
+	if err == nil {
+		err = f.finish()
+	}
+	return count, err
+}
+
+// truncate runs TRUNCATE, with its triggers. alone says that it is its whole transaction.
+func (s *Session) truncate(ctx context.Context, p *Portal, alone bool) (command string, err error) {
+	schema, err := s.planner.schema(ctx)
+	if err != nil {
+		return "", err
+	}
+	f := &firing{session: s, env: s.ddlEnv(ctx)}
+	defer f.env.Memory.Close()
+	for _, l := range ddl.Locks(p.target.query.tree, schema, s.settings.Planner) {
+		if t := schema.ObjectByID(l.Table); slices.ContainsFunc(t.Triggers, func(t catalog.Trigger) bool { return t.FiresOn(catalog.OnTruncate, nil) }) {
+			if err := f.BeforeStatement(table.Change{Table: t, Event: catalog.OnTruncate}); err != nil {
+				return "", err
+			}
+		}
+	}
+	if command, err = s.runLockedDDL(ctx, p, alone && len(f.statements) == 0); err != nil {
+		return "", err
+	}
+	return command, f.finish()
+}

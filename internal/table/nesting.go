@@ -1,0 +1,213 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// A statement that calls a routine is interrupted by the routine's statements. Those see what it has written so
+// far, and their writes lie among its own in the write set. It sees none of them, and runs no foreign key's action
+// for them, since they have. Its checks cover them, which does no harm.
+
+// nesting is what a transaction knows of its interrupted statements.
+type nesting struct {
+	interrupted []*Statement
+	spans       []positions // of the writes of the statements that have interrupted others, in order
+	triggers    Triggers    // of the statement that is running
+}
+
+// positions are those of some writes, without the last.
+type positions struct{ from, to int }
+
+// Triggers is told of a statement's writes to the tables that have triggers.
+type Triggers interface {
+	// BeforeStatement comes before any row. It ignores a write that it has been told of.
+	BeforeStatement(Change) error
+	// BeforeRow may change New in place. It reports false if the row is to be left alone.
+	BeforeRow(Change) (bool, error)
+	AfterRow(Change) error
+}
+
+// A Change is a write to a table, or to one row of it.
+type Change struct {
+	Table    *catalog.Table
+	Event    catalog.Events
+	Assigned []int // the columns that an update sets
+	Old, New []datum.Datum
+}
+
+var (
+	errMissedTrigger = pgerr.New(pgerr.SerializationFailure, "could not serialize access: a foreign key's action has reached a table whose triggers can no longer fire")
+	errTriggered     = pgerr.New(pgerr.TriggeredDataChange, "tuple to be updated or deleted was already modified by an operation triggered by the current command").
+				WithHint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
+)
+
+// AllowNesting comes before a statement that may be interrupted. Its transaction may then have several, whatever Begin was told.
+func (t *Txn) AllowNesting() {
+	if t.autocommit {
+		t.autocommit = false
+		t.kv.SetInteractive()
+	}
+}
+
+// SetTriggers holds for the running statement, until it is called with nil.
+func (t *Txn) SetTriggers(triggers Triggers) { t.nesting.triggers = triggers }
+
+// Triggers returns those of the running statement. They are nil if it expects no table to have any.
+func (s *Statement) Triggers() Triggers { return s.txn.nesting.triggers }
+
+// Fires reports whether Triggers must be told of a write to a table.
+func (s *Statement) Fires(table *catalog.Table) bool {
+	return len(table.Triggers) > 0 && s.txn.nesting.triggers != nil
+}
+
+// Sibling starts a statement that sees the rows that s does, though under the present schema. It must not write.
+func (s *Statement) Sibling(ctx context.Context) (*Statement, error) {
+	s.txn.SetConfirmation(Confirmed)
+	sibling, err := s.txn.Statement(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sibling.snapshot, sibling.start, sibling.overtaken, sibling.seesAs = s.snapshot, s.start, true, s
+	return sibling, nil
+}
+
+// Interrupt comes before other statements run in the middle of s, and resume after them.
+func (s *Statement) Interrupt() (resume func()) {
+	t, n := s.txn, &s.txn.nesting
+	release, env, zone, triggers, from := s.KeepSnapshot(), t.eval.env, t.eval.zone, n.triggers, t.buffer.Len()
+	if !s.interrupted {
+		s.interrupted, s.followed = true, len(t.used.followed)
+	}
+	n.interrupted, n.triggers = append(n.interrupted, s), nil
+	return func() {
+		t.readAt(s.snapshot)
+		release()
+		t.eval.env, t.eval.zone = env, zone
+		n.interrupted, n.triggers = n.interrupted[:len(n.interrupted)-1], triggers
+		n.truncate(from)
+		if to := t.buffer.Len(); to > from {
+			n.spans = append(n.spans, positions{from, to})
+		}
+	}
+}
+
+// truncate forgets the writes from a position on.
+func (n *nesting) truncate(position int) {
+	for len(n.spans) > 0 && n.spans[len(n.spans)-1].from >= position {
+		n.spans = n.spans[:len(n.spans)-1]
+	}
+}
+
+// made reports whether a write that came after the start of the running statement is of one that has interrupted it.
+func (n *nesting) made(position int) bool {
+	at, _ := slices.BinarySearchFunc(n.spans, position, func(span positions, position int) int { return cmp.Compare(span.to-1, position) })
+	return at < len(n.spans) && n.spans[at].from <= position
+}
+
+// checkNested refuses a read that could miss rows because of another statement.
+func (s *Statement) checkNested(table *catalog.Table) error {
+	n := &s.txn.nesting
+	if s.seesAs != nil && s.seesAs.schema != s.schema {
+		if known := s.seesAs.schema.TableByID(table.ID); known == nil || known.Primary().ID != table.Primary().ID {
+			return catalog.ErrConflict(table.Name)
+		}
+	}
+	for _, outer := range n.interrupted {
+		if slices.ContainsFunc(outer.moved, func(m movedRow) bool { return m.table.ID == table.ID }) {
+			return pgerr.Unsupported("reading %q in a function, while its caller changes the primary keys of several rows,", table.Name).
+				WithHint("Use an AFTER trigger, or update one row at a time.")
+		}
+	}
+	return nil
+}
+
+// checkResumed fails a write if a statement that interrupted it has taken the transaction's rows to a rewritten table.
+func (s *Statement) checkResumed() error {
+	if s.interrupted && s.followed != len(s.txn.used.followed) {
+		return errConcurrentUpdate
+	}
+	return nil
+}
+
+// HasWritten reports whether the statement has replaced a row already, so that Update or Delete would leave it alone.
+func (s *Statement) HasWritten(table *catalog.Table, row Ref) (bool, error) {
+	b := &s.txn.buffer
+	return s.wrote(b.Last(b.Find(s.txn.db.compile(table)), row.entry.Key))
+}
+
+// wrote is given the position of the last write to a row that the statement wants to write. If a routine
+// has made that meanwhile, neither version may be dropped in silence.
+func (s *Statement) wrote(position int) (bool, error) {
+	if position >= s.start && s.txn.nesting.made(position) {
+		return true, errTriggered
+	}
+	return position >= s.start, nil
+}
+
+// beginAction tells the triggers of a foreign key's actions, whether or not those find a row.
+func (s *Statement) beginAction(fk *foreignKey, removals []removal) error {
+	for i := 0; i < len(removals) && s.Fires(fk.child.Table); i++ {
+		if changesChildren(fk.actionFor(removals[i])) {
+			if err := s.Triggers().BeforeStatement(fk.changeFor(&removals[i])); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (fk *foreignKey) changeFor(r *removal) Change {
+	switch {
+	case r.next == nil && fk.actionFor(*r) == catalog.Cascade:
+		return Change{Table: fk.child.Table, Event: catalog.OnDelete}
+	case r.next == nil && len(fk.Cleared) > 0:
+		return Change{Table: fk.child.Table, Event: catalog.OnUpdate, Assigned: fk.Cleared}
+	}
+	return Change{Table: fk.child.Table, Event: catalog.OnUpdate, Assigned: fk.Columns}
+}
+
+// Replace updates a locked row or, without New, deletes it. It checks the new row, and fires the table's triggers.
+// It reports false if it has left the row alone. No column after the first n has been assigned.
+func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
+	fires := s.Fires(c.Table)
+	if fires {
+		if written, err := s.HasWritten(c.Table, row); written {
+			return false, err
+		}
+		if proceed, err := s.Triggers().BeforeRow(c); !proceed || err != nil {
+			return false, err
+		}
+		n = len(c.New)
+	} else if slices.ContainsFunc(c.Table.Triggers, func(t catalog.Trigger) bool { return t.FiresOn(c.Event, c.Assigned) }) {
+		return false, errMissedTrigger // the action runs in the commit, or under a later schema than its statement
+	}
+	if c.New == nil {
+		done, err = s.Delete(c.Table, row)
+	} else if err = c.Table.CheckRow(s.env(), s.schema.Revision(), c.New, c.Old); err == nil {
+		done, err = s.Update(c.Table, row, c.New, n)
+	}
+	if done && err == nil && fires {
+		err = s.Triggers().AfterRow(c)
+	}
+	return done, err
+}
+
+// Propose comes before Insert or Conflict. It has the table's triggers change a row, and checks it. It reports false if the row is to be left out.
+func (s *Statement) Propose(env *expr.Env, table *catalog.Table, row []datum.Datum) (bool, error) {
+	if s.Fires(table) {
+		if proceed, err := s.Triggers().BeforeRow(Change{Table: table, Event: catalog.OnInsert, New: row}); !proceed || err != nil {
+			return false, err
+		}
+	}
+	return true, table.CheckRow(env, s.schema.Revision(), row, nil)
+}
+
+// IsInterrupted reports whether s has yet to be resumed.
+func (s *Statement) IsInterrupted() bool { return slices.Contains(s.txn.nesting.interrupted, s) }

@@ -1,0 +1,77 @@
+package table
+
+import (
+	"slices"
+
+	"ledgerline/internal/base"
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
+)
+
+// usedDefinitions is the definitions under which a transaction has read and written. It takes no lock on them, so it
+// must notice when another has changed one.
+type usedDefinitions struct {
+	scanned           []scanned        // see serial.go
+	tablesRead        []*catalog.Table // see noteRead
+	firstWrittenUnder *catalog.Schema  // that of the last statement that began before any write: see newer.go
+	followed          []base.IndexID   // the primary indexes that its rows have left for rewritten ones: see rewritten.go
+	lackedTriggers    []*catalog.Table // see openToWrite
+}
+
+// noteRead remembers the name under which others know a table that a block reads.
+func (u *usedDefinitions) noteRead(schema *catalog.Schema, id catalog.TableID) {
+	if slices.ContainsFunc(u.tablesRead, func(read *catalog.Table) bool { return read.ID == id }) {
+		return
+	}
+	if shared := schema.Published().TableByID(id); shared != nil {
+		u.tablesRead = append(u.tablesRead, shared)
+	}
+}
+
+// checkNotReplaced fails if a private schema changes a table that has taken the name of one that the block has read. No reader's
+// lock keeps another's DDL out. The transaction must not copy one table, and then give up the one that has replaced it.
+func (u *usedDefinitions) checkNotReplaced(private *catalog.Schema) error {
+	for _, read := range u.tablesRead {
+		if heir := private.Published().Object(read.FullName()); heir != nil && heir.ID != read.ID && private.Drafts(heir.ID) {
+			return catalog.ErrConflict(read.Name)
+		}
+	}
+	return nil
+}
+
+// checkNotFollowed refuses a read by a cursor or a portal that began before its transaction followed a rewrite.
+// It would miss the transaction's own rows, or read them with the wrong types. start is the number of writes that it sees.
+func (u *usedDefinitions) checkNotFollowed(table *catalog.Table, start int) error {
+	if start > 0 && len(u.followed) > 0 && slices.Contains(u.followed, table.Primary().ID) {
+		return pgerr.New(pgerr.SerializationFailure, "relation %q was rewritten while a cursor was reading it", table.Name)
+	}
+	return nil
+}
+
+// openToWrite returns a table's part of the write set. That knows only the first definition, so a later one is noted if it fires less.
+func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
+	t, u := s.txn.buffer.Open(format), &s.txn.used
+	if t.Table != format && t.GainsTriggers(format.Table) && !s.schema.Drafts(t.ID) && !slices.Contains(u.lackedTriggers, format.Table) {
+		u.lackedTriggers = append(u.lackedTriggers, format.Table)
+	}
+	return t
+}
+
+// checkFiredAll fails if another transaction has added or enabled a trigger since one of this one's writes to a table. Whoever
+// sees a trigger may copy the rows that are there, and rely on it for all later commits. But it cannot fire for a statement that has ended.
+func (t *Txn) checkFiredAll(schema *catalog.Schema, written *writeset.Table) error {
+	shared := schema.Published().TableByID(written.ID)
+	missed := func(under *catalog.Table) bool { return under.ID == written.ID && shared.GainsTriggers(under) }
+	if written.Rows() == 0 || !missed(written.Table.Table) && !slices.ContainsFunc(t.used.lackedTriggers, missed) {
+		return nil
+	}
+	if schema.Drafts(written.ID) { // it may itself have dropped or disabled the trigger
+		if before := t.used.firstWrittenUnder.Published().TableByID(written.ID); before != nil && !shared.GainsTriggers(before) {
+			return nil
+		}
+	}
+	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: relation %q has got a trigger since the transaction wrote to it", written.Name).
+		WithHint("The transaction might succeed if retried.")
+}

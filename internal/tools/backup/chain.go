@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"ledgerline/internal/tools/backup/place"
+)
+
+// A place holds a chain of links. The first is a full backup. Each later one is another, or an increment: the changes
+// since the link before it. The names of its files begin with its number.
+
+// A link is a finished one.
+type link struct {
+	*manifest
+	files place.Place
+}
+
+func (l link) isIncrement() bool { return l.After != 0 }
+
+// timeOf returns the wall clock's time at a timestamp near the link's.
+func (l link) timeOf(timestamp int64) time.Time {
+	return l.TakenAt.Add(time.Duration(timestamp - l.Snapshot))
+}
+
+func filesOfLink(root place.Place, number int) place.Place {
+	if number == 0 {
+		return root
+	}
+	return place.Prefixed(root, fmt.Sprintf("%06d.", number))
+}
+
+type chain []link
+
+// readChain returns the finished links, which may be none.
+func readChain(ctx context.Context, root place.Place) (c chain, err error) {
+	names, err := root.List(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, manifestFile) { // so one that is missing before the last is noticed
+			continue
+		}
+		l := link{files: filesOfLink(root, len(c))}
+		if l.manifest, err = readManifest(ctx, l.files, manifestFile); err != nil {
+			return nil, err
+		}
+		if l.isIncrement() && (len(c) == 0 || l.After != c[len(c)-1].Snapshot) {
+			return nil, fmt.Errorf("%s does not follow the backup before it", l.files.Path(manifestFile))
+		}
+		c = append(c, l)
+	}
+	return c, err
+}
+
+// upTo returns the full backup and the increments that lead to a moment, and its timestamp. The empty moment is the latest.
+func (c chain) upTo(moment string) (needed chain, through int64, err error) {
+	timestampIn, err := parseMoment(moment, c[len(c)-1].Snapshot)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, l := range c {
+		if !l.isIncrement() {
+			needed = nil
+		}
+		needed, through = append(needed, l), timestampIn(l)
+		// Two links may differ a little about the wall clock, and that must leave no gap between them.
+		if through == l.Snapshot || l.isIncrement() && through < l.Snapshot && timestampIn(needed[0]) >= needed[0].Snapshot {
+			through = max(through, l.After)
+			return needed, through, l.checkWholeAt(through)
+		}
+	}
+	return nil, 0, fmt.Errorf("the backup does not cover %s, but only %s", moment, strings.Join(c.periods(), ", and "))
+}
+
+// checkWholeAt refuses a timestamp at which the link may have only a part of a transaction.
+func (l link) checkWholeAt(timestamp int64) error {
+	for _, period := range l.PartialCommits {
+		if before, after := period[0], period[1]; before < timestamp && timestamp < after {
+			return fmt.Errorf("a transaction with TRUNCATE or other DDL was committing at that moment; give --at %d for the moment before it, or --at %d for that after it", before, after)
+		}
+	}
+	return nil
+}
+
+// parseMoment reads a timestamp, or a time with its zone. The result gives the timestamp by a link's clock.
+func parseMoment(text string, latest int64) (func(link) int64, error) {
+	if text == "" {
+		return func(link) int64 { return latest }, nil
+	}
+	if timestamp, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return func(link) int64 { return timestamp }, nil
+	}
+	for _, zone := range []string{"Z07:00", "Z07", "Z0700", " Z07:00", " Z0700", " UTC"} {
+		if at, err := time.Parse(time.DateOnly+"T"+time.TimeOnly+zone, dateThenSpace.ReplaceAllString(text, "${1}T")); err == nil {
+			return func(l link) int64 { return l.Snapshot + int64(min(at.Sub(l.TakenAt), time.Hour)) }, nil
+		}
+	}
+	return nil, fmt.Errorf("%q is no time with a zone, such as 2027-01-08T12:30:00Z or \"2027-01-08 13:30:00+01\", and no timestamp", text)
+}
+
+var dateThenSpace = regexp.MustCompile(`^([\d-]+) `)
+
+// periods describes the moments that can be restored.
+func (c chain) periods() (periods []string) {
+	var from string
+	for _, l := range c {
+		if at := l.TakenAt.Format(time.RFC3339Nano); l.isIncrement() {
+			periods[len(periods)-1] = from + " to " + at
+		} else {
+			from, periods = at, append(periods, at)
+		}
+	}
+	return periods
+}
+
+// summary has the tables and rows of the last full backup.
+func (c chain) summary() (s Summary) {
+	var bytes int64
+	for _, l := range c {
+		own := l.summary()
+		bytes += own.Bytes
+		if l.isIncrement() {
+			s.Snapshot, s.TakenAt, s.Changes = l.Snapshot, l.TakenAt, s.Changes+own.Rows
+		} else {
+			s = own
+		}
+	}
+	s.Bytes, s.Covers = bytes, c.periods()
+	return s
+}

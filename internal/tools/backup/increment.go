@@ -1,0 +1,210 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/backup/place"
+	"ledgerline/internal/tools/replay"
+)
+
+// An increment is the change feed of all databases for a period: the messages of pgoutput, each after its length.
+// A replication slot has the cluster keep the changes since the chain's end. Rows can be replayed only into the
+// tables of the full backup, so a change to those ends an increment, and a new full backup follows.
+
+const changesFile = "changes.zst"
+
+// extend adds to the chain in a place, which may be empty.
+func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (chain, error) {
+	if len(links) > 0 && links[0].Cluster != c.id {
+		return nil, fmt.Errorf("%s holds a backup of another cluster", root)
+	}
+	next := filesOfLink(root, len(links))
+	if _, unplanned := place.Read(ctx, next, planFile); len(links) > 0 && unplanned != nil {
+		increment, whole, err := c.takeIncrement(ctx, links, next)
+		if increment != nil {
+			links = append(links, link{increment, next})
+		}
+		switch {
+		case hasCode(err, pgerr.SnapshotTooOld), hasCode(err, pgerr.NotInPrerequisiteState):
+			fmt.Fprintln(c.Progress, "The cluster no longer has the changes since the last backup, so this one is full.")
+		case err != nil || whole:
+			return links, err
+		default:
+			fmt.Fprintln(c.Progress, "The tables' definitions have changed, so a full backup follows.")
+		}
+		next = filesOfLink(root, len(links))
+	}
+	full, err := c.takeFull(ctx, next, func(m *manifest) error { return c.holdChanges(ctx, append(links, link{manifest: m})) })
+	return append(links, link{full, next}), err
+}
+
+func (c chain) slot() string { return fmt.Sprint("ledgerline_backup_", c[0].Snapshot) }
+
+// holdChanges has the cluster keep those after a chain's end.
+func (c *cluster) holdChanges(ctx context.Context, links chain) error {
+	return c.exec(ctx, fmt.Sprintf("SELECT ledgerline.hold_changes('%s', %d)", links.slot(), links[len(links)-1].Snapshot))
+}
+
+// awaitingSlot makes it a passing error that the slot is in use. A stream keeps it for a moment after it has been closed.
+func awaitingSlot(err error) error {
+	if hasCode(err, pgerr.ObjectInUse) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
+// takeIncrement stores the changes since a chain's end. whole says that they reach the present.
+func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Place) (m *manifest, whole bool, err error) {
+	last := links[len(links)-1]
+	if err := c.holdChanges(ctx, links); err != nil {
+		return nil, false, err
+	}
+	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot}
+	if err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return c.takeSnapshot(ctx, conn, m, 0) }); err != nil {
+		return nil, false, err
+	}
+	if slices.Equal(m.beforeRows(), last.beforeRows()) { // a change may have been made and undone
+		if err := c.scan(ctx, fmt.Sprintf("SELECT ledgerline.same_columns_since(%d)", m.After), &whole); err != nil {
+			return nil, false, err
+		}
+	}
+	through := m.Snapshot
+	if !whole {
+		if err := c.scan(ctx, fmt.Sprintf("SELECT least(ledgerline.unaltered_through(%d), %d)", m.After, through), &through); err != nil {
+			return nil, false, err
+		}
+	}
+	recorded := recording{known: last.tablesByID(), endsAtNewTable: !whole}
+	err = c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		stream, err := replay.Start(ctx, &conn.Config().Config, links.slot(), replay.LSN(m.After+1), "all_databases")
+		if err != nil {
+			return awaitingSlot(err)
+		}
+		defer stream.Close()
+		return files.Write(ctx, changesFile, func(file io.Writer) error { return recorded.copy(ctx, stream, through, file) })
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	var partial string // the feed has waited for every transaction that was committing at its end
+	if err := c.scan(ctx, fmt.Sprintf("SELECT ledgerline.partial_commits_since(%d)", m.After), &partial); err != nil {
+		return nil, false, err
+	}
+	if err := json.Unmarshal([]byte(partial), &m.PartialCommits); err != nil {
+		return nil, false, err
+	}
+	m.Parts = []part{{File: changesFile, contents: recorded.contents}}
+	if !whole {
+		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
+		m.Definitions, m.Cut = withCountersOf(c.definitionsAsOf(ctx, m), last.Definitions), true
+	}
+	if err := writeManifest(ctx, files, manifestFile, m); err != nil {
+		return nil, false, err
+	}
+	return m, whole, c.holdChanges(ctx, append(links, link{manifest: m}))
+}
+
+// definitionsAsOf is for the counters of sequences that have been dropped since a manifest's snapshot. If it fails, it returns the manifest's own.
+func (c *cluster) definitionsAsOf(ctx context.Context, m *manifest) (past []definition) {
+	err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
+			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.Snapshot))
+			if err == nil {
+				past, err = collect[definition](ctx, conn, listDefinitions)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		fmt.Fprintf(c.Progress, "A sequence that has been dropped will have its value as of the last backup: %v\n", err)
+		return m.Definitions
+	}
+	return past
+}
+
+func (d definition) isCounter() bool {
+	return d.Kind == "counter" || d.Kind == "sequence" && strings.Contains(d.Statement, "SELECT setval(")
+}
+
+// withCountersOf returns some definitions, in which sequences go on from where they are in later ones.
+func withCountersOf(later, definitions []definition) []definition {
+	definitions = slices.Clone(definitions)
+	at := len((&manifest{Definitions: definitions}).beforeRows())
+	for i, d := range definitions {
+		if d.isCounter() {
+			at = max(at, i+1)
+		}
+	}
+	var counters []definition
+	for _, d := range later {
+		if d.isCounter() {
+			d.Kind = "counter" // whose sequence need not exist
+			counters = append(counters, d)
+		}
+	}
+	return slices.Insert(definitions, at, counters...)
+}
+
+// tablesByID returns the names of the tables, by the ids that they have in the change feed.
+func (m *manifest) tablesByID() map[uint32]string {
+	names := map[uint32]string{}
+	for _, d := range m.Definitions {
+		var id uint32
+		if _, err := fmt.Sscanf(d.Layout, "%d-", &id); err == nil && d.Kind == "table" {
+			names[id] = d.Name
+		}
+	}
+	return names
+}
+
+// A recording is the making of a changesFile.
+type recording struct {
+	known          map[uint32]string
+	endsAtNewTable bool // otherwise such a table has gone again, and a restore ignores it
+
+	contents       // its Rows are changes
+	through  int64 // the file has every transaction up to this, and perhaps a part of the next
+}
+
+func (r *recording) copy(ctx context.Context, stream *replay.Stream, through int64, file io.Writer) error {
+	hash := sha256.New()
+	compressed := &meter{Writer: io.MultiWriter(file, hash)}
+	compressor, err := newCompressor(compressed)
+	r.contents, r.through = contents{}, through
+	for at := int64(0); err == nil && int64(stream.Position) <= r.through && at <= r.through; {
+		var message pglogrepl.Message
+		var data []byte
+		message, data, err = stream.Next(ctx)
+		switch m := message.(type) {
+		case nil:
+			continue
+		case *pglogrepl.BeginMessage:
+			at = int64(m.FinalLSN)
+		case *pglogrepl.RelationMessage:
+			if r.endsAtNewTable && r.known[m.RelationID] == "" {
+				r.through = at - 1
+			}
+		case *pglogrepl.InsertMessage, *pglogrepl.UpdateMessage, *pglogrepl.DeleteMessage:
+			r.Rows++
+		}
+		_, err = compressor.Write(append(binary.AppendUvarint(nil, uint64(len(data))), data...))
+	}
+	if err == nil {
+		err = compressor.Close()
+	}
+	r.Bytes, r.SHA256 = compressed.bytes, fmt.Sprintf("%x", hash.Sum(nil))
+	return err
+}

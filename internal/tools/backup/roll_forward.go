@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/klauspost/compress/zstd"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/replay"
+)
+
+// changesPart is the Part under which the marker has the batches of increments.
+const changesPart = -1
+
+// A replayer applies increments to the tables of their full backup. It always cuts them into the same batches.
+type replayer struct {
+	*restore
+	batch   replay.Batch
+	next    batchID
+	applied int64
+}
+
+func (r *restore) rollForward(ctx context.Context) error {
+	defer r.board.Remove("changes")
+	p := &replayer{restore: r, next: batchID{Part: changesPart}}
+	p.batch.Resolve = func(relation *pglogrepl.RelationMessage) (*replay.Table, error) { return p.resolve(ctx, relation) }
+	for _, increment := range r.increments {
+		if err := p.replay(ctx, increment); err != nil {
+			return fmt.Errorf("replaying %s: %w", increment.files.Path(changesFile), err)
+		}
+	}
+	return p.commitChanges(ctx)
+}
+
+// resolve takes columns by their positions, since one may have had another name for a while.
+func (p *replayer) resolve(ctx context.Context, relation *pglogrepl.RelationMessage) (*replay.Table, error) {
+	name := p.tablesByID()[relation.RelationID]
+	if name == "" {
+		return nil, nil
+	}
+	t := &replay.Table{Name: quoted(name), Truncate: "TRUNCATE " + quoted(name)}
+	if parts := fullName.FindStringSubmatchIndex(name); parts != nil { // DDL cannot name another database's table
+		t.Truncate = fmt.Sprintf("SET ledgerline.database = %s; %s; RESET ledgerline.database", name[:parts[3]], t.Truncate)
+	}
+	for position, column := range relation.Columns {
+		if relation.ReplicaIdentity != 'f' && column.Flags != 0 {
+			t.Key = append(t.Key, position)
+		}
+	}
+	return t, p.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		described, err := conn.PgConn().Prepare(ctx, "", "TABLE "+t.Name, nil)
+		for i := 0; err == nil && i < len(described.Fields); i++ {
+			t.Columns = append(t.Columns, described.Fields[i].Name)
+		}
+		return err
+	})
+}
+
+func (p *replayer) replay(ctx context.Context, increment link) error {
+	file, err := increment.files.Open(ctx, changesFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	unpacked, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer unpacked.Close()
+	for messages := bufio.NewReader(unpacked); ; {
+		message, err := readMessage(messages)
+		if begin, ok := message.(*pglogrepl.BeginMessage); err == io.EOF || ok && int64(begin.FinalLSN) > min(p.through, increment.Snapshot) {
+			return nil
+		}
+		if err == nil {
+			err = p.batch.Add(message)
+		}
+		if err == nil && p.batch.Full() {
+			err = p.commitChanges(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func readMessage(from *bufio.Reader) (pglogrepl.Message, error) {
+	length, err := binary.ReadUvarint(from)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(length, maxLineBytes))
+	if _, err := io.ReadFull(from, data); err != nil {
+		return nil, fmt.Errorf("a message is cut off: %w", err)
+	}
+	return replay.Parse(data)
+}
+
+func (p *replayer) commitChanges(ctx context.Context) error {
+	id, total := p.next, p.increments.changes()
+	p.next.Batch++
+	p.applied += int64(p.batch.Len())
+	defer p.batch.Reset()
+	if p.committed[id] || p.batch.Len() == 0 {
+		return nil
+	}
+	p.board.Show("changes", p.applied, total, fmt.Sprintf("%s of %s changes", humanize.Comma(p.applied), humanize.Comma(total)))
+	return p.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
+		end := "COMMIT"
+		_, err := conn.Exec(ctx, fmt.Sprintf("BEGIN; SET LOCAL enable_indexscan = on; INSERT INTO %s VALUES (%d, %d)", p.marker, id.Part, id.Batch))
+		if hasCode(err, pgerr.UniqueViolation) { // an earlier try has committed
+			end, err = "ROLLBACK", nil
+		} else if err == nil {
+			err = p.batch.Apply(ctx, conn)
+		}
+		if errors.Is(err, replay.ErrDiverged) {
+			return permanent{err}
+		}
+		if err == nil {
+			_, err = conn.Exec(ctx, end)
+		}
+		return err
+	})
+}
+
+func (c chain) changes() (total int64) {
+	for _, increment := range c {
+		total += increment.summary().Rows
+	}
+	return total
+}

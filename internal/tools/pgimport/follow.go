@@ -1,0 +1,202 @@
+package pgimport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/replay"
+)
+
+const (
+	forever replay.LSN = math.MaxUint64
+	// applyInterval is how long changes gather before they are applied, and reportInterval how often the lag is shown.
+	applyInterval, reportInterval = 200 * time.Millisecond, time.Second
+)
+
+// A position is within a transaction of the source, which may be too large for one of the target.
+type position struct {
+	commit  replay.LSN
+	changes int
+}
+
+func (p position) String() string { return fmt.Sprint(uint64(p.commit), p.changes) }
+
+func (p position) isAfter(q position) bool {
+	return p.commit > q.commit || p.commit == q.commit && p.changes > q.changes
+}
+
+// checkFollowable comes before any change to either side. PostgreSQL refuses to update a published table that has no replica identity.
+func (r *run) checkFollowable(ctx context.Context) error {
+	var level string
+	if err := r.source.QueryRow(ctx, "SHOW wal_level").Scan(&level); err != nil {
+		return err
+	}
+	if level != "logical" {
+		return refuse("--follow needs wal_level = logical at the source, which has %s", level)
+	}
+	var remedies []string
+	for _, t := range r.tables {
+		if !t.HasIdentity {
+			remedies = append(remedies, "ALTER TABLE "+t.Name+" REPLICA IDENTITY FULL;")
+		}
+	}
+	if remedies != nil {
+		return refuse("--follow needs each table's replica identity to be its primary key, or full; run this at the source:\n%s", strings.Join(remedies, "\n"))
+	}
+	return nil
+}
+
+// createSlot makes the publication and the slot, unless some table has been copied. A slot that is gone by then has lost changes.
+func (r *run) createSlot(ctx context.Context) error {
+	name := r.state[slotKey]
+	if name == "" || slices.ContainsFunc(r.tables, func(t table) bool { return r.state[t.Name] != "" }) {
+		return nil
+	}
+	publication, separator := "CREATE PUBLICATION "+name, " FOR TABLE ONLY "
+	for _, t := range r.tables {
+		publication, separator = publication+separator+t.Name, ", ONLY "
+	}
+	for _, statement := range []string{publication, fmt.Sprintf("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')", name)} {
+		if _, err := r.source.Exec(ctx, statement); err != nil && codeOf(err) != pgerr.DuplicateObject {
+			return err
+		}
+	}
+	return nil
+}
+
+// A follower applies a stream.
+type follower struct {
+	*run
+	stream   *replay.Stream
+	batch    replay.Batch
+	began    replay.LSN            // where the tables' copies end, or this run has started
+	copiedAt map[uint32]replay.LSN // by table
+	applied  position              // as recorded
+	read     position
+	within   bool // a transaction has been read in part
+	changes  int64
+}
+
+// follow applies the transactions before a position, and returns how many changes they had.
+func (r *run) follow(ctx context.Context, until replay.LSN) (changes int64, err error) {
+	f := &follower{run: r, copiedAt: map[uint32]replay.LSN{}}
+	f.batch.Resolve = func(relation *pglogrepl.RelationMessage) (*replay.Table, error) { return r.resolve(ctx, relation) }
+	_, err = fmt.Sscan(r.state[appliedKey], (*uint64)(&f.applied.commit), &f.applied.changes)
+	for i := 0; err == nil && i < len(r.tables); i++ {
+		f.copiedAt[r.tables[i].OID], err = pglogrepl.ParseLSN(r.state[r.tables[i].Name])
+	}
+	if err != nil {
+		return 0, refuse("%s is damaged: %v", stateTable, err)
+	}
+	slot := r.state[slotKey]
+	if f.stream, err = replay.Start(ctx, &r.source.Config().Config, slot, f.applied.commit, "publication_names '"+slot+"'"); err != nil {
+		return 0, err
+	}
+	defer f.stream.Close()
+	f.began = slices.Max(append(slices.Collect(maps.Values(f.copiedAt)), f.applied.commit))
+	defer r.board.Remove("following")
+	for lastApplied, lastReport := time.Now(), time.Now(); err == nil && f.stream.Position < until && f.read.commit < until; {
+		var message pglogrepl.Message
+		message, _, err = f.stream.Next(ctx)
+		if err == nil && f.wants(message) {
+			err = f.batch.Add(message)
+		}
+		if err == nil && (f.batch.Full() || !f.within && time.Since(lastApplied) > applyInterval) {
+			err, lastApplied = f.apply(ctx), time.Now()
+		}
+		if err == nil && time.Since(lastReport) > reportInterval {
+			err, lastReport = f.report(ctx), time.Now()
+		}
+	}
+	if err == nil {
+		err = f.apply(ctx)
+	}
+	return f.changes, err
+}
+
+// wants notes a message's position, and reports whether the target has yet to get it.
+func (f *follower) wants(message pglogrepl.Message) bool {
+	isCopied := func(table uint32) bool { return f.read.commit < f.copiedAt[table] }
+	var table uint32
+	switch m := message.(type) {
+	case *pglogrepl.BeginMessage:
+		f.read, f.within = position{commit: m.FinalLSN}, true
+		return false
+	case *pglogrepl.CommitMessage:
+		f.within = false
+		return false
+	case *pglogrepl.InsertMessage:
+		table = m.RelationID
+	case *pglogrepl.UpdateMessage:
+		table = m.RelationID
+	case *pglogrepl.DeleteMessage:
+		table = m.RelationID
+	case *pglogrepl.TruncateMessage:
+		m.RelationIDs = slices.DeleteFunc(m.RelationIDs, isCopied)
+	default:
+		return true
+	}
+	f.read.changes++
+	return f.read.isAfter(f.applied) && !isCopied(table)
+}
+
+func (r *run) resolve(ctx context.Context, relation *pglogrepl.RelationMessage) (*replay.Table, error) {
+	t := &replay.Table{Name: pgx.Identifier{relation.Namespace, relation.RelationName}.Sanitize()}
+	t.Truncate = "TRUNCATE " + t.Name
+	type column struct{ Name string }
+	key, err := collect[column](ctx, r.source, `SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+		WHERE indrelid = $1 AND indisprimary`, relation.RelationID)
+	for position, c := range relation.Columns {
+		t.Columns = append(t.Columns, c.Name)
+		if slices.Contains(key, column{c.Name}) {
+			t.Key = append(t.Key, position)
+		}
+	}
+	return t, err
+}
+
+var errOvertaken = errors.New("another run has applied changes meanwhile")
+
+func (f *follower) apply(ctx context.Context) error {
+	if f.batch.Len() > 0 {
+		err := pgx.BeginFunc(ctx, f.target, func(pgx.Tx) error {
+			tag, err := f.target.Exec(ctx, "UPDATE "+stateTable+" SET value = $1 WHERE key = $2 AND value = $3", f.read.String(), appliedKey, f.applied.String())
+			if err == nil && tag.RowsAffected() == 0 {
+				err = errOvertaken
+			}
+			if err != nil {
+				return err
+			}
+			return f.batch.Apply(ctx, f.target)
+		})
+		if err != nil {
+			return err
+		}
+		f.applied, f.state[appliedKey], f.changes = f.read, f.read.String(), f.changes+int64(f.batch.Len())
+		f.batch.Reset()
+	}
+	f.stream.Confirm(f.stream.Position)
+	f.advanced = true
+	return nil
+}
+
+func (f *follower) report(ctx context.Context) error {
+	var behind int64
+	if err := f.source.QueryRow(ctx, "SELECT greatest(pg_current_wal_lsn() - $1::text::pg_lsn, 0)::int8", f.stream.Position.String()).Scan(&behind); err != nil {
+		return err
+	}
+	read := max(int64(f.stream.Position-f.began), 0)
+	f.board.Show("following", read+1, read+1+behind, fmt.Sprintf("%s changes applied; %s of WAL behind", humanize.Comma(f.changes), humanize.Bytes(uint64(behind))))
+	return nil
+}

@@ -1,0 +1,123 @@
+package pgimport
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+)
+
+// A stage is a part of the schema. It is a key of stateTable once its statements have run.
+type stage string
+
+const (
+	beforeRows stage = "the tables"
+	afterRows  stage = "the indexes"
+	atSwitch   stage = "the foreign keys and triggers"
+)
+
+// psqlCommand matches those with which pg_dump brackets its script.
+var psqlCommand = regexp.MustCompile(`(?m)^\\(un)?restrict \w+$`)
+
+// dump returns the statements of a section of pg_dump's script.
+func (r *run) dump(ctx context.Context, section string) (texts []string, trees []*pg.Node, err error) {
+	var complaints strings.Builder
+	command := exec.CommandContext(ctx, r.PgDump, "--section="+section, "--no-owner", "--no-privileges", "--no-tablespaces",
+		"--no-publications", "--no-subscriptions", "--no-password", "--encoding=UTF8", "--dbname="+r.From)
+	command.Stderr = &complaints
+	output, err := command.Output()
+	if err != nil {
+		return nil, nil, refuse("%s: %v\n%s", r.PgDump, err, &complaints)
+	}
+	script := psqlCommand.ReplaceAllString(string(output), "")
+	parsed, err := pg.Parse(script)
+	if err != nil {
+		return nil, nil, refuse("reading the output of %s: %v", r.PgDump, err)
+	}
+	for _, s := range parsed.Stmts {
+		texts, trees = append(texts, strings.TrimSpace(script[s.StmtLocation:s.StmtLocation+s.StmtLen])), append(trees, s.Stmt)
+	}
+	return texts, trees, nil
+}
+
+// stageOf is for a statement that pg_dump puts after the rows. A primary key comes before them, since adding it later would rewrite the table.
+func stageOf(tree *pg.Node) stage {
+	for _, command := range tree.GetAlterTableStmt().GetCmds() {
+		switch command.GetAlterTableCmd().GetDef().GetConstraint().GetContype() {
+		case pg.ConstrType_CONSTR_PRIMARY:
+			return beforeRows
+		case pg.ConstrType_CONSTR_UNIQUE:
+			if !command.GetAlterTableCmd().Def.GetConstraint().Deferrable { // which a part of a transaction need not satisfy
+				return afterRows
+			}
+		}
+	}
+	if tree.GetIndexStmt() != nil {
+		return afterRows
+	}
+	return atSwitch
+}
+
+// doneAlready lists the errors of a statement that an earlier try has run.
+var doneAlready = []pgerr.Code{pgerr.DuplicateTable, pgerr.DuplicateObject, "42P06", "42723", "42P16", pgerr.NotInPrerequisiteState}
+
+// once returns the step that runs a stage's statements, unless that is done. It records each before it runs, so that only one can be in doubt.
+func (r *run) once(s stage) func(context.Context) error {
+	const done = "done"
+	return func(ctx context.Context) error {
+		if r.state[string(s)] == done {
+			return nil
+		}
+		settings, statements, err := r.statementsOf(ctx, s)
+		if err != nil {
+			return err
+		}
+		conn, err := connectToTarget(ctx, r.target.Config().ConnString(), joinRun)
+		if err != nil {
+			return err
+		}
+		defer hangUp(conn)
+		if _, err := conn.Exec(ctx, strings.Join(settings, ";\n")); err != nil {
+			return err
+		}
+		defer r.board.Remove("schema")
+		doubtful, resumed := slices.Index(statements, r.state[string(s)]), r.state[string(s)] != ""
+		for i := max(doubtful, 0); i < len(statements); i++ {
+			r.board.Show("schema", int64(i), int64(len(statements)), "making "+string(s))
+			unsure := i == doubtful || doubtful < 0 && resumed // or the source's schema has been corrected
+			if err := r.record(ctx, string(s), statements[i]); err != nil {
+				return err
+			}
+			if _, err := conn.Exec(ctx, statements[i]); err != nil && !(unsure && slices.Contains(doneAlready, codeOf(err))) {
+				return fmt.Errorf("%w\n%s", err, statements[i])
+			}
+		}
+		return r.record(ctx, string(s), done)
+	}
+}
+
+func (r *run) statementsOf(ctx context.Context, s stage) (settings, statements []string, err error) {
+	for _, section := range []string{"pre-data", "post-data"} {
+		if section == "pre-data" && s != beforeRows {
+			continue
+		}
+		texts, trees, err := r.dump(ctx, section)
+		if err != nil {
+			return nil, nil, err
+		}
+		for i, tree := range trees {
+			if tree.GetVariableSetStmt() != nil || tree.GetSelectStmt() != nil {
+				settings = append(settings, texts[i])
+			} else if section == "pre-data" || stageOf(tree) == s {
+				statements = append(statements, texts[i])
+			}
+		}
+	}
+	return settings, statements, nil
+}

@@ -1,0 +1,876 @@
+# The journal by subject
+
+This page is generated. [README.md](README.md) says how.
+
+## Key decisions
+
+| Entry | Title | Subject |
+|--:|---|---|
+| [0](000-the-main-job.md) | Judge the system by the time to add an index without harming the traffic | Goal and foundations |
+| [1](001-etcd-raft-and-pebble.md) | Build on etcd, etcd/raft and Pebble | Goal and foundations |
+| [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | Goal and foundations |
+| [242](242-every-encoding-carries-its-version.md) | Every encoding carries its version, and a cluster version gates new fields | Goal and foundations |
+| [30](030-schema-leases.md) | Keep F1 schema leases as our own etcd records, with the end time in the key | Index changes: schema leases, jobs and uniqueness |
+| [31](031-job-steps-from-the-record.md) | Derive a job's next step from its record, and let jobs share schema versions | Index changes: schema leases, jobs and uniqueness |
+| [37](037-derive-index-entries-at-commit.md) | Derive index entries at commit, from buffered rows | Index changes: schema leases, jobs and uniqueness |
+| [204](204-objections-instead-of-waivers.md) | A write objects to a new index in its own commit, and waivers are gone | Index changes: schema leases, jobs and uniqueness |
+| [205](205-a-slow-commit-takes-its-own-lease.md) | A commit that outlasts its lease takes a longer lease of its own | Index changes: schema leases, jobs and uniqueness |
+| [222](222-indexes-use-only-reproducible-expressions.md) | An index may use only expressions that every node computes alike | Index changes: schema leases, jobs and uniqueness |
+| [450](450-commit-ddl-at-a-gate.md) | A transaction edits a private schema, and its rows decide the commit of its DDL by closing a gate | Index changes: schema leases, jobs and uniqueness |
+| [451](451-alter-table-builds-hidden-indexes.md) | ALTER TABLE validates and rewrites by building hidden indexes, and old nodes keep the columns that they do not know | Index changes: schema leases, jobs and uniqueness |
+| [29](029-ingest-outside-the-raft-log.md) | Ingest a backfill's SST files outside the Raft log | Backfill: scanning, sorting and SST ingestion |
+| [40](040-partition-then-sort.md) | Partition index entries at the source, and sort them at the destination | Backfill: scanning, sorting and SST ingestion |
+| [78](078-build-sst-files-on-one-replica.md) | Build a shard's SST files on one replica, and copy them to the others | Backfill: scanning, sorting and SST ingestion |
+| [102](102-scan-sst-files-directly.md) | Scan SST files directly for a build, bypassing Pebble's iterator and cache | Backfill: scanning, sorting and SST ingestion |
+| [224](224-index-files-are-part-of-their-log-entry.md) | A replica appends the log entry for an SST set only once it has the files | Backfill: scanning, sorting and SST ingestion |
+| [260](260-backfill-while-absent-and-catch-up.md) | Backfill while the index is absent, and catch up from the GC queue | Backfill: scanning, sorting and SST ingestion |
+| [261](261-look-for-duplicates-among-new-values.md) | Look for duplicates only among the values written since the snapshot | Backfill: scanning, sorting and SST ingestion |
+| [43](043-pace-builds-by-feedback.md) | Pace a build by feedback on the traffic's latency | Pacing a build |
+| [74](074-keep-feedback-pacing.md) | Keep feedback pacing: a fixed share and OS priority both harm the tail | Pacing a build |
+| [250](250-bulk-work-in-a-worker-process.md) | Do a build's bulk work in a child process at idle priority | Pacing a build |
+| [400](400-confine-the-worker-to-a-few-cores.md) | Confine the worker process to a few cores at ordinary priority, in place of idle priority on all | Pacing a build |
+| [3](003-interval-clock.md) | Take timestamps from a TrueTime-style interval clock | Time |
+| [70](070-keep-the-interval-clock.md) | Keep the interval clock: a timestamp oracle measured slower | Time |
+| [28](028-parallel-commits.md) | Use parallel commits: a transaction is committed once all its shards have prepared | Transactions, isolation and locks |
+| [39](039-isolation-levels-and-row-locks.md) | Match PostgreSQL's isolation levels, with row locks at the shard leader | Transactions, isolation and locks |
+| [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | Transactions, isolation and locks |
+| [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | Transactions, isolation and locks |
+| [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | Hot rows and skew |
+| [270](270-release-row-locks-at-the-prepare.md) | Release row locks at the prepare, with commit dependencies | Hot rows and skew |
+| [17](017-order-preserving-keys.md) | Encode keys so that bytes sort as values do, and equal values have equal bytes | SQL, values and keys |
+| [20](020-cache-generic-plans.md) | Cache generic plans, keyed by the statement without its literals | SQL, values and keys |
+| [36](036-row-and-index-entry-layout.md) | Store whole rows, end index keys with the primary key, and route by key hash | SQL, values and keys |
+| [301](301-statistics-are-a-sample-on-each-node.md) | Statistics are a sample of rows in each node's memory, and a plan that overruns is replaced | SQL, values and keys |
+| [431](431-route-by-range.md) | Route by range with a pure function of the key, and keep one record of the buckets in use | SQL, values and keys |
+| [10](010-one-raft-log-per-node.md) | Share one Raft log among all of a node's shards | Raft and its log |
+| [280](280-one-failure-detector.md) | Replace a silent leader after 300 ms, with one failure detector and a read lease that is as short | Raft and its log |
+| [12](012-ask-peers-after-a-restart.md) | A restarted replica asks its peers what it may have forgotten before it votes | Recovery from old, empty, full and corrupt disks |
+| [55](055-rebuild-a-corrupt-store.md) | Drop a corrupt store whole, and rebuild it from the peers | Recovery from old, empty, full and corrupt disks |
+| [200](200-record-voters-before-changing-them.md) | Record every possible voter in etcd before changing the members | Recovery from old, empty, full and corrupt disks |
+| [121](121-one-elected-balancer.md) | Move replicas with one elected balancer that edits the desired placement | Placement and leadership |
+| [420](420-split-by-copying-into-new-shards.md) | Split a shard by copying it into new Raft groups, and retire the parent | Placement and leadership |
+| [5](005-elect-roles-through-etcd.md) | Elect roles by rewriting an etcd key, and leave a silent etcd member quickly | The control plane: etcd and the elected roles |
+| [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) | A restarted etcd member votes for no log below the best that it has heard of | The control plane: etcd and the elected roles |
+| [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | The control plane: etcd and the elected roles |
+| [108](108-bulk-ingest-large-commits.md) | Store large commits by bulk ingest, bypassing the memtable | The storage engine and bulk loads |
+| [2](002-own-framing-over-tcp.md) | Use our own framing over TCP between nodes | The network |
+| [71](071-keep-our-framing-over-grpc.md) | Keep our own framing: gRPC streams cost 7-11% more CPU | The network |
+| [47](047-row-cache-and-short-time-slices.md) | Cache rows at the shard leader, and ask the kernel for short time slices | The CPU cost of a request |
+| [60](060-admission-gate.md) | Shed load with an admission gate that ignores statements which only wait | Overload and memory |
+| [61](061-derive-memory-bounds-from-one-flag.md) | Derive every memory bound from --memory | Overload and memory |
+| [216](216-meter-every-expression.md) | Evaluate every expression under one meter | Overload and memory |
+| [330](330-tls-at-the-port.md) | End TLS at the node's port, and check there whether the caller is a node | Security and operations |
+| [334](334-logical-backups.md) | Back up with COPY at one retained snapshot, and restore in recorded batches | Security and operations |
+| [50](050-one-history-three-checks.md) | Record one history of append-only lists, and check it in three ways | Fault tests and the checker |
+| [51](051-switch-off-each-safeguard.md) | Switch off each safeguard in turn, to show that the checker can fail | Fault tests and the checker |
+| [345](345-simulate-beneath-the-standard-library.md) | Simulate the shipped cluster beneath Go's standard library, with a scheduler of our own | Fault tests and the checker |
+| [190](190-limits-up-to-96-machines.md) | Up to 96 machines, packets, slow machines and one hot row limit scaling | Benchmarks and runs on separate machines |
+| [384](384-measure-on-26-and-64-machines.md) | Keep the side log and the worker process: on 26 and 64 machines a build takes 17 and 8 s, and the tail now limits the rate | Benchmarks and runs on separate machines |
+
+## Goal and foundations
+
+| Entry | Title | Status |
+|--:|---|---|
+| [0](000-the-main-job.md) | Judge the system by the time to add an index without harming the traffic | current |
+| [1](001-etcd-raft-and-pebble.md) | Build on etcd, etcd/raft and Pebble | current |
+| [240](240-remove-mechanisms-that-gain-nothing.md) | Remove every mechanism that closes no fault and gains less than 5% | current |
+| [242](242-every-encoding-carries-its-version.md) | Every encoding carries its version, and a cluster version gates new fields | current |
+| [245](245-split-the-shards-leader-and-machine.md) | Give the lock table, the write intents, the row cache and index ingest their own APIs | current |
+| [246](246-a-newcomer-reads-the-tour.md) | Have a newcomer explain the design back, and rename what they had to guess | current |
+
+## Index changes: schema leases, jobs and uniqueness
+
+| Entry | Title | Status |
+|--:|---|---|
+| [30](030-schema-leases.md) | Keep F1 schema leases as our own etcd records, with the end time in the key | current |
+| [31](031-job-steps-from-the-record.md) | Derive a job's next step from its record, and let jobs share schema versions | current |
+| [32](032-waivers.md) | Let a write that duplicates a key in an unpublished unique index take a waiver | removed; see [204](204-objections-instead-of-waivers.md) and [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [33](033-model-of-the-index-states.md) | A model shows what each guard of the F1 index states prevents | current, but the deadline's test changed when waivers were removed; see [204](204-objections-instead-of-waivers.md) |
+| [37](037-derive-index-entries-at-commit.md) | Derive index entries at commit, from buffered rows | current |
+| [56](056-report-only-recorded-cancellations.md) | Report a build as cancelled only once etcd has recorded the cancellation | current |
+| [63](063-test-other-systems-failures.md) | Test each way in which other systems' online index builds have failed | current |
+| [66](066-ask-for-all-waivers-at-once.md) | Ask for all of a large commit's waivers at once | removed with the waivers; see [204](204-objections-instead-of-waivers.md) and [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [87](087-three-flaky-tests.md) | Three flaky tests exposed a lagging jobs view and a needless reset of etcd sessions | current |
+| [107](107-wait-for-a-lease-renewal.md) | A statement waits up to 10 s for a lease renewal that may still succeed | current |
+| [185](185-retry-lease-renewals-at-once.md) | Retry lease renewals at once when an etcd member stops | current |
+| [204](204-objections-instead-of-waivers.md) | A write objects to a new index in its own commit, and waivers are gone | current |
+| [205](205-a-slow-commit-takes-its-own-lease.md) | A commit that outlasts its lease takes a longer lease of its own | current |
+| [222](222-indexes-use-only-reproducible-expressions.md) | An index may use only expressions that every node computes alike | current; [588](588-do-not-read-an-irreproducible-index.md) covers the indexes that were made before it |
+| [450](450-commit-ddl-at-a-gate.md) | A transaction edits a private schema, and its rows decide the commit of its DDL by closing a gate | current. It replaces the first half of [221](221-a-rollback-fails-if-ddl-has-committed.md), whose rule now applies only to jobs, and the one-by-one drops of [90](090-check-all-objects-before-ddl.md) |
+| [451](451-alter-table-builds-hidden-indexes.md) | ALTER TABLE validates and rewrites by building hidden indexes, and old nodes keep the columns that they do not know | current |
+| [1730](1730-a-blocks-jobs-stay-hidden.md) | A block's jobs stay hidden until its commit | current |
+| [1812](1812-what-a-job-has-looked-up-keeps-its-meaning.md) | What a job has looked up keeps its meaning | current |
+| [1841](1841-rebuild-first-and-then-change-the-function.md) | Rebuild the index first, and then change the function | current |
+| [1843](1843-two-indexes-wait-for-the-revision.md) | Two indexes wait for the revision | current |
+| [1860](1860-breaking-hidden-jobs-and-table-locks.md) | Breaking hidden jobs and table locks | current |
+| [1870](1870-a-type-for-each-kind-of-job.md) | A type for each kind of job, over one flat record | current |
+| [1882](1882-a-deferred-unique-constraint-is-left-to-the-commit.md) | A deferred unique constraint is left to the commit, and equal NULLs are routed by value | current |
+| [1883](1883-where-ddl-on-a-small-table-spends-its-time.md) | DDL on a small table has no one slow step | current. Nothing was changed |
+
+## Backfill: scanning, sorting and SST ingestion
+
+| Entry | Title | Status |
+|--:|---|---|
+| [29](029-ingest-outside-the-raft-log.md) | Ingest a backfill's SST files outside the Raft log | current, but [224](224-index-files-are-part-of-their-log-entry.md) replaces when a replica fetches missing files, [42](042-ingest-into-the-last-level.md) and [104](104-side-write-buffer.md) replace the flushes, and SST sets have no numbers since [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [40](040-partition-then-sort.md) | Partition index entries at the source, and sort them at the destination | current, but [141](141-shuffle-at-800-shards.md) replaces the owner's calls and the streams |
+| [41](041-cpu-cost-of-indexing-a-row.md) | Indexing runs at 0.62-0.72 million rows a CPU-second, and reading Pebble costs most | superseded by [102](102-scan-sst-files-directly.md), [103](103-sort-in-small-runs.md) and [114](114-own-sst-block-code.md), which have newer figures |
+| [42](042-ingest-into-the-last-level.md) | Ingest into Pebble's last level, so that a build leaves no compaction debt | current, but [104](104-side-write-buffer.md) replaces the lifting of live writes |
+| [77](077-review-of-sst-ingestion.md) | A review of SST ingestion found four ways to lose entries or stop a shard | superseded in part: [104](104-side-write-buffer.md) replaces the first fix, and [224](224-index-files-are-part-of-their-log-entry.md) the second |
+| [78](078-build-sst-files-on-one-replica.md) | Build a shard's SST files on one replica, and copy them to the others | current |
+| [84](084-decline-a-snapshot-that-erases-an-sst-set.md) | A replica declines a snapshot that would erase its SST set | superseded by [224](224-index-files-are-part-of-their-log-entry.md) |
+| [102](102-scan-sst-files-directly.md) | Scan SST files directly for a build, bypassing Pebble's iterator and cache | current; [251](251-scan-the-memtable-without-a-flush.md) removes the flush |
+| [103](103-sort-in-small-runs.md) | Sort in 2 MB runs: a build reaches about a million rows a CPU-second | current; [114](114-own-sst-block-code.md) has newer figures |
+| [104](104-side-write-buffer.md) | Keep a new index's live writes in a side-write buffer until its files are ingested | removed. Since [260](260-backfill-while-absent-and-catch-up.md), no write touches an index before its files are ingested |
+| [111](111-log-apply-must-not-wait-for-gc.md) | Applying the log must not wait for dropped-index GC or for other shards' ingests | current |
+| [114](114-own-sst-block-code.md) | Write and scan SST blocks with our own column code | current |
+| [141](141-shuffle-at-800-shards.md) | Shuffle with one call for each pair of nodes, and relay the owner's polls | current |
+| [142](142-rescan-only-lost-nodes-shards.md) | Have the job owner name unreachable nodes, and rescan only their shards | current |
+| [148](148-wait-for-a-slow-network.md) | At 100 million rows, make file copies and bulk loads wait for a slow network | current |
+| [161](161-three-unbounded-waits.md) | End three unbounded waits: for an SST set, a stuck move and a wide prepare | current, but [224](224-index-files-are-part-of-their-log-entry.md) replaces the first fix, and [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) finds the late deadlocks early |
+| [174](174-helpers-within-a-build-task.md) | Let helper goroutines share one shard's build task | current |
+| [175](175-race-a-slow-machines-tasks.md) | Start a slow machine's build tasks on another replica too | current |
+| [224](224-index-files-are-part-of-their-log-entry.md) | A replica appends the log entry for an SST set only once it has the files | current |
+| [251](251-scan-the-memtable-without-a-flush.md) | Copy the memtable into a scan, in place of flushing it | current. It changes [102](102-scan-sst-files-directly.md) |
+| [252](252-steal-queued-tasks-and-verify-at-once.md) | Move queued tasks to idle replicas, and verify each shard as soon as it is loaded | current. It adds to [175](175-race-a-slow-machines-tasks.md) |
+| [253](253-share-a-scan-between-builds.md) | Let builds on one table share a scan, and nothing else | current |
+| [260](260-backfill-while-absent-and-catch-up.md) | Backfill while the index is absent, and catch up from the GC queue | current |
+| [261](261-look-for-duplicates-among-new-values.md) | Look for duplicates only among the values written since the snapshot | current |
+| [262](262-leave-a-participants-messages-as-they-are.md) | Leave a participant's messages as they are: two ways to cut them saved no CPU | current |
+| [282](282-throttle-a-load-by-the-whole-log.md) | Slow a bulk load down by a follower's distance in the node's whole log | current |
+| [283](283-a-slow-leader-is-not-a-missing-one.md) | Count at most a second of each round of a read as time without a leader | current |
+| [412](412-a-returning-node-needs-no-new-mechanism.md) | Add nothing for a paused node's return: it delays requests by 30 ms here, and the failover itself sets p99 | current |
+| [1960](1960-a-build-works-in-batches.md) | A build handles a block's entries at a time, and no format changes | current |
+| [1961](1961-read-the-side-log-ahead.md) | Read the side log during the backfill, and hold its writes | current |
+| [1962](1962-forecast-the-load-from-the-scan.md) | Forecast a build's load from what its scans derive | current |
+| [2140](2140-a-sample-sort-and-short-loops.md) | Sort short entries in one buffer, and spend fewer instructions on a row | current. It changes the sort of [1960](1960-a-build-works-in-batches.md) |
+
+## Pacing a build
+
+| Entry | Title | Status |
+|--:|---|---|
+| [43](043-pace-builds-by-feedback.md) | Pace a build by feedback on the traffic's latency | current; [74](074-keep-feedback-pacing.md) and [105](105-build-workers-sleep-for-others.md) change the controller |
+| [74](074-keep-feedback-pacing.md) | Keep feedback pacing: a fixed share and OS priority both harm the tail | current; [105](105-build-workers-sleep-for-others.md) changes how workers yield; [250](250-bulk-work-in-a-worker-process.md) moves the work to a process at idle priority |
+| [105](105-build-workers-sleep-for-others.md) | Make build workers sleep when others want the core, and use a median baseline | current |
+| [119](119-leave-the-pace-as-it-is.md) | Leave the pace as it is: no setting was shown to avoid harm better | current |
+| [143](143-minimum-share-of-a-quarter-core.md) | Give a build at least a quarter of a core | current |
+| [250](250-bulk-work-in-a-worker-process.md) | Do a build's bulk work in a child process at idle priority | current, but [400](400-confine-the-worker-to-a-few-cores.md) replaces the idle priority. It changes [43](043-pace-builds-by-feedback.md), [74](074-keep-feedback-pacing.md) and [174](174-helpers-within-a-build-task.md); [254](254-a-share-for-each-resource.md) has the shares |
+| [254](254-a-share-for-each-resource.md) | Give a build's cores, disk writes and copies a share each | current. It adds to [43](043-pace-builds-by-feedback.md) |
+| [255](255-do-not-stagger-garbage-collection-yet.md) | Do not stagger garbage collection yet: it removes a five-second spike, but no run showed a lower p99 | reversed by [401](401-spread-the-work-around-a-build.md). All figures are measured ([raw results](../bench/results/staggered-gc.txt)) |
+| [400](400-confine-the-worker-to-a-few-cores.md) | Confine the worker process to a few cores at ordinary priority, in place of idle priority on all | current. It changes [250](250-bulk-work-in-a-worker-process.md) and [254](254-a-share-for-each-resource.md). All figures are measured ([raw results](../bench/results/confined-worker.txt)), most of them once |
+| [401](401-spread-the-work-around-a-build.md) | Pace the catch-up and the planner's sample, and have MVCC garbage collection wait for a build | current. It reverses [255](255-do-not-stagger-garbage-collection-yet.md). Figures are measured ([raw results](../bench/results/confined-worker.txt)) unless it says otherwise |
+| [484](484-keep-the-cap-on-garbage.md) | Keep the cap on the heap's garbage: measured alone, it does not lower the peak | current. Figures are measured ([raw results](../bench/results/garbage-cap-and-split.txt)) |
+| [1980](1980-idle-priority-with-a-yield.md) | Run the worker process at idle priority on all cores, with a yield every 200 µs | current. It changes [400](400-confine-the-worker-to-a-few-cores.md), whose design stays as the fallback, and the shares of [254](254-a-share-for-each-resource.md) |
+| [1982](1982-pace-drops-samples-and-scrapes.md) | Pace the deletion of a dropped index and the planner's samples, and make a scrape cheap | current |
+| [2141](2141-keep-other-work-out-of-a-short-build.md) | Keep other work out of a short build, and spread its own | current. It changes the numbers of [1980](1980-idle-priority-with-a-yield.md) |
+| [2350](2350-the-first-build-pays-for-fresh-memory.md) | Leave the pace as it is: the first build pays for fresh memory | current. It adds to [2141](2141-keep-other-work-out-of-a-short-build.md) |
+
+## Time
+
+| Entry | Title | Status |
+|--:|---|---|
+| [3](003-interval-clock.md) | Take timestamps from a TrueTime-style interval clock | current |
+| [70](070-keep-the-interval-clock.md) | Keep the interval clock: a timestamp oracle measured slower | current |
+| [1710](1710-a-fixed-quorum-of-registers.md) | A fixed quorum of registers in place of witnesses | current |
+| [1711](1711-hide-the-rounds-of-the-time-quorum.md) | Hide the rounds of the time quorum | current |
+| [1712](1712-what-the-time-quorum-costs-at-the-peak.md) | What the time quorum costs at the peak | current |
+| [1863](1863-what-may-rest-on-an-unconfirmed-time.md) | What may rest on an unconfirmed time | current |
+| [1940](1940-advance-a-snapshot-at-its-first-read.md) | Let a query's first read advance its snapshot | current |
+| [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | current |
+
+## Transactions, isolation and locks
+
+| Entry | Title | Status |
+|--:|---|---|
+| [28](028-parallel-commits.md) | Use parallel commits: a transaction is committed once all its shards have prepared | current; [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) refines recovery, and [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) deadlock detection |
+| [39](039-isolation-levels-and-row-locks.md) | Match PostgreSQL's isolation levels, with row locks at the shard leader | current, but [220](220-read-committed-chooses-rows-at-the-snapshot.md) replaces the rule that a write by key locks before it filters |
+| [65](065-validate-reads-of-a-dropped-index.md) | Validate a read through a dropped index against the whole table | superseded by [232](232-validate-a-dropped-index-against-the-rows.md) |
+| [85](085-withdraw-a-prepare.md) | Withdraw a prepare when another shard of the commit is unreachable | current; superseded in part by [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) |
+| [88](088-no-pushdown-if-returning-can-fail.md) | Push an UPDATE down only if nothing can fail after its commit | current |
+| [89](089-refuse-snapshots-from-before-truncate.md) | Refuse a snapshot from before a TRUNCATE or a re-created table | current; narrowed by [90](090-check-all-objects-before-ddl.md) |
+| [90](090-check-all-objects-before-ddl.md) | Check all objects before multi-object DDL, and let old snapshots read new tables | current, but its last section's two needless errors are gone; see [232](232-validate-a-dropped-index-against-the-rows.md) |
+| [94](094-send-prepare-results-at-raft-commit.md) | Send the prepare result when Raft commits the entry, before it is applied | current |
+| [120](120-key-summaries-for-write-intents.md) | Compare write intents by a 64-bit key summary first | current |
+| [147](147-stagger-recovery-of-wide-commits.md) | Stagger recovery checks and bound the parts in flight for commits on many shards | current; [184](184-one-recovery-coordinator.md) replaces who recovers an attempt |
+| [184](184-one-recovery-coordinator.md) | Recover a commit on many shards through one recovery coordinator | current |
+| [220](220-read-committed-chooses-rows-at-the-snapshot.md) | READ COMMITTED chooses rows at the snapshot, on every path | current |
+| [226](226-block-keys-only-when-nobody-can-know-the-outcome.md) | A healthy shard keeps its write intents only if a lost shard may hold the outcome | current |
+| [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) | Check for a deadlock once, early, and ask the leader who waits for whom | current |
+| [232](232-validate-a-dropped-index-against-the-rows.md) | Validate a read of a dropped index against the changed rows | current |
+| [460](460-keep-advisory-locks-in-etcd.md) | Keep advisory locks in etcd, under a lease that the shards enforce | current |
+| [461](461-enforce-foreign-keys-at-the-parents-shard.md) | Enforce a foreign key at the shard of the parent's key, with a durable mark | current |
+| [462](462-a-materialized-view-is-a-table.md) | A materialized view is a table, and REFRESH truncates it | current |
+| [1750](1750-table-locks-on-a-fast-path.md) | Table locks: a fast path in memory, a record in etcd, and the schema lease as the fence | current |
+| [1751](1751-ddl-makes-a-lock-due.md) | DDL makes a lock due, and the block's next statement on rows takes it | current |
+| [1790](1790-a-child-locks-its-parents-row.md) | A child locks its parent's row, in one of PostgreSQL's four modes | current |
+| [1813](1813-a-recheck-keeps-the-row-of-a-semi-join.md) | After a lock wait, a semi-join keeps its row | current |
+| [1862](1862-a-second-look-at-foreign-keys.md) | A second look at foreign keys, and at DDL beside jobs | current |
+| [1871](1871-splitting-the-transaction.md) | Splitting table.Txn, and the shard's messages | current |
+| [1920](1920-a-waiter-keeps-its-place.md) | A waiter for a row lock keeps its place while it is back at its gateway | current. It fixes the failure at the end of [1871](1871-splitting-the-transaction.md) |
+| [2100](2100-a-lock-on-a-table-that-is-being-replaced.md) | Lock under the schema that the statement runs in | current |
+| [2242](2242-add-a-trigger-and-then-wait-for-earlier-writers.md) | Add a trigger, and then wait for the earlier writers | superseded by [2270](2270-a-commit-that-missed-a-trigger-fails.md) |
+| [2270](2270-a-commit-that-missed-a-trigger-fails.md) | A commit that has missed a trigger fails | current |
+| [2300](2300-a-victim-finds-its-deadlock-twice.md) | A victim finds its deadlock twice before it aborts | current. It corrects [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) for [1920](1920-a-waiter-keeps-its-place.md) |
+
+## Hot rows and skew
+
+| Entry | Title | Status |
+|--:|---|---|
+| [131](131-spread-frequent-index-values.md) | Spread an index's most frequent values over several shards | current |
+| [132](132-back-off-in-long-lock-queues.md) | Back off waiters in a long lock queue, and batch single-shard updates ahead of them | current; extended by [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) and [270](270-release-row-locks-at-the-prepare.md) |
+| [178](178-speculative-updates.md) | Commit a hot row's waiting updates as one speculative batch | replaced by [270](270-release-row-locks-at-the-prepare.md) |
+| [186](186-skip-dead-speculative-updates.md) | Skip a dead gateway's speculative updates when the lock moves on | replaced by [270](270-release-row-locks-at-the-prepare.md) |
+| [270](270-release-row-locks-at-the-prepare.md) | Release row locks at the prepare, with commit dependencies | current; replaces [178](178-speculative-updates.md) and [186](186-skip-dead-speculative-updates.md). [272](272-hand-on-at-the-grant-and-decide-chains-at-the-shard.md) extends it, and has the measurements |
+| [271](271-lock-timeout-and-hot-keys.md) | Time a lock wait at the shard's leader, and count waits for the 32 hottest keys | current |
+| [272](272-hand-on-at-the-grant-and-decide-chains-at-the-shard.md) | Hand an autocommit update's lock on at the grant, and decide long chains at the row's shard | current; extends [270](270-release-row-locks-at-the-prepare.md) |
+| [391](391-confirm-locks-at-the-end-of-a-statement.md) | Under READ COMMITTED, a statement that has met a newer row confirms its locks | current |
+| [411](411-shorten-the-run-queue-while-a-lock-has-a-queue.md) | Write a lock holder's messages at once, and keep the run queue short while transactions queue for a lock | current; extends [272](272-hand-on-at-the-grant-and-decide-chains-at-the-shard.md) |
+| [1924](1924-a-gateway-lists-its-claims.md) | A gateway lists the rows that its transactions claim with SKIP LOCKED | current |
+| [2123](2123-a-queues-workers-chase-its-head.md) | A queue's workers chase its head through deleted rows | current. The attempt failed, and is the commit `e1522a9e`. It follows [1924](1924-a-gateway-lists-its-claims.md) |
+
+## SQL, values and keys
+
+| Entry | Title | Status |
+|--:|---|---|
+| [16](016-flat-values-and-self-describing-rows.md) | Keep values in a flat struct, and make rows self-describing | current |
+| [17](017-order-preserving-keys.md) | Encode keys so that bytes sort as values do, and equal values have equal bytes | current |
+| [18](018-expressions.md) | Represent an expression as one tree, for the planner, the catalog and the shards | current; [222](222-indexes-use-only-reproducible-expressions.md) closes the problem that it left open |
+| [19](019-check-expressions-against-postgresql.md) | Check expressions against PostgreSQL, with recorded answers and a generator | current |
+| [20](020-cache-generic-plans.md) | Cache generic plans, keyed by the statement without its literals | current, but since [86](086-bound-large-commits-and-statements.md) statement trees count against the memory budget |
+| [21](021-choose-indexes-from-value-sets.md) | Choose indexes from sets of values, with no statistics | current, but the planner now has statistics; see [301](301-statistics-are-a-sample-on-each-node.md) |
+| [22](022-pull-retry-and-spill.md) | Pull rows through operators, retry only unseen statements, and spill sorts | current; [221](221-a-rollback-fails-if-ddl-has-committed.md) adds what a rollback reports after DDL |
+| [24](024-one-goroutine-per-connection.md) | Serve each client connection with one goroutine | current, but since [86](086-bound-large-commits-and-statements.md) large messages count against the memory budget |
+| [36](036-row-and-index-entry-layout.md) | Store whole rows, end index keys with the primary key, and route by key hash | current |
+| [38](038-merge-scans-over-hashed-shards.md) | Merge scans over hashed shards, and fetch for all streams in one round | current |
+| [221](221-a-rollback-fails-if-ddl-has-committed.md) | A rollback fails if DDL has committed part of the transaction | current, for jobs; other DDL is transactional since [450](450-commit-ddl-at-a-gate.md) |
+| [300](300-logical-tree-and-joins.md) | Plan from a logical tree, and look rows up by pushing a batch of keys down as a condition | current |
+| [301](301-statistics-are-a-sample-on-each-node.md) | Statistics are a sample of rows in each node's memory, and a plan that overruns is replaced | current, but [430](430-look-at-a-batch-before-probing.md) catches most of the first runs that doubled, and bounds a sample in bytes |
+| [302](302-estimate-reindex-and-counts-of-reads.md) | Size an index by writing a made-up run of it; REINDEX is a build that becomes a drop; each node keeps its own counts of reads | current |
+| [430](430-look-at-a-batch-before-probing.md) | A lookup join prices each batch by its actual keys, and turns to a plan that was made for the commonest key | current |
+| [431](431-route-by-range.md) | Route by range with a pure function of the key, and keep one record of the buckets in use | current |
+| [440](440-catalogs-from-a-snapshot.md) | Compute the system catalogs from a snapshot for each user, keep it until the next garbage collection, and look rows up by key | current |
+| [441](441-a-regclass-carries-its-name.md) | A regclass carries its name in its value, and a vector is an array with a modifier | current |
+| [470](470-store-jsonb-as-normalized-text.md) | Store jsonb as its normalized text | current |
+| [471](471-an-enum-value-carries-its-rank-and-label.md) | Store an enum's value as a rank and its first label, so that adding one takes a single version | current |
+| [472](472-setval-publishes-a-version.md) | setval ends other nodes' blocks by publishing a version of the catalog | current |
+| [473](473-a-view-is-its-text-and-its-bindings.md) | Store a view as its text, with what each name in it meant | current |
+| [1791](1791-a-foreign-key-under-changes-of-type-and-index.md) | A change of type keeps a foreign key's values, and the key remembers its index | current |
+| [1810](1810-types-from-the-schema-a-statement-runs-under.md) | A statement takes its types from the schema that it runs under | current |
+| [1811](1811-one-node-serves-a-sequence.md) | One node serves a sequence | current |
+| [1842](1842-unicode-by-our-own-tables-and-automaton.md) | Follow Unicode by our own tables, and our own automaton | current |
+| [1880](1880-work-on-one-run-of-ties-at-a-time.md) | Work on one run of ties at a time, and read an OR arm by arm | current |
+| [2021](2021-ask-the-planner-which-index-to-build.md) | Ask the planner which index to build | current |
+| [2040](2040-inverted-entries-live-with-their-rows.md) | Inverted entries live with their rows, and a search is a scan that skips | current |
+| [2041](2041-text-search-gives-postgresqls-lexemes.md) | Text search gives PostgreSQL's lexemes | current |
+| [2042](2042-a-pattern-carries-its-collation.md) | A pattern carries its collation | current |
+| [2220](2220-schemas-and-databases-are-records.md) | Schemas and databases are records of the catalog | current |
+| [2221](2221-notifications-pass-through-etcd.md) | Notifications pass through etcd | current |
+| [2240](2240-run-functions-at-the-gateway.md) | Run functions at the gateway, as statements that interrupt their caller | current |
+| [2241](2241-an-index-keeps-a-copy-of-its-function.md) | An index keeps a copy of its function | current |
+| [2331](2331-listen-waits-for-committed-ddl.md) | LISTEN waits for committed DDL | current |
+| [2333](2333-copy-reads-files-as-they-are-saved.md) | COPY reads files as they are saved | current |
+| [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
+
+## Raft and its log
+
+| Entry | Title | Status |
+|--:|---|---|
+| [10](010-one-raft-log-per-node.md) | Share one Raft log among all of a node's shards | current |
+| [11](011-step-raft-under-a-lock.md) | Step each Raft group under its lock, with no goroutine of its own | current |
+| [13](013-install-snapshots-outside-raft.md) | Install snapshots outside Raft, and restart the replica | current |
+| [67](067-do-not-copy-entries-kept-for-a-follower.md) | Do not copy forward log entries that are kept only for a follower | current |
+| [95](095-hold-proposals-during-a-sync.md) | Hold proposals during a log sync, and do not space the syncs out | current, but since [290](290-space-log-syncs-by-the-commit-latency.md) the syncs are spaced out |
+| [156](156-one-search-for-a-lost-leader.md) | Let one request search for a lost leader while the others wait | current |
+| [176](176-send-snapshots-without-keeping-files.md) | Send a Raft snapshot from a Pebble snapshot, with a new iterator each second | current |
+| [280](280-one-failure-detector.md) | Replace a silent leader after 300 ms, with one failure detector and a read lease that is as short | current |
+| [290](290-space-log-syncs-by-the-commit-latency.md) | Space the log's syncs by a third of the commit latency, and give a node on shared cores twice its share | current, but for the number of processors, which [410](410-fewer-processors-on-shared-cores.md) lowers. It reverses a decision of [95](095-hold-proposals-during-a-sync.md) |
+| [390](390-large-commits-stall-nodes.md) | Allow a longer silence while large messages stall the nodes, and store a large prepare in pieces | current |
+| [1921](1921-propose-a-groups-commands-together.md) | Propose a group's commands together, just before the log's next write | current. It replaces the held messages of [95](095-hold-proposals-during-a-sync.md) |
+| [1923](1923-quiesce-groups-and-ration-renewals.md) | With hundreds of shards on a node, groups quiesce and read leases are renewed less often | current. It adds to [136](136-cheap-idle-nodes.md) |
+
+## Recovery from old, empty, full and corrupt disks
+
+| Entry | Title | Status |
+|--:|---|---|
+| [12](012-ask-peers-after-a-restart.md) | A restarted replica asks its peers what it may have forgotten before it votes | current, but [200](200-record-voters-before-changing-them.md) replaces how a replica learns which peers to ask, and [346](346-what-the-simulation-found.md) changes two rules for lowering the minimum log position |
+| [54](054-wait-on-a-full-disk.md) | Wait for space on a full disk, and refuse new data early | current |
+| [55](055-rebuild-a-corrupt-store.md) | Drop a corrupt store whole, and rebuild it from the peers | current, but [233](233-a-damaged-node-decides-shard-by-shard.md) replaces the rule for when dropping is safe |
+| [68](068-ignore-a-removed-nodes-log.md) | A removed node's log no longer sets the minimum log position for a vote | current |
+| [110](110-reused-iterator-missed-a-commit.md) | A reused iterator could miss a commit, and a replica that failed to load blocked elections | removed in part: the reading past the memtable that had the first bug is gone; see [240](240-remove-mechanisms-that-gain-nothing.md). [225](225-a-broken-replica-stays-in-raft-and-retries.md) extends the second fix |
+| [113](113-fail-flushes-on-a-full-disk.md) | Fail work that needs a flush when the disk is full | current |
+| [117](117-failed-replica-stays-in-raft.md) | A replica that fails while applying the log stays in Raft | current; superseded in part by [225](225-a-broken-replica-stays-in-raft-and-retries.md) |
+| [160](160-old-disk-bugs-after-a-move.md) | Recovery from an old disk had four bugs after a replica move | superseded by [163](163-follow-member-changes-through-tombstones.md), and then by [200](200-record-voters-before-changing-them.md) |
+| [163](163-follow-member-changes-through-tombstones.md) | A recovering replica follows changes of members through its peers' tombstones | superseded by [200](200-record-voters-before-changing-them.md) |
+| [200](200-record-voters-before-changing-them.md) | Record every possible voter in etcd before changing the members | current; [236](236-withhold-a-voters-own-removal.md) removes the stall that it left |
+| [225](225-a-broken-replica-stays-in-raft-and-retries.md) | A broken replica stays in Raft, and tries again | current |
+| [233](233-a-damaged-node-decides-shard-by-shard.md) | A damaged node decides shard by shard whether it may rebuild | current |
+| [236](236-withhold-a-voters-own-removal.md) | A leader does not send one of three voters its own removal until it has applied it | current |
+| [1771](1771-write-the-end-of-each-log-again.md) | Write the end of each log again at a start, and stop at any failed sync | current |
+| [1772](1772-check-for-a-loss-after-the-read.md) | Check for a loss after the read, and hold a shard whose peers restart together | current |
+| [1773](1773-a-cold-start-hears-from-the-other-nodes.md) | A cold start hears from most of the other nodes | current |
+| [1864](1864-breaking-the-disks-and-the-upgrade.md) | Breaking the disks, the founding and the upgrade | current |
+| [2001](2001-a-proof-of-a-clean-stop.md) | A member of etcd leaves the proof of a clean stop in the memory of others | current |
+| [2120](2120-two-windows-in-growing-to-two-nodes.md) | Two windows in growing from one node to two | current |
+| [2121](2121-shun-a-silent-peer.md) | Shun a silent peer, so that a crash need not wait for it | current. It is the next step of [2000](2000-outliving-a-zone.md) |
+| [2277](2277-an-excise-next-to-a-corrupt-block.md) | An excise next to a corrupt block | current |
+
+## Placement and leadership
+
+| Entry | Title | Status |
+|--:|---|---|
+| [14](014-place-replicas-in-pools.md) | Place replicas in pools of nodes, and treat the shard map as desired placement | current, but since [121](121-one-elected-balancer.md) pools are only a preference |
+| [121](121-one-elected-balancer.md) | Move replicas with one elected balancer that edits the desired placement | current |
+| [122](122-shard-map-tree.md) | Distribute changes of the shard map down a tree of nodes | removed: every node now reads the changes from etcd; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [123](123-throttle-replica-moves.md) | Throttle a move's snapshot by bytes and by CPU | current; [224](224-index-files-are-part-of-their-log-entry.md) replaces the counting of an SST set's holders |
+| [126](126-transfer-locks-with-the-leadership.md) | Transfer row locks with the leadership, and report ready only when caught up | current |
+| [133](133-load-based-leadership-transfer.md) | Transfer leaderships away from a busy node by load | current; measured again, and kept, in [241](241-keep-load-based-leadership-transfer.md) |
+| [241](241-keep-load-based-leadership-transfer.md) | Keep load-based leadership transfer, because it gains 15-31% when one machine is slow | current |
+| [281](281-peers-judge-a-slow-node.md) | Let its peers judge whether a node is slow, and have it shed its leaderships | current |
+| [420](420-split-by-copying-into-new-shards.md) | Split a shard by copying it into new Raft groups, and retire the parent | current |
+| [421](421-founding-a-shard-with-untrusted-disks.md) | Found a new shard as if its first state were an old disk | current |
+| [422](422-balance-bytes-by-swaps.md) | Even out bytes by swapping replicas, after the counts are even | current |
+| [2000](2000-outliving-a-zone.md) | Spread etcd's members over the zones, and rebuild a lost zone in the others | current. It changes the rule of [121](121-one-elected-balancer.md) for a lost zone. [2121](2121-shun-a-silent-peer.md) takes its next step |
+| [2003](2003-failure-at-peak.md) | Count a peer's separate stalls, and hand no shard to a node that still holds it | current. It adds to [281](281-peers-judge-a-slow-node.md) |
+| [2181](2181-a-split-moves-files.md) | A split gives its children files | current. It changes how [420](420-split-by-copying-into-new-shards.md) copies the snapshot |
+| [2182](2182-an-edit-of-the-map-says-what-it-wrote.md) | An edit of the shard map says what it wrote, and a node starts from one key | current. It closes what [122](122-shard-map-tree.md) left |
+
+## The control plane: etcd and the elected roles
+
+| Entry | Title | Status |
+|--:|---|---|
+| [4](004-restart-etcd-members-empty.md) | Restart an etcd member empty, and control which members may start | current; extended by [127](127-replace-etcd-members.md) and [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md), which shows that votes can be filtered after all |
+| [5](005-elect-roles-through-etcd.md) | Elect roles by rewriting an etcd key, and leave a silent etcd member quickly | current |
+| [80](080-checksum-etcd-values.md) | Checksum every value in etcd | current. What it left unchecked could lose a table, until [238](238-start-etcd-from-a-checksummed-checkpoint.md) |
+| [127](127-replace-etcd-members.md) | Let etcd's leader replace etcd members one step at a time | current; [213](213-a-founder-that-was-once-alone.md), [214](214-a-learner-may-have-been-promoted.md) and [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) close cases that it left open, and [237](237-a-restarted-etcd-member-begins-a-new-term.md) removes a dead voter only after its successor is promoted |
+| [128](128-keep-roles-on-different-nodes.md) | Keep etcd's leader, the timekeeper and the job owner on different nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [137](137-fewer-calls-to-etcd.md) | Make fewer calls to etcd and the timekeeper as the cluster grows | current, but the renewal batchers are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [138](138-found-a-cluster-of-hundreds.md) | Let only five founders poll while a cluster of hundreds is founded | current |
+| [164](164-stop-a-second-etcd-cluster.md) | Stop former etcd members that have formed a second cluster | current; extended by [213](213-a-founder-that-was-once-alone.md) |
+| [168](168-stop-serving-before-etcd-closes.md) | A removed etcd member must stop serving clients before its database closes | current |
+| [212](212-a-quota-that-refuses-only-growth.md) | Bound what is written to etcd, and let its quota refuse only growth | current, but a member no longer clears an alarm that an earlier build raised, since no directory of such a build opens |
+| [213](213-a-founder-that-was-once-alone.md) | A founder that was once etcd's only member waits for the nodes in its --join | current, but [614](614-a-cluster-of-one-grows-only-by-its-command-line.md) now refuses joiners until the founder names one |
+| [214](214-a-learner-may-have-been-promoted.md) | A cold start of etcd counts a learner as a possible voter | superseded by [215](215-one-rule-for-a-restarted-etcd-member.md), which joins it with [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) in one rule |
+| [215](215-one-rule-for-a-restarted-etcd-member.md) | A restarted etcd member takes the membership from the logs, and ranks every log that may be a voter's | current; [237](237-a-restarted-etcd-member-begins-a-new-term.md) closes the cases that it left open, and no longer ranks a learner's log |
+| [231](231-a-restarted-etcd-member-keeps-a-minimum-log-position.md) | A restarted etcd member votes for no log below the best that it has heard of | current; [215](215-one-rule-for-a-restarted-etcd-member.md) changes how the minimum is computed |
+| [237](237-a-restarted-etcd-member-begins-a-new-term.md) | A restarted etcd member begins a new term, and no change of members leaves an entry on one voter's disk | current |
+| [238](238-start-etcd-from-a-checksummed-checkpoint.md) | Start etcd from a checksummed checkpoint and its log, never from its database file | current |
+| [1770](1770-found-a-cluster-only-on-request.md) | A cluster is founded only on request | current |
+
+## The storage engine and bulk loads
+
+| Entry | Title | Status |
+|--:|---|---|
+| [69](069-range-delete-long-histories.md) | Collect a key's long history with a range deletion | current |
+| [97](097-columnar-blocks.md) | Use Pebble's columnar blocks with MinLZ compression | current |
+| [98](098-skip-the-memtable.md) | Skip the memtable when a key's last write has been flushed | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [99](099-cheaper-garbage-collection.md) | Delete an overwritten version by its timestamp, and compact less eagerly | current for compactions; [1902](1902-sweep-garbage-in-key-order.md) replaces the queue |
+| [108](108-bulk-ingest-large-commits.md) | Store large commits by bulk ingest, bypassing the memtable | current |
+| [109](109-packed-writes.md) | Keep a commit's writes packed in one byte string from gateway to store | current, except that a batched COPY no longer reads one batch while the one before commits. That overlap closed no fault, |
+| [146](146-one-shard-per-copy.md) | Load one shard's rows in each COPY, and build the indexes afterwards | current |
+| [171](171-avoid-estimate-disk-usage.md) | Avoid Pebble's EstimateDiskUsage, which has a data race | current |
+| [1900](1900-keep-the-layout-and-put-memory-in-front.md) | Keep the store's layout: the newest versions go in memory, and history goes in bulk | current |
+| [1902](1902-sweep-garbage-in-key-order.md) | Sweep garbage in key order, paid for by the writes, and compact where it pays | current |
+
+## The network
+
+| Entry | Title | Status |
+|--:|---|---|
+| [2](002-own-framing-over-tcp.md) | Use our own framing over TCP between nodes | current, but the UDP datagrams that it mentions are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [71](071-keep-our-framing-over-grpc.md) | Keep our own framing: gRPC streams cost 7-11% more CPU | current |
+| [73](073-test-message-and-fsync-counts.md) | Test the counts of messages and fsyncs, and batch idle Raft traffic by peer | current |
+| [154](154-udp-on-quiet-connections.md) | Send small batches by UDP on quiet connections | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [155](155-shared-raft-connection.md) | Share one connection for Raft between a pair of nodes | removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+
+## The CPU cost of a request
+
+| Entry | Title | Status |
+|--:|---|---|
+| [47](047-row-cache-and-short-time-slices.md) | Cache rows at the shard leader, and ask the kernel for short time slices | current, but [1901](1901-a-row-cache-that-knows-what-is-absent.md) replaces the cache |
+| [91](091-wake-fewer-threads.md) | Wake fewer threads: write from the sender, and use fewer processors with timer slack | removed, but for the timer slack and the number of processors; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [100](100-fewer-allocations-at-the-gateway.md) | Cut the gateway's allocations for a read by key from 23 to 1 | current |
+| [101](101-huge-pages.md) | Use huge pages for the first quarter of Go's heap | current |
+| [112](112-no-follower-reads.md) | Do not read at followers: it saved no CPU | removed; this entry records the removal |
+| [115](115-batch-on-congested-connections.md) | Keep a congested connection on its batching writer; four other changes gained nothing | removed: every write now goes through the batching writer; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [136](136-cheap-idle-nodes.md) | Align tickers and let unused read leases lapse, to make an idle node cheap | current |
+| [291](291-coalesce-writes-while-calls-are-slow.md) | Coalesce a node's writes to its peers while its calls are slow | current, but only just within the 5% rule of [240](240-remove-mechanisms-that-gain-nothing.md). Measure it on dozens of machines, and remove it if it gains less there |
+| [410](410-fewer-processors-on-shared-cores.md) | Give a node on shared cores two processors more than its share, and leave the inline handlers removed | current. It replaces the number of processors of [290](290-space-log-syncs-by-the-commit-latency.md) |
+| [1901](1901-a-row-cache-that-knows-what-is-absent.md) | A row cache that loads its index, knows what is absent, and keeps the heads of scans | current |
+| [1922](1922-checkpoints-and-lazy-followers.md) | A leader stores its records at checkpoints, followers apply lazily, and intents are found by extent | current |
+| [1941](1941-the-path-from-socket-to-shard.md) | Serve short calls on the reader, and keep the runtime out of small socket calls | current |
+| [2101](2101-where-a-large-query-spent-its-time.md) | Read scans ahead, and keep a join's table flat | current |
+| [2102](2102-short-scans-and-probes.md) | Rehearse probes, and answer short ranges from the row cache | current |
+| [2160](2160-half-load-trades-latency-for-cores.md) | Leave the scheduling as it is: at half load, only fewer threads free cores | current. It adds to [1941](1941-the-path-from-socket-to-shard.md) |
+| [2361](2361-a-read-after-idling-and-the-profiles.md) | A read after idling pays for a lease; the profiles of short statements are flat | current. It adds to [2101](2101-where-a-large-query-spent-its-time.md) and [2102](2102-short-scans-and-probes.md) |
+
+## Overload and memory
+
+| Entry | Title | Status |
+|--:|---|---|
+| [60](060-admission-gate.md) | Shed load with an admission gate that ignores statements which only wait | current; [81](081-refuse-only-a-standing-queue.md) and [82](082-yield-by-time.md) change when the gate refuses |
+| [61](061-derive-memory-bounds-from-one-flag.md) | Derive every memory bound from --memory | current; [86](086-bound-large-commits-and-statements.md) and [109](109-packed-writes.md) lower the charge for a write, and [240](240-remove-mechanisms-that-gain-nothing.md) merges the budgets into one quota type |
+| [79](079-bound-a-builds-memory.md) | Bound a build's memory by the free heap, and always admit sixteen statements | current |
+| [81](081-refuse-only-a-standing-queue.md) | Refuse statements only when the admission queue has stood for 5 s of CPU time | current |
+| [82](082-yield-by-time.md) | Make long loops yield by time, so that overload cannot starve lease renewals | current |
+| [86](086-bound-large-commits-and-statements.md) | Send large commits through a window, and charge large statements to memory | current; [217](217-charge-what-sessions-keep.md) charges the statements and portals that it left uncounted |
+| [216](216-meter-every-expression.md) | Evaluate every expression under one meter | current |
+| [217](217-charge-what-sessions-keep.md) | Charge prepared statements and portals, and keep only the text when memory is short | current |
+| [243](243-one-quota-type-for-every-byte-budget.md) | One quota type serves every byte budget | current |
+| [1832](1832-few-threads-for-a-small-node.md) | A node with little memory runs few threads | current |
+| [1881](1881-every-grouping-spills.md) | Every grouping spills, and a spilled join is ordered by hash | current |
+| [1981](1981-long-work-yields-to-the-network.md) | Long work parks until the network has been polled | current. It changes [82](082-yield-by-time.md) |
+| [2161](2161-a-key-range-wins-a-tie.md) | A range of the primary key wins a tie with a full scan | current |
+| [2275](2275-keep-the-time-on-starved-nodes.md) | Keep the cluster's time on starved nodes | current |
+| [2278](2278-an-idle-node-outgrew-its-small-pages.md) | An idle node outgrew its small pages | current |
+| [2311](2311-a-wide-commit-waits-for-a-compaction.md) | A wide commit waits for a compaction | current |
+
+## Security and operations
+
+| Entry | Title | Status |
+|--:|---|---|
+| [330](330-tls-at-the-port.md) | End TLS at the node's port, and check there whether the caller is a node | current |
+| [331](331-check-privileges-on-the-parse-tree.md) | Keep users in the catalog, and check privileges on the parse tree | current |
+| [332](332-status-asks-every-node.md) | Have `status` ask every node about itself, and judge in the client | current |
+| [333](333-a-console-on-the-system-views.md) | Build the console on the system views, in plain JavaScript | current |
+| [334](334-logical-backups.md) | Back up with COPY at one retained snapshot, and restore in recorded batches | current |
+| [335](335-a-pid-names-its-node.md) | Put the node in a session's PID, and the session in a transaction's ID | current |
+| [1840](1840-test-upgrades-with-the-releases-themselves.md) | Test upgrades with the releases themselves, and do not serve below version 5 | current |
+| [2020](2020-count-statements-at-the-gateway.md) | Count statements at the gateway, with atomics | current |
+| [2022](2022-a-console-that-shows-only-what-it-knows.md) | A console that shows only what it knows | current |
+| [2200](2200-the-catalog-keeps-its-history.md) | The catalog keeps its history as long as the rows | current |
+| [2201](2201-a-feed-is-a-timestamp.md) | A feed is a timestamp, and the change log only makes it cheap | current |
+| [2202](2202-increments-and-imports-replay-a-feed.md) | Increments and imports replay a feed | current |
+| [2272](2272-breaking-the-feed-undo-and-increments.md) | Breaking the feed, undo and increments | current |
+| [2330](2330-only-a-copy-gets-an-alterations-rows.md) | Only a copy gets an alteration's rows | current |
+| [2332](2332-which-changes-end-an-increment.md) | Which changes end an increment | current |
+
+## Fault tests and the checker
+
+| Entry | Title | Status |
+|--:|---|---|
+| [27](027-test-on-real-processes.md) | Test on real processes, under the supervisor that users run | current |
+| [50](050-one-history-three-checks.md) | Record one history of append-only lists, and check it in three ways | current |
+| [51](051-switch-off-each-safeguard.md) | Switch off each safeguard in turn, to show that the checker can fail | current; [83](083-scenarios-wait-for-their-race.md) rewrites the scenarios |
+| [52](052-first-checker-findings.md) | The checker's first runs found crashes on bad disks and a false cancellation | current |
+| [53](053-emulate-faults-in-process.md) | Emulate power cuts, bad disks and clock drift with switches in the process | current |
+| [76](076-checker-with-real-power-cuts.md) | The checker passes on five machines with real power cuts | current; [118](118-second-run-on-separate-machines.md) repeats the check |
+| [83](083-scenarios-wait-for-their-race.md) | Make each safeguard's scenario wait for its race instead of sleeping | current |
+| [116](116-check-large-commits.md) | Check large commits by letting one key stand for a run of rows | current |
+| [162](162-reviews-of-changed-tests.md) | Independent reviews of changed tests found several eased, and restored them | current; [229](229-restore-the-four-eased-tests.md) restores four more that these reviews missed |
+| [165](165-check-a-changing-fleet.md) | Have the checker add, drain and remove nodes while faults run | current |
+| [166](166-torture-on-200-nodes.md) | Aim the faults at busy nodes when torturing 200 nodes | current |
+| [167](167-prune-the-linearizability-search.md) | Prune the linearizability search instead of reducing the hot-row workload | current |
+| [170](170-supervisor-killed-unrelated-processes.md) | Two bugs in the test supervisor killed unrelated processes | current |
+| [209](209-judge-waits-against-a-concurrent-control.md) | Judge a write's wait against a control table that is written at the same time | current |
+| [229](229-restore-the-four-eased-tests.md) | Restore the four tests that were eased without a check | current |
+| [235](235-review-of-the-changed-tests.md) | Keep the tests that changed with the new protocols, and repair two | current |
+| [249](249-past-checks.md) | Keep the details of past checks here, and only a table in GUARANTEES.md | current |
+| [344](344-check-security-by-attack.md) | Resolve a system name in one place, and fix what else an independent attack found | current |
+| [345](345-simulate-beneath-the-standard-library.md) | Simulate the shipped cluster beneath Go's standard library, with a scheduler of our own | current. [SIMULATION.md](../docs/CONTRIBUTING.md#the-simulation) says how to use it, and [346](346-what-the-simulation-found.md) what it has found |
+| [346](346-what-the-simulation-found.md) | Fix what the simulation finds, and keep its seeds | current |
+| [380](380-review-of-the-second-rounds-protocols-and-tests.md) | Keep most changed tests, restore seven, and make an INSERT wait for tentative rows | current |
+| [382](382-check-the-promises-after-the-second-round.md) | Check joins, REINDEX and early lock release under faults, and commit above the snapshot | current |
+| [480](480-review-the-third-round.md) | Keep the new schema features, with eleven fixes that an independent review found where they meet | current |
+| [482](482-check-the-promises-where-features-meet.md) | Check the promises with several features on the same tables, and against a twin that is not migrated | current |
+| [1830](1830-two-tiers-and-a-ci-that-fills-the-machine.md) | Cluster tests are long by default, and CI's steps share the machine's slots | current |
+| [1831](1831-torture-needs-hooks-for-its-experiments.md) | Torture runs its experiments only on a binary with fault hooks | current |
+| [1861](1861-a-review-of-every-changed-test.md) | A review of every changed test since 32c6bd69 | current |
+| [1865](1865-checking-the-promises-of-format-6.md) | Checking the promises of format 6 | current |
+| [2063](2063-checking-the-tests-and-promises-again.md) | Checking the changed tests, the proof of a clean stop, and the promises again | current |
+| [2203](2203-tests-that-met-the-migration.md) | Three tests that met the migration | current |
+| [2273](2273-checking-the-steadied-tests.md) | Checking the tests that were made steady | current |
+| [2276](2276-the-bound-on-a-write-left-out-its-receipt.md) | The simulation's bound on a write left out its receipt | current |
+| [2301](2301-unit-tests-under-stalls.md) | Unit tests under stalls and late threads | current |
+| [2310](2310-how-near-the-cluster-tests-run-to-their-limits.md) | How near the cluster tests run to their limits | current |
+| [2320](2320-what-fresh-seeds-fail-on.md) | What fresh seeds of the simulation fail on | current |
+| [2321](2321-two-ways-in-which-a-unique-build-delays-an-insert.md) | Two ways in which a unique build delays an insert | current. Both are open |
+| [2360](2360-tests-of-plans-and-counts.md) | Tests of plans and counts wait for what they rest on | current |
+| [2381](2381-give-ci-room.md) | Give CI room, at the cost of its time | current |
+| [2390](2390-a-check-of-the-steadied-tests.md) | An independent check of the steadied tests, and of the fixes beside them | current |
+
+## Benchmarks and runs on separate machines
+
+| Entry | Title | Status |
+|--:|---|---|
+| [25](025-benchmark-client-timing.md) | Time the benchmark client with a timerfd, on two threads | current |
+| [26](026-check-every-benchmark-answer.md) | Check every benchmark answer by computing rows from the seed | current |
+| [46](046-untuned-baseline.md) | The untuned baseline builds an index three times slower than PostgreSQL | current, as the record of the baseline |
+| [62](062-twenty-failovers.md) | In twenty failovers, writes stopped for at most 2.01 s | current; [116](116-check-large-commits.md) repeats the measurement |
+| [72](072-first-run-on-separate-machines.md) | On six small VMs builds gave right answers, but harmed the traffic | current; [118](118-second-run-on-separate-machines.md) repeats the measurement |
+| [118](118-second-run-on-separate-machines.md) | After the rewrites the checker still passes real power cuts, but builds harm small VMs | current |
+| [151](151-benchmark-in-steps.md) | Run the large benchmark in steps, with clients that outlive each step | current |
+| [152](152-shared-hot-orders-and-digest-audit.md) | Share the hot orders among all benchmark clients, and audit by digests | current |
+| [153](153-rehearsals-on-small-vms.md) | Rehearsals on small VMs show no knee in latency, and a costly client | current |
+| [190](190-limits-up-to-96-machines.md) | Up to 96 machines, packets, slow machines and one hot row limit scaling | current, but the datagrams and the shared connection that it kept are removed; see [240](240-remove-mechanisms-that-gain-nothing.md) |
+| [384](384-measure-on-26-and-64-machines.md) | Keep the side log and the worker process: on 26 and 64 machines a build takes 17 and 8 s, and the tail now limits the rate | current |
+| [2260](2260-the-first-fleet-of-format-6.md) | What only separate machines can tell of format 6 | current |
+| [2370](2370-what-the-fleets-logs-say.md) | Audit at one snapshot, and three things that the fleets' logs correct | current. It corrects [2260](2260-the-first-fleet-of-format-6.md) |
+| [2371](2371-no-slower-load-but-a-lower-rate.md) | The load has not become slower, but the rate of many nodes has fallen | current. It adds to [2260](2260-the-first-fleet-of-format-6.md) |
+| [2380](2380-the-last-fleets-of-format-6.md) | What a request costs on 400 machines, and a build beyond memory | current |
+
+## Bugs that independent checks found
+
+| Entry | Title | Status |
+|--:|---|---|
+| [500](500-tests-that-assumed-an-idle-machine.md) | Tests that raced, or assumed an idle machine | current |
+| [501](501-a-joiner-read-its-log-for-each-message.md) | A member that joined etcd read its whole log for each message | current |
+| [502](502-test-the-upgrade-without-an-old-commit.md) | The upgrade was not tested, and a cluster of version 1 was refused for the wrong reason | current |
+| [520](520-a-commit-confirms-its-row-locks.md) | A commit confirms its row locks | current. It replaces the rule that only the rows under a lock are checked at the commit |
+| [521](521-serializable-remembers-a-failed-scan.md) | SERIALIZABLE remembers a scan that failed, and remembers long keys by their beginnings | current |
+| [522](522-find-deadlocks-of-any-length.md) | Find deadlocks of any length | current |
+| [523](523-lock-only-rows-that-are-returned.md) | FOR UPDATE locks only the rows that it returns, and skips those that its transaction has overwritten | current |
+| [524](524-follow-a-row-to-its-new-key.md) | Follow a row to its new primary key | current |
+| [525](525-a-taken-unique-value-is-locked-by-its-row.md) | A unique value that is taken is locked by its row | current |
+| [550](550-a-portal-reads-as-of-its-bind.md) | A portal reads as of its Bind | current |
+| [551](551-a-batched-copy-commits-only-itself.md) | A batched COPY commits only itself | current |
+| [552](552-own-rows-through-an-index.md) | A transaction's own rows are the same through any index | current |
+| [553](553-a-job-keeps-the-snapshot-of-its-block.md) | A job does not replace the snapshot of its block | current |
+| [554](554-a-suspended-portal-keeps-its-snapshot-and-needs-a-lease.md) | A suspended portal keeps its snapshot, and needs a lease | current |
+| [555](555-if-not-exists-waits-for-what-it-finds.md) | IF NOT EXISTS waits for what it finds | current |
+| [556](556-a-block-too-large-to-compress.md) | A build sends a block that is too large to compress as it is | current |
+| [557](557-a-build-leaves-the-disks-reserve.md) | A build leaves the disk's reserve | current |
+| [558](558-sizes-say-when-shards-are-missing.md) | Sizes say when shards are missing | current |
+| [559](559-close-a-statements-gates-together.md) | An ALTER TABLE closes all its gates together | current |
+| [560](560-two-waits-that-remain.md) | Two waits under a schema change remain | current. [Journal 1031](1031-bound-the-wait-of-the-last-round.md) bounds the second wait |
+| [580](580-no-text-hides-its-depth.md) | Let no text hide its depth from the guard on the parser's stack | current |
+| [581](581-share-a-plan-only-if-literals-do-not-matter.md) | Share a plan only where a parameter means what its literal does | current |
+| [582](582-compute-a-volatile-key-once.md) | Compute a volatile key once, and other volatile columns after the sort | current |
+| [583](583-now-is-the-time-of-the-transaction.md) | Read the words now and today at the time of the transaction | current |
+| [584](584-refuse-what-would-mean-something-else.md) | Give PostgreSQL's value, or refuse | current |
+| [585](585-translate-regular-expressions.md) | Translate regular expressions, and do not pass them on | current |
+| [586](586-null-in-a-key-routed-by-range.md) | Route a search for a NULL primary key like any other key | current |
+| [587](587-check-the-text-of-a-view.md) | Check that a view's stored text means what was written | current |
+| [588](588-do-not-read-an-irreproducible-index.md) | Do not read an older index whose entries depend on the machine | current |
+| [610](610-never-follow-an-etcd-that-has-gone-back.md) | A node never follows an etcd that is behind what it has seen, nor empties its disk for one | current |
+| [611](611-an-etcd-log-without-a-commit-is-empty.md) | An etcd log that has committed nothing counts as an empty disk | current |
+| [612](612-two-nodes-both-run-etcd.md) | Two nodes both run a member of etcd | current |
+| [613](613-ask-beyond-the-members-before-a-cold-start.md) | Former members listen, and ask the nodes in --join, before they start without a leader | current; one case is still open, and cannot be closed |
+| [614](614-a-cluster-of-one-grows-only-by-its-command-line.md) | A cluster of one grows only once its command line names another node | current. It replaces the choice in [213](213-a-founder-that-was-once-alone.md) |
+| [615](615-a-bad-page-under-a-running-member.md) | A bad page under a running member of etcd restarts its node | current; [1072](1072-a-crash-in-etcd-restarts-the-node.md) closes what remained |
+| [640](640-an-old-store-beside-an-empty-log.md) | The log records how far the store must reach, even when it has no entries | current |
+| [641](641-check-the-store-before-pebble-deletes.md) | Check a store against its log before Pebble deletes any file | current |
+| [642](642-a-leaving-replica-still-counts.md) | A damaged node keeps its files for the shards that it is leaving, and until it has caught up | current |
+| [643](643-mark-how-far-an-only-copy-is-synced.md) | A shard's only replica records how far its log is synced | current |
+| [644](644-ready-means-caught-up.md) | A node is ready only once its replicas have caught up | current |
+| [645](645-check-a-builds-files-before-ingesting-them.md) | Each replica checks a build's files before it ingests them | current |
+| [646](646-give-up-a-snapshot-for-a-hung-disk.md) | A snapshot's sender gives up on a receiver that hangs | current |
+| [647](647-a-commit-does-not-wait-for-ever-for-hung-disks.md) | A leader stops waiting for a commit that its followers cannot log | current |
+| [648](648-start-again-after-a-twin.md) | A node starts again when another process has started under its name | current |
+| [649](649-count-a-long-frame-as-heartbeats.md) | The bytes of a long frame count as heartbeats | current |
+| [650](650-gateways-witness-what-a-shard-has-committed.md) | Gateways keep receipts, so that a shard which has lost every copy of a write stops | current, but since [865](865-receipts-outlast-a-restart.md) receipts are kept on disk |
+| [651](651-indexes-after-an-accepted-loss.md) | Indexes are not rebuilt after an operator has accepted a loss | replaced by [780](780-distrust-indexes-after-an-accepted-loss.md) |
+| [670](670-keep-web-pages-out.md) | Loopback is no defence against a web page | current |
+| [671](671-keep-a-nodes-files-private.md) | A node's files are its owner's alone | current |
+| [672](672-forget-the-time-after-a-suspension.md) | A node forgets the time after a suspension | current |
+| [673](673-bound-sockets-by-the-limit-on-descriptors.md) | Connections cannot take the descriptors that files need | current |
+| [674](674-a-wait-for-the-time-ends.md) | A wait for a timestamp ends if the node has no time | current |
+| [675](675-charge-savepoints.md) | Savepoints are charged to their session | current |
+| [676](676-bound-proofs-and-stored-expressions.md) | Two costs of planning that no limit saw | current |
+| [677](677-count-index-entries-as-they-are-derived.md) | A commit counts its index entries as it derives them | current |
+| [678](678-end-a-client-that-stalls-with-shared-memory.md) | A client that stalls with memory that others wait for is disconnected | current |
+| [679](679-a-machine-whose-clocks-all-stop.md) | If all of a machine's clocks stop, only another machine can tell | superseded by [journal 880](880-confirm-the-time-before-each-statement.md). One attempt was built and taken out again |
+| [680](680-withhold-pages-of-wide-rows.md) | A scan of many shards bounds its pages of wide rows | current |
+| [700](700-a-rename-frees-a-name.md) | A rename frees a name as a drop does | current |
+| [701](701-no-draw-from-a-reversed-sequence.md) | Refuse to draw from a sequence that an open transaction has reversed | current |
+| [702](702-restore-defaults-that-draw-from-identities.md) | Restore a default that draws from an identity after the tables | current |
+| [703](703-a-renamed-label-fails-a-backup.md) | A renamed label fails the backup that is running | current |
+| [704](704-an-altered-table-ends-a-backup-at-once.md) | An altered table ends a backup at once | current |
+| [705](705-the-checker-left-a-split-paused.md) | The checker resumes a split that it has paused | current |
+| [706](706-a-new-shard-waits-for-all-its-founders.md) | A new shard waits for all its founders | current |
+| [707](707-an-entry-that-reads-as-a-hard-state.md) | Notice an entry of etcd's log that reads as a hard state | current |
+| [708](708-a-paused-sort-leaves-its-slot.md) | A paused sort that waits for pages leaves its slot | current |
+| [710](710-a-migration-loses-no-write.md) | A migration in one block loses no write | current |
+| [711](711-validate-a-block-that-has-only-ddl.md) | Validate the reads of a SERIALIZABLE block that has only DDL | current |
+| [712](712-a-revoke-takes-effect-with-its-rows.md) | A REVOKE takes effect with its transaction's rows | current |
+| [713](713-catalogs-during-a-large-install.md) | Read the catalogs during a large install | current |
+| [714](714-a-dropped-user-cannot-fetch-or-commit.md) | A dropped user cannot fetch or commit | current |
+| [730](730-a-waiting-statement-meets-a-widened-column.md) | Fail a statement that meets a value which its definition does not allow | current |
+| [731](731-a-cascade-at-commit-follows-the-row.md) | Follow a parent to its last write when the commit runs an action | current |
+| [732](732-a-node-that-lacks-a-keys-column.md) | Have a node wait before it writes a reference that it cannot see | current |
+| [733](733-a-reference-to-a-parent-that-the-statement-deletes.md) | Refuse a reference to a parent that the same statement then deletes | current |
+| [734](734-a-last-csv-value-like-the-end-marker.md) | Keep a last CSV value that looks like the end marker | current |
+| [735](735-a-view-with-a-cast-to-boolean.md) | Accept a view with `'t'::boolean` again | current |
+| [736](736-restore-a-check-that-depends-on-the-session.md) | Restore a check that is not immutable after the rows | current |
+| [737](737-a-whole-row-in-a-view.md) | A whole row in a view has its table's present columns | current |
+| [750](750-a-child-cancels-its-inherited-locks-before-it-grants-more.md) | A new shard cancels the log's copy of its inherited locks before it grants more | current |
+| [751](751-if-not-exists-does-not-wait-for-a-job-that-waits-for-it.md) | IF NOT EXISTS does not wait for a job that waits for it | current |
+| [752](752-trying-to-break-the-fixes-for-locks-and-portals.md) | Trying to break the fixes for locks and portals | current |
+| [760](760-a-freed-value-failed-an-alter-table.md) | A freed value failed an ALTER TABLE with several builds | current |
+| [761](761-a-change-that-is-undone-fails-a-backup.md) | A change that is undone during a COPY still fails the backup | current |
+| [762](762-attempts-to-break-fixes-of-sql-backups-and-builds.md) | Attempts to break the fixes of SQL, backups, limits and builds | current |
+| [770](770-a-load-gives-up-on-a-full-disk.md) | A build on a single node gives up if the disk fills during a load | current |
+| [771](771-trust-disk-keeps-the-log-before-a-bad-end.md) | --trust-disk keeps an only copy's log up to its damaged end | current |
+| [772](772-an-independent-check-of-the-fixes-for-disks-and-etcd.md) | An independent check of the fixes for etcd and for damaged disks | current. It found [770](770-a-load-gives-up-on-a-full-disk.md) and [771](771-trust-disk-keeps-the-log-before-a-bad-end.md) |
+| [780](780-distrust-indexes-after-an-accepted-loss.md) | After an accepted loss, no index is trusted until it is rebuilt | current |
+| [781](781-json-paths-through-equal-keys.md) | A JSON path tries each of an object's equal keys | current |
+| [782](782-volatile-aggregates-are-not-merged.md) | Equal aggregates with a volatile argument are computed apart | current |
+| [790](790-the-check-of-the-changed-tests.md) | An independent check of the changed tests | current |
+| [791](791-wait-for-a-sample-that-was-pausing.md) | Planning waits for a sample that was pausing | current |
+| [800](800-a-copy-by-key-or-of-a-replaced-table.md) | Count every read as a migration's copy | current |
+| [801](801-a-long-copy-before-the-ddl.md) | Keep the history of a copy that comes before its DDL | current |
+| [802](802-attempts-on-the-migration-and-key-fixes.md) | Attempts to break the fixes for migrations and new keys | current |
+| [810](810-a-suspect-index-refuses-the-statement.md) | A suspect index refuses the statement, and not only the commit | current |
+| [811](811-nothing-keeps-a-loss-from-being-noted.md) | A restart or a full queue does not keep a loss from being noted | current |
+| [812](812-attempts-on-the-late-fixes.md) | Attempts to break the late fixes | current |
+| [820](820-a-migration-around-a-job.md) | A migration around a job loses no write | current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values |
+| [821](821-a-view-keeps-what-its-literals-name.md) | A view keeps the relations that its literals name | current |
+| [822](822-hold-every-widened-type.md) | Hold every widened type to its old limit for a version | current |
+| [823](823-no-rows-under-a-changed-definition.md) | Show no row under a definition that its transaction has changed | current |
+| [824](824-a-dump-beside-a-migration.md) | A dump beside a migration is right, or fails | current |
+| [840](840-a-replaced-child-marks-its-parent.md) | A child that is deleted and inserted again marks its parent | current |
+| [841](841-an-old-orphan-may-change-its-key.md) | An old orphan may change its primary key | current |
+| [842](842-an-insert-hides-no-deleted-row.md) | An insert hides no deleted row from its snapshot | current |
+| [843](843-lock-only-what-the-outer-query-wants.md) | A subquery locks only what the outer query wants | current |
+| [844](844-divide-a-match-as-postgresql-does.md) | Divide a match among its groups as PostgreSQL does | current |
+| [845](845-do-not-read-an-index-of-older-patterns.md) | Do not read an index that holds older values of a pattern | current for indexes of format version 2. For those of version 3, [1120](1120-a-function-keeps-its-values.md) replaces it |
+| [846](846-three-small-differences.md) | Sort keys, schemas in column names, and the time zone of a portal | current |
+| [847](847-listed-differences-and-older-fixes.md) | The listed differences, and attempts on older fixes | current |
+| [860](860-a-lost-end-stays-marked.md) | A log that has lost its end stays marked until the loss is recorded | current |
+| [861](861-a-loss-with-a-removed-peer.md) | A replica that has lost data announces that, if one of its peers has been removed | current |
+| [862](862-a-founder-answers-once-its-log-is-synced.md) | A founder of a new shard answers only once its log has the shard | current |
+| [863](863-a-node-of-several-keeps-its-join.md) | A node of a cluster of several refuses to run without its --join | current. It narrows what [614](614-a-cluster-of-one-grows-only-by-its-command-line.md) left open; the rest cannot be closed |
+| [864](864-ranges-and-foreign-keys-after-a-loss.md) | After a loss, no occupancy record is trusted, and no foreign key counts as proven | current |
+| [865](865-receipts-outlast-a-restart.md) | Receipts are kept on a third disk | current. It narrows what [650](650-gateways-witness-what-a-shard-has-committed.md) left open |
+| [866](866-a-rewrite-that-spans-a-loss.md) | A rewrite that spans a loss fails | current |
+| [867](867-attempts-on-the-last-fixes.md) | Attempts to break the last fixes | current |
+| [880](880-confirm-the-time-before-each-statement.md) | Other nodes confirm the time before each statement | current, but [journal 1490](1490-more-witnesses-and-the-timekeeper.md) has changed who must answer, and narrowed the case that is open at the end |
+| [881](881-a-slow-commit-needs-the-nodes-lease.md) | A slow commit is sent only while its node has a lease | current. [Journal 1032](1032-ask-the-gateway-for-its-lease.md) fixes the rest |
+| [882](882-attempts-on-the-bounds-for-hostile-clients.md) | Attempts on the bounds for hostile clients | current |
+| [900](900-a-row-lock-and-a-rewrite.md) | A row's lock had two holders after a rewrite | current |
+| [901](901-a-moved-row-after-a-rewrite.md) | An update skipped a row that had followed a rewrite and then moved | current |
+| [902](902-own-rows-and-a-volatile-default.md) | An open transaction's rows lost a volatile default | current |
+| [903](903-a-cascade-through-a-duplicate.md) | A cascade through a duplicate deleted another row's children | current |
+| [904](904-a-new-orphan-under-a-key-that-is-not-valid.md) | A new orphan under a deferred key that its transaction had added | current |
+| [905](905-a-check-and-a-new-time-zone.md) | A check was not validated when its column gained a time zone | current |
+| [906](906-a-commit-ran-an-action-in-place-of-a-check.md) | A commit ran an action in place of a deferred check | current |
+| [907](907-set-default-is-not-deferred.md) | The check after SET DEFAULT was deferred | current |
+| [908](908-a-whole-row-and-a-later-not-null.md) | A whole row was NULL at a snapshot from before SET NOT NULL | current |
+| [909](909-a-key-taken-and-given-up-again.md) | A key that a transaction took and gave up again left an orphan, or lost another's children | current |
+| [910](910-attempts-on-foreign-keys-and-alter-table.md) | Attempts to break foreign keys and ALTER TABLE | current |
+| [920](920-a-join-reads-a-subquery-with-ties-once.md) | A join reads a subquery with ties only once | current |
+| [921](921-six-small-differences-in-queries.md) | Six small differences from PostgreSQL in queries | current |
+| [922](922-a-key-may-repeat-a-subquery.md) | A key may repeat a subquery of the select list | current |
+| [923](923-attempts-on-the-planner.md) | Attempts on the planner and the executor | current |
+| [940](940-serializable-remembers-a-missing-parent.md) | SERIALIZABLE remembers a parent that was missing | current |
+| [941](941-a-lost-lock-is-not-waited-for.md) | A transaction does not wait for a row lock that it has lost | current |
+| [942](942-row-locks-through-a-split.md) | A split keeps every row lock, and a statement's order of locking | current |
+| [960](960-a-backup-beside-a-node-that-is-behind.md) | A backup's definitions fit its rows while a node is a version behind | current |
+| [961](961-a-restore-waits-for-its-own-jobs.md) | A restore waits for the jobs of its earlier tries | current |
+| [962](962-a-restore-took-other-objects-for-its-own.md) | A restore took other objects for its own | current |
+| [963](963-three-definitions-that-came-back-otherwise.md) | Three definitions that came back otherwise | current |
+| [964](964-held-http-connections-keep-nobody-out.md) | HTTP connections that are held open keep nobody out | current |
+| [965](965-a-slow-reader-gives-up-shared-memory.md) | A slow reader gives up memory that others wait for | current |
+| [966](966-an-open-block-undid-a-demotion.md) | An open block undid a demotion | current |
+| [967](967-a-restore-locked-itself-out.md) | A restore locked itself out | current |
+| [968](968-a-backup-stays-in-its-directory.md) | A backup stays in its directory | current |
+| [969](969-a-new-user-saw-a-namesakes-sessions.md) | A new user saw the sessions of a dropped namesake | current |
+| [990](990-the-row-id-tells-a-whole-row.md) | The row id tells whether an outer join has found a row | current |
+| [991](991-a-parallel-dump-notices-new-labels.md) | A parallel dump notices new names and labels | current |
+| [992](992-a-postponed-drop-changed-its-statement.md) | A postponed DROP COLUMN changed what its statement did | replaced by [1610](1610-half-an-alter-table.md) |
+| [993](993-five-more-copies.md) | Five more ways in which a migration lost a write | current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values |
+| [994](994-a-lock-at-the-end-of-a-rewrite.md) | A row's lock had two holders at the end of a rewrite | current |
+| [995](995-attempts-on-the-fixes-for-sql.md) | Attempts on the fixes for migrations, locks, foreign keys and the planner | current |
+| [1010](1010-a-frozen-node-went-by-old-users.md) | A node that was frozen went by its old users and tables | current |
+| [1011](1011-a-build-waited-for-a-client-behind-a-split.md) | A build waited for a client, behind a split | current |
+| [1012](1012-two-old-disks-of-three.md) | Two old disks of three: no fix is possible, and their age does not matter | current. The bug is open (`TestKnownBugTwoOldDisksLoseAWriteThatNoNodeRemembers`) |
+| [1013](1013-attempts-on-disks-time-locks-and-backups.md) | Attempts on the fixes for disks, time, locks and backups | current |
+| [1030](1030-start-a-build-again.md) | A build starts again when a write has left out its entries | current. Part of the bug is open |
+| [1031](1031-bound-the-wait-of-the-last-round.md) | A write waits for about a second at most in the last round | current. The shorter wait remains, and some wait must |
+| [1032](1032-ask-the-gateway-for-its-lease.md) | A leader asks a slow commit's gateway for its node's lease | current. [Journal 1320](1320-a-starting-node-has-no-lease.md) closes the last case below from format version 4 on |
+| [1033](1033-what-a-schema-change-waits-for.md) | A paused split gives way, and other waits that must stay | current |
+| [1050](1050-charge-wide-rows.md) | Wide rows are charged before they are fetched | current. It completes [journal 680](680-withhold-pages-of-wide-rows.md) |
+| [1051](1051-deadlocks-of-advisory-and-row-locks.md) | Deadlocks that have both advisory locks and row locks are found | current |
+| [1052](1052-one-timeout-for-a-statement.md) | A timeout covers all of a statement, and its commit | current |
+| [1053](1053-a-hunt-with-hostile-statements.md) | What some 200 hostile statements found | current |
+| [1070](1070-a-full-node-deletes-what-was-dropped.md) | A full node deletes what was dropped, ahead of its log | current |
+| [1071](1071-a-broken-replica-and-sst-sets.md) | A broken replica fetches and serves SST sets, and one that waits for a set does not lead | current |
+| [1072](1072-a-crash-in-etcd-restarts-the-node.md) | A crash inside etcd starts the node again | current |
+| [1073](1073-remove-a-dead-voter-at-once.md) | Remove a dead voter of etcd as soon as its successor votes | current. One wait remains |
+| [1074](1074-scrub-idle-files.md) | Scrub the store's files in the background | current |
+| [1075](1075-kills-during-changes-of-a-cluster.md) | Kills during a first start, a join, a split, a drain, a removal, an upgrade and a restore | current. No bug was found |
+| [1090](1090-small-writes-starved-a-large-statement.md) | A statement that is run again keeps its locks | current |
+| [1091](1091-row-locks-and-growth-in-the-checker.md) | Row locks, growth and missing files in torture and the simulation | current |
+| [1110](1110-a-second-check-of-the-changed-tests.md) | A second independent check of the changed tests | current |
+| [1120](1120-a-function-keeps-its-values.md) | A function keeps its values, and format version 4 corrects them by new ones | current. The case that it left open is fixed in [1431](1431-older-constraints-go-by-corrected-values.md) |
+| [1130](1130-a-stalled-gateway-keeps-its-locks.md) | A gateway keeps its row locks until its connection fails | current. A stall of the shard's leader can still cost a lock: see the end |
+| [1131](1131-live-before-serving.md) | A node is live before it serves | current |
+| [1132](1132-failures-under-a-load-of-200.md) | Failures under the race detector, at a load of 200 | current |
+| [1140](1140-a-block-forgot-what-it-had-altered.md) | A block forgot what it had altered | current |
+| [1141](1141-attempts-on-migrations-and-row-locks.md) | Attempts on the fixes for migrations and row locks | current |
+| [1155](1155-breaking-the-fixes-for-full-disks-and-crashes.md) | Breaking the fixes for full disks, broken replicas and crashes in etcd | current. An independent check of [1070](1070-a-full-node-deletes-what-was-dropped.md) to [1074](1074-scrub-idle-files.md) found three bugs |
+| [1170](1170-give-way-to-a-late-renewal.md) | Clients give way to a late renewal | current |
+| [1185](1185-a-stopping-node-waits-for-a-successor.md) | A stopping node waits for a successor | current |
+| [1186](1186-kept-locks-cost-others-no-deadlock.md) | Kept locks cost no other transaction a deadlock | current, but [journal 1290](1290-attempts-on-giving-way-and-deadlock-victims.md) narrows the mark |
+| [1200](1200-an-incomplete-index-proves-nothing.md) | An index that lacks a write's entries proves nothing about the rows | current |
+| [1201](1201-a-cancelled-alter-table-started-again.md) | A cancelled ALTER TABLE started again | current |
+| [1202](1202-attempts-on-the-builds-that-start-again.md) | Attempts on the builds that start again | current |
+| [1215](1215-trying-to-break-the-fixes-for-wide-rows-and-timeouts.md) | Trying to break the fixes for wide rows and timeouts | current. An independent check of journals [1050](1050-charge-wide-rows.md) to 1053 |
+| [1230](1230-restore-rows-that-met-former-values.md) | Restore rows that met only a pattern's former values | current. The case that it left open is fixed in [1433](1433-a-restore-sets-a-check-aside.md) |
+| [1231](1231-trying-to-break-format-version-4.md) | Trying to break format version 4 | current. An independent check of [1120](1120-a-function-keeps-its-values.md), with the real `ee25312` |
+| [1240](1240-a-view-keeps-an-index-that-it-names.md) | A view keeps an index that it names | current |
+| [1241](1241-a-portal-in-a-failed-block.md) | A portal in a failed block reports the failure | current |
+| [1242](1242-ddl-obeys-lock-timeout.md) | DDL's wait for another's change obeys lock_timeout | current. [Journal 1420](1420-a-job-obeys-lock-timeout.md) fixes the case that was left open |
+| [1243](1243-a-test-for-each-open-bug.md) | A test for each open wrong answer and error | current |
+| [1244](1244-substring-took-a-pattern-for-a-position.md) | `substring` took a pattern for a position | current |
+| [1255](1255-attempts-on-a-commit-that-gives-up.md) | Attempts on a commit that gives up | current |
+| [1270](1270-breaking-what-a-block-remembers.md) | Breaking what a block remembers | current. Since [1610](1610-half-an-alter-table.md), no drop is postponed and no column keeps old values |
+| [1280](1280-a-third-check-of-changed-tests.md) | An independent check of the last changes to tests | current |
+| [1290](1290-attempts-on-giving-way-and-deadlock-victims.md) | Attempts on giving way, stopping, and deadlock victims | current |
+| [1300](1300-writes-lost-between-a-blocks-commits.md) | Writes lost between a block's commits | current |
+| [1301](1301-a-block-took-its-job-for-a-writer.md) | A block took its own job for another writer | current |
+| [1310](1310-attempts-on-the-last-small-fixes.md) | Attempts on the last small fixes | current |
+| [1320](1320-a-starting-node-has-no-lease.md) | A node that is starting has no lease for a slow commit | current. The case of an upgrade is open: see the end |
+| [1330](1330-check-the-promises-before-the-release.md) | An independent check of the promises at c440a16 | current |
+| [1331](1331-the-scale-of-a-logarithm.md) | A logarithm had one digit fewer than in PostgreSQL | current |
+| [1332](1332-the-last-bit-of-an-intervals-epoch.md) | The last bit of an interval's epoch | superseded by [1430](1430-date-part-rounds-as-postgresql-does.md), which fixes it |
+| [1333](1333-a-cost-of-two-digits.md) | A function's cost of two digits was read as its first | current |
+| [1340](1340-breaking-the-fixes-between-commits.md) | Breaking the fixes for writes between a block's commits | current. [1350](1350-a-refill-brought-a-deleted-row-back.md) fixes the open case, except for rows that pass through the client |
+| [1345](1345-a-backfill-overwrote-its-new-column.md) | A backfill overwrote a write to its new column | current. [1400](1400-judge-tainted-writes-by-versions.md) fixes the open case |
+| [1350](1350-a-refill-brought-a-deleted-row-back.md) | A refill brought a deleted row back under another key | current. [1401](1401-a-client-brought-a-deleted-row-back.md) fixes the open case |
+| [1355](1355-breaking-the-fix-for-a-backfill.md) | Breaking the fix for a backfill's new column | current |
+| [1360](1360-deadlocks-used-up-the-retries.md) | Lost deadlocks used up a statement's time for retries | current, but since [journal 1391](1391-retries-after-deadlocks-starved.md) a statement keeps its age |
+| [1370](1370-a-drained-nodes-removal-counted-as-a-loss.md) | A drained node's removal counted as a loss | current |
+| [1371](1371-a-count-was-shown-before-it-was-stored.md) | A count of reads was shown before it was stored | current |
+| [1372](1372-a-clean-stop-lost-counts-of-reads.md) | A clean stop lost some counts of reads | current |
+| [1380](1380-a-false-duplicate-after-a-lost-lock.md) | A row was reported as its own duplicate after a lost lock | [journal 1390](1390-a-false-error-after-a-lost-lock.md) completes the fix |
+| [1381](1381-a-restore-left-out-a-refresh.md) | A restore's list of statements to run lacked a `REFRESH` | current |
+| [1390](1390-a-false-error-after-a-lost-lock.md) | A lost lock gave false errors of every kind that depends on rows | current. It completes [journal 1380](1380-a-false-duplicate-after-a-lost-lock.md) |
+| [1391](1391-retries-after-deadlocks-starved.md) | Statements that were run again after deadlocks starved | current |
+| [1392](1392-why-a-lost-lock-without-a-rival-still-fails.md) | Why a transaction that has lost a lock can fail without a rival | current. The bug is open (`TestKnownBugFailoversFailATransactionThatHasNoRival`) |
+| [1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) | A lost lock on a free key still gave false errors | current. It completes [journal 1390](1390-a-false-error-after-a-lost-lock.md) |
+| [1394](1394-impossible-rows-after-a-lost-lock.md) | A block that had lost a lock read two rows with one unique value | current. It completes [journal 1393](1393-false-errors-after-a-lost-lock-on-a-free-key.md) |
+| [1395](1395-breaking-the-check-of-a-blocks-reads.md) | Breaking the check of a block's reads | current. An independent check of [journal 1394](1394-impossible-rows-after-a-lost-lock.md) found two bugs. [Journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) has since fixed the second, and [journal 1541](1541-a-block-takes-its-lost-locks-again.md) the first |
+| [1400](1400-judge-tainted-writes-by-versions.md) | A backfill overwrote a write that no value showed | current. [1402](1402-a-backfill-gave-a-row-anothers-value.md) extends it, and [1404](1404-three-limits-of-taint-are-bugs.md) judges its limits |
+| [1401](1401-a-client-brought-a-deleted-row-back.md) | A client brought a deleted row back under another key | current |
+| [1402](1402-a-backfill-gave-a-row-anothers-value.md) | A backfill gave a row another's value | current |
+| [1403](1403-a-block-took-its-own-job-for-a-writer.md) | A block with one snapshot took its own job for a writer | current |
+| [1404](1404-three-limits-of-taint-are-bugs.md) | Three limits of taint are open bugs | current. [1550](1550-a-block-watches-the-columns-it-has-added.md) fixes most of the first, [1551](1551-a-backfill-missed-a-changed-row.md) the second, and [1552](1552-a-hint-brought-a-deleted-row-back.md) the third |
+| [1410](1410-charge-locked-wide-rows.md) | Locks on wide rows, and the blocks under them, passed the memory | current |
+| [1411](1411-charge-locks-that-no-write-covers.md) | Locks that no write covered were not charged | current |
+| [1412](1412-count-waits-before-a-statement.md) | `statement_timeout` did not count the waits before a statement | current |
+| [1413](1413-charge-a-long-row-of-a-copy.md) | A long row of a `COPY` was not charged | current |
+| [1414](1414-charge-cursors-on-own-rows.md) | Cursors on a transaction's own rows were not charged | current |
+| [1415](1415-a-scan-kept-its-turn.md) | A slow scan kept its turn, and stalled the node's other reads | current |
+| [1416](1416-a-locks-holder-waited-for-its-waiters.md) | The holder of a wide row's lock waited for its waiters' memory | current |
+| [1417](1417-locked-rows-took-the-room-for-ordinary-ones.md) | Locked wide rows took the room for ordinary ones | current |
+| [1418](1418-a-locks-holder-could-not-read-its-row.md) | The holder of a wide row's lock could not read the row | current |
+| [1419](1419-rollback-to-hid-a-lock-from-its-holder.md) | ROLLBACK TO hid a wide row's lock from its holder | current |
+| [1420](1420-a-job-obeys-lock-timeout.md) | A job obeys its client's lock_timeout | current |
+| [1421](1421-a-foreign-keys-scan-goes-on.md) | A foreign key's scan goes on after a restart | current |
+| [1422](1422-a-detached-alter-table-starts-again.md) | A detached ALTER TABLE starts again by itself | current |
+| [1423](1423-a-build-that-always-gives-way-starves.md) | A build that always gives way starves | current. The attempt failed, and its code was not kept |
+| [1430](1430-date-part-rounds-as-postgresql-does.md) | `date_part` rounds as PostgreSQL does, from format version 5 | current |
+| [1431](1431-older-constraints-go-by-corrected-values.md) | Older constraints go by the corrected values | current |
+| [1432](1432-a-view-does-not-fail-a-backup.md) | A view that cannot be printed does not fail a backup | current. A neighbouring case is open: see the end |
+| [1433](1433-a-restore-sets-a-check-aside.md) | A restore sets aside a check that the rows no longer meet | current |
+| [1434](1434-fetch-from-a-bound-portal.md) | `FETCH` finds a portal that Bind has made | current |
+| [1435](1435-substring-similar.md) | `substring` takes a `SIMILAR` pattern | current |
+| [1436](1436-a-search-outlasts-its-statement.md) | A search for misplaced rows outlasts its statement | current |
+| [1437](1437-a-commit-slipped-past-a-search.md) | A commit slipped past a search for misplaced rows | current |
+| [1440](1440-a-receipt-for-each-build.md) | etcd keeps a receipt for each shard's last build | current. It narrows what [780](780-distrust-indexes-after-an-accepted-loss.md) left open. [1560](1560-compare-shards-after-a-start.md) deals with what remains |
+| [1441](1441-no-loss-before-the-upgrade.md) | A cluster of format version 2 accepts no loss until it is upgraded | current. It closes a case that [780](780-distrust-indexes-after-an-accepted-loss.md) left open |
+| [1442](1442-rejoin-without-asking-a-silent-member.md) | A member of etcd rejoins without asking a silent one | current |
+| [1443](1443-one-accepted-loss-released-every-shard.md) | The accepted loss of one shard's build released every shard | current. It corrects [1440](1440-a-receipt-for-each-build.md) |
+| [1444](1444-a-build-receipt-hid-a-missing-fsync.md) | A build's receipt hid a missing fsync from the checker | current. It corrects [1440](1440-a-receipt-for-each-build.md) |
+| [1445](1445-a-clean-stop-released-a-lost-build.md) | A clean stop released a shard that had lost a build | current. It corrects [1440](1440-a-receipt-for-each-build.md) |
+| [1446](1446-disks-from-before-a-split.md) | Disks from before a split leave the new shards down | superseded by [1520](1520-keep-a-parent-until-its-children-serve.md) and [1521](1521-a-parent-fills-its-children-again.md), which fix the bug |
+| [1450](1450-a-deadlock-through-a-job.md) | A deadlock through a job was never found | current |
+| [1451](1451-a-stale-lock-timeout.md) | `FETCH` and `COMMIT` went by an earlier `lock_timeout` | current |
+| [1452](1452-a-volatile-default-emptied-a-cursor.md) | A volatile default emptied a cursor `FOR UPDATE` | current |
+| [1453](1453-a-stop-of-all-nodes-lost-counts-of-reads.md) | A clean stop of all nodes lost counts of reads | current |
+| [1454](1454-a-dead-sessions-job-lock-gave-a-false-deadlock.md) | A dead session's job lock gave a false deadlock | current |
+| [1455](1455-a-damaged-file-raised-counts-of-reads.md) | A damaged file raised the counts of reads | current |
+| [1460](1460-a-label-with-escapes-in-a-view.md) | `RENAME VALUE` finds a label in a view however it is spelled | current |
+| [1461](1461-an-empty-label.md) | `ALTER TYPE` can refer to the empty label | current |
+| [1462](1462-a-grouped-view-over-a-grown-table.md) | A view that groups by a primary key is restored after its table has grown | current |
+| [1463](1463-a-view-depends-on-a-key.md) | `pg_dump` puts a view after the primary key that it groups by | current |
+| [1464](1464-a-view-depends-on-what-it-names.md) | The dump of a view that names a relation in a literal loads | current |
+| [1465](1465-a-label-in-an-older-view.md) | `RENAME VALUE` finds a label in an older view that does not list its enum | current |
+| [1466](1466-a-view-that-needs-no-key.md) | A view that reads only grouped columns does not depend on a key | superseded in part by [1501](1501-the-binder-finds-a-views-keys.md). Of the open case at the end, collations have since been [fixed](2042-a-pattern-carries-its-collation.md) |
+| [1467](1467-a-star-over-a-join-with-aliases.md) | A star over a join with column aliases is printed | current |
+| [1468](1468-a-name-in-a-regtype.md) | A view does not follow a name in a `regtype` or an array of `regclass` | superseded by [1500](1500-a-view-follows-a-regtype.md) |
+| [1470](1470-a-start-in-2262-made-rows-unreadable.md) | One start with an absurd wall clock made all rows unreadable | current |
+| [1471](1471-what-the-wall-clock-can-still-end.md) | The wall clock can still end advisory locks and retained snapshots | current. [2122](2122-known-bugs-by-kind.md) fixes both. Each gives an error, and neither loses data or gives a wrong answer |
+| [1480](1480-the-drop-of-a-searched-index-failed-writes.md) | The drop of a searched index failed every write | current |
+| [1490](1490-more-witnesses-and-the-timekeeper.md) | A majority of up to 15 nodes confirms the time, or else the timekeeper | current, but [journal 1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) and [journal 1531](1531-witnesses-from-every-shard.md) have closed most of the cases at the end |
+| [1491](1491-a-woken-node-becomes-the-timekeeper.md) | A woken node can become the timekeeper, and confirm its own time | superseded by [journal 1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md), which fixes the bug |
+| [1500](1500-a-view-follows-a-regtype.md) | A view follows a name in a `regtype` or an array of `regclass` | current |
+| [1501](1501-the-binder-finds-a-views-keys.md) | The binder says on which keys a view relies | current |
+| [1502](1502-a-string-taken-for-a-name.md) | A view's string was taken for a name in the view under it | current |
+| [1503](1503-an-index-that-an-older-view-names.md) | `DROP INDEX` missed a name without a cast in an older view | current |
+| [1510](1510-a-silent-stream-between-etcds-members.md) | etcd's members kept silent streams after a partition | current |
+| [1511](1511-a-stalled-snapshot-of-etcd.md) | A stalled snapshot of etcd kept out the next | current |
+| [1520](1520-keep-a-parent-until-its-children-serve.md) | Keep a parent until its children serve | current |
+| [1521](1521-a-parent-fills-its-children-again.md) | A parent fills its children again | current |
+| [1522](1522-a-deposed-leader-of-a-child.md) | A deposed leader of a child had a loss announced | current |
+| [1523](1523-disks-from-before-a-split-under-way.md) | Disks from before a split that is under way left it waiting for ever | current |
+| [1524](1524-a-kept-parent-was-not-counted.md) | A kept parent was not counted as a replica | current |
+| [1525](1525-a-stale-map-had-a-loss-announced.md) | A stale map had a loss announced | current |
+| [1530](1530-the-timekeeper-asks-whoever-may-be-ahead.md) | The timekeeper asks every node that may be ahead of it | current |
+| [1531](1531-witnesses-from-every-shard.md) | The witnesses must leave no shard a majority | current. It closes a part of the bug: see the end |
+| [1532](1532-no-bound-on-the-witnesses.md) | A round has no bound on its witnesses | current |
+| [1533](1533-a-lease-that-was-granted-late.md) | A false alarm for a lease that was granted late | current |
+| [1534](1534-a-node-that-probes-but-cannot-be-asked.md) | A node that probed, but could not be asked, stopped all statements | current |
+| [1535](1535-breaking-the-witnesses.md) | Breaking the witnesses of the time | current |
+| [1536](1536-every-host-as-a-witness.md) | Every host as a witness: an attempt that failed | current. No code was kept |
+| [1537](1537-every-node-but-one-as-a-witness.md) | Every node but one as a witness: an attempt that failed | current. No code was kept |
+| [1538](1538-a-restarted-node-waits-out-the-limit.md) | A restarted node waits out the timestamp limit: an attempt that was not kept | current. The bug is open |
+| [1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) | A block read rows that a newer constraint forbids | current. It fixes the second bug of [journal 1395](1395-breaking-the-check-of-a-blocks-reads.md) |
+| [1541](1541-a-block-takes-its-lost-locks-again.md) | A block takes its lost locks again | current. It fixes the first bug of [journal 1395](1395-breaking-the-check-of-a-blocks-reads.md) |
+| [1542](1542-breaking-the-check-of-newer-constraints.md) | Breaking the check of newer constraints | current. An independent check of [journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) ran 57 scripts of two sessions on it and on `4942465`. It found three new bugs, and a part of the old one |
+| [1543](1543-a-query-ran-a-newer-cascade.md) | A query ran a newer cascade | current. It corrects [journal 1540](1540-a-block-read-rows-that-a-newer-constraint-forbids.md) |
+| [1544](1544-a-write-returned-forbidden-rows.md) | A write returned rows that a newer constraint forbids | current. It fixes what [journal 1542](1542-breaking-the-check-of-newer-constraints.md) left open |
+| [1545](1545-a-view-can-name-a-missing-relation.md) | A view can name a missing relation | current. [2122](2122-known-bugs-by-kind.md) fixes it |
+| [1546](1546-an-index-change-failed-a-write-with-returning.md) | An index change failed a write with RETURNING | current. It corrects [journal 1544](1544-a-write-returned-forbidden-rows.md), and comes from an independent check of it |
+| [1547](1547-a-job-ran-a-newer-cascade.md) | A job in a block ran a newer cascade | current. It completes [journal 1543](1543-a-query-ran-a-newer-cascade.md), and comes from an independent check of it. `4942465` has the bug too |
+| [1550](1550-a-block-watches-the-columns-it-has-added.md) | A backfill overwrote a write from before its first read | current. One narrower case is open. [1660](1660-a-block-discarded-what-it-had-added.md) and the entries after it close others, and [1555](1555-breaking-the-checks-of-a-migration-block.md) has more |
+| [1551](1551-a-backfill-missed-a-changed-row.md) | A backfill from a copy missed a row whose key had changed | current |
+| [1552](1552-a-hint-brought-a-deleted-row-back.md) | A setting, a count or an error brought a deleted row back | current. [1555](1555-breaking-the-checks-of-a-migration-block.md) shows that its limits are bugs |
+| [1553](1553-a-commit-mistook-what-it-assigned.md) | A commit before a job took its own backfill for an earlier one | current |
+| [1554](1554-the-last-statement-of-a-query.md) | The last statement of a query overwrote a write to its new column | current |
+| [1555](1555-breaking-the-checks-of-a-migration-block.md) | Breaking the checks of a migration block | current. The cases below are open, except where the table names a fix |
+| [1560](1560-compare-shards-after-a-start.md) | A node that starts has its shards compared with their partners | current. It narrows what [1440](1440-a-receipt-for-each-build.md) left open |
+| [1561](1561-a-loss-that-an-earlier-release-accepted.md) | A loss that an earlier release accepted may have to be accepted again | current. The bug is open (`TestKnownBugALossThatAnEarlierReleaseAcceptedMustBeAcceptedAgain`) |
+| [1562](1562-breaking-the-comparison-of-shards.md) | Breaking the comparison of shards | current. [2003](2003-failure-at-peak.md) fixes the first bug, and [2122](2122-known-bugs-by-kind.md) the second |
+| [1570](1570-a-deadlock-through-wait-job.md) | A deadlock through `wait_job` was never found | current |
+| [1571](1571-a-clients-lock-hid-a-wait-for-a-job.md) | A client's advisory lock hid a wait for a job | current |
+| [1572](1572-a-view-named-an-index-that-was-being-dropped.md) | A view could name an index that was being dropped | current |
+| [1600](1600-a-fourth-check-of-changed-tests.md) | A fourth independent check of the changed fault tests | current |
+| [1610](1610-half-an-alter-table.md) | Half an ALTER TABLE | current |
+| [1611](1611-a-retry-after-a-commit.md) | A job's failure invited a retry of what was committed | current |
+| [1612](1612-a-cascade-by-a-key-that-was-rolled-back.md) | A key that was rolled back had deleted a row | current. It was found by an independent check of [1610](1610-half-an-alter-table.md), and is in no release |
+| [1620](1620-a-dump-lost-a-security-barrier.md) | A dump lost a security barrier | current |
+| [1621](1621-a-revoke-from-the-owner.md) | A REVOKE from the owner did nothing | current |
+| [1622](1622-a-snapshot-from-before-a-grant.md) | A made-up snapshot showed rows from before a GRANT | current |
+| [1623](1623-a-condition-inside-except.md) | A condition was pushed into EXCEPT and INTERSECT | current |
+| [1624](1624-a-user-dropped-twice.md) | DROP USER with one name twice stopped half way | current |
+| [1625](1625-a-former-owner-kept-its-grants.md) | A former owner kept its grants | current |
+| [1626](1626-a-timekeeper-that-cannot-call-out.md) | A timekeeper that cannot call a node takes its time away | current |
+| [1640](1640-a-restore-cut-bpchar-to-one-character.md) | A restore cut a `bpchar` column to one character | current |
+| [1641](1641-a-table-that-no-restore-could-make.md) | `CREATE TABLE AS` made a table that no restore could make | current |
+| [1642](1642-an-identity-that-stopped-a-restore.md) | An identity column's sequence could stop a restore | current |
+| [1643](1643-half-a-revoke.md) | A `REVOKE` from several users could stop half way | current |
+| [1644](1644-conflicting-options-of-a-role.md) | Of two conflicting options of a role, the last one won | current |
+| [1646](1646-restoring-what-an-earlier-release-wrote.md) | An earlier backup of a system type or a narrowed identity could not be restored | current |
+| [1647](1647-a-view-of-a-column-that-became-text.md) | A view of a column that had become `text` stopped a restore | current |
+| [1648](1648-an-array-that-starts-at-zero.md) | An array that starts at 0 stopped a restore | current |
+| [1649](1649-a-materialized-regclass.md) | A `regclass` in a materialized view kept its old name | current |
+| [1650](1650-refresh-after-the-users.md) | A restore refreshed materialized views before it made the users | current |
+| [1651](1651-a-drop-with-one-name-twice.md) | A `DROP` that named a view or a sequence twice failed | current |
+| [1652](1652-like-copies-comments.md) | `LIKE ... INCLUDING COMMENTS` copied no comments | current |
+| [1653](1653-an-enum-whose-name-begins-with-char.md) | An enum whose name began with `char"` stopped a restore | current |
+| [1654](1654-a-materialized-name-became-a-number.md) | A name in a materialized view became a number | current |
+| [1660](1660-a-block-discarded-what-it-had-added.md) | A block discarded a write to what it had added | current |
+| [1661](1661-a-conversion-overwrote-a-new-column.md) | A conversion overwrote a write to a new column | current |
+| [1662](1662-the-column-of-a-detached-job.md) | A backfill overwrote a write to the column of a detached job | current |
+| [1663](1663-a-value-that-later-became-the-default.md) | A backfill overwrote a value that later became the default | current |
+| [1664](1664-an-insert-that-leaves-out-unnamed-columns.md) | An attempt to tell a named NULL from an unnamed one | the attempt failed, and the bug is open (`TestKnownBugABackfillOverwritesAValueThatTheRowWouldHaveHadAnyway`) |
+| [1665](1665-a-block-with-a-snapshot-did-not-watch.md) | A block with a snapshot discarded a write to what it had added | current |
+| [1666](1666-breaking-the-watch-on-added-columns.md) | An independent check of the watch on added columns | current |
+| [1680](1680-the-last-check-of-the-promises.md) | The last check of the promises | current |
+| [1700](1700-a-sleep-outlasted-its-timeout.md) | A sleep outlasted its timeout | current |
+| [2002](2002-the-printers-stack.md) | Measure a tree before the C printer gets it | current. It adds to [580](580-no-text-hides-its-depth.md) |
+| [2060](2060-checking-the-quicker-reads-and-commits.md) | An independent check of the quicker reads and commits | current |
+| [2061](2061-a-check-of-the-row-cache-the-sweep-and-the-batches.md) | An independent check of the row cache, the sweep and the build's batches: wide values pay for their sweep | current |
+| [2062](2062-a-second-look-at-deferred-keys-and-new-plans.md) | A second look at deferred unique constraints, the new plans and inverted indexes | current |
+| [2122](2122-known-bugs-by-kind.md) | Known bugs that needed no new protocol after all | current |
+| [2271](2271-an-excuse-needs-a-voter-that-has-caught-up.md) | An excuse needs a voter that has caught up | current. It corrects [2121](2121-shun-a-silent-peer.md) |
+| [2341](2341-a-receipt-for-each-announced-loss.md) | Keep a receipt for each announced loss | current |

@@ -1,0 +1,13 @@
+package application
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestAMigrationChangesNoAnswer",
+	)
+}

@@ -1,0 +1,48 @@
+package backup
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestRoutinesComeBackAndTheirTriggersDoNotFireAgain(t *testing.T) {
+	t.Parallel()
+	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1}), t.TempDir()
+	conn := c.Node(1).Connect()
+	conn.Do(string(must(os.ReadFile("../routines/testdata/definitions.sql"))))
+	conn.Do("CREATE USER app; GRANT EXECUTE ON FUNCTION whole TO app; ALTER FUNCTION half OWNER TO app")
+	conn.Fails(pgerr.FeatureNotSupported, "ALTER TABLE sized ADD later int") // which a view's star would gain
+	describe := func() (all []string) {
+		for _, query := range []string{
+			"BEGIN", "CALL put(2)", "SELECT * FROM called, called_again", "ROLLBACK", "SELECT description FROM pg_description", "SELECT indexdef FROM pg_indexes",
+			"SELECT pg_get_functiondef(oid), proacl, proowner::regrole FROM pg_proc WHERE prolang <> 12", "SELECT pg_get_triggerdef(oid), tgenabled FROM pg_trigger",
+		} {
+			all = append(all, slices.Sorted(slices.Values(conn.Rows(query)))...)
+		}
+		return all
+	}
+	want := describe()
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE sized CASCADE; DROP TYPE pair, size CASCADE; DROP ROUTINE half, rows_of, put, bump")
+	conn.Do("DROP USER app")
+	must(backup.Restore(t.Context(), options(c, dir)))
+	if got := describe(); !slices.Equal(got, want) {
+		t.Errorf("got  %q\nwant %q", got, want)
+	}
+}
+
+func TestARestoredCallKeepsItsOverload(t *testing.T) {
+	t.Parallel()
+	c, dir := testcluster.Start(t, testcluster.Options{Nodes: 1}), t.TempDir()
+	conn := c.Node(1).Connect()
+	conn.Do(string(must(os.ReadFile("../routines/testdata/overloads.sql"))))
+	must(backup.Backup(t.Context(), options(c, dir)))
+	conn.Do("DROP TABLE t CASCADE; DROP TYPE size CASCADE; DROP ROUTINE f(int), f(numeric), lower(varchar), fire, check_callers CASCADE")
+	must(backup.Restore(t.Context(), options(c, dir)))
+	conn.Do("CALL check_callers()")
+}

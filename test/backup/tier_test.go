@@ -1,0 +1,15 @@
+package backup
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestEverythingComesBackOnAClusterOfAnotherSize",
+		"TestColumnsKeepTheirMeaningThroughARestore",
+		"TestABackupDuringAReindexHasOneIndex",
+	)
+}

@@ -1,0 +1,15 @@
+package cli
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestNodesDieWithDev",
+		"TestJobsAndNodesAreSteeredFromTheCommandLine",
+		"TestStartAloneIsAWholeDatabase",
+	)
+}

@@ -1,0 +1,13 @@
+package cost
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestAStatementOnOneRowCostsOneCall",
+	)
+}

@@ -1,0 +1,15 @@
+package disk
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestAPowerCutInTheMiddleOfCommitsLeavesTheIndexesInUse",
+		"TestALeaderThatCannotReadItsLogStartsAgain",
+		"TestWorkThatMustFlushFailsOnAFullDisk",
+	)
+}

@@ -1,0 +1,14 @@
+package hostile
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestAnErrorThatQuotesAWideValueDoesNotFillTheLog",
+		"TestActionsThatSwapKeysForEverEnd",
+	)
+}

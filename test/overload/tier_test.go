@@ -1,0 +1,13 @@
+package overload
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestConnectionsFollowMemory",
+	)
+}

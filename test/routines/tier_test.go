@@ -1,0 +1,9 @@
+package routines
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) { tier.Quick(m) }

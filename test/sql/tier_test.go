@@ -1,0 +1,14 @@
+package sql
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestScripts",
+		"TestIndexPlansEqualTableScans",
+	)
+}

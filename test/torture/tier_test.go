@@ -1,0 +1,13 @@
+package torture
+
+import (
+	"testing"
+
+	"ledgerline/internal/tools/tier"
+)
+
+func TestMain(m *testing.M) {
+	tier.Quick(m,
+		"TestClusterOfSomeoneElse",
+	)
+}
