@@ -1,5 +1,6 @@
 // Testreport turns the output of "go test -json", on its standard input, into a report for CI: the
 // output of whatever failed, a line for each package, what was skipped, long waits, and the slowest tests.
+// On its standard error it repeats the failures in short.
 //
 // It fails if a test did. With the long tier on (see package tier) it also fails if a long test was left out.
 package main
@@ -21,7 +22,7 @@ import (
 const slowestShown = 15
 
 func main() {
-	if !report(os.Stdin, os.Stdout, os.Getenv(tier.Variable) != "") {
+	if !report(os.Stdin, os.Stdout, os.Stderr, os.Getenv(tier.Variable) != "") {
 		os.Exit(1)
 	}
 }
@@ -53,7 +54,7 @@ type reporter struct {
 }
 
 // report prints each package's part as soon as it has ended, and says whether all was well.
-func report(in io.Reader, out io.Writer, long bool) (passed bool) {
+func report(in io.Reader, out, failures io.Writer, long bool) (passed bool) {
 	r := &reporter{out: out, long: long, byName: map[[2]string]*test{}}
 	for lines := bufio.NewReader(in); ; {
 		line, err := lines.ReadBytes('\n')
@@ -65,6 +66,7 @@ func report(in io.Reader, out io.Writer, long bool) (passed bool) {
 		}
 		if err != nil {
 			r.summarize()
+			r.printFailures(failures)
 			return !r.failed && err == io.EOF
 		}
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -55,9 +56,37 @@ func TestReport(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		passed := report(strings.NewReader(in.String()), &out, c.long)
+		passed := report(strings.NewReader(in.String()), &out, io.Discard, c.long)
 		if passed != c.passes || !strings.Contains(out.String(), c.want) || c.not != "" && strings.Contains(out.String(), c.not) {
 			t.Errorf("%s: passed is %v, with\n%s", c.name, passed, &out)
 		}
+	}
+}
+
+func TestAFailureIsRepeatedWithItsOwnMessage(t *testing.T) {
+	r := &reporter{out: io.Discard, byName: map[[2]string]*test{}}
+	for _, e := range []event{
+		{Action: "start"},
+		{Action: "output", Test: "TestPasses", Output: "    a_test.go:1: chatter\n"},
+		{Action: "pass", Test: "TestPasses"},
+		{Action: "run", Test: "TestFails"},
+		{Action: "output", Test: "TestFails/sub", Output: "    a_test.go:2: got 1\n        want 2\n"},
+		{Action: "output", Test: "TestFails/sub", Output: "    testcluster.go:3: the end of node 1's log:\n        INFO ready\n"},
+		{Action: "output", Test: "TestFails/sub", Output: "--- FAIL: TestFails/sub (1s)\n"},
+		{Action: "fail", Test: "TestFails/sub"},
+		{Action: "fail", Test: "TestFails"},
+		{Action: "output", Test: "TestIsCutShort", Output: "    a_test.go:4: chatter\n"},
+		{Action: "output", Test: "TestHangs", Output: "panic: TestHangs timed out\n"},
+		{Action: "output", Output: "FAIL\tp\t9s\n"},
+		{Action: "fail"},
+	} {
+		e.Package = "p"
+		r.add(e)
+	}
+	var got strings.Builder
+	r.printFailures(&got)
+	want := "--- FAIL: TestHangs (p)\npanic: TestHangs timed out\n--- FAIL: TestFails/sub (p)\n    a_test.go:2: got 1\n        want 2\n"
+	if got.String() != want {
+		t.Errorf("got\n%swant\n%s", &got, want)
 	}
 }
