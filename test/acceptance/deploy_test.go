@@ -40,7 +40,7 @@ func TestTheGuidesCommandsWork(t *testing.T) {
 	need(t, "bash", "psql", "curl")
 	dir, bin := t.TempDir(), t.TempDir()
 	must(0, os.Symlink(testcluster.Binary(t), filepath.Join(bin, "ledgerline")))
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, 3)
 	ports := must(supervisor.ReservePorts(3))
 	defer ports.Close()
 	var script strings.Builder

@@ -58,7 +58,7 @@ func checkInstalled(t *testing.T, binary string) (version string) {
 		t.Errorf("the version %q names neither the commit %s nor a tag of it", version, commit)
 	}
 
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, 3)
 	if output := run("demo"); !strings.Contains(output, "index orders_buyer equals the table") {
 		t.Errorf("the demo did not check its index:\n%s", output)
 	}
@@ -70,6 +70,6 @@ func TestTortureRunsOnABinaryWithoutFaultHooks(t *testing.T) {
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "ledgerline")
 	succeeds(t, "nice", "go", "build", "-o", binary, root+"/cmd/ledgerline")
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, 3)
 	succeeds(t, binary, "torture", "--seed", "1", "--nodes", "3", "--light", "--duration", "5s", "--dir", t.TempDir())
 }

@@ -103,7 +103,7 @@ func (p process) interrupt() {
 func freePorts(t *testing.T, count int) (first int) {
 	t.Helper()
 	testcluster.Binary(t)
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, count)
 	ports, err := supervisor.ReservePorts(count)
 	if err != nil {
 		t.Fatal(err)

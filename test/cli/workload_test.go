@@ -69,7 +69,7 @@ func TestWorkloadNoticesWritesThatWereNotItsOwn(t *testing.T) {
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	testcluster.Binary(t)
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, 3)
 	contains(t, succeeds(t, "demo", "--rows", "10000"),
 		"until it was readable", "as it should", "every acknowledged write", "index orders_buyer equals the table", "before", "during",
 		"ms  SELECT * FROM orders WHERE buyer_id = $1", "CREATE INDEX orders_buyer_id_idx ON orders (buyer_id)", "DROP INDEX orders_promo", "times as fast")

@@ -15,7 +15,7 @@ import (
 // Here the ordinary writers go on beside the experiments, as other users would.
 func TestABuildNeitherDelaysNorRefusesAWrite(t *testing.T) {
 	t.Parallel()
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, busyNodes)
 	// longestScenario is for one wait. This scenario has one for each of its builds.
 	const longest = 10 * time.Minute
 	report := run(t, torture.Config{

@@ -15,7 +15,7 @@ import (
 // The other runs that CI makes have light traffic, to keep them cheap.
 func TestLargeCommitsSurviveAPowerCut(t *testing.T) {
 	t.Parallel()
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, busyNodes)
 	report := run(t, torture.Config{
 		Seed: 1, Nodes: 3, Shards: shards, Lease: 3 * time.Second, Retention: longRetention, Rate: torture.DefaultRate / 4,
 		Duration: longestScenario, Scenario: cutPowerAfterFiles,

@@ -63,7 +63,7 @@ func TestCatchesMissingSafeguard(t *testing.T) {
 	for _, safeguard := range safeguards {
 		t.Run(safeguard.name, func(t *testing.T) {
 			t.Parallel()
-			testcluster.AwaitTurn(t)
+			testcluster.AwaitTurn(t, busyNodes)
 			config := torture.Config{
 				Seed: 1, Nodes: 3, Shards: shards, Lease: cmp.Or(safeguard.lease, 2*time.Second), Retention: safeguard.retention,
 				Duration: longestScenario, Scenario: safeguard.scenario, Light: true,

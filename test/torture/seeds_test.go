@@ -17,6 +17,9 @@ import (
 	"ledgerline/internal/tools/torture/nemesis"
 )
 
+// busyNodes is the turn that a run takes. Its nodes are never idle, so each of three counts twice.
+const busyNodes = 6
+
 var allSeeds = flag.Bool("all-seeds", false, "run every seed that ever failed, at its full length")
 
 const (
@@ -85,7 +88,7 @@ func TestSeeds(t *testing.T) {
 		}
 		t.Run(kept.plan, func(t *testing.T) {
 			t.Parallel()
-			testcluster.AwaitTurn(t)
+			testcluster.AwaitTurn(t, busyNodes)
 			if report := run(t, torture.Config{Plan: plan, Duration: duration, Light: !*allSeeds}); !report.Passed {
 				t.Errorf("it did not pass; once it found this: %s", kept.found)
 			}
@@ -117,7 +120,7 @@ func TestClusterOfSomeoneElse(t *testing.T) {
 // A paused cluster closes no connections, so only the checker can end its requests.
 func TestAClusterThatNeverComesBackFails(t *testing.T) {
 	t.Parallel()
-	testcluster.AwaitTurn(t)
+	testcluster.AwaitTurn(t, busyNodes)
 	report := run(t, torture.Config{
 		Seed: 1, Nodes: 3, Shards: shards, Light: true, Duration: longestScenario, WaitTimeout: time.Second,
 		Scenario: func(ctx context.Context, n *nemesis.Nemesis, clients *client.Clients) {

@@ -11,8 +11,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
+
+	"ledgerline/internal/tools/turn"
 )
 
 // Binary returns the path of a ledgerline built with fault points, and with
@@ -40,12 +41,12 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	name := fmt.Sprintf("ledgerline-%.6x", sha256.Sum256(fmt.Append(nil, root, args)))
 
-	lock, err := lockShared(name+".lock", syscall.LOCK_EX)
+	lock, err := turn.Lock(name + ".lock")
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
-	path := filepath.Join(sharedDir(), name)
+	path := filepath.Join(turn.Dir(), name)
 	build := exec.Command("go", append(args, "-o", path, "./cmd/ledgerline")...)
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {

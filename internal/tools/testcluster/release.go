@@ -5,11 +5,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/tools/tier"
+	"ledgerline/internal/tools/turn"
 )
 
 // Releases are the commits that have been released, oldest first.
@@ -24,10 +24,10 @@ const LastRelease = "32c6bd69"
 func Release(t testing.TB, commit string) string {
 	t.Helper()
 	name := "ledgerline-" + commit
-	lock, err := lockShared(name+".lock", syscall.LOCK_EX)
+	lock, err := turn.Lock(name + ".lock")
 	check(t, err)
 	defer lock.Close()
-	path := filepath.Join(sharedDir(), name)
+	path := filepath.Join(turn.Dir(), name)
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	Release string // the commit whose binary the nodes begin with, unless it is the present one
 }
 
+func (o Options) nodes() int { return cmp.Or(o.Nodes, len(o.Zones), 3) }
+
 func (o Options) binary(t testing.TB) string {
 	t.Helper()
 	if o.Release != "" {
@@ -67,7 +69,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	options.binary(t)
-	AwaitTurn(t)
+	AwaitTurn(t, options.nodes())
 	return start(t, options)
 }
 
@@ -82,7 +84,7 @@ func start(t testing.TB, options Options) *Cluster {
 	supervised, err := supervisor.Open(supervisor.Options{
 		Binary: options.binary(t),
 		Dir:    t.TempDir(),
-		Nodes:  cmp.Or(options.Nodes, len(options.Zones), 3),
+		Nodes:  options.nodes(),
 		Shards: cmp.Or(options.Shards, 4),
 		Flags:  options.Flags,
 		Secure: options.Secure,
