@@ -135,3 +135,16 @@ func TestAFrozenNodeTakesNoOldSnapshotForAStatementWithoutTables(t *testing.T) {
 		t.Error("the view does not show the row")
 	}
 }
+
+// It names no table either, but reads one.
+func TestAFrozenNodeChecksNoIndexAtAnOldSnapshot(t *testing.T) {
+	s := startSleeper(t)
+	s.other.Do("SELECT * FROM t") // so that the shard has a lease
+	s.SetFault("replica.frozen", true)
+	s.sleepUntil(t, "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING")
+	snapshots := s.Point("table.statement")
+	before := snapshots.Hits()
+	if err := s.conn.Try("SELECT * FROM ledgerline.check_index('t_pkey')"); err == nil || snapshots.Hits() > before {
+		t.Errorf("the check has taken a snapshot without the time quorum, and ended with %v", err)
+	}
+}

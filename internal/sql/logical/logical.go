@@ -42,6 +42,8 @@ type Source struct {
 	Rows    func(env *expr.Env, args []datum.Datum) ([][]datum.Datum, error)
 	// OID, if it is set, identifies a virtual table in pg_class, and its last column is the system column tableoid.
 	OID uint32
+	// NeedsTime says that it reads tables at the statement's snapshot.
+	NeedsTime bool
 }
 
 // A View is a query under a name. It is planned as a part of each statement that reads it.

@@ -287,6 +287,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	p.plan.Writes, p.plan.Uses = builder.Writes, builder.Uses
 	for _, use := range builder.Uses {
 		if use.Table == nil {
+			p.plan.NeedsTime = p.plan.NeedsTime || use.Source != nil && use.Source.NeedsTime
 			continue
 		}
 		if use.Table.Unpopulated {
@@ -297,7 +298,7 @@ func (p *planner) optimize(builder *logical.Builder, result logical.Result) (Nod
 	}
 	p.subqueries, p.plan.Subplans = builder.Subqueries, make([]*Subplan, len(builder.Subqueries))
 	described := logical.Describe(result.Node)
-	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
+	p.plan.HasEffects, p.plan.NeedsTime = described.HasEffects, p.plan.NeedsTime || described.NeedsTime || p.plan.UsesTables || len(p.plan.Routines) > 0
 	for _, sub := range builder.Subqueries {
 		p.plan.HasEffects, p.plan.NeedsTime = p.plan.HasEffects || sub.HasEffects, p.plan.NeedsTime || sub.NeedsTime
 	}

@@ -170,7 +170,7 @@ func sumOf(reports []*shard.Report, index int) (sum shard.IndexReport) {
 
 func (c Cluster) checkIndex() *plan.Source {
 	return &plan.Source{
-		Name: "ledgerline.check_index", Args: []datum.Type{datum.Text.Type()},
+		Name: "ledgerline.check_index", Args: []datum.Type{datum.Text.Type()}, NeedsTime: true,
 		Columns: columns("rows bigint, missing bigint, extra bigint"),
 		Rows: func(env *expr.Env, args row) ([]row, error) {
 			at, name := sessionOf(env).Statement(), args[0].Text()
