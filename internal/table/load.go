@@ -40,6 +40,11 @@ func (t *Txn) BeforeRewrite(ctx context.Context, id catalog.TableID) error {
 // given indexes of the Target. If those are none and the table is rewritten, the new rows become the transaction's own.
 func (s *Statement) AlterStored(ctx context.Context, old *catalog.Table, a *catalog.Alteration, loads []base.IndexID) error {
 	t, target := s.txn, s.txn.db.compile(a.Target)
+	if a.Rewrites(old) {
+		if err := t.requireRowLocks(ctx, old); err != nil {
+			return err
+		}
+	}
 	l := loader{block: s, target: target}
 	defer l.discard()
 	for _, id := range loads {

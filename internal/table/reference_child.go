@@ -280,7 +280,7 @@ func (s *Statement) checkOutlivedReferences(ctx context.Context) error {
 func (t *Txn) checkAllReferences(ctx context.Context, fk *foreignKey, share bool) error {
 	check := parentCheck{txn: t, fk: fk, share: share}
 	for position := range t.finalWrites(fk, fk.child) {
-		value, err := fk.addedReference(&t.buffer, position, 0)
+		value, err := t.finalReference(fk, position)
 		if err == nil {
 			err = check.add(ctx, value)
 		}

@@ -47,7 +47,11 @@ func (t *Txn) writtenReferences(schema *catalog.Schema) (references []catalog.Re
 // removedKeys lists the committed keys that none of the parent's rows will have after the commit.
 // It also reports whether any other has passed from one row to another.
 func (t *Txn) removedKeys(fk *foreignKey) (removals []removal, passed bool, _ error) {
-	return t.keysRemovedBy(fk, t.finalWrites(fk, fk.parent))
+	removals, passed, err := t.keysRemovedBy(fk, t.finalWrites(fk, fk.parent))
+	if err == nil {
+		removals, err = t.appendOwnRemovals(removals, fk)
+	}
+	return removals, passed, err
 }
 
 func (t *Txn) keysRemovedBy(fk *foreignKey, writes iter.Seq2[int, *writeset.Write]) (removals []removal, passed bool, _ error) {
@@ -165,7 +169,7 @@ func (d *derivation) addForeignKey(fk *foreignKey) error {
 		return err
 	}
 	for position := range d.finalWrites(fk, fk.child) {
-		value, err := fk.addedReference(&d.buffer, position, 0)
+		value, err := d.finalReference(fk, position)
 		if value != nil {
 			err = d.addReference(fk, value)
 		}

@@ -35,6 +35,29 @@ func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 		WithHint("Use READ COMMITTED, or begin the transaction with LOCK TABLE.")
 }
 
+// requireRowLocks comes before the transaction rewrites a table, whose writers it keeps out by now. Its own rows are
+// then inserted anew. So the commit would not notice that another had changed one, or given it a child, after a loss of its lock.
+func (t *Txn) requireRowLocks(ctx context.Context, table *catalog.Table) error {
+	if t.buffer.Find(t.db.compile(table)) == nil {
+		return nil
+	}
+	lost, err := t.kv.MayHaveLostLocks(ctx)
+	if lost || t.kv.HasLostLocks() {
+		return txn.ErrLocksLost
+	}
+	return err
+}
+
+// checkNotRotated fails if another transaction has given a written table's name to another table. That waits for no
+// writer, and its client may have archived the old table by now, since nobody can name it any more.
+func checkNotRotated(schema *catalog.Schema, written *catalog.Table) error {
+	if heir := schema.Published().Object(written.FullName()); heir != nil && heir.ID != written.ID && heir.IsTable() && schema.TableByID(written.ID) != nil && !schema.Drafts(written.ID) {
+		return pgerr.New(pgerr.SerializationFailure, "could not serialize access: another table has replaced %q since the transaction wrote to it", written.Name).
+			WithHint("The transaction might succeed if retried.")
+	}
+	return nil
+}
+
 // countRows also returns when the newest row was written.
 func (s *Statement) countRows(ctx context.Context, table *catalog.Table) (count int, newest base.Timestamp, _ error) {
 	rows, err := s.Scan(&Scan{Table: table, Index: table.Primary(), Ranges: []Range{{}}, Whole: true})

@@ -53,6 +53,14 @@ func (s *Statement) checkUnique(ctx context.Context, from int) error {
 	)
 	for i := from; i < b.Len(); i++ {
 		w := b.At(i)
+		// A trigger's deletion of a row that has not been checked yet would hide a committed row with its key.
+		if w.Row == nil && w.Base == nil && !w.Superseded() && s.ownWrite(w.Table, w.Key) == nil {
+			c, err := s.txn.db.newUniqueKey(w.Table.Table, w.Table.Primary, w.Key)
+			if err != nil {
+				return err
+			}
+			uniqueKeys = append(uniqueKeys, c)
+		}
 		if w.Row == nil || w.Superseded() {
 			continue
 		}

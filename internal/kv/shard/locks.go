@@ -239,7 +239,7 @@ func (l *leader) lockOne(ctx context.Context, req *shardapi.LockRequest, target 
 func (l *leader) readLocked(ctx context.Context, target shardapi.Lock) (entry shardapi.LockedEntry, err error) {
 	span := shardapi.PrefixSpan(target.Index, target.Bytes)
 	blocks := func(in *intent) bool {
-		return in.changes.overlaps(span) || target.Mode.IsOfRows() && in.keepsLocked(span) ||
+		return in.changes.overlaps(span) || (target.Mode.IsOfRows() || target.Mode == shardapi.IfFree) && in.keepsLocked(span) ||
 			target.Mode == shardapi.ForUpdate && in.time != 0 && in.required.overlaps(span)
 	}
 	if err := l.awaitEnds(ctx, l.intents.matchingIn(blocks, span)); err != nil {

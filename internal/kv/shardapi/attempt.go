@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/storage/store"
 )
 
 // An ID names a transaction, or one attempt to commit it.
@@ -130,6 +131,11 @@ func (w *Write) ExpectsStored() bool { return w.Expect != 0 && w.Expect != Tenta
 
 // ChecksRow reports whether w stands for a row that its transaction has locked, and has not written.
 func (w *Write) ChecksRow() bool { return w.Op == Check && w.Expect > Present && !w.Unchanged }
+
+// ChecksFreeKey reports whether w stands for a key or a unique value that its transaction has taken, and given up again.
+func (w *Write) ChecksFreeKey() bool {
+	return w.Op == Check && w.Expect == Absent && w.Index != store.GateIndex
+}
 
 // An attempt is one try at committing a transaction, on all of its shards. An Attempt value is
 // what one of those shards is sent: it has the ID and Participants of the whole attempt, but only

@@ -269,6 +269,7 @@ func (l *Lock) Wire(c *wire.Codec) {
 
 // NeedsConfirming reports whether a lock, which was answered with an entry, is one that its transaction's commit
 // must confirm. That of a free key or a unique value is not: the commit finds out whether it is still free.
+// See Write.ChecksFreeKey for one that the transaction has given up by then.
 func (l *Lock) NeedsConfirming(entry *LockedEntry) bool {
 	ofRow := l.IsOfRow() && entry.Time != 0
 	return !entry.Skipped && (ofRow || l.Mode == KeyShare || l.Mode == KeyRemove)

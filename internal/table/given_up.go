@@ -1,0 +1,83 @@
+package table
+
+import (
+	"maps"
+	"slices"
+
+	"ledgerline/internal/kv/txn"
+	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/writeset"
+	"ledgerline/internal/value/expr"
+)
+
+// A client may use a key as a lock: it inserts a row, does its work, and deletes the row before COMMIT.
+// No write is left of that. So the commit has a check of the key, for which its shard confirms the lock.
+
+// addGivenUpKeys adds those checks, for the keys and unique values that the transaction has taken and no longer has.
+func (d *derivation) addGivenUpKeys() error {
+	if d.autocommit { // its locks end with it, so no client relies on them
+		return nil
+	}
+	replaced := map[*writeset.Table][]*writeset.Write{}
+	for position := range d.buffer.Len() {
+		if w := d.buffer.At(position); w.Row != nil && w.Superseded() {
+			replaced[w.Table] = append(replaced[w.Table], w)
+		}
+	}
+	for _, buffered := range d.buffer.Tables() {
+		if len(replaced[buffered]) == 0 || d.replacedByItself(buffered.Primary.ID) {
+			continue
+		}
+		table, err := d.current(buffered)
+		if err != nil {
+			return err
+		}
+		if err := d.addGivenUp(table.Primary, replaced[buffered]); err != nil {
+			return err
+		}
+		for _, index := range table.Secondary {
+			if index.Unique && index.Published && index.State.Inserts() && !index.ForTarget && !d.keyChecks.defersUnique(index) {
+				if err := d.addGivenUp(index, replaced[buffered]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// addGivenUp checks the keys that some replaced writes took in an index, unless the batch has a write of them.
+func (d *derivation) addGivenUp(index *codec.Index, replaced []*writeset.Write) error {
+	givenUp := map[string]bool{}
+	for _, w := range replaced {
+		if index.Primary {
+			if w.Base == nil {
+				givenUp[string(w.Key)] = true
+			}
+			continue
+		}
+		d.limitWork(index)
+		if value, err := w.NewUniqueValue(d.eval.env, index, w.Base); value != nil {
+			givenUp[string(value)] = true
+		} else if expr.Interrupted(err) { // after any other error the row had no value
+			return err
+		}
+	}
+	for i := 0; i < len(d.batch.Writes) && len(givenUp) > 0; i++ {
+		if w := &d.batch.Writes[i]; w.Index == index.ID && w.Op != txn.Check {
+			value, _, _, err := index.Split(w.Bytes)
+			if err != nil {
+				return err
+			}
+			delete(givenUp, string(value))
+		}
+	}
+	for _, value := range slices.Sorted(maps.Keys(givenUp)) {
+		key, err := d.db.locate(index, []byte(value))
+		if err != nil {
+			return err
+		}
+		d.addOnce(txn.Write{Key: key, Op: txn.Check, Expect: txn.Absent})
+	}
+	return nil
+}
