@@ -15,6 +15,9 @@ type statementLocks struct {
 	locks []tablelock.Lock
 	// usesRows is set unless the plan reads only the system catalogs, or does not run its statement.
 	usesRows bool
+	// readsUnseen is set if it reads a sequence, or runs a routine. One that is STABLE reads at the
+	// statement's snapshot, so a lock that it took for itself would come too late.
+	readsUnseen bool
 	// oneRow is set for a write of one row, by its key or as one VALUES, that reads no other table.
 	oneRow bool
 	// runsRoutines is set if other statements may run in the middle of it: those of its functions, triggers and defaults.
@@ -25,7 +28,8 @@ type statementLocks struct {
 
 func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLocks) {
 	explain, _ := p.Root.(*plan.Explain)
-	needs.usesRows = p.UsesTables && (explain == nil || explain.Analyze)
+	runs, readsSequence := explain == nil || explain.Analyze, p.NeedsTime && !p.UsesTables
+	needs.usesRows = p.UsesTables && runs
 	needs.runsRoutines = len(p.Routines) > 0
 	w := writeWalk{statementLocks: &needs, schema: schema}
 	for _, use := range p.Uses {
@@ -33,6 +37,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 		case use.View != nil && !use.System:
 			needs.add(use.View.ID, tablelock.AccessShare)
 		case use.Table == nil:
+			readsSequence = readsSequence || !use.System && use.Schema != "" // a function in FROM has no schema
 		case use.Access&(logical.Inserts|logical.Deletes) != 0 || len(use.Assigns) > 0:
 			w.write(use.Table, use.Access&logical.Inserts != 0, use.Access&logical.Deletes != 0, use.Assigns)
 			needs.copied = append(needs.copied, schema.CopiesComputed(use.Table, use.Access&logical.Inserts != 0, use.Assigns)...)
@@ -43,6 +48,7 @@ func statementLocksOf(p *plan.Plan, schema *catalog.Schema) (needs statementLock
 		}
 	}
 	needs.oneRow = len(p.Uses) == 1 && len(w.followed) == 0 && writesOneRow(p.Root)
+	needs.readsUnseen = runs && (readsSequence || needs.runsRoutines)
 	return needs
 }
 
@@ -55,7 +61,7 @@ func (needs *statementLocks) add(table catalog.TableID, mode tablelock.Mode) {
 // worksOnRows reports whether the statement may rely on the locks that are due. A migration tool's
 // bookkeeping does not: that is a write of one row, which involves none of their tables.
 func (needs *statementLocks) worksOnRows(due func() []tablelock.Lock) bool {
-	return needs.usesRows && (!needs.oneRow || slices.ContainsFunc(due(), func(d tablelock.Lock) bool {
+	return needs.readsUnseen || needs.usesRows && (!needs.oneRow || slices.ContainsFunc(due(), func(d tablelock.Lock) bool {
 		return slices.ContainsFunc(needs.locks, func(l tablelock.Lock) bool { return l.Table == d.Table })
 	}))
 }

@@ -230,17 +230,30 @@ func (s *Session) truncate(ctx context.Context, p *Portal, alone bool) (command 
 	if err != nil {
 		return "", err
 	}
+	if len(s.firingOnTruncate(p, schema)) > 0 {
+		if schema, err = s.lockForTriggers(ctx, p); err != nil {
+			return "", err
+		}
+	}
 	f := &firing{session: s, env: s.ddlEnv(ctx)}
 	defer f.env.Memory.Close()
-	for _, l := range ddl.Locks(p.target.query.tree, schema, s.settings.Planner) {
-		if t := schema.ObjectByID(l.Table); slices.ContainsFunc(t.Triggers, func(t catalog.Trigger) bool { return t.FiresOn(catalog.OnTruncate, nil) }) {
-			if err := f.BeforeStatement(table.Change{Table: t, Event: catalog.OnTruncate}); err != nil {
-				return "", err
-			}
+	for _, t := range s.firingOnTruncate(p, schema) {
+		if err := f.BeforeStatement(table.Change{Table: t, Event: catalog.OnTruncate}); err != nil {
+			return "", err
 		}
 	}
 	if command, err = s.runLockedDDL(ctx, p, alone && len(f.statements) == 0); err != nil {
 		return "", err
 	}
 	return command, f.finish()
+}
+
+// firingOnTruncate returns the tables of a TRUNCATE that have a trigger for it.
+func (s *Session) firingOnTruncate(p *Portal, schema *catalog.Schema) (tables []*catalog.Table) {
+	for _, l := range ddl.Locks(p.target.query.tree, schema, s.settings.Planner) {
+		if t := schema.ObjectByID(l.Table); slices.ContainsFunc(t.Triggers, func(t catalog.Trigger) bool { return t.FiresOn(catalog.OnTruncate, nil) }) {
+			tables = append(tables, t)
+		}
+	}
+	return tables
 }

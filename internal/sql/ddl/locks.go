@@ -38,6 +38,8 @@ func Locks(tree *pg.Node, schema *catalog.Schema, options plan.Options) []tablel
 	case *pg.Node_RenameStmt:
 		l.add(l.object(statement.RenameStmt.Relation), tablelock.AccessExclusive)
 		l.add(l.indexed(statement.RenameStmt.Relation), tablelock.ShareUpdateExclusive) // an index is part of its table's definition here
+	case *pg.Node_AlterObjectSchemaStmt:
+		l.add(l.object(statement.AlterObjectSchemaStmt.Relation), tablelock.AccessExclusive)
 	case *pg.Node_CommentStmt:
 		l.comment(statement.CommentStmt)
 	case *pg.Node_CreateTrigStmt:

@@ -116,7 +116,7 @@ func (s *Session) newRequest(ctx context.Context, l Lock) (*request, error) {
 			e.tenure = r.entry.tenure
 		}
 	}
-	s.entries = append(s.entries, held{r.entry, r.record.key})
+	s.entries = append(s.entries, held{Entry: r.entry, key: r.record.key})
 	return r, nil
 }
 

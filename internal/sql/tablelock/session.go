@@ -32,7 +32,8 @@ type Session struct {
 
 type held struct {
 	Entry
-	key string // of its record, if it may have one
+	key      string // of its record, if it may have one
+	reliedOn bool   // see Rely
 }
 
 // Session returns a session without locks, which must be closed.
@@ -138,16 +139,28 @@ func (s *Session) AwaitWrite(ctx context.Context, table catalog.TableID, timeout
 }
 
 // Due returns the locks that DDL has made due, and that have not been taken, as they are to be asked for.
-func (s *Session) Due() (due []Lock) {
-	for i := range s.entries {
-		if l := s.entries[i].Lock; l.Kind.IsDue() {
+func (s *Session) Due() []Lock { return slices.DeleteFunc(s.OfDDL(), s.Holds) }
+
+// OfDDL is Due with those that have been taken.
+func (s *Session) OfDDL() []Lock { return locksOfDDL(s.entries) }
+
+func locksOfDDL(entries []held) (locks []Lock) {
+	for i := range entries {
+		if l := entries[i].Lock; l.Kind.IsDue() {
 			l.Kind = Explicit
-			if !s.Holds(l) {
-				due = append(due, l)
-			}
+			locks = append(locks, l)
 		}
 	}
-	return due
+	return locks
+}
+
+// Rely says that the transaction now works under the locks that it has. Until then, RollbackTo keeps none of them.
+func (s *Session) Rely() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range s.entries {
+		s.entries[i].reliedOn = true
+	}
 }
 
 // Fenced returns the tables whose writers the session keeps out.
@@ -201,7 +214,8 @@ func (s *Session) KeepUntil(deadline base.Timestamp) { s.needed = max(s.needed, 
 // Savepoint returns what to give RollbackTo. The transaction's beginning is 0.
 func (s *Session) Savepoint() int { return len(s.entries) }
 
-// RollbackTo releases the locks that the transaction has taken since a savepoint.
+// RollbackTo releases the locks that the transaction has taken since a savepoint. Those that were due
+// before it stay: their DDL stands, and the client may remember what it has read under them.
 func (s *Session) RollbackTo(savepoint int) {
 	if s.needed != 0 {
 		s.linger()
@@ -210,13 +224,17 @@ func (s *Session) RollbackTo(savepoint int) {
 		return
 	}
 	var keys []string
+	var kept []held
+	dueBefore := locksOfDDL(s.entries[:savepoint])
 	for _, h := range s.entries[savepoint:] {
-		if h.key != "" {
+		if h.reliedOn && slices.Contains(dueBefore, h.Lock) {
+			kept = append(kept, h)
+		} else if h.key != "" {
 			keys = append(keys, h.key)
 		}
 	}
 	s.mu.Lock()
-	s.entries = s.entries[:savepoint]
+	s.entries = append(s.entries[:savepoint], kept...)
 	s.mu.Unlock()
 	if len(keys) > 0 {
 		s.service.release(keys)
