@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -248,3 +250,47 @@ func TestTheEndOfAPinDoesNotWaitForGCOrAnIngest(t *testing.T) {
 		t.Errorf("it came to\n%v, not\n%v", got, b.want)
 	}
 }
+
+// The GC of a dropped index can hold ingester.mu for as long as the disk is full. A build that
+// waited for it, to learn what the replica has, would never get as far as to report that.
+func TestAQuestionAboutAnSSTSetDoesNotWaitForGC(t *testing.T) {
+	r := openReplica(vfs.NewMem())
+	defer r.host.store.Close()
+	check(r.backfill(t))
+
+	r.ingester.pause()
+	timeout := time.AfterFunc(time.Minute, r.ingester.resume)
+	if !must(r.ingester.holdsDurably(sstSet{newIndex, pinnedAt})) || must(r.ingester.holdsDurably(sstSet{newIndex + 1, pinnedAt})) {
+		t.Error("it is wrong about the sets that it has")
+	}
+	if !timeout.Stop() {
+		t.Error("it waited")
+	}
+}
+
+// An ingest that overlaps the memtable is visible at once, and durable only after a flush.
+func TestTrapAnSSTSetIsNotReportedBeforeItsFlush(t *testing.T) {
+	var mayFlush atomic.Bool
+	r := openReplica(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		for op.Kind == errorfs.OpCreate && flushedTable.MatchString(op.Path) && !mayFlush.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	})))
+	defer r.host.store.Close()
+	b, set := newBuild(true), sstSet{newIndex, pinnedAt}
+	check(r.applyUpTo(t, b, b.early))
+	var ingest sync.WaitGroup
+	defer ingest.Wait()
+	ingest.Go(func() { check(r.backfill(t)) })
+	for !must(r.ingester.holds(set)) {
+		time.Sleep(time.Millisecond)
+	}
+
+	time.AfterFunc(100*time.Millisecond, func() { mayFlush.Store(true) }) // a right answer is later, however long this is
+	if must(r.ingester.holdsDurably(set)) && !mayFlush.Load() {
+		t.Error("a crash would lose the set")
+	}
+}
+
+var flushedTable = regexp.MustCompile(`^\d{6}\.sst$`)
