@@ -130,6 +130,38 @@ func TestABuildGivesUpIfTheOnlyDiskFillsDuringItsLoad(t *testing.T) {
 	}
 }
 
+// A build opens its side logs, pins its snapshot and takes its fence through the shards' logs, which wait for space.
+func TestABuildGivesUpIfTheLogHasNoSpaceForItsNextStep(t *testing.T) {
+	t.Parallel()
+	n := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}).Node(1)
+	conn := n.Connect()
+	traffic.Load(conn, 100)
+	for _, name := range []string{"change.up.absent", "change.logging", "change.settled"} {
+		awaitCode(t, conn, "", touch)
+		point := n.Point(name)
+		point.Hold()
+		built := n.Connect().Go("CREATE INDEX by_note ON orders (note)")
+		point.AwaitHeld()
+		n.SetFault("disk.full", true)
+		point.Release()
+		testcluster.Eventually(t, "the build to give up after "+name, func() error {
+			if conn.Int("SELECT count(*) FROM ledgerline.jobs WHERE finished_at IS NULL AND error IS NULL") > 0 {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+		n.SetFault("disk.full", false) // the rollback goes through the log
+		if err := <-built; testcluster.Code(err) != pgerr.DiskFull {
+			t.Fatalf("after %s, the build ended with %v", name, err)
+		}
+	}
+	awaitCode(t, conn, "", touch)
+	conn.Do("CREATE INDEX by_note ON orders (note)")
+	if got := conn.Text("SELECT * FROM ledgerline.check_index('by_note')"); got != "100|0|0" {
+		t.Errorf("the check says %s", got)
+	}
+}
+
 func TestACommitOnHungDisksSeesItsTimeout(t *testing.T) {
 	c := startLoaded(t, 3)
 	awaitLeading(t, c.Node(1), true)

@@ -32,9 +32,17 @@ func (r *run) chooseSnapshot(ctx context.Context, j job) (err error) {
 		j.Snapshot, err = r.fenceAtWriteOnly(ctx, j)
 	}
 	if err != nil {
-		return err
+		return r.failIfDiskFull(ctx, err)
 	}
 	return r.save(ctx, j)
+}
+
+// failIfDiskFull fails a build if a shard has had no space to log its step. It returns any other error, and the step is tried again.
+func (r *run) failIfDiskFull(ctx context.Context, err error) error {
+	if cause, ok := errors.AsType[*pgerr.Error](err); ok && cause.Code == pgerr.DiskFull {
+		return r.fail(ctx, cause)
+	}
+	return err
 }
 
 // fenceAtWriteOnly returns a timestamp such that every write above it maintains the index.
@@ -64,7 +72,7 @@ func (r *run) backfill(ctx context.Context, j job) error {
 		j.Snapshot = 0
 		return r.save(ctx, j)
 	} else if err != nil {
-		return err
+		return r.failIfDiskFull(ctx, err)
 	}
 	r.times.end("pin")
 	fault.Reach("change.pinned")

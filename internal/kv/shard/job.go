@@ -57,6 +57,9 @@ func (l *leader) runIndexOp(ctx context.Context, req *IndexOpRequest) (*IndexOpR
 		err = fmt.Errorf("unknown job step %d", req.Op)
 	}
 	reply.Highest = l.highest
+	if err == errWaitTimeout && (req.Op == OpenSideLog || req.Op == Pin || req.Op == Fence) && l.group.OutOfSpace() {
+		err = errDiskFull // the log waits for space: a build gives up, and other jobs ask again
+	}
 	return reply, err
 }
 
