@@ -67,6 +67,7 @@ type txnBlock struct {
 type blockState struct {
 	kind        blockKind
 	failed      bool
+	committed   bool // its last statement has committed it, so its end must not fail
 	admitted    bool // a statement has passed admission control, so no later one is refused for overload
 	isolation   string
 	readOnly    bool
@@ -222,6 +223,17 @@ func (b *txnBlock) commitWrites(ctx context.Context) error {
 	return b.commitTxn(ctx)
 }
 
+// commitStatement commits for a statement that is its whole transaction, and that may run again if this fails.
+func (b *txnBlock) commitStatement(ctx context.Context) error {
+	if err := b.completeHeldCursors(ctx); err != nil { // a routine may have declared one
+		return err
+	}
+	previous, changes := b.lastCommit, len(b.channels.list) > 0 || b.txn != nil && b.txn.HasDDL()
+	err := b.commitWrites(ctx)
+	b.committed = err == nil && (changes || b.lastCommit != previous)
+	return err
+}
+
 func (b *txnBlock) commitTxn(ctx context.Context) error {
 	t := b.txn
 	if t == nil {
@@ -269,6 +281,9 @@ func (b *txnBlock) restartWithLocks() {
 // confirmLocks fails if another session may have had the block's advisory or table locks. The shards check
 // those only for a commit that writes.
 func (b *txnBlock) confirmLocks(ctx context.Context) error {
+	if b.committed {
+		return nil
+	}
 	if err := b.advisory.Check(); err != nil {
 		return err
 	}

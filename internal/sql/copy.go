@@ -11,6 +11,8 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/sql/ddl"
+	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
 )
@@ -86,6 +88,7 @@ type copyLoader struct {
 	batchRows  int64 // 0 if all rows are one batch
 	autocommit bool  // each batch commits by itself, and is retried after a conflict
 
+	format        *plan.Copy // in whose types the client sends its rows. A later plan may have wider ones.
 	reader        CopyReader // nil until the first row is wanted
 	ended         bool       // the reader has returned io.EOF
 	read          int64      // rows of this batch that came from the reader
@@ -100,7 +103,7 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 		s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "ledgerline.copy_batch_rows does not apply inside a transaction block"))
 		l.batchRows = 0
 	}
-	l.autocommit = autocommit
+	l.autocommit, l.format = autocommit, l.portal.target.plan.Copy
 	var total int64
 	for !l.ended {
 		count, err := l.writeBatch(ctx)
@@ -117,15 +120,17 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	s, p := l.session, l.portal
 	l.saved, l.read = nil, 0
 	defer func() { p.run.Feed = nil }() // otherwise an idle session would keep the saved rows in memory
+	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
-		if err = s.start(ctx, p, l.autocommit, time.Now()); err == nil {
+		if err = s.start(ctx, p, l.autocommit && p.last, time.Now()); err == nil {
 			l.replay, p.run.Feed = slices.Clone(l.saved), func(row []datum.Datum) (bool, error) { return l.nextRow(ctx, row) }
-			count, err = s.write(ctx, p, l.autocommit)
+			count, err = s.write(ctx, p, l.autocommit && p.last)
 		}
-		if err == nil || !l.autocommit || !retryable(err, attempt) {
+		if err == nil || !l.autocommit || !retryable(err, attempt) || !s.canReturnTo(&before) {
 			return count, err
 		}
 		s.block.rollbackWrites()
+		s.returnTo(&before)
 		backOff(ctx, attempt)
 	}
 }
@@ -145,14 +150,17 @@ func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, e
 	}
 	if l.reader == nil {
 		l.portal.sent = true
-		if l.reader, err = l.session.client.CopyIn(ctx, l.portal.target.plan.Copy); err != nil {
+		if l.format.Format != plan.CopyBinary {
+			l.format = l.portal.target.plan.Copy
+		}
+		if l.reader, err = l.session.client.CopyIn(ctx, l.format); err != nil {
 			return false, err
 		}
 	}
 	if err := l.reader.Next(row); err != nil {
 		l.ended = err == io.EOF
 		if l.ended {
-			return false, nil
+			return false, l.lookAhead()
 		}
 		return false, err
 	}
@@ -162,6 +170,19 @@ func (l *copyLoader) nextRow(ctx context.Context, row []datum.Datum) (ok bool, e
 	l.read++
 	l.onLine = true
 	return true, nil
+}
+
+// lookAhead follows the data. A Sync from before its end does not count, so the transaction may go on after all.
+func (l *copyLoader) lookAhead() (err error) {
+	p := l.portal
+	if !p.last || p.ahead == nil || l.batchRows > 0 {
+		return nil
+	}
+	p.last, err = p.ahead.SyncFollows()
+	if !p.last {
+		l.session.block.txn.AllowNesting()
+	}
+	return err
 }
 
 func (l *copyLoader) save(row []datum.Datum) {
@@ -188,4 +209,12 @@ func (l *copyLoader) annotate(err error, committed int64) error {
 		annotated.Hint = fmt.Sprintf("The first %d rows were committed.", committed)
 	}
 	return &annotated
+}
+
+// copyGoesOn reports whether a COPY can go on under another plan. The rows of a COPY FROM also fit wider columns.
+func copyGoesOn(old, now *plan.Copy) bool {
+	if !old.In {
+		return sameColumns(old.Columns, now.Columns)
+	}
+	return slices.EqualFunc(old.Columns, now.Columns, func(a, b plan.Column) bool { return a.Name == b.Name && ddl.KeepsValues(a.Type, b.Type) })
 }

@@ -145,6 +145,9 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	if err != nil {
 		return tag, err
 	}
+	if source.state == failed {
+		return tag, errPortalFailed
+	}
 	if source.cursor == nil { // for this FETCH it is a cursor without SCROLL
 		if planned := source.target.plan; source.state == bound || planned == nil || planned.Columns == nil {
 			return tag, pgerr.Unsupported("FETCH from a portal that is not a query")
@@ -172,8 +175,8 @@ func (s *Session) fetch(ctx context.Context, p *Portal, statement *pg.FetchStmt)
 	}
 	s.block.statement, source.run.Env.Zone = source.run.Statement, s.Location()
 	tag.Rows, err = source.move(ctx, statement.Direction, statement.HowMany, send)
-	if err != nil && !source.cursor.complete { // its operators cannot go on after an error
-		s.portals.close(statement.Portalname)
+	if err != nil {
+		source.fail()
 	}
 	return tag, err
 }
@@ -263,7 +266,7 @@ func (p *Portal) computeUpTo(ctx context.Context, number int64) (row []datum.Dat
 func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 	for _, p := range b.portals.named {
 		c := p.cursor
-		if c == nil || !c.hold || c.complete {
+		if c == nil || !c.hold || c.complete || p.state == failed {
 			continue
 		}
 		if err := b.confirmUser(ctx); err != nil {
@@ -274,6 +277,7 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 		}
 		b.statement, p.run.Env.Zone = p.run.Statement, b.settings.Planner.Zone
 		if _, err := p.computeUpTo(ctx, math.MaxInt64); err != nil {
+			p.fail()
 			return err
 		}
 	}
@@ -283,7 +287,7 @@ func (b *txnBlock) completeHeldCursors(ctx context.Context) error {
 // holdCursors lets the cursors WITH HOLD outlive the transaction, which has committed.
 func (set *portalSet) holdCursors() {
 	for _, p := range set.named {
-		if p.cursor != nil {
+		if p.cursor != nil && p.state != failed {
 			p.cursor.held = p.cursor.hold
 		}
 	}

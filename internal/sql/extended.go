@@ -262,12 +262,20 @@ func (s *Session) Portal(name string) (*Portal, error) {
 // ClosePortal closes a portal, if there is one.
 func (s *Session) ClosePortal(name string) { s.portals.close(name) }
 
-// Execute runs a portal until it ends, or is suspended after maxRows rows (0 for
-// no limit). beforeSync says that Sync comes next, so that a statement which is
+// A Lookahead reports whether a client's next message is Sync. A statement that is then
 // alone in its transaction can commit as it runs, and be retried after a conflict.
-func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, beforeSync bool) (suspended bool, err error) {
+type Lookahead interface{ SyncFollows() (bool, error) }
+
+// Execute runs a portal until it ends, or is suspended after maxRows rows (0 for no limit).
+func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, ahead Lookahead) (suspended bool, err error) {
 	defer s.large.release(portal)
 	defer s.finishCall(&err)
+	var last bool
+	if s.block.kind != explicit && portal.target.query.tree.GetTransactionStmt() == nil {
+		if last, err = ahead.SyncFollows(); err != nil {
+			return false, err
+		}
+	}
 	ctx, timer := s.startTimer(ctx)
 	defer timer.stop()
 	if portal.cursor != nil {
@@ -280,6 +288,6 @@ func (s *Session) Execute(ctx context.Context, portal *Portal, maxRows int64, be
 	if err != nil {
 		return false, err
 	}
-	portal.target = target
-	return s.execute(ctx, portal, maxRows, beforeSync)
+	portal.target, portal.ahead = target, ahead
+	return s.execute(ctx, portal, maxRows, last)
 }

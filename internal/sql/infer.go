@@ -44,7 +44,7 @@ func (s *Session) inferAgain(ctx context.Context, p *Portal, schema *catalog.Sch
 	switch old, now := p.target.plan.Copy, next.plan.Copy; {
 	case old != nil && !slices.EqualFunc(old.Columns, now.Columns, sameName):
 		return pgerr.ErrResultChanged
-	case old != nil && !sameColumns(old.Columns, now.Columns) && (p.sent || old.Format == plan.CopyBinary):
+	case old != nil && !copyGoesOn(old, now) && (p.sent || old.Format == plan.CopyBinary):
 		return errRetyped
 	case p.cursor != nil: // it is being declared, so nobody knows its columns yet
 		p.Statement = next

@@ -120,20 +120,28 @@ func (s *Session) runNested(ctx context.Context, statement *Statement, args []da
 	if err := cmp.Or(s.block.advisory.Check(), s.checkNestable(ctx, statement)); err != nil {
 		return plpgsql.Outcome{}, err
 	}
+	switch tree := statement.query.tree.Node.(type) {
+	case *pg.Node_PrepareStmt, *pg.Node_DeallocateStmt:
+		s.variables.NoteEffect()
+	case *pg.Node_FetchStmt:
+		s.noteUseOf(s.portals.get(tree.FetchStmt.Portalname))
+	case *pg.Node_ClosePortalStmt:
+		s.noteUseOf(s.portals.get(tree.ClosePortalStmt.Portalname))
+	}
 	txn, outer, client := s.block.transaction(false), s.block.statement, s.client
 	if outer != nil {
 		defer outer.Interrupt()()
 	}
 	var p Portal
 	p.bind(statement, args, nil)
-	results := &resultVisitor{Client: client, visit: visit}
+	results := &resultVisitor{Client: client, visit: visit, fetches: statement.query.tree.GetFetchStmt() != nil}
 	statement.adHoc, p.needsHeader, s.client = true, true, results
 	s.running = append(s.running, &p)
 	defer func() {
 		p.close()
 		s.block.statement, s.client, s.running = outer, client, s.running[:len(s.running)-1]
 	}()
-	tag, err := s.dispatch(ctx, &p, 0, false)
+	tag, err := s.dispatch(ctx, &p, 0)
 	if errors.Is(err, errEnough) {
 		err = results.failure
 		if err == nil && p.run.Statement != nil {
@@ -227,6 +235,8 @@ type resultVisitor struct {
 	plpgsql.Outcome
 	visit   plpgsql.Visitor
 	failure error // of visit
+	fetches bool  // the statement must run to its end, or its cursor would fail
+	sated   bool  // visit wants no more rows
 }
 
 func (r *resultVisitor) Columns(columns []plan.Column, _ []plan.Origin) error {
@@ -236,9 +246,13 @@ func (r *resultVisitor) Columns(columns []plan.Column, _ []plan.Origin) error {
 
 func (r *resultVisitor) Row(row []datum.Datum) (err error) {
 	r.Rows++
+	if r.sated {
+		return nil
+	}
 	var more bool
 	more, r.failure = r.visit(r.Outcome.Columns, row)
-	if !more || r.failure != nil {
+	r.sated = !more
+	if r.sated && !r.fetches || r.failure != nil {
 		return errEnough
 	}
 	return nil

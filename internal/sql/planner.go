@@ -213,7 +213,7 @@ func (p planner) replan(ctx context.Context, statement *Statement, schema *catal
 	if statement.adHoc {
 		statement.Columns = fresh.Columns
 	}
-	if old := statement.plan; !sameColumns(fresh.Columns, statement.Columns) || old != nil && old.Copy != nil && !sameColumns(fresh.Copy.Columns, old.Copy.Columns) {
+	if old := statement.plan; !sameColumns(fresh.Columns, statement.Columns) || old != nil && old.Copy != nil && !copyGoesOn(old.Copy, fresh.Copy) {
 		return pgerr.ErrResultChanged
 	}
 	statement.plan = fresh

@@ -28,7 +28,10 @@ const (
 	bound
 	suspended
 	finished
+	failed // it has lost its place in its rows, and can only be closed
 )
+
+var errPortalFailed = pgerr.New(pgerr.NotInPrerequisiteState, "portal cannot be run").WithDetail("An earlier statement has failed while it read the portal's rows.")
 
 // A Portal is a statement with its arguments and the state of its execution. It ends with its
 // transaction, unless it is a cursor WITH HOLD.
@@ -40,11 +43,13 @@ type Portal struct {
 	target      *Statement // what runs: Statement, or the one that it EXECUTEs
 	args        []datum.Datum
 	source      source
-	needsHeader bool   // the client has yet to be told the columns
-	sent        bool   // the client has received part of the result, so a retry is impossible
-	sequence    uint64 // its place among the portals that the session has bound or started
-	position    int64  // the rows that it has sent or skipped, unless it is a cursor
-	written     int64  // the rows that its last run has written
+	needsHeader bool      // the client has yet to be told the columns
+	sent        bool      // the client has received part of the result, so a retry is impossible
+	last        bool      // an implicit transaction ends with this run of it
+	ahead       Lookahead // which has said so, in the extended protocol
+	sequence    uint64    // its place among the portals that the session has bound or started
+	position    int64     // the rows that it has sent or skipped, unless it is a cursor
+	written     int64     // the rows that its last run has written
 	choice      choice
 	run         exec.Execution
 	cursor      *cursor // set if DECLARE has made it
@@ -61,7 +66,7 @@ func (p *Portal) bind(statement *Statement, args []datum.Datum, formats []int16)
 	p.close()
 	p.Statement, p.Formats = statement, append(p.Formats[:0], formats...)
 	p.state, p.target, p.args = bound, statement, append(p.args[:0], args...)
-	p.needsHeader, p.sent, p.sequence, p.position = false, false, 0, 0
+	p.needsHeader, p.sent, p.sequence, p.position, p.ahead = false, false, 0, 0, nil
 }
 
 func (p *Portal) close() {
@@ -74,6 +79,16 @@ func (p *Portal) close() {
 		}
 		p.state, p.cursor, p.needsSnapshot = closed, nil, false
 	}
+}
+
+// fail frees a portal's rows after an error. The client has discarded some that it has passed, or never got them.
+func (p *Portal) fail() {
+	p.endRun()
+	if c := p.cursor; c != nil && c.kept != nil {
+		c.kept.Close()
+		c.kept = nil
+	}
+	p.state = failed
 }
 
 // dropArguments lets go of them. They may be large, and the portal lasts as long as its transaction.

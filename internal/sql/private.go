@@ -86,6 +86,7 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 	ownJob := alone || s.detaches(tree) && (s.block.txn == nil || !s.block.txn.WroteSince(table.Savepoint{}))
 	isJob := alone && isRoleJob(tree) || ownJob && (tree.GetReindexStmt() != nil || isIndexJob(tree, s.settings.Detach))
 	var waiting context.Context // one lock_timeout covers all the steps of another's job
+	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
 		statement := privateStatement{Session: s, portal: p, alone: alone, ownJob: ownJob}
 		if statement.schema, err = s.lockForDDL(ctx, p, alone, locked); err != nil {
@@ -93,9 +94,15 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 		}
 		command, err = statement.run(ctx, isJob)
 		if alone && err == nil {
-			err = s.block.commitWrites(ctx)
+			err = s.block.commitStatement(ctx)
 		}
 		switch {
+		case !s.canReturnTo(&before):
+			statement.sendNotices()
+			if errors.As(err, new(catalog.StagedError)) || errors.Is(err, catalog.ErrBusy) {
+				err = pgerr.New(pgerr.SerializationFailure, "could not serialize access due to a concurrent schema change")
+			}
+			return command, err
 		case errors.As(err, new(catalog.StagedError)):
 			return "", err // see runLockedDDL
 		case errors.Is(err, catalog.ErrBusy):
@@ -114,6 +121,7 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 			err = s.planner.awaitInstalls(ctx, statement.schema)
 		case alone && retryable(err, attempt), alone && statement.applied && attempt < maxAttempts && pgerr.Is(err, pgerr.DuplicateTable):
 			s.block.rollbackWrites()
+			s.returnTo(&before)
 			backOff(ctx, attempt)
 			err = s.planner.awaitNewest(ctx)
 		case errors.Is(err, errSkippedTooSoon):

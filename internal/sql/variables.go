@@ -47,6 +47,7 @@ type variables struct {
 	pid      activity.PID
 	waits    system.Waits
 	drawn    system.Drawn
+	effects  uint64 // counts the lasting ones: see attempt.go
 	settings *settings.Session
 	block    *txnBlock
 	notices  notifier
@@ -255,6 +256,8 @@ func (v *variables) importSnapshot(ctx context.Context, text string) error {
 	switch {
 	case isolationLevel(v.block.isolation) == txn.ReadCommitted:
 		return pgerr.New(pgerr.FeatureNotSupported, "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ")
+	case len(v.block.savepoints) > 0: // ROLLBACK TO would not undo it
+		return pgerr.New(pgerr.ActiveTransaction, "SET TRANSACTION SNAPSHOT must be called before any query or savepoint")
 	case err != nil:
 		return pgerr.New(pgerr.InvalidParameterValue, "invalid snapshot identifier: %q", text)
 	}

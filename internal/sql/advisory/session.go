@@ -38,7 +38,6 @@ type Session struct {
 	holds   map[Key]*hold
 	// inTransaction lists the transaction's locks as they were first taken, each in each mode once.
 	inTransaction []Request
-	taken         uint64
 	deadline      base.Timestamp // the last that Deadline has returned
 }
 
@@ -126,7 +125,6 @@ func (s *Session) acquire(ctx context.Context, h *hold, request Request) (grante
 func (s *Session) count(h *hold, request Request) {
 	if !request.Transaction {
 		h.counts[request.Mode]++
-		s.taken++
 	} else if !h.transaction[request.Mode] {
 		h.transaction[request.Mode], s.inTransaction = true, append(s.inTransaction, request)
 	}
@@ -191,9 +189,6 @@ func (s *Session) RollbackTo(savepoint int) {
 		_ = s.settle(h) // as in Unlock
 	}
 }
-
-// Taken counts the locks that the session has ever taken for longer than a transaction.
-func (s *Session) Taken() uint64 { return s.taken }
 
 // HoldsAny reports whether the session has a lock.
 func (s *Session) HoldsAny() bool { return s.lease != nil }

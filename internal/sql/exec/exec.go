@@ -53,6 +53,7 @@ type Execution struct {
 	assigned    int           // bytes reserved for the values of the last row updated
 	columns     []plan.Column // that the client is sent
 	drainedText int           // bytes that Drain has reserved for printing any of its rows
+	drained     bool
 	owned       []closer
 	timeSlice   admission.TimeSlice
 
@@ -110,6 +111,9 @@ func IsBlindWrite(p *plan.Plan) bool {
 
 // Next returns the next row, or nil at the end.
 func (x *Execution) Next(ctx context.Context) ([]datum.Datum, error) {
+	if x.drained { // its transaction may have committed, so there is nothing left to confirm
+		return x.root.next()
+	}
 	x.Env.Context = ctx
 	x.Statement.EvaluateIn(&x.Env)
 	row, err := x.root.next()
@@ -172,18 +176,17 @@ func (x *Execution) Drain(ctx context.Context) (count int64, err error) {
 			return 0, err
 		}
 	}
-	if width > 0 {
-		x.root = replay(kept, width)
-	}
+	x.root, x.drained = replay(kept, count, width), true
 	return count, nil
 }
 
-func replay(rows []byte, width int) operatorFunc {
+func replay(rows []byte, count int64, width int) operatorFunc {
 	row := make([]datum.Datum, width)
 	return func() (_ []datum.Datum, err error) {
-		if len(rows) == 0 {
+		if count == 0 {
 			return nil, nil
 		}
+		count--
 		rows, err = datum.DecodeValues(rows, row)
 		return row, err
 	}

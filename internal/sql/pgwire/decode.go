@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"unicode/utf8"
 	"unsafe"
 )
 
@@ -46,7 +47,20 @@ func (f *fields) int32() int32 {
 func (f *fields) name() string {
 	name := f.bytes(bytes.IndexByte(f.rest, 0))
 	f.bytes(1)
-	return unsafe.String(unsafe.SliceData(name), len(name))
+	return cutName(unsafe.String(unsafe.SliceData(name), len(name)))
+}
+
+// cutName shortens the name of a statement or a portal as the parser does in SQL.
+func cutName(name string) string {
+	const maxNameBytes = 63
+	if len(name) <= maxNameBytes {
+		return name
+	}
+	end := maxNameBytes
+	for end > maxNameBytes-utf8.UTFMax && !utf8.RuneStart(name[end]) {
+		end--
+	}
+	return name[:end]
 }
 
 func (f *fields) formats(dst formats) formats {

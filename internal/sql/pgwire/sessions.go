@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"context"
 	"crypto/subtle"
 	"strings"
 	"time"
@@ -114,7 +115,17 @@ func (s *Server) Signal(signal *activity.Signal) (found bool, err error) {
 // cancel serves a cancel request, for a session of any node. As in PostgreSQL, it gets no answer.
 func (s *Server) cancel(pid activity.PID, secret []byte) {
 	signal := &activity.Signal{PID: pid, Secret: secret}
-	if found, _ := s.Signal(signal); !found && s.Engine != nil && s.forwarded.Allow() {
-		_, _ = s.Engine.Activity.Send(s.open, signal)
+	if found, _ := s.Signal(signal); found || s.Engine == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.open, maxCancelDelay)
+	defer cancel()
+	waits := s.strayCancels.Tokens() < 1
+	if waits && s.strayCancels.Wait(ctx) != nil {
+		return
+	}
+	found, _ := s.Engine.Activity.Send(s.open, signal)
+	if !found && !waits {
+		s.strayCancels.Reserve()
 	}
 }

@@ -2,6 +2,7 @@ package system
 
 import (
 	"cmp"
+	"maps"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
@@ -16,10 +17,21 @@ const maxDrawn = 50_000
 // Drawn is what a session remembers for currval and lastval. The zero value is ready.
 type Drawn struct {
 	Ahead catalog.Draws // of the running statement
+	Remembered
+}
 
+// Remembered has the values of a Drawn.
+type Remembered struct {
 	last    catalog.SequenceID // 0 before the first value
 	value   int64              // of that one, so that inserts into one table touch no map
 	earlier map[catalog.SequenceID]int64
+	shared  bool // a snapshot has the same map
+}
+
+// Snapshot returns what to go back to before a statement runs again.
+func (d *Drawn) Snapshot() Remembered {
+	d.shared = true
+	return d.Remembered
 }
 
 // Note remembers a value that nextval has returned.
@@ -33,8 +45,10 @@ func (d *Drawn) Note(id catalog.SequenceID, value int64) {
 func (d *Drawn) keep(id catalog.SequenceID, value int64) {
 	if d.earlier == nil || len(d.earlier) == maxDrawn {
 		d.earlier = map[catalog.SequenceID]int64{}
+	} else if d.shared {
+		d.earlier = maps.Clone(d.earlier)
 	}
-	d.earlier[id] = value
+	d.earlier[id], d.shared = value, false
 }
 
 // SequenceFor finds a sequence by the name that a function was given, if the session's user may draw from it.

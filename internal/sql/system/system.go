@@ -69,6 +69,7 @@ type Session interface {
 	Channels() []string
 	Notice(*pgerr.Error)
 	Warn(*pgerr.Error)
+	NoteEffect() // which no rollback undoes
 	Statement() *table.Statement
 	CopyAsOf(ctx context.Context, source string, at base.Timestamp, target string) (rows int64, err error)
 	LastCommit() base.Timestamp // 0 if there was none
@@ -84,12 +85,13 @@ func schemaOf(env *expr.Env) *catalog.Schema { return sessionOf(env).Schema() }
 func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rules) {
 	system := &plan.System{
 		Functions: map[string][]*expr.Func{},
-		Sets:      byName(listeningChannels, c.checkIndex(), c.estimate(), c.duplicates(), c.createSlot()),
+		Sets:      byName(listeningChannels, c.checkIndex(), c.estimate(), c.duplicates(), withEffects(c.createSlot())),
 		Queries:   map[string]*logical.View{},
 	}
 	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
 		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
 	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
+		noteEffects(f)
 		system.Functions[f.Name] = append(system.Functions[f.Name], f)
 	}
 	return system, rules(system, pgcatalog.AddTo(system, c, sequences))

@@ -1,0 +1,45 @@
+package system
+
+import (
+	"slices"
+
+	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
+)
+
+// repeatable lists the volatile functions that change nothing, or only what is undone before a statement runs
+// again. So do the advisory locks of a transaction. nextval may leave gaps. Every other has a lasting effect.
+var repeatable = []string{
+	"current_setting", "set_config", "set_limit", "pg_notify", "pg_sleep", "nextval", "currval", "lastval", "pg_blocking_pids", "pg_current_wal_lsn",
+	"ledgerline.layout", "ledgerline.shard_of", "ledgerline.timestamp_at", "ledgerline.wait_job",
+	"ledgerline.unaltered_through", "ledgerline.same_columns_since", "ledgerline.partial_commits_since",
+}
+
+// noteEffects makes a function tell its session of its lasting effects. One that returns false has had none.
+func noteEffects(f *expr.Func) {
+	if f.Volatility != expr.Volatile || slices.Contains(repeatable, f.Name) || advisoryLocks[f.Name].Transaction {
+		return
+	}
+	eval := f.Eval
+	f.Eval = func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+		if err := sessionOf(env).Statement().CheckIndependent(); err != nil {
+			return datum.Null, err
+		}
+		result, err := eval(env, args)
+		if err != nil || f.Result.Kind != datum.Bool || result.Bool() {
+			sessionOf(env).NoteEffect()
+		}
+		return result, err
+	}
+}
+
+// withEffects marks a function in FROM that has a lasting effect.
+func withEffects(source *plan.Source) *plan.Source {
+	rows := source.Rows
+	source.Rows = func(env *expr.Env, args row) ([]row, error) {
+		sessionOf(env).NoteEffect()
+		return rows(env, args)
+	}
+	return source
+}
