@@ -116,6 +116,34 @@ func readAfterSleeping(t *testing.T, begin string) {
 	load.Stop(f.admin)
 }
 
+// A node's lease is what keeps its snapshots. A statement that has lost both is worth another try, which 72000 would deny.
+func TestAStatementThatLosesItsSnapshotWithItsLeaseMayBeRetried(t *testing.T) {
+	f := start(t, testcluster.Options{Shards: 1, Flags: append(withShortLease, "--retention", "1s")})
+	const query = "SELECT count(*) FROM orders WHERE random() >= 0" // volatile, so its snapshot is settled at once
+	reader := f.victim.Connect()
+	f.victim.Point("table.statement").PauseNode()
+	result := count(t, reader, query)
+	f.victim.AwaitPaused()
+
+	var later []string
+	testcluster.Eventually(t, "a later snapshot", func() (err error) {
+		later, err = f.admin.TryRows("SELECT pg_export_snapshot()")
+		return err
+	})
+	f.eventually("the safe point to pass it", func() bool {
+		defer f.admin.Do("ROLLBACK")
+		return testcluster.Code(f.admin.Try("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '"+later[0]+"'")) == pgerr.SnapshotTooOld
+	})
+	collected := f.bystander.Point("shard.collected")
+	collected.AwaitHits(collected.Hits() + 2)
+	f.victim.Resume()
+	if rows, err := result(); testcluster.Code(err) != pgerr.CannotConnectNow && (err != nil || rows != loadedRows) {
+		t.Errorf("the paused node read %d rows, with error %v", rows, err)
+	}
+	f.awaitServing()
+	f.want("rows at the next try", reader.Int(query), int64(loadedRows))
+}
+
 // The trap: a range deletion cuts a scan short. A slow reader on a healthy node
 // does not delay the drop, but keeps the keys until it has finished.
 func TestTrapDroppedKeysOutlastTheirReaders(t *testing.T) {
