@@ -3,7 +3,6 @@ package backfill
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"ledgerline/internal/tools/testcluster"
 	"ledgerline/internal/tools/testcluster/traffic"
@@ -29,7 +28,7 @@ func TestMachineLostDuringBuild(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, conn := start(t, shards, "spool.spill")
-			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true, Retention: time.Second})
+			clients := traffic.Start(t, traffic.Options{Rows: rows, Nodes: c.Nodes, Faults: true})
 			c.hold(loss.point)
 			c.hold("change.pinned")
 			job := detach(conn)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,14 +33,12 @@ var (
 
 // A client writes only the ids and codes that equal its number plus one, modulo the number of clients.
 type client struct {
-	traffic   *Traffic
-	node      *testcluster.Node
-	faults    bool
-	retention time.Duration
-	random    *rand.Rand
-	conn      *pgx.Conn
-	slowest   atomic.Int64 // a time.Duration
-	tooOld    error        // the last 72000, which Stop judges
+	traffic *Traffic
+	node    *testcluster.Node
+	faults  bool
+	random  *rand.Rand
+	conn    *pgx.Conn
+	slowest atomic.Int64 // a time.Duration
 
 	ids       []int64
 	rows      map[int64]row
@@ -53,7 +50,7 @@ type client struct {
 
 func newClient(traffic *Traffic, options Options, number int) *client {
 	c := &client{
-		traffic: traffic, node: options.Nodes[number], faults: options.Faults, retention: options.Retention, random: rand.New(rand.NewPCG(1, uint64(number))),
+		traffic: traffic, node: options.Nodes[number], faults: options.Faults, random: rand.New(rand.NewPCG(1, uint64(number))),
 		rows: map[int64]row{}, doubtful: map[int64]row{}, next: int64(number + 1), stride: int64(len(options.Nodes)),
 	}
 	for c.next <= int64(options.Rows) {
@@ -85,8 +82,6 @@ func (c *client) run(stop context.Context) {
 		}
 		switch code := testcluster.Code(err); {
 		case err == nil || c.traffic.t.Context().Err() != nil:
-		case code == pgerr.SnapshotTooOld && c.retention > 0 && time.Since(began) > c.retention:
-			c.tooOld = err
 		case !errors.Is(err, errWrongAnswer) && (c.faults && slices.Contains(afterFault, code) || excused && slices.Contains(afterStop, code)):
 			c.disconnect()
 			time.Sleep(reconnectTime)
@@ -95,14 +90,6 @@ func (c *client) run(stop context.Context) {
 			return
 		}
 	}
-}
-
-// checkSnapshots fails if the client has lost a snapshot although its node has had a lease all along.
-func (c *client) checkSnapshots() error {
-	if c.tooOld != nil && strings.Count(c.node.Log(), "took a schema lease") < 2 {
-		return fmt.Errorf("node %d has kept its lease: %w", c.node.ID, c.tooOld)
-	}
-	return nil
 }
 
 func (c *client) disconnect() {

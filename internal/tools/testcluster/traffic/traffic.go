@@ -55,9 +55,6 @@ type Options struct {
 	// Faults says that the test kills or pauses nodes, so that 57P03, 40003 and
 	// lost connections are to be expected. Otherwise any error fails the test.
 	Faults bool
-	// Retention is the cluster's, if the test pauses a node for longer. A statement that outlasts it may lose its snapshot,
-	// but only on a node that has lost its lease.
-	Retention time.Duration
 }
 
 // Traffic is a set of running clients.
@@ -133,7 +130,6 @@ func (traffic *Traffic) Stop(c *testcluster.Conn) {
 		stored[id] = r
 	}
 	for _, client := range traffic.clients {
-		testcluster.Eventually(traffic.t, "a reason for a lost snapshot", client.checkSnapshots)
 		for id, want := range client.rows {
 			if maybe, doubtful := client.doubtful[id]; stored[id] != want && (!doubtful || stored[id] != maybe) {
 				traffic.t.Errorf("row %d is %v, want %v", id, stored[id], want)
