@@ -13,15 +13,15 @@ import (
 )
 
 // holdAfterPromotion has a fourth node replace the dead third, and holds etcd's leader just after the promotion.
+// No other member removes the dead one either, if it is elected meanwhile.
 func holdAfterPromotion(t *testing.T) (c *testcluster.Cluster, leader *testcluster.Node) {
 	t.Parallel()
 	c, _ = start(t, testcluster.Options{Shards: 1})
 	add(c, c.Node(1))
+	c.Points("member.promoted").Hold()
+	c.Points("member.removing-voter").Hold()
 	c.Node(3).Kill()
 	rest := running(c)
-	for _, n := range rest {
-		n.Point("member.promoted").Hold()
-	}
 	tell(t, c.Node(1), "SELECT ledgerline.remove_node(3)")
 	testcluster.Eventually(t, "the promotion", func() error {
 		for _, leader = range rest {
@@ -39,6 +39,7 @@ func TestADeadVoterIsRemovedWithoutAnotherProbe(t *testing.T) {
 	c, leader := holdAfterPromotion(t)
 	leader.Point("member.probing").Hold()
 	for _, n := range running(c) {
+		n.Point("member.removing-voter").Release()
 		n.Point("member.promoted").Release()
 	}
 	awaitVoters(t, c, running(c)...)

@@ -198,6 +198,7 @@
 //   - split.delivered: A part of a split's snapshot has been offered to the replicas, and is yet to be logged.
 //   - shard.fetched-part: A replica that has missed such a part has read it from a peer.
 //   - replica.founding: A node is about to store its replica of a split's new shard.
+//   - member.promoted, member.removing-voter: etcd's leader has promoted a learner, or is about to remove a voter.
 //   - admission.give-way: A request waits for a late call to etcd.
 //   - expr.yield: A long evaluation has run for another millisecond.
 //   - shard.collected: A replica has swept for a new GC safe point, which leaves no garbage in small indexes.

@@ -95,8 +95,8 @@ func (r *reconciler) makeChange(ctx context.Context, s *server, nodes []Node) (b
 	case promoteMember:
 		fault.Reach("member.promoting")
 		_, err = s.etcd.PromoteMember(ctx, next.member.ID)
-		fault.Reach("member.promoted")
 		if err == nil {
+			fault.Reach("member.promoted")
 			err = r.removeReplaced(ctx, s, now)
 		}
 	case removeMember:
@@ -129,6 +129,9 @@ func removeFromMembership(ctx context.Context, s *server, now clusterView, membe
 		invariant.Violated("removing %s would leave fewer than three of the voters %v", member.Address, now.membership.voters())
 	}
 	fault.Reach("member.removing")
+	if !member.Learner {
+		fault.Reach("member.removing-voter")
+	}
 	_, err := s.etcd.RemoveMember(ctx, member.ID)
 	return err
 }
