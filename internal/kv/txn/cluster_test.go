@@ -212,11 +212,33 @@ func (h *handMade) prepare(id base.ShardID, writes ...Write) *shardapi.PrepareRe
 	return &(*must(route(h.ctx, h.gateway, id, shardapi.PrepareMethod, &shardapi.PrepareRequests{*req}, routeOptions{})))[0]
 }
 
+// mustPrepare returns once the prepare is in the shard's log, exactly once. A leader that is deposed meanwhile, or
+// whose log is very slow, rightly answers that it does not know.
 func (h *handMade) mustPrepare(id base.ShardID, writes ...Write) {
 	h.t.Helper()
-	if reply := h.prepare(id, writes...); reply.Status != shardapi.Prepared {
-		h.t.Fatalf("shard %d answered %+v", id, reply)
-	}
+	h.eventually("the prepare is logged", func() bool {
+		reply := h.prepare(id, writes...)
+		if reply.Status != shardapi.Prepared && reply.Status != shardapi.Unknown {
+			h.t.Fatalf("shard %d answered %+v", id, reply)
+		}
+		return reply.Status == shardapi.Prepared || h.isLogged(id)
+	})
+}
+
+// isLogged reports what has become of a proposed prepare. It does not ask as a gateway would, since that decides the attempt.
+func (h *handMade) isLogged(id base.ShardID) (logged bool) {
+	const unused base.IndexID = 1 << 20
+	h.eventually("one leader has applied a later entry", func() bool {
+		leader := h.Leader(id)
+		if h.gateway.Remove(h.ctx, id, unused) != nil {
+			return false
+		}
+		host := h.db(leader).host
+		led := host.Leads(id)
+		logged = host.AwaitsOutcome(id, h.ID)
+		return led && host.Leads(id)
+	})
+	return logged
 }
 
 func (h *handMade) abandon() { h.gateway.retire(h.ID) }
