@@ -41,7 +41,11 @@ func CreateAuthority(dir Dir) (*Authority, error) {
 	if _, err := os.Stat(dir.CA().Cert); err == nil {
 		return nil, fmt.Errorf("%s: %w", dir.CA().Cert, fs.ErrExist)
 	}
-	key, err := keyAt(dir.CA().Key)
+	// A key that is left over is a former authority's. It may have leaked, or be the only copy.
+	if err := os.Rename(dir.CA().Key, dir.CA().Key+".former-"+rand.Text()[:8]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	key, err := createKey(dir.CA().Key)
 	if err != nil {
 		return nil, err
 	}
@@ -98,8 +102,8 @@ func (a *Authority) IssueClient(to Dir, user string) error {
 	})
 }
 
-// Renew signs the node's and the clients' certificates in a directory again. Their keys stay, so
-// each renewal replaces a single file, which a running node picks up.
+// Renew signs the node's and the clients' certificates in a directory again. The keys of this authority's own
+// stay, so each renewal replaces a single file, which a running node picks up.
 func (a *Authority) Renew(dir Dir) error {
 	infos, err := dir.List()
 	for _, info := range infos {
@@ -115,7 +119,7 @@ func (a *Authority) Renew(dir Dir) error {
 
 // issue also copies ca.crt to the directory, which then has all that its owner needs.
 func (a *Authority) issue(to Dir, files Pair, template *x509.Certificate) error {
-	key, err := keyAt(files.Key)
+	key, err := a.keyFor(files)
 	if err != nil {
 		return err
 	}
@@ -132,21 +136,17 @@ func (a *Authority) issue(to Dir, files Pair, template *x509.Certificate) error 
 	return errors.Join(replaceFile(to.CA().Cert, trusted, 0o644), writePEM(files.Cert, "CERTIFICATE", encoded, 0o644))
 }
 
-// keyAt returns the private key in a file, and creates it first if there is none.
-func keyAt(path string) (crypto.Signer, error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return createKey(path)
-	} else if err != nil {
+// keyFor returns a pair's key if this authority has certified it before, and otherwise replaces it. An authority is
+// replaced because a key has leaked, and a certificate is no secret: whoever has the key would have the new one too.
+func (a *Authority) keyFor(files Pair) (crypto.Signer, error) {
+	pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if block, _ := pem.Decode(text); block != nil {
-		key, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if signer, ok := key.(crypto.Signer); ok {
-			return signer, nil
-		}
+	if key, ok := pair.PrivateKey.(crypto.Signer); ok && pair.Leaf.CheckSignatureFrom(a.certificate.Leaf) == nil {
+		return key, nil
 	}
-	return nil, fmt.Errorf("%s holds no private key in PKCS #8 form", path)
+	return createKey(files.Key)
 }
 
 // createKey uses P-256, which unlike Ed25519 every browser and driver accepts.
