@@ -166,7 +166,7 @@ It prints the address that it listens at. Anybody who reaches that can steer the
 	}
 	addDSNFlag(command.Flags(), &dsns)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:0", "the `address` to listen at")
-	command.Flags().StringSliceVar(&overflow, "overflow-dsn", nil, "nodes that get half of the connections, and requests only while the other half is busy")
+	command.Flags().Var(&dsnList{dsns: &overflow}, "overflow-dsn", "nodes that get half of the connections, and requests only while the other half is busy")
 	command.Flags().BoolVar(&untilEOF, "until-eof", false, "exit when standard input ends")
 	return command
 }

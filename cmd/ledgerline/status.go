@@ -3,23 +3,11 @@ package main
 import (
 	"cmp"
 	"errors"
-	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"ledgerline/internal/node"
 	"ledgerline/internal/tools/admin"
-	"ledgerline/internal/tools/supervisor"
 )
-
-func addDSNFlag(flags *pflag.FlagSet, dsns *[]string) {
-	fallback := supervisor.DSN(node.DefaultListen)
-	flags.StringSliceVar(dsns, "dsn", strings.Split(cmp.Or(os.Getenv("LEDGERLINE_DSN"), fallback), ","),
-		"connection strings of one or more nodes, with commas between them; or set LEDGERLINE_DSN")
-	flags.Lookup("dsn").DefValue = fallback // the variable may hold a password
-}
 
 var healthExits = map[admin.Health]error{admin.Degraded: exitStatus(1), admin.NotServing: exitStatus(2)}
 

@@ -55,7 +55,7 @@ duration is over. It replaces four tables whose names begin with tortureSEED_.`,
 	flags.SortFlags = false
 	flags.Uint64Var(&config.Seed, "seed", 1, "decides the cluster's shape, the traffic and the faults")
 	flags.DurationVar(&config.Duration, "duration", 90*time.Second, "how long the faults go on")
-	flags.StringSliceVar(&config.DSNs, "dsn", nil, "connection strings of all nodes of a running cluster, with commas between them")
+	flags.Var(&dsnList{dsns: &config.DSNs}, "dsn", "connection strings of all nodes of a running cluster, with commas between them")
 	flags.StringVar(&config.Dir, "dir", "", "an empty `directory` to keep the run in (default: a temporary one, removed if the run passes)")
 	flags.IntVar(&config.Rate, "rate", torture.DefaultRate, "transactions a second, at most")
 	flags.IntVar(&config.Nodes, "nodes", 0, "the number of nodes (default: by the seed)")

@@ -128,8 +128,9 @@ func (n Node) try(ctx context.Context, config *pgconn.Config, way *pgconn.Fallba
 // setting returns a path that the connection string names, in either of its forms. pgx does not
 // show the client's certificate in the configuration that it returns.
 func (n Node) setting(name string) string {
-	if parsed, err := url.Parse(n.DSN); err == nil && parsed.Query().Has(name) {
-		return parsed.Query().Get(name)
+	_, query, _ := strings.Cut(n.DSN, "?") // url.Parse refuses some lists of hosts
+	if options, _ := url.ParseQuery(query); options.Has(name) {
+		return options.Get(name)
 	}
 	for field := range strings.FieldsSeq(n.DSN) {
 		if value, ok := strings.CutPrefix(field, name+"="); ok {
