@@ -73,6 +73,9 @@ func (ix *Index) validateRange() error {
 	return nil
 }
 
+// A timestamp's width is less than maxDays.
+const microsPerDay, maxDays = 24 * 60 * 60e6, 100_000
+
 // parseWidth takes a number for an integer or a date, and an interval for a timestamp.
 func (ix *Index) parseWidth(text string) (int64, error) {
 	if !ix.BeginsWithTimestamp() {
@@ -81,7 +84,6 @@ func (ix *Index) parseWidth(text string) (int64, error) {
 		}
 		return 0, pgerr.New(pgerr.InvalidParameterValue, "the width %q in route_by is not a positive integer", text)
 	}
-	const microsPerDay, maxDays = 24 * 60 * 60e6, 100_000
 	value, err := datum.ParseText(datum.Interval.Type(), text, nil)
 	if err == nil {
 		i := value.Interval()
@@ -97,6 +99,8 @@ func (ix *Index) rangeDefinition(t *Table) string {
 	width := strconv.FormatInt(ix.BucketWidth, 10)
 	switch second := time.Second.Microseconds(); {
 	case !ix.BeginsWithTimestamp():
+	case ix.BucketWidth > (maxDays-1)*microsPerDay: // the key was an integer, and has kept its width
+		width = fmt.Sprint((maxDays-1)*microsPerDay/second, " seconds")
 	case ix.BucketWidth%second == 0:
 		width = fmt.Sprint(ix.BucketWidth/second, " seconds")
 	default:

@@ -320,11 +320,23 @@ func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) erro
 	return nil
 }
 
-// addRefreshes leaves out the materialized views that are unpopulated, or that read one which is.
+// addRefreshes fills an unpopulated materialized view only for as long as a populated one needs it.
 func (d *definitions) addRefreshes(schema *catalog.Schema) {
+	needed := map[catalog.TableID]bool{}
 	for _, view := range schema.Views() {
-		if view.Materialized != nil && !slices.ContainsFunc(append(schema.ViewsUnder(view), view), func(t *catalog.Table) bool { return t.Unpopulated }) {
-			d.add("refresh", view.FullName(), "REFRESH MATERIALIZED VIEW %s", schema.Qualified(view.FullName()))
+		if view.Materialized != nil && !view.Unpopulated {
+			for _, t := range append(schema.ViewsUnder(view), view) {
+				needed[t.ID] = t.Materialized != nil
+			}
+		}
+	}
+	filled := slices.DeleteFunc(schema.Views(), func(t *catalog.Table) bool { return !needed[t.ID] })
+	for _, view := range filled {
+		d.add("refresh", view.FullName(), "REFRESH MATERIALIZED VIEW %s", schema.Qualified(view.FullName()))
+	}
+	for _, view := range filled {
+		if view.Unpopulated {
+			d.add("refresh", view.FullName(), "REFRESH MATERIALIZED VIEW %s WITH NO DATA", schema.Qualified(view.FullName()))
 		}
 	}
 }

@@ -14,7 +14,8 @@
 //   - manifest.json is written last, after all that it lists is durable. Until then the directory has
 //     plan.json, and progress.jsonl with a line for each file that is done.
 //   - A restore writes nothing until it has checked every file.
-//   - A restore commits each batch of rows once, however often it has to send it (restore.go).
+//   - A restore commits each batch of rows once, however often it has to send it (load.go).
+//   - Nothing that the cluster refuses stops a restore. It does the rest, and names that in its error (omissions.go).
 package backup
 
 import (

@@ -1,24 +1,14 @@
 package backup
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
-	"github.com/dustin/go-humanize"
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
-	"ledgerline/internal/base/pgerr"
-	"ledgerline/internal/tools/admin"
 	"ledgerline/internal/tools/backup/place"
 )
 
@@ -48,14 +38,9 @@ type restore struct {
 	marker     string // the table's name
 	committed  map[batchID]bool
 	rowsLoaded atomic.Int64
-	// unrefreshed says why materialized views could not be computed. A view's query may fail on rows that were
-	// written after its last refresh, and that must not keep the rest of the backup from being restored.
-	unrefreshed error
-	// omitted has the statements of the indexes that the rows do not fit, as after a function has been corrected,
-	// of the views that this release refuses or that could not be printed, and those that needed either. They must not keep the rest from being restored either.
-	omitted   error
-	leftOut   bool // defineOne has left out an index
-	omittedMu sync.Mutex
+	tables     map[string]*table // by their quoted names
+	omissions
+	repairing sync.RWMutex // a batch is sent under its read lock, and a table is altered under its write lock
 }
 
 type batchID struct{ Part, Batch int }
@@ -85,27 +70,31 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 		definitions = withCountersOf(definitions, links[len(links)-2].Definitions)
 	}
 	r.outdated = last.Cut || through < last.Snapshot
+	r.tables = map[string]*table{}
 	for i, d := range tables {
-		tables[i].Statement = withWideIdentities(withoutSystemTypes(withBpchar(d.Statement)))
+		if d.Kind == "table" {
+			tables[i].Statement = withWideIdentities(withoutSystemTypes(withBpchar(d.Statement)))
+			r.tables[quoted(d.Name)] = parseTable(tables[i])
+		}
 	}
+	afterRows, ownAttributes := r.sparingOwnUsers(definitions[len(tables):])
 	for _, stage := range []func(context.Context) error{
 		r.begin,
 		func(ctx context.Context) error { return r.define(ctx, tables) },
 		r.loadFull,
 		r.rollForward,
-		r.addChecks,
-		func(ctx context.Context) error { return r.define(ctx, definitions[len(tables):]) },
-		func(ctx context.Context) error { return r.exec(ctx, "DROP TABLE IF EXISTS "+r.marker) },
+		r.addPostponed,
+		func(ctx context.Context) error { return r.define(ctx, afterRows) },
+		r.defineAgain,
+		r.readNotes,
+		func(ctx context.Context) error { return r.finish(ctx, ownAttributes) },
 	} {
 		if err := stage(ctx); err != nil {
 			return Summary{}, err
 		}
 	}
-	if r.omitted != nil {
-		return Summary{}, fmt.Errorf("all rows are restored, but these statements failed; correct them or the rows, and run them:\n%w", errors.Join(r.omitted, r.unrefreshed))
-	}
-	if r.unrefreshed != nil {
-		return Summary{}, fmt.Errorf("everything is restored, but these materialized views are unpopulated:\n%w", r.unrefreshed)
+	if err := r.omissions.asError(); err != nil {
+		return Summary{}, err
 	}
 	summary := links.summary()
 	summary.Snapshot, summary.TakenAt = through, last.timeOf(through)
@@ -117,7 +106,16 @@ func (r *restore) loadFull(ctx context.Context) error {
 	if r.committed[batchID{Part: changesPart}] {
 		return nil
 	}
-	if err := r.loadPastChecks(ctx); err != nil {
+	entries, err := r.postponed(ctx)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if t := r.tables[quoted(entry.Name)]; t != nil {
+			t.HasPrimaryKey = false // that may be what it was made without
+		}
+	}
+	if err := r.load(ctx); err != nil {
 		return err
 	}
 	return r.countRows(ctx)
@@ -174,248 +172,3 @@ func (r *restore) checkEmpty(ctx context.Context, conn *pgx.Conn, tables []named
 
 // objectKinds are the kinds of definition whose names are of one namespace.
 var objectKinds = []string{"type", "sequence", "table", "index", "view", "draft"}
-
-// define runs statements. Tables do not depend on each other, and nor do indexes.
-func (r *restore) define(ctx context.Context, definitions []definition) error {
-	for len(definitions) > 0 {
-		kind := definitions[0].Kind
-		end := slices.IndexFunc(definitions, func(d definition) bool { return d.Kind != kind })
-		if end < 0 {
-			end = len(definitions)
-		}
-		statements, ctx := errgroup.WithContext(ctx)
-		statements.SetLimit(1)
-		if kind == "table" || kind == "index" {
-			statements.SetLimit(definitionsAtOnce)
-		}
-		for i, d := range definitions[:end] {
-			statements.Go(func() error {
-				switch err := r.defineOne(ctx, d); {
-				case err == nil || r.omit(d, err), kind == "counter" && (hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.InvalidSchemaName) || hasCode(err, pgerr.InvalidCatalogName)):
-				case kind == "refresh" && ctx.Err() == nil:
-					r.unrefreshed = errors.Join(r.unrefreshed, fmt.Errorf("%s: %w", d.Name, err))
-				default:
-					return fmt.Errorf("restoring the %s %q: %w", d.Kind, d.Name, err)
-				}
-				return nil
-			})
-			if kind == "index" {
-				r.board.Show("indexes", int64(i), int64(end), "building "+d.Name)
-			}
-		}
-		if err := statements.Wait(); err != nil {
-			return err
-		}
-		definitions = definitions[end:]
-	}
-	return nil
-}
-
-// defineOne relaxes a rule that is older than the rows, if they violate it. It must have been dropped in between.
-func (r *restore) defineOne(ctx context.Context, d definition) error {
-	err := r.do(ctx, 0, d.run)
-	switch {
-	case !r.outdated:
-	case d.Kind == "constraint" && hasCode(err, pgerr.ForeignKeyViolation):
-		fmt.Fprintf(r.Progress, "The foreign key %q did not hold at that moment, so it is restored as NOT VALID.\n", d.Name)
-		d.Statement += " NOT VALID"
-		return r.do(ctx, 0, d.run)
-	case d.isUnfitIndex(err):
-		r.omittedMu.Lock()
-		defer r.omittedMu.Unlock()
-		fmt.Fprintf(r.Progress, "The index %q did not fit the rows at that moment, so it is left out.\n", d.Name)
-		r.leftOut = true
-		return nil
-	}
-	return err
-}
-
-func (d definition) isUnfitIndex(err error) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	const dataException = "22"
-	return ok && d.Kind == "index" && (hasCode(err, pgerr.UniqueViolation) || strings.HasPrefix(failure.Code, dataException))
-}
-
-// omit records a definition that has failed, if the restore can go on without it.
-func (r *restore) omit(d definition, err error) bool {
-	r.omittedMu.Lock()
-	defer r.omittedMu.Unlock()
-	unfit := d.isUnfitIndex(err) || d.Kind == "view" && hasCode(err, pgerr.FeatureNotSupported) || d.Kind == "draft" && hasCode(err, pgerr.SyntaxError)
-	mistyped := hasCode(err, pgerr.UndefinedFunction) || hasCode(err, pgerr.DatatypeMismatch) // as when a column has become text
-	unfit = unfit || d.Kind == "view" && mistyped
-	missing := hasCode(err, pgerr.UndefinedTable) || hasCode(err, pgerr.UndefinedObject)
-	missing = missing && slices.Contains([]string{"view", "index", "refresh", "grant", "option"}, d.Kind) || hasCode(err, pgerr.InvalidForeignKey)
-	orphaned := missing && (r.omitted != nil || r.leftOut)
-	if unfit || orphaned {
-		r.omitted = errors.Join(r.omitted, fmt.Errorf("%s: %w", d.Statement, err))
-	}
-	return unfit || orphaned
-}
-
-// run takes an object that exists already for the work of an earlier try.
-func (d definition) run(ctx context.Context, conn *pgx.Conn) error {
-	exists := func(err error) bool {
-		return hasCode(err, pgerr.DuplicateTable) || hasCode(err, pgerr.DuplicateObject) || hasCode(err, pgerr.DuplicateDatabase)
-	}
-	if d.Kind == "view" { // its literals may name a later view, or in an earlier release nothing
-		if _, err := conn.Exec(ctx, "SET check_function_bodies = off"); err != nil {
-			return err
-		}
-	}
-	err := conn.PgConn().Exec(ctx, d.Statement).Close()
-	if call := setvalCall.FindStringSubmatch(d.Statement); call != nil && hasCode(err, pgerr.NumericValueOutOfRange) {
-		return conn.PgConn().Exec(ctx, fmt.Sprintf(setvalToLimit, call[1], call[2])).Close()
-	}
-	if !exists(err) && !hasCode(err, pgerr.ObjectInUse) {
-		return err
-	}
-	// The job of an earlier try may still be running, and may yet be rolled back.
-	if err := awaitJobs(ctx, conn); err != nil {
-		return err
-	}
-	switch err := conn.PgConn().Exec(ctx, d.Statement).Close(); {
-	case hasCode(err, pgerr.ObjectInUse):
-		return errors.New(err.Error()) // not permanent: a node that was slow may have submitted that job only now
-	case !exists(err):
-		return err
-	case d.Kind == "index" && fullName.MatchString(d.Name):
-		return conn.QueryRow(ctx, "SELECT rows FROM ledgerline.check_index($1)", d.Name).Scan(nil)
-	case d.Kind == "index":
-		return conn.QueryRow(ctx, "SELECT 1 FROM pg_indexes WHERE indexname = $1", d.Name).Scan(nil)
-	}
-	return nil
-}
-
-// awaitJobs waits until the schema changes that are under way have ended, in whatever way. It does not wait for a split.
-func awaitJobs(ctx context.Context, conn *pgx.Conn) error {
-	jobs, err := collect[struct{ ID int64 }](ctx, conn, "SELECT id FROM ledgerline.jobs WHERE finished_at IS NULL AND statement ~ '^(CREATE|ALTER|REFRESH) '")
-	for _, job := range jobs {
-		if _, err := conn.Exec(ctx, "SELECT ledgerline.wait_job($1)", job.ID); err != nil && admin.Transient(err) {
-			return err
-		}
-	}
-	return err
-}
-
-// A batch is some rows of a part.
-type batch struct {
-	batchID
-	table string
-	keyed bool // the table has a primary key
-	data  []byte
-	rows  int64
-}
-
-// load reads several files at once. The batches of one are committed side by side too, so the speed
-// does not depend on how many shards the backup came from.
-func (r *restore) load(ctx context.Context) error {
-	total, streams := r.summary().Rows, r.streams(restoreStreamsPerNode)
-	defer r.board.Remove("restore")
-	defer report(func() {
-		r.board.Show("restore", r.rowsLoaded.Load(), total, fmt.Sprintf("%s of %s rows", humanize.Comma(r.rowsLoaded.Load()), humanize.Comma(total)))
-	})()
-	all, ctx := errgroup.WithContext(ctx)
-	batches := make(chan batch)
-	for range streams {
-		all.Go(func() error {
-			for b := range batches {
-				if err := r.commit(ctx, b); err != nil {
-					return fmt.Errorf("restoring the rows of %q: %w", b.table, err)
-				}
-			}
-			return nil
-		})
-	}
-	all.Go(func() error {
-		defer close(batches)
-		readers, ctx := errgroup.WithContext(ctx)
-		readers.SetLimit(streams)
-		for i := range r.Parts {
-			readers.Go(func() error { return r.cut(ctx, i, batches) })
-		}
-		return readers.Wait()
-	})
-	return all.Wait()
-}
-
-// cut sends the batches of one part.
-func (r *restore) cut(ctx context.Context, index int, to chan<- batch) error {
-	p := r.Parts[index]
-	file, err := r.files.Open(ctx, p.File)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	text, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	defer text.Close()
-	lines := bufio.NewScanner(text)
-	lines.Buffer(nil, maxLineBytes)
-	keyed := slices.ContainsFunc(r.Definitions, func(d definition) bool { return d.Name == p.Table && d.HasPrimaryKey })
-	for id := (batchID{Part: index}); ; id.Batch++ {
-		b := batch{batchID: id, table: p.Table, keyed: keyed}
-		for b.rows < batchRows && len(b.data) < batchBytes && lines.Scan() {
-			b.data, b.rows = append(append(b.data, lines.Bytes()...), '\n'), b.rows+1
-		}
-		if lines.Err() != nil {
-			return fmt.Errorf("reading %s: %w", r.files.Path(p.File), lines.Err())
-		} else if b.rows == 0 {
-			return nil
-		}
-		select {
-		case to <- b:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// commit sends a batch until it has committed, or fails with a duplicate key because an earlier try has.
-// If that key were someone else's instead, countRows would find the batch missing.
-//
-// Without a primary key, only the marker can be that duplicate, so it must be in the batch's
-// transaction. With one, the COPY goes alone, because it then takes no locks and is much faster.
-func (r *restore) commit(ctx context.Context, b batch) error {
-	defer r.rowsLoaded.Add(b.rows)
-	if r.committed[b.batchID] {
-		return nil
-	}
-	mark := fmt.Sprintf("INSERT INTO %s VALUES (%d, %d)", r.marker, b.Part, b.Batch)
-	before, after := "BEGIN; "+mark, "COMMIT"
-	if b.keyed {
-		before, after = "", mark
-	}
-	err := r.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
-		err := conn.PgConn().Exec(ctx, before).Close()
-		if err == nil {
-			_, err = conn.PgConn().CopyFrom(ctx, bytes.NewReader(b.data), "COPY "+quoted(b.table)+" FROM STDIN")
-		}
-		if err == nil {
-			err = conn.PgConn().Exec(ctx, after).Close()
-		}
-		return err
-	})
-	if hasCode(err, pgerr.UniqueViolation) {
-		return nil
-	}
-	return err
-}
-
-func (r *restore) countRows(ctx context.Context) error {
-	want := map[string]int64{}
-	for _, p := range r.Parts {
-		want[p.Table] += p.Rows
-	}
-	for table, rows := range want {
-		var got int64
-		if err := r.scan(ctx, "SELECT count(*) FROM "+quoted(table), &got); err != nil {
-			return err
-		}
-		if got != rows {
-			return fmt.Errorf("the table %q has %d rows, and the backup has %d: something else writes to it", table, got, rows)
-		}
-	}
-	return nil
-}

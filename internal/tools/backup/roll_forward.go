@@ -13,7 +13,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/klauspost/compress/zstd"
 
-	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/replay"
 )
 
@@ -43,7 +42,7 @@ func (r *restore) rollForward(ctx context.Context) error {
 // resolve takes columns by their positions, since one may have had another name for a while.
 func (p *replayer) resolve(ctx context.Context, relation *pglogrepl.RelationMessage) (*replay.Table, error) {
 	name := p.tablesByID()[relation.RelationID]
-	if name == "" {
+	if name == "" || p.tables[quoted(name)].missing {
 		return nil, nil
 	}
 	t := &replay.Table{Name: quoted(name), Truncate: "TRUNCATE " + quoted(name)}
@@ -113,22 +112,35 @@ func (p *replayer) commitChanges(ctx context.Context) error {
 		return nil
 	}
 	p.board.Show("changes", p.applied, total, fmt.Sprintf("%s of %s changes", humanize.Comma(p.applied), humanize.Comma(total)))
-	return p.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
-		end := "COMMIT"
-		_, err := conn.Exec(ctx, fmt.Sprintf("BEGIN; SET LOCAL enable_indexscan = on; INSERT INTO %s VALUES (%d, %d)", p.marker, id.Part, id.Batch))
-		if hasCode(err, pgerr.UniqueViolation) { // an earlier try has committed
-			end, err = "ROLLBACK", nil
-		} else if err == nil {
-			err = p.batch.Apply(ctx, conn)
-		}
-		if errors.Is(err, replay.ErrDiverged) {
-			return permanent{err}
-		}
-		if err == nil {
-			_, err = conn.Exec(ctx, end)
-		}
+	err := p.once(ctx, id, p.apply)
+	if !replay.RefusesRow(err) && !errors.Is(err, replay.ErrDiverged) {
 		return err
+	}
+	for _, t := range p.batch.Tables() {
+		if err := p.relax(ctx, p.tables[t.Name]); err != nil && !isRefusal(err) {
+			return err
+		}
+	}
+	defer func() { p.batch.Refused = nil }()
+	return p.once(ctx, id, func(ctx context.Context, conn *pgx.Conn) error {
+		left := leftRows{file: "an increment"}
+		p.batch.Refused = left.add
+		if err := p.apply(ctx, conn); err != nil {
+			return err
+		}
+		return p.record(ctx, conn, "", left.notes())
 	})
+}
+
+func (p *replayer) apply(ctx context.Context, conn *pgx.Conn) error {
+	_, err := conn.Exec(ctx, "SET LOCAL enable_indexscan = on")
+	if err == nil {
+		err = p.batch.Apply(ctx, conn)
+	}
+	if errors.Is(err, replay.ErrDiverged) {
+		return permanent{err}
+	}
+	return err
 }
 
 func (c chain) changes() (total int64) {

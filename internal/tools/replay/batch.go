@@ -76,6 +76,8 @@ func (r row) completed(before row) row {
 type Batch struct {
 	// Resolve returns the table for a relation, or nil to ignore its changes.
 	Resolve func(*pglogrepl.RelationMessage) (*Table, error)
+	// Refused, if set, is told of each row that a table does not take, or lacks. The batch then goes on without it.
+	Refused func(table, line string, err error)
 
 	tables         map[uint32]*Table
 	outcomes       []*outcome // in order: a table gets another when it is described anew
@@ -85,6 +87,7 @@ type Batch struct {
 // An outcome is what a batch does to a table.
 type outcome struct {
 	*Table
+	refused   func(table, line string, err error) // the batch's
 	truncated bool
 	// With a key: the stored rows to delete, and the rows to insert, both by the line of their key.
 	deleted  map[string]row
@@ -100,6 +103,14 @@ type insertion struct {
 
 // Len returns how many changes the batch has.
 func (b *Batch) Len() int { return b.changes }
+
+// Tables returns those that the batch changes.
+func (b *Batch) Tables() (tables []*Table) {
+	for _, o := range b.outcomes {
+		tables = append(tables, o.Table)
+	}
+	return tables
+}
 
 // Full reports whether it is time to apply the batch.
 func (b *Batch) Full() bool { return b.changes >= batchChanges || b.bytes >= batchBytes }
@@ -201,6 +212,7 @@ func (t *Table) keyOf(r row) (key row) {
 // Apply makes the batch's changes, in the transaction that a connection has open. It can be called again.
 func (b *Batch) Apply(ctx context.Context, conn *pgx.Conn) error {
 	for _, o := range b.outcomes {
+		o.refused = b.Refused
 		if err := o.apply(ctx, conn); err != nil {
 			return fmt.Errorf("applying changes to %s: %w", o.Name, err)
 		}
@@ -223,10 +235,26 @@ func (o *outcome) apply(ctx context.Context, conn *pgx.Conn) error {
 		deleteRows = o.deleteByValue
 	}
 	lines, err := deleteRows(ctx, conn, columns)
-	if err == nil && len(lines) > 0 {
-		_, err = conn.PgConn().CopyFrom(ctx, strings.NewReader(strings.Join(lines, "\n")+"\n"), fmt.Sprintf("COPY %s (%s) FROM STDIN", o.Name, strings.Join(columns, ", ")))
+	if err != nil || len(lines) == 0 {
+		return err
 	}
+	for i := range lines {
+		lines[i] += "\n"
+	}
+	statement := fmt.Sprintf("COPY %s (%s) FROM STDIN", o.Name, strings.Join(columns, ", "))
+	if o.refused != nil {
+		return CopyWhatFits(ctx, conn, statement, lines, func(line string, err error) { o.refused(o.Name, line, err) })
+	}
+	_, err = conn.PgConn().CopyFrom(ctx, strings.NewReader(strings.Join(lines, "")), statement)
 	return err
+}
+
+// goesOnWithout reports whether a row may be missing, and if so tells of it.
+func (o *outcome) goesOnWithout(line string) bool {
+	if o.refused != nil {
+		o.refused(o.Name, line, ErrDiverged)
+	}
+	return o.refused != nil
 }
 
 // deleteByKey returns the lines that are then to be inserted.
@@ -285,10 +313,10 @@ func (o *outcome) deleteByValue(ctx context.Context, conn *pgx.Conn, columns row
 		copies[r.line()]++
 	}
 	for line, n := range copies {
-		if n < 0 {
+		if n < 0 && !o.goesOnWithout(line) {
 			return nil, ErrDiverged
 		}
-		lines = append(lines, slices.Repeat([]string{line}, n)...)
+		lines = append(lines, slices.Repeat([]string{line}, max(n, 0))...)
 	}
 	return lines, nil
 }
@@ -306,7 +334,7 @@ func (o *outcome) deleteWhere(ctx context.Context, conn *pgx.Conn, expression st
 	if err != nil {
 		return nil, err
 	}
-	if o.Key != nil && results[0].CommandTag.RowsAffected() != int64(len(values)) {
+	if o.Key != nil && results[0].CommandTag.RowsAffected() != int64(len(values)) && !o.goesOnWithout("one of "+strings.Join(values, ",")) {
 		return nil, ErrDiverged
 	}
 	for _, values := range results[0].Rows {
