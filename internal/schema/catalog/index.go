@@ -86,7 +86,7 @@ type Index struct {
 	// Loaded says, since wire.V6, that it only stands for the id of an index which a block fills by itself.
 	Loaded bool `json:",omitzero"`
 	// Asserts are constraints that are validated by building the index: a row that violates one
-	// has no entry, as if its key were too long.
+	// fails the build, as if its key were too long. They never decide whether a stored row has an entry.
 	Asserts []Check `json:",omitempty"`
 }
 

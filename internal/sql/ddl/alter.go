@@ -66,11 +66,15 @@ func (c *Context) alterTable(s *pg.AlterTableStmt) error {
 		return pgerr.New(pgerr.ProgramLimitExceeded, "ALTER TABLE can have at most %d subcommands", maxSubcommands)
 	}
 	a, roleChanges := c.newAlterer(t), len(c.Schema().RoleChanges())
-	for _, command := range commands {
+	for i, command := range commands {
 		if err := a.binder.Meter.Step((len(a.table.Columns) + len(a.table.Checks) + len(a.table.Indexes)) * bind.CompareWork); err != nil {
 			return err
 		}
-		if err := a.apply(command); err != nil {
+		err := a.apply(command)
+		if err == nil && command.Subtype == pg.AlterTableType_AT_AlterColumnType && (i+1 == len(commands) || commands[i+1].Subtype != command.Subtype) {
+			err = a.rebindUsers()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -340,10 +344,9 @@ func (a *alterer) settlePrimaryKey() error {
 
 // numberIndexes gives new ids to the indexes that must be built: those that are new, and those whose entries change.
 func (a *alterer) numberIndexes(alteration *catalog.Alteration) error {
-	t, rekeys := a.table, alteration.Rekeys(a.old)
+	t := a.table
 	for i, old := range t.Indexes {
-		changes := rekeys || old.Primary && len(a.conversions) > 0 || slices.ContainsFunc(old.Columns(), alteration.Converts)
-		if old.ID != 0 && !changes {
+		if alteration.Outlives(a.old, old) {
 			continue
 		}
 		ix := *old

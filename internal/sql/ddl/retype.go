@@ -10,7 +10,6 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
-	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -36,13 +35,18 @@ func (a *alterer) changeType(slot int, command *pg.AlterTableCmd) error {
 	if err := a.retypeDefault(column, to); err != nil {
 		return err
 	}
-	converted := !a.keepsValues(value, slot)
-	if converted {
+	if !a.keepsValues(value, slot) || column.Type.KeyIsExact() != to.KeyIsExact() && a.isInUniqueKey(slot) {
 		a.conversions = append(a.conversions, catalog.Conversion{Slot: slot, Value: value})
 		column.Missing, column.Filled = nil, false
 	}
 	column.Type, column.Collation = to, collation
-	return a.rebindUsers(slot, converted)
+	return nil
+}
+
+// isInUniqueKey reports whether an index that may guard a value, or serve a foreign key, has a column. If its entries
+// change, the table is rewritten although the rows stay the same, so that no two nodes judge writes by different indexes.
+func (a *alterer) isInUniqueKey(slot int) bool {
+	return slices.ContainsFunc(a.table.Indexes, func(ix *catalog.Index) bool { return ix.Unique && slices.Contains(ix.Columns(), slot) })
 }
 
 // conversion returns a column's new value in terms of the old row.
@@ -127,6 +131,8 @@ func (a *alterer) keepsValues(value *expr.Expr, slot int) bool {
 	return value.Op == expr.Column && value.Index == slot
 }
 
+func isText(t datum.Type) bool { return t.Is(datum.Text) || t.Is(datum.Varchar) }
+
 // widens reports whether each value of one type is stored just as it would be after a cast to another.
 func widens(from, to datum.Type, utc bool) bool {
 	if from == to || from.Array != to.Array {
@@ -134,7 +140,6 @@ func widens(from, to datum.Type, utc bool) bool {
 	}
 	from, to = from.Elem(), to.Elem()
 	roomier := to.Mod == 0 || from.Mod != 0 && to.Mod >= from.Mod
-	isText := func(t datum.Type) bool { return t.Is(datum.Text) || t.Is(datum.Varchar) }
 	isTimestamp := func(t datum.Type) bool { return t.Is(datum.Timestamp) || t.Is(datum.TimestampTZ) }
 	switch {
 	case from.IsInteger() && to.IsInteger():
@@ -144,89 +149,7 @@ func widens(from, to datum.Type, utc bool) bool {
 	case isTimestamp(from) && isTimestamp(to):
 		return roomier && (utc || from.Kind == to.Kind)
 	case from.Is(datum.Numeric) && to.Is(datum.Numeric):
-		// The scale must stay. Without one, an index stores the value beside its key, so it must be built again.
-		return from.Mod != 0 && to.Mod >= from.Mod && uint16(from.Mod) == uint16(to.Mod)
+		return from.Mod != 0 && to.Mod >= from.Mod && uint16(from.Mod) == uint16(to.Mod) // the scale must stay
 	}
 	return false
-}
-
-// rebindUsers binds the indexes and checks on a column again, for its new type. One whose results
-// may differ must be built or validated again.
-func (a *alterer) rebindUsers(slot int, converted bool) (err error) {
-	t := a.table
-	same := true
-	rebind := func(e *expr.Expr) *expr.Expr {
-		if err != nil || !slices.Contains(e.Columns(), slot) {
-			return e
-		}
-		if a.old.Columns[slot].Collation != "" && t.Columns[slot].Collation == "" && e.Contains(bind.IsASCIICase) { // its text no longer says lower or upper
-			err = pgerr.Unsupported("taking the collation from a column whose case an index or a constraint uses")
-			return e
-		}
-		var bound *expr.Expr
-		if bound, err = a.rebind(e); err != nil {
-			return e
-		}
-		same = same && sameResults(e, bound)
-		return bound
-	}
-	for i, old := range t.Indexes {
-		ix := *old
-		same, ix.Keys = true, slices.Clone(ix.Keys)
-		for k := range ix.Keys {
-			key := &ix.Keys[k]
-			key.Expr = rebind(key.Expr)
-			if err == nil && key.Class != "" {
-				err = logical.CheckOperatorClass(key.Class, key.Expr.Type)
-			} else if err == nil && old.Inverted() {
-				err = retokenize(key)
-				same = same && key.Tokens == old.Keys[k].Tokens
-			}
-		}
-		ix.Predicate = rebind(ix.Predicate)
-		if !same {
-			ix.ID = 0
-		}
-		if err == nil {
-			err = ix.Validate()
-		}
-		t.Indexes[i] = &ix
-	}
-	zoned := a.old.Columns[slot].Type.Elem().Is(datum.TimestampTZ) != t.Columns[slot].Type.Elem().Is(datum.TimestampTZ)
-	for i, check := range t.Checks {
-		same = !converted || !slices.Contains(check.Expr.Columns(), slot)
-		t.Checks[i].Expr = rebind(check.Expr)
-		// With the same operators, a value's text can still differ: that of a timestamptz has a time zone.
-		if zoned && slices.Contains(check.Expr.Columns(), slot) {
-			same = same && check.Expr.Volatility() == expr.Immutable && t.Checks[i].Expr.Volatility() == expr.Immutable
-		}
-		if !same {
-			a.unproven = append(a.unproven, check.Name)
-		}
-	}
-	return err
-}
-
-// rebind binds an expression's text in the table as it is now, which is what PostgreSQL does.
-func (a *alterer) rebind(e *expr.Expr) (*expr.Expr, error) {
-	parts, err := syntax.Split(nil, "SELECT "+a.Schema().WithNames(e, a.Schema().Qualified).SQL(a.table.ColumnName))
-	if err != nil {
-		return nil, err
-	}
-	tree, err := syntax.Parse(parts[0].Text)
-	if err != nil {
-		return nil, err
-	}
-	bound, err := a.binder.Expr(tree.GetSelectStmt().TargetList[0].GetResTarget().Val, bind.Scope{logical.TableRelation(a.table)}, bind.Clause{Name: "a constraint or an index"})
-	if err != nil {
-		withoutPosition := *pgerr.From(err) // the position is not in the client's text
-		withoutPosition.Position = 0
-		return nil, &withoutPosition
-	}
-	return bound, nil
-}
-
-// sameResults reports whether two expressions differ only in their types, and so give the same results from the same values.
-func sameResults(a, b *expr.Expr) bool {
-	return a.Op == b.Op && a.Func == b.Func && a.Value == b.Value && a.Index == b.Index && slices.EqualFunc(a.Args, b.Args, sameResults)
 }

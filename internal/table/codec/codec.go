@@ -120,18 +120,13 @@ func (t *Table) compile(definition *catalog.Index) *Index {
 	if x.Inverted() {
 		x.Fields = slices.Concat([]catalog.Key{tokenField}, x.rows.Keys)
 	}
-	stored, covered := slices.Clone(x.Include), slices.Clone(x.Include)
+	x.stored, x.covered = x.StoredBeside(x.rows.Index), slices.Clone(x.Include)
 	for _, field := range x.Fields {
-		slot, plain := field.Column()
-		if !plain {
-			continue
-		}
-		covered = append(covered, slot)
-		if !field.Expr.Type.KeyIsExact() { // 1.0 and 1.00 have the same key
-			stored = append(stored, slot)
+		if slot, plain := field.Column(); plain {
+			x.covered = append(x.covered, slot)
 		}
 	}
-	x.stored, x.covered = distinct(stored), distinct(covered)
+	x.covered = distinct(x.covered)
 	x.value = t.LayoutOf(x.stored)
 	x.inputs = t.LayoutOf(slices.Concat(x.Columns(), x.stored))
 	x.reader = x.Reader(x.covered)

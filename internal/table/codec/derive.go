@@ -28,6 +28,7 @@ type Deriver struct {
 	source     []datum.Datum // the row before its conversion, for an index of a target
 	key, value []byte
 	primaryKey []byte
+	replaced   bool // it derives for rows that are being replaced, which no assert judges
 
 	// See inverted.go.
 	tokens  *inverted.Tokens
@@ -80,6 +81,22 @@ func (d *Deriver) Derive(env *expr.Env, primaryKey, stored []byte) (e Entry, ind
 	return e, true, nil
 }
 
+// DeriveReplaced is Derive for the stored row that a write replaces. It fails only if it cannot tell whether the row has an entry.
+// The index's Asserts play no part: the row may have passed them at another time, or in another session.
+func (d *Deriver) DeriveReplaced(env *expr.Env, primaryKey, stored []byte) (Entry, bool, error) {
+	if err := d.index.checkMachine(); err != nil {
+		return Entry{}, false, err
+	}
+	if len(d.index.Asserts) > 0 {
+		d = d.Twin()
+	}
+	e, indexed, err := d.Derive(env, primaryKey, stored)
+	if !expr.Interrupted(err) { // every node has met the same error, so the row never had an entry
+		err = nil
+	}
+	return e, indexed, err
+}
+
 // deriveInto leaves e undefined unless it reports true.
 func (d *Deriver) deriveInto(e *Entry, env *expr.Env, primaryKey, stored []byte) (bool, error) {
 	if d.source != nil {
@@ -103,8 +120,10 @@ func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []
 	if err := t.source.Alteration.Convert(env, d.row, d.source); err != nil {
 		return false, err
 	}
-	if err := t.Enforce(env, x.Asserts, d.row); err != nil {
-		return false, err
+	if !d.replaced {
+		if err := t.Enforce(env, x.Asserts, d.row); err != nil {
+			return false, err
+		}
 	}
 	if x.rows != t.Primary {
 		return d.entry(e, env, primaryKey)

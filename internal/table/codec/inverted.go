@@ -106,10 +106,11 @@ func (x *Index) withoutValues() *Index {
 	return keys
 }
 
-// Twin returns a second Deriver of the same index, for another version of a row.
+// Twin returns a second Deriver of the same index, for the version of a row that a write replaces. It ignores the Asserts, as DeriveReplaced does.
 func (d *Deriver) Twin() *Deriver {
 	if d.twin == nil {
 		d.twin = d.index.NewDeriver()
+		d.twin.replaced = true
 	}
 	return d.twin
 }

@@ -27,6 +27,8 @@ func (x *Index) Read(key, value []byte, row []datum.Datum) error {
 type Reader struct {
 	key   []keyField // up to the last that is wanted
 	value datum.Layout
+	// trimmed says that a shard may have left out the columns that a statement has no use for. It is not sent, since shards read whole entries.
+	trimmed bool
 }
 
 type keyField struct {
@@ -47,7 +49,10 @@ func (x *Index) Reader(slots []int) *Reader {
 			inKey = append(inKey, slot)
 		}
 	}
-	r := &Reader{value: x.table.LayoutOf(inValue)}
+	r := &Reader{value: x.table.LayoutOf(inValue), trimmed: x.Primary}
+	for i := 0; i < len(r.value) && !x.Primary; i++ {
+		r.value[i].Missing = nil // only a row can be older than its column
+	}
 	for _, field := range x.Fields {
 		if len(inKey) == 0 {
 			break
@@ -62,7 +67,7 @@ func (x *Index) Reader(slots []int) *Reader {
 	return r
 }
 
-// Read fills in the Reader's columns of row. The datums alias the entry.
+// Read fills in the Reader's columns of row, and fails if the entry lacks one. The datums alias the entry.
 func (r *Reader) Read(key, value []byte, row []datum.Datum) (err error) {
 	for _, field := range r.key {
 		if field.slot == unwanted {
@@ -77,7 +82,10 @@ func (r *Reader) Read(key, value []byte, row []datum.Datum) (err error) {
 	if len(r.value) == 0 {
 		return nil
 	}
-	return r.value.Decode(value, row)
+	if r.trimmed {
+		return r.value.Decode(value, row)
+	}
+	return r.value.DecodeAll(value, row)
 }
 
 // Wire implements wire.Message.

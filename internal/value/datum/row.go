@@ -73,7 +73,14 @@ func (l Layout) Append(dst []byte, row []Datum) []byte {
 // Decode fills the layout's slots of row from data, without allocating. NULL
 // is stored like any other value, so a column that data lacks was added after
 // it was written. Its slot gets the field's Missing value, or else is left as it is.
-func (l Layout) Decode(data []byte, row []Datum) error {
+func (l Layout) Decode(data []byte, row []Datum) error { return l.decode(data, row, false) }
+
+// DecodeAll is Decode, but fails where that would leave a slot as it is.
+func (l Layout) DecodeAll(data []byte, row []Datum) error { return l.decode(data, row, true) }
+
+var errLacksColumn = pgerr.New(pgerr.DataCorrupted, "a stored entry lacks the value of a column").WithHint("If it is an index's, rebuild that with REINDEX.")
+
+func (l Layout) decode(data []byte, row []Datum, all bool) error {
 	var id ColumnID
 	for at := 0; len(l) > 0 && at < len(data); {
 		if id+1 < l[0].ID {
@@ -88,7 +95,9 @@ func (l Layout) Decode(data []byte, row []Datum) error {
 		}
 		for id += step; len(l) > 0 && l[0].ID <= id; l = l[1:] {
 			if l[0].ID != id {
-				l[0].setMissing(row)
+				if !l[0].setMissing(row) && all {
+					return errLacksColumn
+				}
 			} else if !row[l[0].Slot].decode(tag, data[start:], end-start) {
 				return errCorruptRow
 			}
@@ -96,15 +105,18 @@ func (l Layout) Decode(data []byte, row []Datum) error {
 		at = end
 	}
 	for i := range l {
-		l[i].setMissing(row)
+		if !l[i].setMissing(row) && all {
+			return errLacksColumn
+		}
 	}
 	return nil
 }
 
-func (f *Field) setMissing(row []Datum) {
+func (f *Field) setMissing(row []Datum) bool {
 	if f.Missing != nil {
 		row[f.Slot] = *f.Missing
 	}
+	return f.Missing != nil
 }
 
 // SplitRow divides a row whose ids count up from 0, apart from a last one that may be far above them.
