@@ -34,6 +34,7 @@ func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table)
 		format = table.Target
 	}
 	row, old := make([]datum.Datum, len(format.Columns)), make([]datum.Datum, len(format.Columns))
+	unmet := d.withoutMetChecks(buffered, table)
 	for w := range d.buffer.Outcome(buffered) {
 		if w.Row == nil {
 			continue
@@ -49,12 +50,46 @@ func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table)
 		if !altered {
 			continue
 		}
-		if err := d.db.checkWrite(env, table, w, row, old); err != nil {
+		if err := d.db.checkWrite(env, unmet, w, row, old); err != nil {
 			return err
 		}
 		env.Reset()
 	}
 	return nil
+}
+
+// withoutMetChecks returns a table without those of its checks that every buffered row has met in its statement, and
+// that could say otherwise now, since the time or the session has moved on.
+func (t *Txn) withoutMetChecks(buffered *writeset.Table, table *codec.Table) *codec.Table {
+	isMet := func(check catalog.Check) bool {
+		return check.Expr.Volatility() != expr.Immutable && hasCheck(buffered.Table.Table, check.Expr) && !slices.ContainsFunc(t.eval.lapsed, check.Expr.Equal)
+	}
+	if !slices.ContainsFunc(table.Checks, isMet) {
+		return table
+	}
+	unmet := *table
+	unmet.Table = table.Clone()
+	unmet.Checks = slices.DeleteFunc(unmet.Checks, isMet)
+	return &unmet
+}
+
+// noteLapsedChecks comes before a statement. A check that it lacks may be added again before the commit, and its rows have not met that.
+func (t *Txn) noteLapsedChecks(schema *catalog.Schema) {
+	for _, buffered := range t.buffer.Tables() {
+		table := schema.TableByID(buffered.ID)
+		if table == nil || table == buffered.Table.Table {
+			continue
+		}
+		for _, check := range buffered.Checks {
+			if !hasCheck(table, check.Expr) && !slices.Contains(t.eval.lapsed, check.Expr) {
+				t.eval.lapsed = append(t.eval.lapsed, check.Expr)
+			}
+		}
+	}
+}
+
+func hasCheck(table *catalog.Table, condition *expr.Expr) bool {
+	return slices.ContainsFunc(table.Checks, func(check catalog.Check) bool { return check.Expr.Equal(condition) })
 }
 
 // checkWrite enforces NOT NULL and CHECK on a write, whose row has been decoded. old is scratch space.

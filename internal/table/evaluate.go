@@ -34,15 +34,17 @@ const (
 
 // An evaluation is how a transaction evaluates expressions for its buffered rows.
 type evaluation struct {
-	env   *expr.Env      // of the statement that is running: see Statement.EvaluateIn
-	zone  *time.Location // of its last statement
-	draws catalog.Draws  // for the defaults that its rows lack
+	env    *expr.Env      // of the statement that is running: see Statement.EvaluateIn
+	zone   *time.Location // of its last statement
+	began  time.Time      // its now(), if a statement has had one
+	lapsed []*expr.Expr   // see noteLapsedChecks
+	draws  catalog.Draws  // for the defaults that its rows lack
 }
 
 // setTime prepares an Env for the constraints and defaults that the transaction's statements did not know.
 func (e *evaluation) setTime(env *expr.Env) {
 	env.Zone, env.StatementTime = cmp.Or(e.zone, time.UTC), time.Now()
-	env.TransactionTime = env.StatementTime
+	env.TransactionTime = cmp.Or(e.began, env.StatementTime)
 }
 
 // A commitEvaluation is the Env in which a commit evaluates its index expressions.

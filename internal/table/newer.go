@@ -115,6 +115,7 @@ func (s *Statement) checkEarlierRows(ctx context.Context, rows *writeset.Table, 
 	env := s.txn.newRowEnv(ctx)
 	defer env.Memory.Close()
 	row, old := make([]datum.Datum, len(table.Columns)), make([]datum.Datum, len(table.Columns))
+	table = s.txn.withoutMetChecks(rows, table)
 	return s.eachEarlierRow(ctx, rows, 0, func(w *writeset.Write) error {
 		env.Reset()
 		if err := table.Decode(w.Row, row); err != nil {

@@ -29,6 +29,7 @@ import (
 //  2. It raises the catalog's revision. From that version on statements call the corrected functions, and read the new indexes.
 //  3. It gives each new index the name of the old one, and drops that.
 //  4. It validates each CHECK whose values those may change, and marks one that a row violates as NOT VALID.
+//     It also rebuilds each index that an earlier release may have spoiled (catalog.Schema.Doubts).
 //
 // It keeps no record, since what is left to do follows from the catalog. No answer rests on its order either: an index
 // that the revision has left behind is invalid (catalog.FormerValues), and is rebuilt like the others.
@@ -129,7 +130,7 @@ func (m *migration) findSwaps(t *catalog.Table) {
 
 func (m *migration) examine(t *catalog.Table) {
 	for _, ix := range t.Indexes {
-		if ix.State.Reads() && !ix.Hidden && !ix.IsPaired() && ix.FlawIn(m.version).MisplacesRows() {
+		if ix.State.Reads() && !ix.Hidden && !ix.IsPaired() && (ix.FlawIn(m.version).MisplacesRows() || m.schema.Doubts(t, ix)) {
 			revision := m.version
 			if ix.FlawIn(m.schema.Revision()).MisplacesRows() { // statements need one that suits them first
 				revision = m.schema.Revision()

@@ -6,6 +6,7 @@ import (
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -35,13 +36,6 @@ type Alteration struct {
 	Holder    uint64         `json:",omitzero"`  // a random number, which the block knows
 	Built     []base.IndexID `json:",omitempty"` // the hidden indexes of the block's earlier statements
 	Abandoned bool           `json:",omitzero"`  // they are being retired
-}
-
-// A Conversion gives a column of a rewritten row its value, computed from the old row.
-type Conversion struct {
-	Slot  int
-	Value *expr.Expr
-	Keeps *KeptKey `json:",omitzero"` // only since wire.V6
 }
 
 // Rewrites reports whether the rows of t move to a new primary index.
@@ -81,11 +75,25 @@ func (a *Alteration) Fold(env *expr.Env, t *Table) (err error) {
 	}
 	for i := 0; i < len(a.Conversions) && err == nil; i++ {
 		a.Conversions[i].Value, err = a.Conversions[i].Value.Fold(env)
+		if env.Version >= wire.V6 {
+			a.Conversions[i].Now = env.TransactionTime.UnixMicro()
+		}
 	}
 	for i := 0; i < len(a.Asserts) && err == nil; i++ {
-		a.Asserts[i].Expr, err = a.Asserts[i].Expr.Fold(env)
+		a.Asserts[i].Expr, err = foldAssert(env, a.Asserts[i].Expr)
 	}
 	return err
+}
+
+// foldAssert lets a row meet a check on now() at the statement's time, or else at the time of whoever judges it.
+// The job does not keep writers out, so a row may be younger than the statement.
+func foldAssert(env *expr.Env, check *expr.Expr) (*expr.Expr, error) {
+	then, err := check.Fold(env)
+	if err != nil || env.Version < wire.V6 || !check.Contains((*expr.Expr).IsNow) {
+		return then, err
+	}
+	later, err := check.FoldButNow(env)
+	return expr.NewOr(then, later), err
 }
 
 // MakeOnline readies the alteration of t for a job, or returns why none can carry it out.
@@ -97,6 +105,12 @@ func (a *Alteration) MakeOnline(t *Table) error {
 	// A volatile one is therefore first stored in the row, as the default of a column that nobody sees.
 	for i, c := range a.Conversions {
 		if c.Value.Volatility() != expr.Volatile {
+			if !slices.ContainsFunc(a.Target.Indexes, func(ix *Index) bool { return slices.Contains(ix.Columns(), c.Slot) }) {
+				continue
+			}
+			if err := a.Conversions[i].makeRepeatable(); err != nil {
+				return err
+			}
 			continue
 		}
 		if len(c.Value.Columns()) > 0 {
@@ -201,21 +215,6 @@ func (e *Edit) RenumberBuilds(id TableID) *Table {
 func EmptyIndex(id base.IndexID) *Index {
 	never := expr.NewConst(datum.NewBool(false), datum.Bool.Type())
 	return &Index{ID: id, Keys: []Key{{Expr: never}}, Routing: []int{0}, Predicate: never}
-}
-
-// Convert turns a row of the table, with the target's new columns, into a row of the target.
-func (a *Alteration) Convert(env *expr.Env, dst, row []datum.Datum) (err error) {
-	copy(dst, row)
-	for _, c := range a.Conversions {
-		dst[c.Slot], err = c.Value.Eval(env, row)
-		if err == nil && c.Keeps != nil {
-			err = c.Keeps.check(row[c.Slot], dst[c.Slot], c.Value.Type)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // A Rewrite is what an open transaction needs to convert the rows that it wrote before an Alteration.

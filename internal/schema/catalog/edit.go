@@ -107,6 +107,7 @@ func (e *Edit) AddIndex(table TableID, definition *Index, state State) *Index {
 	t, ix := e.next.tables[table].Clone(), *definition
 	ix.ID, ix.State, ix.Published = base.IndexID(e.NewID()), state, state.Reads()
 	ix.Losses = e.next.losses
+	e.next.MarkSound(table, &ix)
 	ix.RouteByDefault()
 	if ix.Name == "" {
 		ix.Name = e.next.chooseIndexName(t, &ix)
@@ -169,6 +170,7 @@ func (e *Edit) renumberIndexes(t *Table, since base.Timestamp) {
 		ix.ID, ix.State, ix.Published, ix.ReadableAt = base.IndexID(e.NewID()), Readable, true, 0
 		ix.Losses, ix.Origin = e.next.losses, e.next.OriginAfter(t.ID, old)
 		ix.KeepsDuplicates = false
+		e.next.MarkSound(t.ID, &ix)
 		t.Indexes[i] = &ix
 	}
 	t.Primary().ReadableAt = since

@@ -57,6 +57,8 @@ type Index struct {
 	// NewRegexps says that no node of version 2 has derived entries for an index that would otherwise be
 	// outdated (invalid.go).
 	NewRegexps bool `json:",omitzero"`
+	// Sound says that no ALTER TABLE of an earlier format has spoiled its entries (doubt.go). It is set only since wire.V6.
+	Sound bool `json:",omitzero"`
 	// KeepsDuplicates says that a unique index was rebuilt without a search for duplicates, since one had found
 	// some. Once it is published it refuses new ones. It is set only since wire.V6.
 	KeepsDuplicates bool `json:",omitzero"`

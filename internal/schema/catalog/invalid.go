@@ -23,6 +23,8 @@ const (
 	OtherMachine Flaw = "it was built with another processor's arithmetic, or other rules for time zones"
 	// LaterValues: see Index.SinceRevision. A unique index refuses what would be a duplicate by them.
 	LaterValues Flaw = "it has the corrected values of a function, which statements do not call yet"
+	// StrayEntries: see doubt.go. A unique index goes on judging.
+	StrayEntries Flaw = "an earlier release's ALTER TABLE may have left wrong entries in it"
 	// MachineDependent is for good. No release makes such an index: see Index.CheckReproducible.
 	MachineDependent Flaw = "its values can depend on the processor, or on the rules for time zones"
 )
@@ -44,6 +46,14 @@ func (s *Schema) Invalid(ix *Index) Flaw {
 	if s.Suspect(ix) {
 		return LostWrites
 	}
+	flaw := s.flawOfDefinition(ix)
+	if flaw == "" && !ix.Sound && s.mayHaveStrays(s.byIndex[ix.ID], ix) {
+		return StrayEntries
+	}
+	return flaw
+}
+
+func (s *Schema) flawOfDefinition(ix *Index) Flaw {
 	if !ix.anyExpression(func(e *expr.Expr) bool { return e.Op != expr.Column }) {
 		return ""
 	}

@@ -237,6 +237,7 @@ func (st *Staging) add(published, old *Table, a *Alteration) bool {
 			}
 			return nil
 		})
+		c.Machine = c.Value.NeedsMachine() // a later statement may index the column
 		st.conversions = append(st.conversions, c)
 	}
 	return true

@@ -82,6 +82,9 @@ type Column struct {
 	Collation string `json:",omitzero"`
 	HadNulls  bool   `json:",omitzero"` // NotNull was set later, so an older snapshot may still find a NULL
 
+	// Written is the constant that Default was written as, if the column's type has changed its value. It is set only since wire.V6.
+	Written *expr.Expr `json:",omitempty"`
+
 	// A stored row lacks the columns that were added after it was written. Such a column has a
 	// constant, Missing, to stand in for its value. If it is also Filled, its default is volatile,
 	// and a job has stored a value in every row. A commit does so for a row that it finds without.

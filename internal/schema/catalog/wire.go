@@ -21,8 +21,10 @@ func (a *Alteration) Wire(c *wire.Codec) {
 	wire.Slice(c, &a.Conversions, func(c *wire.Codec, conversion *Conversion) {
 		wire.Int(c, &conversion.Slot)
 		wire.Optional(c, &conversion.Value)
-		if c.Since(wire.V6, conversion.Keeps != nil) {
+		if c.Since(wire.V6, conversion.Keeps != nil || conversion.Now != 0 || conversion.Machine != 0) {
 			wire.Optional(c, &conversion.Keeps)
+			wire.Int(c, &conversion.Now)
+			wire.Uint(c, &conversion.Machine)
 		}
 	})
 }

@@ -356,6 +356,7 @@ func (a *alterer) numberIndexes(alteration *catalog.Alteration) error {
 		ix.ID, ix.State, ix.Published, ix.ReadableAt, ix.Round = base.IndexID(a.Edit.NewID()), catalog.Readable, true, 0, 0
 		ix.Losses, ix.Origin = a.Edit.Schema().Losses(), a.Schema().OriginAfter(t.ID, old)
 		ix.MarkCurrent()
+		a.Schema().MarkSound(t.ID, &ix)
 		if old.State == catalog.Absent && ix.Routed() && !ix.Primary { // it is new
 			ix.RoutedBy = catalog.ByUser
 		}

@@ -80,7 +80,7 @@ func (a *alterer) changeDefault(slot int, command *pg.AlterTableCmd) error {
 		a.Edit.Put(stripped)
 		a.Edit.Put(kept)
 	}
-	column.Default, column.Sequence = nil, nil
+	column.Default, column.Written, column.Sequence = nil, nil, nil
 	if command.Def == nil {
 		return nil
 	}

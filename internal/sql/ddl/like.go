@@ -86,7 +86,7 @@ func (b *tableBuilder) likeColumn(source *catalog.Table, slot int, options uint3
 		column.Default = detached.Columns[slot].Default
 		b.Edit.Touch(source.ID)
 	default:
-		column.Default = from.Default
+		column.Default, column.Written = from.Default, from.Written
 	}
 	return column
 }

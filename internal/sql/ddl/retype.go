@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
@@ -76,8 +77,34 @@ func (a *alterer) conversion(slot int, using *pg.Node, to datum.Type) (value *ex
 	return a.binder.AssignExpr(value, column.Name, to)
 }
 
+// keepWritten notes the constant that a column's new default was written as, for a later change of type to start from.
+func (b *tableBuilder) keepWritten(column *catalog.Column, text *pg.Node) error {
+	column.Written = nil
+	if column.Default.Op != expr.Const {
+		return nil
+	}
+	written, err := b.binder.Untyped(text, nil, bind.Clause{Name: bind.InDefault})
+	if err == nil && written.Type.Is(datum.Unknown) {
+		written, err = b.binder.Coerce(written, column.Type.Base())
+	}
+	if err == nil {
+		b.noteWritten(column, written)
+	}
+	return err
+}
+
+func (b *tableBuilder) noteWritten(column *catalog.Column, written *expr.Expr) {
+	if written.Op == expr.Const && column.Default.Op == expr.Const && written.Value != column.Default.Value && b.Env.Version >= wire.V6 {
+		column.Written = written
+	}
+}
+
 func (a *alterer) retypeDefault(column *catalog.Column, to datum.Type) (err error) {
-	value := column.Default
+	value, written := column.Default, column.Written
+	if value != nil && written != nil && expr.CoercionOf(written.Type, to) <= expr.Assignment {
+		value = written
+	}
+	column.Written = nil
 	switch {
 	case column.Identity != catalog.NoIdentity && !to.IsInteger():
 		return errIdentityType
@@ -96,7 +123,9 @@ func (a *alterer) retypeDefault(column *catalog.Column, to datum.Type) (err erro
 		if value.Op == expr.Cast && !value.Explicit && expr.CoercionOf(value.Args[0].Type, to) <= expr.Assignment {
 			value = value.Args[0] // the cast was to the old type
 		}
-		column.Default, err = a.binder.AssignExpr(value, column.Name, to)
+		if column.Default, err = a.binder.AssignExpr(value, column.Name, to); err == nil {
+			a.noteWritten(column, value)
+		}
 		return err
 	case value.Op == expr.Const && value.Type.IsString() && (to.IsInteger() || to.Is(datum.Numeric) || to.Is(datum.Float8)):
 		// PostgreSQL accepts this if the default was written as a number, which the binder has since made a string.

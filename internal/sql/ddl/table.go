@@ -200,6 +200,9 @@ func (b *tableBuilder) setDefault(column *catalog.Column, c *pg.Constraint) (err
 		if err == nil {
 			column.Default, err = b.withSequences(column.Default)
 		}
+		if err == nil {
+			err = b.keepWritten(column, c.RawExpr)
+		}
 		return err
 	}
 	if !column.Type.IsInteger() {

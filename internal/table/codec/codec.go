@@ -121,8 +121,9 @@ func (t *Table) compile(definition *catalog.Index) *Index {
 		x.Fields = slices.Concat([]catalog.Key{tokenField}, x.rows.Keys)
 	}
 	x.stored, x.covered = x.StoredBeside(x.rows.Index), slices.Clone(x.Include)
+	lacking := t.MayLack(definition)
 	for _, field := range x.Fields {
-		if slot, plain := field.Column(); plain {
+		if slot, plain := field.Column(); plain && !slices.Contains(lacking, slot) {
 			x.covered = append(x.covered, slot)
 		}
 	}

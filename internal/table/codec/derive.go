@@ -2,6 +2,7 @@ package codec
 
 import (
 	"sync"
+	"time"
 
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
@@ -120,10 +121,8 @@ func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []
 	if err := t.source.Alteration.Convert(env, d.row, d.source); err != nil {
 		return false, err
 	}
-	if !d.replaced {
-		if err := t.Enforce(env, x.Asserts, d.row); err != nil {
-			return false, err
-		}
+	if err := d.assert(env); err != nil {
+		return false, err
 	}
 	if x.rows != t.Primary {
 		return d.entry(e, env, primaryKey)
@@ -140,6 +139,19 @@ func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []
 	hash, err := x.Hash(d.primaryKey)
 	*e = Entry{Key: d.primaryKey, Value: d.value, Hash: hash}
 	return err == nil, err
+}
+
+// assert enforces the index's Asserts on d.row. A job has no transaction, so its now() is the present.
+func (d *Deriver) assert(env *expr.Env) error {
+	if d.replaced || len(d.index.Asserts) == 0 {
+		return nil
+	}
+	if env != nil && env.TransactionTime.IsZero() {
+		env.TransactionTime = time.Now()
+		env.StatementTime = env.TransactionTime
+		defer func() { env.TransactionTime, env.StatementTime = time.Time{}, time.Time{} }()
+	}
+	return d.index.table.Enforce(env, d.index.Asserts, d.row)
 }
 
 // entry sets e to the entry of d.row.
@@ -204,6 +216,9 @@ func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []b
 func (x *Index) checkMachine() error {
 	if x.Machine != 0 && !x.Published && x.Machine != expr.Machine() {
 		return pgerr.New(pgerr.NotInPrerequisiteState, "index %q cannot be rebuilt while the nodes differ in their arithmetic or their rules for time zones", x.Name)
+	}
+	if x.table.source != nil {
+		return x.table.source.Alteration.CheckMachine()
 	}
 	return nil
 }

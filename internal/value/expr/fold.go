@@ -23,6 +23,23 @@ func (e *Expr) Fold(env *Env) (*Expr, error) {
 	return folder{env: env}.run(e)
 }
 
+// FoldButNow is Fold, but leaves now() and its like to the Env of each evaluation.
+func (e *Expr) FoldButNow(env *Env) (*Expr, error) { return folder{env: env, keepsNow: true}.run(e) }
+
+// IsNow reports whether e is a call that gives the time of its transaction or statement.
+func (e *Expr) IsNow() bool {
+	return e.Op == Call && len(e.Args) == 0 && e.Func.signature != "" && e.Func.Volatility == Stable && isMoment(e.Type)
+}
+
+// ParsesTime reports whether e reads a date or a time from text, which may be a word such as 'now'.
+func (e *Expr) ParsesTime() bool {
+	return e.Contains(func(part *Expr) bool {
+		return part.Op == Cast && isMoment(part.Type) && part.Args[0].Type.Elem().IsString()
+	})
+}
+
+func isMoment(t datum.Type) bool { return datum.Date <= t.Kind && t.Kind <= datum.TimestampTZ }
+
 // Simplify is Fold for a plan, which outlives its statement in a cache. It
 // computes only what is immutable, cheap and small, and leaves the rest to each
 // execution, which has a memory account. The work is counted in env, which may be nil.
@@ -36,6 +53,7 @@ func (e *Expr) Simplify(env *Env) (*Expr, error) {
 type folder struct {
 	env      *Env
 	planning bool
+	keepsNow bool
 }
 
 func (f folder) run(e *Expr) (_ *Expr, err error) {
@@ -69,6 +87,8 @@ func (f folder) fold(e *Expr) (*Expr, error) {
 		return NewConst(datum.Null, e.Type), nil
 	case volatility == Volatile || volatility == Stable && f.planning:
 		return e, nil
+	case f.keepsNow && e.IsNow():
+		return e.withZone(f.env.Zone), nil
 	case e.Op == Param && e.Index >= len(f.env.Params), e.Op == Subquery && f.env.Subqueries == nil:
 		return e, nil // EXPLAIN has no values for these
 	case allConstant(e.Args) && f.planning:
@@ -229,7 +249,7 @@ func (f folder) newIn(value *Expr, list []*Expr) *Expr {
 func compareConstants(a, b *Expr) int { return datum.Compare(a.Value, b.Value) }
 
 // withZone fixes the zone of a stable operator whose arguments vary by row.
-// None of those depends on anything else in the environment.
+// None of those depends on anything else in the environment, unless it ParsesTime.
 func (e Expr) withZone(zone *time.Location) *Expr {
 	e.zone = cmp.Or(zone, time.UTC)
 	return &e

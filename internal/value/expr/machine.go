@@ -19,6 +19,27 @@ func Machine() uint64 {
 	return fingerprint()
 }
 
+// NeedsMachine returns a fingerprint of as much of this node as a folded tree's values depend on, or 0 if that is nothing.
+func (e *Expr) NeedsMachine() uint64 {
+	switch {
+	case e.IsApproximate():
+		return Machine()
+	case e.CheckReproducible() != nil || e.Contains(func(part *Expr) bool { return part.zone != nil && datetime.UsesZoneDatabase(part.zoneName()) }):
+		return zoneFingerprint()
+	}
+	return 0
+}
+
+// IsApproximate reports whether the last digit of a value in e can depend on the processor.
+func (e *Expr) IsApproximate() bool {
+	return e.Contains(func(part *Expr) bool { return part.Op == Call && part.Func.approximate })
+}
+
+// IsMachine reports whether this node computes as the one did on which NeedsMachine gave a fingerprint.
+func IsMachine(needed uint64) bool { return needed == zoneFingerprint() || needed == Machine() }
+
+var zoneFingerprint = sync.OnceValue(func() uint64 { return uint64(datetime.ZoneChecksum()) + 1 })
+
 // probes is how many values of each function the fingerprint has. Two ways to compute one differ in several of a hundred.
 const probes = 2000
 
