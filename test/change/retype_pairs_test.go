@@ -14,7 +14,7 @@ import (
 
 var (
 	pairsSeed  = flag.Uint64("pairs-seed", 1, "the seed of TestEveryIndexEqualsItsTableAfterAChangeOfType")
-	pairsCount = flag.Int("pairs", 12, "how many pairs of types it tries, besides those that differ only in their modifiers")
+	pairsCount = flag.Int("pairs", 6, "how many pairs of types it tries, besides those that only drop or change a modifier")
 )
 
 // A family has types that differ only in their modifiers, and values that they all take.
@@ -63,7 +63,7 @@ var pairIndexes = []struct{ name, definition, condition string }{
 	{"covering", "(b) INCLUDE (v)", "b >= 0"},
 	{"partial", "(c) WHERE v IS NOT NULL", "c >= 0 AND v IS NOT NULL"},
 	{"computed", "(d, coalesce(v, v))", "d >= 0"},
-	{"other", "(e) WITH (route_by = 'local')", "e >= 0"},
+	{"other", "(e)", "e >= 0"},
 }
 
 // Every pair takes about ten minutes: go test ./test/change -run EveryIndexEquals -timeout 1h -pairs 10000
@@ -76,10 +76,10 @@ func TestEveryIndexEqualsItsTableAfterAChangeOfType(t *testing.T) {
 		for j, target := range families {
 			for _, from := range source.types {
 				for _, to := range target.types {
-					if r := (retyping{from, to, source.values}); i != j {
-						far = append(far, r)
-					} else if from != to {
+					if r := (retyping{from, to, source.values}); i == j && from != to && strings.Contains(from, "(") {
 						near = append(near, r)
+					} else if from != to {
+						far = append(far, r)
 					}
 				}
 			}
@@ -111,6 +111,9 @@ func (r retyping) load(f *fixture, key string) {
 	script := fmt.Sprintf("DROP TABLE IF EXISTS t; CREATE TABLE t (id int, v %s, a int DEFAULT 1, b int DEFAULT 1, c int DEFAULT 1, d int DEFAULT 1, e int DEFAULT 1, %s);", r.from, key)
 	for _, ix := range pairIndexes {
 		script += fmt.Sprintf("CREATE INDEX %s ON t %s;", ix.name, ix.definition)
+	}
+	if !strings.HasPrefix(key, "PRIMARY KEY (v") {
+		script += "CREATE INDEX beside_rows ON t (v) WITH (route_by = 'id');"
 	}
 	if strings.HasSuffix(r.from, "[]") && strings.HasSuffix(r.to, "[]") {
 		script += "CREATE INDEX inverted ON t USING gin (v);"

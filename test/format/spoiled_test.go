@@ -39,11 +39,12 @@ func TestIndexesThatTheLastReleaseHasSpoiledAreNotTrustedAndAreRebuilt(t *testin
 			"SELECT id FROM objects WHERE a::oid > 0":                            "2",
 			"SELECT id FROM events WHERE at > '2000-01-01'":                      "2",
 		} {
-			var rows []string
-			testcluster.Eventually(t, "service", func() (err error) { // a node has just restarted
-				if rows, err = conn.TryRows(query); testcluster.Code(err) == pgerr.CannotConnectNow {
+			testcluster.Eventually(t, "service", func() error { // a node has just restarted
+				rows, err := conn.TryRows(query)
+				if testcluster.Code(err) == pgerr.CannotConnectNow {
 					return err
-				} else if got := strings.Join(rows, " "); err != nil || got != want {
+				}
+				if got := strings.Join(rows, " "); err != nil || got != want {
 					t.Errorf("%s: got %q and %v, want %q", query, got, err, want)
 				}
 				return nil

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/value/expr"
 )
 
 const (
@@ -26,6 +27,7 @@ type Node struct {
 	Address string
 	Zone    string
 	Version wire.Version // the newest that its binary supported when it last started
+	Machine uint64       `json:",omitzero"` // its expr.Machine then, unless it was older than wire.V6
 	// Live lags by five seconds for each hundred nodes. No safety rule may depend on it.
 	Live bool `json:"-"`
 }
@@ -53,7 +55,7 @@ func (p *Plane) register(ctx context.Context, cfg Config, disk identity) error {
 	if disk.Node != 0 && disk.Node != id {
 		return fmt.Errorf("directory %s belongs to node %d, but %s is the address of node %d", cfg.Dir, disk.Node, cfg.Address, id)
 	}
-	p.self = Node{ID: id, Address: cfg.Address, Zone: cfg.Zone, Version: wire.Supported().Newest}
+	p.self = Node{ID: id, Address: cfg.Address, Zone: cfg.Zone, Version: wire.Supported().Newest, Machine: expr.Machine()}
 	key := nodeKey(nodesPrefix, id)
 	reply, err := p.Txn(ctx).If(versionIs(version)).
 		Then(putJSON(key, p.self), clientv3.OpGet(nodesPrefix, clientv3.WithRange(key), clientv3.WithCountOnly())).Commit()

@@ -12,9 +12,11 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/gate"
+	"ledgerline/internal/value/expr"
 )
 
 // An ALTER TABLE that has to visit the rows of a live table is a job that first does so, unseen by
@@ -127,6 +129,9 @@ func (j alterJob) reachFaultPoint() {
 // Alter begins an ALTER TABLE that has to visit a table's rows. The changes, which include that to
 // the table, are to schema. It takes over the alteration, and samples the table for its new indexes.
 func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Schema, a *catalog.Alteration, changes []catalog.Change, notice func(*pgerr.Error)) (JobID, error) {
+	if err := js.checkMachines(ctx, a); err != nil {
+		return 0, err
+	}
 	spare, err := js.Sequences.NewID(ctx)
 	if err != nil {
 		return 0, err
@@ -140,6 +145,18 @@ func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Sch
 	stored := *a
 	stored.Target, j.Alteration = nil, &stored // the changes have it
 	return js.recordChanges(ctx, j)
+}
+
+// checkMachines refuses an alteration at once if some node would fail it at its first row, which may be after hours.
+func (js *Jobs) checkMachines(ctx context.Context, a *catalog.Alteration) error {
+	if !slices.ContainsFunc(a.Conversions, func(c catalog.Conversion) bool { return c.Machine != 0 && c.Value.IsApproximate() }) {
+		return nil
+	}
+	nodes, err := js.Plane.Nodes(ctx)
+	if slices.ContainsFunc(nodes, func(n control.Node) bool { return n.Live && !expr.IsMachine(n.Machine) }) {
+		return catalog.ErrUnlikeMachines
+	}
+	return err
 }
 
 // routeBuilds chooses the routing of the indexes that an alteration of t builds, and returns an estimate of its rows.

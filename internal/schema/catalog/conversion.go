@@ -49,11 +49,14 @@ func (c *Conversion) eval(env *expr.Env, row []datum.Datum) (datum.Datum, error)
 	return c.Value.Eval(env, row)
 }
 
+// ErrUnlikeMachines is the error of a conversion whose Machine some node is not.
+var ErrUnlikeMachines = pgerr.New(pgerr.NotInPrerequisiteState, "the column cannot be converted so while the nodes differ in their arithmetic or their rules for time zones").
+	WithHint("Compute the values with UPDATE, or drop the column's indexes first and change its type outside a block.")
+
 // CheckMachine fails if this node might convert a row differently from the others.
 func (a *Alteration) CheckMachine() error {
 	if slices.ContainsFunc(a.Conversions, func(c Conversion) bool { return c.Machine != 0 && !expr.IsMachine(c.Machine) }) {
-		return pgerr.New(pgerr.NotInPrerequisiteState, "the column cannot be converted so while the nodes differ in their arithmetic or their rules for time zones").
-			WithHint("Compute the values with UPDATE, or drop the column's indexes first and change its type outside a block.")
+		return ErrUnlikeMachines
 	}
 	return nil
 }

@@ -107,7 +107,9 @@ func (e *Edit) AddIndex(table TableID, definition *Index, state State) *Index {
 	t, ix := e.next.tables[table].Clone(), *definition
 	ix.ID, ix.State, ix.Published = base.IndexID(e.NewID()), state, state.Reads()
 	ix.Losses = e.next.losses
-	e.next.MarkSound(table, &ix)
+	if t.Revision > 0 { // or else keepSound marks it in time
+		e.next.MarkSound(table, &ix)
+	}
 	ix.RouteByDefault()
 	if ix.Name == "" {
 		ix.Name = e.next.chooseIndexName(t, &ix)
