@@ -2,6 +2,7 @@ package codec
 
 import (
 	"sync"
+	"time"
 
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/pgerr"
@@ -28,6 +29,7 @@ type Deriver struct {
 	source     []datum.Datum // the row before its conversion, for an index of a target
 	key, value []byte
 	primaryKey []byte
+	replaced   bool // it derives for rows that are being replaced, which no assert judges
 
 	// See inverted.go.
 	tokens  *inverted.Tokens
@@ -80,6 +82,22 @@ func (d *Deriver) Derive(env *expr.Env, primaryKey, stored []byte) (e Entry, ind
 	return e, true, nil
 }
 
+// DeriveReplaced is Derive for the stored row that a write replaces. It fails only if it cannot tell whether the row has an entry.
+// The index's Asserts play no part: the row may have passed them at another time, or in another session.
+func (d *Deriver) DeriveReplaced(env *expr.Env, primaryKey, stored []byte) (Entry, bool, error) {
+	if err := d.index.checkMachine(); err != nil {
+		return Entry{}, false, err
+	}
+	if len(d.index.Asserts) > 0 {
+		d = d.Twin()
+	}
+	e, indexed, err := d.Derive(env, primaryKey, stored)
+	if !expr.Interrupted(err) { // every node has met the same error, so the row never had an entry
+		err = nil
+	}
+	return e, indexed, err
+}
+
 // deriveInto leaves e undefined unless it reports true.
 func (d *Deriver) deriveInto(e *Entry, env *expr.Env, primaryKey, stored []byte) (bool, error) {
 	if d.source != nil {
@@ -103,7 +121,7 @@ func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []
 	if err := t.source.Alteration.Convert(env, d.row, d.source); err != nil {
 		return false, err
 	}
-	if err := t.Enforce(env, x.Asserts, d.row); err != nil {
+	if err := d.assert(env); err != nil {
 		return false, err
 	}
 	if x.rows != t.Primary {
@@ -121,6 +139,19 @@ func (d *Deriver) deriveForTarget(e *Entry, env *expr.Env, primaryKey, stored []
 	hash, err := x.Hash(d.primaryKey)
 	*e = Entry{Key: d.primaryKey, Value: d.value, Hash: hash}
 	return err == nil, err
+}
+
+// assert enforces the index's Asserts on d.row. A job has no transaction, so its now() is the present.
+func (d *Deriver) assert(env *expr.Env) error {
+	if d.replaced || len(d.index.Asserts) == 0 {
+		return nil
+	}
+	if env != nil && env.TransactionTime.IsZero() {
+		env.TransactionTime = time.Now()
+		env.StatementTime = env.TransactionTime
+		defer func() { env.TransactionTime, env.StatementTime = time.Time{}, time.Time{} }()
+	}
+	return d.index.table.Enforce(env, d.index.Asserts, d.row)
 }
 
 // entry sets e to the entry of d.row.
@@ -185,6 +216,9 @@ func (x *Index) AppendKey(env *expr.Env, dst []byte, row []datum.Datum) (key []b
 func (x *Index) checkMachine() error {
 	if x.Machine != 0 && !x.Published && x.Machine != expr.Machine() {
 		return pgerr.New(pgerr.NotInPrerequisiteState, "index %q cannot be rebuilt while the nodes differ in their arithmetic or their rules for time zones", x.Name)
+	}
+	if x.table.source != nil {
+		return x.table.source.Alteration.CheckMachine()
 	}
 	return nil
 }
