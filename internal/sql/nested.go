@@ -100,7 +100,7 @@ func (s routineHost) Run(text *plpgsql.Query, variables *bind.Variables, args []
 	if err != nil {
 		return outcome, err
 	}
-	if statement.plan == nil || statement.plan.expression == nil {
+	if p := statement.plan; p == nil || p.expression == nil || p.needs.readsUnseen && s.block.locks.phase == onlyDDL {
 		return s.runNested(env.Context, statement, args, visit)
 	}
 	// A mere expression needs neither a snapshot nor the time.
