@@ -213,7 +213,7 @@ func TestDueLocksAreTakenBeforeWorkOnRows(t *testing.T) {
 		ddl + "insert into versions (name, at) values ('y', now()) returning id":            "",
 		ddl + "insert into versions (name) values ('x') on conflict (name) do nothing":      "",
 		ddl + "update versions set name = 'y' where name = 'x'; delete from b where id = 1": "",
-		ddl + "savepoint s; select * from b; rollback to s; alter table b add w int":        "",
+		ddl + "savepoint s; select * from b; rollback to s; alter table b add w int":        "a",
 		ddl + "select * from b":                                                                "a",
 		ddl + "copy b to stdout":                                                               "a",
 		ddl + "create table copied as select * from b":                                         "a",
