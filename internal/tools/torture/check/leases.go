@@ -101,7 +101,7 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 		return
 	}
 	// A whole lease cannot begin and end between two readings that are this close. The
-	// exception is a lease that a clean stop then released early. A reading must have seen that lease,
+	// exception is a lease that a clean stop, or a skip of the cluster's time, then ended early. A reading must have seen that lease,
 	// or the node must have logged that etcd granted it, after the reading and before the answer.
 	for i := next - 1; i >= 0 && after.Return-c.LeaseReadings[i].Call < c.Lease/2; i-- {
 		_, leased := c.LeaseReadings[i].Versions[t.Node]
@@ -109,11 +109,36 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 		if leased && c.stoppedBetween(t.Node, c.LeaseReadings[i].Call, after.Return+c.Lease) {
 			return
 		}
+		if from := c.LeaseReadings[i].Call; leased && after.Return-from+c.skippedBetween(from, after.Return) >= c.Lease/2 {
+			return
+		}
 		if slices.Contains(c.LeaseReadings[i].Unleased, t.Node) && c.LeaseReadings[i].Before(step.Span) {
 			c.report("lease", "%v was answered by a node that had no lease at %v, nor at %v", t, c.LeaseReadings[i].Span, after.Span)
 			return
 		}
 	}
+}
+
+// skippedBetween returns by how much, at least, the cluster's time has run ahead of the real one. It
+// judges by the last snapshot before that period and the first after it.
+func (c *checker) skippedBetween(from, to time.Duration) time.Duration {
+	var last, first *history.Step
+	var began time.Duration // the transaction of last
+	for _, t := range c.Transactions {
+		for _, step := range t.Steps {
+			switch {
+			case t.AsOf != 0 || step.Snapshot == 0:
+			case step.Return < from && (last == nil || t.Call > began):
+				last, began = step, t.Call
+			case t.Call > to && (first == nil || step.Return < first.Return):
+				first = step
+			}
+		}
+	}
+	if last == nil || first == nil {
+		return 0
+	}
+	return max(0, time.Duration(first.Snapshot-last.Snapshot)-(first.Return-began))
 }
 
 // underLateLease reports whether a step ran under a lease that was granted so late that it fits between two readings.

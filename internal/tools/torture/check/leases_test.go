@@ -45,3 +45,36 @@ func TestALeaseEndsInTheClustersTime(t *testing.T) {
 		})
 	}
 }
+
+func TestASkipOfTimeEndsALeaseBetweenTwoReadings(t *testing.T) {
+	read := func(node int, second, snapshot float64) *Transaction {
+		s := span(second, second+0.1)
+		return &Transaction{Span: s, Node: node, Steps: []*Step{{Span: s, Answered: true, Snapshot: int64(snapshot * 1e9)}}}
+	}
+	for _, c := range []struct {
+		name            string
+		earlier, skip   float64
+		leased, refused bool
+	}{
+		{"a lease and a skip", 0, 8, true, false},
+		{"no lease", 0, 8, false, true},
+		{"no skip", 0, 0, true, true},
+		{"a short skip", 0, 2, true, true},
+		{"an earlier skip", 8, 0, true, true},
+	} {
+		served := read(1, 11, 11+c.earlier)
+		h := &History{
+			Lease:         10 * time.Second,
+			Transactions:  []*Transaction{read(2, 1, 1), read(2, 9, 9+c.earlier), served, read(2, 13, 13+c.earlier+c.skip)},
+			LeaseReadings: []*LeaseReading{{Span: span(10, 10.1), Unleased: []int{1}}, {Span: span(12, 12.1), Unleased: []int{1}}},
+		}
+		if c.leased {
+			h.LeaseStarts = []*LeaseStart{{Node: 1, At: span(10.5, 10.5).Call, Left: h.Lease}}
+		}
+		judge := &checker{History: h, counts: map[string]int{}}
+		judge.checkAgainstReadings(served, served.Steps[0])
+		if refused := len(judge.violations) > 0; refused != c.refused {
+			t.Errorf("%s: got the violations %v", c.name, judge.violations)
+		}
+	}
+}
