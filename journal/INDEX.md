@@ -106,6 +106,7 @@ This page is generated. [README.md](README.md) says how.
 | [1870](1870-a-type-for-each-kind-of-job.md) | A type for each kind of job, over one flat record | current |
 | [1882](1882-a-deferred-unique-constraint-is-left-to-the-commit.md) | A deferred unique constraint is left to the commit, and equal NULLs are routed by value | current |
 | [1883](1883-where-ddl-on-a-small-table-spends-its-time.md) | DDL on a small table has no one slow step | current. Nothing was changed |
+| [2535](2535-a-resumed-build-keeps-its-fence.md) | A resumed build replayed all the writes of its pause | current |
 
 ## Backfill: scanning, sorting and SST ingestion
 
@@ -176,6 +177,7 @@ This page is generated. [README.md](README.md) says how.
 | [1863](1863-what-may-rest-on-an-unconfirmed-time.md) | What may rest on an unconfirmed time | current |
 | [1940](1940-advance-a-snapshot-at-its-first-read.md) | Let a query's first read advance its snapshot | current |
 | [2180](2180-rounds-between-many-machines.md) | Read keys ahead of their round, and give each node a share of the members | current |
+| [2580](2580-check-index-took-an-unconfirmed-snapshot.md) | check_index took a snapshot without the time quorum | current |
 
 ## Transactions, isolation and locks
 
@@ -210,6 +212,7 @@ This page is generated. [README.md](README.md) says how.
 | [2242](2242-add-a-trigger-and-then-wait-for-earlier-writers.md) | Add a trigger, and then wait for the earlier writers | superseded by [2270](2270-a-commit-that-missed-a-trigger-fails.md) |
 | [2270](2270-a-commit-that-missed-a-trigger-fails.md) | A commit that has missed a trigger fails | current |
 | [2300](2300-a-victim-finds-its-deadlock-twice.md) | A victim finds its deadlock twice before it aborts | current. It corrects [230](230-check-for-a-deadlock-once-and-ask-the-leader.md) for [1920](1920-a-waiter-keeps-its-place.md) |
+| [2534](2534-a-snapshot-lost-with-the-lease.md) | A statement that lost its snapshot with its node's lease was told not to retry | current |
 
 ## Hot rows and skew
 
@@ -312,6 +315,10 @@ This page is generated. [README.md](README.md) says how.
 | [2120](2120-two-windows-in-growing-to-two-nodes.md) | Two windows in growing from one node to two | current |
 | [2121](2121-shun-a-silent-peer.md) | Shun a silent peer, so that a crash need not wait for it | current. It is the next step of [2000](2000-outliving-a-zone.md) |
 | [2277](2277-an-excise-next-to-a-corrupt-block.md) | An excise next to a corrupt block | current |
+| [2530](2530-a-scan-waited-for-the-manifest.md) | On a full disk, a scan waited for the manifest | current |
+| [2531](2531-a-flush-behind-stalled-writes.md) | A scan's flush waited behind stalled writes | current |
+| [2532](2532-a-build-waited-for-a-dropped-index.md) | On a full disk, a build waited for the removal of another index | current |
+| [2533](2533-a-build-waited-for-a-full-log.md) | A build waited for a log that had no space | current |
 
 ## Placement and leadership
 
@@ -441,6 +448,14 @@ This page is generated. [README.md](README.md) says how.
 | [2272](2272-breaking-the-feed-undo-and-increments.md) | Breaking the feed, undo and increments | current |
 | [2330](2330-only-a-copy-gets-an-alterations-rows.md) | Only a copy gets an alteration's rows | current |
 | [2332](2332-which-changes-end-an-increment.md) | Which changes end an increment | current |
+| [2460](2460-a-new-authority-certified-the-leaked-key.md) | A new authority certified the leaked key | current |
+| [2461](2461-a-url-with-several-hosts-lost-its-options.md) | A URL with several hosts lost its options | current |
+| [2462](2462-a-restore-stops-at-no-refusal.md) | A restore stops at no refusal | current |
+| [2463](2463-duplicates-cost-a-restore-whole-batches.md) | Duplicates cost a restore whole batches | current |
+| [2464](2464-a-restore-that-was-interrupted-twice.md) | A restore that was interrupted twice never ended | current |
+| [2465](2465-a-restore-changed-its-own-password.md) | A restore changed its own password | current |
+| [2466](2466-a-width-that-no-statement-takes.md) | A width that no statement takes | current |
+| [2467](2467-a-view-over-an-unpopulated-one.md) | A materialized view over an unpopulated one came back empty | current |
 
 ## Fault tests and the checker
 
@@ -485,6 +500,10 @@ This page is generated. [README.md](README.md) says how.
 | [2360](2360-tests-of-plans-and-counts.md) | Tests of plans and counts wait for what they rest on | current |
 | [2381](2381-give-ci-room.md) | Give CI room, at the cost of its time | current |
 | [2390](2390-a-check-of-the-steadied-tests.md) | An independent check of the steadied tests, and of the fixes beside them | current |
+| [2536](2536-expected-failures-that-must-show.md) | An expected failure that depended on etcd keeping its leader | current |
+| [2537](2537-a-prepare-whose-result-is-unknown.md) | Unit tests took a slow prepare for a failed one | current |
+| [2570](2570-one-budget-for-all-tests.md) | One budget for all tests | current |
+| [2581](2581-a-skip-of-time-ended-a-lease.md) | The checker overlooked a lease that a skip of time had ended | current |
 
 ## Benchmarks and runs on separate machines
 
@@ -874,3 +893,35 @@ This page is generated. [README.md](README.md) says how.
 | [2122](2122-known-bugs-by-kind.md) | Known bugs that needed no new protocol after all | current |
 | [2271](2271-an-excuse-needs-a-voter-that-has-caught-up.md) | An excuse needs a voter that has caught up | current. It corrects [2121](2121-shun-a-silent-peer.md) |
 | [2341](2341-a-receipt-for-each-announced-loss.md) | Keep a receipt for each announced loss | current |
+| [2400](2400-one-judge-of-whether-an-index-outlives-a-change.md) | One judge of whether an index outlives a change | current |
+| [2401](2401-a-row-that-expired-came-back.md) | A row that expired during a rewrite came back | current |
+| [2402](2402-a-unique-index-kept-a-deleted-row.md) | A unique index that came with a check kept a deleted row | current |
+| [2403](2403-indexes-in-doubt.md) | Indexes that an earlier release may have spoiled | current |
+| [2404](2404-a-rewrite-read-the-clock-for-each-index.md) | A rewrite read the clock for each index | current |
+| [2405](2405-a-rewrite-differed-between-unlike-machines.md) | A rewrite differed between unlike machines | current |
+| [2406](2406-a-widened-column-kept-an-index-it-could-not-derive.md) | A widened column kept an index that it could not derive | current |
+| [2407](2407-a-change-of-type-weakened-predicates.md) | A change of type weakened a predicate and a check | current |
+| [2408](2408-a-change-of-type-rounded-a-default.md) | A change of type rounded a default | current |
+| [2409](2409-two-changes-of-type-were-bound-halfway.md) | Two changes of type were bound halfway | current |
+| [2410](2410-a-check-on-now-beside-inserts.md) | A check on now() could not be added beside inserts | current |
+| [2411](2411-a-commit-failed-a-check-that-it-had-met.md) | A commit failed a check that it had met | current |
+| [2490](2490-nothing-fails-after-a-commit.md) | Nothing that can fail follows a statement's commit | current |
+| [2491](2491-a-failed-cursor-stays-failed.md) | A cursor that has failed stays failed | current |
+| [2492](2492-a-sync-during-copy.md) | A Sync during COPY does not end the transaction | current |
+| [2493](2493-no-retry-after-a-lasting-effect.md) | A statement is not run again after a lasting effect | current |
+| [2494](2494-rows-without-columns.md) | A write in a query without columns lost its rows | current |
+| [2495](2495-an-open-pipeline.md) | The last statement of an open pipeline runs | current |
+| [2496](2496-cancel-requests-were-dropped.md) | Cancel requests through another node were dropped | current |
+| [2497](2497-the-count-of-an-ended-copy.md) | A batched COPY whose session is ended gives its count | current |
+| [2498](2498-copy-beside-a-widening.md) | A COPY goes on when its columns are widened | current |
+| [2499](2499-long-names-in-messages.md) | Names in messages are cut as those in SQL are | current |
+| [2500](2500-a-snapshot-under-a-savepoint.md) | No snapshot is imported under a savepoint | current |
+| [2571](2571-a-key-that-served-as-a-lock.md) | Two blocks held one new key, and both committed | current |
+| [2572](2572-ddl-that-made-no-lock-due.md) | SET SCHEMA and a cascade made no lock due | current |
+| [2573](2573-work-that-named-no-table.md) | A function, a sequence or a trigger was read before the block's locks | current |
+| [2574](2574-rollback-to-released-a-lock-of-earlier-ddl.md) | ROLLBACK TO released the lock of earlier DDL | current |
+| [2575](2575-lock-table-skipped-the-check-of-the-snapshot.md) | LOCK TABLE skipped the check of a block's snapshot | current |
+| [2576](2576-a-commit-into-a-rotated-table.md) | A writer committed into a table that had been rotated away | current |
+| [2577](2577-a-rewrite-forgot-a-lost-row-lock.md) | A block's rewrite forgot that it had lost a row lock | current |
+| [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
+| [2579](2579-a-trigger-deleted-an-unchecked-duplicate.md) | A trigger deleted a duplicate before it was checked | current |
