@@ -10,6 +10,7 @@ Subject: Fault tests and the checker.
 **The cause.** A replay printed every lease record, and had the same trace. The record was there all along. With two of the time quorum's three members stopped, the cluster's time had skipped 7 s, and so the lease had expired.
 The checker holds that no whole lease fits between two readings that are less than half a period apart, and measured that in real time.
 
-**The fix.** It adds the skip, of which the clients' snapshots give a lower bound. That counts only if a reading or the node's log shows a lease in between. The saved history then passes.
+**The fix.** It adds the skip, of which the clients' snapshots give a lower bound. That counts only for a lease that the node has logged in between, and that can have run out in full. The saved history then passes.
+Our first version excused any skip that made up half a period. An independent check called that eased, and proposed this bound.
 
 **Test.** `TestASkipOfTimeEndsALeaseBetweenTwoReadings`.

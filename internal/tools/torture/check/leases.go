@@ -109,7 +109,7 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 		if leased && c.stoppedBetween(t.Node, c.LeaseReadings[i].Call, after.Return+c.Lease) {
 			return
 		}
-		if from := c.LeaseReadings[i].Call; leased && after.Return-from+c.skippedBetween(from, after.Return) >= c.Lease/2 {
+		if c.leaseFits(t.Node, c.LeaseReadings[i].Call, step.Return, after.Return) {
 			return
 		}
 		if slices.Contains(c.LeaseReadings[i].Unleased, t.Node) && c.LeaseReadings[i].Before(step.Span) {
@@ -117,6 +117,14 @@ func (c *checker) checkAgainstReadings(t *history.Transaction, step *history.Ste
 			return
 		}
 	}
+}
+
+// leaseFits reports whether the node has logged a lease between from and answered that can have run out by to.
+func (c *checker) leaseFits(node int, from, answered, to time.Duration) bool {
+	return slices.ContainsFunc(c.LeaseStarts, func(start *history.LeaseStart) bool {
+		return start.Node == node && from < start.At && start.At < answered &&
+			start.Left >= c.Lease/2 && start.Left <= to-from+c.skippedBetween(from, to)
+	})
 }
 
 // skippedBetween returns by how much, at least, the cluster's time has run ahead of the real one. It

@@ -59,7 +59,7 @@ func TestASkipOfTimeEndsALeaseBetweenTwoReadings(t *testing.T) {
 		{"a lease and a skip", 0, 8, true, false},
 		{"no lease", 0, 8, false, true},
 		{"no skip", 0, 0, true, true},
-		{"a short skip", 0, 2, true, true},
+		{"a short skip", 0, 7, true, true},
 		{"an earlier skip", 8, 0, true, true},
 	} {
 		served := read(1, 11, 11+c.earlier)
