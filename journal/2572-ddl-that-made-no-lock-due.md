@@ -7,7 +7,8 @@ Subject: Bugs that independent checks found.
 
 **The cause.** `ddl.Locks` lists locks by syntax. It lacked `SET SCHEMA`, and cannot know where a cascade ends.
 
-**The fix.** `SET SCHEMA` is in the list. After a cascade, a lock becomes due on every table that the block has changed and has none for.
+**The fix.** `SET SCHEMA` is in the list. After a cascade, a lock becomes due on every table that the statement has changed.
+Our first version took every table that the block had changed. An independent check found that a renamed index then kept its table's writers out.
 We did not apply that to all DDL: an index's name and an owned sequence are part of their table's definition here, and PostgreSQL keeps no writer out for those.
 
 **Test.** `TestABlockHasTheLocksThatItsWorkReliesOn`, in its cases of a new schema and of cascades.

@@ -34,6 +34,7 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 		"a cascade from a type":      "DROP TYPE e CASCADE" + count,
 		"a cascade from a function":  "DROP FUNCTION archive CASCADE" + count,
 		"a cascade in a mixed block": "CREATE TABLE u AS SELECT * FROM log; DROP TYPE e CASCADE" + count,
+		"a cascade after a comment":  "COMMENT ON TABLE t IS 'a'; DROP TYPE e CASCADE" + count,
 		"a stable function":          "ALTER TABLE t ADD w int; INSERT INTO log VALUES (total())",
 		"an assignment":              "DO 'DECLARE n int; BEGIN ALTER TABLE t ADD w int; n := total(); INSERT INTO log VALUES (n); END'",
 		"a trigger of TRUNCATE":      "TRUNCATE t",
@@ -52,6 +53,10 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 			f.runBehindAWriter(other, "ALTER TABLE t ALTER id DROP DEFAULT; "+read)
 		})
 	}
+	run("a cascade that reaches nothing", func(f *fixture, other *testcluster.Conn) {
+		f.admin.Do("BEGIN; ALTER INDEX t_pkey RENAME TO t_key; DROP VIEW IF EXISTS missing CASCADE; SELECT * FROM log")
+		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")
+	})
 	run("a savepoint", keepTheLockOfEarlierDDL)
 	for name, lock := range map[string]string{"LOCK TABLE after a snapshot": "LOCK TABLE t", "a read after a snapshot": "SELECT * FROM t"} {
 		run(name, func(f *fixture, other *testcluster.Conn) {
