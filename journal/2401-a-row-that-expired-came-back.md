@@ -10,4 +10,4 @@ Subject: Bugs that independent checks found.
 **Fix.** No check is evaluated for the row that is replaced, by a commit (`Deriver.DeriveReplaced`) or by a side log's replay. At worst that writes a tombstone for an entry that never was.
 To give checks an empty index of their own would also have worked, at the price of one more scan.
 
-**Test.** `TestADeletedRowLosesItsEntryWhateverANewCheckSaysOfIt`. An expiry would need a sleep, so its check is one that only an older transaction finds violated.
+**Test.** `TestADeletedRowLosesItsEntryWhateverANewCheckSaysOfIt`. An expiry would need a sleep, so its check is one that only an older transaction finds violated. So it shows the bug only since a commit keeps its transaction's time ([2411](2411-a-commit-failed-a-check-that-it-had-met.md)).

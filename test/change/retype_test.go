@@ -79,6 +79,32 @@ func TestAConversionReadsNowAsItsTransactionsTime(t *testing.T) {
 	f.wantSound("by_time")
 }
 
+func TestASnapshotFromWithinARewriteNeverSeesConvertedRows(t *testing.T) {
+	f := startEmpty(t)
+	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, price numeric); INSERT INTO t VALUES (1, 1)")
+	const toCents = "ALTER TABLE t ALTER price TYPE numeric USING price * 100"
+	reader, importer, snapshot := f.owner.Connect(), f.owner.Connect(), ""
+	read := func() {
+		reader.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT price FROM t")
+		snapshot = reader.Text("SELECT pg_export_snapshot()")
+	}
+	readAgain := func() {
+		importer.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '" + snapshot + "'")
+		importer.Fails(pgerr.SnapshotTooOld, "SELECT price FROM t")
+		reader.Fails(pgerr.SerializationFailure, "SELECT price FROM t")
+		importer.Do("ROLLBACK")
+		reader.Do("ROLLBACK")
+	}
+	f.must(f.alterHeldAt("change.up.backfilled", toCents, read))
+	readAgain()
+	f.admin.Do("BEGIN; " + toCents)
+	read()
+	f.admin.Do("COMMIT")
+	readAgain()
+	reader.Do("BEGIN ISOLATION LEVEL REPEATABLE READ")
+	f.want("a later snapshot", reader.Text("SELECT price::text FROM t"), "10000")
+}
+
 func TestAnUnlikeMachineConvertsNoIndexedColumn(t *testing.T) {
 	f := startEmpty(t)
 	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, x float8, y float8); CREATE INDEX by_x ON t (x); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0)")
