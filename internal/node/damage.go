@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -17,26 +15,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/cluster/control/peerhttp"
-	"ledgerline/internal/kv/replica"
-	"ledgerline/internal/storage/disk"
 	"ledgerline/internal/storage/store"
 )
 
 // A node repairs a corrupt store by restarting without it. Its replicas then catch up from their
-// peers, as they would after the loss of a disk. Two rules keep that from losing data:
+// peers, as they would after the loss of a disk. Three rules keep that from losing data:
 //
+//   - An error that may pass is no damage. It ends the start, and the files stay as they are.
 //   - A running node drops its store only when all its peers can vote in Raft, and each of its
 //     shards has an intact copy on one of them. Until then a shard may depend on this node's votes,
 //     log or files.
 //   - The corrupt files are moved aside, and deleted only when the node has caught up and no peer
-//     reports damage. Until then they may be the only copy.
+//     reports damage. Until then they may be the only copy. See aside.go.
 //
 // A shard that is moving away counts as the node's until the move has ended.
 
@@ -66,6 +61,7 @@ type health struct {
 	// Unrestorable lists the shards that this node could not send to a peer: those whose replica is
 	// broken or may be erased and, if its store is damaged, those that have not passed a scrub.
 	Unrestorable []base.ShardID
+	AcceptsLoss  bool `json:",omitempty"` // see node.acceptsLoss
 }
 
 type damage struct {
@@ -73,6 +69,9 @@ type damage struct {
 	handled  sync.Once
 	dropping atomic.Bool           // the node means to drop its store now
 	scrub    atomic.Pointer[scrub] // the last, if any
+
+	announced atomic.Bool // this process has begun to announce a loss
+	aside     sync.Mutex  // guards damagedDir
 }
 
 // A scrub records which replicas of a damaged node could be read in full.
@@ -98,7 +97,7 @@ func (n *node) health() (h health) {
 			}
 		}
 	}
-	h.Member = control.HasIdentity(n.Dir)
+	h.Member, h.AcceptsLoss = control.HasIdentity(n.Dir), n.acceptsLoss()
 	return h
 }
 
@@ -177,7 +176,7 @@ func (n *node) storeDamaged(cause error) {
 	n.damage.handled.Do(func() {
 		slog.Error("the store is damaged", "error", cause)
 		n.damage.found.Store(true)
-		if !n.started.Load() && n.redundant() {
+		if !n.started.Load() && n.mayDropAtStart(cause) {
 			n.restartWithoutStore(cause)
 		}
 		n.rebuildIfSafe(cause)
@@ -256,41 +255,6 @@ func (n *node) restartWithoutStore(cause error) {
 	n.restart(cause)
 }
 
-// openOrReplaceStore opens the store, or else an empty one if its peers can fill it.
-func (n *node) openOrReplaceStore() (*store.Store, error) {
-	dir := filepath.Join(n.Dir, storeDir)
-	if exists(filepath.Join(dir, condemnedFile)) {
-		// The log has what the store had not flushed, and an empty store would reset it.
-		if err := n.setAside(raftDir, storeDir); err != nil {
-			return nil, err
-		}
-	}
-	existed := exists(dir)
-	var s *store.Store
-	err := n.checkStore(dir)
-	if err == nil {
-		s, err = store.Open(n.fs, dir, n.budget.store, n.storeDamaged)
-	}
-	// Any other failure to open an existing store is treated as corruption.
-	if err != nil && existed && !errors.Is(err, fs.ErrPermission) {
-		if !n.redundant() {
-			return nil, fmt.Errorf("%w; no other node has its data, so it is left as it is", err)
-		}
-		n.restartWithoutStore(err)
-	}
-	return s, err
-}
-
-// checkStore fails if opening the store would delete files whose data is not in the log either.
-func (n *node) checkStore(dir string) error {
-	if n.TrustDisk {
-		return nil
-	}
-	return store.CheckBeforeDeleting(disk.FS, dir, func(s pebble.Reader) error {
-		return replica.CheckStore(n.fs, filepath.Join(n.Dir, raftDir), n.placement, n.plane.Self(), s)
-	})
-}
-
 // awaitMember waits until another node knows its cluster, and reports false if
 // ctx ends first. Until then this node's data may be the only copy. That
 // node need not be running: after a crash it may be waiting for this one.
@@ -305,32 +269,4 @@ func (n *node) awaitMember(ctx context.Context) bool {
 		}
 	}
 	return true
-}
-
-// setAside moves parts of the node's directory out of use.
-func (n *node) setAside(names ...string) error {
-	aside := filepath.Join(n.Dir, damagedDir, time.Now().UTC().Format("20060102-150405.000"))
-	slog.Error("setting damaged files aside, to rebuild them from other nodes", "files", names, "to", aside)
-	if err := os.MkdirAll(aside, 0o700); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := os.Rename(filepath.Join(n.Dir, name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
-// discardDamaged deletes what was set aside, once it is not needed as a copy.
-func (n *node) discardDamaged(ctx context.Context) {
-	dir := filepath.Join(n.Dir, damagedDir)
-	for exists(dir) && async.Sleep(ctx, healthInterval) {
-		fault.Reach("node.before-discard")
-		peers := n.askPeers(ctx)
-		if !n.health().impaired() && peers.canRestore() && !peers.any(health.impaired) {
-			slog.Info("deleting damaged files, as other nodes have intact copies", "dir", dir, "error", os.RemoveAll(dir))
-			return
-		}
-	}
 }

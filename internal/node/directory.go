@@ -100,9 +100,18 @@ func closeToOthers(path string) error {
 	return os.Chmod(path, info.Mode()&^0o077)
 }
 
+// lookFor reports whether a file exists, and fails if it cannot tell.
+func lookFor(path string) (found bool, err error) {
+	if _, err = os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// exists is lookFor where it does no harm to miss a file.
 func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
+	found, _ := lookFor(path)
+	return found
 }
 
 // The parts of a node's directory.

@@ -59,7 +59,8 @@ type node struct {
 	credentials    *certs.Credentials // nil without Certs
 	dial, dialEtcd dial.Func          // to other nodes, and to the operator's etcd
 
-	etcdAwaits atomic.Pointer[[]string] // see selfReport
+	etcdAwaits   atomic.Pointer[[]string] // see selfReport
+	etcdUnusable atomic.Pointer[error]    // likewise
 
 	isNew         atomic.Bool             // its directory is empty, and it waits to join
 	awaitsVersion atomic.Bool             // see followVersion

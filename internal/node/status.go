@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -42,6 +43,12 @@ type selfReport struct {
 	// TimeMembers is the members in any case.
 	TimeMembers []base.NodeID `json:"time_members,omitempty"`
 
+	// EtcdUnusable says what is wrong with its member's files, or with the operator's etcd.
+	EtcdUnusable string `json:"etcd_unusable,omitempty"`
+	// SetAside says that it has files in damagedDir, and KeptAside that it will not delete them.
+	SetAside  bool `json:"set_aside,omitempty"`
+	KeptAside bool `json:"kept_aside,omitempty"`
+
 	DiskFull           bool      `json:"disk_full,omitempty"`
 	Damaged            bool      `json:"damaged,omitempty"`
 	BrokenReplicas     int       `json:"broken_replicas,omitempty"`
@@ -55,6 +62,10 @@ func (n *node) reportStatus(w http.ResponseWriter, r *http.Request) {
 		Address: n.Advertise, Joined: control.HasIdentity(n.Dir),
 		Peers:    slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Join, control.KnownNodes(n.Dir))))),
 		DiskFull: n.disk.Full(), Damaged: n.damage.found.Load(), TrustsDisk: n.TrustDisk,
+		SetAside: exists(filepath.Join(n.Dir, damagedDir)), KeptAside: exists(filepath.Join(n.Dir, damagedDir, keepFile)),
+	}
+	if why := n.etcdUnusable.Load(); why != nil && *why != nil {
+		report.EtcdUnusable = (*why).Error()
 	}
 	if err := n.readiness(); err != nil {
 		report.NotReady = err.Error()

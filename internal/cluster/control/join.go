@@ -52,6 +52,10 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if err := member.SecureLog(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
 		return nil, err
 	}
+	others, err := loadOthers(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
 	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
 	self := disk
 	self.Address, self.Join = cfg.Address, cfg.Join // see checkMayGrow and hearFounders
@@ -70,7 +74,7 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	p.connect(cfg, known, abort)
+	p.connect(cfg, known, others, abort)
 	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
 		err = p.becomeLive(ctx)
 	}
@@ -154,7 +158,7 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 
 // connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
 // does not wait for that member, because the client can use any.
-func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
+func (p *Plane) connect(cfg Config, known identity, others []string, abort func(error)) {
 	open := func(via dial.Func, members []string, isPast func([]uint64) bool) {
 		p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
 		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
@@ -176,9 +180,10 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 		firstMember = known.Founders[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
-		FirstMember: firstMember, Peers: cfg.peers(), Others: readOthers(cfg.Dir),
+		FirstMember: firstMember, Peers: cfg.peers(), Others: others,
 		Founded: self.Cluster != 0 || known.Cluster != 0, MayFound: p.founding.isAsked,
-		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting})
+		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting,
+		Unusable: cfg.Unusable, SetAside: cfg.SetAside})
 	open(cfg.Dial, self.Members, p.isPast)
 	p.stopMember = async.Spawn(func(ctx context.Context) {
 		defer async.Spawn(func(ctx context.Context) {

@@ -32,14 +32,23 @@ func newOthersRecord(addresses []string) othersRecord {
 	return othersRecord{addresses, crc32.ChecksumIEEE([]byte(encode(addresses)))}
 }
 
-// readOthers returns no node if the file is missing or damaged. The other members still go by their own.
-func readOthers(dir string) []string {
-	data, _ := os.ReadFile(filepath.Join(dir, othersFile))
+// loadOthers returns no node if the file is missing or damaged. The other members still go by their own.
+func loadOthers(dir string) ([]string, error) {
+	data, err := os.ReadFile(filepath.Join(dir, othersFile))
+	if disk.MayPass(err) {
+		return nil, err
+	}
 	var record othersRecord
 	if json.Unmarshal(data, &record) != nil || record.Checksum != newOthersRecord(record.Addresses).Checksum {
-		return nil
+		return nil, nil
 	}
-	return record.Addresses
+	return record.Addresses, nil
+}
+
+// readOthers is loadOthers for a caller that then writes the file again.
+func readOthers(dir string) []string {
+	addresses, _ := loadOthers(dir)
+	return addresses
 }
 
 func writeOthers(dir string, addresses []string) error {

@@ -73,6 +73,8 @@ type Config struct {
 	// These configure the embedded etcd member: see member.Config.
 	TrustDisk bool
 	Awaiting  func(silent []string)
+	Unusable  func(why error)
+	SetAside  func() error
 	Certs     certs.Dir
 	Mux       *http.ServeMux
 	Listen    func() net.Listener

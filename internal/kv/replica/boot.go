@@ -8,9 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
@@ -54,6 +51,9 @@ type DiskEpochStore interface {
 // boot finds out whether the disk is current, and advances its epoch. Only then does it start the
 // replicas, or their recovery.
 func (h *Host) boot(ctx context.Context) error {
+	if w := h.config.Witness; w != nil && w.file.unread != nil {
+		return w.file.unread
+	}
 	reported, err := h.config.DiskEpochs.Load(ctx)
 	if err != nil {
 		return err
@@ -157,33 +157,6 @@ func (h *Host) openLog() (err error) {
 	}
 	h.log, err = raftlog.Open(config)
 	return err
-}
-
-// CheckStore fails if a store has lost committed entries that the log in dir, as in Config, no longer has.
-// It is for a node whose Host is not open yet. A log that cannot be opened is left for Open to find.
-func CheckStore(fs vfs.FS, dir string, placement Placement, self base.NodeID, store pebble.Reader) (err error) {
-	log, err := raftlog.Open(raftlog.Config{FS: disk.Retrying(fs), Dir: fs.PathJoin(dir, logDir)})
-	if err != nil {
-		return nil
-	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	for shard := range base.ShardID(placement.ShardIDs()) {
-		if placement.Gone(shard) || slices.Contains(placement.Unfounded(), shard) {
-			continue
-		}
-		applied, err := loadApplied(store, appliedKey(shard))
-		if err != nil {
-			return err
-		}
-		group := log.Group(raftlog.GroupID(shard))
-		state, _ := group.State()
-		// A crash can leave the log of a replica that has been erased, but not of a shard's only one.
-		erased := applied.blank() && !slices.Equal(placement.Replicas(shard), []base.NodeID{self})
-		if !erased && !state.LostData && !group.Continues(applied.index) {
-			return fmt.Errorf("the store has lost writes to shard %d, as if the end of its manifest were damaged", shard)
-		}
-	}
-	return nil
 }
 
 func (h *Host) isSoleReplica(shard base.ShardID) bool {

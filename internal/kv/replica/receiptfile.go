@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/storage/disk"
 )
 
 // The file has one slot for each shard ID: an index, a term, and their checksum, padded so that no slot
@@ -33,7 +34,9 @@ const (
 type receiptFile struct {
 	fs   vfs.FS
 	path string
-	due  chan struct{} // tells keepWriting that there is something to write
+	// unread is an error of the reading that may pass. The node must not go on, or it would overwrite the receipts.
+	unread error
+	due    chan struct{} // tells keepWriting that there is something to write
 
 	mu       sync.Mutex
 	slots    []byte        // what the file should hold
@@ -43,15 +46,16 @@ type receiptFile struct {
 	began    time.Time     // of that write
 }
 
-// readReceiptFile returns a directory's file, and the receipts in it. One that cannot be read has none.
+// readReceiptFile returns a directory's file, and the receipts in it. One on a bad sector has none.
 func readReceiptFile(fs vfs.FS, dir string) (*receiptFile, map[base.ShardID]entryID) {
 	f := &receiptFile{fs: fs, path: fs.PathJoin(dir, receiptFileName), due: make(chan struct{}, 1)}
-	file, err := fs.Open(f.path)
-	if err == nil {
-		f.slots, err = io.ReadAll(file)
-		err = errors.Join(err, file.Close())
+	err := f.read()
+	if disk.MayPass(err) {
+		err = disk.Confirm(f.read)
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if disk.MayPass(err) && !disk.IsUnreadable(err) {
+		f.unread = err
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 		slog.Error("this node's receipts cannot be read", "error", err)
 	}
 	if len(f.slots) > 0 { // they may be only in the kernel's cache: see disk.Rewrite
@@ -65,6 +69,15 @@ func readReceiptFile(fs vfs.FS, dir string) (*receiptFile, map[base.ShardID]entr
 		}
 	}
 	return f, stored
+}
+
+func (f *receiptFile) read() error {
+	file, err := f.fs.Open(f.path)
+	if err != nil {
+		return err
+	}
+	f.slots, err = io.ReadAll(file)
+	return errors.Join(err, file.Close())
 }
 
 func decodeSlot(slot []byte) entryID {

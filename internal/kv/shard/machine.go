@@ -63,33 +63,37 @@ func loadMachine(h *Host, group *replica.Group, id base.ShardID) (*machine, erro
 	return m, m.load()
 }
 
-func (m *machine) load() error {
-	s := m.host.store
-	if _, err := getRecord(s, store.RecordKey(m.id, marksKind, nil), &m.state.marks); err != nil {
-		return err
+func loadState(s pebble.Reader, shard base.ShardID, isChild bool) (loaded state, _ error) {
+	if _, err := getRecord(s, store.RecordKey(shard, marksKind, nil), &loaded.marks); err != nil {
+		return loaded, err
 	}
-	if _, err := getRecord(s, store.RecordKey(m.id, splitKind, nil), &m.state.split); err != nil {
-		return err
+	if _, err := getRecord(s, store.RecordKey(shard, splitKind, nil), &loaded.split); err != nil {
+		return loaded, err
 	}
-	if _, err := getRecord(s, feedKey(m.id), &m.state.feed); err != nil {
-		return err
+	if _, err := getRecord(s, feedKey(shard), &loaded.feed); err != nil {
+		return loaded, err
 	}
-	active, err := getRecord(s, activeKey(m.id), new(wire.Empty))
+	active, err := getRecord(s, activeKey(shard), new(wire.Empty))
 	if err != nil {
-		return err
+		return loaded, err
 	}
-	m.state.filling = !active && m.host.isChild != nil && m.host.isChild(m.id)
-	m.state.indexes = map[base.IndexID]indexState{}
-	lo, hi := store.RecordSpan(m.id, indexKind)
+	loaded.filling = !active && isChild
+	loaded.indexes = map[base.IndexID]indexState{}
+	lo, hi := store.RecordSpan(shard, indexKind)
 	err = scanRecords(s, lo, hi, func(key, value []byte) (bool, error) {
 		id, index, err := decodeIndex(key, value)
-		m.state.indexes[id] = index
+		loaded.indexes[id] = index
 		return true, err
 	})
-	if err != nil {
+	loaded.countPins()
+	return loaded, err
+}
+
+func (m *machine) load() (err error) {
+	s := m.host.store
+	if m.state, err = loadState(s, m.id, m.host.isChild != nil && m.host.isChild(m.id)); err != nil {
 		return err
 	}
-	m.state.countPins()
 	m.unstored = unstoredRecords{oldMarks: m.state.marks, commits: map[base.ShardID]sharedCommits{}}
 	if m.shared, err = m.storedShared(); err != nil {
 		return err
@@ -101,7 +105,7 @@ func (m *machine) load() error {
 	for _, p := range prepares {
 		m.prepares[p.ID] = p
 	}
-	lo, hi = store.RecordSpan(m.id, irrevocableKind)
+	lo, hi := store.RecordSpan(m.id, irrevocableKind)
 	return scanRecords(s, lo, hi, func(_, value []byte) (bool, error) {
 		var id shardapi.ID
 		err := wire.Unmarshal(value, &id)
@@ -170,7 +174,7 @@ func (s *signal) broadcast() {
 }
 
 // getRecord fills m from the record under key, and reports whether there is one.
-func getRecord(s *store.Store, key []byte, m wire.Message) (bool, error) {
+func getRecord(s pebble.Reader, key []byte, m wire.Message) (bool, error) {
 	value, closer, err := s.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
@@ -186,7 +190,7 @@ func getRecord(s *store.Store, key []byte, m wire.Message) (bool, error) {
 
 // scanRecords visits the records in [lo, hi) for as long as visit asks for
 // more. Its arguments are valid during the call only.
-func scanRecords(s *store.Store, lo, hi []byte, visit func(key, value []byte) (more bool, err error)) error {
+func scanRecords(s pebble.Reader, lo, hi []byte, visit func(key, value []byte) (more bool, err error)) error {
 	iter, err := s.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
 		return err

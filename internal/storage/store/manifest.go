@@ -71,10 +71,12 @@ func tableFiles(files vfs.FS, dir string) ([]string, error) {
 // CheckBeforeDeleting calls check with the store in dir, read-only, if opening it would delete table
 // files. Those that the manifest does not name are normally the unfinished work of a crash. But if
 // its last record is damaged or missing they hold data, and only the caller can tell that some is gone.
-func CheckBeforeDeleting(files vfs.FS, dir string, check func(pebble.Reader) error) (err error) {
+func CheckBeforeDeleting(files vfs.FS, dir string, check func(s pebble.Reader, unnamed []string) error) (err error) {
 	tables, err := tableFiles(files, dir)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(tables) == 0 {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	db, err := openReadOnly(files, dir)
 	if err != nil {
@@ -89,10 +91,11 @@ func CheckBeforeDeleting(files vfs.FS, dir string, check func(pebble.Reader) err
 	for _, file := range slices.Concat(levels...) {
 		named[file.BackingSSTNum.String()+".sst"] = true
 	}
-	if !slices.ContainsFunc(tables, func(name string) bool { return !named[name] }) {
+	unnamed := slices.DeleteFunc(tables, func(name string) bool { return named[name] })
+	if len(unnamed) == 0 {
 		return nil
 	}
-	return check(db)
+	return check(db, unnamed)
 }
 
 func openReadOnly(files vfs.FS, dir string) (*pebble.DB, error) {

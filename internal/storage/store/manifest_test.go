@@ -73,7 +73,7 @@ func TestAStoreWhoseManifestIsNotNamedKeepsItsFiles(t *testing.T) {
 
 func TestAStoreIsCheckedOnlyIfOpeningItWouldDeleteFiles(t *testing.T) {
 	dir, tables := storeOfTwoFlushes(t)
-	hasLastFlush := func(s pebble.Reader) error {
+	hasLastFlush := func(s pebble.Reader, _ []string) error {
 		_, closer, err := s.Get(RecordKey(1, 'A', nil))
 		if err != nil {
 			return err

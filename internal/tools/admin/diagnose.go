@@ -56,6 +56,9 @@ type selfReport struct {
 	TimeMembers        []int64   `json:"time_members"`
 	DiskFull           bool      `json:"disk_full"`
 	Damaged            bool      `json:"damaged"`
+	EtcdUnusable       string    `json:"etcd_unusable"`
+	SetAside           bool      `json:"set_aside"`
+	KeptAside          bool      `json:"kept_aside"`
 	BrokenReplicas     int       `json:"broken_replicas"`
 	TrustsDisk         bool      `json:"trusts_disk"`
 	CertificateExpires time.Time `json:"certificate_expires"`
@@ -314,6 +317,14 @@ func (s *survey) judgeNode(r selfReport) {
 	}
 	if r.Damaged {
 		s.note(Degraded, name+" has a corrupt file.", "It rebuilds its store by itself, once all its peers are up.")
+	}
+	if r.EtcdUnusable != "" {
+		s.note(Degraded, fmt.Sprintf("%s reports that %s.", name, r.EtcdUnusable))
+	}
+	if r.KeptAside {
+		s.note(Degraded, name+" keeps files in damaged/, which may hold writes that were given up.", "Move that folder out of its directory, or delete it.")
+	} else if r.SetAside {
+		s.note(Degraded, name+" has set files aside in damaged/, which may be the last copy of some writes.", "It deletes them by itself, once it has caught up and its peers are healthy.")
 	}
 	if r.BrokenReplicas > 0 {
 		s.note(Degraded, fmt.Sprintf("%s has %d replicas that cannot apply their logs.", name, r.BrokenReplicas), "Its log says why. They try again by themselves.")

@@ -90,14 +90,16 @@ func syncDir(dir string) error { return disk.SyncDir(vfs.Default, dir) }
 // before New. etcd syncs each file before it begins the next, so only the last needs it.
 func SecureLog(dir string) error {
 	const pageBytes = 4096
-	names, _ := fileutil.ReadDir(datadir.ToWALDir(dir), fileutil.WithExt(".wal"))
-	if len(names) == 0 {
-		return nil
+	paths, err := logFiles(dir)
+	if len(paths) == 0 {
+		return err
 	}
-	path := filepath.Join(datadir.ToWALDir(dir), names[len(names)-1])
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil // the member finds that it is damaged
+	path := paths[len(paths)-1]
+	var data []byte
+	if err := disk.Confirm(func() (err error) { data, err = os.ReadFile(path); return err }); isDamage(err) {
+		return nil // the member finds that too
+	} else if err != nil {
+		return err
 	}
 	// The file is allocated ahead, and its last record may end in zeros.
 	used := min(len(bytes.TrimRight(data, "\x00"))+pageBytes, len(data))
@@ -107,16 +109,36 @@ func SecureLog(dir string) error {
 	return nil
 }
 
-// listCheckpoints returns the checkpoints in a directory, the newest first.
-func listCheckpoints(dir string) (all []checkpoint) {
-	entries, _ := os.ReadDir(dir) // a directory that cannot be read has none
+// isDamage reports whether an error that a reading keeps giving is the fault of the files, or of a sector under them.
+func isDamage(err error) bool { return err != nil && !disk.MayPass(err) || disk.IsUnreadable(err) }
+
+// unlessMissing passes on any error but that a file does not exist.
+func unlessMissing(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// logFiles returns the paths of a member's log, in order. etcd's own wal.Exist takes any error for no log.
+func logFiles(dir string) ([]string, error) {
+	paths, err := fileutil.ReadDir(datadir.ToWALDir(dir), fileutil.WithExt(".wal"))
+	for i, name := range paths {
+		paths[i] = filepath.Join(datadir.ToWALDir(dir), name)
+	}
+	return paths, unlessMissing(err)
+}
+
+// findCheckpoints returns the checkpoints in a directory, the newest first.
+func findCheckpoints(dir string) (all []checkpoint, err error) {
+	entries, err := os.ReadDir(dir)
 	for _, entry := range slices.Backward(entries) {
 		c := checkpoint{path: filepath.Join(dir, entry.Name())}
 		if _, err := fmt.Sscanf(entry.Name(), "checkpoint-%16x-%4s-%8x", &c.applied.Index, &c.origin, &c.checksum); err == nil {
 			all = append(all, c)
 		}
 	}
-	return all
+	return all, unlessMissing(err)
 }
 
 // readStoppedMember verifies a stopped member's files, and fills in its status from them. It returns the
@@ -127,16 +149,21 @@ func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, e
 	if err != nil {
 		return c, tail, err
 	}
+	applied, unreadApplied := loadApplied(dir)
+	checkpoints, unlisted := findCheckpoints(dir)
+	if err := cmp.Or(unreadApplied, unlisted); err != nil {
+		return c, tail, err
+	}
 	// A member that was killed in its first start has a log with no membership, from which etcd would never
 	// found or join. It has acknowledged nothing, so its disk counts as empty.
 	if whole.storedCommit == 0 {
-		if readApplied(dir) > 0 || slices.ContainsFunc(listCheckpoints(dir), func(c checkpoint) bool { return c.origin == local }) {
+		if applied > 0 || slices.ContainsFunc(checkpoints, func(c checkpoint) bool { return c.origin == local }) {
 			return c, tail, errors.New("the member has applied entries, but its log is missing or empty")
 		}
 		state.Cluster, state.ID, state.Term, state.Log = 0, 0, 0, position{}
 		return c, logTail{}, nil
 	}
-	end := max(state.Log.Index, whole.storedCommit, readApplied(dir))
+	end := max(state.Log.Index, whole.storedCommit, applied)
 	if err := cmp.Or(checkRecordTypes(dir), checkLogEnd(dir)); err != nil {
 		return c, tail, err
 	}
@@ -157,7 +184,7 @@ func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, e
 // record has no checksum, and etcd takes a damaged one for a torn write.
 func checkLogEnd(dir string) error {
 	const lengthBytes, sectorBytes = 8, 512
-	names, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
+	names, err := logFiles(dir)
 	if err != nil || len(names) == 0 {
 		return err
 	}
@@ -194,7 +221,7 @@ func checkLogEnd(dir string) error {
 // checkRecordTypes fails if a record of the log is not what its type says. The type has no checksum either,
 // and those of an entry and of the metadata each differ from a hard state's in one bit.
 func checkRecordTypes(dir string) error {
-	names, err := filepath.Glob(filepath.Join(datadir.ToWALDir(dir), "*.wal"))
+	names, err := logFiles(dir)
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = checkRecordTypesIn(names[i])
 	}
@@ -250,7 +277,11 @@ func newestCheckpoint(dir string) (c checkpoint, err error) {
 	if err != nil {
 		return c, err
 	}
-	for _, c := range listCheckpoints(dir) {
+	all, err := findCheckpoints(dir)
+	if err != nil {
+		return c, err
+	}
+	for _, c := range all {
 		isRecord := func(r *walpb.Snapshot) bool { return r.GetIndex() == c.applied.Index }
 		if c.origin == received && !slices.ContainsFunc(records, isRecord) {
 			continue
@@ -318,7 +349,11 @@ func (c checkpoint) restore(dir string, commit uint64) error {
 
 // removeBefore deletes the checkpoints and log files that a start from c does not need.
 func (c checkpoint) removeBefore(dir string) error {
-	for _, older := range listCheckpoints(dir) {
+	all, err := findCheckpoints(dir)
+	if err != nil {
+		return err
+	}
+	for _, older := range all {
 		if older.applied.Index < c.applied.Index {
 			os.Remove(older.path)
 		}
@@ -346,7 +381,11 @@ func createApplied(dir string) error {
 	if err := os.MkdirAll(dir, fileutil.PrivateDirMode); err != nil {
 		return err
 	}
-	return cmp.Or(writeApplied(dir, readApplied(dir)), syncDir(dir))
+	applied, err := loadApplied(dir)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(writeApplied(dir, applied), syncDir(dir))
 }
 
 func writeApplied(dir string, index uint64) error {
@@ -359,11 +398,11 @@ func writeApplied(dir string, index uint64) error {
 	return errors.Join(err, file.Close())
 }
 
-// readApplied returns the recorded applied index, or 0 if there is none or it is damaged.
-func readApplied(dir string) uint64 {
-	encoded, _ := os.ReadFile(filepath.Join(dir, appliedName))
+// loadApplied returns the recorded applied index, or 0 if there is none or it is damaged.
+func loadApplied(dir string) (uint64, error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, appliedName))
 	if len(encoded) != 12 || crc32.Checksum(encoded[:8], castagnoli) != binary.BigEndian.Uint32(encoded[8:]) {
-		return 0
+		return 0, unlessMissing(err)
 	}
-	return binary.BigEndian.Uint64(encoded)
+	return binary.BigEndian.Uint64(encoded), nil
 }

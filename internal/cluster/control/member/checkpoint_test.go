@@ -28,6 +28,9 @@ import (
 	"go.uber.org/zap"
 )
 
+func listCheckpoints(dir string) []checkpoint { return must(findCheckpoints(dir)) }
+func readApplied(dir string) uint64           { return must(loadApplied(dir)) }
+
 // startInDir starts a lone member, from its files if it has any. It takes no checkpoints by itself.
 func startInDir(t *testing.T, dir string) (*Member, *server) {
 	m := stoppedMember(t, must(net.Listen("tcp", "127.0.0.1:0")), dir)

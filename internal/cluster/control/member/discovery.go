@@ -24,6 +24,7 @@ type status struct {
 	Term       uint64 // the highest Raft term that it has stored
 	Installing bool   // its database has yet to take in a snapshot, so Membership may be far behind Log
 
+	Damaged     bool     `json:",omitempty"` // its files cannot be used, so it knows that it has forgotten its log
 	Recovered   bool     // it runs, and filters no Raft messages (filter.go)
 	CaughtUp    bool     `json:",omitempty"` // it runs, and has had a leader since it started
 	Voters      []string `json:",omitempty"` // as its node last heard of them, whatever its own disk has

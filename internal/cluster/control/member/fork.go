@@ -18,6 +18,7 @@ import (
 
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/cluster/control/peerhttp"
+	"ledgerline/internal/storage/disk"
 )
 
 // Former members that all start on disks from before any other node joined cannot tell that from a restart of the whole
@@ -139,6 +140,8 @@ func markForked(dir string) error {
 func Forked(dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, forkedFile)); err == nil {
 		return errForked
+	} else if disk.MayPass(err) {
+		return err
 	}
 	return nil
 }

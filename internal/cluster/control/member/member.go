@@ -45,6 +45,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,7 @@ import (
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/base/promauto"
 	"ledgerline/internal/net/dial"
+	"ledgerline/internal/storage/disk"
 )
 
 const (
@@ -89,6 +91,8 @@ const (
 )
 
 var errLost = errors.New("this node's cluster exists, but no member of etcd has its data; restore a backup into a new cluster if that data is gone for good")
+
+var errAwaitsCopy = errors.New("its files of etcd are damaged; it copies them once enough sound members answer, or with --trust-disk from any, which may lack changes")
 
 // Roles shows which roles this node holds: etcd's voter, etcd's leader, and the roles that are elected
 // through etcd.
@@ -126,6 +130,10 @@ type Config struct {
 	// Awaiting, if set, is told which members are silent each time that this one looks for a recovery quorum,
 	// and is given nil once it has caught up.
 	Awaiting func(silent []string)
+	// Unusable, if set, is told that the member's files are damaged, and is given nil when they are not.
+	Unusable func(why error)
+	// SetAside, if set, moves Dir to where it is kept. It takes the place of deleting damaged files.
+	SetAside func() error
 	// Dial connects to other nodes.
 	Dial dial.Func
 	// Certs holds the node's certificates, if it has any. etcd dials its own peers, and cannot be given Dial.
@@ -139,6 +147,7 @@ type Member struct {
 	created         time.Time
 	learnerRequests chan learnerRequest
 	damage          error        // why its files cannot be used
+	unread          error        // why they could not be read, which may pass: the member then ends
 	alone           bool         // its disk shows it as the only voter
 	checkpoint      checkpoint   // from which it starts
 	witnesses       []memberInfo // on whose word it starts, if on any
@@ -159,7 +168,9 @@ type Member struct {
 func New(cfg Config) *Member {
 	m := &Member{Config: cfg, created: time.Now(), learnerRequests: make(chan learnerRequest)}
 	m.readDisk()
-	m.serveHTTP()
+	if m.unread == nil { // or the others would take it for a member without a log
+		m.serveHTTP()
+	}
 	return m
 }
 
@@ -211,19 +222,36 @@ func (m *Member) noteAwaiting(silent []string) {
 	}
 }
 
-// readDisk sets the state of a stopped member. Files that cannot be read count
+func (m *Member) noteUnusable(why error) {
+	if m.Unusable != nil {
+		m.Unusable(why)
+	}
+}
+
+// readDisk sets the state of a stopped member. Damaged files count
 // as no log: the rules allow for a member that has forgotten everything.
 func (m *Member) readDisk() {
 	m.disk.Lock()
 	defer m.disk.Unlock()
-	state := status{Address: m.Address, FirstMember: m.FirstMember}
+	var state status
 	var tail logTail
-	m.checkpoint, tail, m.damage = readStoppedMember(m.Dir, &state)
+	m.damage = disk.Confirm(func() (err error) {
+		state = status{Address: m.Address, FirstMember: m.FirstMember}
+		m.checkpoint, tail, err = readStoppedMember(m.Dir, &state)
+		return err
+	})
+	if m.damage != nil && !isDamage(m.damage) {
+		m.unread = fmt.Errorf("%w: %w; that may pass, so its files are left as they are", ErrFailed, m.damage)
+		return
+	}
 	m.commit, m.witnesses = state.applyLog(tail), nil
+	var unusable error
 	if m.damage != nil {
 		slog.Error("the embedded etcd's files are damaged", "dir", m.Dir, "error", m.damage)
-		state.Log, state.Membership, state.Installing = position{}, membership{}, false
+		state.Log, state.Membership, state.Installing, state.Damaged = position{}, membership{}, false, true
+		unusable = errAwaitsCopy
 	}
+	m.noteUnusable(unusable)
 	m.alone = state.isSoleVoter() && !state.Installing
 	if m.alone && len(m.Known()) > 1 {
 		state.Membership = membership{} // the node knows of more members, so etcd's files are an old copy
@@ -259,6 +287,7 @@ func (m *Member) status() status {
 type startup struct {
 	*Member
 	began, warnedAt time.Time
+	rereadAt        time.Time
 	minorityAt      time.Time // when it last saw no majority of the voters running
 	removed         bool      // etcd has been seen to go on without this node
 	outgrown        bool      // some node has said that this one is no longer the only member
@@ -269,7 +298,14 @@ type startup struct {
 // error if ctx ends first.
 func (m *Member) startWhenSafe(ctx context.Context) (*server, error) {
 	now := time.Now()
-	for st := (startup{Member: m, began: now, warnedAt: now, minorityAt: now}); ; {
+	for st := (startup{Member: m, began: now, warnedAt: now, minorityAt: now, rereadAt: now}); ; {
+		if disk.MayPass(m.damage) && time.Since(st.rereadAt) > warnInterval { // the device may answer again
+			m.readDisk()
+			st.rereadAt = time.Now()
+		}
+		if m.unread != nil {
+			return nil, m.unread
+		}
 		pause := idleInterval
 		wasMember := m.status().Cluster != 0 || m.damage != nil
 		if wasMember && !st.removed || len(m.callers()) > 0 || slices.Contains(m.Known(), m.Address) {
@@ -303,6 +339,7 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 	case !listed && heard.hasLeader():
 		// The files are kept, because they tell members that were removed earlier of their removal.
 		st.removed = true
+		st.noteUnusable(nil)
 		st.forgetCallers()
 		return nil, nil
 	case !listed || own.Learner: // a learner never restarts, so the leader will remove it
@@ -377,7 +414,7 @@ func (st *startup) tryStart(ctx context.Context) (*server, error) {
 	}
 	if s == nil && (st.Founded || heard.newest.Cluster != 0) {
 		st.warn("the embedded etcd waits for its other members; if they are gone for good, see --trust-disk",
-			"silent", heard.silentAmong(addresses(membership.Members)), "error", err)
+			"silent", heard.silentAmong(addresses(membership.Members)), "error", cmp.Or(err, st.damage))
 	}
 	return s, nil
 }
@@ -413,6 +450,9 @@ func (st *startup) choose(self voterReport, others []voterReport, heardEnough bo
 func (m *Member) discardDisk() error {
 	m.disk.Lock()
 	defer m.disk.Unlock()
+	if m.damage != nil && m.SetAside != nil {
+		return m.SetAside()
+	}
 	discarded := m.Dir + ".discarded"
 	os.RemoveAll(discarded)
 	if err := os.Rename(m.Dir, discarded); err != nil && !os.IsNotExist(err) {
@@ -437,6 +477,9 @@ func (m *Member) startEmpty(r membership, how startMode) (*server, error) {
 }
 
 func (m *Member) startServer(r membership, how startMode) (*server, error) {
+	if m.unread != nil {
+		return nil, m.unread
+	}
 	m.mu.Lock()
 	m.state.Running = true
 	m.mu.Unlock()

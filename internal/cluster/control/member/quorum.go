@@ -17,12 +17,14 @@ import "slices"
 func recoveryQuorum(voters int) int { return min(voters/2+1, voters-1) }
 
 // answersFrom returns the statuses of those of the given members that have answered. A node whose disk
-// belongs to an earlier member at its address counts as having an empty disk.
+// belongs to an earlier member at its address counts as having an empty disk. Two members that know their
+// files to be damaged do not count toward each other's quorum: they may have had the only copies of an entry.
 func (h discovery) answersFrom(members []memberInfo) (answers []status) {
 	for _, s := range h.others {
 		i := slices.IndexFunc(members, func(member memberInfo) bool { return member.Address == s.Address })
 		switch {
 		case i < 0 || s.Cluster != 0 && h.newest.Cluster != 0 && s.Cluster != h.newest.Cluster:
+		case s.holds(members[i]) && s.Damaged && h.self.Damaged:
 		case s.holds(members[i]):
 			answers = append(answers, s)
 		default:

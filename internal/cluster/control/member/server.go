@@ -397,11 +397,10 @@ func appendToLog(dir string, record *walpb.Snapshot, update func(*raftpb.HardSta
 // readLog fills in a status's cluster ID, member ID, term and log position from the log in a
 // directory. The tail that it returns is for applyLog.
 func readLog(dir string, state *status) (tail logTail, err error) {
-	walDir := datadir.ToWALDir(dir)
-	if !wal.Exist(walDir) {
-		return tail, nil
+	if files, err := logFiles(dir); len(files) == 0 {
+		return tail, err
 	}
-	snapshot, err := lastSnapshot(walDir)
+	snapshot, err := lastSnapshot(datadir.ToWALDir(dir))
 	if err != nil {
 		return tail, err
 	}
