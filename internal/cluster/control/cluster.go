@@ -55,7 +55,7 @@ func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, foun
 			}
 			return p.cluster.admit(cfg, disk)
 		case disk.Cluster != 0:
-			return fmt.Errorf("directory %s belongs to a cluster that etcd knows nothing of", cfg.Dir)
+			return errUnknownCluster(cfg.Dir)
 		case !slices.Contains(bootstrappers(founders), cfg.Address), p.member == nil && !p.founding.isAsked():
 			async.Sleep(ctx, scaleInterval(retryInterval, len(founders)))
 		default:
@@ -73,6 +73,14 @@ func (p *Plane) loadCluster(ctx context.Context, cfg Config, disk identity, foun
 	}
 }
 
+func errUnknownCluster(dir string) error {
+	return fmt.Errorf("directory %s belongs to a cluster that etcd knows nothing of", dir)
+}
+
+func errOtherCluster(dir string, own, found uint64) error {
+	return fmt.Errorf("directory %s belongs to another cluster (%016x, not %016x)", dir, own, found)
+}
+
 func newCluster(cfg Config, founders []string) Cluster {
 	return Cluster{
 		ID:          rand.Uint64() | 1,
@@ -86,7 +94,7 @@ func newCluster(cfg Config, founders []string) Cluster {
 
 func (c Cluster) admit(cfg Config, disk identity) error {
 	if disk.Cluster != 0 && disk.Cluster != c.ID {
-		return fmt.Errorf("directory %s belongs to another cluster (%016x, not %016x)", cfg.Dir, disk.Cluster, c.ID)
+		return errOtherCluster(cfg.Dir, disk.Cluster, c.ID)
 	}
 	if cfg.Shards != 0 && cfg.Shards != c.Shards {
 		return fmt.Errorf("the cluster was founded with %d shards, not %d: `ledgerline shards split` raises their number", c.Shards, cfg.Shards)

@@ -56,7 +56,12 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
+	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}, stopSaving: func() {}}
+	if len(cfg.Etcd) > 0 {
+		if p.memory, err = loadMemory(cfg.Dir, disk); err != nil {
+			return nil, err
+		}
+	}
 	self := disk
 	self.Address, self.Join = cfg.Address, cfg.Join // see checkMayGrow and hearFounders
 	p.identity.Store(&self)
@@ -91,6 +96,9 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if err != nil {
 		p.Close()
 		return nil, err
+	}
+	if p.memory != nil {
+		p.stopSaving = async.Spawn(p.memory.keepSaving)
 	}
 	close(p.founding.joined)
 	return p, nil
@@ -159,12 +167,12 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 // connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
 // does not wait for that member, because the client can use any.
 func (p *Plane) connect(cfg Config, known identity, others []string, abort func(error)) {
-	open := func(via dial.Func, members []string, isPast func([]uint64) bool) {
-		p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
+	open := func(via dial.Func, members []string, isPast func([]uint64) bool, guard etcdclient.Guard) {
+		p.client = guard.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
 		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
 	}
 	if len(cfg.Etcd) > 0 {
-		open(cfg.DialEtcd, cfg.Etcd, nil)
+		open(cfg.DialEtcd, cfg.Etcd, nil, p.guardEtcd(cfg, abort))
 		p.quotaGauge = &quotaGauge{members: cfg.Etcd, dial: cfg.DialEtcd}
 		return
 	}
@@ -184,7 +192,7 @@ func (p *Plane) connect(cfg Config, known identity, others []string, abort func(
 		Founded: self.Cluster != 0 || known.Cluster != 0, MayFound: p.founding.isAsked,
 		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting,
 		Unusable: cfg.Unusable, SetAside: cfg.SetAside})
-	open(cfg.Dial, self.Members, p.isPast)
+	open(cfg.Dial, self.Members, p.isPast, etcdclient.Guard{})
 	p.stopMember = async.Spawn(func(ctx context.Context) {
 		defer async.Spawn(func(ctx context.Context) {
 			p.followMembers(ctx, cfg, scaleInterval(searchInterval, len(known.Founders)))
@@ -202,6 +210,9 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		err := p.loadCluster(ctx, cfg, disk, founders)
 		if err == nil {
 			err = p.checkMayGrow(ctx, cfg, disk)
+		}
+		if err == nil {
+			err = p.checkJoinLeadsHere(ctx, cfg, disk)
 		}
 		if err == nil {
 			err = p.register(ctx, cfg, disk)

@@ -18,6 +18,7 @@
 //   - No cluster begins unless an operator has just asked for it, or Config.FoundUnasked is set.
 //   - A node's address determines its ID, whatever disk it comes back with.
 //   - Once a node has joined, its cluster and ID never change, and its cluster version never falls.
+//   - A node uses no operator's etcd that lacks what it has seen there (memory.go).
 //   - The terms of a role do not overlap, and a write that carries a term's Guard fails once a
 //     later term has begun.
 //   - The rate of one node's calls to etcd does not grow with the size of the cluster, and the
@@ -101,12 +102,14 @@ type Plane struct {
 	grown atomic.Bool // the embedded etcd is known to have had several voters
 
 	quotaGauge *quotaGauge // nil with the embedded etcd
+	memory     *memory     // likewise
 
 	addresses sync.Map // base.NodeID to string, for nodes that are not founders
 
 	failed     chan error // buffered for one error from the etcd member and one from FollowVersion
 	stopLive   func()
 	stopMember func()
+	stopSaving func()
 }
 
 // Self returns this node's ID.
@@ -124,6 +127,7 @@ func (p *Plane) Close() {
 	p.stopLive()
 	p.client.Close()
 	p.stopMember()
+	p.stopSaving()
 }
 
 // IdempotentTxn is Txn for a write that does no harm if it is applied twice, or

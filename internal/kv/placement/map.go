@@ -95,6 +95,7 @@ func (m *Map) Run(ctx context.Context) {
 	})
 	m.plane.Watch(ctx, editedKey, func(update control.Update) {
 		for _, change := range update.Changes {
+			m.plane.NoteLandmark(editedKey, change.Revision)
 			if v, ok := m.current.Load().afterEdit(change); ok {
 				m.adopt(v)
 			}

@@ -33,8 +33,8 @@ type recoveryQuorum struct {
 	lostData  bool          // the replica knows that it has lost data
 	voters    []base.NodeID // by the voter record, as read since the recovery began
 	responses map[base.NodeID]recoveryResponse
-	removed   func(base.NodeID) bool
-	excused   func() base.NodeID // 0 for none
+	removed   func(base.NodeID) bool // by an operator, and it does not answer
+	excused   func() base.NodeID     // 0 for none
 }
 
 // accepts reports whether a response may be added to the others.

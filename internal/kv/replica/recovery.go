@@ -37,6 +37,8 @@ const (
 	// rereadTicks is how often a replica that waits for responses reads the voter
 	// record again. The shard may have moved on from the nodes that it waits for.
 	rereadTicks = 10
+	// removedTicks is the silence after which a replica goes on without a voter whose node has been removed.
+	removedTicks = startTicks
 	// warnTicks is how often a replica logs that it is still waiting.
 	warnTicks = 100
 )
@@ -52,6 +54,9 @@ type recovery struct {
 	term       uint64  // the highest, when the quorum was complete
 	minLog     entryID // the replica supports no candidate whose log ends before this
 	built      entryID // nor before this: see built.go
+
+	askingTicks int                 // in how many it has asked its peers
+	soundAt     map[base.NodeID]int // askingTicks at each peer's last response that told of no loss
 
 	excusedAtStart base.NodeID // when Raft started; 0 for none
 
@@ -184,11 +189,16 @@ func (g *Group) isStaleSoleVoter() bool {
 // beginRecovery takes the replica into the recovering phase.
 func (g *Group) beginRecovery(lostData bool, trustTicks int) {
 	g.state.LostData = g.state.LostData || lostData
+	r := &recovery{nonce: rand.Uint64() | 3, trustTicks: trustTicks, soundAt: map[base.NodeID]int{}}
+	// A removed node may have come back with the only copy of a write. It is given up only while it is silent.
+	givenUp := func(node base.NodeID) bool {
+		return g.host.config.Placement.Removed(node) && r.askingTicks-r.soundAt[node] >= removedTicks
+	}
 	quorum := recoveryQuorum{
-		self: g.host.self, lostData: g.state.LostData, removed: g.host.config.Placement.Removed,
+		self: g.host.self, lostData: g.state.LostData, removed: givenUp,
 		responses: map[base.NodeID]recoveryResponse{}, excused: func() base.NodeID { return g.host.Excused(g.shard) },
 	}
-	g.recovery = &recovery{recoveryQuorum: quorum, nonce: rand.Uint64() | 3, trustTicks: trustTicks}
+	r.recoveryQuorum, g.recovery = quorum, r
 	g.enterPhase(recovering)
 	g.readVoters()
 }
@@ -295,6 +305,9 @@ func (g *Group) handleResponse(from base.NodeID, r recoveryResponse) {
 	if g.recovery == nil || !g.recovery.add(from, r) {
 		return
 	}
+	if !r.lostData {
+		g.recovery.soundAt[from] = g.recovery.askingTicks
+	}
 	if g.phase == recovering {
 		g.startIfRecovered(false)
 	} else {
@@ -383,6 +396,7 @@ func (g *Group) tickRequests(now int64) {
 		slog.Warn("a restarted replica waits to hear from its peers; remove a node that is gone for good",
 			"shard", g.shard, "nodes", r.awaited())
 	}
+	r.askingTicks++
 	g.requestFromAll(r.nonce)
 	trusting := r.trustTicks == 1
 	r.trustTicks = max(r.trustTicks-1, 0)
@@ -398,6 +412,7 @@ func (g *Group) tickRecovery(now int64) {
 		g.requestFromAll(0)
 	case g.recovery.isBelowMinLog(g.logEnd()):
 		if g.Leader() == 0 {
+			g.recovery.askingTicks++
 			g.requestFromAll(g.recovery.nonce)
 		}
 	case g.state.LostData && !g.applied.blank():

@@ -158,6 +158,9 @@ func (c *comparison) announce(ctx context.Context, lost []base.ShardID) bool {
 
 // mark has the announced losses remembered, each once no later loss of its shard could pass for it.
 func (c *comparison) mark(ctx context.Context) {
+	if !c.losses.canMark() {
+		return
+	}
 	requests := c.unmarked
 	c.unmarked = nil
 	for i, reply := range c.call(ctx, requests) {

@@ -103,6 +103,7 @@ func (f *Follower) apply(update control.Update) error {
 		return nil // a version was missed, which only Refresh can repair
 	}
 	f.schema, f.revision = next, revision
+	f.plane.NoteLandmark(headKey, revision)
 	select {
 	case f.changed <- struct{}{}:
 	default:

@@ -10,7 +10,7 @@
 //
 //   - A write that may have been applied is sent again only if it is marked Idempotent.
 //   - A client uses only members of the etcd cluster that it first reached, and none whose voters
-//     are known to be past.
+//     are known to be past, or that its Guard does not admit.
 package etcdclient
 
 import (
@@ -48,6 +48,7 @@ type Client struct {
 	dial       dial.Func
 	idle       time.Duration // between checks of a member that no call waits on
 	isPast     func(voters []uint64) bool
+	guard      Guard
 	voters     chan []string
 	lastVoters []string // the last that went into voters; only keepSession uses it
 	cancel     context.CancelFunc
@@ -65,8 +66,21 @@ type Client struct {
 // CheckInterval unless etcd has very many clients, and the search for a member slows in proportion.
 // isPast, unless it is nil, reports whether the cluster is known to have moved on from some voters' IDs.
 func New(via dial.Func, members []string, preferred int, idle time.Duration, isPast func(voters []uint64) bool) *Client {
+	return Guard{}.New(via, members, preferred, idle, isPast)
+}
+
+// A Guard keeps a client from members that have the wrong data. The zero value admits all.
+type Guard struct {
+	// Saw is given the revision of each reply.
+	Saw func(revision int64)
+	// Admit may read from a member before each new connection to it is used. Values keep their checksums.
+	Admit func(context.Context, pb.KVClient) bool
+}
+
+// New returns a client, as the function New does, that has the guard.
+func (g Guard) New(via dial.Func, members []string, preferred int, idle time.Duration, isPast func(voters []uint64) bool) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Client{dial: via, idle: idle, isPast: isPast, voters: make(chan []string, 1), cancel: cancel, changed: make(chan struct{}), renewed: make(chan struct{})}
+	c := &Client{dial: via, idle: idle, isPast: isPast, guard: g, voters: make(chan []string, 1), cancel: cancel, changed: make(chan struct{}), renewed: make(chan struct{})}
 	c.SetMembers(members, preferred)
 	c.running.Go(func() { c.keepSession(ctx) })
 	return c
@@ -97,6 +111,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 		}
 		switch {
 		case err == nil:
+			if r, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok && c.guard.Saw != nil {
+				c.guard.Saw(r.GetHeader().GetRevision())
+			}
 			return stripChecksums(reply)
 		case errors.Is(rpctypes.Error(err), rpctypes.ErrNoSpace):
 			// Only an operator's etcd has a quota. It applies the write that passes it.

@@ -109,7 +109,7 @@ func (c *Client) findMember(ctx context.Context, cluster uint64) *session {
 				}
 				if s, err := c.connect(ctx, address); err != nil {
 					continue
-				} else if c.accepts(s, cluster) && winner.CompareAndSwap(nil, s) {
+				} else if c.accepts(s, cluster) && c.isAdmitted(ctx, s) && winner.CompareAndSwap(nil, s) {
 					cancel()
 				} else {
 					s.conn.Close()
@@ -131,6 +131,15 @@ func (c *Client) accepts(s *session, cluster uint64) bool {
 		}
 	}
 	return (cluster == 0 || cluster == s.cluster) && (len(voters) > 1 || len(c.lastVoters) <= 1) && (c.isPast == nil || !c.isPast(voters))
+}
+
+func (c *Client) isAdmitted(ctx context.Context, s *session) bool {
+	if c.guard.Admit == nil {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), callTimeout)
+	defer cancel()
+	return c.guard.Admit(ctx, pb.NewKVClient(s.conn))
 }
 
 func (c *Client) connect(ctx context.Context, address string) (*session, error) {

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"ledgerline/internal/cluster/control/etcdclient"
+	"ledgerline/internal/storage/disk"
+)
+
+// The operator's etcd may come back empty, on an old snapshot, or with another cluster's data, and under its old
+// ID. So a node remembers how far it has seen etcd get, and checks each member that it connects to before it uses it.
+//
+// The revision alone would not do. Whoever else writes to that etcd raises it, and so may a restore. So the node
+// also remembers when its landmarks were last written: keys that are never deleted, and that only the cluster writes.
+
+const (
+	// memoryFile is in the node's directory.
+	memoryFile = "etcd-seen.json"
+	// memoryInterval is how far the revision in that file may lag. A landmark is written at once.
+	memoryInterval = time.Second
+)
+
+// A progress is the content of memoryFile.
+type progress struct {
+	Revision  int64
+	Landmarks map[string]int64 // the revisions of their last writes
+	Checksum  uint32
+}
+
+func (p progress) checksum() uint32 {
+	p.Checksum = 0
+	return crc32.ChecksumIEEE([]byte(encode(p)))
+}
+
+// A memory holds what a node has seen of the operator's etcd.
+type memory struct {
+	dir string
+	due chan struct{} // a landmark has moved
+
+	mu   sync.Mutex
+	seen progress
+}
+
+// A refusal says why a member of etcd must not be used.
+type refusal struct{ error }
+
+// loadMemory remembers nothing if the file is missing or damaged, or the directory is in no cluster.
+func loadMemory(dir string, id identity) (*memory, error) {
+	m := &memory{dir: dir, due: make(chan struct{}, 1), seen: progress{Landmarks: map[string]int64{}}}
+	data, err := os.ReadFile(filepath.Join(dir, memoryFile))
+	if disk.MayPass(err) {
+		return nil, err
+	}
+	var stored progress
+	if id.Cluster != 0 && json.Unmarshal(data, &stored) == nil && stored.Checksum == stored.checksum() {
+		m.seen.Revision = stored.Revision
+		maps.Copy(m.seen.Landmarks, stored.Landmarks)
+	}
+	return m, nil
+}
+
+// NoteLandmark has the node refuse an operator's etcd that lacks a write to a key. The key must never be deleted.
+func (p *Plane) NoteLandmark(key string, revision int64) {
+	m := p.memory
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if revision > m.seen.Landmarks[key] {
+		m.seen.Landmarks[key] = revision
+		select {
+		case m.due <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (m *memory) noteRevision(revision int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.seen.Revision = max(m.seen.Revision, revision)
+}
+
+func (m *memory) recall() progress {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return progress{Revision: m.seen.Revision, Landmarks: maps.Clone(m.seen.Landmarks)}
+}
+
+// keepSaving keeps memoryFile current, and writes it once more when ctx ends.
+func (m *memory) keepSaving(ctx context.Context) {
+	var saved string
+	save := func() {
+		seen := m.recall()
+		seen.Checksum = seen.checksum()
+		if text := encode(seen); text == saved {
+			return
+		} else if err := disk.Replace(vfs.Default, filepath.Join(m.dir, memoryFile), []byte(text)); err != nil {
+			slog.Debug("cannot record etcd's progress for now", "error", err)
+		} else {
+			saved = text
+		}
+	}
+	defer save()
+	for ctx.Err() == nil {
+		save()
+		select {
+		case <-ctx.Done():
+		case <-m.due:
+		case <-time.After(memoryInterval):
+		}
+	}
+}
+
+// check returns a refusal unless a member has the given cluster, and all that the node has seen of it.
+// Its reads are linearizable, so a member that only lags passes.
+func (m *memory) check(ctx context.Context, member pb.KVClient, cluster uint64) error {
+	if cluster == 0 {
+		return nil
+	}
+	seen := m.recall()
+	reply, err := member.Range(ctx, &pb.RangeRequest{Key: []byte(keyPrefix + clusterKey)})
+	if err != nil {
+		return err
+	}
+	if len(reply.Kvs) == 0 {
+		return refusal{errUnknownCluster(m.dir)}
+	}
+	var record Cluster
+	if err := etcdclient.StripChecksum(reply.Kvs[0]); err != nil {
+		return refusal{err}
+	}
+	if json.Unmarshal(reply.Kvs[0].Value, &record) != nil || record.ID != cluster {
+		return refusal{errOtherCluster(m.dir, cluster, record.ID)}
+	}
+	if reply.Header.Revision < seen.Revision {
+		return m.goneBack(seen.Revision)
+	}
+	for _, key := range slices.Sorted(maps.Keys(seen.Landmarks)) {
+		reply, err := member.Range(ctx, &pb.RangeRequest{Key: []byte(keyPrefix + key), KeysOnly: true})
+		if err != nil {
+			return err
+		}
+		if len(reply.Kvs) == 0 || reply.Kvs[0].ModRevision < seen.Landmarks[key] {
+			return m.goneBack(seen.Landmarks[key])
+		}
+	}
+	return nil
+}
+
+func (m *memory) goneBack(lacks int64) error {
+	return refusal{fmt.Errorf("etcd has gone back: it lacks revision %d, which this node has seen; give it its latest data, "+
+		"or if that is gone for good, delete %s from each node's directory and move the data to a new cluster by a backup", lacks, memoryFile)}
+}
+
+// guardEtcd returns the client's guard. A refusal aborts a node's start. A running node goes on looking
+// for its etcd, as if that were down.
+func (p *Plane) guardEtcd(cfg Config, abort func(error)) etcdclient.Guard {
+	var mu sync.Mutex
+	var warned time.Time
+	return etcdclient.Guard{Saw: p.memory.noteRevision, Admit: func(ctx context.Context, member pb.KVClient) bool {
+		err := p.memory.check(ctx, member, p.identity.Load().Cluster)
+		_, refused := err.(refusal)
+		mu.Lock()
+		defer mu.Unlock()
+		if cfg.Unusable != nil && (refused || err == nil) && ctx.Err() == nil {
+			cfg.Unusable(err)
+		}
+		if refused && time.Since(warned) >= warningInterval {
+			warned = time.Now()
+			slog.Error("this node refuses its etcd", "reason", err)
+			abort(err)
+		}
+		return err == nil
+	}}
+}
