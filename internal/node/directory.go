@@ -102,7 +102,8 @@ func closeToOthers(path string) error {
 
 // lookFor reports whether a file exists, and fails if it cannot tell.
 func lookFor(path string) (found bool, err error) {
-	if _, err = os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+	_, err = os.Lstat(path)
+	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	}
 	return err == nil, err

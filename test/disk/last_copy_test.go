@@ -18,14 +18,14 @@ import (
 func startAndLeaveOneBehind(t *testing.T, nodes int) (_ *testcluster.Cluster, current []*testcluster.Node) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: nodes, Shards: 1})
-	if current = c.Nodes[:min(nodes, 2)]; nodes > 2 {
+	if nodes > 2 {
 		c.Node(3).Stop()
 	}
 	conn := c.Node(1).Connect()
 	awaitCode(t, conn, "", "CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY, amount int)")
 	awaitCode(t, conn, "", "INSERT INTO payments SELECT g, g FROM generate_series(1, 100) g ON CONFLICT DO NOTHING")
 	killAll(c)
-	return c, current
+	return c, c.Nodes[:min(nodes, 2)]
 }
 
 func killAll(c *testcluster.Cluster) {

@@ -143,7 +143,8 @@ func TestARunningNodeWaitsUntilEtcdHasItsDataBack(t *testing.T) {
 			t.Errorf("got %q, want %q", got, why)
 		}
 		e.startOn(current)
-		if write(t, p, "later"); *reported.Load() != nil {
+		write(t, p, "later")
+		if *reported.Load() != nil {
 			t.Fatal("the node still reports", *reported.Load())
 		}
 	}

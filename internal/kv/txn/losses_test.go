@@ -34,7 +34,8 @@ func TestTrapALossIsNotRememberedBeforeTheUpgradeHasEnded(t *testing.T) {
 		losses: Losses{KV: kv, Announce: func(context.Context) error { return nil }, Version: func() wire.Version { return version }},
 	}
 	compared.announce(c.ctx, []base.ShardID{0})
-	if compared.mark(c.ctx); kv.puts > 0 {
+	compared.mark(c.ctx)
+	if kv.puts > 0 {
 		t.Fatal("the loss is remembered at version 5")
 	}
 	version = wire.V6
