@@ -57,6 +57,8 @@ type Index struct {
 	// NewRegexps says that no node of version 2 has derived entries for an index that would otherwise be
 	// outdated (invalid.go).
 	NewRegexps bool `json:",omitzero"`
+	// Sound says that no ALTER TABLE of an earlier format has spoiled its entries (doubt.go). It is set only since wire.V6.
+	Sound bool `json:",omitzero"`
 	// KeepsDuplicates says that a unique index was rebuilt without a search for duplicates, since one had found
 	// some. Once it is published it refuses new ones. It is set only since wire.V6.
 	KeepsDuplicates bool `json:",omitzero"`
@@ -86,7 +88,7 @@ type Index struct {
 	// Loaded says, since wire.V6, that it only stands for the id of an index which a block fills by itself.
 	Loaded bool `json:",omitzero"`
 	// Asserts are constraints that are validated by building the index: a row that violates one
-	// has no entry, as if its key were too long.
+	// fails the build, as if its key were too long. They never decide whether a stored row has an entry.
 	Asserts []Check `json:",omitempty"`
 }
 
