@@ -25,4 +25,4 @@ Our first idea was a receipt with every answer that reports a loss. But then the
 
 ## Next
 
-A leader of the last release answers that question and stores no receipt, so the gap stays during an upgrade.
+A leader of the last release answers that question and stores no receipt, so the gap stays during an upgrade. [2438](2438-remember-no-loss-during-an-upgrade.md) closes it.

@@ -22,7 +22,7 @@ The same mistake was in the listing of the log and of the checkpoints, and in th
 
 ## A wrong guess
 
-The first reproduction passed before the fix. A start had since gained an earlier `open` of the log, whose error it ignored, so the failure had to be aimed at the second.
+The first reproduction passed before the fix. A start had since gained an earlier `open` of the log, whose error it ignored, so the failure had to be aimed at a later one.
 
 ## Cost
 

@@ -20,4 +20,10 @@ Subject: Fault tests and the checker.
 `TestALoneNodeOutlastsAnyFailedCallAtItsStart` and `TestAMajorityOutlastsAnyFailedCallAtItsStart` record the calls of a sound start, and draw some by a seed. Each fails once, in a start of its own from the same disks, on every node that has the last writes. The third of three is behind.
 All then start cleanly. Every row must be there, and no node may have called a file damaged. The second test also names the two calls behind the bugs, and fails without their fixes.
 
+## What they found
+
+etcd's reader of the log panics if `fstat` fails, which ended the node with a stack trace. No data was lost. The member now turns that panic into an error, and the first test names the call.
+
+We first shuffled the recorded calls. But their number varies with timing, so one seed drew other calls in each run. Each call is now ranked by a hash of itself and the seed.
+
 CI draws only a few, since each takes two starts. The package's `doc.go` says how to try them all. Only a single failure is tried, and `mmap` and `fcntl` are not.

@@ -1,10 +1,12 @@
 package disk
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,13 +20,20 @@ var (
 	callsDrawn = flag.Int("calls", 0, "how many of a start's system calls to fail in turn, in place of a few")
 )
 
+// lot depends only on the seed and the call, since the list of a start's calls differs a little from run to run.
+func (c call) lot() uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, *callSeed, c))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// The named call made etcd's reader of the log panic.
 func TestALoneNodeOutlastsAnyFailedCallAtItsStart(t *testing.T) {
-	failCalls(t, 1, 4)
+	failCalls(t, 1, 3, call{"fstat", "etcd/member/wal/N-N.wal", 2})
 }
 
 // The named calls had a majority give up its sound files.
 func TestAMajorityOutlastsAnyFailedCallAtItsStart(t *testing.T) {
-	failCalls(t, 3, 1, call{"open", "etcd/member/wal/N-N.wal", 2}, call{"open", "store/MANIFEST-N", 1})
+	failCalls(t, 3, 1, call{"open", "etcd/member/wal/N-N.wal", 3}, call{"open", "store/MANIFEST-N", 1})
 }
 
 // failCalls fails the named calls, and so many that are drawn from all that a start makes, each in a start of its own.
@@ -61,7 +70,7 @@ func failCalls(t *testing.T, nodes, drawn int, named ...call) {
 		checkPayments(t, c)
 		killAll(c)
 		for _, n := range c.Nodes {
-			if strings.Contains(n.Log(), "damaged") {
+			if strings.Contains(n.Log(), " damaged") {
 				t.Fatalf("node %d took sound files for damaged", n.ID)
 			}
 		}
@@ -77,15 +86,13 @@ func failCalls(t *testing.T, nodes, drawn int, named ...call) {
 	if *callsDrawn > 0 {
 		drawn = min(*callsDrawn, len(calls))
 	}
-	random := rand.New(rand.NewPCG(*callSeed, 0))
-	slices.SortFunc(calls, func(a, b call) int { return strings.Compare(a.String(), b.String()) })
-	random.Shuffle(len(calls), func(i, j int) { calls[i], calls[j] = calls[j], calls[i] })
+	slices.SortFunc(calls, func(a, b call) int { return cmp.Compare(a.lot(), b.lot()) })
 	for i, failing := range slices.Concat(named, calls[:drawn]) {
 		errnos := []syscall.Errno{syscall.EIO, syscall.ENOMEM}
 		if failing.name == "open" {
 			errnos = append(errnos, syscall.EMFILE, syscall.EACCES)
 		}
-		errno := errnos[random.IntN(len(errnos))]
+		errno := errnos[failing.lot()%uint64(len(errnos))]
 		t.Log(fmt.Sprint(i+1, " (of ", len(calls), " calls):"), "the", failing, "fails with", errno)
 		try(failing, errno)
 	}

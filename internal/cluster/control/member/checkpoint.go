@@ -144,6 +144,7 @@ func findCheckpoints(dir string) (all []checkpoint, err error) {
 // readStoppedMember verifies a stopped member's files, and fills in its status from them. It returns the
 // checkpoint to start from, and the log after it.
 func readStoppedMember(dir string, state *status) (c checkpoint, tail logTail, err error) {
+	defer reportFailedCall(&err)
 	// This finds the member's IDs and term even if its checkpoint is damaged.
 	whole, err := readLog(dir, state)
 	if err != nil {

@@ -39,6 +39,7 @@ import (
 	"ledgerline/internal/base/invariant"
 	"ledgerline/internal/cluster/control/etcdclient"
 	"ledgerline/internal/net/dial"
+	"ledgerline/internal/storage/disk"
 )
 
 const (
@@ -99,16 +100,17 @@ type server struct {
 
 func newServer(cfg Config, r membership, founding bool) (*server, error) {
 	s, started := &server{fatal: make(fatalHook, 1), dial: cfg.Dial}, make(chan error, 1)
-	go func() {
-		var err error
+	start := func() (err error) {
+		defer reportFailedCall(&err)
 		if s.etcd, err = etcdserver.NewServer(serverConfig(cfg, r, founding, newLogger(s.fatal))); err == nil {
 			timeOutStreams(s.etcd)
 			s.etcd.Start()
 			s.etcd.GoAttach(func() { s.guard(s.commitBatches) })
 			s.peers = etcdhttp.NewPeerHandler(s.etcd.Logger(), s.etcd)
 		}
-		started <- err
-	}()
+		return err
+	}
+	go func() { started <- start() }()
 	select {
 	case err := <-started:
 		return s, err
@@ -351,8 +353,20 @@ func (s *server) showRoles() {
 	}
 }
 
+// reportFailedCall is deferred, and turns a panic for a failed system call into an error. etcd's reader of
+// the log panics if it cannot stat a file.
+func reportFailedCall(err *error) {
+	cause := recover()
+	if failure, _ := cause.(error); disk.MayPass(failure) {
+		*err = failure
+	} else if cause != nil {
+		panic(cause)
+	}
+}
+
 // lastSnapshot returns the snapshot record from which a log is read.
-func lastSnapshot(walDir string) (*walpb.Snapshot, error) {
+func lastSnapshot(walDir string) (_ *walpb.Snapshot, err error) {
+	defer reportFailedCall(&err)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
 	if err != nil || len(snapshots) == 0 {
 		return nil, errors.Join(errors.New("no snapshot record to start from"), err)
@@ -363,6 +377,7 @@ func lastSnapshot(walDir string) (*walpb.Snapshot, error) {
 // appendToLog changes the term, vote or commit index in a stopped member's log. It also appends a
 // snapshot record, unless that is nil.
 func appendToLog(dir string, record *walpb.Snapshot, update func(*raftpb.HardState)) (err error) {
+	defer reportFailedCall(&err)
 	if err := SecureLog(dir); err != nil { // an earlier call may have failed in its sync
 		return err
 	}
@@ -409,6 +424,7 @@ func readLog(dir string, state *status) (tail logTail, err error) {
 
 // readLogFrom is readLog from a given snapshot on. The log need not have a record of that snapshot.
 func readLogFrom(dir string, snapshot *walpb.Snapshot, state *status) (tail logTail, err error) {
+	defer reportFailedCall(&err)
 	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(dir), snapshot)
 	if err != nil {
 		return tail, err
