@@ -52,7 +52,16 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if err := member.SecureLog(filepath.Join(cfg.Dir, EtcdDir)); err != nil {
 		return nil, err
 	}
-	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}}
+	others, err := loadOthers(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plane{dir: cfg.Dir, failed: make(chan error, 2), stopLive: func() {}, stopMember: func() {}, stopSaving: func() {}}
+	if len(cfg.Etcd) > 0 {
+		if p.memory, err = loadMemory(cfg.Dir, disk); err != nil {
+			return nil, err
+		}
+	}
 	self := disk
 	self.Address, self.Join = cfg.Address, cfg.Join // see checkMayGrow and hearFounders
 	p.identity.Store(&self)
@@ -70,7 +79,7 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	p.connect(cfg, known, abort)
+	p.connect(cfg, known, others, abort)
 	if err = p.enter(ctx, cfg, disk, known.Founders); err == nil {
 		err = p.becomeLive(ctx)
 	}
@@ -87,6 +96,9 @@ func Join(ctx context.Context, cfg Config) (*Plane, error) {
 	if err != nil {
 		p.Close()
 		return nil, err
+	}
+	if p.memory != nil {
+		p.stopSaving = async.Spawn(p.memory.keepSaving)
 	}
 	close(p.founding.joined)
 	return p, nil
@@ -154,13 +166,13 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 
 // connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
 // does not wait for that member, because the client can use any.
-func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
-	open := func(via dial.Func, members []string, isPast func([]uint64) bool) {
-		p.client = etcdclient.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
+func (p *Plane) connect(cfg Config, known identity, others []string, abort func(error)) {
+	open := func(via dial.Func, members []string, isPast func([]uint64) bool, guard etcdclient.Guard) {
+		p.client = guard.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
 		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
 	}
 	if len(cfg.Etcd) > 0 {
-		open(cfg.DialEtcd, cfg.Etcd, nil)
+		open(cfg.DialEtcd, cfg.Etcd, nil, p.guardEtcd(cfg, abort))
 		p.quotaGauge = &quotaGauge{members: cfg.Etcd, dial: cfg.DialEtcd}
 		return
 	}
@@ -176,10 +188,11 @@ func (p *Plane) connect(cfg Config, known identity, abort func(error)) {
 		firstMember = known.Founders[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
-		FirstMember: firstMember, Peers: cfg.peers(), Others: readOthers(cfg.Dir),
+		FirstMember: firstMember, Peers: cfg.peers(), Others: others,
 		Founded: self.Cluster != 0 || known.Cluster != 0, MayFound: p.founding.isAsked,
-		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting})
-	open(cfg.Dial, self.Members, p.isPast)
+		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting,
+		Unusable: cfg.Unusable, SetAside: cfg.SetAside})
+	open(cfg.Dial, self.Members, p.isPast, etcdclient.Guard{})
 	p.stopMember = async.Spawn(func(ctx context.Context) {
 		defer async.Spawn(func(ctx context.Context) {
 			p.followMembers(ctx, cfg, scaleInterval(searchInterval, len(known.Founders)))
@@ -197,6 +210,9 @@ func (p *Plane) enter(ctx context.Context, cfg Config, disk identity, founders [
 		err := p.loadCluster(ctx, cfg, disk, founders)
 		if err == nil {
 			err = p.checkMayGrow(ctx, cfg, disk)
+		}
+		if err == nil {
+			err = p.checkJoinLeadsHere(ctx, cfg, disk)
 		}
 		if err == nil {
 			err = p.register(ctx, cfg, disk)
