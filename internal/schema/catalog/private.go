@@ -15,6 +15,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/cluster/control/etcdclient"
+	"ledgerline/internal/value/expr"
 )
 
 // A transaction's DDL edits a private schema: a copy of a published version that only this
@@ -193,10 +194,45 @@ func (e *Edit) Finish() (*Schema, error) {
 	if err := s.published.checkReliances(s); err != nil {
 		return nil, err
 	}
+	if err := e.touchNewSequences(); err != nil {
+		return nil, err
+	}
 	if grew {
 		return s, s.checkTotals()
 	}
 	return s, nil
+}
+
+// touchNewSequences touches each sequence that a default has come to draw from, in whatever way, and refuses one that is missing.
+// A default has only its sequence's name, which a concurrent rename or drop would leave dangling.
+func (e *Edit) touchNewSequences() error {
+	for _, id := range e.changed {
+		before := e.next.published.tables[id].drawnFrom()
+		for _, name := range e.next.tables[id].drawnFrom() {
+			if slices.Contains(before, name) {
+				continue
+			}
+			found, ok := e.next.Sequence(name)
+			if !ok {
+				return pgerr.New(pgerr.UndefinedTable, "relation %q does not exist", name.Local).WithDetail("A default of %s draws from it.", e.next.tables[id].Name)
+			}
+			e.Touch(found.Record.ID)
+		}
+	}
+	return nil
+}
+
+// drawnFrom returns the sequences that the defaults of a table, which may be nil, name.
+func (t *Table) drawnFrom() (names []Name) {
+	for i := 0; t != nil && i < len(t.Columns); i++ {
+		t.Columns[i].Default.Walk(func(e *expr.Expr) bool {
+			if name, ok := DrawsFrom(e); ok {
+				names = append(names, name)
+			}
+			return true
+		})
+	}
+	return names
 }
 
 // CheckIdle returns ErrBusy if a brief change to a table is under way, or a block's. A build may take hours, so

@@ -161,7 +161,9 @@ func (c *Context) dropLostDefaults(t *catalog.Table, cascade bool) error {
 		var lost string
 		t.Columns[slot].Default.Walk(func(e *expr.Expr) bool {
 			if name, ok := catalog.DrawsFrom(e); ok && !c.hasSequence(name) {
-				lost = expr.QuoteIdentifier(name.Local)
+				if _, existed := c.before.Sequence(name); existed { // or else an earlier release has left the default dangling
+					lost = expr.QuoteIdentifier(name.Local)
+				}
 			}
 			return true
 		})
