@@ -69,3 +69,18 @@ func TestARunningPostgreSQLIsImported(t *testing.T) {
 	s.run(ledgerline, append(command[:len(command)-1], once)...)
 	awaitSame(t, theirs, testcluster.Connect(t, once), tables...)
 }
+
+func TestAnImportComparesAgainAfterAFailedSwitch(t *testing.T) {
+	t.Parallel()
+	_, s := startLedgerline(t, 1)
+	postgres := startPostgres(t)
+	theirs := postgres.connect()
+	theirs.Do(`CREATE TABLE t AS SELECT 1 AS id; CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE CONSTRAINT TRIGGER lacking AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION f()`)
+	command := []string{"import", "--from", postgres.dsn, "--pg-dump", postgresBin + "pg_dump", "--dsn", s.dsn}
+	s.refuses("CREATE CONSTRAINT TRIGGER", command...)
+	theirs.Do("DROP TRIGGER lacking ON t; INSERT INTO t VALUES (2)")
+	s.refuses("changed since the switch began", command...)
+	theirs.Do("DELETE FROM t WHERE id = 2")
+	s.run(testcluster.Binary(t), command...)
+}

@@ -6,6 +6,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/wire"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
@@ -55,5 +56,7 @@ func (p *publisher) recordHistory(ctx context.Context, edit *catalog.Edit, pendi
 	if err != nil {
 		return err
 	}
-	return p.Clock.WaitPast(ctx, now)
+	err = p.Clock.WaitPast(ctx, now)
+	fault.Reach("change.history-recorded")
+	return err
 }

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"ledgerline/internal/base"
@@ -40,6 +41,8 @@ type Record struct {
 	ReservedAt base.Timestamp `json:",omitzero"`
 	// Needs are those of the change that has outdated it.
 	Needs catalog.Needs `json:",omitzero"`
+	// Setback is set in place of all that in the record of a setval (setback.go).
+	Setback *Setback `json:",omitempty"`
 }
 
 func keysFrom(at base.Timestamp) string { return fmt.Sprintf("%s%020d/", prefix, at) }
@@ -169,8 +172,49 @@ func PartialCommits(ctx context.Context, etcd clientv3.KV, since base.Timestamp)
 	return slices.Compact(periods), err
 }
 
-// scan shows visit the records from a time on, oldest first.
+// Shape stands for a table's id, name, columns, checks, keys and sequences. That of no table is empty.
+func Shape(t *catalog.Table) string { return recordOf(t).shape() }
+
+func (r Record) shape() string {
+	t := r.Object
+	if t == nil || !t.IsTable() {
+		return ""
+	}
+	hash := xxhash.New()
+	fmt.Fprintln(hash, t.ID, t.Namespace, t.Name, r.Checks, t.SequenceIDs(), t.Primary().Columns())
+	for _, c := range t.Columns {
+		if !c.Hidden {
+			fmt.Fprintln(hash, c.Name, c.Type.OID(), c.Type.Mod, c.NotNull, c.Collation)
+		}
+	}
+	return fmt.Sprintf("%x", hash.Sum64())
+}
+
+// ShapesAt returns the Shape that each table had at a time, by the records.
+func ShapesAt(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.Timestamp) (map[string]bool, error) {
+	shapes, recorded := map[string]bool{}, map[catalog.TableID]bool{}
+	first := func(r Record) {
+		if !recorded[r.Object.ID] {
+			shapes[r.shape()], recorded[r.Object.ID] = true, true
+		}
+	}
+	err := scan(ctx, etcd, at, first)
+	for _, t := range present.Tables() {
+		first(recordOf(t))
+	}
+	return shapes, err
+}
+
+// scan shows visit the records of definitions from a time on, oldest first.
 func scan(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {
+	return scanAll(ctx, etcd, since, func(r Record) {
+		if r.Setback == nil {
+			visit(r)
+		}
+	})
+}
+
+func scanAll(ctx context.Context, etcd clientv3.KV, since base.Timestamp, visit func(Record)) error {
 	for from, more := keysFrom(since), true; more; {
 		reply, err := etcd.Get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(recordsAtOnce))
 		if err != nil {

@@ -116,8 +116,12 @@ func (e *encoder) Row(schema *catalog.Schema, t *catalog.Table, before, after []
 	b := be.AppendUint32(append(e.buffer, kind), uint32(t.ID))
 	if before != nil && d.key == nil {
 		b = e.appendTuple(append(b, 'O'), t, before, nil)
-	} else if after == nil { // an update never changes the primary key
-		b = e.appendTuple(append(b, 'K'), t, before, d.key)
+	} else if before != nil {
+		withKey := e.appendTuple(append(b, 'K'), t, before, d.key)
+		// An update can only give the key another spelling, such as 1.50 for 1.5.
+		if after == nil || !slices.Equal(withKey[len(b)+1:], e.appendTuple(withKey[len(withKey):], t, after, d.key)) {
+			b = withKey
+		}
 	}
 	if after != nil {
 		b = e.appendTuple(append(b, 'N'), t, after, nil)

@@ -2,8 +2,10 @@ package system
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"ledgerline/internal/base"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/jobs/feed"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/schema/history"
@@ -42,7 +44,7 @@ func (c Cluster) feedFunctions() []*expr.Func {
 		volatileFunction("pg_drop_replication_slot", datum.Void, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return text(""), c.Feed.DropSlot(env.Context, args.At(0).Text(), false)
 		}, datum.Text),
-		// These four are for incremental backups.
+		// These are for incremental backups.
 		volatileFunction("ledgerline.hold_changes", datum.Bool, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return datum.NewBool(true), c.Feed.Hold(env.Context, args.At(0).Text(), catalog.MainDatabase, base.Timestamp(args.At(1).Int()))
 		}, datum.Text, datum.Int8),
@@ -62,13 +64,49 @@ func (c Cluster) feedFunctions() []*expr.Func {
 			return datum.NewBool(same), err
 		}, datum.Int8),
 		volatileFunction("ledgerline.partial_commits_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			periods, err := history.PartialCommits(env.Context, c.Plane, base.Timestamp(args.At(0).Int()))
-			encoded, _ := json.Marshal(periods) // it has only numbers
-			return text(string(encoded)), err
+			return asJSON(history.PartialCommits(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
+		}, datum.Int8),
+		volatileFunction("ledgerline.setbacks_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return asJSON(history.Setbacks(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
+		}, datum.Int8),
+		volatileFunction("ledgerline.shape", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return text(history.Shape(schemaOf(env).Table(findName(env, args.At(0).Text())))), nil
+		}, datum.Text),
+		volatileFunction("ledgerline.shapes_at", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			present, err := c.Leases.Newest(env.Context)
+			if err != nil {
+				return datum.Null, err
+			}
+			return asJSON(history.ShapesAt(env.Context, c.Plane, present, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
 		volatileFunction("pg_current_wal_lsn", datum.Text, func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
 			position, err := replication.Current(env.Context, c.Feed)
 			return text(position.String()), err
 		}),
 	}
+}
+
+func asJSON[T any](plain T, err error) (datum.Datum, error) {
+	encoded, _ := json.Marshal(plain) // it has only numbers and strings
+	return text(string(encoded)), err
+}
+
+// recordSetback keeps a sequence's value in the catalog's history, if setval is about to move it back.
+func (c Cluster) recordSetback(env *expr.Env, sequences *catalog.Sequences, found catalog.NamedSequence, to int64, toCalled bool) error {
+	schema := schemaOf(env)
+	if c.Plane.Version() < wire.V6 || found.Record == nil || schema.IsTemporary(found.Record.Namespace) {
+		return nil
+	}
+	last, called, err := sequences.Last(env.Context, found.Sequence)
+	if isBack := to != last && to < last == (found.Increment > 0) || to == last && called && !toCalled; err != nil || !isBack {
+		return err
+	}
+	hold, err := c.Leases.HoldCatalog(env.Context)
+	if err != nil {
+		return err
+	}
+	setback := history.Setback{At: hold.Now, Statement: catalog.Path{}.Entering(schema.DatabaseOf(found.Record.Namespace).Name)}
+	hold.Release()
+	setback.Statement += fmt.Sprintf("SELECT setval(%s, %d, %t)", literal(schema.Qualified(found.FullName())), last, called)
+	return setback.Store(env.Context, c.Plane, found.ID)
 }

@@ -177,13 +177,19 @@ func (b *backup) plan(ctx context.Context) error {
 	return writeManifest(ctx, b.files, planFile, m)
 }
 
-const listDefinitions = "SELECT kind, name, statement, has_primary_key, ledgerline.layout(name) FROM ledgerline.definitions"
+const listDefinitions = "SELECT kind, name, statement, has_primary_key, ledgerline.layout(name), %s FROM ledgerline.definitions"
 
 // takeSnapshot reads the schema in the transaction's first statement, which has its schema and its
 // snapshot from the same moment.
 func (c *cluster) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest, retainFor time.Duration) error {
+	shape := "ledgerline.shape(name)"
+	if _, err := conn.Exec(ctx, "SELECT ledgerline.shape('t')"); inClass(err, badName) || hasCode(err, pgerr.FeatureNotSupported) {
+		shape = "''" // the node is yet to be upgraded
+	} else if err != nil {
+		return err
+	}
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) (err error) {
-		if m.Definitions, err = collect[definition](ctx, conn, listDefinitions); err != nil {
+		if m.Definitions, err = collect[definition](ctx, conn, fmt.Sprintf(listDefinitions, shape)); err != nil {
 			return err
 		}
 		m.TakenAt = time.Now()

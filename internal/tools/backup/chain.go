@@ -74,14 +74,35 @@ func (c chain) upTo(moment string) (needed chain, through int64, err error) {
 		// Two links may differ a little about the wall clock, and that must leave no gap between them.
 		if through == l.Snapshot || l.isIncrement() && through < l.Snapshot && timestampIn(needed[0]) >= needed[0].Snapshot {
 			through = max(through, l.After)
+			if through < l.Snapshot {
+				if err := checkOneMoment(moment, timestampIn(needed[len(needed)-2]), through); err != nil {
+					return nil, 0, err
+				}
+			}
 			return needed, through, l.checkWholeAt(through)
 		}
 	}
 	return nil, 0, fmt.Errorf("the backup does not cover %s, but only %s", moment, strings.Join(c.periods(), ", and "))
 }
 
-// checkWholeAt refuses a timestamp at which the link may have only a part of a transaction.
+// maxClockShift is how far the two ends of an increment may disagree about the wall clock.
+const maxClockShift = 500 * time.Millisecond
+
+// checkOneMoment compares a time as counted from each end of an increment. The cluster's time leaps ahead when all
+// nodes restart, and a wall clock can be set. Nothing says whether that came before the moment or after it.
+func checkOneMoment(moment string, fromStart, fromEnd int64) error {
+	if shift := time.Duration(fromEnd - fromStart); shift.Abs() > maxClockShift {
+		return fmt.Errorf("the cluster's time has shifted by %v against the wall clock between the backups around %s, as when all nodes restart; "+
+			"give --at %d if that time was before the shift, or --at %d if it was after", shift.Round(time.Millisecond), moment, fromStart, fromEnd)
+	}
+	return nil
+}
+
+// checkWholeAt refuses a timestamp at which the link may lack a table, or a part of a transaction.
 func (l link) checkWholeAt(timestamp int64) error {
+	if l.LacksFrom != 0 && l.LacksFrom <= timestamp && timestamp < l.Snapshot {
+		return fmt.Errorf("the backup does not cover that moment, as it lacks a table that was made and dropped between two runs; give --at %d for the moment before its first row, or --at %d for the next run", l.LacksFrom-1, l.Snapshot)
+	}
 	for _, period := range l.PartialCommits {
 		if before, after := period[0], period[1]; before < timestamp && timestamp < after {
 			return fmt.Errorf("a transaction with TRUNCATE or other DDL was committing at that moment; give --at %d for the moment before it, or --at %d for that after it", before, after)
@@ -112,7 +133,10 @@ var dateThenSpace = regexp.MustCompile(`^([\d-]+) `)
 func (c chain) periods() (periods []string) {
 	var from string
 	for _, l := range c {
-		if at := l.TakenAt.Format(time.RFC3339Nano); l.isIncrement() {
+		if at := l.TakenAt.Format(time.RFC3339Nano); l.LacksFrom != 0 {
+			periods[len(periods)-1] = from + " to " + l.timeOf(l.LacksFrom-1).Format(time.RFC3339Nano)
+			from, periods = at, append(periods, at)
+		} else if l.isIncrement() {
 			periods[len(periods)-1] = from + " to " + at
 		} else {
 			from, periods = at, append(periods, at)

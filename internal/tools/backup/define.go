@@ -87,7 +87,7 @@ func (r *restore) defineOne(ctx context.Context, d definition) error {
 const notValid = " NOT VALID"
 
 var (
-	entering    = regexp.MustCompile(`^(SET LOCAL ledgerline.database = ` + identifier + `; )?`)
+	entering    = regexp.MustCompile(`^(SET LOCAL ([^;'"]|'[^']*'|"[^"]*")+; )*`)
 	grantOnMany = regexp.MustCompile(`(?s)^(GRANT [A-Z, ]+ ON )(.+)( TO ` + identifier + `)$`)
 )
 
@@ -112,7 +112,7 @@ func (r *restore) defineAgain(ctx context.Context) error {
 		before = len(r.refused)
 		var again []definition
 		r.refused = slices.DeleteFunc(r.refused, func(f refusal) bool {
-			lacked := inClass(f.err, badName) && f.Kind != "table" // its rows have had their turn
+			lacked := (inClass(f.err, badName) || hasCode(f.err, pgerr.NotInPrerequisiteState)) && f.Kind != "table" // its rows have had their turn
 			if lacked {
 				again = append(again, f.definition)
 			}

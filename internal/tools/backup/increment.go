@@ -87,6 +87,11 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 			return nil, false, err
 		}
 	}
+	if known, err := c.historyKnows(ctx, last.manifest); err != nil {
+		return nil, false, err
+	} else if !known {
+		whole, through = false, m.After
+	}
 	recorded := recording{known: last.tablesByID(), endsAtNewTable: !whole}
 	err = c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error {
 		stream, err := replay.Start(ctx, &conn.Config().Config, links.slot(), replay.LSN(m.After+1), "all_databases")
@@ -99,22 +104,49 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if err != nil {
 		return nil, false, err
 	}
-	var partial string // the feed has waited for every transaction that was committing at its end
-	if err := c.scan(ctx, fmt.Sprintf("SELECT ledgerline.partial_commits_since(%d)", m.After), &partial); err != nil {
+	// The feed has waited for every transaction that was committing at its end.
+	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.partial_commits_since(%d)", m.After), &m.PartialCommits); err != nil {
 		return nil, false, err
 	}
-	if err := json.Unmarshal([]byte(partial), &m.PartialCommits); err != nil {
+	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.setbacks_since(%d)", m.After), &m.Setbacks); err != nil {
 		return nil, false, err
 	}
-	m.Parts = []part{{File: changesFile, contents: recorded.contents}}
+	m.Parts, m.LacksFrom = []part{{File: changesFile, contents: recorded.contents}}, recorded.lacksFrom
 	if !whole {
 		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
-		m.Definitions, m.Cut = withCountersOf(c.definitionsAsOf(ctx, m), last.Definitions), true
+		m.Definitions, m.Cut = withCountersOf(m.undoingSetbacks(c.definitionsAsOf(ctx, m), m.Snapshot), last.Definitions), true
 	}
 	if err := writeManifest(ctx, files, manifestFile, m); err != nil {
 		return nil, false, err
 	}
 	return m, whole, c.holdChanges(ctx, append(links, link{manifest: m}))
+}
+
+// historyKnows reports whether the catalog's history has a link's tables as the link has them. A change is
+// dated before it is published, so one that came just after the link's snapshot may be dated before it.
+func (c *cluster) historyKnows(ctx context.Context, m *manifest) (bool, error) {
+	var shapes map[string]bool
+	err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.shapes_at(%d)", m.Snapshot), &shapes)
+	return !slices.ContainsFunc(m.Definitions, func(d definition) bool { return d.Kind == "table" && d.Shape != "" && !shapes[d.Shape] }), err
+}
+
+func (c *cluster) scanJSON(ctx context.Context, query string, into any) error {
+	var text string
+	if err := c.scan(ctx, query, &text); err != nil {
+		return err
+	}
+	return json.Unmarshal([]byte(text), into)
+}
+
+// undoingSetbacks adds to some definitions the counters as they were before the first setback after a timestamp.
+func (m *manifest) undoingSetbacks(definitions []definition, after int64) []definition {
+	definitions = slices.Clip(definitions)
+	for _, s := range slices.Backward(m.Setbacks) {
+		if s.At >= after {
+			definitions = append(definitions, definition{Kind: "counter", Statement: s.Statement})
+		}
+	}
+	return definitions
 }
 
 // definitionsAsOf is for the counters of sequences that have been dropped since a manifest's snapshot. If it fails, it returns the manifest's own.
@@ -123,7 +155,7 @@ func (c *cluster) definitionsAsOf(ctx context.Context, m *manifest) (past []defi
 		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error {
 			_, err := conn.Exec(ctx, fmt.Sprintf("SET LOCAL ledgerline.past_definitions = on; SET TRANSACTION SNAPSHOT '%d'", m.Snapshot))
 			if err == nil {
-				past, err = collect[definition](ctx, conn, listDefinitions)
+				past, err = collect[definition](ctx, conn, fmt.Sprintf(listDefinitions, "''"))
 			}
 			return err
 		})
@@ -175,8 +207,9 @@ type recording struct {
 	known          map[uint32]string
 	endsAtNewTable bool // otherwise such a table has gone again, and a restore ignores it
 
-	contents       // its Rows are changes
-	through  int64 // the file has every transaction up to this, and perhaps a part of the next
+	contents        // its Rows are changes
+	through   int64 // the file has every transaction up to this, and perhaps a part of the next
+	lacksFrom int64 // as a manifest's
 }
 
 func (r *recording) copy(ctx context.Context, stream *replay.Stream, through int64, file io.Writer) error {
@@ -195,7 +228,9 @@ func (r *recording) copy(ctx context.Context, stream *replay.Stream, through int
 			at = int64(m.FinalLSN)
 		case *pglogrepl.RelationMessage:
 			if r.endsAtNewTable && r.known[m.RelationID] == "" {
-				r.through = at - 1
+				r.through = min(r.through, at-1)
+			} else if r.known[m.RelationID] == "" && r.lacksFrom == 0 && at < through {
+				r.lacksFrom = at
 			}
 		case *pglogrepl.InsertMessage, *pglogrepl.UpdateMessage, *pglogrepl.DeleteMessage:
 			r.Rows++

@@ -51,6 +51,16 @@ type manifest struct {
 	Parts       []part
 	// PartialCommits has pairs of timestamps, strictly between which an increment may have only a part of a transaction.
 	PartialCommits [][2]int64 `json:",omitempty"`
+	// LacksFrom is the first write to a table that was made and dropped within an increment. From then on only its end can be restored.
+	LacksFrom int64 `json:",omitempty"`
+	// Setbacks are those of sequences since the link before, the oldest first.
+	Setbacks []setback `json:",omitempty"`
+}
+
+// A setback says that setval has moved a sequence back, and has the statement that undoes that.
+type setback struct {
+	At        int64
+	Statement string
 }
 
 // A definition is a row of ledgerline.definitions.
@@ -58,6 +68,7 @@ type definition struct {
 	Kind, Name, Statement string
 	HasPrimaryKey         bool   `json:",omitempty"`
 	Layout                string `json:",omitempty"` // of a table, by ledgerline.layout
+	Shape                 string `json:",omitempty"` // of a table, by ledgerline.shape
 }
 
 // A part is a file of rows.

@@ -67,7 +67,7 @@ func Restore(ctx context.Context, options Options) (Summary, error) {
 	last, tables := links[len(links)-1], r.beforeRows()
 	definitions := last.Definitions // of which those before the rows are the same in all links
 	if through < last.Snapshot {
-		definitions = withCountersOf(definitions, links[len(links)-2].Definitions)
+		definitions = withCountersOf(last.undoingSetbacks(definitions, through), links[len(links)-2].Definitions)
 	}
 	r.outdated = last.Cut || through < last.Snapshot
 	r.tables = map[string]*table{}

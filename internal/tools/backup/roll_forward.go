@@ -23,6 +23,7 @@ const changesPart = -1
 type replayer struct {
 	*restore
 	batch   replay.Batch
+	changes []pglogrepl.Message // of the batch
 	next    batchID
 	applied int64
 }
@@ -80,7 +81,10 @@ func (p *replayer) replay(ctx context.Context, increment link) error {
 			return nil
 		}
 		if err == nil {
-			err = p.batch.Add(message)
+			before := p.batch.Len()
+			if err = p.batch.Add(message); p.batch.Len() > before {
+				p.changes = append(p.changes, message)
+			}
 		}
 		if err == nil && p.batch.Full() {
 			err = p.commitChanges(ctx)
@@ -107,15 +111,52 @@ func (p *replayer) commitChanges(ctx context.Context) error {
 	id, total := p.next, p.increments.changes()
 	p.next.Batch++
 	p.applied += int64(p.batch.Len())
+	changes := p.changes
+	p.changes = nil
 	defer p.batch.Reset()
-	if p.committed[id] || p.batch.Len() == 0 {
+	if len(changes) == 0 {
 		return nil
 	}
 	p.board.Show("changes", p.applied, total, fmt.Sprintf("%s of %s changes", humanize.Comma(p.applied), humanize.Comma(total)))
-	err := p.once(ctx, id, p.apply)
-	if !replay.RefusesRow(err) && !errors.Is(err, replay.ErrDiverged) {
+	return p.commitPiece(ctx, id, 1, changes)
+}
+
+// commitPiece commits a batch, or else the decision to halve it, and then its halves. The pieces are numbered
+// as in a heap. The marker has them under a Part of the batch's own, and a halved one under its negated number too.
+func (p *replayer) commitPiece(ctx context.Context, whole batchID, number int, changes []pglogrepl.Message) (err error) {
+	id, halved := whole, batchID{changesPart - 1 - whole.Batch, -number}
+	if number > 1 {
+		id = batchID{halved.Part, number}
+	}
+	isHalved := p.committed[halved]
+	if !p.committed[id] {
+		p.batch.Reset()
+		for _, change := range changes {
+			_ = p.batch.Add(change) // only a relation's description can fail
+		}
+		err = p.once(ctx, id, p.apply)
+		if replay.IsTooLarge(err) && len(changes) > 1 {
+			err = p.once(ctx, id, func(ctx context.Context, conn *pgx.Conn) error {
+				return conn.PgConn().Exec(ctx, p.mark(halved)).Close()
+			})
+		} else if replay.RefusesRow(err) || errors.Is(err, replay.ErrDiverged) {
+			err = p.sift(ctx, id)
+		}
+		if err == nil { // an earlier try may have decided
+			err = p.scan(ctx, fmt.Sprintf("SELECT count(*) > 0 FROM %s WHERE part = %d AND batch = %d", p.marker, halved.Part, halved.Batch), &isHalved)
+		}
+	}
+	if err != nil || !isHalved {
 		return err
 	}
+	if err := p.commitPiece(ctx, whole, 2*number, changes[:len(changes)/2]); err != nil {
+		return err
+	}
+	return p.commitPiece(ctx, whole, 2*number+1, changes[len(changes)/2:])
+}
+
+// sift commits those of the batch's changes that the tables take, with a note about the others.
+func (p *replayer) sift(ctx context.Context, id batchID) error {
 	for _, t := range p.batch.Tables() {
 		if err := p.relax(ctx, p.tables[t.Name]); err != nil && !isRefusal(err) {
 			return err
@@ -137,7 +178,7 @@ func (p *replayer) apply(ctx context.Context, conn *pgx.Conn) error {
 	if err == nil {
 		err = p.batch.Apply(ctx, conn)
 	}
-	if errors.Is(err, replay.ErrDiverged) {
+	if errors.Is(err, replay.ErrDiverged) || replay.IsTooLarge(err) && p.batch.Len() > 1 {
 		return permanent{err}
 	}
 	return err

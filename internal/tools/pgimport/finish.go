@@ -2,8 +2,8 @@ package pgimport
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
@@ -15,14 +15,16 @@ const comparedKey = "compared"
 
 // finish makes the target ready for the application, and removes what the import has left on both sides.
 func (r *run) finish(ctx context.Context) (Summary, error) {
-	if r.state[comparedKey] == "" {
-		rows, err := r.catchUpAndCompare(ctx)
-		if err == nil {
-			err = r.record(ctx, comparedKey, fmt.Sprint(rows))
-		}
-		if err != nil {
-			return Summary{}, err
-		}
+	compare := r.catchUpAndCompare
+	if r.state[comparedKey] != "" {
+		compare = r.compareAgain
+	}
+	rows, err := compare(ctx)
+	if err == nil {
+		err = r.record(ctx, comparedKey, fmt.Sprint(rows))
+	}
+	if err != nil {
+		return Summary{}, err
 	}
 	if err := r.once(atSwitch)(ctx); err != nil {
 		return Summary{}, err
@@ -41,8 +43,18 @@ func (r *run) finish(ctx context.Context) (Summary, error) {
 	if err == nil {
 		_, err = r.target.Exec(ctx, "DROP TABLE "+stateTable)
 	}
-	rows, _ := strconv.ParseInt(r.state[comparedKey], 10, 64)
 	return Summary{Tables: len(r.tables), Rows: rows}, err
+}
+
+// compareAgain is for a switch that has failed or been interrupted. The source may have had writes since.
+func (r *run) compareAgain(ctx context.Context) (rows int64, err error) {
+	if _, err = r.beginSnapshot(ctx); err == nil {
+		rows, err = r.compare(ctx)
+	}
+	if _, differs := errors.AsType[refusal](err); differs {
+		return 0, refuse("one side has changed since the switch began, and the copy's foreign keys and triggers would act on any change; begin again in an empty database: %w", err)
+	}
+	return rows, err
 }
 
 func (r *run) catchUpAndCompare(ctx context.Context) (rows int64, err error) {

@@ -112,7 +112,7 @@ func (r *run) follow(ctx context.Context, until replay.LSN) (changes int64, err 
 		if err == nil && f.wants(message) {
 			err = f.batch.Add(message)
 		}
-		if err == nil && (f.batch.Full() || !f.within && time.Since(lastApplied) > applyInterval) {
+		if err == nil && (f.batch.Full() || f.batchLimit > 0 && f.batch.Len() >= f.batchLimit || !f.within && time.Since(lastApplied) > applyInterval) {
 			err, lastApplied = f.apply(ctx), time.Now()
 		}
 		if err == nil && time.Since(lastReport) > reportInterval {
@@ -180,8 +180,13 @@ func (f *follower) apply(ctx context.Context) error {
 			}
 			return f.batch.Apply(ctx, f.target)
 		})
-		if err != nil {
+		if replay.IsTooLarge(err) && f.batch.Len() > 1 && f.batchLimit != 1 {
+			f.batchLimit, f.advanced = f.batch.Len()/2, true
+			return errors.New(err.Error()) // which is transient
+		} else if err != nil {
 			return err
+		} else if f.batchLimit > 0 {
+			f.batchLimit++
 		}
 		f.applied, f.state[appliedKey], f.changes = f.read, f.read.String(), f.changes+int64(f.batch.Len())
 		f.batch.Reset()

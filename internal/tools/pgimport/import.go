@@ -72,6 +72,8 @@ type run struct {
 	state          map[string]string
 	tables         []table
 	advanced       bool // it has got something done
+	// batchLimit, unless it is 0, is how many changes to apply at once. The rows that they replace have been too wide for more.
+	batchLimit int
 }
 
 // A table is one of the source's.
@@ -111,9 +113,10 @@ func Import(ctx context.Context, options Options) (Summary, error) {
 	board := progress.NewBoard(options.Progress)
 	defer board.Close()
 	var working time.Time
-	for tries := 0; ; tries++ {
-		r := &run{Options: options, board: board}
+	for tries, batchLimit := 0, 0; ; tries++ {
+		r := &run{Options: options, board: board, batchLimit: batchLimit}
 		summary, err := r.try(ctx, options.DSNs[tries%len(options.DSNs)])
+		batchLimit = r.batchLimit
 		if r.advanced || (r.state != nil || err == errBusy) && working.IsZero() {
 			working = time.Now()
 		}
@@ -239,6 +242,8 @@ func (r *run) loadState(ctx context.Context) error {
 		return refuse("the database has an unfinished import from another source")
 	case r.Follow && r.state[slotKey] == "":
 		return refuse("the database has an unfinished import that was begun without --follow")
+	case r.Follow && r.state[comparedKey] != "":
+		return refuse("the switch has begun, so no more changes can be applied; finish it without --follow, or begin again in an empty database")
 	}
 	return nil
 }

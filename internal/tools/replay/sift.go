@@ -8,6 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"ledgerline/internal/base/pgerr"
 )
 
 // RefusesRow reports whether an error is about what a row holds.
@@ -15,6 +17,12 @@ func RefusesRow(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	// The classes are not supported, data exception, constraint violation, limit exceeded, and two of a check's function.
 	return ok && slices.Contains([]string{"0A", "22", "23", "54", "2F", "P0"}, failure.Code[:2])
+}
+
+// IsTooLarge reports whether an error may be cured by a smaller batch. A change does not say how wide the row is that it replaces.
+func IsTooLarge(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (pgerr.Code(failure.Code) == pgerr.ProgramLimitExceeded || pgerr.Code(failure.Code) == pgerr.OutOfMemory)
 }
 
 // CopyWhatFits runs a COPY in an open transaction, and finds the lines that the table refuses by halving.

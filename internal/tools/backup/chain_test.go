@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestATimeBesideALeapOfTheClustersClockIsRefused(t *testing.T) {
+	const start, minute = int64(time.Hour), int64(time.Minute)
+	noon := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	withLeap := func(leap time.Duration) chain {
+		return chain{
+			{manifest: &manifest{Snapshot: start, TakenAt: noon}},
+			{manifest: &manifest{After: start, Snapshot: start + 2*minute + int64(leap), TakenAt: noon.Add(2 * time.Minute)}},
+		}
+	}
+	if _, through, err := withLeap(0).upTo("2027-01-08T12:01:00Z"); err != nil || through != start+minute {
+		t.Errorf("without a leap: got %d and %v", through, err)
+	}
+	leapt := withLeap(9 * time.Second)
+	if _, _, err := leapt.upTo("2027-01-08T12:01:00Z"); err == nil || !strings.Contains(err.Error(), "--at 3660000000000 if that time was before") {
+		t.Errorf("with a leap: got %v", err)
+	}
+	for _, moment := range []string{"3660000000000", "2027-01-08T12:00:00Z", "2027-01-08T12:02:00Z", ""} {
+		if _, _, err := leapt.upTo(moment); err != nil {
+			t.Errorf("%q: %v", moment, err)
+		}
+	}
+}

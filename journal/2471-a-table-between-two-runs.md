@@ -1,0 +1,13 @@
+# A restore lacked a table that lived between two runs
+
+Status: current.
+Subject: Security and operations.
+
+**Found by** an independent check. Rows were moved to a new table, which was dropped before the next run. `restore --at` a moment in between succeeded, with neither the table nor the rows.
+
+**The cause.** Both runs had the same tables, so the increment counted as whole, and the replay ignored the stranger's changes.
+
+**The fix.** An increment notes the first change to a table that it does not know. Moments from there to its end are refused, and no longer listed as covered, as with any new table.
+To restore them would need a replay of DDL.
+
+**The test** is `TestAMomentWithATableThatNoBackupHasIsRefused`.

@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+
+	"ledgerline/internal/tools/backup"
+	"ledgerline/internal/tools/testcluster"
+)
+
+// startChain starts a node, runs some statements, and takes the first backup of a chain.
+func startChain(t *testing.T, statements string, flags ...string) (*testcluster.Node, *testcluster.Conn, backup.Options) {
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: append(flags, "--retention", "1h")})
+	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
+	chain.Incremental, chain.FullPace = true, true
+	conn.Do(statements)
+	must(backup.Backup(t.Context(), chain))
+	return c.Node(1), conn, chain
+}
+
+func restoreWhole(t *testing.T, options backup.Options) {
+	t.Helper()
+	if _, err := backup.Restore(t.Context(), options); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAMomentBeforeASetvalHasTheSequenceAsItWas(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE t (up serial, down int GENERATED ALWAYS AS IDENTITY (INCREMENT -1))")
+	var moments []string
+	for _, then := range []string{"", "CREATE TABLE ends_the_increment AS SELECT 1"} {
+		conn.Do("INSERT INTO t SELECT FROM generate_series(1, 5)")
+		moments = append(moments, conn.Text("SELECT ledgerline.snapshot()"))
+		conn.Do("SELECT 1;" + then)
+		conn.Do("SELECT setval('t_up_seq', 3), setval('t_down_seq', -5, false)")
+		conn.Do("SELECT setval('t_up_seq', 1, false), setval('t_down_seq', -1, false)")
+		must(backup.Backup(t.Context(), chain))
+	}
+	for _, chain.At = range moments {
+		conn.Do("DROP TABLE IF EXISTS t, ends_the_increment")
+		restoreWhole(t, chain)
+		expect(t, conn, "INSERT INTO t DEFAULT VALUES RETURNING up > 5, down < -5", "t|t")
+	}
+}
+
+func TestAMomentWithATableThatNoBackupHasIsRefused(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE orders AS SELECT 1 AS id")
+	conn.Do("CREATE TEMP TABLE scratch AS TABLE orders; CREATE MATERIALIZED VIEW m AS TABLE orders")
+	conn.Do("DROP TABLE scratch; DROP MATERIALIZED VIEW m")
+	before := conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do("CREATE TABLE archive (id int)")
+	conn.Do("WITH moved AS (DELETE FROM orders RETURNING id) INSERT INTO archive TABLE moved")
+	during := conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do("DROP TABLE archive")
+	must(backup.Backup(t.Context(), chain))
+	chain.At = during
+	refused(t, "does not cover")(backup.Restore(t.Context(), chain))
+	for moment, want := range map[string]string{before: "1", "": "0"} {
+		conn.Do("DROP TABLE orders")
+		chain.At = moment
+		restoreWhole(t, chain)
+		expect(t, conn, "SELECT count(*) FROM orders", want)
+	}
+}
+
+func TestAChangeThatIsDatedBeforeABackupEndsTheNextIncrement(t *testing.T) {
+	t.Parallel()
+	node, conn, chain := startChain(t, "CREATE TABLE t (s varchar(1))")
+	recorded := node.Point("change.history-recorded")
+	recorded.Hold()
+	altered := node.Connect().Go("ALTER TABLE t ALTER s TYPE varchar(9)")
+	recorded.AwaitHeld()
+	must(backup.Backup(t.Context(), chain))
+	recorded.Release()
+	must(0, <-altered)
+	conn.Do("INSERT INTO t VALUES ('a  ')")
+	moment := conn.Text("SELECT ledgerline.snapshot()")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE t")
+	chain.At = moment
+	refused(t, "does not cover")(backup.Restore(t.Context(), chain))
+}
+
+func TestAKeyThatGetsAnotherSpellingIsReplayed(t *testing.T) {
+	t.Parallel()
+	_, conn, chain := startChain(t, "CREATE TABLE levels (price numeric PRIMARY KEY, n int)")
+	conn.Do("INSERT INTO levels VALUES (1.5, 1)")
+	conn.Do("UPDATE levels SET price = 1.50, n = 2")
+	must(backup.Backup(t.Context(), chain))
+	conn.Do("DROP TABLE levels")
+	restoreWhole(t, chain)
+	expect(t, conn, "TABLE levels", "1.50|2")
+}
+
+func TestDeletionsOfWideRowsAreReplayed(t *testing.T) {
+	t.Parallel()
+	const rows, atOnce = 1000, 100
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "512MB"}})
+	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
+	chain.Incremental, chain.FullPace = true, true
+	conn.Do("CREATE TABLE t (id int PRIMARY KEY, body text)")
+	for _, statement := range []string{"INSERT INTO t SELECT n, repeat('x', 50000) FROM generate_series(%d, %d) n", "DELETE FROM t WHERE id BETWEEN %d AND %d AND id <> 7"} {
+		for first := 0; first < rows; first += atOnce {
+			conn.Do(fmt.Sprintf(statement, first, first+atOnce-1))
+		}
+		must(backup.Backup(t.Context(), chain))
+	}
+	conn.Do("DROP TABLE t")
+	restoreWhole(t, chain)
+	expect(t, conn, "SELECT array_agg(id) FROM t", "{7}")
+}
