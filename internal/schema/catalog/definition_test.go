@@ -12,7 +12,6 @@ import (
 // A backup has only what ledgerline.definitions prints. So whoever adds something to the catalog
 // must print it there (see Table.Definition and sql/system/backup.go), or else decide that a
 // restored cluster does not need it, and then list it here.
-// Routine.Bound and BodyUses survive only as the schemas and casts in the body: see KNOWN-BUGS.md (N1).
 func TestABackupKnowsEveryFieldOfTheCatalog(t *testing.T) {
 	for typ, known := range map[reflect.Type]string{
 		reflect.TypeFor[Schema]():   "Version nextID drops lastDrop tables byName byIndex roles sizes Edition reservations published drafted roleChanges stagings skipped children enums routines setvals losses revision flaws",

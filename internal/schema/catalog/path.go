@@ -131,6 +131,8 @@ type Path struct {
 	User     string
 	// Temporary names the namespace of the session's temporary tables, once it has made one. No other Path leads there.
 	Temporary string
+	// Unseen has the Mark of each routine that no call means. A restore keeps newer overloads from older calls with it.
+	Unseen string
 }
 
 // DatabaseName returns that of the session's database.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -350,8 +351,26 @@ func (s *Schema) Signature(t *Table, name Namer) string {
 	return name(t, t.Routine.Name) + "(" + strings.Join(types, ",") + ")"
 }
 
+// Mark names a routine in Path.Unseen. It is no part of any list of other marks.
+func (s *Schema) Mark(t *Table) string {
+	return "<" + url.PathEscape(s.Signature(t, s.FullNamer)) + ">"
+}
+
 // RoutineDefinition returns the statement that makes a routine again.
 func (s *Schema) RoutineDefinition(t *Table, name Namer) string {
+	quote := "$" + strings.ToLower(t.Keyword())
+	for strings.Contains(t.Routine.Body, quote) {
+		quote += "x"
+	}
+	return s.routineHead(t, name) + "AS " + quote + "$" + t.Routine.Body + quote + "$\n"
+}
+
+// BoundDefinition is RoutineDefinition with a Bound body as RETURN, which needs all that the body uses.
+func (s *Schema) BoundDefinition(t *Table, name Namer) string {
+	return s.routineHead(t, name) + "RETURN " + strings.TrimPrefix(t.Routine.Body, "SELECT ")
+}
+
+func (s *Schema) routineHead(t *Table, name Namer) string {
 	r := t.Routine
 	text := fmt.Sprintf("CREATE OR REPLACE %s %s(%s)\n", t.Keyword(), name(t, r.Name), s.Arguments(r, name, true))
 	if !r.Procedure {
@@ -378,11 +397,7 @@ func (s *Schema) RoutineDefinition(t *Table, name Namer) string {
 		}
 		text += " SET " + expr.QuoteIdentifier(name) + " TO " + value + "\n"
 	}
-	quote := "$" + strings.ToLower(t.Keyword())
-	for strings.Contains(r.Body, quote) {
-		quote += "x"
-	}
-	return text + "AS " + quote + "$" + r.Body + quote + "$\n"
+	return text
 }
 
 // Label names an object in a message.

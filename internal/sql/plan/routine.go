@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -24,7 +25,8 @@ func (o Options) Routines(schema *catalog.Schema) bind.Routines {
 		}
 		for namespace := range o.Searched(schema, name) {
 			for _, t := range all {
-				if t.Namespace == namespace && !slices.ContainsFunc(found, func(earlier *catalog.Table) bool { return earlier.Name == t.Name }) {
+				isUnseen := o.Path.Unseen != "" && strings.Contains(o.Path.Unseen, schema.Mark(t))
+				if t.Namespace == namespace && !isUnseen && !slices.ContainsFunc(found, func(earlier *catalog.Table) bool { return earlier.Name == t.Name }) {
 					found = append(found, t)
 				}
 			}

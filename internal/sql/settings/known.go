@@ -65,6 +65,7 @@ var known = []setting{
 	{name: "ledgerline.detach", initial: "off", apply: flag(func(v *Values, on bool) { v.Detach = on })},
 	{name: "ledgerline.copy_batch_rows", initial: "0", apply: copyBatchRows},
 	{name: "ledgerline.copy_shard", apply: copyShard},
+	{name: "ledgerline.unseen_routines", apply: unseenRoutines},
 	{name: "ledgerline.past_definitions", initial: "off", apply: flag(func(v *Values, on bool) { v.PastDefinitions = on })},
 	{name: "ledgerline.copy_paced", initial: "off", apply: flag(func(v *Values, on bool) { v.CopyPaced = on })},
 
@@ -325,6 +326,15 @@ func database(v *Values, value string) (string, error) {
 }
 
 // dateStyle refuses any other order of the fields, since 01/02/03 is always read with the month first.
+// unseenRoutines is for superusers, for the same reason.
+func unseenRoutines(v *Values, value string) (string, error) {
+	if value != "" && v.text["is_superuser"] != "on" {
+		return "", pgerr.New(pgerr.InsufficientPrivilege, `permission denied to set parameter "ledgerline.unseen_routines"`)
+	}
+	v.Planner.Path.Unseen = value
+	return value, nil
+}
+
 func dateStyle(_ *Values, value string) (string, error) {
 	for _, item := range listItems(value) {
 		if !slices.Contains([]string{"iso", "mdy", "us"}, item) {

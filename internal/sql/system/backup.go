@@ -94,7 +94,10 @@ func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.S
 		err = cmp.Or(err, d.addSequences(ctx, d.schema, d.apart, sequences), d.addViews(system, d.schema))
 		d.addTriggers(d.schema)
 	})
-	step(all[:1], func(d *definitions) { d.addRoles(schema) })
+	step(all[:1], func(d *definitions) {
+		d.addRoles(schema)
+		d.addMemberships()
+	})
 	step(all, func(d *definitions) {
 		d.addGrants(d.schema)
 		d.addOwnersAndComments(d.schema)
@@ -104,7 +107,6 @@ func listDefinitions(ctx context.Context, schema *catalog.Schema, system *plan.S
 		d.addRefreshes(d.schema) // their queries may name users
 	})
 	step(all[:1], func(d *definitions) {
-		d.addMemberships()
 		d.addSettings()
 		d.addRoleAttributes(schema)
 	})
@@ -143,7 +145,7 @@ func (d *definitions) addIndexes(tables ...*catalog.Table) {
 				continue
 			}
 			if !index.Constraint {
-				d.add("index", t.Sibling(index.Name), "%s", d.indexPastRivals(portable(index, t)).Definition(d.schema, t))
+				d.add("index", t.Sibling(index.Name), "%s%s", d.forCopies(index.Calls()), d.indexPastRivals(portable(index, t)).Definition(d.schema, t))
 			}
 			if index.Invisible {
 				invisible = append(invisible, t.Sibling(index.Name))
@@ -161,7 +163,7 @@ func (d *definitions) addUnvalidated(schema *catalog.Schema) {
 		for _, check := range t.Checks {
 			if comesAfterRows(check) {
 				check.State, check.Expr = catalog.NotValid, d.pastRivals(check.Expr)
-				d.add("constraint", t.Sibling(check.Name), "ALTER TABLE %s ADD CONSTRAINT %s %s", schema.Qualified(t.FullName()), expr.QuoteIdentifier(check.Name), check.Definition(t))
+				d.add("constraint", t.Sibling(check.Name), "%sALTER TABLE %s ADD CONSTRAINT %s %s", d.forCopies(catalog.CallsOf(check.Expr)), schema.Qualified(t.FullName()), expr.QuoteIdentifier(check.Name), check.Definition(t))
 			}
 		}
 	}
@@ -242,7 +244,8 @@ func (d *definitions) addTables(schema *catalog.Schema) (apart []catalog.NamedSe
 				created.Columns[slot].Default = nil
 			}
 		}
-		d.add("table", t.FullName(), "%s", created.Definition(schema))
+		own := catalog.Table{Columns: created.Columns, Checks: created.Checks, Indexes: slices.DeleteFunc(slices.Clone(t.Indexes), func(ix *catalog.Index) bool { return !ix.Constraint })}
+		d.add("table", t.FullName(), "%s%s", d.forCopies(own.RoutineUses()), created.Definition(schema))
 	}
 	return apart
 }
@@ -303,7 +306,7 @@ func (d *definitions) addViews(system *plan.System, schema *catalog.Schema) erro
 		if err != nil {
 			return err
 		}
-		kind, advice := "view", ""
+		kind, advice := "view", d.withoutOverloads(view.Query().Routines)
 		if !exact { // then the statement must not run as it is, so the advice is no comment
 			kind, advice = "draft", "Spell out each * without the columns added_N in: "
 		}

@@ -14,28 +14,83 @@ import (
 // So it comes before the tables and the views that call it.
 type routineOrder struct {
 	waiting []*catalog.Table
+	unbound []*catalog.Table // those with a RETURN body, which is a string until all that it uses is there
 	made    map[catalog.TableID]bool
 }
 
 // addRoutinesAfter is called when the types, and some more objects, have been added.
 func (d *definitions) addRoutinesAfter(objects ...*catalog.Table) {
 	if d.made == nil {
-		d.routineOrder = routineOrder{d.schema.Routines(), map[catalog.TableID]bool{}}
+		d.routineOrder = routineOrder{d.schema.Routines(), slices.DeleteFunc(d.schema.Routines(), func(t *catalog.Table) bool { return !t.Routine.Bound }), map[catalog.TableID]bool{}}
 	}
 	for _, t := range objects {
 		d.made[t.ID] = true
 	}
-	isMissing := func(id catalog.TableID) bool { return !d.made[id] && d.schema.ObjectByID(id).Keyword() != "TYPE" }
+	isMissing := func(id catalog.TableID) bool {
+		t := d.schema.ObjectByID(id)
+		return !d.made[id] && t != nil && t.Keyword() != "TYPE"
+	}
 	for left := -1; left != len(d.waiting); {
 		left = len(d.waiting)
 		d.waiting = slices.DeleteFunc(d.waiting, func(t *catalog.Table) bool {
 			d.made[t.ID] = !slices.ContainsFunc(t.Routine.Uses(), isMissing)
 			if d.made[t.ID] {
-				d.add("routine", t.Sibling(t.Routine.Name), "%s", d.schema.RoutineDefinition(t, d.schema.FullNamer))
+				d.add("routine", t.Sibling(t.Routine.Name), "%s%s", d.withoutOverloads(t.Routine.Uses()), d.schema.RoutineDefinition(t, d.schema.FullNamer))
 			}
 			return d.made[t.ID]
 		})
 	}
+	d.unbound = slices.DeleteFunc(d.unbound, func(t *catalog.Table) bool {
+		isDue := d.made[t.ID] && !slices.ContainsFunc(t.Routine.BodyUses, isMissing)
+		if isDue {
+			d.add("routine", t.Sibling(t.Routine.Name), "%s%s", d.withoutOverloads(t.RoutineUses()), d.schema.BoundDefinition(t, d.schema.FullNamer))
+		}
+		return isDue
+	})
+}
+
+// routinesAmong returns each routine once.
+func (d *definitions) routinesAmong(uses []catalog.TableID) (routines []*catalog.Table) {
+	for _, id := range uses {
+		if t := d.schema.ObjectByID(id); t != nil && t.Routine != nil && !slices.Contains(routines, t) {
+			routines = append(routines, t)
+		}
+	}
+	return routines
+}
+
+// withoutOverloads begins a statement so that its calls mean the routines that it uses, and no closer overload.
+// Its casts do that for most calls, but there is none to a polymorphic or variadic parameter.
+func (d *definitions) withoutOverloads(uses []catalog.TableID) string {
+	var marks []string
+	for _, t := range d.routinesAmong(uses) {
+		for _, other := range d.schema.Overloads(t.Routine.Name) {
+			if other.Namespace == t.Namespace && !slices.Contains(uses, other.ID) {
+				marks = append(marks, d.schema.Mark(other))
+			}
+		}
+	}
+	if slices.Sort(marks); marks == nil {
+		return ""
+	}
+	return "SET LOCAL ledgerline.unseen_routines = " + literal(strings.Join(slices.Compact(marks), "")) + "; "
+}
+
+// forCopies is withoutOverloads for a check or an index, which has copies of its routines' bodies. A body that is a
+// string was copied under its maker's search_path. That is not kept, so the routines' own schemas stand in for it.
+func (d *definitions) forCopies(uses []catalog.TableID) string {
+	var path []string
+	needed := false
+	for _, t := range d.routinesAmong(uses) {
+		needed = needed || !t.Routine.Bound && t.Routine.Inline != ""
+		if name := expr.QuoteIdentifier(d.schema.ScopeName(t.Namespace)); name != catalog.PublicName && !slices.Contains(path, name) {
+			path = append(path, name)
+		}
+	}
+	if path == nil || !needed {
+		return d.withoutOverloads(uses)
+	}
+	return "SET LOCAL search_path = public, " + strings.Join(path, ", ") + "; " + d.withoutOverloads(uses)
 }
 
 // hasRivals reports whether some routine has the name of a built-in function.
@@ -83,7 +138,7 @@ func (d *definitions) addTriggers(schema *catalog.Schema) {
 			if trigger.Comment != "" {
 				text += fmt.Sprintf(";\nCOMMENT ON TRIGGER %s ON %s IS %s", name, table, expr.QuoteLiteral(trigger.Comment))
 			}
-			d.add("trigger", t.Sibling(trigger.Name), "%s", text)
+			d.add("trigger", t.Sibling(trigger.Name), "%s%s", d.withoutOverloads(trigger.Uses()), text)
 		}
 	}
 }
