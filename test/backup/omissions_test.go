@@ -76,7 +76,8 @@ func TestRowsThatViolateAConstraintAreRestored(t *testing.T) {
 		chain := options(c, t.TempDir())
 		conn.Do(`CREATE USER app; CREATE TABLE t (id serial PRIMARY KEY, email text, spare text CONSTRAINT one UNIQUE, n int UNIQUE CONSTRAINT computed CHECK (10 / (n - 999) < 99),
 			parent int, unused int CONSTRAINT fk REFERENCES t); COMMENT ON CONSTRAINT one ON t IS 'one'; ALTER TABLE t OWNER TO app`)
-		if chain.Incremental = incremental; incremental {
+		chain.Incremental = incremental
+		if incremental {
 			must(backup.Backup(t.Context(), chain))
 		}
 		conn.Do("INSERT INTO t (email, n, parent) SELECT 'same', n, 0 FROM generate_series(1, 20) n")

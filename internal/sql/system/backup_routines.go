@@ -70,7 +70,8 @@ func (d *definitions) withoutOverloads(uses []catalog.TableID) string {
 			}
 		}
 	}
-	if slices.Sort(marks); marks == nil {
+	slices.Sort(marks)
+	if marks == nil {
 		return ""
 	}
 	return "SET LOCAL ledgerline.unseen_routines = " + literal(strings.Join(slices.Compact(marks), "")) + "; "

@@ -113,7 +113,8 @@ func (r *restore) commit(ctx context.Context, b batch) error {
 	r.repairing.Lock()
 	defer r.repairing.Unlock()
 	for retyped := map[string]bool{}; ; {
-		if err = r.send(ctx, b); !replay.RefusesRow(err) {
+		err = r.send(ctx, b)
+		if !replay.RefusesRow(err) {
 			return err
 		}
 		failure, _ := errors.AsType[*pgconn.PgError](err)

@@ -82,7 +82,8 @@ func (p *replayer) replay(ctx context.Context, increment link) error {
 		}
 		if err == nil {
 			before := p.batch.Len()
-			if err = p.batch.Add(message); p.batch.Len() > before {
+			err = p.batch.Add(message)
+			if p.batch.Len() > before {
 				p.changes = append(p.changes, message)
 			}
 		}

@@ -116,7 +116,8 @@ func (r *restore) salvage(ctx context.Context, t *table) error {
 	for _, line := range slices.Concat(t.columns, t.constraints) {
 		for _, s := range t.substitutes(line) {
 			lines := slices.Concat(chosen.lines, s.lines)
-			if err = r.exec(ctx, "BEGIN; "+t.create(lines)+"; ROLLBACK"); !isRefusal(err) {
+			err = r.exec(ctx, "BEGIN; "+t.create(lines)+"; ROLLBACK")
+			if !isRefusal(err) {
 				chosen = substitute{lines, append(chosen.owed, s.owed...)}
 				break
 			}
@@ -131,7 +132,8 @@ func (r *restore) salvage(ctx context.Context, t *table) error {
 		}
 		err = r.do(ctx, 0, definition{Kind: t.Kind, Name: t.Name, Statement: t.create(chosen.lines)}.run)
 	}
-	if t.missing = isRefusal(err); !t.missing {
+	t.missing = isRefusal(err)
+	if !t.missing {
 		return err
 	}
 	r.omit(t.definition, err)
