@@ -128,12 +128,13 @@ func (s *Statement) checkNested(table *catalog.Table) error {
 	return nil
 }
 
-// checkResumed fails a write if a statement that interrupted it has taken the transaction's rows to a rewritten table.
+// checkResumed fails a write if a statement that interrupted it has taken the transaction's rows to a rewritten table,
+// or if its values may be from the other side of a conversion.
 func (s *Statement) checkResumed() error {
 	if s.interrupted && s.followed != len(s.txn.used.followed) {
 		return errConcurrentUpdate
 	}
-	return nil
+	return s.checkNotConverted()
 }
 
 // HasWritten reports whether the statement has replaced a row already, so that Update or Delete would leave it alone.

@@ -41,6 +41,19 @@ func (u *usedDefinitions) checkNotReplaced(private *catalog.Schema) error {
 	return nil
 }
 
+// checkNotConverted fails a write once another has changed the values of a table that the transaction has read. What it writes may
+// have been computed from those. An old value would then never be converted, and a new one, in a statement that is older, twice.
+func (s *Statement) checkNotConverted() error {
+	for _, read := range s.txn.used.tablesRead {
+		newest := s.txn.hold.Schema.TableByID(read.ID)
+		if newest.HasOtherValues(read) || s.interrupted && newest.HasOtherValues(s.schema.Published().TableByID(read.ID)) {
+			return pgerr.New(pgerr.SerializationFailure, "could not serialize access: the rows of relation %q were converted while the transaction was using them", read.Name).
+				WithHint("The transaction might succeed if retried.")
+		}
+	}
+	return nil
+}
+
 // checkNotFollowed refuses a read by a cursor or a portal that began before its transaction followed a rewrite.
 // It would miss the transaction's own rows, or read them with the wrong types. start is the number of writes that it sees.
 func (u *usedDefinitions) checkNotFollowed(table *catalog.Table, start int) error {
@@ -55,6 +68,9 @@ func (s *Statement) openToWrite(format *codec.Table) *writeset.Table {
 	t, u := s.txn.buffer.Open(format), &s.txn.used
 	if t.Table != format && t.GainsTriggers(format.Table) && !s.schema.Drafts(t.ID) && !slices.Contains(u.lackedTriggers, format.Table) {
 		u.lackedTriggers = append(u.lackedTriggers, format.Table)
+	}
+	if !s.txn.autocommit && (s.returnsRows || s.Fires(format.Table)) {
+		u.noteRead(s.schema, t.ID)
 	}
 	return t
 }
