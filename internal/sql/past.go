@@ -44,7 +44,7 @@ func (b *txnBlock) readPast(ctx context.Context, at base.Timestamp) error {
 	}
 	past, err := cataloghistory.At(ctx, b.engine.Plane, present, at)
 	if err == nil {
-		b.txn.ReadPast(past.Schema)
+		b.txn.ReadPast(past.WithoutHeirs())
 	}
 	return err
 }

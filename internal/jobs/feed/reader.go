@@ -162,17 +162,15 @@ func (r *Reader) gatherNext(ctx context.Context) (*period, error) {
 
 // endOfDefinitions returns a time, up to a limit, through which r.past describes the published tables, and the catalog after it.
 // It passes the changes to other tables if it can, since each period may cost a scan. It cannot if one of those may have
-// brought a published table to light, by giving up its name or by becoming logged.
+// brought a published table to light, by becoming logged.
 func (r *Reader) endOfDefinitions(ctx context.Context, limit base.Timestamp) (base.Timestamp, history.Past, error) {
 	isPublished := func(s *catalog.Schema, id catalog.TableID) bool {
 		return r.selected.operationsOn(s, s.ObjectByID(id)) != 0
 	}
-	first, through, reveals := limit, limit, false
+	first, through := limit, limit
 	for id, last := range r.past.Through {
 		first = min(first, last)
-		if t := r.past.ObjectByID(id); t == nil { // another still has its name
-			reveals = reveals || last <= limit
-		} else if !t.IsTable() || isPublished(r.past.Schema, id) {
+		if t := r.past.ObjectByID(id); !t.IsTable() || isPublished(r.past.Schema, id) {
 			through = min(through, last)
 		}
 	}
@@ -180,7 +178,7 @@ func (r *Reader) endOfDefinitions(ctx context.Context, limit base.Timestamp) (ba
 	appears := func(t *catalog.Table) bool {
 		return isPublished(following.Schema, t.ID) && !isPublished(r.past.Schema, t.ID)
 	}
-	if err == nil && first < through && (reveals || slices.ContainsFunc(following.Tables(), appears)) {
+	if err == nil && first < through && slices.ContainsFunc(following.Tables(), appears) {
 		through = first
 		following, err = r.pastAt(ctx, through+1)
 	}

@@ -49,6 +49,10 @@ func (p *period) gatherReplaced(ctx context.Context, following *catalog.Schema) 
 // noteReplaced decides what is sent of one table of following.
 func (p *period) noteReplaced(indexes replaced, following *catalog.Schema, t *catalog.Table) error {
 	operations, old, needs := p.selected.operationsOn(following, t), p.past.TableByID(t.ID), p.past.Needs[t.ID]
+	if old != nil && old.FullName() != t.FullName() { // the transaction's rows for the table that has taken the name have been sent
+		old = old.Clone()
+		old.Namespace, old.Name = t.Namespace, t.Name
+	}
 	send := func(in phase, as Operations) {
 		if operations&as != 0 {
 			indexes[in] = append(indexes[in], p.include(p.refilled, following, t))

@@ -58,18 +58,13 @@ func (t *Table) forReading(withUniqueIndexes bool) *Table {
 	return &bare
 }
 
-// CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes
-// the same stored rows, and its name is no other's.
+// CanPrecede reports whether an object's next definition can be taken to hold while s still does: it describes the same stored rows.
 func (s *Schema) CanPrecede(next *Table) bool {
-	if next == nil {
-		return false
-	}
-	old, named := s.tables[next.ID], s.byName[next.FullName()]
-	return (named == nil || named == old) && (!next.IsTable() || next.Primary().ID == old.Primary().ID)
+	return next != nil && (!next.IsTable() || next.Primary().ID == s.tables[next.ID].Primary().ID)
 }
 
 // Reverted returns a private schema, for reading only, in which some objects have definitions that Outdated has returned.
-// Those come oldest first. Of several that have had a name, the first to lose it was the first to have it.
+// Those come oldest first. Of several that have had a name, the first to lose it was the first to have it. The others are found only by their ids.
 func (s *Schema) Reverted(former []*Table) *Schema {
 	past := s.private()
 	past.reservations = nil
@@ -77,14 +72,20 @@ func (s *Schema) Reverted(former []*Table) *Schema {
 		past.remove(t.ID)
 	}
 	for _, t := range slices.Backward(former) {
-		for _, name := range t.Names() {
-			if later := past.byName[name]; later != nil && past.Object(name) == later {
-				past.remove(later.ID)
-			}
-		}
 		past.put(t)
 	}
 	return past
+}
+
+// WithoutHeirs returns a schema that Reverted has made, without the objects whose names are still those of others.
+func (s *Schema) WithoutHeirs() *Schema {
+	named := s.private()
+	for id, t := range s.tables {
+		if holder := s.byName[t.FullName()]; holder != nil && holder.ID != id {
+			named.remove(id)
+		}
+	}
+	return named
 }
 
 // BareColumns returns a table's columns and primary key, for a CREATE TABLE under a later schema. A column becomes
