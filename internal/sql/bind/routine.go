@@ -299,6 +299,19 @@ func ColumnsOf(fields []expr.Field) (columns []Column) {
 // maxInlined bounds the size of an inlined call, which nesting would multiply without end.
 const maxInlined = 16 << 10
 
+// Callees returns the routines that a copy of a function's body would call.
+func (b *Binder) Callees(t *catalog.Table) (called []catalog.TableID, _ error) {
+	typeOf := b.Routines.Schema.ValueType
+	call := &RoutineCall{RoutineCall: expr.RoutineCall{ID: uint32(t.ID), Columns: []expr.Field{{Type: typeOf(t.Routine.Result)}}}, Routine: t.Routine}
+	for _, p := range t.Routine.Inputs() {
+		call.Args, call.Values = append(call.Args, typeOf(p.Type)), append(call.Values, expr.NewColumn(0, typeOf(p.Type)))
+	}
+	defer func(own func(*pg.FuncCall, *catalog.Table)) { b.OnRoutine = own }(b.OnRoutine)
+	b.OnRoutine = func(_ *pg.FuncCall, callee *catalog.Table) { called = append(called, callee.ID) }
+	_, err := b.inline(call)
+	return called, err
+}
+
 // inline puts a copy of a function's body in place of its call, if that is immutable by the rules for built-in functions,
 // whatever the function claims. Otherwise it returns nil.
 func (b *Binder) inline(call *RoutineCall) (*expr.Expr, error) {

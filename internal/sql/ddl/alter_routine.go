@@ -49,14 +49,7 @@ func (c *Context) dispatchRoutine(tree *pg.Node) (command string, err error) {
 			return nil
 		})
 	case isRoutine(move.GetObjectType()):
-		return "ALTER " + kindOf(move.ObjectType), c.changeRoutine(move.Object, move.ObjectType, func(t *catalog.Table) error {
-			to, err := c.place(&pg.RangeVar{Schemaname: move.Newschema, Relname: t.Name})
-			if err == nil && to != t.FullName() && c.Schema().Has(to) {
-				err = errDuplicateRoutine(t.Routine)
-			}
-			t.Namespace = to.Namespace
-			return err
-		})
+		return "ALTER " + kindOf(move.ObjectType), c.moveRoutine(move)
 	case GrantsRoutines(tree):
 		return map[bool]string{true: "GRANT", false: "REVOKE"}[tree.GetGrantStmt().IsGrant], c.grantExecute(tree.GetGrantStmt())
 	}
@@ -114,6 +107,22 @@ func (c *Context) changeRoutine(name *pg.Node, kind pg.ObjectType, change func(*
 	return nil
 }
 
+func (c *Context) moveRoutine(s *pg.AlterObjectSchemaStmt) error {
+	var moved *catalog.Table
+	err := c.changeRoutine(s.Object, s.ObjectType, func(t *catalog.Table) error {
+		to, err := c.place(&pg.RangeVar{Schemaname: s.Newschema, Relname: t.Name})
+		if err == nil && to != t.FullName() && c.Schema().Has(to) {
+			err = errDuplicateRoutine(t.Routine)
+		}
+		t.Namespace, moved = to.Namespace, t
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.checkTakesNoCall(moved)
+}
+
 func (c *Context) alterRoutine(s *pg.AlterFunctionStmt) error {
 	t, err := c.ownRoutine(s.Func, s.Objtype)
 	if err != nil {
@@ -139,7 +148,10 @@ func (c *Context) renameRoutine(s *pg.RenameStmt) error {
 	if c.Schema().Has(t.Sibling(r.Key())) {
 		return errDuplicateRoutine(&r)
 	}
-	return c.replaceRoutine(t, &r)
+	if err := c.replaceRoutine(t, &r); err != nil {
+		return err
+	}
+	return c.checkTakesNoCall(c.Schema().ObjectByID(t.ID))
 }
 
 func (c *Context) dropRoutines(s *pg.DropStmt) error {

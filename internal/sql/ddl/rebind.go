@@ -76,6 +76,10 @@ func (a *alterer) rebind(e *expr.Expr) (*expr.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func(own bind.Routines) { a.binder.Routines = own }(a.binder.Routines)
+	if copied := catalog.CallsOf(e); copied != nil {
+		a.binder.Routines = asCopied(a.binder.Routines, copied)
+	}
 	bound, err := a.binder.Expr(tree.GetSelectStmt().TargetList[0].GetResTarget().Val, bind.Scope{logical.TableRelation(a.table)}, bind.Clause{Name: "a constraint or an index"})
 	if err != nil {
 		withoutPosition := *pgerr.From(err) // the position is not in the client's text

@@ -53,7 +53,10 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 	old := c.Schema().Object(name)
 	switch {
 	case old == nil || old.Routine == nil:
-		return c.addObject(&catalog.Table{Namespace: name.Namespace, Name: name.Local, Routine: r, Owner: c.User.Role(c.Schema()).ID})
+		if err := c.addObject(&catalog.Table{Namespace: name.Namespace, Name: name.Local, Routine: r, Owner: c.User.Role(c.Schema()).ID}); err != nil {
+			return err
+		}
+		return c.checkTakesNoCall(c.Schema().Object(name))
 	case !s.Replace:
 		return errDuplicateRoutine(r)
 	}

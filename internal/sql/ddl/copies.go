@@ -1,0 +1,63 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/value/expr"
+)
+
+// An index or a check has a copy of each function's body. The names in a body that is a string were resolved under the
+// maker's search_path and overloads. This file keeps them meaning the same.
+
+// asCopied has a name without a schema mean those of some routines that have it, whatever the session's search_path.
+func asCopied(routines bind.Routines, copied []catalog.TableID) bind.Routines {
+	find := routines.Find
+	routines.Find = func(name *pg.RangeVar) []*catalog.Table {
+		kept := slices.DeleteFunc(slices.Clone(routines.Schema.Overloads(name.Relname)), func(t *catalog.Table) bool { return !slices.Contains(copied, t.ID) })
+		isElsewhere := func(t *catalog.Table) bool { return t.Namespace != kept[0].Namespace }
+		if name.Schemaname != "" || len(kept) == 0 && len(expr.Builtins(name.Relname)) == 0 || slices.ContainsFunc(kept, isElsewhere) {
+			return find(name)
+		}
+		return kept
+	}
+	return routines
+}
+
+// checkTakesNoCall refuses a routine's new name if a copied body would call that routine from now on.
+func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
+	schema := c.Schema()
+	isBeside := func(id catalog.TableID) bool {
+		t := schema.ObjectByID(id)
+		return t != nil && t.Namespace == routine.Namespace
+	}
+	for _, t := range schema.Tables() {
+		var copied []catalog.TableID
+		callers := schema.CopiesComputed(t, true, nil)
+		for _, caller := range callers {
+			copied = append(copied, caller.ID)
+		}
+		if slices.Contains(copied, routine.ID) || !slices.ContainsFunc(copied, isBeside) {
+			continue
+		}
+		binder := c.newBinder()
+		binder.Routines = asCopied(binder.Routines, append(copied, routine.ID))
+		for _, caller := range callers {
+			if caller.Routine.Bound || !strings.Contains(strings.ToLower(caller.Routine.Inline), strings.ToLower(routine.Routine.Name)) {
+				continue
+			}
+			if called, err := binder.Callees(caller); err != nil {
+				return err
+			} else if slices.Contains(called, routine.ID) {
+				return pgerr.New(pgerr.DependentObjectsStillExist, "%s would change the values of %s, on which an index or a constraint of %s depends", routine.Label(), caller.Label(), t.Name).
+					WithHint("Drop that first, and make it again afterwards.")
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,17 @@
+# A function's copy keeps the functions that it calls
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+An independent check made a unique index on `k(v)`, whose body is the string `SELECT m(x)`. After a closer overload of `m` was made, two rows had the same `k(v)`.
+And `ALTER COLUMN TYPE` under another `search_path` made a `CHECK` on `k` use that path's `m`, for everyone.
+
+An index or a check has a copy of the body, bound when it was made. A query binds the string anew, and so did a change of type.
+
+A change of type now looks a name without a schema up among the functions that the copy has. Making, renaming or moving a function gets 2BP01 if it
+lands in a schema of the copy's functions, and a copied body would call it.
+
+A query under a `search_path` that finds another `m` still gets other values, as in PostgreSQL. Refusing every namesake would forbid a schema for each tenant.
+An overload that is made at the same time as the index is not noticed.
+
+Test: `TestACopiedBodyKeepsTheFunctionsThatItCalls`.

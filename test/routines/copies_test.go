@@ -1,0 +1,34 @@
+package routines
+
+import (
+	"testing"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestACopiedBodyKeepsTheFunctionsThatItCalls(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	define := func(head, body string) string {
+		return "CREATE FUNCTION " + head + " RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT " + body + "';"
+	}
+	t.Run("a closer overload", func(t *testing.T) {
+		conn := testcluster.Connect(t, node.DSN)
+		conn.Do(define("m(x bigint)", "x % 10") + define("k(x int)", "m(x)") + "CREATE TABLE t (v int); CREATE UNIQUE INDEX by_k ON t (k(v))")
+		conn.Fails(pgerr.DependentObjectsStillExist, define("m(x int)", "x % 3"))
+		conn.Do("CREATE SCHEMA aside;" + define("aside.m(x int)", "x % 3") + define("n(x int)", "x % 3") + define("m(x text)", "0") + define("k(x bigint)", "0"))
+		conn.Fails(pgerr.DependentObjectsStillExist, "ALTER FUNCTION n RENAME TO m")
+		conn.Fails(pgerr.DependentObjectsStillExist, "ALTER FUNCTION aside.m SET SCHEMA public")
+		conn.Do("DROP INDEX by_k; ALTER FUNCTION n RENAME TO m")
+	})
+	t.Run("another search_path", func(t *testing.T) {
+		conn := testcluster.Connect(t, node.DSN)
+		conn.Do("CREATE SCHEMA a; CREATE SCHEMA b;" + define("a.digit(x int)", "x % 10") + define("b.digit(x int)", "x % 3") + define("last(x int)", "digit(x)"))
+		conn.Do("CREATE TABLE u (v int); SET search_path = a, public; ALTER TABLE u ADD CHECK (last(v) <> 2)")
+		conn.Do("SET search_path = b, public; ALTER TABLE u ALTER v TYPE smallint")
+		conn.Fails(pgerr.CheckViolation, "INSERT INTO u VALUES (12)")
+		conn.Do("RESET search_path; ALTER TABLE u ALTER v TYPE int")
+		conn.Fails(pgerr.CheckViolation, "INSERT INTO u VALUES (12)")
+	})
+}
