@@ -56,6 +56,7 @@ type txnBlock struct {
 	locks    blockLocks       // its table locks, all of which do
 
 	listener *notify.Listener // the session's; nil until its first LISTEN
+	home     home             // the session's
 
 	firstTxn   table.Txn // storage for each block's first table.Txn, which saves an allocation
 	credit     admission.Credit
@@ -243,7 +244,7 @@ func (b *txnBlock) commitTxn(ctx context.Context) error {
 		invariant.Violated("a failed transaction block commits")
 	}
 	if t.HasDDL() {
-		return b.commitDDL(ctx)
+		return b.commitDDLAtHome(ctx)
 	}
 	b.txn, b.privileged = nil, false
 	committed, err := t.Commit(ctx)

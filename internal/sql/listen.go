@@ -47,6 +47,9 @@ func (b *txnBlock) addChannelAction(ctx context.Context, command, channel, paylo
 	}
 	schema, err := planner{engine: b.engine}.schema(ctx)
 	if err == nil {
+		err = b.checkHome(schema)
+	}
+	if err == nil {
 		err = b.user.CheckConnect(schema, b.settings.Planner.Path.DatabaseName())
 	}
 	if err != nil {

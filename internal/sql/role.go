@@ -50,7 +50,7 @@ func (e *Engine) Login(ctx context.Context, name string) (Login, error) {
 func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 	user := s.variables.user
 	s.restrictedBy = nil
-	if err := s.block.checkNotDemoted(schema.Published()); err != nil {
+	if err := cmp.Or(s.block.checkHome(schema), s.block.checkNotDemoted(schema.Published())); err != nil {
 		return err
 	}
 	role := user.Role(schema)
@@ -75,6 +75,7 @@ func (s *Session) authorize(q *query, schema *catalog.Schema) error {
 // authorizeUtility is authorize for a statement that has no plan.
 func (s *Session) authorizeUtility(ctx context.Context, q *query) error {
 	if access.SessionOnly(q.tree) {
+		s.block.noteMove()
 		return nil
 	}
 	schema, err := s.planner.confirmedSchema(ctx)

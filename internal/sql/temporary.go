@@ -92,7 +92,7 @@ func (s *Session) dropAtCommit(id catalog.TableID) {
 }
 
 // DropTemporaries drops the temporary tables of the node's sessions that have ended, and those of nodes that have been
-// removed, until ctx ends. A node that is only silent may still have its sessions, whose names would come to mean other tables.
+// removed, until ctx ends. A node that is only silent may still have its sessions, which that would end: see home.go.
 func (e *Engine) DropTemporaries(ctx context.Context) {
 	const interval = 5 * time.Second
 	for {
