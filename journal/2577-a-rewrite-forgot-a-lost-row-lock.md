@@ -10,6 +10,9 @@ Subject: Bugs that independent checks found.
 **The fix.** Once the table is locked, and before the rewrite, the block asks the leaders whether it still has all its row locks. Otherwise it gets 40001.
 To compare versions would not do: a deleted parent may have got a child, which leaves the parent as it was.
 
-**Test.** `TestABlockThatLostARowLockCannotRewriteItsTable`.
+**It was too narrow.** A second check found that a table which the rival has emptied takes another path, and that `TRUNCATE` and `DROP TABLE` forget the locks too.
+The commit now asks for every table that the block has replaced. A loss between that question and the commit still goes unnoticed.
 
-**The cost.** Any election between the write and the rewrite fails such a block, with or without a rival.
+**Test.** `TestABlockThatLostARowLockCannotReplaceItsTable`.
+
+**The cost.** Any election between the write and that question fails such a block, with or without a rival.

@@ -7,6 +7,7 @@ Subject: Bugs that independent checks found.
 
 **The cause.** The commit checks the net change from the committed rows, and takes those to meet the key. After a rewrite or a validation in the block, stored children rest on the block's own rows.
 
-**The fix.** If the block has altered either table of a deferrable key, the commit also searches for the children of each key that it took from a row of its own. And it checks a reference that differs from any earlier version of its row.
+**The fix.** If the block has altered either table of a key, the commit also searches for the children of each key that it took from a row of its own. And it checks a reference that differs from any earlier version of its row.
+At first that held only for a deferrable key. A second check got round it with `ALTER CONSTRAINT NOT DEFERRABLE` before the commit.
 
 **Test.** `TestADeferredKeyHoldsAfterTheBlockHasAlteredItsTables`. Each case also commits once it is repaired.

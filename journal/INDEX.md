@@ -272,6 +272,8 @@ This page is generated. [README.md](README.md) says how.
 | [2331](2331-listen-waits-for-committed-ddl.md) | LISTEN waits for committed DDL | current |
 | [2333](2333-copy-reads-files-as-they-are-saved.md) | COPY reads files as they are saved | current |
 | [2340](2340-pin-stored-calls-to-their-routines.md) | Pin stored calls to their routines | current |
+| [2469](2469-restored-calls-keep-their-routines.md) | A restored polymorphic call could be redirected | current |
+| [2470](2470-a-copied-default-lost-its-sequence.md) | A copied default lost its sequence | current |
 
 ## Raft and its log
 
@@ -456,6 +458,14 @@ This page is generated. [README.md](README.md) says how.
 | [2465](2465-a-restore-changed-its-own-password.md) | A restore changed its own password | current |
 | [2466](2466-a-width-that-no-statement-takes.md) | A width that no statement takes | current |
 | [2467](2467-a-view-over-an-unpopulated-one.md) | A materialized view over an unpopulated one came back empty | current |
+| [2468](2468-a-setval-backwards-is-recorded.md) | A restore to before a backward setval repeated values | current |
+| [2471](2471-a-table-between-two-runs.md) | A restore lacked a table that lived between two runs | current |
+| [2472](2472-a-time-beside-a-leap.md) | A restore to a time gave a later moment | current |
+| [2473](2473-an-increment-passed-a-change-of-type.md) | An increment passed a change of type | current |
+| [2474](2474-a-key-with-another-spelling.md) | A key with another spelling stopped a restore | current |
+| [2475](2475-a-batch-that-replaces-wide-rows.md) | A batch that replaced wide rows could never be applied | current |
+| [2476](2476-functions-that-a-restore-could-not-use.md) | Functions that a restore could not use | current |
+| [2477](2477-an-import-skipped-its-comparison.md) | An import skipped its comparison | current |
 
 ## Fault tests and the checker
 
@@ -500,8 +510,10 @@ This page is generated. [README.md](README.md) says how.
 | [2360](2360-tests-of-plans-and-counts.md) | Tests of plans and counts wait for what they rest on | current |
 | [2381](2381-give-ci-room.md) | Give CI room, at the cost of its time | current |
 | [2390](2390-a-check-of-the-steadied-tests.md) | An independent check of the steadied tests, and of the fixes beside them | current |
+| [2439](2439-fail-each-call-of-a-start.md) | Fail each system call of a start | current |
 | [2536](2536-expected-failures-that-must-show.md) | An expected failure that depended on etcd keeping its leader | current |
 | [2537](2537-a-prepare-whose-result-is-unknown.md) | Unit tests took a slow prepare for a failed one | current |
+| [2538](2538-the-other-tests-that-failed-by-chance.md) | The other tests that had failed by chance | current |
 | [2570](2570-one-budget-for-all-tests.md) | One budget for all tests | current |
 | [2581](2581-a-skip-of-time-ended-a-lease.md) | The checker overlooked a lease that a skip of time had ended | current |
 
@@ -905,6 +917,16 @@ This page is generated. [README.md](README.md) says how.
 | [2409](2409-two-changes-of-type-were-bound-halfway.md) | Two changes of type were bound halfway | current |
 | [2410](2410-a-check-on-now-beside-inserts.md) | A check on now() could not be added beside inserts | current |
 | [2411](2411-a-commit-failed-a-check-that-it-had-met.md) | A commit failed a check that it had met | current |
+| [2412](2412-one-snapshot-saw-rows-before-and-after-their-conversion.md) | One snapshot saw rows before and after their conversion | current |
+| [2430](2430-a-passing-error-deleted-etcds-only-copies.md) | A passing error deleted etcd's only current copies | current |
+| [2431](2431-a-passing-error-dropped-sound-stores.md) | A passing error made two nodes drop sound stores | current |
+| [2432](2432-a-lone-node-deleted-a-rewritten-table.md) | A lone node deleted the only copy of a rewritten table | current |
+| [2433](2433-nodes-served-an-old-snapshot-of-etcd.md) | Nodes served an old snapshot of the operator's etcd | current |
+| [2434](2434-an-emptied-etcd-ended-every-node.md) | An emptied etcd ended every node | current |
+| [2435](2435-a-second-cluster-joined-the-first.md) | The founders of a second cluster joined the first | current |
+| [2436](2436-a-copied-address-restarted-a-sound-node.md) | A copied --advertise restarted a sound node | current |
+| [2437](2437-a-removed-node-that-ran-erased-the-only-copy.md) | A removed node that ran erased the only copy of a write | current |
+| [2438](2438-remember-no-loss-during-an-upgrade.md) | Remember no loss until the upgrade has ended | current |
 | [2490](2490-nothing-fails-after-a-commit.md) | Nothing that can fail follows a statement's commit | current |
 | [2491](2491-a-failed-cursor-stays-failed.md) | A cursor that has failed stays failed | current |
 | [2492](2492-a-sync-during-copy.md) | A Sync during COPY does not end the transaction | current |
@@ -925,3 +947,9 @@ This page is generated. [README.md](README.md) says how.
 | [2577](2577-a-rewrite-forgot-a-lost-row-lock.md) | A block's rewrite forgot that it had lost a row lock | current |
 | [2578](2578-a-deferred-key-after-ddl.md) | A deferred foreign key let orphans in after DDL | current |
 | [2579](2579-a-trigger-deleted-an-unchecked-duplicate.md) | A trigger deleted a duplicate before it was checked | current |
+| [2600](2600-a-value-was-carried-past-its-conversion.md) | A transaction that has read a table cannot write once another has converted it | current |
+| [2601](2601-a-removed-node-lost-its-temporary-tables.md) | A session ends if its temporary tables have been taken | current |
+| [2602](2602-a-session-followed-its-databases-name.md) | A session ends if another database takes the name of its own | current |
+| [2603](2603-the-feed-lost-the-writes-of-a-name-swap.md) | The feed has the writes to a table that takes another's name | current |
+| [2604](2604-the-feed-truncated-an-unknown-schema.md) | The feed truncated a table in a schema called ??? | current |
+| [2605](2605-an-indexed-function-was-bound-again.md) | A function's copy keeps the functions that it calls | current |

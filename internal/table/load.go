@@ -41,7 +41,7 @@ func (t *Txn) BeforeRewrite(ctx context.Context, id catalog.TableID) error {
 func (s *Statement) AlterStored(ctx context.Context, old *catalog.Table, a *catalog.Alteration, loads []base.IndexID) error {
 	t, target := s.txn, s.txn.db.compile(a.Target)
 	if a.Rewrites(old) {
-		if err := t.requireRowLocks(ctx, old); err != nil {
+		if err := t.confirmBeforeRewrite(ctx, old); err != nil {
 			return err
 		}
 	}
@@ -80,6 +80,8 @@ func (s *Statement) AlterStored(ctx context.Context, old *catalog.Table, a *cata
 type loading struct {
 	writesAt map[base.IndexID]int // for each index that a block has loaded, how many writes it had made
 	batchOf  []*codec.Index       // the indexes that a batch fills, and nil for any other transaction
+	// confirmed has the primary indexes that confirmBeforeRewrite has passed.
+	confirmed []base.IndexID
 }
 
 func (l *loading) note(index base.IndexID, writes int) {

@@ -15,7 +15,7 @@ func (t *Txn) hasAltered(fk *foreignKey) bool {
 
 // appendOwnRemovals appends the keys that the transaction has taken from its own rows. An action has seen to the children of any other.
 func (t *Txn) appendOwnRemovals(removals []removal, fk *foreignKey) ([]removal, error) {
-	if !fk.Deferrable || !t.hasAltered(fk) {
+	if !t.hasAltered(fk) {
 		return removals, nil
 	}
 	listed := map[string]bool{}
@@ -45,7 +45,7 @@ func (t *Txn) appendOwnRemovals(removals []removal, fk *foreignKey) ([]removal, 
 func (t *Txn) finalReference(fk *foreignKey, position int) (keyValue, error) {
 	b := &t.buffer
 	value, err := fk.addedReference(b, position, 0)
-	if !fk.Deferrable || !t.hasAltered(fk) {
+	if !t.hasAltered(fk) {
 		return value, err
 	}
 	for at := position; value == nil && err == nil && at >= t.keyChecks.exemptWrites(fk) && b.At(at).Previous() != writeset.None; {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"slices"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/pgerr"
@@ -35,12 +36,36 @@ func (t *Txn) CheckUnwritten(ctx context.Context, table *catalog.Table) error {
 		WithHint("Use READ COMMITTED, or begin the transaction with LOCK TABLE.")
 }
 
-// requireRowLocks comes before the transaction rewrites a table, whose writers it keeps out by now. Its own rows are
-// then inserted anew. So the commit would not notice that another had changed one, or given it a child, after a loss of its lock.
-func (t *Txn) requireRowLocks(ctx context.Context, table *catalog.Table) error {
+// A commit has no write and no check in a table that its transaction has rewritten, truncated or dropped. So it would not notice
+// that another had changed a row there, or given it a child, after a loss of its lock. The leaders are asked instead.
+
+// confirmBeforeRewrite asks them once the table's writers are kept out, so that no election during the rewrite fails it.
+func (t *Txn) confirmBeforeRewrite(ctx context.Context, table *catalog.Table) error {
 	if t.buffer.Find(t.db.compile(table)) == nil {
 		return nil
 	}
+	err := t.requireRowLocks(ctx)
+	if err == nil {
+		t.loading.confirmed = append(t.loading.confirmed, table.Primary().ID)
+	}
+	return err
+}
+
+// confirmReplaced asks them before the commit, if there is any other such table that others can see.
+func (t *Txn) confirmReplaced(ctx context.Context) error {
+	for _, buffered := range t.buffer.Tables() {
+		id := buffered.Primary.ID
+		if !t.replacedByItself(id) || t.session.isFenced() && slices.Contains(t.loading.confirmed, id) {
+			continue
+		}
+		if shared, _ := t.ddl.schema.Published().IndexByID(id); shared != nil {
+			return t.requireRowLocks(ctx)
+		}
+	}
+	return nil
+}
+
+func (t *Txn) requireRowLocks(ctx context.Context) error {
 	lost, err := t.kv.MayHaveLostLocks(ctx)
 	if lost || t.kv.HasLostLocks() {
 		return txn.ErrLocksLost

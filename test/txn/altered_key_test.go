@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"testing"
 
 	"ledgerline/internal/base/pgerr"
@@ -17,6 +18,7 @@ func TestADeferredKeyHoldsAfterTheBlockHasAlteredItsTables(t *testing.T) {
 		{"update c set p = 7", "insert into p values (7);" + addKey + "delete from p where id = 7", "update c set p = 1"},
 		{"update c set p = 7", "insert into p values (7);" + addKey + "update p set id = 8 where id = 7", "update c set p = 8"},
 		{"update c set p = 7", "update c set p = 1;" + addKey + "update c set p = 7", "insert into p values (7)"},
+		{addKey, "update p set v = 2;" + rewrite + "delete from p; alter table c alter constraint c_p_fkey not deferrable", "insert into p values (1)"},
 	} {
 		for last, want := range map[string]pgerr.Code{"": pgerr.ForeignKeyViolation, c.repair: ""} {
 			conn.Do("drop table if exists c, p; create table p (id int primary key, v int); create table c (id int primary key, p int)")
@@ -30,14 +32,29 @@ func TestADeferredKeyHoldsAfterTheBlockHasAlteredItsTables(t *testing.T) {
 	}
 }
 
-// The rewrite inserts the block's rows anew, so the commit no longer expects the versions that they replaced.
-func TestABlockThatLostARowLockCannotRewriteItsTable(t *testing.T) {
+// The commit has no write in a table that its block has replaced, and so expects nothing of its rows.
+func TestABlockThatLostARowLockCannotReplaceItsTable(t *testing.T) {
 	t.Parallel()
-	gateway, rival := startHolderAndRival(t, "create table t (id int primary key, v int, w int); insert into t values (1, 0, 0)")
-	holder := gateway.Connect()
-	holder.Do("begin; update t set v = v + 1")
-	commitDuringStall(t, gateway, rival, "update t set v = 10")
-	holder.Fails(pgerr.SerializationFailure, "alter table t alter w type text; commit")
+	const retype = "alter table t alter w type text"
+	cases := []struct{ rival, holder string }{
+		{"update t set v = 10", retype}, {"delete from t", retype}, {"update t set v = 10", "truncate t"}, {"delete from t", "drop table t"},
+	}
+	setUp := "create table public.paid (id int primary key)"
+	in := func(i int) string { return fmt.Sprintf("set local search_path = s%d;", i) }
+	for i := range cases {
+		setUp += fmt.Sprintf("; create schema s%d; %s create table t (id int primary key, v int, w int); insert into t values (1, 0, 0)", i, in(i))
+	}
+	gateway, rival := startHolderAndRival(t, setUp)
+	var holders []*testcluster.Conn
+	var blocks []string
+	for i, c := range cases {
+		holders, blocks = append(holders, gateway.Connect()), append(blocks, in(i)+c.rival)
+		holders[i].Do(fmt.Sprintf("begin; %s update t set v = v + 1", in(i)))
+	}
+	commitDuringStall(t, gateway, rival, blocks...)
+	for i, c := range cases {
+		holders[i].Fails(pgerr.SerializationFailure, fmt.Sprintf("insert into public.paid values (%d); %s; commit", i, c.holder))
+	}
 }
 
 func TestATriggerCannotDeleteADuplicateBeforeItIsChecked(t *testing.T) {
