@@ -7,7 +7,8 @@ Subject: Security and operations.
 
 **The cause.** Both runs had the same tables, so the increment counted as whole, and the replay ignored the stranger's changes.
 
-**The fix.** An increment notes the first change to a table that it does not know. Moments from there to its end are refused, and no longer listed as covered, as with any new table.
-To restore them would need a replay of DDL.
+**The fix.** An increment notes the first change to a table that it does not know. Moments from there to its drop, which history dates, are refused. To restore them would need a replay of DDL.
+
+**Our first fix** refused all moments up to the increment's end. An independent check showed that one scratch table then kept later rows from being recovered.
 
 **The test** is `TestAMomentWithATableThatNoBackupHasIsRefused`.

@@ -9,4 +9,4 @@ Subject: Security and operations.
 
 **The fix.** A batch that is too large is halved. A restore commits that decision in place of the batch, so every later run halves it too. An import can go on from any position, and only lowers its limit.
 
-**The test** is `TestDeletionsOfWideRowsAreReplayed`.
+**The tests** are `TestDeletionsOfWideRowsAreReplayed` and `TestAnImportFollowsUpdatesOfWideRows`.

@@ -9,7 +9,7 @@ The statement committed as it ran, and its portal was then charged for staying s
 
 Reading all that lay between a statement's own commit and its answer gave three more:
 
-- The block's end confirmed its `LOCK TABLE` again, which a cancel request or a timeout fails. A block whose statement has committed a change now confirms nothing: the shards have checked its locks.
+- The block's end confirmed its `LOCK TABLE` again, which can fail, though we could not make it. A block whose statement has committed a change now confirms nothing: the shards have checked its locks.
 - A cursor `WITH HOLD` that a function had declared was computed after the commit. It is now computed before.
 - `COPY (INSERT ... RETURNING) TO STDOUT` with an `ENCODING` could meet a character that has none. It now commits after its rows. The cost is that the node does not retry it.
 

@@ -13,6 +13,7 @@ A block takes its due locks at its first statement on rows. Independent checks f
 
 **The fix.** A statement that runs any routine, or reads a sequence, takes the due locks first. `TRUNCATE` takes its own before it fires a trigger, and then looks its triggers up again.
 Our first version missed `n := f()` in PL/pgSQL, which is evaluated without a statement. It now runs as one while locks may be due.
+A second check found that it had also missed `pg_sequences`.
 
 **Test.** `TestABlockHasTheLocksThatItsWorkReliesOn`.
 

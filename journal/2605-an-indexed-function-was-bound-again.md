@@ -11,6 +11,8 @@ An index or a check has a copy of the body, bound when it was made. A query bind
 A change of type now looks a name without a schema up among the functions that the copy has. Making, renaming or moving a function gets 2BP01 if it
 lands in a schema of the copy's functions, and a copied body would call it.
 
+The first guard missed an overload that gains a default, and a body with a type that is off the session's path, as a second check showed. It now covers the one, and searches the functions' schemas for the other.
+
 A query under a `search_path` that finds another `m` still gets other values, as in PostgreSQL. Refusing every namesake would forbid a schema for each tenant.
 An overload that is made at the same time as the index is not noticed.
 

@@ -321,6 +321,7 @@ This page is generated. [README.md](README.md) says how.
 | [2531](2531-a-flush-behind-stalled-writes.md) | A scan's flush waited behind stalled writes | current |
 | [2532](2532-a-build-waited-for-a-dropped-index.md) | On a full disk, a build waited for the removal of another index | current |
 | [2533](2533-a-build-waited-for-a-full-log.md) | A build waited for a log that had no space | current |
+| [2583](2583-a-cold-start-waits-for-a-lost-node.md) | A restart of all nodes waits for one that was lost just before | current. The bug is open |
 
 ## Placement and leadership
 
@@ -466,6 +467,8 @@ This page is generated. [README.md](README.md) says how.
 | [2475](2475-a-batch-that-replaces-wide-rows.md) | A batch that replaced wide rows could never be applied | current |
 | [2476](2476-functions-that-a-restore-could-not-use.md) | Functions that a restore could not use | current |
 | [2477](2477-an-import-skipped-its-comparison.md) | An import skipped its comparison | current |
+| [2478](2478-tables-of-no-columns-and-of-many.md) | Tables of no columns, and of very many, stopped increments | current |
+| [2479](2479-a-row-that-is-too-wide-to-restore.md) | A row that is too wide to restore | current |
 
 ## Fault tests and the checker
 
@@ -516,6 +519,7 @@ This page is generated. [README.md](README.md) says how.
 | [2538](2538-the-other-tests-that-failed-by-chance.md) | The other tests that had failed by chance | current |
 | [2570](2570-one-budget-for-all-tests.md) | One budget for all tests | current |
 | [2581](2581-a-skip-of-time-ended-a-lease.md) | The checker overlooked a lease that a skip of time had ended | current |
+| [2582](2582-verdicts-on-changed-tests.md) | Verdicts on the tests that changed with these fixes | current |
 
 ## Benchmarks and runs on separate machines
 
@@ -536,6 +540,7 @@ This page is generated. [README.md](README.md) says how.
 | [2370](2370-what-the-fleets-logs-say.md) | Audit at one snapshot, and three things that the fleets' logs correct | current. It corrects [2260](2260-the-first-fleet-of-format-6.md) |
 | [2371](2371-no-slower-load-but-a-lower-rate.md) | The load has not become slower, but the rate of many nodes has fallen | current. It adds to [2260](2260-the-first-fleet-of-format-6.md) |
 | [2380](2380-the-last-fleets-of-format-6.md) | What a request costs on 400 machines, and a build beyond memory | current |
+| [2584](2584-what-these-fixes-cost-the-main-job.md) | What the fixes from 5bde22ab to 1a2b514d cost the main job | current |
 
 ## Bugs that independent checks found
 
@@ -918,6 +923,9 @@ This page is generated. [README.md](README.md) says how.
 | [2410](2410-a-check-on-now-beside-inserts.md) | A check on now() could not be added beside inserts | current |
 | [2411](2411-a-commit-failed-a-check-that-it-had-met.md) | A commit failed a check that it had met | current |
 | [2412](2412-one-snapshot-saw-rows-before-and-after-their-conversion.md) | One snapshot saw rows before and after their conversion | current |
+| [2413](2413-a-failing-new-column-refused-writes.md) | A failing new column refused writes | current |
+| [2414](2414-a-node-behind-refused-a-looser-row.md) | A node a version behind refused a row of a looser column | current |
+| [2415](2415-a-duplicate-named-a-temporary-index.md) | A duplicate named a temporary index | current |
 | [2430](2430-a-passing-error-deleted-etcds-only-copies.md) | A passing error deleted etcd's only current copies | current |
 | [2431](2431-a-passing-error-dropped-sound-stores.md) | A passing error made two nodes drop sound stores | current |
 | [2432](2432-a-lone-node-deleted-a-rewritten-table.md) | A lone node deleted the only copy of a rewritten table | current |
@@ -938,6 +946,15 @@ This page is generated. [README.md](README.md) says how.
 | [2498](2498-copy-beside-a-widening.md) | A COPY goes on when its columns are widened | current |
 | [2499](2499-long-names-in-messages.md) | Names in messages are cut as those in SQL are | current |
 | [2500](2500-a-snapshot-under-a-savepoint.md) | No snapshot is imported under a savepoint | current |
+| [2501](2501-conditions-guard-each-other.md) | A condition does not fail on a row that another rejects | current |
+| [2502](2502-case-guards-a-subquery.md) | CASE guards a subquery | current |
+| [2503](2503-an-error-that-was-put-off-was-lost.md) | A subquery's error that was put off could be lost | current |
+| [2504](2504-lateral-values-after-a-wait.md) | LATERAL values are computed again after a wait | current |
+| [2505](2505-a-call-mixed-two-schemas.md) | A call does not mix the two sides of a migration | current |
+| [2506](2506-a-routine-runs-in-its-database.md) | A routine runs in its own database | current |
+| [2507](2507-literals-in-stored-expressions.md) | Literals in WHEN, RETURN and defaults keep their meaning | current |
+| [2508](2508-functions-that-differed.md) | Functions that differed from PostgreSQL in plain use | current |
+| [2509](2509-small-differences-in-queries.md) | Small differences from PostgreSQL in queries | current |
 | [2571](2571-a-key-that-served-as-a-lock.md) | Two blocks held one new key, and both committed | current |
 | [2572](2572-ddl-that-made-no-lock-due.md) | SET SCHEMA and a cascade made no lock due | current |
 | [2573](2573-work-that-named-no-table.md) | A function, a sequence or a trigger was read before the block's locks | current |
@@ -953,3 +970,7 @@ This page is generated. [README.md](README.md) says how.
 | [2603](2603-the-feed-lost-the-writes-of-a-name-swap.md) | The feed has the writes to a table that takes another's name | current |
 | [2604](2604-the-feed-truncated-an-unknown-schema.md) | The feed truncated a table in a schema called ??? | current |
 | [2605](2605-an-indexed-function-was-bound-again.md) | A function's copy keeps the functions that it calls | current |
+| [2606](2606-a-table-that-was-logged-for-a-while.md) | A late consumer missed a table that was logged only for a while | current |
+| [2607](2607-the-defaults-of-a-rewrite-were-not-sent.md) | The feed did not send the defaults that a rewrite gave | current |
+| [2608](2608-a-failed-block-dropped-a-publication.md) | A failed block dropped a publication | current |
+| [2609](2609-listening-again-lost-a-notification.md) | UNLISTEN and LISTEN in one block lost a notification | current |

@@ -80,6 +80,7 @@ type blockState struct {
 	savepoints  []savepoint
 	stages      map[catalog.TableID]*change.Stage // the jobs that it holds: see stage.go
 	detached    []func(context.Context) error     // begin the jobs of its one statement with ledgerline.detach
+	edits       []publicationEdit                 // those of detached that are about publications
 	channels    channelActions                    // of txn
 	beforeDDL   []func(context.Context) error     // run before its DDL commits
 	ddlText     string                            // of the DDL that txn has run
@@ -522,6 +523,7 @@ func (b *txnBlock) returnTo(ctx context.Context, at int) {
 	b.txn.RollbackTo(to.writes)
 	b.releaseUndoneStages(ctx)
 	b.detached = b.detached[:to.detached]
+	b.edits = slices.DeleteFunc(b.edits, func(e publicationEdit) bool { return e.position >= to.detached })
 	b.keepChannelActions(to.channels)
 	b.advisory.RollbackTo(to.advisory)
 	b.locks.releaseTo(to.locks)

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/resource/pace"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/table"
@@ -89,6 +90,7 @@ type copyLoader struct {
 	autocommit bool  // each batch commits by itself, and is retried after a conflict
 
 	format        *plan.Copy // in whose types the client sends its rows. A later plan may have wider ones.
+	committed     *plan.Plan // of the last batch; nil during the first
 	reader        CopyReader // nil until the first row is wanted
 	ended         bool       // the reader has returned io.EOF
 	read          int64      // rows of this batch that came from the reader
@@ -110,7 +112,7 @@ func (l *copyLoader) run(ctx context.Context, autocommit bool) (Tag, error) {
 		if err != nil {
 			return Tag{}, l.annotate(err, total)
 		}
-		total += count
+		total, l.committed = total+count, l.portal.target.plan.Plan
 	}
 	return tagOf(l.portal.target.plan.Plan, total), nil
 }
@@ -122,7 +124,11 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 	defer func() { p.run.Feed = nil }() // otherwise an idle session would keep the saved rows in memory
 	before := s.markAttempt()
 	for attempt := 1; ; attempt++ {
-		if err = s.start(ctx, p, l.autocommit && p.last, time.Now()); err == nil {
+		err = s.start(ctx, p, l.autocommit && p.last, time.Now())
+		if err == nil && l.mayHaveBeenConverted() {
+			return 0, errRetyped
+		}
+		if err == nil {
 			l.replay, p.run.Feed = slices.Clone(l.saved), func(row []datum.Datum) (bool, error) { return l.nextRow(ctx, row) }
 			count, err = s.write(ctx, p, l.autocommit && p.last)
 		}
@@ -133,6 +139,26 @@ func (l *copyLoader) writeBatch(ctx context.Context) (count int64, err error) {
 		s.returnTo(&before)
 		backOff(ctx, attempt)
 	}
+}
+
+// mayHaveBeenConverted reports whether a rewrite may have changed the values that earlier batches have stored. The rest would lack that change.
+func (l *copyLoader) mayHaveBeenConverted() bool {
+	if l.committed == nil {
+		return false
+	}
+	now := l.portal.target.plan
+	was, is := l.committed.Uses[0].Table, now.Uses[0].Table
+	switch {
+	case was.Primary().ID == is.Primary().ID:
+		return false
+	case !sameColumns(l.committed.Copy.Columns, now.Copy.Columns): // the table remembers only its last rewrite
+		return true
+	case is.Rewritten == nil || was.Rewritten != nil && was.Rewritten.Snapshot == is.Rewritten.Snapshot:
+		return false
+	}
+	return slices.ContainsFunc(is.Rewritten.Conversions, func(c catalog.Conversion) bool {
+		return slices.ContainsFunc(now.Copy.Columns, func(sent plan.Column) bool { return sent.Name == is.Columns[c.Slot].Name })
+	})
 }
 
 // nextRow fills in the batch's next row: first those saved by earlier attempts, then the client's.

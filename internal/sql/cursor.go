@@ -2,7 +2,9 @@ package sql
 
 import (
 	"context"
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -11,6 +13,7 @@ import (
 	"ledgerline/internal/sql/exec"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
+	"ledgerline/internal/sql/system"
 	"ledgerline/internal/value/datum"
 )
 
@@ -30,6 +33,7 @@ const (
 type cursor struct {
 	scroll, hold bool
 	held         bool // its transaction has committed
+	declared     time.Time
 
 	position int64
 	count    int64 // of the rows computed so far
@@ -45,7 +49,7 @@ func cursorQuery(q *query, parameters []datum.Type) *query {
 }
 
 func (s *Session) declare(ctx context.Context, p *Portal, statement *pg.DeclareCursorStmt, alone bool) error {
-	c := &cursor{scroll: statement.Options&declaredScroll != 0, hold: statement.Options&declaredHold != 0}
+	c := &cursor{scroll: statement.Options&declaredScroll != 0, hold: statement.Options&declaredHold != 0, declared: time.Now()}
 	switch {
 	case statement.Options&declaredBinary != 0:
 		return pgerr.Unsupported("a BINARY cursor").WithHint("Ask for the binary format in the Bind message of the FETCH.")
@@ -291,4 +295,15 @@ func (set *portalSet) holdCursors() {
 			p.cursor.held = p.cursor.hold
 		}
 	}
+}
+
+// Cursors implements system.Session.
+func (v *variables) Cursors() (cursors []system.Cursor) {
+	named := v.block.portals.named
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		if c := named[name].cursor; c != nil && !c.declared.IsZero() {
+			cursors = append(cursors, system.Cursor{Name: name, Statement: named[name].Statement.Text(), Hold: c.hold, Scroll: c.scroll, Declared: c.declared})
+		}
+	}
+	return cursors
 }

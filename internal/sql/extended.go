@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/syntax"
@@ -86,6 +88,13 @@ func (s *Session) describeOnce(ctx context.Context, q *query, waited bool) (_ *S
 		}
 		statement.Parameters, statement.inferred, statement.relative = inner.Parameters, inner.inferred, inner.relative
 		return statement, nil
+	}
+	if create := q.tree.GetCreateTableAsStmt(); create != nil && q.variables == nil && syntax.Contains(create, func(*pg.ParamRef) bool { return true }) {
+		inner, err := s.describe(ctx, &query{text: q.text, tree: create.Query, declared: q.declared})
+		if err != nil {
+			return nil, err
+		}
+		statement.Parameters = inner.Parameters
 	}
 	if q.tree == nil || !plan.Plannable(q.tree) || executed(q.tree) != nil {
 		statement.relative = q.tree.GetCreateTableAsStmt() != nil || q.tree.GetSelectStmt() != nil // it may be: their queries are bound when they run

@@ -92,9 +92,12 @@ func (b *txnBlock) keepChannelActions(n int) {
 func (b *txnBlock) commitWithChannelActions(ctx context.Context) error {
 	actions, listens := b.channels.list, b.channels.listens > 0
 	var items []*notify.Notification
+	var changes []notify.Change
 	for _, a := range actions {
 		if a.command == "NOTIFY" {
 			items = append(items, new(a.Notification))
+		} else {
+			changes = append(changes, notify.Change{Channel: a.Channel, Listens: a.command == "LISTEN"})
 		}
 	}
 	var intent *notify.Intent
@@ -111,14 +114,8 @@ func (b *txnBlock) commitWithChannelActions(ctx context.Context) error {
 	}
 	err := b.commitTxn(ctx)
 	b.keepChannelActions(0)
-	for _, a := range actions {
-		switch {
-		case err != nil:
-		case a.command == "LISTEN":
-			b.listener.Listen(a.Channel)
-		case a.command == "UNLISTEN":
-			b.listener.Unlisten(a.Channel)
-		}
+	if err == nil && len(changes) > 0 {
+		b.listener.Change(changes...)
 	}
 	switch {
 	case intent == nil:
@@ -216,6 +213,6 @@ func (s *Session) unlisten(ctx context.Context, channel string) error {
 
 func (s *Session) stopListening() {
 	if s.block.listener != nil {
-		s.block.listener.Unlisten(notify.Channel{})
+		s.block.listener.Change(notify.Change{})
 	}
 }

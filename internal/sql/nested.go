@@ -53,8 +53,8 @@ func (s routineHost) Type(text string) (plpgsql.Type, error) {
 	if err != nil || t.Row == 0 {
 		return plpgsql.Type{Scalar: schema.ValueType(t)}, err
 	}
-	fields, err := bind.RowFields(schema, t.Row)
-	return plpgsql.Type{IsRow: true, Fields: fields}, err
+	fields, err := s.rowFields(schema, t.Row)
+	return plpgsql.Type{IsRow: true, Fields: fields, Of: uint32(t.Row)}, err
 }
 
 func (s routineHost) Try(part func() error) (*pgerr.Error, error) {

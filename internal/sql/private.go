@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -271,7 +270,7 @@ func (s *privateStatement) fill(ctx context.Context, insert *pg.Node, command st
 		view = s.schema.Table(s.settings.Planner.Find(s.schema, refresh.Relation))
 		variables = &bind.Variables{Pins: bind.PinTo(view.Materialized.Routines)}
 	}
-	statement, err := s.describe(ctx, &query{text: q.text, tree: insert, declared: q.declared, variables: variables})
+	statement, err := s.describe(ctx, &query{text: q.text, tree: insert, declared: s.portal.target.Parameters, variables: variables})
 	if err != nil {
 		return "", err
 	}
@@ -294,7 +293,7 @@ func (s *privateStatement) fill(ctx context.Context, insert *pg.Node, command st
 	defer p.close()
 	tag, err := s.runPlanned(ctx, &p, 0, false)
 	if view == nil {
-		command = fmt.Sprint("SELECT ", tag.Rows)
+		command, s.portal.written = "SELECT", tag.Rows
 	}
 	return command, err
 }
@@ -320,7 +319,7 @@ func (s *Session) ddlContext(env *expr.Env, edit *catalog.Edit, notice func(*pge
 func (s *privateStatement) applyDDL(env *expr.Env, schema *catalog.Schema, notice func(*pgerr.Error)) (*ddl.Context, string, error) {
 	edit := s.block.editPrivately(env.Context, schema)
 	c := s.ddlContext(env, edit, notice)
-	c.SettingValue = s.variables.clauseValue
+	c.SettingValue, c.Parameters, c.Variables = s.variables.clauseValue, s.portal.target.Parameters, s.portal.target.query.variables
 	tree := s.portal.target.query.tree
 	if isRoleChange(tree) {
 		command, err := s.changeRoles(edit, tree, notice)

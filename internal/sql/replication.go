@@ -76,7 +76,7 @@ func (s *Session) editPublications(ctx context.Context, tree *pg.Node) (command 
 }
 
 func (s *Session) postponeEdit(ctx context.Context, database catalog.TableID, edit *replication.Edit) error {
-	b, first := &s.block, len(s.block.detached) == 0
+	b := &s.block
 	if err := b.checkWritable(edit.Command); err != nil && err != errDetachedInBlock {
 		return err
 	}
@@ -90,22 +90,47 @@ func (s *Session) postponeEdit(ctx context.Context, database catalog.TableID, ed
 	for _, name := range edit.Names {
 		var p *feed.Publication
 		if i := slices.IndexFunc(stored, func(p feed.Publication) bool { return p.Name == name }); i >= 0 {
-			p = &stored[i]
+			p = new(stored[i])
 		}
-		// An earlier statement of the block may make or drop it, and then only the commit can tell.
-		if _, err := edit.Change(name, p); first && p == nil && edit.MissingOK {
-			s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "publication %q does not exist, skipping", name))
-		} else if first && err != nil {
+		own := publicationEdit{edit, database, name, len(b.detached)}
+		if p, err = b.applyEdits(own, p); err != nil {
 			return err
 		}
+		if _, err := edit.Change(name, p); p == nil && edit.MissingOK {
+			s.notices.notice(pgerr.New(pgerr.SuccessfulCompletion, "publication %q does not exist, skipping", name))
+		} else if err != nil {
+			return err
+		}
+		isFirst := !slices.ContainsFunc(b.edits, own.hasTargetOf)
+		b.edits = append(b.edits, own)
 		b.detached = append(b.detached, func(ctx context.Context) error {
-			return s.engine.Feed.ChangePublication(ctx, database, name, func(p *feed.Publication) (*feed.Publication, error) {
-				if p == nil && edit.MissingOK {
-					return nil, nil
-				}
-				return edit.Change(name, p)
-			})
+			if !isFirst { // that has made them all in one write, so no consumer finds the publication missing
+				return nil
+			}
+			return s.engine.Feed.ChangePublication(ctx, database, name, func(p *feed.Publication) (*feed.Publication, error) { return b.applyEdits(own, p) })
 		})
 	}
 	return nil
+}
+
+// A publicationEdit is what one of a block's statements does to one publication.
+type publicationEdit struct {
+	*replication.Edit
+	database catalog.TableID
+	name     string
+	position int // among the block's detached jobs
+}
+
+func (e publicationEdit) hasTargetOf(other publicationEdit) bool {
+	return e.database == other.database && e.name == other.name
+}
+
+// applyEdits returns what the block makes of the publication that an edit is about. Nil stands for none.
+func (b *txnBlock) applyEdits(target publicationEdit, p *feed.Publication) (_ *feed.Publication, err error) {
+	for _, e := range b.edits {
+		if err == nil && e.hasTargetOf(target) && (p != nil || !e.MissingOK) {
+			p, err = e.Change(e.name, p)
+		}
+	}
+	return p, err
 }

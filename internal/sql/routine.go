@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plpgsql"
 	"ledgerline/internal/table"
 	"ledgerline/internal/value/datum"
@@ -40,6 +41,7 @@ type callStack struct {
 	triggers   int       // how many of them are triggers
 	noticed    bool      // one has sent the client a notice, so that its statement cannot be retried unseen
 	cursors    int       // counts those that have been given names
+	used       sightings
 }
 
 // A view is what a routine that is not volatile sees of the tables: just what its caller does.
@@ -63,6 +65,13 @@ func (v *variables) Call(env *expr.Env, call *expr.RoutineCall, args []datum.Dat
 	if call.IsRow {
 		run.Result = plpgsql.Type{IsRow: true, Fields: call.Columns}
 	}
+	if r.Result.Row != 0 {
+		if fields, err := s.rowFields(schema, r.Result.Row); err != nil {
+			return err
+		} else if !slices.EqualFunc(call.Columns, fields, func(a, b expr.Field) bool { return a.Name == b.Name && ddl.KeepsValues(a.Type, b.Type) }) {
+			return errChangedDuringCall(schema.ObjectByID(r.Result.Row))
+		}
+	}
 	types, outputs := call.Args, call.Columns
 	for _, p := range r.Params {
 		arg := plpgsql.Argument{Name: p.Name, Number: len(run.Arguments) + 1, IsOutput: p.IsOutput()}
@@ -77,7 +86,7 @@ func (v *variables) Call(env *expr.Env, call *expr.RoutineCall, args []datum.Dat
 		}
 		if p.Type.Row != 0 {
 			arg.Type = plpgsql.Type{IsRow: true}
-			if arg.Type.Fields, err = bind.RowFields(schema, p.Type.Row); err != nil {
+			if arg.Type.Fields, err = s.rowFields(schema, p.Type.Row); err != nil {
 				return err
 			}
 		}
@@ -87,6 +96,14 @@ func (v *variables) Call(env *expr.Env, call *expr.RoutineCall, args []datum.Dat
 		return err
 	}
 	return emit([]datum.Datum{datum.NewText("")})
+}
+
+// rowFields returns those of a row type, which the caller will keep.
+func (s *Session) rowFields(schema *catalog.Schema, id catalog.TableID) ([]expr.Field, error) {
+	if err := s.calls.used.add(schema, id); err != nil {
+		return nil, err
+	}
+	return bind.RowFields(schema, id)
 }
 
 // TriggerDepth implements expr.Routines.
@@ -106,7 +123,7 @@ func (s *Session) routine(ctx context.Context, id catalog.TableID) (*catalog.Sch
 	if schema.ObjectByID(id) == nil {
 		return nil, nil, pgerr.New(pgerr.SerializationFailure, "could not serialize access: a function was dropped while the statement was running")
 	}
-	return schema, schema.ObjectByID(id), nil
+	return schema, schema.ObjectByID(id), s.calls.used.add(schema, id)
 }
 
 // checkExecute returns an error unless the user may call some routines.
@@ -145,6 +162,9 @@ func (s *Session) invoke(caller *expr.Env, schema *catalog.Schema, object *catal
 		}
 		defer func() { seen.release() }()
 	}
+	if object.ID != 0 {
+		defer s.enterDatabaseOf(schema, object)()
+	}
 	if r.Definer {
 		restore, err := s.becomeOwner(schema, object)
 		if err != nil {
@@ -157,9 +177,23 @@ func (s *Session) invoke(caller *expr.Env, schema *catalog.Schema, object *catal
 		if err != nil {
 			return err
 		}
-		defer restore()
+		c.env.Zone = s.Location()
+		defer func() {
+			restore()
+			c.env.Zone = s.Location() // a routine may be in the middle of an expression
+		}()
 	}
 	return program.Run(routineHost{s}, call)
+}
+
+// enterDatabaseOf has names mean those of an object's database until leave is called. A superuser can write to another than its session's.
+func (s *Session) enterDatabaseOf(schema *catalog.Schema, object *catalog.Table) (leave func()) {
+	home, was := schema.DatabaseOf(object.Namespace), s.settings.Planner.Path.Database
+	if home == nil || home == schema.Database(was) {
+		return func() {}
+	}
+	s.settings.SearchIn(home.Name)
+	return func() { s.settings.SearchIn(was) }
 }
 
 // becomeOwner gives the session the privileges of an object's owner, in place of its own, until restore is called.

@@ -44,7 +44,7 @@ func (d *derivation) bringUpToDate(buffered *writeset.Table, table *codec.Table)
 				return err
 			}
 		}
-		if err := d.fill(env, format, w, row); err != nil {
+		if err := d.fill(env, format, w, row); err != nil && !d.objectToDefault(table, err) {
 			return err
 		}
 		if !altered {
@@ -97,7 +97,7 @@ func (db *DB) checkWrite(env *expr.Env, table *codec.Table, w *writeset.Write, r
 	if w.Base == nil || table.Decode(w.Base, old) != nil {
 		old = nil
 	}
-	return table.CheckRow(env, db.leases.Latest().Revision(), row, old)
+	return table.CheckUpdate(env, db.leases.Latest().Revision(), row, old)
 }
 
 // checkFits is for a row that is newer than a statement's snapshot. The statement holds no lease, so a column may

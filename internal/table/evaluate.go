@@ -39,6 +39,8 @@ type evaluation struct {
 	began  time.Time      // its now(), if a statement has had one
 	lapsed []*expr.Expr   // see noteLapsedChecks
 	draws  catalog.Draws  // for the defaults that its rows lack
+
+	mustFill bool // it is one of Fill's, which fails with the default where a client's would object
 }
 
 // setTime prepares an Env for the constraints and defaults that the transaction's statements did not know.

@@ -3,12 +3,15 @@ package table
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/hashspace"
 	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/table/codec"
+	"ledgerline/internal/table/gate"
 )
 
 // A batch of a fill holds its rows' locks for one commit, so it is kept small.
@@ -58,6 +61,20 @@ func (db *DB) Fill(ctx context.Context, table *catalog.Table, hashes hashspace.R
 	return err
 }
 
+// objectToDefault lets a row commit without a default that cannot be computed, and fails the table's Alteration
+// with that error instead. It reports false if it is too late for that.
+func (d *derivation) objectToDefault(table *codec.Table, cause error) bool {
+	a := table.Alteration
+	if a == nil || a.FillGate == 0 || d.closed[a.FillGate] || d.eval.mustFill || !strings.HasPrefix(string(pgerr.From(cause).Code), "22") {
+		return false
+	}
+	if objected := (round{index: a.FillGate}); !slices.Contains(d.objectedTo, objected) {
+		d.batch.Writes = append(d.batch.Writes, d.db.gate(a.FillGate).FailBuild(gate.Failure{Error: pgerr.From(cause)})...)
+		d.objectedTo = append(d.objectedTo, objected)
+	}
+	return true
+}
+
 // fillBatch never waits for a lock while it holds one, so it cannot deadlock with a client.
 func (db *DB) fillBatch(ctx context.Context, table *catalog.Table, keys []txn.Key, lockTimeout time.Duration) error {
 	locked, err := db.rewriteRows(ctx, table, keys, txn.SkipLocked, lockTimeout)
@@ -72,6 +89,7 @@ func (db *DB) rewriteRows(ctx context.Context, table *catalog.Table, keys []txn.
 	t := db.Begin(txn.ReadCommitted, true) // nothing relies on its locks, so it need not fail with their leader
 	defer t.Rollback()
 	t.SetLockTimeout(lockTimeout)
+	t.eval.mustFill = true
 	s, err := t.Statement(ctx)
 	if err != nil {
 		return nil, err

@@ -39,15 +39,32 @@ func (s *Statement) refuse(ctx context.Context, index *codec.Index, value []byte
 	return errDuplicate(s.schema, index, value)
 }
 
-// errDuplicate has the name that the client knows, also if the index has yet to get it.
+// errDuplicate has the name that the client knows, also if the index has yet to get it, or has passed it on.
 func errDuplicate(schema *catalog.Schema, index *codec.Index, value []byte) error {
-	_, old := schema.IndexByID(index.Replaces)
-	if index.SinceRevision == 0 || old == nil {
-		return index.Duplicate(value)
-	}
 	named, definition := *index, *index.Index
-	named.Index, definition.Name = &definition, old.Name
-	return named.Duplicate(value).WithHint("That is the key by the functions as the upgrade corrects them.")
+	named.Index, definition.Name = &definition, knownAs(schema, index.Index).Name
+	if index.SinceRevision != 0 && definition.Name != index.Name {
+		return named.Duplicate(value).WithHint("That is the key by the functions as the upgrade corrects them.")
+	}
+	return named.Duplicate(value)
+}
+
+// knownAs returns the index that one is to replace. For one that is being dropped, it returns a readable one that refuses the same rows, if there is any.
+func knownAs(schema *catalog.Schema, index *catalog.Index) *catalog.Index {
+	table, _ := schema.IndexByID(index.ID)
+	if table == nil {
+		return index
+	}
+	if index.Replaces != 0 || index.State.Reads() || !index.Published || index.ForTarget {
+		return cmp.Or(table.Index(index.Replaces), index)
+	}
+	sameKey := func(a, b catalog.Key) bool { return a.Expr.Equal(b.Expr) }
+	for _, other := range table.Indexes[1:] {
+		if isReadableKey(other) && other.UniqueOptions == index.UniqueOptions && other.Predicate.Equal(index.Predicate) && slices.EqualFunc(other.Keys, index.Keys, sameKey) {
+			return other
+		}
+	}
+	return index
 }
 
 // requireJudges comes at the end of a statement that has written.

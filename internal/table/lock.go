@@ -26,6 +26,8 @@ type Locking struct {
 	Wait     txn.Wait
 	Recheck  *expr.Expr
 	Residual Predicate
+	// SkipsWritten passes over the rows that another part of the statement has written, as PostgreSQL does.
+	SkipsWritten bool
 }
 
 // usesNewest reports whether rows are locked, in a mode that has no use for any but their newest versions.
@@ -153,7 +155,7 @@ func (l locker) reconcile(newest txn.Entry, changed bool) (txn.Entry, error) {
 // while a cursor is open. This statement cannot see the newest version then. As in PostgreSQL, it skips the row.
 func (l locker) isOverwritten(row txn.Entry) bool {
 	b := &l.txn.buffer
-	return l.overtaken && b.Last(b.Find(l.table), row.Key) >= l.start
+	return (l.overtaken || l.how.SkipsWritten) && b.Last(b.Find(l.table), row.Key) >= l.start
 }
 
 // stillChosen reports whether READ COMMITTED goes on with a version that was committed after the snapshot.

@@ -7,6 +7,7 @@ import (
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/table/writeset"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
@@ -191,13 +192,20 @@ func (s *Statement) Replace(c Change, row Ref, n int) (done bool, err error) {
 	}
 	if c.New == nil {
 		done, err = s.Delete(c.Table, row)
-	} else if err = c.Table.CheckRow(s.env(), s.schema.Revision(), c.New, c.Old); err == nil {
+	} else if err = s.checkReplacement(c, row); err == nil {
 		done, err = s.Update(c.Table, row, c.New, n)
 	}
 	if done && err == nil && fires {
 		err = s.Triggers().AfterRow(c)
 	}
 	return done, err
+}
+
+func (s *Statement) checkReplacement(c Change, row Ref) error {
+	if row.entry.Time == writeset.Uncommitted { // it may be older than a check
+		return c.Table.CheckRow(s.env(), s.schema.Revision(), c.New, c.Old)
+	}
+	return c.Table.CheckUpdate(s.env(), s.schema.Revision(), c.New, c.Old)
 }
 
 // Propose comes before Insert or Conflict. It has the table's triggers change a row, and checks it. It reports false if the row is to be left out.

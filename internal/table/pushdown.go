@@ -17,10 +17,10 @@ func (s *Statement) maxPushdownBytes(scan *Scan) int {
 // do, and the part of the filter that is left to the gateway.
 func (p path) pushDown(maxBytes int) (encoded []byte, rest *expr.Expr) {
 	pushed := p.Filter
-	if !p.covered {
+	if !p.covered && !p.index.Covers(p.Filter.Columns()) {
 		var inIndex, inTable []*expr.Expr
 		for _, conjunct := range p.Filter.Conjuncts() {
-			if p.index.Covers(conjunct.Columns()) {
+			if p.index.Covers(conjunct.Columns()) && !conjunct.MayFail() { // one that is left behind may be its guard
 				inIndex = append(inIndex, conjunct)
 			} else {
 				inTable = append(inTable, conjunct)

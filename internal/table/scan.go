@@ -167,7 +167,7 @@ func (r *Rows) matches(e *txn.Entry) (bool, error) {
 	if err := r.reader.Read(e.Key, e.Value, r.row.Values); err != nil || r.filter == nil {
 		return err == nil, err
 	}
-	return r.filter.Holds(r.statement.env(), r.row.Values)
+	return r.filter.Keeps(r.statement.env(), r.row.Values)
 }
 
 // LockAtMost bounds the rows that the next calls of Next lock at once. A row that is locked and
@@ -212,7 +212,7 @@ func matches(env *expr.Env, index *codec.Index, filter *expr.Expr, e txn.Entry, 
 	if err := index.Read(e.Key, e.Value, row); err != nil {
 		return false, err
 	}
-	return filter.Holds(env, row)
+	return filter.Keeps(env, row)
 }
 
 // A path is how a Scan will be carried out.

@@ -65,7 +65,11 @@ func (s *Statement) checkUnique(ctx context.Context, from int) error {
 			continue
 		}
 		if w.Table != buffered {
-			buffered, table = w.Table, s.txn.db.compile(s.schema.TableByID(w.Table.ID))
+			definition := s.schema.TableByID(w.Table.ID)
+			if definition == nil { // a routine has made the table, and its own statements have checked their rows
+				continue
+			}
+			buffered, table = w.Table, s.txn.db.compile(definition)
 			buffered.NoteFirstCheck(s.start, table) // an action may have written under a later definition
 		}
 		if uniqueKeys, err = s.appendUniqueKeys(ctx, uniqueKeys, table, w); err != nil {

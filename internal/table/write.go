@@ -106,12 +106,53 @@ func (s *Statement) finishUpdates(ctx context.Context) error {
 		return err
 	}
 	for _, m := range s.moved {
+		if m.row == nil {
+			continue // see PlaceMovedRow
+		}
 		if err := s.txn.buffer.Move(m.table, m.key, m.row, m.deletion); err != nil {
 			return err
 		}
 	}
-	s.moved = nil
+	s.moved, s.movedKeys = nil, nil
 	return nil
+}
+
+// movedKeys finds the first few of a statement's moved rows by their new keys.
+type movedKeys struct {
+	listed    int
+	positions map[movedKey]int
+}
+
+type movedKey struct {
+	table *writeset.Table
+	key   string
+}
+
+// PlaceMovedRow follows a Conflict that has met no row. If the statement is moving one to the
+// primary key of the values, that takes its place now, and the caller must look for a conflict again.
+func (s *Statement) PlaceMovedRow(table *catalog.Table, values []datum.Datum) (placed bool, _ error) {
+	if len(s.moved) == 0 {
+		return false, nil
+	}
+	if s.movedKeys == nil {
+		s.movedKeys = &movedKeys{positions: map[movedKey]int{}}
+	}
+	b, keys, format := &s.txn.buffer, s.movedKeys, s.txn.db.compile(table)
+	for ; keys.listed < len(s.moved); keys.listed++ {
+		m := s.moved[keys.listed]
+		keys.positions[movedKey{m.table, string(m.key)}] = keys.listed
+		if err := b.Charge(len(m.key) + moveOverhead); err != nil {
+			return false, err
+		}
+	}
+	key, _, err := format.Primary.AppendKey(s.env(), nil, values)
+	at, found := keys.positions[movedKey{b.Find(format), string(key)}]
+	if !found || err != nil || s.moved[at].row == nil {
+		return false, err
+	}
+	m := s.moved[at]
+	s.moved[at].row = nil
+	return true, b.Move(m.table, m.key, m.row, m.deletion)
 }
 
 func (s *Statement) replace(t *writeset.Table, old Ref, row []byte) (bool, error) {

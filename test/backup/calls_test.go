@@ -37,6 +37,7 @@ func TestDefinitionsThatNeedFunctionsAreRestoredWhole(t *testing.T) {
 		CREATE FUNCTION inner_ok(x e) RETURNS bool LANGUAGE sql IMMUTABLE AS $$SELECT x <> 'b'::e$$;
 		CREATE FUNCTION ok(e) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT inner_ok($1)';
 		CREATE TABLE t (x e CHECK (ok(x))); CREATE INDEX ON t (ok(x)); INSERT INTO t VALUES ('a');
+		CREATE FUNCTION public.inner_ok(e) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT true';
 		CREATE VIEW early AS SELECT 1 AS id; CREATE VIEW late AS SELECT 2 AS id;
 		CREATE FUNCTION h() RETURNS SETOF late LANGUAGE sql AS 'TABLE app.late'; CREATE OR REPLACE VIEW early AS SELECT id FROM h()`)
 	conn.Do(`CREATE USER ann; CREATE ROLE readers; GRANT readers TO ann; GRANT SELECT ON t TO readers; GRANT ALL ON SCHEMA app TO ann;

@@ -54,10 +54,13 @@ func TestAMomentWithATableThatNoBackupHasIsRefused(t *testing.T) {
 	conn.Do("WITH moved AS (DELETE FROM orders RETURNING id) INSERT INTO archive TABLE moved")
 	during := conn.Text("SELECT ledgerline.snapshot()")
 	conn.Do("DROP TABLE archive")
+	conn.Do("INSERT INTO orders VALUES (2), (3)")
+	after := conn.Text("SELECT ledgerline.snapshot()")
+	conn.Do("DELETE FROM orders")
 	must(backup.Backup(t.Context(), chain))
 	chain.At = during
 	refused(t, "does not cover")(backup.Restore(t.Context(), chain))
-	for moment, want := range map[string]string{before: "1", "": "0"} {
+	for moment, want := range map[string]string{before: "1", after: "2", "": "0"} {
 		conn.Do("DROP TABLE orders")
 		chain.At = moment
 		restoreWhole(t, chain)
@@ -96,7 +99,7 @@ func TestAKeyThatGetsAnotherSpellingIsReplayed(t *testing.T) {
 
 func TestDeletionsOfWideRowsAreReplayed(t *testing.T) {
 	t.Parallel()
-	const rows, atOnce = 1000, 100
+	const rows, atOnce = 1900, 100
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "512MB"}})
 	conn, chain := c.Node(1).Connect(), options(c, t.TempDir())
 	chain.Incremental, chain.FullPace = true, true
@@ -110,4 +113,24 @@ func TestDeletionsOfWideRowsAreReplayed(t *testing.T) {
 	conn.Do("DROP TABLE t")
 	restoreWhole(t, chain)
 	expect(t, conn, "SELECT array_agg(id) FROM t", "{7}")
+}
+
+func TestTablesOfNoColumnsAndOfVeryManyAreReplayed(t *testing.T) {
+	t.Parallel()
+	columns := "n int"
+	for i := range 1100 {
+		columns += fmt.Sprintf(", c%d bool DEFAULT true", i)
+	}
+	_, conn, chain := startChain(t, "CREATE TABLE bare (); CREATE TABLE broad ("+columns+"); INSERT INTO bare DEFAULT VALUES; INSERT INTO broad VALUES (1), (2)")
+	conn.Do("DELETE FROM bare; UPDATE broad SET n = 5 WHERE n = 1")
+	conn.Do("INSERT INTO bare SELECT FROM generate_series(1, 3)")
+	filled := must(backup.Backup(t.Context(), chain))
+	conn.Do("DELETE FROM bare")
+	must(backup.Backup(t.Context(), chain))
+	for moment, want := range map[string]string{fmt.Sprint(filled.Snapshot): "3|7", "": "0|7"} {
+		conn.Do("DROP TABLE bare, broad")
+		chain.At = moment
+		restoreWhole(t, chain)
+		expect(t, conn, "SELECT (SELECT count(*) FROM bare), sum(n) FROM broad", want)
+	}
 }

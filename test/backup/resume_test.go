@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"ledgerline/internal/tools/backup"
@@ -48,4 +49,23 @@ func TestARestoreChangesItsOwnUserLast(t *testing.T) {
 	}
 	expect(t, testcluster.Connect(t, dsn("ops", "old")), "SELECT rolsuper FROM pg_roles WHERE rolname = user", "f")
 	expect(t, testcluster.Connect(t, dsn("shop", "shop")), "SELECT count(*) FROM pg_tables", "0")
+}
+
+func TestEveryDefinitionCanBeRestoredTwice(t *testing.T) {
+	t.Parallel()
+	source, dir := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1}), t.TempDir()
+	from := source.Node(1).Connect()
+	from.Do(string(must(os.ReadFile("../routines/testdata/overloads.sql"))))
+	from.Do("CREATE DATABASE other")
+	source.Node(1).ConnectAs("ledgerline", "other").Do(string(must(os.ReadFile("../routines/testdata/definitions.sql"))))
+	marker := fmt.Sprint("ledgerline_restore_", must(backup.Backup(t.Context(), options(source, dir))).Snapshot)
+	source.Node(1).Kill()
+
+	target := source.Beside(t, testcluster.Options{Nodes: 1, Shards: 1})
+	to := target.Node(1).Connect()
+	to.Do("CREATE TABLE " + marker + " (part int, batch int, PRIMARY KEY (part, batch)); CREATE VIEW obstacle AS TABLE " + marker)
+	refused(t, "other objects depend on it")(backup.Restore(t.Context(), options(target, dir)))
+	to.Do("DROP VIEW obstacle")
+	restoreWhole(t, options(target, dir))
+	to.Do("CALL check_callers()")
 }

@@ -47,6 +47,7 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 	for name, read := range map[string]string{
 		"nextval":             "SELECT nextval('t_id_seq')",
 		"last_value":          "SELECT last_value FROM t_id_seq",
+		"pg_sequences":        "SELECT last_value FROM pg_sequences",
 		"an assigned nextval": "DO $$ DECLARE n int; BEGIN n := nextval('t_id_seq'); END $$",
 	} {
 		run(name, func(f *fixture, other *testcluster.Conn) {

@@ -66,7 +66,7 @@ var pairIndexes = []struct{ name, definition, condition string }{
 	{"other", "(e)", "e >= 0"},
 }
 
-// Every pair takes about ten minutes: go test ./test/change -run EveryIndexEquals -timeout 1h -pairs 10000
+// Every pair takes a second or two: go test ./test/change -run EveryIndexEquals -timeout 1h -pairs 10000
 func TestEveryIndexEqualsItsTableAfterAChangeOfType(t *testing.T) {
 	f := startEmpty(t)
 	f.admin.Do("CREATE TYPE mood AS ENUM ('1', '1 ', '01', '10')")
@@ -95,6 +95,9 @@ func TestEveryIndexEqualsItsTableAfterAChangeOfType(t *testing.T) {
 	for _, r := range append(near, far[:min(len(far), *pairsCount)]...) {
 		key := []string{"PRIMARY KEY (id)", "PRIMARY KEY (v, id)", "PRIMARY KEY (id), UNIQUE (v, id)"}[random.IntN(3)]
 		seed := random.Uint64()
+		if r.from == "char(60)[]" && strings.HasSuffix(r.to, "(60)") { // a cast cuts the padded array, but ALTER refuses it
+			continue
+		}
 		t.Run(fmt.Sprintf("%s to %s with %s", r.from, r.to, key), func(t *testing.T) {
 			f := *f
 			f.T, f.admin = t, testcluster.Connect(t, f.owner.DSN)

@@ -84,3 +84,20 @@ func TestAnImportComparesAgainAfterAFailedSwitch(t *testing.T) {
 	theirs.Do("DELETE FROM t WHERE id = 2")
 	s.run(testcluster.Binary(t), command...)
 }
+
+func TestAnImportFollowsUpdatesOfWideRows(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: []string{"--memory", "512MB"}})
+	s, postgres := server{t: t, dsn: cluster.DSNs()[0]}, startPostgres(t, "--wal_level=logical")
+	ours, theirs, ledgerline := cluster.Node(1).Connect(), postgres.connect(), testcluster.Binary(t)
+	theirs.Do("CREATE TABLE t (id int PRIMARY KEY, n int, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL")
+	theirs.Do("INSERT INTO t SELECT n, 0, repeat('x', 30000) FROM generate_series(1, 2000) n")
+	follower := s.command(ledgerline, "import", "--from", postgres.dsn, "--pg-dump", postgresBin+"pg_dump", "--dsn", s.dsn, "--follow")
+	follower.Stderr = t.Output()
+	must(t, follower.Start())
+	t.Cleanup(func() { _ = follower.Wait() })
+	const total = "SELECT count(*), sum(n) FROM t"
+	awaitSame(t, theirs, ours, total)
+	theirs.Do("UPDATE t SET n = 1")
+	awaitSame(t, theirs, ours, total)
+}

@@ -22,6 +22,18 @@ func TestACopiedBodyKeepsTheFunctionsThatItCalls(t *testing.T) {
 		conn.Fails(pgerr.DependentObjectsStillExist, "ALTER FUNCTION aside.m SET SCHEMA public")
 		conn.Do("DROP INDEX by_k; ALTER FUNCTION n RENAME TO m")
 	})
+	t.Run("a new default", func(t *testing.T) {
+		conn := testcluster.Connect(t, node.DSN)
+		conn.Do("CREATE SCHEMA d; SET search_path = d;" + define("m(x bigint)", "x % 10") + define("m(x int, y int)", "0") + define("k(x int)", "m(x)"))
+		conn.Do("CREATE TABLE t (v int CHECK (k(v) > 0))")
+		conn.Fails(pgerr.DependentObjectsStillExist, "CREATE OR REPLACE FUNCTION m(x int, y int DEFAULT 0) RETURNS int IMMUTABLE RETURN 0")
+	})
+	t.Run("a type off the path", func(t *testing.T) {
+		conn := testcluster.Connect(t, node.DSN)
+		conn.Do("CREATE SCHEMA o; SET search_path = o; CREATE TYPE e AS ENUM ('a');" + define("m(x bigint)", "x % 10") + define("k(x int)", "CASE WHEN NULL::e IS NULL THEN m(x) END"))
+		conn.Do("CREATE TABLE t (v int CHECK (k(v) > 0)); RESET search_path")
+		conn.Fails(pgerr.DependentObjectsStillExist, define("o.m(x int)", "0"))
+	})
 	t.Run("another search_path", func(t *testing.T) {
 		conn := testcluster.Connect(t, node.DSN)
 		conn.Do("CREATE SCHEMA a; CREATE SCHEMA b;" + define("a.digit(x int)", "x % 10") + define("b.digit(x int)", "x % 3") + define("last(x int)", "digit(x)"))

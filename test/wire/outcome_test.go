@@ -208,6 +208,20 @@ func TestACopyGoesOnWhenItsColumnsAreWidened(t *testing.T) {
 	c.exchange(`RowDescription Row["1a2b3c4d5e6f"] SELECT_1 Ready(I)`, query("SELECT string_agg(k || v, '' ORDER BY k) FROM t"))
 }
 
+func TestABatchedCopyEndsWhenItsValuesAreConverted(t *testing.T) {
+	node := startNode(t)
+	check := node.Connect()
+	for _, to := range []string{"bigint", "int"} {
+		c := connect(t, node)
+		check.Do("DROP TABLE IF EXISTS t; CREATE TABLE t (k int PRIMARY KEY, price int)")
+		c.exchange("SET Ready(I) CopyInResponse", query("SET ledgerline.copy_batch_rows = 2"), query("COPY t FROM STDIN"), copyRows("1\t7\n2\t7\n3\t7\n")[0])
+		awaitCount(t, check, "t", 2)
+		check.Do("ALTER TABLE t ALTER price TYPE " + to + " USING price * 100")
+		c.exchange("ERROR(0A000) Ready(I)", copyRows("4\t7\n5\t7\n6\t7\n")...)
+		c.exchange(`RowDescription Row["700"] SELECT_1 Ready(I)`, query("SELECT DISTINCT price FROM t"))
+	}
+}
+
 func TestALongNameIsTheSameInSQLAndInAMessage(t *testing.T) {
 	c := connect(t, startNode(t))
 	for _, name := range []string{strings.Repeat("a", 64), strings.Repeat("é", 40)} {
@@ -242,4 +256,10 @@ func TestNoCancelRequestThroughAnotherNodeIsDropped(t *testing.T) {
 	for _, c := range sleepers {
 		c.exchange("ERROR(57014) Ready(I)")
 	}
+}
+
+func TestCreateTableAsTakesParameters(t *testing.T) {
+	c := connect(t, startNode(t))
+	c.exchange("ParseComplete BindComplete SELECT_3 Ready(I)",
+		parse("", "CREATE TABLE t AS SELECT n FROM generate_series(1, 5) n WHERE n > $1"), bind("", "", "2"), execute("", 0), sync)
 }

@@ -184,6 +184,7 @@
 //   - change.settled, change.fenced: Steps in the write-only state.
 //   - change.publishing: The index is validated.
 //   - change.keys-scanned: A new foreign key's gate is still open.
+//   - change.filled, change.validated: The rows have their volatile defaults; the gates of those and of new foreign keys are closed.
 //   - change.history-recorded: The definitions that a version outdates are dated, and it is yet to be published.
 //   - change.closing: A job's gate is about to close.
 //   - change.locking-gate, change.closed: It closes. Also passed for a gate that an ALTER TABLE leaves open until its last.

@@ -12,6 +12,7 @@ import (
 	"ledgerline/internal/base/async"
 	"ledgerline/internal/base/fault"
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/base/wire"
 	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/jobs/backfill"
 	"ledgerline/internal/schema/catalog"
@@ -24,7 +25,7 @@ import (
 //
 //  1. One version gives the table its catalog.Alteration.
 //  2. If a new column has a volatile default, commits now store it in the rows that they write.
-//     Once all do, the job does so for the other rows.
+//     Once all do, the job does so for the other rows. A commit that cannot compute it objects.
 //  3. The job builds the alteration's hidden indexes, one after another. For each it becomes a
 //     CREATE INDEX, up to the closing of the index's gate.
 //  4. It validates the new foreign keys (foreign_key.go).
@@ -42,7 +43,7 @@ const maxFills = 8
 type alterState struct {
 	Alteration *catalog.Alteration `json:",omitempty"` // until it is in the catalog
 	Spare      base.IndexID        `json:",omitzero"`  // see catalog.Alteration.Builds; it is never 0, and so marks the kind
-	LeftOpen   []base.IndexID      `json:",omitempty"` // the indexes whose gates close only with the last
+	LeftOpen   []base.IndexID      `json:",omitempty"` // the gates that close only with the last
 	CopiedAt   base.Timestamp      `json:",omitzero"`  // the snapshot of a new primary index
 	FilledAt   base.Timestamp      `json:",omitzero"`
 	// Scanned lists, for each foreign key that is being validated, the hashes whose rows have parents.
@@ -143,6 +144,13 @@ func (js *Jobs) Alter(ctx context.Context, statement string, schema *catalog.Sch
 		return 0, err
 	}
 	stored := *a
+	if a.Fills(t) && js.Plane.Version() >= wire.V6 {
+		id, err := js.Sequences.NewID(ctx)
+		if err != nil {
+			return 0, err
+		}
+		stored.FillGate = base.IndexID(id)
+	}
 	stored.Target, j.Alteration = nil, &stored // the changes have it
 	return js.recordChanges(ctx, j)
 }
@@ -240,7 +248,16 @@ func (j alterJob) beginAlteration(e *catalog.Edit) error {
 	if a.Fills(old) {
 		j.Phase = filling
 	}
+	j.LeftOpen = fillGates(&a)
 	return nil
+}
+
+// fillGates returns the gates that are open before the first build.
+func fillGates(a *catalog.Alteration) []base.IndexID {
+	if a.FillGate == 0 {
+		return nil
+	}
+	return []base.IndexID{a.FillGate}
 }
 
 // continueAlteration begins the next build or, after the last, the commit.
@@ -279,6 +296,12 @@ func (j alterJob) continueAlteration(e *catalog.Edit, now base.Timestamp, garbag
 		j.Phase, j.Closing = held, false
 		return nil
 	}
+	if len(builds) == 0 && t.Alteration.FillGate != 0 && !j.Closing { // no other gate has taken that one with it
+		e.Release(int64(j.ID)) // so that there is a version
+		j.Phase, j.Closing = validating, true
+		return nil
+	}
+	j.LeftOpen = slices.DeleteFunc(slices.Clone(j.LeftOpen), func(id base.IndexID) bool { return id == t.Alteration.FillGate })
 	if len(j.LeftOpen) > 0 { // their gates are closed now
 		for _, id := range j.LeftOpen {
 			e.SetIndex(id, func(ix *catalog.Index) { ix.Published = true })
@@ -309,7 +332,7 @@ func (j alterJob) restartAlteration(e *catalog.Edit, garbage *catalog.Garbage) e
 	}
 	j.Changes = slices.Clone(j.Changes)
 	j.Changes[j.alteredAt()].New = e.RenumberBuilds(j.Table)
-	j.Spare, j.LeftOpen, j.Scanned, j.CopiedAt, j.Closing = base.IndexID(e.NewID()), nil, nil, 0, false
+	j.Spare, j.LeftOpen, j.Scanned, j.CopiedAt, j.Closing = base.IndexID(e.NewID()), fillGates(e.Schema().TableByID(j.Table).Alteration), nil, 0, false
 	j.Phase, j.Error, j.Restarts = building, nil, j.Restarts+1
 	return nil
 }
@@ -410,6 +433,7 @@ func (r *run) fill(ctx context.Context, j job) error {
 		return err
 	}
 	r.times.end("fill")
+	fault.Reach("change.filled")
 	return r.retryWithLatest(ctx, func(j job) error {
 		j.Phase, j.FilledAt = building, now.Latest // an older snapshot may see a row without its default
 		return r.save(ctx, j)

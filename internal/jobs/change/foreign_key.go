@@ -94,6 +94,7 @@ func (r *run) validateReferences(ctx context.Context, j job) error {
 			return errStale
 		}
 	}
+	fault.Reach("change.validated")
 	j.Phase = building
 	return r.save(ctx, j)
 }

@@ -3,7 +3,6 @@ package feed
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"ledgerline/internal/base"
@@ -161,27 +160,16 @@ func (r *Reader) gatherNext(ctx context.Context) (*period, error) {
 }
 
 // endOfDefinitions returns a time, up to a limit, through which r.past describes the published tables, and the catalog after it.
-// It passes the changes to other tables if it can, since each period may cost a scan. It cannot if one of those may have
-// brought a published table to light, by becoming logged.
-func (r *Reader) endOfDefinitions(ctx context.Context, limit base.Timestamp) (base.Timestamp, history.Past, error) {
-	isPublished := func(s *catalog.Schema, id catalog.TableID) bool {
-		return r.selected.operationsOn(s, s.ObjectByID(id)) != 0
-	}
-	first, through := limit, limit
+// It passes the changes to other tables, since each period may cost a scan, unless such a table would be published once it is logged.
+func (r *Reader) endOfDefinitions(ctx context.Context, through base.Timestamp) (base.Timestamp, history.Past, error) {
 	for id, last := range r.past.Through {
-		first = min(first, last)
-		if t := r.past.ObjectByID(id); !t.IsTable() || isPublished(r.past.Schema, id) {
+		logged := *r.past.ObjectByID(id)
+		logged.Unlogged = false
+		if !logged.IsTable() || r.selected.operationsOn(r.past.Schema, &logged) != 0 {
 			through = min(through, last)
 		}
 	}
 	following, err := r.pastAt(ctx, through+1)
-	appears := func(t *catalog.Table) bool {
-		return isPublished(following.Schema, t.ID) && !isPublished(r.past.Schema, t.ID)
-	}
-	if err == nil && first < through && slices.ContainsFunc(following.Tables(), appears) {
-		through = first
-		following, err = r.pastAt(ctx, through+1)
-	}
 	return through, following, err
 }
 

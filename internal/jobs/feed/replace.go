@@ -8,6 +8,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/kv/shard"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/value/expr"
 )
 
 // This file has what DDL at the end of a period does to all of a table's rows.
@@ -68,15 +69,22 @@ func (p *period) noteReplaced(indexes replaced, following *catalog.Schema, t *ca
 		send(filling, Insert)
 	case old == nil || needs&(catalog.Emptied|catalog.MustBeEmpty) != 0: // all its rows are new
 		send(filling, Insert)
-	case needs&catalog.Written == 0 || operations&anyRow == 0: // none is
-	case operations == anyRow: // nothing tells the transaction's own rows from the others
+	case operations == anyRow && (needs&catalog.Written != 0 || gainsVolatileDefault(old, t)): // nothing tells what is new from the rest
 		indexes[emptying] = append(indexes[emptying], p.include(p.tables, p.past.Schema, old))
 		send(filling, Insert)
+	case needs&catalog.Written == 0 || operations&anyRow == 0: // no row is new
 	default:
 		return pgerr.New(pgerr.NotInPrerequisiteState, "cannot publish a transaction that has both written and rewritten table %q", t.Name).
 			WithHint("Publish insert, update and delete until it has passed. All the table's rows are then sent again.")
 	}
 	return nil
+}
+
+// gainsVolatileDefault reports whether a rewrite has added a column whose values a subscriber cannot compute.
+func gainsVolatileDefault(old, t *catalog.Table) bool {
+	return slices.ContainsFunc(t.Columns[min(len(old.Columns), len(t.Columns)):], func(c catalog.Column) bool {
+		return !c.Hidden && (c.Filled || c.Sequence != nil || c.Default != nil && c.Default.Volatility() == expr.Volatile)
+	})
 }
 
 // deleteInstead lets deletions stand for some truncations. A subscriber cannot truncate a table without those that refer to it, nor its part of one.

@@ -31,6 +31,8 @@ type Alteration struct {
 	References  []base.IndexID `json:",omitempty"` // the foreign keys of Target that are not known to hold
 	// Gate is set once writes are to take notice of the foreign keys that Target adds. See Reference.
 	Gate base.IndexID `json:",omitzero"`
+	// FillGate is where a write objects if it cannot compute one of the volatile defaults. It is set only since wire.V6.
+	FillGate base.IndexID `json:",omitzero"`
 
 	// These are set, since wire.V6, if it is a block's: see staging.go.
 	Holder    uint64         `json:",omitzero"`  // a random number, which the block knows

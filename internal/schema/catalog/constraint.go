@@ -175,6 +175,25 @@ func (t *Table) CheckRow(env *expr.Env, revision wire.Version, row, old []datum.
 	return nil
 }
 
+// CheckUpdate is CheckRow for a row that replaces a committed one, or else nil. A check is not held against values that the update
+// leaves as they are, if every committed row has had to meet it. Such values come from a node whose later version has dropped it.
+func (t *Table) CheckUpdate(env *expr.Env, revision wire.Version, row, committed []datum.Datum) error {
+	err := t.CheckRow(env, revision, row, committed)
+	if err == nil || committed == nil {
+		return err
+	}
+	changed := func(slot int) bool { return row[slot] != committed[slot] }
+	relaxed := t.Clone()
+	relaxed.Checks = slices.DeleteFunc(relaxed.Checks, func(check Check) bool {
+		isProven := check.State != NotValid && check.Expr.Volatility() == expr.Immutable && !check.Expr.DiffersIn(revision) && len(CallsOf(check.Expr)) == 0
+		return isProven && !slices.ContainsFunc(check.Expr.Columns(), changed)
+	})
+	if len(relaxed.Checks) == len(t.Checks) {
+		return err
+	}
+	return relaxed.CheckRow(env, revision, row, committed)
+}
+
 // Enforce returns the error for a write of a row that violates one of the checks, if it does.
 func (t *Table) Enforce(env *expr.Env, checks []Check, row []datum.Datum) error {
 	for i := range checks {

@@ -88,6 +88,9 @@ func (s *Schema) StagedGates() (gates []base.IndexID) {
 		if t.Alteration.Gate != 0 {
 			gates = append(gates, t.Alteration.Gate)
 		}
+		if t.Alteration.FillGate != 0 {
+			gates = append(gates, t.Alteration.FillGate)
+		}
 	}
 	return gates
 }
@@ -195,7 +198,7 @@ func (e *Edit) StageLoads(id TableID, loads []base.IndexID) *StagedWork {
 	w.Primary, w.Direct = t.Primary().ID, true
 	if e.next.holds(published) {
 		running := published.Alteration
-		w.Alteration = &Alteration{Target: running.Target, Conversions: running.Conversions, Gate: running.Gate, Built: hiddenIDs(published)}
+		w.Alteration = &Alteration{Target: running.Target, Conversions: running.Conversions, Gate: running.Gate, FillGate: running.FillGate, Built: hiddenIDs(published)}
 	}
 	return w
 }
@@ -300,6 +303,12 @@ func (e *Edit) describe(w *StagedWork, running *Alteration, asserts []Check) err
 	published := s.tables[t.ID]
 	a := &Alteration{Target: t, Conversions: w.conversions, Asserts: asserts}
 	w.Alteration, w.Primary = a, t.Primary().ID
+	if e.next.holds(published) { // the rows stay as they were filled, even if all else starts over
+		a.FillGate = published.Alteration.FillGate
+	}
+	if w.Fills && a.FillGate == 0 {
+		a.FillGate = base.IndexID(e.NewID())
+	}
 	if running != nil {
 		a.Gate, a.Built = running.Gate, hiddenIDs(published)
 		for _, ix := range running.Target.Indexes[1:] { // one that the block has dropped is still maintained

@@ -172,6 +172,12 @@ func PartialCommits(ctx context.Context, etcd clientv3.KV, since base.Timestamp)
 	return slices.Compact(periods), err
 }
 
+// LastChanges returns the time of each object's last record from a time on. For one that is gone, that is its drop.
+func LastChanges(ctx context.Context, etcd clientv3.KV, since base.Timestamp) (map[catalog.TableID]base.Timestamp, error) {
+	last := map[catalog.TableID]base.Timestamp{}
+	return last, scan(ctx, etcd, since, func(r Record) { last[r.Object.ID] = r.At })
+}
+
 // Shape stands for a table's id, name, columns, checks, keys and sequences. That of no table is empty.
 func Shape(t *catalog.Table) string { return recordOf(t).shape() }
 

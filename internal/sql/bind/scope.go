@@ -106,7 +106,7 @@ func (s clauseBinder) qualified(ref *pg.ColumnRef) (Scope, error) {
 	case len(names) == 3 && names[0] != s.Database:
 		return nil, pgerr.New(pgerr.FeatureNotSupported, "cross-database references are not implemented: %s", strings.Join(names, "."))
 	}
-	name := names[len(names)-1]
+	name, complaint := names[len(names)-1], "missing"
 	for scope := range s.scopes {
 		i := scope.Find(name)
 		if i < 0 {
@@ -120,12 +120,12 @@ func (s clauseBinder) qualified(ref *pg.ColumnRef) (Scope, error) {
 		case namesake && len(names) == 1:
 			return nil, pgerr.New(pgerr.AmbiguousAlias, `table reference "%s" is ambiguous`, name)
 		case len(names) > 1 && names[len(names)-2] != scope[i].Schema:
-			return nil, pgerr.New(pgerr.UndefinedTable, `invalid reference to FROM-clause entry for table "%s"`, name)
+			complaint = "invalid reference to" // unless an outer query has it
 		default:
 			return scope[i : i+1], scope[i].Forbidden
 		}
 	}
-	return nil, pgerr.New(pgerr.UndefinedTable, `missing FROM-clause entry for table "%s"`, name)
+	return nil, pgerr.New(pgerr.UndefinedTable, `%s FROM-clause entry for table "%s"`, complaint, name)
 }
 
 // Find returns the position of the relation with a name, or -1.

@@ -11,6 +11,7 @@ import (
 	"ledgerline/internal/sql/access"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
+	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
@@ -24,6 +25,9 @@ type Context struct {
 
 	System    *plan.System       // for a view's query
 	Sequences *catalog.Sequences // for ALTER SEQUENCE, which has to know the last value
+	// The query of a CREATE TABLE AS may use parameters, or a routine's variables.
+	Parameters []datum.Type
+	Variables  *bind.Variables
 	// SettingValue checks the SET clause of a routine, and returns its value.
 	SettingValue func(*pg.VariableSetStmt) (string, error)
 

@@ -29,7 +29,7 @@ func asCopied(routines bind.Routines, copied []catalog.TableID) bind.Routines {
 	return routines
 }
 
-// checkTakesNoCall refuses a routine's new name if a copied body would call that routine from now on.
+// checkTakesNoCall refuses a routine's new name or default if a copied body would call that routine from now on.
 func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 	schema := c.Schema()
 	isBeside := func(id catalog.TableID) bool {
@@ -45,7 +45,7 @@ func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 		if slices.Contains(copied, routine.ID) || !slices.ContainsFunc(copied, isBeside) {
 			continue
 		}
-		binder := c.newBinder()
+		binder := c.binderBeside(callers)
 		binder.Routines = asCopied(binder.Routines, append(copied, routine.ID))
 		for _, caller := range callers {
 			if caller.Routine.Bound || !strings.Contains(strings.ToLower(caller.Routine.Inline), strings.ToLower(routine.Routine.Name)) {
@@ -60,4 +60,18 @@ func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 		}
 	}
 	return nil
+}
+
+// binderBeside returns one that also searches the schemas of some routines, where the types in their bodies may be.
+func (c *Context) binderBeside(routines []*catalog.Table) *bind.Binder {
+	var names []string
+	for namespace := range c.Schema().Listed(c.Options.Path) {
+		names = append(names, namespace.Name)
+	}
+	for _, t := range routines {
+		names = append(names, c.Schema().ScopeName(t.Namespace))
+	}
+	wider := *c
+	wider.Options.Path.Search = catalog.NewSearchList(append(names, catalog.PublicName))
+	return wider.newBinder()
 }

@@ -139,6 +139,9 @@ func (c *Context) renameLabel(t *catalog.Table, position int, label string) erro
 	if err := checkLabel(t.Enum, label); err != nil {
 		return err
 	}
+	if err := c.checkLabelUnmentioned(t.ID, value.Label); err != nil {
+		return err
+	}
 	value.Label = label
 	value.Renames++
 	return nil

@@ -2,12 +2,14 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 )
 
@@ -39,7 +41,7 @@ func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err er
 	if materialized {
 		err = c.defineView(t, &pg.ViewStmt{Query: s.Query, Aliases: into.ColNames})
 		t.View, t.Materialized, t.Unpopulated = nil, t.View, into.SkipData
-	} else if _, _, err = c.bindColumns(t, c.Schema(), c.newBinder(), s.Query, into.ColNames); err == nil {
+	} else if _, _, err = c.bindColumns(t, c.Schema(), c.newQueryBinder(), s.Query, into.ColNames); err == nil {
 		err = checkColumnTypes(t.Columns...)
 	}
 	if err == nil {
@@ -58,6 +60,12 @@ func (c *Context) createTableAs(s *pg.CreateTableAsStmt) (command string, err er
 	return command, c.finishCreating(c.Edit.AddTable(t).ID, into.Rel, into.OnCommit)
 }
 
+func (c *Context) newQueryBinder() *bind.Binder {
+	binder := c.newBinder()
+	binder.NoParams, binder.Params, binder.Variables = false, slices.Clone(c.Parameters), c.Variables
+	return binder
+}
+
 // withoutCapture returns a query that will mean the same once a name is taken, which may hide one later in the search path.
 func (c *Context) withoutCapture(query *pg.Node, taken catalog.Name) (*pg.Node, error) {
 	hidden := c.find(&pg.RangeVar{Relname: taken.Local})
@@ -65,7 +73,7 @@ func (c *Context) withoutCapture(query *pg.Node, taken catalog.Name) (*pg.Node, 
 		return query, nil
 	}
 	query = proto.CloneOf(query)
-	builder, _, err := c.bindColumns(new(catalog.Table), c.Schema(), c.newBinder(), query, nil)
+	builder, _, err := c.bindColumns(new(catalog.Table), c.Schema(), c.newQueryBinder(), query, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,11 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 		return err.WithHint("Use DROP %s %s first.", old.Keyword(), c.Schema().Signature(old, catalog.BareNamer))
 	}
 	r.Private, r.Executors = old.Routine.Private, old.Routine.Executors
-	return c.replaceRoutine(old, r)
+	hasSameDefault := func(a, b catalog.Param) bool { return (a.Default == nil) == (b.Default == nil) }
+	if err := c.replaceRoutine(old, r); err != nil || slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), hasSameDefault) {
+		return err
+	}
+	return c.checkTakesNoCall(c.Schema().Object(name))
 }
 
 // replaceRoutine refuses to change the values of a function while a table has a copy of it.

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/datum"
+	"ledgerline/internal/value/expr"
 )
 
 // Views, RETURN bodies, triggers' conditions and parameters' defaults are stored as text, and bound again for each use. Each
@@ -70,17 +73,30 @@ func (c *Context) nameOfType(t datum.Type) (*pg.TypeName, error) {
 func (c *Context) source(n *pg.Node, check func(*bind.Binder, *pg.Node) error) (_ *catalog.Source, err error) {
 	n = proto.CloneOf(n) // other sessions share the statement's tree
 	binder, names := c.newBinder(), new(catalog.View)
-	binder.Functions = c.System.Functions
+	binder.Functions, binder.KeepsRowTypes = c.System.Functions, true
+	instants, literals := timeLiterals{}, nameLiterals{}
+	binder.OnLiteral = func(location int32, text string, value *expr.Expr) {
+		instants.note(location, text, value)
+		literals.note(location, text, value)
+	}
 	spellOutCalls := c.noteCalls(binder, names)
 	if err := cmp.Or(check(binder, n), spellOutCalls()); err != nil {
 		return nil, err
 	}
+	instants.spellOut(n)
+	literals.spellOut(n)
 	c.bindTypesAndFunctions(names, n)
 	logical.QualifyLiterals(c.Schema(), c.Options.Path, n)
 	source := &catalog.Source{Uses: names.Routines}
 	for _, enum := range names.Types {
 		source.Uses = append(source.Uses, enum.ID)
 	}
+	logical.NameVisitor{Schema: c.Schema(), Path: c.Options.Path, Visit: func(name catalog.Name) string {
+		if found, ok := c.Schema().Sequence(name); ok && !found.InColumn() {
+			source.Uses = append(source.Uses, found.Record.ID)
+		}
+		return ""
+	}}.Walk(n)
 	syntax.Each(n, func(name *pg.TypeName) {
 		if _, err := binder.TypeName(name); err == nil {
 			return
@@ -122,4 +138,82 @@ func (c *Context) bindBody(r *catalog.Routine, value *pg.Node) (err error) {
 		r.Body, r.Bound, r.BodyUses = "SELECT "+body.Text, true, body.Uses
 	}
 	return err
+}
+
+// sourcesOf returns the expressions that an object keeps as text.
+func sourcesOf(t *catalog.Table) (trees []*pg.Node, _ error) {
+	var texts []string
+	for _, trigger := range t.Triggers {
+		if trigger.When != nil {
+			texts = append(texts, trigger.When.Text)
+		}
+	}
+	if r := t.Routine; r != nil {
+		for _, p := range r.Params {
+			if p.Default != nil {
+				texts = append(texts, p.Default.Text)
+			}
+		}
+		if r.Bound {
+			texts = append(texts, strings.TrimPrefix(r.Body, "SELECT "))
+		}
+	}
+	for _, text := range texts {
+		tree, err := syntax.ParseStored(text)
+		if err != nil {
+			return nil, err
+		}
+		trees = append(trees, tree)
+	}
+	return trees, nil
+}
+
+// checkUnmentioned refuses to rename what such an expression mentions in a literal, which would then mean something else.
+func (c *Context) checkUnmentioned(what string, mentions func(t *catalog.Table, source *pg.Node) bool) error {
+	for _, t := range c.objects() {
+		sources, err := sourcesOf(t)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(sources, func(source *pg.Node) bool { return mentions(t, source) }) {
+			return pgerr.Unsupported("renaming %s, which the definition of %s names,", what, t.Label()).WithHint("Drop the trigger or the function, and create it again afterwards.")
+		}
+	}
+	return nil
+}
+
+func (c *Context) checkSequenceUnmentioned(sequence catalog.Name) error {
+	return c.checkUnmentioned(sequence.Local, func(t *catalog.Table, source *pg.Node) (named bool) {
+		logical.NameVisitor{Schema: c.Schema(), Path: c.Schema().HomeOf(t), Visit: func(name catalog.Name) string {
+			named = named || name == sequence
+			return ""
+		}}.Walk(source)
+		return named
+	})
+}
+
+// A literal does not say of which type it is, so this goes by the types that are within its reach.
+func (c *Context) checkLabelUnmentioned(enum catalog.TableID, label string) error {
+	return c.checkUnmentioned("an enum label", func(t *catalog.Table, source *pg.Node) bool {
+		return syntax.Contains(source, func(constant *pg.A_Const) bool { return spellsLabel(constant, label) }) &&
+			(syntax.Contains(source, func(*pg.RangeVar) bool { return true }) || c.reachesEnum(t, enum))
+	})
+}
+
+func (c *Context) reachesEnum(from *catalog.Table, enum catalog.TableID) bool {
+	isOfEnum := func(column catalog.Column) bool {
+		return column.Type.Enum != nil && catalog.TableID(column.Type.Enum.ID) == enum
+	}
+	reached := []*catalog.Table{from}
+	for i := 0; i < len(reached); i++ {
+		if reached[i].ID == enum || slices.ContainsFunc(reached[i].Columns, isOfEnum) {
+			return true
+		}
+		for _, id := range reached[i].RoutineUses() {
+			if t := c.Schema().ObjectByID(id); t != nil && !slices.Contains(reached, t) {
+				reached = append(reached, t)
+			}
+		}
+	}
+	return false
 }

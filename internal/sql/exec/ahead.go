@@ -141,7 +141,7 @@ func (a *lookAhead) rehearse() error {
 	a.prefetch.Close()
 	a.prefetch = x.Statement.NewPrefetch()
 	// A parent of their own keeps the runs out of the statement's counts.
-	stage := &Execution{Env: x.Env, Statement: x.Statement, Workspace: x.Workspace, Shards: x.Shards, plan: x.top().plan}
+	stage := &Execution{Env: x.Env, Statement: x.Statement, Workspace: x.Workspace, Shards: x.Shards, plan: x.top().plan, rehearses: true}
 	r := new(run)
 	for room := a.prefetch != nil; room && a.rehearsed < a.batch.buffer.count; a.rehearsed++ {
 		row, err := a.batch.at(a.rehearsed)

@@ -62,6 +62,7 @@ type Execution struct {
 	shared     *shared    // see share
 	ctes       map[*logical.CTE]*cte
 	subqueries map[int]*subquery
+	rehearses  bool        // its runs only show a lookAhead what to read
 	probeKeys  int         // if it is one of many runs for outer rows, how many keys this one is for
 	hedged     *hedgedJoin // if it runs that operator's first plan
 

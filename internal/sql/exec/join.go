@@ -239,7 +239,7 @@ func (j *joiner) match() (bool, error) {
 		return false, err
 	}
 	copy(j.row[j.node.OuterWidth:], inner)
-	if ok, err := j.node.Condition.Holds(&j.x.Env, j.row); !ok {
+	if ok, err := j.node.Condition.Keeps(&j.x.Env, j.row); !ok {
 		return false, err
 	}
 	j.matched = true

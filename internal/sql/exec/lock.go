@@ -14,12 +14,13 @@ const lockBatchRows = 256
 // A locker is the operator of a plan.Lock. It finds each row again by its primary key. That way only
 // values have to pass through joins and sorts, and no row is locked before it is about to be returned.
 type locker struct {
-	x       *Execution
-	node    *plan.Lock
-	input   operator
-	want    demand
-	batch   []lockedRow
-	drained bool
+	x        *Execution
+	node     *plan.Lock
+	input    operator
+	want     demand
+	batch    []lockedRow
+	drained  bool
+	computed int // bytes reserved for the values that the last recheck has computed
 }
 
 type lockedRow struct {
@@ -89,7 +90,7 @@ func (l *locker) lockTarget(target *plan.LockTarget) error {
 		}
 		return key
 	}
-	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Mode: target.Mode, Wait: target.Wait}}}
+	s := &scanner{x: l.x, request: table.Scan{Table: target.Table, Index: primary, Lock: &table.Locking{Mode: target.Mode, Wait: target.Wait, SkipsWritten: true}}}
 	waiting := map[string][]*lockedRow{}
 	for i := range l.batch {
 		row := &l.batch[i]
@@ -136,8 +137,22 @@ func (l *locker) recheck(row lockedRow) (bool, error) {
 	if row.chosen == nil {
 		return true, nil
 	}
-	for _, recheck := range l.node.Rechecks {
-		ok, err := recheck.Condition.Holds(&l.x.Env, slices.Concat(row.values, row.chosen))
+	l.x.Env.Release(l.computed)
+	held := l.x.Env.Held()
+	ok, err := l.passes(row, l.node.Rechecks)
+	l.computed = l.x.Env.Held() - held
+	return ok, err
+}
+
+func (l *locker) passes(row lockedRow, rechecks []plan.Recheck) (bool, error) {
+	for _, recheck := range rechecks {
+		ok, err := l.passes(row, recheck.Within)
+		if ok {
+			ok, err = recheck.Condition.Keeps(&l.x.Env, slices.Concat(row.values, row.chosen))
+		}
+		for i := 0; i < len(recheck.Computes) && ok && err == nil; i++ {
+			row.values[recheck.Computes[i].Slot], err = recheck.Computes[i].Value.Eval(&l.x.Env, row.values)
+		}
 		if err != nil || !ok && !recheck.Outer {
 			return false, err
 		}

@@ -86,22 +86,24 @@ type cte struct {
 	root    plan.Node // nil once all rows are there
 	run     *run
 	started bool
+	failure error // that has ended its rows. A scan may put one off, and ask again.
 }
 
 // fetch computes one more row, and reports whether there was one.
 func (c *cte) fetch() (bool, error) {
 	if c.root == nil {
-		return false, nil
+		return false, c.failure
 	}
 	if !c.started {
 		c.started = true
 		if err := c.run.start(c.rows.x, c.root, demand{}); err != nil {
+			c.root, c.failure = nil, err
 			return false, err
 		}
 	}
 	row, err := c.run.next()
 	if row == nil || err != nil {
-		c.root = nil
+		c.root, c.failure = nil, err
 		c.run.close()
 		return false, err
 	}

@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"strings"
+	"slices"
 
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/sql/logical"
@@ -20,9 +20,10 @@ type scanner struct {
 	rows    table.Rows
 	ranges  [1]table.Range
 	key     [2]datum.Datum
-	// late is a filter that the gateway applies, because a subquery in it has failed. As in
-	// PostgreSQL, that is an error only if the subquery's value is needed for some row.
-	late *expr.Expr
+	// late is a filter that the gateway applies, because a part that reads no row has failed. As in
+	// PostgreSQL, that is an error only if its value is needed for some row.
+	late  *expr.Expr
+	empty bool // such a part has failed, and another rejects every row
 
 	node  *plan.Scan // nil if its work is not watched
 	spent float64
@@ -43,24 +44,22 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 		Table: node.Table, Index: node.Index, Columns: node.Columns,
 		Ordered: node.Ordered, Reverse: node.Reverse, Whole: node.Whole, Limit: limit,
 	}
+	if s != &x.firstScanner {
+		x.own(s)
+	}
 	s.countScan(node)
 	if node.Expected > 0 {
 		s.node = node
 	}
 	if s.request.Ranges, err = node.AppendRanges(s.ranges[:0], s.key[:0], &x.Env); err != nil {
-		return nil, err
+		s.request.Ranges = []table.Range{{}}
+		return s, s.putOff(node, err, !node.Ordered) // the order may rest on the ranges
 	}
 	if err := x.reserveKeys(s.request.Ranges); err != nil {
 		return nil, err
 	}
 	if s.request.Filter, err = node.Filter.Fold(&x.Env); err != nil {
-		if !mayBeUnneeded(node.Filter, err) {
-			return nil, err
-		}
-		s.late = node.Filter
-	}
-	if s != &x.firstScanner {
-		x.own(s)
+		return s, s.putOff(node, err, true)
 	}
 	if filter := s.request.Filter; filter != nil && filter.Op == expr.Const {
 		s.request.Filter = nil
@@ -75,10 +74,34 @@ func (x *Execution) newScanner(node *plan.Scan, limit int64) (s *scanner, err er
 	return s, err
 }
 
-// mayBeUnneeded reports whether folding e may have failed in a subquery that no row would have reached.
-func mayBeUnneeded(e *expr.Expr, err error) bool {
-	code := pgerr.From(err).Code
-	return logical.HasSubquery(e) && (code == pgerr.CardinalityViolation || strings.HasPrefix(string(code), "22"))
+// putOff handles a failure in what a scan computes before it reads. It does not count if another condition rejects
+// all rows. If a subquery or an outer row has caused it, it counts only once a row needs the value.
+func (s *scanner) putOff(node *plan.Scan, failure error, mayFilterLate bool) error {
+	if !isCausedByValue(failure) || s.x.top().rehearses {
+		return failure
+	}
+	s.request.Filter, s.node = nil, nil
+	for _, conjunct := range node.Where.Conjuncts() {
+		switch folded, err := conjunct.Fold(&s.x.Env); {
+		case err != nil && !isCausedByValue(err):
+			return err
+		case err == nil && folded.Op == expr.Const && !folded.Value.Bool():
+			s.request.Ranges, s.empty = nil, true
+			return nil
+		}
+	}
+	isOuter := func(e *expr.Expr) bool { return e.Op == expr.Param && e.Index >= len(s.x.top().plan.Parameters) }
+	if !mayFilterLate || !logical.HasSubquery(node.Where) && !node.Where.Contains(isOuter) {
+		return failure
+	}
+	columns := slices.Concat(node.Columns, node.Where.Columns())
+	slices.Sort(columns)
+	s.late, s.request.Columns = node.Where, slices.Compact(columns)
+	return nil
+}
+
+func isCausedByValue(err error) bool {
+	return expr.IsDataError(err) || pgerr.Is(err, pgerr.CardinalityViolation)
 }
 
 // reserveKeys charges the long keys that ranges will be encoded as. Thousands of
@@ -113,7 +136,7 @@ func (x *Execution) scan(node *plan.Scan, want demand) (operator, error) {
 	}
 	s.request.Certain = x.certain(want)
 	if s.late != nil && !node.Locks {
-		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Holds(&x.Env, row) }), s.start(node, nil)
+		return filterRows(s, func(row []datum.Datum) (bool, error) { return s.late.Keeps(&x.Env, row) }), s.start(node, nil)
 	}
 	if node.Locks {
 		taken := int64(-1)
@@ -164,13 +187,13 @@ func (s *scanner) start(node *plan.Scan, residual *expr.Expr) (err error) {
 
 func (s *scanner) locking(node *plan.Scan, residual *expr.Expr) (*table.Locking, error) {
 	x, where := s.x, node.Where
-	if s.late != nil {
+	if s.late != nil || s.empty {
 		where, residual = nil, expr.NewAnd(where, residual)
 	}
 	recheck, err := where.Fold(&x.Env)
-	locking := &table.Locking{Mode: node.Mode, Wait: node.Wait, Recheck: recheck}
+	locking := &table.Locking{Mode: node.Mode, Wait: node.Wait, Recheck: recheck, SkipsWritten: true}
 	if residual != nil {
-		locking.Residual = func(row []datum.Datum) (bool, error) { return residual.Holds(&x.Env, row) }
+		locking.Residual = func(row []datum.Datum) (bool, error) { return residual.Keeps(&x.Env, row) }
 	}
 	return locking, err
 }

@@ -28,7 +28,7 @@ func filterRows(input operator, keep func(row []datum.Datum) (bool, error)) oper
 func (x *Execution) filter(node *plan.Filter, want demand) (operator, error) {
 	input, err := x.open(node.Input, want.expected())
 	input = x.lookAhead(input, want.expected(), x.subqueryProbes(node.Condition)...)
-	return filterRows(input, func(row []datum.Datum) (bool, error) { return node.Condition.Holds(&x.Env, row) }), err
+	return filterRows(input, func(row []datum.Datum) (bool, error) { return node.Condition.Keeps(&x.Env, row) }), err
 }
 
 // A projector is the operator of a plan.Project.

@@ -336,7 +336,7 @@ type Description struct {
 }
 
 // timeFunctions read no table, but are right only if the node's time is. They show the snapshot, or rely on a server's lease.
-var timeFunctions = []string{"nextval", "pg_export_snapshot", "ledgerline.snapshot"}
+var timeFunctions = []string{"nextval", "pg_sequence_last_value", "pg_export_snapshot", "ledgerline.snapshot"}
 
 // Describe walks a tree. It need not enter subqueries: what they read of the tree is in their arguments.
 func Describe(root Node) Description {
@@ -383,6 +383,15 @@ func (d *Description) add(node Node) {
 	for _, input := range inputs {
 		d.add(input)
 	}
+}
+
+// MayFail reports whether a tree computes anything that could fail for some row of its tables.
+func MayFail(node Node) bool {
+	inputs, exprs, _ := node.parts()
+	if scan, ok := node.(*CTEScan); ok && scan.CTE.Inline {
+		inputs = []Node{scan.CTE.Node}
+	}
+	return slices.ContainsFunc(exprs, (*expr.Expr).MayFail) || slices.ContainsFunc(inputs, MayFail)
 }
 
 func filtered(input Node, condition *expr.Expr) Node {

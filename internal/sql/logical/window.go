@@ -101,7 +101,7 @@ func (w *Window) sameAs(other *Window) bool {
 }
 
 var windowFunctions = func() map[string][]*expr.Func {
-	element, int4, int8, float8 := expr.AnyElement, datum.Int4.Type(), datum.Int8.Type(), datum.Float8.Type()
+	int4, int8, float8 := datum.Int4.Type(), datum.Int8.Type(), datum.Float8.Type()
 	functions := map[string][]*expr.Func{}
 	declare := func(result datum.Type, args []datum.Type, names ...string) {
 		for _, name := range names {
@@ -111,9 +111,11 @@ var windowFunctions = func() map[string][]*expr.Func {
 	declare(int8, nil, "row_number", "rank", "dense_rank")
 	declare(float8, nil, "percent_rank", "cume_dist")
 	declare(int4, []datum.Type{int4}, "ntile")
-	declare(element, []datum.Type{element}, "lag", "lead", "first_value", "last_value")
-	declare(element, []datum.Type{element, int4}, "lag", "lead", "nth_value")
-	declare(element, []datum.Type{element, int4, element}, "lag", "lead")
+	for _, element := range []datum.Type{expr.AnyElement, expr.AnyArray} {
+		declare(element, []datum.Type{element}, "lag", "lead", "first_value", "last_value")
+		declare(element, []datum.Type{element, int4}, "lag", "lead", "nth_value")
+		declare(element, []datum.Type{element, int4, element}, "lag", "lead")
+	}
 	return functions
 }()
 

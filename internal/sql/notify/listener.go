@@ -26,22 +26,36 @@ func (h *Hub) NewListener(terminate func(*pgerr.Error)) *Listener {
 	return &Listener{hub: h, terminate: terminate, channels: map[Channel]bool{}}
 }
 
-// Listen adds a channel.
-func (l *Listener) Listen(c Channel) {
+// A Change adds a channel, or removes one. An empty name stands for all.
+type Change struct {
+	Channel
+	Listens bool
+}
+
+// Change makes a transaction's changes at once. What waits on a channel that it ends up with stays.
+func (l *Listener) Change(changes ...Change) {
+	l.hub.mu.Lock()
+	defer l.hub.mu.Unlock()
+	for _, c := range changes {
+		if c.Listens {
+			l.listen(c.Channel)
+		} else {
+			l.unlisten(c.Channel)
+		}
+	}
+	for _, n := range l.take() {
+		if l.channels[n.Channel] {
+			l.add(n)
+		}
+	}
+}
+
+func (l *Listener) listen(c Channel) {
 	h := l.hub
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.listeners[c] == nil {
 		h.listeners[c] = map[*Listener]bool{}
 	}
 	h.listeners[c][l], l.channels[c] = true, true
-}
-
-// Unlisten removes a channel, or all if its name is empty.
-func (l *Listener) Unlisten(c Channel) {
-	l.hub.mu.Lock()
-	defer l.hub.mu.Unlock()
-	l.unlisten(c)
 }
 
 func (l *Listener) unlisten(removed Channel) {
@@ -53,11 +67,6 @@ func (l *Listener) unlisten(removed Channel) {
 		delete(l.hub.listeners[c], l)
 		if len(l.hub.listeners[c]) == 0 {
 			delete(l.hub.listeners, c)
-		}
-	}
-	for _, n := range l.take() {
-		if l.channels[n.Channel] {
-			l.add(n)
 		}
 	}
 }
@@ -124,6 +133,7 @@ func (l *Listener) Disconnect() {
 
 func (l *Listener) disconnect(cause *pgerr.Error) {
 	l.unlisten(Channel{})
+	l.take()
 	l.terminate(cause)
 }
 

@@ -22,7 +22,7 @@ func listening(ended **pgerr.Error) (*Hub, *Listener) {
 	h := NewHub(nil, nil, 0)
 	h.receive(control.Update{Reset: true, Changes: written(1, "early")})
 	l := h.NewListener(func(cause *pgerr.Error) { *ended = cause })
-	l.Listen(jobs)
+	l.Change(Change{jobs, true})
 	return h, l
 }
 

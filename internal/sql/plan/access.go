@@ -18,6 +18,7 @@ type requirement struct {
 	alias   string
 	mayDrop bool         // operators above may drop rows, so limit is only a guess
 	where   []*expr.Expr // pushable conjuncts
+	guarded bool         // the gateway tests those that may fail, so they can only narrow a range
 	columns []int
 	order   []expr.SortKey
 	limit   float64 // how many rows in that order are wanted; 0 for all
@@ -173,6 +174,10 @@ func (p *planner) isSwitched(e *expr.Expr) bool {
 func (d requirement) exprs() []*expr.Expr { return append(logical.SortExprs(d.order), d.where...) }
 
 func newScan(t *catalog.Table, index *catalog.Index, d requirement, filter []*expr.Expr) *Scan {
+	if d.guarded {
+		_, d.where = partition(d.where, (*expr.Expr).MayFail)
+		_, filter = partition(filter, (*expr.Expr).MayFail)
+	}
 	return &Scan{Table: t, Alias: d.alias, Index: index, Columns: d.columns, Where: expr.NewAnd(d.where...), Filter: expr.NewAnd(filter...)}
 }
 

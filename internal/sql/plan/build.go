@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"ledgerline/internal/base/wire"
+	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/logical"
 	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
@@ -364,14 +366,18 @@ func (p *planner) scan(node *logical.Scan, n need) relation {
 func (p *planner) scanPath(node *logical.Scan, n need, whole bool) (r relation, best path, kept []*expr.Expr) {
 	slots := layoutOf(node.IDs)
 	d := requirement{scan: node.IDs[0], alias: node.Alias, order: p.lowerOrder(n.order, slots), limit: n.limit, whole: whole}
-	for _, condition := range n.where {
-		lowered := p.lower(condition, slots)
+	where := p.lowerAll(n.where, slots)
+	d.guarded = p.hasGuardAtGateway(where)
+	for i, condition := range n.where {
+		lowered := where[i]
 		if pushable(lowered) {
 			d.where = append(d.where, lowered)
-		} else {
+		}
+		stays := !pushable(lowered) || d.guarded && lowered.MayFail()
+		if stays {
 			kept = append(kept, condition)
 		}
-		if !pushable(lowered) || logical.HasSubquery(lowered) { // the executor may evaluate that at the gateway too
+		if stays || logical.HasSubquery(lowered) { // the executor may evaluate that at the gateway too
 			n = n.reading(condition)
 		}
 	}
@@ -388,4 +394,25 @@ func (p *planner) scanPath(node *logical.Scan, n need, whole bool) (r relation, 
 	best = p.access(node.Table, d)
 	r = relation{slots: slots, width: len(node.IDs), sorted: best.sorted, Estimate: best.Estimate}
 	return r.with(best.scan), best, kept
+}
+
+// hasGuardAtGateway reports whether the shards could fail on a row that a condition which they cannot test would reject.
+// It says no if any such condition is costly or may have effects, since that must see only the rows that pass the others.
+func (p *planner) hasGuardAtGateway(where []*expr.Expr) bool {
+	pushed, kept := partition(where, pushable)
+	comesLast := func(e *expr.Expr) bool { return e.Contains(p.isCostly) }
+	return len(kept) > 0 && !slices.ContainsFunc(kept, comesLast) && slices.ContainsFunc(pushed, (*expr.Expr).MayFail)
+}
+
+// isCostly reports whether a node is a subquery, a routine that may read tables, or a call that may have effects.
+func (p *planner) isCostly(e *expr.Expr) bool {
+	if e.Op != expr.Call {
+		return e.Op == expr.Subquery
+	}
+	if t := p.Schema.ObjectByID(catalog.TableID(e.Func.Routine)); t != nil && t.Routine != nil {
+		if t.Routine.Language == catalog.PLpgSQL || strings.Contains(strings.ToLower(t.Routine.Body), "from") {
+			return true
+		}
+	}
+	return e.Func.Volatility == expr.Volatile
 }

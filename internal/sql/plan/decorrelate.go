@@ -82,7 +82,8 @@ func (p *planner) scalarJoin(e *expr.Expr) (*logical.Join, []*expr.Expr) {
 	if aggregate != nil {
 		filter, ok = aggregate.Input.(*logical.Filter)
 	}
-	if !ok || len(logical.Describe(filter.Input).Free) > 0 {
+	// A join computes its keys for every outer row, whatever CASE the subquery is in, and may test inner rows that none asks for.
+	if !ok || len(logical.Describe(filter.Input).Free) > 0 || logical.MayFail(filter) {
 		return nil, nil
 	}
 	outer, own := substitutionOf(sub.Free, e.Args), logical.Describe(filter.Input).Defines

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ledgerline/internal/sql/logical"
+	"ledgerline/internal/value/datum"
 	"ledgerline/internal/value/expr"
 )
 
@@ -225,6 +226,7 @@ func (g *joinGraph) joinExists(condition *expr.Expr) bool {
 		return true
 	}
 	keys, equalities, ok := g.distinctKeys(filter.Input, on)
+	ok = ok && !slices.ContainsFunc(equalities, (*expr.Expr).MayFail) // one key may guard another
 	g.couldDistinct = g.couldDistinct || ok
 	if ok && g.distinctExists {
 		g.add(keys, logical.InnerJoin, equalities)
@@ -284,7 +286,7 @@ func (g *joinGraph) place() {
 				m.lateral, m.after = append(m.lateral, id), append(m.after, other)
 			}
 		}
-		for _, e := range m.on {
+		for _, e := range g.withGuardedKeys(m) {
 			others := slices.DeleteFunc(g.membersOf(e), func(other *member) bool { return other == m })
 			if len(others) == 0 && e.Volatility() != expr.Volatile {
 				m.where = append(m.where, e)
@@ -306,6 +308,33 @@ func (g *joinGraph) place() {
 			g.addCondition(e, members, nil)
 		}
 	}
+}
+
+// withGuardedKeys returns the conditions of a member's outer join or semi-join. A key is computed for every row of the
+// other side. If it may fail, it is made NULL for the rows that the conditions on that side alone reject.
+func (g *joinGraph) withGuardedKeys(m *member) []*expr.Expr {
+	isOuter := func(e *expr.Expr) bool { return !slices.Contains(g.membersOf(e), m) }
+	guards, _ := partition(m.on, func(e *expr.Expr) bool {
+		return isOuter(e) && e.Volatility() != expr.Volatile && !runsSubqueryPerRow(e)
+	})
+	risky, safe := partition(guards, (*expr.Expr).MayFail)
+	guards = append(safe, risky...)
+	on, guarded := slices.Clone(m.on), 0
+	for i, e := range on {
+		if len(guards) == 0 || e.Op != expr.Equal || isOuter(e) || guarded == maxParts {
+			continue
+		}
+		if side := slices.IndexFunc(e.Args, isOuter); side >= 0 && e.Args[side].MayFail() {
+			key, args := e.Args[side], slices.Clone(e.Args)
+			args[side] = &expr.Expr{Op: expr.Case, Type: key.Type}
+			for _, guard := range guards {
+				args[side].Args = append(args[side].Args, expr.NewCompare(expr.Distinct, guard, trueConst), expr.NewConst(datum.Null, key.Type))
+			}
+			args[side].Args = append(args[side].Args, key)
+			on[i], guarded = expr.NewCompare(expr.Equal, args[0], args[1]), guarded+1
+		}
+	}
+	return on
 }
 
 func (g *joinGraph) addCondition(e *expr.Expr, members []*member, of *member) {

@@ -265,8 +265,11 @@ type LockTarget struct {
 // A Recheck is a condition that a changed row must still meet. It reads that row, followed by the one that was chosen at the snapshot.
 type Recheck struct {
 	Condition *expr.Expr
-	// Outer marks the condition of a left join. A row that fails it stays, with NULL in the slots Nullable.
+	// Computes has the columns of a LATERAL subquery, which are computed again if the condition holds.
+	Computes []logical.Assignment
+	// Outer marks the condition of a left join. A row that fails it, or those Within its right side, stays, with NULL in the slots Nullable.
 	Outer    bool
+	Within   []Recheck
 	Nullable []int
 }
 

@@ -62,14 +62,12 @@ func mayLock(node Node) bool {
 
 // lockJoined chooses rows at the snapshot, sorts them, and then locks them by their primary keys.
 func (p *planner) lockJoined(input logical.Node, order []expr.SortKey, targets []logical.LockTarget, n need) relation {
-	below, rechecks := need{columns: n.columns, limit: n.limit}, rechecksOf(nil, input)
+	input, rechecks := p.rechecksOf(input)
+	below := readBy(rechecks, need{columns: n.columns, limit: n.limit})
 	for _, target := range targets {
 		for _, slot := range target.Scan.Table.Primary().Columns() {
 			below = below.reading(p.column(target.Scan.IDs[slot]))
 		}
-	}
-	for _, recheck := range rechecks {
-		below = below.reading(recheck.condition)
 	}
 	r := p.narrow(p.sorted(input, order, below), below.columns)
 	lock := &Lock{Input: r.node, Width: r.width, Ordered: len(order) > 0}

@@ -3,6 +3,7 @@ package plpgsql
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"ledgerline/internal/base/pgerr"
@@ -20,15 +21,15 @@ func (f *frame) runSQL(s *statement, visit Visitor) (Outcome, error) {
 
 func (f *frame) runPrefixed(s *statement, prefix string, visit Visitor) (outcome Outcome, _ error) {
 	if s.Dynquery == nil {
-		q := s.Query
+		q, visible := s.Query, len(f.variables)
 		if q == nil {
 			cursor, _, err := f.lookUp([]string{s.cursor})
 			if err != nil {
 				return outcome, err
 			}
-			q = cursor.declared.cursor
+			q, visible = cursor.declared.cursor, slices.IndexFunc(f.variables, func(v variable) bool { return v.slot == cursor.slot })
 		}
-		return f.query(&Query{Text: prefix + q.Text, Footprint: q.Footprint, names: q.names}, visit)
+		return f.queryOver(f.variables[:visible], &Query{Text: prefix + q.Text, Footprint: q.Footprint, names: q.names}, visit)
 	}
 	text, err := f.required(s.Dynquery, datum.Text, "query string argument of EXECUTE")
 	if err != nil {
@@ -97,7 +98,7 @@ func (f *frame) assignRow(targets [][]string, columns []expr.Field, row []datum.
 	}
 	value := rowValue(columns, row)
 	if v, field, err := f.lookUp(targets[0]); err == nil && v.IsRow && field == "" {
-		return f.set(v, value)
+		return f.assign(targets[0], value)
 	}
 	for i, names := range targets {
 		if err := f.assign(names, value.field(i)); err != nil {

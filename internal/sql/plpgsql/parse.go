@@ -79,12 +79,19 @@ func newExpression(text string) *Query {
 	if isRow {
 		tokens = tokens[1:]
 	}
-	if len(tokens) > 2 && tokens[0].Is("(") && find(tokens[1:], ")") == len(tokens)-2 && (isRow || find(tokens[1:], ",") < len(tokens)-2) {
+	if len(tokens) > 2 && tokens[0].Is("(") && find(tokens[1:], ")") == len(tokens)-2 && (isRow || isList(tokens[1:len(tokens)-1])) {
 		q := newQuery("SELECT " + text[tokens[0].End():tokens[len(tokens)-1].Start])
 		q.isRow, q.lone = true, ""
 		return q
 	}
 	return newQuery("SELECT " + text)
+}
+
+// isList reports whether the inside of some brackets is several expressions. A subquery has one of its keywords before any comma.
+func isList(tokens []syntax.Token) bool {
+	comma := find(tokens, ",")
+	return comma < len(tokens) && find(tokens, "select", "order", "union", "intersect", "except") > comma &&
+		!tokens[0].Is("with") && !(tokens[0].Is("values") && tokens[1].Is("("))
 }
 
 // find returns the position of the first of some words outside any brackets, or the number of tokens.

@@ -47,6 +47,7 @@ type Type struct {
 	Scalar datum.Type
 	IsRow  bool
 	Fields []expr.Field
+	Of     uint32 // the table or composite type that a declaration has named
 }
 
 // A Value is a datum, or the fields of a row. A row that is nil is NULL.

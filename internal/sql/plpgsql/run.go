@@ -316,7 +316,8 @@ var errWrongStructure = pgerr.New(pgerr.DatatypeMismatch, "structure of the retu
 // emitRow returns a row of a query to the caller.
 func (f *frame) emitRow(columns []expr.Field, row []datum.Datum) error {
 	value := rowValue(columns, row)
-	if len(f.Result.Fields) != len(columns) { // it is a value, or a record
+	// It may be a value, or a record.
+	if len(f.Result.Fields) != len(columns) || len(columns) == 1 && columns[0].Fields != nil && f.Result.Fields[0].Fields == nil {
 		value = value.field(0)
 	}
 	return f.emit(value)

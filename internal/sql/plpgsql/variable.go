@@ -129,6 +129,15 @@ func (f *frame) lookUp(names []string) (_ variable, field string, _ error) {
 // assign sets a variable, or a field of one.
 func (f *frame) assign(names []string, value Value) error {
 	v, field, err := f.lookUp(names)
+	// As in PostgreSQL, a row gets its table's columns with its first value. The routine may have changed them since its DECLARE.
+	if err == nil && v.IsRow && v.Row == nil && !v.isRecord && v.declared != nil && !v.declared.likeColumn {
+		now, failure := f.typeOf(v.declared)
+		if failure == nil && now.Of == v.Of {
+			v.Type = now
+		} else if !pgerr.Is(failure, pgerr.UndefinedObject) { // under another search_path the name may mean nothing, or another table
+			err = failure
+		}
+	}
 	switch {
 	case err != nil:
 		return err
@@ -267,8 +276,12 @@ func (a *arguments) add(label, name string, v Value) {
 
 // query runs one of the program's own statements.
 func (f *frame) query(q *Query, visit Visitor) (Outcome, error) {
+	return f.queryOver(f.variables, q, visit)
+}
+
+func (f *frame) queryOver(visible []variable, q *Query, visit Visitor) (Outcome, error) {
 	args := arguments{Variables: bind.Variables{Conflict: f.program.conflict, Pins: f.program.pins}}
-	for _, v := range slices.Backward(f.variables) {
+	for _, v := range slices.Backward(visible) {
 		if _, named := slices.BinarySearch(q.names, v.name); named {
 			args.add(v.label, v.name, v.Value)
 		}

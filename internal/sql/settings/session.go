@@ -18,7 +18,8 @@ type Session struct {
 	initial  *Values // what RESET restores
 	reported *Values // what the client was last told
 
-	temporary string // see SetTemporary
+	temporary string          // see SetTemporary
+	named     map[string]bool // the client's own settings that it has ever set
 }
 
 // NewSession applies the parameters of a startup message to a node's settings, or with nil to the defaults.
@@ -73,7 +74,24 @@ func (s *Session) Set(name, value string, local bool) error {
 		s.lasting = lasting
 	}
 	s.Values = changed
+	const maxNameBytes = 128 // so that the names take no more than the values may
+	name = strings.ToLower(name)
+	if byName[name] == nil && !s.named[name] && len(s.named) < maxSettings && len(name) <= maxNameBytes {
+		if s.named == nil {
+			s.named = map[string]bool{}
+		}
+		s.named[strings.Clone(name)] = true
+	}
 	return nil
+}
+
+// Get returns the value of a setting. As in PostgreSQL, one of the client's own is empty once its SET has been undone.
+func (s *Session) Get(name string) (string, error) {
+	value, err := s.Values.Get(name)
+	if err != nil && s.named[strings.ToLower(name)] {
+		return "", nil
+	}
+	return value, err
 }
 
 // Override sets some values, each given as name=value, until restore is called. As in PostgreSQL, a SET that comes meanwhile lasts.
@@ -103,10 +121,18 @@ func (s *Session) Override(settings []string) (restore func(), err error) {
 }
 
 // SearchAs changes the user for whom search_path is read.
-func (s *Session) SearchAs(user string) {
+func (s *Session) SearchAs(user string) { s.change(func(v *Values) { v.Planner.Path.User = user }) }
+
+// SearchIn changes the database in which it is.
+func (s *Session) SearchIn(database string) {
+	s.change(func(v *Values) { v.Planner.Path.Database = database })
+}
+
+func (s *Session) change(apply func(*Values)) {
 	same := s.lasting == s.Values
 	s.Values, s.lasting = new(*s.Values), new(*s.lasting)
-	s.Planner.Path.User, s.lasting.Planner.Path.User = user, user
+	apply(s.Values)
+	apply(s.lasting)
 	if same {
 		s.lasting = s.Values
 	}

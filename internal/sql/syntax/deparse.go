@@ -28,7 +28,26 @@ func Deparse(tree *pg.Node) (string, error) {
 		Each(tree, quoteWindowNames)
 		text, err = deparseAs(tree, want)
 	}
+	if err != nil {
+		unqualifyMisprinted(tree)
+		unqualifyMisprinted(want)
+		text, err = deparseAs(tree, want)
+	}
 	return text, err
+}
+
+// unqualifyMisprinted takes pg_catalog off the built-in names that the printer would take for SQL's own syntax.
+func unqualifyMisprinted(tree *pg.Node) {
+	Each(tree, func(t *pg.TypeName) {
+		if t.Typmods == nil && slices.Equal(Names(t.Names), []string{"pg_catalog", "bpchar"}) {
+			t.Names = t.Names[1:]
+		}
+	})
+	Each(tree, func(call *pg.FuncCall) {
+		if call.Funcformat != pg.CoercionForm_COERCE_SQL_SYNTAX && slices.Equal(Names(call.Funcname), []string{"pg_catalog", "overlay"}) {
+			call.Funcname = call.Funcname[1:]
+		}
+	})
 }
 
 // deparseAs prints a tree, and fails unless the text parses to want.

@@ -25,7 +25,7 @@ import (
 // Parse returns the tree of one statement. An error's position counts bytes,
 // like those in the tree.
 func Parse(text string) (*pg.Node, error) {
-	result, err := pg.Parse(text)
+	result, err := pg.Parse(withoutVerticalTabs(text))
 	if failure, ok := errors.AsType[*parser.Error](err); ok {
 		syntaxError := pgerr.New(pgerr.SyntaxError, "%s", failure.Message)
 		if strings.HasPrefix(failure.Message, "frame ") { // the parser does not pass its codes on
@@ -48,6 +48,24 @@ func Parse(text string) (*pg.Node, error) {
 	}
 	return result.Stmts[0].Stmt, nil
 }
+
+// withoutVerticalTabs drops the backslash of each \v in an escape string. The parser is PostgreSQL 17's, to which
+// that is a vertical tab, and to 15 it is a v. Spaces after the string keep the positions of all that follows.
+func withoutVerticalTabs(text string) string {
+	if !strings.Contains(text, `\v`) {
+		return text
+	}
+	changed, l := []byte(text), lexer{text: text}
+	for t := l.next(); t.kind != end; t = l.next() {
+		if t.kind == opaque && t.text[0]|0x20 == 'e' {
+			shorter := verticalTabs.Replace(t.text)
+			copy(changed[t.start:], shorter+strings.Repeat(" ", len(t.text)-len(shorter)))
+		}
+	}
+	return string(changed)
+}
+
+var verticalTabs = strings.NewReplacer(`\\`, `\\`, `\v`, "v")
 
 // EmptyLabel stands for an empty old label or neighbor in ALTER TYPE, where "" means that there is none. No statement can spell it.
 const EmptyLabel = "\x00"

@@ -59,13 +59,13 @@ func (d *definitions) routinesAmong(uses []catalog.TableID) (routines []*catalog
 	return routines
 }
 
-// withoutOverloads begins a statement so that its calls mean the routines that it uses, and no closer overload.
+// withoutOverloads begins a statement so that its calls mean the routines that it uses, and no namesake in any schema.
 // Its casts do that for most calls, but there is none to a polymorphic or variadic parameter.
 func (d *definitions) withoutOverloads(uses []catalog.TableID) string {
 	var marks []string
 	for _, t := range d.routinesAmong(uses) {
 		for _, other := range d.schema.Overloads(t.Routine.Name) {
-			if other.Namespace == t.Namespace && !slices.Contains(uses, other.ID) {
+			if !slices.Contains(uses, other.ID) {
 				marks = append(marks, d.schema.Mark(other))
 			}
 		}

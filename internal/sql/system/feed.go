@@ -69,6 +69,9 @@ func (c Cluster) feedFunctions() []*expr.Func {
 		volatileFunction("ledgerline.setbacks_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return asJSON(history.Setbacks(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
+		volatileFunction("ledgerline.last_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
+			return asJSON(history.LastChanges(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
+		}, datum.Int8),
 		volatileFunction("ledgerline.shape", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return text(history.Shape(schemaOf(env).Table(findName(env, args.At(0).Text())))), nil
 		}, datum.Text),

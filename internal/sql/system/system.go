@@ -67,6 +67,7 @@ type Session interface {
 	LockTimeout() time.Duration
 	Notify(ctx context.Context, channel, payload string) error
 	Channels() []string
+	Cursors() []Cursor
 	Notice(*pgerr.Error)
 	Warn(*pgerr.Error)
 	NoteEffect() // which no rollback undoes
@@ -88,7 +89,7 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 		Sets:      byName(listeningChannels, c.checkIndex(), c.estimate(), c.duplicates(), withEffects(c.createSlot())),
 		Queries:   map[string]*logical.View{},
 	}
-	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables,
+	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors,
 		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
 	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		noteEffects(f)

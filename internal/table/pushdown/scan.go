@@ -88,7 +88,7 @@ func (r *reducer) Add(e txn.Entry, emit func(txn.Entry)) error {
 		return err
 	}
 	r.env.Reset()
-	if ok, err := r.filter.Holds(&r.env, r.row); !ok || err != nil {
+	if ok, err := r.filter.Keeps(&r.env, r.row); !ok || err != nil {
 		return err
 	}
 	if r.grouper != nil {

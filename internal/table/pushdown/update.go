@@ -128,7 +128,7 @@ func (p *updatePushdown) evaluate(env *expr.Env, old []byte, written base.Timest
 	if remainder.Inserted > p.snapshot || layout.Decode(old, before) != nil {
 		return Declined, nil
 	}
-	if ok, err := p.filter.Holds(env, before); err != nil {
+	if ok, err := p.filter.Keeps(env, before); err != nil {
 		return Declined, nil
 	} else if !ok {
 		return Unmatched, nil

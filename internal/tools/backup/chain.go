@@ -100,8 +100,10 @@ func checkOneMoment(moment string, fromStart, fromEnd int64) error {
 
 // checkWholeAt refuses a timestamp at which the link may lack a table, or a part of a transaction.
 func (l link) checkWholeAt(timestamp int64) error {
-	if l.LacksFrom != 0 && l.LacksFrom <= timestamp && timestamp < l.Snapshot {
-		return fmt.Errorf("the backup does not cover that moment, as it lacks a table that was made and dropped between two runs; give --at %d for the moment before its first row, or --at %d for the next run", l.LacksFrom-1, l.Snapshot)
+	for _, gap := range l.Gaps {
+		if gap[0] < timestamp && timestamp < gap[1] {
+			return fmt.Errorf("the backup does not cover that moment, as it lacks a table that was made and dropped between two runs; give --at %d for the moment before its first row, or --at %d for that of its drop", gap[0], gap[1])
+		}
 	}
 	for _, period := range l.PartialCommits {
 		if before, after := period[0], period[1]; before < timestamp && timestamp < after {
@@ -133,10 +135,7 @@ var dateThenSpace = regexp.MustCompile(`^([\d-]+) `)
 func (c chain) periods() (periods []string) {
 	var from string
 	for _, l := range c {
-		if at := l.TakenAt.Format(time.RFC3339Nano); l.LacksFrom != 0 {
-			periods[len(periods)-1] = from + " to " + l.timeOf(l.LacksFrom-1).Format(time.RFC3339Nano)
-			from, periods = at, append(periods, at)
-		} else if l.isIncrement() {
+		if at := l.TakenAt.Format(time.RFC3339Nano); l.isIncrement() {
 			periods[len(periods)-1] = from + " to " + at
 		} else {
 			from, periods = at, append(periods, at)

@@ -80,7 +80,7 @@ var zeroBasedField = regexp.MustCompile(`(?s)^COPY (.+), line \d+, column (.+): 
 // An earlier release defined such a column like any other array, so only its rows show it.
 func retypeZeroBased(failure *pgconn.PgError) string {
 	names := zeroBasedField.FindStringSubmatch(failure.Where)
-	if names == nil || !hasCode(failure, pgerr.InvalidTextRepresentation) {
+	if names == nil || !hasCode(failure, pgerr.InvalidTextRepresentation) && !hasCode(failure, pgerr.FeatureNotSupported) {
 		return ""
 	}
 	return "ALTER TABLE " + quoted(names[1]) + " ALTER " + pgx.Identifier{names[2]}.Sanitize() + " TYPE text"

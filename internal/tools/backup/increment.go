@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -111,7 +112,14 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.setbacks_since(%d)", m.After), &m.Setbacks); err != nil {
 		return nil, false, err
 	}
-	m.Parts, m.LacksFrom = []part{{File: changesFile, contents: recorded.contents}}, recorded.lacksFrom
+	var drops map[uint32]int64
+	if err := c.scanJSON(ctx, fmt.Sprintf("SELECT ledgerline.last_changes_since(%d)", m.After), &drops); err != nil {
+		return nil, false, err
+	}
+	for id, first := range recorded.strangers {
+		m.Gaps = append(m.Gaps, [2]int64{first - 1, min(cmp.Or(drops[id], m.Snapshot), m.Snapshot)})
+	}
+	m.Parts = []part{{File: changesFile, contents: recorded.contents}}
 	if !whole {
 		m.TakenAt, m.Snapshot = m.TakenAt.Add(time.Duration(recorded.through-m.Snapshot)), recorded.through
 		m.Definitions, m.Cut = withCountersOf(m.undoingSetbacks(c.definitionsAsOf(ctx, m), m.Snapshot), last.Definitions), true
@@ -207,16 +215,17 @@ type recording struct {
 	known          map[uint32]string
 	endsAtNewTable bool // otherwise such a table has gone again, and a restore ignores it
 
-	contents        // its Rows are changes
-	through   int64 // the file has every transaction up to this, and perhaps a part of the next
-	lacksFrom int64 // as a manifest's
+	contents       // its Rows are changes
+	through  int64 // the file has every transaction up to this, and perhaps a part of the next
+
+	strangers map[uint32]int64 // the first write to each table that is not known
 }
 
 func (r *recording) copy(ctx context.Context, stream *replay.Stream, through int64, file io.Writer) error {
 	hash := sha256.New()
 	compressed := &meter{Writer: io.MultiWriter(file, hash)}
 	compressor, err := newCompressor(compressed)
-	r.contents, r.through = contents{}, through
+	r.contents, r.through, r.strangers = contents{}, through, map[uint32]int64{}
 	for at := int64(0); err == nil && int64(stream.Position) <= r.through && at <= r.through; {
 		var message pglogrepl.Message
 		var data []byte
@@ -229,8 +238,8 @@ func (r *recording) copy(ctx context.Context, stream *replay.Stream, through int
 		case *pglogrepl.RelationMessage:
 			if r.endsAtNewTable && r.known[m.RelationID] == "" {
 				r.through = min(r.through, at-1)
-			} else if r.known[m.RelationID] == "" && r.lacksFrom == 0 && at < through {
-				r.lacksFrom = at
+			} else if r.known[m.RelationID] == "" && r.strangers[m.RelationID] == 0 && at < through {
+				r.strangers[m.RelationID] = at
 			}
 		case *pglogrepl.InsertMessage, *pglogrepl.UpdateMessage, *pglogrepl.DeleteMessage:
 			r.Rows++

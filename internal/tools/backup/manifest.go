@@ -51,8 +51,8 @@ type manifest struct {
 	Parts       []part
 	// PartialCommits has pairs of timestamps, strictly between which an increment may have only a part of a transaction.
 	PartialCommits [][2]int64 `json:",omitempty"`
-	// LacksFrom is the first write to a table that was made and dropped within an increment. From then on only its end can be restored.
-	LacksFrom int64 `json:",omitempty"`
+	// Gaps has pairs of timestamps, strictly between which a table had rows that was made and dropped within an increment.
+	Gaps [][2]int64 `json:",omitempty"`
 	// Setbacks are those of sequences since the link before, the oldest first.
 	Setbacks []setback `json:",omitempty"`
 }

@@ -23,6 +23,9 @@ const batchBytes, batchChanges = 1 << 20, 2000
 // compositeKeysAtOnce bounds a DELETE by keys of several columns, which compares each row that it finds with each key.
 const compositeKeysAtOnce = 100
 
+// maxArguments is how many a function takes.
+const maxArguments = 100
+
 // ErrDiverged says that a table lacks a row that a change needs.
 var ErrDiverged = errors.New("a change is to a row that the copy does not have")
 
@@ -47,9 +50,13 @@ var (
 
 func (r row) line() string { return strings.Join(r, "\t") }
 
-func rowOf(tuple *pglogrepl.TupleData) (r row) {
-	for i := 0; tuple != nil && i < len(tuple.Columns); i++ {
-		switch column := tuple.Columns[i]; column.DataType {
+func rowOf(tuple *pglogrepl.TupleData) row {
+	if tuple == nil {
+		return nil
+	}
+	r := row{} // one without columns is a row too
+	for _, column := range tuple.Columns {
+		switch column.DataType {
 		case pglogrepl.TupleDataTypeNull:
 			r = append(r, null)
 		case pglogrepl.TupleDataTypeToast:
@@ -242,6 +249,9 @@ func (o *outcome) apply(ctx context.Context, conn *pgx.Conn) error {
 		lines[i] += "\n"
 	}
 	statement := fmt.Sprintf("COPY %s (%s) FROM STDIN", o.Name, strings.Join(columns, ", "))
+	if columns == nil {
+		statement = "COPY " + o.Name + " FROM STDIN"
+	}
 	if o.refused != nil {
 		return CopyWhatFits(ctx, conn, statement, lines, func(line string, err error) { o.refused(o.Name, line, err) })
 	}
@@ -304,7 +314,14 @@ func (o *outcome) deleteByValue(ctx context.Context, conn *pgx.Conn, columns row
 			texts = append(texts, "'"+toLiteral.Replace(strings.Join(values, ""))+"'")
 		}
 	}
-	deleted, err := o.deleteWhere(ctx, conn, "concat("+strings.Join(columns, ") || concat(")+")", texts, columns) // which may match other rows too
+	if columns == nil {
+		columns = row{"''"}
+	}
+	var calls []string
+	for some := range slices.Chunk(columns, maxArguments) {
+		calls = append(calls, "concat("+strings.Join(some, ", ")+")")
+	}
+	deleted, err := o.deleteWhere(ctx, conn, strings.Join(calls, " || "), texts, columns) // which may match other rows too
 	if err != nil {
 		return nil, err
 	}

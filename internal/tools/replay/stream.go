@@ -106,5 +106,9 @@ func Parse(data []byte) (message pglogrepl.Message, err error) {
 			message, err = nil, fmt.Errorf("malformed message of pgoutput: %v", failure)
 		}
 	}()
+	const withoutColumns = 8 // the library wants a byte more of an insertion
+	if len(data) == withoutColumns && data[0] == byte(pglogrepl.MessageTypeInsert) {
+		data = append(data[:withoutColumns:withoutColumns], 0)
+	}
 	return pglogrepl.Parse(data)
 }

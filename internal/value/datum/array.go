@@ -41,7 +41,9 @@ func parseArray(elem Type, text string, zone *time.Location) (Datum, error) {
 		return Null, pgerr.New(pgerr.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
 	}
 	rest, opened := strings.CutPrefix(strings.Trim(text, spaces), "{")
-	if !opened {
+	if !opened && strings.HasPrefix(rest, "[") && strings.Contains(rest, "]={") {
+		return Null, pgerr.Unsupported("an array literal with bounds")
+	} else if !opened {
 		return malformed()
 	}
 	rest = strings.TrimLeft(rest, spaces)

@@ -157,6 +157,9 @@ func parseInt(k Kind, text string) (int64, error) {
 
 func parseFloat(k Kind, text string) (Datum, error) {
 	trimmed := strings.Trim(text, spaces)
+	if strings.EqualFold(trimmed, "-nan") || strings.EqualFold(trimmed, "+nan") { // as C prints it
+		trimmed = "nan"
+	}
 	f, err := strconv.ParseFloat(trimmed, 8*int(kinds[k].size))
 	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(trimmed, "_") {
 		return Null, syntaxError(k, text)

@@ -102,7 +102,7 @@ func (s *Accumulator) collect(in input, env *Env, row []datum.Datum) error {
 		key = datum.AppendKey(key, d, term.Order)
 	}
 	if s.aggregate.Distinct { // PostgreSQL's are in order, and people rely on it
-		key = datum.AppendKey(key, in.args[0], datum.Order{})
+		key = datum.AppendKey(datum.AppendKey(key, in.args[0], datum.Order{}), in.args[1], datum.Order{})
 	}
 	if s.aggregate.makesJSON() {
 		member, err := s.aggregate.jsonMember(env, in.args)

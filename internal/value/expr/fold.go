@@ -77,9 +77,10 @@ func (f folder) fold(e *Expr) (*Expr, error) {
 		return f.foldCoalesce(e)
 	}
 	mark := f.env.held
+	whole := e
 	e, err := e.mapArgs(f.fold)
 	if err != nil {
-		return nil, err
+		return whole.foldFarDate(f.env, err)
 	}
 	volatility := e.ownVolatility()
 	switch {

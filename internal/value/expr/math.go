@@ -55,7 +55,7 @@ var mathFunctions = []builtin{
 	})},
 	{"||/ cbrt(float8) float8 approximate", total1(math.Cbrt)},
 	{"exp(float8) float8 approximate", partial1(func(f float64) (float64, error) {
-		return checkFloat(datum.Float8, math.Exp(f), isInfinite(f), isInfinite(f))
+		return checkFloat(datum.Float8, exp(f), isInfinite(f), isInfinite(f))
 	})},
 	{"ln(float8) float8 approximate", logarithm(ln)},
 	{"log log10(float8) float8 approximate", logarithm(log10)},
@@ -179,4 +179,12 @@ func trigonometric(function func(float64) float64) evalFunc {
 		}
 		return y, nil
 	})
+}
+
+// exp is math.Exp, which on amd64 overflows a little too soon.
+func exp(f float64) float64 {
+	if result := math.Exp(f); !math.IsInf(result, 1) {
+		return result
+	}
+	return math.Exp(f-1) * math.E
 }

@@ -1,0 +1,104 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+
+	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/schema/catalog"
+	"ledgerline/internal/sql/ddl"
+	"ledgerline/internal/sql/plan"
+)
+
+// Each statement of a routine takes the newest schema, while its caller holds rows and bodies from an older one. In
+// PostgreSQL, locks keep a migration from coming between them. Here the client's statement gets 40001 once it would
+// combine a definition from before another's change with one from after it, unless the two are sure to fit.
+
+// sightings has the published definitions that a client's statement and its routines have used.
+type sightings struct {
+	first *catalog.Schema
+	seen  map[catalog.TableID]*catalog.Table // each as it was first used
+}
+
+func (s *sightings) forget() {
+	s.first = nil
+	clear(s.seen)
+}
+
+// addPlan is add for all that a plan uses.
+func (s *sightings) addPlan(schema *catalog.Schema, p *plan.Plan) (err error) {
+	for _, use := range p.Uses {
+		if use.Table != nil {
+			err = cmp.Or(err, s.add(schema, use.Table.ID))
+		}
+	}
+	return err
+}
+
+// add notes the use of an object, and fails if that does not fit an earlier one.
+func (s *sightings) add(schema *catalog.Schema, id catalog.TableID) error {
+	schema = schema.Published()
+	s.first = cmp.Or(s.first, schema)
+	object := schema.ObjectByID(id)
+	if change := changeBetween(s.first.ObjectByID(id), object); change != unchanged {
+		for _, earlier := range s.seen {
+			if change.clashesWith(changeBetween(earlier, schema.ObjectByID(earlier.ID))) {
+				return errChangedDuringCall(object)
+			}
+		}
+	}
+	if s.seen == nil {
+		s.seen = map[catalog.TableID]*catalog.Table{}
+	}
+	if s.seen[id] == nil && object != nil {
+		s.seen[id] = object
+	}
+	return nil
+}
+
+func errChangedDuringCall(object *catalog.Table) error {
+	return pgerr.New(pgerr.SerializationFailure, "could not serialize access: %s was changed while a function was running", object.Label()).
+		WithHint("The transaction might succeed if retried.")
+}
+
+type definitionChange uint8
+
+const (
+	unchanged definitionChange = iota
+	altered                    // a table, whose old rows still fit by position
+	reshaped                   // a table that has lost a column, or converted one
+	replaced                   // a routine's body
+)
+
+// clashesWith reports whether two changes may be parts of one migration that make no sense apart.
+func (c definitionChange) clashesWith(other definitionChange) bool {
+	if c == other {
+		return c == reshaped
+	}
+	return min(c, other) != unchanged && max(c, other) == replaced
+}
+
+func changeBetween(was, is *catalog.Table) (change definitionChange) {
+	switch {
+	case was == is || was == nil || is == nil:
+		return unchanged
+	case was.Routine != nil && was.Routine.Body != is.Routine.Body:
+		return replaced
+	case was.IsTable() && was.Primary().ID != is.Primary().ID && is.Rewritten != nil:
+		change = altered
+	}
+	common := min(len(was.Columns), len(is.Columns))
+	for slot, old := range was.Columns[:common] {
+		switch now := is.Columns[slot]; {
+		case old.Hidden:
+		case now.Hidden || !ddl.KeepsValues(old.Type, now.Type):
+			return reshaped
+		case now.Name != old.Name || !now.Type.Same(old.Type):
+			change = altered
+		}
+	}
+	if slices.ContainsFunc(is.Columns[common:], func(added catalog.Column) bool { return !added.Hidden }) {
+		return altered
+	}
+	return change
+}

@@ -1,0 +1,45 @@
+package sql
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ledgerline/internal/tools/knownbug"
+	"ledgerline/internal/tools/testcluster"
+)
+
+func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
+	t.Parallel()
+	conn := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1).Connect()
+	conn.Do(`CREATE TABLE events (kind text, ref text); INSERT INTO events VALUES ('user', '1'), ('page', '/p'); SET my.kind = 'user';
+		CREATE TABLE words (word text COLLATE "C", lowered text, argument text);
+		CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS
+			$$BEGIN new.lowered = lower(new.word); new.argument = (coalesce(TG_ARGV, '{}'))[1]; RETURN new; END$$;
+		CREATE TRIGGER g BEFORE INSERT ON words FOR EACH ROW EXECUTE FUNCTION fill(x, y);
+		INSERT INTO words VALUES ('É');
+		CREATE FUNCTION labelled() RETURNS int LANGUAGE plpgsql AS
+			'<<o>> DECLARE x int = 1; BEGIN DECLARE x int; BEGIN FOREACH o.x IN ARRAY ARRAY[9] LOOP END LOOP; END; RETURN x; END';
+		CREATE TABLE marks (n int);
+		CREATE FUNCTION mark() RETURNS int LANGUAGE sql AS 'INSERT INTO marks VALUES (0) RETURNING n';
+		CREATE FUNCTION marked() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM marks';
+		CREATE FUNCTION both_at_once() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN mark() + marked(); END'`)
+	for _, c := range []struct{ query, postgres string }{
+		{"SELECT host('::1.2.3.4')", "::1.2.3.4"},
+		{"SELECT masklen(cidr '224')", "4"},
+		{"SELECT (cidr '10.0.0.0/8' = '10.0.0.1/8')::int", "0"},
+		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, ref::int AS id FROM events) e", "1 1"},
+		{"SELECT count(*) FROM events WHERE ref::int > 0 AND kind = current_setting('my.kind')", "1"},
+		{"SELECT lowered FROM words", "É"},
+		{"SELECT argument FROM words", "y"},
+		{"SELECT labelled()", "9"},
+		{"SELECT both_at_once()", "0"},
+		{"SELECT count(*) FROM pg_prepared_statements WHERE name = 'none'", "0"},
+	} {
+		rows, bug := conn.TryRows(c.query)
+		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {
+			bug = fmt.Errorf("%s gives %s, and not %s", c.query, got, c.postgres)
+		}
+		knownbug.Expect(t, bug)
+	}
+}
