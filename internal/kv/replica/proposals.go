@@ -15,12 +15,15 @@ import (
 // each write, the log's writer proposes all of a group's commands in one message, and sends one frame to each
 // peer. They could not have reached this node's disk any sooner.
 //
+// They could have reached the followers' disks sooner, so a queued command waits for up to three syncs: the leader's
+// under way, a follower's under way, and its own. Where syncs are slow, nothing is queued, and that leaves two.
+//
 // A queued command has its index already. Unless the replica stops leading, Raft is given it before any other
 // proposal, and before a leadership transfer, during which Raft would drop it.
 
 const (
-	// A write of the log that has already taken promptWrite, and longer than a commit does, is not worth waiting
-	// for: two followers can commit for a leader whose disk is slow.
+	// A write of the log that has already taken promptWrite, and longer than a commit or two usual writes do, is not
+	// worth waiting for: two followers can commit for a leader whose disk is slow.
 	promptWrite = 2 * time.Millisecond
 	// A larger command than maxQueuedBytes is not queued, since copying it would hold the log's writer up.
 	maxQueuedBytes = 32 << 10
@@ -61,8 +64,11 @@ func (h *Host) proposeQueued() {
 // writeIsSlow reports whether the log's writer cannot be counted on to propose the queued commands soon.
 func (h *Host) writeIsSlow() bool {
 	took, _ := h.log.Writing()
-	return took >= max(promptWrite, time.Duration(h.commitLatency.average.Load()))
+	return took >= max(promptWrite, 2*h.log.UsualWrite(), time.Duration(h.commitLatency.average.Load()))
 }
+
+// mayQueue reports whether a command would lose little by waiting for the log's next write.
+func (h *Host) mayQueue() bool { return h.log.UsualWrite() < promptWrite && !h.writeIsSlow() }
 
 // The methods below need g.mu.
 
@@ -96,7 +102,7 @@ func (g *Group) proposeUrgently(term uint64, kind raftpb.EntryType, command []by
 // queue is propose for a command that can wait for the log's next write.
 func (g *Group) queue(term uint64, command []byte) error {
 	l := &g.leadership
-	if !l.accepting || g.state.Term != term || len(command) > maxQueuedBytes || g.host.writeIsSlow() {
+	if !l.accepting || g.state.Term != term || len(command) > maxQueuedBytes || !g.host.mayQueue() {
 		return g.propose(term, raftpb.EntryNormal, command)
 	}
 	l.queued = append(l.queued, command)

@@ -12,6 +12,10 @@ import (
 // MaxDuplicatePairs bounds what a session finds.
 const MaxDuplicatePairs = 1000
 
+// maxDuplicateBytes bounds their keys, give or take a pair. They reach the job's owner in one message, and the
+// replies to that node's commits wait behind it.
+const maxDuplicateBytes = 128 << 10
+
 // A DuplicatePair holds the keys of two entries of a unique index that have the same value. Three
 // such entries make two pairs.
 type DuplicatePair struct{ First, Second []byte }
@@ -21,7 +25,8 @@ var errEnough = errors.New("enough duplicates")
 // A DuplicateFinder compares each key of a unique index with the one before it.
 type DuplicateFinder struct {
 	Index    *codec.Index
-	Pairs    []DuplicatePair // the first MaxDuplicatePairs
+	Pairs    []DuplicatePair // the first, until it is full
+	bytes    int             // of their keys
 	previous []byte
 }
 
@@ -36,6 +41,7 @@ func (f *DuplicateFinder) Add(keys ...[]byte) error {
 		// Values are prefix-free, so this compares the whole of both.
 		if !hasNull && bytes.HasPrefix(previous, value) && !f.IsFull() {
 			f.Pairs = append(f.Pairs, DuplicatePair{bytes.Clone(previous), bytes.Clone(key)})
+			f.bytes += len(previous) + len(key)
 		}
 		previous = key
 	}
@@ -47,7 +53,9 @@ func (f *DuplicateFinder) Add(keys ...[]byte) error {
 func (f *DuplicateFinder) Restart() { f.previous = f.previous[:0] }
 
 // IsFull reports whether it would keep no further pair.
-func (f *DuplicateFinder) IsFull() bool { return len(f.Pairs) == MaxDuplicatePairs }
+func (f *DuplicateFinder) IsFull() bool {
+	return len(f.Pairs) == MaxDuplicatePairs || f.bytes >= maxDuplicateBytes
+}
 
 // duplicateFinder returns the session's, for its first target.
 func (s *servedSession) duplicateFinder() *DuplicateFinder {
