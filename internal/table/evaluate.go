@@ -117,6 +117,7 @@ func (c *commit) deriveOnce(ctx context.Context) (_ txn.Batch, released bool, _ 
 		commitEvaluations.Put(e)
 	}()
 	batch, err := c.derive()
+	c.avoidWaits(&batch)
 	return batch, e.released, err
 }
 

@@ -54,6 +54,11 @@ func (c *commit) checksUnique(index *codec.Index) bool {
 // objectToDuplicate prepares the objection with which the next attempt commits, after a
 // shard has found a duplicate in an index that may not refuse the write.
 func (c *commit) objectToDuplicate(index *codec.Index, duplicate *txn.Refusal) {
+	defer fault.Reach("table.objecting")
+	if index.Round == gate.LastRound && len(duplicate.Other) == 0 { // the other write is undecided
+		c.tactics.set(index.ID, doubt)
+		return
+	}
 	g := c.db.gate(index.ID)
 	writes := g.RequestRescan(index.Round)
 	if index.Round == gate.LastRound {
@@ -70,13 +75,16 @@ func (c *commit) objectToDuplicate(index *codec.Index, duplicate *txn.Refusal) {
 		c.objections = map[round][]txn.Write{}
 	}
 	c.objections[roundOf(index)] = writes
-	fault.Reach("table.objecting")
 }
 
 // recoverAtGate is recover for an attempt whose objection found the gate closed or
 // closing.
 func (c *commit) recoverAtGate(ctx context.Context, refusal *txn.Refusal) error {
 	index := gate.IndexOf(refusal.Key)
+	if gate.IsSeal(refusal.Key) {
+		c.tactics.set(index, await)
+		return nil
+	}
 	if c.closes() && index == c.ddl.gate {
 		return ErrAbandoned
 	}

@@ -268,10 +268,10 @@ func TestADetachedAlterTableStartsAgain(t *testing.T) {
 	f.wantWhole("items_id_code_key")
 }
 
-// The first of two builds has only the last round, in which a write waits for a prepared one of its value.
-func TestKnownBugWritesOfOneValueWaitInTheLastRound(t *testing.T) {
-	f := start(t, testcluster.Options{})
-	id, job := f.beginHeld("ALTER TABLE items ADD UNIQUE (code), ADD UNIQUE (id, code)", "publishing")
+// Between the sealing of a gate and its closing, a write waits for a prepared one of its value.
+func TestKnownBugWritesOfOneValueWaitAtASealedGate(t *testing.T) {
+	f := start(t, testcluster.Options{Faults: keepUndecided})
+	id, job := f.beginHeld(addTwoKeys, "locking-gate")
 	undecided := f.others[0].Point("txn.after-prepare")
 	undecided.HoldNext()
 	first := f.others[0].Connect().Go("INSERT INTO items SELECT n, n, '' FROM generate_series(1000, 1050) AS n")
@@ -287,5 +287,5 @@ func TestKnownBugWritesOfOneValueWaitInTheLastRound(t *testing.T) {
 	f.must(<-second)
 	job.Release()
 	f.awaitEnd(id, "failed")
-	knownbug.Intermittent(t, bug) // the shards may have recovered the first one's outcome by themselves
+	knownbug.Expect(t, bug)
 }

@@ -71,6 +71,7 @@
 //   - shard.small-validations: The check of a read from a dropped index takes four keys at a time, and queues only 16 KB of
 //     writes.
 //   - table.no-key-locks: Its statements take no locks for foreign keys, as if a leader had lost them all.
+//   - table.no-doubts: In a unique build's last round its writes wait for others of their value, as they do at a sealed gate.
 //   - expr.panic: Every call of the SQL function reverse panics.
 //   - spool.spill: All its temporary data goes to disk.
 //   - store.flush-scans: A build's or a check's scan flushes the memtable, as it must when it cannot read that apart from
@@ -187,6 +188,7 @@
 //   - change.filled, change.validated: The rows have their volatile defaults; the gates of those and of new foreign keys are closed.
 //   - change.history-recorded: The definitions that a version outdates are dated, and it is yet to be published.
 //   - change.closing: A job's gate is about to close.
+//   - change.awaiting-doubted: Before the wait for the commits that a gate's doubts may be about.
 //   - change.locking-gate, change.closed: It closes. Also passed for a gate that an ALTER TABLE leaves open until its last.
 //   - change.watching-gate: Before each of the owner's periodic looks at a gate.
 //   - change.scanning-shard, change.scan-recorded: Before the scan of a shard for orphans, and after the record of such

@@ -148,6 +148,9 @@ func (j commitJob) reachFaultPoint() {
 // returns a job, the caller waits for that to learn the outcome. schema is the transaction's.
 func (js *Jobs) Commit(ctx context.Context, statement string, t *table.Txn, schema *catalog.Schema) (_ JobID, _ base.Timestamp, err error) {
 	defer t.Rollback()
+	if err := js.settleStagedDoubts(ctx, schema); err != nil {
+		return 0, 0, err
+	}
 	j := newJob(changeTables, statement)
 	j.Withheld = t.Withheld()
 	j.Changes, j.Roles = t.Changes()

@@ -83,7 +83,7 @@ func (r *run) validateReferences(ctx context.Context, j job) error {
 		last = j.LeftOpen[0]
 	}
 	if last != 0 && j.Holder == 0 { // a block's gates close with its commit
-		switch state, err := r.gates(j, last).Close(ctx, 0); {
+		switch state, err := r.closeGates(ctx, j, last, 0); {
 		case err != nil:
 			return err
 		case state.Failure != nil && state.Failure.Error != nil: // which may be at the keys' gate, and not at an index's

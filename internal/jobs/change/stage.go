@@ -138,6 +138,9 @@ func (js *Jobs) Objection(ctx context.Context, schema *catalog.Schema) (objectio
 	if len(gates) == 0 {
 		return nil, nil
 	}
+	if err := js.settleStagedDoubts(ctx, schema); err != nil {
+		return nil, err
+	}
 	g := js.gate(gates[0])
 	g.With = gates[1:]
 	state, err := g.Read(ctx, 0)

@@ -37,6 +37,7 @@ type uniqueModel struct {
 	noWaitIgnoresPrepared, lastRoundIgnoresPrepared            bool
 	withoutLastRound, cancelsWhileClosing, scansBeforeComplete bool
 	passIgnoresErrors, passWithoutFence                        bool
+	withoutSeal, doubtsWithoutDrain, closesOverDoubts          bool
 }
 
 // A view is the index as one schema version has it.
@@ -52,13 +53,14 @@ const (
 	noObjection modelObjection = iota
 	requestsRescan
 	failsBuild
+	leavesDoubt
 )
 
 // A modelWriter deletes its row if it is there, and inserts it if not.
 type modelWriter struct {
 	view                   // version 0 while it is idle
 	objection              modelObjection
-	sawClosed              bool
+	sawClosed, sawSealed   bool
 	prepared, beingAwaited bool
 }
 
@@ -69,6 +71,7 @@ const (
 	unpinned
 	fenced
 	scannedClean
+	sealedGate
 )
 
 type uniqueWorld struct {
@@ -82,6 +85,7 @@ type uniqueWorld struct {
 	complete        bool // until then a check sees no stored entry
 	fence           int8
 	closed, failure bool
+	sealed, doubted bool
 	unreported      bool  // the unindexable row has committed without an objection
 	rescans         uint8 // a bit for each round
 
@@ -185,7 +189,30 @@ func (m uniqueModel) job(w uniqueWorld, j job, visit func(string, uniqueWorld)) 
 			j.asBuild().beginNextRound()
 			w.publish(j)
 			visit("the next round begins", w)
+		} else if j.Round == gate.LastRound {
+			m.settleDoubts(w, visit)
 		}
+	}
+}
+
+func (m uniqueModel) settleDoubts(w uniqueWorld, visit func(string, uniqueWorld)) {
+	switch {
+	case w.owner == starting:
+		for i, writer := range w.writers[:unindexable] {
+			if writer.prepared && writer.objection == leavesDoubt {
+				return
+			}
+			w.writers[i].beingAwaited = writer.prepared && w.doubted && !m.doubtsWithoutDrain
+		}
+		w.owner, w.sealed = sealedGate, !m.withoutSeal
+		visit("the owner seals the gate", w)
+	case w.writers[0].beingAwaited || w.writers[1].beingAwaited:
+	case w.doubted && w.live[0] && w.live[1] && !m.closesOverDoubts:
+		w.failure = true
+		visit("a doubt is confirmed", w)
+	default:
+		w.mayClose |= 1 << gate.LastRound
+		visit("the doubts are settled", w)
 	}
 }
 
@@ -235,7 +262,9 @@ func (m uniqueModel) validate(w uniqueWorld, visit func(string, uniqueWorld)) {
 		}
 	case scannedClean:
 		w.closing, w.complete, w.owner = true, true, starting
-		w.mayClose |= 1 << w.current.round
+		if w.current.round < gate.LastRound {
+			w.mayClose |= 1 << w.current.round
+		}
 		visit("the owner records that it is closing the gate", w)
 	}
 }
@@ -268,6 +297,7 @@ func (m uniqueModel) writer(w uniqueWorld, i int, visit func(string, uniqueWorld
 // raise stores a writer's objection at the gate.
 func (w *uniqueWorld) raise(writer modelWriter) {
 	w.failure = w.failure || writer.objection == failsBuild
+	w.doubted = w.doubted || writer.objection == leavesDoubt
 	if writer.objection == requestsRescan {
 		w.rescans |= 1 << writer.round
 	}
@@ -277,7 +307,7 @@ func (w *uniqueWorld) raise(writer modelWriter) {
 func (m uniqueModel) prepare(w uniqueWorld, i int, become func(string, uniqueWorld, modelWriter)) {
 	writer, other := w.writers[i], (i+1)%2
 	accepted := writer
-	accepted.prepared = true
+	accepted.prepared, accepted.sawSealed = true, false
 	binds := writer.state == catalog.Readable || writer.sawClosed
 	noWait := !binds && (writer.round < gate.LastRound || m.withoutLastRound)
 	object := func(objection modelObjection) {
@@ -295,6 +325,8 @@ func (m uniqueModel) prepare(w uniqueWorld, i int, become func(string, uniqueWor
 	switch {
 	case writer.objection != noObjection && w.closed && !m.objectsWhenClosed:
 		become(" finds the gate closed", w, modelWriter{view: writer.view, sawClosed: true})
+	case writer.objection == leavesDoubt && w.sealed:
+		become(" finds the gate sealed", w, modelWriter{view: writer.view, sawSealed: true})
 	case writer.objection == failsBuild && i != unindexable && !m.withoutOtherRowCheck && (!w.live[other] || w.writers[other].prepared):
 		become(" finds that the other row has changed", w, modelWriter{view: writer.view})
 	case writer.objection != noObjection:
@@ -317,6 +349,8 @@ func (m uniqueModel) prepare(w uniqueWorld, i int, become func(string, uniqueWor
 		switch {
 		case noWait && (taken || contested && !m.noWaitIgnoresPrepared):
 			object(requestsRescan)
+		case !noWait && contested && !binds && !writer.sawSealed:
+			object(leavesDoubt)
 		case !noWait && contested && !m.lastRoundIgnoresPrepared:
 		case taken:
 			object(failsBuild)
@@ -335,7 +369,8 @@ func TestValidationKeepsItsPromisesInEveryInterleaving(t *testing.T) {
 	t.Parallel()
 	exploreUnique(uniqueModel{}).ExpectSafe(t, "the index is published", "the next round begins", "the scan finds a duplicate",
 		"the owner reads a failure at the gate", "row A is refused", "the unindexable row is refused", "row B is fenced off", "row B finds the gate closed",
-		"row B finds that the other row has changed", "row B prepares unchecked, in a round that is lost")
+		"row B finds that the other row has changed", "row B prepares unchecked, in a round that is lost",
+		"a doubt is confirmed", "the doubts are settled", "row B finds the gate sealed")
 }
 
 func exploreUniqueFromAbsent(m uniqueModel) modelcheck.Result {
@@ -374,6 +409,9 @@ func TestTrapValidationNeedsEachGuard(t *testing.T) {
 		"entries in place before the scan":    {uniqueModel{scansBeforeComplete: true}, publishedDouble},
 		"objection to a prepared write":       {uniqueModel{noWaitIgnoresPrepared: true}, publishedDouble},
 		"wait for a prepared write":           {uniqueModel{lastRoundIgnoresPrepared: true}, publishedDouble},
+		"seal":                                {uniqueModel{withoutSeal: true}, publishedDouble},
+		"drain before doubts are checked":     {uniqueModel{doubtsWithoutDrain: true}, publishedDouble},
+		"no closing over doubts":              {uniqueModel{closesOverDoubts: true}, publishedDouble},
 		"last round":                          {uniqueModel{withoutLastRound: true}, tooManyRounds},
 	} {
 		t.Run(name, func(t *testing.T) { exploreUnique(c.model).ExpectBroken(t, c.breaks) })

@@ -32,8 +32,9 @@ import (
 // In the first rounds a check never waits. A write that meets an entry with its
 // value, even one that is only prepared, requests a rescan, and the job starts
 // the next round. That could go on for ever without any duplicate. So in
-// gate.LastRound a check waits for prepared writes of its value, as it will once
-// the index is readable, and a write objects only with a duplicate that fails the build.
+// gate.LastRound a write objects only with a duplicate that fails the build. If it meets a
+// prepared write, it leaves a doubt, which the job settles (doubts.go). Only between that and the
+// closing does a check wait for prepared writes of its value, as it will once the index is readable.
 // A write that has waited for a second goes on without its entries, and the build starts again.
 
 // validate does the scan of one round.
@@ -111,7 +112,7 @@ func (r *run) closeGate(ctx context.Context, j job) error {
 	}
 	r.waiting.setText("writes that object to the new index")
 	defer r.waiting.set(nil)
-	state, err := r.gates(j, j.Index).Close(ctx, j.Round)
+	state, err := r.closeGates(ctx, j, j.Index, j.Round)
 	switch {
 	case err != nil:
 		return err

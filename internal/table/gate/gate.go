@@ -49,7 +49,13 @@ const (
 	occupancyKey = rescanKey + LastRound + 1
 	// Nor is this one, which only a node of version 5 writes.
 	searchedKey = occupancyKey + 1
+	// See doubt.go. Each doubt has a key of its own, which begins with the last.
+	sealedKey = searchedKey + 1
+	doubtKey  = sealedKey + 1
 )
+
+// idBytes is the length of the id with which each key begins.
+const idBytes = 4
 
 // maxErrorTextBytes bounds the message and the detail of a stored error, which may quote a value.
 const maxErrorTextBytes = 2048
@@ -160,7 +166,7 @@ func clip(text string) string {
 }
 
 // Close closes the gate, unless it is closed already or an objection stands in
-// the way, and returns the state that results.
+// the way, and returns the state that results. The caller must have settled its doubts.
 //
 // It has to wait for objections that are prepared. Reading the gate waits for the present
 // ones without blocking any writer. Only then does it lock the gate, so that a stream of
@@ -257,8 +263,11 @@ func (g Gate) ReadInconclusive(ctx context.Context) (*pgerr.Error, error) {
 // Remove deletes the gate's keys. The shards must already refuse writes of every
 // schema version that has the index, since the gate looks open afterwards.
 func (g Gate) Remove(ctx context.Context) error {
+	if err := g.removeDoubts(ctx); err != nil {
+		return err
+	}
 	var writes []txn.Write
-	for name := range uint8(searchedKey + 1) {
+	for name := range uint8(doubtKey) {
 		writes = append(writes, txn.Write{Key: g.anyKey(name), Op: txn.Delete})
 	}
 	t := g.Txns.Begin(txn.ReadCommitted)
@@ -266,24 +275,37 @@ func (g Gate) Remove(ctx context.Context) error {
 	return g.commit(ctx, t, writes...)
 }
 
-func (g Gate) get(ctx context.Context, keys ...txn.Key) ([]txn.Entry, error) {
+// now returns a snapshot that has every acknowledged commit.
+func (g Gate) now(ctx context.Context) (base.Timestamp, error) {
 	hold, err := g.Leases.Hold(ctx)
+	if err != nil {
+		return 0, err
+	}
+	hold.Release()
+	return hold.Now, nil
+}
+
+func (g Gate) get(ctx context.Context, keys ...txn.Key) ([]txn.Entry, error) {
+	now, err := g.now(ctx)
 	if err != nil {
 		return nil, err
 	}
-	hold.Release()
 	t := g.Txns.Begin(txn.ReadCommitted)
 	defer t.Rollback()
-	t.SetSnapshot(hold.Now)
+	t.SetSnapshot(now)
 	return t.Get(ctx, nil, keys)
 }
 
 func (g Gate) commit(ctx context.Context, t *txn.Txn, writes ...txn.Write) error {
+	_, err := g.timedCommit(ctx, t, writes...)
+	return err
+}
+
+func (g Gate) timedCommit(ctx context.Context, t *txn.Txn, writes ...txn.Write) (base.Timestamp, error) {
 	hold, err := g.Leases.Hold(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer hold.Release()
-	_, err = t.Commit(ctx, txn.Batch{Lease: txn.SchemaLease{Version: hold.Schema.Version, End: hold.End}, Writes: writes})
-	return err
+	return t.Commit(ctx, txn.Batch{Lease: txn.SchemaLease{Version: hold.Schema.Version, End: hold.End}, Writes: writes})
 }
