@@ -203,6 +203,9 @@ func (f *fixture) lastRound(scanned *testcluster.Point) {
 	f.catchUp()
 }
 
+// asIfSealed makes a write wait for another of its value throughout the last round, and so overtake it.
+var asIfSealed = []string{"table.no-doubts"}
+
 // overtake commits a row while an insert of its value is prepared, and stays undecided. Then it lets that one commit or abort.
 func (f *fixture) overtake(bothCommit bool) {
 	first := 1 // which exists
@@ -226,7 +229,7 @@ func TestInTheLastRoundAWriteOvertakesACommitThatIsStuck(t *testing.T) {
 	t.Parallel()
 	for want, bothCommit := range map[string]bool{"done": false, "failed": true} {
 		t.Run(want, func(t *testing.T) {
-			f := start(t, testcluster.Options{})
+			f := start(t, testcluster.Options{Faults: asIfSealed})
 			id, scanned := f.beginHeld(createUnique, "publishing")
 			f.lastRound(scanned)
 			f.overtake(bothCommit)
@@ -243,7 +246,7 @@ func TestInTheLastRoundAWriteOvertakesACommitThatIsStuck(t *testing.T) {
 }
 
 func TestAnAlterTableStartsAgainWhenAWriteHasOvertakenAnother(t *testing.T) {
-	f := start(t, testcluster.Options{})
+	f := start(t, testcluster.Options{Faults: asIfSealed})
 	scanned := f.owner.Point("change.publishing")
 	scanned.Hold()
 	altered := f.others[1].Connect().Go("ALTER TABLE items ADD CONSTRAINT by_code UNIQUE (code), ADD UNIQUE (id, code)")
@@ -256,7 +259,7 @@ func TestAnAlterTableStartsAgainWhenAWriteHasOvertakenAnother(t *testing.T) {
 }
 
 func TestADetachedAlterTableStartsAgain(t *testing.T) {
-	f := start(t, testcluster.Options{})
+	f := start(t, testcluster.Options{Faults: asIfSealed})
 	id, scanned := f.beginHeld("ALTER TABLE items ADD UNIQUE (code), ADD UNIQUE (id, code)", "publishing")
 	f.overtake(false)
 	scanned.Release()
