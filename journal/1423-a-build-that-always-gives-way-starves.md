@@ -1,6 +1,6 @@
 # A build that always gives way starves
 
-Status: current. The attempt failed, and its code was not kept.
+Status: current. The attempt failed, and its code was not kept. [Journal 2762](2762-a-write-leaves-a-doubt.md) builds what was left.
 
 **The bug.** In the last round of a unique build, a write waits for a prepared write of its value ([journal 1031](1031-bound-the-wait-of-the-last-round.md), `TestKnownBugWritesOfOneValueWaitInTheLastRound`).
 

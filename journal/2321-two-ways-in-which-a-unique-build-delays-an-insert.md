@@ -1,6 +1,6 @@
 # Two ways in which a unique build delays an insert
 
-Status: current. Both are open.
+Status: current. Journals [2760](2760-a-list-of-duplicates-held-up-a-connection.md) and [2761](2761-no-third-sync-on-a-slow-disk.md) fix both.
 Subject: Fault tests and the checker.
 
 **How it showed.** In the simulation's experiment `unique-few-values`, 60 writers insert duplicates while a unique index is built. In 4 of about 180 seeds with it, an insert was 2 to 5% over its bound.
