@@ -18,7 +18,7 @@ A first pass of 2 and 3 comes before the seal, so a stuck commit is waited for w
 
 **Two traps,** both because a duplicate can now come and go unnoticed.
 
-- An index whose gate stays open was readable from the end of its own build. A snapshot from the duplicate's lifetime would find one row of two. It is now readable from its installation.
+- An index whose gate stays open was readable from the end of its own build. A snapshot from the duplicate's lifetime would be planned with a unique index that has a duplicate. It is now readable from its installation.
 - Two rows with one new primary key are one row of the table's copy, and deleting either deletes it. So a table that is getting new keys takes no doubts.
 
 **Formats.** Writes doubt only at version 6. The seal is written at any version, since the version could rise between a look at it and the closing. To an older node it is one more key of a gate, which it would fail to remove.

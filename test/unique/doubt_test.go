@@ -99,6 +99,9 @@ func TestWritesOfOneValueDoNotWaitForABlocksIndex(t *testing.T) {
 	if rows := reader.Rows("SELECT id FROM items WHERE code = 1001"); len(rows) != 2 {
 		t.Errorf("the snapshot has the rows %v, want two", rows)
 	}
+	if plan := strings.Join(reader.Rows("EXPLAIN SELECT id FROM items WHERE code = 1001"), "\n"); strings.Contains(plan, "by_code") {
+		t.Errorf("the snapshot reads a unique index that has a duplicate: %s", plan)
+	}
 }
 
 // The two rows would be one in the table's new copy, and the deletion of either would remove it.
