@@ -13,9 +13,9 @@ import (
 )
 
 // startAlone is a fixture whose one node has every role, and a table t of one row.
-func startAlone(t *testing.T) *fixture {
+func startAlone(t *testing.T, flags ...string) *fixture {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1})
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1, Shards: 1, Flags: flags})
 	n := c.Node(1)
 	f := &fixture{T: t, Cluster: c, owner: n, bystander: n, victim: n, admin: n.Connect()}
 	f.admin.Do("CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 1)")
@@ -115,7 +115,7 @@ func TestACancelledCommitOfDDLReleasesItsLocks(t *testing.T) {
 }
 
 func TestKnownBugASchemaChangeWaitsForASlowCommit(t *testing.T) {
-	f := startAlone(t)
+	f := startAlone(t, "--lease", "10m") // which the commit cannot outlast
 	slow := f.owner.Point("table.commit")
 	slow.HoldNext()
 	written := f.owner.Connect().Go("INSERT INTO t VALUES (2, 2)")
@@ -125,7 +125,7 @@ func TestKnownBugASchemaChangeWaitsForASlowCommit(t *testing.T) {
 	slow.Release()
 	f.must(<-written)
 	f.awaitEnd(id, "done")
-	knownbug.Intermittent(t, bug) // on a slow machine the commit's lease may have run out first
+	knownbug.Expect(t, bug)
 }
 
 func TestKnownBugAVolatileDefaultWaitsForALockedRow(t *testing.T) {
