@@ -9,9 +9,9 @@ We ran only that experiment, with a network of 2 ms and sockets of 64 KB, and pr
 **The cause.** It was the answer to the owner's poll, with one shard's 1,000 pairs of duplicates. Each key had a kilobyte, and the largest keys would make 8 MB for each shard.
 The replies to the prepares of the owner's own clients waited behind it.
 
-**The fix.** A shard stops at 128 KB of keys, which is the size of a build's other pages.
+**The fix.** A shard stops at 128 KB of keys, which is the size of a build's other pages. A node that has several such lists gives one to each poll.
 
-**The test.** `TestTheListOfWideDuplicatesIsShort`.
+**The tests.** `TestTheListOfWideDuplicatesIsShort` and `TestAPollGetsOnePageOfDuplicates`.
 
 **The cost.** `ledgerline.duplicates` lists fewer than 1,000 rows of a shard if their keys have over 64 bytes.
 

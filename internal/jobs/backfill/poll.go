@@ -60,7 +60,24 @@ func (s *Service) handlePoll(ctx context.Context, request *pollRequest) (*pollRe
 			answer.Delivering = append(answer.Delivering, mine[i].Try)
 		}
 	}
+	answer.deferDuplicates()
 	return answer, nil
+}
+
+// deferDuplicates leaves further lists of duplicates to the next poll, once the reply has a page of them.
+// The replies to the owner's commits would wait behind those of many shards.
+func (n *pollReply) deferDuplicates() {
+	size := 0
+	n.Ended = slices.DeleteFunc(n.Ended, func(e taskReport) bool {
+		if e.Result == nil || len(e.Result.Duplicates) == 0 {
+			return false
+		}
+		full := size >= pageBytes
+		for _, pair := range e.Result.Duplicates {
+			size += len(pair.First) + len(pair.Second)
+		}
+		return full
+	})
 }
 
 func (t *task) report(a assignment) taskReport {
