@@ -1,6 +1,6 @@
 # A build starts again when a write has left out its entries
 
-Status: current. Part of the bug is open.
+Status: current. Part of the bug is open. [Journal 2763](2763-start-again-as-often-as-it-must.md) lifts the limit on restarts.
 
 **How it showed.** An insert of 69,000 small rows, whose entries in a new index took 138 MB, failed the build with 54000. Every row fitted the index. By reading, so did a commit that found no memory for the index's expressions.
 

@@ -3,6 +3,7 @@ package change
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"ledgerline/internal/base"
@@ -259,12 +260,13 @@ func (j buildJob) addIndex(e *catalog.Edit) error {
 
 var errTableGone = pgerr.New(pgerr.UndefinedTable, "the table to be indexed has been dropped")
 
-// MaxRestarts is how often a build starts again after an inconclusive failure (package gate), before it fails with that.
+// MaxRestarts is how often a build starts again after an inconclusive failure (package gate): as often as it must.
+// Each such failure takes a new write, and says nothing against the rows.
 // An ALTER TABLE needs new ids, which its gateway must know if it waits for the job. So that starts a new job, unless it is detached.
-const MaxRestarts = 3
+const MaxRestarts = math.MaxInt
 
 func (j buildJob) mayRestart() bool {
-	return gate.IsInconclusive(j.Error) && !j.SkipSearch && j.Restarts < MaxRestarts
+	return gate.IsInconclusive(j.Error) && !j.SkipSearch
 }
 
 // restart begins a build again, in the version that removes its index. So nobody else can take the name.
