@@ -114,7 +114,7 @@ func (s *Session) tryDDL(ctx context.Context, p *Portal, alone bool, locked lock
 			err = s.engine.Leases.AwaitVersion(waiting, statement.schema.Version+1)
 		case isJob:
 			return command, err
-		case gate.IsInconclusive(err) && attempt <= change.MaxRestarts: // the builds need new ids
+		case gate.IsInconclusive(err): // the builds need new ids
 			err = cmp.Or(s.planner.awaitNewest(ctx), s.block.restage(ctx))
 		case attempt == 1 && !statement.applied && mayPrecedeInstall(err, statement.schema):
 			err = s.planner.awaitInstalls(ctx, statement.schema)

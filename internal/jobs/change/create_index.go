@@ -3,7 +3,6 @@ package change
 import (
 	"cmp"
 	"context"
-	"math"
 	"time"
 
 	"ledgerline/internal/base"
@@ -260,11 +259,8 @@ func (j buildJob) addIndex(e *catalog.Edit) error {
 
 var errTableGone = pgerr.New(pgerr.UndefinedTable, "the table to be indexed has been dropped")
 
-// MaxRestarts is how often a build starts again after an inconclusive failure (package gate): as often as it must.
-// Each such failure takes a new write, and says nothing against the rows.
+// mayRestart reports whether the build has failed inconclusively (package gate). Each such failure takes a new write, so there is no limit.
 // An ALTER TABLE needs new ids, which its gateway must know if it waits for the job. So that starts a new job, unless it is detached.
-const MaxRestarts = math.MaxInt
-
 func (j buildJob) mayRestart() bool {
 	return gate.IsInconclusive(j.Error) && !j.SkipSearch
 }
