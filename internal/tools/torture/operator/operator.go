@@ -142,7 +142,10 @@ func (s *worker) upTo(d time.Duration) time.Duration { return time.Duration(s.ra
 // that was before ctx ended. It returns the last row that it saw.
 func (s *worker) await(ctx context.Context, node *nemesis.Node, done func(client.Member) bool) (last client.Member, _ bool) {
 	for {
-		members, _ := s.Members()
+		members, err := s.Members()
+		if isLost := s.removed[node.ID]; err != nil && isLost && s.coldStartAwaits(node) {
+			s.standIn(node)
+		}
 		if i := slices.IndexFunc(members, func(m client.Member) bool { return m.ID == node.ID }); i >= 0 {
 			last = members[i]
 			if done(last) {
