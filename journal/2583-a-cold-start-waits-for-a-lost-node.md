@@ -1,14 +1,27 @@
 # A restart of all nodes waits for one that was lost just before
 
-Status: current. The bug is open.
+Status: current.
 Subject: Recovery from old, empty, full and corrupt disks.
 
-**How it showed.** In CI, seeds 1799491870031 and 1799491870042 of the simulation failed at 1a2b514d: "no writes succeed, although the faults are over". Both replay. About 570 other fresh seeds of that day did not meet it.
+**How it showed.** In CI, seeds 1799491870031 and 1799491870042 of the simulation failed: "no writes succeed, although the faults are over". Both replay at 59ae876a. About 570 other fresh seeds of that day did not meet it.
 
 **The cause.** One of eight nodes, no member of etcd, is lost for good. All the others are killed 1 to 6 s later, before it has been declared dead.
-Three of etcd's five members then wait for it, by the rule of [1773](1773-a-cold-start-hears-from-the-other-nodes.md). The simulated operator never passes `--trust-disk`.
-With three other nodes that rule should allow one to be silent. We have not yet looked at why those members count fewer.
+A `println` in the replay showed that every member listed only the other four members and the lost node. The remaining two were leaving just then, and so did not count.
+So the lost node was the only other one, and the rule of [1773](1773-a-cold-start-hears-from-the-other-nodes.md) waited for it, as its cost says. The simulated operator knew only `remove_node`, which needs a cluster that serves.
 
-**A wrong guess.** Two failures in one run, after none in hundreds, looked like a regression. The rule's code has not changed since 5bde22ab.
+**Wrong guesses.** Two failures in one run, after none in hundreds, looked like a regression, but the rule had not changed. Then we took it for a miscount, since one silent node of three is allowed.
 
-**Next step.** Print each member's list in a replay. To lower the quorum would weaken the protection against old disks.
+| Way out | Against it |
+|---|---|
+| Allow one silent node if every member answers | `TestTrapFormerMembersWaitForTheOtherNodesThatTheyKnowOf` shows the members just that, on old disks. They would fork, and lose writes. |
+| Let leaving nodes vouch | They are the ones most likely to have been off while the members changed. It leaves a cluster with no leaving node as it is. |
+| Go by the age of the disks | It would trust a wall clock with safety. |
+| **The operator follows the manual** | Chosen. |
+
+The two tests asked for opposite answers to histories that no member can tell apart, so one was wrong. We kept the one that loses nothing.
+`status` and RECOVERY.md advise to start the missing node, even with an empty directory. The operator now does so, but only while no node answers it and a member's log names that one node in this very wait.
+Once the cluster answers, it loses the node again and removes it as before. It never passes `--trust-disk`, and no check has changed. Both seeds still reach the wait, and now pass.
+
+`TestAnEmptyDirectoryEndsAColdStartsWaitForALostNode` shows the remedy on real processes. `TestAColdStartWaitsOnlyWhileHalfOfTheOtherNodesAreSilent` pins the rule, since the operator's help could hide one that waits too readily.
+
+**The cost** stays that of 1773: with one or two nodes beyond the members, such a restart needs an operator. 32c6bd69 served the shards without a replica on the lost node unaided.

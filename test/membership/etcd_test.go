@@ -275,12 +275,7 @@ func TestTrapFormerMembersWaitForTheOtherNodesThatTheyKnowOf(t *testing.T) {
 	known := add(c, founders[0])
 	var old []testcluster.Disk
 	for _, n := range founders {
-		testcluster.Eventually(t, "a member to record the fourth node", func() error {
-			if recorded, _ := os.ReadFile(filepath.Join(n.Dir, "nodes.json")); !strings.Contains(string(recorded), known.Address()) {
-				return os.ErrNotExist
-			}
-			return nil
-		})
+		awaitRecordOf(t, n, known)
 		old = append(old, n.CopyDisk())
 	}
 	successors := []*testcluster.Node{add(c, known), add(c, known), add(c, known)}
