@@ -26,8 +26,11 @@ func TestAnEmptyDirectoryEndsAColdStartsWaitForALostNode(t *testing.T) {
 	for _, n := range members {
 		n.Start()
 	}
+	namesIt := func(n *testcluster.Node) bool {
+		return strings.Contains(n.Log(), "most of the other nodes; if they are gone for good, see --trust-disk silent=["+lost.Address()+"]")
+	}
 	testcluster.Eventually(t, "a member to name the lost node", func() error {
-		if !strings.Contains(members[0].Log(), "most of the other nodes; if they are gone for good, see --trust-disk silent=["+lost.Address()+"]") {
+		if !slices.ContainsFunc(members, namesIt) { // one with a shorter log waits for that member
 			return os.ErrNotExist
 		}
 		return nil
