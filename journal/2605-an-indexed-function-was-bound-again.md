@@ -14,6 +14,6 @@ lands in a schema of the copy's functions, and a copied body would call it.
 The first guard missed an overload that gains a default, and a body with a type that is off the session's path, as a second check showed. It now covers the one, and searches the functions' schemas for the other.
 
 A query under a `search_path` that finds another `m` still gets other values, as in PostgreSQL. Refusing every namesake would forbid a schema for each tenant.
-An overload that is made at the same time as the index is not noticed.
+For an overload that is made at the same time as the index, see [2800](2800-an-overload-raced-an-index.md).
 
 Test: `TestACopiedBodyKeepsTheFunctionsThatItCalls`.

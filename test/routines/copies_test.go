@@ -44,3 +44,27 @@ func TestACopiedBodyKeepsTheFunctionsThatItCalls(t *testing.T) {
 		conn.Fails(pgerr.CheckViolation, "INSERT INTO u VALUES (12)")
 	})
 }
+
+func TestAnOverloadAndACopyThatItWouldChangeDoNotBothCommit(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	const overload = "CREATE FUNCTION m(x int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT x % 3'"
+	for schema, order := range map[string]struct{ open, meanwhile string }{
+		"index_meanwhile":    {overload, "CREATE UNIQUE INDEX ON t (k(v))"},
+		"check_meanwhile":    {overload, "ALTER TABLE t ADD CHECK (k(v) > 0)"},
+		"rename_is_open":     {"ALTER FUNCTION n RENAME TO m", "CREATE INDEX ON t (k(v))"},
+		"overload_meanwhile": {"CREATE TABLE u (v int CHECK (k(v) > 0))", overload},
+	} {
+		t.Run(schema, func(t *testing.T) {
+			block, rival := testcluster.Connect(t, node.DSN), testcluster.Connect(t, node.DSN)
+			block.Do("CREATE SCHEMA " + schema + "; SET search_path = " + schema + `; CREATE TABLE t (v int);
+				CREATE FUNCTION m(x bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT x % 10';
+				CREATE FUNCTION n(x int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT x % 3';
+				CREATE FUNCTION k(x int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT m(x)'`)
+			rival.Do("SET search_path = " + schema)
+			block.Do("BEGIN;" + order.open)
+			rival.Do(order.meanwhile)
+			block.Fails(pgerr.SerializationFailure, "COMMIT")
+		})
+	}
+}

@@ -28,6 +28,8 @@ type Routine struct {
 	BodyUses []TableID `json:",omitempty"`
 	// Inline is the expression that an immutable function returns, if it does nothing else.
 	Inline string `json:",omitzero"`
+	// Overloaded counts the new routines that may have taken over a call in Inline.
+	Overloaded uint32 `json:",omitzero"`
 
 	Volatility expr.Volatility
 	Strict     bool     `json:",omitzero"`
@@ -409,7 +411,9 @@ func (t *Table) Label() string {
 }
 
 // Edition changes with the values of a function that can be inlined.
-func (r *Routine) Edition() uint32 { return crc32.ChecksumIEEE(fmt.Append(nil, r.Strict, r.Inline)) }
+func (r *Routine) Edition() uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, r.Strict, r.Inline)) + r.Overloaded
+}
 
 // staleCopy returns the name of a function whose body an expression has a copy of, and which has been changed or dropped since; or "".
 func (s *Schema) staleCopy(e *expr.Expr) (stale string) {

@@ -9,6 +9,7 @@ import (
 	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/schema/catalog"
 	"ledgerline/internal/sql/bind"
+	"ledgerline/internal/sql/syntax"
 	"ledgerline/internal/value/expr"
 )
 
@@ -36,11 +37,12 @@ func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 		t := schema.ObjectByID(id)
 		return t != nil && t.Namespace == routine.Namespace
 	}
+	isCopied := map[catalog.TableID]bool{}
 	for _, t := range schema.Tables() {
 		var copied []catalog.TableID
 		callers := schema.CopiesComputed(t, true, nil)
 		for _, caller := range callers {
-			copied = append(copied, caller.ID)
+			copied, isCopied[caller.ID] = append(copied, caller.ID), true
 		}
 		if slices.Contains(copied, routine.ID) || !slices.ContainsFunc(copied, isBeside) {
 			continue
@@ -59,7 +61,28 @@ func (c *Context) checkTakesNoCall(routine *catalog.Table) error {
 			}
 		}
 	}
+	c.outdateUncommittedCopies(routine, isCopied)
 	return nil
+}
+
+// outdateUncommittedCopies gives a new edition to each function that may call the routine from now on, and has no copy yet.
+// If another transaction is making one, the later of the two then fails to commit.
+func (c *Context) outdateUncommittedCopies(routine *catalog.Table, isCopied map[catalog.TableID]bool) {
+	name := routine.Routine.Name
+	isOverload := slices.ContainsFunc(c.Schema().Overloads(name), func(t *catalog.Table) bool {
+		return t.ID != routine.ID && t.Namespace == routine.Namespace
+	})
+	for _, caller := range c.Schema().Routines() {
+		if caller.ID == routine.ID || isCopied[caller.ID] || caller.Routine.Bound || !isOverload && caller.Namespace != routine.Namespace {
+			continue
+		}
+		if slices.ContainsFunc(syntax.Tokens(caller.Routine.Inline), func(t syntax.Token) bool { return t.Name == name }) {
+			outdated, r := caller.Clone(), *caller.Routine
+			r.Overloaded++
+			outdated.Routine = &r
+			c.Edit.Put(outdated)
+		}
+	}
 }
 
 // binderBeside returns one that also searches the schemas of some routines, where the types in their bodies may be.

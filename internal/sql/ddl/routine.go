@@ -66,7 +66,7 @@ func (c *Context) createRoutine(s *pg.CreateFunctionStmt) error {
 	if err := checkSameSignature(old.Routine, r); err != nil {
 		return err.WithHint("Use DROP %s %s first.", old.Keyword(), c.Schema().Signature(old, catalog.BareNamer))
 	}
-	r.Private, r.Executors = old.Routine.Private, old.Routine.Executors
+	r.Private, r.Executors, r.Overloaded = old.Routine.Private, old.Routine.Executors, old.Routine.Overloaded
 	hasSameDefault := func(a, b catalog.Param) bool { return (a.Default == nil) == (b.Default == nil) }
 	if err := c.replaceRoutine(old, r); err != nil || slices.EqualFunc(old.Routine.Inputs(), r.Inputs(), hasSameDefault) {
 		return err
