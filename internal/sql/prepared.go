@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"maps"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -8,6 +10,7 @@ import (
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/plan"
 	"ledgerline/internal/sql/querystats"
+	"ledgerline/internal/sql/system"
 	"ledgerline/internal/value/datum"
 )
 
@@ -38,6 +41,8 @@ type Statement struct {
 	told     bool           // the client has been told its columns
 
 	counted querystats.Ref
+	named   time.Time // when it was prepared, if it has a name
+	fromSQL bool      // by PREPARE
 
 	evicted   bool  // only its text is kept
 	footprint int64 // the memory of its tree and plan, if it is prepared
@@ -90,6 +95,9 @@ func (set *statementSet) add(name string, statement *Statement, footprint int64)
 			return err
 		}
 	}
+	if name != "" {
+		statement.named = time.Now()
+	}
 	set.byName[name] = statement
 	return nil
 }
@@ -124,4 +132,21 @@ func (set *statementSet) closeAll() {
 	for name := range set.byName {
 		set.close(name)
 	}
+}
+
+// Prepared implements system.Session.
+func (v *variables) Prepared() (list []system.Prepared) {
+	byName := v.session.statements.byName
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		if name == "" {
+			continue
+		}
+		s := byName[name]
+		p := system.Prepared{Name: name, Statement: s.Text(), At: s.named, Parameters: s.Parameters, FromSQL: s.fromSQL}
+		for _, column := range s.Columns {
+			p.Results = append(p.Results, column.Type)
+		}
+		list = append(list, p)
+	}
+	return list
 }

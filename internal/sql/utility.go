@@ -110,7 +110,11 @@ func (s *Session) runPrepare(ctx context.Context, text string, statement *pg.Pre
 	if err != nil {
 		return err
 	}
-	return s.addStatement(ctx, statement.Name, q, parts[0].Footprint())
+	if err := s.addStatement(ctx, statement.Name, q, parts[0].Footprint()); err != nil {
+		return err
+	}
+	s.statements.byName[statement.Name].fromSQL = true
+	return nil
 }
 
 // executed returns the EXECUTE in a statement that is EXECUTE or EXPLAIN EXECUTE, and otherwise nil.

@@ -27,14 +27,12 @@ func TestKnownBugSomeAnswersDifferFromPostgres(t *testing.T) {
 	for _, c := range []struct{ query, postgres string }{
 		{"SELECT host('::1.2.3.4')", "::1.2.3.4"},
 		{"SELECT masklen(cidr '224')", "4"},
-		{"SELECT (cidr '10.0.0.0/8' = '10.0.0.1/8')::int", "0"},
 		{"SELECT CASE WHEN kind = 'user' THEN id ELSE 1 END FROM (SELECT kind, ref::int AS id FROM events) e", "1 1"},
 		{"SELECT count(*) FROM events WHERE ref::int > 0 AND kind = current_setting('my.kind')", "1"},
 		{"SELECT lowered FROM words", "É"},
 		{"SELECT argument FROM words", "y"},
 		{"SELECT labelled()", "9"},
 		{"SELECT both_at_once()", "0"},
-		{"SELECT count(*) FROM pg_prepared_statements WHERE name = 'none'", "0"},
 	} {
 		rows, bug := conn.TryRows(c.query)
 		if got := strings.Join(rows, " "); bug == nil && got != c.postgres {

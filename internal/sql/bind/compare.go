@@ -51,10 +51,23 @@ func (b *Binder) Comparable(op expr.Op, left, right *expr.Expr) (_, _ *expr.Expr
 	if err := b.RefuseRecords("a comparison", left, right); err != nil {
 		return nil, nil, err
 	}
+	if l.Is(datum.Cidr) && (mayHaveHostBits(left) || mayHaveHostBits(right)) {
+		l, r = datum.Inet.Type(), datum.Inet.Type()
+	}
 	if left, err = b.operand(left, l); err == nil {
 		right, err = b.operand(right, r)
 	}
 	return left, right, err
+}
+
+// mayHaveHostBits reports whether an operand without a type must be an inet to be compared with a cidr.
+// A literal that is a cidr stays one, as it is in the predicates of stored indexes.
+func mayHaveHostBits(e *expr.Expr) bool {
+	if !e.Type.Is(datum.Unknown) || e.Op != expr.Const {
+		return e.Type.Is(datum.Unknown)
+	}
+	_, err := datum.ParseText(datum.Cidr.Type(), e.Value.Text(), nil)
+	return err != nil
 }
 
 // A tuple is a side of a comparison: one value, or the fields of a row.

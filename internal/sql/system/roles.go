@@ -14,7 +14,7 @@ import (
 // Whatever is listed here must show a user nothing of another's sessions, or of a table on which
 // the user has no privilege (see visibleTables).
 var openToAll = []string{
-	"pg_tables", "pg_indexes", "pg_cursors", "pg_stat_statements", "pg_stat_statements_info",
+	"pg_tables", "pg_indexes", "pg_cursors", "pg_prepared_statements", "pg_stat_statements", "pg_stat_statements_info",
 	"version", "current_user", "current_role", "session_user", "user", "current_database", "current_catalog", "current_schema",
 	"pg_is_in_recovery", "pg_export_snapshot", "current_setting", "set_config", "pg_sleep", "nextval", "setval", "currval", "lastval",
 	"pg_notify", "pg_listening_channels", "pg_stat_activity", "pg_backend_pid", "pg_blocking_pids", "pg_cancel_backend", "pg_terminate_backend",

@@ -68,6 +68,7 @@ type Session interface {
 	Notify(ctx context.Context, channel, payload string) error
 	Channels() []string
 	Cursors() []Cursor
+	Prepared() []Prepared
 	Notice(*pgerr.Error)
 	Warn(*pgerr.Error)
 	NoteEffect() // which no rollback undoes
@@ -89,7 +90,7 @@ func (c Cluster) System(sequences *catalog.Sequences) (*plan.System, access.Rule
 		Sets:      byName(listeningChannels, c.checkIndex(), c.estimate(), c.duplicates(), withEffects(c.createSlot())),
 		Queries:   map[string]*logical.View{},
 	}
-	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors,
+	system.Views = byName(c.jobsView(), c.progressView(), c.nodesView(), c.shardsView(), c.indexesView(), pgIndexes, pgTables, pgCursors, pgPreparedStatements,
 		c.activityView(), c.locksView(), c.jobShardsView(), c.definitionsView(system, sequences), c.hotKeysView(), c.historyView(), c.statementsView(), c.statementsInfoView(), c.adviceView(system))
 	for _, f := range slices.Concat(sessionFunctions(), searchFunctions(), advisoryFunctions(), c.jobFunctions(), c.undoFunctions(), c.feedFunctions(), c.nodeFunctions(), c.activityFunctions(), c.statementFunctions(), c.backupFunctions(sequences), c.sequenceFunctions(sequences), []*expr.Func{shardOf()}) {
 		noteEffects(f)
@@ -107,7 +108,7 @@ func byName(sources ...*plan.Source) map[string]*plan.Source {
 }
 
 var kinds = map[string]datum.Kind{
-	"bool": datum.Bool, "int": datum.Int4, "bigint": datum.Int8, "oid": datum.OID, "float": datum.Float8,
+	"bool": datum.Bool, "int": datum.Int4, "bigint": datum.Int8, "oid": datum.OID, "float": datum.Float8, "regtype": datum.RegType,
 	"text": datum.Text, "name": datum.Name, "numeric": datum.Numeric, "timestamptz": datum.TimestampTZ, "interval": datum.Interval,
 }
 
