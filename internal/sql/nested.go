@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"ledgerline/internal/base/pgerr"
+	"ledgerline/internal/kv/txn"
 	"ledgerline/internal/sql/bind"
 	"ledgerline/internal/sql/ddl"
 	"ledgerline/internal/sql/plan"
@@ -65,12 +66,23 @@ func (s routineHost) Try(part func() error) (*pgerr.Error, error) {
 	defer func() { b.keepSavepoints(min(at, len(b.savepoints))) }()
 	err := part()
 	failure, isShown := errors.AsType[*pgerr.Error](err)
-	// After a bug the block's writes cannot be trusted.
-	if !isShown || ctx.Err() != nil || failure.Code == pgerr.InternalError && !errors.Is(err, plpgsql.ErrRaised) {
+	if !isShown || ctx.Err() != nil || !s.mayHandle(err) {
 		return nil, err
 	}
 	b.returnTo(ctx, at)
 	return failure, err
+}
+
+// mayHandle reports whether a routine's handler may end an error, rather than the client's statement fail with it.
+func (s routineHost) mayHandle(err error) bool {
+	switch {
+	case errors.Is(err, plpgsql.ErrRaised):
+		return true
+	case pgerr.Is(err, pgerr.SerializationFailure):
+		// Any other comes where PostgreSQL would wait and succeed, so a handler for OTHERS would skip work unawares.
+		return isolationLevel(s.block.isolation) != txn.ReadCommitted && table.IsConcurrentUpdate(err)
+	}
+	return !pgerr.Is(err, pgerr.InternalError) // after a bug the block's writes cannot be trusted
 }
 
 // maxStatementStack is the most that one statement's nesting can take.

@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"ledgerline/internal/base/pgerr"
@@ -48,6 +49,9 @@ var (
 	errTriggered     = pgerr.New(pgerr.TriggeredDataChange, "tuple to be updated or deleted was already modified by an operation triggered by the current command").
 				WithHint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
 )
+
+// IsConcurrentUpdate reports whether a 40001 is for a row that another transaction has written.
+func IsConcurrentUpdate(err error) bool { return errors.Is(err, errConcurrentUpdate) }
 
 // AllowNesting comes before a statement that may be interrupted. Its transaction may then have several, whatever Begin was told.
 func (t *Txn) AllowNesting() {

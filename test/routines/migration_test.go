@@ -23,6 +23,8 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 			'DECLARE r t%ROWTYPE; BEGIN PERFORM pause(); SELECT * INTO r FROM t; UPDATE t SET balance = r.balance + 1; END'`
 		copies = `CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS
 			'DECLARE r record; BEGIN SELECT * INTO r FROM t; r.id := 2 + pause(); INSERT INTO t SELECT r.*; END'`
+		guarded = `CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS
+			'BEGIN PERFORM FROM t; PERFORM pause(); UPDATE t SET balance = balance + 1; EXCEPTION WHEN OTHERS THEN NULL; END'`
 		returns = "CREATE TABLE seen (n int); CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'SELECT pause(); SELECT * FROM t'"
 	)
 	for i, c := range []struct{ define, call, migration, check, want string }{
@@ -31,6 +33,7 @@ func TestACallNeverMixesTheTwoSidesOfAMigration(t *testing.T) {
 		{returns, "INSERT INTO seen SELECT balance FROM f()", "ALTER TABLE t DROP legacy, ADD spare int", "TABLE seen", "100"},
 		{trigger, insert, "ALTER TABLE t ADD fee int DEFAULT 1;" + books("new.balance * 100 + new.fee"), "TABLE ledger", "701"},
 		{trigger, insert, "ALTER TABLE t RENAME id TO x; ALTER TABLE t RENAME balance TO id;" + books("new.id * 100"), "TABLE ledger", "700"},
+		{guarded, "SELECT f()", "ALTER TABLE t DROP legacy", "SELECT balance FROM t", "101"},
 		// A block is not run again, so these show that a harmless change fails nothing.
 		{trigger, "BEGIN;" + insert + "; COMMIT", "ALTER TABLE t ADD fee int; ALTER TABLE ledger ADD note text", "SELECT cents FROM ledger", "700"},
 		{trigger, "BEGIN;" + insert + "; COMMIT", books("100 * new.balance"), "TABLE ledger", "700"},
@@ -91,4 +94,15 @@ func TestSelectIntoLocksOnlyItsRow(t *testing.T) {
 		CREATE FUNCTION take() RETURNS int LANGUAGE plpgsql AS 'DECLARE x int; BEGIN SELECT id INTO x FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED; RETURN x; END'`)
 	first.Do("BEGIN; SELECT take()")
 	gives(t, second, "SELECT count(*) FROM (SELECT FROM jobs WHERE id > 1 FOR UPDATE SKIP LOCKED) free", "49")
+}
+
+func TestAHandlerCatchesAConcurrentUpdateAtRepeatableRead(t *testing.T) {
+	t.Parallel()
+	node := testcluster.Start(t, testcluster.Options{Nodes: 1}).Node(1)
+	block, rival := node.Connect(), node.Connect()
+	rival.Do(`CREATE TABLE t (n int); INSERT INTO t VALUES (0); CREATE FUNCTION bump() RETURNS text LANGUAGE plpgsql AS
+		$$BEGIN UPDATE t SET n = n + 1; RETURN 'done'; EXCEPTION WHEN serialization_failure THEN RETURN 'caught'; END$$`)
+	block.Do("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+	rival.Do("UPDATE t SET n = 5")
+	gives(t, block, "SELECT bump()", "caught")
 }
