@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,6 +25,8 @@ func (n *node) openOrReplaceStore() (s *store.Store, err error) {
 	if condemned {
 		// The log has what the store had not flushed, and an empty store would reset it.
 		err = n.setAside(raftDir, storeDir)
+	} else if err == nil {
+		err = n.guardLogWithoutStore(dir)
 	}
 	if err != nil {
 		return nil, err
@@ -44,6 +48,24 @@ func (n *node) openOrReplaceStore() (s *store.Store, err error) {
 		err = fmt.Errorf("%w; no other node has its data, so it is left as it is", err)
 	}
 	return s, err
+}
+
+// guardLogWithoutStore keeps an empty store from resetting the log of one that may come back, as a volume does once it is mounted.
+func (n *node) guardLogWithoutStore(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil // opening the store will meet that error, and judge it
+	}
+	if slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return !isHarmless(dir, entry.Name(), "") }) {
+		return nil
+	}
+	if logged, err := lookFor(filepath.Join(n.Dir, raftDir, replica.LogDir)); !logged {
+		return err
+	}
+	if n.redundant() && (n.TrustDisk || n.askPeers(context.Background()).canRestore()) {
+		return n.setAside(raftDir)
+	}
+	return fmt.Errorf("%s is empty, though the node has a log: is a volume not mounted? If the store is gone for good, move %s away too", dir, filepath.Join(n.Dir, raftDir))
 }
 
 // mayDropAtStart reports whether a node that has yet to start gives its store up for an error. For proven damage

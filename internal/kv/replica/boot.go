@@ -23,7 +23,8 @@ const (
 	// Without that record, the next start is treated as one after a crash.
 	cleanShutdownTimeout = 500 * time.Millisecond
 
-	logDir         = "log" // in Config.Dir
+	// LogDir, in Config.Dir, has the log.
+	LogDir         = "log"
 	segmentsPerLog = 8
 
 	trustHint = "--trust-disk goes on without what was lost"
@@ -135,7 +136,7 @@ func (h *Host) trustTicks() int {
 func (h *Host) openLog() (err error) {
 	fs := h.config.FS
 	config := raftlog.Config{
-		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, logDir),
+		FS: disk.Retrying(fs), Dir: fs.PathJoin(h.config.Dir, LogDir),
 		SegmentBytes: h.config.MaxLogBytes / segmentsPerLog, CacheBytes: h.config.BacklogBytes / cacheDivisor,
 		SyncInterval: h.commitLatency.syncInterval, AcceptLostEnd: h.config.TrustDisk,
 		Synced: h.onLogSynced,

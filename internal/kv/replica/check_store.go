@@ -24,7 +24,7 @@ type Rehearsal func(base.ShardID) (try func(command []byte) error, err error)
 // CheckStore fails if a store has lost data that the log in dir, as in Config, cannot bring back.
 // It is for a node whose Host is not open yet.
 func CheckStore(fs vfs.FS, dir string, placement Placement, self base.NodeID, store pebble.Reader, rehearse Rehearsal) (err error) {
-	log, corrupt := raftlog.Open(raftlog.Config{FS: disk.Retrying(fs), Dir: fs.PathJoin(dir, logDir)})
+	log, corrupt := raftlog.Open(raftlog.Config{FS: disk.Retrying(fs), Dir: fs.PathJoin(dir, LogDir)})
 	if corrupt == nil {
 		defer func() { err = errors.Join(err, log.Close()) }()
 	} else if !errors.Is(corrupt, raftlog.ErrCorrupt) {
