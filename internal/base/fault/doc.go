@@ -173,6 +173,7 @@
 //   - backfill.duplicates-scan: It reads the whole index.
 //   - change.queued: A job is queued.
 //   - change.rebuilding: The migration is about to try the rebuild of an index.
+//   - change.awaiting-build: The migration holds the revision back for a client's build.
 //   - change.revising: The migration has dealt with the indexes, and is about to raise the revision.
 //   - change.swapping: It has raised the revision, and is about to swap an index for its successor.
 //   - change.up.STATE, change.down.STATE: Its index is in that state.

@@ -26,6 +26,7 @@ import (
 //
 //  1. It rebuilds each index whose values those may change. Statements still call the former functions,
 //     so the old index stays, and no write waits. The new one waits beside it (catalog.Index.SinceRevision).
+//     If a client is still building such an index, it waits for that.
 //  2. It raises the catalog's revision. From that version on statements call the corrected functions, and read the new indexes.
 //  3. It gives each new index the name of the old one, and drops that.
 //  4. It validates each CHECK whose values those may change, and marks one that a row violates as NOT VALID.
@@ -75,6 +76,7 @@ type migration struct {
 	schema   *catalog.Schema // the one last examined,
 	version  wire.Version    // for this cluster version
 	repairs  []repair        // those that it needs
+	building bool            // an index that is not readable yet will need one
 	failures map[subject]*failures
 }
 
@@ -101,8 +103,11 @@ func (m *migration) hasWork() bool {
 		if version != m.version {
 			clear(m.failures) // a later version has more ways to succeed
 		}
-		m.schema, m.version, m.repairs = schema, version, nil
+		m.schema, m.version, m.repairs, m.building = schema, version, nil, false
 		for _, t := range schema.Tables() {
+			m.building = m.building || slices.ContainsFunc(t.Indexes, func(ix *catalog.Index) bool {
+				return !ix.State.Reads() && ix.FlawIn(version) == catalog.FormerValues && ix.FlawIn(schema.Revision()) != catalog.FormerValues
+			})
 			m.findSwaps(t)
 		}
 		if len(m.repairs) == 0 { // swaps are brief, and their tables take no other repair
@@ -150,7 +155,9 @@ func (m *migration) examine(t *catalog.Table) {
 // step raises the revision if nothing holds it back, and otherwise tries the repairs that are due.
 func (m *migration) step(ctx context.Context) {
 	holdsBack := func(r repair) bool { return r.index != 0 && m.failuresOf(r).count < maxHoldingFailures }
-	if m.schema.Revision() < m.version && !slices.ContainsFunc(m.repairs, holdsBack) {
+	if m.schema.Revision() < m.version && m.building {
+		fault.Reach("change.awaiting-build")
+	} else if m.schema.Revision() < m.version && !slices.ContainsFunc(m.repairs, holdsBack) {
 		fault.Reach("change.revising")
 		j := newJob(revise, fmt.Sprint("use the functions of format version ", m.version))
 		j.Revision = m.version
