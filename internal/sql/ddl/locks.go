@@ -211,3 +211,13 @@ func alterMode(command *pg.AlterTableCmd) tablelock.Mode {
 	}
 	return tablelock.AccessExclusive
 }
+
+// DiscardsValues reports whether a statement empties or drops a table, or drops a column.
+func DiscardsValues(tree *pg.Node) bool {
+	dropsColumn := func(command *pg.Node) bool {
+		return command.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_DropColumn
+	}
+	dropped := tree.GetDropStmt().GetRemoveType()
+	return tree.GetTruncateStmt() != nil || dropped == pg.ObjectType_OBJECT_TABLE || dropped == pg.ObjectType_OBJECT_SCHEMA ||
+		slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), dropsColumn)
+}

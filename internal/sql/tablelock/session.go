@@ -66,6 +66,11 @@ func (s *Session) Holds(l Lock) bool {
 	return false
 }
 
+// HasUsed reports whether one of the transaction's statements has read or written a table.
+func (s *Session) HasUsed(table catalog.TableID) bool {
+	return slices.ContainsFunc(s.entries, func(e held) bool { return e.Table == table && e.Kind == Implicit })
+}
+
 // Revision changes whenever another's lock may have come or gone. A snapshot that is older than a
 // lock is as good as a newer one, if this was the same before the snapshot as it is after the grant.
 func (s *Session) Revision() int64 { return s.service.mirror.Load().revision }

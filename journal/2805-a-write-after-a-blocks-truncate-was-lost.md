@@ -1,0 +1,15 @@
+# A write after a block's TRUNCATE was lost
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+An independent check had a block copy a table and then truncate it, drop it, or drop the copied column. After that statement had returned, another client's insert was acknowledged, and the block's commit destroyed it. In PostgreSQL that insert waits.
+
+A block took its due locks only for work on rows that *follows* DDL. We had reasoned that a copy before the DDL is unsafe in PostgreSQL too. But there the gap ends with the DDL, and here it lasted to the commit, through any build between.
+
+DDL that discards values now takes the due locks if the block has used such a table. A serializable block needs none, since its commit checks what it has read. During an upgrade there are no table locks, and the block goes on as in the last release.
+
+The check's fourth case stays: a block truncates a table that it has not used, another inserts, and the block refills it. That insert comes before the block, which is a serial order, and `discardWithoutCopying` requires that it does not wait.
+The cost: such a block now waits for open writers, as in PostgreSQL. Their rows are then not in the copy, where they used to get 40001. `LOCK TABLE` before the copy avoids that.
+
+Test: the cases "a copy before" of `TestABlockHasTheLocksThatItsWorkReliesOn`.
