@@ -2,8 +2,10 @@ package backup
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"ledgerline/internal/base/pgerr"
 	"ledgerline/internal/tools/backup"
 	"ledgerline/internal/tools/testcluster"
 )
@@ -132,5 +134,52 @@ func TestTablesOfNoColumnsAndOfVeryManyAreReplayed(t *testing.T) {
 		chain.At = moment
 		restoreWhole(t, chain)
 		expect(t, conn, "SELECT (SELECT count(*) FROM bare), sum(n) FROM broad", want)
+	}
+}
+
+func TestAMomentHasEachNameAsItWasThen(t *testing.T) {
+	t.Parallel()
+	const (
+		define = `CREATE SCHEMA a; CREATE SCHEMA b; CREATE SEQUENCE a.numbers; CREATE TABLE a.t (n bigint); CREATE TABLE a.u (n bigint);
+			CREATE TABLE b.t (n bigint); INSERT INTO b.t VALUES (0)`
+		tables  = "ALTER TABLE a.t RENAME TO x; ALTER TABLE a.u RENAME TO t; ALTER TABLE a.x RENAME TO u"
+		schemas = "ALTER SCHEMA a RENAME TO x; ALTER SCHEMA b RENAME TO a; ALTER SCHEMA x RENAME TO b"
+		anew    = "DROP SEQUENCE a.numbers; CREATE SEQUENCE a.numbers"
+	)
+	_, conn, chain := startChain(t, define)
+	for _, c := range []struct {
+		before, fails string
+		after         []string
+		refused       bool
+	}{
+		{before: tables, after: []string{tables}, refused: true},
+		{before: schemas, after: []string{schemas}, refused: true},
+		{after: []string{anew, "SELECT nextval('a.numbers')"}},
+		{after: []string{anew, "SELECT nextval('a.numbers')", "SELECT setval('a.numbers', 1, false)"}},
+		{after: []string{"ALTER SEQUENCE a.numbers RENAME TO other", "SELECT setval('a.other', 1)"}},
+		{before: "GRANT USAGE ON SCHEMA a TO PUBLIC", after: []string{"DROP TABLE a.t"}},
+		{fails: "ALTER TABLE b.t ADD z int DEFAULT 1 / (random() * 0)::int", after: []string{"DROP TABLE a.t"}},
+	} {
+		chain.Dir, chain.At = t.TempDir(), ""
+		conn.Do("DROP SCHEMA IF EXISTS a, b CASCADE")
+		conn.Do(define)
+		must(backup.Backup(t.Context(), chain))
+		conn.Do("INSERT INTO a.t SELECT nextval('a.numbers') FROM generate_series(1, 5)")
+		conn.Do("SELECT 1;" + c.before)
+		if c.fails != "" {
+			conn.Fails(pgerr.DivisionByZero, c.fails)
+		}
+		chain.At = conn.Text("SELECT ledgerline.snapshot()")
+		for _, statement := range c.after {
+			conn.Do(statement)
+		}
+		must(backup.Backup(t.Context(), chain))
+		conn.Do("DROP SCHEMA a, b CASCADE")
+		_, err := backup.Restore(t.Context(), chain)
+		if isRefused := err != nil && strings.Contains(err.Error(), "does not cover"); isRefused != c.refused || err != nil && !isRefused {
+			t.Errorf("%+v: the restore gave %v", c, err)
+		} else if err == nil && conn.Text("SELECT count(*) = 5 AND nextval('a.numbers') > 5 FROM a.t") != "t" {
+			t.Errorf("%+v: rows are missing, or the sequence repeats their numbers", c)
+		}
 	}
 }

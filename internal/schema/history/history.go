@@ -16,6 +16,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -102,7 +103,7 @@ func At(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, at base.
 
 // Unaltered returns the last time, from a given one on, that has nothing of a transaction which has outdated a definition.
 // That is 0 if there has been none. It is before the record's own time, at which a change feed has a table's new rows.
-// A change to a view does not count, and nor does one that leaves a table its name, columns, checks, keys and sequences.
+// A change to a view does not count, and nor does one that leaves a scope its name, or a table its name, columns, checks, keys and sequences.
 // present must have been the newest version after any time that the caller goes on to rely on.
 func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (through base.Timestamp, err error) {
 	count := func(r Record) {
@@ -120,14 +121,14 @@ func Unaltered(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, s
 		follow(r.Object.ID, r)
 		switch {
 		case r.Object.View != nil || r.Object.Materialized != nil:
-		case r.Object.IsTable():
+		case r.Object.IsTable() || r.Object.Scope != nil:
 			tables[r.Object.ID] = r
 		default:
 			count(r)
 		}
 	})
 	for id := range tables {
-		follow(id, recordOf(present.TableByID(id)))
+		follow(id, recordOf(present.ObjectByID(id)))
 	}
 	return through, err
 }
@@ -142,20 +143,33 @@ func recordOf(t *catalog.Table) Record {
 
 func (r Record) isKeptIn(next Record, present *catalog.Schema) bool {
 	old, t := r.Object, next.Object
-	return t != nil && t.FullName() == old.FullName() && slices.Equal(t.SequenceIDs(), old.SequenceIDs()) && r.hasColumnsOf(next, present)
+	return t != nil && t.FullName() == old.FullName() && slices.Equal(t.SequenceIDs(), old.SequenceIDs()) && (!t.IsTable() || r.hasColumnsOf(next, present))
 }
 
 func (r Record) hasColumnsOf(other Record, present *catalog.Schema) bool {
 	return r.Checks == other.Checks && r.Object.BareColumns(present) == other.Object.BareColumns(present) &&
-		slices.EqualFunc(r.Object.Columns, other.Object.Columns, func(a, b catalog.Column) bool { return a.NotNull == b.NotNull })
+		maps.Equal(notNullBySlot(r.Object), notNullBySlot(other.Object))
 }
 
-// SameColumns reports whether each table of a schema has had its columns, checks and keys ever since a time, and each sequence its counter.
+// notNullBySlot leaves out hidden columns, such as that of a job which has failed.
+func notNullBySlot(t *catalog.Table) map[int]bool {
+	notNull := map[int]bool{}
+	for slot, c := range t.Columns {
+		if !c.Hidden {
+			notNull[slot] = c.NotNull
+		}
+	}
+	return notNull
+}
+
+// SameColumns reports whether each table of a schema has had its name, columns, checks and keys ever since a time, and each sequence its name and counter.
 func SameColumns(ctx context.Context, etcd clientv3.KV, present *catalog.Schema, since base.Timestamp) (bool, error) {
 	same := true
 	err := scan(ctx, etcd, since, func(r Record) {
 		if t := present.ObjectByID(r.Object.ID); t != nil {
-			same = same && slices.Equal(t.SequenceIDs(), r.Object.SequenceIDs()) && (!t.IsTable() || r.hasColumnsOf(recordOf(t), present))
+			same = same && (t.View != nil || r.isKeptIn(recordOf(t), present))
+		} else if _, hasHeir := present.Sequence(r.Object.FullName()); hasHeir {
+			same = false
 		}
 	})
 	return same, err

@@ -2,7 +2,6 @@ package system
 
 import (
 	"encoding/json"
-	"fmt"
 
 	"ledgerline/internal/base"
 	"ledgerline/internal/base/wire"
@@ -67,11 +66,18 @@ func (c Cluster) feedFunctions() []*expr.Func {
 			return asJSON(history.PartialCommits(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
 		volatileFunction("ledgerline.setbacks_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
-			return asJSON(history.Setbacks(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
+			present, err := c.Leases.Newest(env.Context)
+			if err != nil {
+				return datum.Null, err
+			}
+			return asJSON(history.Undoings(env.Context, c.Plane, present, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
 		volatileFunction("ledgerline.last_changes_since", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return asJSON(history.LastChanges(env.Context, c.Plane, base.Timestamp(args.At(0).Int())))
 		}, datum.Int8),
+		volatileFunction("ledgerline.losses", datum.Int8, func(env *expr.Env, _ expr.Args) (datum.Datum, error) {
+			return integer(schemaOf(env).Losses()), nil
+		}),
 		volatileFunction("ledgerline.shape", datum.Text, func(env *expr.Env, args expr.Args) (datum.Datum, error) {
 			return text(history.Shape(schemaOf(env).Table(findName(env, args.At(0).Text())))), nil
 		}, datum.Text),
@@ -108,8 +114,7 @@ func (c Cluster) recordSetback(env *expr.Env, sequences *catalog.Sequences, foun
 	if err != nil {
 		return err
 	}
-	setback := history.Setback{At: hold.Now, Statement: catalog.Path{}.Entering(schema.DatabaseOf(found.Record.Namespace).Name)}
+	setback := history.Setback{At: hold.Now, Sequence: found.ID, Last: last, Called: called}
 	hold.Release()
-	setback.Statement += fmt.Sprintf("SELECT setval(%s, %d, %t)", literal(schema.Qualified(found.FullName())), last, called)
-	return setback.Store(env.Context, c.Plane, found.ID)
+	return setback.Store(env.Context, c.Plane)
 }

@@ -187,6 +187,8 @@ func (c *cluster) takeSnapshot(ctx context.Context, conn *pgx.Conn, m *manifest,
 		shape = "''" // the node is yet to be upgraded
 	} else if err != nil {
 		return err
+	} else if err := conn.QueryRow(ctx, "SELECT ledgerline.losses()").Scan(&m.Losses); err != nil {
+		return err
 	}
 	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) (err error) {
 		if m.Definitions, err = collect[definition](ctx, conn, fmt.Sprintf(listDefinitions, shape)); err != nil {

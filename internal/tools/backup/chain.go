@@ -113,6 +113,9 @@ func (l link) checkWholeAt(timestamp int64) error {
 	return nil
 }
 
+// farAhead is beyond the end of any chain, and overflows no timestamp.
+const farAhead = 50 * 365 * 24 * time.Hour
+
 // parseMoment reads a timestamp, or a time with its zone. The result gives the timestamp by a link's clock.
 func parseMoment(text string, latest int64) (func(link) int64, error) {
 	if text == "" {
@@ -123,7 +126,7 @@ func parseMoment(text string, latest int64) (func(link) int64, error) {
 	}
 	for _, zone := range []string{"Z07:00", "Z07", "Z0700", " Z07:00", " Z0700", " UTC"} {
 		if at, err := time.Parse(time.DateOnly+"T"+time.TimeOnly+zone, dateThenSpace.ReplaceAllString(text, "${1}T")); err == nil {
-			return func(l link) int64 { return l.Snapshot + int64(min(at.Sub(l.TakenAt), time.Hour)) }, nil
+			return func(l link) int64 { return l.Snapshot + int64(min(at.Sub(l.TakenAt), farAhead)) }, nil
 		}
 	}
 	return nil, fmt.Errorf("%q is no time with a zone, such as 2027-01-08T12:30:00Z or \"2027-01-08 13:30:00+01\", and no timestamp", text)

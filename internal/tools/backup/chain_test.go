@@ -28,3 +28,18 @@ func TestATimeBesideALeapOfTheClustersClockIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeHoursIntoAnIncrementIsFound(t *testing.T) {
+	const start, hour = int64(time.Minute), int64(time.Hour)
+	noon := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	day := chain{
+		{manifest: &manifest{Snapshot: start, TakenAt: noon}},
+		{manifest: &manifest{After: start, Snapshot: start + 24*hour, TakenAt: noon.Add(24 * time.Hour)}},
+	}
+	if _, through, err := day.upTo("2027-01-08T17:00:00Z"); err != nil || through != start+5*hour {
+		t.Errorf("got %d and %v", through, err)
+	}
+	if _, _, err := day.upTo("9999-01-01T00:00:00Z"); err == nil || !strings.Contains(err.Error(), "does not cover") {
+		t.Errorf("the far future: got %v", err)
+	}
+}

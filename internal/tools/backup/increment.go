@@ -27,6 +27,8 @@ import (
 
 const changesFile = "changes.zst"
 
+var errLostWrites = errors.New("the cluster has lost writes since the last backup")
+
 // extend adds to the chain in a place, which may be empty.
 func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (chain, error) {
 	if len(links) > 0 && links[0].Cluster != c.id {
@@ -41,6 +43,8 @@ func (c *cluster) extend(ctx context.Context, root place.Place, links chain) (ch
 		switch {
 		case hasCode(err, pgerr.SnapshotTooOld), hasCode(err, pgerr.NotInPrerequisiteState):
 			fmt.Fprintln(c.Progress, "The cluster no longer has the changes since the last backup, so this one is full.")
+		case errors.Is(err, errLostWrites):
+			fmt.Fprintln(c.Progress, "The last backup may have writes that the cluster has lost, so this one is full.")
 		case err != nil || whole:
 			return links, err
 		default:
@@ -76,6 +80,9 @@ func (c *cluster) takeIncrement(ctx context.Context, links chain, files place.Pl
 	m = &manifest{Format: format, Cluster: c.id, After: last.Snapshot}
 	if err := c.do(ctx, 0, func(ctx context.Context, conn *pgx.Conn) error { return c.takeSnapshot(ctx, conn, m, 0) }); err != nil {
 		return nil, false, err
+	}
+	if m.Losses != last.Losses {
+		return nil, false, errLostWrites
 	}
 	if slices.Equal(m.beforeRows(), last.beforeRows()) { // a change may have been made and undone
 		if err := c.scan(ctx, fmt.Sprintf("SELECT ledgerline.same_columns_since(%d)", m.After), &whole); err != nil {

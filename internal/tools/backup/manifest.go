@@ -53,6 +53,8 @@ type manifest struct {
 	PartialCommits [][2]int64 `json:",omitempty"`
 	// Gaps has pairs of timestamps, strictly between which a table had rows that was made and dropped within an increment.
 	Gaps [][2]int64 `json:",omitempty"`
+	// Losses is how often the cluster had gone on without acknowledged writes, before the snapshot.
+	Losses int64 `json:",omitempty"`
 	// Setbacks are those of sequences since the link before, the oldest first.
 	Setbacks []setback `json:",omitempty"`
 }
