@@ -71,8 +71,26 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 	} else if trigger.When == nil {
 		return true, nil
 	}
+	schema, err := f.session.planner.schema(f.env.Context)
+	if err != nil {
+		return false, err
+	}
+	defer f.session.enterDatabaseOf(schema, c.Table)()
 	defer f.session.enterRoutines(f.env)()
+	restore, err := f.takeRights(schema, trigger, c)
+	if err != nil {
+		return false, err
+	}
+	defer restore()
 	return plpgsql.Holds(routineHost{f.session}, trigger.When, rowArguments(c))
+}
+
+// takeRights has a foreign key's action run as the child's owner, as in PostgreSQL. AFTER triggers come when it has ended.
+func (f *firing) takeRights(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), _ error) {
+	if c.IsAction && trigger.Before {
+		return f.session.becomeOwner(schema, c.Table)
+	}
+	return func() {}, nil
 }
 
 func (f *firing) BeforeStatement(c table.Change) error {
@@ -175,6 +193,11 @@ func (f *firing) fire(trigger *catalog.Trigger, c table.Change, returned func([]
 	if err != nil {
 		return err
 	}
+	restore, err := f.takeRights(schema, trigger, c)
+	if err != nil {
+		return err
+	}
+	defer restore()
 	args := rowArguments(c)
 	add := func(name string, t datum.Type, value datum.Datum) {
 		args = append(args, plpgsql.Argument{Name: name, Type: plpgsql.Type{Scalar: t}, Value: plpgsql.Value{Type: plpgsql.Type{Scalar: t}, Datum: value}})

@@ -42,6 +42,7 @@ type Change struct {
 	Event    catalog.Events
 	Assigned []int // the columns that an update sets
 	Old, New []datum.Datum
+	IsAction bool // of a foreign key
 }
 
 var (
@@ -172,11 +173,11 @@ func (s *Statement) beginAction(fk *foreignKey, removals []removal) error {
 func (fk *foreignKey) changeFor(r *removal) Change {
 	switch {
 	case r.next == nil && fk.actionFor(*r) == catalog.Cascade:
-		return Change{Table: fk.child.Table, Event: catalog.OnDelete}
+		return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnDelete}
 	case r.next == nil && len(fk.Cleared) > 0:
-		return Change{Table: fk.child.Table, Event: catalog.OnUpdate, Assigned: fk.Cleared}
+		return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnUpdate, Assigned: fk.Cleared}
 	}
-	return Change{Table: fk.child.Table, Event: catalog.OnUpdate, Assigned: fk.Columns}
+	return Change{Table: fk.child.Table, IsAction: true, Event: catalog.OnUpdate, Assigned: fk.Columns}
 }
 
 // Replace updates a locked row or, without New, deletes it. It checks the new row, and fires the table's triggers.

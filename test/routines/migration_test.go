@@ -66,7 +66,8 @@ func TestATriggerRunsInItsOwnDatabase(t *testing.T) {
 	shop := node.ConnectAs("ledgerline", "shop")
 	shop.Do(`CREATE TABLE audit (a int); CREATE TABLE t (a int);
 		CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.audit VALUES (new.a); RETURN new; END';
-		CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()`)
+		CREATE FUNCTION is_even(a int) RETURNS bool LANGUAGE sql AS 'SELECT a % 2 = 0';
+		CREATE TRIGGER g AFTER INSERT ON t FOR EACH ROW WHEN (is_even(new.a)) EXECUTE FUNCTION f()`)
 	main.Do("INSERT INTO shop.public.t VALUES (2)")
 	gives(t, shop, "TABLE audit", "2")
 	gives(t, main, "TABLE audit", "")

@@ -61,6 +61,9 @@ func (a *alterer) conversion(slot int, using *pg.Node, to datum.Type) (value *ex
 		if value, err = a.withSequences(value); err != nil {
 			return nil, err
 		}
+		if err := a.Schema().CheckCalls(a.User.Role(a.Schema()), catalog.CallsOf(value)); err != nil {
+			return nil, err
+		}
 		if value.Contains((*expr.Expr).IsStoredCall) { // the job has no session, but an empty table needs none
 			value = expr.NewRefusedCall(value.Type)
 		}

@@ -1,0 +1,14 @@
+# Routines ran with other rights than in PostgreSQL
+
+Status: current.
+Subject: Bugs that independent checks found.
+
+An independent check found three places that run a user's code, and lacked a step that the others have.
+
+| How it showed | Fix |
+|---|---|
+| A superuser deleted a parent, and the child's `BEFORE` trigger ran as that superuser | It and its `WHEN` run as the child's owner. `AFTER` triggers run as the caller, as in PostgreSQL 15 |
+| `USING f(x)` gave a user the values of a function that was revoked from it | It needs `EXECUTE`, as an index or a check does |
+| A `WHEN` with a function got 42883 in a write from another database | It is read in its table's database |
+
+Tests: `TestActionsAndConversionsGiveARoutineNoOtherRights` and `TestATriggerRunsInItsOwnDatabase`.
