@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"ledgerline/internal/cluster/control"
 	"ledgerline/internal/tools/testcluster"
 )
 
@@ -49,4 +50,55 @@ func awaitRecordOf(t *testing.T, member, other *testcluster.Node) {
 		}
 		return nil
 	})
+}
+
+func TestTrapFormerMembersAskANodeThatWasDrained(t *testing.T) {
+	t.Parallel()
+	c, l := start(t, testcluster.Options{Shards: 1})
+	founders := slices.Clone(c.Nodes)
+	drained := add(c, founders[0])
+	runNode(t, drained, "drain", drained.ID)
+	var old []testcluster.Disk
+	for _, n := range founders {
+		testcluster.Eventually(t, "a member to record the drain", func() error {
+			recorded, _ := os.ReadFile(filepath.Join(n.Dir, "nodes.json"))
+			if _, leaving, _ := strings.Cut(string(recorded), "Leaving"); !strings.Contains(leaving, drained.Address()) {
+				return os.ErrNotExist
+			}
+			return nil
+		})
+		old = append(old, n.CopyDisk())
+	}
+	successors := []*testcluster.Node{add(c, drained), add(c, drained), add(c, drained)}
+	for _, n := range founders {
+		runNode(t, successors[0], "drain", n.ID)
+	}
+	awaitVoters(t, c, successors...)
+	testcluster.Eventually(t, "the drained node to know the new members", func() error {
+		if slices.ContainsFunc(successors, func(n *testcluster.Node) bool { return !slices.Contains(control.KnownNodes(drained.Dir), n.Address()) }) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	l.write(successors[0])
+	for _, n := range slices.Concat(founders, successors) {
+		n.Kill()
+	}
+	logged := len(founders[0].Log())
+	for i, n := range founders {
+		n.RestoreDisk(old[i])
+		n.Start()
+	}
+	testcluster.Eventually(t, "the former members to wait", func() error {
+		if slices.ContainsFunc(founders, (*testcluster.Node).Serves) {
+			t.Fatal("former members serve from old disks")
+		}
+		if strings.Count(founders[0].Log()[logged:], "WARN waiting to join the cluster") < 3 { // which outlasts a cold start
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	crashAndRestart(successors...)
+	founders[0].AwaitReady()
+	l.check(founders[0])
 }

@@ -166,7 +166,7 @@ func findCluster(ctx context.Context, cfg Config, disk identity) (identity, erro
 
 // connect starts the node's etcd client and, unless the operator runs etcd, its embedded member. It
 // does not wait for that member, because the client can use any.
-func (p *Plane) connect(cfg Config, known identity, others []string, abort func(error)) {
+func (p *Plane) connect(cfg Config, known identity, others othersRecord, abort func(error)) {
 	open := func(via dial.Func, members []string, isPast func([]uint64) bool, guard etcdclient.Guard) {
 		p.client = guard.New(via, members, preferredMember(members, cfg.Address), scaleInterval(etcdclient.CheckInterval, len(known.Founders)), isPast)
 		p.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(p.client), nil), keyPrefix)
@@ -188,7 +188,7 @@ func (p *Plane) connect(cfg Config, known identity, others []string, abort func(
 		firstMember = known.Founders[0]
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
-		FirstMember: firstMember, Peers: cfg.peers(), Others: others,
+		FirstMember: firstMember, Peers: cfg.peers(), Others: others.Addresses, Leavers: others.Leaving,
 		Founded: self.Cluster != 0 || known.Cluster != 0, MayFound: p.founding.isAsked,
 		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting,
 		Unusable: cfg.Unusable, SetAside: cfg.SetAside})

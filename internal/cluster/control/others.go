@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,41 +19,42 @@ import (
 	"ledgerline/internal/storage/disk"
 )
 
-// othersFile lists the other nodes that are staying in the cluster, in the directory of a node that has
-// been a member of etcd. A cold start must hear from most of them: see package member.
+// othersFile lists the other nodes of the cluster, in the directory of a node that has been a member
+// of etcd. A cold start must hear from most of those that are staying: see package member.
 const othersFile = "nodes.json"
 
 // An othersRecord is the content of othersFile. A damaged address would be dialled, and awaited for ever.
 type othersRecord struct {
 	Addresses []string
+	Leaving   []string `json:",omitempty"` // or gone; these are not among the Addresses
 	Checksum  uint32
 }
 
-func newOthersRecord(addresses []string) othersRecord {
-	return othersRecord{addresses, crc32.ChecksumIEEE([]byte(encode(addresses)))}
+func newOthersRecord(staying, leaving []string) othersRecord {
+	return othersRecord{staying, leaving, crc32.ChecksumIEEE([]byte(encode(staying) + strings.Join(leaving, " ")))}
 }
 
 // loadOthers returns no node if the file is missing or damaged. The other members still go by their own.
-func loadOthers(dir string) ([]string, error) {
+func loadOthers(dir string) (othersRecord, error) {
 	data, err := os.ReadFile(filepath.Join(dir, othersFile))
 	if disk.MayPass(err) {
-		return nil, err
+		return othersRecord{}, err
 	}
 	var record othersRecord
-	if json.Unmarshal(data, &record) != nil || record.Checksum != newOthersRecord(record.Addresses).Checksum {
-		return nil, nil
+	if json.Unmarshal(data, &record) != nil || record.Checksum != newOthersRecord(record.Addresses, record.Leaving).Checksum {
+		return othersRecord{}, nil
 	}
-	return record.Addresses, nil
+	return record, nil
 }
 
 // readOthers is loadOthers for a caller that then writes the file again.
-func readOthers(dir string) []string {
-	addresses, _ := loadOthers(dir)
-	return addresses
+func readOthers(dir string) othersRecord {
+	record, _ := loadOthers(dir)
+	return record
 }
 
-func writeOthers(dir string, addresses []string) error {
-	return disk.Replace(vfs.Default, filepath.Join(dir, othersFile), []byte(encode(newOthersRecord(addresses))))
+func writeOthers(dir string, record othersRecord) error {
+	return disk.Replace(vfs.Default, filepath.Join(dir, othersFile), []byte(encode(record)))
 }
 
 // recordOthers keeps othersFile current from when this node is a member, until ctx ends.
@@ -84,13 +86,16 @@ func (p *Plane) recordOthers(ctx context.Context, leaving func(base.NodeID) bool
 			}
 		case <-time.After(reconcileInterval): // a node may have begun to leave
 		}
-		var others []string
+		var staying, left []string
 		for _, id := range slices.Sorted(maps.Keys(registered)) {
 			if id != p.self.ID && !leaving(id) {
-				others = append(others, registered[id])
+				staying = append(staying, registered[id])
+			} else if id != p.self.ID {
+				left = append(left, registered[id])
 			}
 		}
-		if len(registered) == 0 || slices.Equal(others, recorded) {
+		others := newOthersRecord(staying, left)
+		if len(registered) == 0 || slices.Equal(staying, recorded.Addresses) && slices.Equal(left, recorded.Leaving) {
 			continue
 		}
 		if err := writeOthers(p.dir, others); err != nil {

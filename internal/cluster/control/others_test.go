@@ -10,8 +10,12 @@ import (
 func TestADamagedListOfNodesNamesNoStranger(t *testing.T) {
 	t.Parallel()
 	dir, addresses := t.TempDir(), []string{"a.test:5433", "b.test:5433"}
-	if err := writeOthers(dir, addresses); err != nil || !slices.Equal(readOthers(dir), addresses) {
-		t.Fatalf("read %q back: %v", readOthers(dir), err)
+	read := func() []string {
+		record := readOthers(dir)
+		return slices.Concat(record.Addresses, record.Leaving)
+	}
+	if err := writeOthers(dir, newOthersRecord(addresses[:1], addresses[1:])); err != nil || !slices.Equal(read(), addresses) {
+		t.Fatalf("read %q back: %v", read(), err)
 	}
 	path := filepath.Join(dir, othersFile)
 	intact, err := os.ReadFile(path)
@@ -24,7 +28,7 @@ func TestADamagedListOfNodesNamesNoStranger(t *testing.T) {
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if got := readOthers(dir); got != nil && !slices.Equal(got, addresses) {
+		if got := read(); got != nil && !slices.Equal(got, addresses) {
 			t.Fatalf("%q is read as %q", damaged, got)
 		}
 	}

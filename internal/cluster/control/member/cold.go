@@ -26,7 +26,21 @@ func (st *startup) unheardOthers(voters []string) (unheard []string, all int) {
 // othersToAsk returns whom a discovery that finds no leader should ask beyond the members.
 func (st *startup) othersToAsk() []string {
 	unheard, _ := st.unheardOthers(nil)
+	leavers := slices.Clone(st.Leavers)
+	rand.Shuffle(len(leavers), func(i, j int) { leavers[i], leavers[j] = leavers[j], leavers[i] })
+	unheard = append(unheard, leavers...)
 	return slices.Concat(st.Peers[:min(len(st.Peers), maxPeersAsked)], unheard[:min(len(unheard), maxOthersAsked)])
+}
+
+// successorsNamedBy returns the silent voters of a leaver, if they show that this disk is old. Nobody waits for a leaver,
+// and it may be far behind. So its word counts only if it names a voter that this disk has never heard of.
+func (st *startup) successorsNamedBy(leaver status, heard discovery) []string {
+	silent := heard.silentAmong(leaver.Voters)
+	known := slices.Concat(st.Others, st.Leavers, addresses(heard.newest.Membership.Members), st.Known())
+	if 2*len(silent) < len(leaver.Voters) || !slices.ContainsFunc(silent, func(address string) bool { return !slices.Contains(known, address) }) {
+		return nil
+	}
+	return silent
 }
 
 // awaitedOthers returns the silent nodes that hold up a start without a leader, or nil if it may go ahead.
@@ -42,6 +56,14 @@ func (st *startup) awaitedOthers(heard discovery) []string {
 		}
 		if 2*len(heard.silentAmong(s.Voters)) < max(len(s.Voters), 1) && !slices.Contains(st.vouched, s.Address) {
 			st.vouched = append(st.vouched, s.Address)
+		}
+	}
+	for _, s := range heard.others {
+		if !slices.Contains(st.Leavers, s.Address) {
+			continue
+		}
+		if successors := st.successorsNamedBy(s, heard); successors != nil {
+			return successors
 		}
 	}
 	if unheard, all := st.unheardOthers(addresses(heard.newest.Membership.voters())); 2*len(unheard) >= all && all > 0 {

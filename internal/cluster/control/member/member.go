@@ -114,6 +114,8 @@ type Config struct {
 	Peers []string
 	// Others are the other nodes of the cluster, as the disk has them (cold.go).
 	Others []string
+	// Leavers are the rest of those: the drained, dead and removed ones.
+	Leavers []string
 	// Founded says that the node knows its cluster to exist, so that empty disks are no reason to begin one.
 	Founded bool
 	// MayFound reports whether the operator is asking for a new cluster. It must not block.
