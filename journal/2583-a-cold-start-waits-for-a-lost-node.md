@@ -1,6 +1,6 @@
 # A restart of all nodes waits for one that was lost just before
 
-Status: current.
+Status: current. The wait remains.
 Subject: Recovery from old, empty, full and corrupt disks.
 
 **How it showed.** In CI, seeds 1799491870031 and 1799491870042 of the simulation failed: "no writes succeed, although the faults are over". Both replay at 59ae876a. About 570 other fresh seeds of that day did not meet it.
@@ -18,10 +18,15 @@ So the lost node was the only other one, and the rule of [1773](1773-a-cold-star
 | Go by the age of the disks | It would trust a wall clock with safety. |
 | **The operator follows the manual** | Chosen. |
 
-The two tests asked for opposite answers to histories that no member can tell apart, so one was wrong. We kept the one that loses nothing.
+So the wait stays, as the recorded cost of a fix for lost writes.
 `status` and RECOVERY.md advise to start the missing node, even with an empty directory. The operator now does so, but only while no node answers it and a member's log names that one node in this very wait.
 Once the cluster answers, it loses the node again and removes it as before. It never passes `--trust-disk`, and no check has changed. Both seeds still reach the wait, and now pass.
 
-`TestAnEmptyDirectoryEndsAColdStartsWaitForALostNode` shows the remedy on real processes. `TestAColdStartWaitsOnlyWhileHalfOfTheOtherNodesAreSilent` pins the rule, since the operator's help could hide one that waits too readily.
+`TestKnownBugAColdStartWaitsForTheOnlyOtherNode` shows the wait and the remedy on real processes. `TestAColdStartWaitsOnlyWhileHalfOfTheOtherNodesAreSilent` pins the rule, since the operator's help could hide one that waits too readily.
 
 **The cost** stays that of 1773: with one or two nodes beyond the members, such a restart needs an operator. 32c6bd69 served the shards without a replica on the lost node unaided.
+
+**The independent verdict** did not accept our first account, that the test was wrong and the new one as strict. Its checks of safety are as strict, but it asks for less liveness, by exactly this case, which is a real breach of O3.
+In these two seeds the leaving nodes could have told the histories apart, so not to count them is a choice. And the product's own log was the only judge of whether a wait was due.
+It would accept the stand-in as a recorded cost, with an expected failure, if the operator judged by its own view. The operator now helps only if it last saw few other nodes, and the lost one active not long before.
+With eight nodes, and one drain allowed for, only the second condition can refuse.

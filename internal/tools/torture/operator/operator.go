@@ -141,10 +141,14 @@ func (s *worker) upTo(d time.Duration) time.Duration { return time.Duration(s.ra
 // await polls a node's row of ledgerline.nodes until done returns true, and reports whether
 // that was before ctx ended. It returns the last row that it saw.
 func (s *worker) await(ctx context.Context, node *nemesis.Node, done func(client.Member) bool) (last client.Member, _ bool) {
+	var seen sighting
 	for {
 		members, err := s.Members()
-		if isLost := s.removed[node.ID]; err != nil && isLost && s.coldStartAwaits(node) {
+		if isLost := s.removed[node.ID]; err == nil {
+			seen.note(members, node.ID, time.Now())
+		} else if isLost && seen.explainsAWait() && s.coldStartAwaits(node) {
 			s.standIn(node)
+			seen = sighting{}
 		}
 		if i := slices.IndexFunc(members, func(m client.Member) bool { return m.ID == node.ID }); i >= 0 {
 			last = members[i]

@@ -5,9 +5,35 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
+	"ledgerline/internal/tools/torture/client"
 	"ledgerline/internal/tools/torture/nemesis"
 )
+
+// A sighting is what the operator last saw of a cluster with a lost node. By that it judges whether a cold start may wait for the node.
+type sighting struct {
+	others       int       // the active nodes beyond etcd's members
+	active, last time.Time // when the lost node was last seen to be active, and when at all
+}
+
+func (s *sighting) note(members []client.Member, lost int, now time.Time) {
+	s.others, s.last = 0, now
+	for _, m := range members {
+		if m.State == active && !m.Etcd {
+			s.others++
+		}
+		if m.ID == lost && (m.State == active || s.active.IsZero()) {
+			s.active = now
+		}
+	}
+}
+
+// explainsAWait reports whether the lost node may be one of only two others, on the members' disks.
+func (s *sighting) explainsAWait() bool {
+	const mayHaveLeftSince = 1 // by keepDraining
+	return s.others-mayHaveLeftSince <= 2 && s.last.Sub(s.active) < longestOutage
+}
 
 // coldStartAwaits reports whether a member of etcd says that only this node holds up its cold start. That is
 // the wait for the nodes beyond the members. A wait for another member has other words, and gets no help.
