@@ -10,6 +10,8 @@ If the peers can fill the store, it sets the log aside and goes on. Otherwise it
 
 Always to set the log aside was the first idea. But nothing takes it back from `damaged/`, so a late mount would need an operator, where an exit needs only the supervisor's next start.
 
-The cost: a node whose store alone is gone for good needs `raft/` moved by hand, if its peers have crashed too.
+The first fix asked that the peers vote. A second check showed that after a power cut they cannot, before this node has started, so one lost store stopped the whole cluster. It is enough that they run on stores of their own.
+
+The cost: a node whose store alone is gone for good needs `raft/` moved by hand, for as long as a peer is down.
 
 Test: `TestAStartWithoutItsStoreLeavesTheLogAlone`.

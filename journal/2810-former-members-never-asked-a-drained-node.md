@@ -13,5 +13,6 @@ Three neighbouring cases are choices of cost, and not impossible: an operator's 
 
 **The fix.** The list now has the leaving nodes too. They are asked, and not awaited. To believe any whose voters are silent would let a removed node that is switched on after a year hold up a sound start.
 So a leaver counts only if it names a voter that the member's disk has never heard of. A node that is behind cannot do that, since the registry keeps every address.
+A node of another cluster at a removed address can, as a second check showed. So a status now says which cluster it is from.
 
 Test: `TestTrapFormerMembersAskANodeThatWasDrained`.

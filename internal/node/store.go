@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -62,10 +63,26 @@ func (n *node) guardLogWithoutStore(dir string) error {
 	if logged, err := lookFor(filepath.Join(n.Dir, raftDir, replica.LogDir)); !logged {
 		return err
 	}
-	if n.redundant() && (n.TrustDisk || n.askPeers(context.Background()).canRestore()) {
+	if n.redundant() && (n.TrustDisk || n.awaitPeersWithStores()) {
 		return n.setAside(raftDir)
 	}
 	return fmt.Errorf("%s is empty, though the node has a log: is a volume not mounted? If the store is gone for good, move %s away too", dir, filepath.Join(n.Dir, raftDir))
+}
+
+// awaitPeersWithStores reports whether all peers soon run on stores of their own. After a crash they do not vote until this node has started.
+func (n *node) awaitPeersWithStores() bool {
+	const patience = 10 * time.Second
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(healthInterval) {
+		peers := n.askPeers(context.Background())
+		for id, answer := range peers.answers { // only one that has opened its store gives its id
+			answer.Voting = true
+			peers.answers[id] = answer
+		}
+		if peers.canRestore() {
+			return true
+		}
+	}
+	return false
 }
 
 // mayDropAtStart reports whether a node that has yet to start gives its store up for an error. For proven damage

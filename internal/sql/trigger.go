@@ -87,7 +87,7 @@ func (f *firing) holds(trigger *catalog.Trigger, c table.Change) (bool, error) {
 
 // takeRights has a foreign key's action run as the child's owner, as in PostgreSQL. AFTER triggers come when it has ended.
 func (f *firing) takeRights(schema *catalog.Schema, trigger *catalog.Trigger, c table.Change) (restore func(), _ error) {
-	if c.IsAction && trigger.Before {
+	if c.IsAction && trigger.Before && schema.OwnerOf(c.Table).ID == c.Table.Owner { // a dropped user's code must not run as the administrator
 		return f.session.becomeOwner(schema, c.Table)
 	}
 	return func() {}, nil

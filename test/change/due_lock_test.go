@@ -54,7 +54,7 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 			f.runBehindAWriter(other, "ALTER TABLE t ALTER id DROP DEFAULT; "+read)
 		})
 	}
-	for _, discard := range []string{"DROP TRIGGER archive ON t; TRUNCATE t", "ALTER TABLE t DROP x", "DROP TABLE t"} {
+	for _, discard := range []string{"DROP TRIGGER archive ON t; TRUNCATE t", "ALTER TABLE t DROP x", "DROP TABLE t", "DROP TYPE e CASCADE", "ALTER TABLE t RENAME TO old"} {
 		run("a copy before "+discard, func(f *fixture, other *testcluster.Conn) {
 			f.admin.Do("BEGIN; INSERT INTO log SELECT id FROM t; " + discard)
 			other.Do("SET lock_timeout = 10")
@@ -62,6 +62,10 @@ func TestABlockHasTheLocksThatItsWorkReliesOn(t *testing.T) {
 			f.admin.Do("COMMIT")
 		})
 	}
+	run("a read that has copied nothing", func(f *fixture, other *testcluster.Conn) {
+		f.admin.Do("BEGIN; TABLE t; ALTER TABLE t DROP x")
+		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")
+	})
 	run("a cascade that reaches nothing", func(f *fixture, other *testcluster.Conn) {
 		f.admin.Do("BEGIN; ALTER INDEX t_pkey RENAME TO t_key; DROP VIEW IF EXISTS missing CASCADE; SELECT * FROM log")
 		other.Do("SET lock_timeout = '1min'; INSERT INTO t (id) VALUES (1)")

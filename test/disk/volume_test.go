@@ -37,13 +37,14 @@ func TestAStartWithoutItsStoreLeavesTheLogAlone(t *testing.T) {
 	startAll(c)
 	checkPayments(t, c)
 
-	// A store that is gone for good is filled again by sound peers, unasked.
+	// A store that is gone for good is filled again by sound peers, unasked, although they have crashed too.
 	for _, n := range c.Nodes {
 		n.AwaitReady()
 	}
 	emptied := c.Node(3)
-	emptied.Stop()
+	killAll(c)
 	must(t, os.RemoveAll(storeOf(emptied)))
+	startAll(c)
 	testcluster.Eventually(t, "the emptied node to serve", func() error {
 		if !emptied.Running() { // it exits if a peer is slow to answer
 			emptied.Start()

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,10 +9,12 @@ import (
 	"testing"
 
 	"ledgerline/internal/cluster/control"
+	"ledgerline/internal/tools/knownbug"
 	"ledgerline/internal/tools/testcluster"
 )
 
-func TestAnEmptyDirectoryEndsAColdStartsWaitForALostNode(t *testing.T) {
+// It also shows the remedy: an empty directory at that address.
+func TestKnownBugAColdStartWaitsForTheOnlyOtherNode(t *testing.T) {
 	t.Parallel()
 	c, l := start(t, testcluster.Options{Shards: 1})
 	members := slices.Clone(c.Nodes)
@@ -30,12 +33,16 @@ func TestAnEmptyDirectoryEndsAColdStartsWaitForALostNode(t *testing.T) {
 	namesIt := func(n *testcluster.Node) bool {
 		return strings.Contains(n.Log(), "most of the other nodes; if they are gone for good, see --trust-disk silent=["+lost.Address()+"]")
 	}
-	testcluster.Eventually(t, "a member to name the lost node", func() error {
-		if !slices.ContainsFunc(members, namesIt) { // one with a shorter log waits for that member
+	var bug error
+	testcluster.Eventually(t, "a member to serve, or to name the lost node", func() error {
+		if slices.ContainsFunc(members, namesIt) { // one with a shorter log waits for that member
+			bug = errors.New("three sound nodes of four serve nothing")
+		} else if !members[0].Serves() {
 			return os.ErrNotExist
 		}
 		return nil
 	})
+	knownbug.Expect(t, bug)
 	lost.Start()
 	members[0].AwaitReady()
 	l.check(members[0])

@@ -24,4 +24,9 @@ func TestActionsAndConversionsGiveARoutineNoOtherRights(t *testing.T) {
 	admin.Do("DELETE FROM parent")
 	gives(t, app, "TABLE seen ORDER BY 1", "a|app b|app c|ledgerline")
 	app.Fails(pgerr.InsufficientPrivilege, "ALTER TABLE seen ALTER who TYPE text USING token(who)")
+
+	admin.Do("INSERT INTO parent VALUES (2); INSERT INTO app.child VALUES (2)")
+	admin.Do("DROP USER app")
+	admin.Do("DELETE FROM parent")
+	gives(t, admin, "TABLE app.child", "")
 }

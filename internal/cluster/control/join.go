@@ -189,6 +189,7 @@ func (p *Plane) connect(cfg Config, known identity, others othersRecord, abort f
 	}
 	p.member = member.New(member.Config{Dir: filepath.Join(cfg.Dir, EtcdDir), Address: cfg.Address, Known: p.Members,
 		FirstMember: firstMember, Peers: cfg.peers(), Others: others.Addresses, Leavers: others.Leaving,
+		Home:    func() uint64 { return p.identity.Load().Cluster },
 		Founded: self.Cluster != 0 || known.Cluster != 0, MayFound: p.founding.isAsked,
 		TrustDisk: cfg.TrustDisk, Mux: cfg.Mux, Listen: cfg.Listen, Dial: cfg.Dial, Certs: cfg.Certs, Awaiting: cfg.Awaiting,
 		Unusable: cfg.Unusable, SetAside: cfg.SetAside})

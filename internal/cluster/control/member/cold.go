@@ -59,7 +59,7 @@ func (st *startup) awaitedOthers(heard discovery) []string {
 		}
 	}
 	for _, s := range heard.others {
-		if !slices.Contains(st.Leavers, s.Address) {
+		if !slices.Contains(st.Leavers, s.Address) || s.Home != heard.self.Home { // another cluster may have the address by now
 			continue
 		}
 		if successors := st.successorsNamedBy(s, heard); successors != nil {

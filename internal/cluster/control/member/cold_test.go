@@ -27,3 +27,22 @@ func TestAColdStartWaitsOnlyWhileHalfOfTheOtherNodesAreSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALeaverThatKnowsOfLaterMembersHoldsUpAColdStart(t *testing.T) {
+	voters := []string{"a", "b", "c"}
+	for name, c := range map[string]struct {
+		leaver status
+		waits  bool
+	}{
+		"later members":   {status{Home: 1, Voters: []string{"x", "y", "z"}}, true},
+		"earlier members": {status{Home: 1, Voters: []string{"left", "gone", "lost"}}, false},
+		"another cluster": {status{Home: 2, Voters: []string{"x", "y", "z"}}, false},
+	} {
+		c.leaver.Address = "left"
+		self := status{Address: "a", Cluster: 1, Home: 1, Membership: unconfirmedMembership(voters)}
+		st := startup{Member: &Member{Config: Config{Others: voters[1:], Leavers: []string{"left", "gone", "lost"}, Known: func() []string { return voters }}}}
+		if got := st.awaitedOthers(discovery{self: self, newest: self, others: []status{c.leaver}}); (got != nil) != c.waits {
+			t.Errorf("%s: it waits for %v", name, got)
+		}
+	}
+}

@@ -29,6 +29,7 @@ type status struct {
 	CaughtUp    bool     `json:",omitempty"` // it runs, and has had a leader since it started
 	Voters      []string `json:",omitempty"` // as its node last heard of them, whatever its own disk has
 	FirstMember string   `json:",omitempty"` // as in its Config
+	Home        uint64   `json:",omitempty"` // likewise
 }
 
 // holds reports whether the status comes from the given member, and not from an earlier member at the

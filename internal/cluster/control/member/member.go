@@ -116,6 +116,8 @@ type Config struct {
 	Others []string
 	// Leavers are the rest of those: the drained, dead and removed ones.
 	Leavers []string
+	// Home, if set, returns the ID of the cluster that the node has joined, or 0.
+	Home func() uint64
 	// Founded says that the node knows its cluster to exist, so that empty disks are no reason to begin one.
 	Founded bool
 	// MayFound reports whether the operator is asking for a new cluster. It must not block.
@@ -279,6 +281,9 @@ func (m *Member) status() status {
 		}
 	}
 	state.Voters = m.Known()
+	if m.Home != nil {
+		state.Home = m.Home()
+	}
 	if state.Membership.Index == 0 || len(state.Membership.Members) == 0 {
 		state.Membership = unconfirmedMembership(m.Known())
 	}
